@@ -1,0 +1,59 @@
+// Package api is Tideline's wire contract: the messages generated from the
+// .proto files beside it, and the few rules that clients and nodes must share.
+package api
+
+import (
+	"fmt"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Version is the version of the session protocol.
+const Version = 1
+
+// Limits on what a client may send.
+const (
+	MaxNameBytes         = 255
+	DefaultMaxEventBytes = 1 << 20
+	// MaxBatchBytes bounds the payloads of one write, and so the event limit too.
+	MaxBatchBytes  = 4 << 20
+	MaxBatchEvents = 1000
+	// MaxInstanceBytes bounds an encoded registration, and a saved cursor.
+	MaxInstanceBytes = 64 << 10
+	// MaxWritesInFlight is how far a write's sequence may run ahead of its floor.
+	MaxWritesInFlight = 4096
+	MinTTL            = time.Second
+	MaxTTL            = 24 * time.Hour
+)
+
+// ProgressInterval is how often a subscription gets a progress mark.
+const ProgressInterval = 2 * time.Second
+
+// ShardOf returns the shard of a stream, service or saved cursor.
+func ShardOf(name string, shards int) uint32 {
+	return uint32(xxhash.Sum64String(name) % uint64(shards))
+}
+
+// CheckName explains what is wrong with a name; what is "stream", "service" and so on.
+func CheckName(what, name string) error {
+	if name == "" || len(name) > MaxNameBytes {
+		return fmt.Errorf("%s name has %d bytes: use 1 to %d", what, len(name), MaxNameBytes)
+	}
+	for _, r := range name {
+		if r == utf8.RuneError || unicode.IsSpace(r) || unicode.IsControl(r) {
+			return fmt.Errorf("%s name %q: use UTF-8 without spaces or control characters", what, name)
+		}
+	}
+	return nil
+}
+
+// Cost is the credit that a subscription spends on e.
+func (e *Entry) Cost() int { return len(e.Name) + len(e.Data) + 32 }
+
+// RelayPreamble opens a connection that a node passes on to another member, for
+// a client that can't reach that member itself. The member's address and a
+// newline follow it. From then on the node only copies bytes, both ways.
+const RelayPreamble = "TLRELAY "

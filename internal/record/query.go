@@ -1,0 +1,82 @@
+package record
+
+// Class is a family of records that a Filter can ask for.
+type Class uint8
+
+const (
+	// All is every record, bookkeeping included.
+	All Class = iota
+	// Stream is the events of the stream with the filter's name.
+	Stream
+	// Service is the changes to the service with the filter's name.
+	Service
+	// Prefix is the changes to every service whose name starts with the filter's.
+	Prefix
+)
+
+// A Filter picks records of a shard. The zero Filter picks them all.
+type Filter struct {
+	Class Class
+	Name  string
+}
+
+// Matches reports whether f picks r.
+func (f Filter) Matches(r Record) bool {
+	switch name := r.Name(); f.Class {
+	case Stream:
+		return r.Kind() == Event && string(name) == f.Name
+	case Service:
+		return r.Kind().IsChange() && string(name) == f.Name
+	case Prefix:
+		return r.Kind().IsChange() && len(name) >= len(f.Name) && string(name[:len(f.Name)]) == f.Name
+	default:
+		return true
+	}
+}
+
+// A Query asks for the matching records in a range of one epoch.
+type Query struct {
+	Shard  ShardID
+	Epoch  Epoch
+	Range  Range
+	Filter Filter
+	// Backward reads from the end of the range towards its start.
+	Backward bool
+	// A page is full once it has MaxRecords or MaxBytes. Both are positive.
+	MaxRecords, MaxBytes int
+}
+
+// Start returns the edge of the range at which reading begins.
+func (q Query) Start() Offset {
+	if q.Backward {
+		return q.Range.To
+	}
+	return q.Range.From
+}
+
+// A Page answers a Query with every matching record between the query's Start
+// and Next, in the order of reading. It stops when it is full, at the far edge
+// of the range, or at a record that the source lacks. So Next equals Start
+// only if the source lacks the very first record.
+type Page struct {
+	Entries []Entry
+	Next    Offset
+	// Bytes is the size of the entries' records.
+	Bytes int
+}
+
+// Add appends e to the page.
+func (p *Page) Add(e Entry) {
+	p.Entries = append(p.Entries, e)
+	p.Bytes += len(e.Record)
+}
+
+// Full reports whether p should take no more records for q. An unfiltered
+// forward page may become a copy, so it is never full in the middle of a write.
+func (p *Page) Full(q Query) bool {
+	n := len(p.Entries)
+	if n > 0 && q.Filter.Class == All && !q.Backward && p.Entries[n-1].Record.More() {
+		return false
+	}
+	return n >= q.MaxRecords || p.Bytes >= q.MaxBytes
+}

@@ -1,0 +1,53 @@
+package record
+
+import (
+	"slices"
+	"sort"
+)
+
+// A Range is the offsets from From up to, but not including, To.
+type Range struct{ From, To Offset }
+
+// Ranges is a set of offsets: sorted, non-empty ranges that don't touch.
+type Ranges []Range
+
+// Add returns the set with r in it. Like append, it may reuse the receiver.
+func (rs Ranges) Add(r Range) Ranges {
+	if r.From >= r.To {
+		return rs
+	}
+	i := sort.Search(len(rs), func(i int) bool { return rs[i].To >= r.From })
+	j := i
+	for ; j < len(rs) && rs[j].From <= r.To; j++ {
+		r = Range{min(r.From, rs[j].From), max(r.To, rs[j].To)}
+	}
+	return slices.Replace(rs, i, j, r)
+}
+
+// Reach returns the first offset at or after from that is not in the set.
+func (rs Ranges) Reach(from Offset) Offset {
+	for _, r := range rs {
+		if r.From <= from && from < r.To {
+			return r.To
+		}
+	}
+	return from
+}
+
+// Gaps returns the parts of want that are not in the set.
+func (rs Ranges) Gaps(want Range) Ranges {
+	var gaps Ranges
+	for _, r := range rs {
+		gaps = gaps.Add(Range{want.From, min(r.From, want.To)})
+		want.From = max(want.From, r.To)
+	}
+	return gaps.Add(want)
+}
+
+// End returns the offset after the set's last, or 0 if it is empty.
+func (rs Ranges) End() Offset {
+	if len(rs) == 0 {
+		return 0
+	}
+	return rs[len(rs)-1].To
+}

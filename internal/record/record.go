@@ -1,0 +1,153 @@
+// Package record defines what a shard's log is made of, and how it is numbered.
+//
+// A record is encoded once, by its writer, and the same bytes are replicated,
+// stored and read back:
+//
+//	kind | flags   1 byte
+//	name           1 byte of length, then the bytes
+//	origin         if flagged: producer (8 bytes), sequence and sequence-floor (uvarints)
+//	data           the rest
+package record
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// ShardID names one of the cluster's ordered logs.
+type ShardID uint32
+
+// Epoch counts a shard's writers, from 1.
+type Epoch uint64
+
+// Offset numbers a shard's records. Offsets start at 0 and run on across epochs.
+type Offset uint64
+
+// Kind says what a record means. The first five match api.Entry_Kind.
+type Kind uint8
+
+const (
+	Event Kind = iota
+	Registered
+	Updated
+	Deregistered
+	Expired
+	// CursorSaved sets a named cursor, or deletes it if the data is empty.
+	CursorSaved
+	// Refused stands in for a write whose condition failed, so that every other
+	// attempt at that write fails too. Its data is one byte, the reason.
+	Refused
+	kinds
+)
+
+// IsChange reports whether k is a change to the registry.
+func (k Kind) IsChange() bool { return k >= Registered && k <= Expired }
+
+const (
+	kindMask   = 0x0f
+	flagOrigin = 0x10
+	flagMore   = 0x20
+)
+
+// Origin identifies the write that made a record. Only a write's first record
+// has one, and records that the writer makes by itself have none.
+type Origin struct {
+	Producer uint64
+	Sequence uint64
+	// Floor is the lowest sequence that the producer may still ask about.
+	Floor uint64
+}
+
+// A Record is immutable. Its methods assume that it came from New or passed Check.
+type Record []byte
+
+// New encodes a record. more says that the next record is part of the same write.
+func New(kind Kind, name string, origin Origin, more bool, data []byte) Record {
+	var scratch [8 + 2*binary.MaxVarintLen64]byte
+	head, from := byte(kind), scratch[:0]
+	if more {
+		head |= flagMore
+	}
+	if origin.Producer != 0 {
+		head |= flagOrigin
+		from = binary.LittleEndian.AppendUint64(from, origin.Producer)
+		from = binary.AppendUvarint(from, origin.Sequence)
+		from = binary.AppendUvarint(from, origin.Sequence-origin.Floor)
+	}
+	r := make(Record, 0, 2+len(name)+len(from)+len(data))
+	r = append(r, head, byte(len(name)))
+	return append(append(append(r, name...), from...), data...)
+}
+
+var errMalformed = errors.New("malformed record")
+
+// Check validates bytes that came from the network or the disk.
+func (r Record) Check() error {
+	if len(r) < 2 || r.Kind() >= kinds || len(r) < 2+int(r[1]) {
+		return errMalformed
+	}
+	if _, data, ok := r.split(); !ok || (r.Kind() == Refused && len(data) != 1) {
+		return errMalformed
+	}
+	return nil
+}
+
+// Kind returns what the record means.
+func (r Record) Kind() Kind { return Kind(r[0] & kindMask) }
+
+// More reports whether the next record belongs to the same write. Nothing that
+// is stored, copied or committed ever ends at such a record.
+func (r Record) More() bool { return r[0]&flagMore != 0 }
+
+// Name returns the record's stream, service or cursor name.
+func (r Record) Name() []byte { return r[2 : 2+int(r[1])] }
+
+// Origin returns the record's origin, or zero if it has none.
+func (r Record) Origin() Origin {
+	origin, _, _ := r.split()
+	return origin
+}
+
+// Data returns the record's payload.
+func (r Record) Data() []byte {
+	_, data, _ := r.split()
+	return data
+}
+
+func (r Record) split() (origin Origin, data []byte, ok bool) {
+	rest := r[2+int(r[1]):]
+	if r[0]&flagOrigin == 0 {
+		return origin, rest, true
+	}
+	if len(rest) < 8 {
+		return origin, nil, false
+	}
+	producer := binary.LittleEndian.Uint64(rest)
+	sequence, n := binary.Uvarint(rest[8:])
+	if n <= 0 {
+		return origin, nil, false
+	}
+	ahead, m := binary.Uvarint(rest[8+n:])
+	if m <= 0 || ahead > sequence {
+		return origin, nil, false
+	}
+	return Origin{producer, sequence, sequence - ahead}, rest[8+n+m:], true
+}
+
+// An Entry is a record at its place in a shard.
+type Entry struct {
+	Epoch  Epoch
+	Offset Offset
+	Record Record
+}
+
+// A Run is consecutive records of one epoch. It holds whole writes.
+type Run struct {
+	Shard   ShardID
+	Epoch   Epoch
+	First   Offset
+	Records []Record
+}
+
+// End returns the offset after the run's last record.
+func (r Run) End() Offset { return r.First + Offset(len(r.Records)) }
