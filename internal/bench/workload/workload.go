@@ -1,0 +1,176 @@
+// Package workload reads the files that describe a benchmark: the cluster, the
+// traffic and what goes wrong meanwhile. workloads/README.md explains each field.
+//
+// Parse rejects whatever the bench could not run, so the other bench packages
+// take a Workload on trust.
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"time"
+)
+
+// A Workload is one file.
+type Workload struct {
+	Name  string  `json:"name"`
+	About string  `json:"about,omitempty"`
+	Seed  *uint64 `json:"seed,omitempty"`
+
+	Nodes     int      `json:"nodes"`
+	Shards    int      `json:"shards"`
+	Retention Duration `json:"retention,omitempty"` // 0 leaves it to the nodes.
+
+	Warmup   Duration `json:"warmup"`
+	Duration Duration `json:"duration"`
+	Machines int      `json:"machines"`
+
+	Appends       Appends    `json:"appends"`
+	Registrations []Group    `json:"registrations,omitempty"`
+	Discovery     Discovery  `json:"discovery"`
+	Replays       Replays    `json:"replays"`
+	Watchers      []Watchers `json:"watchers,omitempty"`
+	Events        []Event    `json:"events,omitempty"`
+}
+
+// Appends is the event traffic.
+type Appends struct {
+	Rate    float64 `json:"rate"`
+	Streams int     `json:"streams"`
+	Zipf    float64 `json:"zipf"`
+	Size    Size    `json:"size"`
+}
+
+// A Group is a set of like registrations.
+type Group struct {
+	Name       string   `json:"name"`
+	Live       int      `json:"live"`
+	Services   int      `json:"services"`
+	Zipf       float64  `json:"zipf"`
+	Size       Size     `json:"size"`
+	TTL        Duration `json:"ttl"`
+	RenewEvery Duration `json:"renew_every"`
+	Lifetime   Duration `json:"lifetime,omitempty"` // 0 is for ever.
+	Abandon    float64  `json:"abandon,omitempty"`
+}
+
+// Discovery is the look-up traffic.
+type Discovery struct {
+	Rate   float64  `json:"rate"`
+	Groups []string `json:"groups,omitempty"`
+	Zipf   float64  `json:"zipf"`
+}
+
+// Replays are reads of a stream's latest events.
+type Replays struct {
+	Rate  float64 `json:"rate"`
+	Limit int     `json:"limit"`
+	Zipf  float64 `json:"zipf"`
+}
+
+// Watchers is a set of like watchers.
+type Watchers struct {
+	Kind  WatchKind `json:"kind"`
+	Group string    `json:"group,omitempty"`
+	Count int       `json:"count"`
+	Zipf  float64   `json:"zipf,omitempty"`
+	Slow  float64   `json:"slow,omitempty"`
+}
+
+// WatchKind says what a watcher follows.
+type WatchKind string
+
+// The kinds of watcher.
+const (
+	WatchService WatchKind = "service"
+	WatchGroup   WatchKind = "group"
+	WatchStream  WatchKind = "stream"
+	WatchShard   WatchKind = "shard"
+)
+
+// A Size is a log-uniform range of bytes, both ends included.
+type Size struct {
+	Min int `json:"min"`
+	Max int `json:"max"`
+}
+
+// A Duration is a time.Duration that JSON spells as "1.5s".
+type Duration time.Duration
+
+// D returns d as a time.Duration.
+func (d Duration) D() time.Duration { return time.Duration(d) }
+
+func (d Duration) String() string { return d.D().String() }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	if err != nil || parsed < 0 {
+		return fmt.Errorf("duration %q: write it like \"500ms\" or \"10s\"", text)
+	}
+	*d = Duration(parsed)
+	return nil
+}
+
+// Load parses the file at path.
+func Load(path string) (*Workload, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	w, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("workload %s: %w", path, err)
+	}
+	return w, nil
+}
+
+// Parse decodes and validates a workload.
+func Parse(data []byte) (*Workload, error) {
+	w := &Workload{Nodes: 3, Shards: 256, Machines: 1}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(w); err != nil {
+		return nil, err
+	}
+	if decoder.More() {
+		return nil, errors.New("more text follows the workload's closing brace")
+	}
+	if err := w.validate(); err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+// Scaled returns a copy with the rates, registrations, watchers and machines
+// multiplied by factor. A count that was not zero stays at least one.
+func (w *Workload) Scaled(factor float64) *Workload {
+	count := func(n int) int { return max(min(n, 1), int(math.Round(float64(n)*factor))) }
+	s := *w
+	s.Machines = count(w.Machines)
+	s.Appends.Rate *= factor
+	s.Discovery.Rate *= factor
+	s.Replays.Rate *= factor
+	s.Registrations = slices.Clone(w.Registrations)
+	for i := range s.Registrations {
+		s.Registrations[i].Live = count(s.Registrations[i].Live)
+	}
+	s.Watchers = slices.Clone(w.Watchers)
+	for i := range s.Watchers {
+		s.Watchers[i].Count = count(s.Watchers[i].Count)
+	}
+	return &s
+}
+
+// GroupIndex returns the place in Registrations of the named group, or -1.
+func (w *Workload) GroupIndex(name string) int {
+	return slices.IndexFunc(w.Registrations, func(g Group) bool { return g.Name == name })
+}
