@@ -1,0 +1,173 @@
+package localcluster
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync"
+	"syscall"
+)
+
+// A Node is an address and a data directory, and the process now using them.
+type Node struct {
+	Index int
+	Addr  string
+	// Dir is the data directory, and Log the file that takes the output.
+	Dir, Log string
+
+	cluster *Cluster
+
+	mu      sync.Mutex
+	process *process // Nil while the node is down.
+	crash   error    // Why it is down, if no one asked for that.
+	spent   Usage    // By the processes that have exited.
+}
+
+type process struct {
+	*os.Process
+	exited chan struct{}
+	paused bool
+	doomed bool // It was asked to exit.
+}
+
+// Start starts the node's process, unless it is running.
+func (n *Node) Start() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process != nil {
+		return nil
+	}
+	log, err := os.OpenFile(n.Log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return fmt.Errorf("start node %d: %w", n.Index, err)
+	}
+	defer log.Close()
+	cmd := exec.Command(n.cluster.config.Binary, n.cluster.args(n)...)
+	cmd.Env = append(os.Environ(), n.cluster.config.Env...)
+	cmd.Stdout, cmd.Stderr = log, log
+	cmd.SysProcAttr = childAttributes()
+
+	started := make(chan error)
+	go func() {
+		// The child is killed when the thread that started it ends, so keep that one.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := cmd.Start()
+		started <- err
+		if err == nil {
+			_ = cmd.Wait() // ProcessState says how it went.
+			n.onExit(cmd.ProcessState)
+		}
+	}()
+	if err := <-started; err != nil {
+		return fmt.Errorf("start node %d: %w", n.Index, err)
+	}
+	n.process, n.crash = &process{Process: cmd.Process, exited: make(chan struct{})}, nil
+	return nil
+}
+
+func (n *Node) onExit(state *os.ProcessState) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.spent.addExited(state)
+	if !n.process.doomed {
+		n.crash = fmt.Errorf("node %d (%s) ended by itself (%v); its log ends:\n%s", n.Index, n.Addr, state, n.LogTail())
+		select {
+		case n.cluster.crashes <- n.crash:
+		default:
+		}
+	}
+	close(n.process.exited)
+	n.process = nil
+}
+
+// signal sends sig and returns a channel that is closed once the node is down.
+func (n *Node) signal(sig syscall.Signal) <-chan struct{} {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	p := n.process
+	if p == nil {
+		down := make(chan struct{})
+		close(down)
+		return down
+	}
+	p.paused = sig == syscall.SIGSTOP
+	p.doomed = p.doomed || sig == syscall.SIGKILL || sig == syscall.SIGTERM
+	_ = p.Signal(sig) // It fails only if the process has just exited.
+	return p.exited
+}
+
+// Kill sends SIGKILL to all the nodes at once, and waits until they are gone.
+func Kill(nodes ...*Node) {
+	var exits []<-chan struct{}
+	for _, n := range nodes {
+		exits = append(exits, n.signal(syscall.SIGKILL))
+	}
+	for _, exited := range exits {
+		<-exited
+	}
+}
+
+// Kill sends SIGKILL and waits until the process is gone.
+func (n *Node) Kill() { Kill(n) }
+
+// Stop sends SIGTERM and waits for the exit. If ctx ends first, it kills the node.
+func (n *Node) Stop(ctx context.Context) error {
+	exited := n.signal(syscall.SIGTERM)
+	n.Resume()
+	select {
+	case <-exited:
+		return nil
+	case <-ctx.Done():
+		n.Kill()
+		return fmt.Errorf("node %d did not stop, and was killed: %w", n.Index, ctx.Err())
+	}
+}
+
+// Pause freezes the process.
+func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
+
+// Resume lets a frozen process go on.
+func (n *Node) Resume() { n.signal(syscall.SIGCONT) }
+
+// Running reports whether the node has a process, frozen or not.
+func (n *Node) Running() bool { return n.PID() != 0 }
+
+// Paused reports whether the node's process is frozen.
+func (n *Node) Paused() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.process != nil && n.process.paused
+}
+
+// PID returns the id of the node's process, or 0 while it is down.
+func (n *Node) PID() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process == nil {
+		return 0
+	}
+	return n.process.Pid
+}
+
+// Crash returns why the node is down, if it exited without being asked to.
+func (n *Node) Crash() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.crash
+}
+
+// LogTail returns the last few kilobytes of the node's output.
+func (n *Node) LogTail() string {
+	log, err := os.Open(n.Log)
+	if err != nil {
+		return err.Error()
+	}
+	defer log.Close()
+	_, _ = log.Seek(-4096, io.SeekEnd) // A shorter file is read from its start.
+	tail, _ := io.ReadAll(log)
+	return string(tail)
+}
