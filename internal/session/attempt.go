@@ -1,0 +1,75 @@
+package session
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+// How long work rests after a node turns it away. The rest grows by a step with
+// each try, and a new route cuts it short.
+const (
+	retryStep = 2 * time.Millisecond
+	retryMax  = 100 * time.Millisecond
+	busyStep  = 10 * time.Millisecond
+	busyMax   = 250 * time.Millisecond
+	// After this many tries, the session suspects that its routes are old.
+	triesBeforeWidening = 10
+)
+
+// An attempt is one request in flight. It is embedded in the work that sent it,
+// and used again for that work's next request.
+type attempt struct {
+	owner   interface{ onAnswer(*api.Response) }
+	link    *link // nil while nothing is in flight
+	id      uint64
+	epoch   uint64
+	sent    time.Duration
+	awaited bool // no answer has come yet
+}
+
+// send puts r in flight on l. sh is nil for a request that is about no shard.
+func (s *Session) send(a *attempt, l *link, sh *shard, r *api.Request) {
+	s.lastID++
+	r.Id = s.lastID
+	if sh != nil {
+		r.Shard, r.Epoch = sh.id, sh.epoch
+	}
+	a.link, a.id, a.epoch, a.sent, a.awaited = l, r.Id, r.Epoch, s.world.Now(), true
+	s.attempts[a.id] = a
+	s.asked(l, a.sent)
+	s.world.Send(l.id, r)
+}
+
+// settle stops counting the attempt among those that its link must answer.
+func (a *attempt) settle() {
+	if a.awaited {
+		a.awaited = false
+		a.link.awaited--
+	}
+}
+
+// release forgets the attempt, if one is in flight. Its answers will be ignored.
+func (s *Session) release(a *attempt) {
+	if a.link != nil {
+		a.settle()
+		delete(s.attempts, a.id)
+		a.link = nil
+	}
+}
+
+// retryable reports whether another attempt may succeed after this code.
+func retryable(code api.Code) bool {
+	return code == api.Code_MOVED || code == api.Code_RETRY || code == api.Code_BUSY || code == api.Code_INTERRUPTED
+}
+
+// backOff arms rest for work whose attempts have been turned away so many times.
+func (s *Session) backOff(rest *timer, code api.Code, tries int) {
+	step, limit := retryStep, retryMax
+	if code == api.Code_BUSY {
+		step, limit = busyStep, busyMax
+	} else if tries >= triesBeforeWidening {
+		s.widen()
+	}
+	s.timers.set(rest, s.world.Now()+s.jitter(min(step*time.Duration(tries), limit)))
+}

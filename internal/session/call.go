@@ -1,0 +1,183 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+// Renew renews a lease once. If it succeeds, the lease lasts at least its TTL from
+// the result's Sent.
+func (s *Session) Renew(r *api.Renew, deadline time.Duration, done func(Result)) Op {
+	return s.start(&call{shard: &s.shards[s.ShardOf(r.Service)], renew: r, done: done}, deadline)
+}
+
+// Lookup reads live keys of one shard, from any replica if l allows staleness.
+func (s *Session) Lookup(shard uint32, l *api.Lookup, deadline time.Duration, done func(Result)) Op {
+	return s.start(&call{shard: &s.shards[shard], choice: readChoice(l.MaxStalenessUs), lookup: l, done: done}, deadline)
+}
+
+// Scan reads one page of a shard, from any replica if sc allows staleness.
+func (s *Session) Scan(shard uint32, sc *api.Scan, deadline time.Duration, done func(Result)) Op {
+	return s.start(&call{shard: &s.shards[shard], choice: readChoice(sc.MaxStalenessUs), scan: sc, done: done}, deadline)
+}
+
+// Admin sends a to one node, which need not have joined a cluster yet. It fails
+// before the deadline if that node refuses connections.
+func (s *Session) Admin(addr string, a *api.Admin, deadline time.Duration, done func(Result)) Op {
+	return s.start(&call{node: s.node(addr), admin: a, done: done}, deadline)
+}
+
+func readChoice(maxStaleness uint64) choice {
+	if maxStaleness > 0 {
+		return anyReplica
+	}
+	return writerOnly
+}
+
+// A call is a request with one answer, which does no harm if it is repeated.
+type call struct {
+	attempt
+	slot
+	s *Session
+	// An admin call has a node. The others have a shard.
+	node   *node
+	shard  *shard
+	choice choice
+	turn   int
+
+	// One of these is set.
+	renew  *api.Renew
+	lookup *api.Lookup
+	scan   *api.Scan
+	admin  *api.Admin
+
+	tries     int
+	last      *api.Response // why it was last turned away
+	uncertain bool          // an attempt may have taken effect
+	rest      timer
+	deadline  timer
+	done      func(Result) // nil once it has ended
+}
+
+func (s *Session) start(c *call, deadline time.Duration) Op {
+	c.s, c.owner, c.deadline.fire = s, c, c.expire
+	if c.choice != writerOnly {
+		c.turn = s.world.Rand.IntN(1 << 16)
+	}
+	s.timers.set(&c.deadline, deadline)
+	c.roster().add(c)
+	c.resume()
+	return c
+}
+
+func (c *call) roster() *roster[task] {
+	if c.shard == nil {
+		return &c.s.admin
+	}
+	return &c.shard.tasks
+}
+
+func (c *call) resume() {
+	if c.link != nil || c.rest.armed {
+		return
+	}
+	var l *link
+	if c.shard != nil {
+		l = c.s.choose(c.shard, c.choice, c.turn+c.tries)
+	} else {
+		c.s.reach(c.node)
+		l = c.node.link
+	}
+	if l != nil {
+		c.s.send(&c.attempt, l, c.shard, &api.Request{Renew: c.renew, Lookup: c.lookup, Scan: c.scan, Admin: c.admin})
+	}
+}
+
+func (c *call) onAnswer(r *api.Response) {
+	c.s.release(&c.attempt)
+	switch {
+	case r.Code == api.Code_OK:
+		if c.shard != nil && c.scan == nil {
+			c.shard.known = max(c.shard.known, r.Next)
+		}
+		c.finish(r, nil)
+	case retryable(r.Code):
+		c.last, c.uncertain = r, c.uncertain || r.Code == api.Code_INTERRUPTED
+		c.tries++
+		if c.shard != nil && c.epoch < c.shard.epoch {
+			c.resume()
+			return
+		}
+		c.rest.fire = c.resume
+		c.s.backOff(&c.rest, r.Code, c.tries)
+	default:
+		c.uncertain = c.uncertain && !final(r.Code)
+		c.fail(r, answerError(r))
+	}
+}
+
+func (c *call) linkLost(l *link) {
+	if c.link == l {
+		c.takeBack()
+	}
+}
+
+func (c *call) redirect() {
+	if c.shard != nil && c.shard.misplaced(c.link, c.choice) {
+		c.takeBack()
+	}
+	c.s.timers.stop(&c.rest)
+	c.resume()
+}
+
+func (c *call) takeBack() {
+	c.uncertain = c.uncertain || c.link != nil
+	c.s.release(&c.attempt)
+}
+
+func (c *call) expire() { c.end(ErrTimeout) }
+
+// Cancel implements Op.
+func (c *call) Cancel(cause error) { c.end(cause) }
+
+func (c *call) end(cause error) {
+	if c.done == nil {
+		return
+	}
+	needs := c.node
+	if c.shard != nil {
+		needs = c.shard.writer()
+	}
+	c.takeBack()
+	c.fail(nil, giveUp(cause, needs, c.last))
+}
+
+func (c *call) fail(r *api.Response, err *Error) {
+	if c.renew != nil {
+		err.Outcome = outcome(c.uncertain)
+	}
+	c.finish(r, err)
+}
+
+func (c *call) finish(r *api.Response, err error) {
+	done, result := c.done, Result{Response: r, Sent: c.sent, Err: err}
+	if c.shard != nil {
+		result.Shard = c.shard.id
+	}
+	c.done = nil
+	c.s.timers.stop(&c.deadline)
+	c.s.timers.stop(&c.rest)
+	c.roster().remove(c)
+	done(result)
+}
+
+// failAdmin ends the admin calls that are waiting for n.
+func (s *Session) failAdmin(n *node, cause error) {
+	for _, t := range slices.Clone(s.admin.items) {
+		if t.(*call).node == n {
+			t.end(cause)
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/harborline/tideline/api"
+)
+
+// The outcomes of a write or renewal that failed. Package client documents these
+// and the causes below for users.
+var (
+	ErrRefused        = errors.New("refused")
+	ErrOutcomeUnknown = errors.New("outcome unknown")
+)
+
+// The causes of a failure.
+var (
+	ErrConflict = errors.New("the condition does not hold")
+	ErrNoLease  = errors.New("the lease has expired or was deregistered")
+	ErrReplaced = errors.New("a newer registration has taken the name")
+	ErrInvalid  = errors.New("invalid request")
+	ErrDenied   = errors.New("permission denied")
+	ErrFull     = errors.New("a node's disk is nearly full")
+	ErrTrimmed  = errors.New("retention has removed these records")
+	ErrLost     = errors.New("every copy of these records is gone")
+	ErrClosed   = errors.New("closed")
+	ErrTimeout  = context.DeadlineExceeded
+
+	errForgotten = errors.New("the shard no longer remembers whether an earlier attempt took effect")
+)
+
+var causes = map[api.Code]error{
+	api.Code_FORGOTTEN: errForgotten,
+	api.Code_CONFLICT:  ErrConflict,
+	api.Code_NO_LEASE:  ErrNoLease,
+	api.Code_REPLACED:  ErrReplaced,
+	api.Code_INVALID:   ErrInvalid,
+	api.Code_DENIED:    ErrDenied,
+	api.Code_FULL:      ErrFull,
+	api.Code_TRIMMED:   ErrTrimmed,
+	api.Code_LOST:      ErrLost,
+}
+
+// An Error is why work failed. It matches both its outcome and its cause.
+type Error struct {
+	// Outcome is ErrRefused or ErrOutcomeUnknown, or nil for work that changes nothing.
+	Outcome error
+	Cause   error
+	// Detail is for people, and may be empty.
+	Detail string
+}
+
+func (e *Error) Error() string {
+	text := e.Cause.Error()
+	if e.Outcome != nil {
+		text = e.Outcome.Error() + ": " + text
+	}
+	if e.Detail != "" {
+		text += ": " + e.Detail
+	}
+	return text
+}
+
+// Is matches the outcome. The cause is matched through Unwrap.
+func (e *Error) Is(target error) bool { return target == e.Outcome }
+
+// Unwrap returns the cause.
+func (e *Error) Unwrap() error { return e.Cause }
+
+// answerError turns an answer other than OK into an error with no outcome.
+func answerError(r *api.Response) *Error {
+	cause := causes[r.Code]
+	if cause == nil {
+		cause = fmt.Errorf("the node answered %v", r.Code)
+	}
+	return &Error{Cause: cause, Detail: r.Message}
+}
+
+// outcome judges failed work. It is uncertain if an attempt may have taken effect.
+func outcome(uncertain bool) error {
+	if uncertain {
+		return ErrOutcomeUnknown
+	}
+	return ErrRefused
+}
+
+// final reports whether code proves that no attempt ever takes effect.
+func final(code api.Code) bool {
+	return code == api.Code_CONFLICT || code == api.Code_NO_LEASE || code == api.Code_REPLACED
+}
+
+// giveUp makes the error for work that was ended from outside, saying what it was
+// waiting for: n is the node that it needs, and last the last answer that it got.
+func giveUp(cause error, n *node, last *api.Response) *Error {
+	e := &Error{Cause: cause}
+	switch {
+	case cause != ErrTimeout:
+	case n == nil:
+		e.Detail = "the shard has no writer"
+	case n.link == nil || n.link.suspect():
+		e.Detail = n.addr + " can't be reached"
+	case last != nil:
+		e.Detail = fmt.Sprintf("the last answer was %v %q", last.Code, last.Message)
+	default:
+		e.Detail = "no answer from " + n.addr
+	}
+	return e
+}

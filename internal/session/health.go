@@ -1,0 +1,185 @@
+package session
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+// A link that owes an answer and stays silent goes through these stages. Any
+// response takes it back to the first.
+type stage uint8
+
+const (
+	trusted stage = iota
+	// pinged: work that any replica can do moves off it, and more nodes are dialled.
+	pinged
+	// rivalled: if work waits on it, another way to its node is on trial.
+	rivalled
+)
+
+const (
+	pingAfter  = 500 * time.Millisecond
+	rivalAfter = 500 * time.Millisecond  // counted from the ping
+	dropAfter  = 1500 * time.Millisecond // counted from the rival
+
+	// A link is also probed when no request sent in this long has been answered.
+	// That finds a dead link before work needs it, and keeps proven fresh.
+	probeIdle       = 3 * time.Second
+	probeSubscribed = time.Second
+	probeUnjoined   = 100 * time.Millisecond
+
+	// directAfter is how often a tunnel's node is tried directly again.
+	directAfter = 5 * time.Second
+
+	// A check that runs this late shows that we were paused or starved ourselves,
+	// and the answer may be waiting unread. It is put off, but only so many times.
+	lateCheck  = 100 * time.Millisecond
+	maxExcuses = 4
+)
+
+var errSilent = errors.New("no answer")
+
+// health is the evidence about a link. Requests and responses only update these
+// fields; one timer, which is rarely moved, draws the conclusions.
+type health struct {
+	check   timer
+	probe   attempt // the Hello or ping in flight
+	stage   stage
+	excuses int
+
+	awaited       int // attempts in flight that have had no answer
+	subscriptions int
+	// owed is set from a request until the next response. Unlike awaited it outlives
+	// an attempt that was taken back, whose bytes are still stuck in the connection.
+	owed bool
+	// quiet is when the silence began, if the link is waiting.
+	quiet time.Duration
+	// proven is when the latest request that has been answered was sent. A session
+	// is ordered, so whatever arrives from now on left the node after that.
+	proven   time.Duration
+	directAt time.Duration
+}
+
+func (h *health) suspect() bool { return h.stage != trusted }
+func (h *health) waiting() bool { return h.owed || h.awaited > 0 }
+
+// asked notes that a request which needs an answer is being sent.
+func (s *Session) asked(l *link, now time.Duration) {
+	if !l.waiting() {
+		l.quiet = now
+		if l.check.armed && l.check.at > now+pingAfter {
+			s.timers.set(&l.check, now+pingAfter)
+		}
+	}
+	l.owed = true
+	l.awaited++
+}
+
+// heard notes that a response has arrived.
+func (s *Session) heard(l *link) {
+	l.quiet, l.owed, l.excuses = s.world.Now(), false, 0
+	if l.suspect() {
+		l.trust()
+	}
+}
+
+// trust ends a false alarm.
+func (l *link) trust() {
+	l.stage = trusted
+	l.s.hangUp(l.node.trial)
+	l.s.timers.set(&l.check, l.quiet+pingAfter)
+	l.s.resumeAll()
+}
+
+func (l *link) startChecks() {
+	now := l.s.world.Now()
+	l.directAt = now + directAfter
+	l.s.timers.set(&l.check, now+min(l.probeInterval(), pingAfter))
+}
+
+func (l *link) probeInterval() time.Duration {
+	switch {
+	case !l.joined:
+		return probeUnjoined
+	case l.subscriptions > 0:
+		return probeSubscribed
+	default:
+		return probeIdle
+	}
+}
+
+func (l *link) sendProbe() {
+	if l.probe.link != nil {
+		return
+	}
+	r := &api.Request{Ping: true}
+	if !l.joined {
+		r = &api.Request{Hello: &api.Hello{Version: api.Version, Cluster: l.s.cluster}}
+	}
+	l.s.send(&l.probe, l, nil, r)
+}
+
+// checkHealth runs when the link's timer fires.
+func (l *link) checkHealth() {
+	s, n, now := l.s, l.node, l.s.world.Now()
+	if l.waiting() && now > l.check.at+lateCheck && l.excuses < maxExcuses {
+		l.excuses++
+		s.timers.set(&l.check, now+pingAfter/2)
+		return
+	}
+	if n.link == l && s.world.LastByte != nil {
+		if last := s.world.LastByte(l.id); last > l.quiet {
+			l.quiet = last
+			if l.suspect() {
+				l.trust()
+				return
+			}
+		}
+	}
+	switch {
+	case n.trial == l || l.stage == rivalled:
+		n.tunnel = !l.tunnel
+		s.fail(l, errSilent)
+	case l.stage == pinged:
+		l.stage = rivalled
+		s.timers.set(&l.check, now+dropAfter)
+		if l.awaited > 1 || l.subscriptions > 0 { // One is the ping.
+			s.dial(n, !l.tunnel)
+		}
+	case l.waiting() && now >= l.quiet+pingAfter:
+		l.stage = pinged
+		l.sendProbe()
+		s.timers.set(&l.check, now+rivalAfter)
+		s.eachTask(task.redirect)
+		s.keepSpares()
+		s.widen()
+	default:
+		l.maintain(now)
+	}
+}
+
+// maintain looks after a link that nothing speaks against.
+func (l *link) maintain(now time.Duration) {
+	s, n := l.s, l.node
+	unused := l.awaited == 0 && l.subscriptions == 0
+	if unused && s.healthyLinks() >= minLinks && !slices.Contains(s.members, n) {
+		s.hangUp(l) // It was a seed under another name, or has left the cluster.
+		return
+	}
+	if l.tunnel && now >= l.directAt {
+		l.directAt = now + directAfter
+		s.dial(n, false)
+	}
+	next := l.proven + l.probeInterval()
+	if now >= next {
+		l.sendProbe()
+		next = now + l.probeInterval()
+	}
+	if l.waiting() {
+		next = min(next, l.quiet+pingAfter)
+	}
+	s.timers.set(&l.check, next)
+}

@@ -1,0 +1,142 @@
+package session
+
+import (
+	"errors"
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+// clockSlack takes one part in this many off a lease's TTL, since the writer's
+// clock may run faster than ours.
+const clockSlack = 100
+
+// minRenewalWait is the least time that a renewal gets before a new one replaces it.
+const minRenewalWait = time.Second
+
+// LeaseState is what a holder can know about its lease.
+type LeaseState uint8
+
+const (
+	// Held means that the lease can't have expired.
+	Held LeaseState = iota
+	// AtRisk means that a TTL has passed since the last acknowledged renewal was
+	// sent, so the lease may be lost. It may as well be that the cluster was
+	// stopped and expired nothing, so renewing goes on, and it can become Held again.
+	AtRisk
+	// Ended is final: the lease is gone, or is no longer being renewed.
+	Ended
+)
+
+func (s LeaseState) String() string { return [...]string{"held", "at risk", "ended"}[s] }
+
+// LeaseConfig describes a registration that has been acknowledged.
+type LeaseConfig struct {
+	Renew *api.Renew
+	TTL   time.Duration
+	// Interval is the time between renewals, or 0 for a third of the TTL.
+	Interval time.Duration
+	// Sent is when the registration was sent. It counts as the first renewal.
+	Sent time.Duration
+}
+
+// LeaseStatus is a lease's state, with times on the scale of World.Now.
+type LeaseStatus struct {
+	State LeaseState
+	// Renewed is when the last acknowledged renewal was sent. The time of its
+	// acknowledgement would be unsafe, as that can be delayed without limit.
+	Renewed time.Duration
+	// Until is when the lease becomes AtRisk, unless it is renewed.
+	Until time.Duration
+	// Err is why it Ended: ErrNoLease, ErrReplaced or ErrClosed.
+	Err error
+}
+
+// A Lease renews one registration.
+type Lease struct {
+	slot
+	s       *Session
+	config  LeaseConfig
+	status  LeaseStatus
+	notify  func(LeaseStatus)
+	renewed func(Result) // onResult, bound once
+	renewal Op           // nil between renewals
+	due     timer
+	risk    timer
+}
+
+// Keep renews a lease until it is gone or stopped. notify is called for each
+// acknowledged renewal and each change of state.
+func (s *Session) Keep(config LeaseConfig, notify func(LeaseStatus)) *Lease {
+	if config.Interval <= 0 {
+		config.Interval = config.TTL / 3
+	}
+	l := &Lease{s: s, config: config, notify: notify}
+	l.renewed, l.due.fire, l.risk.fire = l.onResult, l.renew, l.atRisk
+	s.leases.add(l)
+	l.extend(config.Sent)
+	// Holders that registered together should not renew together for ever after.
+	s.timers.set(&l.due, config.Sent+s.jitter(config.Interval))
+	return l
+}
+
+// Status returns what was last notified, or the state that the lease began with.
+func (l *Lease) Status() LeaseStatus { return l.status }
+
+// Stop ends the renewing, with ErrClosed. It does not deregister.
+func (l *Lease) Stop() { l.end(ErrClosed) }
+
+// extend takes note of an acknowledged renewal. One that was answered more than a
+// TTL after it was sent proves nothing about the present.
+func (l *Lease) extend(sent time.Duration) {
+	l.status = LeaseStatus{State: AtRisk, Renewed: sent, Until: sent + l.config.TTL - l.config.TTL/clockSlack}
+	if l.s.world.Now() < l.status.Until {
+		l.status.State = Held
+		l.s.timers.set(&l.risk, l.status.Until)
+	} else {
+		l.s.timers.stop(&l.risk)
+	}
+}
+
+func (l *Lease) renew() {
+	deadline := l.s.world.Now() + max(l.config.Interval, minRenewalWait)
+	l.renewal = l.s.Renew(l.config.Renew, deadline, l.renewed)
+}
+
+func (l *Lease) onResult(r Result) {
+	l.renewal = nil
+	switch {
+	case l.status.State == Ended:
+	case r.Err == nil:
+		l.extend(r.Sent)
+		l.s.timers.set(&l.due, r.Sent+l.config.Interval)
+		l.notify(l.status)
+	case errors.Is(r.Err, ErrNoLease):
+		l.end(ErrNoLease)
+	case errors.Is(r.Err, ErrReplaced):
+		l.end(ErrReplaced)
+	case errors.Is(r.Err, ErrTimeout):
+		l.renew()
+	default:
+		l.s.timers.set(&l.due, l.s.world.Now()+l.s.jitter(l.config.Interval))
+	}
+}
+
+func (l *Lease) atRisk() {
+	l.status.State = AtRisk
+	l.notify(l.status)
+}
+
+func (l *Lease) end(cause error) {
+	if l.status.State == Ended {
+		return
+	}
+	l.status.State, l.status.Err = Ended, cause
+	l.s.timers.stop(&l.due)
+	l.s.timers.stop(&l.risk)
+	l.s.leases.remove(l)
+	if l.renewal != nil {
+		l.renewal.Cancel(ErrClosed)
+	}
+	l.notify(l.status)
+}

@@ -1,0 +1,269 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+const (
+	// A dial that has not been answered is given up after dialTimeout, which grows
+	// with each failure in case the network or the client is only slow.
+	dialTimeout    = time.Second
+	dialTimeoutMax = 3 * time.Second
+	// The rest between dials of one node doubles from redialMin.
+	redialMin = 20 * time.Millisecond
+	redialMax = 500 * time.Millisecond
+	// A refused connection almost always means a dead process, which a tunnel won't
+	// reach either. Every client trying one would only burden the nodes that are
+	// taking over, so that waits until the refusals have outlasted a failover.
+	refusalsBeforeTunnel = 6
+	// minLinks is how many nodes the session stays in touch with, so that when one
+	// goes silent another pushes the new routes.
+	minLinks      = 2
+	widenInterval = 500 * time.Millisecond
+)
+
+// A node is an address, and the session's ways to it. A new connection is a trial
+// until it is answered, and only then replaces the link in use.
+type node struct {
+	addr     string
+	link     *link
+	trial    *link
+	failures int   // since a trial last succeeded
+	tunnel   bool  // the next trial goes through another node
+	rest     timer // armed while it must not be dialled
+}
+
+// A link is one connection, and one session of the protocol.
+type link struct {
+	s      *Session
+	id     LinkID
+	node   *node
+	tunnel bool
+	spare  bool // dialled to hear routes, not because work needed it
+	joined bool // its node has answered Hello as a member of our cluster
+	health
+}
+
+func (l *link) healthy() bool { return l != nil && l.joined && !l.suspect() }
+
+// Trouble says why the session is not connected, as far as it knows.
+func (s *Session) Trouble() error { return s.trouble }
+
+// Broken reports that a link's connection has ended, or could not be made.
+func (s *Session) Broken(id LinkID, err error) {
+	l := s.links[id]
+	if l == nil {
+		return
+	}
+	n := l.node
+	n.tunnel = !l.tunnel && n.failures >= refusalsBeforeTunnel
+	s.fail(l, err)
+	if n.link == nil && n.failures > 1 {
+		s.failAdmin(n, err)
+	}
+}
+
+func (s *Session) node(addr string) *node {
+	if i := slices.IndexFunc(s.nodes, func(n *node) bool { return n.addr == addr }); i >= 0 {
+		return s.nodes[i]
+	}
+	n := &node{addr: addr, rest: timer{fire: s.resumeAll}}
+	s.nodes = append(s.nodes, n)
+	return n
+}
+
+// reach returns n's link if it can carry work. Otherwise it sees that n is being
+// dialled, and resumeAll runs when that has succeeded or may be tried again.
+func (s *Session) reach(n *node) *link {
+	switch {
+	case n == nil:
+	case n.link == nil:
+		s.dial(n, n.tunnel)
+	case n.link.joined:
+		return n.link
+	}
+	return nil
+}
+
+// dial starts a trial and returns it, unless n has one or is resting.
+func (s *Session) dial(n *node, tunnel bool) *link {
+	if s.closed || n.trial != nil || n.rest.armed {
+		return nil
+	}
+	var via string
+	if tunnel {
+		via = s.relayFor(n)
+	}
+	s.lastLink++
+	l := &link{s: s, id: s.lastLink, node: n, tunnel: via != ""}
+	l.probe.owner, l.check.fire = l, l.checkHealth
+	n.trial, s.links[l.id] = l, l
+	s.world.Dial(l.id, n.addr, via)
+	l.sendProbe()
+	patience := min(dialTimeout+time.Duration(n.failures)*dialTimeout/2, dialTimeoutMax)
+	s.timers.set(&l.check, s.world.Now()+patience)
+	return l
+}
+
+// relayFor returns the address of a node that could relay to n, or "".
+func (s *Session) relayFor(n *node) string {
+	start := s.world.Rand.IntN(len(s.nodes))
+	for i := range s.nodes {
+		via := s.nodes[(start+i)%len(s.nodes)]
+		if via != n && via.link.healthy() && !via.link.tunnel {
+			return via.addr
+		}
+	}
+	return ""
+}
+
+// onAnswer takes the answer to the link's own Hello or ping.
+func (l *link) onAnswer(r *api.Response) {
+	s := l.s
+	s.release(&l.probe)
+	switch {
+	case l.joined:
+	case r.Code == api.Code_OK:
+		if err := s.checkRoutes(r.Routes); err != nil {
+			s.fail(l, err)
+			return
+		}
+		wasCutOff := s.healthyLinks() == 0
+		l.joined = true
+		s.promote(l)
+		if wasCutOff {
+			for _, n := range s.nodes {
+				s.revive(n)
+			}
+		}
+		s.mergeRoutes(r.Routes)
+		s.resumeAll()
+	case retryable(r.Code):
+		// Keep the link: its node can still tell an operator what it waits for.
+		s.trouble = fmt.Errorf("%s is not ready: %s", l.node.addr, r.Message)
+		s.promote(l)
+		s.resumeAll()
+	default:
+		s.fail(l, answerError(r))
+		s.failAdmin(l.node, answerError(r))
+	}
+}
+
+// promote makes l its node's link, in place of any other.
+func (s *Session) promote(l *link) {
+	if n := l.node; n.trial == l {
+		s.hangUp(n.link)
+		n.link, n.trial, n.failures, n.tunnel = l, nil, 0, false
+		s.timers.stop(&n.rest)
+	}
+	l.startChecks()
+}
+
+// revive is for a node that is likely to have come back. Its past failures say
+// nothing now, and a connection that sat through the outage may be many seconds
+// into TCP's back-off, so a fresh one is quicker.
+func (s *Session) revive(n *node) {
+	if n.link.healthy() {
+		return
+	}
+	if n.failures > 0 {
+		s.hangUp(n.trial)
+		n.failures, n.tunnel = 0, false
+		if n.rest.armed {
+			s.timers.set(&n.rest, s.world.Now()) // Work may be waiting for it to fire.
+		}
+	}
+	if n.link != nil && n.link.suspect() {
+		s.dial(n, false)
+	}
+}
+
+// fail closes l, and rests its node before work may dial it again.
+func (s *Session) fail(l *link, err error) {
+	n := l.node
+	s.trouble = fmt.Errorf("%s: %w", n.addr, err)
+	s.hangUp(l)
+	s.timers.set(&n.rest, s.world.Now()+s.jitter(min(redialMin<<min(n.failures, 8), redialMax)))
+	n.failures++
+	s.resumeAll()
+}
+
+// hangUp closes l, if there is one, and takes back the attempts that it carried.
+func (s *Session) hangUp(l *link) {
+	if l == nil {
+		return
+	}
+	delete(s.links, l.id)
+	s.release(&l.probe)
+	s.timers.stop(&l.check)
+	s.world.Close(l.id)
+	if l.node.trial == l {
+		l.node.trial = nil
+		return
+	}
+	l.node.link = nil
+	for i := range s.shards {
+		s.shards[i].writes.linkLost(l)
+	}
+	s.eachTask(func(t task) { t.linkLost(l) })
+}
+
+// healthyLinks counts the members that the session is in touch with.
+func (s *Session) healthyLinks() (count int) {
+	for _, n := range s.members {
+		if n.link.healthy() {
+			count++
+		}
+	}
+	return count
+}
+
+// keepSpares dials more nodes while fewer than minLinks are in touch. It dials one
+// more than it needs, so that a dead address doesn't hold it up.
+func (s *Session) keepSpares() {
+	links := s.healthyLinks()
+	if links >= minLinks {
+		return
+	}
+	for _, n := range s.nodes {
+		if n.trial != nil && n.trial.spare {
+			links++
+		}
+	}
+	for links <= minLinks && s.dialAnother(s.members) {
+		links++
+	}
+	// The seeds are the way back if every member that we know of has gone.
+	for links <= minLinks && s.healthyLinks() == 0 && s.dialAnother(s.seeds) {
+		links++
+	}
+}
+
+// widen dials one more member. It is for when work is stuck although links are
+// healthy: the nodes that we hear from may be the ones that are cut off.
+func (s *Session) widen() {
+	if now := s.world.Now(); now >= s.widened+widenInterval {
+		s.widened = now
+		s.dialAnother(s.members)
+	}
+}
+
+// dialAnother dials the next of nodes that has no link, and reports if there was one.
+func (s *Session) dialAnother(nodes []*node) bool {
+	for range nodes {
+		s.turn++
+		n := nodes[s.turn%len(nodes)]
+		if n.link != nil {
+			continue
+		}
+		if l := s.dial(n, n.tunnel); l != nil {
+			l.spare = true
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,185 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harborline/tideline/api"
+)
+
+// MaxShards bounds what a node's routes can make the session allocate.
+const MaxShards = 1 << 16
+
+// A shard is the route to one shard, and the work that waits on it.
+type shard struct {
+	id       uint32
+	epoch    uint64
+	version  uint64  // of the routes that last changed it
+	replicas []*node // the writer first; empty while there is none
+	known    uint64  // the highest committed offset heard of; see api.Write.Known
+	writes   writeQueue
+	tasks    roster[task]
+}
+
+func (sh *shard) writer() *node {
+	if len(sh.replicas) == 0 {
+		return nil
+	}
+	return sh.replicas[0]
+}
+
+// Shards returns the number of shards, or 0 until a node has said.
+func (s *Session) Shards() int { return len(s.shards) }
+
+// ShardOf returns the shard of a stream, service or saved cursor.
+func (s *Session) ShardOf(name string) uint32 { return api.ShardOf(name, len(s.shards)) }
+
+// Cluster returns the cluster's id.
+func (s *Session) Cluster() uint64 { return s.cluster }
+
+// MaxEventBytes returns the cluster's limit on one event.
+func (s *Session) MaxEventBytes() int { return s.maxEventBytes }
+
+// Nodes returns the addresses of the members, or the seeds until those are known.
+func (s *Session) Nodes() []string {
+	if len(s.members) == 0 {
+		return addresses(s.seeds)
+	}
+	return addresses(s.members)
+}
+
+// Route returns a shard's epoch and replicas, the writer first.
+func (s *Session) Route(shard uint32) (epoch uint64, replicas []string) {
+	sh := &s.shards[shard]
+	return sh.epoch, addresses(sh.replicas)
+}
+
+func addresses(nodes []*node) []string {
+	addrs := make([]string, len(nodes))
+	for i, n := range nodes {
+		addrs[i] = n.addr
+	}
+	return addrs
+}
+
+var errBadRoutes = errors.New("malformed routes")
+
+// checkRoutes validates routes, so that mergeRoutes can trust their numbers.
+func (s *Session) checkRoutes(r *api.Routes) error {
+	switch {
+	case r == nil || r.ShardCount == 0 || r.ShardCount > MaxShards:
+		return errBadRoutes
+	case s.cluster != 0 && r.Cluster != s.cluster:
+		return fmt.Errorf("it belongs to cluster %016x, not %016x", r.Cluster, s.cluster)
+	case s.shards != nil && int(r.ShardCount) != len(s.shards):
+		return errBadRoutes
+	}
+	unlisted := func(i uint32) bool { return int(i) >= len(r.Nodes) }
+	for _, route := range r.Shards {
+		if route.Shard >= r.ShardCount || slices.ContainsFunc(route.Replicas, unlisted) {
+			return errBadRoutes
+		}
+	}
+	return nil
+}
+
+// mergeRoutes keeps whatever is newer in r, and moves work to where it now belongs.
+func (s *Session) mergeRoutes(r *api.Routes) {
+	if s.shards == nil {
+		s.cluster, s.maxEventBytes = r.Cluster, int(r.MaxEventBytes)
+		s.shards = make([]shard, r.ShardCount)
+		for i := range s.shards {
+			s.shards[i].id = uint32(i)
+			s.shards[i].writes.init(s, &s.shards[i])
+		}
+	}
+	nodes := make([]*node, len(r.Nodes))
+	for i, addr := range r.Nodes {
+		nodes[i] = s.node(addr)
+	}
+	if len(nodes) > 0 && (s.members == nil || r.Version > s.version) {
+		s.members, s.version = nodes, r.Version
+	}
+	for _, route := range r.Shards {
+		sh := &s.shards[route.Shard]
+		if route.Epoch < sh.epoch || (route.Epoch == sh.epoch && r.Version <= sh.version) {
+			continue
+		}
+		replicas := make([]*node, len(route.Replicas))
+		for i, index := range route.Replicas {
+			replicas[i] = nodes[index]
+		}
+		sh.version = r.Version
+		if route.Epoch != sh.epoch || !slices.Equal(replicas, sh.replicas) {
+			s.reroute(sh, route.Epoch, replicas)
+		}
+	}
+	s.keepSpares()
+}
+
+// reroute is the client's half of a failover. Everything that waits on the shard
+// goes to the new writer now, with no timeout and no back-off.
+func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node) {
+	before := sh.writer()
+	sh.epoch, sh.replicas = epoch, replicas
+	writer := sh.writer()
+	if writer == nil {
+		return
+	}
+	if before != nil && writer != before {
+		s.revive(writer)
+	}
+	sh.writes.redirect()
+	for _, t := range sh.tasks.items {
+		t.redirect()
+	}
+}
+
+// A choice says which of a shard's replicas some work may use.
+type choice uint8
+
+const (
+	writerOnly choice = iota
+	anyReplica
+	// preferFollower uses the writer only while no other replica can be reached.
+	preferFollower
+)
+
+// choose returns a link to a replica that suits c, or nil if the work must wait
+// for one. Different turns prefer different replicas.
+func (s *Session) choose(sh *shard, c choice, turn int) *link {
+	if len(sh.replicas) == 0 {
+		return nil
+	}
+	var candidates []*node
+	switch c {
+	case anyReplica:
+		candidates = sh.replicas
+	case preferFollower:
+		candidates = sh.replicas[1:]
+	}
+	for i := range candidates {
+		n := candidates[(turn+i)%len(candidates)]
+		l := s.reach(n)
+		if l.healthy() {
+			return l
+		}
+		if c == preferFollower && n.link == nil && n.failures == 0 {
+			return nil // It is being dialled for the first time.
+		}
+	}
+	return s.reach(sh.writer())
+}
+
+// misplaced reports whether an attempt in flight on l should go elsewhere.
+func (sh *shard) misplaced(l *link, c choice) bool {
+	switch {
+	case l == nil || len(sh.replicas) == 0:
+		return false
+	case c == writerOnly:
+		return l.node != sh.writer()
+	default:
+		return !slices.Contains(sh.replicas, l.node) || (l.suspect() && len(sh.replicas) > 1)
+	}
+}

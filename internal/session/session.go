@@ -1,0 +1,175 @@
+// Package session makes every decision of a Tideline client: which node to ask,
+// when to ask again, what a failure means, when to renew a lease, where to resume
+// a watch and when to give up on a connection.
+//
+// A Session is a state machine with no goroutines, sockets or clocks. Responses,
+// broken connections and ticks go in; dials, requests and callbacks come out
+// through its World. Package client drives it with real connections, and the
+// simulator drives the same code with hostile ones.
+//
+// Four kinds of work wait on a shard: writes (write.go), which keep their order;
+// calls (call.go), which have one answer and can simply be repeated; leases
+// (lease.go), which are a series of calls; and subscriptions (subscription.go).
+// Each has at most one attempt in flight, on one link. Work never waits for a
+// timeout to learn that its attempt is dead: a new route (routes.go) or a lost
+// link (links.go, health.go) takes the attempt back, and the work sends another.
+//
+// A Session is not safe for concurrent use. Callbacks run inside Receive, Broken,
+// Tick, Close and the methods that cancel work, never inside the method that
+// starts the work, and they may call back into the session.
+package session
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+// LinkID names one connection to a node. IDs are never reused.
+type LinkID uint64
+
+// World is what a session needs from its driver. None of these functions may
+// block or call back into the session.
+type World struct {
+	// Now reads a monotonic clock.
+	Now  func() time.Duration
+	Rand *rand.Rand
+	// Dial starts to connect to addr, through the node via unless that is empty.
+	// Requests follow at once, and wait until the connection is made.
+	Dial func(id LinkID, addr, via string)
+	// Send sends an immutable request. Requests keep their order, except that
+	// others may overtake writes.
+	Send func(id LinkID, r *api.Request)
+	// Close is called once for each Dial. Later inputs for the link are ignored.
+	Close func(id LinkID)
+	// LastByte, if set, says when the link last received any bytes, so that a
+	// large response on a slow link is not taken for silence.
+	LastByte func(id LinkID) time.Duration
+}
+
+// Config says which cluster to talk to.
+type Config struct {
+	// Seeds are addresses of nodes. The rest are learned from them.
+	Seeds []string
+	// Cluster is the id of the cluster to expect, or 0 for the first one met.
+	Cluster uint64
+}
+
+// A Result is how a write or a call ended.
+type Result struct {
+	Shard uint32
+	// Response is the answer that ended it, or nil if none did.
+	Response *api.Response
+	// Sent is when the answered attempt was sent. For a write it is the first
+	// attempt, since any of them may be the one that took effect.
+	Sent time.Duration
+	// Err is nil or an *Error.
+	Err error
+}
+
+// An Op is a write or a call in progress.
+type Op interface {
+	// Cancel ends the operation with an error, unless it has already ended.
+	Cancel(cause error)
+}
+
+// A Session is one client's dealings with a cluster. All work but Admin needs
+// the number of shards, so it must not be started until Shards is positive.
+type Session struct {
+	world    World
+	producer uint64
+	timers   timers
+	closed   bool
+
+	cluster       uint64
+	version       uint64 // of the list of members
+	maxEventBytes int
+	shards        []shard
+
+	seeds   []*node
+	members []*node
+	nodes   []*node // every node ever named, in a fixed order
+	turn    int     // where the search for another node to dial goes on
+	widened time.Duration
+	trouble error // why the last link failed
+
+	// These maps are only looked up, never walked: their order is not repeatable.
+	links    map[LinkID]*link
+	attempts map[uint64]*attempt
+	lastLink LinkID
+	lastID   uint64
+
+	admin  roster[task]
+	leases roster[*Lease]
+	sweep  timer // armed while there are subscriptions
+}
+
+// New returns a session, which starts to dial the seeds.
+func New(config Config, world World) *Session {
+	s := &Session{
+		world:    world,
+		producer: world.Rand.Uint64() | 1,
+		cluster:  config.Cluster,
+		turn:     world.Rand.IntN(1 << 16),
+		links:    make(map[LinkID]*link),
+		attempts: make(map[uint64]*attempt),
+	}
+	s.sweep.fire = s.sweepSubscriptions
+	for _, addr := range config.Seeds {
+		s.seeds = append(s.seeds, s.node(addr))
+	}
+	s.keepSpares()
+	return s
+}
+
+// Receive takes a response that arrived on a link. It does not modify it.
+func (s *Session) Receive(id LinkID, r *api.Response) {
+	l := s.links[id]
+	if l == nil {
+		return
+	}
+	s.heard(l)
+	a := s.attempts[r.Id]
+	switch {
+	case a != nil && a.link == l:
+		a.settle()
+		l.proven = max(l.proven, a.sent)
+		a.owner.onAnswer(r)
+	case r.Id == 0 && r.Routes != nil:
+		if err := s.checkRoutes(r.Routes); err != nil {
+			s.fail(l, err)
+			return
+		}
+		s.mergeRoutes(r.Routes)
+	}
+}
+
+// Close ends all work with ErrClosed and closes every link. No work may be
+// started afterwards, nor by the callbacks that it runs.
+func (s *Session) Close() {
+	s.closed = true
+	for _, l := range slices.Clone(s.leases.items) {
+		l.Stop()
+	}
+	for i := range s.shards {
+		for q := &s.shards[i].writes; q.head != nil; {
+			q.head.Cancel(ErrClosed)
+		}
+	}
+	for _, t := range s.allTasks() {
+		t.end(ErrClosed)
+	}
+	for _, n := range s.nodes {
+		s.hangUp(n.trial)
+		s.hangUp(n.link)
+		s.timers.stop(&n.rest)
+	}
+	s.timers.stop(&s.sweep)
+}
+
+// jitter returns a random duration from d/2 up to d.
+func (s *Session) jitter(d time.Duration) time.Duration {
+	return d - time.Duration(s.world.Rand.Int64N(int64(d/2)+1))
+}

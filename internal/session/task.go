@@ -1,0 +1,64 @@
+package session
+
+// A task is work whose order doesn't matter: a call or a subscription. Only end
+// runs callbacks, so the others are safe to call while walking a roster.
+type task interface {
+	placed
+	// resume sends an attempt, if none is in flight and nothing is in the way.
+	resume()
+	// linkLost takes back an attempt that was in flight on l.
+	linkLost(l *link)
+	// redirect takes back an attempt that is at the wrong node, and resumes at once.
+	redirect()
+	end(cause error)
+}
+
+// eachTask visits every task. visit must not start or end any.
+func (s *Session) eachTask(visit func(task)) {
+	for i := range s.shards {
+		for _, t := range s.shards[i].tasks.items {
+			visit(t)
+		}
+	}
+	for _, t := range s.admin.items {
+		visit(t)
+	}
+}
+
+func (s *Session) allTasks() (all []task) {
+	s.eachTask(func(t task) { all = append(all, t) })
+	return all
+}
+
+// resumeAll lets all work that was waiting for a link try again. That is also
+// how links get dialled: a node that no work asks for is left alone.
+func (s *Session) resumeAll() {
+	for i := range s.shards {
+		s.shards[i].writes.pump()
+	}
+	s.eachTask(task.resume)
+	s.keepSpares()
+}
+
+// A roster is a set with constant-time changes and, unlike a map, a repeatable order.
+type roster[T placed] struct{ items []T }
+
+type placed interface{ place() *slot }
+
+// A slot is embedded in each member of a roster, and holds its index.
+type slot struct{ index int }
+
+func (s *slot) place() *slot { return s }
+
+func (r *roster[T]) add(item T) {
+	item.place().index = len(r.items)
+	r.items = append(r.items, item)
+}
+
+func (r *roster[T]) remove(item T) {
+	i, last := item.place().index, len(r.items)-1
+	r.items[i] = r.items[last]
+	r.items[i].place().index = i
+	clear(r.items[last:])
+	r.items = r.items[:last]
+}

@@ -1,0 +1,228 @@
+package session
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+// windowAfterStall is how many writes a shard has in flight after it was turned
+// away. Each acknowledgement adds one, so the window doubles every round trip, and
+// a writer that is busy is not sent the whole backlog on every try.
+const windowAfterStall = 16
+
+// Write sends w, which must have its name and operation set, to the name's shard,
+// and sends it again until it has a final answer or the deadline passes. The
+// session owns w from here on.
+//
+// Writes to one shard that succeed are numbered in the order of the calls. The
+// queue has no bound of its own: the driver must limit what it submits.
+func (s *Session) Write(w *api.Write, deadline time.Duration, done func(Result)) Op {
+	q := &s.shards[s.ShardOf(w.Name)].writes
+	q.sequence++
+	w.Producer, w.Sequence = s.producer, q.sequence
+	op := &write{queue: q, body: w, done: done}
+	op.owner, op.deadline.fire = op, op.expire
+	s.timers.set(&op.deadline, deadline)
+	q.push(op)
+	q.pump()
+	return op
+}
+
+type write struct {
+	attempt
+	queue      *writeQueue
+	prev, next *write
+	body       *api.Write // as last sent
+	deadline   timer
+	done       func(Result) // nil once it has ended
+
+	tried     bool
+	firstSent time.Duration
+	// uncertain is set once an attempt may have been numbered. From then on the
+	// write can't be called refused, unless a final answer says so.
+	uncertain bool
+}
+
+// A writeQueue holds a shard's unfinished writes, in order of sequence:
+//
+//	head            cursor          tail
+//	in flight ...   to be sent ...
+//
+// When a write is turned away or its attempt is taken back, the cursor goes back
+// to it, and everything after it is sent again in order.
+type writeQueue struct {
+	s                  *Session
+	shard              *shard
+	head, cursor, tail *write
+	sequence           uint64 // the last one given out
+	window             uint64
+	tries              int
+	last               *api.Response // why it last stalled
+	rest               timer
+}
+
+func (q *writeQueue) init(s *Session, sh *shard) {
+	q.s, q.shard, q.window, q.rest.fire = s, sh, api.MaxWritesInFlight, q.pump
+}
+
+func (q *writeQueue) push(w *write) {
+	if w.prev = q.tail; q.tail != nil {
+		q.tail.next = w
+	} else {
+		q.head = w
+	}
+	q.tail = w
+	if q.cursor == nil {
+		q.cursor = w
+	}
+}
+
+func (q *writeQueue) remove(w *write) {
+	if q.cursor == w {
+		q.cursor = w.next
+	}
+	if w.prev != nil {
+		w.prev.next = w.next
+	} else {
+		q.head = w.next
+	}
+	if w.next != nil {
+		w.next.prev = w.prev
+	} else {
+		q.tail = w.prev
+	}
+	w.prev, w.next = nil, nil
+}
+
+// pump sends what it can from the cursor on.
+func (q *writeQueue) pump() {
+	if q.cursor == nil || q.rest.armed || q.s.closed {
+		return
+	}
+	l := q.s.reach(q.shard.writer())
+	if l == nil {
+		return
+	}
+	// Stop at a write that is still in flight from before the cursor went back. It
+	// is about to be turned away too, and so would anything sent behind it.
+	floor := q.head.body.Sequence
+	for w := q.cursor; w != nil && w.link == nil && w.body.Sequence-floor < q.window; w = w.next {
+		q.cursor = w.next
+		w.transmit(l, floor)
+	}
+}
+
+func (w *write) transmit(l *link, floor uint64) {
+	q, b := w.queue, w.body
+	if w.tried {
+		// The driver may still be reading the last one.
+		b = &api.Write{
+			Producer: b.Producer, Sequence: b.Sequence, Known: b.Known, Name: b.Name,
+			Events: b.Events, IfNext: b.IfNext, Register: b.Register, IfAbsent: b.IfAbsent,
+			Update: b.Update, Deregister: b.Deregister, Cursor: b.Cursor,
+		}
+		w.body = b
+	}
+	b.Floor = floor
+	if w.prev != nil {
+		b.After = w.prev.body.Sequence
+	}
+	// Known must lie before any attempt that may have been numbered. If it moved
+	// past one, a shard that had forgotten that attempt would store a second copy.
+	if !w.uncertain {
+		b.Known = q.shard.known
+	}
+	q.s.send(&w.attempt, l, q.shard, &api.Request{Write: b})
+	if !w.tried {
+		w.tried, w.firstSent = true, w.sent
+	}
+}
+
+func (w *write) onAnswer(r *api.Response) {
+	q := w.queue
+	q.s.release(&w.attempt)
+	q.shard.known = max(q.shard.known, r.Next)
+	switch {
+	case r.Code == api.Code_OK:
+		q.tries, q.last, q.window = 0, nil, min(q.window+1, api.MaxWritesInFlight)
+		w.finish(r, nil)
+	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && !w.uncertain:
+		w.uncertain = w.uncertain || r.Code == api.Code_INTERRUPTED
+		q.stall(w, r)
+	default:
+		err := answerError(r)
+		err.Outcome = outcome(w.uncertain && !final(r.Code))
+		w.finish(r, err)
+	}
+}
+
+// stall goes back to a write that was turned away.
+func (q *writeQueue) stall(w *write, r *api.Response) {
+	if q.rewind(w) {
+		q.last, q.window = r, windowAfterStall
+		// There is nothing to wait for if the next attempt will differ from this one.
+		news := w.epoch < q.shard.epoch || (r.Code == api.Code_FORGOTTEN && q.shard.known > w.body.Known)
+		if !news {
+			q.tries++
+			q.s.backOff(&q.rest, r.Code, q.tries)
+		}
+	}
+	q.pump()
+}
+
+// rewind moves the cursor back to w, and reports whether it was beyond it.
+func (q *writeQueue) rewind(w *write) bool {
+	if q.cursor != nil && q.cursor.body.Sequence <= w.body.Sequence {
+		return false
+	}
+	q.cursor = w
+	return true
+}
+
+// takeBack gives up on the attempts whose link is gone.
+func (q *writeQueue) takeBack(gone func(*link) bool) {
+	for w := q.head; w != nil && w.tried; w = w.next {
+		if w.link != nil && gone(w.link) {
+			q.s.release(&w.attempt)
+			w.uncertain = true
+			q.rewind(w)
+		}
+	}
+}
+
+func (q *writeQueue) linkLost(lost *link) {
+	q.takeBack(func(l *link) bool { return l == lost })
+}
+
+func (q *writeQueue) redirect() {
+	q.takeBack(func(l *link) bool { return q.shard.misplaced(l, writerOnly) })
+	q.s.timers.stop(&q.rest)
+	q.tries, q.window = 0, api.MaxWritesInFlight
+	q.pump()
+}
+
+func (w *write) expire() { w.Cancel(ErrTimeout) }
+
+// Cancel implements Op.
+func (w *write) Cancel(cause error) {
+	if w.done == nil {
+		return
+	}
+	err := giveUp(cause, w.queue.shard.writer(), w.queue.last)
+	err.Outcome = outcome(w.uncertain || w.link != nil)
+	w.finish(nil, err)
+}
+
+func (w *write) finish(r *api.Response, err error) {
+	q, done := w.queue, w.done
+	w.done = nil
+	q.s.release(&w.attempt)
+	q.s.timers.stop(&w.deadline)
+	q.remove(w)
+	if q.head == nil {
+		q.s.timers.stop(&q.rest)
+	}
+	q.pump()
+	done(Result{Shard: q.shard.id, Response: r, Sent: w.firstSent, Err: err})
+}
