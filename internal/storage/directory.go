@@ -1,0 +1,176 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Reasons for which Open refuses a directory.
+var (
+	ErrInUse   = errors.New("in use by another process")
+	ErrForeign = errors.New("not empty, and not a Tideline data directory")
+	ErrVersion = errors.New("written in a format that this version of Tideline doesn't know")
+)
+
+const (
+	lockName       = "tideline.lock"
+	logDir         = "log"
+	checkpointsDir = "checkpoints"
+	raftDir        = "raft"
+	tempSuffix     = ".tmp"
+)
+
+// A directory has the steps that make files and their names durable.
+type directory struct {
+	fs   vfs.FS
+	path string
+}
+
+func (d directory) join(name string) string { return d.fs.PathJoin(d.path, name) }
+
+func (d directory) sub(name string) directory { return directory{d.fs, d.join(name)} }
+
+// claim makes the data directory if need be, checks that it is ours and locks it.
+func (d directory) claim() (io.Closer, error) {
+	if err := d.make(); err != nil {
+		return nil, fmt.Errorf("make data directory: %w", err)
+	}
+	names, err := d.fs.List(d.path)
+	if err != nil {
+		return nil, fmt.Errorf("list data directory: %w", err)
+	}
+	// The root of a fresh file system counts as empty.
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" })
+	ours := func(name string) bool { return name == lockName || slices.Contains(identityNames, name) }
+	if len(names) > 0 && !slices.ContainsFunc(names, ours) {
+		return nil, fmt.Errorf("%s is %w", d.path, ErrForeign)
+	}
+	return d.lock()
+}
+
+func (d directory) lock() (io.Closer, error) {
+	lock, err := d.fs.Lock(d.join(lockName))
+	if _, unopened := errors.AsType[*fs.PathError](err); unopened {
+		return nil, fmt.Errorf("lock data directory: %w", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("data directory %s is %w (%v)", d.path, ErrInUse, err)
+	}
+	return lock, nil
+}
+
+// make creates the directory and its parents, and syncs the names that it adds.
+func (d directory) make() error {
+	if _, err := d.fs.Stat(d.path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := directory{d.fs, d.fs.PathDir(d.path)}
+	if parent.path != d.path {
+		if err := parent.make(); err != nil {
+			return err
+		}
+	}
+	if err := d.fs.MkdirAll(d.path, 0o755); err != nil {
+		return err
+	}
+	return parent.sync()
+}
+
+// prepare makes a subdirectory ready for use, and returns the names in it.
+// It removes temporary files, and syncs what a killed process may have left
+// only in the page cache.
+func (d directory) prepare() ([]string, error) {
+	if err := d.make(); err != nil {
+		return nil, err
+	}
+	names, err := d.fs.List(d.path)
+	if err != nil {
+		return nil, err
+	}
+	var kept []string
+	for _, name := range names {
+		if !strings.HasSuffix(name, tempSuffix) {
+			kept = append(kept, name)
+		} else if err := d.remove(name); err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(kept)
+	return kept, d.sync()
+}
+
+func (d directory) sync() error {
+	f, err := d.fs.OpenDir(d.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// syncFile syncs a file that was found, and returns its size.
+func (d directory) syncFile(name string) (int64, error) {
+	f, size, err := d.open(name)
+	if err != nil {
+		return 0, err
+	}
+	return size, errors.Join(f.SyncData(), f.Close())
+}
+
+// open opens a file for reading, and returns its size.
+func (d directory) open(name string) (vfs.File, int64, error) {
+	f, err := d.fs.Open(d.join(name))
+	if err != nil {
+		return nil, 0, err
+	}
+	info, err := f.Stat()
+	if err != nil {
+		f.Close()
+		return nil, 0, err
+	}
+	return f, info.Size(), nil
+}
+
+func (d directory) readFile(name string) ([]byte, error) {
+	f, size, err := d.open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	b := make([]byte, size)
+	_, err = io.ReadFull(f, b)
+	return b, err
+}
+
+// replace durably sets a file's contents. A crash leaves the old or the new.
+func (d directory) replace(name string, contents []byte) error {
+	temp := d.join(name + tempSuffix)
+	f, err := d.fs.Create(temp, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = f.Write(contents); err == nil {
+		err = f.SyncData()
+	}
+	if err := errors.Join(err, f.Close()); err != nil {
+		return err
+	}
+	if err := d.fs.Rename(temp, d.join(name)); err != nil {
+		return err
+	}
+	return d.sync()
+}
+
+// remove deletes a file, if it is there.
+func (d directory) remove(name string) error { return ignoreMissing(d.fs.Remove(d.join(name))) }
+
+func ignoreMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,101 @@
+package storage
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+)
+
+// Stats counts what a Store has done since it was opened.
+type Stats struct {
+	// Syncs counts the log's batches, and SyncTime is what writing and syncing
+	// them took.
+	Syncs    uint64
+	SyncTime time.Duration
+	// WrittenBytes is the size of those batches.
+	WrittenBytes uint64
+	// Damage counts the times that a file was found damaged.
+	Damage        uint64
+	ScrubbedBytes uint64
+}
+
+// env is what the parts of a Store share.
+type env struct {
+	tuning
+	dir     directory
+	logger  *slog.Logger
+	post    func(func())
+	onFail  func(error)
+	closing chan struct{}
+	failed  atomic.Pointer[error]
+
+	syncs, syncNanos, writtenBytes, damage, scrubbedBytes atomic.Uint64
+}
+
+// Stats returns the Store's counters.
+func (s *Store) Stats() Stats {
+	return Stats{
+		Syncs:         s.syncs.Load(),
+		SyncTime:      time.Duration(s.syncNanos.Load()),
+		WrittenBytes:  s.writtenBytes.Load(),
+		Damage:        s.damage.Load(),
+		ScrubbedBytes: s.scrubbedBytes.Load(),
+	}
+}
+
+// attempt runs a write, unless one has failed. If this one does, it is the last.
+func (e *env) attempt(write func() error) error {
+	if err := e.failure(); err != nil {
+		return err
+	}
+	err := write()
+	if err != nil {
+		e.fail(err)
+	}
+	return err
+}
+
+func (e *env) fail(err error) {
+	if e.failed.CompareAndSwap(nil, &err) {
+		e.logger.Error("a write to the disk failed", "error", err)
+		e.onFail(err)
+	}
+}
+
+func (e *env) failure() error {
+	if err := e.failed.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (e *env) reportDamage(path string, why error) {
+	e.damage.Add(1)
+	e.logger.Warn("found damage on the disk", "file", path, "error", why)
+}
+
+// deliver posts a callback, unless the Store is closing.
+func (e *env) deliver(done func()) {
+	if !e.isClosing() {
+		e.post(done)
+	}
+}
+
+func (e *env) isClosing() bool {
+	select {
+	case <-e.closing:
+		return true
+	default:
+		return false
+	}
+}
+
+// sleep waits for d, and returns false as soon as the Store is closing.
+func (e *env) sleep(d time.Duration) bool {
+	select {
+	case <-e.closing:
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
