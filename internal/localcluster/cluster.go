@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -140,10 +141,18 @@ func (c *Cluster) newNode() (*Node, error) {
 // connections, one of which could otherwise take a node's port while it is down.
 const lowestPort, highestPort = 10000, 32000
 
+// ClientHost is where every client's packets come from.
+var ClientHost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
+// OwnHost returns the address that Config.OwnHosts gives the node with this index.
+func OwnHost(index int) netip.Addr {
+	return netip.AddrFrom4([4]byte{127, 0, byte((index + 2) >> 8), byte(index + 2)})
+}
+
 func (c *Cluster) freeAddr(index int) (addr string, err error) {
-	host := "127.0.0.1"
+	host := ClientHost.String()
 	if c.config.OwnHosts {
-		host = net.IPv4(127, 0, byte((index+2)>>8), byte(index+2)).String()
+		host = OwnHost(index).String()
 	}
 	if c.config.Port != 0 {
 		addr = net.JoinHostPort(host, strconv.Itoa(c.config.Port+index))

@@ -1,0 +1,37 @@
+package firewall
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"net/netip"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// sourceOffset is where a program finds a packet's source address: 12 bytes into
+// the IP header, which the kernel shows at offset -0x100000 (SKF_NET_OFF).
+const sourceOffset = 1<<32 - 0x100000 + 12
+
+// setFilter makes a socket drop the packets from sources, and only those.
+func setFilter(fd int, sources []netip.Addr) error {
+	if len(sources) == 0 {
+		err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+		if errors.Is(err, unix.ENOENT) {
+			return nil // It had none.
+		}
+		return os.NewSyscallError("detach a socket filter", err)
+	}
+	// A program returns how many of the packet's bytes to keep.
+	program := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: sourceOffset}}
+	for _, source := range sources {
+		program = append(program,
+			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: binary.BigEndian.Uint32(source.AsSlice()), Jf: 1},
+			unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: 0})
+	}
+	program = append(program, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: math.MaxUint32})
+	err := unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER,
+		&unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+	return os.NewSyscallError("attach a socket filter", err)
+}

@@ -1,0 +1,104 @@
+// Package firewall makes the kernel drop a process's incoming packets, by their
+// source address, without root and without a proxy.
+//
+// Any process may attach a classic BPF program to a socket of its own. The
+// kernel runs it before TCP sees a packet, so what it rejects is never
+// acknowledged: to the sender, the cable is cut. Accepted sockets inherit their
+// listener's program. While nothing is dropped no socket has one, and the
+// firewall costs nothing.
+//
+// A firewall stops only what comes in. Cutting a link takes one at each end.
+package firewall
+
+import (
+	"errors"
+	"net/netip"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+)
+
+// A Firewall guards the IPv4 sockets that were passed to Control. Its zero value
+// drops nothing. It is safe for concurrent use.
+type Firewall struct {
+	// WholeProcess extends it to every socket of the process, which is the only
+	// way to reach those that a listener has accepted.
+	WholeProcess bool
+
+	mu      sync.Mutex
+	sources []netip.Addr
+	sockets []syscall.RawConn // Closed ones are weeded out when it is full.
+}
+
+// Control guards a new socket. It fits net.Dialer and net.ListenConfig.
+func (f *Firewall) Control(_, _ string, socket syscall.RawConn) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.sockets) == cap(f.sockets) {
+		f.sockets = slices.DeleteFunc(f.sockets, func(s syscall.RawConn) bool {
+			return s.Control(func(uintptr) {}) != nil
+		})
+		f.sockets = slices.Grow(f.sockets, len(f.sockets))
+	}
+	f.sockets = append(f.sockets, socket)
+	if len(f.sources) == 0 {
+		return nil
+	}
+	return f.guardSocket(socket)
+}
+
+// Drop replaces the sources whose packets are dropped.
+func (f *Firewall) Drop(sources []netip.Addr) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if slices.Equal(f.sources, sources) {
+		return nil
+	}
+	f.sources = slices.Clone(sources)
+	for _, socket := range f.sockets {
+		if err := f.guardSocket(socket); err != nil {
+			return err
+		}
+	}
+	if !f.WholeProcess {
+		return nil
+	}
+	// Listeners are done by now. The second pass is for the connections that had
+	// inherited the old program, and were still waiting to be accepted.
+	return errors.Join(f.guardProcess(), f.guardProcess())
+}
+
+func (f *Firewall) guardSocket(socket syscall.RawConn) (err error) {
+	_ = socket.Control(func(fd uintptr) { err = f.guard(int(fd)) }) // It may be closed.
+	return err
+}
+
+func (f *Firewall) guardProcess() error {
+	entries, err := os.ReadDir("/proc/self/fd")
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		fd, _ := strconv.Atoi(entry.Name())
+		// The descriptor may be closed, or even reused, at any moment.
+		if err := f.guard(fd); err != nil && !errors.Is(err, syscall.EBADF) && !errors.Is(err, syscall.ENOTSOCK) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *Firewall) guard(fd int) error {
+	local, _ := syscall.Getsockname(fd)
+	if _, ok := local.(*syscall.SockaddrInet4); !ok {
+		return nil
+	}
+	// A connection that isn't cut needs no program, and is ten times quicker to skip.
+	remote, _ := syscall.Getpeername(fd)
+	if peer, ok := remote.(*syscall.SockaddrInet4); ok && !slices.Contains(f.sources, netip.AddrFrom4(peer.Addr)) {
+		return setFilter(fd, nil)
+	}
+	return setFilter(fd, f.sources)
+}
