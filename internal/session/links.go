@@ -167,17 +167,14 @@ func (s *Session) promote(l *link) {
 // nothing now, and a connection that sat through the outage may be many seconds
 // into TCP's back-off, so a fresh one is quicker.
 func (s *Session) revive(n *node) {
-	if n.link.healthy() {
-		return
-	}
-	if n.failures > 0 {
+	switch {
+	case n.link != nil && !n.link.suspect():
+	case n.failures > 0:
 		s.hangUp(n.trial)
+		s.timers.stop(&n.rest)
 		n.failures, n.tunnel = 0, false
-		if n.rest.armed {
-			s.timers.set(&n.rest, s.world.Now()) // Work may be waiting for it to fire.
-		}
-	}
-	if n.link != nil && n.link.suspect() {
+		s.dial(n, false)
+	case n.link != nil:
 		s.dial(n, false)
 	}
 }

@@ -1,0 +1,163 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/session"
+)
+
+const (
+	// adminTimeout is how long one node gets to answer one request.
+	adminTimeout = 2 * time.Second
+	// adminInterval is the time between proposals of a change.
+	adminInterval = 100 * time.Millisecond
+)
+
+// Status is what each node says about itself and the cluster.
+type Status struct {
+	// Nodes are those that answered, in order of address.
+	Nodes []*api.NodeStatus
+	// Silent has the address of each that did not, and why.
+	Silent map[string]error
+}
+
+// Status asks every member, and fails only if none answers. It needs no quorum, and
+// works before the cluster has formed.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	status := Status{Silent: make(map[string]error)}
+	asked, answered := make(map[string]bool), make(map[string]*api.NodeStatus)
+	deadline := c.deadline(ctx)
+	var failure error
+	// The first round may know only the seeds, whose answers name the others.
+	for addrs := c.nodes(); len(addrs) > 0; {
+		results, err := c.ask(ctx, deadline, addrs, &api.Admin{Status: true})
+		if err != nil {
+			return Status{}, err
+		}
+		var named []string
+		for i, r := range results {
+			asked[addrs[i]] = true
+			if node := r.Response.GetStatus(); node != nil {
+				asked[node.Address], answered[node.Address] = true, node
+				for _, m := range node.Members {
+					named = append(named, m.Address)
+				}
+				continue
+			}
+			status.Silent[addrs[i]] = cmp.Or(r.Err, errors.New("its answer has no status"))
+			failure = cmp.Or(failure, status.Silent[addrs[i]])
+		}
+		slices.Sort(named)
+		addrs = slices.DeleteFunc(slices.Compact(named), func(addr string) bool { return asked[addr] })
+	}
+	if len(answered) == 0 {
+		return status, fmt.Errorf("no node answered: %w", failure)
+	}
+	for _, addr := range slices.Sorted(maps.Keys(answered)) {
+		status.Nodes = append(status.Nodes, answered[addr])
+	}
+	return status, nil
+}
+
+// Drain starts to move everything off a node. It returns when the cluster has agreed
+// to that, not when the moving is done.
+func (c *Client) Drain(ctx context.Context, addr string) error {
+	return c.propose(ctx, addr, &api.Admin{Drain: addr}, func(m *api.MemberStatus) bool {
+		return m == nil || m.State == "draining"
+	})
+}
+
+// Remove declares a node gone for good, with its disk.
+func (c *Client) Remove(ctx context.Context, addr string) error {
+	return c.propose(ctx, addr, &api.Admin{Remove: addr}, func(m *api.MemberStatus) bool { return m == nil })
+}
+
+// AcceptLoss gives up the records that Status lists as lost, so that their shards
+// can go on. Each node proposes the losses that it sees, so all are asked; it fails
+// only if none takes the request. Status shows when the change has been made.
+func (c *Client) AcceptLoss(ctx context.Context) error {
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return err
+	}
+	results, err := c.ask(ctx, deadline, c.nodes(), &api.Admin{AcceptLoss: true})
+	if err != nil || slices.ContainsFunc(results, func(r session.Result) bool { return r.Err == nil }) {
+		return err
+	}
+	return results[0].Err
+}
+
+// propose asks one node after another for a change to the member at addr, until
+// made reports it. made gets nil if there is no such member.
+func (c *Client) propose(ctx context.Context, addr string, change *api.Admin, made func(*api.MemberStatus) bool) error {
+	if err := checkAddr(addr); err != nil {
+		return invalid("%v", err)
+	}
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := c.until(ctx, deadline)
+	defer cancel()
+	if nodes := c.nodes(); !slices.Contains(nodes, addr) {
+		return invalid("%s is not a member: use one of %v", addr, nodes)
+	}
+	for turn := 0; ctx.Err() == nil; turn++ {
+		nodes := c.nodes()
+		node := nodes[turn%len(nodes)]
+		if node == addr && len(nodes) > 1 {
+			continue // It is the likeliest to be dead.
+		}
+		err := c.askOne(ctx, deadline, node, change).Err
+		if errors.Is(err, ErrClosed) {
+			return err
+		}
+		select {
+		case <-time.After(adminInterval):
+		case <-ctx.Done():
+		}
+		// Look even after a refusal, which may only mean that an earlier proposal got there.
+		members := c.askOne(ctx, deadline, node, &api.Admin{Status: true}).Response.GetStatus().GetMembers()
+		if len(members) > 0 && made(findMember(members, addr)) {
+			return nil
+		}
+		if errors.Is(err, ErrInvalid) || errors.Is(err, ErrDenied) || errors.Is(err, ErrConflict) {
+			return err
+		}
+	}
+	return &session.Error{Outcome: ErrOutcomeUnknown, Cause: ctx.Err(), Detail: "the cluster has not agreed to the change; see its status"}
+}
+
+func findMember(members []*api.MemberStatus, addr string) *api.MemberStatus {
+	for _, m := range members {
+		if m.Address == addr {
+			return m
+		}
+	}
+	return nil
+}
+
+func (c *Client) nodes() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.session.Nodes()
+}
+
+func (c *Client) ask(ctx context.Context, deadline time.Duration, addrs []string, a *api.Admin) ([]session.Result, error) {
+	deadline = min(deadline, c.now()+adminTimeout)
+	return c.awaitAll(ctx, len(addrs), func(i int, done func(session.Result)) session.Op {
+		return c.session.Admin(addrs[i], a, deadline, done)
+	})
+}
+
+func (c *Client) askOne(ctx context.Context, deadline time.Duration, addr string, a *api.Admin) session.Result {
+	deadline = min(deadline, c.now()+adminTimeout)
+	return c.await(ctx, func(done func(session.Result)) session.Op { return c.session.Admin(addr, a, deadline, done) })
+}

@@ -1,0 +1,181 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/session"
+)
+
+// An Ack says where a write is stored. It is on the disks of two nodes, and keeps
+// this position for good.
+type Ack struct {
+	Shard uint32
+	Epoch uint64
+	// Offset is that of the first record. The others follow it without a gap.
+	Offset uint64
+	Count  int
+	// Writer is the address of the epoch's writer, and WriterBoot tells its restarts apart.
+	Writer     string
+	WriterBoot uint64
+
+	cluster uint64
+}
+
+// Cursor returns the cursor after the write's last record.
+func (a Ack) Cursor() Cursor { return cursorAt(a.cluster, a.Shard, a.Offset+uint64(a.Count)) }
+
+// Incarnation returns the incarnation that a registration began.
+func (a Ack) Incarnation() uint64 { return a.Offset + 1 }
+
+// Append adds events to a stream, all or none, and waits until they are stored.
+// The caller may reuse the events once it returns.
+func (c *Client) Append(ctx context.Context, stream string, events ...[]byte) (Ack, error) {
+	return c.append(ctx, stream, nil, events)
+}
+
+// AppendIf is Append, provided that last is the cursor of the stream's last event,
+// or is empty and the stream has no retained event. Otherwise it is refused with
+// ErrConflict. The cursor must be an Event's or an Ack's, not a Page's.
+func (c *Client) AppendIf(ctx context.Context, stream string, last Cursor, events ...[]byte) (Ack, error) {
+	return c.append(ctx, stream, &last, events)
+}
+
+func (c *Client) append(ctx context.Context, stream string, last *Cursor, events [][]byte) (Ack, error) {
+	a, err := c.admit(ctx, stream, last, events)
+	if err != nil {
+		return Ack{}, refused(err)
+	}
+	defer c.pending.Release(a.weight)
+	return c.ack(c.write(ctx, &a.write, a.deadline), len(events))
+}
+
+// AppendAsync is Append without the wait for the answer, so that many appends can
+// be in flight. Those to one stream that succeed are stored in the order of the
+// calls. One that fails does not stop those after it.
+//
+// It blocks only until the client is connected and below Config.MaxPendingBytes.
+// If it returns an error, the append is refused. Otherwise done is called exactly
+// once, by ctx's deadline; cancelling ctx no longer has any effect.
+func (c *Client) AppendAsync(ctx context.Context, stream string, done func(Ack, error), events ...[]byte) error {
+	a, err := c.admit(ctx, stream, nil, events)
+	if err != nil {
+		return refused(err)
+	}
+	a.done = done
+	if err := c.lock(); err != nil {
+		c.pending.Release(a.weight)
+		return refused(err)
+	}
+	c.session.Write(&a.write, a.deadline, a.finish)
+	c.unlock()
+	return nil
+}
+
+// An admitted append holds its weight of Client.pending. What it needs is in one
+// struct, to save allocations.
+type admitted struct {
+	client   *Client
+	write    api.Write
+	single   [1][]byte // backs write.Events in the usual case
+	weight   int64
+	deadline time.Duration
+	done     func(Ack, error)
+	result   session.Result
+}
+
+func (a *admitted) finish(r session.Result) {
+	a.result = r
+	a.client.callbacks = append(a.client.callbacks, a)
+}
+
+func (a *admitted) run() {
+	a.client.pending.Release(a.weight)
+	a.done(a.client.ack(a.result, len(a.write.Events)))
+}
+
+// admit validates an append, waits until there is room for it, and copies it: a
+// link may still be sending an attempt after the call has ended.
+func (c *Client) admit(ctx context.Context, stream string, last *Cursor, events [][]byte) (*admitted, error) {
+	if err := checkName("stream", stream); err != nil {
+		return nil, err
+	}
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.checkEvents(events); err != nil {
+		return nil, err
+	}
+	a := &admitted{client: c, deadline: deadline, weight: int64(min(weigh(events), c.config.MaxPendingBytes))}
+	if last != nil {
+		a.write.IfNext = new(uint64)
+		if *last != "" {
+			if *a.write.IfNext, err = c.cluster.offset(*last, c.cluster.ShardOf(stream)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if !c.pending.TryAcquire(a.weight) {
+		ctx, cancel := c.until(ctx, deadline)
+		defer cancel()
+		if err := c.pending.Acquire(ctx, a.weight); err != nil {
+			return nil, &session.Error{Cause: err, Detail: "too many earlier appends are unanswered"}
+		}
+	}
+	a.write.Name, a.write.Events = stream, a.single[:0]
+	for _, e := range events {
+		a.write.Events = append(a.write.Events, bytes.Clone(e))
+	}
+	return a, nil
+}
+
+func (c *Client) checkEvents(events [][]byte) error {
+	if len(events) == 0 || len(events) > api.MaxBatchEvents {
+		return invalid("a batch of %d events: send 1 to %d at a time", len(events), api.MaxBatchEvents)
+	}
+	total := 0
+	for _, e := range events {
+		if limit := c.cluster.MaxEventBytes; len(e) > limit {
+			return invalid("an event of %d bytes is over this cluster's limit of %d: split it, or store it elsewhere and append a reference", len(e), limit)
+		}
+		total += len(e)
+	}
+	if total > api.MaxBatchBytes {
+		return invalid("a batch of %d bytes is over the limit of %d: split it", total, api.MaxBatchBytes)
+	}
+	return nil
+}
+
+func checkName(what, name string) error {
+	if err := api.CheckName(what, name); err != nil {
+		return invalid("%v", err)
+	}
+	return nil
+}
+
+// weigh estimates the memory that a pending write holds.
+func weigh(events [][]byte) int {
+	const perWrite, perEvent = 768, 24
+	weight := perWrite
+	for _, e := range events {
+		weight += perEvent + len(e)
+	}
+	return weight
+}
+
+func (c *Client) write(ctx context.Context, w *api.Write, deadline time.Duration) session.Result {
+	return c.await(ctx, func(done func(session.Result)) session.Op { return c.session.Write(w, deadline, done) })
+}
+
+func (c *Client) ack(r session.Result, count int) (Ack, error) {
+	if r.Err != nil {
+		return Ack{}, r.Err
+	}
+	return Ack{
+		Shard: r.Shard, Epoch: r.Response.Epoch, Offset: r.Response.Offset, Count: count,
+		Writer: r.Response.Writer, WriterBoot: r.Response.WriterBoot, cluster: c.cluster.ID,
+	}, nil
+}

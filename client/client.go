@@ -1,0 +1,300 @@
+// Package client is the Go client of Tideline: an event log with a leased service
+// registry on top.
+//
+// A [Client] learns the cluster from any node and sends each request straight to
+// the node that writes its shard. When that node fails, the others push new routes
+// and the client resends at once. Retries are automatic, and never store anything
+// twice. Make one client for a process, and share it.
+//
+//   - [Client.Append] and [Client.AppendAsync] add events to a stream, and
+//     [Client.Read] reads them back.
+//   - [Client.Register] announces an instance of a service and keeps its lease alive.
+//     [Client.Discover] lists a service once, and [Client.View] keeps the list current.
+//   - [Client.WatchStream] and its siblings deliver changes in order, once each, and
+//     can resume from a [Cursor].
+//
+// # Deadlines and errors
+//
+// A call ends by its context's deadline, or after Config.Timeout if there is none.
+// A write that fails is either [ErrRefused], and will never take effect, or
+// [ErrOutcomeUnknown], and takes effect at most once. Test for these, and for the
+// cause, with errors.Is.
+//
+// # Callbacks
+//
+// A client runs its callbacks one at a time, in order, on the goroutines that read
+// its connections. A callback must not block, so it must not wait for another call
+// of the same client either.
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/session"
+)
+
+// A Client is safe for concurrent use. It makes no decisions itself: it connects a
+// session.Session to real connections, a real clock and its callers' goroutines.
+type Client struct {
+	config  Config
+	born    time.Time           // the zero of the session's clock
+	pending *semaphore.Weighted // bytes of appends that have not ended
+	ready   chan struct{}       // closed when the first routes arrive
+	closing chan struct{}
+	cluster Cluster // without Nodes; fixed once ready is closed
+
+	mu          sync.Mutex // guards the rest, and watchers' queues and leases' state
+	session     *session.Session
+	links       map[session.LinkID]*link
+	timer       *time.Timer
+	timerAt     time.Duration
+	callbacks   []callback
+	spare       []callback // the last batch, for reuse
+	dispatching bool
+	closed      bool
+}
+
+// A callback is the user's code, which must run without the lock.
+type callback interface{ run() }
+
+type callbackFunc func()
+
+func (f callbackFunc) run() { f() }
+
+// New returns a client, which connects in the background. Calls wait for that.
+func New(config Config) (*Client, error) {
+	if err := config.complete(); err != nil {
+		return nil, err
+	}
+	c := &Client{
+		config:  config,
+		born:    time.Now(),
+		pending: semaphore.NewWeighted(int64(config.MaxPendingBytes)),
+		ready:   make(chan struct{}),
+		closing: make(chan struct{}),
+		links:   make(map[session.LinkID]*link),
+		timerAt: session.Never,
+	}
+	c.mu.Lock()
+	defer c.unlock()
+	c.timer = time.AfterFunc(session.Never, c.tick)
+	c.session = session.New(session.Config{Seeds: config.Addrs, Cluster: config.Cluster}, session.World{
+		Now:      c.now,
+		Rand:     rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Dial:     c.openLink,
+		Send:     func(id session.LinkID, r *api.Request) { c.links[id].enqueue(r) },
+		Close:    c.closeLink,
+		LastByte: func(id session.LinkID) time.Duration { return time.Duration(c.links[id].lastByte.Load()) },
+	})
+	return c, nil
+}
+
+// Close ends every call and watch with ErrClosed, and closes the connections.
+// Leases are no longer renewed, but they are not deregistered.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	if !c.closed {
+		c.closed = true
+		close(c.closing)
+		c.session.Close()
+		c.timer.Stop()
+	}
+	c.dispatch()
+	return nil
+}
+
+// Cluster describes a cluster. Only Nodes ever changes.
+type Cluster struct {
+	ID            uint64
+	Shards        int
+	MaxEventBytes int
+	Nodes         []string
+}
+
+// ShardOf returns the shard of a stream or service.
+func (c Cluster) ShardOf(name string) uint32 { return api.ShardOf(name, c.Shards) }
+
+// CursorAt returns the cursor that goes on with the record at offset next.
+func (c Cluster) CursorAt(shard uint32, next uint64) Cursor { return cursorAt(c.ID, shard, next) }
+
+// Cluster waits until the client is connected, and describes the cluster.
+func (c *Client) Cluster(ctx context.Context) (Cluster, error) {
+	if _, err := c.begin(ctx); err != nil {
+		return Cluster{}, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	cluster := c.cluster
+	cluster.Nodes = c.session.Nodes()
+	return cluster, nil
+}
+
+// Route returns a shard's epoch and its replicas, the writer first, as far as the
+// client knows them now.
+func (c *Client) Route(shard uint32) (epoch uint64, replicas []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if uint64(shard) >= uint64(c.session.Shards()) {
+		return 0, nil
+	}
+	return c.session.Route(shard)
+}
+
+func (c *Client) now() time.Duration { return time.Since(c.born) }
+
+func (c *Client) deadline(ctx context.Context) time.Duration {
+	if at, ok := ctx.Deadline(); ok {
+		return at.Sub(c.born)
+	}
+	return c.now() + c.config.Timeout
+}
+
+// until bounds ctx by a deadline on the session's clock.
+func (c *Client) until(ctx context.Context, deadline time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithDeadline(ctx, c.born.Add(deadline))
+}
+
+// begin starts a call: it fixes the deadline, and waits for the first routes.
+func (c *Client) begin(ctx context.Context) (deadline time.Duration, err error) {
+	deadline = c.deadline(ctx)
+	select {
+	case <-c.ready:
+		return deadline, ctx.Err()
+	default:
+	}
+	ctx, cancel := c.until(ctx, deadline)
+	defer cancel()
+	select {
+	case <-c.ready:
+		return deadline, nil
+	case <-c.closing:
+		return 0, ErrClosed
+	case <-ctx.Done():
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if trouble := c.session.Trouble(); trouble != nil {
+		return 0, fmt.Errorf("no cluster at %v (%v): %w", c.config.Addrs, trouble, ctx.Err())
+	}
+	return 0, fmt.Errorf("no answer from %v: %w", c.config.Addrs, ctx.Err())
+}
+
+// lock locks the client in order to start work, unless it is closed.
+func (c *Client) lock() error {
+	c.mu.Lock()
+	if c.closed {
+		c.mu.Unlock()
+		return ErrClosed
+	}
+	return nil
+}
+
+// await starts one operation and waits for its result.
+func (c *Client) await(ctx context.Context, start func(done func(session.Result)) session.Op) session.Result {
+	result := make(chan session.Result, 1)
+	if err := c.lock(); err != nil {
+		return session.Result{Err: refused(err)}
+	}
+	op := start(func(r session.Result) { result <- r })
+	c.unlock()
+	select {
+	case r := <-result:
+		return r
+	case <-ctx.Done():
+		c.mu.Lock()
+		op.Cancel(ctx.Err())
+		c.unlock()
+		return <-result
+	}
+}
+
+// awaitAll starts n operations, at least one, and waits for all their results.
+func (c *Client) awaitAll(ctx context.Context, n int, start func(i int, done func(session.Result)) session.Op) ([]session.Result, error) {
+	results, ops, finished := make([]session.Result, n), make([]session.Op, n), make(chan struct{})
+	if err := c.lock(); err != nil {
+		return nil, err
+	}
+	for i := range ops {
+		ops[i] = start(i, func(r session.Result) {
+			results[i] = r
+			if n--; n == 0 {
+				close(finished)
+			}
+		})
+	}
+	c.unlock()
+	select {
+	case <-finished:
+	case <-ctx.Done():
+		c.mu.Lock()
+		for _, op := range ops {
+			op.Cancel(ctx.Err())
+		}
+		c.unlock()
+	}
+	return results, nil
+}
+
+func (c *Client) tick() {
+	c.mu.Lock()
+	c.timerAt = session.Never
+	c.session.Tick()
+	c.dispatch()
+}
+
+func (c *Client) receive(id session.LinkID, r *api.Response) {
+	c.mu.Lock()
+	c.session.Receive(id, r)
+	if s := c.session; c.cluster.Shards == 0 && s.Shards() > 0 {
+		c.cluster = Cluster{ID: s.Cluster(), Shards: s.Shards(), MaxEventBytes: s.MaxEventBytes()}
+		close(c.ready)
+	}
+	c.dispatch()
+}
+
+// armTimer only ever moves the timer earlier. A tick that finds nothing to do is
+// cheaper than moving it each time that a request is answered.
+func (c *Client) armTimer() {
+	if next := c.session.Next(); next < c.timerAt {
+		c.timerAt = next
+		c.timer.Reset(next - c.now())
+	}
+}
+
+// unlock is for a caller's goroutine. Callbacks never run there, since the caller
+// may hold a lock that they need.
+func (c *Client) unlock() {
+	c.armTimer()
+	if len(c.callbacks) > 0 && !c.dispatching {
+		go func() {
+			c.mu.Lock()
+			c.dispatch()
+		}()
+	}
+	c.mu.Unlock()
+}
+
+// dispatch unlocks, and runs the callbacks that are due unless another goroutine
+// is already doing so.
+func (c *Client) dispatch() {
+	c.armTimer()
+	for len(c.callbacks) > 0 && !c.dispatching {
+		batch := c.callbacks
+		c.callbacks, c.dispatching = c.spare[:0], true
+		c.mu.Unlock()
+		for _, f := range batch {
+			f.run()
+		}
+		clear(batch)
+		c.mu.Lock()
+		c.spare, c.dispatching = batch, false
+	}
+	c.mu.Unlock()
+}

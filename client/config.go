@@ -1,0 +1,76 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+)
+
+// Config says how to reach a cluster. Only Addrs is required.
+type Config struct {
+	// Addrs are some of the cluster's nodes, as HOST:PORT. The client learns the rest.
+	Addrs []string
+	// Timeout bounds a call whose context has no deadline. The default is 30 s.
+	Timeout time.Duration
+	// MaxPendingBytes bounds the memory of appends that have not been answered. At
+	// the bound, callers wait. The default is 32 MiB.
+	MaxPendingBytes int
+	// Cluster is the ID of the cluster to expect. By default the client keeps to
+	// the first that it meets.
+	Cluster uint64
+	// Dial makes a connection to a node. The default is TCP.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+}
+
+// complete validates the configuration and fills in the defaults.
+func (c *Config) complete() error {
+	if len(c.Addrs) == 0 {
+		return errors.New("no address: give at least one node as HOST:PORT")
+	}
+	for _, addr := range c.Addrs {
+		if err := checkAddr(addr); err != nil {
+			return err
+		}
+	}
+	if c.Timeout < 0 || c.MaxPendingBytes < 0 {
+		return errors.New("the timeout and the bound on pending bytes can't be negative")
+	}
+	c.Timeout = cmp.Or(c.Timeout, 30*time.Second)
+	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, 32<<20)
+	if c.Dial == nil {
+		c.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}
+	}
+	return nil
+}
+
+// ParseAddrs splits and validates a list such as "a:7400,b:7400".
+func ParseAddrs(list string) ([]string, error) {
+	var addrs []string
+	for addr := range strings.SplitSeq(list, ",") {
+		addr = strings.TrimSpace(addr)
+		if err := checkAddr(addr); err != nil {
+			return nil, err
+		}
+		addrs = append(addrs, addr)
+	}
+	return addrs, nil
+}
+
+func checkAddr(addr string) error {
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil || host == "" || strings.ContainsFunc(host, unicode.IsSpace) {
+		return fmt.Errorf("address %q: use HOST:PORT", addr)
+	}
+	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
+		return fmt.Errorf("address %q: use a port from 1 to 65535", addr)
+	}
+	return nil
+}

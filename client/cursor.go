@@ -1,0 +1,124 @@
+package client
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"math"
+)
+
+// A Cursor is a place in a cluster's history, from which a read or a watch can go
+// on. It is opaque, safe in a URL or a shell, and valid on any client of its cluster,
+// through every failover. The empty cursor is no place.
+type Cursor string
+
+// A place is what a cursor means. It is encoded in URL-safe base64 as
+//
+//	version    1 byte
+//	cluster    8 bytes
+//	first      uvarint
+//	next + 1   a uvarint for each shard from first on; 0 is notBegun
+//	CRC-32     4 bytes, of all the above
+type place struct {
+	cluster uint64
+	first   uint32
+	next    []uint64
+}
+
+const cursorVersion = 1
+
+// notBegun stands for a shard whose snapshot has not been read yet. A watch that
+// resumes there starts that shard with a snapshot, so that none of it is missed.
+const notBegun = math.MaxUint64
+
+var cursorEncoding = base64.RawURLEncoding.Strict()
+
+func cursorAt(cluster uint64, shard uint32, next uint64) Cursor {
+	return place{cluster, shard, []uint64{next}}.cursor()
+}
+
+func (p place) cursor() Cursor {
+	b := append(make([]byte, 0, 32), cursorVersion)
+	b = binary.BigEndian.AppendUint64(b, p.cluster)
+	b = binary.AppendUvarint(b, uint64(p.first))
+	for _, next := range p.next {
+		b = binary.AppendUvarint(b, next+1) // notBegun wraps round to 0.
+	}
+	b = binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+	return Cursor(cursorEncoding.EncodeToString(b))
+}
+
+var errGarbled = fmt.Errorf("%w: it is garbled or cut short; pass it exactly as it was given", ErrBadCursor)
+
+func parseCursor(c Cursor) (place, error) {
+	const head, sum = 1 + 8, 4
+	b, err := cursorEncoding.DecodeString(string(c))
+	if err != nil || len(b) < head+sum {
+		return place{}, errGarbled
+	}
+	body := b[:len(b)-sum]
+	if crc32.ChecksumIEEE(body) != binary.BigEndian.Uint32(b[len(body):]) {
+		return place{}, errGarbled
+	}
+	if body[0] != cursorVersion {
+		return place{}, fmt.Errorf("%w: its format is version %d; upgrade this client", ErrBadCursor, body[0])
+	}
+	var numbers []uint64
+	for rest := body[head:]; len(rest) > 0; {
+		v, n := binary.Uvarint(rest)
+		if n <= 0 {
+			return place{}, errGarbled
+		}
+		numbers, rest = append(numbers, v), rest[n:]
+	}
+	if len(numbers) < 2 || numbers[0] > math.MaxUint32 {
+		return place{}, errGarbled
+	}
+	p := place{binary.BigEndian.Uint64(body[1:]), uint32(numbers[0]), numbers[1:]}
+	for i := range p.next {
+		p.next[i]--
+	}
+	return p, nil
+}
+
+// locate parses a cursor that must be this cluster's.
+func (c Cluster) locate(cursor Cursor) (place, error) {
+	p, err := parseCursor(cursor)
+	if err == nil && p.cluster != c.ID {
+		err = fmt.Errorf("%w: it is from cluster %016x, and this is %016x; start again without it", ErrBadCursor, p.cluster, c.ID)
+	}
+	return p, err
+}
+
+// offsets returns where a cursor goes on in each of count shards, from first.
+func (c Cluster) offsets(cursor Cursor, first uint32, count int) ([]uint64, error) {
+	p, err := c.locate(cursor)
+	if err != nil {
+		return nil, err
+	}
+	if p.first != first || len(p.next) != count {
+		return nil, fmt.Errorf("%w: it is for %s, not %s; use one from the same stream, service, prefix or shard",
+			ErrBadCursor, describeShards(p.first, len(p.next)), describeShards(first, count))
+	}
+	return p.next, nil
+}
+
+// offset returns where a cursor goes on in one shard's log.
+func (c Cluster) offset(cursor Cursor, shard uint32) (uint64, error) {
+	next, err := c.offsets(cursor, shard, 1)
+	if err != nil {
+		return 0, err
+	}
+	if next[0] == notBegun {
+		return 0, fmt.Errorf("%w: it is from a watch that had not read its snapshot, and can only resume that", ErrBadCursor)
+	}
+	return next[0], nil
+}
+
+func describeShards(first uint32, count int) string {
+	if count == 1 {
+		return fmt.Sprintf("shard %d", first)
+	}
+	return fmt.Sprintf("all %d shards", count)
+}

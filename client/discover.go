@@ -1,0 +1,180 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/session"
+)
+
+// DiscoverOptions adjusts a look-up. The zero value is fine.
+type DiscoverOptions struct {
+	// MaxStaleness lets any replica answer that is at most this far behind. By
+	// default each shard's answer is linearizable.
+	MaxStaleness time.Duration
+	// Meta keeps only the instances that have all of these keys and values.
+	Meta map[string]string
+	// AllowPartial lets DiscoverPrefix return, at its deadline, what the shards
+	// that could be reached have said. See Listing.Missing.
+	AllowPartial bool
+}
+
+// A Listing is the live instances of a service or a prefix.
+type Listing struct {
+	// Instances are in order of service, then of name.
+	Instances []Instance
+	// Staleness bounds its age: it reflects every write that was acknowledged more
+	// than this long before the call.
+	Staleness time.Duration
+	// ExpiryHeld warns that it may list the dead. Most of a node's leases fell silent
+	// together, so the node suspects a fault of its own and expires none for now.
+	ExpiryHeld bool
+	// Shards says which state of each shard it shows.
+	Shards []ShardState
+	// Missing names the shards that did not answer. If there are any, it is partial.
+	Missing []uint32
+
+	cluster uint64
+}
+
+// A ShardState is a shard as it was after all its records below Next.
+type ShardState struct {
+	Shard     uint32
+	Next      uint64
+	Staleness time.Duration
+}
+
+// Cursor returns the cursor from which a watch of the same service or prefix
+// delivers what has changed since. It gives a Snapshot for each missing shard.
+func (l Listing) Cursor() Cursor {
+	if len(l.Shards) == 0 {
+		return ""
+	}
+	p := place{cluster: l.cluster, first: l.Shards[0].Shard}
+	if len(l.Missing) > 0 {
+		p.first = 0
+	}
+	p.next = slices.Repeat([]uint64{notBegun}, len(l.Shards)+len(l.Missing))
+	for _, s := range l.Shards {
+		p.next[s.Shard-p.first] = s.Next
+	}
+	return p.cursor()
+}
+
+// Discover lists the live instances of a service.
+func (c *Client) Discover(ctx context.Context, service string, o DiscoverOptions) (Listing, error) {
+	if err := checkName("service", service); err != nil {
+		return Listing{}, err
+	}
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return Listing{}, err
+	}
+	r := c.lookUp(ctx, deadline, &api.Lookup{
+		Filter: &api.Filter{Kind: api.Filter_SERVICE, Name: service}, MaxStalenessUs: micros(o.MaxStaleness),
+	})
+	return c.list([]session.Result{r}, o)
+}
+
+// DiscoverPrefix lists the live instances of every service whose name starts with
+// prefix, which may be empty. It asks every shard, and fails if one doesn't answer,
+// unless o.AllowPartial is set.
+func (c *Client) DiscoverPrefix(ctx context.Context, prefix string, o DiscoverOptions) (Listing, error) {
+	if err := checkPrefix(prefix); err != nil {
+		return Listing{}, err
+	}
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return Listing{}, err
+	}
+	lookup := &api.Lookup{Filter: &api.Filter{Kind: api.Filter_PREFIX, Name: prefix}, MaxStalenessUs: micros(o.MaxStaleness)}
+	results, err := c.awaitAll(ctx, c.cluster.Shards, func(i int, done func(session.Result)) session.Op {
+		return c.session.Lookup(uint32(i), lookup, deadline, done)
+	})
+	if err != nil {
+		return Listing{}, err
+	}
+	return c.list(results, o)
+}
+
+func checkPrefix(prefix string) error {
+	if prefix == "" {
+		return nil
+	}
+	return checkName("prefix", prefix)
+}
+
+func (c *Client) lookUp(ctx context.Context, deadline time.Duration, l *api.Lookup) session.Result {
+	return c.await(ctx, func(done func(session.Result)) session.Op {
+		return c.session.Lookup(c.cluster.ShardOf(l.Filter.Name), l, deadline, done)
+	})
+}
+
+// list merges the shards' answers.
+func (c *Client) list(results []session.Result, o DiscoverOptions) (Listing, error) {
+	l := Listing{cluster: c.cluster.ID}
+	var failure error
+	for _, result := range results {
+		if result.Err != nil {
+			l.Missing = append(l.Missing, result.Shard)
+			failure = cmp.Or(failure, result.Err)
+			continue
+		}
+		r := result.Response
+		instances, err := decodeSnapshot(r.Snapshot)
+		if err != nil {
+			return Listing{}, err
+		}
+		instances = slices.DeleteFunc(instances, func(in Instance) bool { return !in.has(o.Meta) })
+		if l.Instances == nil {
+			l.Instances = instances
+		} else {
+			l.Instances = append(l.Instances, instances...)
+		}
+		l.Shards = append(l.Shards, ShardState{result.Shard, r.Next, session.Staleness(r)})
+		l.Staleness = max(l.Staleness, session.Staleness(r))
+		l.ExpiryHeld = l.ExpiryHeld || r.ExpiryHeld
+	}
+	switch {
+	case failure == nil || (o.AllowPartial && len(l.Shards) > 0):
+		sortInstances(l.Instances)
+		return l, nil
+	case len(results) == 1:
+		return Listing{}, failure
+	default:
+		return Listing{}, fmt.Errorf("%d of %d shards did not answer; shard %d: %w", len(l.Missing), len(results), l.Missing[0], failure)
+	}
+}
+
+func (in Instance) has(meta map[string]string) bool {
+	for key, want := range meta {
+		if got, ok := in.Meta[key]; !ok || got != want {
+			return false
+		}
+	}
+	return true
+}
+
+func sortInstances(instances []Instance) {
+	slices.SortFunc(instances, func(a, b Instance) int {
+		return cmp.Or(cmp.Compare(a.Service, b.Service), cmp.Compare(a.Name, b.Name))
+	})
+}
+
+func decodeSnapshot(services [][]byte) ([]Instance, error) {
+	var all api.Instances
+	for _, service := range services {
+		if err := all.UnmarshalVT(service); err != nil { // This appends.
+			return nil, fmt.Errorf("malformed snapshot: %w", err)
+		}
+	}
+	instances := make([]Instance, len(all.Instances))
+	for i, in := range all.Instances {
+		instances[i] = instanceOf(in)
+	}
+	return instances, nil
+}

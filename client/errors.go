@@ -1,0 +1,67 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/harborline/tideline/internal/session"
+)
+
+// A write or renewal that fails matches exactly one of these outcomes.
+var (
+	// ErrRefused means that it did not take effect and never will.
+	ErrRefused = session.ErrRefused
+	// ErrOutcomeUnknown means that it may have taken effect, or may still, but at
+	// most once. Calling again makes a new write, so it could store a second copy.
+	ErrOutcomeUnknown = session.ErrOutcomeUnknown
+)
+
+// A failure also matches its cause: one of these, or the error of its context. A
+// call that runs out of Config.Timeout matches context.DeadlineExceeded.
+var (
+	// ErrConflict means that the stream has moved on, or the instance is present.
+	ErrConflict = session.ErrConflict
+	// ErrNoLease means that the incarnation has expired or was deregistered.
+	ErrNoLease = session.ErrNoLease
+	// ErrReplaced means that a newer incarnation holds the instance's name.
+	ErrReplaced = session.ErrReplaced
+	// ErrInvalid means that the request is wrong, and repeating it won't help.
+	ErrInvalid = session.ErrInvalid
+	// ErrDenied means that the client is not allowed to do this.
+	ErrDenied = session.ErrDenied
+	// ErrFull means that events are refused until a disk has room again.
+	ErrFull = session.ErrFull
+	// ErrTrimmed means that retention has overtaken a cursor. See GapError.
+	ErrTrimmed = session.ErrTrimmed
+	// ErrLost means that every copy of some records is gone. See GapError.
+	ErrLost = session.ErrLost
+	// ErrClosed means that the client, watcher or lease was closed.
+	ErrClosed = session.ErrClosed
+	// ErrBadCursor means that a cursor is garbled, or is for another cluster or shard.
+	ErrBadCursor = errors.New("bad cursor")
+)
+
+// A GapError says that a read can't have the records after its cursor. A read
+// never skips them silently. It matches ErrTrimmed or ErrLost.
+type GapError struct {
+	Shard uint32
+	// Next is the offset where the shard's history goes on.
+	Next uint64
+	// Resume is the oldest cursor past the gap.
+	Resume Cursor
+	cause  error
+}
+
+func (e *GapError) Error() string {
+	return fmt.Sprintf("%v; shard %d goes on at offset %d, after cursor %s", e.cause, e.Shard, e.Next, e.Resume)
+}
+
+// Unwrap returns the cause.
+func (e *GapError) Unwrap() error { return e.cause }
+
+// refused is the error of a write that was never sent.
+func refused(cause error) error { return &session.Error{Outcome: ErrRefused, Cause: cause} }
+
+func invalid(format string, args ...any) error {
+	return &session.Error{Cause: ErrInvalid, Detail: fmt.Sprintf(format, args...)}
+}

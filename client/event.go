@@ -1,0 +1,89 @@
+package client
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+// EventType says what an Event is.
+type EventType uint8
+
+// The first five are records of the log. The others come only from a Watcher.
+const (
+	// Appended is an event on a stream.
+	Appended EventType = iota
+	// Registered begins an incarnation, which replaces any other of that name.
+	Registered
+	Updated
+	Deregistered
+	Expired
+	// Snapshot gives the live instances of one shard, at the start of a watch.
+	Snapshot
+	// Resync says that records of one shard were missed, because they were trimmed
+	// or lost. For a service or a prefix it also gives that shard's live instances.
+	Resync
+	// Progress says that nothing has been missed in one shard, and moves the cursor.
+	Progress
+)
+
+var eventTypeNames = [...]string{"event", "registered", "updated", "deregistered", "expired", "snapshot", "resync", "progress"}
+
+func (t EventType) String() string {
+	if int(t) >= len(eventTypeNames) {
+		return fmt.Sprintf("EventType(%d)", uint8(t))
+	}
+	return eventTypeNames[t]
+}
+
+// An Event is one thing that a read or a watch yields. The caller owns it.
+type Event struct {
+	Type  EventType
+	Shard uint32
+	// Epoch and Offset are a record's position. A Snapshot, Resync or Progress has
+	// no epoch, and stands for everything below its offset.
+	Epoch  uint64
+	Offset uint64
+	// Name is a record's stream or service.
+	Name string
+	// Data is the payload of an Appended event.
+	Data []byte
+	// Instance is what a change to the registry is about.
+	Instance *Instance
+	// Instances, in a Snapshot or Resync, replace all that are known of Shard.
+	Instances []Instance
+	// Staleness is set in a Snapshot, Resync or Progress. It reflects every write
+	// that was acknowledged more than this long before Watcher.Next returned it.
+	Staleness time.Duration
+
+	cluster uint64
+}
+
+// Cursor returns the cursor after e, in its own shard. A watch by prefix spans all
+// shards, so it resumes from Watcher.Cursor instead.
+func (e Event) Cursor() Cursor { return cursorAt(e.cluster, e.Shard, e.next()) }
+
+func (e Event) next() uint64 {
+	if e.Type >= Snapshot {
+		return e.Offset
+	}
+	return e.Offset + 1
+}
+
+func (c *Client) decodeEntry(shard uint32, entry *api.Entry) (Event, error) {
+	e := Event{Type: EventType(entry.Kind), Shard: shard, Epoch: entry.Epoch, Offset: entry.Offset, Name: entry.Name, cluster: c.cluster.ID}
+	switch {
+	case entry.Kind == api.Entry_EVENT:
+		e.Data = entry.Data
+	case entry.Kind < 0 || entry.Kind > api.Entry_EXPIRED:
+		return Event{}, fmt.Errorf("shard %d, offset %d: unknown kind of record %d; upgrade this client", shard, entry.Offset, entry.Kind)
+	default:
+		var in api.Instance
+		if err := in.UnmarshalVT(entry.Data); err != nil {
+			return Event{}, fmt.Errorf("shard %d, offset %d: malformed instance: %w", shard, entry.Offset, err)
+		}
+		e.Instance = new(instanceOf(&in))
+	}
+	return e, nil
+}

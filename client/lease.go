@@ -1,0 +1,162 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/session"
+)
+
+// LeaseState is what a holder can know about its lease.
+type LeaseState = session.LeaseState
+
+const (
+	// Held means that the lease can't have expired.
+	Held = session.Held
+	// AtRisk means that the lease may be lost: a TTL has passed since the last
+	// acknowledged renewal was sent. A holder that must be the only one should stop
+	// work. Renewing goes on, since a cluster that was down expires nothing, and the
+	// lease may become Held again.
+	AtRisk = session.AtRisk
+	// Ended is final. To come back, register again.
+	Ended = session.Ended
+)
+
+// LeaseStatus describes a lease at one moment.
+type LeaseStatus struct {
+	State LeaseState
+	// Renewed is when the last acknowledged renewal, or the registration, was sent.
+	Renewed time.Time
+	// Until is when the lease becomes AtRisk, unless it is renewed.
+	Until time.Time
+	// Err is why it Ended: ErrNoLease or ErrReplaced if the cluster said so, or
+	// ErrClosed if the holder ended it.
+	Err error
+}
+
+// LeaseOptions adjusts Register. The zero value is fine.
+type LeaseOptions struct {
+	// IfAbsent refuses with ErrConflict if the instance is live, instead of replacing it.
+	IfAbsent bool
+	// RenewEvery must be less than the TTL. The default is a third of it.
+	RenewEvery time.Duration
+	// OnChange is a callback for each change of State.
+	OnChange func(LeaseStatus)
+	// OnRenew is a callback for each acknowledged renewal.
+	OnRenew func(LeaseStatus)
+}
+
+// A Lease is a registration that renews itself. It is safe for concurrent use.
+type Lease struct {
+	client   *Client
+	instance Instance // only what names it, and its TTL
+	options  LeaseOptions
+	ack      Ack
+	done     chan struct{}
+
+	// Guarded by the client's lock.
+	keeper *session.Lease
+	status session.LeaseStatus
+}
+
+// Register registers an instance and renews it, through any failover, until the
+// lease ends. ctx covers only the registration. If that has an unknown outcome,
+// nothing renews it, so at worst it is listed for one TTL.
+func (c *Client) Register(ctx context.Context, in Instance, o LeaseOptions) (*Lease, error) {
+	in.TTL = cmp.Or(in.TTL, DefaultTTL)
+	if o.RenewEvery < 0 || (o.RenewEvery > 0 && o.RenewEvery >= in.TTL) {
+		return nil, refused(invalid("renewing every %v: use less than the TTL of %v", o.RenewEvery, in.TTL))
+	}
+	result := c.register(ctx, in, o.IfAbsent)
+	ack, err := c.ack(result, 1)
+	if err != nil {
+		return nil, err
+	}
+	l := &Lease{
+		client: c, options: o, ack: ack, done: make(chan struct{}),
+		instance: Instance{Service: in.Service, Name: in.Name, Incarnation: ack.Incarnation(), TTL: in.TTL},
+	}
+	if err := c.lock(); err != nil {
+		return nil, &session.Error{Outcome: ErrOutcomeUnknown, Cause: err, Detail: "it was registered, and will expire"}
+	}
+	defer c.unlock()
+	l.keeper = c.session.Keep(session.LeaseConfig{
+		Renew: &api.Renew{Service: in.Service, Instance: in.Name, Incarnation: ack.Incarnation()},
+		TTL:   in.TTL, Interval: o.RenewEvery, Sent: result.Sent,
+	}, l.notify)
+	// Holders assume Held, so they must hear if registering took longer than the TTL.
+	l.status = l.keeper.Status()
+	l.status.State = Held
+	l.notify(l.keeper.Status())
+	return l, nil
+}
+
+func (l *Lease) notify(status session.LeaseStatus) {
+	before := l.status
+	l.status = status
+	if status.Renewed != before.Renewed {
+		l.callBack(l.options.OnRenew)
+	}
+	if status.State != before.State {
+		l.callBack(l.options.OnChange)
+	}
+	if status.State == Ended {
+		close(l.done)
+	}
+}
+
+func (l *Lease) callBack(f func(LeaseStatus)) {
+	if f != nil {
+		status := l.describe()
+		l.client.callbacks = append(l.client.callbacks, callbackFunc(func() { f(status) }))
+	}
+}
+
+func (l *Lease) describe() LeaseStatus {
+	born, s := l.client.born, l.status
+	return LeaseStatus{State: s.State, Renewed: born.Add(s.Renewed), Until: born.Add(s.Until), Err: s.Err}
+}
+
+// Ack returns the acknowledgement of the registration.
+func (l *Lease) Ack() Ack { return l.ack }
+
+// Incarnation returns the lease's fencing token.
+func (l *Lease) Incarnation() uint64 { return l.instance.Incarnation }
+
+// Done is closed when the lease has Ended.
+func (l *Lease) Done() <-chan struct{} { return l.done }
+
+// Status describes the lease now. It reads the clock, so it is right even in a
+// process that has just woken from a pause and has run no timer yet.
+func (l *Lease) Status() LeaseStatus {
+	l.client.mu.Lock()
+	defer l.client.mu.Unlock()
+	status := l.describe()
+	if status.State == Held && l.client.now() >= l.status.Until {
+		status.State = AtRisk
+	}
+	return status
+}
+
+// Update replaces what the registry says about the instance.
+func (l *Lease) Update(ctx context.Context, endpoint string, meta map[string]string, draining bool) (Ack, error) {
+	in := l.instance
+	in.Endpoint, in.Meta, in.Draining = endpoint, meta, draining
+	return l.client.Update(ctx, in)
+}
+
+// Deregister ends the lease and removes the instance. If it fails, the instance
+// still goes, when its TTL has passed.
+func (l *Lease) Deregister(ctx context.Context) (Ack, error) {
+	l.Abandon()
+	return l.client.Deregister(ctx, l.instance.Service, l.instance.Name, l.instance.Incarnation)
+}
+
+// Abandon stops renewing, and leaves the instance to expire.
+func (l *Lease) Abandon() {
+	l.client.mu.Lock()
+	defer l.client.unlock()
+	l.keeper.Stop()
+}

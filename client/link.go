@@ -1,0 +1,165 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/session"
+)
+
+// A transport carries one session over one connection. One goroutine sends and
+// another receives, and close may be called at any time.
+type transport interface {
+	send(*api.Request) error
+	receive() (*api.Response, error)
+	close()
+}
+
+// A link is one of the session's connections. The session never waits for it:
+// requests are queued, and the link's own goroutine sends them.
+type link struct {
+	client   *Client
+	id       session.LinkID
+	cancel   context.CancelCauseFunc
+	wake     chan struct{}
+	lastByte atomic.Int64 // a time on the session's clock
+
+	mu sync.Mutex // guards the rest
+	// Writes may be large and many, so everything else, renewals above all, goes first.
+	urgent, writes queue[*api.Request]
+	backlog        int // the weight of writes
+}
+
+// A slow link can collect writes whose callers have given up and moved on. When it
+// holds this many times what can still be pending, it is cheaper to start afresh.
+const backlogFactor = 4
+
+var errBacklog = errors.New("the connection can't keep up")
+
+func (c *Client) openLink(id session.LinkID, addr, via string) {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	l := &link{client: c, id: id, cancel: cancel, wake: make(chan struct{}, 1)}
+	c.links[id] = l
+	go func() {
+		err := l.run(ctx, addr, via)
+		c.mu.Lock()
+		c.session.Broken(id, err)
+		c.dispatch()
+	}()
+}
+
+func (c *Client) closeLink(id session.LinkID) {
+	c.links[id].cancel(ErrClosed)
+	delete(c.links, id)
+}
+
+// run connects, and receives until the link ends.
+func (l *link) run(ctx context.Context, addr, via string) error {
+	conn, err := l.dial(ctx, addr, via)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	t, err := openGRPC(ctx, &watchedConn{conn, l})
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, t.close) // The session closes every link, broken or not.
+	go l.sendQueued(ctx, t)
+	for {
+		r, err := t.receive()
+		if err != nil {
+			l.cancel(err)
+			return context.Cause(ctx)
+		}
+		l.client.receive(l.id, r)
+	}
+}
+
+func (l *link) dial(ctx context.Context, addr, via string) (net.Conn, error) {
+	if via == "" {
+		return l.client.config.Dial(ctx, addr)
+	}
+	conn, err := l.client.config.Dial(ctx, via)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := io.WriteString(conn, api.RelayPreamble+addr+"\n"); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (l *link) enqueue(r *api.Request) {
+	l.mu.Lock()
+	if r.Write == nil {
+		l.urgent.push(r)
+	} else {
+		l.writes.push(r)
+		l.backlog += weigh(r.Write.Events)
+	}
+	hopeless := l.backlog/backlogFactor > max(l.client.config.MaxPendingBytes, api.MaxBatchBytes)
+	l.mu.Unlock()
+	if hopeless {
+		l.cancel(errBacklog)
+	}
+	signal(l.wake)
+}
+
+// dequeue returns the request to send next, or nil.
+func (l *link) dequeue() *api.Request {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r, ok := l.urgent.pop(); ok {
+		return r
+	}
+	r, ok := l.writes.pop()
+	if ok {
+		l.backlog -= weigh(r.Write.Events)
+	}
+	return r
+}
+
+func (l *link) sendQueued(ctx context.Context, t transport) {
+	for {
+		for r := l.dequeue(); r != nil; r = l.dequeue() {
+			if err := t.send(r); err != nil {
+				l.cancel(err)
+				return
+			}
+		}
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// A watchedConn notes when bytes last arrived.
+type watchedConn struct {
+	net.Conn
+	link *link
+}
+
+func (c *watchedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.link.lastByte.Store(int64(c.link.client.now()))
+	}
+	return n, err
+}
+
+// signal leaves a token in a channel with room for one, without waiting.
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,190 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/session"
+)
+
+// ReadOptions says where a read starts, and how much it takes.
+type ReadOptions struct {
+	// After is where to go on. By default, the read starts at the oldest retained record.
+	After Cursor
+	// Limit is the most events in the page. By default the node decides.
+	Limit int
+	// MaxStaleness lets any replica answer that is at most this far behind. By
+	// default the read is linearizable.
+	MaxStaleness time.Duration
+}
+
+// A Page is a stretch of one shard's log.
+type Page struct {
+	// Events are in order of offset. There may be none, even when there is More.
+	Events []Event
+	Shard  uint32
+	// Next is the offset after the stretch. The shard held the records from Horizon
+	// up to End when it was read.
+	Next, End, Horizon uint64
+	// More says that the page stops short of End.
+	More bool
+	// Staleness bounds the age of End: it lies beyond every write that was
+	// acknowledged more than this long before the call.
+	Staleness time.Duration
+
+	cluster uint64
+}
+
+// Cursor returns the cursor from which a read or a watch goes on after the page.
+func (p Page) Cursor() Cursor { return cursorAt(p.cluster, p.Shard, p.Next) }
+
+// Read returns a page of a stream. If records after the cursor are trimmed or lost,
+// the error is a *GapError.
+func (c *Client) Read(ctx context.Context, stream string, o ReadOptions) (Page, error) {
+	if err := checkName("stream", stream); err != nil {
+		return Page{}, err
+	}
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return Page{}, err
+	}
+	return c.read(ctx, deadline, c.cluster.ShardOf(stream), &api.Filter{Kind: api.Filter_STREAM, Name: stream}, o)
+}
+
+// ReadShard is Read for all the events and registry changes of a shard.
+func (c *Client) ReadShard(ctx context.Context, shard uint32, o ReadOptions) (Page, error) {
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return Page{}, err
+	}
+	if err := c.checkShard(shard); err != nil {
+		return Page{}, err
+	}
+	return c.read(ctx, deadline, shard, &api.Filter{Kind: api.Filter_SHARD}, o)
+}
+
+// ReadLast returns a stream's last n retained events, the oldest first.
+// maxStaleness is as in ReadOptions.
+func (c *Client) ReadLast(ctx context.Context, stream string, n int, maxStaleness time.Duration) (Page, error) {
+	if err := checkName("stream", stream); err != nil {
+		return Page{}, err
+	}
+	if n <= 0 {
+		return Page{}, invalid("the last %d events: ask for at least 1", n)
+	}
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return Page{}, err
+	}
+	shard, filter := c.cluster.ShardOf(stream), &api.Filter{Kind: api.Filter_STREAM, Name: stream}
+	var last Page
+	for to := (*uint64)(nil); ; {
+		page, err := c.scan(ctx, deadline, shard, &api.Scan{
+			Filter: filter, To: to, Backward: true, Limit: limit(n - len(last.Events)), MaxStalenessUs: micros(maxStaleness),
+		})
+		switch {
+		case err != nil:
+			return Page{}, err
+		case to == nil:
+			last = page
+		default:
+			last.Events, last.Horizon = append(last.Events, page.Events...), page.Horizon
+		}
+		if len(last.Events) >= n || page.Next <= page.Horizon {
+			slices.Reverse(last.Events)
+			last.Next = last.End
+			return last, nil
+		}
+		to = &page.Next
+	}
+}
+
+func (c *Client) read(ctx context.Context, deadline time.Duration, shard uint32, filter *api.Filter, o ReadOptions) (Page, error) {
+	scan := &api.Scan{Filter: filter, Limit: limit(o.Limit), MaxStalenessUs: micros(o.MaxStaleness)}
+	if o.After != "" {
+		from, err := c.cluster.offset(o.After, shard)
+		if err != nil {
+			return Page{}, err
+		}
+		scan.From = &from
+	}
+	page, err := c.scan(ctx, deadline, shard, scan)
+	if err != nil {
+		return Page{}, err
+	}
+	page.Next = max(page.Next, scan.GetFrom()) // A replica that is behind must not move the cursor back.
+	page.More = page.Next < page.End
+	return page, nil
+}
+
+func (c *Client) scan(ctx context.Context, deadline time.Duration, shard uint32, scan *api.Scan) (Page, error) {
+	result := c.await(ctx, func(done func(session.Result)) session.Op { return c.session.Scan(shard, scan, deadline, done) })
+	r := result.Response
+	switch {
+	case errors.Is(result.Err, ErrTrimmed):
+		return Page{}, &GapError{shard, r.Horizon, c.cluster.CursorAt(shard, r.Horizon), result.Err}
+	case errors.Is(result.Err, ErrLost):
+		return Page{}, &GapError{shard, r.Next, c.cluster.CursorAt(shard, r.Next), result.Err}
+	case result.Err != nil:
+		return Page{}, result.Err
+	}
+	page := Page{
+		Events: make([]Event, len(r.Entries)), Shard: shard, Next: r.Next, End: r.End, Horizon: r.Horizon,
+		Staleness: session.Staleness(r), cluster: c.cluster.ID,
+	}
+	for i, entry := range r.Entries {
+		var err error
+		if page.Events[i], err = c.decodeEntry(shard, entry); err != nil {
+			return Page{}, err
+		}
+	}
+	return page, nil
+}
+
+func (c *Client) checkShard(shard uint32) error {
+	if uint64(shard) >= uint64(c.cluster.Shards) {
+		return invalid("shard %d: this cluster has shards 0 to %d", shard, c.cluster.Shards-1)
+	}
+	return nil
+}
+
+func limit(n int) uint32            { return uint32(min(max(n, 0), math.MaxInt32)) }
+func micros(d time.Duration) uint64 { return uint64(max(d, 0).Microseconds()) }
+
+// SaveCursor keeps a cursor in the cluster under a name, so that a consumer can go
+// on after its own restart. The empty cursor deletes the name.
+func (c *Client) SaveCursor(ctx context.Context, name string, cursor Cursor) (Ack, error) {
+	if err := checkName("cursor", name); err != nil {
+		return Ack{}, refused(err)
+	}
+	deadline, err := c.begin(ctx)
+	if err == nil && cursor != "" {
+		_, err = c.cluster.locate(cursor)
+	}
+	if err != nil {
+		return Ack{}, refused(err)
+	}
+	// The field must not be nil even when it is empty, or it would not be sent.
+	return c.ack(c.write(ctx, &api.Write{Name: name, Cursor: append([]byte{}, cursor...)}, deadline), 1)
+}
+
+// LoadCursor returns the cursor last saved under a name, or the empty cursor. It is
+// linearizable.
+func (c *Client) LoadCursor(ctx context.Context, name string) (Cursor, error) {
+	if err := checkName("cursor", name); err != nil {
+		return "", err
+	}
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return "", err
+	}
+	r := c.lookUp(ctx, deadline, &api.Lookup{Filter: &api.Filter{Kind: api.Filter_CURSOR, Name: name}})
+	if r.Err != nil {
+		return "", r.Err
+	}
+	return Cursor(r.Response.Cursor), nil
+}

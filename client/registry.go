@@ -1,0 +1,136 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/session"
+)
+
+// DefaultTTL is the TTL of an instance that is registered without one.
+const DefaultTTL = 10 * time.Second
+
+// An Instance is one registration of a service.
+type Instance struct {
+	Service string
+	// Name tells the instances of a service apart.
+	Name string
+	// Incarnation is set by the cluster. It rises with every registration of this
+	// name, so it can serve as a fencing token.
+	Incarnation uint64
+	Endpoint    string
+	Meta        map[string]string
+	// Draining asks callers to start nothing new at this instance.
+	Draining bool
+	// TTL is how long the instance outlives its last renewal, from 1 s to 24 h.
+	TTL time.Duration
+}
+
+func instanceOf(in *api.Instance) Instance {
+	return Instance{
+		Service: in.Service, Name: in.Instance, Incarnation: in.Incarnation, Endpoint: in.Endpoint,
+		Meta: in.Meta, Draining: in.Draining, TTL: time.Duration(in.TtlMs) * time.Millisecond,
+	}
+}
+
+// encode validates and copies an instance.
+func (in Instance) encode() (*api.Instance, error) {
+	if err := checkInstanceName(in.Service, in.Name); err != nil {
+		return nil, err
+	}
+	ttl := cmp.Or(in.TTL, DefaultTTL)
+	if ttl < api.MinTTL || ttl > api.MaxTTL {
+		return nil, invalid("a TTL of %v: use %v to %v", ttl, api.MinTTL, api.MaxTTL)
+	}
+	out := &api.Instance{
+		Service: in.Service, Instance: in.Name, Incarnation: in.Incarnation, Endpoint: in.Endpoint,
+		Meta: maps.Clone(in.Meta), Draining: in.Draining,
+		TtlMs: uint32((ttl + time.Millisecond - 1).Milliseconds()), // Rounded up, so that it never ends early.
+	}
+	if size := out.SizeVT(); size > api.MaxInstanceBytes {
+		return nil, invalid("an instance of %d bytes is over the limit of %d: give it less metadata", size, api.MaxInstanceBytes)
+	}
+	return out, nil
+}
+
+func checkInstanceName(service, instance string) error {
+	return cmp.Or(checkName("service", service), checkName("instance", instance))
+}
+
+// RegisterOnce begins a new incarnation of an instance, which replaces any other.
+// With ifAbsent it is refused with ErrConflict if there is one. The caller must
+// renew it; most should use Register, which does.
+func (c *Client) RegisterOnce(ctx context.Context, in Instance, ifAbsent bool) (Ack, error) {
+	return c.ack(c.register(ctx, in, ifAbsent), 1)
+}
+
+func (c *Client) register(ctx context.Context, in Instance, ifAbsent bool) session.Result {
+	in.Incarnation = 0
+	return c.change(ctx, in, func(w *api.Write, in *api.Instance) { w.Register, w.IfAbsent = in, ifAbsent })
+}
+
+// Update replaces the Endpoint, Meta and Draining of the incarnation that in names.
+// If that has ended, it is refused with ErrNoLease or ErrReplaced.
+func (c *Client) Update(ctx context.Context, in Instance) (Ack, error) {
+	return c.ack(c.change(ctx, in, func(w *api.Write, in *api.Instance) { w.Update = in }), 1)
+}
+
+// Deregister ends an incarnation. If that has ended already, it is refused with
+// ErrNoLease or ErrReplaced: it never removes a newer one.
+func (c *Client) Deregister(ctx context.Context, service, instance string, incarnation uint64) (Ack, error) {
+	in := Instance{Service: service, Name: instance, Incarnation: incarnation}
+	return c.ack(c.change(ctx, in, func(w *api.Write, in *api.Instance) { w.Deregister = in }), 1)
+}
+
+// change makes one write to the registry. operation says which.
+func (c *Client) change(ctx context.Context, in Instance, operation func(*api.Write, *api.Instance)) session.Result {
+	encoded, err := in.encode()
+	if err != nil {
+		return session.Result{Err: refused(err)}
+	}
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return session.Result{Err: refused(err)}
+	}
+	w := &api.Write{Name: in.Service}
+	operation(w, encoded)
+	return c.write(ctx, w, deadline)
+}
+
+// Renew renews an incarnation once. If it succeeds, the lease lasts for at least its
+// TTL from when Renew was called. If the incarnation has ended, it is refused with
+// ErrNoLease or ErrReplaced.
+func (c *Client) Renew(ctx context.Context, service, instance string, incarnation uint64) error {
+	r, deadline, err := c.beginRenewal(ctx, service, instance, incarnation)
+	if err != nil {
+		return refused(err)
+	}
+	return c.await(ctx, func(done func(session.Result)) session.Op { return c.session.Renew(r, deadline, done) }).Err
+}
+
+// RenewAsync is Renew without the wait. It treats ctx and done as AppendAsync does.
+func (c *Client) RenewAsync(ctx context.Context, service, instance string, incarnation uint64, done func(error)) error {
+	r, deadline, err := c.beginRenewal(ctx, service, instance, incarnation)
+	if err == nil {
+		err = c.lock()
+	}
+	if err != nil {
+		return refused(err)
+	}
+	defer c.unlock()
+	c.session.Renew(r, deadline, func(r session.Result) {
+		c.callbacks = append(c.callbacks, callbackFunc(func() { done(r.Err) }))
+	})
+	return nil
+}
+
+func (c *Client) beginRenewal(ctx context.Context, service, instance string, incarnation uint64) (*api.Renew, time.Duration, error) {
+	if err := checkInstanceName(service, instance); err != nil {
+		return nil, 0, err
+	}
+	deadline, err := c.begin(ctx)
+	return &api.Renew{Service: service, Instance: instance, Incarnation: incarnation}, deadline, err
+}

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A View is a list of a service's instances that keeps itself current. While the
+// cluster can't be reached it keeps the last list, and states its growing staleness.
+// It is safe for concurrent use.
+type View struct {
+	watcher *Watcher
+
+	mu        sync.Mutex // guards the rest
+	instances map[string]Instance
+	shard     uint32
+	next      uint64
+	asOf      time.Time
+	changed   chan struct{}
+	err       error
+}
+
+// View returns a view of a service, once it has the first list. ctx covers only that.
+func (c *Client) View(ctx context.Context, service string) (*View, error) {
+	w, err := c.WatchService(ctx, service, WatchOptions{})
+	if err != nil {
+		return nil, err
+	}
+	v := &View{watcher: w, instances: make(map[string]Instance), changed: make(chan struct{})}
+	if err := v.step(); err != nil { // The snapshot has arrived, so this doesn't wait.
+		return nil, err
+	}
+	go func() {
+		for v.step() == nil {
+		}
+	}()
+	return v, nil
+}
+
+// step applies the watcher's next event.
+func (v *View) step() error {
+	e, err := v.watcher.Next(context.Background())
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if err != nil {
+		v.err = err
+		close(v.changed)
+		return err
+	}
+	v.shard, v.next = e.Shard, e.next()
+	if e.Type >= Snapshot {
+		v.asOf = v.watcher.client.born.Add(v.watcher.asOf)
+	}
+	switch e.Type {
+	case Snapshot, Resync:
+		clear(v.instances)
+		for _, in := range e.Instances {
+			v.instances[in.Name] = in
+		}
+	case Registered, Updated:
+		v.instances[e.Instance.Name] = *e.Instance
+	case Deregistered, Expired:
+		delete(v.instances, e.Instance.Name)
+	default:
+		return nil
+	}
+	close(v.changed)
+	v.changed = make(chan struct{})
+	return nil
+}
+
+// Listing returns the instances, without asking the cluster. Their Meta maps are
+// shared, and must not be changed.
+func (v *View) Listing() Listing {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	staleness := time.Since(v.asOf)
+	l := Listing{
+		Instances: slices.Collect(maps.Values(v.instances)), Staleness: staleness,
+		Shards: []ShardState{{v.shard, v.next, staleness}}, cluster: v.watcher.client.cluster.ID,
+	}
+	sortInstances(l.Instances)
+	return l
+}
+
+// Changed returns a channel that is closed when the instances next change, or the
+// view ends. To miss nothing, call it before Listing.
+func (v *View) Changed() <-chan struct{} {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.changed
+}
+
+// Err says why the view is no longer kept current, or is nil.
+func (v *View) Err() error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.err
+}
+
+// Close stops keeping the view current.
+func (v *View) Close() { v.watcher.Close() }

@@ -1,0 +1,303 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/session"
+)
+
+// The default of WatchOptions.BufferBytes, and the least that a shard gets of it.
+const (
+	defaultBuffer     = 128 << 10
+	defaultWideBuffer = 1 << 20
+	minShardBuffer    = 4 << 10
+)
+
+// WatchOptions adjusts a watch. The zero value is fine.
+type WatchOptions struct {
+	// After is where to resume. By default the watch starts now, and for a service
+	// or a prefix it begins with a Snapshot of each shard.
+	After Cursor
+	// Follower watches a replica other than the writer, where one can be reached.
+	// That takes load off the writer, and delivers a little later.
+	Follower bool
+	// BufferBytes is roughly how much is fetched ahead of Next. The default is
+	// 128 KiB, or 1 MiB for a shard or a prefix.
+	BufferBytes int
+}
+
+// A Watcher yields what happens to a stream, a service, a prefix or a shard. Within
+// each shard that is in order, complete and free of duplicates, through any
+// failover; the only exception is announced by a Resync.
+//
+// A watcher that is not read holds a bounded buffer and delays nobody.
+type Watcher struct {
+	client   *Client
+	registry bool          // it begins with snapshots
+	wake     chan struct{} // the queue or err may have changed
+	begun    chan struct{} // closed when every shard has answered, or on an error
+
+	// Only Next and Cursor touch these, once the watch has begun.
+	place   place         // after what Next has returned
+	entries []*api.Entry  // what is left of the delivery that Next is reading
+	shard   uint32        // whose those are
+	asOf    time.Duration // of the last event that stated a staleness
+
+	// Guarded by the client's lock.
+	feeds   []feed // one for each shard, from place.first
+	queue   queue[delivery]
+	pending int // feeds that must answer before the watch has begun
+	err     error
+}
+
+// A feed is a watcher's subscription to one shard.
+type feed struct {
+	subscription *session.Subscription
+	answered     bool
+	mark         int // the ticket of its last delivery, if that is a progress mark
+}
+
+type delivery struct {
+	session.Delivery
+	feed int
+}
+
+// WatchStream watches the events of a stream.
+//
+// Like the other Watch methods, it returns at once if it has a cursor. If not, it
+// waits until its start is fixed, so whatever is written afterwards is delivered.
+// ctx covers only that. The watcher lasts until it is closed.
+func (c *Client) WatchStream(ctx context.Context, stream string, o WatchOptions) (*Watcher, error) {
+	if err := checkName("stream", stream); err != nil {
+		return nil, err
+	}
+	return c.watch(ctx, &api.Filter{Kind: api.Filter_STREAM, Name: stream}, 0, o)
+}
+
+// WatchService watches the instances of a service. See also View.
+func (c *Client) WatchService(ctx context.Context, service string, o WatchOptions) (*Watcher, error) {
+	if err := checkName("service", service); err != nil {
+		return nil, err
+	}
+	return c.watch(ctx, &api.Filter{Kind: api.Filter_SERVICE, Name: service}, 0, o)
+}
+
+// WatchPrefix watches every service whose name starts with prefix, which may be
+// empty. Each shard has its own Snapshot, Resync and Progress events.
+func (c *Client) WatchPrefix(ctx context.Context, prefix string, o WatchOptions) (*Watcher, error) {
+	if err := checkPrefix(prefix); err != nil {
+		return nil, err
+	}
+	return c.watch(ctx, &api.Filter{Kind: api.Filter_PREFIX, Name: prefix}, 0, o)
+}
+
+// WatchShard watches all the events and registry changes of a shard.
+func (c *Client) WatchShard(ctx context.Context, shard uint32, o WatchOptions) (*Watcher, error) {
+	return c.watch(ctx, &api.Filter{Kind: api.Filter_SHARD}, shard, o)
+}
+
+// watch starts a watch. shard counts only for a filter of a whole shard.
+func (c *Client) watch(ctx context.Context, filter *api.Filter, shard uint32, o WatchOptions) (*Watcher, error) {
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	count, buffer := 1, defaultWideBuffer
+	switch filter.Kind {
+	case api.Filter_SHARD:
+		if err := c.checkShard(shard); err != nil {
+			return nil, err
+		}
+	case api.Filter_PREFIX:
+		count = c.cluster.Shards
+	default:
+		shard, buffer = c.cluster.ShardOf(filter.Name), defaultBuffer
+	}
+	w := &Watcher{
+		client: c, registry: filter.Kind == api.Filter_SERVICE || filter.Kind == api.Filter_PREFIX,
+		wake: make(chan struct{}, 1), begun: make(chan struct{}),
+		place: place{cluster: c.cluster.ID, first: shard}, feeds: make([]feed, count),
+	}
+	if o.After == "" {
+		w.place.next, w.pending = slices.Repeat([]uint64{notBegun}, count), count
+	} else if w.place.next, err = c.cluster.offsets(o.After, shard, count); err != nil {
+		return nil, err
+	}
+	window := max(cmp.Or(o.BufferBytes, buffer)/count, minShardBuffer)
+	if err := w.subscribe(session.WatchConfig{Filter: filter, Window: window, Follower: o.Follower}); err != nil {
+		return nil, err
+	}
+	if o.After != "" {
+		return w, nil
+	}
+	ctx, cancel := c.until(ctx, deadline)
+	defer cancel()
+	if err := w.awaitStart(ctx); err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+func (w *Watcher) subscribe(config session.WatchConfig) error {
+	c := w.client
+	if err := c.lock(); err != nil {
+		return err
+	}
+	defer c.unlock()
+	for i, next := range w.place.next {
+		config.Shard, config.From = w.place.first+uint32(i), nil
+		if next != notBegun {
+			config.From = &next
+		}
+		w.feeds[i].subscription = c.session.Subscribe(config, func(d session.Delivery) { w.deliver(delivery{d, i}) })
+	}
+	return nil
+}
+
+func (w *Watcher) awaitStart(ctx context.Context) error {
+	select {
+	case <-w.begun:
+	case <-ctx.Done():
+	}
+	w.client.mu.Lock()
+	defer w.client.unlock()
+	if w.pending > 0 {
+		w.end(fmt.Errorf("%d of %d shards did not answer: %w", w.pending, len(w.feeds), ctx.Err()))
+	}
+	return w.err
+}
+
+// deliver runs under the client's lock.
+func (w *Watcher) deliver(d delivery) {
+	if d.Err != nil {
+		w.end(d.Err)
+		return
+	}
+	f, r := &w.feeds[d.feed], d.Response
+	isMark := len(r.Entries) == 0 && r.Restart == api.Restart_RESTART_NONE
+	// Marks spend no credit, so they would pile up behind a reader that has stopped.
+	switch unread := w.queue.at(f.mark); {
+	case !isMark:
+		w.queue.push(d)
+		f.mark = 0
+	case unread != nil:
+		*unread = d
+	default:
+		f.mark = w.queue.push(d)
+	}
+	signal(w.wake)
+
+	if w.pending > 0 && !f.answered {
+		f.answered = true
+		if !w.registry {
+			w.place.next[d.feed] = r.Next // Cursor is good even before the first Next.
+		}
+		if w.pending--; w.pending == 0 {
+			close(w.begun)
+		}
+	}
+}
+
+// end runs under the client's lock. Next returns err once the queue is empty.
+func (w *Watcher) end(err error) {
+	w.err = cmp.Or(w.err, err)
+	for _, f := range w.feeds {
+		f.subscription.Cancel()
+	}
+	if w.pending > 0 {
+		w.pending = 0
+		close(w.begun)
+	}
+	signal(w.wake)
+}
+
+// Next waits for the next event, for as long as ctx allows. After an error the
+// cursor has not moved. An error other than ctx's is final.
+//
+// Next and Cursor are for one goroutine at a time.
+func (w *Watcher) Next(ctx context.Context) (Event, error) {
+	if len(w.entries) == 0 {
+		d, err := w.take(ctx)
+		if err != nil {
+			return Event{}, err
+		}
+		w.shard, w.entries = w.place.first+uint32(d.feed), d.Response.Entries
+		if len(w.entries) == 0 {
+			return w.yield(w.decodeNotice(d.Delivery))
+		}
+	}
+	entry := w.entries[0]
+	w.entries = w.entries[1:]
+	return w.yield(w.client.decodeEntry(w.shard, entry))
+}
+
+// take waits for a delivery, and gives its credit back.
+func (w *Watcher) take(ctx context.Context) (delivery, error) {
+	c := w.client
+	for {
+		c.mu.Lock()
+		d, ok := w.queue.pop()
+		if ok {
+			w.feeds[d.feed].subscription.Consumed(d.Cost)
+		}
+		err := w.err
+		c.unlock()
+		if ok {
+			return d, nil
+		}
+		if err != nil {
+			return delivery{}, err
+		}
+		select {
+		case <-w.wake:
+		case <-ctx.Done():
+			return delivery{}, ctx.Err()
+		}
+	}
+}
+
+// decodeNotice decodes a delivery that has no entries.
+func (w *Watcher) decodeNotice(d session.Delivery) (e Event, err error) {
+	r := d.Response
+	e = Event{Type: Progress, Shard: w.shard, Offset: r.Next, cluster: w.place.cluster}
+	if r.Restart != api.Restart_RESTART_NONE {
+		e.Type = Resync
+		if r.Restart == api.Restart_RESTART_FIRST {
+			e.Type = Snapshot
+		}
+		e.Instances, err = decodeSnapshot(r.Snapshot)
+	}
+	w.asOf, e.Staleness = d.AsOf, w.client.now()-d.AsOf
+	return e, err
+}
+
+// yield moves the cursor past e. An event that can't be decoded ends the watch,
+// since going on would skip it.
+func (w *Watcher) yield(e Event, err error) (Event, error) {
+	if err != nil {
+		w.entries = nil
+		w.abort(err)
+		return Event{}, err
+	}
+	w.place.next[e.Shard-w.place.first] = e.next()
+	return e, nil
+}
+
+// Cursor returns the cursor after the last event that Next returned. A watch that
+// resumes from it misses nothing, not even a Snapshot that had yet to be returned.
+func (w *Watcher) Cursor() Cursor { return w.place.cursor() }
+
+// Close ends the watch. Next soon returns ErrClosed. Any goroutine may call it.
+func (w *Watcher) Close() { w.abort(ErrClosed) }
+
+func (w *Watcher) abort(err error) {
+	w.client.mu.Lock()
+	defer w.client.unlock()
+	w.end(err)
+	w.queue = queue[delivery]{}
+}
