@@ -1,0 +1,75 @@
+package history
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"time"
+)
+
+// A record is encoded as a bit mask of the numbers that are not zero, those
+// numbers, the members and the text:
+//
+//	mask (4 bytes) | 8 bytes for each set bit | 8 bytes for each member | text
+//
+// Varints would save a third of the bytes, but cost more time than the rest of
+// the recording together.
+
+const numberCount = 17
+
+var errGarbled = errors.New("history is cut short or garbled")
+
+func (r *Record) encode(b []byte) []byte {
+	numbers := [numberCount]uint64{
+		uint64(r.Op) | uint64(r.Kind)<<8 | uint64(r.Outcome)<<16 | uint64(r.Role)<<24 | uint64(r.Shard)<<32,
+		uint64(r.Topic), r.Reader, uint64(r.Due), uint64(r.Sent), uint64(r.Got),
+		r.Epoch, r.Offset, r.Hash, r.Incarnation, r.Node, r.Boot, r.Bytes,
+		uint64(r.TTL), uint64(r.Staleness), uint64(len(r.Members)), uint64(len(r.Text)),
+	}
+	start, mask := len(b), uint32(0)
+	b = append(b, 0, 0, 0, 0)
+	for i, n := range &numbers {
+		if n != 0 {
+			mask |= 1 << i
+			b = binary.LittleEndian.AppendUint64(b, n)
+		}
+	}
+	binary.LittleEndian.PutUint32(b[start:], mask)
+	for _, member := range r.Members {
+		b = binary.LittleEndian.AppendUint64(b, member)
+	}
+	return append(b, r.Text...)
+}
+
+// decode fills r from the start of b and returns the rest of b.
+func (r *Record) decode(b []byte) ([]byte, error) {
+	if len(b) < 4 {
+		return nil, errGarbled
+	}
+	mask, b := binary.LittleEndian.Uint32(b), b[4:]
+	if mask>>numberCount != 0 || len(b) < 8*bits.OnesCount32(mask) {
+		return nil, errGarbled
+	}
+	var n [numberCount]uint64
+	for ; mask != 0; mask &= mask - 1 {
+		n[bits.TrailingZeros32(mask)], b = binary.LittleEndian.Uint64(b), b[8:]
+	}
+	*r = Record{
+		Op: Op(n[0]), Kind: Kind(n[0] >> 8), Outcome: Outcome(n[0] >> 16), Role: Role(n[0] >> 24), Shard: uint32(n[0] >> 32),
+		Topic: Topic(n[1]), Reader: n[2], Due: time.Duration(n[3]), Sent: time.Duration(n[4]), Got: time.Duration(n[5]),
+		Epoch: n[6], Offset: n[7], Hash: n[8], Incarnation: n[9], Node: n[10], Boot: n[11], Bytes: n[12],
+		TTL: time.Duration(n[13]), Staleness: time.Duration(n[14]),
+	}
+	members, text := n[15], n[16]
+	if r.Kind > Expired || members > uint64(len(b))/8 || text > uint64(len(b))-8*members {
+		return nil, errGarbled
+	}
+	if members > 0 {
+		r.Members = make([]uint64, members)
+		for i := range r.Members {
+			r.Members[i], b = binary.LittleEndian.Uint64(b), b[8:]
+		}
+	}
+	r.Text = string(b[:text])
+	return b[text:], nil
+}

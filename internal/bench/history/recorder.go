@@ -1,0 +1,131 @@
+package history
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"io"
+	"sync"
+	"time"
+)
+
+// A stream is a sequence of frames, the last of which is empty and has the time Never:
+//
+//	time (8 bytes) | length (8 bytes) | records
+const frameHeaderBytes = 16
+
+const (
+	frameInterval = 50 * time.Millisecond
+	laneCount     = 64
+	// maxLaneBytes bounds what waits for a slow checker. Beyond it Add waits,
+	// which shows in the report as the generator's lag.
+	maxLaneBytes = 8 << 20
+)
+
+// A Recorder writes records to a stream, from any number of goroutines.
+type Recorder struct {
+	lanes [laneCount]Lane
+	stop  chan struct{}
+	done  chan error
+}
+
+// A Lane takes records and keeps them in order. There are many, so that
+// goroutines seldom meet at one.
+type Lane struct {
+	mu      sync.Mutex
+	drained sync.Cond
+	pending []byte
+	_       [64]byte // Keeps lanes in different cache lines.
+}
+
+// NewRecorder starts writing frames to w.
+func NewRecorder(w io.Writer, clock Clock) *Recorder {
+	r := &Recorder{stop: make(chan struct{}), done: make(chan error, 1)}
+	for i := range r.lanes {
+		r.lanes[i].drained.L = &r.lanes[i].mu
+	}
+	go func() { r.done <- r.run(w, clock) }()
+	return r
+}
+
+// Lane returns the same lane for the same key.
+func (r *Recorder) Lane(key int) *Lane { return &r.lanes[key%laneCount] }
+
+// Add records r, and keeps no reference to it.
+func (l *Lane) Add(r *Record) {
+	l.mu.Lock()
+	for len(l.pending) > maxLaneBytes {
+		l.drained.Wait()
+	}
+	l.pending = r.encode(l.pending)
+	l.mu.Unlock()
+}
+
+// Close writes what is pending and ends the stream. It returns the first error in writing.
+func (r *Recorder) Close() error {
+	close(r.stop)
+	return <-r.done
+}
+
+// run goes on emptying the lanes after an error, so that Add never hangs.
+func (r *Recorder) run(w io.Writer, clock Clock) error {
+	out := bufio.NewWriter(w)
+	ticker := time.NewTicker(frameInterval)
+	defer ticker.Stop()
+	var frame []byte
+	var err error
+	for stopped := false; !stopped; {
+		select {
+		case <-ticker.C:
+		case <-r.stop:
+			stopped = true
+		}
+		now := clock.Now()
+		frame = frame[:0]
+		for i := range r.lanes {
+			frame = r.lanes[i].drain(frame)
+		}
+		err = cmp.Or(err, WriteFrame(out, Frame{now, frame}), out.Flush())
+	}
+	return cmp.Or(err, WriteFrame(out, Frame{At: Never}), out.Flush())
+}
+
+func (l *Lane) drain(frame []byte) []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	frame = append(frame, l.pending...)
+	l.pending = l.pending[:0]
+	l.drained.Broadcast()
+	return frame
+}
+
+// A Frame is a batch of encoded records. What was recorded before At is in this
+// frame or an earlier one.
+type Frame struct {
+	At      time.Duration
+	records []byte
+}
+
+// WriteFrame appends f to a stream.
+func WriteFrame(w io.Writer, f Frame) error {
+	var header [frameHeaderBytes]byte
+	binary.LittleEndian.PutUint64(header[:], uint64(f.At))
+	binary.LittleEndian.PutUint64(header[8:], uint64(len(f.records)))
+	if _, err := w.Write(header[:]); err != nil {
+		return err
+	}
+	_, err := w.Write(f.records)
+	return err
+}
+
+// Each calls visit with each record of the frame. It reuses the Record, but not its Members.
+func (f Frame) Each(visit func(*Record)) (err error) {
+	var r Record
+	for rest := f.records; len(rest) > 0; {
+		if rest, err = r.decode(rest); err != nil {
+			return err
+		}
+		visit(&r)
+	}
+	return nil
+}

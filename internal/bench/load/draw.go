@@ -1,0 +1,126 @@
+package load
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/bench/history"
+	"github.com/harborline/tideline/internal/bench/workload"
+)
+
+// zipfHead is how many ranks a zipf has a table for. Beyond it the weights
+// change so slowly that an integral stands in for their sum.
+const zipfHead = 1 << 16
+
+// A zipf draws ranks from 0 to n-1, rank k with weight 1/(k+1)^s. Unlike the
+// standard library's, it allows s <= 1.
+type zipf struct {
+	n     int
+	s     float64
+	head  []float64 // Running totals of the weights.
+	total float64
+}
+
+func newZipf(n int, s float64) *zipf {
+	z := &zipf{n: n, s: s, head: make([]float64, min(n, zipfHead))}
+	for rank := range z.head {
+		z.total += math.Pow(float64(rank+1), -s)
+		z.head[rank] = z.total
+	}
+	if n > zipfHead {
+		z.total += z.integral(float64(n)+0.5) - z.integral(zipfHead+0.5)
+	}
+	return z
+}
+
+func (z *zipf) share(rank int) float64 { return math.Pow(float64(rank+1), -z.s) / z.total }
+
+func (z *zipf) draw(r *rand.Rand) int {
+	u := r.Float64() * z.total
+	beyond := u - z.head[len(z.head)-1]
+	if beyond <= 0 {
+		rank, _ := slices.BinarySearch(z.head, u)
+		return rank
+	}
+	rank := int(z.inverse(z.integral(zipfHead+0.5)+beyond) - 0.5)
+	return min(max(rank, 0), z.n-1)
+}
+
+func (z *zipf) integral(x float64) float64 {
+	if z.s == 1 {
+		return math.Log(x)
+	}
+	return math.Pow(x, 1-z.s) / (1 - z.s)
+}
+
+func (z *zipf) inverse(area float64) float64 {
+	if z.s == 1 {
+		return math.Exp(area)
+	}
+	return math.Pow(area*(1-z.s), 1/(1-z.s))
+}
+
+// A ranking maps ranks to streams one to one, without a table.
+type ranking struct{ step, start, n uint64 }
+
+func firstRanking(streams int) ranking { return ranking{1, 0, uint64(max(streams, 1))} }
+
+func drawRanking(r *rand.Rand, streams int) ranking {
+	n := uint64(max(streams, 1))
+	for {
+		step := 1 + r.Uint64N(n)
+		a, b := step, n
+		for b != 0 {
+			a, b = b, a%b
+		}
+		if a == 1 { // A step that shares no factor with n visits every stream.
+			return ranking{step, r.Uint64N(n), n}
+		}
+	}
+}
+
+func (k ranking) stream(rank int) int {
+	high, low := bits.Mul64(k.step, uint64(rank))
+	return int((bits.Rem64(high, low, k.n) + k.start) % k.n)
+}
+
+func drawSize(r *rand.Rand, s workload.Size) int {
+	if s.Min == s.Max {
+		return s.Min
+	}
+	// Shifted by one, so that the smallest size may be 0.
+	low, high := float64(s.Min+1), float64(s.Max+2)
+	return min(int(low*math.Exp(r.Float64()*math.Log(high/low)))-1, s.Max)
+}
+
+// drawGap returns the time to the next of a Poisson process's arrivals.
+func drawGap(r *rand.Rand, perSecond float64) time.Duration {
+	if perSecond == 0 {
+		return history.Never
+	}
+	return time.Duration(min(r.ExpFloat64()/perSecond*float64(time.Second), float64(history.Never)/2))
+}
+
+// drawBytes fills b with random bytes.
+func drawBytes(r *rand.Rand, b []byte) {
+	for ; len(b) >= 8; b = b[8:] {
+		binary.LittleEndian.PutUint64(b, r.Uint64())
+	}
+	for i := range b {
+		b[i] = byte(r.Uint32())
+	}
+}
+
+// drawText returns n random characters. Metadata has to be text.
+func drawText(r *rand.Rand, n int) string {
+	text := make([]byte, n)
+	drawBytes(r, text)
+	for i, b := range text {
+		text[i] = '!' + b%('~'-'!'+1)
+	}
+	return string(text)
+}

@@ -1,0 +1,246 @@
+package report
+
+import (
+	"maps"
+	"time"
+
+	"github.com/harborline/tideline/internal/bench/check"
+	"github.com/harborline/tideline/internal/bench/history"
+	"github.com/harborline/tideline/internal/bench/workload"
+)
+
+const (
+	copies        = 3
+	maxErrorKinds = 10
+)
+
+// A Collector gathers the figures of one run. It implements check.Timings, and
+// is not safe for concurrent use.
+type Collector struct {
+	timeline
+	report Report // The counts so far.
+
+	calm    waits
+	lag     histogram
+	minutes []minute
+	payload uint64 // Bytes acked.
+	recent  recent
+
+	servers, clients, checker usage
+}
+
+type minute struct {
+	waits   waits
+	servers usage
+}
+
+// usage is what some processes used during a stretch of the run.
+type usage struct {
+	cpu           time.Duration
+	written       uint64
+	peakRSS, disk uint64
+}
+
+func (u *usage) add(used []uint64) {
+	u.cpu += time.Duration(used[history.UsedCPU])
+	u.written += used[history.UsedWritten]
+	u.peakRSS, u.disk = max(u.peakRSS, used[history.UsedRSS]), used[history.UsedDisk]
+}
+
+// NewCollector returns a collector for a run whose warm-up ends at measured.
+func NewCollector(w *workload.Workload, measured time.Duration) *Collector {
+	return &Collector{
+		timeline: newTimeline(w, measured),
+		report:   Report{Workload: w.Name, Errors: map[string]int{}},
+		minutes:  make([]minute, (w.Duration.D()+time.Minute-1)/time.Minute),
+	}
+}
+
+// Observe takes a record.
+func (c *Collector) Observe(r *history.Record) {
+	switch r.Op {
+	case history.Write:
+		if r.Kind == history.Event {
+			c.onAppend(r)
+		} else {
+			c.countError(r)
+		}
+	case history.Renewal:
+		c.onRequest(renewWait, r)
+	case history.Lookup:
+		c.onRequest(discoverWait, r)
+	case history.Replay:
+		c.onRequest(replayWait, r)
+	case history.Tally:
+		c.report.AppendsDue += int64(r.Offset)
+		for range r.Offset {
+			c.calm[appendWait].add(history.Never)
+		}
+	case history.EventBegan:
+		c.events[r.Offset].ended = history.Never
+	case history.EventEnded:
+		e := c.events[r.Offset]
+		e.ended, e.nodes = max(r.Got, c.measured+e.End()), r.Text
+	case history.Usage:
+		c.onUsage(r)
+	}
+}
+
+func (c *Collector) onAppend(r *history.Record) {
+	c.onRequest(appendWait, r)
+	if !c.isMeasured(r.Due) {
+		return
+	}
+	c.report.AppendsDue++
+	if r.Outcome == history.Acked {
+		c.report.AppendsAcked++
+		c.payload += r.Bytes
+	}
+}
+
+func (c *Collector) onRequest(kind int, r *history.Record) {
+	if r.Role == history.Silenced {
+		return
+	}
+	c.countError(r)
+	if c.isMeasured(r.Due) {
+		c.lag.add(r.Sent - r.Due)
+	}
+	// "No such lease" is an answer. Whether it was deserved is the checker's business.
+	if r.Outcome == history.Acked || r.Outcome == history.NoLease {
+		c.addWait(kind, r.Due, r.Got)
+	} else {
+		c.addWait(kind, r.Due, history.Never)
+	}
+}
+
+func (c *Collector) countError(r *history.Record) {
+	if r.Outcome == history.Acked || r.Outcome == history.NoLease || r.Due >= c.end {
+		return
+	}
+	text := r.Text
+	if _, known := c.report.Errors[text]; !known && len(c.report.Errors) >= maxErrorKinds {
+		text = "other errors"
+	}
+	c.report.Errors[text]++
+}
+
+func (c *Collector) addWait(kind int, due, got time.Duration) {
+	wait := got - due
+	c.recent.add(kind, wait)
+	if !c.isMeasured(due) {
+		return
+	}
+	c.minutes[(due-c.measured)/time.Minute].waits[kind].add(wait)
+	if c.isCalm(due, due) {
+		c.calm[kind].add(wait)
+		return
+	}
+	for _, e := range c.events {
+		if e.covers(due) {
+			e.waits[kind].add(wait)
+		}
+	}
+}
+
+func (c *Collector) onUsage(r *history.Record) {
+	if len(r.Members) < history.UsedFields {
+		return
+	}
+	c.recent.addUsage(r)
+	if !c.isMeasured(r.Due) {
+		return
+	}
+	switch r.Role {
+	case history.Servers:
+		c.servers.add(r.Members)
+		c.minutes[(r.Due-c.measured)/time.Minute].servers.add(r.Members)
+	case history.Auditor:
+		c.checker.add(r.Members)
+	default:
+		c.clients.add(r.Members)
+	}
+}
+
+// Delivery implements check.Timings.
+func (c *Collector) Delivery(kind history.Kind, due, got time.Duration) {
+	if kind == history.Event {
+		c.addWait(deliveryWait, due, got)
+	} else {
+		c.addWait(registryDeliveryWait, due, got)
+	}
+	if got == history.Never {
+		c.report.Undelivered++
+	} else if c.isMeasured(due) {
+		c.report.Deliveries++
+	}
+}
+
+// CaughtUp implements check.Timings.
+func (c *Collector) CaughtUp(returned, current time.Duration) {
+	for _, e := range c.events {
+		if e.isCut() && min(e.ended, c.end) == returned {
+			e.caughtUp = max(e.caughtUp, current-returned)
+		}
+	}
+}
+
+// Expiry implements check.Timings.
+func (c *Collector) Expiry(lastRenewal, ttl, reported time.Duration) {
+	deadline := lastRenewal + ttl
+	if !c.isMeasured(deadline) {
+		return
+	}
+	late := milliseconds(reported - deadline)
+	c.report.ExpiryLateMaxAll = max(c.report.ExpiryLateMaxAll, late)
+	if c.isCalm(lastRenewal, reported) {
+		c.report.ExpiryLateMax = max(c.report.ExpiryLateMax, late)
+	}
+}
+
+// EpochChanges implements check.Timings.
+func (c *Collector) EpochChanges(n int, after, before time.Duration) {
+	if c.isMeasured(before) && c.isCalm(after, before) {
+		c.report.CalmEpochChanges += n
+	}
+}
+
+// Report returns the figures, with what the checker found.
+func (c *Collector) Report(found check.Result) *Report {
+	r := c.report
+	r.Errors = maps.Clone(r.Errors)
+	r.Violations, r.ByClause, r.Findings = found.Violations, found.Counts, found.Examples
+	r.Checked, r.TooOld = found.Checked, found.TooOld
+	r.LiveLeasesLost, r.LeaseWarnings = found.Counts[check.LeaseLost], found.LeaseWarnings
+	r.Resyncs, r.NeedlessResyncs = found.Resyncs, found.Counts[check.NeedlessResync]
+
+	r.P99s, r.LagP99 = c.calm.p99s(), c.lag.percentileMs(99)
+	r.AppendP50, r.AppendP999 = c.calm[appendWait].percentileMs(50), c.calm[appendWait].percentileMs(99.9)
+
+	duration := c.end - c.measured
+	cores := func(cpu, over time.Duration) float64 { return ratio(cpu.Seconds(), over.Seconds()) }
+	r.ServerCores, r.ServerRSS = cores(c.servers.cpu, duration), megabytes(c.servers.peakRSS)
+	r.ClientCores, r.CheckerCores = cores(c.clients.cpu+c.checker.cpu, duration), cores(c.checker.cpu, duration)
+	r.DiskPerByte = ratio(float64(c.servers.written), float64(copies*c.payload))
+
+	r.Events = []Event{}
+	for _, e := range c.events {
+		event := Event{
+			Do: string(e.Do), At: e.At.D().Seconds(), Nodes: e.nodes,
+			LongestAppendWait: e.waits[appendWait].longestMs(), P99s: e.waits.p99s(),
+		}
+		if e.isCut() {
+			event.CaughtUp = new(milliseconds(e.caughtUp))
+		}
+		r.Events = append(r.Events, event)
+	}
+	for i := range c.minutes {
+		m := &c.minutes[i]
+		r.LongestAppendWait = max(r.LongestAppendWait, m.waits[appendWait].longestMs())
+		r.Minutes = append(r.Minutes, Minute{
+			ServerCores: cores(m.servers.cpu, min(time.Minute, duration-time.Duration(i)*time.Minute)),
+			ServerRSS:   megabytes(m.servers.peakRSS), Disk: megabytes(m.servers.disk), P99s: m.waits.p99s(),
+		})
+	}
+	return &r
+}

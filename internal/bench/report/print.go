@@ -1,0 +1,112 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/harborline/tideline/internal/bench/history"
+)
+
+// recent is what has been heard of since the last line of progress.
+type recent struct {
+	since            time.Duration
+	appends          histogram
+	counts           [waitKinds]int
+	servers, clients time.Duration
+}
+
+func (r *recent) add(kind int, wait time.Duration) {
+	r.counts[kind]++
+	if kind == appendWait {
+		r.appends.add(wait)
+	}
+}
+
+func (r *recent) addUsage(used *history.Record) {
+	if cpu := time.Duration(used.Members[history.UsedCPU]); used.Role == history.Servers {
+		r.servers += cpu
+	} else {
+		r.clients += cpu
+	}
+}
+
+// Progress returns a line about the time since it was last called.
+func (c *Collector) Progress(now time.Duration) string {
+	r := c.recent
+	c.recent = recent{since: now}
+	seconds := (now - r.since).Seconds()
+	return fmt.Sprintf("%7.0f appends/s  p99 %-8s max %-8s %7.0f deliveries/s  %6.0f renewals/s  cores: servers %.1f, clients %.1f",
+		float64(r.counts[appendWait])/seconds, wait(r.appends.percentileMs(99)), wait(r.appends.longestMs()),
+		float64(r.counts[deliveryWait]+r.counts[registryDeliveryWait])/seconds, float64(r.counts[renewWait])/seconds,
+		r.servers.Seconds()/seconds, r.clients.Seconds()/seconds)
+}
+
+func wait(ms float64) string {
+	switch {
+	case ms == 0:
+		return "-"
+	case ms >= NeverMs:
+		return "never"
+	case ms >= 1000:
+		return fmt.Sprintf("%.2f s", ms/1000)
+	}
+	return fmt.Sprintf("%.1f ms", ms)
+}
+
+// Print writes the report for people.
+func (r *Report) Print(out io.Writer) {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	defer w.Flush()
+	line := func(format string, args ...any) { fmt.Fprintf(w, format+"\n", args...) }
+
+	line("\n%s at scale %g, seed %d\n", r.Workload, r.Scale, r.Seed)
+	line("appends\t%d of %d acked; longest wait %s", r.AppendsAcked, r.AppendsDue, wait(r.LongestAppendWait))
+	line("calm appends\tp50 %s, p99 %s, p99.9 %s", wait(r.AppendP50), wait(r.AppendP99), wait(r.AppendP999))
+	line("other calm p99s\tdelivery %s, registry delivery %s, renew %s, discover %s, replay %s",
+		wait(r.DeliveryP99), wait(r.RegistryDeliveryP99), wait(r.RenewP99), wait(r.DiscoverP99), wait(r.ReplayP99))
+	line("watchers\t%d deliveries, %d still owed at the end; %d resyncs, %d inside the retention",
+		r.Deliveries, r.Undelivered, r.Resyncs, r.NeedlessResyncs)
+	line("leases\t%d live ones lost; silent ones outlived their TTL by at most %s when calm, %s at any time",
+		r.LiveLeasesLost, wait(r.ExpiryLateMax), wait(r.ExpiryLateMaxAll))
+	line("epochs\t%d changes when calm", r.CalmEpochChanges)
+	if r.ServerCores > 0 {
+		line("servers\t%.2f cores, %.0f MB; %.2f disk bytes per payload byte and copy; a bare fsync's p99 is %s",
+			r.ServerCores, r.ServerRSS, r.DiskPerByte, wait(r.FsyncP99))
+	}
+	line("clients\t%.2f cores, of which the checker %.2f; generator lag p99 %s", r.ClientCores, r.CheckerCores, wait(r.LagP99))
+	if r.RecordsVerified > 0 {
+		line("disks\t%d records read, %d with fewer than three good copies", r.RecordsVerified, r.RecordsShort)
+	}
+	for _, text := range slices.Sorted(maps.Keys(r.Errors)) {
+		line("failed\t%d times: %s", r.Errors[text], text)
+	}
+
+	if len(r.Events) > 0 {
+		line("\nat\tevent\tnodes\tlongest append wait\tappend p99\tdelivery p99\tcaught up")
+	}
+	for _, e := range r.Events {
+		caughtUp := 0.0
+		if e.CaughtUp != nil {
+			caughtUp = *e.CaughtUp
+		}
+		line("%gs\t%s\t%s\t%s\t%s\t%s\t%s",
+			e.At, e.Do, e.Nodes, wait(e.LongestAppendWait), wait(e.AppendP99), wait(e.DeliveryP99), wait(caughtUp))
+	}
+
+	line("")
+	for _, f := range r.Findings {
+		line("%s (one of %d): %s", f.Clause, r.ByClause[f.Clause], f.Detail)
+	}
+	for _, problem := range r.Problems {
+		line("problem: %s", problem)
+	}
+	verdict := "PASS"
+	if r.Failed() {
+		verdict = "FAIL"
+	}
+	line("%s: %d violations of P1 to P5 in %d observations", verdict, r.Violations, r.Checked)
+}

@@ -1,0 +1,92 @@
+// Package report turns a history into figures: the waits, the cost, and what
+// each event did to them.
+//
+// A Collector sees the same records as the checker, and hears from it what
+// takes several records to know. A wait belongs to the moment when its request
+// was due, so a stall can't hide by delaying the requests that would show it.
+package report
+
+import "github.com/harborline/tideline/internal/bench/check"
+
+// NeverMs is the wait of a request that failed or was never answered.
+const NeverMs = 1e9
+
+// A Report is the result of a run. Its keys are explained in workloads/README.md.
+type Report struct {
+	Workload string  `json:"workload"`
+	Scale    float64 `json:"scale"`
+	Seed     uint64  `json:"seed"`
+	// Problems are the reasons, other than violations, why the run failed.
+	Problems []string `json:"problems,omitempty"`
+
+	Violations int             `json:"violations"`
+	ByClause   map[string]int  `json:"findings_by_clause"`
+	Findings   []check.Finding `json:"findings,omitempty"`
+	Checked    int             `json:"observations_checked"`
+	TooOld     int             `json:"observations_too_old"`
+
+	AppendsDue   int64          `json:"appends_due"`
+	AppendsAcked int64          `json:"appends_acked"`
+	Deliveries   int64          `json:"deliveries"`
+	Undelivered  int64          `json:"undelivered"`
+	Errors       map[string]int `json:"errors,omitempty"`
+
+	AppendP50  float64 `json:"append_p50_ms"`
+	AppendP999 float64 `json:"append_p999_ms"`
+	P99s
+	// LongestAppendWait and ExpiryLateMaxAll are not limited to calm times.
+	LongestAppendWait float64 `json:"longest_append_wait_ms"`
+
+	LiveLeasesLost   int     `json:"live_leases_lost"`
+	LeaseWarnings    int     `json:"lease_warnings"`
+	ExpiryLateMax    float64 `json:"expiry_late_max_ms"`
+	ExpiryLateMaxAll float64 `json:"expiry_late_max_all_ms"`
+	Resyncs          int     `json:"resyncs"`
+	NeedlessResyncs  int     `json:"needless_resyncs"`
+	CalmEpochChanges int     `json:"calm_epoch_changes"`
+
+	ServerCores  float64 `json:"server_cores"`
+	ClientCores  float64 `json:"client_cores"`
+	CheckerCores float64 `json:"checker_cores"` // Part of ClientCores.
+	ServerRSS    float64 `json:"server_rss_mb"`
+	DiskPerByte  float64 `json:"disk_bytes_per_payload_byte"`
+	FsyncP99     float64 `json:"fsync_p99_ms"`
+	LagP99       float64 `json:"generator_lag_p99_ms"`
+
+	RecordsVerified uint64 `json:"records_verified,omitempty"`
+	RecordsShort    uint64 `json:"records_short_of_copies,omitempty"`
+
+	Events  []Event  `json:"events"`
+	Minutes []Minute `json:"minutes"`
+}
+
+// P99s are the 99th percentiles of the waits. One is 0 if nothing was measured.
+type P99s struct {
+	AppendP99           float64 `json:"append_p99_ms"`
+	DeliveryP99         float64 `json:"delivery_p99_ms"`
+	RegistryDeliveryP99 float64 `json:"registry_delivery_p99_ms"`
+	RenewP99            float64 `json:"renew_p99_ms"`
+	DiscoverP99         float64 `json:"discover_p99_ms"`
+	ReplayP99           float64 `json:"replay_p99_ms"`
+}
+
+// An Event is what one of the workload's events did.
+type Event struct {
+	Do                string   `json:"do"`
+	At                float64  `json:"at_s"`
+	Nodes             string   `json:"nodes,omitempty"`
+	LongestAppendWait float64  `json:"longest_append_wait_ms"`
+	CaughtUp          *float64 `json:"caught_up_ms,omitempty"`
+	P99s
+}
+
+// A Minute is one minute of the run, calm or not. The last may be shorter.
+type Minute struct {
+	ServerCores float64 `json:"server_cores"`
+	ServerRSS   float64 `json:"server_rss_mb"`
+	Disk        float64 `json:"disk_mb"`
+	P99s
+}
+
+// Failed reports whether the run broke a promise, or could not show that it kept them.
+func (r *Report) Failed() bool { return r.Violations > 0 || len(r.Problems) > 0 }

@@ -1,0 +1,62 @@
+package report
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/bench/history"
+	"github.com/harborline/tideline/internal/bench/workload"
+)
+
+// aftermath is how long after an event's end the run is not yet calm.
+const aftermath = 10 * time.Second
+
+// A timeline says what was going on at any time of the run.
+type timeline struct {
+	measured, end time.Duration
+	events        []*event
+}
+
+// An event is one of the workload's, as it happened.
+type event struct {
+	workload.Event
+	// began is as planned. ended is too, unless the event takes longer.
+	began, ended time.Duration
+	next         time.Duration // When the next event begins.
+	nodes        string
+
+	waits    waits
+	caughtUp time.Duration
+}
+
+func newTimeline(w *workload.Workload, measured time.Duration) timeline {
+	t := timeline{measured: measured, end: measured + w.Duration.D()}
+	for _, planned := range w.Events {
+		e := &event{Event: planned, began: measured + planned.At.D(), ended: measured + planned.End(), next: history.Never}
+		for _, other := range w.Events {
+			if other.At > planned.At {
+				e.next = min(e.next, measured+other.At.D())
+			}
+		}
+		t.events = append(t.events, e)
+	}
+	return t
+}
+
+func (t *timeline) isMeasured(at time.Duration) bool { return t.measured <= at && at < t.end }
+
+// isCalm reports whether all the time from one moment to another was calm.
+func (t *timeline) isCalm(from, to time.Duration) bool {
+	for _, e := range t.events {
+		if e.began <= to && from < e.ended+aftermath {
+			return false
+		}
+	}
+	return true
+}
+
+// covers reports whether what fell due at this time counts for the event.
+func (e *event) covers(due time.Duration) bool {
+	return e.began <= due && due < min(e.ended+aftermath, e.next)
+}
+
+func (e *event) isCut() bool { return e.Do == workload.CutWatchers || e.Do == workload.CutMachines }
