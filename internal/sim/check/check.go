@@ -1,0 +1,162 @@
+// Package check holds a simulated cluster to Tideline's promises.
+//
+// It sees more than any client could: every run that reaches a disk, every map
+// that a node applies, and every response at the moment when a node sends it,
+// even one that never arrives. From these the ledger works out each shard's one
+// true log, and one checker for each property compares what is said against it:
+//
+//	P1      saved.go    an acknowledged write is saved, once, at one position
+//	P2      sealed.go   a sealed epoch stays sealed
+//	P3, L3  watches.go  a watch is exact or says resync, and only with cause
+//	P4      reads.go    a read is right for its position, and no staler than it says
+//	P5      leases.go   no lease ends early
+//	L1, L2  expiry.go   silent leases end, and renewed ones don't
+//
+// Each is checked twice where it can be: on the wire, which tests the nodes, and
+// where the client library reports to its caller, which tests the session too.
+// The package shares no logic with the protocol, only its vocabulary.
+package check
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/record"
+)
+
+// A Violation is a broken promise.
+type Violation struct {
+	Promise string // "P1", "L2" and so on.
+	Detail  string
+}
+
+func (v Violation) Error() string { return v.Promise + ": " + v.Detail }
+
+// World is what the checkers need of the simulation.
+type World struct {
+	Shards    int
+	Retention time.Duration
+	// Now is the true time.
+	Now func() time.Duration
+	// Fail reports a violation, and doesn't return.
+	Fail func(Violation)
+}
+
+func (w World) failf(promise, format string, args ...any) {
+	w.Fail(Violation{promise, fmt.Sprintf(format, args...)})
+}
+
+// A Checker passes what happens in a simulation to the checker of each property.
+type Checker struct {
+	ledger  *ledger
+	saved   *saved
+	sealed  *sealed
+	watches *watches
+	reads   *reads
+	leases  *leases
+	expiry  *expiry
+}
+
+// New returns a Checker for a cluster that has not been founded yet.
+func New(w World) *Checker {
+	l := newLedger(w)
+	c := &Checker{ledger: l, saved: newSaved(l), sealed: newSealed(l), reads: &reads{l}, leases: newLeases(l)}
+	c.watches = &watches{l, c.reads}
+	c.expiry = &expiry{leases: c.leases}
+	l.onCommit = func(e *entry) {
+		c.saved.committed(e)
+		c.leases.committed(e)
+		c.expiry.committed(e)
+	}
+	return c
+}
+
+// Queued notes that a run was handed to a disk.
+func (c *Checker) Queued(run record.Run) { c.sealed.queued(run) }
+
+// Synced notes that a run became durable on the given machine.
+func (c *Checker) Synced(machine int, run record.Run) { c.ledger.synced(machine, run) }
+
+// Opened notes that some node's map has an epoch that begins at start. A map's
+// epochs must be passed in order.
+func (c *Checker) Opened(shard record.ShardID, epoch record.Epoch, start record.Offset) {
+	c.sealed.opened(shard, epoch, start)
+}
+
+// Applied notes that some node treats a shard's records below next as committed.
+func (c *Checker) Applied(shard record.ShardID, next record.Offset) { c.ledger.commit(shard, next) }
+
+// Trimmed notes that some node's map has this horizon.
+func (c *Checker) Trimmed(shard record.ShardID, horizon record.Offset) {
+	c.watches.trimmed(shard, horizon)
+}
+
+// Log returns the records of a shard that are known to be committed, from offset 0.
+func (c *Checker) Log(shard record.ShardID) []record.Entry {
+	log := make([]record.Entry, len(c.ledger.shards[shard].log))
+	for i, e := range c.ledger.shards[shard].log {
+		log[i] = e.Entry
+	}
+	return log
+}
+
+// Next returns the length of Log.
+func (c *Checker) Next(shard record.ShardID) record.Offset { return c.ledger.next(shard) }
+
+// An Exchange is one request on the wire, and the answers to it.
+type Exchange struct {
+	checker *Checker
+	request *api.Request
+	shard   record.ShardID
+	sent    time.Duration
+	watch   *Watch
+}
+
+// Sent notes that a client has sent a request.
+func (c *Checker) Sent(r *api.Request) *Exchange {
+	x := &Exchange{checker: c, request: r, shard: record.ShardID(r.Shard), sent: c.ledger.Now()}
+	switch {
+	case r.Write != nil:
+		c.saved.attempted(x.shard, r.Write)
+	case r.Subscribe != nil:
+		x.watch = c.Watch(x.shard, r.Subscribe.Filter, r.Subscribe.From)
+	}
+	return x
+}
+
+// Arrived notes that the request has reached a node.
+func (x *Exchange) Arrived() {
+	if renew := x.request.Renew; renew != nil {
+		x.checker.expiry.heard(x.shard, renew.Incarnation)
+	}
+}
+
+// Answered checks a response as the node sends it.
+func (x *Exchange) Answered(r *api.Response) {
+	c, request := x.checker, x.request
+	if r.ExpiryHeld {
+		c.Disturbed(c.ledger.Now())
+	}
+	// A staleness counts back from now. Zero means linearizable, which counts
+	// from the request.
+	asOf := x.sent
+	if r.StalenessUs > 0 {
+		asOf = c.ledger.Now() - time.Duration(r.StalenessUs)*time.Microsecond
+	}
+	switch {
+	case r.Code == api.Code_LOST:
+		c.ledger.failf("P1", "shard %d is said to have lost the records below %d", x.shard, r.Next)
+	case request.Write != nil:
+		c.saved.answered(x.shard, request.Write, r)
+		c.sealed.answered(x.shard, r)
+	case request.Renew != nil:
+		c.leases.answered(x.shard, request.Renew, x.sent, r.Code)
+	case request.Lookup != nil:
+		c.reads.lookup(x.shard, request.Lookup, r, asOf)
+	case request.Scan != nil:
+		c.reads.scan(x.shard, request.Scan, r, asOf)
+	case request.Subscribe != nil && r.Code == api.Code_OK:
+		x.watch.Delivered(r, asOf)
+	}
+}

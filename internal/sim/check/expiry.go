@@ -1,0 +1,57 @@
+package check
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/record"
+)
+
+// lateness is how long after its TTL a silent lease may live in a calm cluster.
+const lateness = time.Second
+
+// expiry checks the two sides of a lease's liveness. L1: a silent lease ends
+// soon after its TTL, even through planned handovers. L2: no fault of the
+// cluster costs the lease of a holder that keeps renewing.
+type expiry struct {
+	*leases
+	calm time.Duration // From when the cluster is known to be free of faults.
+}
+
+// Disturbed notes that faults may hold up expiry until the given time. Every
+// lease may live for a full TTL after that.
+func (c *Checker) Disturbed(until time.Duration) { c.expiry.calm = max(c.expiry.calm, until) }
+
+// Kept notes that a holder whose own connections are sound starts or stops
+// renewing an incarnation.
+func (c *Checker) Kept(shard record.ShardID, number uint64, kept bool) {
+	l := c.leases.all[incarnation{shard, number}]
+	if l.kept = 0; kept {
+		l.kept = c.ledger.Now()
+	}
+}
+
+// Tick checks what must have happened by now.
+func (c *Checker) Tick() {
+	for _, l := range c.leases.inOrder {
+		silent := c.ledger.Now() - max(l.registered.known, l.heard, c.expiry.calm)
+		if l.ended == nil && silent > l.ttl+lateness {
+			c.ledger.failf("L1", "%v is live after %v of silence in a calm cluster", l, silent)
+		}
+	}
+}
+
+func (c *expiry) heard(shard record.ShardID, number uint64) {
+	if l := c.all[incarnation{shard, number}]; l != nil {
+		l.heard = c.Now()
+	}
+}
+
+func (c *expiry) committed(e *entry) {
+	if e.Record.Kind() != record.Expired {
+		return
+	}
+	// A holder that heard of its registration late has not had a fair chance.
+	if l := c.all[incarnation{e.shard, e.instance.Incarnation}]; l.kept > 0 && e.proposed-l.kept > l.ttl/2 {
+		c.failf("L2", "%v was expired at %v while its holder kept renewing; a node last heard it at %v", l, e.proposed, l.heard)
+	}
+}

@@ -1,0 +1,131 @@
+package check
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/record"
+)
+
+// The ledger is the truth that the checkers compare against. It takes the word
+// of any node that an offset is committed, and from then on holds every node to
+// the record that the newest map puts there.
+type ledger struct {
+	World
+	shards   []shardLedger
+	numbered map[position]*entry
+	onCommit func(*entry)
+}
+
+type shardLedger struct {
+	log     []*entry // Committed, indexed by offset.
+	keyed   []*entry // The part of log that changes keys.
+	epochs  []epochStart
+	horizon record.Offset
+}
+
+type epochStart struct {
+	epoch record.Epoch
+	start record.Offset
+}
+
+type position struct {
+	shard  record.ShardID
+	epoch  record.Epoch
+	offset record.Offset
+}
+
+// An entry is a record that a writer numbered. It may never commit.
+type entry struct {
+	record.Entry
+	shard    record.ShardID
+	instance *api.Instance // Set for a committed change to the registry.
+	machines uint64        // A bit for each machine that has ever synced it.
+
+	proposed time.Duration // When a disk first saw it.
+	safe     time.Duration // When the second machine synced it.
+	known    time.Duration // When a node first treated it as committed.
+}
+
+func (e *entry) String() string {
+	return fmt.Sprintf("record %d/%d/%d (kind %d, %q)", e.shard, e.Epoch, e.Offset, e.Record.Kind(), e.Record.Name())
+}
+
+func (e *entry) copies() int { return bits.OnesCount64(e.machines) }
+
+func newLedger(w World) *ledger {
+	return &ledger{World: w, shards: make([]shardLedger, w.Shards), numbered: map[position]*entry{}}
+}
+
+func (l *ledger) synced(machine int, run record.Run) {
+	for offset := run.First; offset < run.End(); offset++ {
+		e := l.numbered[position{run.Shard, run.Epoch, offset}]
+		if e.copies() < 2 {
+			e.safe = l.Now()
+		}
+		e.machines |= 1 << machine
+	}
+}
+
+func (l *ledger) next(shard record.ShardID) record.Offset {
+	return record.Offset(len(l.shards[shard].log))
+}
+
+// commit extends a shard's log to next.
+func (l *ledger) commit(shard record.ShardID, next record.Offset) {
+	s := &l.shards[shard]
+	if next <= l.next(shard) {
+		return
+	}
+	for offset := l.next(shard); offset < next; offset++ {
+		e := l.numbered[position{shard, s.epochAt(offset), offset}]
+		if e == nil {
+			l.failf("P1", "shard %d is committed up to %d, but no disk has seen offset %d of epoch %d",
+				shard, next, offset, s.epochAt(offset))
+		}
+		e.known = l.Now()
+		s.log = append(s.log, e)
+		if kind := e.Record.Kind(); kind.IsChange() || kind == record.CursorSaved {
+			s.keyed = append(s.keyed, e)
+		}
+		if e.Record.Kind().IsChange() {
+			e.instance = new(api.Instance)
+			if err := e.instance.UnmarshalVT(e.Record.Data()); err != nil {
+				l.failf("P1", "%v holds no instance: %v", e, err)
+			}
+		}
+		l.onCommit(e)
+	}
+	if last := s.log[next-1]; last.Record.More() {
+		l.failf("P1", "a batch is committed only in part, up to %v", last)
+	}
+}
+
+func (s *shardLedger) epochAt(offset record.Offset) record.Epoch {
+	for _, e := range slices.Backward(s.epochs) {
+		if e.start <= offset {
+			return e.epoch
+		}
+	}
+	return 0
+}
+
+// matches reports whether a client's filter picks the entry.
+func (e *entry) matches(f *api.Filter) bool {
+	kind, name := e.Record.Kind(), e.Record.Name()
+	switch f.GetKind() {
+	case api.Filter_STREAM:
+		return kind == record.Event && string(name) == f.Name
+	case api.Filter_SERVICE:
+		return kind.IsChange() && string(name) == f.Name
+	case api.Filter_PREFIX:
+		return kind.IsChange() && len(name) >= len(f.Name) && string(name[:len(f.Name)]) == f.Name
+	case api.Filter_CURSOR:
+		return kind == record.CursorSaved && string(name) == f.Name
+	default:
+		return kind == record.Event || kind.IsChange()
+	}
+}

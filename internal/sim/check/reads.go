@@ -1,0 +1,130 @@
+package check
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/record"
+)
+
+// reads checks P4: an answer is the true state at the position it states, and
+// that position is no staler than it says. That a minority takes no writes
+// follows from P1's two synced copies, and for renewals from P5.
+type reads struct{ *ledger }
+
+// fresh checks that next covers all that any node treated as committed before asOf.
+func (c *reads) fresh(shard record.ShardID, next uint64, asOf time.Duration) {
+	if log := c.shards[shard].log; next < uint64(len(log)) && log[next].known < asOf {
+		c.failf("P4", "an answer claims to be current as of %v, but lacks %v, committed by %v", asOf, log[next], log[next].known)
+	}
+}
+
+func (c *reads) within(r *api.Response, limitUs uint64) {
+	if r.StalenessUs > limitUs {
+		c.failf("P4", "an answer is %d µs stale, and the request allowed %d", r.StalenessUs, limitUs)
+	}
+}
+
+func (c *reads) lookup(shard record.ShardID, l *api.Lookup, r *api.Response, asOf time.Duration) {
+	if r.Code != api.Code_OK {
+		return
+	}
+	c.commit(shard, record.Offset(r.Next))
+	c.within(r, l.MaxStalenessUs)
+	c.fresh(shard, r.Next, asOf)
+	if l.Filter.Kind != api.Filter_CURSOR {
+		c.snapshot("P4", shard, l.Filter, r)
+		return
+	}
+	var want []byte
+	for _, e := range c.shards[shard].keyed {
+		if uint64(e.Offset) < r.Next && e.matches(l.Filter) {
+			want = e.Record.Data()
+		}
+	}
+	if !bytes.Equal(r.Cursor, want) {
+		c.failf("P4", "cursor %q was read as %q at offset %d, where it is %q", l.Filter.Name, r.Cursor, r.Next, want)
+	}
+}
+
+// listed is what is compared of a live instance.
+type listed struct {
+	incarnation uint64
+	endpoint    string
+}
+
+// snapshot checks that r lists exactly the instances that were live at r.Next.
+func (c *reads) snapshot(promise string, shard record.ShardID, f *api.Filter, r *api.Response) {
+	want, got := map[instanceName]listed{}, map[instanceName]listed{}
+	for _, e := range c.shards[shard].keyed {
+		if uint64(e.Offset) >= r.Next || !e.matches(f) {
+			continue
+		}
+		switch name := e.instanceName(); e.Record.Kind() {
+		case record.Registered:
+			want[name] = listed{uint64(e.Offset) + 1, e.instance.Endpoint}
+		case record.Updated:
+			want[name] = listed{want[name].incarnation, e.instance.Endpoint}
+		default:
+			delete(want, name)
+		}
+	}
+	for _, encoded := range r.Snapshot {
+		var service api.Instances
+		if err := service.UnmarshalVT(encoded); err != nil {
+			c.failf(promise, "a snapshot is garbled: %v", err)
+		}
+		for _, in := range service.Instances {
+			got[instanceName{in.Service, in.Instance}] = listed{in.Incarnation, in.Endpoint}
+		}
+	}
+	if !maps.Equal(got, want) {
+		c.failf(promise, "the snapshot of %q at %d/%d is %v, not %v", f.Name, shard, r.Next, got, want)
+	}
+}
+
+func (c *reads) scan(shard record.ShardID, s *api.Scan, r *api.Response, asOf time.Duration) {
+	horizon := uint64(c.shards[shard].horizon)
+	if r.Code == api.Code_TRIMMED && s.GetFrom() >= horizon || r.Horizon > horizon {
+		c.failf("P4", "a scan of shard %d from %d was answered %v with horizon %d, but the horizon is %d",
+			shard, s.GetFrom(), r.Code, r.Horizon, horizon)
+	}
+	if r.Code != api.Code_OK {
+		return
+	}
+	c.commit(shard, record.Offset(r.End))
+	c.within(r, s.MaxStalenessUs)
+	if s.To == nil || r.End < *s.To {
+		c.fresh(shard, r.End, asOf)
+	}
+	from, to, entries := r.Horizon, r.Next, r.Entries
+	if s.From != nil {
+		from = *s.From
+	}
+	if s.Backward {
+		from, to, entries = r.Next, r.End, slices.Clone(entries)
+		slices.Reverse(entries)
+	}
+	c.exact("P4", shard, s.Filter, from, to, entries)
+}
+
+// exact checks that shown is all that matches in [from, to), and nothing else.
+func (c *reads) exact(promise string, shard record.ShardID, f *api.Filter, from, to uint64, shown []*api.Entry) {
+	for offset := from; offset < to; offset++ {
+		c.commit(shard, record.Offset(to))
+		e := c.shards[shard].log[offset]
+		if !e.matches(f) {
+			continue
+		}
+		if len(shown) == 0 || !e.same(shown[0]) {
+			c.failf(promise, "an answer that covers %d to %d lacks %v, and goes on with %v", from, to, e, shown[:min(1, len(shown))])
+		}
+		shown = shown[1:]
+	}
+	if len(shown) > 0 {
+		c.failf(promise, "an answer that covers %d to %d of shard %d has the extra entry %v", from, to, shard, shown[0])
+	}
+}

@@ -1,0 +1,205 @@
+package check
+
+import (
+	"bytes"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/record"
+)
+
+// saved checks P1: what is committed is on two disks, was asked for, and is
+// there once; what is acknowledged is committed where the answer says; what is
+// refused never commits; and conditions are decided on the true log.
+type saved struct {
+	*ledger
+	attempts  map[origin]*api.Write
+	written   map[origin]*entry // The first record of each committed write.
+	lastEvent map[string]record.Offset
+	// allowed is how many more times each content may commit: once for each call
+	// that carried it and wasn't refused.
+	allowed map[content]int
+	acked   map[line][]*Call
+	calls   int
+}
+
+// An origin names a write across the client's attempts at it.
+type origin struct {
+	shard              record.ShardID
+	producer, sequence uint64
+}
+
+// A content is what a caller put into one record.
+type content struct {
+	kind       record.Kind
+	name, data string
+}
+
+// A line is the appends that keep their order: one client's, to one stream.
+type line struct {
+	client int
+	stream string
+}
+
+func newSaved(l *ledger) *saved {
+	return &saved{
+		ledger: l, attempts: map[origin]*api.Write{}, written: map[origin]*entry{},
+		lastEvent: map[string]record.Offset{}, allowed: map[content]int{}, acked: map[line][]*Call{},
+	}
+}
+
+func contentsOf(w *api.Write) []content {
+	switch {
+	case w.Register != nil:
+		return []content{{record.Registered, w.Name, w.Register.Instance + " " + w.Register.Endpoint}}
+	case w.Update != nil:
+		return []content{{record.Updated, w.Name, w.Update.Instance + " " + w.Update.Endpoint}}
+	case w.Deregister != nil:
+		return []content{{record.Deregistered, w.Name, w.Deregister.Instance}}
+	case w.Cursor != nil:
+		return []content{{record.CursorSaved, w.Name, string(w.Cursor)}}
+	}
+	contents := make([]content, len(w.Events))
+	for i, event := range w.Events {
+		contents[i] = content{record.Event, w.Name, string(event)}
+	}
+	return contents
+}
+
+func (e *entry) content() content {
+	c := content{kind: e.Record.Kind(), name: string(e.Record.Name())}
+	switch c.kind {
+	case record.Registered, record.Updated:
+		c.data = e.instance.Instance + " " + e.instance.Endpoint
+	case record.Deregistered:
+		c.data = e.instance.Instance
+	default:
+		c.data = string(e.Record.Data())
+	}
+	return c
+}
+
+func (c *saved) attempted(shard record.ShardID, w *api.Write) {
+	c.attempts[origin{shard, w.Producer, w.Sequence}] = w
+}
+
+func (c *saved) committed(e *entry) {
+	if e.copies() < 2 {
+		c.failf("P1", "%v is committed with %d synced copies", e, e.copies())
+	}
+	if from := e.Record.Origin(); from.Producer != 0 {
+		key := origin{e.shard, from.Producer, from.Sequence}
+		if first := c.written[key]; first != nil {
+			c.failf("P1", "one write was committed twice, as %v and %v", first, e)
+		}
+		c.written[key] = e
+		if w := c.attempts[key]; w != nil && w.IfNext != nil {
+			c.decided(w, e)
+		}
+	}
+	kind := e.Record.Kind()
+	if kind == record.Event {
+		c.lastEvent[string(e.Record.Name())] = e.Offset
+	}
+	if kind != record.Expired && kind != record.Refused {
+		c.spend(e.content())
+	}
+}
+
+func (c *saved) spend(what content) {
+	if c.allowed[what]--; c.allowed[what] < 0 {
+		c.failf("P1", "%q is in %q more often than it was sent and not refused", what.data, what.name)
+	}
+}
+
+// decided checks the outcome of a conditional append. The writer may or may not
+// have known that the stream's last event was trimmed.
+func (c *saved) decided(w *api.Write, e *entry) {
+	var next uint64
+	last, any := c.lastEvent[w.Name]
+	if any {
+		next = uint64(last) + 1
+	}
+	trimmed := any && last < c.shards[e.shard].horizon
+	holds := *w.IfNext == next
+	if trimmed && (holds || *w.IfNext == 0) {
+		return
+	}
+	if refused := e.Record.Kind() == record.Refused; refused == holds {
+		c.failf("P1", "%v: the condition was next = %d and next was %d, yet refused = %t", e, *w.IfNext, next, refused)
+	}
+}
+
+func (c *saved) answered(shard record.ShardID, w *api.Write, r *api.Response) {
+	e := c.written[origin{shard, w.Producer, w.Sequence}]
+	switch r.Code {
+	case api.Code_OK:
+		c.acknowledged(shard, w, r)
+		if e = c.written[origin{shard, w.Producer, w.Sequence}]; e == nil || uint64(e.Offset) != r.Offset {
+			c.failf("P1", "a write was acknowledged at offset %d of shard %d, which another write made", r.Offset, shard)
+		}
+	case api.Code_CONFLICT, api.Code_NO_LEASE, api.Code_REPLACED:
+		if e != nil && e.Record.Kind() != record.Refused {
+			c.failf("P1", "a write was answered %v, but is committed as %v", r.Code, e)
+		}
+	}
+}
+
+func (c *saved) acknowledged(shard record.ShardID, w *api.Write, r *api.Response) {
+	contents := contentsOf(w)
+	c.commit(shard, record.Offset(max(r.Next, r.Offset+uint64(len(contents)))))
+	for i, want := range contents {
+		e := c.shards[shard].log[r.Offset+uint64(i)]
+		if uint64(e.Epoch) != r.Epoch || e.content() != want {
+			c.failf("P1", "%q was acknowledged in epoch %d at the offset of %v", want.data, r.Epoch, e)
+		}
+	}
+}
+
+// A Call is a write as the caller of the client library sees it.
+type Call struct {
+	*saved
+	write  *api.Write
+	line   line
+	shard  record.ShardID
+	number int
+	floor  record.Offset // All that was committed when the call began lies below it.
+	offset uint64
+}
+
+// Called notes that a client was asked to write.
+func (c *Checker) Called(client int, w *api.Write) *Call {
+	s, shard := c.saved, record.ShardID(api.ShardOf(w.Name, c.ledger.Shards))
+	for _, what := range contentsOf(w) {
+		s.allowed[what]++
+	}
+	s.calls++
+	return &Call{saved: s, write: w, line: line{client, w.Name}, shard: shard, number: s.calls, floor: s.next(shard)}
+}
+
+// Acknowledged checks the answer with which the call succeeded.
+func (call *Call) Acknowledged(r *api.Response) {
+	call.acknowledged(call.shard, call.write, r)
+	if call.offset = r.Offset; record.Offset(r.Offset) < call.floor {
+		call.failf("P1", "a write to shard %d got offset %d, though %d records were committed before it began",
+			call.shard, r.Offset, call.floor)
+	}
+	for _, other := range call.acked[call.line] {
+		if other.offset == call.offset || (other.number < call.number) != (other.offset < call.offset) {
+			call.failf("P1", "one client's writes to %q are out of order, at %d and %d", call.write.Name, other.offset, call.offset)
+		}
+	}
+	call.acked[call.line] = append(call.acked[call.line], call)
+}
+
+// Refused notes that the caller was told that the write never takes effect.
+func (call *Call) Refused() {
+	for _, what := range contentsOf(call.write) {
+		call.spend(what)
+	}
+}
+
+// same reports whether a client was shown exactly this entry.
+func (e *entry) same(shown *api.Entry) bool {
+	return shown.Offset == uint64(e.Offset) && shown.Epoch == uint64(e.Epoch) && shown.Name == string(e.Record.Name()) &&
+		record.Kind(shown.Kind) == e.Record.Kind() && bytes.Equal(shown.Data, e.Record.Data())
+}

@@ -1,0 +1,68 @@
+package check
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/record"
+)
+
+// sealed checks P2: each epoch has one writer and one end, and nothing that was
+// committed lies past that end.
+type sealed struct {
+	*ledger
+	writers map[position]writer // By shard and epoch.
+}
+
+type writer struct {
+	addr string
+	boot uint64
+}
+
+func newSealed(l *ledger) *sealed { return &sealed{l, map[position]writer{}} }
+
+func (c *sealed) queued(run record.Run) {
+	for i, r := range run.Records {
+		at := position{run.Shard, run.Epoch, run.First + record.Offset(i)}
+		if e := c.numbered[at]; e == nil {
+			c.numbered[at] = &entry{
+				Entry: record.Entry{Epoch: at.epoch, Offset: at.offset, Record: r}, shard: at.shard, proposed: c.Now(),
+			}
+		} else if !bytes.Equal(e.Record, r) {
+			c.failf("P2", "a second, different record was written in the place of %v", e)
+		}
+	}
+}
+
+func (c *sealed) opened(shard record.ShardID, epoch record.Epoch, start record.Offset) {
+	s := &c.shards[shard]
+	if i := slices.IndexFunc(s.epochs, func(e epochStart) bool { return e.epoch == epoch }); i >= 0 {
+		if s.epochs[i].start != start {
+			c.failf("P2", "epoch %d of shard %d starts at %d in one map and at %d in another", epoch, shard, s.epochs[i].start, start)
+		}
+		return
+	}
+	if n := len(s.epochs); n > 0 && epoch < s.epochs[n-1].epoch {
+		if start > s.epochs[n-1].start {
+			c.failf("P2", "epoch %d of shard %d starts after the later epoch %d", epoch, shard, s.epochs[n-1].epoch)
+		}
+		return // It came and went between two looks at the map.
+	}
+	if start < c.next(shard) {
+		c.failf("P2", "epoch %d of shard %d starts at %d, which drops the committed %v", epoch, shard, start, s.log[start])
+	}
+	s.epochs = append(s.epochs, epochStart{epoch, start})
+	c.commit(shard, start)
+}
+
+func (c *sealed) answered(shard record.ShardID, r *api.Response) {
+	if r.Code != api.Code_OK || r.Writer == "" {
+		return
+	}
+	key, named := position{shard: shard, epoch: record.Epoch(r.Epoch)}, writer{r.Writer, r.WriterBoot}
+	if first, ok := c.writers[key]; ok && first != named {
+		c.failf("P2", "epoch %d of shard %d has two writers, %v and %v", r.Epoch, shard, first, named)
+	}
+	c.writers[key] = named
+}

@@ -1,0 +1,85 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/record"
+)
+
+// watches checks P3, that a watcher gets exactly what follows its cursor or is
+// told to resync, and L3, that only the retention forces a resync.
+type watches struct {
+	*ledger
+	reads *reads
+}
+
+func (c *watches) trimmed(shard record.ShardID, horizon record.Offset) {
+	s := &c.shards[shard]
+	if horizon <= s.horizon {
+		return
+	}
+	c.commit(shard, horizon)
+	for _, e := range s.log[s.horizon:horizon] {
+		if age := c.Now() - e.safe; age < c.Retention {
+			c.failf("L3", "%v was trimmed at the age of %v, and the retention is %v", e, age, c.Retention)
+		}
+	}
+	s.horizon = horizon
+}
+
+// A Watch follows one watcher of one shard.
+type Watch struct {
+	*watches
+	shard   record.ShardID
+	filter  *api.Filter
+	started bool
+	cursor  uint64
+}
+
+// Watch notes that a watch begins at from, or now if from is nil.
+func (c *Checker) Watch(shard record.ShardID, filter *api.Filter, from *uint64) *Watch {
+	w := &Watch{watches: c.watches, shard: shard, filter: filter, started: from != nil}
+	if from != nil {
+		w.cursor = *from
+	}
+	return w
+}
+
+// Cursor returns the offset that the watcher would resume from.
+func (w *Watch) Cursor() uint64 { return w.cursor }
+
+// Delivered checks the watcher's next answer. If it is a mark or a restart, it
+// claims to reflect all that was committed before asOf.
+func (w *Watch) Delivered(r *api.Response, asOf time.Duration) {
+	registry := w.filter.Kind == api.Filter_SERVICE || w.filter.Kind == api.Filter_PREFIX
+	if r.Next < w.cursor {
+		w.failf("P3", "a watch of shard %d went back from %d to %d", w.shard, w.cursor, r.Next)
+	}
+	w.commit(w.shard, record.Offset(r.Next))
+	switch {
+	case r.Restart == api.Restart_RESTART_RESYNC && w.cursor >= uint64(w.shards[w.shard].horizon):
+		w.failf("L3", "a watch of shard %d was told to resync at %d, which is retained", w.shard, w.cursor)
+	case r.Restart == api.Restart_RESTART_FIRST && w.started:
+		w.failf("P3", "a watch of shard %d at %d began again without a resync", w.shard, w.cursor)
+	case r.Restart == api.Restart_RESTART_NONE && !w.started && (registry || len(r.Entries) > 0):
+		w.failf("P3", "a watch of shard %d began without its snapshot or mark", w.shard)
+	case r.Restart == api.Restart_RESTART_NONE && w.started:
+		w.reads.exact("P3", w.shard, w.filter, w.cursor, r.Next, r.Entries)
+	case registry:
+		w.reads.snapshot("P3", w.shard, w.filter, r)
+	case r.Restart == api.Restart_RESTART_RESYNC && r.Next > uint64(w.shards[w.shard].horizon):
+		w.failf("P3", "a resync of shard %d skips to %d, past retained records", w.shard, r.Next)
+	}
+	// The resync of a stream says where history begins, not how it ends.
+	if len(r.Entries) == 0 && (registry || r.Restart == api.Restart_RESTART_NONE) {
+		w.reads.fresh(w.shard, r.Next, asOf)
+	}
+	w.started, w.cursor = true, r.Next
+}
+
+// Current reports whether nothing that the watcher wants is committed past its cursor.
+func (w *Watch) Current() bool {
+	return !slices.ContainsFunc(w.shards[w.shard].log[w.cursor:], func(e *entry) bool { return e.matches(w.filter) })
+}
