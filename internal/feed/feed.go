@@ -1,0 +1,97 @@
+// Package feed presents a watch as the command line and the gateway show it:
+// whatever is watched, one sequence of events with one cursor and one pulse.
+//
+// A prefix watch hears a progress mark from every shard, hundreds at a time. A
+// Feed merges them into one for each interval, which states the worst staleness.
+package feed
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+// ErrNoSource is returned by Open for a Source with nothing set.
+var ErrNoSource = errors.New("say what to watch: a stream, a service, a prefix or a shard")
+
+// A Source is what to watch. It sets one field.
+type Source struct {
+	Stream, Service, Prefix *string
+	Shard                   *uint32
+}
+
+// A Feed is a client.Watcher with fewer progress marks. Only one goroutine may use it.
+type Feed struct {
+	*client.Watcher
+	shards int
+	// asOf has, for each shard heard from, a time before which nothing is missing.
+	asOf     map[uint32]time.Time
+	lastMark time.Time
+}
+
+// Open starts a watch. ctx covers only the start.
+func Open(ctx context.Context, c *client.Client, s Source, after client.Cursor) (*Feed, error) {
+	cluster, err := c.Cluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	f := &Feed{shards: 1, asOf: make(map[uint32]time.Time)}
+	options := client.WatchOptions{After: after}
+	switch {
+	case s.Stream != nil:
+		f.Watcher, err = c.WatchStream(ctx, *s.Stream, options)
+	case s.Service != nil:
+		f.Watcher, err = c.WatchService(ctx, *s.Service, options)
+	case s.Prefix != nil:
+		f.shards = cluster.Shards
+		f.Watcher, err = c.WatchPrefix(ctx, *s.Prefix, options)
+	case s.Shard != nil:
+		f.Watcher, err = c.WatchShard(ctx, *s.Shard, options)
+	default:
+		err = ErrNoSource
+	}
+	if err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// Next is the Watcher's Next, but a progress mark speaks for all the shards.
+func (f *Feed) Next(ctx context.Context) (client.Event, error) {
+	for ctx.Err() == nil {
+		// Read before the event's staleness is, so that asOf errs on the early side.
+		asked := time.Now()
+		e, err := f.Watcher.Next(ctx)
+		if err != nil || f.shards == 1 {
+			return e, err
+		}
+		switch e.Type {
+		case client.Snapshot, client.Resync:
+			f.asOf[e.Shard] = asked.Add(-e.Staleness)
+		case client.Progress:
+			f.asOf[e.Shard] = asked.Add(-e.Staleness)
+			if len(f.asOf) < f.shards || time.Since(f.lastMark) < api.ProgressInterval {
+				continue
+			}
+			f.lastMark = time.Now()
+			e = client.Event{Type: client.Progress}
+			for _, t := range f.asOf {
+				e.Staleness = max(e.Staleness, f.lastMark.Sub(t))
+			}
+		}
+		return e, nil
+	}
+	return client.Event{}, ctx.Err()
+}
+
+// Millis rounds a staleness up to milliseconds, so that it stays an upper bound.
+func Millis(staleness time.Duration) uint64 {
+	ms := staleness / time.Millisecond
+	if staleness%time.Millisecond > 0 {
+		ms++
+	}
+	return uint64(ms)
+}

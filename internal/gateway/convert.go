@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/feed"
+)
+
+// Functions named "to" make the client's types, and "from" the service's.
+
+var eventTypes = map[client.EventType]api.Event_Type{
+	client.Appended:     api.Event_APPENDED,
+	client.Registered:   api.Event_REGISTERED,
+	client.Updated:      api.Event_UPDATED,
+	client.Deregistered: api.Event_DEREGISTERED,
+	client.Expired:      api.Event_EXPIRED,
+	client.Snapshot:     api.Event_SNAPSHOT,
+	client.Resync:       api.Event_RESYNC,
+	client.Progress:     api.Event_PROGRESS,
+}
+
+func duration(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }
+
+func toSource(r *api.WatchRequest) feed.Source {
+	switch source := r.Source.(type) {
+	case *api.WatchRequest_Stream:
+		return feed.Source{Stream: &source.Stream}
+	case *api.WatchRequest_Service:
+		return feed.Source{Service: &source.Service}
+	case *api.WatchRequest_Prefix:
+		return feed.Source{Prefix: &source.Prefix}
+	case *api.WatchRequest_Shard:
+		return feed.Source{Shard: &source.Shard}
+	}
+	return feed.Source{}
+}
+
+func toInstance(r *api.Registration) client.Instance {
+	return client.Instance{
+		Service: r.GetService(), Name: r.GetInstance(), Incarnation: r.GetIncarnation(),
+		Endpoint: r.GetEndpoint(), Meta: r.GetMeta(), Draining: r.GetDraining(), TTL: duration(r.GetTtlMs()),
+	}
+}
+
+func fromInstance(in client.Instance) *api.Registration {
+	return &api.Registration{
+		Service: in.Service, Instance: in.Name, Incarnation: in.Incarnation,
+		Endpoint: in.Endpoint, Meta: in.Meta, Draining: in.Draining, TtlMs: uint32(in.TTL.Milliseconds()),
+	}
+}
+
+func fromInstances(instances []client.Instance) []*api.Registration {
+	registrations := make([]*api.Registration, len(instances))
+	for i, in := range instances {
+		registrations[i] = fromInstance(in)
+	}
+	return registrations
+}
+
+func fromAck(a client.Ack) *api.WriteResponse {
+	return &api.WriteResponse{Shard: a.Shard, Epoch: a.Epoch, Offset: a.Offset, Cursor: string(a.Cursor()), Writer: a.Writer}
+}
+
+func fromEvent(e client.Event, cursor client.Cursor) *api.Event {
+	event := &api.Event{
+		Type: eventTypes[e.Type], Cursor: string(cursor), Shard: e.Shard, Epoch: e.Epoch, Offset: e.Offset,
+		Instances: fromInstances(e.Instances), StalenessMs: feed.Millis(e.Staleness),
+	}
+	if e.Type == client.Appended {
+		event.Stream, event.Data = e.Name, e.Data
+	}
+	if e.Instance != nil {
+		event.Registration = fromInstance(*e.Instance)
+	}
+	return event
+}
+
+func fromPage(p client.Page, err error) (*api.ReadResponse, error) {
+	if err != nil {
+		return nil, err
+	}
+	response := &api.ReadResponse{Cursor: string(p.Cursor()), More: p.More, StalenessMs: feed.Millis(p.Staleness)}
+	for _, e := range p.Events {
+		response.Events = append(response.Events, fromEvent(e, e.Cursor()))
+	}
+	return response, nil
+}
+
+func fromListing(l client.Listing, err error) (*api.DiscoverResponse, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &api.DiscoverResponse{
+		Instances: fromInstances(l.Instances), Cursor: string(l.Cursor()), StalenessMs: feed.Millis(l.Staleness),
+		MissingShards: l.Missing, ExpiryHeld: l.ExpiryHeld,
+	}, nil
+}

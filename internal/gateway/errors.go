@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/feed"
+)
+
+// resumeTrailer carries the cursor from which to go on after a gap.
+const resumeTrailer = "tideline-resume"
+
+// errorCodes is searched in order. An unknown outcome comes first, because it has a
+// cause too, and no cause may make it look like a refusal. Nor may a refusal use
+// a code that gRPC gives to a broken call, which is why a timeout is Aborted.
+var errorCodes = []struct {
+	err  error
+	code codes.Code
+}{
+	{client.ErrOutcomeUnknown, codes.Unknown},
+	{client.ErrInvalid, codes.InvalidArgument},
+	{client.ErrBadCursor, codes.InvalidArgument},
+	{feed.ErrNoSource, codes.InvalidArgument},
+	{client.ErrConflict, codes.FailedPrecondition},
+	{client.ErrNoLease, codes.NotFound},
+	{client.ErrReplaced, codes.AlreadyExists},
+	{client.ErrFull, codes.ResourceExhausted},
+	{client.ErrDenied, codes.PermissionDenied},
+	{client.ErrRefused, codes.Aborted},
+	{client.ErrTrimmed, codes.OutOfRange},
+	{client.ErrLost, codes.DataLoss},
+	{context.DeadlineExceeded, codes.DeadlineExceeded},
+	{context.Canceled, codes.Canceled},
+}
+
+// toStatus gives err the code that tideline.proto promises.
+func toStatus(ctx context.Context, err error) error {
+	if gap, ok := errors.AsType[*client.GapError](err); ok {
+		_ = grpc.SetTrailer(ctx, metadata.Pairs(resumeTrailer, string(gap.Resume))) // Fails only if the call is over.
+	}
+	for _, c := range errorCodes {
+		if errors.Is(err, c.err) {
+			return status.Error(c.code, err.Error())
+		}
+	}
+	if own, ok := err.(badRequest); ok {
+		return status.Error(codes.InvalidArgument, string(own))
+	}
+	return status.Error(codes.Unavailable, err.Error())
+}
+
+// A badRequest is one that the gateway can't turn into a call of the client.
+type badRequest string
+
+func (b badRequest) Error() string { return string(b) }

@@ -1,0 +1,111 @@
+// Package gateway serves the public gRPC service of api/tideline.proto.
+//
+// It is an ordinary user of the Go client, dialled to the cluster like any other.
+// That is all there is to "any node forwards": routing, retries without duplicates
+// and resubscribing exist once, in the client, and the protocol knows nothing of
+// this package. The price is a second hop, which the Go client's own users skip.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/overview"
+)
+
+// answerMargin is the most that is taken off a caller's deadline, so that it
+// hears from us whether its write was refused, before it gives up by itself.
+const answerMargin = 100 * time.Millisecond
+
+var errStopping = errors.New("the node is stopping: call another")
+
+// A Gateway implements api.TidelineServer.
+type Gateway struct {
+	api.UnimplementedTidelineServer
+	config client.Config
+
+	watching   context.Context
+	endWatches context.CancelFunc
+
+	mu sync.Mutex
+	// client is made by the first call, so an unused gateway holds no connection.
+	client *client.Client
+	closed bool
+}
+
+// New returns a Gateway that finds the cluster through the node at addr.
+func New(addr string, dialer net.Dialer) *Gateway {
+	g := &Gateway{config: client.Config{
+		Addrs: []string{addr},
+		Dial:  func(ctx context.Context, addr string) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", addr) },
+	}}
+	g.watching, g.endWatches = context.WithCancel(context.Background())
+	return g
+}
+
+// EndWatches sends watchers to another node. Other calls may still finish.
+func (g *Gateway) EndWatches() { g.endWatches() }
+
+// Close fails the calls that remain.
+func (g *Gateway) Close() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.closed = true
+	if g.client != nil {
+		g.client.Close()
+	}
+}
+
+func (g *Gateway) connect() (c *client.Client, err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.closed {
+		return nil, errStopping
+	}
+	if g.client == nil {
+		g.client, err = client.New(g.config)
+	}
+	return g.client, err
+}
+
+// call runs one call's work, and gives its error a gRPC code.
+func call[Response any](ctx context.Context, g *Gateway, work func(context.Context, *client.Client) (*Response, error)) (*Response, error) {
+	c, err := g.connect()
+	if err != nil {
+		return nil, toStatus(ctx, err)
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(answerMargin, time.Until(deadline)/10)))
+		defer cancel()
+	}
+	response, err := work(ctx, c)
+	if err != nil {
+		return nil, toStatus(ctx, err)
+	}
+	return response, nil
+}
+
+// write is call for work that ends in one acknowledgement.
+func (g *Gateway) write(ctx context.Context, work func(context.Context, *client.Client) (client.Ack, error)) (*api.WriteResponse, error) {
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.WriteResponse, error) {
+		ack, err := work(ctx, c)
+		if err != nil {
+			return nil, err
+		}
+		return fromAck(ack), nil
+	})
+}
+
+// Status implements api.TidelineServer.
+func (g *Gateway) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.StatusResponse, error) {
+		s, err := c.Status(ctx)
+		return overview.Summarize(s), err
+	})
+}

@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/feed"
+)
+
+// maxReadLast bounds an answer that, unlike a page, must be held whole.
+const maxReadLast = 1000
+
+// Append implements api.TidelineServer.
+func (g *Gateway) Append(ctx context.Context, r *api.AppendRequest) (*api.WriteResponse, error) {
+	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
+		if r.IfLast != nil {
+			return c.AppendIf(ctx, r.Stream, client.Cursor(*r.IfLast), r.Events...)
+		}
+		return c.Append(ctx, r.Stream, r.Events...)
+	})
+}
+
+// Read implements api.TidelineServer.
+func (g *Gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse, error) {
+	options := client.ReadOptions{After: client.Cursor(r.After), Limit: int(r.Limit), MaxStaleness: duration(r.MaxStalenessMs)}
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.ReadResponse, error) {
+		switch source := r.Source.(type) {
+		case *api.ReadRequest_Stream:
+			return fromPage(c.Read(ctx, source.Stream, options))
+		case *api.ReadRequest_Shard:
+			return fromPage(c.ReadShard(ctx, source.Shard, options))
+		}
+		return nil, badRequest("say what to read: a stream or a shard")
+	})
+}
+
+// ReadLast implements api.TidelineServer.
+func (g *Gateway) ReadLast(ctx context.Context, r *api.ReadLastRequest) (*api.ReadResponse, error) {
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.ReadResponse, error) {
+		if r.Count < 1 || r.Count > maxReadLast {
+			return nil, badRequest("count must be 1 to 1000: use Read for more")
+		}
+		return fromPage(c.ReadLast(ctx, r.Stream, int(r.Count), duration(r.MaxStalenessMs)))
+	})
+}
+
+// Watch implements api.TidelineServer.
+func (g *Gateway) Watch(r *api.WatchRequest, stream api.Tideline_WatchServer) error {
+	ctx, cancel := context.WithCancel(stream.Context())
+	defer cancel()
+	defer context.AfterFunc(g.watching, cancel)()
+
+	err := g.watch(ctx, r, stream.Send)
+	if g.watching.Err() != nil {
+		err = errStopping
+	}
+	return toStatus(ctx, err)
+}
+
+// watch ends only with an error. While send blocks, the client stops giving the
+// cluster credit, so a slow caller holds a bounded buffer and a cursor.
+func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest, send func(*api.Event) error) error {
+	c, err := g.connect()
+	if err != nil {
+		return err
+	}
+	f, err := feed.Open(ctx, c, toSource(r), client.Cursor(r.After))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	for {
+		e, err := f.Next(ctx)
+		if err != nil {
+			return err
+		}
+		if err := send(fromEvent(e, f.Cursor())); err != nil {
+			return err
+		}
+	}
+}
+
+// SaveCursor implements api.TidelineServer.
+func (g *Gateway) SaveCursor(ctx context.Context, r *api.SaveCursorRequest) (*api.WriteResponse, error) {
+	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
+		return c.SaveCursor(ctx, r.Name, client.Cursor(r.Cursor))
+	})
+}
+
+// LoadCursor implements api.TidelineServer.
+func (g *Gateway) LoadCursor(ctx context.Context, r *api.LoadCursorRequest) (*api.LoadCursorResponse, error) {
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.LoadCursorResponse, error) {
+		cursor, err := c.LoadCursor(ctx, r.Name)
+		return &api.LoadCursorResponse{Cursor: string(cursor)}, err
+	})
+}

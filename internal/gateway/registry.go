@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+// Register implements api.TidelineServer. The gateway never renews for a caller:
+// a lease must say that its holder is alive, not that a node is.
+func (g *Gateway) Register(ctx context.Context, r *api.RegisterRequest) (*api.RegisterResponse, error) {
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.RegisterResponse, error) {
+		ack, err := c.RegisterOnce(ctx, toInstance(r.Registration), r.IfAbsent)
+		if err != nil {
+			return nil, err
+		}
+		return &api.RegisterResponse{Incarnation: ack.Incarnation(), Write: fromAck(ack)}, nil
+	})
+}
+
+// Renew implements api.TidelineServer.
+func (g *Gateway) Renew(ctx context.Context, r *api.LeaseRequest) (*api.RenewResponse, error) {
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.RenewResponse, error) {
+		return &api.RenewResponse{}, c.Renew(ctx, r.Service, r.Instance, r.Incarnation)
+	})
+}
+
+// Update implements api.TidelineServer.
+func (g *Gateway) Update(ctx context.Context, r *api.UpdateRequest) (*api.WriteResponse, error) {
+	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
+		return c.Update(ctx, toInstance(r.Registration))
+	})
+}
+
+// Deregister implements api.TidelineServer.
+func (g *Gateway) Deregister(ctx context.Context, r *api.LeaseRequest) (*api.WriteResponse, error) {
+	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
+		return c.Deregister(ctx, r.Service, r.Instance, r.Incarnation)
+	})
+}
+
+// Discover implements api.TidelineServer.
+func (g *Gateway) Discover(ctx context.Context, r *api.DiscoverRequest) (*api.DiscoverResponse, error) {
+	options := client.DiscoverOptions{MaxStaleness: duration(r.MaxStalenessMs), Meta: r.Meta, AllowPartial: r.AllowPartial}
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.DiscoverResponse, error) {
+		switch source := r.Source.(type) {
+		case *api.DiscoverRequest_Service:
+			return fromListing(c.Discover(ctx, source.Service, options))
+		case *api.DiscoverRequest_Prefix:
+			return fromListing(c.DiscoverPrefix(ctx, source.Prefix, options))
+		}
+		return nil, badRequest("say what to discover: a service or a prefix")
+	})
+}

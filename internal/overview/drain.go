@@ -1,0 +1,57 @@
+package overview
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+// DrainRemaining says what must still happen before the node at addr can be
+// switched off at no cost. It returns "" when nothing must.
+//
+// The map moves first and the data follows, so an empty place in the map is not
+// enough: every other member must have seen that map, and copied what it asks for.
+func DrainRemaining(s client.Status, addr string) string {
+	var waits []string
+	wait := func(format string, args ...any) { waits = append(waits, fmt.Sprintf(format, args...)) }
+
+	var backlog uint64
+	for _, n := range summarizeNodes(s) {
+		switch {
+		case n.Address == addr:
+			if n.Replicas > 0 || n.Homes > 0 {
+				wait("in the open epoch of %d shards and a home of %d", n.Replicas, n.Homes)
+			}
+			if n.Voter {
+				wait("still a voter")
+			}
+		case !n.Up && n.Homes > 0:
+			wait("%s doesn't answer", n.Address)
+		default:
+			backlog += n.RepairBacklog
+		}
+	}
+	if backlog > 0 {
+		wait("%d records and checkpoints to copy", backlog)
+	}
+
+	newest := Newest(s)
+	if !newest.Ready {
+		wait("no node can reach the epoch store")
+	}
+	behind := func(n *api.NodeStatus) bool {
+		return n.Address != addr && n.MapVersion < newest.MapVersion && IsMember(newest, n.Address)
+	}
+	if len(waits) == 0 && slices.ContainsFunc(s.Nodes, behind) {
+		wait("the new map has yet to reach every node")
+	}
+	return strings.Join(waits, "; ")
+}
+
+// IsMember reports whether a node's map has a member at addr.
+func IsMember(view *api.NodeStatus, addr string) bool {
+	return slices.ContainsFunc(view.Members, func(m *api.MemberStatus) bool { return m.Address == addr })
+}

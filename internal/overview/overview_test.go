@@ -1,0 +1,58 @@
+package overview
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+// cluster returns the answers of nodes a to d, where d holds nothing.
+func cluster() client.Status {
+	var s client.Status
+	for _, addr := range []string{"a", "b", "c", "d"} {
+		s.Nodes = append(s.Nodes, &api.NodeStatus{
+			Address: addr, Cluster: 7, MapVersion: 10, Ready: true,
+			Members: []*api.MemberStatus{{Address: "a"}, {Address: "b"}, {Address: "c"}, {Address: "d"}},
+			Shards: []*api.ShardStatus{{
+				Homes:    []string{"a", "b", "c"},
+				Segments: []*api.SegmentStatus{{Replicas: []string{"d", "a", "b"}}, {Replicas: []string{"a", "b", "c"}}},
+				Serving:  addr == "a",
+			}},
+		})
+	}
+	return s
+}
+
+func TestADrainWaitsForEachThingThatCouldCostACopy(t *testing.T) {
+	if remaining := DrainRemaining(cluster(), "d"); remaining != "" {
+		t.Fatalf("a drained node still waits: %s", remaining)
+	}
+	for want, change := range map[string]func(*client.Status){
+		"a home of 1":      func(s *client.Status) { s.Nodes[0].Shards[0].Homes[2] = "d" },
+		"open epoch of 1":  func(s *client.Status) { s.Nodes[0].Shards[0].Segments[1].Replicas[2] = "d" },
+		"voter":            func(s *client.Status) { s.Nodes[0].Members[3].Voter = true },
+		"5 records":        func(s *client.Status) { s.Nodes[2].RepairBacklog = 5 },
+		"yet to reach":     func(s *client.Status) { s.Nodes[2].MapVersion-- },
+		"a doesn't answer": func(s *client.Status) { s.Nodes = s.Nodes[1:] },
+	} {
+		s := cluster()
+		change(&s)
+		if remaining := DrainRemaining(s, "d"); !strings.Contains(remaining, want) {
+			t.Errorf("remaining is %q, want %q in it", remaining, want)
+		}
+	}
+}
+
+func TestADeposedWriterDoesNotCountAsServing(t *testing.T) {
+	s := cluster()
+	if summary := Summarize(s); summary.ShardsServing != 1 || len(summary.Problems) > 0 {
+		t.Fatalf("a healthy cluster is summed up as %v", summary)
+	}
+	s.Nodes[1].MapVersion++
+	s.Nodes[1].Shards[0].Segments[1].Replicas = []string{"b", "c", "d"}
+	if summary := Summarize(s); summary.ShardsServing != 0 || len(summary.Problems) != 1 {
+		t.Errorf("a shard between writers is summed up as %v", summary)
+	}
+}
