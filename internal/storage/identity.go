@@ -92,7 +92,7 @@ func openIdentity(e *env) (*identity, error) {
 			return nil, unreadable
 		}
 		id := newIdentity(0)
-		if err := setAsideOrphans(e, fmt.Sprintf("orphaned-%016x", id.Node)); err != nil {
+		if err := setAsideOrphans(e, orphanSuffix(id)); err != nil {
 			return nil, err
 		}
 		found = append(found, id)
@@ -100,6 +100,10 @@ func openIdentity(e *env) (*identity, error) {
 	// Writing both again syncs them, and mends a bad copy.
 	i := &identity{env: e}
 	return i, i.set(found[0])
+}
+
+func orphanSuffix(successor disk.Identity) string {
+	return fmt.Sprintf("orphaned-%016x", successor.Node)
 }
 
 // setAsideOrphans moves away data whose cluster is unknown. The node may go on to

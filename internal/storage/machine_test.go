@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -15,6 +16,8 @@ import (
 )
 
 const patience = 30 * time.Second
+
+var discard = slog.New(slog.DiscardHandler)
 
 // smallTuning gives many files, and no scrub.
 var smallTuning = tuning{fileBytes: 16 << 10, minFileAge: time.Hour, tick: 2 * time.Millisecond, scrubDelay: time.Hour}

@@ -1,0 +1,26 @@
+package record
+
+import (
+	"bytes"
+	"testing"
+)
+
+// Whatever passes Check is safe to take apart, and New puts it together again.
+func FuzzCheck(f *testing.F) {
+	f.Add([]byte(New(Event, "orders", Origin{Producer: 7, Sequence: 300, Floor: 290}, true, []byte("data"))))
+	f.Add([]byte(New(Expired, "billing", Origin{}, false, nil)))
+	f.Add([]byte(New(Refused, "", Origin{Producer: 1}, false, []byte{1})))
+	f.Add([]byte{flagOrigin, 200})
+	f.Fuzz(func(t *testing.T, b []byte) {
+		r := Record(b)
+		if r.Check() != nil {
+			return
+		}
+		again := New(r.Kind(), string(r.Name()), r.Origin(), r.More(), r.Data())
+		if again.Check() != nil || again.Kind() != r.Kind() || again.More() != r.More() ||
+			!bytes.Equal(again.Name(), r.Name()) || !bytes.Equal(again.Data(), r.Data()) ||
+			r.Origin().Producer != 0 && again.Origin() != r.Origin() {
+			t.Fatalf("%x came back as %x", r, again)
+		}
+	})
+}
