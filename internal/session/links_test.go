@@ -1,0 +1,167 @@
+package session
+
+import (
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+func TestOneSeedIsEnoughToStayInTouchWithTwoNodes(t *testing.T) {
+	s := newStory(t)
+	s.silent["a"] = true
+	s.pass(time.Minute)
+	equal(t, "the number of healthy links", s.healthyLinks(), 2)
+}
+
+func TestAnIdleSessionRarelyWakes(t *testing.T) {
+	s := newStory(t)
+	s.pass(time.Second)
+	wakes := 0
+	for end := s.now + time.Minute; s.now < end; wakes++ {
+		s.pass(s.Next() - s.now)
+	}
+	if perLink := wakes / len(s.links); perLink > 2*int(time.Minute/probeIdle) {
+		t.Errorf("each link woke it %d times in a minute", perLink)
+	}
+}
+
+func TestAWriterThatOnlyClientsCannotReachIsTunnelledTo(t *testing.T) {
+	s := newStory(t)
+	s.unreachable["a"] = true
+	e := s.append(time.Minute)
+	s.take("a")
+
+	r := s.await("a", pingAfter+rivalAfter)
+	for r.Write == nil {
+		r = s.await("a", pingAfter+rivalAfter)
+	}
+	if r.wire.via == "" {
+		t.Fatal("the write was sent again on a direct link")
+	}
+	s.say(r, api.Code_OK)
+	s.ended(e)
+
+	s.pass(time.Minute)
+	equal(t, "whether the tunnel closed while it was needed", r.wire.closed, false)
+	s.unreachable["a"] = false
+	s.pass(directAfter + probeIdle + dialTimeoutMax)
+	s.append(time.Minute)
+	equal(t, "the relay", s.take("a").wire.via, "")
+}
+
+func TestANodeThatComesBackIsDialledAfreshWhenRoutesNameIt(t *testing.T) {
+	s := newStory(t)
+	s.silent["a"] = true
+	stuck := s.open("a")[0]
+	s.append(time.Minute)
+	s.failOver("b")
+	s.say(s.take("b"), api.Code_OK)
+
+	// Nothing waits on the link any more, but its bytes were never acknowledged.
+	s.pass(pingAfter + rivalAfter + dropAfter)
+	equal(t, "whether the silent link is closed", stuck.closed, true)
+
+	s.silent["a"] = false
+	s.failOver("a")
+	s.append(time.Minute)
+	equal(t, "the relay", s.take("a").wire.via, "")
+}
+
+func TestASlowAnswerOnALiveLinkIsNotAFault(t *testing.T) {
+	s := newStory(t)
+	e := s.append(time.Minute)
+	r := s.take("a")
+	s.pass(30 * time.Second)
+	s.takeN("a", 0)
+	s.say(r, api.Code_OK)
+	s.ended(e)
+}
+
+func TestOurOwnPauseIsNotBlamedOnTheLink(t *testing.T) {
+	s := newStory(t)
+	e := s.append(time.Minute)
+	r := s.take("a")
+	s.now += 20 * time.Second
+	s.Tick() // The timers run before the answer is read.
+	equal(t, "whether a is suspect", s.node("a").link.suspect(), false)
+	s.say(r, api.Code_OK)
+	s.ended(e)
+}
+
+func TestAStaleReadLeavesASilentReplica(t *testing.T) {
+	s := newStory(t)
+	var e ending
+	s.Lookup(0, &api.Lookup{MaxStalenessUs: 1e6}, s.now+time.Minute, e.record)
+	asked := func() received {
+		for _, addr := range s.nodes {
+			for _, r := range s.takeAll(addr) {
+				if r.Lookup != nil {
+					return r
+				}
+			}
+		}
+		t.Fatal("no replica was asked")
+		return received{}
+	}
+	s.silent[asked().wire.addr] = true
+	s.pass(pingAfter)
+	r := asked()
+	equal(t, "whether it asked the silent one again", s.silent[r.wire.addr], false)
+	s.say(r, api.Code_OK)
+	s.ended(&e)
+}
+
+func TestAnotherClustersNodeIsSentNothing(t *testing.T) {
+	s := newStory(t)
+	s.silent["a"] = true
+	s.disconnect("a")
+	e := s.append(time.Second)
+	foreign := s.routes()
+	foreign.Cluster++
+	hello := s.await("a", time.Second)
+	s.answer(hello, &api.Response{Routes: foreign})
+	equal(t, "whether the link is closed", hello.wire.closed, true)
+	equal(t, "whether it says why", strings.Contains(s.Trouble().Error(), "belongs to cluster"), true)
+	s.pass(time.Second)
+	s.ended(e, ErrRefused, ErrTimeout)
+}
+
+func TestMalformedRoutesCostOnlyTheLink(t *testing.T) {
+	s := newStory(t)
+	w := s.open("b")[0]
+	routes := s.routes()
+	routes.Shards = []*api.Route{{Epoch: 9, Replicas: []uint32{7}}}
+	s.Receive(w.id, &api.Response{Routes: routes})
+	equal(t, "whether the link is closed", w.closed, true)
+	s.append(time.Minute)
+	s.take("a")
+}
+
+func TestANodeWithNoClusterYetStillAnswersAnOperator(t *testing.T) {
+	s := newUnconnectedStory(t)
+	s.silent["a"] = true // The test answers for it.
+	var e ending
+	s.Admin("a", &api.Admin{Status: true}, s.now+time.Minute, e.record)
+	s.say(s.take("a"), api.Code_RETRY)
+	s.say(s.take("a"), api.Code_OK)
+	s.ended(&e)
+	equal(t, "the number of shards", s.Shards(), 0)
+
+	s.silent["a"] = false
+	s.pass(probeUnjoined)
+	equal(t, "the number of shards", s.Shards(), 1)
+}
+
+func TestAnAdminCallToADeadNodeFailsEarly(t *testing.T) {
+	s := newStory(t)
+	s.silent["d"] = true
+	var e ending
+	s.Admin("d", &api.Admin{Status: true}, s.now+time.Minute, e.record)
+	s.disconnect("d")
+	s.pass(redialMin)
+	s.disconnect("d")
+	s.ended(&e, io.EOF)
+}
