@@ -19,7 +19,7 @@ const patience = 30 * time.Second
 
 var discard = slog.New(slog.DiscardHandler)
 
-// smallTuning gives many files, and no scrub.
+// smallTuning gives many files, wide reads and no scrub.
 var smallTuning = tuning{fileBytes: 16 << 10, minFileAge: time.Hour, tick: 2 * time.Millisecond, scrubDelay: time.Hour}
 
 // A machine is a Store on a file system that can crash, with the test's goroutine
@@ -183,9 +183,10 @@ func (m *machine) flip(path string, pos int) {
 
 func TestContract(t *testing.T) {
 	for name, configure := range map[string]func(*machine){
-		"small files": withScrub,
-		"large files": func(m *machine) { m.tuning = defaultTuning },
-		"real disk":   onRealDisk,
+		"small files":  withScrub,
+		"large files":  func(m *machine) { m.tuning = defaultTuning },
+		"narrow reads": func(m *machine) { m.tuning.slowSpan = time.Hour },
+		"real disk":    onRealDisk,
 	} {
 		t.Run(name, func(t *testing.T) {
 			disktest.Run(t, func(t *testing.T) disktest.Machine { return newMachine(t, configure) })

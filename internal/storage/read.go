@@ -1,161 +1,128 @@
 package storage
 
 import (
-	"io"
 	"sync"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"time"
 
 	"github.com/harborline/tideline/internal/record"
 	"github.com/harborline/tideline/internal/storage/logfile"
 )
 
-// readAttempts bounds the failures of one read in one file. Reindexing cures
-// damage at once, so more than this means a disk that can't be read at all.
-const readAttempts = 3
+const (
+	// readAttempts bounds the failures of one read in one file. Reindexing cures
+	// damage at once, so more than this means a disk that can't be read at all.
+	readAttempts = 3
+
+	// A search for a rare name asks every file in turn, and waits for the disk
+	// each time unless the file is cached. So while spans are slow to give no
+	// more than fewMatches, the search goes on wideSpans at a time.
+	fewMatches = 16
+	wideSpans  = 16
+)
 
 var spanReaders = sync.Pool{New: func() any { return new(logfile.Reader) }}
+
+// A readFailure is a span that couldn't be read.
+type readFailure struct {
+	span
+	err error
+}
 
 // read answers q. On meeting damage it has the file reindexed, and then starts
 // again, so that the page agrees with Held and never ends inside a write.
 func (l *recordLog) read(q record.Query) record.Page {
-	reader := spanReaders.Get().(*logfile.Reader)
-	defer spanReaders.Put(reader)
-	failures := make(map[*file]int)
+	attempts := make(map[*file]int)
 	for {
-		page, bad, err := l.tryRead(reader, q)
-		if err == nil {
+		page := record.Page{Next: q.Start()}
+		bad := l.readSpans(q, &page)
+		if bad == nil {
 			return page
 		}
-		if failures[bad.file]++; failures[bad.file] > readAttempts {
-			l.logger.Warn("cannot read a log file", "file", l.dir.join(bad.file.logName), "error", err)
+		if attempts[bad.file]++; attempts[bad.file] > readAttempts {
+			l.logger.Warn("cannot read a log file", "file", l.dir.join(bad.file.logName), "error", bad.err)
 			return record.Page{Next: q.Start()}
 		}
-		l.reindex(bad.file, bad.generation, err)
+		l.reindex(bad.file, bad.generation, bad.err)
 	}
 }
 
-// tryRead answers q span by span, or returns the span that it couldn't read.
-func (l *recordLog) tryRead(reader *logfile.Reader, q record.Query) (record.Page, span, error) {
-	page := record.Page{Next: q.Start()}
-	for !page.Full(q) {
-		offset := page.Next
-		if q.Backward {
-			offset--
-		}
-		if offset < q.Range.From || offset >= q.Range.To {
-			break
-		}
-		s, ok := l.catalog.find(logfile.Segment{Shard: q.Shard, Epoch: q.Epoch}, offset)
+func (l *recordLog) readSpans(q record.Query, page *record.Page) *readFailure {
+	for slow := 0; !page.Full(q); {
+		s, ok := l.spanAt(q, page.Next)
 		if !ok {
 			break
 		}
-		log, sidecar := l.handles.lazy(s.file.logName), l.handles.lazy(s.file.sidecarName)
-		err := reader.Read(s.Span, log, sidecar, q, &page)
-		log.release()
-		sidecar.release()
-		if err != nil {
-			return record.Page{}, s, err
+		began, had := time.Now(), len(page.Entries)
+		if bad := l.readSpan(s, q, page); bad != nil {
+			return bad
 		}
-	}
-	return page, span{}, nil
-}
-
-// maxHandles bounds the files kept open for reading.
-const maxHandles = 1024
-
-// handles keeps files open between reads.
-type handles struct {
-	dir directory
-
-	mu   sync.Mutex
-	open map[string]*handle
-}
-
-type handle struct {
-	vfs.File
-	// users counts readers, and one more while the handle is in open.
-	users int
-}
-
-func (h *handles) acquire(name string) (*handle, error) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.open[name] == nil {
-		// Opening under the lock means that forget can't miss a file that is
-		// being opened, which would keep its space in use after it was deleted.
-		f, err := h.dir.fs.Open(h.dir.join(name), vfs.RandomReadsOption)
-		if err != nil {
-			return nil, err
-		}
-		// Evicting at random, unlike by age, still helps a sweep over many files.
-		for victim := range h.open {
-			if len(h.open) < maxHandles {
-				break
+		if q.Filter.Class == record.All || len(page.Entries)-had > fewMatches || time.Since(began) < l.slowSpan {
+			slow = 0
+		} else if slow++; slow > 1 && !page.Full(q) { // Once may be only a preempted thread.
+			if bad := l.readWide(q, page); bad != nil {
+				return bad
 			}
-			h.evict(victim)
-		}
-		h.open[name] = &handle{f, 1}
-	}
-	h.open[name].users++
-	return h.open[name], nil
-}
-
-func (h *handles) evict(name string) {
-	if f := h.open[name]; f != nil {
-		delete(h.open, name)
-		f.unuse()
-	}
-}
-
-func (f *handle) unuse() {
-	if f.users--; f.users == 0 {
-		f.Close()
-	}
-}
-
-// forget closes files that were replaced or deleted, once nobody is reading them.
-func (h *handles) forget(names ...string) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for _, name := range names {
-		h.evict(name)
-	}
-}
-
-func (h *handles) close() {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for name := range h.open {
-		h.evict(name)
-	}
-}
-
-// A lazyFile takes a handle only if it is read. A search for a rare name reads
-// the sidecars of many files, but few of their logs.
-type lazyFile struct {
-	handles *handles
-	name    string
-	handle  *handle
-}
-
-var _ io.ReaderAt = (*lazyFile)(nil)
-
-func (h *handles) lazy(name string) *lazyFile { return &lazyFile{handles: h, name: name} }
-
-func (f *lazyFile) ReadAt(p []byte, pos int64) (n int, err error) {
-	if f.handle == nil {
-		if f.handle, err = f.handles.acquire(f.name); err != nil {
-			return 0, err
 		}
 	}
-	return f.handle.ReadAt(p, pos)
+	return nil
 }
 
-func (f *lazyFile) release() {
-	if f.handle != nil {
-		f.handles.mu.Lock()
-		defer f.handles.mu.Unlock()
-		f.handle.unuse()
+// readWide reads the next few spans of a filtered query at the same time.
+func (l *recordLog) readWide(q record.Query, page *record.Page) *readFailure {
+	var (
+		parts   [wideSpans]record.Page
+		bad     [wideSpans]*readFailure
+		reading sync.WaitGroup
+		n       int
+	)
+	for next := page.Next; n < wideSpans; n++ {
+		s, ok := l.spanAt(q, next)
+		if !ok {
+			break
+		}
+		i := n
+		parts[i].Next = next
+		reading.Go(func() { bad[i] = l.readSpan(s, q, &parts[i]) })
+		if next = s.To; q.Backward {
+			next = s.From
+		}
 	}
+	reading.Wait()
+	// A part that stopped short of its span's edge is full, so it fills the page
+	// too, and the parts after it are never used.
+	for i, part := range parts[:n] {
+		if bad[i] != nil {
+			return bad[i]
+		}
+		for _, e := range part.Entries {
+			if logfile.Fill(page, q, e) {
+				return nil
+			}
+		}
+		page.Next = part.Next
+	}
+	return nil
+}
+
+// spanAt returns the span with the record that q reads after reaching next.
+func (l *recordLog) spanAt(q record.Query, next record.Offset) (span, bool) {
+	if q.Backward {
+		next-- // From 0, this wraps to beyond any range.
+	}
+	if next < q.Range.From || next >= q.Range.To {
+		return span{}, false
+	}
+	return l.catalog.find(logfile.Segment{Shard: q.Shard, Epoch: q.Epoch}, next)
+}
+
+func (l *recordLog) readSpan(s span, q record.Query, page *record.Page) *readFailure {
+	reader := spanReaders.Get().(*logfile.Reader)
+	defer spanReaders.Put(reader)
+	log, sidecar := l.handles.lazy(s.file.logName), l.handles.lazy(s.file.sidecarName)
+	defer log.release()
+	defer sidecar.release()
+	if err := reader.Read(s.Span, log, sidecar, q, page); err != nil {
+		return &readFailure{s, err}
+	}
+	return nil
 }

@@ -68,6 +68,8 @@ type tuning struct {
 	// tick paces the janitor, and bounds the wait of a run that no Sync follows.
 	tick                  time.Duration
 	scrubDelay, scrubRest time.Duration
+	// A span that takes slowSpan to search was probably not in the page cache.
+	slowSpan time.Duration
 }
 
 var defaultTuning = tuning{
@@ -76,6 +78,7 @@ var defaultTuning = tuning{
 	tick:       200 * time.Millisecond,
 	scrubDelay: 2 * time.Second,
 	scrubRest:  30 * time.Second,
+	slowSpan:   60 * time.Microsecond,
 }
 
 // A Store is an open data directory. Besides the methods of disk.Disk, which

@@ -30,7 +30,7 @@ type Reader struct {
 
 // Read adds to page the span's records that match q, from page.Next on, and
 // advances page.Next. The span must hold the next record to be read, and the
-// page must not be full. It may stop short of the span's edge.
+// page must not be full. An unfiltered read may stop short of the span's edge.
 //
 // log and sidecar are the span's files; sidecar is used only if it is Saved. An
 // error means that one of them is damaged, and the page must be thrown away.
@@ -60,19 +60,22 @@ func (r *Reader) Read(s Span, log, sidecar io.ReaderAt, q record.Query, page *re
 			if crc32.Checksum(e.Record, castagnoli) != at.sum || e.Record.Check() != nil {
 				return ErrDamaged
 			}
-			if !q.Filter.Matches(e.Record) {
-				continue
-			}
-			if page.Add(e); page.Full(q) {
-				if page.Next = e.Offset; !q.Backward {
-					page.Next++
-				}
+			if q.Filter.Matches(e.Record) && Fill(page, q, e) {
 				return nil
 			}
 		}
 	}
 	page.Next = edge
 	return nil
+}
+
+// Fill adds e to page, moves page.Next past it, and reports whether page is full.
+func Fill(page *record.Page, q record.Query, e record.Entry) bool {
+	page.Add(e)
+	if page.Next = e.Offset; !q.Backward {
+		page.Next++
+	}
+	return page.Full(q)
 }
 
 // stepOf returns the offsets that one call of Read covers.
