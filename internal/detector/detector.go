@@ -1,0 +1,222 @@
+// Package detector guesses which nodes are working. It is eager, since
+// detection is most of an outage and a wrong guess costs only an epoch change:
+// nothing that it says is needed for safety.
+//
+// Each heartbeat lists whom its sender suspects, so every node knows every link.
+// That tells a dead node from a broken link between two live ones.
+package detector
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/host"
+	"github.com/harborline/tideline/internal/peer"
+	"github.com/harborline/tideline/internal/shardmap"
+)
+
+const (
+	beatsPerSuspicion = 5
+	// longestTick is the most that one tick counts for. A node that was paused
+	// or starved didn't hear the others through no fault of theirs.
+	longestTick = 30 * time.Millisecond
+	// A node that is heard again within falseAlarm of being suspected was only
+	// slow. It is given more time, up to maxPatience, which forgiveAfter halves.
+	falseAlarm   = 2 * time.Second
+	maxPatience  = 2 * time.Second
+	forgiveAfter = 30 * time.Second
+	// steadyAfter is how long a node must be fit before work moves back to it.
+	steadyAfter = 2 * time.Second
+)
+
+// A Detector's times are on its own clock, which stops while the node doesn't run.
+type Detector struct {
+	host      *host.Host
+	suspicion time.Duration
+	peers     map[shardmap.NodeID]*state
+	own       peer.Heartbeat
+
+	clock, lastTick, lastBeat time.Duration
+	// news is set when the others should hear from us at once.
+	news    bool
+	changed bool
+}
+
+type state struct {
+	boot, formerBoot shardmap.Boot
+	beat             peer.Heartbeat
+	heard            time.Duration
+	// heardAt is heard on the raw clock.
+	heardAt   time.Duration
+	suspected bool
+	// unfitAt is when the node was last seen unfit.
+	unfitAt time.Duration
+	// patience is added to the suspicion timeout, and was last changed at patienceAt.
+	patience, patienceAt time.Duration
+}
+
+// New returns a detector that suspects a node after it has been silent for suspicion.
+func New(h *host.Host, suspicion time.Duration) *Detector {
+	return &Detector{host: h, suspicion: suspicion, peers: map[shardmap.NodeID]*state{}, lastTick: h.Now()}
+}
+
+func (d *Detector) state(id shardmap.NodeID) *state {
+	s := d.peers[id]
+	if s == nil {
+		s = &state{heard: d.clock, heardAt: d.host.Now(), unfitAt: d.clock}
+		d.peers[id] = s
+	}
+	return s
+}
+
+// Tick looks for nodes that have fallen silent.
+func (d *Detector) Tick() {
+	now := d.host.Now()
+	d.clock += min(now-d.lastTick, longestTick)
+	d.lastTick = now
+	for _, member := range d.host.Map.Members {
+		s := d.state(member.ID)
+		if member.ID != d.host.ID() && d.clock-s.heard > d.suspicion+s.patience {
+			d.suspect(member, "silent")
+		}
+		if d.clock-s.patienceAt > forgiveAfter {
+			s.patience, s.patienceAt = s.patience/2, d.clock
+		}
+		if !d.Fit(member.ID) {
+			s.unfitAt = d.clock
+		}
+	}
+}
+
+// Disconnected suspects the member at addr without waiting.
+func (d *Detector) Disconnected(addr string) {
+	if member, ok := d.host.Map.MemberAt(addr); ok && member.ID != d.host.ID() {
+		d.suspect(member, "disconnected")
+	}
+}
+
+func (d *Detector) suspect(member shardmap.Member, why string) {
+	if s := d.state(member.ID); !s.suspected {
+		s.suspected, d.news, d.changed = true, true, true
+		d.host.Log.Warn("suspecting a node", "peer", member.Addr, "why", why)
+	}
+}
+
+// Heard takes a member's heartbeat.
+func (d *Detector) Heard(from peer.Sender, beat peer.Heartbeat) {
+	s := d.state(from.Node)
+	sameBoot := from.Boot == s.boot
+	if from.Boot == s.formerBoot && !s.suspected || sameBoot && beat.Sequence <= s.beat.Sequence {
+		return
+	}
+	if !sameBoot {
+		s.boot, s.formerBoot, s.unfitAt = from.Boot, s.boot, d.clock
+	}
+	if s.suspected {
+		d.host.Log.Info("heard a suspected node", "peer", from.Addr, "restarted", !sameBoot)
+		if sameBoot && d.clock-s.heard < d.suspicion+s.patience+falseAlarm {
+			s.patience, s.patienceAt = min(2*s.patience+d.suspicion/2, maxPatience), d.clock
+		}
+	}
+	d.news = d.news || s.suspected || !sameBoot
+	d.changed = d.changed || d.news || beat.Health != s.beat.Health || !slices.Equal(beat.Unheard, s.beat.Unheard)
+	s.beat, s.suspected, s.heard, s.heardAt = beat, false, d.clock, d.host.Now()
+}
+
+// Beat sends heartbeats if they are due, or if there is news.
+func (d *Detector) Beat(health peer.Health) {
+	if health != d.own.Health {
+		d.news, d.changed = true, true
+	}
+	if !d.news && d.clock-d.lastBeat < d.suspicion/beatsPerSuspicion {
+		return
+	}
+	d.news, d.lastBeat = false, d.clock
+	beat := peer.Heartbeat{Sequence: d.own.Sequence + 1, MapVersion: d.host.Map.Version, Health: health}
+	for _, member := range d.host.Map.Members {
+		if member.ID == d.host.ID() {
+			continue
+		}
+		if d.state(member.ID).suspected {
+			beat.Unheard = append(beat.Unheard, member.ID)
+		}
+		d.host.To(member.Addr, peer.Control).Heartbeat = &beat
+	}
+	d.own = beat
+}
+
+// Changed reports whether any answer may have changed since it was last called.
+func (d *Detector) Changed() bool {
+	changed := d.changed
+	d.changed = false
+	return changed
+}
+
+// Boot returns the boot that a node was last heard under, or 0.
+func (d *Detector) Boot(id shardmap.NodeID) shardmap.Boot {
+	if id == d.host.ID() {
+		return d.host.From.Boot
+	}
+	return d.state(id).boot
+}
+
+// Health returns what a node last said of itself.
+func (d *Detector) Health(id shardmap.NodeID) peer.Health {
+	if id == d.host.ID() {
+		return d.own.Health
+	}
+	return d.state(id).beat.Health
+}
+
+// HeardAt returns when a node was last heard, or first listened for, on the host's clock.
+func (d *Detector) HeardAt(id shardmap.NodeID) time.Duration { return d.state(id).heardAt }
+
+// Silence returns how long this node has run without hearing another.
+func (d *Detector) Silence(id shardmap.NodeID) time.Duration {
+	if id == d.host.ID() {
+		return 0
+	}
+	return d.clock - d.state(id).heard
+}
+
+// suspects reports whether a, as far as this node knows, suspects b.
+func (d *Detector) suspects(a, b shardmap.NodeID) bool {
+	if a == d.host.ID() {
+		return a != b && d.state(b).suspected
+	}
+	return slices.Contains(d.state(a).beat.Unheard, b)
+}
+
+// Linked reports whether two nodes hear each other.
+func (d *Detector) Linked(a, b shardmap.NodeID) bool {
+	return !d.suspects(a, b) && !d.suspects(b, a)
+}
+
+// Reachable reports whether a node is a member that is linked to this one.
+func (d *Detector) Reachable(id shardmap.NodeID) bool {
+	return d.host.Map.Has(id) && d.Boot(id) != 0 && d.Linked(d.host.ID(), id)
+}
+
+// Down reports whether neither this node nor some second one is linked to id.
+func (d *Detector) Down(id shardmap.NodeID) bool {
+	self := d.host.ID()
+	return !d.Linked(self, id) && slices.ContainsFunc(d.host.Map.Members, func(second shardmap.Member) bool {
+		if second.ID == self || !d.Reachable(second.ID) {
+			return false
+		}
+		// What id said of its links counts only while it is still heard.
+		return d.suspects(second.ID, id) || !d.suspects(self, id) && d.suspects(id, second.ID)
+	})
+}
+
+// Fit reports whether a node could be given work now.
+func (d *Detector) Fit(id shardmap.NodeID) bool {
+	health := d.Health(id)
+	return d.Reachable(id) && !health.Stuck && !health.Leaving
+}
+
+// Steady reports whether a node has been fit for a while, and longer if it has flapped.
+func (d *Detector) Steady(id shardmap.NodeID) bool {
+	s := d.state(id)
+	return d.Fit(id) && d.clock-s.unfitAt >= steadyAfter+4*s.patience
+}

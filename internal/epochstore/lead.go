@@ -1,0 +1,158 @@
+package epochstore
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/harborline/tideline/internal/host"
+	"github.com/harborline/tideline/internal/peer"
+	"github.com/harborline/tideline/internal/shardmap"
+	"github.com/harborline/tideline/internal/tally"
+)
+
+const (
+	raftTick = 50 * time.Millisecond
+	// Voters stand for election campaignGap apart, and again after campaignRetry or so.
+	campaignGap   = 30 * time.Millisecond
+	campaignRetry = 150 * time.Millisecond
+	dutyEvery     = 100 * time.Millisecond
+	// voterPatience is how long a voter may be silent before another takes its vote.
+	voterPatience = 10 * time.Second
+)
+
+// Describe fills in the epoch store's part of the node's health.
+func (s *Store) Describe(h *peer.Health) {
+	if s.raft != nil {
+		status := s.raft.BasicStatus()
+		h.Term = status.GetTerm()
+		h.Leads = status.RaftState == raft.StateLeader && !h.Stuck && s.hasQuorum(h.Term)
+	}
+	leader := s.Leader()
+	h.Led = h.Leads || leader != 0 && leader != s.host.ID()
+}
+
+func (s *Store) hasQuorum(term uint64) bool {
+	voters, with := 0, 0
+	for _, member := range s.host.Map.Members {
+		if !member.Voter {
+			continue
+		}
+		voters++
+		if theirs := s.detector.Health(member.ID).Term; member.ID == s.host.ID() || s.detector.Reachable(member.ID) && theirs != 0 && theirs <= term {
+			with++
+		}
+	}
+	return 2*with > voters
+}
+
+// Leader returns the reachable node that leads with a quorum, or 0.
+func (s *Store) Leader() (leader shardmap.NodeID) {
+	var term uint64
+	for _, member := range s.host.Map.Members {
+		if h := s.detector.Health(member.ID); h.Leads && h.Term > term && s.detector.Reachable(member.ID) {
+			leader, term = member.ID, h.Term
+		}
+	}
+	return leader
+}
+
+// relay returns another node that is linked to a leader, or 0.
+func (s *Store) relay() shardmap.NodeID {
+	for _, member := range s.host.Map.Members {
+		if s.isLed(member) {
+			return member.ID
+		}
+	}
+	return 0
+}
+
+func (s *Store) isLed(member shardmap.Member) bool {
+	return member.ID != s.host.ID() && s.detector.Health(member.ID).Led && s.detector.Reachable(member.ID)
+}
+
+// Available reports whether the epoch store had a quorum a heartbeat ago, and
+// this node a way to it. Only then is a shard worth sealing.
+func (s *Store) Available() bool { return s.Leader() != 0 || s.relay() != 0 }
+
+// lead does a leader's work, or sees to it that there is a leader.
+func (s *Store) lead() {
+	now := s.host.Now()
+	s.behind = s.behind && !s.mayElect(s.log.last())
+	if s.raft.BasicStatus().RaftState != raft.StateLeader {
+		s.campaign(now)
+		return
+	}
+	s.campaignAt = 0
+	if now-s.lastTick >= raftTick {
+		s.lastTick = now
+		s.raft.Tick()
+	}
+	if now-s.lastDuty < dutyEvery || s.Leader() != s.host.ID() {
+		return
+	}
+	s.lastDuty = now
+	m := s.host.Map
+	if change, ok := s.nextMemberChange(); ok && m.Allows(change) {
+		s.Propose(shardmap.Command{Member: &change})
+	}
+	if now-s.agedAt >= host.Padded(m.AgeStep()) && m.Aging() {
+		s.Propose(shardmap.Command{Advance: &shardmap.Advance{From: m.Age}})
+	}
+}
+
+func (s *Store) campaign(now time.Duration) {
+	voters := s.log.applied.VoterList()
+	// While another voter follows a leader, the trouble is this node's own link.
+	if !s.isVoter(s.log.applied) || s.behind || s.detector.Health(s.host.ID()).Stuck ||
+		s.Leader() != 0 || slices.ContainsFunc(voters, s.isLed) {
+		s.campaignAt = 0
+		return
+	}
+	if s.campaignAt == 0 {
+		s.campaignAt = now
+		for _, voter := range voters {
+			if voter.ID < s.host.ID() && s.detector.Reachable(voter.ID) {
+				s.campaignAt += campaignGap
+			}
+		}
+	}
+	if now >= s.campaignAt {
+		s.campaignAt = now + campaignRetry + time.Duration(s.host.Rand.Int64N(int64(campaignRetry)))
+		s.host.Count(tally.Campaigned)
+		_ = s.raft.Campaign() // It never fails.
+	}
+}
+
+// nextMemberChange returns the most pressing change that the members need.
+// A voter is replaced by adding one first, so the map is never on fewer disks.
+func (s *Store) nextMemberChange() (shardmap.MemberChange, bool) {
+	m := s.host.Map
+	voters := m.VoterList()
+	failing := slices.IndexFunc(voters, func(v shardmap.Member) bool {
+		return v.State != shardmap.Active || s.detector.Silence(v.ID) > voterPatience && s.detector.Down(v.ID)
+	})
+	if len(voters) > shardmap.Voters {
+		if failing < 0 {
+			failing = slices.IndexFunc(voters, func(v shardmap.Member) bool { return v.ID != s.host.ID() })
+		}
+		s.host.Count(tally.VoterReplaced)
+		return shardmap.MemberChange{Op: shardmap.Demote, ID: voters[failing].ID}, true
+	}
+	if len(voters) < shardmap.Voters || failing >= 0 {
+		usable := func(n shardmap.Member) bool { return s.detector.Fit(n.ID) && s.detector.Health(n.ID).Term != 0 }
+		if id := m.NextVoter(usable); id != 0 {
+			return shardmap.MemberChange{Op: shardmap.Promote, ID: id}, true
+		}
+	}
+	for _, n := range m.Members {
+		switch {
+		case n.State == shardmap.Active && s.detector.Silence(n.ID) > s.AwayAfter && s.detector.Down(n.ID):
+			return shardmap.MemberChange{Op: shardmap.MarkAway, ID: n.ID}, true
+		case n.State == shardmap.Away && s.detector.Steady(n.ID):
+			return shardmap.MemberChange{Op: shardmap.MarkBack, ID: n.ID}, true
+		}
+	}
+	return shardmap.MemberChange{}, false
+}

@@ -1,0 +1,257 @@
+// Package epochstore keeps the map in one Raft group inside the nodes. Three
+// members vote and the others follow as learners.
+//
+// A node goes through three stages:
+//
+//	founding or joining   it has no map (join.go)
+//	the restart check     it has one, but can't trust its own disk (check.go)
+//	taking part in Raft   (raft.go), and perhaps leading it (lead.go)
+//
+// Raft's own election timers are never run. The failure detector starts
+// elections instead, so that losing the leader adds nothing to a failover, and
+// so that a simulation is repeatable.
+package epochstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/harborline/tideline/internal/detector"
+	"github.com/harborline/tideline/internal/host"
+	"github.com/harborline/tideline/internal/peer"
+	"github.com/harborline/tideline/internal/shardmap"
+	"github.com/harborline/tideline/internal/tally"
+)
+
+// ErrReplaced means that another disk has held this node's address since it
+// last ran. The node can come back under a new identity.
+var ErrReplaced = errors.New("this disk's identity was replaced while it was away")
+
+// askEvery paces questions to other nodes.
+const askEvery = 100 * time.Millisecond
+
+// Config is how the node was started.
+type Config struct {
+	Zone string
+	Join []string
+	// Shards and Settings are used only to found a cluster.
+	Shards   int
+	Settings shardmap.Settings
+	// TrustDisk skips the restart check.
+	TrustDisk bool
+	// AwayAfter is how long a member may be down before it stops being a home.
+	AwayAfter time.Duration
+	// CompactAfter is how many Raft entries are kept.
+	CompactAfter int
+}
+
+// A Store is one node's part in the epoch store. It sets the host's Map.
+type Store struct {
+	Config
+	host     *host.Host
+	detector *detector.Detector
+	onMap    func()
+	err      error
+
+	log *raftLog
+	// raft is nil until the restart check has passed.
+	raft *raft.RawNode
+	// answers has the latest Standing from each address asked in this boot.
+	answers map[string]answer
+	// behind is set while some voter's log may hold what this one forgot.
+	behind bool
+
+	// newer is a peer that has had a newer map since a while ago.
+	newer struct {
+		addr    string
+		version uint64
+		since   time.Duration
+	}
+	lastAsk, lastTick, lastDuty time.Duration
+	// campaignAt is when to stand for election, or 0 while there is a leader.
+	campaignAt time.Duration
+	// agedAt is when this node saw the map's age change.
+	agedAt time.Duration
+}
+
+type answer struct {
+	from peer.Sender
+	peer.Standing
+}
+
+// New returns a store that calls onMap after each change of the host's Map.
+// Nothing happens until Start.
+func New(c Config, h *host.Host, d *detector.Detector, onMap func()) *Store {
+	c.Join = slices.Compact(slices.Sorted(slices.Values(c.Join)))
+	return &Store{Config: c, host: h, detector: d, onMap: onMap, answers: map[string]answer{}, log: openLog(h)}
+}
+
+// Start takes up the map that is on the disk, if there is one.
+func (s *Store) Start() {
+	if m := s.log.applied; m != nil {
+		s.enter(m)
+	}
+}
+
+// Err returns why the node must stop, or nil.
+func (s *Store) Err() error { return s.err }
+
+// Receive handles an envelope's messages for the epoch store. Unlike the other
+// parts of a node, it also takes those from outside the cluster.
+func (s *Store) Receive(e *peer.Envelope) {
+	if e.Ask != nil {
+		s.onAsk(e.From, *e.Ask)
+	}
+	if e.Standing != nil && e.Standing.Asker == s.host.From.Boot {
+		s.onStanding(e.From, *e.Standing)
+	}
+	if s.host.Map == nil || s.foreign(e.From) {
+		return
+	}
+	if e.Join != nil {
+		s.onJoin(e.From, *e.Join)
+	}
+	if e.From.Cluster == 0 {
+		return
+	}
+	if e.Heartbeat != nil {
+		s.onHeartbeat(e.From, *e.Heartbeat)
+	}
+	for _, m := range e.Raft {
+		s.onRaft(e.From, m)
+	}
+	for _, p := range e.Proposals {
+		s.route(p)
+	}
+}
+
+func (s *Store) foreign(from peer.Sender) bool {
+	own := s.host.Disk.Identity().Cluster
+	return own != 0 && from.Cluster != 0 && from.Cluster != own
+}
+
+// Tick runs the store's timers.
+func (s *Store) Tick() {
+	if now := s.host.Now(); now-s.lastAsk >= askEvery {
+		s.lastAsk = now
+		s.ask()
+	}
+	if s.raft != nil {
+		s.lead()
+	}
+}
+
+// ask sends the questions that the node's stage calls for.
+func (s *Store) ask() {
+	var addrs []string
+	m := s.host.Map
+	if s.raft == nil {
+		addrs = s.Join
+	}
+	if m != nil && (s.raft == nil || s.behind) {
+		for _, member := range m.Members {
+			addrs = append(slices.Clip(addrs), member.Addr)
+		}
+	}
+	// Raft normally brings the map. This is for a node that is cut off from the leader.
+	if m != nil && s.newer.version > m.Version && s.host.Now()-s.newer.since >= askEvery/2 {
+		addrs = append(slices.Clip(addrs), s.newer.addr)
+		s.newer.version = 0
+	}
+	for _, addr := range addrs {
+		ask := &peer.Ask{Addr: addr}
+		if m != nil {
+			ask.MapVersion = m.Version
+		}
+		s.host.To(addr, peer.Control).Ask = ask
+	}
+}
+
+func (s *Store) onHeartbeat(from peer.Sender, beat peer.Heartbeat) {
+	m := s.host.Map
+	if _, gone := m.Tombstone(from.Node); gone {
+		// No one else speaks to a former member, so tell it here.
+		s.onAsk(from, peer.Ask{MapVersion: beat.MapVersion})
+	} else if beat.MapVersion > m.Version && s.newer.version <= m.Version {
+		s.newer.addr, s.newer.version, s.newer.since = from.Addr, beat.MapVersion, s.host.Now()
+	}
+}
+
+func (s *Store) onAsk(from peer.Sender, ask peer.Ask) {
+	standing := &peer.Standing{
+		Asker: from.Boot, Asked: ask.Addr, Stamp: s.host.Now(), Zone: s.Zone, Founders: s.Join,
+		Term: s.log.hardState.GetTerm(), Checked: s.raft != nil,
+	}
+	standing.LastTerm, standing.LastIndex = s.log.last()
+	if m := s.host.Map; m != nil && m.Version > ask.MapVersion && !s.foreign(from) {
+		standing.Map = m.Encode()
+	}
+	s.host.To(from.Addr, peer.Control).Standing = standing
+}
+
+func (s *Store) onStanding(from peer.Sender, standing peer.Standing) {
+	encoded := standing.Map
+	standing.Map = nil
+	s.answers[standing.Asked] = answer{from, standing}
+	if s.foreign(from) {
+		s.checkCluster()
+		return
+	}
+	m, err := shardmap.Decode(encoded)
+	switch {
+	case s.host.Map == nil && err == nil:
+		s.join(from, standing, m)
+	case s.host.Map == nil:
+		s.found()
+	case err == nil && m.Cluster == s.host.Map.Cluster && m.Version > s.host.Map.Version:
+		s.host.Count(tally.MapFromPeer)
+		s.publish(m)
+	}
+	if s.host.Map != nil && s.raft == nil {
+		s.check()
+	}
+}
+
+// publish makes m the node's map, if it is the newest yet.
+func (s *Store) publish(m *shardmap.Map) {
+	old := s.host.Map
+	if s.err != nil || old != nil && m.Version <= old.Version || !s.admits(m) {
+		return
+	}
+	if old == nil || old.Age != m.Age {
+		s.agedAt = s.host.Now()
+	}
+	s.host.Map = m
+	s.onMap()
+}
+
+// admits reports whether m has this node as a member, and stops the node if it never will.
+func (s *Store) admits(m *shardmap.Map) bool {
+	member, ok := m.Member(s.host.ID())
+	switch tombstone, gone := m.Tombstone(s.host.ID()); {
+	case gone && tombstone.Replaced:
+		s.err = ErrReplaced
+	case gone:
+		s.err = errors.New("this node was removed from the cluster: to add it again, start it with an empty data directory")
+	case ok && member.Addr != s.host.From.Addr:
+		s.err = fmt.Errorf("this data directory belongs to the node at %s of cluster %016x: advertise that address, or use an empty directory", member.Addr, m.Cluster)
+	}
+	return ok && s.err == nil
+}
+
+// Problem says what the node is waiting for, or "" if it takes part in Raft.
+func (s *Store) Problem() string {
+	switch {
+	case s.host.Map == nil:
+		return s.joinProblem()
+	case s.raft == nil:
+		return s.checkProblem()
+	case !s.Available():
+		return "the epoch store has no leader that this node can reach: shards with a working writer go on, but none can fail over until two of its three voters are back"
+	}
+	return ""
+}

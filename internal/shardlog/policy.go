@@ -1,0 +1,234 @@
+package shardlog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/shardmap"
+	"github.com/harborline/tideline/internal/tally"
+)
+
+// This file decides when an epoch should end, and who is in the next. It can
+// only cost time: any choice made here is safe.
+
+const (
+	// turn separates the replicas that could take over, so that they seldom compete.
+	turn = 150 * time.Millisecond
+	// finishAfter is how long a sealed replica leaves the change to whoever sealed it.
+	finishAfter = 300 * time.Millisecond
+	// replaceAfter delays replacing a follower. Commits go on meanwhile, so the
+	// shards that have lost their writer go first.
+	replaceAfter = 500 * time.Millisecond
+	// movesPerSweep paces the changes that only improve placement.
+	movesPerSweep = 4
+)
+
+// A verdict is a reason to end the open epoch, once it has stood for wait.
+type verdict struct {
+	reason string
+	wait   time.Duration
+	heir   shardmap.NodeID
+	// optional changes are paced.
+	optional bool
+	branch   tally.Branch
+}
+
+// review starts the epoch changes that are this node's to make.
+func (l *Log) review(now time.Duration, sweep bool) {
+	// A sealed shard is down until it is closed, so don't seal what can't be.
+	available, moves := l.store.Available(), 0
+	for _, s := range l.shards {
+		if s.recovery != nil {
+			continue
+		}
+		v := s.judge()
+		if v.reason == "" {
+			s.troubleSince = 0
+			continue
+		}
+		if s.troubleSince == 0 {
+			s.troubleSince = now
+		}
+		if !available || now-s.troubleSince < v.wait || v.optional && (!sweep || moves == movesPerSweep) {
+			continue
+		}
+		if v.optional {
+			moves++
+		}
+		if v.branch != "" {
+			l.Count(v.branch)
+		}
+		l.Log.Debug("ending an epoch", "shard", s.ID, "epoch", s.segment.Epoch, "reason", v.reason)
+		s.startRecovery(v.reason, v.heir)
+	}
+}
+
+func (s *Shard) judge() verdict {
+	_, replica := s.segment.On(s.log.ID())
+	switch {
+	case s.writer != nil && s.open():
+		return s.judgeAsWriter()
+	case replica:
+		return s.judgeAsReplica()
+	}
+	// With no replica left to do it, as in epoch 0, it falls to the homes.
+	i := slices.Index(s.Info().Homes, s.log.ID())
+	if i < 0 || slices.ContainsFunc(s.segment.Replicas, func(r shardmap.Replica) bool { return s.log.Map.Has(r.Node) }) {
+		return verdict{}
+	}
+	v := verdict{reason: "no replicas", wait: time.Duration(i) * time.Second}
+	if slices.ContainsFunc(s.Info().Homes, func(n shardmap.NodeID) bool { return !s.log.detector.Fit(n) }) {
+		v.wait += time.Second // The other founders are probably just starting.
+	}
+	return v
+}
+
+// judgeAsReplica looks for an epoch whose writer can't go on.
+func (s *Shard) judgeAsReplica() verdict {
+	d, writer := s.log.detector, s.segment.Writer()
+	v := verdict{branch: tally.Takeover}
+	switch {
+	case !s.log.Map.Has(writer.Node):
+		v.reason = "writer lost"
+	case d.Down(writer.Node):
+		v.reason = "writer unreachable"
+	case s.restarted(writer):
+		v.reason = "writer restarted"
+	case d.Health(writer.Node).Stuck && d.Fit(s.log.ID()):
+		v.reason = "writer's disk stuck"
+	case s.sealed >= s.segment.Epoch:
+		v = verdict{reason: "left sealed", wait: finishAfter, branch: tally.SealedByRival}
+	default:
+		return verdict{}
+	}
+	// Replicas take turns: those that still have the shard's state go first.
+	place := func(i int) int {
+		if r := s.segment.Replicas[i]; !d.Fit(r.Node) || s.restarted(r) {
+			return i + shardmap.Copies
+		}
+		return i
+	}
+	own := place(slices.IndexFunc(s.segment.Replicas, func(r shardmap.Replica) bool { return r.Node == s.log.ID() }))
+	for i, r := range s.segment.Replicas {
+		if place(i) < own && d.Fit(r.Node) {
+			v.wait += turn
+		}
+	}
+	return v
+}
+
+func (s *Shard) restarted(r shardmap.Replica) bool {
+	boot := s.log.detector.Boot(r.Node)
+	return boot != 0 && boot != r.Boot
+}
+
+// judgeAsWriter looks for better replicas, and then for a better writer.
+func (s *Shard) judgeAsWriter() verdict {
+	d, self := s.log.detector, s.log.ID()
+	if d.Health(self).Leaving {
+		if heir := s.heir(d.Fit); heir != 0 {
+			return verdict{reason: "writer stopping", heir: heir, branch: tally.Handover}
+		}
+		return verdict{}
+	}
+	want := s.replicasFor(self)
+	if !d.Fit(self) || len(want) < 2 {
+		return verdict{}
+	}
+	v := verdict{heir: self, wait: replaceAfter}
+	for _, f := range s.writer.followers {
+		switch {
+		case d.Health(f.Node).Leaving && d.Reachable(f.Node):
+			return verdict{reason: "follower stopping", heir: self}
+		case f.leftBehind:
+			v.reason, v.branch = "follower left behind", tally.FollowerLeft
+		case !d.Fit(f.Node) || s.restarted(f.Replica):
+			v.reason = "follower failed"
+		}
+	}
+	switch {
+	case v.reason != "":
+		return v
+	case slices.ContainsFunc(want, func(r shardmap.Replica) bool { return !slices.Contains(s.segment.Replicas, r) }):
+		return verdict{reason: "replica moving home", heir: self, optional: true}
+	}
+	if heir := s.heir(d.Steady); heir != 0 && s.homeRank(heir) < s.homeRank(self) {
+		return verdict{reason: "writer moving home", heir: heir, optional: true, branch: tally.Handover}
+	}
+	return verdict{}
+}
+
+// heir returns the follower that would best take over as the writer, or 0.
+func (s *Shard) heir(usable func(shardmap.NodeID) bool) (best shardmap.NodeID) {
+	for _, f := range s.writer.followers {
+		if f.ready && usable(f.Node) && !s.restarted(f.Replica) && (best == 0 || s.homeRank(f.Node) < s.homeRank(best)) &&
+			len(s.replicasFor(f.Node)) >= 2 {
+			best = f.Node
+		}
+	}
+	return best
+}
+
+// homeRank is a node's place among the shard's homes, or after them all.
+func (s *Shard) homeRank(node shardmap.NodeID) int {
+	if i := slices.Index(s.Info().Homes, node); i >= 0 {
+		return i
+	}
+	return shardmap.Copies
+}
+
+// replicasFor returns the best replicas for an epoch with this writer: its
+// homes if they are well, and stand-ins for those that aren't.
+func (s *Shard) replicasFor(writer shardmap.NodeID) []shardmap.Replica {
+	d, m := s.log.detector, s.log.Map
+	chosen := make([]shardmap.Replica, 0, shardmap.Copies)
+	name := func(node shardmap.NodeID) shardmap.Replica { return shardmap.Replica{Node: node, Boot: d.Boot(node)} }
+	usable := func(node shardmap.NodeID) bool {
+		return d.Fit(node) && d.Linked(writer, node) && !slices.Contains(chosen, name(node))
+	}
+	present := func(node shardmap.NodeID) bool { return slices.Contains(s.segment.Replicas, name(node)) }
+	// A node that has only just come back may go again, so it waits unless it is needed.
+	settled := func(node shardmap.NodeID) bool { return present(node) || d.Steady(node) }
+
+	chosen = append(chosen, name(writer))
+	for _, home := range s.Info().Homes {
+		if len(chosen) < shardmap.Copies && usable(home) && settled(home) {
+			chosen = append(chosen, name(home))
+		}
+	}
+	for len(chosen) < shardmap.Copies {
+		crowds := func(n shardmap.Member) bool {
+			return slices.ContainsFunc(chosen, func(r shardmap.Replica) bool {
+				other, _ := m.Member(r.Node)
+				return other.Zone == n.Zone
+			})
+		}
+		candidates := slices.DeleteFunc(slices.Clone(m.Members), func(n shardmap.Member) bool { return !usable(n.ID) })
+		if len(candidates) == 0 {
+			break
+		}
+		best := slices.MinFunc(candidates, func(a, b shardmap.Member) int {
+			return cmp.Or(
+				prefer(a.State == shardmap.Active, b.State == shardmap.Active),
+				prefer(settled(a.ID), settled(b.ID)),
+				cmp.Compare(s.homeRank(a.ID), s.homeRank(b.ID)),
+				prefer(present(a.ID), present(b.ID)),
+				prefer(!crowds(a), !crowds(b)),
+				cmp.Compare(shardmap.Affinity(s.ID, a.ID), shardmap.Affinity(s.ID, b.ID)))
+		})
+		chosen = append(chosen, name(best.ID))
+	}
+	return chosen
+}
+
+// prefer orders true before false.
+func prefer(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}

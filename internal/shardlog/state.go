@@ -1,0 +1,243 @@
+package shardlog
+
+import (
+	"errors"
+	"time"
+
+	"github.com/harborline/tideline/internal/codec"
+	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/tally"
+)
+
+const (
+	checkpointFormat    = 1
+	checkpointsPerSweep = 4
+	// A checkpoint is due once checkpointRatio times its own size has been
+	// applied, which bounds both its share of the disk's work and a restart's replay.
+	checkpointRatio = 16
+	// It is also due after a while, so that a quiet shard's horizon can move.
+	longestUnsaved = 30 * time.Second
+)
+
+// state is a replica's fold of the log: the App's part, and the producers.
+type state struct {
+	loaded    bool
+	applied   record.Offset
+	producers producers
+
+	// busy is set while the state waits for a checkpoint or a page of records.
+	// generation makes the answer void if the state was dropped meanwhile.
+	busy       bool
+	generation int
+	// askedPeers is set once no peer had a better checkpoint, until catching up stalls or ends.
+	askedPeers bool
+
+	saving                   bool
+	savedAt                  time.Duration
+	savedBytes, unsavedBytes int
+}
+
+// A checkpoint is a shard's state at an offset.
+type checkpoint struct {
+	Format int           `cbor:"1,keyasint"`
+	Next   record.Offset `cbor:"2,keyasint"`
+	// Epoch was open when it was made. Only a map that has come that far can
+	// tell which epoch each offset below Next is in.
+	Epoch     record.Epoch    `cbor:"3,keyasint"`
+	Producers []savedProducer `cbor:"4,keyasint"`
+	Forgotten record.Offset   `cbor:"5,keyasint"`
+	App       []byte          `cbor:"6,keyasint"`
+}
+
+// applyWindow applies the committed records that are in memory.
+func (s *Shard) applyWindow() {
+	for s.state.loaded && s.state.applied < s.commit && s.window.has(s.state.applied) {
+		s.apply(s.window.at(s.state.applied))
+	}
+	s.settleFreshness()
+}
+
+func (s *Shard) apply(e record.Entry) {
+	s.state.applied = e.Offset + 1
+	s.state.unsavedBytes += len(e.Record) + recordOverhead
+	s.state.producers.apply(e, s.log.RememberedWrites)
+	s.app.Apply(e)
+	if s.writer != nil {
+		s.writer.settle(s.log, e)
+	}
+}
+
+// catchUp takes the next step in bringing a replica's state up to its window:
+// its own checkpoint, a peer's if it is far behind, and then records. A writer
+// begins to serve when it gets there.
+func (s *Shard) catchUp() {
+	st := &s.state
+	if !s.member || st.busy {
+		return
+	}
+	s.applyWindow()
+	switch behind := max(s.window.start, st.applied) - st.applied; {
+	case !st.loaded:
+		resume := s.suspend()
+		s.log.Disk.LoadCheckpoint(s.ID, func(data []byte) { resume(func() { s.loadOwn(data) }) })
+	case behind == 0:
+		st.askedPeers = false
+		s.beginServing()
+	case !st.askedPeers && (behind > record.Offset(s.log.PageRecords) || st.applied < s.Info().Horizon || s.givenUp(st.applied)):
+		s.fetchCheckpoint()
+	default:
+		s.replay()
+	}
+}
+
+// suspend marks the state busy. resume runs a step, unless the state has been
+// dropped meanwhile, and goes on catching up.
+func (s *Shard) suspend() (resume func(step func())) {
+	s.state.busy = true
+	generation := s.state.generation
+	return func(step func()) {
+		if generation != s.state.generation {
+			return
+		}
+		loaded, applied, asked := s.state.loaded, s.state.applied, s.state.askedPeers
+		step()
+		s.state.busy = false
+		// A step that got nowhere is tried again at the next sweep.
+		if !loaded || s.state.applied > applied || s.state.askedPeers && !asked {
+			s.catchUp()
+		}
+	}
+}
+
+func (s *Shard) loadOwn(data []byte) {
+	if s.restore(data) {
+		s.log.Count(tally.CheckpointLoaded)
+		return
+	}
+	s.state.loaded, s.state.producers = true, restoreProducers(nil, 0)
+}
+
+func (s *Shard) fetchCheckpoint() {
+	resume := s.suspend()
+	s.log.fetchCheckpoint(s, func(data []byte, err error) {
+		resume(func() {
+			from, horizon := s.state.applied, s.Info().Horizon
+			switch {
+			case s.restore(data):
+				s.log.Count(tally.CheckpointFetched)
+				s.state.savedAt = 0
+			case errors.Is(err, errNowhere):
+				s.state.askedPeers = true
+				if from < horizon && !s.givenUp(from) {
+					s.log.noteLoss(s.ID, record.Range{From: from, To: horizon})
+				}
+			default:
+				// The log will do instead, unless a silent peer may have what it lacks.
+				s.state.askedPeers = from >= horizon && !s.givenUp(from)
+			}
+		})
+	})
+}
+
+// replay applies the next page of records from before the window.
+func (s *Shard) replay() {
+	from := s.state.applied
+	resume := s.suspend()
+	if s.givenUp(from) {
+		resume(s.skipLoss)
+		return
+	}
+	q := record.Query{Range: record.Range{From: from, To: s.window.start}, MaxRecords: s.log.PageRecords, MaxBytes: pageBytes}
+	s.Read(q, func(page record.Page, err error) {
+		resume(func() {
+			s.state.askedPeers = s.state.askedPeers && err == nil
+			for _, e := range page.Entries {
+				if e.Offset == s.state.applied {
+					s.apply(e)
+				}
+			}
+		})
+	})
+}
+
+// givenUp reports whether an operator has accepted the loss of an offset.
+func (s *Shard) givenUp(offset record.Offset) bool { return s.Info().Lost.Reach(offset) > offset }
+
+// skipLoss goes on past records that were given up. Only the writer does, and
+// its followers take its checkpoint, so that they all agree on what is left.
+func (s *Shard) skipLoss() {
+	s.state.askedPeers = false
+	if s.writer != nil {
+		s.state.applied = min(s.Info().Lost.Reach(s.state.applied), s.window.start)
+		s.state.producers = restoreProducers(nil, s.state.applied)
+		s.state.savedAt = 0
+		s.restoreApp(s.app.Checkpoint())
+	}
+}
+
+func (s *Shard) beginServing() {
+	if w := s.writer; w != nil && !w.caughtUp && s.open() && s.state.applied == s.segment.Start {
+		w.caughtUp = true
+		s.log.asking.add(s)
+		s.app.Changed()
+	}
+}
+
+// restore takes up a checkpoint, if it is sound and ahead of the state.
+func (s *Shard) restore(data []byte) bool {
+	var c checkpoint
+	if codec.Decode(data, &c) != nil || c.Format != checkpointFormat || c.Epoch > s.segment.Epoch || c.Next <= s.state.applied {
+		return false
+	}
+	before := s.state.applied
+	if s.state.applied = c.Next; !s.restoreApp(c.App) {
+		s.state.applied = before
+		return false
+	}
+	s.commit = max(s.commit, c.Next)
+	s.state.loaded, s.state.producers = true, restoreProducers(c.Producers, c.Forgotten)
+	s.state.savedAt, s.state.savedBytes, s.state.unsavedBytes = s.log.Now(), len(data), 0
+	return true
+}
+
+func (s *Shard) restoreApp(data []byte) bool {
+	err := s.app.Restore(data)
+	if err != nil {
+		s.log.Log.Error("unusable checkpoint", "shard", s.ID, "error", err)
+	}
+	return err == nil
+}
+
+// dropState frees the state of a shard that this node is no longer a replica of.
+func (s *Shard) dropState() {
+	loaded := s.state.loaded
+	s.state = state{generation: s.state.generation + 1, saving: s.state.saving}
+	s.freshness.at, s.freshness.claim = 0, claim{}
+	if loaded {
+		s.restoreApp(nil)
+	}
+}
+
+func (s *Shard) checkpoint() []byte {
+	return codec.Append(nil, checkpoint{
+		Format: checkpointFormat, Next: s.state.applied, Epoch: s.segment.Epoch,
+		Producers: s.state.producers.save(), Forgotten: s.state.producers.forgotten, App: s.app.Checkpoint(),
+	})
+}
+
+// saveIfDue starts saving a checkpoint, and reports whether it did.
+func (s *Shard) saveIfDue(now time.Duration) bool {
+	st, saved := &s.state, s.log.Disk.Checkpointed(s.ID)
+	if !st.loaded || st.saving || st.applied <= saved {
+		return false
+	}
+	big := st.unsavedBytes >= max(s.log.CheckpointBytes, checkpointRatio*st.savedBytes)
+	old := st.savedAt == 0 || now-st.savedAt >= min(longestUnsaved, s.log.Map.Settings.Retention/4)
+	if !big && !old && saved >= s.Info().Horizon {
+		return false
+	}
+	data := s.checkpoint()
+	st.saving, st.savedAt, st.savedBytes, st.unsavedBytes = true, now, len(data), 0
+	s.log.Disk.SaveCheckpoint(s.ID, st.applied, data, func() { st.saving = false })
+	return true
+}

@@ -1,0 +1,97 @@
+package shardmap
+
+import (
+	"slices"
+
+	"github.com/harborline/tideline/internal/record"
+)
+
+// A Command changes the map. Proposals get lost, repeated and delayed, so each
+// part names the state that it expects, and does nothing in any other.
+type Command struct {
+	Closes   []Close       `cbor:"1,keyasint,omitempty"`
+	Member   *MemberChange `cbor:"2,keyasint,omitempty"`
+	Progress []Progress    `cbor:"3,keyasint,omitempty"`
+	Advance  *Advance      `cbor:"4,keyasint,omitempty"`
+	Losses   []Loss        `cbor:"5,keyasint,omitempty"`
+}
+
+// Close is the compare-and-set that fixes an epoch's end and opens the next.
+type Close struct {
+	Shard    record.ShardID `cbor:"1,keyasint"`
+	Epoch    record.Epoch   `cbor:"2,keyasint"`
+	End      record.Offset  `cbor:"3,keyasint"`
+	Replicas []Replica      `cbor:"4,keyasint"`
+	Reason   string         `cbor:"5,keyasint"`
+	// Guessed says that End comes from too few replicas of an abandoned epoch.
+	Guessed bool `cbor:"6,keyasint,omitempty"`
+}
+
+// guessMargin is skipped after a guessed end, so that no offset or fencing
+// token that a client may have seen is given out again.
+const guessMargin = 1 << 40
+
+// A Loss is an operator's leave to go on without a range, or, if the range is
+// empty, without knowing where Epoch ends.
+type Loss struct {
+	Shard record.ShardID `cbor:"1,keyasint"`
+	Epoch record.Epoch   `cbor:"2,keyasint"`
+	Range record.Range   `cbor:"3,keyasint"`
+}
+
+// Apply returns the map after the Raft entry at index, which holds c.
+func (m *Map) Apply(index, term uint64, c Command) *Map {
+	next := *m
+	next.Version, next.Term = index, term
+	next.Shards = slices.Clone(m.Shards)
+	for _, change := range c.Closes {
+		next.close(change)
+	}
+	if c.Member != nil {
+		next.changeMember(*c.Member)
+	}
+	for _, p := range c.Progress {
+		next.progress(p)
+	}
+	if c.Advance != nil {
+		next.advance(*c.Advance)
+	}
+	for _, loss := range c.Losses {
+		next.accept(loss)
+	}
+	return &next
+}
+
+// HasShard reports whether id is one of the cluster's shards.
+func (m *Map) HasShard(id record.ShardID) bool { return int64(id) < int64(len(m.Shards)) }
+
+func (m *Map) close(c Close) {
+	if !m.HasShard(c.Shard) || len(c.Replicas) < 2 ||
+		slices.ContainsFunc(c.Replicas, func(r Replica) bool { return !m.Has(r.Node) }) {
+		return
+	}
+	open := m.Shards[c.Shard].Open()
+	if c.Epoch != open.Epoch || c.End < open.Start {
+		return
+	}
+	s := m.edit(c.Shard)
+	if c.Guessed {
+		s.Lost = slices.Clone(s.Lost).Add(record.Range{From: c.End, To: c.End + guessMargin})
+		c.End += guessMargin
+	}
+	s.Segments = append(slices.Clip(s.Segments), Segment{
+		Epoch: c.Epoch + 1, Start: c.End, Replicas: c.Replicas, WriterAddr: m.Addr(c.Replicas[0].Node), Reason: c.Reason,
+	})
+	s.prune()
+}
+
+func (m *Map) accept(l Loss) {
+	if !m.HasShard(l.Shard) {
+		return
+	}
+	s := m.edit(l.Shard)
+	s.Lost = slices.Clone(s.Lost).Add(l.Range)
+	if l.Range == (record.Range{}) {
+		s.Abandoned = max(s.Abandoned, l.Epoch)
+	}
+}

@@ -1,0 +1,91 @@
+package shardmap
+
+import "slices"
+
+// Op is what a MemberChange does.
+type Op uint8
+
+const (
+	// Join adds a member that doesn't vote, at an address that is free.
+	Join Op = iota
+	// Remove and Replace drop a member, by an operator's word or its successor's.
+	Remove
+	Replace
+	Promote
+	Demote
+	Drain
+	MarkAway
+	MarkBack
+)
+
+// A MemberChange changes one member. Only Join uses Addr and Zone.
+type MemberChange struct {
+	Op   Op     `cbor:"1,keyasint"`
+	ID   NodeID `cbor:"2,keyasint"`
+	Addr string `cbor:"3,keyasint,omitempty"`
+	Zone string `cbor:"4,keyasint,omitempty"`
+}
+
+// Allows reports whether c would take effect.
+func (m *Map) Allows(c MemberChange) bool {
+	member, known := m.Member(c.ID)
+	voters := len(m.VoterList())
+	switch c.Op {
+	case Join:
+		_, gone := m.Tombstone(c.ID)
+		_, taken := m.MemberAt(c.Addr)
+		return c.ID != 0 && !known && !gone && !taken
+	case Remove, Replace:
+		// One voter alone would keep the map on one disk.
+		return known && (!member.Voter || voters > 2)
+	case Promote:
+		return known && !member.Voter && member.State == Active && voters <= Voters
+	case Demote:
+		return member.Voter && voters > Voters
+	case Drain:
+		return known && member.State != Draining && m.staying() > Copies
+	case MarkAway:
+		return known && member.State == Active
+	case MarkBack:
+		return known && member.State == Away
+	}
+	return false
+}
+
+// staying counts the members that are not being drained.
+func (m *Map) staying() (n int) {
+	for _, member := range m.Members {
+		if member.State != Draining {
+			n++
+		}
+	}
+	return n
+}
+
+func (m *Map) changeMember(c MemberChange) {
+	if !m.Allows(c) {
+		return
+	}
+	m.Members = slices.Clone(m.Members)
+	i := m.index(c.ID)
+	switch c.Op {
+	case Join:
+		m.Members = append(m.Members, Member{ID: c.ID, Addr: c.Addr, Zone: c.Zone})
+	case Remove, Replace:
+		m.Members = slices.Delete(m.Members, i, i+1)
+		m.Gone = append(slices.Clip(m.Gone), Tombstone{ID: c.ID, Replaced: c.Op == Replace})
+		if c.Op == Replace {
+			return // The successor is about to join, and takes over these homes.
+		}
+	case Promote, Demote:
+		m.Members[i].Voter = c.Op == Promote
+		return
+	case Drain:
+		m.Members[i].State = Draining
+	case MarkAway:
+		m.Members[i].State = Away
+	case MarkBack:
+		m.Members[i].State = Active
+	}
+	m.rehome()
+}
