@@ -57,3 +57,12 @@ func (e *Entry) Cost() int { return len(e.Name) + len(e.Data) + 32 }
 // a client that can't reach that member itself. The member's address and a
 // newline follow it. From then on the node only copies bytes, both ways.
 const RelayPreamble = "TLRELAY "
+
+// UnknownStaleness is the staleness_us, over a century, of a progress mark for
+// a subscription that is still catching up.
+const UnknownStaleness = 1 << 52
+
+// Micros returns a staleness in microseconds, rounded up so that it stays a bound.
+func Micros(staleness time.Duration) uint64 {
+	return min(uint64(staleness/time.Microsecond)+1, UnknownStaleness)
+}

@@ -36,7 +36,9 @@ type Detector struct {
 	peers     map[shardmap.NodeID]*state
 	own       peer.Heartbeat
 
-	clock, lastTick, lastBeat time.Duration
+	clock, lastBeat time.Duration
+	// lastTick and awakeSince are on the host's clock.
+	lastTick, awakeSince time.Duration
 	// news is set when the others should hear from us at once.
 	news    bool
 	changed bool
@@ -72,6 +74,9 @@ func (d *Detector) state(id shardmap.NodeID) *state {
 // Tick looks for nodes that have fallen silent.
 func (d *Detector) Tick() {
 	now := d.host.Now()
+	if now-d.lastTick > d.suspicion {
+		d.awakeSince = now
+	}
 	d.clock += min(now-d.lastTick, longestTick)
 	d.lastTick = now
 	for _, member := range d.host.Map.Members {
@@ -87,6 +92,9 @@ func (d *Detector) Tick() {
 		}
 	}
 }
+
+// AwakeSince returns when this node's last long pause ended.
+func (d *Detector) AwakeSince() time.Duration { return d.awakeSince }
 
 // Disconnected suspects the member at addr without waiting.
 func (d *Detector) Disconnected(addr string) {

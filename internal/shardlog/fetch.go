@@ -88,7 +88,7 @@ func (s *Shard) readHere(q record.Query, done func(record.Page)) {
 // fetchCheckpoint gets a checkpoint from a peer that is ahead of this node's state.
 func (l *Log) fetchCheckpoint(s *Shard, done func([]byte, error)) {
 	// One from below the horizon could not be followed by records.
-	past := max(s.state.applied+1, s.Info().Horizon) - 1
+	past := max(s.state.applied+1, s.Horizon()) - 1
 	if s.givenUp(s.state.applied) {
 		past = s.state.applied
 	}

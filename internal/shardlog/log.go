@@ -39,7 +39,7 @@ type App interface {
 	Checkpoint() []byte
 	// Restore replaces the state by a checkpoint's, or by an empty one for nil.
 	Restore([]byte) error
-	// Changed says that the shard has a new epoch, or has begun to serve.
+	// Changed says that the shard has a new epoch, or has caught up with it.
 	Changed()
 }
 

@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -42,9 +43,13 @@ type waiter struct {
 	done  func(ok bool)
 }
 
-// Staleness returns an upper bound on how old the shard's state here is.
-func (s *Shard) Staleness() (time.Duration, bool) {
-	return host.Padded(s.log.Now() - s.freshness.at), s.freshness.at != 0
+// Staleness returns an upper bound on how old the shard's state here is: for
+// ever, until the first confirmation.
+func (s *Shard) Staleness() time.Duration {
+	if s.freshness.at == 0 {
+		return math.MaxInt64
+	}
+	return host.Padded(s.log.Now() - s.freshness.at)
 }
 
 // Confirm calls done(true) once the state has everything that was acknowledged

@@ -87,7 +87,7 @@ func (s *Shard) nextStep(q record.Query, page record.Page) (record.Query, error)
 // explain tells a real loss, which it notes, from a race with retention.
 func (s *Shard) explain(q record.Query, err error) error {
 	lost, ok := errors.AsType[*LostError](err)
-	switch horizon := s.Info().Horizon; {
+	switch horizon := s.Horizon(); {
 	case !ok:
 		return err
 	case lost.Range.From < horizon && q.Backward:
@@ -111,7 +111,7 @@ func (s *Shard) Newest(filter record.Filter, to record.Offset, done func(next re
 			done(0, err)
 		case len(page.Entries) > 0:
 			done(page.Entries[0].Offset+1, nil)
-		case page.Next > s.Info().Horizon:
+		case page.Next > s.Horizon():
 			s.Newest(filter, page.Next, done)
 		default:
 			done(0, nil)

@@ -57,7 +57,7 @@ func (l *Log) RepairBacklog() (backlog uint64) {
 		for _, g := range s.gaps() {
 			backlog += uint64(g.To - g.From)
 		}
-		if slices.Contains(s.Info().Homes, l.ID()) && (!s.Ready() || l.Disk.Checkpointed(s.ID) < s.Info().Horizon) {
+		if slices.Contains(s.Info().Homes, l.ID()) && (!s.Ready() || l.Disk.Checkpointed(s.ID) < s.Horizon()) {
 			backlog++
 		}
 	}
@@ -78,7 +78,7 @@ func (l *Log) continueRepair(now time.Duration) {
 		return
 	}
 	g := &r.plan[0]
-	g.From = min(max(g.From, g.shard.Info().Horizon), g.To)
+	g.From = min(max(g.From, g.shard.Horizon()), g.To)
 	if g.From == g.To {
 		r.plan = r.plan[1:]
 		return

@@ -24,7 +24,7 @@ func (l *Log) moveHorizons(now time.Duration) {
 	for _, s := range l.shards {
 		saved := l.Disk.Checkpointed(s.ID)
 		// A node that may have to rebuild the state needs the records after its own checkpoint.
-		if floors[s.ID] = s.Info().Horizon; s.member || slices.Contains(s.Info().Homes, l.ID()) {
+		if floors[s.ID] = s.Horizon(); s.member || slices.Contains(s.Info().Homes, l.ID()) {
 			floors[s.ID] = min(floors[s.ID], saved)
 		}
 		report := shardmap.Progress{Shard: s.ID, Excess: min(excess[s.ID], s.commit)}

@@ -37,7 +37,9 @@ type Shard struct {
 	// early holds what a new writer sent before this node had the map that names it.
 	early []earlyRun
 
-	state     state
+	state state
+	// caughtUp is set once the App has been told that its state has reached the open epoch.
+	caughtUp  bool
 	freshness freshness
 	// writer is set while this node is the open epoch's writer.
 	writer *writer
@@ -57,6 +59,9 @@ func (s *Shard) Epoch() record.Epoch { return s.segment.Epoch }
 // Applied returns the offset that the App's state is at.
 func (s *Shard) Applied() record.Offset { return s.state.applied }
 
+// Horizon returns where the retained log begins.
+func (s *Shard) Horizon() record.Offset { return s.Info().Horizon }
+
 // IsReplica reports whether this node is one of the open epoch's replicas.
 func (s *Shard) IsReplica() bool { return s.member }
 
@@ -64,7 +69,7 @@ func (s *Shard) IsReplica() bool { return s.member }
 func (s *Shard) IsWriter() bool { return s.writer != nil }
 
 // Serving reports whether this node takes the shard's writes.
-func (s *Shard) Serving() bool { return s.writer != nil && s.writer.caughtUp && s.open() }
+func (s *Shard) Serving() bool { return s.writer != nil && s.caughtUp && s.open() }
 
 // Ready reports whether this node is a replica whose state has reached the open epoch.
 func (s *Shard) Ready() bool { return s.member && s.state.loaded && s.state.applied >= s.segment.Start }
@@ -83,7 +88,7 @@ func (s *Shard) enter(next shardmap.Segment) {
 	s.keepClosedRecords()
 	deposed := s.writer
 
-	s.segment, s.writer, s.troubleSince = next, nil, 0
+	s.segment, s.writer, s.caughtUp, s.troubleSince = next, nil, false, 0
 	s.member = slices.Contains(next.Replicas, s.log.Self())
 	s.tail, s.synced, s.commit = next.Start, next.Start, next.Start
 	if !s.member || s.window.end() != next.Start {

@@ -82,8 +82,8 @@ func (s *Shard) catchUp() {
 		s.log.Disk.LoadCheckpoint(s.ID, func(data []byte) { resume(func() { s.loadOwn(data) }) })
 	case behind == 0:
 		st.askedPeers = false
-		s.beginServing()
-	case !st.askedPeers && (behind > record.Offset(s.log.PageRecords) || st.applied < s.Info().Horizon || s.givenUp(st.applied)):
+		s.arrive()
+	case !st.askedPeers && (behind > record.Offset(s.log.PageRecords) || st.applied < s.Horizon() || s.givenUp(st.applied)):
 		s.fetchCheckpoint()
 	default:
 		s.replay()
@@ -121,7 +121,7 @@ func (s *Shard) fetchCheckpoint() {
 	resume := s.suspend()
 	s.log.fetchCheckpoint(s, func(data []byte, err error) {
 		resume(func() {
-			from, horizon := s.state.applied, s.Info().Horizon
+			from, horizon := s.state.applied, s.Horizon()
 			switch {
 			case s.restore(data):
 				s.log.Count(tally.CheckpointFetched)
@@ -175,12 +175,16 @@ func (s *Shard) skipLoss() {
 	}
 }
 
-func (s *Shard) beginServing() {
-	if w := s.writer; w != nil && !w.caughtUp && s.open() && s.state.applied == s.segment.Start {
-		w.caughtUp = true
-		s.log.asking.add(s)
-		s.app.Changed()
+// arrive tells the App, once in each epoch, that the state has caught up.
+func (s *Shard) arrive() {
+	// A writer whose state is past its epoch's start has been deposed.
+	if s.caughtUp || !s.Ready() || s.writer != nil && s.state.applied != s.segment.Start {
+		return
 	}
+	if s.caughtUp = true; s.writer != nil {
+		s.log.asking.add(s)
+	}
+	s.app.Changed()
 }
 
 // restore takes up a checkpoint, if it is sound and ahead of the state.
@@ -233,7 +237,7 @@ func (s *Shard) saveIfDue(now time.Duration) bool {
 	}
 	big := st.unsavedBytes >= max(s.log.CheckpointBytes, checkpointRatio*st.savedBytes)
 	old := st.savedAt == 0 || now-st.savedAt >= min(longestUnsaved, s.log.Map.Settings.Retention/4)
-	if !big && !old && saved >= s.Info().Horizon {
+	if !big && !old && saved >= s.Horizon() {
 		return false
 	}
 	data := s.checkpoint()

@@ -19,8 +19,6 @@ const (
 // A writer lasts for one epoch, and never outlives its process.
 type writer struct {
 	followers []follower
-	// caughtUp is set once the state has reached the epoch's start.
-	caughtUp bool
 	// pending has the writes that are numbered and not committed, in order.
 	pending      []pendingWrite
 	pendingBytes int

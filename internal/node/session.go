@@ -1,0 +1,168 @@
+package node
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/watch"
+)
+
+// maxSubscriptions bounds what one session can hold open. A prefix watch takes one for each shard.
+const maxSubscriptions = 1 << 16
+
+// A Conn carries a session's answers.
+type Conn = watch.Conn
+
+// A Session is one client's connection to this node.
+type Session struct {
+	node *Node
+	conn Conn
+	// index is its place in node.sessions.
+	index           int
+	greeted, closed bool
+	// subscriptions has nil for one that has been asked for and has not started.
+	subscriptions map[uint64]*watch.Subscription
+	markedAt      time.Duration
+}
+
+// Open starts a session.
+func (n *Node) Open(conn Conn) *Session {
+	// Sessions that open together shouldn't get their progress marks together.
+	stagger := time.Duration(n.host.Rand.Int64N(int64(api.ProgressInterval)))
+	s := &Session{node: n, conn: conn, index: len(n.sessions), subscriptions: map[uint64]*watch.Subscription{}, markedAt: n.host.Now() - stagger}
+	n.sessions = append(n.sessions, s)
+	return s
+}
+
+// Close ends the session. Writes that it has sent may still be committed.
+func (s *Session) Close() {
+	if s.closed {
+		return
+	}
+	s.closed = true
+	for id := range s.subscriptions {
+		s.cancel(id)
+	}
+	sessions := s.node.sessions
+	last := len(sessions) - 1
+	sessions[s.index], sessions[last].index = sessions[last], s.index
+	sessions[last], s.node.sessions = nil, sessions[:last]
+}
+
+// Send implements watch.Conn.
+func (s *Session) Send(r *api.Response) {
+	if !s.closed {
+		s.conn.Send(r)
+	}
+}
+
+// Congested implements watch.Conn.
+func (s *Session) Congested() bool { return s.conn.Congested() }
+
+func (s *Session) fail(r *api.Request, code api.Code, message string) {
+	if r.Subscribe != nil {
+		s.cancel(r.Id)
+	}
+	s.Send(&api.Response{Id: r.Id, Code: code, Message: message})
+}
+
+// Handle takes a request, which the node may keep.
+func (s *Session) Handle(r *api.Request) {
+	switch sub := s.subscriptions[r.Id]; {
+	case s.closed:
+	case r.Hello != nil:
+		s.hello(r)
+	case r.Ping:
+		s.Send(&api.Response{Id: r.Id})
+	case r.Admin != nil:
+		s.admin(r)
+	case r.Cancel:
+		s.cancel(r.Id)
+	case r.Credit > 0:
+		if sub != nil {
+			sub.Credit(int(r.Credit))
+		}
+	case !s.greeted:
+		s.fail(r, api.Code_RETRY, "the session has not begun with a Hello")
+	case r.Subscribe != nil && len(s.subscriptions) >= maxSubscriptions:
+		s.fail(r, api.Code_DENIED, fmt.Sprintf("a connection may have at most %d subscriptions", maxSubscriptions))
+	default:
+		if err := check(r, s.node.host.Map); err != nil {
+			s.fail(r, api.Code_INVALID, err.Error())
+			return
+		}
+		if r.Subscribe != nil {
+			s.cancel(r.Id)
+			s.subscriptions[r.Id] = nil
+		}
+		s.node.shards[r.Shard].handle(s, r)
+	}
+}
+
+// handle answers a request that has been checked, or parks it.
+func (s *shard) handle(session *Session, r *api.Request) {
+	switch {
+	case !s.admit(session, r, r.Write != nil || r.Renew != nil):
+	case r.Write != nil:
+		s.write(session, r)
+	case r.Renew != nil:
+		s.renew(session, r)
+	case r.Lookup != nil:
+		s.lookup(session, r)
+	case r.Scan != nil:
+		s.scan(session, r)
+	default:
+		s.subscribe(session, r)
+	}
+}
+
+func (s *Session) hello(r *api.Request) {
+	switch m := s.node.host.Map; {
+	case r.Hello.Version != api.Version:
+		s.fail(r, api.Code_INVALID, fmt.Sprintf("the client speaks protocol version %d and this node %d: upgrade the older", r.Hello.Version, api.Version))
+	case m == nil:
+		s.fail(r, api.Code_RETRY, s.node.store.Problem())
+	case r.Hello.Cluster != 0 && r.Hello.Cluster != m.Cluster:
+		s.fail(r, api.Code_INVALID, fmt.Sprintf("this node is in cluster %016x, not %016x: check the addresses", m.Cluster, r.Hello.Cluster))
+	default:
+		s.greeted = true
+		s.Send(&api.Response{Id: r.Id, Routes: s.node.allRoutes()})
+	}
+}
+
+// awaitsSubscription reports whether a subscription was asked for, and neither started nor cancelled.
+func (s *Session) awaitsSubscription(id uint64) bool {
+	sub, asked := s.subscriptions[id]
+	return asked && sub == nil
+}
+
+func (s *Session) subscribed(id uint64, sub *watch.Subscription) { s.subscriptions[id] = sub }
+
+func (s *Session) cancel(id uint64) {
+	if sub := s.subscriptions[id]; sub != nil {
+		sub.Cancel()
+	}
+	delete(s.subscriptions, id)
+}
+
+// markProgress sends the progress marks that are due, all of a session's together.
+func (n *Node) markProgress(now time.Duration) {
+	for _, s := range n.sessions {
+		if now-s.markedAt < api.ProgressInterval {
+			continue
+		}
+		s.markedAt = now - (now-s.markedAt)%api.ProgressInterval
+		for _, id := range slices.Sorted(maps.Keys(s.subscriptions)) {
+			switch sub := s.subscriptions[id]; {
+			case sub == nil || s.Congested():
+			case sub.Ended():
+				s.cancel(id)
+			default:
+				sub.Mark()
+			}
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package watch
+
+import (
+	"errors"
+	"math"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/shardlog"
+	"github.com/harborline/tideline/internal/tally"
+)
+
+const (
+	// maxReads bounds the catch-up reads under way, and readsPerFlush how many
+	// start between two batches of appends. A herd waits its turn in the queue.
+	maxReads      = 16
+	readsPerFlush = 16
+)
+
+// Watches is what the hubs of one node share.
+type Watches struct {
+	tally func(tally.Branch)
+	count int
+	// offered has the subscriptions with a batch to send.
+	offered []*Subscription
+	// queue has those that are behind and have credit, and stalled those of
+	// them that must wait for their connection or for a peer.
+	queue, stalled []*Subscription
+	reads          int
+}
+
+// New returns a node's watches.
+func New(count func(tally.Branch)) *Watches { return &Watches{tally: count} }
+
+// Len returns the number of subscriptions.
+func (w *Watches) Len() int { return w.count }
+
+func (w *Watches) schedule(s *Subscription) {
+	if !s.live && !s.scheduled && !s.ended && s.credit > 0 {
+		s.scheduled = true
+		w.queue = append(w.queue, s)
+	}
+}
+
+// Retry gives stalled subscriptions another turn.
+func (w *Watches) Retry() {
+	w.queue, w.stalled = append(w.queue, w.stalled...), nil
+}
+
+// Flush sends the live subscriptions their batches, and reads for those behind.
+// It reports whether there is more that it could do at once.
+func (w *Watches) Flush() (more bool) {
+	for _, s := range w.offered {
+		s.flush()
+	}
+	clear(w.offered)
+	w.offered = w.offered[:0]
+
+	for range readsPerFlush {
+		if len(w.queue) == 0 || w.reads == maxReads {
+			return false
+		}
+		s := w.queue[0]
+		w.queue[0], w.queue = nil, w.queue[1:]
+		w.read(s)
+	}
+	return true
+}
+
+func (w *Watches) read(s *Subscription) {
+	if s.ended {
+		return
+	}
+	if s.conn.Congested() {
+		w.stalled = append(w.stalled, s)
+		return
+	}
+	w.reads++
+	q := record.Query{Range: record.Range{From: s.next, To: shardlog.Unbounded}, Filter: s.filter, MaxRecords: math.MaxInt, MaxBytes: s.credit}
+	s.hub.log.Read(q, func(page record.Page, err error) {
+		w.reads--
+		lost, _ := errors.AsType[*shardlog.LostError](err)
+		switch {
+		case s.ended:
+		case err == nil:
+			s.deliver(page)
+		case errors.Is(err, shardlog.ErrTrimmed) && s.hub.log.Horizon() <= s.hub.log.Applied():
+			s.resync(s.hub.log.Horizon())
+		case lost != nil && lost.Accepted && lost.Range.To <= s.hub.log.Applied():
+			s.resync(lost.Range.To)
+		case lost != nil && !lost.Accepted:
+			s.end(&api.Response{Code: api.Code_LOST, Message: lost.Error(), Next: uint64(lost.Range.To)})
+		default:
+			w.stalled = append(w.stalled, s)
+			return
+		}
+		s.scheduled = false
+		w.schedule(s)
+	})
+}
+
+func (s *Subscription) deliver(page record.Page) {
+	entries := Entries(page)
+	for _, e := range entries {
+		s.credit -= e.Cost()
+	}
+	if s.next = page.Next; len(entries) > 0 {
+		s.conn.Send(&api.Response{Id: s.id, Entries: entries, Next: uint64(s.next)})
+	}
+	if s.credit > 0 && s.next == s.hub.log.Applied() {
+		s.goLive()
+		s.Mark() // So that the subscriber knows it is current.
+	}
+}
+
+func (s *Subscription) resync(next record.Offset) {
+	s.hub.watches.tally(tally.Resync)
+	s.restart(api.Restart_RESTART_RESYNC, next)
+}
