@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+)
+
+func newAcceptLossCommand() *cobra.Command {
+	var yes bool
+	cmd := clientCommand(&cobra.Command{
+		Use:   "accept-loss",
+		Short: "Give up records of which every copy is gone",
+		Long: `When more disks are lost than the cluster can bear, it stops the shards concerned
+and names the ranges in status, rather than pretend that they never existed. This
+command gives those ranges up, for good, so that the shards can go on. Acknowledged
+writes may be among them. Bring back any disk that you can first.
+
+Without --yes it only lists what would be given up.`,
+		Example: `  tideline accept-loss
+  tideline accept-loss --yes`,
+		Args: arguments(0, 0),
+	}, func(ctx context.Context, in invocation) error { return acceptLoss(ctx, in, yes) })
+	cmd.Flags().BoolVar(&yes, "yes", false, "really give them up")
+	withoutEnv(cmd, "yes")
+	return cmd
+}
+
+func acceptLoss(ctx context.Context, in invocation, yes bool) error {
+	status, err := in.client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	type loss struct {
+		Shard uint32 `json:"shard"`
+		From  uint64 `json:"from"`
+		To    uint64 `json:"to,omitempty"`
+	}
+	listed := make(map[loss]bool)
+	for _, n := range status.Nodes {
+		for _, reported := range n.Losses {
+			l := loss{reported.Shard, reported.From, reported.To}
+			if listed[l] {
+				continue
+			}
+			listed[l] = true
+			end := "the end of its open epoch"
+			if l.To != 0 {
+				end = fmt.Sprint("offset ", l.To-1)
+			}
+			if err := in.out.result(l, "shard %d: from offset %d to %s", l.Shard, l.From, end); err != nil {
+				return err
+			}
+		}
+	}
+
+	switch {
+	case len(listed) == 0:
+		in.out.note("No node reports a loss, so there is nothing to accept.")
+		return nil
+	case !yes:
+		return errors.New("nothing was changed: add --yes to give these records up for good")
+	}
+	if err := in.client.AcceptLoss(ctx); err != nil {
+		return err
+	}
+	in.out.note("Asked the cluster to give these up. `tideline status` shows when it has.")
+	return nil
+}

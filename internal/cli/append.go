@@ -1,0 +1,189 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+// pipelinedLines is how many lines of standard input may await their answers.
+const pipelinedLines = 1024
+
+type appendCommand struct {
+	batch, ifEmpty bool
+	ifLast         string
+}
+
+func newAppendCommand() *cobra.Command {
+	var a appendCommand
+	cmd := clientCommand(&cobra.Command{
+		Use:   "append STREAM [PAYLOAD]",
+		Short: "Append events to a stream",
+		Long: `Append an event to a stream or, without PAYLOAD, one event for each line of
+standard input, in order. Each is reported once two nodes have synced it to disk.
+Retries through a failover are automatic, and never make a second copy.`,
+		Example: `  tideline append orders '{"id": 17}'
+  tail -f access.log | tideline append logs/web
+
+  # All three or none, and only if no one else has written to the stream:
+  printf 'open\npay\nclose\n' | tideline append orders/17 --batch --if-empty`,
+		Args: arguments(1, 2),
+	}, a.run)
+	cmd.Flags().BoolVar(&a.batch, "batch", false, "append all of standard input as one atomic batch")
+	cmd.Flags().StringVar(&a.ifLast, "if-last", "", "append only if `CURSOR` is that of the stream's last event (implies --batch)")
+	cmd.Flags().BoolVar(&a.ifEmpty, "if-empty", false, "append only if the stream has no retained event (implies --batch)")
+	cmd.MarkFlagsMutuallyExclusive("if-last", "if-empty")
+	withoutEnv(cmd, "batch", "if-last", "if-empty")
+	return cmd
+}
+
+func (a *appendCommand) run(ctx context.Context, in invocation) (err error) {
+	stream := in.args[0]
+	if err := api.CheckName("stream", stream); err != nil {
+		return err
+	}
+	conditional := a.ifEmpty || in.Flags().Changed("if-last")
+
+	var events [][]byte
+	switch {
+	case len(in.args) == 2:
+		events = [][]byte{[]byte(in.args[1])}
+	case a.batch || conditional:
+		if events, err = readBatch(in.InOrStdin()); err != nil {
+			return err
+		}
+	default:
+		return appendLines(ctx, in, stream)
+	}
+
+	var ack client.Ack
+	if conditional {
+		ack, err = in.client.AppendIf(ctx, stream, client.Cursor(a.ifLast), events...)
+	} else {
+		ack, err = in.client.Append(ctx, stream, events...)
+	}
+	if err != nil {
+		return err
+	}
+	return printAck(in.out, ack)
+}
+
+func printAck(out *output, ack client.Ack) error {
+	line := struct {
+		position
+		Count  int           `json:"count"`
+		Cursor client.Cursor `json:"cursor"`
+		Writer string        `json:"writer"`
+	}{position{ack.Shard, ack.Epoch, ack.Offset}, ack.Count, ack.Cursor(), ack.Writer}
+	return out.result(line, "shard %d epoch %d offset %d cursor %s", ack.Shard, ack.Epoch, ack.Offset, line.Cursor)
+}
+
+// eachLine calls f with each line of r, which is valid only during the call.
+func eachLine(r io.Reader, f func(line []byte) error) error {
+	lines := bufio.NewScanner(r)
+	lines.Buffer(make([]byte, 64<<10), api.MaxBatchBytes+len("\r\n"))
+	for lines.Scan() {
+		if err := f(lines.Bytes()); err != nil {
+			return err
+		}
+	}
+	if errors.Is(lines.Err(), bufio.ErrTooLong) {
+		return errors.New("a line of standard input is over the limit on an event's size: split it, or append a reference to it")
+	}
+	return lines.Err()
+}
+
+func readBatch(r io.Reader) (events [][]byte, err error) {
+	size := 0
+	err = eachLine(r, func(line []byte) error {
+		if size += len(line); size > api.MaxBatchBytes || len(events) == api.MaxBatchEvents {
+			return fmt.Errorf("a batch has at most %d events and %d bytes: split it", api.MaxBatchEvents, api.MaxBatchBytes)
+		}
+		events = append(events, bytes.Clone(line))
+		return nil
+	})
+	return events, err
+}
+
+// An outcome is what became of one line.
+type outcome struct {
+	ack client.Ack
+	err error
+}
+
+// appendLines sends lines without waiting for earlier answers, and reports them
+// in order. After a failure or an interrupt it sends no more, but still reports
+// every line that it has sent.
+func appendLines(ctx context.Context, in invocation, stream string) error {
+	sending, stop := context.WithCancel(ctx)
+	defer stop()
+	sent := make(chan chan outcome, pipelinedLines)
+	finished := make(chan error, 1)
+	go func() {
+		finished <- eachLine(in.InOrStdin(), func(line []byte) error {
+			return sendLine(sending, in.client, stream, line, sent)
+		})
+	}()
+
+	var failure error
+	number := 0
+	report := func(answer chan outcome) {
+		number++
+		o := <-answer
+		if o.err == nil {
+			o.err = printAck(in.out, o.ack)
+		}
+		switch {
+		case o.err == nil:
+		case failure == nil:
+			failure = fmt.Errorf("line %d: %w", number, o.err)
+			stop()
+		default:
+			in.out.note("line %d: %v", number, o.err)
+		}
+	}
+
+	var inputErr error
+	for reading := true; reading; {
+		select {
+		case answer := <-sent:
+			report(answer)
+		case inputErr = <-finished:
+			reading = false
+		case <-sending.Done():
+			inputErr, reading = errors.New("interrupted before the end of standard input"), false
+		}
+	}
+	for len(sent) > 0 {
+		report(<-sent)
+	}
+	if failure != nil {
+		return failure
+	}
+	return inputErr
+}
+
+// sendLine takes its place in sent before it sends, so no write goes unreported.
+func sendLine(ctx context.Context, c *client.Client, stream string, line []byte, sent chan<- chan outcome) error {
+	answer := make(chan outcome, 1)
+	select {
+	case sent <- answer:
+	case <-ctx.Done():
+	}
+	err := ctx.Err()
+	if err == nil {
+		err = c.AppendAsync(ctx, stream, func(ack client.Ack, err error) { answer <- outcome{ack, err} }, line)
+	}
+	if err != nil {
+		answer <- outcome{err: err}
+	}
+	return err
+}

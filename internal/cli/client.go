@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/tideline/client"
+)
+
+// clientFlags are what every command that talks to a cluster takes.
+type clientFlags struct {
+	addr    string
+	timeout time.Duration
+	json    bool
+}
+
+func (f *clientFlags) add(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.addr, "addr", "127.0.0.1:7400", "any of the cluster's nodes, as `HOST:PORT,...`")
+	cmd.Flags().DurationVar(&f.timeout, "timeout", 10*time.Second, "how long each request may take, with its retries")
+	cmd.Flags().BoolVar(&f.json, "json", false, "print one JSON object a line")
+}
+
+// An invocation is what a client command works with.
+type invocation struct {
+	*cobra.Command
+	args   []string
+	client *client.Client
+	out    *output
+}
+
+// clientCommand gives cmd the client flags, and makes it call run with a client.
+func clientCommand(cmd *cobra.Command, run func(context.Context, invocation) error) *cobra.Command {
+	var flags clientFlags
+	flags.add(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		addrs, err := client.ParseAddrs(flags.addr)
+		if err != nil {
+			return usagef("--addr: %w", err)
+		}
+		if flags.timeout <= 0 {
+			return usagef("--timeout must be positive, like 10s")
+		}
+		c, err := client.New(client.Config{Addrs: addrs, Timeout: flags.timeout})
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		return run(cmd.Context(), invocation{cmd, args, c, newOutput(cmd, flags.json)})
+	}
+	return cmd
+}
+
+// advice says what to do about a failed client command, if its error doesn't.
+func advice(err error) string {
+	switch {
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		return "The write may still take effect, once. Look before you repeat it; `tideline status` shows what is wrong."
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, syscall.ECONNREFUSED):
+		return "Is a cluster running at --addr? `tideline dev` starts one, and `tideline status` shows what is wrong with one."
+	case errors.Is(err, client.ErrBadCursor):
+		return "Use a cursor exactly as this cluster gave it, or leave it out."
+	case errors.Is(err, client.ErrFull):
+		return "Free some space on the nodes' disks, or add a node. `tideline status` shows which are full."
+	}
+	return ""
+}
+
+// parseMeta reads the values of a repeated --meta flag.
+func parseMeta(pairs []string) (map[string]string, error) {
+	meta := make(map[string]string, len(pairs))
+	for _, pair := range pairs {
+		key, value, ok := strings.Cut(pair, "=")
+		if !ok || key == "" {
+			return nil, usagef("--meta %q: use KEY=VALUE", pair)
+		}
+		meta[key] = value
+	}
+	return meta, nil
+}
+
+// ifGiven returns value if its flag was given, and nil if not.
+func ifGiven[T any](cmd *cobra.Command, flag string, value *T) *T {
+	if cmd.Flags().Changed(flag) {
+		return value
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/feed"
+)
+
+type discoverCommand struct {
+	prefix  string
+	meta    []string
+	options client.DiscoverOptions
+}
+
+func newDiscoverCommand() *cobra.Command {
+	var d discoverCommand
+	cmd := clientCommand(&cobra.Command{
+		Use:   "discover (SERVICE | --prefix P)",
+		Short: "List a service's live instances",
+		Long: `List the live instances of a service, or of every service with a prefix, and say
+how stale the list can be. A shard that doesn't answer is an error, never a
+shorter list, unless --allow-partial asks for one.`,
+		Example: `  tideline discover billing
+  tideline discover billing --meta zone=a --max-staleness 1s
+  tideline discover --prefix ''       # everything`,
+		Args: arguments(0, 1),
+	}, d.run)
+	cmd.Flags().StringVar(&d.prefix, "prefix", "", "list every service whose name starts with `P`")
+	cmd.Flags().StringArrayVar(&d.meta, "meta", nil, "only instances with this `KEY=VALUE`; may be repeated")
+	cmd.Flags().DurationVar(&d.options.MaxStaleness, "max-staleness", 0, "let any replica answer that is at most this stale (default: linearizable)")
+	cmd.Flags().BoolVar(&d.options.AllowPartial, "allow-partial", false, "with --prefix: at the timeout, list the shards that answered")
+	withoutEnv(cmd, "prefix", "meta")
+	return cmd
+}
+
+func (d *discoverCommand) run(ctx context.Context, in invocation) (err error) {
+	if d.options.Meta, err = parseMeta(d.meta); err != nil {
+		return err
+	}
+	var listing client.Listing
+	switch byPrefix := in.Flags().Changed("prefix"); {
+	case byPrefix == (len(in.args) == 1):
+		return usagef("give either a SERVICE or --prefix")
+	case byPrefix:
+		listing, err = in.client.DiscoverPrefix(ctx, d.prefix, d.options)
+	default:
+		listing, err = in.client.Discover(ctx, in.args[0], d.options)
+	}
+	if err != nil {
+		return err
+	}
+	if in.out.json {
+		return printListingJSON(in.out, listing)
+	}
+	return printListing(in.out, listing)
+}
+
+func printListingJSON(out *output, l client.Listing) error {
+	instances := make([]instanceJSON, len(l.Instances))
+	for i, instance := range l.Instances {
+		instances[i] = toJSON(instance)
+	}
+	return out.object(struct {
+		Instances  []instanceJSON `json:"instances"`
+		Staleness  uint64         `json:"staleness_ms"`
+		Cursor     client.Cursor  `json:"cursor"`
+		Partial    bool           `json:"partial,omitempty"`
+		Missing    []uint32       `json:"missing_shards,omitempty"`
+		ExpiryHeld bool           `json:"expiry_held,omitempty"`
+	}{instances, feed.Millis(l.Staleness), l.Cursor(), len(l.Missing) > 0, l.Missing, l.ExpiryHeld})
+}
+
+func printListing(out *output, l client.Listing) error {
+	rows := [][]any{{"SERVICE", "INSTANCE", "ENDPOINT", "STATE", "INCARNATION", "TTL", "META"}}
+	for _, in := range l.Instances {
+		state := "live"
+		if in.Draining {
+			state = "draining"
+		}
+		rows = append(rows, []any{in.Service, in.Name, in.Endpoint, state, in.Incarnation, in.TTL, formatMeta(in.Meta)})
+	}
+	if err := out.table(rows); err != nil {
+		return err
+	}
+	out.note("(%d live; at most %d ms stale)", len(l.Instances), feed.Millis(l.Staleness))
+	if len(l.Missing) > 0 {
+		out.note("The list is partial: shards %v did not answer.", l.Missing)
+	}
+	if l.ExpiryHeld {
+		out.note("Expiry is on hold, because many leases fell silent together: some of these may be dead.")
+	}
+	return nil
+}

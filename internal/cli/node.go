@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/tideline/internal/overview"
+)
+
+const drainPollInterval = 250 * time.Millisecond
+
+func newNodeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "node (drain | remove) HOST:PORT",
+		Short: "Take a node out of the cluster",
+		Long: `Take a node out of the cluster. To retire a working one: drain it, stop it, and
+remove it. A restart needs neither, and to add a node, just start it with --join.`,
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return usagef("say drain or remove") },
+	}
+	new(clientFlags).add(cmd)
+	cmd.AddCommand(
+		clientCommand(&cobra.Command{
+			Use:   "drain HOST:PORT",
+			Short: "Move everything off a node",
+			Long: `Move a node's shards and its vote to the others, and wait until they have copied
+all that it held. That takes as long as it takes, unless --timeout is given.
+Interrupting the command ends only the wait: run it again to see the progress.`,
+			Example: "  tideline node drain 10.0.0.4:7400",
+			Args:    arguments(1, 1),
+		}, drainNode),
+		clientCommand(&cobra.Command{
+			Use:   "remove HOST:PORT",
+			Short: "Declare a node gone for good",
+			Long: `Declare a node and its disk gone for good, so that the cluster stops waiting for
+it and makes new copies of what it held. If it still works, drain it first.`,
+			Example: "  tideline node remove 10.0.0.4:7400",
+			Args:    arguments(1, 1),
+		}, removeNode),
+	)
+	return cmd
+}
+
+// nodeLine is a step of a drain or removal, in JSON.
+type nodeLine struct {
+	Type      string `json:"type"`
+	Node      string `json:"node"`
+	Remaining string `json:"remaining,omitempty"`
+}
+
+// checkMember keeps a mistyped address from looking like a node that has left.
+func checkMember(ctx context.Context, in invocation, addr string) error {
+	status, err := in.client.Status(ctx)
+	if err == nil && !overview.IsMember(overview.Newest(status), addr) {
+		return fmt.Errorf("%s is not a member: give an address as `tideline status` shows it", addr)
+	}
+	return err
+}
+
+func drainNode(ctx context.Context, in invocation) error {
+	addr := in.args[0]
+	if timeout, _ := in.Flags().GetDuration("timeout"); in.Flags().Changed("timeout") {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	if err := checkMember(ctx, in, addr); err != nil {
+		return err
+	}
+	if err := in.client.Drain(ctx, addr); err != nil {
+		return err
+	}
+
+	for shown := ""; ; {
+		remaining := "no node answers"
+		if status, err := in.client.Status(ctx); err == nil {
+			remaining = overview.DrainRemaining(status, addr)
+		}
+		if remaining == "" {
+			return in.out.result(nodeLine{"drained", addr, ""},
+				"%s is drained. Stop it, then run `tideline node remove %[1]s`.", addr)
+		}
+		if remaining != shown && ctx.Err() == nil {
+			shown = remaining
+			if err := in.out.result(nodeLine{"progress", addr, remaining}, "draining %s: %s", addr, remaining); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-time.After(drainPollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("stopped waiting, but the drain goes on (%s): run this again to follow it", shown)
+		}
+	}
+}
+
+func removeNode(ctx context.Context, in invocation) error {
+	addr := in.args[0]
+	if err := checkMember(ctx, in, addr); err != nil {
+		return err
+	}
+	if err := in.client.Remove(ctx, addr); err != nil {
+		return err
+	}
+	return in.out.result(nodeLine{"removed", addr, ""}, "%s is removed.", addr)
+}

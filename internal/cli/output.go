@@ -1,0 +1,167 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/feed"
+)
+
+// output prints a command's results, each as it happens.
+type output struct {
+	json           bool
+	stdout, stderr io.Writer
+}
+
+func newOutput(cmd *cobra.Command, asJSON bool) *output {
+	return &output{json: asJSON, stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr()}
+}
+
+// result prints object as JSON, or else the formatted line.
+func (o *output) result(object any, format string, args ...any) error {
+	if o.json {
+		return o.object(object)
+	}
+	_, err := fmt.Fprintf(o.stdout, format+"\n", args...)
+	return err
+}
+
+func (o *output) object(v any) error {
+	encoder := json.NewEncoder(o.stdout)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(v)
+}
+
+// note tells a person something that is not part of the result.
+func (o *output) note(format string, args ...any) { fmt.Fprintf(o.stderr, format+"\n", args...) }
+
+// table prints rows in aligned columns. The first row is the heading.
+func (o *output) table(rows [][]any) error {
+	w := tabwriter.NewWriter(o.stdout, 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		cells := make([]string, len(row))
+		for i, cell := range row {
+			if cells[i] = fmt.Sprint(cell); cells[i] == "" {
+				cells[i] = "-"
+			}
+		}
+		fmt.Fprintln(w, strings.Join(cells, "\t"))
+	}
+	return w.Flush()
+}
+
+// position is where a record is, in JSON.
+type position struct {
+	Shard  uint32 `json:"shard"`
+	Epoch  uint64 `json:"epoch"`
+	Offset uint64 `json:"offset"`
+}
+
+// instanceJSON is a client.Instance in JSON.
+type instanceJSON struct {
+	Service     string            `json:"service"`
+	Instance    string            `json:"instance"`
+	Incarnation uint64            `json:"incarnation"`
+	Endpoint    string            `json:"endpoint"`
+	Meta        map[string]string `json:"meta"`
+	Draining    bool              `json:"draining"`
+	TTLMillis   int64             `json:"ttl_ms"`
+}
+
+func toJSON(in client.Instance) instanceJSON {
+	if in.Meta == nil {
+		in.Meta = map[string]string{}
+	}
+	return instanceJSON{in.Service, in.Name, in.Incarnation, in.Endpoint, in.Meta, in.Draining, in.TTL.Milliseconds()}
+}
+
+func formatMeta(meta map[string]string) string {
+	var pairs []string
+	for _, key := range slices.Sorted(maps.Keys(meta)) {
+		pairs = append(pairs, key+"="+meta[key])
+	}
+	return strings.Join(pairs, ",")
+}
+
+func describe(in client.Instance) string {
+	text := fmt.Sprintf("%s %s %s incarnation %d %s", in.Service, in.Name, in.Endpoint, in.Incarnation, formatMeta(in.Meta))
+	if text = strings.TrimSpace(text); in.Draining {
+		text += " (draining)"
+	}
+	return text
+}
+
+// record prints an event or a registry change. As text, an event is its bare
+// payload, so that it can be piped, unless verbose asks where it is from.
+func (o *output) record(e client.Event, cursor client.Cursor, verbose bool) error {
+	type header struct {
+		Type string `json:"type"`
+		position
+		Cursor client.Cursor `json:"cursor"`
+	}
+	head := header{e.Type.String(), position{e.Shard, e.Epoch, e.Offset}, cursor}
+	where := ""
+	if verbose {
+		where = fmt.Sprintf("%d/%d/%d ", e.Shard, e.Epoch, e.Offset)
+	}
+	if e.Instance != nil {
+		return o.result(struct {
+			header
+			instanceJSON
+		}{head, toJSON(*e.Instance)}, "%s%s %s", where, e.Type, describe(*e.Instance))
+	}
+
+	line := struct {
+		header
+		Stream string  `json:"stream"`
+		Text   *string `json:"data,omitempty"`
+		Binary []byte  `json:"data_base64,omitempty"`
+	}{header: head, Stream: e.Name}
+	if utf8.Valid(e.Data) {
+		line.Text = new(string(e.Data))
+	} else {
+		line.Binary = e.Data
+	}
+	if verbose {
+		where += e.Name + " "
+	}
+	return o.result(line, "%s%s", where, e.Data)
+}
+
+// progress prints, only as JSON, how far a read or watch has got.
+func (o *output) progress(cursor client.Cursor, staleness time.Duration) error {
+	if !o.json {
+		return nil
+	}
+	return o.object(struct {
+		Type      string        `json:"type"`
+		Cursor    client.Cursor `json:"cursor"`
+		Staleness uint64        `json:"staleness_ms"`
+	}{"progress", cursor, feed.Millis(staleness)})
+}
+
+// resync prints that a shard's records below offset are gone. A staleness comes
+// with it only in a watch.
+func (o *output) resync(shard uint32, offset uint64, cursor client.Cursor, stalenessMillis *uint64) error {
+	if !o.json {
+		o.note("resync: records of shard %d after the cursor are gone; going on from offset %d", shard, offset)
+		return nil
+	}
+	return o.object(struct {
+		Type      string        `json:"type"`
+		Shard     uint32        `json:"shard"`
+		Offset    uint64        `json:"offset"`
+		Cursor    client.Cursor `json:"cursor"`
+		Staleness *uint64       `json:"staleness_ms,omitempty"`
+	}{"resync", shard, offset, cursor, stalenessMillis})
+}

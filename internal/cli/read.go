@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/feed"
+)
+
+type readCommand struct {
+	after        string
+	shard        uint32
+	last, limit  uint
+	maxStaleness time.Duration
+	verbose      bool
+}
+
+func newReadCommand() *cobra.Command {
+	var r readCommand
+	cmd := clientCommand(&cobra.Command{
+		Use:   "read (STREAM | --shard N)",
+		Short: "Print a stream's retained events",
+		Long: `Print the retained events of a stream, oldest first, and exit.
+
+With --json, the last line has the type "progress". It states the read's
+staleness, and has the cursor from which a later read or watch goes on.`,
+		Example: `  tideline read orders
+  tideline read orders --last 10 --json
+  tideline read orders --after "$cursor"
+  tideline read --shard 3             # every stream and service in one shard`,
+		Args: arguments(0, 1),
+	}, r.run)
+	cmd.Flags().StringVar(&r.after, "after", "", "start after `CURSOR`")
+	cmd.Flags().Uint32Var(&r.shard, "shard", 0, "read all of shard `N`, in place of a stream")
+	cmd.Flags().UintVar(&r.last, "last", 0, "print only the stream's newest `N` events")
+	cmd.Flags().UintVar(&r.limit, "limit", 0, "stop after `N` events")
+	cmd.Flags().DurationVar(&r.maxStaleness, "max-staleness", 0, "let any replica answer that is at most this stale (default: linearizable)")
+	cmd.Flags().BoolVarP(&r.verbose, "verbose", "v", false, "print each event's shard/epoch/offset and stream")
+	for _, other := range []string{"after", "shard", "limit"} {
+		cmd.MarkFlagsMutuallyExclusive("last", other)
+	}
+	withoutEnv(cmd, "after", "shard", "last", "limit")
+	return cmd
+}
+
+func (r *readCommand) run(ctx context.Context, in invocation) error {
+	wholeShard := in.Flags().Changed("shard")
+	if wholeShard == (len(in.args) == 1) {
+		return usagef("give either a STREAM or --shard")
+	}
+	r.verbose = r.verbose || wholeShard
+
+	if in.Flags().Changed("last") && r.last == 0 {
+		return usagef("--last must be at least 1")
+	}
+	last, err := r.printPages(in.out, func(o client.ReadOptions) (client.Page, error) {
+		switch {
+		case wholeShard:
+			return in.client.ReadShard(ctx, r.shard, o)
+		case r.last > 0:
+			return in.client.ReadLast(ctx, in.args[0], int(r.last), o.MaxStaleness)
+		default:
+			return in.client.Read(ctx, in.args[0], o)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if !in.out.json {
+		in.out.note("(at most %d ms stale; go on with --after %s)", feed.Millis(last.Staleness), last.Cursor())
+	}
+	return in.out.progress(last.Cursor(), last.Staleness)
+}
+
+// printPages reads as far as the log reached when it began, or a busy stream
+// would keep it for ever. It returns the last page, with the whole read's staleness.
+func (r *readCommand) printPages(out *output, read func(client.ReadOptions) (client.Page, error)) (client.Page, error) {
+	options := client.ReadOptions{After: client.Cursor(r.after), Limit: int(r.limit), MaxStaleness: r.maxStaleness}
+	var first *client.Page
+	for {
+		page, err := read(options)
+		if gap, ok := errors.AsType[*client.GapError](err); ok {
+			if errors.Is(gap, client.ErrLost) {
+				return page, fmt.Errorf("%w: to skip what is lost, read --after %s", err, gap.Resume)
+			}
+			if err := out.resync(gap.Shard, gap.Next, gap.Resume, nil); err != nil {
+				return page, err
+			}
+			options.After = gap.Resume
+			continue
+		}
+		if err != nil {
+			return page, err
+		}
+		first = cmp.Or(first, &page)
+
+		for _, e := range page.Events {
+			if err := out.record(e, e.Cursor(), r.verbose); err != nil {
+				return page, err
+			}
+		}
+		if r.limit > 0 {
+			options.Limit -= len(page.Events)
+		}
+		if !page.More || page.Next >= first.End || r.limit > 0 && options.Limit <= 0 {
+			page.Staleness = first.Staleness
+			return page, nil
+		}
+		options.After = page.Cursor()
+	}
+}

@@ -1,0 +1,149 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+// commandGrace is how long COMMAND has between SIGTERM and SIGKILL.
+const commandGrace = 10 * time.Second
+
+type registerCommand struct {
+	instance client.Instance
+	meta     []string
+	ifAbsent bool
+}
+
+func newRegisterCommand() *cobra.Command {
+	var r registerCommand
+	cmd := clientCommand(&cobra.Command{
+		Use:   "register SERVICE INSTANCE --endpoint HOST:PORT [flags] [-- COMMAND...]",
+		Short: "Keep an instance of a service registered",
+		Long: `Register an instance, and renew its lease until interrupted or until COMMAND
+ends. Then deregister it. If this process dies, the instance expires after its TTL.
+
+If the lease expires meanwhile, say because this machine was cut off, the instance
+is registered again, though not with --if-absent. If another process takes the
+name, COMMAND is sent SIGTERM and register fails. COMMAND finds the incarnation it
+started under, a fencing token, in $TIDELINE_INCARNATION.`,
+		Example: `  tideline register billing billing-1 --endpoint 10.0.0.7:8080 --meta zone=a -- ./billing
+
+  # Only one at a time:
+  tideline register locks nightly --endpoint "$HOSTNAME:0" --if-absent -- ./nightly-job`,
+		Args: func(cmd *cobra.Command, args []string) error {
+			if dash := cmd.ArgsLenAtDash(); dash >= 0 {
+				args = args[:dash]
+			}
+			return arguments(2, 2)(cmd, args)
+		},
+	}, r.run)
+	cmd.Flags().StringVar(&r.instance.Endpoint, "endpoint", "", "where the instance is reached, as `HOST:PORT` (required)")
+	cmd.Flags().DurationVar(&r.instance.TTL, "ttl", 10*time.Second, "how long the lease outlives its last renewal")
+	cmd.Flags().StringArrayVar(&r.meta, "meta", nil, "metadata, as `KEY=VALUE`; may be repeated")
+	cmd.Flags().BoolVar(&r.ifAbsent, "if-absent", false, "fail if the instance is live, instead of replacing it")
+	cobra.CheckErr(cmd.MarkFlagRequired("endpoint"))
+	return cmd
+}
+
+func (r *registerCommand) run(ctx context.Context, in invocation) (err error) {
+	r.instance.Service, r.instance.Name = in.args[0], in.args[1]
+	if r.instance.Meta, err = parseMeta(r.meta); err != nil {
+		return err
+	}
+	if r.instance.TTL < api.MinTTL || r.instance.TTL > api.MaxTTL {
+		return usagef("--ttl must be from %v to %v", api.MinTTL, api.MaxTTL)
+	}
+	lease, err := r.register(ctx, in, r.ifAbsent)
+	if err != nil {
+		return err
+	}
+
+	// The lease is kept for as long as the work goes on, even after an interrupt.
+	working, stopWork := context.WithCancel(ctx)
+	defer stopWork()
+	finished := make(chan error, 1)
+	go func(incarnation uint64) { finished <- work(working, in, incarnation) }(lease.Incarnation())
+	for {
+		select {
+		case err := <-finished:
+			return errors.Join(err, r.deregister(context.WithoutCancel(ctx), in, lease))
+		case <-lease.Done():
+			if lease, err = r.regain(working, in, lease.Status().Err); err != nil {
+				stopWork()
+				return errors.Join(fmt.Errorf("lost the lease: %w", err), <-finished)
+			}
+		}
+	}
+}
+
+func (r *registerCommand) register(ctx context.Context, in invocation, ifAbsent bool) (*client.Lease, error) {
+	lease, err := in.client.Register(ctx, r.instance, client.LeaseOptions{
+		IfAbsent: ifAbsent,
+		OnChange: func(s client.LeaseStatus) {
+			switch s.State {
+			case client.AtRisk:
+				in.out.note("renewals are not getting through: the lease may be lost")
+			case client.Held:
+				in.out.note("renewals are getting through again")
+			}
+		},
+	})
+	if errors.Is(err, client.ErrConflict) {
+		return nil, fmt.Errorf("another process holds %s %s: %w", r.instance.Service, r.instance.Name, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.instance.Incarnation = lease.Incarnation()
+	return lease, r.print(in.out, client.Registered, lease.Ack())
+}
+
+// regain registers again after an expiry, but never takes the name from a successor.
+func (r *registerCommand) regain(ctx context.Context, in invocation, cause error) (*client.Lease, error) {
+	if r.ifAbsent || !errors.Is(cause, client.ErrNoLease) {
+		return nil, cause
+	}
+	in.out.note("the lease has ended: registering again")
+	return r.register(ctx, in, true)
+}
+
+func (r *registerCommand) deregister(ctx context.Context, in invocation, lease *client.Lease) error {
+	ack, err := lease.Deregister(ctx)
+	if err != nil {
+		return fmt.Errorf("deregistering failed, so the instance will expire instead: %w", err)
+	}
+	return r.print(in.out, client.Deregistered, ack)
+}
+
+func (r *registerCommand) print(out *output, change client.EventType, ack client.Ack) error {
+	e := client.Event{Type: change, Shard: ack.Shard, Epoch: ack.Epoch, Offset: ack.Offset, Instance: &r.instance}
+	return out.record(e, ack.Cursor(), false)
+}
+
+// work runs COMMAND, if there is one, until it or ctx ends.
+func work(ctx context.Context, in invocation, incarnation uint64) error {
+	command := in.args[2:]
+	if len(command) == 0 {
+		<-ctx.Done()
+		return nil
+	}
+	child := exec.CommandContext(ctx, command[0], command[1:]...)
+	child.Stdin, child.Stdout, child.Stderr = in.InOrStdin(), in.OutOrStdout(), in.ErrOrStderr()
+	child.Env = append(os.Environ(), fmt.Sprintf("TIDELINE_INCARNATION=%d", incarnation))
+	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
+	child.WaitDelay = commandGrace
+	if err := child.Run(); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%s: %w", command[0], err)
+	}
+	return nil
+}

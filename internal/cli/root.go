@@ -1,0 +1,134 @@
+// Package cli is the tideline command line, with a file for each command.
+//
+// Results go to standard output, as text for people or, with --json, as one
+// object a line. Everything else goes to standard error. The exit code is 0 on
+// success, 1 on failure and 2 on bad usage.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// Run runs one command line and returns its exit code. Commands that go on until
+// they are interrupted end cleanly when ctx does.
+func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(args)
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+
+	// Whatever goes wrong before a command starts its work is bad usage.
+	started := false
+	onStart(root, func() { started = true })
+
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(stderr, "tideline:", err)
+	if _, usage := errors.AsType[usageError](err); usage || !started {
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
+		return 2
+	}
+	if next := advice(err); next != "" {
+		fmt.Fprintln(stderr, next)
+	}
+	return 1
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "tideline",
+		Short: "A sharded event log with a leased service registry",
+		Long: `Tideline is a sharded event log with a leased service registry.
+
+A flag can also be set in the environment: --addr as TIDELINE_ADDR, --max-bytes
+as TIDELINE_MAX_BYTES, and so on.`,
+		Example: `  tideline dev                        # a local cluster; leave it running
+  tideline watch --stream orders      # in a second terminal
+  tideline append orders 'order 17'   # in a third`,
+		Version:           version(),
+		SilenceErrors:     true,
+		SilenceUsage:      true,
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return flagsFromEnv(cmd) },
+	}
+	// Known here too, so that they may come before the command's name.
+	new(clientFlags).add(root)
+
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, cmd := range commands {
+			cmd.GroupID = title
+			root.AddCommand(cmd)
+		}
+	}
+	group("Events", newAppendCommand(), newReadCommand(), newWatchCommand())
+	group("Registry", newRegisterCommand(), newDiscoverCommand())
+	group("Cluster", newDevCommand(), newServeCommand(), newStatusCommand(), newNodeCommand(), newAcceptLossCommand())
+	root.AddCommand(newVersionCommand())
+	return root
+}
+
+// onStart makes every command under cmd call f just before it runs.
+func onStart(cmd *cobra.Command, f func()) {
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			f()
+			return run(cmd, args)
+		}
+	}
+	for _, sub := range cmd.Commands() {
+		onStart(sub, f)
+	}
+}
+
+// A usageError is a mistake in the command line itself.
+type usageError struct{ error }
+
+func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
+// arguments checks that a command has from least to most arguments.
+func arguments(least, most int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) < least || len(args) > most {
+			return usagef("wrong number of arguments: use %s", strings.TrimSuffix(cmd.UseLine(), " [flags]"))
+		}
+		return nil
+	}
+}
+
+const noEnv = "tideline-no-env"
+
+// withoutEnv keeps the environment away from flags that say what one command is
+// to do, where a forgotten variable would silently change that.
+func withoutEnv(cmd *cobra.Command, flags ...string) {
+	for _, name := range flags {
+		if err := cmd.Flags().SetAnnotation(name, noEnv, []string{}); err != nil {
+			panic(err)
+		}
+	}
+}
+
+// flagsFromEnv sets each flag that was not given from its TIDELINE_ variable.
+func flagsFromEnv(cmd *cobra.Command) (err error) {
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		name := "TIDELINE_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
+		value := os.Getenv(name)
+		if _, exempt := f.Annotations[noEnv]; exempt || f.Changed || value == "" {
+			return
+		}
+		if setErr := cmd.Flags().Set(f.Name, value); setErr != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", name, setErr))
+		}
+	})
+	return err
+}

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+)
+
+// The commands' real work is tested in package test, on real clusters.
+
+func run(t *testing.T, line string) (code int, output string) {
+	var out strings.Builder
+	code = Run(t.Context(), strings.Fields(line), strings.NewReader(""), &out, &out)
+	return code, out.String()
+}
+
+func TestBadUsageExits2AndSaysWhatIsWrong(t *testing.T) {
+	for line, want := range map[string]string{
+		"apend":                                 "append",
+		"append":                                "STREAM [PAYLOAD]",
+		"append s x --colour":                   "--colour",
+		"append s x --addr nowhere":             "--addr",
+		"append s x --timeout 0":                "--timeout",
+		"read":                                  "STREAM or --shard",
+		"read s --shard 1":                      "STREAM or --shard",
+		"watch":                                 "stream service prefix shard",
+		"watch --stream a --service b":          "none of the others",
+		"register s i":                          "endpoint",
+		"register s --endpoint a:1 -- sleep 1":  "SERVICE INSTANCE",
+		"register s i --endpoint a:1 --meta k":  "KEY=VALUE",
+		"register s i --endpoint a:1 --ttl 1ms": "--ttl",
+		"discover":                              "SERVICE or --prefix",
+		"node":                                  "drain or remove",
+		"node drian a:1":                        "drian",
+		"node drain":                            "HOST:PORT",
+		"dev --nodes 2":                         "at least 3",
+		"serve --data d --listen a:1":           "join",
+		"serve --data d --listen a:1 --join a:1 --shards 0":       "--shards",
+		"serve --data d --listen a:1 --join a:1 --max-bytes lots": "--max-bytes",
+	} {
+		if code, output := run(t, line); code != 2 || !strings.Contains(output, want) {
+			t.Errorf("tideline %s: exit %d, want 2 and %q in:\n%s", line, code, want, output)
+		}
+	}
+}
+
+func TestNoClusterExits1AndSaysWhatToDo(t *testing.T) {
+	for _, line := range []string{"append s x", "read s", "watch --stream s", "discover s", "--json status"} {
+		code, output := run(t, line+" --addr 127.0.0.1:1 --timeout 100ms")
+		if code != 1 || !strings.Contains(output, "tideline dev") {
+			t.Errorf("tideline %s: exit %d with:\n%s", line, code, output)
+		}
+	}
+}
+
+func TestAFlagBeatsTheEnvironment(t *testing.T) {
+	t.Setenv("TIDELINE_TIMEOUT", "soon")
+	if code, output := run(t, "status"); code != 2 || !strings.Contains(output, "TIDELINE_TIMEOUT") {
+		t.Errorf("a bad variable gave exit %d with:\n%s", code, output)
+	}
+	if code, output := run(t, "status --addr 127.0.0.1:1 --timeout 50ms"); code != 1 {
+		t.Errorf("the flag did not override it: exit %d with:\n%s", code, output)
+	}
+}

@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/server"
+)
+
+const (
+	defaultShards    = 256
+	maxShards        = 1 << 16
+	defaultRetention = 24 * time.Hour
+	minFounders      = 3
+)
+
+type serveCommand struct {
+	config                  server.Config
+	join                    string
+	maxBytes, maxEventBytes byteSize
+	repairRate              byteSize
+	logLevel, logFormat     string
+}
+
+// newServeCommand returns serve. Each of prepare may change the configuration
+// just before the node starts.
+func newServeCommand(prepare ...func(*server.Config) error) *cobra.Command {
+	s := serveCommand{maxEventBytes: api.DefaultMaxEventBytes}
+	cmd := &cobra.Command{
+		Use:   "serve --data DIR --listen HOST:PORT --join HOST:PORT,...",
+		Short: "Run one node",
+		Long: `Run one node. A new cluster forms once all the nodes in the same --join list, at
+least three, have met, each with an empty disk. After that, the same command
+restarts a node, replaces a wiped one, or adds a new one.
+
+Clients and other nodes both use the --listen port. On SIGTERM or Ctrl-C the node
+hands its shards over before it exits.`,
+		Example: `  # On each of three machines, with its own address in --listen:
+  tideline serve --data /var/lib/tideline --listen 10.0.0.1:7400 \
+      --join 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400`,
+		Args: arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config, err := s.build(cmd.ErrOrStderr())
+			if err != nil {
+				return err
+			}
+			for _, p := range prepare {
+				if err := p(&config); err != nil {
+					return err
+				}
+			}
+			return server.Run(cmd.Context(), config)
+		},
+	}
+
+	f, c := cmd.Flags(), &s.config
+	f.SortFlags = false
+	f.StringVar(&c.Dir, "data", "", "keep the node's data in `DIR` (required)")
+	f.StringVar(&c.Listen, "listen", "", "listen on `HOST:PORT` (required)")
+	f.StringVar(&s.join, "join", "", "the founding nodes or, later, any members, as `HOST:PORT,...` (required)")
+	f.StringVar(&c.Advertise, "advertise", "", "the `HOST:PORT` at which others reach this node (default: --listen)")
+	f.StringVar(&c.Node.Zone, "zone", "", "the node's failure zone; a shard's copies go to different ones")
+	f.IntVar(&c.Node.Shards, "shards", defaultShards, "how many shards a new cluster has, for good")
+	f.DurationVar(&c.Node.Retention, "retention", defaultRetention, "how long a new cluster keeps events")
+	f.Var(&s.maxEventBytes, "max-event-bytes", "the largest event that a new cluster takes")
+	f.Var(&s.maxBytes, "max-bytes", "shorten retention to keep this node's log under a size, like 500GiB (default: no limit)")
+	f.DurationVar(&c.Node.Tuning.Suspicion, "suspicion", 0, "how long a node may be silent before its shards move (default 250ms)")
+	f.DurationVar(&c.Node.Tuning.AwayAfter, "away-after", 0, "how long a node may be gone before its history is copied elsewhere (default 5m)")
+	f.Var(&s.repairRate, "repair-rate", "the most that repair copies to this node each second, like 100MiB")
+	f.BoolVar(&c.Node.TrustDisk, "trust-disk", false, "vouch that this disk is not an old copy, so the node doesn't wait for absent ones; if you are wrong, acknowledged writes can be lost")
+	f.BoolVar(&c.Profiling, "pprof", false, "serve Go's profiles at /debug/pprof/")
+	f.StringVar(&s.logLevel, "log-level", "info", "debug, info, warn or error")
+	f.StringVar(&s.logFormat, "log-format", "text", "text or json")
+	for _, name := range []string{"data", "listen", "join"} {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+	return cmd
+}
+
+// build checks the flags, and turns them into the server's configuration.
+func (s *serveCommand) build(logTo io.Writer) (c server.Config, err error) {
+	c = s.config
+	c.MaxBytes = uint64(s.maxBytes)
+	c.Node.MaxEventBytes = int(s.maxEventBytes)
+	c.Node.Tuning.RepairBytesPerSecond = int(s.repairRate)
+	if c.Node.Join, err = client.ParseAddrs(s.join); err != nil {
+		return c, usagef("--join: %w", err)
+	}
+	switch {
+	case c.Dir == "":
+		return c, usagef("--data must name a directory")
+	case c.Node.Shards < 1 || c.Node.Shards > maxShards:
+		return c, usagef("--shards must be from 1 to %d", maxShards)
+	case c.Node.Retention <= 0:
+		return c, usagef("--retention must be positive, like 24h")
+	case s.maxEventBytes < 1 || s.maxEventBytes > api.MaxBatchBytes:
+		return c, usagef("--max-event-bytes must be from 1 to %s", humanize.IBytes(api.MaxBatchBytes))
+	case c.Node.Tuning.Suspicion < 0 || c.Node.Tuning.AwayAfter < 0:
+		return c, usagef("--suspicion and --away-after must be positive")
+	}
+	c.Log, err = s.logger(logTo)
+	return c, err
+}
+
+func (s *serveCommand) logger(w io.Writer) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(s.logLevel)); err != nil {
+		return nil, usagef("--log-level must be debug, info, warn or error")
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch s.logFormat {
+	case "text":
+		return slog.New(slog.NewTextHandler(w, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(w, options)), nil
+	}
+	return nil, usagef("--log-format must be text or json")
+}
+
+// byteSize is a flag like 4096, 64KB or 1.5GiB.
+type byteSize uint64
+
+func (b *byteSize) Set(text string) error {
+	n, err := humanize.ParseBytes(text)
+	*b = byteSize(n)
+	return err
+}
+
+func (b *byteSize) String() string {
+	if *b == 0 {
+		return "0"
+	}
+	return humanize.IBytes(uint64(*b))
+}
+
+func (*byteSize) Type() string { return "SIZE" }

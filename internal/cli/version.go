@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/peer"
+)
+
+func newVersionCommand() *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "version",
+		Short: "Print the version, and those of the protocols",
+		Args:  arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return newOutput(cmd, asJSON).result(
+				map[string]any{"version": version(), "go": runtime.Version(), "session_protocol": api.Version, "peer_protocol": peer.Version},
+				"tideline %s (%s, session protocol %d, peer protocol %d)", version(), runtime.Version(), api.Version, peer.Version)
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}
+
+// version is the tag or commit that the go command stamped into the program.
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}

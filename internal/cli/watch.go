@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/feed"
+)
+
+// saveInterval is how often a named cursor is saved while events flow.
+const saveInterval = time.Second
+
+type watchCommand struct {
+	stream, service, prefix string
+	shard                   uint32
+	after, name             string
+	verbose                 bool
+}
+
+func newWatchCommand() *cobra.Command {
+	var w watchCommand
+	cmd := clientCommand(&cobra.Command{
+		Use:   "watch (--stream S | --service S | --prefix P | --shard N)",
+		Short: "Follow events or registry changes as they happen",
+		Long: `Follow a stream, a service, all services with a prefix, or a whole shard, until
+interrupted. Within a shard, records arrive in order and once each, through any
+failover. If retention has overtaken the cursor, the watch says "resync".
+
+Without --after the watch starts now, and one of the registry first prints the
+live instances. They are printed again after a resync, and replace all earlier
+ones of that shard.`,
+		Example: `  tideline watch --stream orders
+  tideline watch --prefix billing/ --json
+
+  # A consumer that goes on where it stopped, on any machine:
+  tideline watch --stream orders --name invoicer | ./make-invoices`,
+		Args: arguments(0, 0),
+	}, w.run)
+	cmd.Flags().StringVar(&w.stream, "stream", "", "watch the events of stream `S`")
+	cmd.Flags().StringVar(&w.service, "service", "", "watch the instances of service `S`")
+	cmd.Flags().StringVar(&w.prefix, "prefix", "", "watch every service whose name starts with `P`")
+	cmd.Flags().Uint32Var(&w.shard, "shard", 0, "watch everything in shard `N`")
+	cmd.Flags().StringVar(&w.after, "after", "", "start after `CURSOR`")
+	cmd.Flags().StringVar(&w.name, "name", "", "resume from the cursor saved as `NAME`, and keep saving it; a crash repeats the last few seconds")
+	cmd.Flags().BoolVarP(&w.verbose, "verbose", "v", false, "print each record's shard/epoch/offset and stream")
+	cmd.MarkFlagsOneRequired("stream", "service", "prefix", "shard")
+	cmd.MarkFlagsMutuallyExclusive("stream", "service", "prefix", "shard")
+	withoutEnv(cmd, "stream", "service", "prefix", "shard", "after", "name")
+	return cmd
+}
+
+func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
+	source := feed.Source{
+		Stream:  ifGiven(in.Command, "stream", &w.stream),
+		Service: ifGiven(in.Command, "service", &w.service),
+		Prefix:  ifGiven(in.Command, "prefix", &w.prefix),
+		Shard:   ifGiven(in.Command, "shard", &w.shard),
+	}
+	w.verbose = w.verbose || source.Shard != nil
+
+	printed := client.Cursor(w.after)
+	if w.name != "" && printed == "" {
+		if printed, err = in.client.LoadCursor(ctx, w.name); err != nil {
+			return fmt.Errorf("loading the cursor %q: %w", w.name, err)
+		}
+	}
+	f, err := feed.Open(ctx, in.client, source, printed)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+
+	saver := cursorSaver{client: in.client, name: w.name}
+	for printed = f.Cursor(); ; printed = f.Cursor() {
+		if time.Since(saver.tried) > saveInterval {
+			// The watch outlasts an outage, and so must its saving.
+			if err := saver.save(ctx, printed); err != nil && ctx.Err() == nil {
+				in.out.note("%v", err)
+			}
+		}
+		e, err := f.Next(ctx)
+		if err == nil {
+			err = w.print(in.out, e, printed, f.Cursor())
+		} else if ctx.Err() != nil {
+			return saver.save(context.WithoutCancel(ctx), printed)
+		}
+		if err != nil {
+			return errors.Join(err, saver.save(context.WithoutCancel(ctx), printed))
+		}
+	}
+}
+
+// print prints e, which moved the watch from one cursor to the next.
+func (w *watchCommand) print(out *output, e client.Event, before, after client.Cursor) error {
+	switch e.Type {
+	case client.Progress:
+		return out.progress(after, e.Staleness)
+	case client.Snapshot, client.Resync:
+		return printSnapshot(out, e, before, after)
+	default:
+		return out.record(e, after, w.verbose)
+	}
+}
+
+// printSnapshot gives only its last line the new cursor, so that a consumer that
+// stops halfway gets the whole snapshot again.
+func printSnapshot(out *output, e client.Event, before, after client.Cursor) error {
+	cursor := func(linesLeft int) client.Cursor {
+		if linesLeft > 0 {
+			return before
+		}
+		return after
+	}
+	staleness := feed.Millis(e.Staleness)
+	if e.Type == client.Resync {
+		if err := out.resync(e.Shard, e.Offset, cursor(len(e.Instances)), &staleness); err != nil {
+			return err
+		}
+	}
+	for i, instance := range e.Instances {
+		line := struct {
+			Type string `json:"type"`
+			instanceJSON
+			Shard     uint32        `json:"shard"`
+			Cursor    client.Cursor `json:"cursor"`
+			Snapshot  bool          `json:"snapshot"`
+			Staleness uint64        `json:"staleness_ms"`
+		}{client.Registered.String(), toJSON(instance), e.Shard, cursor(len(e.Instances) - 1 - i), true, staleness}
+		if err := out.result(line, "registered %s", describe(instance)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A cursorSaver keeps a watch's cursor in the cluster, if it has a name.
+type cursorSaver struct {
+	client *client.Client
+	name   string
+	saved  client.Cursor
+	tried  time.Time
+}
+
+func (s *cursorSaver) save(ctx context.Context, cursor client.Cursor) error {
+	defer func() { s.tried = time.Now() }()
+	if s.name == "" || cursor == s.saved {
+		return nil
+	}
+	if _, err := s.client.SaveCursor(ctx, s.name, cursor); err != nil {
+		return fmt.Errorf("saving the cursor %q: %w", s.name, err)
+	}
+	s.saved = cursor
+	return nil
+}

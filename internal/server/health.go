@@ -1,0 +1,30 @@
+package server
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"github.com/harborline/tideline/api"
+)
+
+// health is the standard gRPC health check. It asks the node when it is asked,
+// so it costs an idle node nothing, and offers Check but not Watch.
+type health struct {
+	healthpb.UnimplementedHealthServer
+	status *statusCache
+}
+
+func (h health) Check(ctx context.Context, r *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {
+	switch r.Service {
+	case "", api.Sessions_ServiceDesc.ServiceName, api.Tideline_ServiceDesc.ServiceName:
+	default:
+		return nil, status.Errorf(codes.NotFound, "unknown service %q", r.Service)
+	}
+	if s, err := h.status.get(ctx); err == nil && s.Ready {
+		return &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_SERVING}, nil
+	}
+	return &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_NOT_SERVING}, nil
+}

@@ -1,0 +1,129 @@
+package server
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/peer"
+)
+
+// A class is one of the inbox's queues. Each turn of the loop serves them in this
+// order, and takes only so much from each, so a backlog in one delays the others
+// by one turn at most.
+type class int
+
+const (
+	// local is disk completions and the server's own calls. The work that the
+	// node has started bounds it.
+	local class = iota
+	control
+	// renewals is the requests that keep leases and sessions alive.
+	renewals
+	replication
+	// requests is everything else from clients.
+	requests
+	bulk
+	classes
+)
+
+// limits has, for each class, the bytes at which its readers wait, and the bytes
+// after which a turn moves on to the next class.
+var limits = [classes]struct{ queued, turn int64 }{
+	local:       {0, 1}, // Its inputs weigh nothing, so a turn takes all.
+	control:     {16 << 20, 16 << 20},
+	renewals:    {4 << 20, 512 << 10},
+	replication: {32 << 20, 2 << 20},
+	requests:    {8 << 20, 256 << 10},
+	bulk:        {16 << 20, 1 << 20},
+}
+
+// inputOverhead is added to an input's size, so that small ones are bounded too.
+const inputOverhead = 256
+
+var classOfLane = [peer.Lanes]class{peer.Control: control, peer.Replication: replication, peer.Bulk: bulk}
+
+// An input is a call, an envelope, or a session's request.
+type input struct {
+	call     func()
+	envelope *peer.Envelope
+	session  *session
+	request  *api.Request
+	weight   int64
+}
+
+// The inbox is the only way to the node's thread.
+type inbox struct {
+	// ready holds a token whenever a queue may have something.
+	ready chan struct{}
+	room  [classes]*semaphore.Weighted
+
+	mu     sync.Mutex
+	queues [classes][]input
+}
+
+func newInbox() *inbox {
+	b := &inbox{ready: make(chan struct{}, 1)}
+	for c := range classes {
+		b.room[c] = semaphore.NewWeighted(limits[c].queued)
+	}
+	return b
+}
+
+// post queues a call. It never blocks.
+func (b *inbox) post(call func()) { b.push(local, input{call: call}) }
+
+// put waits until the class has room for size bytes, and queues in.
+func (b *inbox) put(ctx context.Context, c class, in input, size int) error {
+	in.weight = min(int64(size)+inputOverhead, limits[c].queued)
+	if err := b.room[c].Acquire(ctx, in.weight); err != nil {
+		return err
+	}
+	b.push(c, in)
+	return nil
+}
+
+func (b *inbox) push(c class, in input) {
+	b.mu.Lock()
+	b.queues[c] = append(b.queues[c], in)
+	b.mu.Unlock()
+	signal(b.ready)
+}
+
+// take appends one turn's inputs to batch, the most urgent first.
+func (b *inbox) take(batch []input) []input {
+	var taken [classes]int64
+	b.mu.Lock()
+	for c, queue := range b.queues {
+		n := 0
+		for ; n < len(queue) && taken[c] < limits[c].turn; n++ {
+			taken[c] += queue[n].weight
+		}
+		batch = append(batch, queue[:n]...)
+		clear(queue[:n])
+		if n == len(queue) {
+			b.queues[c] = queue[:0]
+		} else {
+			b.queues[c] = queue[n:]
+			signal(b.ready)
+		}
+	}
+	b.mu.Unlock()
+
+	for c, weight := range taken {
+		if weight > 0 {
+			b.room[c].Release(weight)
+		}
+	}
+	return batch
+}
+
+// signal leaves a token in c, unless one is there.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

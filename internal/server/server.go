@@ -1,0 +1,157 @@
+// Package server runs one node for real: it gives package node a clock, sockets
+// and a disk.
+//
+// The node has no locks, because one goroutine, the loop, makes every call to it.
+// All other goroutines read, decode, encode and write, and meet the loop at two
+// kinds of queue:
+//
+//	peer links ---\                      /--> a queue for each link
+//	sessions ------+--> inbox --> loop --+--> an outbox for each session
+//	the disk -----/                      \--> the disk
+//
+// The loop never waits for any of them. A full inbox makes its readers wait, a
+// full link drops, and a full outbox pauses subscriptions and at last ends the
+// session.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harborline/tideline/internal/node"
+	"github.com/harborline/tideline/internal/peer"
+	"github.com/harborline/tideline/internal/storage"
+	"github.com/harborline/tideline/internal/transport"
+)
+
+// Config describes one node.
+type Config struct {
+	// Dir is the data directory. It is created if it is missing.
+	Dir string
+	// Listen is the one port for peers and clients.
+	Listen string
+	// Advertise is where others reach Listen. The default is Listen itself.
+	Advertise string
+	// Node configures the protocol. Run sets its Addr.
+	Node node.Config
+	// MaxBytes limits the retained log. 0 is no limit.
+	MaxBytes uint64
+	// Profiling serves /debug/pprof/ on the port.
+	Profiling bool
+	// Log defaults to slog.Default.
+	Log *slog.Logger
+
+	// The rest is where tests put faults under a real node.
+
+	// FS replaces the file system.
+	FS vfs.FS
+	// Control is applied to the listener and to each dialled socket.
+	Control func(network, address string, c syscall.RawConn) error
+	// LocalAddr is the source address for dials.
+	LocalAddr net.Addr
+}
+
+// Run serves until ctx ends, hands the node's shards over, and returns nil. An
+// error means that the node could not start, or must not go on.
+func Run(ctx context.Context, c Config) error {
+	if c.Log == nil {
+		c.Log = slog.Default()
+	}
+	var err error
+	if c.Node.Addr, err = advertised(c); err != nil {
+		return err
+	}
+	for replaced := false; ; replaced = true {
+		if err := boot(ctx, c, replaced); !errors.Is(err, node.ErrReplaced) {
+			return err
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		c.Log.Warn("the cluster has replaced this disk's identity: joining again as a new member")
+	}
+}
+
+func advertised(c Config) (string, error) {
+	addr := c.Advertise
+	if addr == "" {
+		addr = c.Listen
+	}
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil {
+		return "", fmt.Errorf("%w: use HOST:PORT", err)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
+		return "", fmt.Errorf("others can't reach a node at %q: give --advertise HOST:PORT", addr)
+	}
+	return addr, nil
+}
+
+// boot is one life of the node, from opening its disk to closing it.
+func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
+	l := newLoop(c.Log)
+	store, err := storage.Open(storage.Options{
+		Dir: c.Dir, FS: c.FS, MaxBytes: c.MaxBytes, Log: c.Log,
+		Post: l.inbox.post,
+		Fail: func(err error) { l.fail(fmt.Errorf("the disk under %s failed: %w", c.Dir, err)) },
+	})
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if closeErr := store.Close(); err == nil {
+			err = closeErr
+		}
+	}()
+	// This waits for a freshly opened store, so that no write of the old identity
+	// can land after it.
+	if renewIdentity {
+		if err := store.RenewIdentity(); err != nil {
+			return fmt.Errorf("drawing a new identity: %w", err)
+		}
+	}
+
+	listener, err := c.listen()
+	if err != nil {
+		return fmt.Errorf("%w: free the port, or choose another with --listen", err)
+	}
+	peers := transport.NewPeers(transport.PeersConfig{
+		Addr:   c.Node.Addr,
+		Dialer: c.dialer(),
+		Log:    c.Log,
+		Receive: func(ctx context.Context, lane peer.Lane, e *peer.Envelope, size int) error {
+			return l.inbox.put(ctx, classOfLane[lane], input{envelope: e}, size)
+		},
+		Disconnected: func(addr string) {
+			// Behind the peer's last words, or they would make it seem alive again.
+			l.inbox.push(control, input{call: func() { l.node.Disconnected(addr) }})
+		},
+	})
+	l.node = node.New(c.Node, node.World{
+		Now:  now,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Send: peers.Send,
+		Disk: store,
+		Log:  c.Log,
+	})
+	defer openPort(c, listener, l, peers).close()
+
+	c.Log.Info("listening", "listen", c.Listen, "advertise", c.Node.Addr, "data", c.Dir)
+	return l.run(ctx)
+}
+
+func (c Config) dialer() net.Dialer { return net.Dialer{Control: c.Control, LocalAddr: c.LocalAddr} }
+
+func (c Config) listen() (net.Listener, error) {
+	config := net.ListenConfig{Control: c.Control}
+	// Go's default is Multipath TCP, whose sockets lack options that Control may set.
+	config.SetMultipathTCP(false)
+	return config.Listen(context.Background(), "tcp", c.Listen)
+}

@@ -1,0 +1,61 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"syscall"
+	"time"
+)
+
+const (
+	dialTimeout    = 2 * time.Second
+	redialInterval = 100 * time.Millisecond
+)
+
+// dial connects to addr. The kernel waits a second before it repeats a lost SYN,
+// and one short timeout would never reach a distant node, so dial overlaps its
+// attempts: a new one each redialInterval, until one of them ends. It calls slow
+// whenever it adds one.
+func dial(ctx context.Context, d *net.Dialer, addr string, slow func()) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+
+	type result struct {
+		conn net.Conn
+		err  error
+	}
+	first := make(chan result)
+	attempt := func() {
+		conn, err := d.DialContext(ctx, "tcp", addr)
+		select {
+		case first <- result{conn, err}:
+		case <-ctx.Done():
+			if err == nil {
+				conn.Close()
+			}
+		}
+	}
+
+	again := time.NewTicker(redialInterval)
+	defer again.Stop()
+	for {
+		go attempt()
+		select {
+		case r := <-first:
+			return r.conn, r.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-again.C:
+			slow()
+		}
+	}
+}
+
+// hungUp reports whether err came from the other machine's kernel, to say that
+// no process is there. Silence proves no such thing.
+func hungUp(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNREFUSED) ||
+		errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+}

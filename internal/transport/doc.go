@@ -1,0 +1,30 @@
+// Package transport carries bytes between nodes, and shares one port among all
+// who talk to a node.
+//
+// A [Mux] tells connections apart by their first bytes:
+//
+//	"TLPEER "   another node's link: see [Peers]
+//	"TLRELAY "  a client that wants to be passed on: see [Relay]
+//	"PRI * "    HTTP/2, which is gRPC
+//	otherwise   HTTP/1
+//
+// # Links
+//
+// A link is one connection that carries one lane from one node to another. It
+// opens with a line of text each way, so that any two versions can at least
+// refuse each other clearly:
+//
+//	-> TLPEER <version> <lane> <the sender's advertised address>\n
+//	<- OK\n                  or the reason for refusing, and the end
+//
+// From then on only the dialling side writes, one frame for each envelope:
+//
+//	+-------------+--------------+--------------------+
+//	| length: u32 | CRC-32C: u32 | length bytes ...   |   little-endian
+//	+-------------+--------------+--------------------+
+//
+// Links promise nothing: the protocol repeats whatever matters. So a link never
+// makes its sender wait, and prefers dropping an envelope to delivering it late.
+// What it does work hard at is coming back quickly, since an outage lasts until
+// the links do.
+package transport

@@ -1,0 +1,131 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/harborline/tideline/internal/peer"
+)
+
+const readBufferBytes = 64 << 10
+
+// PeersConfig connects Peers to a node. Its functions are called from many
+// goroutines.
+type PeersConfig struct {
+	// Addr is this node's advertised address.
+	Addr   string
+	Dialer net.Dialer
+	// Receive takes an envelope that had size bytes on the wire. By blocking, it
+	// pushes back on that one link. An error ends the link.
+	Receive func(ctx context.Context, lane peer.Lane, e *peer.Envelope, size int) error
+	// Disconnected is told whenever addr closes or refuses the control link.
+	Disconnected func(addr string)
+	Log          *slog.Logger
+}
+
+// Peers is a node's links, to and from all other nodes.
+type Peers struct {
+	config  PeersConfig
+	ctx     context.Context
+	abort   context.CancelFunc
+	closing chan struct{}
+	running sync.WaitGroup
+
+	mu    sync.Mutex
+	links map[linkID]*link
+}
+
+// NewPeers returns Peers with no links yet. Each is dialled when first used.
+func NewPeers(config PeersConfig) *Peers {
+	p := &Peers{config: config, closing: make(chan struct{}), links: make(map[linkID]*link)}
+	p.ctx, p.abort = context.WithCancel(context.Background())
+	return p
+}
+
+// Send queues e for addr, or drops it if the queue is full. It never blocks, and
+// must not be called once Close has been.
+func (p *Peers) Send(addr string, lane peer.Lane, e *peer.Envelope) {
+	id := linkID{addr, lane}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := p.links[id]
+	if l == nil {
+		l = &link{linkID: id, peers: p, queue: make(chan *peer.Envelope, queuedEnvelopes), heard: make(chan struct{}, 1)}
+		p.links[id] = l
+		p.running.Go(func() {
+			l.run(p.ctx)
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			delete(p.links, id)
+		})
+	}
+	select {
+	case l.queue <- e:
+	default:
+	}
+}
+
+// Close gives the links that are up at most grace to write their queues, and
+// ends them all.
+func (p *Peers) Close(grace time.Duration) {
+	close(p.closing)
+	defer p.abort()
+	defer time.AfterFunc(grace, p.abort).Stop()
+	p.running.Wait()
+}
+
+// Serve receives a link that another node has dialled, until it ends.
+func (p *Peers) Serve(ctx context.Context, conn net.Conn) {
+	conn.SetDeadline(time.Now().Add(openingTimeout))
+	line, err := readLine(conn)
+	if err != nil {
+		return
+	}
+	h, err := parseHello(line)
+	if err != nil {
+		fmt.Fprintln(conn, err) // The dialling node logs it.
+		return
+	}
+	if _, err := fmt.Fprintln(conn, welcome); err != nil {
+		return
+	}
+	conn.SetDeadline(time.Time{})
+	p.heardFrom(h.from)
+
+	if err := p.receive(ctx, conn, h.lane); errors.Is(err, errBadFrame) {
+		p.config.Log.Warn("closing a link", "peer", h.from, "error", err)
+	}
+}
+
+func (p *Peers) receive(ctx context.Context, conn net.Conn, lane peer.Lane) error {
+	r := bufio.NewReaderSize(conn, readBufferBytes)
+	for {
+		payload, err := readFrame(r, peer.MaxEnvelopeBytes)
+		if err != nil {
+			return err
+		}
+		e, err := peer.Decode(payload)
+		if err != nil {
+			return fmt.Errorf("%w: %w", errBadFrame, err)
+		}
+		if err := p.config.Receive(ctx, lane, e, len(payload)); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *Peers) heardFrom(addr string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for lane := range peer.Lanes {
+		if l := p.links[linkID{addr, lane}]; l != nil {
+			signal(l.heard)
+		}
+	}
+}
