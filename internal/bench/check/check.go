@@ -151,7 +151,7 @@ func (c *Checker) Observe(r *history.Record) {
 		c.quorum.outages = append(c.quorum.outages, outage{r.Node, r.Text, period{r.Sent, r.Got}})
 	case history.Tally:
 		if r.Offset > 0 {
-			c.found("P4e", "%d appends had no outcome long after their deadline", r.Offset)
+			c.found("P4e", "%d requests had no outcome long after their deadline", r.Offset)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -36,6 +37,15 @@ func (c Clock) At(t time.Time) time.Duration { return t.Sub(c.start) }
 
 // Time is the inverse of At.
 func (c Clock) Time(at time.Duration) time.Time { return c.start.Add(at) }
+
+// SleepUntil reports whether the time came before ctx ended.
+func (c Clock) SleepUntil(ctx context.Context, at time.Duration) bool {
+	select {
+	case <-time.After(at - c.Now()):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
 
 // pairClocks reads Go's clock and the machine's at the same moment. Go keeps
 // its monotonic reading to itself, and is much cheaper to ask.

@@ -68,16 +68,16 @@ const (
 // What the bench itself does and measures.
 const (
 	// EventBegan and EventEnded say when, in Got, the workload's event with the
-	// index in Offset was carried out.
+	// index in Offset was carried out. Text says what it did.
 	EventBegan Op = iota + 32
 	EventEnded
 	// Outage says that from Sent to Got, Node could reach no other node. Without
 	// Node, that was true of every node.
 	Outage
-	// Tally counts, in Offset, appends that fell due and had no outcome when the
+	// Tally counts, in Offset, requests that fell due and had no outcome when the
 	// generator gave up.
 	Tally
-	// Usage is what the clients or, by Role, the servers used in the second up to
+	// Usage is what the clients or, by Role, the servers used from Due to
 	// Got: Members has the numbers, indexed by UsedCPU and so on.
 	Usage
 )

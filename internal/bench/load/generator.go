@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,7 +60,8 @@ type generator struct {
 func Run(ctx context.Context, config Config) error {
 	g := newGenerator(config)
 	ctx, stop := context.WithCancel(ctx)
-	defer g.close(stop)
+	defer g.tasks.Wait()
+	defer stop()
 
 	pacers, err := g.newPacers(ctx)
 	if err != nil {
@@ -73,9 +75,15 @@ func Run(ctx context.Context, config Config) error {
 	}
 
 	// Leases are renewed throughout, or their expiry would disturb the last waits.
-	g.sleepUntil(ctx, g.Plan.End())
-	g.await(ctx, answerWait, func() bool { return g.unanswered(pacers) == 0 })
-	g.Recorder.Lane(0).Add(&history.Record{Op: history.Tally, Offset: uint64(g.unanswered(pacers)), Got: g.Clock.Now()})
+	g.Clock.SleepUntil(ctx, g.Plan.End())
+	g.await(ctx, history.Never, func() bool {
+		return !slices.ContainsFunc(pacers, func(p *pacer) bool { return !p.finished.Load() })
+	})
+	g.await(ctx, answerWait, func() bool { return g.unanswered() == 0 })
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	g.Recorder.Lane(0).Add(&history.Record{Op: history.Tally, Offset: uint64(g.unanswered()), Got: g.Clock.Now()})
 	g.quiet.Store(int64(g.Clock.Now() + time.Second)) // Other processes may be a little behind.
 	g.await(ctx, catchUpWait, func() bool { return g.lagging.Load() == 0 })
 	return ctx.Err()
@@ -143,40 +151,21 @@ func (g *generator) newPacers(ctx context.Context) ([]*pacer, error) {
 }
 
 // unanswered counts the requests, other than renewals, that have no outcome yet.
-func (g *generator) unanswered(pacers []*pacer) (n int64) {
-	for _, p := range pacers {
-		if !p.finished.Load() {
-			n++
-		}
-		for _, m := range p.machines {
-			n += m.requests.Load()
-		}
+func (g *generator) unanswered() (n int64) {
+	for _, m := range g.machines {
+		n += m.requests.Load()
 	}
 	return n
-}
-
-func (g *generator) close(stop context.CancelFunc) {
-	stop()
-	g.tasks.Wait()
 }
 
 func (c *Config) newClient() (*client.Client, error) {
 	return client.New(client.Config{Addrs: c.Addrs, Dial: c.Dial, Timeout: Timeout, MaxPendingBytes: 2 * maxPendingBytes})
 }
 
-// sleepUntil reports whether the time came before ctx ended.
-func (c *Config) sleepUntil(ctx context.Context, at time.Duration) bool {
-	select {
-	case <-time.After(at - c.Clock.Now()):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
 // await waits until done, or for limit at most.
 func (c *Config) await(ctx context.Context, limit time.Duration, done func() bool) {
 	for end := c.Clock.Now() + limit; !done() && c.Clock.Now() < end; {
-		if !c.sleepUntil(ctx, c.Clock.Now()+20*time.Millisecond) {
+		if !c.Clock.SleepUntil(ctx, c.Clock.Now()+20*time.Millisecond) {
 			return
 		}
 	}

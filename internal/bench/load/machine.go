@@ -51,7 +51,7 @@ func (g *generator) keepConnected(ctx context.Context, m *machine) {
 				break
 			}
 		}
-		if len(cuts) == 0 || !g.sleepUntil(ctx, cuts[0].from) {
+		if len(cuts) == 0 || !g.Clock.SleepUntil(ctx, cuts[0].from) {
 			<-ctx.Done()
 			return
 		}
@@ -64,7 +64,7 @@ func (g *generator) keepConnected(ctx context.Context, m *machine) {
 		m.connected.Store(nil)
 		m.client.Store(nil)
 		c.Close()
-		g.sleepUntil(ctx, cuts[0].to)
+		g.Clock.SleepUntil(ctx, cuts[0].to)
 		c, _ = g.newClient() // The same settings worked before.
 		m.client.Store(c)
 	}

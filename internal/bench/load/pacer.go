@@ -79,11 +79,9 @@ func (p *pacer) run() {
 		p.tendLeases(now)
 		p.backlogged = slices.DeleteFunc(p.backlogged, func(m *machine) bool { return p.sendBacklog(m, now) })
 		p.sendDue(now)
-		if now >= p.Plan.End() {
-			p.finished.Store(true)
-		}
-		next := min(p.nextAppend, p.nextLookup, p.nextReplay, p.leases.next())
-		if nap := next - p.Clock.Now(); nap > 0 {
+		next := min(p.nextAppend, p.nextLookup, p.nextReplay)
+		p.finished.Store(next == history.Never && now >= p.Plan.End())
+		if nap := min(next, p.leases.next()) - p.Clock.Now(); nap > 0 {
 			timer.sleep(min(max(nap, shortestNap), longestNap))
 		}
 	}
@@ -96,7 +94,7 @@ func (p *pacer) sendDue(now time.Duration) {
 	for stop := p.nextAppend + 20*time.Millisecond; p.nextAppend <= min(now, stop); p.nextAppend = p.appendAfter(p.nextAppend) {
 		j := job{p.nextAppend, p.phases[0].ranks.stream(p.streams.draw(p.rand)), drawSize(p.rand, w.Appends.Size)}
 		if m := p.drawMachine(j.due); m != nil {
-			p.offer(m, j)
+			p.offer(m, j, now)
 		}
 	}
 	for ; p.nextLookup <= now; p.nextLookup = p.after(p.nextLookup, w.Discovery.Rate) {
@@ -146,10 +144,10 @@ func (p *pacer) appendAfter(last time.Duration) time.Duration {
 }
 
 // offer sends an append, or queues it if the machine can't take it yet.
-func (p *pacer) offer(m *machine, j job) {
+func (p *pacer) offer(m *machine, j job, now time.Duration) {
 	m.requests.Add(1)
 	if len(m.backlog) == 0 {
-		if p.send(m, j) {
+		if now-j.due <= Timeout && p.send(m, j) {
 			return
 		}
 		p.backlogged = append(p.backlogged, m)

@@ -143,7 +143,7 @@ func (w *watcher) start(ctx context.Context) {
 
 // follow watches for one period. It reports whether the watcher was then cut off.
 func (w *watcher) follow(run context.Context, during period, returning bool) bool {
-	if !w.sleepUntil(run, during.from) {
+	if !w.Clock.SleepUntil(run, during.from) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(run, during.to-w.Clock.Now())
@@ -169,6 +169,8 @@ func (w *watcher) follow(run context.Context, during period, returning bool) boo
 	switch {
 	case err == nil || run.Err() != nil:
 		return false
+	case now < during.to && errors.Is(err, client.ErrClosed): // Its machine was late in hanging up for a cut.
+		return w.follow(run, during, returning)
 	case now < during.to && ctx.Err() == nil:
 		w.record(&history.Record{Op: history.Failure, Got: now, Text: err.Error()})
 		return false

@@ -80,7 +80,7 @@ func (c *Collector) Observe(r *history.Record) {
 		c.events[r.Offset].ended = history.Never
 	case history.EventEnded:
 		e := c.events[r.Offset]
-		e.ended, e.nodes = max(r.Got, c.measured+e.End()), r.Text
+		e.ended, e.detail = max(r.Got, c.measured+e.End()), r.Text
 	case history.Usage:
 		c.onUsage(r)
 	}
@@ -226,7 +226,7 @@ func (c *Collector) Report(found check.Result) *Report {
 	r.Events = []Event{}
 	for _, e := range c.events {
 		event := Event{
-			Do: string(e.Do), At: e.At.D().Seconds(), Nodes: e.nodes,
+			Do: string(e.Do), At: e.At.D().Seconds(), Detail: e.detail,
 			LongestAppendWait: e.waits[appendWait].longestMs(), P99s: e.waits.p99s(),
 		}
 		if e.isCut() {

@@ -86,7 +86,7 @@ func (r *Report) Print(out io.Writer) {
 	}
 
 	if len(r.Events) > 0 {
-		line("\nat\tevent\tnodes\tlongest append wait\tappend p99\tdelivery p99\tcaught up")
+		line("\nat\tevent\tlongest append wait\tappend p99\tdelivery p99\tcaught up\t")
 	}
 	for _, e := range r.Events {
 		caughtUp := 0.0
@@ -94,7 +94,7 @@ func (r *Report) Print(out io.Writer) {
 			caughtUp = *e.CaughtUp
 		}
 		line("%gs\t%s\t%s\t%s\t%s\t%s\t%s",
-			e.At, e.Do, e.Nodes, wait(e.LongestAppendWait), wait(e.AppendP99), wait(e.DeliveryP99), wait(caughtUp))
+			e.At, e.Do, wait(e.LongestAppendWait), wait(e.AppendP99), wait(e.DeliveryP99), wait(caughtUp), e.Detail)
 	}
 
 	line("")

@@ -16,6 +16,8 @@ type Report struct {
 	Workload string  `json:"workload"`
 	Scale    float64 `json:"scale"`
 	Seed     uint64  `json:"seed"`
+	// WarmupEnded is in the time of the findings, which counts from the start of the run.
+	WarmupEnded float64 `json:"warmup_ended_s"`
 	// Problems are the reasons, other than violations, why the run failed.
 	Problems []string `json:"problems,omitempty"`
 
@@ -34,7 +36,6 @@ type Report struct {
 	AppendP50  float64 `json:"append_p50_ms"`
 	AppendP999 float64 `json:"append_p999_ms"`
 	P99s
-	// LongestAppendWait and ExpiryLateMaxAll are not limited to calm times.
 	LongestAppendWait float64 `json:"longest_append_wait_ms"`
 
 	LiveLeasesLost   int     `json:"live_leases_lost"`
@@ -74,7 +75,7 @@ type P99s struct {
 type Event struct {
 	Do                string   `json:"do"`
 	At                float64  `json:"at_s"`
-	Nodes             string   `json:"nodes,omitempty"`
+	Detail            string   `json:"detail,omitempty"`
 	LongestAppendWait float64  `json:"longest_append_wait_ms"`
 	CaughtUp          *float64 `json:"caught_up_ms,omitempty"`
 	P99s

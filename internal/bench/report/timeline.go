@@ -22,7 +22,7 @@ type event struct {
 	// began is as planned. ended is too, unless the event takes longer.
 	began, ended time.Duration
 	next         time.Duration // When the next event begins.
-	nodes        string
+	detail       string
 
 	waits    waits
 	caughtUp time.Duration

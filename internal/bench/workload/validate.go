@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/harborline/tideline/api"
 )
@@ -59,7 +60,9 @@ func (w *Workload) validateGroup(p *problems, i int) {
 	g, where := w.Registrations[i], fmt.Sprintf("registrations[%d]", i)
 	err := api.CheckName("group", g.Name)
 	p.require(err == nil, "%s: %v", where, err)
-	p.require(w.GroupIndex(g.Name) == i, "%s: the name %q is taken", where, g.Name)
+	for j, other := range w.Registrations {
+		p.require(i == j || !strings.HasPrefix(g.Name+"/", other.Name+"/"), "%s: the name %q overlaps with %q", where, g.Name, other.Name)
+	}
 	p.require(g.Live >= 0 && g.Zipf >= 0, "%s: live and zipf can't be negative", where)
 	p.require(g.Services > 0, "%s: services must be positive", where)
 	p.require(api.MinTTL <= g.TTL.D() && g.TTL.D() <= api.MaxTTL, "%s: ttl is from %v to %v", where, api.MinTTL, api.MaxTTL)
@@ -118,12 +121,12 @@ func (w *Workload) validateEvent(p *problems, i int) {
 	p.require(!needsFor || e.For > 0, "%s: for is missing", where)
 	for _, node := range []Node{e.Node, e.Peer} {
 		index, ok := node.Index()
-		p.require(!ok || index < w.nodesEver(e.At), "%s: there is no node %d", where, index)
+		p.require(!ok || index < w.NodesBy(e.At), "%s: there is no node %d", where, index)
 	}
 }
 
-// nodesEver counts the nodes that have been started by this time.
-func (w *Workload) nodesEver(at Duration) int {
+// NodesBy counts the nodes that have been started by this time.
+func (w *Workload) NodesBy(at Duration) int {
 	nodes := w.Nodes
 	for _, e := range w.Events {
 		if e.Do == AddNode && e.At <= at {
