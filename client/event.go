@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/session"
 )
 
 // EventType says what an Event is.
@@ -37,6 +38,10 @@ func (t EventType) String() string {
 	return eventTypeNames[t]
 }
 
+// UnknownStaleness is the staleness of something whose age has no known bound. It is
+// longer than any that is known.
+const UnknownStaleness = session.UnknownStaleness
+
 // An Event is one thing that a read or a watch yields. The caller owns it.
 type Event struct {
 	Type  EventType
@@ -55,6 +60,7 @@ type Event struct {
 	Instances []Instance
 	// Staleness is set in a Snapshot, Resync or Progress. It reflects every write
 	// that was acknowledged more than this long before Watcher.Next returned it.
+	// It is UnknownStaleness until a resumed watch has caught up.
 	Staleness time.Duration
 
 	cluster uint64

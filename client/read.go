@@ -68,7 +68,7 @@ func (c *Client) ReadShard(ctx context.Context, shard uint32, o ReadOptions) (Pa
 }
 
 // ReadLast returns a stream's last n retained events, the oldest first.
-// maxStaleness is as in ReadOptions.
+// maxStaleness is as in ReadOptions. If some of them may be lost, it fails with ErrLost.
 func (c *Client) ReadLast(ctx context.Context, stream string, n int, maxStaleness time.Duration) (Page, error) {
 	if err := checkName("stream", stream); err != nil {
 		return Page{}, err
@@ -127,7 +127,7 @@ func (c *Client) scan(ctx context.Context, deadline time.Duration, shard uint32,
 	switch {
 	case errors.Is(result.Err, ErrTrimmed):
 		return Page{}, &GapError{shard, r.Horizon, c.cluster.CursorAt(shard, r.Horizon), result.Err}
-	case errors.Is(result.Err, ErrLost):
+	case errors.Is(result.Err, ErrLost) && !scan.Backward:
 		return Page{}, &GapError{shard, r.Next, c.cluster.CursorAt(shard, r.Next), result.Err}
 	case result.Err != nil:
 		return Page{}, result.Err

@@ -272,7 +272,7 @@ func (w *Watcher) decodeNotice(d session.Delivery) (e Event, err error) {
 		}
 		e.Instances, err = decodeSnapshot(r.Snapshot)
 	}
-	w.asOf, e.Staleness = d.AsOf, w.client.now()-d.AsOf
+	w.asOf, e.Staleness = d.AsOf, min(w.client.now()-d.AsOf, UnknownStaleness)
 	return e, err
 }
 

@@ -56,9 +56,10 @@ type Subscription struct {
 
 	started bool // whether next is known
 	next    uint64
-	held    int // delivered and not yet consumed
-	credit  int // what the node may still send; negative if it overdrew
-	missed  int // sweeps since the last answer
+	asOf    time.Duration // the best of any mark so far, since next only grows
+	held    int           // delivered and not yet consumed
+	credit  int           // what the node may still send; negative if it overdrew
+	missed  int           // sweeps since the last answer
 	tries   int
 	rest    timer
 }
@@ -69,7 +70,7 @@ func (s *Session) Subscribe(config WatchConfig, deliver func(Delivery)) *Subscri
 		config.Window = defaultWindow
 	}
 	config.Window = min(config.Window, maxWindow)
-	u := &Subscription{s: s, shard: &s.shards[config.Shard], config: config, deliver: deliver}
+	u := &Subscription{s: s, shard: &s.shards[config.Shard], config: config, deliver: deliver, asOf: -UnknownStaleness}
 	u.owner, u.rest.fire = u, u.resume
 	if config.From != nil {
 		u.started, u.next = true, *config.From
@@ -162,8 +163,11 @@ func (u *Subscription) advance(r *api.Response) {
 		// The node's figure doesn't count the time since it sent this, which is long
 		// if we were paused. So count from a time that is surely earlier.
 		staleness := Staleness(r)
-		d.AsOf = u.link.proven - staleness
-		if staleness > missedMarks*api.ProgressInterval {
+		u.asOf = max(u.asOf, u.link.proven-staleness)
+		d.AsOf = u.asOf
+		// A subscription that is still catching up states no staleness. That says
+		// nothing against its node, and would be the same at any other.
+		if r.StalenessUs != api.UnknownStaleness && staleness > missedMarks*api.ProgressInterval {
 			u.s.widen()
 			if u.choice == preferFollower {
 				u.move()
@@ -173,11 +177,13 @@ func (u *Subscription) advance(r *api.Response) {
 	u.deliver(d)
 }
 
-// Staleness returns the staleness that r states. A node that can't bound it states
-// a huge figure, which is capped here so that sums of durations don't overflow.
+// UnknownStaleness stands for no bound at all. It is a century, so that it is true
+// and sums of durations still don't overflow.
+const UnknownStaleness = 100 * 365 * 24 * time.Hour
+
+// Staleness returns the staleness that r states.
 func Staleness(r *api.Response) time.Duration {
-	const century = 100 * 365 * 24 * time.Hour
-	return time.Duration(min(r.StalenessUs, uint64(century/time.Microsecond))) * time.Microsecond
+	return time.Duration(min(r.StalenessUs, uint64(UnknownStaleness/time.Microsecond))) * time.Microsecond
 }
 
 func (u *Subscription) linkLost(l *link) {

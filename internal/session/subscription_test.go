@@ -114,6 +114,14 @@ func TestAFollowerThatFallsBehindIsLeftForAnother(t *testing.T) {
 	equal(t, "where it resumes", s.await(other, resubscribeSpread).Subscribe.GetFrom(), 5)
 }
 
+func TestAFollowerIsNotLeftBecauseTheWatchIsCatchingUp(t *testing.T) {
+	s := newStory(t)
+	s.watch(WatchConfig{Follower: true, From: new(uint64(5))})
+	r := append(s.takeAll("b"), s.takeAll("c")...)[0]
+	s.answer(r, &api.Response{Next: 5, StalenessUs: api.UnknownStaleness})
+	s.takeN(r.wire.addr, 0)
+}
+
 func TestAWatchThatIsDeniedEndsWithTheReason(t *testing.T) {
 	s := newStory(t)
 	w := s.watch(WatchConfig{})
