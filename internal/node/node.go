@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/tideline/internal/epochstore"
 	"github.com/harborline/tideline/internal/host"
 	"github.com/harborline/tideline/internal/peer"
+	"github.com/harborline/tideline/internal/record"
 	"github.com/harborline/tideline/internal/registry"
 	"github.com/harborline/tideline/internal/shardlog"
 	"github.com/harborline/tideline/internal/shardmap"
@@ -100,6 +101,15 @@ func (n *Node) onMap() {
 
 // Err returns why the node must stop, or nil.
 func (n *Node) Err() error { return n.store.Err() }
+
+// Self returns the name that a segment would have for this boot.
+func (n *Node) Self() shardmap.Replica { return n.host.Self() }
+
+// Map returns the newest map that the node knows, or nil.
+func (n *Node) Map() *shardmap.Map { return n.host.Map }
+
+// Applied returns how far a node that has a map has applied a shard.
+func (n *Node) Applied(shard record.ShardID) record.Offset { return n.shards[shard].Applied() }
 
 // Receive handles an envelope from another node.
 func (n *Node) Receive(e *peer.Envelope) {

@@ -138,11 +138,11 @@ func (x *Exchange) Answered(r *api.Response) {
 	if r.ExpiryHeld {
 		c.Disturbed(c.ledger.Now())
 	}
-	// A staleness counts back from now. Zero means linearizable, which counts
-	// from the request.
-	asOf := x.sent
-	if r.StalenessUs > 0 {
-		asOf = c.ledger.Now() - time.Duration(r.StalenessUs)*time.Microsecond
+	// The staleness that is stated counts back from now, and the one that was
+	// asked for from the request.
+	asOf := before(c.ledger.Now(), r.StalenessUs)
+	if request.Subscribe == nil {
+		asOf = max(asOf, before(x.sent, max(request.Lookup.GetMaxStalenessUs(), request.Scan.GetMaxStalenessUs())))
 	}
 	switch {
 	case r.Code == api.Code_LOST:
@@ -159,4 +159,12 @@ func (x *Exchange) Answered(r *api.Response) {
 	case request.Subscribe != nil && r.Code == api.Code_OK:
 		x.watch.Delivered(r, asOf)
 	}
+}
+
+// before returns the time so many microseconds before t, or 0 if that is earlier still.
+func before(t time.Duration, micros uint64) time.Duration {
+	if micros > uint64(t.Microseconds()) {
+		return 0
+	}
+	return t - time.Duration(micros)*time.Microsecond
 }

@@ -77,9 +77,6 @@ func (l *ledger) next(shard record.ShardID) record.Offset {
 // commit extends a shard's log to next.
 func (l *ledger) commit(shard record.ShardID, next record.Offset) {
 	s := &l.shards[shard]
-	if next <= l.next(shard) {
-		return
-	}
 	for offset := l.next(shard); offset < next; offset++ {
 		e := l.numbered[position{shard, s.epochAt(offset), offset}]
 		if e == nil {
@@ -98,9 +95,6 @@ func (l *ledger) commit(shard record.ShardID, next record.Offset) {
 			}
 		}
 		l.onCommit(e)
-	}
-	if last := s.log[next-1]; last.Record.More() {
-		l.failf("P1", "a batch is committed only in part, up to %v", last)
 	}
 }
 

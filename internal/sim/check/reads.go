@@ -22,18 +22,11 @@ func (c *reads) fresh(shard record.ShardID, next uint64, asOf time.Duration) {
 	}
 }
 
-func (c *reads) within(r *api.Response, limitUs uint64) {
-	if r.StalenessUs > limitUs {
-		c.failf("P4", "an answer is %d µs stale, and the request allowed %d", r.StalenessUs, limitUs)
-	}
-}
-
 func (c *reads) lookup(shard record.ShardID, l *api.Lookup, r *api.Response, asOf time.Duration) {
 	if r.Code != api.Code_OK {
 		return
 	}
 	c.commit(shard, record.Offset(r.Next))
-	c.within(r, l.MaxStalenessUs)
 	c.fresh(shard, r.Next, asOf)
 	if l.Filter.Kind != api.Filter_CURSOR {
 		c.snapshot("P4", shard, l.Filter, r)
@@ -96,7 +89,6 @@ func (c *reads) scan(shard record.ShardID, s *api.Scan, r *api.Response, asOf ti
 		return
 	}
 	c.commit(shard, record.Offset(r.End))
-	c.within(r, s.MaxStalenessUs)
 	if s.To == nil || r.End < *s.To {
 		c.fresh(shard, r.End, asOf)
 	}

@@ -53,7 +53,9 @@ func (c *sealed) opened(shard record.ShardID, epoch record.Epoch, start record.O
 		c.failf("P2", "epoch %d of shard %d starts at %d, which drops the committed %v", epoch, shard, start, s.log[start])
 	}
 	s.epochs = append(s.epochs, epochStart{epoch, start})
-	c.commit(shard, start)
+	if c.commit(shard, start); start > 0 && s.log[start-1].Record.More() {
+		c.failf("P1", "an epoch was closed in the middle of a batch, after %v", s.log[start-1])
+	}
 }
 
 func (c *sealed) answered(shard record.ShardID, r *api.Response) {

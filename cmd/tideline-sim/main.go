@@ -1,0 +1,85 @@
+// Command tideline-sim plays random scenarios on the simulator. It is for
+// developers: see "make sim".
+package main
+
+import (
+	"bufio"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/harborline/tideline/internal/sim/scenario"
+	"github.com/harborline/tideline/internal/tally"
+)
+
+// enoughSeeds is the fewest seeds that are expected to reach every rare branch.
+const enoughSeeds = 2000
+
+func main() {
+	seed := flag.Uint64("seed", 0, "replay this one seed, with a trace")
+	count := flag.Uint64("seeds", 10_000, "how many seeds to play")
+	first := flag.Uint64("first", 1+rand.Uint64N(1e12), "the first of the seeds; random by default")
+	failures := flag.Int("failures", 10, "stop after this many failures")
+	flag.Parse()
+	debug.SetGCPercent(800) // A run's heap is tiny, and most of it soon garbage.
+
+	var err error
+	if *seed != 0 {
+		err = replay(*seed)
+	} else {
+		err = sweep(*first, *count, *failures)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "tideline-sim:", err)
+		os.Exit(1)
+	}
+}
+
+func replay(seed uint64) error {
+	trace := bufio.NewWriter(os.Stdout)
+	return errors.Join(scenario.Run(seed, trace).Err, trace.Flush())
+}
+
+func sweep(first, count uint64, maxFailures int) error {
+	fmt.Printf("playing %d seeds from %d\n", count, first)
+	began, played, failed := time.Now(), 0, 0
+	times, seeds := map[string]int{}, map[string]int{}
+	for outcome := range scenario.Sweep(first, count) {
+		if played++; played%10_000 == 0 {
+			fmt.Printf("%d seeds played\n", played)
+		}
+		for branch, n := range outcome.Reached {
+			times[branch] += n
+			seeds[branch]++
+		}
+		if outcome.Err != nil {
+			headline, _, _ := strings.Cut(outcome.Err.Error(), "\n")
+			fmt.Printf("FAIL SEED=%d %s\n", outcome.Seed, headline)
+			if failed++; failed == maxFailures {
+				break
+			}
+		}
+	}
+	if failed > 0 {
+		return fmt.Errorf("%d of %d seeds failed: replay one with make sim SEED=n", failed, played)
+	}
+
+	var unreached []tally.Branch
+	fmt.Printf("%-36s %10s %10s\n", "rare branch", "times", "in seeds")
+	for _, branch := range tally.All {
+		fmt.Printf("%-36s %10d %10d\n", branch, times[string(branch)], seeds[string(branch)])
+		if times[string(branch)] == 0 {
+			unreached = append(unreached, branch)
+		}
+	}
+	fmt.Printf("%d seeds passed in %v\n", played, time.Since(began).Round(time.Second))
+	if len(unreached) > 0 && count >= enoughSeeds {
+		return fmt.Errorf("no seed reached %v", unreached)
+	}
+	return nil
+}

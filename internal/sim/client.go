@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/session"
+
+	"github.com/harborline/tideline/api"
+)
+
+// A Client is a machine that runs the client library's session.
+type Client struct {
+	// Timeout is the deadline of the operations that start from now on.
+	Timeout time.Duration
+
+	cluster *Cluster
+	number  int
+	session *session.Session
+	clock   clock
+	links   map[session.LinkID]*link
+	cut     map[*Node]bool
+	alarmAt time.Duration
+	// troubled is set once the client has had a fault of its own, which L2 exempts.
+	troubled bool
+	leases   []*Lease
+	serial   int
+}
+
+// NewClient starts a client that knows the founders' addresses, and waits until it has routes.
+func (c *Cluster) NewClient() *Client {
+	c.t.Helper()
+	c.clients++
+	cl := &Client{
+		Timeout: 20 * time.Second, cluster: c, number: c.clients, clock: c.newClock(),
+		links: map[session.LinkID]*link{}, cut: map[*Node]bool{}, alarmAt: never,
+	}
+	cl.session = session.New(session.Config{Seeds: c.Nodes[0].Join}, session.World{
+		Now:  cl.now,
+		Rand: rand.New(rand.NewPCG(c.Rand.Uint64(), 0)),
+		Dial: cl.dial,
+		Send: func(id session.LinkID, r *api.Request) { cl.links[id].request(r) },
+		Close: func(id session.LinkID) {
+			cl.links[id].close()
+			delete(cl.links, id)
+		},
+	})
+	cl.rearm()
+	c.RunUntil(Patience, func() bool { return cl.session.Shards() > 0 })
+	return cl
+}
+
+func (cl *Client) String() string { return fmt.Sprint("c", cl.number) }
+
+func (cl *Client) now() time.Duration { return cl.clock.read(cl.cluster.Now()) }
+
+var errReset = errors.New("connection reset")
+
+func (cl *Client) dial(id session.LinkID, addr, via string) {
+	c := cl.cluster
+	path := []*Node{c.nodeAt(addr)}
+	if via != "" {
+		path = []*Node{c.nodeAt(via), path[0]}
+	}
+	c.Tracef("%v dials %v", cl, path)
+	cl.links[id] = c.connect(&link{
+		name:    cl.String(),
+		blocked: func(first *Node) bool { return len(cl.cut) > 0 && cl.cut[first] },
+		receive: func(r *api.Response) {
+			cl.session.Receive(id, r)
+			cl.rearm()
+		},
+		broken: func() {
+			cl.session.Broken(id, errReset)
+			cl.rearm()
+		},
+	}, path...)
+}
+
+// rearm must follow every call into the session.
+func (cl *Client) rearm() {
+	c, next := cl.cluster, cl.session.Next()
+	if next == session.Never {
+		return
+	}
+	if at := max(cl.clock.when(next), c.Now()+time.Microsecond); at < cl.alarmAt {
+		cl.alarmAt = at
+		c.time.At(at, func() {
+			if cl.alarmAt == at {
+				cl.alarmAt = never
+				cl.session.Tick()
+				cl.rearm()
+			}
+		})
+	}
+}
+
+// Cut stalls the client's connections to these nodes, old and new, until Mend.
+func (cl *Client) Cut(nodes ...*Node) {
+	cl.cluster.Tracef("%v can't reach %v", cl, nodes)
+	cl.trouble()
+	for _, n := range nodes {
+		cl.cut[n] = true
+	}
+}
+
+// Mend undoes every Cut of this client.
+func (cl *Client) Mend() {
+	cl.cluster.Tracef("%v can reach every node", cl)
+	clear(cl.cut)
+	cl.cluster.pumpLinks()
+}
+
+// Disconnect resets the client's connections, and loses what is in them.
+func (cl *Client) Disconnect() {
+	cl.cluster.Tracef("%v's connections break", cl)
+	for _, id := range slices.Sorted(maps.Keys(cl.links)) {
+		cl.links[id].reset()
+	}
+}
+
+func (cl *Client) trouble() {
+	cl.troubled = true
+	for _, l := range cl.leases {
+		l.protect(false)
+	}
+}
+
+// Unique returns a string that no other call returns, for a payload or an endpoint.
+func (cl *Client) Unique() string {
+	cl.serial++
+	return fmt.Sprintf("%v-%d", cl, cl.serial)
+}

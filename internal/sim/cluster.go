@@ -1,0 +1,294 @@
+// Package sim runs a whole Tideline cluster and its clients on one goroutine, in
+// simulated time. The nodes and sessions are the production code. The network,
+// the disks and the clocks are not, and do what a seed or a script tells them to.
+// Package check watches every step, so a run fails as soon as a promise is broken.
+//
+// A script reads as a story:
+//
+//	c := sim.New(t, sim.Config{Nodes: 3})
+//	client := c.NewClient()
+//	client.Append("orders", "first").Must()
+//
+//	c.Writer(0).Crash()
+//	client.Append("orders", "second").Must()
+//
+// Time passes only inside Run, RunUntil and the calls that say they wait. The
+// same Config and script give the same run, to the nanosecond. Package scenario
+// writes scripts from a seed.
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/node"
+	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/shardmap"
+	"github.com/harborline/tideline/internal/sim/check"
+	"github.com/harborline/tideline/internal/sim/timeline"
+)
+
+// T is the part of testing.T that a Cluster uses. Fatalf must not return.
+type T interface {
+	Helper()
+	Fatalf(format string, args ...any)
+}
+
+// Config describes a cluster. The zero value is three nodes and one shard, on a
+// network that loses nothing.
+type Config struct {
+	Seed      uint64
+	Nodes     int
+	Shards    int
+	Zones     int           // Nodes are dealt round the zones. 0 is none.
+	Retention time.Duration // An hour by default.
+	Tuning    node.Tuning
+	// Drift is the most by which a clock runs fast or slow, in parts per million.
+	Drift int
+	// Unfounded makes New return before any node has started.
+	Unfounded bool
+	// Trace, if set, gets a line for all that happens. In a test, use t.Output().
+	Trace io.Writer
+}
+
+// Weather is how badly the world behaves apart from the faults of a script.
+// Rates are probabilities. The zero value is calm.
+type Weather struct {
+	// Of the envelopes between nodes, some are lost, some arrive twice, and some
+	// take up to Lateness and so are overtaken.
+	Lost, Repeated, Late float64
+	Lateness             time.Duration
+	// Encoded envelopes pass through their wire format.
+	Encoded float64
+	// Some disk operations take up to Slowness.
+	Slow     float64
+	Slowness time.Duration
+	// Torn lets a crash keep a random part of the unsynced writes, instead of none.
+	Torn bool
+}
+
+// Patience is how long the calls that wait do so before they fail the test.
+const Patience = 30 * time.Second
+
+// A Cluster is the simulated world.
+type Cluster struct {
+	Nodes []*Node
+	// Weather may be changed at any time.
+	Weather Weather
+	// Rand is the source of every choice.
+	Rand *rand.Rand
+	// Reached counts the rare branches that any node took, by package tally's names.
+	Reached map[string]int
+
+	t       T
+	config  Config
+	time    timeline.Timeline
+	checker *check.Checker
+	newest  *shardmap.Map
+	digest  uint64
+
+	cuts    map[[2]*Node]bool
+	rules   []*Rule
+	links   []*link
+	clients int
+}
+
+// New starts a cluster, and waits for it to Settle.
+func New(t T, config Config) *Cluster {
+	t.Helper()
+	config.Nodes, config.Shards = cmp.Or(config.Nodes, 3), cmp.Or(config.Shards, 1)
+	config.Retention = cmp.Or(config.Retention, time.Hour)
+	c := &Cluster{
+		Rand: rand.New(rand.NewPCG(config.Seed, 0)), Reached: map[string]int{},
+		t: t, config: config, cuts: map[[2]*Node]bool{},
+	}
+	c.checker = check.New(check.World{
+		Shards: config.Shards, Retention: config.Retention, Now: c.Now,
+		Fail: func(v check.Violation) { c.Failf("%v", v) },
+	})
+	c.Every(250*time.Millisecond, c.patrol)
+	for range config.Nodes {
+		c.newNode()
+	}
+	if !config.Unfounded {
+		for _, n := range c.Nodes {
+			n.Start()
+		}
+		c.Settle()
+	}
+	return c
+}
+
+// AddNode starts one more machine, with an empty disk.
+func (c *Cluster) AddNode() *Node {
+	n := c.newNode()
+	n.Start()
+	return n
+}
+
+// Failf ends the test.
+func (c *Cluster) Failf(format string, args ...any) {
+	c.t.Helper()
+	c.Tracef("FAILED: "+format, args...)
+	c.t.Fatalf("at %v: %s", c.Now(), fmt.Sprintf(format, args...))
+}
+
+// Now returns the true time since the cluster was made.
+func (c *Cluster) Now() time.Duration { return c.time.Now() }
+
+// After schedules f.
+func (c *Cluster) After(d time.Duration, f func()) { c.time.After(d, f) }
+
+// Every schedules f again and again.
+func (c *Cluster) Every(d time.Duration, f func()) {
+	c.After(d, func() {
+		f()
+		c.Every(d, f)
+	})
+}
+
+// Run lets d pass.
+func (c *Cluster) Run(d time.Duration) { c.Try(d, func() bool { return false }) }
+
+// Try runs until done, which it asks after every step, but for d at most. It
+// reports whether done came true.
+func (c *Cluster) Try(d time.Duration, done func() bool) bool {
+	for limit := c.Now() + d; !done(); {
+		if !c.time.Step(limit) {
+			return false
+		}
+		c.digest = c.digest*1099511628211 + uint64(c.Now())
+	}
+	return true
+}
+
+// RunUntil is Try, but fails the test if d is not enough.
+func (c *Cluster) RunUntil(d time.Duration, done func() bool) {
+	c.t.Helper()
+	if !c.Try(d, done) {
+		c.Failf("still waiting after %v\n%s", d, c.Describe())
+	}
+}
+
+// Digest sums up the timing of every step so far. Equal runs have equal digests.
+func (c *Cluster) Digest() uint64 { return c.digest }
+
+// Between returns a random duration from low to high.
+func (c *Cluster) Between(low, high time.Duration) time.Duration {
+	return low + time.Duration(c.Rand.Int64N(int64(high-low)+1))
+}
+
+// Chance returns true with probability p.
+func (c *Cluster) Chance(p float64) bool { return p > 0 && c.Rand.Float64() < p }
+
+// Map returns the newest map that any node has had, or nil before the founding.
+func (c *Cluster) Map() *shardmap.Map { return c.newest }
+
+// ShardOf returns the shard of a stream or service.
+func (c *Cluster) ShardOf(name string) record.ShardID {
+	return record.ShardID(api.ShardOf(name, c.config.Shards))
+}
+
+// NameIn returns a name for a stream or service in the given shard.
+func (c *Cluster) NameIn(shard record.ShardID) string {
+	for i := 0; ; i++ {
+		if name := fmt.Sprint("name", i); c.ShardOf(name) == shard {
+			return name
+		}
+	}
+}
+
+// Epoch returns a shard's open epoch.
+func (c *Cluster) Epoch(shard record.ShardID) record.Epoch {
+	return c.newest.Shards[shard].Open().Epoch
+}
+
+// Writer returns the machine of the open epoch's writer.
+func (c *Cluster) Writer(shard record.ShardID) *Node {
+	return c.NodeOf(c.newest.Shards[shard].Open().Writer().Node)
+}
+
+// Replicas returns the machines of the open epoch's replicas, the writer first.
+func (c *Cluster) Replicas(shard record.ShardID) []*Node {
+	var nodes []*Node
+	for _, r := range c.newest.Shards[shard].Open().Replicas {
+		nodes = append(nodes, c.NodeOf(r.Node))
+	}
+	return nodes
+}
+
+// Voters returns the machines that vote in the epoch store.
+func (c *Cluster) Voters() []*Node {
+	var nodes []*Node
+	for _, member := range c.newest.VoterList() {
+		nodes = append(nodes, c.NodeOf(member.ID))
+	}
+	return nodes
+}
+
+// Leader returns a running node that believes that it leads the epoch store, or nil.
+func (c *Cluster) Leader() *Node {
+	return c.find(func(n *Node) bool { return n.Running() && !n.Paused() && n.Status().Leader == n.Addr })
+}
+
+// Others returns the machines other than these.
+func (c *Cluster) Others(nodes ...*Node) []*Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return slices.Contains(nodes, n) })
+}
+
+// NodeOf returns the machine that has or once had a disk with this identity, or nil.
+func (c *Cluster) NodeOf(id shardmap.NodeID) *Node {
+	return c.find(func(n *Node) bool { return slices.Contains(n.identities, id) })
+}
+
+func (c *Cluster) nodeAt(addr string) *Node {
+	return c.find(func(n *Node) bool { return n.Addr == addr })
+}
+
+func (c *Cluster) find(match func(*Node) bool) *Node {
+	if i := slices.IndexFunc(c.Nodes, match); i >= 0 {
+		return c.Nodes[i]
+	}
+	return nil
+}
+
+// Log returns all that is known to be committed in a shard, trimmed or not.
+func (c *Cluster) Log(shard record.ShardID) []record.Entry { return c.checker.Log(shard) }
+
+// observe shows the checkers what a process takes to be committed.
+func (c *Cluster) observe(p *process) {
+	m := p.node.Map()
+	if m == nil {
+		return
+	}
+	if m != p.seen {
+		p.seen = m
+		c.observeMap(p.machine, m)
+	}
+	for id := range m.Shards {
+		c.checker.Applied(record.ShardID(id), p.node.Applied(record.ShardID(id)))
+	}
+}
+
+func (c *Cluster) observeMap(n *Node, m *shardmap.Map) {
+	if c.newest != nil && m.Cluster != c.newest.Cluster {
+		c.Failf("%v has founded a second cluster", n)
+	}
+	if c.newest == nil || m.Version > c.newest.Version {
+		c.newest = m
+		if c.tracing() {
+			c.Tracef("%v applies %s", n, c.describeMap(m))
+		}
+	}
+	for id, s := range m.Shards {
+		for _, segment := range s.Segments {
+			c.checker.Opened(record.ShardID(id), segment.Epoch, segment.Start)
+		}
+		c.checker.Trimmed(record.ShardID(id), s.Horizon)
+	}
+}

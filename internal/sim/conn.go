@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"github.com/harborline/tideline/api"
+)
+
+// A Conn speaks the session protocol to one node, with none of a Client's
+// routing or retries. A script uses it to ask the wrong node, or to ask twice.
+type Conn struct {
+	// Broken is set once the connection has been reset.
+	Broken bool
+
+	link  *link
+	calls map[uint64]*Call
+}
+
+// A Call is a request on a Conn, and the answers to it so far.
+type Call struct {
+	Answers []*api.Response
+
+	cluster *Cluster
+}
+
+// Dial connects to a node and says hello. It doesn't wait.
+func (c *Cluster) Dial(n *Node) *Conn {
+	conn := &Conn{calls: map[uint64]*Call{}}
+	conn.link = c.connect(&link{
+		name:    "conn",
+		blocked: func(*Node) bool { return false },
+		broken:  func() { conn.Broken = true },
+		receive: func(r *api.Response) {
+			if call := conn.calls[r.Id]; call != nil {
+				call.Answers = append(call.Answers, r)
+			}
+		},
+	}, n)
+	conn.Send(&api.Request{Hello: &api.Hello{Version: api.Version}})
+	return conn
+}
+
+// Send gives r an id and sends it. It doesn't wait.
+func (conn *Conn) Send(r *api.Request) *Call {
+	c := conn.link.cluster
+	r.Id = uint64(len(conn.calls) + 1)
+	conn.calls[r.Id] = &Call{cluster: c}
+	if r.Write != nil {
+		c.checker.Called(0, r.Write)
+	}
+	conn.link.request(r)
+	return conn.calls[r.Id]
+}
+
+// Wait runs until the call has an answer, and returns the first.
+func (call *Call) Wait() *api.Response {
+	call.cluster.t.Helper()
+	call.cluster.RunUntil(Patience, func() bool { return len(call.Answers) > 0 })
+	return call.Answers[0]
+}

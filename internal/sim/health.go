@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/shardmap"
+)
+
+// Await runs until pending, which it asks now and then, returns nil. If that
+// takes longer than Patience it fails the test with what pending says.
+func (c *Cluster) Await(what string, pending func() error) {
+	c.t.Helper()
+	for limit := c.Now() + Patience; pending() != nil; c.Run(50 * time.Millisecond) {
+		if c.Now() > limit {
+			c.Failf("L4: waiting for %s: %v\n%s", what, pending(), c.Describe())
+		}
+	}
+}
+
+// Settle waits until the cluster is at full strength and at rest: it is not
+// Exposed, and every shard is served by its homes.
+func (c *Cluster) Settle() {
+	c.t.Helper()
+	c.Await("the cluster to settle", c.unsettled)
+}
+
+func (c *Cluster) unsettled() error {
+	if err := c.Exposed(); err != nil {
+		return err
+	}
+	for id, s := range c.newest.Shards {
+		open := s.Open()
+		for _, home := range s.Homes {
+			if r, _ := open.On(home); r != c.NodeOf(home).process.node.Self() {
+				return fmt.Errorf("home %v is no replica of shard %d", c.NodeOf(home), id)
+			}
+		}
+		writer := c.NodeOf(open.Writer().Node)
+		if open.Writer().Node != s.Homes[0] || !writer.Status().Shards[id].Serving {
+			return fmt.Errorf("shard %d is not served by its first home", id)
+		}
+	}
+	return nil
+}
+
+// Exposed says what the cluster has yet to repair before it may lose another
+// disk, or returns nil: every member must run and have the map, the epoch store
+// must have its voters, and each home must hold all of its shards.
+func (c *Cluster) Exposed() error {
+	m := c.newest
+	if m == nil {
+		return fmt.Errorf("the cluster is not founded")
+	}
+	if voters := len(m.VoterList()); voters != shardmap.Voters {
+		return fmt.Errorf("the epoch store has %d voters", voters)
+	}
+	for _, n := range c.Nodes {
+		if _, gone := m.Tombstone(n.ID()); n.Running() && !m.Has(n.ID()) && !gone {
+			return fmt.Errorf("%v has not joined", n)
+		}
+	}
+	for _, member := range m.Members {
+		n := c.NodeOf(member.ID)
+		if !n.Running() || n.ID() != member.ID || member.State == shardmap.Away {
+			return fmt.Errorf("the member at %v is absent", n)
+		}
+		if status := n.Status(); !status.Ready || status.MapVersion != m.Version || status.RepairBacklog > 0 {
+			return fmt.Errorf("%v has ready = %t, map %d of %d and %d to repair",
+				n, status.Ready, status.MapVersion, m.Version, status.RepairBacklog)
+		}
+	}
+	for id, s := range m.Shards {
+		if len(s.Homes) < shardmap.Copies || len(s.Open().Replicas) < shardmap.Copies {
+			return fmt.Errorf("shard %d has too few homes or replicas", id)
+		}
+		for _, r := range s.Open().Replicas {
+			if n := c.NodeOf(r.Node); !n.Running() || n.process.node.Self() != r {
+				return fmt.Errorf("the open epoch of shard %d names an earlier boot of %v", id, n)
+			}
+		}
+		for _, home := range s.Homes {
+			if err := c.NodeOf(home).lacks(record.ShardID(id), s); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// lacks looks on the disk itself for what is missing of a whole copy of a shard.
+func (n *Node) lacks(id record.ShardID, s *shardmap.Shard) error {
+	if saved := n.Disk.IntactCheckpoint(id); saved < s.Horizon {
+		return fmt.Errorf("%v has a checkpoint of shard %d at %d, below the horizon %d", n, id, saved, s.Horizon)
+	}
+	for i, segment := range s.Segments {
+		span := s.Span(i)
+		span = record.Range{From: max(span.From, s.Horizon), To: min(span.To, n.cluster.checker.Next(id))}
+		if gaps := n.Disk.Intact(id, segment.Epoch).Gaps(span); len(gaps) > 0 {
+			return fmt.Errorf("%v lacks %v of epoch %d of shard %d", n, gaps, segment.Epoch, id)
+		}
+	}
+	return nil
+}
+
+// recovery is how long a cluster may take to serve again after its last fault.
+const recovery = 5 * time.Second
+
+// disturb tells the checkers that a fault is under way.
+func (c *Cluster) disturb() { c.checker.Disturbed(c.Now() + recovery) }
+
+// patrol runs the checks that depend on time passing. A node that was stopped
+// in good order is no fault.
+func (c *Cluster) patrol() {
+	w := c.Weather
+	faulty := len(c.cuts) > 0 || len(c.rules) > 0 || w.Lost > 0 || w.Late > 0 || w.Slow > 0
+	down := 0
+	for _, n := range c.Nodes {
+		faulty = faulty || n.Paused() || n.diskStalled || n.diskDelay > 0
+		if !n.Running() && c.newest != nil && c.newest.Has(n.ID()) {
+			faulty, down = faulty || !n.stoppedCleanly, down+1
+		}
+	}
+	if faulty || down > 1 {
+		c.disturb()
+	}
+	c.checker.Tick()
+}

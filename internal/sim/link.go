@@ -1,0 +1,184 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/node"
+	"github.com/harborline/tideline/internal/sim/check"
+)
+
+// A link is a client's connection to a node, perhaps relayed by another. Unlike
+// the network between nodes it keeps order and never repeats. When its path is
+// cut it stalls, and when a process on its path is gone it breaks.
+type link struct {
+	cluster *Cluster
+	name    string
+	path    []hop // The relay, if there is one, and then the node.
+
+	blocked func(first *Node) bool // Whether the client's own network is cut.
+	receive func(*api.Response)
+	broken  func()
+
+	session   *node.Session // Set once the connection has reached a process.
+	exchanges map[uint64]*check.Exchange
+	up, down  pipe
+	closed    bool // At the client's end.
+}
+
+type hop struct {
+	machine *Node
+	process *process // That which accepted the connection.
+}
+
+// A pipe is one direction of a link.
+type pipe []packet
+
+type packet struct {
+	due     time.Duration
+	deliver func()
+}
+
+// congestion is how many responses may wait in a link before the node is told to hold back.
+const congestion = 8
+
+func (c *Cluster) connect(l *link, path ...*Node) *link {
+	l.cluster, l.exchanges = c, map[uint64]*check.Exchange{}
+	for _, n := range path {
+		l.path = append(l.path, hop{machine: n})
+	}
+	c.links = append(c.links, l)
+	return l
+}
+
+func (l *link) far() hop { return l.path[len(l.path)-1] }
+
+// request sends r from the client.
+func (l *link) request(r *api.Request) {
+	c := l.cluster
+	var x *check.Exchange
+	if r.Credit == 0 && !r.Cancel {
+		x = c.checker.Sent(r)
+	}
+	l.push(&l.up, func() {
+		l.far().process.input(func() {
+			if c.tracing() && !r.Ping {
+				c.Tracef("%v gets from %s: %v", l.far().machine, l.name, r)
+			}
+			if x != nil {
+				l.exchanges[r.Id] = x
+				x.Arrived()
+			}
+			l.session.Handle(r)
+		})
+	})
+}
+
+// Send implements node.Conn.
+func (l *link) Send(r *api.Response) {
+	c := l.cluster
+	if c.tracing() {
+		c.Tracef("%v answers %s: %s", l.far().machine, l.name, describeResponse(r))
+	}
+	if x := l.exchanges[r.Id]; x != nil {
+		c.observe(l.far().process)
+		x.Answered(r)
+	}
+	l.push(&l.down, func() {
+		if !l.closed {
+			l.receive(r)
+		}
+	})
+}
+
+// Congested implements node.Conn.
+func (l *link) Congested() bool { return len(l.down) > congestion }
+
+// close closes the client's end. What it has sent may still arrive.
+func (l *link) close() {
+	if l.closed {
+		return
+	}
+	l.closed = true
+	l.push(&l.up, l.end)
+}
+
+// reset breaks the link at both ends at once. What is on its way is lost.
+func (l *link) reset() {
+	l.end()
+	if !l.closed {
+		l.closed = true
+		l.cluster.After(0, l.broken)
+	}
+}
+
+func (l *link) end() {
+	l.up, l.down = nil, nil
+	c := l.cluster
+	if i := slices.Index(c.links, l); i >= 0 {
+		c.links = slices.Delete(slices.Clone(c.links), i, i+1)
+		if l.session != nil {
+			l.far().process.input(l.session.Close)
+		}
+	}
+}
+
+func (l *link) push(p *pipe, deliver func()) {
+	c := l.cluster
+	if !slices.Contains(c.links, l) {
+		return
+	}
+	due := c.Now() + c.latency()
+	*p = append(*p, packet{due, deliver})
+	c.time.At(due, l.pump)
+}
+
+// pumpLinks lets every link notice that the network or a process has changed.
+func (c *Cluster) pumpLinks() {
+	for _, l := range c.links {
+		c.After(c.latency(), l.pump)
+	}
+}
+
+func (l *link) pump() {
+	for _, p := range []*pipe{&l.down, &l.up} {
+		for l.passable() && len(*p) > 0 && (*p)[0].due <= l.cluster.Now() {
+			next := (*p)[0]
+			*p = (*p)[1:]
+			next.deliver()
+		}
+	}
+}
+
+// passable reports whether packets can cross now. On the way it connects or breaks the link.
+func (l *link) passable() bool {
+	c := l.cluster
+	if l.blocked(l.path[0].machine) || !slices.Contains(c.links, l) {
+		return false
+	}
+	for i := range l.path {
+		h := &l.path[i]
+		if i > 0 {
+			if relay := l.path[i-1].machine; relay.Paused() || c.cut(relay, h.machine) || c.cut(h.machine, relay) {
+				return false
+			}
+		}
+		if !h.machine.powered {
+			return false
+		}
+		if h.process == nil {
+			h.process = h.machine.process
+		}
+		if h.process == nil || !h.process.alive() {
+			l.reset()
+			return false
+		}
+	}
+	if l.session == nil {
+		if p := l.far().process; !p.paused {
+			l.session = p.node.Open(l)
+		}
+	}
+	return l.session != nil
+}

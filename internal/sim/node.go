@@ -1,0 +1,208 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/peer"
+	"github.com/harborline/tideline/internal/shardmap"
+	"github.com/harborline/tideline/internal/sim/memdisk"
+)
+
+// maxNodes bounds the machines of a simulation.
+const maxNodes = 16
+
+// A Node is one machine: an address and a disk, and at times a process.
+type Node struct {
+	Addr string
+	// Disk may be damaged at any time, and swapped while the node is down: for
+	// an earlier Disk.Clone(), or for new(memdisk.Image), which is empty.
+	Disk *memdisk.Image
+	// TrustDisk and Join are flags for the next Start.
+	TrustDisk bool
+	Join      []string
+	// Err is why the last process stopped by itself, if it did.
+	Err error
+
+	cluster    *Cluster
+	index      int
+	zone       string
+	process    *process
+	identities []shardmap.NodeID
+	// powered machines refuse connections while no process runs. Others are silent.
+	powered        bool
+	stoppedCleanly bool
+
+	lastArrival [maxNodes][peer.Lanes]time.Duration // Of what it has sent to each node.
+
+	diskStalled bool
+	diskFull    bool
+	diskDelay   time.Duration
+}
+
+func (c *Cluster) newNode() *Node {
+	address := func(index int) string { return fmt.Sprintf("n%d:7400", index+1) }
+	n := &Node{Addr: address(len(c.Nodes)), Disk: new(memdisk.Image), cluster: c, index: len(c.Nodes)}
+	for i := range c.config.Nodes {
+		n.Join = append(n.Join, address(i))
+	}
+	if c.config.Zones > 0 {
+		n.zone = fmt.Sprint("zone", n.index%c.config.Zones)
+	}
+	c.Nodes = append(c.Nodes, n)
+	return n
+}
+
+func (n *Node) String() string { return fmt.Sprint("n", n.index+1) }
+
+// ID returns the identity on the node's disk, or 0.
+func (n *Node) ID() shardmap.NodeID { return shardmap.NodeID(n.Disk.Identity().Node) }
+
+// Running reports whether the node has a process, paused or not.
+func (n *Node) Running() bool { return n.process != nil }
+
+// Paused reports whether the node has a process that is paused.
+func (n *Node) Paused() bool { return n.process != nil && n.process.paused }
+
+// Status returns what a running node would tell an operator.
+func (n *Node) Status() *api.NodeStatus { return n.process.node.Status() }
+
+// Map returns a running node's map, or nil if it has none.
+func (n *Node) Map() *shardmap.Map { return n.process.node.Map() }
+
+// Start starts a process, unless one runs.
+func (n *Node) Start() {
+	if n.Running() {
+		return
+	}
+	if !n.stoppedCleanly {
+		n.cluster.disturb()
+	}
+	n.powered, n.stoppedCleanly, n.Err = true, false, nil
+	n.process = newProcess(n)
+	n.identities = append(n.identities, n.ID())
+	n.cluster.Tracef("%v starts with disk %x", n, n.ID())
+	n.cluster.pumpLinks()
+}
+
+// Crash cuts the node's power. Unsynced writes are lost, and nobody is told.
+func (n *Node) Crash() {
+	n.cluster.disturb()
+	n.powered = false
+	n.end("crashes")
+}
+
+// Kill is like Crash, but the machine closes the process's connections.
+func (n *Node) Kill() {
+	n.cluster.disturb()
+	n.end("is killed")
+}
+
+// Restart kills the node and starts it again at once.
+func (n *Node) Restart() {
+	n.Kill()
+	n.Start()
+}
+
+// Wipe crashes the node and gives it an empty disk.
+func (n *Node) Wipe() {
+	n.Crash()
+	n.Disk = new(memdisk.Image)
+}
+
+// leaveLimit is how long a process that is told to stop tries to hand over.
+const leaveLimit = 5 * time.Second
+
+// Terminate is SIGTERM: the node hands over and then exits. It doesn't wait.
+func (n *Node) Terminate() {
+	p := n.process
+	if p == nil {
+		return
+	}
+	n.cluster.Tracef("%v is told to stop", n)
+	p.input(func() {
+		p.leaving = true
+		p.node.Leave()
+	})
+	n.cluster.After(leaveLimit, func() {
+		if n.process == p {
+			n.Kill()
+		}
+	})
+}
+
+// Stop terminates the node and waits until it has exited.
+func (n *Node) Stop() {
+	n.Terminate()
+	n.cluster.RunUntil(Patience, func() bool { return !n.Running() })
+}
+
+func (n *Node) end(how string) {
+	p, c := n.process, n.cluster
+	if p == nil {
+		return
+	}
+	c.Tracef("%v %s", n, how)
+	n.process = nil
+	if c.Weather.Torn {
+		p.disk.Tear(c.Rand)
+	}
+	if n.powered {
+		for _, other := range c.Others(n) {
+			c.refuse(n, other)
+		}
+	}
+	c.pumpLinks()
+}
+
+// Pause freezes the process. Its clock and its disk go on, and its inputs wait.
+func (n *Node) Pause() {
+	if n.Running() {
+		n.cluster.Tracef("%v is paused", n)
+		n.cluster.disturb()
+		n.process.paused = true
+	}
+}
+
+// Resume ends a Pause.
+func (n *Node) Resume() {
+	if n.Paused() {
+		n.cluster.Tracef("%v resumes", n)
+		n.process.resume()
+		n.cluster.pumpLinks()
+	}
+}
+
+// StallDisk makes every disk operation wait for ResumeDisk, in later boots too.
+func (n *Node) StallDisk() {
+	n.cluster.Tracef("%v's disk stalls", n)
+	n.cluster.disturb()
+	n.diskStalled = true
+}
+
+// SlowDisk adds up to d to every disk operation.
+func (n *Node) SlowDisk(d time.Duration) {
+	n.cluster.Tracef("%v's disk slows by %v", n, d)
+	n.diskDelay = d
+}
+
+// FillDisk makes the disk say that it is full.
+func (n *Node) FillDisk() {
+	n.cluster.Tracef("%v's disk fills", n)
+	n.cluster.disturb()
+	n.diskFull = true
+	if n.Running() {
+		n.process.disk.Full = true
+	}
+}
+
+// ResumeDisk ends StallDisk, SlowDisk and FillDisk.
+func (n *Node) ResumeDisk() {
+	n.cluster.Tracef("%v's disk is well", n)
+	n.diskStalled, n.diskFull, n.diskDelay = false, false, 0
+	if p := n.process; p != nil {
+		p.disk.Full = false
+		p.unstall()
+	}
+}

@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/harborline/tideline/internal/node"
+	"github.com/harborline/tideline/internal/peer"
+	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/shardmap"
+	"github.com/harborline/tideline/internal/sim/memdisk"
+)
+
+// A process is one boot of a Node. It does for node.Node what the server does.
+type process struct {
+	cluster *Cluster
+	machine *Node
+	node    *node.Node
+	disk    *memdisk.Disk
+	clock   clock
+	seen    *shardmap.Map // The last map shown to the checkers.
+
+	leaving bool
+	paused  bool
+	waiting []func() // Inputs that came during a pause.
+
+	flushAt time.Duration // When the next Flush is due, in true time.
+	alarmAt time.Duration // When alarm will next be called, no later than flushAt.
+	alarm   func()
+
+	diskFree [memdisk.Queues]time.Duration // When each queue's last operation finishes.
+	stalled  []func()
+}
+
+const never = time.Duration(1<<63 - 1)
+
+func newProcess(n *Node) *process {
+	c := n.cluster
+	p := &process{cluster: c, machine: n, clock: c.newClock(), flushAt: never, alarmAt: never}
+	p.alarm = p.ring
+	p.disk = memdisk.Open(n.Disk, p, c.Rand)
+	p.disk.Full = n.diskFull
+	p.node = node.New(node.Config{
+		Addr: n.Addr, Zone: n.zone, Join: n.Join, TrustDisk: n.TrustDisk,
+		Shards: c.config.Shards, Retention: c.config.Retention, Tuning: c.config.Tuning,
+	}, node.World{
+		Now:   func() time.Duration { return p.clock.read(c.Now()) },
+		Rand:  rand.New(rand.NewPCG(c.Rand.Uint64(), 0)),
+		Send:  func(addr string, lane peer.Lane, e *peer.Envelope) { c.send(n, addr, lane, e) },
+		Disk:  p.disk,
+		Log:   c.logger(n),
+		Count: func(branch string) { c.reach(n, branch) },
+	})
+	p.flushBy(c.Now())
+	return p
+}
+
+func (p *process) alive() bool { return p.machine.process == p }
+
+// input runs f on the node's thread. Inputs that come close together share a Flush.
+func (p *process) input(f func()) {
+	switch {
+	case !p.alive():
+	case p.paused:
+		p.waiting = append(p.waiting, f)
+	default:
+		f()
+		p.cluster.observe(p)
+		p.flushBy(p.cluster.Now() + p.cluster.Between(0, 100*time.Microsecond))
+	}
+}
+
+func (p *process) flushBy(at time.Duration) {
+	p.flushAt = min(p.flushAt, at)
+	if p.flushAt < p.alarmAt {
+		p.alarmAt = p.flushAt
+		p.cluster.time.At(p.alarmAt, p.alarm)
+	}
+}
+
+func (p *process) ring() {
+	if p.cluster.Now() < p.alarmAt || !p.alive() {
+		return // An earlier alarm took this one's place.
+	}
+	if p.alarmAt = never; !p.paused {
+		p.flush()
+	}
+}
+
+func (p *process) flush() {
+	n, c := p.machine, p.cluster
+	next := p.clock.when(p.node.Flush())
+	c.observe(p)
+	p.flushAt = never
+	p.flushBy(max(next, c.Now()+time.Microsecond))
+
+	switch err := p.node.Err(); {
+	case errors.Is(err, node.ErrReplaced):
+		n.end("was replaced, and draws a new identity")
+		n.Disk.RenewIdentity()
+		n.Start()
+	case err != nil:
+		n.end("exits: " + err.Error())
+		n.Err = err
+	case p.leaving && p.node.Left():
+		n.end("exits")
+		n.stoppedCleanly = true
+	}
+}
+
+func (p *process) resume() {
+	waiting := p.waiting
+	p.paused, p.waiting = false, nil
+	// A real process may see its timer or its sockets first.
+	timer := p.cluster.Rand.IntN(len(waiting) + 1)
+	for i, f := range waiting {
+		if i == timer && p.alive() {
+			p.flush()
+		}
+		p.input(f)
+	}
+	p.flushBy(p.cluster.Now())
+}
+
+// Perform implements memdisk.Driver.
+func (p *process) Perform(q memdisk.Queue, work, done func()) {
+	c := p.cluster
+	took := c.Between(100*time.Microsecond, time.Millisecond+p.machine.diskDelay)
+	if c.Chance(c.Weather.Slow) {
+		took += c.Between(0, c.Weather.Slowness)
+	}
+	p.diskFree[q] = max(p.diskFree[q], c.Now()+took)
+	finish := func() {
+		if p.alive() {
+			work()
+			p.input(done)
+		}
+	}
+	c.time.At(p.diskFree[q], func() {
+		if p.machine.diskStalled {
+			p.stalled = append(p.stalled, finish)
+		} else {
+			finish()
+		}
+	})
+}
+
+func (p *process) unstall() {
+	stalled := p.stalled
+	p.stalled = nil
+	for _, finish := range stalled {
+		finish()
+	}
+}
+
+// Queued implements memdisk.Driver.
+func (p *process) Queued(run record.Run) { p.cluster.checker.Queued(run) }
+
+// Synced implements memdisk.Driver.
+func (p *process) Synced(run record.Run) {
+	if c := p.cluster; c.tracing() {
+		c.Tracef("%v syncs %s", p.machine, describeRun(run))
+	}
+	p.cluster.checker.Synced(p.machine.index, run)
+}
