@@ -57,7 +57,7 @@ const (
 	Code_FULL Code = 11
 	// Retention has removed the start of the scan. See horizon.
 	Code_TRIMMED Code = 12
-	// Every copy of the records up to next is gone.
+	// Every copy is gone of the records from where the read had got to, to next.
 	Code_LOST Code = 13
 )
 
@@ -916,7 +916,8 @@ func (x *Scan) GetMaxStalenessUs() uint64 {
 // resume from once that answer is consumed. Any other code ends it. An answer
 // with neither entries nor restart is a progress mark, and has staleness_us. The
 // first answer is a progress mark or a restart; more marks follow every
-// ProgressInterval.
+// ProgressInterval, and when the subscription has caught up. Until it has, their
+// staleness is UnknownStaleness.
 type Subscribe struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Filter *Filter                `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"`
