@@ -74,7 +74,7 @@ as TIDELINE_MAX_BYTES, and so on.`,
 	group("Events", newAppendCommand(), newReadCommand(), newWatchCommand())
 	group("Registry", newRegisterCommand(), newDiscoverCommand())
 	group("Cluster", newDevCommand(), newServeCommand(), newStatusCommand(), newNodeCommand(), newAcceptLossCommand())
-	root.AddCommand(newVersionCommand())
+	root.AddCommand(newVersionCommand(), newBenchNodeCommand())
 	return root
 }
 

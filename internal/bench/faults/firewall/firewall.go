@@ -8,6 +8,7 @@
 // firewall costs nothing.
 //
 // A firewall stops only what comes in. Cutting a link takes one at each end.
+// Multipath TCP sockets take no program, and Go's listeners are such by default.
 package firewall
 
 import (

@@ -12,7 +12,9 @@ import (
 
 // echoServer returns the address of a server on 127.0.0.2, behind f.
 func echoServer(t *testing.T, f *Firewall) string {
-	listener, err := (&net.ListenConfig{Control: f.Control}).Listen(t.Context(), "tcp", "127.0.0.2:0")
+	config := net.ListenConfig{Control: f.Control}
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(t.Context(), "tcp", "127.0.0.2:0")
 	if err != nil {
 		t.Fatal(err)
 	}

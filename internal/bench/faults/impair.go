@@ -1,0 +1,70 @@
+package faults
+
+import (
+	"errors"
+
+	"github.com/harborline/tideline/internal/bench/faults/baddisk"
+	"github.com/harborline/tideline/internal/bench/workload"
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+var errUnannounced = errors.New("the nodes were not started for this fault: list an event like it in Config.Events")
+
+func (in *Injector) impose(i impairment) (lift func() error, err error) {
+	if in.hub == nil {
+		return nil, errUnannounced
+	}
+	return in.hub.impose(i)
+}
+
+func (in *Injector) isolation(nodes []*localcluster.Node, from workload.Side) impairment {
+	// A node that is added during the cut is on the far side of it too.
+	hosts := len(in.cluster.Nodes())
+	for _, e := range in.config.Events {
+		if e.Do == workload.AddNode {
+			hosts++
+		}
+	}
+	i := impairment{}
+	for _, n := range nodes {
+		if from != workload.FromPeers {
+			i.cut(hostOf(n), localcluster.ClientHost)
+		}
+		for peer := range hosts {
+			if from != workload.FromClients && peer != n.Index {
+				i.cut(hostOf(n), localcluster.OwnHost(peer))
+			}
+		}
+	}
+	return i
+}
+
+// cutLinks drops what nodes send to peers and, unless oneWay, the reverse.
+func cutLinks(nodes, peers []*localcluster.Node, oneWay bool) impairment {
+	i := impairment{}
+	for _, n := range nodes {
+		for _, peer := range peers {
+			switch {
+			case n == peer:
+			case oneWay:
+				i.drop(hostOf(n), hostOf(peer))
+			default:
+				i.cut(hostOf(n), hostOf(peer))
+			}
+		}
+	}
+	return i
+}
+
+// BreakDisks gives the nodes' disks a fault, which lasts through restarts until
+// it is lifted. Config.Events must have a slow disk or a power cut.
+func (in *Injector) BreakDisks(fault baddisk.Fault, nodes ...*localcluster.Node) (lift func() error, err error) {
+	if in.config.diskMode() == diskPlain {
+		return nil, errUnannounced
+	}
+	i := impairment{}
+	for _, n := range nodes {
+		i[hostOf(n)] = conditions{Disk: fault}
+	}
+	return in.impose(i)
+}

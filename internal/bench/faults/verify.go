@@ -1,0 +1,142 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"hash/crc32"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/bench/workload"
+	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/storage"
+)
+
+const wantCopies = 3
+
+// Copies is what Verify found on the disks.
+type Copies struct {
+	// Records counts the retained records. Short counts those that have fewer
+	// than three good copies, or copies that differ.
+	Records, Short uint64
+	// Problems describes the short records, and damage that nodes have yet to find.
+	Problems []string
+}
+
+// NeedsVerify reports whether any of the events damages a disk or moves data.
+func NeedsVerify(events []workload.Event) bool {
+	return slices.ContainsFunc(events, func(e workload.Event) bool {
+		return e.Do == workload.AddNode || e.Do == workload.RemoveNode || e.Do == workload.Kill && e.Disk != workload.DiskSame
+	})
+}
+
+// Verify waits until the nodes say that repair is done, kills them, and reads
+// their directories to count the copies of each retained record. A node that was
+// already down is left out, since the cluster may not count on it.
+func (in *Injector) Verify(ctx context.Context) (Copies, error) {
+	if err := in.cluster.WaitRepaired(ctx); err != nil {
+		return Copies{}, fmt.Errorf("wait for repair: %w", err)
+	}
+	// Leases are still expiring, and retention still trimming. So take the ends
+	// early enough for every replica to have reached them, and the horizons late.
+	early := in.cluster.Statuses(ctx)
+	time.Sleep(time.Second)
+	nodes := slices.DeleteFunc(in.cluster.Nodes(), func(n *localcluster.Node) bool { return !n.Running() })
+	late := in.cluster.Statuses(ctx)
+	localcluster.Kill(nodes...)
+	if len(nodes) > 64 {
+		return Copies{}, fmt.Errorf("can count the copies on 64 nodes, not %d", len(nodes))
+	}
+
+	shards := retained(early, late)
+	if len(shards) == 0 {
+		return Copies{}, fmt.Errorf("none of %d nodes gave its status", len(nodes))
+	}
+	var copies Copies
+	var mu sync.Mutex
+	err := in.each(nodes, func(t *target) error {
+		holder := uint64(1) << slices.Index(nodes, t.Node)
+		damage, err := storage.Verify(t.Dir, nil, func(shard record.ShardID, e record.Entry) { shards[shard].count(holder, e) })
+		mu.Lock()
+		defer mu.Unlock()
+		for _, d := range damage {
+			copies.Problems = append(copies.Problems, d.String())
+		}
+		return err
+	})
+	for _, s := range shards {
+		s.report(&copies)
+	}
+	return copies, err
+}
+
+// A census counts the copies of one shard's retained records.
+type census struct {
+	*api.ShardStatus
+
+	mu      sync.Mutex
+	records []tally // From the horizon on.
+}
+
+type tally struct {
+	holders uint64 // A bit for each node.
+	hash    uint32
+	differ  bool
+}
+
+func retained(early, late []*api.NodeStatus) (shards []*census) {
+	ends := map[uint32]uint64{}
+	for _, status := range early {
+		for _, s := range status.GetShards() {
+			ends[s.Shard] = max(ends[s.Shard], s.Applied)
+		}
+	}
+	newest := slices.MaxFunc(late, func(a, b *api.NodeStatus) int { return int(a.GetMapVersion() - b.GetMapVersion()) })
+	for _, s := range newest.GetShards() {
+		shards = append(shards, &census{ShardStatus: s, records: make([]tally, max(ends[s.Shard], s.Horizon)-s.Horizon)})
+	}
+	return shards
+}
+
+func (c *census) count(holder uint64, e record.Entry) {
+	offset := uint64(e.Offset)
+	if offset < c.Horizon || offset-c.Horizon >= uint64(len(c.records)) || c.epochAt(offset) != uint64(e.Epoch) {
+		return // Trimmed, too new, or past the end of a closed epoch.
+	}
+	hash := crc32.ChecksumIEEE(e.Record)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t := &c.records[offset-c.Horizon]
+	*t = tally{holders: t.holders | holder, hash: hash, differ: t.differ || t.holders != 0 && t.hash != hash}
+}
+
+func (c *census) epochAt(offset uint64) uint64 {
+	for _, segment := range slices.Backward(c.Segments) {
+		if segment.Start <= offset {
+			return segment.Epoch
+		}
+	}
+	return 0
+}
+
+func (c *census) report(copies *Copies) {
+	short := func(t tally) bool { return t.differ || bits.OnesCount64(t.holders) < wantCopies }
+	n := 0
+	for _, t := range c.records {
+		if short(t) {
+			n++
+		}
+	}
+	copies.Records += uint64(len(c.records))
+	copies.Short += uint64(n)
+	if i := slices.IndexFunc(c.records, short); i >= 0 {
+		t, offset := c.records[i], c.Horizon+uint64(i)
+		copies.Problems = append(copies.Problems, fmt.Sprintf(
+			"shard %d has %d short records; the first, offset %d of epoch %d, has %d copies (differing: %v)",
+			c.Shard, n, offset, c.epochAt(offset), bits.OnesCount64(t.holders), t.differ))
+	}
+}
