@@ -75,9 +75,9 @@ func (s *shard) withinLog(session *Session, r *api.Request, offset uint64) bool 
 
 func (s *shard) readPage(session *Session, r *api.Request) {
 	m, now := r.Scan, s.node.host.Now
-	began, staleness := now(), s.Staleness()
+	began, staleness, horizon := now(), s.Staleness(), s.Horizon()
 	q := record.Query{
-		Range:  record.Range{From: min(s.Horizon(), s.Applied()), To: s.Applied()},
+		Range:  record.Range{From: min(horizon, s.Applied()), To: s.Applied()},
 		Filter: filterOf(m.Filter), Backward: m.Backward,
 		MaxRecords: int(cmp.Or(min(m.Limit, math.MaxInt32), math.MaxInt32)), MaxBytes: math.MaxInt,
 	}
@@ -88,9 +88,12 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 		q.Range.To = record.Offset(*m.To)
 	}
 	s.Read(q, func(page record.Page, err error) {
+		if err != nil || m.Backward {
+			horizon = s.Horizon() // Otherwise it must be the one that the page began at.
+		}
 		answer := &api.Response{
 			Id: r.Id, Entries: watch.Entries(page), Next: uint64(page.Next), End: uint64(q.Range.To),
-			Horizon: uint64(s.Horizon()), StalenessUs: api.Micros(staleness + host.Padded(now()-began)),
+			Horizon: uint64(horizon), StalenessUs: api.Micros(staleness + host.Padded(now()-began)),
 		}
 		switch lost, _ := errors.AsType[*shardlog.LostError](err); {
 		case lost != nil && m.Backward:

@@ -14,6 +14,8 @@ const (
 // node's own clock.
 type leaseClock struct {
 	now, lastRead time.Duration
+	// stopped is how long it has been stopped for, by the node's clock.
+	stopped time.Duration
 	// calmAt is when the grace after the last trouble ends.
 	calmAt time.Duration
 }
@@ -23,10 +25,14 @@ func (c *leaseClock) advance(nodeTime time.Duration, quorum bool) bool {
 	step := nodeTime - c.lastRead
 	c.lastRead = nodeTime
 	if !quorum || step > longestStep {
-		c.forgive()
+		// The moment that a planned handover takes is no trouble, or a deploy would
+		// keep the dead alive.
+		if c.stopped += step; c.stopped > longestStep {
+			c.forgive()
+		}
 		return false
 	}
-	c.now += step
+	c.now, c.stopped = c.now+step, 0
 	return true
 }
 

@@ -34,12 +34,13 @@ type lease struct {
 }
 
 // NewLeases starts the timers of a writer that begins to serve. It can't know
-// when each lease was last renewed, so each gets its own full TTL.
+// when each lease was last renewed, so each gets its own full TTL, and at least
+// the grace, until Adopt knows better.
 func NewLeases(table *Table, now time.Duration) *Leases {
 	l := &Leases{table: table, proposed: map[Key]proposal{}, byKey: map[Key]*lease{}, clock: leaseClock{lastRead: now}}
-	l.clock.forgive()
 	for reg := range table.all {
-		l.start(reg, now).guessed = true
+		t := l.start(reg, now)
+		t.deadline, t.guessed = max(t.deadline, grace), true
 	}
 	return l
 }
@@ -119,12 +120,12 @@ func (l *Leases) Expire(offset record.Offset, hold bool, propose func(service st
 	}
 }
 
-// Timers returns what is left of each lease, for the next epoch's writer. No
-// renewal may be acknowledged afterwards.
+// Timers returns what is left of each lease, grace included, for the next epoch's
+// writer. No renewal may be acknowledged afterwards.
 func (l *Leases) Timers() []peer.Timer {
 	timers := make([]peer.Timer, 0, len(l.queue))
 	for _, t := range l.queue {
-		timers = append(timers, peer.Timer{Incarnation: t.Incarnation, Left: max(t.deadline-l.clock.now, 0)})
+		timers = append(timers, peer.Timer{Incarnation: t.Incarnation, Left: max(t.deadline, l.clock.calmAt, l.clock.now) - l.clock.now})
 	}
 	return timers
 }

@@ -42,17 +42,7 @@ func (s *story) calmDown() {
 
 // requireProgress checks L4, and reads every shard back for P1.
 func (s *story) requireProgress() {
-	var last []*sim.Op
-	for _, u := range s.users {
-		u.Timeout = serveWithin
-	}
-	for shard := range record.ShardID(s.config.Shards) {
-		u := pick(s.Rand, s.users...)
-		last = append(last, u.Append(s.NameIn(shard), u.Unique()))
-	}
-	for _, op := range last {
-		op.Must()
-	}
+	s.requireWrites()
 	s.Await("watchers", func() error {
 		for _, u := range s.users {
 			for _, w := range u.watches {
@@ -70,6 +60,7 @@ func (s *story) requireProgress() {
 		return nil
 	})
 	s.Await("repair", s.Exposed)
+	s.users[0].Timeout = serveWithin
 	for shard := range record.ShardID(s.config.Shards) {
 		s.users[0].ReadAll(shard, &api.Filter{Kind: api.Filter_SHARD})
 	}
@@ -77,5 +68,30 @@ func (s *story) requireProgress() {
 	if s.Chance(0.1) {
 		s.Settle()
 		s.Run(10 * time.Second)
+	}
+}
+
+// requireWrites wants every shard to acknowledge an append within serveWithin.
+// One may fail first for a reason that is itself an answer, such as a disk that
+// was full a moment ago, and then another is sent.
+func (s *story) requireWrites() {
+	acked := 0
+	for shard := range record.ShardID(s.config.Shards) {
+		u := pick(s.Rand, s.users...)
+		var try func()
+		try = func() {
+			u.Timeout = serveWithin
+			u.Append(s.NameIn(shard), u.Unique()).Then = func(op *sim.Op) {
+				if op.Err == nil {
+					acked++
+				} else {
+					s.After(50*time.Millisecond, try)
+				}
+			}
+		}
+		try()
+	}
+	if !s.Try(serveWithin, func() bool { return acked == s.config.Shards }) {
+		s.Failf("L4: a shard takes no write %v after the last fault\n%s", serveWithin, s.Describe())
 	}
 }
