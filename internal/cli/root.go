@@ -73,8 +73,8 @@ as TIDELINE_MAX_BYTES, and so on.`,
 	}
 	group("Events", newAppendCommand(), newReadCommand(), newWatchCommand())
 	group("Registry", newRegisterCommand(), newDiscoverCommand())
-	group("Cluster", newDevCommand(), newServeCommand(), newStatusCommand(), newNodeCommand(), newAcceptLossCommand())
-	root.AddCommand(newVersionCommand(), newBenchNodeCommand())
+	group("Cluster", newDevCommand(), newServeCommand(), newStatusCommand(), newNodeCommand(), newAcceptLossCommand(), newBenchCommand())
+	root.AddCommand(newVersionCommand(), newBenchNodeCommand(), newBenchWorkerCommand())
 	return root
 }
 

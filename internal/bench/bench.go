@@ -1,0 +1,313 @@
+// Package bench runs a workload against a cluster, and reports what happened.
+//
+//	                  ┌─► worker process (load) ─┐
+//	Run ── the plan ──┼─► worker process (load) ─┼── history ──► check ──► report
+//	 │                └─► read-back, events ─────┘                 └ or a file, for Merge
+//	 └── faults ──► node processes
+//
+// The workers play the clients. They are processes of their own so that neither
+// the limit on open files nor the checker's garbage collection touches them.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/bench/faults"
+	"github.com/harborline/tideline/internal/bench/history"
+	"github.com/harborline/tideline/internal/bench/load"
+	"github.com/harborline/tideline/internal/bench/report"
+	"github.com/harborline/tideline/internal/bench/workload"
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+const (
+	startTimeout  = 2 * time.Minute
+	verifyTimeout = 5 * time.Minute
+	// maxSeed keeps a drawn seed exact in every program's JSON.
+	maxSeed = 1 << 52
+)
+
+// Config says what to run and how. Only Workload is required.
+type Config struct {
+	Workload *workload.Workload
+	Scale    float64   // 0 is 1.
+	Progress io.Writer // Gets a line every few seconds.
+
+	// Binary is the tideline program, for the nodes and the workers. By default it is this one.
+	Binary string
+	// Workers is how many processes play the clients. 0 is as many as they need.
+	Workers int
+	// ProfileDir gets a CPU profile of each worker, from the end of warm-up.
+	ProfileDir string
+	// Followers and MaxStaleness are as in load.Plan.
+	Followers    bool
+	MaxStaleness time.Duration
+
+	// Addrs are a running cluster's. Without them the bench starts its own.
+	Addrs []string
+	// Dir keeps the data and logs of the bench's own cluster. By default they are removed.
+	Dir string
+	// NodeArgs are more flags for each of its nodes.
+	NodeArgs []string
+	// VerifyCopies reads the nodes' disks at the end, to count each record's copies.
+	VerifyCopies bool
+
+	// Part, if set, makes this run one of several that share the workload.
+	Part *Part
+}
+
+// A run is one call of Run.
+type run struct {
+	Config
+	header   header
+	plan     *load.Plan
+	injector *faults.Injector // Nil unless the cluster is the bench's own.
+	observer *client.Client
+
+	origin history.Origin
+	own    load.Config // For what this process records.
+}
+
+// Run runs a workload to its end. A broken promise is in the report, and is no
+// error. A Part has no report: Merge makes one from all the parts' records.
+func Run(ctx context.Context, config Config) (_ *report.Report, err error) {
+	r, err := newRun(config)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.close()) }()
+	if err := r.connect(ctx); err != nil {
+		return nil, err
+	}
+
+	j := newJudge(r.header, r.Progress)
+	if r.Part != nil {
+		if err := j.saveTo(r.Part.Records); err != nil {
+			return nil, err
+		}
+	}
+	problems, err := r.play(ctx, j)
+	if err != nil || r.Part != nil {
+		return nil, errors.Join(append(problems, err)...)
+	}
+	result := j.finish()
+	if r.injector != nil && r.VerifyCopies {
+		problems = append(problems, r.verifyCopies(ctx, result)...)
+	}
+	for _, problem := range problems {
+		result.Problems = append(result.Problems, problem.Error())
+	}
+	return result, ctx.Err()
+}
+
+func newRun(config Config) (*run, error) {
+	r := &run{Config: config}
+	r.Scale, r.Progress = cmp.Or(r.Scale, 1), cmp.Or(r.Progress, io.Discard)
+	if r.Binary == "" {
+		var err error
+		if r.Binary, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+
+	// What is drawn for a run must be the same in all its parts.
+	nonce := rand.Uint64N(maxSeed)
+	r.header.Share = load.Share{Of: 1}
+	if r.Part != nil {
+		nonce = uint64(r.Part.Start.UnixMilli())
+		r.header.Share, r.header.Skew = r.Part.Share, r.Part.Skew
+	}
+	r.plan = &load.Plan{Workload: r.Workload.Scaled(r.Scale), Seed: nonce, Followers: r.Followers, MaxStaleness: r.MaxStaleness}
+	if r.Workload.Seed != nil {
+		r.plan.Seed = *r.Workload.Seed
+	}
+	r.header.Plan, r.header.Scale = r.plan, r.Scale
+	if r.header.Shared = len(r.Addrs) > 0 || r.Dir != "" && !isEmptyDir(r.Dir); r.header.Shared {
+		r.plan.Namespace = "bench-" + strconv.FormatUint(nonce, 36) + "/"
+	}
+	return r, nil
+}
+
+func isEmptyDir(dir string) bool {
+	entries, _ := os.ReadDir(dir)
+	return len(entries) == 0
+}
+
+func (r *run) say(format string, args ...any) { fmt.Fprintf(r.Progress, format+"\n", args...) }
+
+// connect starts the cluster if need be, and fits the plan to it.
+func (r *run) connect(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	w := r.plan.Workload
+	r.say("%s at scale %g, seed %d: %d machines, %.0f appends/s, for %v after %v of warm-up",
+		w.Name, r.Scale, r.plan.Seed, w.Machines, w.Appends.Rate, w.Duration, w.Warmup)
+	if len(r.Addrs) == 0 {
+		if err := r.startCluster(ctx); err != nil {
+			return fmt.Errorf("starting the cluster: %w", err)
+		}
+	} else if slices.ContainsFunc(w.Events, faults.Handles) {
+		r.say("the cluster is not the bench's own, so events on nodes are left to you; their times still count as not calm")
+	}
+
+	if r.observer, err = client.New(client.Config{Addrs: r.Addrs}); err != nil {
+		return err
+	}
+	cluster, err := r.observer.Cluster(ctx)
+	if err != nil {
+		return err
+	}
+	status, err := r.observer.Status(ctx)
+	if err != nil {
+		return err
+	}
+	w.Shards = cluster.Shards
+	if r.injector == nil {
+		w.Nodes = len(cluster.Nodes)
+	}
+	// The bench's own cluster is held to the workload's retention, not to what it says of itself.
+	if r.header.Shared || w.Retention == 0 {
+		w.Retention = 0
+		for _, node := range status.Nodes {
+			w.Retention = max(w.Retention, workload.Duration(time.Duration(node.RetentionMs)*time.Millisecond))
+		}
+	}
+	return nil
+}
+
+func (r *run) startCluster(ctx context.Context) (err error) {
+	w := r.plan.Workload
+	var args []string
+	if w.Appends.Size.Max > api.DefaultMaxEventBytes {
+		args = []string{"--max-event-bytes", strconv.Itoa(w.Appends.Size.Max)}
+	}
+	r.injector, err = faults.Start(ctx, faults.Config{
+		Cluster: localcluster.Config{
+			Binary: r.Binary, Args: append(args, r.NodeArgs...), Dir: r.Dir,
+			Nodes: w.Nodes, Shards: w.Shards, Retention: w.Retention.D(),
+		},
+		Events:       w.Events,
+		Seed:         r.plan.Seed,
+		BusiestShard: func() uint32 { return r.plan.BusiestShard(r.own.Clock.Now()) },
+	})
+	if err != nil {
+		return err
+	}
+	cluster := r.injector.Cluster()
+	r.Addrs = cluster.Addrs()
+	r.say("%d nodes are serving %d shards from %s", w.Nodes, w.Shards, cluster.Dir())
+	r.header.FsyncP99, err = timeFsync(cluster.Dir())
+	return err
+}
+
+func (r *run) close() error {
+	if r.observer != nil {
+		r.observer.Close()
+	}
+	if r.injector != nil {
+		return r.injector.Close()
+	}
+	return nil
+}
+
+// play runs the workers and the events, and gives the whole history to j.
+// Problems fail the run, but unlike an error they leave a history worth judging.
+func (r *run) play(ctx context.Context, j *judge) (problems []error, err error) {
+	start := time.Now()
+	if r.Part != nil {
+		if start = r.Part.Start; time.Since(start) > 0 {
+			return nil, fmt.Errorf("the start time passed %v ago: choose a later one", time.Since(start).Round(time.Second))
+		}
+	}
+	r.origin = history.OriginAt(start)
+	clock := history.NewClock(r.origin)
+	ownHistory, ownOutput := io.Pipe()
+	r.own = load.Config{Plan: r.plan, Addrs: r.Addrs, Clock: clock, Recorder: history.NewRecorder(ownOutput, clock)}
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	workers, startErr := r.startWorkers(ctx)
+	tasks.Go(func() error {
+		defer ownHistory.Close()
+		streams := []io.Reader{ownHistory}
+		for _, w := range workers {
+			defer w.history.Close()
+			streams = append(streams, w.history)
+		}
+		return cmp.Or(startErr, history.Merge(streams, j.take))
+	})
+	tasks.Go(func() (err error) {
+		problems, err = r.direct(ctx, workers)
+		return errors.Join(err, r.own.Recorder.Close())
+	})
+	err = tasks.Wait()
+	return problems, err
+}
+
+// direct does what this process has to do while the workers play, and afterwards.
+func (r *run) direct(ctx context.Context, workers []*worker) (problems []error, err error) {
+	var helpers errgroup.Group
+	helpers.Go(func() error { meter(ctx, r.own, history.Auditor, ownUsage); return nil })
+	if r.injector != nil {
+		helpers.Go(func() error { meter(ctx, r.own, history.Servers, r.injector.Cluster().Usage); return nil })
+		helpers.Go(func() error { problems = r.injectEvents(ctx); return nil })
+	}
+	for _, w := range workers {
+		helpers.Go(w.wait)
+	}
+	if err := helpers.Wait(); err != nil || ctx.Err() != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+
+	if r.header.Share.Index == 0 {
+		r.say("reading back all that is retained")
+		if r.injector != nil {
+			r.own.Addrs = r.injector.Cluster().Addrs() // There may be more by now.
+		}
+		if err := load.ReadBack(ctx, r.own); err != nil {
+			problems = append(problems, err)
+		}
+	}
+	return append(problems, r.crashes()...), nil
+}
+
+// crashes returns the exits of nodes that no event asked for, since it was last called.
+func (r *run) crashes() (crashes []error) {
+	for r.injector != nil {
+		select {
+		case crash := <-r.injector.Cluster().Crashes():
+			r.say("%v", crash)
+			crashes = append(crashes, crash)
+		default:
+			return crashes
+		}
+	}
+	return nil
+}
+
+func (r *run) verifyCopies(ctx context.Context, result *report.Report) (problems []error) {
+	r.say("waiting for repair, then counting the copies on disk")
+	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
+	defer cancel()
+	copies, err := r.injector.Verify(ctx)
+	if err != nil {
+		return []error{fmt.Errorf("counting the copies on disk: %w", err)}
+	}
+	result.RecordsVerified, result.RecordsShort = copies.Records, copies.Short
+	if copies.Short > 0 {
+		return []error{fmt.Errorf("%d records are short of copies: %v", copies.Short, copies.Problems)}
+	}
+	return nil
+}

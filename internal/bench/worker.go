@@ -1,0 +1,168 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"runtime/pprof"
+	"sync"
+	"syscall"
+
+	"github.com/harborline/tideline/internal/bench/faults"
+	"github.com/harborline/tideline/internal/bench/history"
+	"github.com/harborline/tideline/internal/bench/load"
+)
+
+// WorkerCommand is the hidden command of the tideline program that calls Work.
+const WorkerCommand = "bench-worker"
+
+const (
+	// appendsPerWorker keeps each worker's heap, and so its collections, small.
+	appendsPerWorker = 40_000
+	maxFiles         = 20_000
+	// workerGCPercent trades memory, of which clients need little, for their CPU.
+	workerGCPercent = 400
+)
+
+// orders are what a worker reads from its standard input.
+type orders struct {
+	Plan       *load.Plan
+	Share      load.Share
+	Addrs      []string
+	Origin     history.Origin
+	Rendezvous string
+	Profile    string
+}
+
+// A worker is a process that plays some of the machines.
+type worker struct {
+	cmd     *exec.Cmd
+	history io.ReadCloser
+}
+
+// workerCount returns how many processes this run's machines need.
+func (r *run) workerCount() int {
+	w, parts := r.plan.Workload, float64(r.header.Share.Of)
+	machines := float64(w.Machines) / parts
+
+	limit := syscall.Rlimit{Cur: maxFiles}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // Or go with the guess.
+	// Half the files are spare, for tunnels and for connections that are being replaced.
+	forFiles := machines * float64(w.NodesBy(w.Duration)) / float64(min(limit.Cur, maxFiles)/2)
+	forRate := min(w.Appends.Rate/parts/appendsPerWorker, float64(runtime.NumCPU())/4)
+	return min(cmp.Or(r.Workers, int(math.Ceil(max(1, forFiles, forRate)))), int(math.Ceil(machines)))
+}
+
+// startWorkers returns those that it started, even with an error. They end with ctx.
+func (r *run) startWorkers(ctx context.Context) (workers []*worker, err error) {
+	count, part := r.workerCount(), r.header.Share
+	for i := range count {
+		o := orders{Plan: r.plan, Share: load.Share{Index: part.Index + i*part.Of, Of: count * part.Of}, Addrs: r.Addrs, Origin: r.origin}
+		if r.injector != nil {
+			o.Rendezvous = r.injector.Rendezvous()
+		}
+		if r.ProfileDir != "" {
+			o.Profile = filepath.Join(r.ProfileDir, fmt.Sprintf("worker%d.pprof", i))
+		}
+		w, err := r.startWorker(ctx, o)
+		if err != nil {
+			return workers, fmt.Errorf("starting a worker: %w", err)
+		}
+		workers = append(workers, w)
+	}
+	return workers, nil
+}
+
+func (r *run) startWorker(ctx context.Context, o orders) (*worker, error) {
+	// Not cmd.StdoutPipe, which Wait would close before it has been read to its end.
+	history, output, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer output.Close()
+	cmd := exec.CommandContext(ctx, r.Binary, WorkerCommand)
+	cmd.Stdout, cmd.Stderr = output, os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // Ctrl-C is for this process to handle.
+	input, err := cmd.StdinPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		return nil, errors.Join(err, history.Close())
+	}
+	// If this fails, the worker has died, and wait will say how.
+	_ = json.NewEncoder(input).Encode(o)
+	return &worker{cmd, history}, nil
+}
+
+func (w *worker) wait() error {
+	if err := w.cmd.Wait(); err != nil {
+		return fmt.Errorf("a worker failed: %w", err)
+	}
+	return nil
+}
+
+// Work is a worker's whole life. It reads its orders from in and writes its
+// history to out. It stops early if in is closed, as when the bench dies.
+func Work(ctx context.Context, in io.Reader, out io.Writer) error {
+	var o orders
+	if err := json.NewDecoder(in).Decode(&o); err != nil {
+		return fmt.Errorf("reading orders: %w", err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		_, _ = io.Copy(io.Discard, in)
+		cancel()
+	}()
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(workerGCPercent)
+	}
+
+	dialer, err := faults.NewDialer(o.Rendezvous)
+	if err != nil {
+		return err
+	}
+	defer dialer.Close()
+	clock := history.NewClock(o.Origin)
+	config := load.Config{
+		Plan: o.Plan, Share: o.Share, Addrs: o.Addrs, Dial: dialer.Dial, Clock: clock, Recorder: history.NewRecorder(out, clock),
+	}
+
+	var helpers sync.WaitGroup
+	var profileErr error
+	helpers.Go(func() { meter(ctx, config, history.Watcher, ownUsage) })
+	if o.Profile != "" {
+		helpers.Go(func() { profileErr = profile(ctx, config, o.Profile) })
+	}
+	err = load.Run(ctx, config)
+	cancel()
+	helpers.Wait()
+	return errors.Join(err, profileErr, config.Recorder.Close())
+}
+
+// profile writes a CPU profile of the measured part of the run.
+func profile(ctx context.Context, config load.Config, path string) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	config.Clock.SleepUntil(ctx, config.Plan.Measured())
+	if err = pprof.StartCPUProfile(file); err == nil {
+		config.Clock.SleepUntil(ctx, config.Plan.End())
+		pprof.StopCPUProfile()
+	}
+	return errors.Join(err, file.Close())
+}

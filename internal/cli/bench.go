@@ -1,0 +1,185 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/bench"
+	"github.com/harborline/tideline/internal/bench/faults"
+	"github.com/harborline/tideline/internal/bench/report"
+	"github.com/harborline/tideline/internal/bench/workload"
+)
+
+type benchCommand struct {
+	config               bench.Config
+	addr, nodeFlags      string
+	part, start, records string
+	skew                 time.Duration
+	verdict
+}
+
+func newBenchCommand() *cobra.Command {
+	var b benchCommand
+	cmd := &cobra.Command{
+		Use:   "bench WORKLOAD.json",
+		Short: "Run a workload, with its faults, and check every promise",
+		Long: `Run a workload through the Go client, and check the five promises on all that the
+clients sent and got. Without --addr, the bench starts a cluster of its own, injects
+the workload's faults and cleans up. It exits with 1 if a promise was broken.
+
+workloads/README.md describes the files and the report.`,
+		Example: `  tideline bench workloads/failover.json --scale 0.1 --report report.json
+
+  # One workload from two machines, the second with --part 2/2:
+  tideline bench workloads/harborline.json --addr 10.0.0.1:7400 \
+      --part 1/2 --start 2030-01-02T15:04:00Z --skew 2ms --records part1
+  tideline bench merge part1 part2`,
+		Args: arguments(1, 1),
+		RunE: b.run,
+	}
+	f, c := cmd.Flags(), &b.config
+	f.SortFlags = false
+	f.Float64Var(&c.Scale, "scale", 1, "multiply the rates, registrations, watchers and machines")
+	b.verdict.add(cmd)
+	f.StringVar(&b.addr, "addr", "", "use the running cluster at `HOST:PORT,...`")
+	f.StringVar(&c.Dir, "data", "", "keep the data and logs of the bench's own cluster in `DIR`")
+	f.StringVar(&b.nodeFlags, "node-flags", "", "more `FLAGS` for each of its nodes, like '--pprof --log-level debug'")
+	f.BoolVar(&c.VerifyCopies, "verify-copies", false, "count each record's copies on disk at the end (default: if an event harms a disk or changes the members)")
+	f.BoolVar(&c.Followers, "followers", false, "watch replicas other than the writer")
+	f.DurationVar(&c.MaxStaleness, "max-staleness", 0, "let any replica answer look-ups and replays, if it is at most this stale")
+	f.IntVar(&c.Workers, "workers", 0, "how many processes play the clients (default: as many as they need)")
+	f.StringVar(&c.ProfileDir, "profile", "", "write a CPU profile of each of them into `DIR`")
+	f.StringVar(&b.part, "part", "", "play only part `I/N` of the machines, counted from 1")
+	f.StringVar(&b.start, "start", "", "the `TIME` at which all parts start, in RFC 3339")
+	f.DurationVar(&b.skew, "skew", 10*time.Millisecond, "how far this machine's clock may be from the true time, with --part")
+	f.StringVar(&b.records, "records", "", "write this part's records to `FILE`, for bench merge")
+	cmd.MarkFlagsRequiredTogether("part", "start", "records")
+	withoutEnv(cmd, "addr", "data", "part", "start", "records")
+	cmd.AddCommand(newBenchMergeCommand())
+	return cmd
+}
+
+func (b *benchCommand) run(cmd *cobra.Command, args []string) (err error) {
+	c := b.config
+	c.Progress, c.NodeArgs = cmd.ErrOrStderr(), strings.Fields(b.nodeFlags)
+	if !(c.Scale > 0) || c.Workers < 0 {
+		return usagef("--scale and --workers must be positive")
+	}
+	if c.Workload, err = workload.Load(args[0]); err != nil {
+		return usagef("%w", err)
+	}
+	if b.addr != "" {
+		if c.Addrs, err = client.ParseAddrs(b.addr); err != nil {
+			return usagef("--addr: %w", err)
+		}
+	}
+	if !cmd.Flags().Changed("verify-copies") {
+		c.VerifyCopies = faults.NeedsVerify(c.Workload.Events)
+	}
+	if b.part != "" {
+		return b.runPart(cmd, c)
+	}
+	result, err := bench.Run(cmd.Context(), c)
+	if result == nil {
+		return err
+	}
+	return errors.Join(b.announce(cmd, result), err)
+}
+
+func (b *benchCommand) runPart(cmd *cobra.Command, c bench.Config) (err error) {
+	c.Part = &bench.Part{Skew: b.skew}
+	share := &c.Part.Share
+	if _, err := fmt.Sscanf(b.part, "%d/%d", &share.Index, &share.Of); err != nil || share.Index < 1 || share.Index > share.Of {
+		return usagef("--part %q: write it like 1/4", b.part)
+	}
+	share.Index--
+	if c.Part.Start, err = time.Parse(time.RFC3339, b.start); err != nil {
+		return usagef("--start %q: write it like %s", b.start, time.Now().UTC().Add(time.Minute).Format(time.RFC3339))
+	}
+	if b.addr == "" {
+		return usagef("--part needs --addr: the parts share a running cluster")
+	}
+	records, err := os.Create(b.records)
+	if err != nil {
+		return err
+	}
+	c.Part.Records = records
+	if _, err = bench.Run(cmd.Context(), c); err == nil {
+		fmt.Fprintf(cmd.OutOrStdout(), "Give %s and the other parts' records to `tideline bench merge`.\n", b.records)
+	}
+	return errors.Join(err, records.Close())
+}
+
+func newBenchMergeCommand() *cobra.Command {
+	var v verdict
+	cmd := &cobra.Command{
+		Use:   "merge RECORDS...",
+		Short: "Check and report on a run that was played in parts",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			var parts []io.Reader
+			for _, path := range paths {
+				file, err := os.Open(path)
+				if err != nil {
+					return err
+				}
+				defer file.Close()
+				parts = append(parts, file)
+			}
+			result, err := bench.Merge(parts, cmd.ErrOrStderr())
+			if err != nil {
+				return err
+			}
+			return v.announce(cmd, result)
+		},
+	}
+	v.add(cmd)
+	return cmd
+}
+
+func newBenchWorkerCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    bench.WorkerCommand,
+		Short:  "Play some of a bench's machines",
+		Hidden: true,
+		Args:   arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return bench.Work(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+		},
+	}
+}
+
+// A verdict is how a bench's report is given out.
+type verdict struct {
+	file string
+	json bool
+}
+
+func (v *verdict) add(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&v.file, "report", "", "write the report to `FILE`, as JSON")
+	cmd.Flags().BoolVar(&v.json, "json", false, "print the report as one line of JSON, instead of the summary")
+}
+
+func (v *verdict) announce(cmd *cobra.Command, result *report.Report) (err error) {
+	if v.json {
+		err = json.NewEncoder(cmd.OutOrStdout()).Encode(result)
+	} else {
+		result.Print(cmd.OutOrStdout())
+	}
+	if v.file != "" {
+		text, jsonErr := json.MarshalIndent(result, "", "  ")
+		err = errors.Join(err, jsonErr, os.WriteFile(v.file, append(text, '\n'), 0o644))
+	}
+	if result.Failed() {
+		err = errors.Join(err, fmt.Errorf("the run failed, with %d violations and %d other problems", result.Violations, len(result.Problems)))
+	}
+	return err
+}
