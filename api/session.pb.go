@@ -306,6 +306,7 @@ type Request struct {
 	Scan      *Scan      `protobuf:"bytes,8,opt,name=scan,proto3" json:"scan,omitempty"`
 	Subscribe *Subscribe `protobuf:"bytes,9,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
 	// Lets the subscription with this id send so many more bytes. No answer.
+	// It counts only once the subscription has had its first answer.
 	Credit uint32 `protobuf:"varint,10,opt,name=credit,proto3" json:"credit,omitempty"`
 	// Ends the subscription with this id. No answer.
 	Cancel bool `protobuf:"varint,11,opt,name=cancel,proto3" json:"cancel,omitempty"`

@@ -86,12 +86,18 @@ func (s *Session) Subscribe(config WatchConfig, deliver func(Delivery)) *Subscri
 	return u
 }
 
-// Consumed makes room for more. Credit goes back in large pieces, to save messages.
+// Consumed makes room for more.
 func (u *Subscription) Consumed(cost int) {
 	u.held -= cost
-	if u.link == nil {
-		u.resume()
-	} else if room := u.config.Window - u.held - u.credit; room > 0 && room >= u.config.Window/2 {
+	u.resume()
+	u.topUp()
+}
+
+// topUp gives credit back, in large pieces to save messages. It waits for the first
+// answer, since a node drops credit for a subscription that it has yet to start.
+func (u *Subscription) topUp() {
+	room := u.config.Window - u.held - u.credit
+	if u.link != nil && !u.awaited && room > 0 && room >= u.config.Window/2 {
 		u.credit += room
 		u.s.world.Send(u.link.id, &api.Request{Id: u.id, Shard: u.shard.id, Credit: uint32(room)})
 	}
@@ -159,6 +165,7 @@ func (u *Subscription) advance(r *api.Response) {
 	}
 	u.held += d.Cost
 	u.credit -= d.Cost
+	u.topUp()
 	if len(r.Entries) == 0 {
 		// The node's figure doesn't count the time since it sent this, which is long
 		// if we were paused. So count from a time that is surely earlier.

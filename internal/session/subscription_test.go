@@ -82,6 +82,18 @@ func TestAFailoverDoesNotRefillAStalledWatcher(t *testing.T) {
 	equal(t, "the credit", s.take("b").Subscribe.Credit, 100)
 }
 
+func TestCreditWaitsUntilTheSubscriptionHasStarted(t *testing.T) {
+	s := newStory(t)
+	w := s.watch(WatchConfig{Window: 150})
+	s.answer(s.take("a"), event(0))
+	s.failOver("b")
+	moved := s.take("b")
+	w.Consumed(100)
+	s.takeN("b", 0)
+	s.answer(moved, &api.Response{Next: 1})
+	equal(t, "the credit", s.take("b").Credit, 100)
+}
+
 func TestAWatchWithoutMarksSubscribesAgain(t *testing.T) {
 	s := newStory(t)
 	s.watch(WatchConfig{})

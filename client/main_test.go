@@ -1,0 +1,158 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/node"
+	"github.com/harborline/tideline/internal/server"
+)
+
+// These tests run real nodes, inside the test's process.
+
+const testShards = 4
+
+// nodes are the addresses of a cluster that the tests and examples share.
+var nodes []string
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "tideline-client-")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(dir)
+	shared := startCluster(dir, time.Hour)
+	defer shared.stopAll()
+	nodes = shared.addrs
+	m.Run()
+}
+
+type cluster struct {
+	addrs []string
+	stop  map[string]func()
+}
+
+func startCluster(dir string, retention time.Duration) cluster {
+	c := cluster{addrs: freeAddrs(3), stop: make(map[string]func())}
+	for i, addr := range c.addrs {
+		ctx, cancel := context.WithCancel(context.Background())
+		var running sync.WaitGroup
+		running.Go(func() {
+			err := server.Run(ctx, server.Config{
+				Dir: filepath.Join(dir, fmt.Sprint(i)), Listen: addr, Log: slog.New(slog.DiscardHandler),
+				Node: node.Config{Join: c.addrs, Shards: testShards, Retention: retention, MaxEventBytes: 1 << 20},
+			})
+			if err != nil {
+				log.Fatalf("node %s: %v", addr, err)
+			}
+		})
+		c.stop[addr] = func() {
+			cancel()
+			running.Wait()
+		}
+	}
+	return c
+}
+
+// ownCluster starts a cluster for a test that would disturb the shared one.
+func ownCluster(t *testing.T, retention time.Duration) cluster {
+	t.Parallel()
+	c := startCluster(t.TempDir(), retention)
+	t.Cleanup(c.stopAll)
+	return c
+}
+
+func (c cluster) stopAll() {
+	var stopping sync.WaitGroup
+	for _, stop := range c.stop {
+		stopping.Go(stop)
+	}
+	stopping.Wait()
+}
+
+func freeAddrs(n int) (addrs []string) {
+	for range n {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			log.Fatal(err)
+		}
+		defer l.Close()
+		addrs = append(addrs, l.Addr().String())
+	}
+	return addrs
+}
+
+// connect returns a client, and a context that bounds the whole test.
+func connect(t *testing.T, config client.Config) (context.Context, *client.Client) {
+	t.Helper()
+	if config.Addrs == nil {
+		config.Addrs = nodes
+	}
+	c := must(client.New(config))
+	t.Cleanup(func() { c.Close() })
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	t.Cleanup(cancel)
+	return ctx, c
+}
+
+var names atomic.Int64
+
+// newName returns a name that no other test, or run of this one, has used.
+func newName() string { return fmt.Sprintf("name-%d.", names.Add(1)) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func writerOf(ctx context.Context, c *client.Client, name string) string {
+	_, replicas := c.Route(must(c.Cluster(ctx)).ShardOf(name))
+	return replicas[0]
+}
+
+// next returns the watcher's next event other than a progress mark.
+func next(ctx context.Context, w *client.Watcher) client.Event {
+	for {
+		if e := must(w.Next(ctx)); e.Type != client.Progress {
+			return e
+		}
+	}
+}
+
+// A firewall is a dialer that can silently drop what a client sends to some nodes.
+type firewall struct{ blocked sync.Map }
+
+func (f *firewall) dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return &filteredConn{Conn: conn, addr: addr, firewall: f}, nil
+}
+
+type filteredConn struct {
+	net.Conn
+	addr     string
+	firewall *firewall
+	stuck    atomic.Bool // TCP would not deliver anything after a hole.
+}
+
+func (c *filteredConn) Write(p []byte) (int, error) {
+	if _, blocked := c.firewall.blocked.Load(c.addr); blocked || c.stuck.Load() {
+		c.stuck.Store(true)
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
