@@ -3,6 +3,7 @@ package epochstore
 import (
 	"io"
 	"log"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -103,7 +104,8 @@ func (s *Store) Flush() {
 		}
 		if !raft.IsEmptySnap(ready.Snapshot) {
 			s.host.Count(tally.RaftSnapshot)
-		} else if !ready.MustSync {
+		} else if !ready.MustSync && !slices.ContainsFunc(ready.CommittedEntries, isConfChange) {
+			// A commit may be forgotten, unless a restart would then wait for a former voter.
 			s.log.hardState = state
 			s.finish(ready)
 			continue
@@ -128,17 +130,23 @@ func (s *Store) finish(ready raft.Ready) {
 	s.publish(s.log.applied)
 }
 
-func (s *Store) apply(entry *raftpb.Entry) {
+func isConfChange(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange }
+
+func commandOf(entry *raftpb.Entry) (c shardmap.Command) {
 	data := entry.Data
-	if entry.GetType() == raftpb.EntryConfChange {
+	if isConfChange(entry) {
 		change := new(raftpb.ConfChange)
 		must(0, proto.Unmarshal(data, change))
 		data = change.Context
 	}
-	var c shardmap.Command
 	if len(data) > 0 {
 		must(0, codec.Decode(data, &c))
 	}
+	return c
+}
+
+func (s *Store) apply(entry *raftpb.Entry) {
+	c := commandOf(entry)
 	if change, ok := confChange(c); ok && s.log.applied.Allows(*c.Member) {
 		s.raft.ApplyConfChange(change)
 	}

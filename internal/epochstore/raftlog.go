@@ -39,6 +39,12 @@ func openLog(h *host.Host) *raftLog {
 		}
 		l.items++
 	}
+	// The restart check asks the voters of this map, so it must be the newest known.
+	for l.applied != nil && l.applied.Version < l.hardState.GetCommit() {
+		index := l.applied.Version + 1
+		entry := must(l.Entries(index, index+1, math.MaxUint64))[0]
+		l.applied = l.applied.Apply(index, entry.GetTerm(), commandOf(entry))
+	}
 	return l
 }
 

@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -40,8 +41,26 @@ func (s *story) calmDown() {
 	s.Every(100*time.Millisecond, restart)
 }
 
+// vouch does what the cluster asks of an operator if a node that is gone for good
+// can't be removed because others restarted meanwhile. That wait is the one
+// exception to L4. No other disk can be an old copy, so all may be trusted.
+func (s *story) vouch() {
+	removed := func() bool {
+		return !slices.ContainsFunc(s.retired, func(n *sim.Node) bool { return s.Map().Has(n.ID()) })
+	}
+	if s.Try(3*time.Second, removed) {
+		return
+	}
+	s.Tracef("the operator vouches for every disk")
+	for _, n := range s.Others(s.retired...) {
+		n.TrustDisk = true
+		n.Restart()
+	}
+}
+
 // requireProgress checks L4, and reads every shard back for P1.
 func (s *story) requireProgress() {
+	s.vouch()
 	s.requireWrites()
 	s.Await("watchers", func() error {
 		for _, u := range s.users {
