@@ -63,6 +63,16 @@ func TestGateway(t *testing.T) {
 	t.Run("standard services", func(t *testing.T) { standardServices(t, conn) })
 	t.Run("malformed session", func(t *testing.T) { malformedSession(t, conn) })
 
+	t.Run("a stopping node sends its watchers away", func(t *testing.T) {
+		watch, err := b.Watch(deadline(t), &api.WatchRequest{Source: &api.WatchRequest_Shard{}})
+		check(t, err)
+		nextEvent(t, watch, api.Event_PROGRESS)
+		check(t, c.Node(1).Stop(deadline(t)))
+		for err == nil {
+			_, err = watch.Recv()
+		}
+		expectCode(t, err, codes.Unavailable)
+	})
 	t.Run("no quorum", func(t *testing.T) {
 		localcluster.Kill(c.Node(1), c.Node(2))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)

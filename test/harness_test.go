@@ -113,7 +113,12 @@ func (s shell) start(args ...string) *process {
 		_ = p.cmd.Wait() // The exit code says it all.
 		return p.cmd.ProcessState.ExitCode()
 	})
-	s.t.Cleanup(func() { p.wait() }) // By then the context has killed it.
+	s.t.Cleanup(func() {
+		// By now the context has killed it.
+		if code := p.wait(); s.t.Failed() && p.stderr.Len() > 0 {
+			s.t.Logf("%.200v exited %d, having said:\n%s", args, code, &p.stderr)
+		}
+	})
 	return p
 }
 

@@ -99,6 +99,22 @@ func TestTheWriterIsKilledFrozenAndWiped(t *testing.T) {
 	l.verify()
 }
 
+// The disk comes back after an empty one has taken its place in the cluster.
+func TestAReplacedDiskJoinsAgain(t *testing.T) {
+	t.Parallel()
+	l := startLoad(startCluster(t, localcluster.Config{}))
+	n := l.writer()
+	l.during(n.Kill)
+	check(t, os.Rename(n.Dir, n.Dir+".old"))
+	l.during(func() { l.restart(n) })
+
+	l.during(n.Kill)
+	check(t, os.RemoveAll(n.Dir))
+	check(t, os.Rename(n.Dir+".old", n.Dir))
+	l.during(func() { l.restart(n) })
+	l.verify()
+}
+
 func TestAllNodesAreKilled(t *testing.T) {
 	t.Parallel()
 	l := startLoad(startCluster(t, localcluster.Config{}))

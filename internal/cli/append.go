@@ -70,6 +70,9 @@ func (a *appendCommand) run(ctx context.Context, in invocation) (err error) {
 	} else {
 		ack, err = in.client.Append(ctx, stream, events...)
 	}
+	if errors.Is(err, client.ErrConflict) {
+		return fmt.Errorf("%w: `tideline read %s --last 1 --json` gives the stream's last event and its cursor", err, stream)
+	}
 	if err != nil {
 		return err
 	}

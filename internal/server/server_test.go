@@ -1,0 +1,99 @@
+package server
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/node"
+)
+
+func freeAddr(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+func TestAFailedSyncStopsItsNodeAndNotTheCluster(t *testing.T) {
+	var broken atomic.Bool
+	failing := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if broken.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	addrs := []string{freeAddr(t), freeAddr(t), freeAddr(t)}
+	var results []chan error
+	for i, fs := range []vfs.FS{failing, nil, nil} {
+		config := Config{
+			Dir: t.TempDir(), Listen: addrs[i], FS: fs, Log: slog.New(slog.DiscardHandler),
+			Node: node.Config{Join: addrs, Shards: 2},
+		}
+		result := make(chan error, 1)
+		results = append(results, result)
+		go func() {
+			defer close(result)
+			result <- Run(t.Context(), config)
+		}()
+		t.Cleanup(func() {
+			if err := <-result; err != nil {
+				t.Errorf("node %d: %v", i, err)
+			}
+		})
+	}
+
+	c, err := client.New(client.Config{Addrs: addrs, Timeout: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	write := func() {
+		if _, err := c.Append(t.Context(), "s", []byte("x")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	write()
+	broken.Store(true)
+	for end := time.Now().Add(time.Minute); len(results[0]) == 0; write() {
+		if time.Now().After(end) {
+			t.Fatal("the node went on with a disk that can't sync")
+		}
+	}
+	if err := <-results[0]; !errors.Is(err, errorfs.ErrInjected) {
+		t.Errorf("the node stopped with %v", err)
+	}
+	write()
+}
+
+func FuzzRequestCodec(f *testing.F) {
+	seed, _ := (&api.Request{Id: 1, Write: &api.Write{Name: "s", Events: [][]byte{make([]byte, 2000)}}}).MarshalVT()
+	f.Add(seed)
+	c := codec{encoding.GetCodecV2(proto.Name)}
+	f.Fuzz(func(t *testing.T, wire []byte) {
+		var request, again api.Request
+		if c.Unmarshal(mem.BufferSlice{mem.SliceBuffer(wire)}, &request) != nil {
+			return
+		}
+		encoded, err := c.Marshal(&request)
+		if err == nil {
+			err = c.Unmarshal(encoded, &again)
+		}
+		if err != nil || again.SizeVT() != request.SizeVT() {
+			t.Errorf("%v came back as %v, %v", &request, &again, err)
+		}
+	})
+}
