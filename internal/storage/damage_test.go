@@ -257,3 +257,35 @@ func TestDamagedRaftLog(t *testing.T) {
 		}
 	}
 }
+
+// Pebble loses the table that has a replacement, and keeps the item after it, whose
+// number happens to follow on from the items that were replaced.
+func TestRaftLogWithAHoleIsNotUsed(t *testing.T) {
+	m := newMachine(t)
+	save := func(item string, replace bool) {
+		m.await(func(done func()) { m.store.SaveRaft([]byte(item), replace, done) })
+	}
+	save("old", false)
+	db := m.store.raft.db.db
+	old, closer, err := db.Get(raftKey(0))
+	m.must(err)
+	old = bytes.Clone(old)
+	m.must(closer.Close())
+	save("replacement", true)
+	save("next", false)
+	m.must(db.Set(raftKey(0), old, nil))
+	if m.restart(); len(m.store.RaftLog()) > 1 {
+		t.Fatalf("the log is %q, which it never was", m.store.RaftLog())
+	}
+}
+
+func TestRaftLogIsRebuiltWhileRunning(t *testing.T) {
+	m := newMachine(t)
+	want := [][]byte{[]byte("before"), []byte("after")}
+	m.await(func(done func()) { m.store.SaveRaft(want[0], false, done) })
+	m.store.raft.db.damaged.Store(true)
+	m.await(func(done func()) { m.store.SaveRaft(want[1], false, done) })
+	if m.PowerCut(); !slices.EqualFunc(m.store.RaftLog(), want, bytes.Equal) {
+		t.Fatalf("the log is %q, want %q", m.store.RaftLog(), want)
+	}
+}

@@ -5,23 +5,27 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harborline/tideline/internal/storage/logfile"
 )
 
 // raftLog keeps the Raft items in Pebble, keyed by their number from 0. It is
 // used by one goroutine at a time.
+//
+// Pebble checks its own files, but takes a damaged end of its manifest for a torn
+// write, and can then lose older changes while keeping newer ones. So a value is
+// an item and a checksum that is seeded with that of the item before.
 type raftLog struct {
 	*env
 	db *guardedDB
 	// items is what db should hold, from which it is rebuilt after damage.
 	items [][]byte
+	// sum is the checksum of the last item.
+	sum uint32
 }
 
 func raftKey(i int) []byte { return binary.BigEndian.AppendUint64(nil, uint64(i)) }
@@ -31,8 +35,7 @@ func raftKey(i int) []byte { return binary.BigEndian.AppendUint64(nil, uint64(i)
 func openRaftLog(e *env) (*raftLog, error) {
 	r := &raftLog{env: e}
 	err := r.load()
-	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
-		// The system refused, and the files may be sound.
+	if isRefusal(err) {
 		return nil, errors.Join(err, r.close())
 	} else if err != nil {
 		e.reportDamage(e.dir.join(raftDir), err)
@@ -43,29 +46,38 @@ func openRaftLog(e *env) (*raftLog, error) {
 	return r, nil
 }
 
+// isRefusal reports whether one of Pebble's errors came from the operating system,
+// in which case its files may be sound. Damage shows in too many ways to list.
+func isRefusal(err error) bool {
+	errno, ok := errors.AsType[syscall.Errno](err)
+	return ok && errno != syscall.ENOENT
+}
+
 func (r *raftLog) load() error {
 	r.db = &guardedDB{env: r.env, dead: make(chan struct{})}
 	if err := r.db.open(r.dir.sub(raftDir)); err != nil {
 		return err
 	}
 	var items [][]byte
+	var sum uint32
 	err := r.db.do(func(db *pebble.DB) error {
 		it, err := db.NewIter(nil)
 		if err != nil {
 			return err
 		}
 		for it.First(); it.Valid(); it.Next() {
-			if !bytes.Equal(it.Key(), raftKey(len(items))) {
+			item, ok := logfile.Unseal(it.Value(), sum)
+			if !ok || !bytes.Equal(it.Key(), raftKey(len(items))) {
 				return errors.Join(fmt.Errorf("item %d is missing", len(items)), it.Close())
 			}
-			items = append(items, bytes.Clone(it.Value()))
+			items, sum = append(items, bytes.Clone(item)), logfile.Sum(it.Value())
 		}
 		return it.Close()
 	})
 	if err != nil {
 		return err
 	}
-	r.items = items
+	r.items, r.sum = items, sum
 	// The files that Pebble found are synced by now, but perhaps not its directory.
 	return r.dir.sync()
 }
@@ -98,7 +110,7 @@ func (r *raftLog) save(items [][]byte, replace bool) error {
 	}
 	old := len(r.items)
 	if replace {
-		r.items = nil
+		r.items, r.sum = nil, 0
 	}
 	first := len(r.items)
 	r.items = append(r.items, items...)
@@ -109,7 +121,9 @@ func (r *raftLog) save(items [][]byte, replace bool) error {
 			err = batch.DeleteRange(raftKey(first), raftKey(old), nil)
 		}
 		for i, item := range items {
-			err = errors.Join(err, batch.Set(raftKey(first+i), item, nil))
+			value := logfile.Seal(slices.Clip(item), 0, r.sum)
+			r.sum = logfile.Sum(value)
+			err = errors.Join(err, batch.Set(raftKey(first+i), value, nil))
 		}
 		if err != nil {
 			return err
@@ -127,104 +141,3 @@ func (r *raftLog) close() error {
 		return db.Close()
 	})
 }
-
-// A guardedDB turns Pebble's ways of giving up, which are to panic and to end
-// the process, into errors. It is also Pebble's logger.
-type guardedDB struct {
-	*env
-	db *pebble.DB
-	// damaged is set when Pebble meets damage in the background.
-	damaged atomic.Bool
-
-	dieOnce sync.Once
-	dead    chan struct{}
-	cause   error
-}
-
-func (g *guardedDB) open(dir directory) error {
-	if err := dir.make(); err != nil {
-		return err
-	}
-	opened := make(chan *pebble.DB, 1)
-	err := g.do(func(*pebble.DB) error {
-		db, err := pebble.Open(dir.path, &pebble.Options{
-			FS:                 unlockedFS{dir.fs},
-			Logger:             g,
-			FormatMajorVersion: pebble.FormatWALSyncChunks,
-			MemTableSize:       1 << 20,
-			CacheSize:          1 << 20,
-			DisableTableStats:  true,
-			EventListener: &pebble.EventListener{
-				DataCorruption:  func(pebble.DataCorruptionInfo) { g.damaged.Store(true) },
-				BackgroundError: g.onBackgroundError,
-			},
-		})
-		opened <- db
-		return err
-	})
-	if err == nil {
-		g.db = <-opened
-	}
-	return err
-}
-
-func (g *guardedDB) onBackgroundError(err error) {
-	if pebble.IsCorruptionError(err) || ignoreMissing(err) == nil {
-		g.damaged.Store(true)
-	} else {
-		g.fail(fmt.Errorf("raft log: %w", err))
-	}
-	// Pebble tries again as soon as this returns.
-	g.sleep(g.tick)
-}
-
-// do runs op on a goroutine of its own, which is abandoned if Pebble gives up.
-func (g *guardedDB) do(op func(*pebble.DB) error) error {
-	select {
-	case <-g.dead:
-		return g.cause
-	default:
-	}
-	db, done := g.db, make(chan error, 1)
-	go func() {
-		defer func() {
-			if p := recover(); p != nil {
-				g.die("%v", p)
-			}
-		}()
-		done <- op(db)
-	}()
-	select {
-	case err := <-done:
-		return err
-	case <-g.dead:
-		return g.cause
-	}
-}
-
-func (g *guardedDB) die(format string, args ...any) {
-	g.dieOnce.Do(func() {
-		g.cause = fmt.Errorf("raft log: "+format, args...)
-		close(g.dead)
-	})
-}
-
-func (g *guardedDB) Infof(format string, args ...any) {
-	g.logger.Debug("pebble: " + fmt.Sprintf(format, args...))
-}
-
-func (g *guardedDB) Errorf(format string, args ...any) {
-	g.logger.Warn("pebble: " + fmt.Sprintf(format, args...))
-}
-
-// Fatalf must not return: Pebble would carry on as if the write had succeeded.
-func (g *guardedDB) Fatalf(format string, args ...any) {
-	g.die(format, args...)
-	select {}
-}
-
-// unlockedFS spares Pebble its lock, which an abandoned database would never
-// release. The data directory's lock covers it.
-type unlockedFS struct{ vfs.FS }
-
-func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }

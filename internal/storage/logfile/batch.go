@@ -57,6 +57,9 @@ func Unseal(b []byte, seed uint32) ([]byte, bool) {
 	return b[:n], true
 }
 
+// Sum returns the checksum that sealed ends with.
+func Sum(sealed []byte) uint32 { return le.Uint32(sealed[len(sealed)-sumBytes:]) }
+
 // seedAt ties a checksum to a file and a position in it.
 func seedAt(salt uint64, pos int64) uint32 { return uint32(salt) ^ uint32(pos) }
 

@@ -58,7 +58,7 @@ func (x *Index) Sidecar(salt uint64) ([]byte, Summary) {
 		b = le.AppendUint32(b, uint32(s.count()))
 	}
 	b = Seal(b, 0, seedAt(salt, 0))
-	seed := le.Uint32(b[len(b)-sumBytes:])
+	seed := Sum(b)
 	sum := summarize(x.Extent, x.Spans, seed)
 	b = slices.Grow(b, int(sum.Size)-len(b))
 
@@ -117,7 +117,7 @@ func ReadSummary(r io.ReaderAt, size int64, salt uint64) (Summary, error) {
 		}
 		spans = append(spans, s)
 	}
-	sum := summarize(Extent{int64(le.Uint64(b[4:])), int64(le.Uint64(b[12:]))}, spans, le.Uint32(sealed[len(b):]))
+	sum := summarize(Extent{int64(le.Uint64(b[4:])), int64(le.Uint64(b[12:]))}, spans, Sum(sealed))
 	if sum.Size != size {
 		return Summary{}, ErrDamaged
 	}
