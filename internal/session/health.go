@@ -96,7 +96,11 @@ func (l *link) trust() {
 
 func (l *link) startChecks() {
 	now := l.s.world.Now()
-	l.directAt = now + directAfter
+	// A tunnel may have won only because its node came back just then, and it would
+	// tie that node's work to the health of the relay.
+	if l.directAt = now + directAfter; l.tunnel {
+		l.s.dial(l.node, false)
+	}
 	l.s.timers.set(&l.check, now+min(l.probeInterval(), pingAfter))
 }
 

@@ -62,6 +62,15 @@ func (m *Map) staying() (n int) {
 	return n
 }
 
+// cancelDrains keeps draining members if there would be too few without them.
+func (m *Map) cancelDrains() {
+	for i := range m.Members {
+		if m.Members[i].State == Draining && m.staying() < Copies {
+			m.Members[i].State = Active
+		}
+	}
+}
+
 func (m *Map) changeMember(c MemberChange) {
 	if !m.Allows(c) {
 		return
@@ -77,6 +86,7 @@ func (m *Map) changeMember(c MemberChange) {
 		if c.Op == Replace {
 			return // The successor is about to join, and takes over these homes.
 		}
+		m.cancelDrains()
 	case Promote, Demote:
 		m.Members[i].Voter = c.Op == Promote
 		return

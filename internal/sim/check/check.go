@@ -135,9 +135,6 @@ func (x *Exchange) Arrived() {
 // Answered checks a response as the node sends it.
 func (x *Exchange) Answered(r *api.Response) {
 	c, request := x.checker, x.request
-	if r.ExpiryHeld {
-		c.Disturbed(c.ledger.Now())
-	}
 	// The staleness that is stated counts back from now, and the one that was
 	// asked for from the request.
 	asOf := before(c.ledger.Now(), r.StalenessUs)

@@ -6,8 +6,13 @@ import (
 	"github.com/harborline/tideline/internal/record"
 )
 
-// lateness is how long after its TTL a silent lease may live in a calm cluster.
-const lateness = time.Second
+const (
+	// lateness is how long after its TTL a silent lease may live in a calm cluster.
+	lateness = time.Second
+	// A node that says that it holds expiry may add holdTTLs, and then the grace.
+	holdTTLs = 3
+	grace    = 3 * time.Second
+)
 
 // expiry checks the two sides of a lease's liveness. L1: a silent lease ends
 // soon after its TTL, even through planned handovers. L2: no fault of the
@@ -15,11 +20,15 @@ const lateness = time.Second
 type expiry struct {
 	*leases
 	calm time.Duration // From when the cluster is known to be free of faults.
+	held time.Duration // When a node last held expiry.
 }
 
 // Disturbed notes that faults may hold up expiry until the given time. Every
 // lease may live for a full TTL after that.
 func (c *Checker) Disturbed(until time.Duration) { c.expiry.calm = max(c.expiry.calm, until) }
+
+// ExpiryHeld notes that a node says that it is holding expiry.
+func (c *Checker) ExpiryHeld() { c.expiry.held = c.ledger.Now() }
 
 // Kept notes that a holder whose own connections are sound starts or stops
 // renewing an incarnation.
@@ -33,8 +42,11 @@ func (c *Checker) Kept(shard record.ShardID, number uint64, kept bool) {
 // Tick checks what must have happened by now.
 func (c *Checker) Tick() {
 	for _, l := range c.leases.inOrder {
-		silent := c.ledger.Now() - max(l.registered.known, l.heard, c.expiry.calm)
-		if l.ended == nil && silent > l.ttl+lateness {
+		heard, allowed := max(l.registered.known, l.heard), l.ttl+lateness
+		if c.expiry.held > heard {
+			allowed += holdTTLs*l.ttl + grace
+		}
+		if silent := c.ledger.Now() - max(heard, c.expiry.calm); l.ended == nil && silent > allowed {
 			c.ledger.failf("L1", "%v is live after %v of silence in a calm cluster", l, silent)
 		}
 	}

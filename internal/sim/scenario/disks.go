@@ -90,7 +90,7 @@ func (s *story) changeMembers() {
 			s.AddNode()
 		}
 	case !s.Map().Has(n.ID()) || len(s.Map().Members) <= shardmap.Copies:
-	case s.Chance(0.5):
+	case s.Chance(0.5) && s.Map().Allows(shardmap.MemberChange{Op: shardmap.Drain, ID: n.ID()}):
 		s.insist(&api.Admin{Drain: n.Addr}, func() bool {
 			member, ok := s.Map().MemberAt(n.Addr)
 			return !ok || member.State == shardmap.Draining
