@@ -73,6 +73,10 @@ func (n *Node) Status() *api.NodeStatus {
 	if m == nil {
 		return status
 	}
+	if n.log.Rejoining() {
+		status.Ready = false
+		status.Problems = append(status.Problems, "restarted, and still rejoining its shards: don't stop another node yet")
+	}
 	if usage.Full {
 		status.Problems = append(status.Problems, "the disk is nearly full, so events are refused: free some space, or add a node")
 	}

@@ -143,7 +143,10 @@ func (s *Shard) judgeAsWriter() verdict {
 			return verdict{reason: "follower stopping", heir: self}
 		case f.leftBehind:
 			v.reason, v.branch = "follower left behind", tally.FollowerLeft
-		case !d.Fit(f.Node) || s.restarted(f.Replica):
+		case d.Fit(f.Node) && s.restarted(f.Replica):
+			// Until it is replaced, no one else could close this epoch without the writer.
+			return verdict{reason: "follower restarted", heir: self}
+		case !d.Fit(f.Node):
 			v.reason = "follower failed"
 		}
 	}

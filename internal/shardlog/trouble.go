@@ -64,6 +64,15 @@ func (s *Shard) awaited() (addrs []string) {
 	return addrs
 }
 
+// Rejoining reports whether some open epoch still names an earlier boot of this
+// node. If another of its replicas went down now, the shard would wait for it.
+func (l *Log) Rejoining() bool {
+	return slices.ContainsFunc(l.shards, func(s *Shard) bool {
+		_, named := s.segment.On(l.ID())
+		return named && !s.member
+	})
+}
+
 // Problems says which shards are down, for whom they wait, and what to do.
 func (l *Log) Problems() (problems []string) {
 	var waiting int
