@@ -1,6 +1,6 @@
 TOOL := go tool -modfile=tools/go.mod
 
-.PHONY: build test sim sim-mutants lint generate
+.PHONY: build test demo chaos nosync sim sim-mutants lint generate
 
 build:
 	CGO_ENABLED=0 go build -o bin/tideline ./cmd/tideline
@@ -12,6 +12,21 @@ test:
 SEEDS ?= 10000
 sim:
 	go run ./cmd/tideline-sim $(if $(SEED),-seed $(SEED),-seeds $(SEEDS))
+
+# demo freezes a writer of a real cluster under a small load, and checks every promise.
+demo: build
+	bin/tideline bench workloads/demo.json
+
+# chaos runs random schedules of faults on real processes FOR a while, PARALLEL at
+# a time. `make chaos SEED=n FOR=0` repeats one schedule.
+FOR ?= 5m
+PARALLEL ?= 1
+chaos: build
+	go run ./test/chaos -for $(FOR) -parallel $(PARALLEL) $(if $(SEED),-seed $(SEED))
+
+# nosync shows that a build which skips fsync fails the power cut test.
+nosync:
+	test/nosync.sh
 
 lint:
 	test -z "$$(gofmt -l . | tee /dev/stderr)"

@@ -1,0 +1,146 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/bench/faults"
+	"github.com/harborline/tideline/internal/bench/workload"
+	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/test/linear"
+)
+
+// overtime is how long a run may go on after its load, to heal and be checked.
+const overtime = 2 * time.Minute
+
+// runSeed runs both halves of a seed, and keeps their directory if either fails.
+func runSeed(ctx context.Context, binary string, w *workload.Workload) (summary string, err error) {
+	dir, err := os.MkdirTemp("", "tideline-"+w.Name+"-")
+	if err != nil {
+		return "", err
+	}
+	limited, cancel := context.WithTimeout(ctx, w.Warmup.D()+w.Duration.D()+overtime)
+	defer cancel()
+
+	var benchSummary string
+	var benchErr error
+	var wg sync.WaitGroup
+	wg.Go(func() { benchSummary, benchErr = runBench(limited, binary, dir, w) })
+	counts, err := runRace(limited, binary, dir, w)
+	wg.Wait()
+	if err := errors.Join(benchErr, err); err != nil && ctx.Err() == nil {
+		return "", fmt.Errorf("%w\nsee %s", err, dir)
+	}
+	return fmt.Sprintf("%d nodes, %d faults; %s; linearizable: %+v", w.Nodes, len(w.Events), benchSummary, counts), os.RemoveAll(dir)
+}
+
+func runBench(ctx context.Context, binary, dir string, w *workload.Workload) (summary string, err error) {
+	file, reportFile := filepath.Join(dir, "workload.json"), filepath.Join(dir, "report.json")
+	text, err := json.MarshalIndent(w, "", "  ")
+	if err != nil {
+		return "", err
+	}
+	if err := os.WriteFile(file, text, 0o644); err != nil {
+		return "", err
+	}
+	output, err := os.Create(filepath.Join(dir, "bench.log"))
+	if err != nil {
+		return "", err
+	}
+	defer output.Close()
+
+	cmd := exec.CommandContext(ctx, binary, "bench", file, "--report", reportFile, "--data", filepath.Join(dir, "bench"), "--verify-copies")
+	cmd.Stdout, cmd.Stderr = output, output
+	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(os.Interrupt) }, 10*time.Second
+	if err := cmd.Run(); err != nil {
+		return "", fmt.Errorf("bench: %w", err)
+	}
+
+	var report struct {
+		Due        int `json:"appends_due"`
+		Acked      int `json:"appends_acked"`
+		LeasesLost int `json:"live_leases_lost"`
+		Verified   int `json:"records_verified"`
+	}
+	if text, err = os.ReadFile(reportFile); err != nil {
+		return "", err
+	}
+	if err := json.Unmarshal(text, &report); err != nil {
+		return "", err
+	}
+	summary = fmt.Sprintf("%d of %d appends acked, %d live leases lost, %d records in three copies",
+		report.Acked, report.Due, report.LeasesLost, report.Verified)
+	// No episode outlasts a client's patience, so nothing may fail for want of a quorum.
+	if report.Acked < report.Due || report.LeasesLost > 0 {
+		return "", fmt.Errorf("bench: %s", summary)
+	}
+	return summary, nil
+}
+
+// runRace does w's events to a cluster of its own, under package linear's clients.
+func runRace(ctx context.Context, binary, dir string, w *workload.Workload) (counts linear.Counts, err error) {
+	in, err := faults.Start(ctx, faults.Config{
+		Cluster:      localcluster.Config{Binary: binary, Dir: filepath.Join(dir, "race"), Nodes: w.Nodes, Shards: 4},
+		Events:       w.Events,
+		Seed:         *w.Seed,
+		BusiestShard: func() uint32 { return 0 },
+	})
+	if err != nil {
+		return counts, err
+	}
+	defer in.Close()
+	dialer, err := faults.NewDialer(in.Rendezvous())
+	if err != nil {
+		return counts, err
+	}
+	defer dialer.Close()
+	clients := make([]*client.Client, 4)
+	for i := range clients {
+		if clients[i], err = client.New(client.Config{Addrs: in.Cluster().Addrs(), Dial: dialer.Dial}); err != nil {
+			return counts, err
+		}
+		defer clients[i].Close()
+	}
+
+	racing, stop := context.WithTimeout(ctx, w.Warmup.D()+w.Duration.D())
+	defer stop()
+	recorded := make(chan *linear.History)
+	go func() { recorded <- linear.Record(racing, clients) }()
+	time.Sleep(w.Warmup.D())
+	err = errors.Join(in.Snapshot(), injectAll(ctx, in, w.Events))
+	history := <-recorded
+	if len(in.Cluster().Crashes()) > 0 {
+		err = errors.Join(err, <-in.Cluster().Crashes())
+	}
+	if err == nil {
+		counts, err = history.Check(ctx, clients[0], filepath.Join(dir, "history.html"))
+	}
+	if err != nil {
+		err = fmt.Errorf("race: %w", err)
+	}
+	return counts, err
+}
+
+func injectAll(ctx context.Context, in *faults.Injector, events []workload.Event) error {
+	errs := make([]error, len(events))
+	var wg sync.WaitGroup
+	for i, e := range events {
+		wg.Go(func() {
+			select {
+			case <-time.After(e.At.D()):
+				_, errs[i] = in.Inject(ctx, e)
+			case <-ctx.Done():
+			}
+		})
+	}
+	wg.Wait()
+	return errors.Join(errs...)
+}
