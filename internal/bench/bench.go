@@ -100,6 +100,9 @@ func Run(ctx context.Context, config Config) (_ *report.Report, err error) {
 		}
 	}
 	problems, err := r.play(ctx, j)
+	if ctx.Err() != nil {
+		return nil, fmt.Errorf("the run was cut short: %w", context.Cause(ctx))
+	}
 	if err != nil || r.Part != nil {
 		return nil, errors.Join(append(problems, err)...)
 	}

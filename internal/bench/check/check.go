@@ -31,6 +31,7 @@ const (
 	deadlineSlack = 15 * time.Second
 	// defaultMaxEntries keeps the checker under about 3 GB.
 	defaultMaxEntries = 32 << 20
+	timingInterval    = 250 * time.Millisecond
 	sweepInterval     = 5 * time.Second
 	examplesPerClause = 5
 )
@@ -104,11 +105,11 @@ type Checker struct {
 	unanswered map[content]*attempts
 	quorum     quorumLog
 
-	now, swept time.Duration
-	window     time.Duration
-	entries    int
-	listings   uint64 // Numbers the listings; see lease.listedIn.
-	readBack   bool   // The read-back has begun, so the window stands still.
+	now, timed, swept time.Duration
+	window            time.Duration
+	entries           int
+	listings          uint64 // Numbers the listings; see lease.listedIn.
+	readBack          bool   // The read-back has begun, so the window stands still.
 }
 
 // New returns a checker that has seen nothing.
@@ -160,7 +161,13 @@ func (c *Checker) Observe(r *history.Record) {
 func (c *Checker) Advance(now time.Duration) {
 	c.now = now
 	c.checkReads(now - readDelay)
-	if now-c.swept < sweepInterval {
+	if now-c.timed >= timingInterval {
+		c.timed = now
+		for _, s := range c.shards {
+			c.timeDeliveries(s)
+		}
+	}
+	if now-c.swept < sweepInterval || c.readBack {
 		return
 	}
 	c.swept = now
@@ -168,11 +175,8 @@ func (c *Checker) Advance(now time.Duration) {
 		c.window = max(c.shortestWindow(), min(c.window, now)*9/10)
 	}
 	for _, s := range c.shards {
-		c.timeDeliveries(s)
-		if !c.readBack {
-			c.settle(s, now-c.window)
-			c.retireLeases(s, now-c.window)
-		}
+		c.settle(s, now-c.window)
+		c.retireLeases(s, now-c.window)
 	}
 }
 

@@ -150,6 +150,8 @@ type Record struct {
 	// Due is when the request should have been sent. Sent is stamped before the
 	// call, and Got after it.
 	Due, Sent, Got time.Duration
+	// Held is how much of the time before Sent was the cluster's doing, not the generator's.
+	Held time.Duration
 
 	Epoch, Offset uint64
 	// Hash stands for a payload or a registration's content, and is the

@@ -56,6 +56,14 @@ type pacer struct {
 type job struct {
 	due          time.Duration
 	stream, size int
+	queued       time.Duration // When it joined the backlog, if it did.
+}
+
+func (j job) held(sent time.Duration) time.Duration {
+	if j.queued == 0 {
+		return 0
+	}
+	return sent - j.queued
 }
 
 func newPacer(ctx context.Context, g *generator, number int) *pacer {
@@ -92,7 +100,7 @@ func (p *pacer) run() {
 func (p *pacer) sendDue(now time.Duration) {
 	w := p.workload
 	for stop := p.nextAppend + 20*time.Millisecond; p.nextAppend <= min(now, stop); p.nextAppend = p.appendAfter(p.nextAppend) {
-		j := job{p.nextAppend, p.phases[0].ranks.stream(p.streams.draw(p.rand)), drawSize(p.rand, w.Appends.Size)}
+		j := job{due: p.nextAppend, stream: p.phases[0].ranks.stream(p.streams.draw(p.rand)), size: drawSize(p.rand, w.Appends.Size)}
 		if m := p.drawMachine(j.due); m != nil {
 			p.offer(m, j, now)
 		}
@@ -152,6 +160,7 @@ func (p *pacer) offer(m *machine, j job, now time.Duration) {
 		}
 		p.backlogged = append(p.backlogged, m)
 	}
+	j.queued = now
 	m.backlog = append(m.backlog, j)
 }
 
@@ -161,7 +170,8 @@ func (p *pacer) sendBacklog(m *machine, now time.Duration) bool {
 		if j := m.backlog[0]; now-j.due > Timeout {
 			m.record(&history.Record{
 				Op: history.Write, Kind: history.Event, Outcome: history.Refused,
-				Due: j.due, Sent: now, Got: now, Text: "never sent: the machine had no connection, or too much unanswered",
+				Due: j.due, Sent: now, Got: now, Held: j.held(now),
+				Text: "never sent: the machine had no connection, or too much unanswered",
 			})
 			m.requests.Add(-1)
 		} else if !p.send(m, j) {
@@ -185,7 +195,7 @@ func (p *pacer) send(m *machine, j job) bool {
 	done := func(ack client.Ack, err error) {
 		r := history.Record{
 			Op: history.Write, Kind: history.Event, Topic: history.Stream(j.stream), Hash: hash, Bytes: uint64(j.size),
-			Due: j.due, Sent: sent, Got: p.Clock.Now(),
+			Due: j.due, Sent: sent, Got: p.Clock.Now(), Held: j.held(sent),
 		}
 		describeAck(&r, ack, err)
 		m.record(&r)

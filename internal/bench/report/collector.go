@@ -104,7 +104,7 @@ func (c *Collector) onRequest(kind int, r *history.Record) {
 	}
 	c.countError(r)
 	if c.isMeasured(r.Due) {
-		c.lag.add(r.Sent - r.Due)
+		c.lag.add(r.Sent - r.Due - r.Held)
 	}
 	// "No such lease" is an answer. Whether it was deserved is the checker's business.
 	if r.Outcome == history.Acked || r.Outcome == history.NoLease {

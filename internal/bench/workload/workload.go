@@ -7,12 +7,15 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -130,6 +133,7 @@ func Load(path string) (*Workload, error) {
 	if err != nil {
 		return nil, fmt.Errorf("workload %s: %w", path, err)
 	}
+	w.Name = cmp.Or(w.Name, strings.TrimSuffix(filepath.Base(path), ".json"))
 	return w, nil
 }
 
