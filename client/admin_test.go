@@ -1,0 +1,39 @@
+package client_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+func TestStatusFindsEveryMemberFromOneAddress(t *testing.T) {
+	ctx, first := connect(t, client.Config{})
+	must(first.Append(ctx, newName(), nil)) // The cluster has formed.
+	seed := must(first.Status(ctx)).Nodes
+	i := slices.IndexFunc(seed, func(n *api.NodeStatus) bool { return len(n.Members) > 0 })
+
+	_, c := connect(t, client.Config{Addrs: []string{seed[i].Address}})
+	if status := must(c.Status(ctx)); len(status.Nodes)+len(status.Silent) != len(nodes) {
+		t.Errorf("asked %d nodes, and %v were silent", len(status.Nodes), status.Silent)
+	}
+}
+
+func TestAChangeThatTheClusterWillNotMakeIsAnError(t *testing.T) {
+	ctx, c := connect(t, client.Config{})
+	wantError(t, c.Drain(ctx, nodes[0]), client.ErrInvalid) // Only two would be left.
+	wantError(t, c.Remove(ctx, "nowhere:1"), client.ErrInvalid)
+	wantError(t, c.AcceptLoss(ctx), nil)
+}
+
+func TestAddressesAreChecked(t *testing.T) {
+	if got := must(client.ParseAddrs("a:1, [::1]:2")); !slices.Equal(got, []string{"a:1", "[::1]:2"}) {
+		t.Errorf("got %q", got)
+	}
+	for _, bad := range []string{"", "a", ":1", "a:0", "a:http", "a:1,", "a\nb:1"} {
+		if _, err := client.ParseAddrs(bad); err == nil {
+			t.Errorf("%q was accepted", bad)
+		}
+	}
+}
