@@ -41,6 +41,8 @@ type orders struct {
 	Origin     history.Origin
 	Rendezvous string
 	Profile    string
+	// Procs keeps a worker's garbage collector from taking every idle core from the nodes.
+	Procs int
 }
 
 // A worker is a process that plays some of the machines.
@@ -67,6 +69,7 @@ func (r *run) startWorkers(ctx context.Context) (workers []*worker, err error) {
 	count, part := r.workerCount(), r.header.Share
 	for i := range count {
 		o := orders{Plan: r.plan, Share: load.Share{Index: part.Index + i*part.Of, Of: count * part.Of}, Addrs: r.Addrs, Origin: r.origin}
+		o.Procs = min(runtime.GOMAXPROCS(0), max(4, runtime.GOMAXPROCS(0)/2/count))
 		if r.injector != nil {
 			o.Rendezvous = r.injector.Rendezvous()
 		}
@@ -124,6 +127,7 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 		_, _ = io.Copy(io.Discard, in)
 		cancel()
 	}()
+	runtime.GOMAXPROCS(o.Procs)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(workerGCPercent)
 	}

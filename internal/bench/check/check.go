@@ -90,6 +90,7 @@ type Result struct {
 const (
 	LeaseLost      = "L2"
 	NeedlessResync = "L3"
+	StuckWatcher   = "L4"
 )
 
 // A Checker takes the records of one run.

@@ -185,6 +185,10 @@ var brokenStories = map[string]func(s *story){
 		s.renew(1, Unknown, 9*sec)
 		s.watch(billing, registered(0, 2*sec), expired(1, 1, 12*sec))
 	},
+	"L4 a watcher stalls": func(s *story) {
+		s.append(0, 1*sec)
+		s.watch(orders)
+	},
 	"L3 a resync inside the retention": func(s *story) {
 		s.append(0, 1*sec)
 		s.watch(orders, Record{Op: Resync, Offset: 1, Got: 5 * sec})

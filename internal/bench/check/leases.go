@@ -139,7 +139,9 @@ func (c *Checker) onRenewal(r *history.Record) {
 // retireLeases checks and forgets the leases that have been over since before cutoff.
 func (c *Checker) retireLeases(s *shard, cutoff time.Duration) {
 	retired := func(l *lease) bool {
-		return l.touched < cutoff && (l.ttl == 0 || l.reported != history.Never || l.givenUp() != history.Never)
+		// While its entries are in the window, a reader of them would bring it back half known.
+		return l.touched < cutoff && max(l.incarnation-1, l.endOffset) < s.floor &&
+			(l.ttl == 0 || l.reported != history.Never || l.givenUp() != history.Never)
 	}
 	stale := map[*topic]bool{}
 	for incarnation, l := range s.leases {

@@ -229,11 +229,19 @@ func (c *Checker) finishReader(w *reader) {
 	if w.behind > 0 {
 		c.timings.CaughtUp(w.since, history.Never)
 	}
+	if len(w.places) == 0 {
+		c.found(StuckWatcher, "%v, attached at %v, never got anything", w, w.since)
+	}
 	for _, p := range w.places {
+		owed := 0
 		for _, offset := range p.index.offsets[p.index.search(p.next):] {
 			if e := p.shard.at(offset); e.claimed() {
 				c.timeDelivery(e, delivery{offset, w.since, history.Never})
+				owed++
 			}
+		}
+		if owed > 0 {
+			c.found(StuckWatcher, "%v ended at offset %d of shard %d, %d acked writes behind", w, p.next, p.shard.id, owed)
 		}
 	}
 }

@@ -107,6 +107,8 @@ func (r *Report) Print(out io.Writer) {
 	verdict := "PASS"
 	if r.Failed() {
 		verdict = "FAIL"
+	} else if r.AppendsAcked < r.AppendsDue || r.LiveLeasesLost > 0 || r.Undelivered > 0 {
+		verdict = "SAFE, BUT NOT ALL WAS SERVED"
 	}
 	line("%s: %d violations of P1 to P5 in %d observations", verdict, r.Violations, r.Checked)
 }
