@@ -25,7 +25,7 @@ if TIDELINE_TEST_BINARY=$work/tideline power_cut >"$work/output" 2>&1; then
 	echo "the test passed, so it can't tell" >&2
 	exit 1
 fi
-if ! grep -E 'an acknowledged append (was lost|moved)|records were lost' "$work/output"; then
+if ! grep -E 'an acknowledged append (was lost|moved)|records were lost|every copy of these records is gone' "$work/output"; then
 	cat "$work/output"
 	echo "the test failed, but not by finding a lost append" >&2
 	exit 1
