@@ -178,11 +178,12 @@ func (l *recordLog) writeBatch(runs []record.Run) error {
 	if err := l.output.SyncData(); err != nil {
 		return err
 	}
-	l.syncs.Add(1)
-	l.syncNanos.Add(uint64(time.Since(began)))
-	l.writtenBytes.Add(uint64(len(batch.Bytes)))
-	l.catalog.publish(f, f.index, l.grown)
-	return nil
+	return l.confirm(func() {
+		l.syncs.Add(1)
+		l.syncNanos.Add(uint64(time.Since(began)))
+		l.writtenBytes.Add(uint64(len(batch.Bytes)))
+		l.catalog.publish(f, f.index, l.grown)
+	})
 }
 
 func (l *recordLog) startFile() (err error) {

@@ -220,3 +220,27 @@ func TestOpenSyncsWhatItFinds(t *testing.T) {
 	m.restart()
 	log.Check(t, m, log.Runs)
 }
+
+func TestNothingIsConfirmedAfterAFailure(t *testing.T) {
+	syncing, resume := make(chan struct{}), make(chan struct{})
+	m := newMachine(t, injecting(func(op errorfs.Op) error {
+		switch {
+		case op.Kind != errorfs.OpFileSyncData:
+		case strings.HasSuffix(op.Path, logSuffix):
+			close(syncing)
+			<-resume
+		case strings.Contains(op.Path, checkpointsDir):
+			return syscall.EIO
+		}
+		return nil
+	}))
+	m.store.Append(disktest.NewLog(1).Next())
+	m.store.Sync(func() {})
+	<-syncing
+	m.store.SaveCheckpoint(0, 1, []byte("state"), func() {})
+	<-m.failures
+	close(resume)
+	if m.store.Close() == nil || len(m.posted) > 0 || !disktest.Holds(m, nil) {
+		t.Fatal("a batch that was under way when the disk failed was confirmed")
+	}
+}

@@ -45,8 +45,6 @@ func fillPlaced(m *machine, n int) (runs []placedRun) {
 	return runs
 }
 
-func sidecarOf(path string) string { return strings.TrimSuffix(path, logSuffix) + sidecarSuffix }
-
 // Each harm is done to the file of a victim, and says which runs of that file it costs.
 var harms = map[string]func(m *machine, victim placedRun) (lost func(placedRun) bool){
 	"flipped record": func(m *machine, v placedRun) func(placedRun) bool {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -27,7 +28,9 @@ type env struct {
 	post    func(func())
 	onFail  func(error)
 	closing chan struct{}
-	failed  atomic.Pointer[error]
+
+	failedMu sync.Mutex
+	failed   error
 
 	syncs, syncNanos, writtenBytes, damage, scrubbedBytes atomic.Uint64
 }
@@ -48,25 +51,40 @@ func (e *env) attempt(write func() error) error {
 	if err := e.failure(); err != nil {
 		return err
 	}
-	err := write()
-	if err != nil {
+	if err := write(); err != nil {
 		e.fail(err)
 	}
-	return err
+	return e.failure()
+}
+
+// confirm runs publish unless a write has failed. One that was under way when
+// another failed is on the same bad device, so its success isn't believed.
+func (e *env) confirm(publish func()) error {
+	e.failedMu.Lock()
+	defer e.failedMu.Unlock()
+	if e.failed == nil {
+		publish()
+	}
+	return e.failed
 }
 
 func (e *env) fail(err error) {
-	if e.failed.CompareAndSwap(nil, &err) {
+	e.failedMu.Lock()
+	first := e.failed == nil
+	if first {
+		e.failed = err
+	}
+	e.failedMu.Unlock()
+	if first {
 		e.logger.Error("a write to the disk failed", "error", err)
 		e.onFail(err)
 	}
 }
 
 func (e *env) failure() error {
-	if err := e.failed.Load(); err != nil {
-		return *err
-	}
-	return nil
+	e.failedMu.Lock()
+	defer e.failedMu.Unlock()
+	return e.failed
 }
 
 func (e *env) reportDamage(path string, why error) {

@@ -60,7 +60,7 @@ func newFile(id fileID) *file {
 }
 
 // recordLog is the files of the log. Its locks are taken in this order:
-// file.work, writing, catalog.mu.
+// file.work, writing, env.failedMu, catalog.mu.
 type recordLog struct {
 	*env
 	dir     directory

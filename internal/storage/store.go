@@ -56,7 +56,7 @@ type Options struct {
 	// RenewIdentity.
 	Post func(func())
 	// Fail is called once, from any goroutine, when a write or sync has failed.
-	// Nothing is written afterwards, and the node must stop.
+	// No write is begun or confirmed afterwards, and the node must stop.
 	Fail func(error)
 }
 

@@ -1,0 +1,36 @@
+package storage
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestHandlesAreBoundedAndOutliveEviction(t *testing.T) {
+	h := &handles{dir: directory{vfs.NewMem(), "/"}, open: make(map[string]*handle)}
+	var files []*lazyFile
+	read := func(i int) {
+		var b [1]byte
+		if _, err := files[i].ReadAt(b[:], 0); err != nil || b[0] != byte(i) {
+			t.Fatalf("file %d gave %d, %v", i, b[0], err)
+		}
+	}
+	for i := range maxHandles + 100 {
+		if err := h.dir.replace(fmt.Sprint(i), []byte{byte(i)}); err != nil {
+			t.Fatal(err)
+		}
+		files = append(files, h.lazy(fmt.Sprint(i)))
+		read(i)
+	}
+	if len(h.open) != maxHandles {
+		t.Fatalf("%d files are kept open", len(h.open))
+	}
+	h.close()
+	for i, f := range files {
+		read(i)
+		if f.release(); f.handle.users != 0 {
+			t.Fatalf("file %d is still open", i)
+		}
+	}
+}
