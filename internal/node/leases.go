@@ -60,6 +60,7 @@ func (n *Node) sweepLeases(now time.Duration) {
 // handOverLeases passes the timers of a closed epoch to the writer of the next,
 // which may be this node. Every renewal acknowledged in that epoch is in them.
 func (s *shard) handOverLeases() {
+	s.leases.Advance(s.node.host.Now(), s.Staleness() < quorumWithin)
 	timers := peer.Timers{At: peer.At{Shard: s.ID, Epoch: s.leasesEpoch}, Leases: s.leases.Timers()}
 	s.leases = nil
 	if s.Epoch() == s.leasesEpoch+1 && len(timers.Leases) > 0 {

@@ -76,7 +76,7 @@ func (n *Node) Start() {
 	if n.Running() {
 		return
 	}
-	if !n.stoppedCleanly {
+	if !n.stoppedCleanly && len(n.identities) > 0 {
 		n.cluster.disturb()
 	}
 	n.powered, n.stoppedCleanly, n.Err = true, false, nil

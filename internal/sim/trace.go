@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/tideline/internal/peer"
 	"github.com/harborline/tideline/internal/record"
 	"github.com/harborline/tideline/internal/shardmap"
+	"github.com/harborline/tideline/internal/tally"
 )
 
 func (c *Cluster) tracing() bool { return c.config.Trace != nil }
@@ -26,7 +27,9 @@ func (c *Cluster) Tracef(format string, args ...any) {
 }
 
 func (c *Cluster) reach(n *Node, branch string) {
-	c.Reached[branch]++
+	if c.Reached[branch]++; branch == string(tally.ExpiryHeld) {
+		c.checker.ExpiryHeld()
+	}
 	c.Tracef("%v reaches %s", n, branch)
 }
 

@@ -43,7 +43,7 @@ func (c *Checker) Kept(shard record.ShardID, number uint64, kept bool) {
 func (c *Checker) Tick() {
 	for _, l := range c.leases.inOrder {
 		heard, allowed := max(l.registered.known, l.heard), l.ttl+lateness
-		if c.expiry.held > heard {
+		if c.expiry.held > 0 && c.expiry.held+grace > heard {
 			allowed += holdTTLs*l.ttl + grace
 		}
 		if silent := c.ledger.Now() - max(heard, c.expiry.calm); l.ended == nil && silent > allowed {
