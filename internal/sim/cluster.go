@@ -48,6 +48,8 @@ type Config struct {
 	Zones     int           // Nodes are dealt round the zones. 0 is none.
 	Retention time.Duration // An hour by default.
 	Tuning    node.Tuning
+	// MaxBytes is each node's limit on retained bytes, or 0. With one, records may be trimmed at any age.
+	MaxBytes uint64
 	// Drift is the most by which a clock runs fast or slow, in parts per million.
 	Drift int
 	// Unfounded makes New return before any node has started.
@@ -107,8 +109,12 @@ func New(t T, config Config) *Cluster {
 		Rand: rand.New(rand.NewPCG(config.Seed, 0)), Reached: map[string]int{},
 		t: t, config: config, cuts: map[[2]*Node]bool{},
 	}
+	promised := config.Retention
+	if config.MaxBytes > 0 {
+		promised = 0
+	}
 	c.checker = check.New(check.World{
-		Shards: config.Shards, Retention: config.Retention, Now: c.Now,
+		Shards: config.Shards, Retention: promised, Now: c.Now,
 		Fail: func(v check.Violation) { c.Failf("%v", v) },
 	})
 	c.Every(250*time.Millisecond, c.patrol)
@@ -130,6 +136,10 @@ func (c *Cluster) AddNode() *Node {
 	n.Start()
 	return n
 }
+
+// WaivePromises stops the checkers, before a script destroys more than the
+// promises allow for. From then on the script must say what it expects.
+func (c *Cluster) WaivePromises() { c.checker.Waive() }
 
 // Failf ends the test.
 func (c *Cluster) Failf(format string, args ...any) {
@@ -270,6 +280,9 @@ func (c *Cluster) observe(p *process) {
 		p.seen = m
 		c.observeMap(p.machine, m)
 	}
+	if c.checker.Waived() {
+		return
+	}
 	for id := range m.Shards {
 		c.checker.Applied(record.ShardID(id), p.node.Applied(record.ShardID(id)))
 	}
@@ -277,6 +290,9 @@ func (c *Cluster) observe(p *process) {
 
 func (c *Cluster) observeMap(n *Node, m *shardmap.Map) {
 	if c.newest != nil && m.Cluster != c.newest.Cluster {
+		if c.checker.Waived() {
+			return
+		}
 		c.Failf("%v has founded a second cluster", n)
 	}
 	if c.newest == nil || m.Version > c.newest.Version {
@@ -284,6 +300,9 @@ func (c *Cluster) observeMap(n *Node, m *shardmap.Map) {
 		if c.tracing() {
 			c.Tracef("%v applies %s", n, c.describeMap(m))
 		}
+	}
+	if c.checker.Waived() {
+		return
 	}
 	for id, s := range m.Shards {
 		for _, segment := range s.Segments {

@@ -98,8 +98,10 @@ func (n *Node) lacks(id record.ShardID, s *shardmap.Shard) error {
 	for i, segment := range s.Segments {
 		span := s.Span(i)
 		span = record.Range{From: max(span.From, s.Horizon), To: min(span.To, n.cluster.checker.Next(id))}
-		if gaps := n.Disk.Intact(id, segment.Epoch).Gaps(span); len(gaps) > 0 {
-			return fmt.Errorf("%v lacks %v of epoch %d of shard %d", n, gaps, segment.Epoch, id)
+		for _, gap := range n.Disk.Intact(id, segment.Epoch).Gaps(span) {
+			if len(s.Lost.Gaps(gap)) > 0 {
+				return fmt.Errorf("%v lacks %v of epoch %d of shard %d", n, gap, segment.Epoch, id)
+			}
 		}
 	}
 	return nil

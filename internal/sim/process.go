@@ -40,7 +40,7 @@ func newProcess(n *Node) *process {
 	p := &process{cluster: c, machine: n, clock: c.newClock(), flushAt: never, alarmAt: never}
 	p.alarm = p.ring
 	p.disk = memdisk.Open(n.Disk, p, c.Rand)
-	p.disk.Full = n.diskFull
+	p.disk.Full, p.disk.MaxBytes = n.diskFull, c.config.MaxBytes
 	p.node = node.New(node.Config{
 		Addr: n.Addr, Zone: n.zone, Join: n.Join, TrustDisk: n.TrustDisk,
 		Shards: c.config.Shards, Retention: c.config.Retention, Tuning: c.config.Tuning,

@@ -15,6 +15,8 @@ type Watch struct {
 	Resyncs int
 	// Started is set by the first delivery.
 	Started bool
+	// Err is why it ended, which fails the run unless the promises were waived.
+	Err error
 
 	client       *Client
 	checker      *check.Watch
@@ -43,7 +45,10 @@ func (cl *Client) Subscribe(config session.WatchConfig) *Watch {
 
 func (w *Watch) deliver(d session.Delivery) {
 	cl := w.client
-	if d.Err != nil {
+	if w.Err = d.Err; d.Err != nil {
+		if cl.cluster.checker.Waived() {
+			return
+		}
 		cl.cluster.Failf("P3: a watch of %v ended: %v", cl, d.Err)
 	}
 	w.checker.Delivered(d.Response, cl.clock.when(d.AsOf))

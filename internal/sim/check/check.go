@@ -72,11 +72,25 @@ func New(w World) *Checker {
 	return c
 }
 
+// Waive ends all checks, for a run that loses more than the promises allow.
+func (c *Checker) Waive() { c.ledger.waived = true }
+
+// Waived reports whether Waive was called.
+func (c *Checker) Waived() bool { return c.ledger.waived }
+
 // Queued notes that a run was handed to a disk.
-func (c *Checker) Queued(run record.Run) { c.sealed.queued(run) }
+func (c *Checker) Queued(run record.Run) {
+	if !c.Waived() {
+		c.sealed.queued(run)
+	}
+}
 
 // Synced notes that a run became durable on the given machine.
-func (c *Checker) Synced(machine int, run record.Run) { c.ledger.synced(machine, run) }
+func (c *Checker) Synced(machine int, run record.Run) {
+	if !c.Waived() {
+		c.ledger.synced(machine, run)
+	}
+}
 
 // Opened notes that some node's map has an epoch that begins at start. A map's
 // epochs must be passed in order.
@@ -135,6 +149,9 @@ func (x *Exchange) Arrived() {
 // Answered checks a response as the node sends it.
 func (x *Exchange) Answered(r *api.Response) {
 	c, request := x.checker, x.request
+	if c.Waived() {
+		return
+	}
 	// The staleness that is stated counts back from now, and the one that was
 	// asked for from the request.
 	asOf := before(c.ledger.Now(), r.StalenessUs)

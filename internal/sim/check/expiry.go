@@ -33,6 +33,9 @@ func (c *Checker) ExpiryHeld() { c.expiry.held = c.ledger.Now() }
 // Kept notes that a holder whose own connections are sound starts or stops
 // renewing an incarnation.
 func (c *Checker) Kept(shard record.ShardID, number uint64, kept bool) {
+	if c.Waived() {
+		return
+	}
 	l := c.leases.all[incarnation{shard, number}]
 	if l.kept = 0; kept {
 		l.kept = c.ledger.Now()
@@ -41,6 +44,9 @@ func (c *Checker) Kept(shard record.ShardID, number uint64, kept bool) {
 
 // Tick checks what must have happened by now.
 func (c *Checker) Tick() {
+	if c.Waived() {
+		return
+	}
 	for _, l := range c.leases.inOrder {
 		heard, allowed := max(l.registered.known, l.heard), l.ttl+lateness
 		if c.expiry.held > 0 && c.expiry.held+grace > heard {

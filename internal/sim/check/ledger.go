@@ -18,6 +18,8 @@ type ledger struct {
 	shards   []shardLedger
 	numbered map[position]*entry
 	onCommit func(*entry)
+	// waived is set once the faults have gone beyond what the promises cover.
+	waived bool
 }
 
 type shardLedger struct {

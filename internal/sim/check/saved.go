@@ -178,6 +178,9 @@ func (c *Checker) Called(client int, w *api.Write) *Call {
 
 // Acknowledged checks the answer with which the call succeeded.
 func (call *Call) Acknowledged(r *api.Response) {
+	if call.waived {
+		return
+	}
 	call.acknowledged(call.shard, call.write, r)
 	if call.offset = r.Offset; record.Offset(r.Offset) < call.floor {
 		call.failf("P1", "a write to shard %d got offset %d, though %d records were committed before it began",

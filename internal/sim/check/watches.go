@@ -53,6 +53,10 @@ func (w *Watch) Cursor() uint64 { return w.cursor }
 // Delivered checks the watcher's next answer. If it is a mark or a restart, it
 // claims to reflect all that was committed before asOf.
 func (w *Watch) Delivered(r *api.Response, asOf time.Duration) {
+	if w.waived {
+		w.cursor = r.Next
+		return
+	}
 	registry := w.filter.Kind == api.Filter_SERVICE || w.filter.Kind == api.Filter_PREFIX
 	if r.Next < w.cursor {
 		w.failf("P3", "a watch of shard %d went back from %d to %d", w.shard, w.cursor, r.Next)

@@ -33,6 +33,8 @@ type Driver interface {
 type Disk struct {
 	// Full is what Usage reports.
 	Full bool
+	// MaxBytes is the limit on retained bytes, or 0.
+	MaxBytes uint64
 
 	image   *Image
 	driver  Driver
@@ -144,13 +146,21 @@ func (d *Disk) SaveRaft(item []byte, replace bool, done func()) {
 	}, done)
 }
 
+// Usage counts the newest epochs first, so that the excess is in the oldest.
 func (d *Disk) Usage() disk.Usage {
 	usage := disk.Usage{Full: d.Full}
-	for _, e := range d.image.epochs {
-		for _, run := range e.runs {
+	for _, e := range slices.Backward(d.image.epochs) {
+		for _, run := range slices.Backward(e.runs) {
 			for _, r := range run.Records {
 				usage.Bytes += uint64(len(r))
 			}
+			if d.MaxBytes == 0 || usage.Bytes <= d.MaxBytes {
+				continue
+			}
+			if usage.Excess == nil {
+				usage.Excess = map[record.ShardID]record.Offset{}
+			}
+			usage.Excess[e.shard] = max(usage.Excess[e.shard], run.End())
 		}
 	}
 	return usage
