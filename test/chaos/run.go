@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -57,7 +58,8 @@ func runBench(ctx context.Context, binary, dir string, w *workload.Workload) (su
 	}
 	defer output.Close()
 
-	cmd := exec.CommandContext(ctx, binary, "bench", file, "--report", reportFile, "--data", filepath.Join(dir, "bench"), "--verify-copies")
+	cmd := exec.CommandContext(ctx, binary, "bench", file, "--report", reportFile, "--data", filepath.Join(dir, "bench"),
+		"--verify-copies", "--node-flags", strings.Join(nodeFlags(*w.Seed), " "))
 	cmd.Stdout, cmd.Stderr = output, output
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(os.Interrupt) }, 10*time.Second
 	if err := cmd.Run(); err != nil {
@@ -69,6 +71,9 @@ func runBench(ctx context.Context, binary, dir string, w *workload.Workload) (su
 		Acked      int `json:"appends_acked"`
 		LeasesLost int `json:"live_leases_lost"`
 		Verified   int `json:"records_verified"`
+		Events     []struct {
+			LongestWait float64 `json:"longest_append_wait_ms"`
+		} `json:"events"`
 	}
 	if text, err = os.ReadFile(reportFile); err != nil {
 		return "", err
@@ -76,8 +81,12 @@ func runBench(ctx context.Context, binary, dir string, w *workload.Workload) (su
 	if err := json.Unmarshal(text, &report); err != nil {
 		return "", err
 	}
-	summary = fmt.Sprintf("%d of %d appends acked, %d live leases lost, %d records in three copies",
-		report.Acked, report.Due, report.LeasesLost, report.Verified)
+	var longestWait float64
+	for _, e := range report.Events {
+		longestWait = max(longestWait, e.LongestWait)
+	}
+	summary = fmt.Sprintf("%d of %d appends acked, within %.0f ms; %d live leases lost; %d records in three copies",
+		report.Acked, report.Due, longestWait, report.LeasesLost, report.Verified)
 	// No episode outlasts a client's patience, so nothing may fail for want of a quorum.
 	if report.Acked < report.Due || report.LeasesLost > 0 {
 		return "", fmt.Errorf("bench: %s", summary)
@@ -88,7 +97,7 @@ func runBench(ctx context.Context, binary, dir string, w *workload.Workload) (su
 // runRace does w's events to a cluster of its own, under package linear's clients.
 func runRace(ctx context.Context, binary, dir string, w *workload.Workload) (counts linear.Counts, err error) {
 	in, err := faults.Start(ctx, faults.Config{
-		Cluster:      localcluster.Config{Binary: binary, Dir: filepath.Join(dir, "race"), Nodes: w.Nodes, Shards: 4},
+		Cluster:      localcluster.Config{Binary: binary, Args: nodeFlags(*w.Seed), Dir: filepath.Join(dir, "race"), Nodes: w.Nodes, Shards: 4},
 		Events:       w.Events,
 		Seed:         *w.Seed,
 		BusiestShard: func() uint32 { return 0 },

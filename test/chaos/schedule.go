@@ -66,6 +66,16 @@ func newWorkload(seed uint64, duration time.Duration) *workload.Workload {
 	return w
 }
 
+// nodeFlags tunes some seeds' nodes to reach, within a minute, what is otherwise
+// rare: homes and voters that are replaced, and suspicions that are wrong.
+func nodeFlags(seed uint64) []string {
+	random := rand.New(rand.NewPCG(seed, 1))
+	return []string{
+		"--away-after=" + pick(random, "5m", "1s"),
+		"--suspicion=" + pick(random, "250ms", "250ms", "50ms"),
+	}
+}
+
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
 func (s *schedule) between(least, most time.Duration) time.Duration {
