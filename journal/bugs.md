@@ -6,3 +6,9 @@ epoch still named its old boot, because the writer waited 500 ms before replacin
 test froze the next writer, and two shards waited for that writer for good: rule 8 can't take a restarted replica's word. That
 wait is correct, but a rolling restart gated on readiness would have walked into it. Now a writer replaces a restarted follower
 as soon as it hears it, and a node is not ready while an open epoch names an earlier boot of it. The test is unchanged.
+
+**The injector counted a node as frozen before it was.** Found by `make chaos`, seed 104, as a breach of P4d: an append that was
+sent 23 ms after a node was paused was acknowledged, by its successor, at a position in the paused node's epoch. The machine's
+load average was about 200, and SIGSTOP stops a process only once one of its threads is scheduled to take it. Under the same
+load, a node made further write calls after 39 of 200 signals, and up to 61 ms passed before all its threads were seen stopped.
+So this was the test's mistake, not the node's. `Pause` now returns only when every thread is stopped. The check is unchanged.

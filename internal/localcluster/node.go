@@ -7,8 +7,12 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // A Node is an address and a data directory, and the process now using them.
@@ -127,8 +131,23 @@ func (n *Node) Stop(ctx context.Context) error {
 	}
 }
 
-// Pause freezes the process.
-func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
+// Pause freezes the process, and waits until it is frozen. On a busy machine its
+// threads go on working for a good while after the signal is sent.
+func (n *Node) Pause() {
+	n.signal(syscall.SIGSTOP)
+	for n.Paused() && awake(n.PID()) {
+		time.Sleep(200 * time.Microsecond)
+	}
+}
+
+// awake reports whether /proc shows a thread of the process that is not stopped.
+func awake(pid int) bool {
+	threads, _ := procfs.AllThreads(pid)
+	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && stat.State != "T"
+	})
+}
 
 // Resume lets a frozen process go on.
 func (n *Node) Resume() { n.signal(syscall.SIGCONT) }
