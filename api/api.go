@@ -4,6 +4,7 @@ package api
 
 import (
 	"fmt"
+	"math/bits"
 	"time"
 	"unicode"
 	"unicode/utf8"
@@ -58,6 +59,9 @@ func (e *Entry) Cost() int { return len(e.Name) + len(e.Data) + 32 }
 // newline follow it. From then on the node only copies bytes, both ways.
 const RelayPreamble = "TLRELAY "
 
+// ResumeTrailer is the gRPC trailer with the cursor from which to go on after a gap.
+const ResumeTrailer = "tideline-resume"
+
 // UnknownStaleness is the staleness_us, over a century, of a progress mark for
 // a subscription that is still catching up.
 const UnknownStaleness = 1 << 52
@@ -65,4 +69,16 @@ const UnknownStaleness = 1 << 52
 // Micros returns a staleness in microseconds, rounded up so that it stays a bound.
 func Micros(staleness time.Duration) uint64 {
 	return min(uint64(staleness/time.Microsecond)+1, UnknownStaleness)
+}
+
+// Commit waits are counted in buckets whose upper bounds double, from
+// FirstCommitWait. The last bucket has no bound.
+const (
+	CommitWaitBuckets = 17
+	FirstCommitWait   = 125 * time.Microsecond
+)
+
+// CommitWaitBucket returns the bucket that counts a wait.
+func CommitWaitBucket(wait time.Duration) int {
+	return min(bits.Len64(uint64(max(wait-1, 0)/FirstCommitWait)), CommitWaitBuckets-1)
 }

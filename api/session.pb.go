@@ -188,6 +188,8 @@ const (
 	Filter_PREFIX Filter_Kind = 3
 	// The cursor saved under name. For Lookup only.
 	Filter_CURSOR Filter_Kind = 4
+	// Every saved cursor. For Lookup only.
+	Filter_CURSORS Filter_Kind = 5
 )
 
 // Enum value maps for Filter_Kind.
@@ -198,6 +200,7 @@ var (
 		2: "SERVICE",
 		3: "PREFIX",
 		4: "CURSOR",
+		5: "CURSORS",
 	}
 	Filter_Kind_value = map[string]int32{
 		"SHARD":   0,
@@ -205,6 +208,7 @@ var (
 		"SERVICE": 2,
 		"PREFIX":  3,
 		"CURSOR":  4,
+		"CURSORS": 5,
 	}
 )
 
@@ -765,8 +769,8 @@ func (x *Filter) GetName() string {
 	return ""
 }
 
-// Lookup reads live keys, by SERVICE, PREFIX or CURSOR. Its answer has
-// snapshot or cursor, next and staleness_us.
+// Lookup reads live keys, by SERVICE, PREFIX, CURSOR or CURSORS. Its answer has
+// snapshot, cursor or cursors, next and staleness_us.
 type Lookup struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Filter *Filter                `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"`
@@ -1078,8 +1082,9 @@ type Response struct {
 	Restart  Restart  `protobuf:"varint,12,opt,name=restart,proto3,enum=tideline.v1.Restart" json:"restart,omitempty"`
 	End      uint64   `protobuf:"varint,13,opt,name=end,proto3" json:"end,omitempty"`
 	// Where the shard's retained log begins.
-	Horizon uint64 `protobuf:"varint,14,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	Cursor  []byte `protobuf:"bytes,15,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Horizon uint64            `protobuf:"varint,14,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Cursor  []byte            `protobuf:"bytes,15,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursors map[string][]byte `protobuf:"bytes,19,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// With the answer to a renewal or look-up: expiry is on hold at this node,
 	// because most of its leases fell silent together.
 	ExpiryHeld    bool        `protobuf:"varint,16,opt,name=expiry_held,json=expiryHeld,proto3" json:"expiry_held,omitempty"`
@@ -1220,6 +1225,13 @@ func (x *Response) GetHorizon() uint64 {
 func (x *Response) GetCursor() []byte {
 	if x != nil {
 		return x.Cursor
+	}
+	return nil
+}
+
+func (x *Response) GetCursors() map[string][]byte {
+	if x != nil {
+		return x.Cursors
 	}
 	return nil
 }
@@ -1635,7 +1647,12 @@ type NodeStatus struct {
 	Counters    map[string]uint64 `protobuf:"bytes,15,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	RetentionMs uint64            `protobuf:"varint,16,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	// Whether this node is a member, has the map and can reach the epoch store.
-	Ready         bool `protobuf:"varint,17,opt,name=ready,proto3" json:"ready,omitempty"`
+	Ready bool `protobuf:"varint,17,opt,name=ready,proto3" json:"ready,omitempty"`
+	// A sample of the writes, counted by CommitWaitBucket, and their total wait.
+	CommitWaits  []uint64 `protobuf:"varint,18,rep,packed,name=commit_waits,json=commitWaits,proto3" json:"commit_waits,omitempty"`
+	CommitWaitUs uint64   `protobuf:"varint,19,opt,name=commit_wait_us,json=commitWaitUs,proto3" json:"commit_wait_us,omitempty"`
+	// Whether the disk is so full that events are refused.
+	DiskFull      bool `protobuf:"varint,20,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1785,6 +1802,27 @@ func (x *NodeStatus) GetRetentionMs() uint64 {
 func (x *NodeStatus) GetReady() bool {
 	if x != nil {
 		return x.Ready
+	}
+	return false
+}
+
+func (x *NodeStatus) GetCommitWaits() []uint64 {
+	if x != nil {
+		return x.CommitWaits
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetCommitWaitUs() uint64 {
+	if x != nil {
+		return x.CommitWaitUs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
 	}
 	return false
 }
@@ -2139,10 +2177,10 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05Renew\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\x8e\x01\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\x9b\x01\n" +
 	"\x06Filter\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tideline.v1.Filter.KindR\x04kind\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"B\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"O\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05SHARD\x10\x00\x12\n" +
 	"\n" +
@@ -2151,7 +2189,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\n" +
 	"\x06PREFIX\x10\x03\x12\n" +
 	"\n" +
-	"\x06CURSOR\x10\x04\"_\n" +
+	"\x06CURSOR\x10\x04\x12\v\n" +
+	"\aCURSORS\x10\x05\"_\n" +
 	"\x06Lookup\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12(\n" +
 	"\x10max_staleness_us\x18\x02 \x01(\x04R\x0emaxStalenessUs\"\xcd\x01\n" +
@@ -2174,7 +2213,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\tR\x06remove\x12\x1f\n" +
 	"\vaccept_loss\x18\x04 \x01(\bR\n" +
-	"acceptLoss\"\xb6\x04\n" +
+	"acceptLoss\"\xb0\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -2192,11 +2231,15 @@ const file_api_session_proto_rawDesc = "" +
 	"\arestart\x18\f \x01(\x0e2\x14.tideline.v1.RestartR\arestart\x12\x10\n" +
 	"\x03end\x18\r \x01(\x04R\x03end\x12\x18\n" +
 	"\ahorizon\x18\x0e \x01(\x04R\ahorizon\x12\x16\n" +
-	"\x06cursor\x18\x0f \x01(\fR\x06cursor\x12\x1f\n" +
+	"\x06cursor\x18\x0f \x01(\fR\x06cursor\x12<\n" +
+	"\acursors\x18\x13 \x03(\v2\".tideline.v1.Response.CursorsEntryR\acursors\x12\x1f\n" +
 	"\vexpiry_held\x18\x10 \x01(\bR\n" +
 	"expiryHeld\x12+\n" +
 	"\x06routes\x18\x11 \x01(\v2\x13.tideline.v1.RoutesR\x06routes\x12/\n" +
-	"\x06status\x18\x12 \x01(\v2\x17.tideline.v1.NodeStatusR\x06status\"\xd9\x01\n" +
+	"\x06status\x18\x12 \x01(\v2\x17.tideline.v1.NodeStatusR\x06status\x1a:\n" +
+	"\fCursorsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd9\x01\n" +
 	"\x05Entry\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.tideline.v1.Entry.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2234,7 +2277,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\breplicas\x18\x03 \x03(\rR\breplicas\"\xa1\x05\n" +
+	"\breplicas\x18\x03 \x03(\rR\breplicas\"\x87\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -2257,7 +2300,10 @@ const file_api_session_proto_rawDesc = "" +
 	"expiryHeld\x12A\n" +
 	"\bcounters\x18\x0f \x03(\v2%.tideline.v1.NodeStatus.CountersEntryR\bcounters\x12!\n" +
 	"\fretention_ms\x18\x10 \x01(\x04R\vretentionMs\x12\x14\n" +
-	"\x05ready\x18\x11 \x01(\bR\x05ready\x1a;\n" +
+	"\x05ready\x18\x11 \x01(\bR\x05ready\x12!\n" +
+	"\fcommit_waits\x18\x12 \x03(\x04R\vcommitWaits\x12$\n" +
+	"\x0ecommit_wait_us\x18\x13 \x01(\x04R\fcommitWaitUs\x12\x1b\n" +
+	"\tdisk_full\x18\x14 \x01(\bR\bdiskFull\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x96\x01\n" +
@@ -2321,7 +2367,7 @@ func file_api_session_proto_rawDescGZIP() []byte {
 }
 
 var file_api_session_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_session_proto_goTypes = []any{
 	(Code)(0),             // 0: tideline.v1.Code
 	(Restart)(0),          // 1: tideline.v1.Restart
@@ -2347,8 +2393,9 @@ var file_api_session_proto_goTypes = []any{
 	(*ShardStatus)(nil),   // 21: tideline.v1.ShardStatus
 	(*SegmentStatus)(nil), // 22: tideline.v1.SegmentStatus
 	(*Loss)(nil),          // 23: tideline.v1.Loss
-	nil,                   // 24: tideline.v1.Instance.MetaEntry
-	nil,                   // 25: tideline.v1.NodeStatus.CountersEntry
+	nil,                   // 24: tideline.v1.Response.CursorsEntry
+	nil,                   // 25: tideline.v1.Instance.MetaEntry
+	nil,                   // 26: tideline.v1.NodeStatus.CountersEntry
 }
 var file_api_session_proto_depIdxs = []int32{
 	5,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
@@ -2368,24 +2415,25 @@ var file_api_session_proto_depIdxs = []int32{
 	0,  // 14: tideline.v1.Response.code:type_name -> tideline.v1.Code
 	14, // 15: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
 	1,  // 16: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	17, // 17: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	19, // 18: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	3,  // 19: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	24, // 20: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	15, // 21: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	18, // 22: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	20, // 23: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	21, // 24: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	23, // 25: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	25, // 26: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	22, // 27: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	4,  // 28: tideline.v1.Sessions.Open:input_type -> tideline.v1.Request
-	13, // 29: tideline.v1.Sessions.Open:output_type -> tideline.v1.Response
-	29, // [29:30] is the sub-list for method output_type
-	28, // [28:29] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	24, // 17: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	17, // 18: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	19, // 19: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	3,  // 20: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	25, // 21: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	15, // 22: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	18, // 23: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	20, // 24: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	21, // 25: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	23, // 26: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	26, // 27: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	22, // 28: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	4,  // 29: tideline.v1.Sessions.Open:input_type -> tideline.v1.Request
+	13, // 30: tideline.v1.Sessions.Open:output_type -> tideline.v1.Response
+	30, // [30:31] is the sub-list for method output_type
+	29, // [29:30] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }
@@ -2402,7 +2450,7 @@ func file_api_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_session_proto_rawDesc), len(file_api_session_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -91,6 +91,16 @@ func (c Cluster) locate(cursor Cursor) (place, error) {
 	return p, err
 }
 
+// Locate is the inverse of CursorAt. It fails for a cursor that spans shards.
+func (c Cluster) Locate(cursor Cursor) (shard uint32, next uint64, err error) {
+	p, err := c.locate(cursor)
+	if err != nil {
+		return 0, 0, err
+	}
+	next, err = c.offset(cursor, p.first)
+	return p.first, next, err
+}
+
 // offsets returns where a cursor goes on in each of count shards, from first.
 func (c Cluster) offsets(cursor Cursor, first uint32, count int) ([]uint64, error) {
 	p, err := c.locate(cursor)

@@ -188,3 +188,29 @@ func (c *Client) LoadCursor(ctx context.Context, name string) (Cursor, error) {
 	}
 	return Cursor(r.Response.Cursor), nil
 }
+
+// SavedCursors returns every saved cursor, by name. It asks every shard, and fails
+// if one doesn't answer.
+func (c *Client) SavedCursors(ctx context.Context) (map[string]Cursor, error) {
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lookup := &api.Lookup{Filter: &api.Filter{Kind: api.Filter_CURSORS}}
+	results, err := c.awaitAll(ctx, c.cluster.Shards, func(i int, done func(session.Result)) session.Op {
+		return c.session.Lookup(uint32(i), lookup, deadline, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	cursors := make(map[string]Cursor)
+	for _, r := range results {
+		if r.Err != nil {
+			return nil, r.Err
+		}
+		for name, cursor := range r.Response.Cursors {
+			cursors[name] = Cursor(cursor)
+		}
+	}
+	return cursors, nil
+}

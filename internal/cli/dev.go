@@ -69,8 +69,8 @@ The cluster is ready. In another terminal, try:
   tideline read greetings
   tideline status
 
-Press Ctrl-C to stop it.
-`, strings.Join(cluster.Addrs(), ","))
+Its status page is at http://%s/. Press Ctrl-C to stop it.
+`, strings.Join(cluster.Addrs(), ","), cluster.Addrs()[0])
 
 	for {
 		select {

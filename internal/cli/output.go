@@ -45,6 +45,17 @@ func (o *output) object(v any) error {
 // note tells a person something that is not part of the result.
 func (o *output) note(format string, args ...any) { fmt.Fprintf(o.stderr, format+"\n", args...) }
 
+// pacedNotes returns a note for the progress of long work. It prints once a second at most.
+func (o *output) pacedNotes() func(format string, args ...any) {
+	last := time.Now()
+	return func(format string, args ...any) {
+		if time.Since(last) >= time.Second {
+			last = time.Now()
+			o.note(format, args...)
+		}
+	}
+}
+
 // table prints rows in aligned columns. The first row is the heading.
 func (o *output) table(rows [][]any) error {
 	w := tabwriter.NewWriter(o.stdout, 0, 0, 2, ' ', 0)

@@ -74,6 +74,9 @@ hands its shards over before it exits.`,
 	f.DurationVar(&c.Node.Tuning.AwayAfter, "away-after", 0, "how long a node may be gone before its history is copied elsewhere (default 5m)")
 	f.Var(&s.repairRate, "repair-rate", "the most that repair copies to this node each second, like 100MiB")
 	f.BoolVar(&c.Node.TrustDisk, "trust-disk", false, "vouch that this disk is not an old copy, so the node doesn't wait for absent ones; if you are wrong, acknowledged writes can be lost")
+	f.StringVar(&c.DNS.Listen, "dns-listen", "", "answer DNS queries for live instances on `HOST:PORT` (default: off)")
+	f.StringSliceVar(&c.DNS.Prefixes, "dns-prefix", nil, "publish in DNS the services whose names start with `PREFIX,...`")
+	f.StringVar(&c.DNS.Domain, "dns-domain", "tideline.", "the `DOMAIN` under which DNS has the services")
 	f.BoolVar(&c.Profiling, "pprof", false, "serve Go's profiles at /debug/pprof/")
 	f.StringVar(&s.logLevel, "log-level", "info", "debug, info, warn or error")
 	f.StringVar(&s.logFormat, "log-format", "text", "text or json")
@@ -101,6 +104,8 @@ func (s *serveCommand) build(logTo io.Writer) (c server.Config, err error) {
 		return c, usagef("--retention must be positive, like 24h")
 	case s.maxEventBytes < 1 || s.maxEventBytes > api.MaxBatchBytes:
 		return c, usagef("--max-event-bytes must be from 1 to %s", humanize.IBytes(api.MaxBatchBytes))
+	case (c.DNS.Listen == "") != (len(c.DNS.Prefixes) == 0):
+		return c, usagef("--dns-listen and --dns-prefix go together: DNS publishes only the prefixes that you name")
 	case c.Node.Tuning.Suspicion < 0 || c.Node.Tuning.AwayAfter < 0:
 		return c, usagef("--suspicion and --away-after must be positive")
 	}

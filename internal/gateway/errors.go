@@ -9,12 +9,10 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/feed"
 )
-
-// resumeTrailer carries the cursor from which to go on after a gap.
-const resumeTrailer = "tideline-resume"
 
 // errorCodes is searched in order. An unknown outcome comes first, because it has a
 // cause too, and no cause may make it look like a refusal. Nor may a refusal use
@@ -42,7 +40,7 @@ var errorCodes = []struct {
 // toStatus gives err the code that tideline.proto promises.
 func toStatus(ctx context.Context, err error) error {
 	if gap, ok := errors.AsType[*client.GapError](err); ok {
-		_ = grpc.SetTrailer(ctx, metadata.Pairs(resumeTrailer, string(gap.Resume))) // Fails only if the call is over.
+		_ = grpc.SetTrailer(ctx, metadata.Pairs(api.ResumeTrailer, string(gap.Resume))) // Fails only if the call is over.
 	}
 	for _, c := range errorCodes {
 		if errors.Is(err, c.err) {

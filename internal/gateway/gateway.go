@@ -103,9 +103,13 @@ func (g *Gateway) write(ctx context.Context, work func(context.Context, *client.
 }
 
 // Status implements api.TidelineServer.
-func (g *Gateway) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+func (g *Gateway) Status(ctx context.Context, r *api.StatusRequest) (*api.StatusResponse, error) {
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.StatusResponse, error) {
 		s, err := c.Status(ctx)
-		return overview.Summarize(s), err
+		summary := overview.Summarize(s)
+		if r.Shards {
+			summary.ShardList = overview.Shards(s)
+		}
+		return summary, err
 	})
 }

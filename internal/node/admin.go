@@ -63,6 +63,7 @@ func (n *Node) Status() *api.NodeStatus {
 	status := &api.NodeStatus{
 		Address: n.config.Addr, Problems: n.waits(), DiskBytes: usage.Bytes, Ready: n.store.Problem() == "",
 		Sessions: uint64(len(n.sessions)), Subscriptions: uint64(n.watches.Len()), ExpiryHeld: n.hold.Held(),
+		DiskFull: usage.Full, CommitWaits: slices.Clone(n.waited.buckets[:]), CommitWaitUs: uint64(n.waited.total.Microseconds()),
 		Counters: map[string]uint64{
 			"events": n.served.events, "renewals": n.served.renewals, "expiries": n.served.expiries,
 			"lookups": n.served.lookups, "scans": n.served.scans,

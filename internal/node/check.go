@@ -30,7 +30,7 @@ func check(r *api.Request, m *shardmap.Map) error {
 	case r.Renew != nil:
 		return c.name("service", r.Renew.Service)
 	case r.Lookup != nil:
-		return c.filter(r.Lookup.Filter, api.Filter_SERVICE, api.Filter_PREFIX, api.Filter_CURSOR)
+		return c.filter(r.Lookup.Filter, api.Filter_SERVICE, api.Filter_PREFIX, api.Filter_CURSOR, api.Filter_CURSORS)
 	case r.Scan != nil:
 		return c.filter(r.Scan.Filter, api.Filter_SHARD, api.Filter_STREAM)
 	default:
@@ -66,7 +66,7 @@ func (c checker) filter(f *api.Filter, allowed ...api.Filter_Kind) error {
 	switch kind := f.GetKind(); {
 	case !slices.Contains(allowed, kind):
 		return fmt.Errorf("this request can't filter by %v", kind)
-	case kind == api.Filter_SHARD:
+	case kind == api.Filter_SHARD || kind == api.Filter_CURSORS:
 		return nil
 	case kind == api.Filter_PREFIX:
 		if len(f.Name) > api.MaxNameBytes {

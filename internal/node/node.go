@@ -60,6 +60,7 @@ type Node struct {
 	loopback []*peer.Envelope
 	counters map[string]uint64
 	served   served
+	waited   commitWaits
 
 	leaving                             bool
 	stuckUntil                          time.Duration
@@ -175,6 +176,7 @@ func (n *Node) dispatch(addr string, lane peer.Lane, e *peer.Envelope) {
 }
 
 func (n *Node) tick(now time.Duration) {
+	n.waited.due = true
 	if now-n.lastComplained >= complainEvery {
 		n.lastComplained = now
 		for _, problem := range n.waits() {

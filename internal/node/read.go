@@ -42,9 +42,12 @@ func (s *shard) lookup(session *Session, r *api.Request) {
 	s.node.served.lookups++
 	s.whenFresh(session, r, r.Lookup.MaxStalenessUs, func() {
 		answer := &api.Response{Id: r.Id, Next: uint64(s.Applied()), StalenessUs: api.Micros(s.Staleness()), ExpiryHeld: s.node.hold.Held()}
-		if f := r.Lookup.Filter; f.Kind == api.Filter_CURSOR {
+		switch f := r.Lookup.Filter; f.Kind {
+		case api.Filter_CURSOR:
 			answer.Cursor = s.table.Cursor(f.Name)
-		} else {
+		case api.Filter_CURSORS:
+			answer.Cursors = s.table.Cursors()
+		default:
 			answer.Snapshot = s.table.Snapshot(filterOf(f))
 		}
 		session.Send(answer)

@@ -32,6 +32,10 @@ func (s *shard) write(session *Session, r *api.Request) {
 		return
 	}
 
+	if s.node.waited.due {
+		answer = s.node.waited.sample(s.node.host.Now, answer)
+	}
+
 	var change registry.Change
 	switch {
 	case w.Register != nil:

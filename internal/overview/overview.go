@@ -69,6 +69,28 @@ func Summarize(s client.Status) *api.StatusResponse {
 	return summary
 }
 
+// Shards describes each shard by the newest map.
+func Shards(s client.Status) []*api.ShardSummary {
+	next := make(map[uint32]uint64)
+	for _, n := range s.Nodes {
+		for _, shard := range n.Shards {
+			next[shard.Shard] = max(next[shard.Shard], shard.Applied)
+		}
+	}
+	serving := Serving(s)
+	var shards []*api.ShardSummary
+	for _, shard := range Newest(s).Shards {
+		summary := &api.ShardSummary{
+			Shard: shard.Shard, Serving: serving[shard.Shard], Homes: shard.Homes, Horizon: shard.Horizon, Next: next[shard.Shard],
+		}
+		for _, e := range shard.Segments {
+			summary.Epochs = append(summary.Epochs, &api.EpochSummary{Epoch: e.Epoch, Start: e.Start, Replicas: e.Replicas, Reason: e.Reason})
+		}
+		shards = append(shards, summary)
+	}
+	return shards
+}
+
 func summarizeNodes(s client.Status) []*api.NodeSummary {
 	nodes := make(map[string]*api.NodeSummary)
 	node := func(addr string) *api.NodeSummary {
@@ -87,6 +109,7 @@ func summarizeNodes(s client.Status) []*api.NodeSummary {
 		n := node(answer.Address)
 		n.Up, n.RepairBacklog, n.DiskBytes = true, answer.RepairBacklog, answer.DiskBytes
 		n.Leases, n.Subscriptions, n.Sessions = answer.Leases, answer.Subscriptions, answer.Sessions
+		n.Counters, n.CommitWaits = answer.Counters, answer.CommitWaits
 	}
 	for _, shard := range newest.Shards {
 		for i, addr := range OpenSegment(shard).GetReplicas() {

@@ -78,6 +78,9 @@ func (t *Table) Get(key Key) *Registration {
 // Cursor returns the cursor saved under a name, or nil.
 func (t *Table) Cursor(name string) []byte { return t.cursors[name] }
 
+// Cursors returns every saved cursor, by name.
+func (t *Table) Cursors() map[string][]byte { return maps.Clone(t.cursors) }
+
 // Apply folds in a committed record. It returns the registration that the
 // record is about, or nil. The writer has already checked any condition.
 func (t *Table) Apply(r record.Record) *Registration {

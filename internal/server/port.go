@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"net"
-	"net/http"
 	"sync"
 	"time"
 
@@ -13,6 +12,8 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/gateway"
+	"github.com/harborline/tideline/internal/metrics"
+	"github.com/harborline/tideline/internal/storage"
 	"github.com/harborline/tideline/internal/transport"
 )
 
@@ -24,18 +25,24 @@ type port struct {
 	peers   *transport.Peers
 	gateway *gateway.Gateway
 	grpc    *grpc.Server
-	http    *http.Server
+	others  *translators
 	stopMux context.CancelFunc
 	serving sync.WaitGroup
 }
 
-func openPort(c Config, listener net.Listener, l *loop, peers *transport.Peers) *port {
+func openPort(c Config, listener net.Listener, l *loop, peers *transport.Peers, store *storage.Store) (*port, error) {
 	status := &statusCache{loop: l}
+	others, err := newTranslators(c, metrics.Source{Status: status.get, Disk: store.Stats})
+	if err != nil {
+		listener.Close()
+		peers.Close(0)
+		return nil, err
+	}
 	p := &port{
 		peers:   peers,
 		gateway: gateway.New(c.Node.Addr, c.dialer()),
 		grpc:    newGRPCServer(),
-		http:    newHTTPServer(c),
+		others:  others,
 	}
 	api.RegisterSessionsServer(p.grpc, sessions{loop: l})
 	api.RegisterTidelineServer(p.grpc, p.gateway)
@@ -54,8 +61,9 @@ func openPort(c Config, listener net.Listener, l *loop, peers *transport.Peers) 
 	p.serving.Go(func() { mux.Serve(ctx) })
 	// These listeners fail only by being closed.
 	p.serving.Go(func() { _ = p.grpc.Serve(grpcListener) })
-	p.serving.Go(func() { _ = p.http.Serve(httpListener) })
-	return p
+	p.serving.Go(func() { _ = p.grpc.Serve(others.inner) })
+	p.serving.Go(func() { _ = others.http.Serve(httpListener) })
+	return p, nil
 }
 
 // close lets out what the stopped node had still to say, and closes the port.
@@ -66,7 +74,7 @@ func (p *port) close() {
 	// Peers take a closed port for a dead node, so their messages go first.
 	p.peers.Close(flushLimit)
 	p.stopMux()
-	p.http.Close()
+	p.others.close()
 	p.serving.Wait()
 	p.gateway.Close()
 }

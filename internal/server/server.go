@@ -25,6 +25,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harborline/tideline/internal/nameserver"
 	"github.com/harborline/tideline/internal/node"
 	"github.com/harborline/tideline/internal/peer"
 	"github.com/harborline/tideline/internal/storage"
@@ -43,6 +44,8 @@ type Config struct {
 	Node node.Config
 	// MaxBytes limits the retained log. 0 is no limit.
 	MaxBytes uint64
+	// DNS is served only if its Listen is set.
+	DNS nameserver.Config
 	// Profiling serves /debug/pprof/ on the port.
 	Profiling bool
 	// Log defaults to slog.Default.
@@ -141,7 +144,11 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		Disk: store,
 		Log:  c.Log,
 	})
-	defer openPort(c, listener, l, peers).close()
+	port, err := openPort(c, listener, l, peers, store)
+	if err != nil {
+		return err
+	}
+	defer port.close()
 
 	c.Log.Info("listening", "listen", c.Listen, "advertise", c.Node.Addr, "data", c.Dir)
 	return l.run(ctx)

@@ -1,0 +1,71 @@
+package backup
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+// maxShards keeps a damaged header from asking for all the memory there is.
+const maxShards = 1 << 16
+
+// Contents sums up a backup, or as much of it as has been read.
+type Contents struct {
+	Cluster uint64
+	Began   time.Time
+	// Shards is how many the cluster has, and Shard the one that the last page was of.
+	Shards, Shard uint32
+	// Events counts the events, and Bytes their payloads.
+	Events, Bytes uint64
+	Cursors       []*api.BackupPart_SavedCursor
+	// Losses counts the stretches of which the cluster itself had no copy left.
+	Losses int
+
+	largestEvent int
+	shards       []shardContents
+	ended        bool
+}
+
+type shardContents struct {
+	// horizon is where the events to restore begin.
+	horizon uint64
+	// wholeFrom is the offset from which no record is missing.
+	wholeFrom uint64
+}
+
+// add counts the next part, and checks that it can come next.
+func (c *Contents) add(part *api.BackupPart) error {
+	header, cursor, page, end := part.GetHeader(), part.GetCursor(), part.GetPage(), part.GetEnd()
+	switch begun := c.shards != nil; {
+	case c.ended:
+		return fmt.Errorf("%w: it goes on after its end", ErrDamaged)
+	case header != nil && !begun && header.Shards <= maxShards:
+		c.Cluster, c.Shards, c.Began = header.Cluster, header.Shards, time.UnixMilli(header.UnixMs)
+		c.shards = make([]shardContents, header.Shards)
+	case cursor != nil && cursor.Shard < c.Shards:
+		c.Cursors = append(c.Cursors, cursor)
+	case page != nil && c.Shard <= page.Shard && page.Shard < c.Shards:
+		c.addPage(page)
+	case end != nil && begun && end.Events == c.Events:
+		c.ended = true
+	default:
+		return fmt.Errorf("%w: its parts don't fit together", ErrDamaged)
+	}
+	return nil
+}
+
+func (c *Contents) addPage(page *api.BackupPart_Page) {
+	c.Shard = page.Shard
+	shard := &c.shards[page.Shard]
+	shard.horizon = page.Horizon
+	shard.wholeFrom = max(shard.wholeFrom, page.Horizon, page.LostUntil)
+	if page.LostUntil != 0 {
+		c.Losses++
+	}
+	for _, e := range page.Events {
+		c.Events++
+		c.Bytes += uint64(len(e.Data))
+		c.largestEvent = max(c.largestEvent, len(e.Data))
+	}
+}

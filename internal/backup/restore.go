@@ -1,0 +1,176 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+// Restored says what Restore did.
+type Restored struct {
+	Cluster uint64
+	Events  uint64
+	Cursors int
+	// DroppedCursors names those that have no place in the new cluster. They spanned
+	// shards, or some events after them were already gone, which moving them would hide.
+	DroppedCursors []string
+}
+
+// Restore appends a backup's events to a new cluster, and saves its cursors there.
+// contents must be what Verify returned for the same file. It calls progress with
+// the number of events sent so far.
+func Restore(ctx context.Context, c *client.Client, file io.Reader, contents *Contents, progress func(events uint64)) (Restored, error) {
+	cluster, err := c.Cluster(ctx)
+	if err != nil {
+		return Restored{}, err
+	}
+	if err := checkTarget(ctx, c, cluster, contents); err != nil {
+		return Restored{}, err
+	}
+	r := newRestoring(c, cluster, contents)
+	if err = r.appendEvents(ctx, file, progress); err == nil {
+		err = r.saveCursors(ctx)
+	}
+	if err != nil {
+		// Not wrapped: whether one append took effect says nothing about the whole.
+		return Restored{}, fmt.Errorf("the restore stopped part way, so wipe this cluster and start again: %v", err)
+	}
+	return r.result, nil
+}
+
+func checkTarget(ctx context.Context, c *client.Client, cluster client.Cluster, contents *Contents) error {
+	switch {
+	case cluster.ID == contents.Cluster:
+		return errors.New("the backup is of this very cluster: restore it into a new one")
+	case cluster.Shards != int(contents.Shards):
+		return fmt.Errorf("the backup has %d shards and this cluster %d: start a new one with --shards %[1]d", contents.Shards, cluster.Shards)
+	case cluster.MaxEventBytes < contents.largestEvent:
+		return fmt.Errorf("the backup has an event of %d bytes: start a new cluster with at least that --max-event-bytes", contents.largestEvent)
+	}
+	for shard := range contents.Shards {
+		for after, more := client.Cursor(""), true; more; {
+			page, err := c.ReadShard(ctx, shard, client.ReadOptions{After: after})
+			if err != nil {
+				return err
+			}
+			if slices.ContainsFunc(page.Events, func(e client.Event) bool { return e.Type == client.Appended }) {
+				return errors.New("this cluster already has events: restore into a new one")
+			}
+			after, more = page.Cursor(), page.More
+		}
+	}
+	return nil
+}
+
+type restoring struct {
+	client   *client.Client
+	contents *Contents
+	shards   []restoringShard
+	result   Restored
+}
+
+// A restoringShard moves each saved cursor to just after the new copy of the last
+// event that it had passed. The new cursors are pointers, because they are handed
+// out as events are sent, and filled in as those are acknowledged.
+type restoringShard struct {
+	// ahead has the cursors that the events sent so far have not reached, in order.
+	ahead []*api.BackupPart_SavedCursor
+	moved map[string]*client.Cursor
+	last  *client.Cursor
+}
+
+// reach moves the cursors that go on at or before an old offset.
+func (s *restoringShard) reach(offset uint64) {
+	for ; len(s.ahead) > 0 && s.ahead[0].GetNext() <= offset; s.ahead = s.ahead[1:] {
+		s.moved[s.ahead[0].Name] = s.last
+	}
+}
+
+func newRestoring(c *client.Client, cluster client.Cluster, contents *Contents) *restoring {
+	r := &restoring{client: c, contents: contents, result: Restored{Cluster: cluster.ID}}
+	for shard := range contents.Shards {
+		r.shards = append(r.shards, restoringShard{moved: make(map[string]*client.Cursor), last: new(cluster.CursorAt(shard, 0))})
+	}
+	byOffset := func(a, b *api.BackupPart_SavedCursor) int { return cmp.Compare(a.GetNext(), b.GetNext()) }
+	for _, cursor := range slices.SortedStableFunc(slices.Values(contents.Cursors), byOffset) {
+		if cursor.Next == nil || *cursor.Next < contents.shards[cursor.Shard].wholeFrom {
+			r.result.DroppedCursors = append(r.result.DroppedCursors, cursor.Name)
+			continue
+		}
+		r.shards[cursor.Shard].ahead = append(r.shards[cursor.Shard].ahead, cursor)
+	}
+	return r
+}
+
+// appendEvents keeps as many appends in flight as the client allows. One client's
+// appends to a shard are stored in the order of the calls.
+func (r *restoring) appendEvents(ctx context.Context, file io.Reader, progress func(uint64)) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var inFlight sync.WaitGroup
+	for part, err := range parts(file) {
+		if err == nil && part.GetPage() != nil {
+			err = r.appendPage(ctx, part.GetPage(), &inFlight, fail)
+		}
+		if err != nil {
+			fail(err)
+		}
+		if ctx.Err() != nil {
+			break
+		}
+		progress(r.result.Events)
+	}
+	inFlight.Wait()
+	return context.Cause(ctx)
+}
+
+func (r *restoring) appendPage(ctx context.Context, page *api.BackupPart_Page, inFlight *sync.WaitGroup, fail func(error)) error {
+	if page.Shard >= r.contents.Shards {
+		return fmt.Errorf("%w: it has changed since it was verified", ErrDamaged)
+	}
+	shard := &r.shards[page.Shard]
+	for _, e := range page.Events {
+		if e.Offset < r.contents.shards[page.Shard].horizon {
+			continue // Retention overtook the backup here, and these would stand before a gap.
+		}
+		shard.reach(e.Offset)
+		after := new(client.Cursor)
+		shard.last = after
+		inFlight.Add(1)
+		err := r.client.AppendAsync(ctx, e.Stream, func(ack client.Ack, err error) {
+			defer inFlight.Done()
+			if err != nil {
+				fail(err)
+				return
+			}
+			*after = ack.Cursor()
+		}, e.Data)
+		if err != nil {
+			inFlight.Done()
+			return err
+		}
+		r.result.Events++
+	}
+	return nil
+}
+
+func (r *restoring) saveCursors(ctx context.Context) error {
+	for _, shard := range r.shards {
+		shard.reach(math.MaxUint64)
+		for name, cursor := range shard.moved {
+			if _, err := r.client.SaveCursor(ctx, name, *cursor); err != nil {
+				return err
+			}
+			r.result.Cursors++
+		}
+	}
+	return nil
+}

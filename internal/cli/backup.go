@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/backup"
+	"github.com/harborline/tideline/internal/overview"
+)
+
+func newBackupCommand() *cobra.Command {
+	return clientCommand(&cobra.Command{
+		Use:   "backup FILE",
+		Short: "Copy a running cluster's events and saved cursors to a file",
+		Long: `Copy the retained events and the saved cursors to a compressed, checksummed file,
+while the cluster goes on working. It holds every event that was acknowledged
+before the command began. FILE appears only once it is complete and synced.
+
+Registrations are not copied. See 'tideline restore --help' for what comes back.`,
+		Example: `  tideline backup monday.tlb
+  tideline restore --check monday.tlb`,
+		Args: arguments(1, 1),
+	}, runBackup)
+}
+
+func runBackup(ctx context.Context, in invocation) error {
+	conn, err := dialGateway(ctx, in)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	stream, err := api.NewTidelineClient(conn).Backup(ctx, &api.BackupRequest{}, grpc.MaxCallRecvMsgSize(backup.MaxPartBytes))
+	if err != nil {
+		return err
+	}
+
+	var contents *backup.Contents
+	note := in.out.pacedNotes()
+	err = writeAtomically(in.args[0], func(f *os.File) (err error) {
+		contents, err = backup.Write(f, stream.Recv, func(c *backup.Contents) {
+			note("Copying shard %d of %d: %d events, %s so far", c.Shard+1, c.Shards, c.Events, humanize.IBytes(c.Bytes))
+		})
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("no backup was made: %s", status.Convert(err).Message())
+	}
+	return printContents(in.out, in.args[0], contents)
+}
+
+// dialGateway connects to the public service of a node that is working.
+func dialGateway(ctx context.Context, in invocation) (*grpc.ClientConn, error) {
+	s, err := in.client.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return grpc.NewClient("passthrough:///"+overview.Newest(s).Address,
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second}))
+}
+
+func printContents(out *output, file string, c *backup.Contents) error {
+	if c.Losses > 0 {
+		out.note("Warning: the cluster had lost %d stretches of records, so the backup lacks them too.", c.Losses)
+	}
+	cluster, began := fmt.Sprintf("%016x", c.Cluster), c.Began.UTC().Format(time.RFC3339)
+	return out.result(map[string]any{
+		"type": "backup", "file": file, "cluster": cluster, "began": began, "shards": c.Shards,
+		"events": c.Events, "bytes": c.Bytes, "cursors": len(c.Cursors), "losses": c.Losses,
+	}, "%s holds %d events (%s) and %d saved cursors, from the %d shards of cluster %s at %s",
+		file, c.Events, humanize.IBytes(c.Bytes), len(c.Cursors), c.Shards, cluster, began)
+}
+
+// writeAtomically leaves at path either what was there, or all that write wrote.
+func writeAtomically(path string, write func(*os.File) error) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file", path)
+	}
+	dir, name := filepath.Split(path)
+	dir = cmp.Or(dir, ".")
+	f, err := os.CreateTemp(dir, name+".partial-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	if err := errors.Join(write(f), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	d, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}

@@ -1,0 +1,90 @@
+// Package nameserver publishes live instances in DNS, for programs that can't be
+// changed to ask the registry.
+//
+// A service's name is written backwards under the domain, with a dot for each
+// slash: payments/api is api.payments.tideline. It has an SRV record for each
+// instance that is not draining, and an A or AAAA record for each address.
+//
+// DNS can't say that an answer is partial, or how stale it is. So an answer is
+// either the whole list, at most maxStaleness old, or SERVFAIL. DNS has no
+// credentials either, so only the services under the configured prefixes are served.
+package nameserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+
+	"github.com/miekg/dns"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/harborline/tideline/api"
+)
+
+// maxLookups bounds the queries that wait for the registry. The rest get SERVFAIL.
+const maxLookups = 256
+
+// Config says what to publish, and where.
+type Config struct {
+	// Listen is a HOST:PORT, for both UDP and TCP.
+	Listen string
+	Domain string
+	// Prefixes pick the services to publish, by the start of their names.
+	Prefixes []string
+}
+
+// A Server answers queries until it is closed.
+type Server struct {
+	servers []*dns.Server
+	cancel  context.CancelFunc
+	serving sync.WaitGroup
+}
+
+// Start begins to answer queries from what registry says.
+func Start(c Config, registry api.TidelineClient) (*Server, error) {
+	domain := dns.CanonicalName(c.Domain)
+	if _, ok := dns.IsDomainName(domain); !ok || domain == "." {
+		return nil, fmt.Errorf("%q is not a domain: use one like tideline.internal", c.Domain)
+	}
+	tcp, tcpErr := net.Listen("tcp", c.Listen)
+	udp, udpErr := net.ListenPacket("udp", c.Listen)
+	if err := errors.Join(tcpErr, udpErr); err != nil {
+		if tcp != nil {
+			tcp.Close()
+		}
+		if udp != nil {
+			udp.Close()
+		}
+		return nil, err
+	}
+
+	ctx, cancel := context.WithCancel(context.Background())
+	z := &zone{domain: domain, prefixes: c.Prefixes, registry: registry, lookups: semaphore.NewWeighted(maxLookups)}
+	s := &Server{servers: []*dns.Server{{Listener: tcp}, {PacketConn: udp}}, cancel: cancel}
+	for _, server := range s.servers {
+		server.Handler = dns.HandlerFunc(func(w dns.ResponseWriter, query *dns.Msg) {
+			// If the answer is lost, the resolver asks again.
+			_ = w.WriteMsg(z.reply(ctx, query, server.PacketConn != nil))
+		})
+		// Shutdown works only on a server that has started.
+		started := make(chan struct{})
+		server.NotifyStartedFunc = sync.OnceFunc(func() { close(started) })
+		s.serving.Go(func() {
+			defer server.NotifyStartedFunc()
+			_ = server.ActivateAndServe() // With its socket open, it ends only by Close.
+		})
+		<-started
+	}
+	return s, nil
+}
+
+// Close fails the queries under way, and closes the sockets.
+func (s *Server) Close() {
+	s.cancel()
+	for _, server := range s.servers {
+		_ = server.Shutdown()
+	}
+	s.serving.Wait()
+}

@@ -1,0 +1,66 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/metrics"
+	"github.com/harborline/tideline/internal/nameserver"
+	"github.com/harborline/tideline/internal/web"
+)
+
+// innerBufferBytes is the size of the in-memory connection, each way.
+const innerBufferBytes = 64 << 10
+
+// translators are the ways in that aren't gRPC. They call the node's own gRPC
+// server over a connection in memory, so whatever that checks, it checks for them.
+type translators struct {
+	// inner is for the gRPC server to serve.
+	inner *bufconn.Listener
+	conn  *grpc.ClientConn
+	http  *http.Server
+	dns   *nameserver.Server
+}
+
+func newTranslators(c Config, node metrics.Source) (t *translators, err error) {
+	t = &translators{inner: bufconn.Listen(innerBufferBytes)}
+	t.conn, err = grpc.NewClient("passthrough:///"+c.Node.Addr,
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return t.inner.DialContext(ctx) }),
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+	if err != nil {
+		return nil, err
+	}
+	service := api.NewTidelineClient(t.conn)
+	t.http = &http.Server{
+		Handler:           web.Handler(web.Config{Service: service, Status: node.Status, Metrics: metrics.Handler(node), Profiling: c.Profiling}),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       time.Minute,
+		ErrorLog:          slog.NewLogLogger(c.Log.Handler(), slog.LevelWarn),
+	}
+	if c.DNS.Listen != "" {
+		if t.dns, err = nameserver.Start(c.DNS, service); err != nil {
+			return nil, errors.Join(fmt.Errorf("serving DNS: %w", err), t.conn.Close())
+		}
+	}
+	return t, nil
+}
+
+func (t *translators) close() {
+	if t.dns != nil {
+		t.dns.Close()
+	}
+	t.http.Close()
+	t.conn.Close()
+}

@@ -1,0 +1,73 @@
+// Polls the cluster's status, and hands each answer to the parts of the page.
+
+import {get, signIn, sleep} from "./api.js";
+import {showNodes} from "./nodes.js";
+import {showPlots} from "./plots.js";
+import {followServices} from "./services.js";
+import {showShards} from "./shards.js";
+import {followStream} from "./tail.js";
+import {$, el} from "./view.js";
+
+const pollMs = 1000;
+
+function setVerdict(text, tone, problems) {
+  $("#verdict").textContent = text;
+  $("#verdict").className = `badge ${tone}`;
+  $("#problems").replaceChildren(...problems.map(problem => el("li", "", problem)));
+}
+
+function showSummary({cluster, shards, shards_serving, problems, retention_ms, map_version}) {
+  if (!cluster) return setVerdict("forming", "warn", problems);
+  if (shards_serving < shards) setVerdict("shards down", "bad", problems);
+  else if (problems.length) setVerdict("degraded", "warn", problems);
+  else setVerdict("healthy", "good", problems);
+  const minutes = retention_ms / 60_000;
+  const retention = minutes < 120 ? `${+minutes.toFixed(1)} min` : `${+(minutes / 60).toFixed(1)} h`;
+  $("#facts").textContent =
+    `cluster ${cluster} · ${shards_serving} of ${shards} shards serving · retention ${retention} · map version ${map_version}`;
+}
+
+async function poll() {
+  let status;
+  try {
+    status = await get("status", {shards: true});
+  } catch (error) {
+    const denied = ["UNAUTHENTICATED", "PERMISSION_DENIED"].includes(error.code);
+    $("#sign-in").hidden = !denied;
+    setVerdict(denied ? "not signed in" : "no answer", "bad", [error.message]);
+  }
+  document.body.classList.toggle("stale", !status);
+  if (status) for (const show of [showSummary, showNodes, showPlots, showShards]) show(status);
+}
+
+// bind keeps a form's one field in the URL, so that a view can be shared, and
+// starts follow again whenever it is submitted.
+function bind(form, follow) {
+  const input = form.elements[0];
+  let controller;
+  const start = () => {
+    controller?.abort();
+    controller = new AbortController();
+    follow(input.value, controller.signal);
+  };
+  form.onsubmit = event => {
+    event.preventDefault();
+    const url = new URL(location);
+    url.searchParams.set(input.name, input.value);
+    history.replaceState(null, "", url);
+    start();
+  };
+  input.value = new URLSearchParams(location.search).get(input.name) ?? "";
+  if (input.checkValidity()) start();
+}
+
+$("#sign-in").onsubmit = event => {
+  event.preventDefault();
+  signIn(event.target.elements.token.value);
+  location.reload();
+};
+bind($("#services-form"), followServices);
+bind($("#tail-form"), followStream);
+for (;; await sleep(pollMs)) {
+  if (!document.hidden) await poll();
+}

@@ -1,0 +1,37 @@
+// The table of nodes, with the progress of their repair.
+
+import {$, bytes, count, dot, el} from "./view.js";
+
+// A node says only what it has left to copy, so progress is measured from the
+// most that this page has seen since it last had nothing.
+const peaks = new Map();
+
+function repair(node) {
+  const left = Number(node.repair_backlog);
+  const peak = left && Math.max(left, peaks.get(node.address) ?? 0);
+  peaks.set(node.address, peak);
+  if (!left) return [el("span", "quiet", "nothing to copy")];
+  const bar = el("progress", "");
+  bar.value = 1 - left / peak;
+  return [bar, `${count(left)} to copy`];
+}
+
+function row(node, leader) {
+  const known = text => (node.up ? text : "–");
+  const tone = !node.up ? "bad" : node.state === "active" ? "good" : "warn";
+  const figures = [
+    node.writes, node.replicas, node.homes,
+    known(count(node.leases)), known(count(node.subscriptions)), known(bytes(Number(node.disk_bytes))),
+  ];
+  return el("tr", "",
+    el("td", "", dot(node.address), node.address),
+    el("td", "", node.zone || "–"),
+    el("td", tone, node.up ? node.state : "no answer"),
+    el("td", "", node.address === leader ? "leader" : node.voter ? "voter" : "learner"),
+    ...figures.map(figure => el("td", "n", figure)),
+    el("td", "", ...(node.up ? repair(node) : ["–"])));
+}
+
+export function showNodes({nodes, leader}) {
+  $("#nodes").replaceChildren(...nodes.map(node => row(node, leader)));
+}
