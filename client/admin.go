@@ -16,7 +16,7 @@ import (
 const (
 	// adminTimeout is how long one node gets to answer one request.
 	adminTimeout = 2 * time.Second
-	// adminInterval is the time between proposals of a change.
+	// adminInterval is the time between tries, of a status or of a change.
 	adminInterval = 100 * time.Millisecond
 )
 
@@ -28,12 +28,27 @@ type Status struct {
 	Silent map[string]error
 }
 
-// Status asks every member, and fails only if none answers. It needs no quorum, and
-// works before the cluster has formed.
+// Status asks every member, and fails only if none has answered by the deadline. It
+// needs no quorum, and works before the cluster has formed.
 func (c *Client) Status(ctx context.Context) (Status, error) {
+	deadline := c.deadline(ctx)
+	for {
+		status, err := c.survey(ctx, deadline)
+		if err == nil || errors.Is(err, ErrClosed) || c.now()+adminInterval >= deadline {
+			return status, err
+		}
+		select {
+		case <-time.After(adminInterval): // The nodes may be just starting.
+		case <-ctx.Done():
+			return status, err
+		}
+	}
+}
+
+// survey asks each member once.
+func (c *Client) survey(ctx context.Context, deadline time.Duration) (Status, error) {
 	status := Status{Silent: make(map[string]error)}
 	asked, answered := make(map[string]bool), make(map[string]*api.NodeStatus)
-	deadline := c.deadline(ctx)
 	var failure error
 	// The first round may know only the seeds, whose answers name the others.
 	for addrs := c.nodes(); len(addrs) > 0; {
