@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	. "github.com/harborline/tideline/internal/bench/history" //lint:ignore ST1001 The stories are told in its words.
+	. "github.com/harborline/tideline/internal/bench/history"
 )
 
 // Each name starts with the clause that the story breaks.

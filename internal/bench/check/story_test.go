@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	. "github.com/harborline/tideline/internal/bench/history" //lint:ignore ST1001 The stories are told in its words.
+	. "github.com/harborline/tideline/internal/bench/history"
 )
 
 const (
