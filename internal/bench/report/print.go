@@ -11,6 +11,8 @@ import (
 	"github.com/harborline/tideline/internal/bench/history"
 )
 
+const lagWarningMs = 50
+
 // recent is what has been heard of since the last line of progress.
 type recent struct {
 	since            time.Duration
@@ -78,6 +80,9 @@ func (r *Report) Print(out io.Writer) {
 			r.ServerCores, r.ServerRSS, r.DiskPerByte, wait(r.FsyncP99))
 	}
 	line("clients\t%.2f cores, of which the checker %.2f; generator lag p99 %s", r.ClientCores, r.CheckerCores, wait(r.LagP99))
+	if r.LagP99 > max(lagWarningMs, r.AppendP99/2) {
+		line("\tthe generator fell behind, so the waits say more about this machine than about the cluster: try a lower --scale")
+	}
 	if r.RecordsVerified > 0 {
 		line("disks\t%d records read, %d with fewer than three good copies", r.RecordsVerified, r.RecordsShort)
 	}
