@@ -191,16 +191,14 @@ func (c *Collector) Expiry(lastRenewal, ttl, reported time.Duration) {
 	if !c.isMeasured(deadline) {
 		return
 	}
-	late := milliseconds(reported - deadline)
-	c.report.ExpiryLateMaxAll = max(c.report.ExpiryLateMaxAll, late)
-	if c.isCalm(lastRenewal, reported) {
-		c.report.ExpiryLateMax = max(c.report.ExpiryLateMax, late)
-	}
+	c.report.ExpiryLateMaxAll = max(c.report.ExpiryLateMaxAll, milliseconds(reported-deadline))
+	// An event doesn't excuse a lease that was already overdue when it began.
+	c.report.ExpiryLateMax = max(c.report.ExpiryLateMax, milliseconds(min(reported, c.calmUntil(lastRenewal))-deadline))
 }
 
 // EpochChanges implements check.Timings.
 func (c *Collector) EpochChanges(n int, after, before time.Duration) {
-	if c.isMeasured(before) && c.isCalm(after, before) {
+	if c.isMeasured(before) && c.isCalm(min(after, before), before) {
 		c.report.CalmEpochChanges += n
 	}
 }

@@ -44,15 +44,19 @@ func newTimeline(w *workload.Workload, measured time.Duration) timeline {
 
 func (t *timeline) isMeasured(at time.Duration) bool { return t.measured <= at && at < t.end }
 
-// isCalm reports whether all the time from one moment to another was calm.
-func (t *timeline) isCalm(from, to time.Duration) bool {
+// calmUntil returns the first moment, at or after from, that is not calm.
+func (t *timeline) calmUntil(from time.Duration) time.Duration {
+	until := history.Never
 	for _, e := range t.events {
-		if e.began <= to && from < e.ended+aftermath {
-			return false
+		if from < e.ended+aftermath {
+			until = min(until, max(from, e.began))
 		}
 	}
-	return true
+	return until
 }
+
+// isCalm reports whether all the time from one moment to another was calm.
+func (t *timeline) isCalm(from, to time.Duration) bool { return to < t.calmUntil(from) }
 
 // covers reports whether what fell due at this time counts for the event.
 func (e *event) covers(due time.Duration) bool {
