@@ -1,0 +1,303 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/sim"
+	"github.com/harborline/tideline/internal/sim/memdisk"
+)
+
+// These stories lose more than the promises allow for. What is left to promise
+// is that nothing is papered over, and that an operator can make the rest go on.
+
+// losses returns what any node lists in its status.
+func (s *story) losses() (losses []*api.Loss) {
+	for _, n := range s.Nodes {
+		if n.Running() {
+			losses = append(losses, n.Status().Losses...)
+		}
+	}
+	return losses
+}
+
+// acceptLoss asks every node once, as the command does.
+func (s *story) acceptLoss() {
+	for _, n := range s.Nodes {
+		if n.Running() {
+			s.client.Admin(n, &api.Admin{AcceptLoss: true})
+		}
+	}
+	s.Run(time.Second)
+}
+
+// survivors reads a stream, going on past each loss that a scan reports.
+func (s *story) survivors(stream string) (events []string, gaps int) {
+	s.t.Helper()
+	shard := s.ShardOf(stream)
+	conn := s.Dial(s.Writer(shard))
+	for next := uint64(0); ; {
+		page := conn.Send(&api.Request{Shard: uint32(shard), Scan: &api.Scan{Filter: sim.Stream(stream), From: new(next)}}).Wait()
+		if page.Code == api.Code_LOST {
+			gaps++
+		} else {
+			s.expect(page.Code == api.Code_OK, "a scan was answered %v", page)
+		}
+		if events, next = append(events, payloads(page.Entries)...), page.Next; next >= page.End {
+			return events, gaps
+		}
+	}
+}
+
+// expectStopped shows that shard 0 takes no write.
+func (s *story) expectStopped() {
+	s.t.Helper()
+	op := s.NewClient().Lookup(0, sim.Service(billing), 0)
+	s.expectError(op, session.ErrTimeout)
+}
+
+func replaceDisks(nodes ...*sim.Node) {
+	for _, n := range nodes {
+		n.Wipe()
+		n.Start()
+	}
+}
+
+func TestEveryCopyOfARecordIsLost(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.WaivePromises()
+	for _, event := range []string{"first", "lost", "third"} {
+		s.save(event)
+		s.Run(time.Second)
+	}
+	for _, n := range s.Nodes {
+		n.Disk.DamageRun(0, s.Epoch(0), 1)
+	}
+
+	w := s.resume(sim.Stream(orders), 0)
+	s.until(func() bool { return w.Err != nil })
+	s.expectList(w.Events(), "first")
+	s.expectError(s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), From: new(uint64(1))}), session.ErrLost)
+	s.untilSaid("shard 0: every copy of offsets 1 to 1 is gone", "accept-loss")
+	s.save("fourth")
+
+	s.acceptLoss()
+	s.Settle()
+	s.expect(len(s.losses()) == 0, "status still lists %v", s.losses())
+	w = s.resume(sim.Stream(orders), 0)
+	s.until(func() bool { return len(w.Entries) == 3 })
+	s.expectList(w.Events(), "first", "third", "fourth")
+	s.expect(w.Resyncs == 1, "the watcher had %d resyncs", w.Resyncs)
+	events, gaps := s.survivors(orders)
+	s.expectList(events, "first", "third", "fourth")
+	s.expect(gaps == 1, "a reader met %d losses", gaps)
+}
+
+func TestNothingIsCalledLostWhileANodeIsSilent(t *testing.T) {
+	s := begin(t, sim.Config{})
+	writer, a, b := s.cast()
+	epoch := s.Epoch(0)
+	s.save("only on b")
+	s.Run(2 * time.Second)
+	b.Crash()
+	writer.Disk.DamageRun(0, epoch, 0)
+	a.Disk.DamageRun(0, epoch, 0)
+
+	s.expectError(s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders)}), session.ErrTimeout)
+	s.acceptLoss()
+	s.expect(len(s.losses()) == 0 && len(s.Map().Shards[0].Lost) == 0, "a record that b has was given up")
+	a.Disk.Scrub()
+	s.end("only on b")
+}
+
+func TestDisksOfAnOpenEpochAreLost(t *testing.T) {
+	for name, left := range map[string][]string{"two": {"everywhere"}, "three": nil} {
+		t.Run(name, func(t *testing.T) {
+			s := beginApart(t, sim.Config{})
+			writer, a, b := s.cast()
+			epoch := s.Epoch(0)
+			w := s.client.Watch(sim.Stream(orders))
+			s.save("everywhere")
+			lag := s.Drop(all(to(b), records))
+			s.save("lost")
+			lost := s.client.Register(billing, "a", time.Hour).Must()
+
+			s.WaivePromises()
+			if replaceDisks(writer, a); left == nil {
+				replaceDisks(b)
+			}
+			lag.Release()
+			s.expectStopped()
+			s.expect(s.Epoch(0) == epoch, "the epoch was closed")
+			s.untilSaid("shard 0", "accept-loss")
+			loss := s.losses()[0]
+			s.expect(loss.From == uint64(len(left)) && loss.To == 0, "status lists %v", loss)
+
+			s.acceptLoss()
+			s.expectError(s.client.Renew(lost), session.ErrNoLease)
+			again := s.client.Register(billing, "a", time.Hour).Must()
+			s.expect(again.Renewal().Incarnation > lost.Renewal().Incarnation, "an offset was given out twice")
+			s.expectError(s.client.Renew(lost), session.ErrReplaced)
+
+			s.save("after")
+			s.until(func() bool { return slices.Contains(w.Events(), "after") })
+			s.expect(w.Resyncs == 1, "the watcher had %d resyncs", w.Resyncs)
+			s.Settle()
+			events, gaps := s.survivors(orders)
+			s.expectList(events, append(left, "after")...)
+			s.expect(gaps == 1, "a reader met %d losses", gaps)
+		})
+	}
+}
+
+func TestBothFollowersDisksAreLostAndTheWriterKnowsTheEnd(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	_, a, b := s.cast()
+	s.save("before")
+	replaceDisks(a, b)
+	s.save("after")
+	s.end("before", "after")
+}
+
+func TestEveryCheckpointIsLost(t *testing.T) {
+	s := begin(t, sim.Config{Retention: 5 * time.Second})
+	old := s.client.Register(billing, "old", time.Hour).Must()
+	s.untilTrimmed()
+	s.client.Register(billing, "new", time.Hour).Must()
+	w := s.client.Watch(sim.Service(billing))
+
+	s.WaivePromises()
+	for _, n := range s.Nodes {
+		n.Crash()
+		n.Disk.DamageCheckpoint(0)
+		n.Start()
+	}
+	s.expectStopped()
+	s.untilSaid("shard 0", "accept-loss")
+
+	// The registry starts again from the records that are retained.
+	s.acceptLoss()
+	s.expectList(s.client.Discover(billing), "new")
+	s.expectError(s.client.Renew(old), session.ErrNoLease)
+	s.Run(time.Second)
+	s.expect(w.Resyncs == 1, "a watcher that knew of the old instance had %d resyncs", w.Resyncs)
+	s.Settle()
+	for _, n := range s.Nodes {
+		n.Restart()
+	}
+	s.expectList(s.client.Discover(billing), "new")
+}
+
+// loseTheQuorum has two of three nodes go on without the third, whose map still
+// has the epoch open that they closed. Then both lose their disks.
+func (s *story) loseTheQuorum() (last *api.Response, disks map[*sim.Node]*memdisk.Image) {
+	writer, a, stale := s.cast()
+	epoch := s.Epoch(0)
+	s.save("everywhere")
+	s.Run(50 * time.Millisecond)
+	s.Isolate(stale)
+	s.untilClosed(epoch)
+	last = s.client.Append(orders, "lost").Must().Response
+
+	s.WaivePromises()
+	disks = map[*sim.Node]*memdisk.Image{writer: writer.Disk, a: a.Disk}
+	replaceDisks(writer, a)
+	s.Heal()
+	return last, disks
+}
+
+func TestTwoVotersDisksAreLost(t *testing.T) {
+	for name, restarted := range map[string]bool{"the third runs on": false, "the third restarts": true} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			_, _, survivor := s.cast()
+			w := s.client.Watch(sim.Stream(orders))
+			last, _ := s.loseTheQuorum()
+			if restarted {
+				survivor.Restart()
+			}
+			s.expectStopped()
+			s.untilSaid("the epoch store has lost its quorum for good", "accept-loss")
+
+			s.acceptLoss()
+			next := s.client.Append(orders, "after").Must().Response
+			s.expect(next.Epoch > last.Epoch && next.Offset > last.Offset, "%v came after %v", next, last)
+			s.until(func() bool { return slices.Contains(w.Events(), "after") })
+			s.expect(w.Resyncs == 1, "the watcher had %d resyncs", w.Resyncs)
+			s.Settle()
+			events, gaps := s.survivors(orders)
+			s.expectList(events, "everywhere", "after")
+			s.expect(gaps == 1, "a reader met %d losses", gaps)
+		})
+	}
+}
+
+func TestLostVotersThatTurnUpAfterAllFormNoQuorum(t *testing.T) {
+	s := begin(t, sim.Config{})
+	_, disks := s.loseTheQuorum()
+	s.untilSaid("lost its quorum for good")
+	s.acceptLoss()
+	s.save("after")
+	s.Settle()
+
+	// One at a time, since each is the loss of the disk that had taken its place.
+	for _, n := range s.Nodes {
+		if disks[n] != nil {
+			n.Crash()
+			n.Disk = disks[n]
+			n.Start()
+			s.Run(time.Second)
+			s.Settle()
+		}
+	}
+	s.save("last")
+	events, _ := s.survivors(orders)
+	s.expectList(events, "everywhere", "after", "last")
+}
+
+func TestShardsThatOutliveTheEpochStoreLoseNothingWhenItIsRebuilt(t *testing.T) {
+	for lost := 2; lost <= 3; lost++ {
+		t.Run([]string{2: "two voters", 3: "three voters"}[lost], func(t *testing.T) {
+			s := beginApart(t, sim.Config{})
+			w := s.client.Watch(sim.Stream(orders))
+			s.client.Keep(s.client.Register(billing, "a", ttl).Must())
+			s.save("before")
+			replaceDisks(s.Voters()[:lost]...)
+			s.untilSaid("lost its quorum for good")
+			s.save("during")
+
+			s.acceptLoss()
+			s.Settle()
+			s.Writer(0).Crash()
+			s.save("after")
+			s.end("before", "during", "after")
+			s.expect(w.Resyncs == 0, "the watcher had to resync")
+		})
+	}
+}
+
+func TestTheEpochStoreIsNotRebuiltWhileAMemberIsSilent(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	silent, version := s.Writer(0), s.Map().Version
+	replaceDisks(s.Voters()[:2]...)
+	silent.Crash()
+	s.untilSaid("lost its quorum for good", silent.Addr)
+	s.acceptLoss()
+	s.Run(5 * time.Second)
+	s.expect(s.Map().Version == version, "the map was rebuilt without a member that may have a newer one")
+}
+
+func TestTheEpochStoreIsNotRebuiltForVotersThatAreOnlyDown(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("kept")
+	replaceDisks(s.Nodes[0])
+	s.Nodes[1].Crash()
+	s.Run(10 * time.Second)
+	s.acceptLoss()
+	s.expect(len(s.losses()) == 0 && s.Map().Shards[0].Abandoned == record.Epoch(0), "something was given up")
+	s.end("kept")
+}

@@ -1,0 +1,202 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/sim"
+	"github.com/harborline/tideline/internal/tally"
+)
+
+func TestNothingIsAcknowledgedOnReplicasThatTheMapLacks(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	_, _, b := s.cast()
+	epoch := s.Epoch(0)
+	store := s.Hold(raft)
+	b.Crash()
+	s.until(func() bool { return s.Reached[string(tally.StandIn)] > 0 })
+
+	op := s.client.Append(orders, "waits")
+	s.Run(3 * time.Second)
+	s.expect(!op.Done, "a write was answered between epochs")
+
+	store.Release()
+	s.expect(op.Must().Response.Epoch > uint64(epoch), "it went into the sealed epoch")
+	s.end("waits")
+}
+
+func TestAShardGoesOnWithoutTheEpochStore(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	_, _, b := s.cast()
+	epoch := s.Epoch(0)
+	s.client.Keep(s.client.Register(billing, "a", 2*time.Second).Must())
+	for _, n := range s.Voters() {
+		n.Crash()
+	}
+	s.untilSaid("the epoch store has no leader")
+
+	// It would like to replace b, and knows better than to seal what it can't close.
+	b.Crash()
+	s.Run(5 * time.Second)
+	s.save("on two")
+	s.expect(s.Epoch(0) == epoch, "the epoch changed")
+	s.end("on two")
+}
+
+func TestAcksFromTheOldReplicasCommitNothingDuringAChange(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	writer, _, b := s.cast()
+	held := s.Hold(acks)
+	call := s.offer(writer, "in between")
+	s.until(func() bool { return len(held.Caught) == 2 })
+
+	closing := s.Hold(proposals)
+	b.Terminate()
+	closing.Wait()
+	held.Release()
+	s.Run(100 * time.Millisecond)
+	s.expect(len(call.Answers) == 0, "a sealed writer committed")
+
+	closing.Release()
+	s.expectCode(call, api.Code_OK)
+	s.end("in between")
+}
+
+func TestEveryReplicaIsSwappedBeforeAnyHasCaughtUp(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	writer, a, b := s.cast()
+	s.save("history")
+	s.client.Register(billing, "a", time.Hour).Must()
+
+	copies := s.Drop(fetched)
+	for _, n := range []*sim.Node{a, b, writer} {
+		s.Run(50 * time.Millisecond)
+		n.Crash()
+		s.until(func() bool { return !slices.Contains(s.Replicas(0), n) })
+	}
+	copies.Release()
+
+	// The stand-ins have none of the history, and don't take that for an empty shard.
+	op := s.client.Append(orders, "after")
+	s.Run(5 * time.Second)
+	s.expect(!op.Done, "a writer without the shard's state took a write")
+	s.untilSaid("1 shards are down", "waiting for", b.Addr)
+
+	b.Start()
+	op.Must()
+	s.expectList(s.client.Discover(billing), "a")
+	s.end("history", "after")
+}
+
+func TestAWriterThatIsRemovedWhileCutOffAddsNothing(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	writer, a, _ := s.cast()
+	s.save("before")
+	s.Isolate(writer)
+	call := s.offer(writer, "lost in the partition")
+	s.remove(writer)
+	a.Restart()
+	s.save("after")
+
+	s.Heal()
+	s.until(func() bool { return !writer.Running() })
+	s.expect(writer.Err != nil, "the removed node stopped without saying why")
+	s.expect(len(call.Answers) == 0 || call.Wait().Code != api.Code_OK, "the removed node acknowledged a write")
+	s.end("before", "after")
+}
+
+// Every message of a failover and a repair arrives again, epochs later: seals,
+// orders to copy, closes, reports that move the horizon, and Raft's own.
+func TestOldMessagesChangeNothing(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4})
+	writer, a, _ := s.cast()
+	past := s.overhear(anything)
+	_, held := s.strand("copied")
+	s.deliver(held.Caught, to(a))
+	held.Discard()
+	writer.Crash()
+	s.save("after")
+	writer.Wipe()
+	writer.Start()
+	s.Settle()
+	s.Heal()
+	s.expect(slices.ContainsFunc(*past, copyOrders) && slices.ContainsFunc(*past, seals), "nothing was copied")
+
+	s.deliver(*past, anything)
+	s.Run(time.Second)
+	s.save("last")
+	s.end("copied", "after", "last")
+}
+
+func TestALateAckFromAnEarlierBootIsHonouredByRecovery(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	writer, a, _ := s.cast()
+	epoch, old := s.Epoch(0), a.Disk.Clone()
+	ack := s.Hold(acks)
+	call, held := s.strand("acknowledged")
+	s.deliver(held.Caught, to(a))
+	ack.Wait()
+
+	// By the time that its ack arrives, a no longer has the record.
+	s.Cut(a, writer)
+	a.Crash()
+	a.Disk = old
+	a.Start()
+	ack.Release()
+	s.expectCode(call, api.Code_OK)
+
+	writer.Crash()
+	s.Run(5 * time.Second)
+	s.expect(s.Epoch(0) == epoch, "the epoch was closed without its only copy")
+	s.end("acknowledged")
+}
+
+func TestALateAckSaysNothingOfALaterEpoch(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	writer, a, b := s.cast()
+	epoch := s.Epoch(0)
+
+	// The ack is for offset 0, where a's record is dropped when the epoch closes.
+	writer.StallDisk()
+	ack := s.Hold(acks)
+	lag := s.Drop(all(to(b), records))
+	s.offer(writer, "dropped")
+	ack.Wait()
+	a.Crash()
+	writer.Crash()
+	writer.ResumeDisk()
+	writer.TrustDisk = true
+	writer.Start()
+	s.untilClosed(epoch)
+	ack.Discard()
+	lag.Discard()
+	a.Start()
+	s.Settle()
+
+	call, _ := s.strand("uncommitted")
+	s.expect(s.Writer(0) == writer && s.Map().Shards[0].Open().Start == 0, "the offset is not the same")
+	s.deliver(ack.Caught, anything)
+	s.Run(100 * time.Millisecond)
+	s.expect(len(call.Answers) == 0, "an old ack committed a new record")
+}
+
+func TestAFollowerThatMissesRecordsIsSentThemAgain(t *testing.T) {
+	s := begin(t, sim.Config{})
+	_, a, _ := s.cast()
+	epoch := s.Epoch(0)
+	gap := s.Drop(all(to(a), records))
+	s.save("missed")
+	gap.Release()
+	s.save("seen")
+	s.until(func() bool { return s.tail(a, epoch) == 2 })
+	s.expectReached(tally.Rewound)
+
+	// After too long the writer no longer has them at hand, and repair takes over.
+	s.Drop(all(to(a), records))
+	s.save("missed for long")
+	s.Run(2 * time.Second)
+	s.end("missed", "seen", "missed for long")
+	s.expectReached(tally.FollowerLeft, tally.Repaired)
+}

@@ -1,0 +1,220 @@
+package stories
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/internal/sim"
+	"github.com/harborline/tideline/internal/tally"
+)
+
+// forgetACommit has two voters close an epoch without the third, which is
+// stale. One of them then crashes, and forget is done to the other.
+func (s *story) forgetACommit(forget func(*sim.Node)) (absent, forgetful, stale *sim.Node) {
+	absent, forgetful, stale = s.cast()
+	epoch := s.Epoch(0)
+	s.Isolate(stale)
+	s.untilClosed(epoch)
+	s.save("in the new epoch")
+
+	absent.Crash()
+	forget(forgetful)
+	forgetful.Start()
+	s.Heal()
+	s.Run(10 * time.Second)
+	s.expect(s.Leader() == nil && stale.Map().Shards[0].Open().Epoch == epoch, "two voters that lack a commit have gone on")
+	return absent, forgetful, stale
+}
+
+func TestARolledBackVoterElectsNoStaleLeader(t *testing.T) {
+	s := begin(t, sim.Config{})
+	_, a, _ := s.cast()
+	old := a.Disk.Clone()
+	absent, _, _ := s.forgetACommit(func(n *sim.Node) {
+		n.Crash()
+		n.Disk = old
+	})
+	s.untilSaid("waiting to hear from " + absent.Addr)
+
+	// It hears how long the absent voter's log is, and votes for no shorter one.
+	s.Drop(all(from(absent), raft))
+	absent.Start()
+	s.Run(2 * time.Second)
+	s.expect(s.Leader() == nil, "the stale voter was elected")
+	s.expectReached(tally.VoteWithheld)
+	s.end("in the new epoch")
+}
+
+func TestAWipedVoterDoesNotVote(t *testing.T) {
+	s := begin(t, sim.Config{})
+	_, wiped, _ := s.forgetACommit((*sim.Node).Wipe)
+	s.expect(wiped.Map() == nil, "the empty disk is a member")
+	s.untilSaid("to add this node")
+	s.end("in the new epoch")
+}
+
+// Raft panics if a leader tells a follower to commit entries that it once acknowledged and now lacks.
+func TestALeaderThatRemembersARolledBackVoterIsReplaced(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	follower := s.Voters()[0]
+	if follower == s.Leader() {
+		follower = s.Voters()[1]
+	}
+	old, term := follower.Disk.Clone(), s.Map().Term
+	s.Writer(0).Restart()
+	s.Settle()
+
+	follower.Crash()
+	follower.Disk = old
+	follower.Start()
+	s.Settle()
+	s.expect(s.Map().Term > term, "the old leader went on")
+}
+
+func TestAnOperatorVouchesForAVoter(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("before")
+	absent, restarted, _ := s.cast()
+	absent.Crash()
+	s.save("on two")
+	restarted.Restart()
+	s.expect(s.untilSaid("waiting to hear from "+absent.Addr, "--trust-disk") == restarted, "another node complains")
+
+	restarted.TrustDisk = true
+	restarted.Restart()
+	s.save("after")
+	s.end("before", "on two", "after")
+}
+
+func TestADeadVoterIsReplaced(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	for range 2 {
+		dead := s.Leader()
+		dead.Crash()
+		s.until(func() bool { return len(s.Voters()) == 3 && !slices.Contains(s.Voters(), dead) })
+		s.Run(time.Second)
+	}
+	s.expectReached(tally.VoterReplaced)
+
+	// Two of the first three voters are down, and there is still a quorum.
+	epoch := s.Epoch(0)
+	s.Writer(0).Crash()
+	s.untilClosed(epoch)
+}
+
+func TestFoundingWaitsForEveryFounder(t *testing.T) {
+	s := begin(t, sim.Config{Unfounded: true})
+	s.Nodes[0].Start()
+	s.Nodes[1].Start()
+	s.Run(10 * time.Second)
+	s.expect(s.Map() == nil, "two of three founded a cluster")
+	s.untilSaid("waiting to meet " + s.Nodes[2].Addr)
+
+	s.Nodes[2].Start()
+	s.Settle()
+}
+
+func TestFoundersMustAgreeOnWhoTheyAre(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4, Unfounded: true})
+	s.Nodes[0].Join, s.Nodes[3].Join = s.Nodes[1].Join[:3], s.Nodes[1].Join[1:]
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	s.Run(10 * time.Second)
+	s.expect(s.Map() == nil, "a cluster was founded")
+	s.untilSaid("another --join list")
+}
+
+func TestAFounderThatCrashesAtAnyMomentFoundsOneCluster(t *testing.T) {
+	for delay := time.Duration(0); delay < 4*time.Millisecond; delay += 250 * time.Microsecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			s := begin(t, sim.Config{Unfounded: true})
+			s.Weather.Torn = true
+			for _, n := range s.Nodes {
+				n.Start()
+			}
+			s.Run(delay)
+			s.Nodes[0].Crash()
+			s.Run(time.Second)
+			s.Nodes[0].Start()
+			s.Settle()
+		})
+	}
+}
+
+// The first founder's map is still on its way when its disk is wiped, so it founds again.
+func TestAFounderThatIsWipedAndFoundsAgainStandsAlone(t *testing.T) {
+	s := begin(t, sim.Config{Unfounded: true})
+	s.WaivePromises()
+	founder := s.Nodes[0]
+	maps := s.Hold(func(m sim.Message) bool { return standings(m) && m.Standing.Map != nil })
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	s.until(func() bool {
+		return slices.ContainsFunc(maps.Caught, to(s.Nodes[1])) && slices.ContainsFunc(maps.Caught, to(s.Nodes[2]))
+	})
+	first := maps.Caught
+	founder.Wipe()
+	founder.Start()
+	s.until(func() bool { return founder.Map() != nil })
+	s.expect(founder.Map().Cluster != s.Map().Cluster, "there was no second founding")
+
+	s.deliver(first, anything)
+	s.Run(10 * time.Millisecond)
+	maps.Release()
+	s.until(func() bool { return !founder.Running() })
+	s.expect(strings.Contains(founder.Err.Error(), "use an empty directory"), "it stopped with %v", founder.Err)
+
+	founder.Wipe()
+	founder.Start()
+	s.Settle()
+}
+
+func TestEmptyDisksFoundNothingWhileAMemberIsAbsent(t *testing.T) {
+	s := begin(t, sim.Config{})
+	for _, n := range s.Nodes[:2] {
+		n.Wipe()
+		n.Start()
+	}
+	s.Nodes[2].Crash()
+	s.Run(10 * time.Second)
+	s.Nodes[2].Start()
+	s.Run(10 * time.Second)
+	s.expect(s.Nodes[0].Map() == nil && s.Nodes[1].Map() == nil, "the empty disks are in a cluster")
+}
+
+func TestAnotherClustersDirectoryIsRefused(t *testing.T) {
+	for name, trusted := range map[string]bool{"plainly": false, "though vouched for": true} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			s.WaivePromises() // The checkers know of one cluster.
+			s.save("ours")
+			other := sim.New(t, sim.Config{Seed: ^*seed})
+			other.NewClient().Append(orders, "theirs").Must()
+
+			n := s.Nodes[1]
+			n.Crash()
+			own := n.Disk
+			n.Disk, n.TrustDisk = other.Nodes[1].Disk, trusted
+			n.Start()
+			s.until(func() bool { return !n.Running() })
+			s.expect(strings.Contains(n.Err.Error(), "belongs to cluster"), "it stopped with %v", n.Err)
+
+			n.Disk, n.TrustDisk = own, false
+			s.end("ours")
+		})
+	}
+}
+
+func TestAnotherNodesDirectoryIsRefused(t *testing.T) {
+	s := begin(t, sim.Config{})
+	n := s.Nodes[1]
+	n.Crash()
+	n.Disk = s.Nodes[2].Disk.Clone()
+	n.Start()
+	s.until(func() bool { return !n.Running() })
+	s.expect(strings.Contains(n.Err.Error(), "belongs to the node at "+s.Nodes[2].Addr), "it stopped with %v", n.Err)
+}
