@@ -110,6 +110,8 @@ func TestAWriteThatMayYetCommitIsNotCalledRefused(t *testing.T) {
 	s.expectError(s.client.Append(orders, "limbo"), session.ErrOutcomeUnknown)
 
 	s.client.Timeout = sim.Patience
+	s.Heal()
+	s.until(func() bool { return len(s.Log(0)) == 1 })
 	s.end("limbo")
 }
 

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/record"
 	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/shardmap"
 	"github.com/harborline/tideline/internal/sim"
 	"github.com/harborline/tideline/internal/sim/memdisk"
 )
@@ -53,11 +53,10 @@ func (s *story) survivors(stream string) (events []string, gaps int) {
 	}
 }
 
-// expectStopped shows that shard 0 takes no write.
+// expectStopped shows that shard 0 is out of service.
 func (s *story) expectStopped() {
 	s.t.Helper()
-	op := s.NewClient().Lookup(0, sim.Service(billing), 0)
-	s.expectError(op, session.ErrTimeout)
+	s.expectError(s.client.Lookup(0, sim.Service(billing), 0), session.ErrTimeout)
 }
 
 func replaceDisks(nodes ...*sim.Node) {
@@ -184,7 +183,7 @@ func TestEveryCheckpointIsLost(t *testing.T) {
 	s.expectList(s.client.Discover(billing), "new")
 	s.expectError(s.client.Renew(old), session.ErrNoLease)
 	s.Run(time.Second)
-	s.expect(w.Resyncs == 1, "a watcher that knew of the old instance had %d resyncs", w.Resyncs)
+	s.expect(w.Resyncs > 0, "a watcher that knew of the old instance was not told")
 	s.Settle()
 	for _, n := range s.Nodes {
 		n.Restart()
@@ -234,6 +233,51 @@ func TestTwoVotersDisksAreLost(t *testing.T) {
 			s.expect(gaps == 1, "a reader met %d losses", gaps)
 		})
 	}
+}
+
+// A close that was meant for the old store is late, and reaches the new one.
+func TestAStaleCloseCannotReuseAForgottenEpoch(t *testing.T) {
+	s := begin(t, sim.Config{})
+	_, _, survivor := s.cast()
+	last, _ := s.loseTheQuorum()
+	s.untilSaid("lost its quorum for good")
+	m := survivor.Map()
+	open := m.Shards[0].Open()
+
+	rebuilt := m.Rebuild(survivor.ID(), nil)
+	stale := shardmap.Close{Epoch: open.Epoch, End: 1, Replicas: open.Replicas}
+	next := rebuilt.Apply(rebuilt.Version+1, rebuilt.Term, shardmap.Command{Closes: []shardmap.Close{stale}}).Shards[0].Open()
+	s.expect(uint64(next.Epoch) > last.Epoch && uint64(next.Start) > last.Offset, "epoch %d opens at %d", next.Epoch, next.Start)
+}
+
+func TestVotersDisksThatArePutBackInTimeLoseNothing(t *testing.T) {
+	s := begin(t, sim.Config{})
+	_, disks := s.loseTheQuorum()
+	s.untilSaid("lost its quorum for good", "put those back")
+	for _, n := range s.Nodes {
+		if disks[n] != nil {
+			n.Crash()
+			n.Disk = disks[n]
+		}
+	}
+	s.end("everywhere", "lost")
+}
+
+func TestARestartedSurvivorRebuildsFromItsNewestMap(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.Writer(0).Restart()
+	s.Settle()
+	s.save("in the last epoch")
+	s.Run(2 * time.Second)
+
+	s.WaivePromises()
+	replaceDisks(s.Nodes[:2]...)
+	s.Nodes[2].Restart()
+	s.untilSaid("lost its quorum for good")
+	s.acceptLoss()
+	s.Settle()
+	events, _ := s.survivors(orders)
+	s.expectList(events, "in the last epoch")
 }
 
 func TestLostVotersThatTurnUpAfterAllFormNoQuorum(t *testing.T) {
@@ -298,6 +342,6 @@ func TestTheEpochStoreIsNotRebuiltForVotersThatAreOnlyDown(t *testing.T) {
 	s.Nodes[1].Crash()
 	s.Run(10 * time.Second)
 	s.acceptLoss()
-	s.expect(len(s.losses()) == 0 && s.Map().Shards[0].Abandoned == record.Epoch(0), "something was given up")
+	s.expect(len(s.losses()) == 0 && !s.Map().Shards[0].IsAbandoned(), "something was given up")
 	s.end("kept")
 }

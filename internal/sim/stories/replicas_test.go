@@ -61,6 +61,7 @@ func TestAcksFromTheOldReplicasCommitNothingDuringAChange(t *testing.T) {
 
 	closing.Release()
 	s.expectCode(call, api.Code_OK)
+	s.until(func() bool { return !b.Running() })
 	s.end("in between")
 }
 

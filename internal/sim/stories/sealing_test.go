@@ -217,10 +217,9 @@ func TestQuickFailoversThroughEmptyEpochsLoseNothing(t *testing.T) {
 
 	// Each writer dies the moment that it is named.
 	for range 5 {
-		writer, epoch := s.Writer(0), s.Epoch(0)
-		writer.Kill()
+		epoch := s.Epoch(0)
+		s.Writer(0).Restart()
 		s.untilClosed(epoch)
-		writer.Start()
 	}
 	s.expect(s.Epoch(0) >= first+5 && s.Map().Shards[0].Open().Start == 1, "the epochs were not empty")
 	s.end("acknowledged")
