@@ -2075,7 +2075,10 @@ type Loss struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	From  uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	// 0 if the end is not known: too many replicas of the open epoch are lost.
-	To            uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	To uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	// Set alone: most voters' disks are lost, and with them the end of every open
+	// epoch that has not stayed in service.
+	EpochStore    bool `protobuf:"varint,4,opt,name=epoch_store,json=epochStore,proto3" json:"epoch_store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2129,6 +2132,13 @@ func (x *Loss) GetTo() uint64 {
 		return x.To
 	}
 	return 0
+}
+
+func (x *Loss) GetEpochStore() bool {
+	if x != nil {
+		return x.EpochStore
+	}
+	return false
 }
 
 var File_api_session_proto protoreflect.FileDescriptor
@@ -2325,11 +2335,13 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\tR\breplicas\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"@\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"a\n" +
 	"\x04Loss\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x04R\x02to*\xb2\x01\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x1f\n" +
+	"\vepoch_store\x18\x04 \x01(\bR\n" +
+	"epochStore*\xb2\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\t\n" +
 	"\x05MOVED\x10\x01\x12\t\n" +

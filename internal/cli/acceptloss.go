@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+
+	"github.com/harborline/tideline/api"
 )
 
 func newAcceptLossCommand() *cobra.Command {
@@ -17,6 +19,10 @@ func newAcceptLossCommand() *cobra.Command {
 and names the ranges in status, rather than pretend that they never existed. This
 command gives those ranges up, for good, so that the shards can go on. Acknowledged
 writes may be among them. Bring back any disk that you can first.
+
+If the disks of two of the epoch store's three voters are lost, it rebuilds the store
+from the newest map that is left. Every member must be running for that, those that
+lost their disks with empty ones.
 
 Without --yes it only lists what would be given up.`,
 		Example: `  tideline accept-loss
@@ -34,23 +40,20 @@ func acceptLoss(ctx context.Context, in invocation, yes bool) error {
 		return err
 	}
 	type loss struct {
-		Shard uint32 `json:"shard"`
-		From  uint64 `json:"from"`
-		To    uint64 `json:"to,omitempty"`
+		Shard      uint32 `json:"shard"`
+		From       uint64 `json:"from"`
+		To         uint64 `json:"to,omitempty"`
+		EpochStore bool   `json:"epoch_store,omitempty"`
 	}
 	listed := make(map[loss]bool)
 	for _, n := range status.Nodes {
 		for _, reported := range n.Losses {
-			l := loss{reported.Shard, reported.From, reported.To}
+			l := loss{reported.Shard, reported.From, reported.To, reported.EpochStore}
 			if listed[l] {
 				continue
 			}
 			listed[l] = true
-			end := "the end of its open epoch"
-			if l.To != 0 {
-				end = fmt.Sprint("offset ", l.To-1)
-			}
-			if err := in.out.result(l, "shard %d: from offset %d to %s", l.Shard, l.From, end); err != nil {
+			if err := in.out.result(l, "%s", describeLoss(reported)); err != nil {
 				return err
 			}
 		}
@@ -68,4 +71,14 @@ func acceptLoss(ctx context.Context, in invocation, yes bool) error {
 	}
 	in.out.note("Asked the cluster to give these up. `tideline status` shows when it has.")
 	return nil
+}
+
+func describeLoss(l *api.Loss) string {
+	switch {
+	case l.EpochStore:
+		return "every shard that is out of service: whatever was written after the last record that is left"
+	case l.To == 0:
+		return fmt.Sprintf("shard %d: from offset %d to the end of its open epoch", l.Shard, l.From)
+	}
+	return fmt.Sprintf("shard %d: from offset %d to offset %d", l.Shard, l.From, l.To-1)
 }

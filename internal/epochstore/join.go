@@ -94,7 +94,7 @@ func (s *Store) checkCluster() {
 			foreign, theirs = foreign+1, a.from.Cluster
 		}
 	}
-	if s.raft == nil && 2*foreign > others {
+	if 2*foreign > others && (s.raft == nil || !s.Available()) {
 		s.err = fmt.Errorf("this data directory belongs to cluster %016x, but the nodes in --join are cluster %016x: use an empty directory, or the right --join",
 			s.host.Disk.Identity().Cluster, theirs)
 	}

@@ -47,6 +47,20 @@ func (s *Store) hasQuorum(term uint64) bool {
 	return 2*with > voters
 }
 
+// CanSpare reports whether the reachable voters would be a quorum without a member.
+func (s *Store) CanSpare(id shardmap.NodeID) bool {
+	var voters, with int
+	for _, voter := range s.host.Map.VoterList() {
+		if voter.ID == id {
+			continue
+		}
+		if voters++; s.detector.Reachable(voter.ID) {
+			with++
+		}
+	}
+	return 2*with > voters
+}
+
 // Leader returns the reachable node that leads with a quorum, or 0.
 func (s *Store) Leader() (leader shardmap.NodeID) {
 	var term uint64
@@ -74,7 +88,10 @@ func (s *Store) isLed(member shardmap.Member) bool {
 
 // Available reports whether the epoch store had a quorum a heartbeat ago, and
 // this node a way to it. Only then is a shard worth sealing.
-func (s *Store) Available() bool { return s.Leader() != 0 || s.relay() != 0 }
+func (s *Store) Available() bool {
+	// Sealing by the map of a lost store would turn an end that is known into a guess.
+	return s.host.Map.Version != s.lostMap && (s.Leader() != 0 || s.relay() != 0)
+}
 
 // lead does a leader's work, or sees to it that there is a leader.
 func (s *Store) lead() {
@@ -133,7 +150,14 @@ func (s *Store) nextMemberChange() (shardmap.MemberChange, bool) {
 	failing := slices.IndexFunc(voters, func(v shardmap.Member) bool {
 		return v.State != shardmap.Active || s.detector.Silence(v.ID) > voterPatience && s.detector.Down(v.ID)
 	})
+	sharesZone := func(n shardmap.Member) bool {
+		return slices.ContainsFunc(voters, func(v shardmap.Member) bool { return v.Zone == n.Zone && v.ID != n.ID })
+	}
+	crowded := slices.IndexFunc(voters, func(v shardmap.Member) bool { return v.ID != s.host.ID() && sharesZone(v) })
 	if len(voters) > shardmap.Voters {
+		if failing < 0 {
+			failing = crowded
+		}
 		if failing < 0 {
 			failing = slices.IndexFunc(voters, func(v shardmap.Member) bool { return v.ID != s.host.ID() })
 		}
@@ -148,6 +172,10 @@ func (s *Store) nextMemberChange() (shardmap.MemberChange, bool) {
 	}
 	for _, n := range m.Members {
 		switch {
+		case crowded >= 0 && failing < 0 && !n.Voter && !sharesZone(n) && n.State == shardmap.Active &&
+			s.detector.Steady(n.ID) && s.detector.Health(n.ID).Term != 0:
+			// The loss of one zone would cost two voters.
+			return shardmap.MemberChange{Op: shardmap.Promote, ID: n.ID}, true
 		case n.State == shardmap.Active && s.detector.Silence(n.ID) > s.AwayAfter && s.detector.Down(n.ID):
 			return shardmap.MemberChange{Op: shardmap.MarkAway, ID: n.ID}, true
 		case n.State == shardmap.Away && s.detector.Steady(n.ID):

@@ -26,6 +26,9 @@ type raftLog struct {
 	items int
 	// savingSince is when the save under way began, or 0.
 	savingSince time.Duration
+	// savedCommit is the commit index on the disk, as of savedAt.
+	savedCommit uint64
+	savedAt     time.Duration
 }
 
 // openLog reads the disk. What it can't parse is left out, which the restart check makes safe.
@@ -90,10 +93,19 @@ func (l *raftLog) save(state *raftpb.HardState, snapshot *raftpb.Snapshot, entri
 		l.items = 1
 	}
 	l.savingSince = l.host.Now()
+	l.savedCommit, l.savedAt = state.GetCommit(), l.savingSince
 	l.host.Disk.SaveRaft(must(proto.Marshal(item)), replace, func() {
 		l.savingSince = 0
 		done()
 	})
+}
+
+// saveCommit syncs a commit index that no later entry has carried to the disk.
+// Raft doesn't need it, but a rebuild gives up whatever the surviving maps lack.
+func (l *raftLog) saveCommit(keep int) {
+	if l.savingSince == 0 && l.hardState.GetCommit() > l.savedCommit && l.host.Now()-l.savedAt > time.Second {
+		l.save(l.hardState, nil, nil, keep, func() {})
+	}
 }
 
 // last returns the term and index of the last entry.

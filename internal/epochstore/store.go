@@ -7,6 +7,8 @@
 //	the restart check     it has one, but can't trust its own disk (check.go)
 //	taking part in Raft   (raft.go), and perhaps leading it (lead.go)
 //
+// If most voters' disks are lost, an operator can start it afresh (rebuild.go).
+//
 // Raft's own election timers are never run. The failure detector starts
 // elections instead, so that losing the leader adds nothing to a failover, and
 // so that a simulation is repeatable.
@@ -76,11 +78,17 @@ type Store struct {
 	campaignAt time.Duration
 	// agedAt is when this node saw the map's age change.
 	agedAt time.Duration
+	// availableAt is when the store was last available, and possibleAt when it
+	// was last not known to have lost its quorum for good.
+	availableAt, possibleAt time.Duration
+	// lostMap is the version that the map had when the quorum was last seen lost.
+	lostMap uint64
 }
 
 type answer struct {
 	from peer.Sender
 	peer.Standing
+	at time.Duration
 }
 
 // New returns a store that calls onMap after each change of the host's Map.
@@ -138,10 +146,14 @@ func (s *Store) foreign(from peer.Sender) bool {
 func (s *Store) Tick() {
 	if now := s.host.Now(); now-s.lastAsk >= askEvery {
 		s.lastAsk = now
+		if s.host.Map != nil {
+			s.watchQuorum(now)
+		}
 		s.ask()
 	}
 	if s.raft != nil {
 		s.lead()
+		s.log.saveCommit(s.CompactAfter)
 	}
 }
 
@@ -149,10 +161,11 @@ func (s *Store) Tick() {
 func (s *Store) ask() {
 	var addrs []string
 	m := s.host.Map
-	if s.raft == nil {
+	adrift := s.raft == nil || s.host.Now()-s.availableAt > recently
+	if adrift {
 		addrs = s.Join
 	}
-	if m != nil && (s.raft == nil || s.behind) {
+	if m != nil && (adrift || s.behind) {
 		for _, member := range m.Members {
 			addrs = append(slices.Clip(addrs), member.Addr)
 		}
@@ -196,7 +209,7 @@ func (s *Store) onAsk(from peer.Sender, ask peer.Ask) {
 func (s *Store) onStanding(from peer.Sender, standing peer.Standing) {
 	encoded := standing.Map
 	standing.Map = nil
-	s.answers[standing.Asked] = answer{from, standing}
+	s.answers[standing.Asked] = answer{from, standing, s.host.Now()}
 	if s.foreign(from) {
 		s.checkCluster()
 		return
@@ -221,6 +234,9 @@ func (s *Store) publish(m *shardmap.Map) {
 	old := s.host.Map
 	if s.err != nil || old != nil && m.Version <= old.Version || !s.admits(m) {
 		return
+	}
+	if old == nil {
+		s.availableAt, s.possibleAt = s.host.Now(), s.host.Now()
 	}
 	if old == nil || old.Age != m.Age {
 		s.agedAt = s.host.Now()
@@ -248,6 +264,8 @@ func (s *Store) Problem() string {
 	switch {
 	case s.host.Map == nil:
 		return s.joinProblem()
+	case s.Lost():
+		return s.lostProblem()
 	case s.raft == nil:
 		return s.checkProblem()
 	case !s.Available():

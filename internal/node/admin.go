@@ -17,6 +17,8 @@ func (s *Session) admin(r *api.Request) {
 	switch m := r.Admin; {
 	case m.Status:
 		s.Send(&api.Response{Id: r.Id, Status: n.Status()})
+	case m.AcceptLoss && n.log != nil && n.store.Rebuild():
+		s.Send(&api.Response{Id: r.Id})
 	case n.log == nil || !n.store.Available():
 		s.fail(r, api.Code_RETRY, n.store.Problem())
 	case m.AcceptLoss:
@@ -40,6 +42,8 @@ func (s *Session) changeMember(r *api.Request, addr string, op shardmap.Op, whyN
 		s.fail(r, api.Code_INVALID, fmt.Sprintf("no member has the address %q: `tideline status` lists them", addr))
 	case !m.Allows(change) && !(op == shardmap.Drain && member.State == shardmap.Draining):
 		s.fail(r, api.Code_INVALID, whyNot)
+	case op == shardmap.Remove && member.Voter && !s.node.store.CanSpare(member.ID):
+		s.fail(r, api.Code_INVALID, "another voter is down, so the epoch store would be left without a quorum: start or remove that one first")
 	default:
 		s.node.store.Propose(shardmap.Command{Member: &change})
 		s.Send(&api.Response{Id: r.Id})
@@ -100,6 +104,9 @@ func (n *Node) Status() *api.NodeStatus {
 		if s.leases != nil {
 			status.Leases += uint64(s.leases.Len())
 		}
+	}
+	if n.store.Lost() {
+		status.Losses = append(status.Losses, &api.Loss{EpochStore: true})
 	}
 	for _, loss := range n.log.Losses() {
 		status.Losses = append(status.Losses, &api.Loss{Shard: uint32(loss.Shard), From: uint64(loss.Range.From), To: uint64(loss.Range.To)})

@@ -136,6 +136,10 @@ func (s *Shard) judgeAsWriter() verdict {
 	if !d.Fit(self) || len(want) < 2 {
 		return verdict{}
 	}
+	if s.Info().IsAbandoned() {
+		// Now, while it can show that the epoch is open, the end needn't be a guess.
+		return verdict{reason: "epoch store rebuilt", heir: self}
+	}
 	v := verdict{heir: self, wait: replaceAfter}
 	for _, f := range s.writer.followers {
 		switch {

@@ -24,15 +24,17 @@ const (
 type recovery struct {
 	reason string
 	// heir is the writer wanted for the next epoch, or 0 for any that is ready.
-	heir    shardmap.NodeID
-	answers []answer
-	pressed time.Duration
+	heir shardmap.NodeID
+	// confirmed means that the epoch was known to be open just before the
+	// recovery began, which rules out a close that a rebuilt map lacks.
+	confirmed bool
+	answers   []answer
+	pressed   time.Duration
 
 	// Once decided, tail is the part of the epoch not known to be committed,
 	// and holders are the nodes that have synced all of it.
 	decidedAt time.Duration
 	tail      record.Range
-	guessed   bool
 	holders   []shardmap.NodeID
 }
 
@@ -42,7 +44,8 @@ type answer struct {
 }
 
 func (s *Shard) startRecovery(reason string, heir shardmap.NodeID) {
-	s.recovery = &recovery{reason: reason, heir: heir}
+	confirmed := s.Info().IsAbandoned() && s.Staleness() < shardmap.RebuildDelay
+	s.recovery = &recovery{reason: reason, heir: heir, confirmed: confirmed}
 	if !slices.Contains(s.log.recovering, s) {
 		s.log.recovering = append(s.log.recovering, s)
 	}
@@ -70,7 +73,7 @@ func (s *Shard) press(now time.Duration) {
 	r := s.recovery
 	if r.decidedAt != 0 && !r.safe() && now-r.decidedAt > copyPatience {
 		s.log.Count(tally.RecoveryRepeated)
-		*r = recovery{reason: r.reason, heir: r.heir}
+		*r = recovery{reason: r.reason, heir: r.heir, confirmed: r.confirmed}
 	}
 	r.pressed = now
 	if r.decidedAt == 0 && s.decide(now) && !r.safe() {
@@ -160,7 +163,7 @@ func (s *Shard) evidence() evidence {
 		return theWriter
 	case awaited == 0 && lost <= 1:
 		return everyDisk
-	case awaited == 0 && s.Info().Abandoned == s.segment.Epoch:
+	case awaited == 0 && s.Info().IsAbandoned():
 		return aGuess
 	}
 	return tooLittle
@@ -177,7 +180,7 @@ func (s *Shard) decide(now time.Duration) bool {
 	case everyDisk:
 		s.log.Count(tally.HeardEveryone)
 	case aGuess:
-		r.guessed = true
+		r.confirmed = false
 	}
 	if slices.ContainsFunc(s.segment.Replicas, func(r shardmap.Replica) bool { return !s.log.Map.Has(r.Node) }) {
 		s.log.Count(tally.LostReplica)
@@ -260,7 +263,8 @@ func (s *Shard) proposeClose() {
 		s.log.Count(tally.StandIn)
 	}
 	s.log.closes = append(s.log.closes, shardmap.Close{
-		Shard: s.ID, Epoch: s.segment.Epoch, End: r.tail.To, Replicas: replicas, Reason: r.reason, Guessed: r.guessed,
+		Shard: s.ID, Epoch: s.segment.Epoch, End: r.tail.To, Replicas: replicas, Reason: r.reason,
+		Confirmed: r.confirmed,
 	})
 }
 

@@ -62,6 +62,12 @@ func (s *Shard) Applied() record.Offset { return s.state.applied }
 // Horizon returns where the retained log begins.
 func (s *Shard) Horizon() record.Offset { return s.Info().Horizon }
 
+// Diverged reports whether a copy of the App's state at a cursor may have what
+// the state here lacks, because that had to go on without some lost records.
+func (s *Shard) Diverged(cursor record.Offset) bool {
+	return s.state.forked != 0 && cursor <= s.state.forked
+}
+
 // IsReplica reports whether this node is one of the open epoch's replicas.
 func (s *Shard) IsReplica() bool { return s.member }
 

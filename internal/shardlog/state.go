@@ -31,6 +31,11 @@ type state struct {
 	generation int
 	// askedPeers is set once no peer had a better checkpoint, until catching up stalls or ends.
 	askedPeers bool
+	// starved is set while what it needs next can only be on a node that doesn't answer.
+	starved bool
+	// forked is where the log ended when the state last skipped lost records, or 0.
+	// Up to there, a copy of the state that was made before may differ from it.
+	forked record.Offset
 
 	saving                   bool
 	savedAt                  time.Duration
@@ -47,6 +52,7 @@ type checkpoint struct {
 	Producers []savedProducer `cbor:"4,keyasint"`
 	Forgotten record.Offset   `cbor:"5,keyasint"`
 	App       []byte          `cbor:"6,keyasint"`
+	Forked    record.Offset   `cbor:"7,keyasint,omitempty"`
 }
 
 // applyWindow applies the committed records that are in memory.
@@ -122,6 +128,7 @@ func (s *Shard) fetchCheckpoint() {
 	s.log.fetchCheckpoint(s, func(data []byte, err error) {
 		resume(func() {
 			from, horizon := s.state.applied, s.Horizon()
+			s.state.starved = errors.Is(err, ErrUnavailable)
 			switch {
 			case s.restore(data):
 				s.log.Count(tally.CheckpointFetched)
@@ -150,7 +157,7 @@ func (s *Shard) replay() {
 	q := record.Query{Range: record.Range{From: from, To: s.window.start}, MaxRecords: s.log.PageRecords, MaxBytes: pageBytes}
 	s.Read(q, func(page record.Page, err error) {
 		resume(func() {
-			s.state.askedPeers = s.state.askedPeers && err == nil
+			s.state.askedPeers, s.state.starved = s.state.askedPeers && err == nil, errors.Is(err, ErrUnavailable)
 			for _, e := range page.Entries {
 				if e.Offset == s.state.applied {
 					s.apply(e)
@@ -170,7 +177,7 @@ func (s *Shard) skipLoss() {
 	if s.writer != nil {
 		s.state.applied = min(s.Info().Lost.Reach(s.state.applied), s.window.start)
 		s.state.producers = restoreProducers(nil, s.state.applied)
-		s.state.savedAt = 0
+		s.state.savedAt, s.state.forked = 0, s.segment.Start
 		s.restoreApp(s.app.Checkpoint())
 	}
 }
@@ -198,7 +205,7 @@ func (s *Shard) restore(data []byte) bool {
 		s.state.applied = before
 		return false
 	}
-	s.commit = max(s.commit, c.Next)
+	s.commit, s.state.forked = max(s.commit, c.Next), c.Forked
 	s.state.loaded, s.state.producers = true, restoreProducers(c.Producers, c.Forgotten)
 	s.state.savedAt, s.state.savedBytes, s.state.unsavedBytes = s.log.Now(), len(data), 0
 	return true
@@ -224,7 +231,7 @@ func (s *Shard) dropState() {
 
 func (s *Shard) checkpoint() []byte {
 	return codec.Append(nil, checkpoint{
-		Format: checkpointFormat, Next: s.state.applied, Epoch: s.segment.Epoch,
+		Format: checkpointFormat, Next: s.state.applied, Epoch: s.segment.Epoch, Forked: s.state.forked,
 		Producers: s.state.producers.save(), Forgotten: s.state.producers.forgotten, App: s.app.Checkpoint(),
 	})
 }
@@ -237,7 +244,8 @@ func (s *Shard) saveIfDue(now time.Duration) bool {
 	}
 	big := st.unsavedBytes >= max(s.log.CheckpointBytes, checkpointRatio*st.savedBytes)
 	old := st.savedAt == 0 || now-st.savedAt >= min(longestUnsaved, s.log.Map.Settings.Retention/4)
-	if !big && !old && saved >= s.Horizon() {
+	// The horizon can't pass a checkpoint, so one that holds it back is due too.
+	if !big && !old && saved >= s.Info().Aged {
 		return false
 	}
 	data := s.checkpoint()

@@ -46,7 +46,8 @@ func (l *Log) Losses() (losses []shardmap.Loss) {
 	}
 	for _, s := range l.recovering {
 		if s.stalled() && len(s.awaited()) == 0 {
-			losses = append(losses, shardmap.Loss{Shard: s.ID, Epoch: s.segment.Epoch})
+			known := uncertainTail(s.segment.Start, s.recovery.answers).To
+			losses = append(losses, shardmap.Loss{Shard: s.ID, Epoch: s.segment.Epoch, Range: record.Range{From: known}})
 		}
 	}
 	return losses
@@ -87,12 +88,36 @@ func (l *Log) Problems() (problems []string) {
 			" start it (with an empty disk if its own is gone), or restart the replicas that did come back with --trust-disk if their disks are certainly not old copies",
 			waiting, strings.Join(slices.Compact(awaited), " or ")))
 	}
+	if problem := l.catchUpProblem(); problem != "" {
+		problems = append(problems, problem)
+	}
 	for _, loss := range l.Losses() {
 		what := fmt.Sprintf("every copy of offsets %d to %d is gone", loss.Range.From, loss.Range.To-1)
 		if loss.Epoch != 0 {
-			what = fmt.Sprintf("two disks of epoch %d are lost, so its last records may be too", loss.Epoch)
+			what = fmt.Sprintf("too many disks of epoch %d are lost, and with them any records from offset %d on", loss.Epoch, loss.Range.From)
 		}
 		problems = append(problems, fmt.Sprintf("shard %d: %s: to go on without them, run `tideline accept-loss`", loss.Shard, what))
 	}
 	return problems
+}
+
+// catchUpProblem names the absent nodes that new writers need their state from.
+func (l *Log) catchUpProblem() string {
+	var waiting int
+	for _, s := range l.shards {
+		if s.writer != nil && !s.caughtUp && s.state.starved {
+			waiting++
+		}
+	}
+	var absent []string
+	for _, member := range l.Map.Members {
+		if !l.detector.Reachable(member.ID) {
+			absent = append(absent, member.Addr)
+		}
+	}
+	if waiting == 0 || len(absent) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d shards are down, waiting for %s, since no other node has their history: start it, or remove it if its disk is gone for good",
+		waiting, strings.Join(absent, " or "))
 }

@@ -23,16 +23,20 @@ type Close struct {
 	End      record.Offset  `cbor:"3,keyasint"`
 	Replicas []Replica      `cbor:"4,keyasint"`
 	Reason   string         `cbor:"5,keyasint"`
-	// Guessed says that End comes from too few replicas of an abandoned epoch.
-	Guessed bool `cbor:"6,keyasint,omitempty"`
+	// Confirmed says that an abandoned epoch was found to be open after all. Without
+	// it, the End of such an epoch is a guess: more records may have followed.
+	Confirmed bool `cbor:"6,keyasint,omitempty"`
 }
 
-// guessMargin is skipped after a guessed end, so that no offset or fencing
-// token that a client may have seen is given out again.
-const guessMargin = 1 << 40
+// So many offsets and epochs are skipped after a guessed end, so that no position
+// or fencing token that a client may have seen is given out again.
+const (
+	guessedOffsets = 1 << 40
+	guessedEpochs  = 1 << 20
+)
 
-// A Loss is an operator's leave to go on without a range, or, if the range is
-// empty, without knowing where Epoch ends.
+// A Loss is an operator's leave to go on without a range, or, if Epoch is set,
+// without knowing where that ends. Range.From is then as far as it is known to go.
 type Loss struct {
 	Shard record.ShardID `cbor:"1,keyasint"`
 	Epoch record.Epoch   `cbor:"2,keyasint"`
@@ -75,9 +79,9 @@ func (m *Map) close(c Close) {
 		return
 	}
 	s := m.edit(c.Shard)
-	if c.Guessed {
-		s.Lost = slices.Clone(s.Lost).Add(record.Range{From: c.End, To: c.End + guessMargin})
-		c.End += guessMargin
+	if s.IsAbandoned() && !c.Confirmed {
+		s.Lost = slices.Clone(s.Lost).Add(record.Range{From: c.End, To: c.End + guessedOffsets})
+		c.End, c.Epoch = c.End+guessedOffsets, c.Epoch+guessedEpochs
 	}
 	s.Segments = append(slices.Clip(s.Segments), Segment{
 		Epoch: c.Epoch + 1, Start: c.End, Replicas: c.Replicas, WriterAddr: m.Addr(c.Replicas[0].Node), Reason: c.Reason,
@@ -89,9 +93,9 @@ func (m *Map) accept(l Loss) {
 	if !m.HasShard(l.Shard) {
 		return
 	}
-	s := m.edit(l.Shard)
-	s.Lost = slices.Clone(s.Lost).Add(l.Range)
-	if l.Range == (record.Range{}) {
+	if s := m.edit(l.Shard); l.Epoch != 0 {
 		s.Abandoned = max(s.Abandoned, l.Epoch)
+	} else {
+		s.Lost = slices.Clone(s.Lost).Add(l.Range)
 	}
 }

@@ -67,6 +67,9 @@ type Shard struct {
 // Open returns the open segment.
 func (s *Shard) Open() Segment { return s.Segments[len(s.Segments)-1] }
 
+// IsAbandoned reports whether an operator lets the open epoch end on a guess.
+func (s *Shard) IsAbandoned() bool { return s.Abandoned != 0 && s.Abandoned == s.Open().Epoch }
+
 // Span returns the offsets of the i-th segment. The open one has no end.
 func (s *Shard) Span(i int) record.Range {
 	if i == len(s.Segments)-1 {

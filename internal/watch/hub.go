@@ -21,6 +21,7 @@ type Log interface {
 	Staleness() time.Duration
 	Read(record.Query, func(record.Page, error))
 	Horizon() record.Offset
+	Diverged(cursor record.Offset) bool
 	// Snapshot returns the registry at Applied.
 	Snapshot(record.Filter) [][]byte
 }

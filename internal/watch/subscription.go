@@ -39,6 +39,8 @@ func (h *Hub) Subscribe(conn Conn, id uint64, filter record.Filter, from *uint64
 	h.all = append(h.all, sub)
 	h.watches.count++
 	switch {
+	case from != nil && sub.isRegistry() && h.log.Diverged(record.Offset(*from)):
+		sub.resync(sub.next)
 	case from != nil && record.Offset(*from) < sub.next:
 		sub.next = record.Offset(*from)
 		sub.Mark()
