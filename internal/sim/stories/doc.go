@@ -14,5 +14,5 @@
 //	losses_test.go    more is lost than the promises allow for
 //
 // docs/testing.md lists the known ways to lose data, each with its story. To
-// follow one message by message, run it with -trace.
+// follow one message by message, run it with -tell.
 package stories

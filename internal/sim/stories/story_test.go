@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	trace = flag.Bool("trace", false, "print all that happens")
+	trace = flag.Bool("tell", false, "print all that happens")
 	seed  = flag.Uint64("seed", 0, "vary the latencies, clocks and identities")
 )
 
