@@ -45,6 +45,17 @@ That is under a fifth of a core at 150,000 a second, not counting decoding, hist
   Asked for 200 µs, 2,000 times in an idle process, `time.Sleep` took 1,128 µs at the median and 2,190 at p99.
   A timerfd read through Go's poller took 254 and 426. The median append was about 2 ms then.
 
+## Does it bite?
+
+The first real runs found nothing, which a broken recorder would also find. So we planted three bugs in the
+nodes, one at a time, and ran 6 s of load with a 1 s cut of the watchers:
+
+| the bug | what the bench said |
+| --- | --- |
+| a renewal extends a lease by 80% of its TTL | 131 of P5a |
+| catch-up drops the first 2% of a page | 9 of P3a, naming the skipped offset |
+| a watcher that is catching up is told that it is current | 15 of P4b |
+
 ## Mistakes
 
 - The generator's lag first included the time that an append waited behind back-pressure. A run with 1 MB events
