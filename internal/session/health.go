@@ -16,7 +16,10 @@ const (
 	trusted stage = iota
 	// pinged: work that any replica can do moves off it, and more nodes are dialled.
 	pinged
-	// rivalled: if work waits on it, another way to its node is on trial.
+	// rivalled: other ways to its node are tried, direct and tunnelled in turn, and
+	// the first to be answered replaces it. Until then it is kept if work waits on
+	// it: its node may only be slow or frozen, and would lose the renewals that are
+	// queued for it. If none does, it is dropped before TCP backs off any further.
 	rivalled
 )
 
@@ -24,6 +27,8 @@ const (
 	pingAfter  = 500 * time.Millisecond
 	rivalAfter = 500 * time.Millisecond  // counted from the ping
 	dropAfter  = 1500 * time.Millisecond // counted from the rival
+	// longestSilence ends even a link that is needed, which bounds what queues on it.
+	longestSilence = time.Minute
 
 	// A link is also probed when no request sent in this long has been answered.
 	// That finds a dead link before work needs it, and keeps proven fresh.
@@ -88,7 +93,7 @@ func (s *Session) heard(l *link) {
 
 // trust ends a false alarm.
 func (l *link) trust() {
-	l.stage = trusted
+	l.stage, l.node.failures, l.node.tunnel = trusted, 0, false
 	l.s.hangUp(l.node.trial)
 	l.s.timers.set(&l.check, l.quiet+pingAfter)
 	l.s.resumeAll()
@@ -143,16 +148,19 @@ func (l *link) checkHealth() {
 			}
 		}
 	}
+	if n.link == l {
+		l.slowDown(now)
+	}
 	switch {
-	case n.trial == l || l.stage == rivalled:
+	case n.trial == l || (l.stage == rivalled && (!l.needed() || now >= l.quiet+longestSilence)):
 		n.tunnel = !l.tunnel
 		s.fail(l, errSilent)
-	case l.stage == pinged:
-		l.stage = rivalled
-		s.timers.set(&l.check, now+dropAfter)
-		if l.awaited > 1 || l.subscriptions > 0 { // One is the ping.
-			s.dial(n, !l.tunnel)
+	case l.suspect():
+		if l.stage == pinged {
+			l.stage, n.tunnel = rivalled, !l.tunnel
 		}
+		s.timers.set(&l.check, now+dropAfter)
+		l.challenge()
 	case l.waiting() && now >= l.quiet+pingAfter:
 		l.stage = pinged
 		l.sendProbe()
@@ -162,6 +170,16 @@ func (l *link) checkHealth() {
 		s.widen()
 	default:
 		l.maintain(now)
+	}
+}
+
+// needed reports whether anything but its own ping is in flight on a silent link.
+func (l *link) needed() bool { return l.awaited > 1 || l.subscriptions > 0 }
+
+// challenge keeps a rival on trial while work waits on a silent link.
+func (l *link) challenge() {
+	if l != nil && l.stage == rivalled && l.needed() {
+		l.s.dial(l.node, l.node.tunnel)
 	}
 }
 
@@ -178,7 +196,7 @@ func (l *link) maintain(now time.Duration) {
 		s.dial(n, false)
 	}
 	next := l.proven + l.probeInterval()
-	if now >= next {
+	if lagging := l.awaited > 0 && now >= l.proven+pingAfter; lagging || now >= next {
 		l.sendProbe()
 		next = now + l.probeInterval()
 	}

@@ -49,7 +49,9 @@ func TestALeaseOutlivesAFrozenCluster(t *testing.T) {
 	equal(t, "the state", lease.Status().State, AtRisk)
 
 	clear(s.silent)
-	s.say(s.await("a", redialMax), api.Code_OK)
+	for _, r := range s.takeAll("a") { // It wakes to find the renewals waiting.
+		s.say(r, api.Code_OK)
+	}
 	equal(t, "the state", lease.Status().State, Held)
 }
 

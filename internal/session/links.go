@@ -35,6 +35,7 @@ type node struct {
 	failures int   // since a trial last succeeded
 	tunnel   bool  // the next trial goes through another node
 	rest     timer // armed while it must not be dialled
+	pace
 }
 
 // A link is one connection, and one session of the protocol.
@@ -46,6 +47,7 @@ type link struct {
 	spare  bool // dialled to hear routes, not because work needed it
 	joined bool // its node has answered Hello as a member of our cluster
 	health
+	pacing
 }
 
 func (l *link) healthy() bool { return l != nil && l.joined && !l.suspect() }
@@ -72,6 +74,7 @@ func (s *Session) node(addr string) *node {
 		return s.nodes[i]
 	}
 	n := &node{addr: addr, rest: timer{fire: s.resumeAll}}
+	n.limit, n.pause.fire = maxLimit, n.endPause
 	s.nodes = append(s.nodes, n)
 	return n
 }
@@ -127,6 +130,7 @@ func (l *link) onAnswer(r *api.Response) {
 	s.release(&l.probe)
 	switch {
 	case l.joined:
+		l.speedUp(&l.probe)
 	case r.Code == api.Code_OK:
 		if err := s.checkRoutes(r.Routes); err != nil {
 			s.fail(l, err)

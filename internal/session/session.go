@@ -144,6 +144,7 @@ func (s *Session) Receive(id LinkID, r *api.Response) {
 		}
 		s.mergeRoutes(r.Routes)
 	}
+	l.serveLine()
 }
 
 // Close ends all work with ErrClosed and closes every link. No work may be
@@ -165,6 +166,7 @@ func (s *Session) Close() {
 		s.hangUp(n.trial)
 		s.hangUp(n.link)
 		s.timers.stop(&n.rest)
+		s.timers.stop(&n.pause)
 	}
 	s.timers.stop(&s.sweep)
 }

@@ -16,14 +16,15 @@ const (
 	ms          = time.Millisecond
 )
 
-// A story plays a cluster of one shard, on nodes a, b and c, for a session. Nodes
+// A story plays a cluster of nodes a, b and c for a session. Nodes
 // answer Hello and ping by themselves; the test reads and answers everything else.
 type story struct {
 	*Session
-	t     *testing.T
-	now   time.Duration
-	wires []*wire
-	epoch uint64
+	t          *testing.T
+	now        time.Duration
+	wires      []*wire
+	epoch      uint64
+	shardCount uint32 // All have the same route.
 	// replicas are indexes into nodes, the writer first.
 	replicas []uint32
 	nodes    []string
@@ -53,7 +54,7 @@ func newStory(t *testing.T) *story {
 
 func newUnconnectedStory(t *testing.T) *story {
 	s := &story{
-		t: t, now: time.Hour, epoch: 1, replicas: []uint32{0, 1, 2}, nodes: []string{"a", "b", "c"},
+		t: t, now: time.Hour, epoch: 1, shardCount: 1, replicas: []uint32{0, 1, 2}, nodes: []string{"a", "b", "c"},
 		unreachable: map[string]bool{}, silent: map[string]bool{},
 	}
 	s.Session = New(Config{Seeds: []string{"a"}}, World{
@@ -79,10 +80,11 @@ func newUnconnectedStory(t *testing.T) *story {
 }
 
 func (s *story) routes() *api.Routes {
-	return &api.Routes{
-		Cluster: testCluster, Version: s.epoch, ShardCount: 1, Nodes: s.nodes,
-		Shards: []*api.Route{{Epoch: s.epoch, Replicas: s.replicas}},
+	routes := &api.Routes{Cluster: testCluster, Version: s.epoch, ShardCount: s.shardCount, Nodes: s.nodes}
+	for shard := range s.shardCount {
+		routes.Shards = append(routes.Shards, &api.Route{Shard: shard, Epoch: s.epoch, Replicas: s.replicas})
 	}
+	return routes
 }
 
 func (s *story) works(w *wire) bool {

@@ -37,6 +37,9 @@ func (s *Session) resumeAll() {
 		s.shards[i].writes.pump()
 	}
 	s.eachTask(task.resume)
+	for _, n := range s.nodes {
+		n.link.challenge()
+	}
 	s.keepSpares()
 }
 

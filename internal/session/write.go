@@ -60,6 +60,7 @@ type writeQueue struct {
 	tries              int
 	last               *api.Response // why it last stalled
 	rest               timer
+	waitsAt            *link // in whose line it stands; see pacing.go
 }
 
 func (q *writeQueue) init(s *Session, sh *shard) {
@@ -95,19 +96,31 @@ func (q *writeQueue) remove(w *write) {
 	w.prev, w.next = nil, nil
 }
 
-// pump sends what it can from the cursor on.
+func (q *writeQueue) ready() bool { return q.cursor != nil && !q.rest.armed && !q.s.closed }
+
+// pump sends what it can from the cursor on, when its turn at the link comes.
 func (q *writeQueue) pump() {
-	if q.cursor == nil || q.rest.armed || q.s.closed {
+	if !q.ready() {
 		return
 	}
-	l := q.s.reach(q.shard.writer())
-	if l == nil {
-		return
+	switch l := q.s.reach(q.shard.writer()); {
+	case l == nil:
+	case len(l.line) > 0:
+		l.join(q)
+	default:
+		q.fill(l)
 	}
+}
+
+func (q *writeQueue) fill(l *link) {
 	// Stop at a write that is still in flight from before the cursor went back. It
 	// is about to be turned away too, and so would anything sent behind it.
 	floor := q.head.body.Sequence
 	for w := q.cursor; w != nil && w.link == nil && w.body.Sequence-floor < q.window; w = w.next {
+		if l.full() {
+			l.join(q)
+			return
+		}
 		q.cursor = w.next
 		w.transmit(l, floor)
 	}
@@ -133,23 +146,32 @@ func (w *write) transmit(l *link, floor uint64) {
 	if !w.uncertain {
 		b.Known = q.shard.known
 	}
+	l.writes++
 	q.s.send(&w.attempt, l, q.shard, &api.Request{Write: b})
 	if !w.tried {
 		w.tried, w.firstSent = true, w.sent
 	}
 }
 
+func (w *write) release() {
+	if w.link != nil {
+		w.link.writes--
+		w.queue.s.release(&w.attempt)
+	}
+}
+
 func (w *write) onAnswer(r *api.Response) {
-	q := w.queue
-	q.s.release(&w.attempt)
+	q, l := w.queue, w.link
+	w.release()
 	q.shard.known = max(q.shard.known, r.Next)
 	switch {
 	case r.Code == api.Code_OK:
+		l.onStored(w)
 		q.tries, q.last, q.window = 0, nil, min(q.window+1, api.MaxWritesInFlight)
 		w.finish(r, nil)
 	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && !w.uncertain:
 		w.uncertain = w.uncertain || r.Code == api.Code_INTERRUPTED
-		q.stall(w, r)
+		q.stall(w, l, r)
 	default:
 		err := answerError(r)
 		err.Outcome = outcome(w.uncertain && !final(r.Code))
@@ -158,9 +180,12 @@ func (w *write) onAnswer(r *api.Response) {
 }
 
 // stall goes back to a write that was turned away.
-func (q *writeQueue) stall(w *write, r *api.Response) {
+func (q *writeQueue) stall(w *write, l *link, r *api.Response) {
 	if q.rewind(w) {
 		q.last, q.window = r, windowAfterStall
+		if r.Code == api.Code_BUSY {
+			l.onBusy()
+		}
 		// There is nothing to wait for if the next attempt will differ from this one.
 		news := w.epoch < q.shard.epoch || (r.Code == api.Code_FORGOTTEN && q.shard.known > w.body.Known)
 		if !news {
@@ -184,7 +209,7 @@ func (q *writeQueue) rewind(w *write) bool {
 func (q *writeQueue) takeBack(gone func(*link) bool) {
 	for w := q.head; w != nil && w.tried; w = w.next {
 		if w.link != nil && gone(w.link) {
-			q.s.release(&w.attempt)
+			w.release()
 			w.uncertain = true
 			q.rewind(w)
 		}
@@ -217,7 +242,7 @@ func (w *write) Cancel(cause error) {
 func (w *write) finish(r *api.Response, err error) {
 	q, done := w.queue, w.done
 	w.done = nil
-	q.s.release(&w.attempt)
+	w.release()
 	q.s.timers.stop(&w.deadline)
 	q.remove(w)
 	if q.head == nil {

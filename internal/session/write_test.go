@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -89,6 +90,38 @@ func TestABusyWriterIsNotSentTheWholeBacklogAgain(t *testing.T) {
 		s.say(r, api.Code_OK)
 	}
 	s.takeN("a", 2*windowAfterStall)
+}
+
+func TestABusyNodeIsSparedForAllItsShards(t *testing.T) {
+	s := newUnconnectedStory(t)
+	s.shardCount = 50
+	s.pass(ms)
+	for i := range 1000 {
+		s.Write(&api.Write{Name: fmt.Sprint(i), Events: [][]byte{nil}}, s.now+time.Minute, func(Result) {})
+	}
+	refuse := func(d time.Duration) (count int) {
+		for end := s.now + d; s.now < end; s.pass(ms) {
+			for _, r := range s.takeAll("a") {
+				s.say(r, api.Code_BUSY)
+				count++
+			}
+		}
+		return count
+	}
+	refuse(2 * time.Second)
+	if count := refuse(time.Second); count == 0 || count > minLimit*int(2*time.Second/busyMax) {
+		t.Errorf("it was sent %d writes in a second", count)
+	}
+
+	s.pass(busyMax)
+	stored := 0
+	for range 20 { // Round trips.
+		for _, r := range s.takeAll("a") {
+			s.say(r, api.Code_OK)
+			stored++
+		}
+	}
+	equal(t, "the number stored once it recovers", stored, 1000)
 }
 
 func TestAWriteThatFailsDoesNotHoldUpThoseBehindIt(t *testing.T) {

@@ -1,0 +1,102 @@
+package session
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+// A node that is overloaded reads its connections slowly. Every write sent to it
+// then queues in the socket, and a renewal sent later would wait behind them all,
+// until the lease was lost. So when a ping is held up like that, the session limits
+// the writes in flight to that node. The rest wait here, where renewals pass them,
+// and where one that runs out of time is known to be refused.
+//
+// A node that answers BUSY is spared in the same way. If each shard only backed off
+// by itself, their retries together could be many times the load that it refused.
+const (
+	// slowAnswer is a round trip that shows a queue.
+	slowAnswer = 250 * time.Millisecond
+	minLimit   = 4
+	maxLimit   = 1 << 20 // In effect no limit.
+)
+
+// A pace is how fast a node is sent writes. It outlasts the node's links.
+type pace struct {
+	limit int // on writes in flight
+	// busy counts refusals less acknowledgements, and sets the length of the pause.
+	// So the pause grows until at least half of what is sent is taken.
+	busy  int
+	pause timer
+}
+
+// pacing is a link's share of that.
+type pacing struct {
+	writes int           // in flight
+	line   []*writeQueue // shards that wait for room, the first to come first
+}
+
+func (l *link) full() bool { return l.writes >= l.node.limit || l.node.pause.armed }
+
+func (l *link) halveLimit() { l.node.limit = max(min(l.node.limit, l.writes)/2, minLimit) }
+
+// slowDown halves the limit if the link's probe is being held up.
+func (l *link) slowDown(now time.Duration) {
+	if l.probe.link != nil && now-l.probe.sent >= slowAnswer {
+		l.halveLimit()
+	}
+}
+
+// onBusy pauses all writes to the node, for one that it has refused.
+func (l *link) onBusy() {
+	n := l.node
+	n.busy = min(n.busy+1, int(busyMax/busyStep))
+	if !n.pause.armed {
+		l.halveLimit()
+		l.s.backOff(&n.pause, api.Code_BUSY, n.busy)
+	}
+}
+
+func (n *node) endPause() {
+	if n.link != nil {
+		n.link.serveLine()
+	}
+}
+
+func (l *link) onStored(w *write) {
+	l.node.busy = max(l.node.busy-1, 0)
+	l.speedUp(&w.attempt)
+}
+
+// speedUp raises the limit for a prompt answer. When writes are prompt, that doubles
+// it every round trip. When only pings are, the queue is not in the socket.
+func (l *link) speedUp(a *attempt) {
+	if n := l.node; n.limit < maxLimit && l.quiet-a.sent < slowAnswer {
+		if a == &l.probe {
+			n.limit += n.limit / 4
+		} else {
+			n.limit++
+		}
+	}
+}
+
+// join puts a shard in line.
+func (l *link) join(q *writeQueue) {
+	if q.waitsAt != l {
+		q.waitsAt, l.line = l, append(l.line, q)
+	}
+}
+
+// serveLine gives what room there is to the shards in line.
+func (l *link) serveLine() {
+	for len(l.line) > 0 && !l.full() && l.node.link == l {
+		q := l.line[0]
+		l.line = l.line[1:]
+		if q.waitsAt != l {
+			continue
+		}
+		if q.waitsAt = nil; q.ready() && q.shard.writer() == l.node {
+			q.fill(l)
+		}
+	}
+}

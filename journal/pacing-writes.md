@@ -1,0 +1,62 @@
+# Pacing writes in the client
+
+A client's renewals and appends share one connection to each node. A lease must not
+be lost because its holder also appends, so a renewal must never wait long behind
+them. It turned out that there are two queues where it can. This is the client's side,
+measured over gRPC; `renewals-behind-appends.md` has the node's.
+
+## In the client
+
+One client pipelined 1 MiB events over a link throttled to 100 Mbit/s, and renewed a
+lease on the same node for 8 s.
+
+| the link sends | renewals done | median wait | longest |
+| --- | --- | --- | --- |
+| in order | 3 | 3,288 ms | 3,293 ms |
+| everything else before writes | 37 | 181 ms | 194 ms |
+
+The 181 ms is about two events, which gRPC had already taken. A stream of its own for
+renewals would presumably avoid even that. It wasn't tried: it would be a second
+session at each node, and staleness bounds rely on a link's answers being in one order.
+
+## In the socket
+
+We took that for the end of it, since the node too serves renewals first. But it can
+only do so once it has read them, and an overloaded node reads slowly. A short append
+is taken by the kernel at once, so the client's queue stays empty and the backlog sits
+in the socket, where nothing can overtake.
+
+To see it: three nodes on one core each, 200 clients that offer 100,000 appends/s in
+all for 12 s, each renewing twice a second. The machine was busy with other work, so
+the pair was run twice, in both orders.
+
+| | acknowledged/s | renewal median | p99 | longest | connections made |
+| --- | --- | --- | --- | --- | --- |
+| before | 64,499 | 656 ms | 6.8 s | 10.2 s | 600 |
+| before | 63,951 | 1,096 ms | 8.6 s | 10.8 s | 939 |
+| after | 81,175 | 174 ms | 1.5 s | 2.5 s | 624 |
+| after | 73,782 | 135 ms | 1.5 s | 2.9 s | 622 |
+
+With a 10 s TTL, the first two would have lost leases. A fixed limit on writes in
+flight was rejected without being measured: one that suits 1,500 small clients starves
+one client that pipelines, and a shard between epochs could fill it for all the others.
+
+What was built is in `internal/session/pacing.go`. A ping overtakes everything except
+the socket, so its round trip measures just that queue. While a ping is held up the
+limit on writes in flight halves, and prompt answers raise it again.
+
+The "after" rows include a second change, and the two were not measured apart. A link
+used to be dropped after 2.5 s of silence, with the renewals queued on it, and its
+writes were then sent again to a node that was only slow. Now it is kept, while work
+waits on it, until another connection to that node has been answered.
+
+The longest wait is still over 2 s, probably because it takes about a second to notice,
+and what was sent in that time has to drain.
+
+## When the node says BUSY instead
+
+A node that keeps reading and answers BUSY has no queue in the socket, but each shard
+of each client would then retry on its own: up to 16 writes every 125 to 250 ms. So
+BUSY halves the same limit, and pauses all writes to that node for a time that grows
+until at least half of what is sent is taken. Only a scripted story checks this
+(`TestABusyNodeIsSparedForAllItsShards`). It has not been measured on real nodes.
