@@ -8,7 +8,7 @@ plugins:
     opt: paths=source_relative
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
     out: .
-    opt: [paths=source_relative, features=marshal+unmarshal+size]
+    opt: [paths=source_relative, features=marshal+unmarshal+unmarshal_unsafe+size]
   # Into internal/web, so that importing api doesn't bring in grpc-gateway.
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-grpc-gateway]
     out: internal/web

@@ -54,6 +54,16 @@ func CheckName(what, name string) error {
 // Cost is the credit that a subscription spends on e.
 func (e *Entry) Cost() int { return len(e.Name) + len(e.Data) + 32 }
 
+// SessionPreamble opens a session's connection.
+const SessionPreamble = "TLCLIENT"
+
+// Limits on one message of a session. A request has room for more than the
+// largest write, so that the node itself can say what is too large.
+const (
+	MaxRequestBytes  = 2 * MaxBatchBytes
+	MaxResponseBytes = 1 << 30
+)
+
 // RelayPreamble opens a connection that a node passes on to another member, for
 // a client that can't reach that member itself. The member's address and a
 // newline follow it. From then on the node only copies bytes, both ways.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -9,16 +10,15 @@ import (
 	"sync/atomic"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/frame"
 	"github.com/harborline/tideline/internal/session"
 )
 
-// A transport carries one session over one connection. One goroutine sends and
-// another receives, and close may be called at any time.
-type transport interface {
-	send(*api.Request) error
-	receive() (*api.Response, error)
-	close()
-}
+const (
+	readBufferBytes = 8 << 10
+	// writeBatchBytes is how much a link gathers for one system call.
+	writeBatchBytes = 64 << 10
+)
 
 // A link is one of the session's connections. The session never waits for it:
 // requests are queued, and the link's own goroutine sends them.
@@ -64,18 +64,22 @@ func (l *link) run(ctx context.Context, addr, via string) error {
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
-	t, err := openGRPC(ctx, &watchedConn{conn, l})
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(ctx, t.close) // The session closes every link, broken or not.
-	go l.sendQueued(ctx, t)
+	context.AfterFunc(ctx, func() { conn.Close() }) // The session closes every link, broken or not.
+	go l.sendQueued(ctx, conn)
+	l.cancel(l.receiveAll(bufio.NewReaderSize(&watchedConn{conn, l}, readBufferBytes)))
+	return context.Cause(ctx)
+}
+
+func (l *link) receiveAll(conn io.Reader) error {
 	for {
-		r, err := t.receive()
+		payload, err := frame.Read(conn, api.MaxResponseBytes)
 		if err != nil {
-			l.cancel(err)
-			return context.Cause(ctx)
+			return err
+		}
+		// The payload is this response's alone, so its fields can point into it.
+		r := new(api.Response)
+		if err := r.UnmarshalVTUnsafe(payload); err != nil {
+			return err
 		}
 		l.client.receive(l.id, r)
 	}
@@ -126,18 +130,30 @@ func (l *link) dequeue() *api.Request {
 	return r
 }
 
-func (l *link) sendQueued(ctx context.Context, t transport) {
-	for {
-		for r := l.dequeue(); r != nil; r = l.dequeue() {
-			if err := t.send(r); err != nil {
-				l.cancel(err)
+// sendQueued writes whatever has gathered, so batches grow with the load.
+func (l *link) sendQueued(ctx context.Context, conn net.Conn) {
+	for batch := []byte(api.SessionPreamble); ; batch = batch[:0] {
+		for len(batch) < writeBatchBytes {
+			r := l.dequeue()
+			if r == nil {
+				break
+			}
+			batch = frame.AppendMessage(batch, r)
+		}
+		if len(batch) == 0 {
+			select {
+			case <-l.wake:
+				continue
+			case <-ctx.Done():
 				return
 			}
 		}
-		select {
-		case <-l.wake:
-		case <-ctx.Done():
+		if _, err := conn.Write(batch); err != nil {
+			l.cancel(err)
 			return
+		}
+		if cap(batch) > 2*writeBatchBytes {
+			batch = nil // One huge write shouldn't pin its buffer for good.
 		}
 	}
 }

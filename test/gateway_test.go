@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"net"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/frame"
 	"github.com/harborline/tideline/internal/localcluster"
 )
 
@@ -184,9 +186,12 @@ func standardServices(t *testing.T, conn *grpc.ClientConn) {
 
 // malformedSession sends what the Go client never would, straight to a node.
 func malformedSession(t *testing.T, conn *grpc.ClientConn) {
-	session, err := api.NewSessionsClient(conn).Open(deadline(t))
+	session, err := net.Dial("tcp", conn.Target())
 	check(t, err)
-	check(t, session.Send(&api.Request{Id: 1, Hello: &api.Hello{Version: api.Version}}))
+	defer session.Close()
+	defer context.AfterFunc(deadline(t), func() { session.Close() })()
+	_, err = session.Write(frame.AppendMessage([]byte(api.SessionPreamble), &api.Request{Id: 1, Hello: &api.Hello{Version: api.Version}}))
+	check(t, err)
 	for i, request := range []*api.Request{
 		{},
 		{Shard: 1 << 31, Write: &api.Write{Producer: 1, Sequence: 1, Floor: 1, Name: "s", Events: payloads("x")}},
@@ -199,10 +204,13 @@ func malformedSession(t *testing.T, conn *grpc.ClientConn) {
 		{Admin: &api.Admin{}},
 	} {
 		request.Id = uint64(i + 2)
-		check(t, session.Send(request))
+		_, err := session.Write(frame.AppendMessage(nil, request))
+		check(t, err)
 		for answered := false; !answered; {
-			response, err := session.Recv()
+			payload, err := frame.Read(session, api.MaxResponseBytes)
 			check(t, err)
+			response := new(api.Response)
+			check(t, response.UnmarshalVT(payload))
 			if answered = response.Id == request.Id; answered && response.Code != api.Code_INVALID && response.Code != api.Code_MOVED {
 				t.Errorf("malformed request %d was answered %v", i, response)
 			}

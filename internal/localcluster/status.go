@@ -4,13 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
-
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/frame"
 )
 
 const (
@@ -29,23 +28,22 @@ func (n *Node) Status(ctx context.Context) (*api.NodeStatus, error) {
 func (n *Node) Admin(ctx context.Context, admin *api.Admin) (*api.NodeStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	conn, err := grpc.NewClient("passthrough:///"+n.Addr, grpc.WithNoProxy(),
-		grpc.WithTransportCredentials(insecure.NewCredentials()))
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", n.Addr)
 	if err != nil {
 		return nil, err
 	}
-	defer conn.Close()
-	session, err := api.NewSessionsClient(conn).Open(ctx, grpc.MaxCallRecvMsgSize(256<<20))
-	if err != nil {
-		return nil, err
-	}
+	context.AfterFunc(ctx, func() { conn.Close() })
 	hello := &api.Request{Id: 1, Hello: &api.Hello{Version: api.Version}}
 	request := &api.Request{Id: 2, Admin: admin}
-	if err := errors.Join(session.Send(hello), session.Send(request)); err != nil {
+	if _, err := conn.Write(frame.AppendMessage(frame.AppendMessage([]byte(api.SessionPreamble), hello), request)); err != nil {
 		return nil, err
 	}
 	for {
-		response, err := session.Recv()
+		response := new(api.Response)
+		payload, err := frame.Read(conn, api.MaxResponseBytes)
+		if err == nil {
+			err = response.UnmarshalVT(payload)
+		}
 		switch {
 		case err != nil:
 			return nil, err

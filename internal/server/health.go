@@ -19,7 +19,7 @@ type health struct {
 
 func (h health) Check(ctx context.Context, r *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {
 	switch r.Service {
-	case "", api.Sessions_ServiceDesc.ServiceName, api.Tideline_ServiceDesc.ServiceName:
+	case "", api.Tideline_ServiceDesc.ServiceName:
 	default:
 		return nil, status.Errorf(codes.NotFound, "unknown service %q", r.Service)
 	}

@@ -20,11 +20,14 @@ const (
 	// node has started bounds it.
 	local class = iota
 	control
-	// renewals is the requests that keep leases and sessions alive.
+	// renewals is the requests that keep leases and sessions going.
 	renewals
 	replication
-	// requests is everything else from clients.
-	requests
+	// reads come before writes, so that discovery and watches go on under overload.
+	reads
+	// changes is the writes to the registry, and appends is the others.
+	changes
+	appends
 	bulk
 	classes
 )
@@ -36,7 +39,9 @@ var limits = [classes]struct{ queued, turn int64 }{
 	control:     {16 << 20, 16 << 20},
 	renewals:    {4 << 20, 512 << 10},
 	replication: {32 << 20, 2 << 20},
-	requests:    {8 << 20, 256 << 10},
+	reads:       {16 << 20, 128 << 10},
+	changes:     {8 << 20, 128 << 10},
+	appends:     {8 << 20, 256 << 10},
 	bulk:        {16 << 20, 1 << 20},
 }
 
@@ -85,12 +90,29 @@ func (b *inbox) put(ctx context.Context, c class, in input, size int) error {
 	return nil
 }
 
+// offer queues in if the class has room for size bytes. The loop takes it after
+// the next wake.
+func (b *inbox) offer(c class, in input, size int) bool {
+	in.weight = min(int64(size)+inputOverhead, limits[c].queued/2)
+	if !b.room[c].TryAcquire(in.weight) {
+		return false
+	}
+	b.queue(c, in)
+	return true
+}
+
 func (b *inbox) push(c class, in input) {
+	b.queue(c, in)
+	b.wake()
+}
+
+func (b *inbox) queue(c class, in input) {
 	b.mu.Lock()
 	b.queues[c] = append(b.queues[c], in)
 	b.mu.Unlock()
-	signal(b.ready)
 }
+
+func (b *inbox) wake() { signal(b.ready) }
 
 // take appends one turn's inputs to batch, the most urgent first.
 func (b *inbox) take(batch []input) []input {

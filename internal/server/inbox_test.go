@@ -11,15 +11,15 @@ import (
 // fill puts as many requests in the inbox as fit, and checks that one more waits.
 func fill(t *testing.T, b *inbox) uint64 {
 	const size = 1000
-	fit := uint64(limits[requests].queued / (size + inputOverhead))
+	fit := uint64(limits[appends].queued / (size + inputOverhead))
 	for id := range fit {
-		if err := b.put(t.Context(), requests, input{request: &api.Request{Id: id}}, size); err != nil {
+		if err := b.put(t.Context(), appends, input{request: &api.Request{Id: id}}, size); err != nil {
 			t.Fatal(err)
 		}
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 	defer cancel()
-	if b.put(ctx, requests, input{}, size) == nil {
+	if b.put(ctx, appends, input{}, size) == nil {
 		t.Fatal("a full inbox took more")
 	}
 	return fit
@@ -57,7 +57,7 @@ func TestABacklogDrainsInOrderAndFreesItsRoom(t *testing.T) {
 	if next != backlog {
 		t.Errorf("the loop was woken for %d of %d requests", next, backlog)
 	}
-	if err := b.put(t.Context(), requests, input{}, 1<<30); err != nil {
+	if err := b.put(t.Context(), appends, input{}, 1<<30); err != nil {
 		t.Errorf("an empty inbox must take an input of any size: %v", err)
 	}
 }

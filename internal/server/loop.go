@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/node"
+	"github.com/harborline/tideline/internal/poller"
 )
 
 // handoverLimit is how long a node that was told to stop tries to hand over.
@@ -26,6 +27,8 @@ type loop struct {
 	node  *node.Node
 	inbox *inbox
 	log   *slog.Logger
+	// clients has the sessions' connections.
+	clients *poller.Poller
 	// failed takes the disk's first error.
 	failed chan error
 	// stopped is closed when run returns.
@@ -66,6 +69,7 @@ func (l *loop) run(ctx context.Context) error {
 		}
 		clear(batch)
 		timer.Reset(l.node.Flush() - now())
+		l.clients.Flush()
 
 		switch {
 		case l.node.Err() != nil:
@@ -85,7 +89,7 @@ func (l *loop) handle(in *input) {
 	case in.envelope != nil:
 		l.node.Receive(in.envelope)
 	case in.request != nil:
-		in.session.handle(in.request)
+		in.session.opened().Handle(in.request)
 	default:
 		in.call()
 	}

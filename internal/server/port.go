@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/gateway"
 	"github.com/harborline/tideline/internal/metrics"
+	"github.com/harborline/tideline/internal/poller"
 	"github.com/harborline/tideline/internal/storage"
 	"github.com/harborline/tideline/internal/transport"
 )
@@ -44,14 +45,14 @@ func openPort(c Config, listener net.Listener, l *loop, peers *transport.Peers, 
 		grpc:    newGRPCServer(),
 		others:  others,
 	}
-	api.RegisterSessionsServer(p.grpc, sessions{loop: l})
 	api.RegisterTidelineServer(p.grpc, p.gateway)
 	healthpb.RegisterHealthServer(p.grpc, health{status: status})
 	reflection.Register(p.grpc)
 
 	relay := &transport.Relay{Dialer: c.dialer(), IsMember: status.isMember}
-	mux := transport.NewMux(listener, c.Log)
+	mux := transport.NewMux(poller.Listener{Listener: listener}, c.Log)
 	mux.Handle(transport.PeerPreamble, peers.Serve)
+	mux.Handle(api.SessionPreamble, l.serveSession)
 	mux.Handle(api.RelayPreamble, relay.Serve)
 	grpcListener := mux.Listen(transport.HTTP2Preamble)
 	httpListener := mux.Listen("")

@@ -9,9 +9,9 @@
 //	sessions ------+--> inbox --> loop --+--> an outbox for each session
 //	the disk -----/                      \--> the disk
 //
-// The loop never waits for any of them. A full inbox makes its readers wait, a
-// full link drops, and a full outbox pauses subscriptions and at last ends the
-// session.
+// The loop never waits for any of them. A full inbox makes a peer's link wait and
+// tells clients that the node is busy, a full link drops, and a full outbox pauses
+// subscriptions and at last ends the session.
 package server
 
 import (
@@ -25,9 +25,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/nameserver"
 	"github.com/harborline/tideline/internal/node"
 	"github.com/harborline/tideline/internal/peer"
+	"github.com/harborline/tideline/internal/poller"
 	"github.com/harborline/tideline/internal/storage"
 	"github.com/harborline/tideline/internal/transport"
 )
@@ -120,6 +122,11 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 			return fmt.Errorf("drawing a new identity: %w", err)
 		}
 	}
+
+	if l.clients, err = poller.New(api.MaxRequestBytes, l.inbox.wake); err != nil {
+		return err
+	}
+	defer l.clients.Close(flushLimit)
 
 	listener, err := c.listen()
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/harborline/tideline/internal/frame"
 	"github.com/harborline/tideline/internal/peer"
 )
 
@@ -144,9 +145,9 @@ func (l *link) send(ctx context.Context, conn net.Conn, next *peer.Envelope, wro
 	var buf []byte
 	for used := false; ; {
 		if next != nil {
-			buf = appendFrame(buf[:0], next.Encode)
+			buf = frame.Append(buf[:0], next.Encode)
 			for len(buf) < writeBatchBytes && len(l.queue) > 0 {
-				buf = appendFrame(buf, (<-l.queue).Encode)
+				buf = frame.Append(buf, (<-l.queue).Encode)
 			}
 			signal(wrote)
 			conn.SetWriteDeadline(time.Now().Add(writeTimeout))

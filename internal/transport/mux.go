@@ -121,6 +121,9 @@ func (c *replayConn) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+// NetConn returns the connection underneath, as a tls.Conn does.
+func (c *replayConn) NetConn() net.Conn { return c.Conn }
+
 type routeListener struct {
 	addr   net.Addr
 	conns  chan net.Conn

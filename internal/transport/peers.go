@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/tideline/internal/frame"
 	"github.com/harborline/tideline/internal/peer"
 )
 
@@ -98,7 +99,7 @@ func (p *Peers) Serve(ctx context.Context, conn net.Conn) {
 	conn.SetDeadline(time.Time{})
 	p.heardFrom(h.from)
 
-	if err := p.receive(ctx, conn, h.lane); errors.Is(err, errBadFrame) {
+	if err := p.receive(ctx, conn, h.lane); errors.Is(err, frame.ErrMalformed) {
 		p.config.Log.Warn("closing a link", "peer", h.from, "error", err)
 	}
 }
@@ -106,13 +107,13 @@ func (p *Peers) Serve(ctx context.Context, conn net.Conn) {
 func (p *Peers) receive(ctx context.Context, conn net.Conn, lane peer.Lane) error {
 	r := bufio.NewReaderSize(conn, readBufferBytes)
 	for {
-		payload, err := readFrame(r, peer.MaxEnvelopeBytes)
+		payload, err := frame.Read(r, peer.MaxEnvelopeBytes)
 		if err != nil {
 			return err
 		}
 		e, err := peer.Decode(payload)
 		if err != nil {
-			return fmt.Errorf("%w: %w", errBadFrame, err)
+			return fmt.Errorf("%w: %w", frame.ErrMalformed, err)
 		}
 		if err := p.config.Receive(ctx, lane, e, len(payload)); err != nil {
 			return err

@@ -1,0 +1,196 @@
+package poller
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/tideline/internal/frame"
+)
+
+const (
+	// congestedBytes unsent make a connection Congested, and abandonBytes close
+	// it: its client asks and doesn't read.
+	congestedBytes = 2 << 20
+	abandonBytes   = 64 << 20
+	// messageOverhead is added to a message's size, so that small ones are bounded too.
+	messageOverhead = 256
+	writeBatchBytes = 256 << 10
+)
+
+// A Conn is an adopted connection.
+type Conn struct {
+	poller  *Poller
+	handler Handler
+	// partial is the start of a frame. It belongs to the reader.
+	partial []byte
+	// unsent is the size of the outbox.
+	unsent atomic.Int64
+
+	mu        sync.Mutex // guards outbox, scheduled and abandoned
+	outbox    []outgoing
+	scheduled bool
+	// abandoned is set once a message has been dropped, since none may follow it.
+	abandoned bool
+
+	// io guards the rest, and keeps the descriptor from being closed while in use.
+	io      sync.Mutex
+	socket  *Socket
+	stream  net.Conn
+	writing []outgoing
+	// blocked is set while the connection waits for room in the socket.
+	blocked, closed bool
+}
+
+type outgoing struct {
+	message frame.Message
+	size    int64
+}
+
+// Send queues a message, which must not change afterwards, for the next Flush.
+func (c *Conn) Send(m frame.Message) {
+	if c.queue(m) {
+		c.poller.sent = append(c.poller.sent, c)
+	}
+}
+
+// SendNow is Send for any goroutine, and needs no Flush.
+func (c *Conn) SendNow(m frame.Message) {
+	if c.queue(m) {
+		c.poller.schedule(c)
+	}
+}
+
+// queue reports whether the caller must have the connection written.
+func (c *Conn) queue(m frame.Message) (schedule bool) {
+	size := int64(m.SizeVT()) + messageOverhead
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// Only the backlog counts, so that one answer of any size gets through.
+	if c.abandoned = c.abandoned || c.unsent.Load() > abandonBytes; !c.abandoned {
+		c.unsent.Add(size)
+		c.outbox = append(c.outbox, outgoing{m, size})
+	}
+	schedule, c.scheduled = !c.scheduled, true
+	return schedule
+}
+
+// Congested reports whether so much is unsent that what can wait should.
+func (c *Conn) Congested() bool { return c.unsent.Load() > congestedBytes }
+
+func (c *Conn) write(buffer *[]byte) {
+	c.io.Lock()
+	c.mu.Lock()
+	c.writing = append(c.writing, c.outbox...)
+	clear(c.outbox)
+	c.outbox, c.scheduled = c.outbox[:0], false
+	failed := c.abandoned
+	c.mu.Unlock()
+	failed = failed || !c.closed && c.writeOut(buffer) != nil
+	c.io.Unlock()
+	if failed {
+		c.Close()
+	}
+}
+
+// writeOut writes until nothing is left or the socket is full.
+func (c *Conn) writeOut(buffer *[]byte) error {
+	done := 0
+	err := c.socket.drain()
+	for err == nil && !c.socket.full() && done < len(c.writing) {
+		batch, size := (*buffer)[:0], int64(0)
+		for ; done < len(c.writing) && len(batch) < writeBatchBytes; done++ {
+			batch, size = frame.AppendMessage(batch, c.writing[done].message), size+c.writing[done].size
+		}
+		_, err = c.stream.Write(batch)
+		c.unsent.Add(-size)
+		if cap(batch) <= 16*writeBatchBytes {
+			*buffer = batch
+		}
+	}
+	clear(c.writing[:done])
+	if done == len(c.writing) {
+		c.writing = c.writing[:0]
+	} else {
+		c.writing = c.writing[done:]
+	}
+	if err == nil && c.blocked != c.socket.full() {
+		c.blocked = !c.blocked
+		err = c.poller.ready.awaitRoom(c.socket.fd, c.blocked)
+	}
+	return err
+}
+
+func (c *Conn) onReady(e event, buffer []byte) {
+	if e.writable {
+		c.poller.schedule(c)
+	}
+	for fresh := true; ; fresh = false {
+		c.io.Lock()
+		n, err := 0, net.ErrClosed
+		if !c.closed {
+			if fresh {
+				c.socket.allowRead()
+			}
+			n, err = c.stream.Read(buffer)
+		}
+		c.io.Unlock()
+		if n > 0 && c.cutFrames(buffer[:n]) != nil || err != nil && !errors.Is(err, errLater) {
+			c.Close()
+			return
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+func (c *Conn) cutFrames(b []byte) error {
+	if len(c.partial) > 0 {
+		c.partial = append(c.partial, b...)
+		b = c.partial
+	}
+	for {
+		payload, rest, err := frame.Cut(b, c.poller.maxFrame)
+		if err != nil {
+			return err
+		}
+		if payload == nil {
+			break
+		}
+		if err := c.handler.Frame(payload); err != nil {
+			return err
+		}
+		b, c.partial = rest, nil
+	}
+	if c.partial == nil {
+		c.partial = append(c.partial, b...)
+	}
+	return nil
+}
+
+// Close drops what is unsent and closes the connection.
+func (c *Conn) Close() {
+	c.mu.Lock()
+	c.abandoned, c.outbox = true, nil
+	c.mu.Unlock()
+
+	c.io.Lock()
+	already := c.closed
+	if !already {
+		c.closed, c.writing = true, nil
+		p := c.poller
+		p.mu.Lock()
+		delete(p.conns, c.socket.fd)
+		p.ready.remove(c.socket.fd)
+		p.mu.Unlock()
+		unix.Close(c.socket.fd)
+	}
+	c.io.Unlock()
+	if !already {
+		c.handler.Closed()
+	}
+}

@@ -1,0 +1,102 @@
+package poller
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/frame"
+)
+
+// An echo sends each frame back.
+type echo struct {
+	*Conn
+	closed chan struct{}
+}
+
+func (e echo) Frame(payload []byte) error {
+	e.SendNow(&api.Response{Cursor: bytes.Clone(payload)})
+	return nil
+}
+
+func (e echo) Closed() { close(e.closed) }
+
+func connect(t *testing.T) (net.Conn, echo) {
+	t.Helper()
+	p, err := New(4<<20, func() {})
+	check(t, err)
+	t.Cleanup(func() { p.Close(0) })
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	check(t, err)
+	t.Cleanup(func() { client.Close() })
+	check(t, client.SetDeadline(time.Now().Add(time.Minute)))
+	accepted, err := Listener{listener}.Accept()
+	check(t, err)
+	e := echo{closed: make(chan struct{})}
+	check(t, p.Adopt(accepted, func(c *Conn) Handler { e.Conn = c; return e }))
+	return client, e
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestFramesOfEverySizeComeBackInOrder(t *testing.T) {
+	client, _ := connect(t)
+	var payloads [][]byte
+	var wire []byte
+	for i := range 300 {
+		payload := bytes.Repeat([]byte{byte(i)}, 1+i%7<<(i%19))
+		payloads, wire = append(payloads, payload), frame.Append(wire, func(b []byte) []byte { return append(b, payload...) })
+	}
+	// Nothing is read until all is written, so the socket fills on the way back.
+	for chunk := 1; len(wire) > 0; chunk = chunk*3 + 1 {
+		n, err := client.Write(wire[:min(chunk, len(wire))])
+		check(t, err)
+		wire = wire[n:]
+	}
+	for i, want := range payloads {
+		payload, err := frame.Read(client, api.MaxResponseBytes)
+		check(t, err)
+		var got api.Response
+		if check(t, got.UnmarshalVT(payload)); !bytes.Equal(got.Cursor, want) {
+			t.Fatalf("frame %d came back with %d bytes, want %d", i, len(got.Cursor), len(want))
+		}
+	}
+}
+
+func TestAConnectionThatIsNotReadIsCongestedAndThenClosed(t *testing.T) {
+	_, e := connect(t)
+	megabyte := &api.Response{Cursor: make([]byte, 1<<20)}
+	for !e.Congested() {
+		e.SendNow(megabyte)
+	}
+	select {
+	case <-e.closed:
+		t.Fatal("the connection closed when it should only have been congested")
+	default:
+	}
+	for range 2 * abandonBytes >> 20 {
+		e.SendNow(megabyte)
+	}
+	<-e.closed
+	if held := e.unsent.Load(); held > abandonBytes+2<<20 {
+		t.Errorf("it held %d bytes", held)
+	}
+}
+
+func TestABadFrameClosesTheConnection(t *testing.T) {
+	client, e := connect(t)
+	_, err := io.WriteString(client, "these bytes are not a frame")
+	check(t, err)
+	<-e.closed
+}
