@@ -13,6 +13,11 @@ SEEDS ?= 10000
 sim:
 	go run ./cmd/tideline-sim $(if $(SEED),-seed $(SEED),-seeds $(SEEDS))
 
+# sim-mutants breaks each rule of the protocol in turn, and wants a seed to fail.
+RULES ?= .*
+sim-mutants:
+	go run ./cmd/tideline-sim -mutants '$(RULES)' -seeds $(SEEDS)
+
 # demo freezes a writer of a real cluster under a small load, and checks every promise.
 demo: build
 	bin/tideline bench workloads/demo.json

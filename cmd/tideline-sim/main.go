@@ -1,5 +1,5 @@
 // Command tideline-sim plays random scenarios on the simulator. It is for
-// developers: see "make sim".
+// developers: see "make sim" and "make sim-mutants".
 package main
 
 import (
@@ -25,13 +25,17 @@ func main() {
 	count := flag.Uint64("seeds", 10_000, "how many seeds to play")
 	first := flag.Uint64("first", 1+rand.Uint64N(1e12), "the first of the seeds; random by default")
 	failures := flag.Int("failures", 10, "stop after this many failures")
+	mutants := flag.String("mutants", "", "hunt the mutants whose names match this pattern")
 	flag.Parse()
 	debug.SetGCPercent(800) // A run's heap is tiny, and most of it soon garbage.
 
 	var err error
-	if *seed != 0 {
+	switch {
+	case *seed != 0:
 		err = replay(*seed)
-	} else {
+	case *mutants != "":
+		err = hunt(*mutants, *count)
+	default:
 		err = sweep(*first, *count, *failures)
 	}
 	if err != nil {

@@ -83,7 +83,7 @@ func (l *link) Send(r *api.Response) {
 	}
 	if x := l.exchanges[r.Id]; x != nil {
 		c.observe(l.far().process)
-		x.Answered(r)
+		x.Answered(r, l.far().process.node.Map())
 	}
 	l.push(&l.down, func() {
 		if !l.closed {

@@ -23,6 +23,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/shardmap"
 )
 
 // A Violation is a broken promise.
@@ -146,8 +147,8 @@ func (x *Exchange) Arrived() {
 	}
 }
 
-// Answered checks a response as the node sends it.
-func (x *Exchange) Answered(r *api.Response) {
+// Answered checks a response as it is sent by a node that has the map m.
+func (x *Exchange) Answered(r *api.Response, m *shardmap.Map) {
 	c, request := x.checker, x.request
 	if c.Waived() {
 		return
@@ -166,6 +167,9 @@ func (x *Exchange) Answered(r *api.Response) {
 		c.sealed.answered(x.shard, r)
 	case request.Renew != nil:
 		c.leases.answered(x.shard, request.Renew, x.sent, r.Code)
+		if r.Code == api.Code_OK {
+			c.sealed.renewed(x.shard, m.Shards[x.shard].Open().Epoch, x.sent)
+		}
 	case request.Lookup != nil:
 		c.reads.lookup(x.shard, request.Lookup, r, asOf)
 	case request.Scan != nil:

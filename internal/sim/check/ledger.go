@@ -30,8 +30,9 @@ type shardLedger struct {
 }
 
 type epochStart struct {
-	epoch record.Epoch
-	start record.Offset
+	epoch  record.Epoch
+	start  record.Offset
+	opened time.Duration // When a map first had it.
 }
 
 type position struct {

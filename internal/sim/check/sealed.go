@@ -3,6 +3,7 @@ package check
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/record"
@@ -52,9 +53,19 @@ func (c *sealed) opened(shard record.ShardID, epoch record.Epoch, start record.O
 	if start < c.next(shard) {
 		c.failf("P2", "epoch %d of shard %d starts at %d, which drops the committed %v", epoch, shard, start, s.log[start])
 	}
-	s.epochs = append(s.epochs, epochStart{epoch, start})
+	s.epochs = append(s.epochs, epochStart{epoch, start, c.Now()})
 	if c.commit(shard, start); start > 0 && s.log[start-1].Record.More() {
 		c.failf("P1", "an epoch was closed in the middle of a batch, after %v", s.log[start-1])
+	}
+}
+
+// renewed checks that a deposed writer acknowledged no renewal. Waiting for the
+// early expiry that this may lead to would take a far rarer run.
+func (c *sealed) renewed(shard record.ShardID, epoch record.Epoch, sent time.Duration) {
+	for _, later := range c.shards[shard].epochs {
+		if later.epoch > epoch && later.opened < sent {
+			c.failf("P2", "epoch %d of shard %d acknowledged a renewal sent after epoch %d had opened", epoch, shard, later.epoch)
+		}
 	}
 }
 

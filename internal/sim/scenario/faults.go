@@ -22,6 +22,7 @@ func (s *story) scheduleFaults() {
 		{3, onTarget(s.harmDisk)},
 		{1, s.blackout},
 		{1, s.split},
+		{2, onTarget(s.maroon)},
 		{6, s.ambush},
 		{3, s.corner},
 		{2, s.changeMembers},
@@ -73,7 +74,7 @@ func (s *story) forAWhile(undo func()) {
 }
 
 func (s *story) start(n *sim.Node) {
-	if !slices.Contains(s.retired, n) {
+	if !slices.Contains(s.retired, n) && n != s.victim {
 		n.Start()
 	}
 }
@@ -149,6 +150,15 @@ func (s *story) cutLink(n *sim.Node) {
 func (s *story) split() {
 	side := slices.DeleteFunc(s.Others(), func(*sim.Node) bool { return s.Chance(0.5) })
 	s.cut(side, s.Others(side...))
+}
+
+// maroon isolates a node together with a client, so that neither hears of a new epoch.
+func (s *story) maroon(n *sim.Node) {
+	s.isolate(n)
+	if u := pick(s.Rand, s.users...); !u.steady {
+		u.Cut(s.Others(n)...)
+		s.forAWhile(u.Mend)
+	}
 }
 
 // holdLane stalls some of a node's connections, which then deliver all that they held.

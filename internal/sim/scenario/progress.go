@@ -62,16 +62,7 @@ func (s *story) vouch() {
 func (s *story) requireProgress() {
 	s.vouch()
 	s.requireWrites()
-	s.Await("watchers", func() error {
-		for _, u := range s.users {
-			for _, w := range u.watches {
-				if !w.Current() {
-					return fmt.Errorf("%v is at %d of %v", u, w.Cursor(), w.Config)
-				}
-			}
-		}
-		return nil
-	})
+	s.requireWatches()
 	s.Await("the operator", func() error {
 		if s.requests > 0 {
 			return errors.New("a node is not drained or removed")
@@ -83,11 +74,43 @@ func (s *story) requireProgress() {
 	for shard := range record.ShardID(s.config.Shards) {
 		s.users[0].ReadAll(shard, &api.Filter{Kind: api.Filter_SHARD})
 	}
-	// Rebalancing, and the expiry of silent leases, take seconds that not every seed need spend.
-	if s.Chance(0.1) {
+	// The rest takes seconds that not every seed need spend.
+	switch {
+	case s.Chance(0.1):
 		s.Settle()
-		s.Run(10 * time.Second)
+		s.Run(10 * time.Second) // Silent leases must expire.
+	case s.Chance(0.3):
+		s.endure()
 	}
+}
+
+// endure strikes one node with a fault that never ends. Healing everything, as
+// calmDown does, would hide a cluster that waits for a node that it doesn't need.
+func (s *story) endure() {
+	n := s.target()
+	s.victim = n
+	each := func(cut func(other *sim.Node)) func() {
+		return func() {
+			for _, other := range s.Others(n) {
+				cut(other)
+			}
+		}
+	}
+	other := pick(s.Rand, s.Others(n)...)
+	pick(s.Rand, n.Crash, n.Kill, n.Pause, n.Terminate, n.StallDisk,
+		func() { s.Isolate(n) },
+		func() { s.Cut(n, other) },
+		func() { s.CutOneWay(n, other) },
+		func() { s.CutOneWay(other, n) },
+		each(func(other *sim.Node) { s.CutOneWay(n, other) }),
+		each(func(other *sim.Node) { s.CutOneWay(other, n) }),
+		func() { pick(s.Rand, s.users...).Cut(n) },
+	)()
+	for range 2 {
+		s.Run(s.Between(0, 2*time.Second))
+		s.requireWrites()
+	}
+	s.requireWatches()
 }
 
 // requireWrites wants every shard to acknowledge an append within serveWithin.
@@ -113,4 +136,17 @@ func (s *story) requireWrites() {
 	if !s.Try(serveWithin, func() bool { return acked == s.config.Shards }) {
 		s.Failf("L4: a shard takes no write %v after the last fault\n%s", serveWithin, s.Describe())
 	}
+}
+
+func (s *story) requireWatches() {
+	s.Await("watchers", func() error {
+		for _, u := range s.users {
+			for _, w := range u.watches {
+				if !w.Current() {
+					return fmt.Errorf("%v is at %d of %v", u, w.Cursor(), w.Config)
+				}
+			}
+		}
+		return nil
+	})
 }

@@ -88,6 +88,8 @@ type story struct {
 	users  []*user
 	// over is set once no more faults or operations may begin.
 	over bool
+	// victim is the node with the fault that lasts. See endure.
+	victim *sim.Node
 	disks
 }
 
@@ -112,6 +114,9 @@ func (s *story) tell() {
 		s.scheduleFaults()
 	}
 	s.Run(s.spread(2*time.Second, 16*time.Second))
+	if s.Chance(0.05) {
+		s.Run(30 * time.Second) // Long enough to lose several disks and voters, one after another.
+	}
 	s.calmDown()
 	s.requireProgress()
 }

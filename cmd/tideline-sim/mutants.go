@@ -1,0 +1,51 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strconv"
+
+	"github.com/harborline/tideline/internal/sim/mutants"
+)
+
+var failureLine = regexp.MustCompile(`FAIL (SEED=.*)`)
+
+// hunt builds this command once for each mutant whose name matches pattern, and
+// has it play seeds from 1 until one fails. It runs in the module's root.
+func hunt(pattern string, count uint64) error {
+	wanted, err := regexp.Compile("^(" + pattern + ")$")
+	if err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp("", "tideline-mutant")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+
+	var survivors []string
+	for _, m := range mutants.All {
+		if !wanted.MatchString(m.Name) {
+			continue
+		}
+		program, err := m.Build(".", "./cmd/tideline-sim", dir)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("rule %-3s %s\n", m.Name, m.Fault)
+		// The exit status can't tell a broken promise from a branch that wasn't reached.
+		output, _ := exec.Command(program, "-first=1", "-failures=1", "-seeds="+strconv.FormatUint(count, 10)).Output()
+		if failure := failureLine.FindSubmatch(output); failure != nil {
+			fmt.Printf("         caught: %.140s\n", failure[1])
+		} else {
+			fmt.Printf("         SURVIVED %d seeds\n", count)
+			survivors = append(survivors, m.Name)
+		}
+	}
+	if len(survivors) > 0 {
+		return fmt.Errorf("the simulator missed the mutants %v", survivors)
+	}
+	return nil
+}
