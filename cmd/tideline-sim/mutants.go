@@ -8,9 +8,10 @@ import (
 	"strconv"
 
 	"github.com/harborline/tideline/internal/sim/mutants"
+	"github.com/harborline/tideline/internal/sim/scenario"
 )
 
-var failureLine = regexp.MustCompile(`FAIL (SEED=.*)`)
+var failureLine = regexp.MustCompile(`FAIL SEED=([0-9]+) (.*)`)
 
 // hunt builds this command once for each mutant whose name matches pattern, and
 // has it play seeds from 1 until one fails. It runs in the module's root.
@@ -37,12 +38,17 @@ func hunt(pattern string, count uint64) error {
 		fmt.Printf("rule %-3s %s\n", m.Name, m.Fault)
 		// The exit status can't tell a broken promise from a branch that wasn't reached.
 		output, _ := exec.Command(program, "-first=1", "-failures=1", "-seeds="+strconv.FormatUint(count, 10)).Output()
-		if failure := failureLine.FindSubmatch(output); failure != nil {
-			fmt.Printf("         caught: %.140s\n", failure[1])
-		} else {
+		failure := failureLine.FindStringSubmatch(string(output))
+		if failure == nil {
 			fmt.Printf("         SURVIVED %d seeds\n", count)
 			survivors = append(survivors, m.Name)
+			continue
 		}
+		seed, _ := strconv.ParseUint(failure[1], 10, 64) // It matched as digits.
+		if err := scenario.Run(seed, nil).Err; err != nil {
+			return fmt.Errorf("seed %d fails without the mutant too: %w", seed, err)
+		}
+		fmt.Printf("         caught by seed %d %.130s\n", seed, failure[2])
 	}
 	if len(survivors) > 0 {
 		return fmt.Errorf("the simulator missed the mutants %v", survivors)

@@ -125,7 +125,12 @@ func (l *Leases) Expire(offset record.Offset, hold bool, propose func(service st
 func (l *Leases) Timers() []peer.Timer {
 	timers := make([]peer.Timer, 0, len(l.queue))
 	for _, t := range l.queue {
-		timers = append(timers, peer.Timer{Incarnation: t.Incarnation, Left: max(t.deadline, l.clock.calmAt, l.clock.now) - l.clock.now})
+		// An overdue lease has less than nothing left, or each handover would start its hold afresh.
+		left := t.deadline - l.clock.now
+		if l.clock.calmAt > l.clock.now {
+			left = max(left, l.clock.calmAt-l.clock.now)
+		}
+		timers = append(timers, peer.Timer{Incarnation: t.Incarnation, Left: left})
 	}
 	return timers
 }

@@ -57,6 +57,7 @@ func (s *story) harmDisk(n *sim.Node) {
 		s.crash(n)
 		s.Tracef("%v gets an old disk", n)
 		n.Disk = pick(s.Rand, backups[len(backups)-1], pick(s.Rand, backups...)).Clone()
+		s.scrubSoon(n)
 	case s.Chance(0.5):
 		s.crash(n)
 		s.Tracef("%v gets an empty disk", n)
@@ -76,7 +77,11 @@ func (s *story) damage(n *sim.Node) {
 	if s.Chance(0.5) {
 		n.Disk.DamageCheckpoint(s.anyShard())
 	}
-	// The real disk's scrub finds what no read does.
+	s.scrubSoon(n)
+}
+
+// scrubSoon stands in for the real disk's scrub, which finds the damage that no read does.
+func (s *story) scrubSoon(n *sim.Node) {
 	s.After(s.spread(time.Millisecond, 4*time.Second), n.Disk.Scrub)
 }
 
@@ -98,7 +103,13 @@ func (s *story) changeMembers() {
 	default:
 		s.Tracef("%v is gone for good", n)
 		s.harmed, s.retired = true, append(s.retired, n)
-		n.Crash()
+		// An operator may be wrong about that, and the node live on or come back.
+		if s.Chance(0.7) {
+			n.Crash()
+		}
+		if s.Chance(0.3) {
+			s.forAWhile(n.Start)
+		}
 		s.insist(&api.Admin{Remove: n.Addr}, func() bool {
 			_, ok := s.Map().MemberAt(n.Addr)
 			return !ok
@@ -109,6 +120,9 @@ func (s *story) changeMembers() {
 // insist repeats an operator's request until it has taken effect.
 func (s *story) insist(admin *api.Admin, done func() bool) {
 	s.requests++
+	if s.Chance(0.5) {
+		s.ambush()
+	}
 	var ask func()
 	ask = func() {
 		if done() {

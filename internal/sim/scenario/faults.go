@@ -11,6 +11,8 @@ import (
 
 func (s *story) scheduleFaults() {
 	onTarget := func(fault func(*sim.Node)) func() { return func() { fault(s.target()) } }
+	// Some stories dwell on what the restart check and repair are for.
+	churn := pick(s.Rand, 1, 1, 6)
 	strike := s.menu([]choice{
 		{3, onTarget(s.crash)},
 		{3, onTarget(s.pause)},
@@ -19,13 +21,13 @@ func (s *story) scheduleFaults() {
 		{2, onTarget(s.holdLane)},
 		{2, onTarget(s.hinderDisk)},
 		{2, onTarget(s.terminate)},
-		{3, onTarget(s.harmDisk)},
-		{1, s.blackout},
+		{3 * churn, onTarget(s.harmDisk)},
+		{churn, s.blackout},
 		{1, s.split},
 		{2, onTarget(s.maroon)},
 		{6, s.ambush},
-		{3, s.corner},
-		{2, s.changeMembers},
+		{3 * churn, s.corner},
+		{2 * churn, s.changeMembers},
 		{3, s.troubleClient},
 	})
 	longestGap := pick(s.Rand, time.Second, 2*time.Second, 4*time.Second)
@@ -69,7 +71,7 @@ func (s *story) forAWhile(undo func()) {
 	if s.Chance(0.3) {
 		s.later(s.spread(2*time.Millisecond, 250*time.Millisecond), undo)
 	} else {
-		s.later(s.spread(250*time.Millisecond, 8*time.Second), undo)
+		s.later(s.spread(250*time.Millisecond, s.longestFault), undo)
 	}
 }
 
@@ -191,8 +193,11 @@ var steps = []func(sim.Message) bool{
 	func(m sim.Message) bool { return len(m.Copies)+len(m.Copied) > 0 },
 	func(m sim.Message) bool { return len(m.Proposals)+len(m.Timers) > 0 },
 	func(m sim.Message) bool { return len(m.Fetched) > 0 },
+	func(m sim.Message) bool { return slices.ContainsFunc(m.Proposals, changesMember) },
 	func(m sim.Message) bool { return m.Standing != nil || m.Join != nil },
 }
+
+func changesMember(p peer.Proposal) bool { return p.Command.Member != nil }
 
 // ambush waits for a step of the protocol, and then strikes one of the two nodes
 // in it. The message may be delayed, which leaves room for a rival.

@@ -88,6 +88,8 @@ type story struct {
 	users  []*user
 	// over is set once no more faults or operations may begin.
 	over bool
+	// longestFault is short in some stories, so that repair finishes and more disks can be lost.
+	longestFault time.Duration
 	// victim is the node with the fault that lasts. See endure.
 	victim *sim.Node
 	disks
@@ -97,6 +99,7 @@ func (s *story) tell() {
 	s.Tracef("%+v", s.config)
 	// One story in eight has only planned changes, through which leases must still expire on time.
 	planned := s.Rand.IntN(8) == 0
+	s.longestFault = pick(s.Rand, 500*time.Millisecond, 2*time.Second, 8*time.Second, 8*time.Second)
 	s.found(planned)
 	for range 2 + s.Rand.IntN(3) {
 		s.users = append(s.users, s.newUser())
