@@ -61,8 +61,8 @@ func (n *Node) sweepLeases(now time.Duration) {
 // which may be this node. Every renewal acknowledged in that epoch is in them.
 func (s *shard) handOverLeases() {
 	s.leases.Advance(s.node.host.Now(), s.Staleness() < quorumWithin)
-	timers := peer.Timers{At: peer.At{Shard: s.ID, Epoch: s.leasesEpoch}, Leases: s.leases.Timers()}
-	s.leases = nil
+	timers := s.leases.Timers()
+	timers.At, s.leases = peer.At{Shard: s.ID, Epoch: s.leasesEpoch}, nil
 	if s.Epoch() == s.leasesEpoch+1 && len(timers.Leases) > 0 {
 		e := s.node.host.ToNode(s.Info().Open().Writer().Node, peer.Control)
 		e.Timers = append(e.Timers, timers)
@@ -79,7 +79,7 @@ func (s *shard) takeUpLeases() {
 func (s *shard) onTimers(timers peer.Timers) {
 	if s.leases != nil && timers.At.Epoch+1 == s.leasesEpoch && len(timers.Leases) > 0 {
 		s.node.host.Count(tally.TimersAdopted)
-		s.leases.Adopt(timers.Leases, s.node.host.Now())
+		s.leases.Adopt(timers, s.node.host.Now())
 		s.handed = peer.Timers{}
 	} else if timers.At.Epoch > s.handed.At.Epoch {
 		s.handed = timers

@@ -162,6 +162,8 @@ type Fetched struct {
 type Timers struct {
 	At     At      `cbor:"1,keyasint"`
 	Leases []Timer `cbor:"2,keyasint"`
+	// Grace is how much longer nothing may expire, after trouble on the writer's side.
+	Grace time.Duration `cbor:"3,keyasint,omitempty"`
 }
 
 // A Timer is what is left of one lease.

@@ -120,26 +120,23 @@ func (l *Leases) Expire(offset record.Offset, hold bool, propose func(service st
 	}
 }
 
-// Timers returns what is left of each lease, grace included, for the next epoch's
-// writer. No renewal may be acknowledged afterwards.
-func (l *Leases) Timers() []peer.Timer {
-	timers := make([]peer.Timer, 0, len(l.queue))
+// Timers returns what is left of each lease and of the grace, for the next
+// epoch's writer. No renewal may be acknowledged afterwards.
+func (l *Leases) Timers() peer.Timers {
+	timers := peer.Timers{Leases: make([]peer.Timer, 0, len(l.queue)), Grace: l.clock.calmAt - l.clock.now}
 	for _, t := range l.queue {
 		// An overdue lease has less than nothing left, or each handover would start its hold afresh.
-		left := t.deadline - l.clock.now
-		if l.clock.calmAt > l.clock.now {
-			left = max(left, l.clock.calmAt-l.clock.now)
-		}
-		timers = append(timers, peer.Timer{Incarnation: t.Incarnation, Left: left})
+		timers.Leases = append(timers.Leases, peer.Timer{Incarnation: t.Incarnation, Left: t.deadline - l.clock.now})
 	}
 	return timers
 }
 
 // Adopt replaces guesses by the timers of the epoch just before this one, so
 // that deploys and rebalancing don't keep the dead alive.
-func (l *Leases) Adopt(timers []peer.Timer, now time.Duration) {
-	left := make(map[uint64]time.Duration, len(timers))
-	for _, t := range timers {
+func (l *Leases) Adopt(timers peer.Timers, now time.Duration) {
+	l.clock.calmAt = max(l.clock.calmAt, l.clock.now+timers.Grace)
+	left := make(map[uint64]time.Duration, len(timers.Leases))
+	for _, t := range timers.Leases {
 		left[t.Incarnation] = t.Left
 	}
 	for _, t := range l.queue {

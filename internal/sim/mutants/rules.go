@@ -80,7 +80,7 @@ var All = []Mutant{
 		{"registry/leases.go", "max(t.deadline, grace), true", "t.deadline/2, true; t.wake = t.deadline; heap.Init(&l.queue)"},
 	}},
 	{"14b", "timers are not passed on in a handover", []Edit{
-		{"node/leases.go", "s.leases.Adopt(timers.Leases, s.node.host.Now())", ""},
+		{"node/leases.go", "s.leases.Adopt(timers, s.node.host.Now())", ""},
 	}},
 	{"15", "the lease clock runs on through pauses and without a quorum", []Edit{
 		{"registry/clock.go", "!quorum || step > longestStep", "false"},
