@@ -1,12 +1,16 @@
 TOOL := go tool -modfile=tools/go.mod
 
-.PHONY: build test demo chaos nosync sim sim-mutants lint generate
+.PHONY: build test test-tools demo chaos nosync sim sim-mutants lint generate
 
 build:
 	CGO_ENABLED=0 go build -o bin/tideline ./cmd/tideline
 
 test:
 	go test ./...
+
+# test-tools needs the outside programs that .ci/run installs.
+test-tools:
+	go test -tags tools -count=1 -timeout 20m ./test/tools
 
 # sim plays SEEDS new random scenarios, or replays one SEED with a trace.
 SEEDS ?= 10000
@@ -35,8 +39,8 @@ nosync:
 
 lint:
 	test -z "$$(gofmt -l . | tee /dev/stderr)"
-	go vet ./...
-	$(TOOL) staticcheck ./...
+	go vet -tags tools ./...
+	$(TOOL) staticcheck -tags tools ./...
 
 generate:
 	$(TOOL) buf generate

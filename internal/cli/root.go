@@ -76,6 +76,7 @@ as TIDELINE_MAX_BYTES, and so on.`,
 	group("Cluster", newDevCommand(), newServeCommand(), newStatusCommand(), newNodeCommand(), newAcceptLossCommand(), newBenchCommand())
 	group("Backups", newBackupCommand(), newRestoreCommand())
 	root.AddCommand(newVersionCommand(), newBenchNodeCommand(), newBenchWorkerCommand())
+	completeArguments(root)
 	return root
 }
 

@@ -1,0 +1,114 @@
+# Three nodes:  kubectl apply -n NAMESPACE -f deploy/kubernetes.yaml
+# Set the image and the storage first. To grow, raise replicas and leave TIDELINE_JOIN as it is.
+apiVersion: v1
+kind: Service
+metadata:
+  name: tideline-nodes
+spec:
+  clusterIP: None
+  # Nodes must find each other before any of them can be ready.
+  publishNotReadyAddresses: true
+  selector: {app.kubernetes.io/name: tideline}
+  ports: [{name: tideline, port: 7400}]
+---
+# What clients dial. The Go client then goes straight to the nodes, by their own names.
+apiVersion: v1
+kind: Service
+metadata:
+  name: tideline
+spec:
+  selector: {app.kubernetes.io/name: tideline}
+  ports: [{name: tideline, port: 7400}]
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: tideline
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app.kubernetes.io/name: tideline}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: tideline
+spec:
+  serviceName: tideline-nodes
+  replicas: 3
+  # A cluster is founded, or comes back from a full stop, only when its nodes have met.
+  podManagementPolicy: Parallel
+  # Time for a restarted node to rejoin its shards before the next one stops.
+  minReadySeconds: 30
+  selector:
+    matchLabels: {app.kubernetes.io/name: tideline}
+  template:
+    metadata:
+      labels: {app.kubernetes.io/name: tideline}
+      annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7400"}
+    spec:
+      # Or Kubernetes would set TIDELINE_PORT and others, which read as flags.
+      enableServiceLinks: false
+      automountServiceAccountToken: false
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        fsGroup: 65532
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app.kubernetes.io/name: tideline}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app.kubernetes.io/name: tideline}
+      containers:
+        - name: tideline
+          image: tideline
+          args: [serve]
+          env:
+            - name: POD
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - name: NAMESPACE
+              valueFrom: {fieldRef: {fieldPath: metadata.namespace}}
+            - {name: NODES, value: "tideline-nodes.$(NAMESPACE).svc:7400"}
+            - {name: TIDELINE_ADVERTISE, value: "$(POD).$(NODES)"}
+            - {name: TIDELINE_JOIN, value: "tideline-0.$(NODES),tideline-1.$(NODES),tideline-2.$(NODES)"}
+            - {name: TIDELINE_LISTEN, value: ":7400"}
+            - {name: TIDELINE_DATA, value: /var/lib/tideline/data}
+            - {name: TIDELINE_MAX_BYTES, value: 80GiB}
+            - {name: TIDELINE_LOG_FORMAT, value: json}
+          ports: [{name: tideline, containerPort: 7400}]
+          startupProbe:
+            httpGet: {path: /healthz, port: tideline}
+            periodSeconds: 2
+            timeoutSeconds: 3
+            failureThreshold: 300
+          livenessProbe:
+            httpGet: {path: /healthz, port: tideline}
+            timeoutSeconds: 3
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: {path: /readyz, port: tideline}
+            periodSeconds: 2
+            timeoutSeconds: 3
+          resources:
+            # No limit on CPU: to its peers, a throttled node looks paused.
+            requests: {cpu: "2", memory: 4Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts: [{name: data, mountPath: /var/lib/tideline}]
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 100Gi}

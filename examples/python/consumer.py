@@ -1,0 +1,110 @@
+#!/usr/bin/env python3
+"""A registered consumer of a stream that goes on where it stopped.
+
+It uses Tideline's HTTP API and Python's standard library, and nothing else.
+
+    consumer.py [--addr HOST:PORT] STREAM
+"""
+
+import argparse
+import base64
+import http.client
+import itertools
+import json
+import os
+import threading
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+
+TTL_SECONDS = 6
+
+
+class Refused(Exception):
+    """The cluster has said no, and would say so again."""
+
+
+class Tideline:
+    def __init__(self, addrs):
+        self.addrs = itertools.cycle(addrs)
+        self.addr = next(self.addrs)
+
+    def open(self, path, body=None, **query):
+        """Tries node after node, so use it only for requests that are safe to repeat."""
+        data = None if body is None else json.dumps(body).encode()
+        while True:
+            url = f"http://{self.addr}/v1/{path}?{urllib.parse.urlencode(query)}"
+            try:
+                # A watch hears something every 2 seconds, so silence means a dead node.
+                return urllib.request.urlopen(url, data, timeout=5)
+            except urllib.error.HTTPError as error:
+                failure = json.load(error)
+                if error.code < 500 and failure["code"] != "ABORTED":
+                    raise Refused(failure["message"]) from None
+            except (OSError, http.client.HTTPException):
+                pass
+            self.addr = next(self.addrs)
+            time.sleep(0.2)
+
+    def call(self, path, body=None, **query):
+        with self.open(path, body, **query) as response:
+            return json.load(response)
+
+    def watch(self, after, **source):
+        """Yields each event once and in order, whichever nodes fail."""
+        while True:
+            try:
+                with self.open("watch", after=after, **source) as response:
+                    for line in response:
+                        if line.startswith(b"event: failure") or not line.endswith(b"\n"):
+                            break
+                        if line.startswith(b"data: "):
+                            event = json.loads(line[len(b"data: "):])
+                            after = event["cursor"]
+                            yield event
+            except (OSError, http.client.HTTPException):
+                pass
+
+
+def stay_registered(tideline, service, instance):
+    name = {"service": service, "instance": instance}
+    while True:
+        lease = tideline.call("register", {"registration": {**name, "ttl_ms": TTL_SECONDS * 1000}})
+        try:
+            while True:
+                time.sleep(TTL_SECONDS / 3)
+                tideline.call("renew", {**name, "incarnation": lease["incarnation"]})
+        except Refused as why:
+            print("registering again:", why, flush=True)
+
+
+def main():
+    parser = argparse.ArgumentParser()
+    parser.add_argument("--addr", default="127.0.0.1:7400", help="any nodes, as HOST:PORT,...")
+    parser.add_argument("stream")
+    args = parser.parse_args()
+    tideline = Tideline(args.addr.split(","))
+    name = f"consumers/{args.stream}"
+    threading.Thread(target=stay_registered, args=(tideline, name, f"pid-{os.getpid()}"), daemon=True).start()
+
+    def handle(event):
+        # A crash between these two lines handles the event again: at least once.
+        print(base64.b64decode(event["data"]).decode(errors="replace"), flush=True)
+        tideline.call("save-cursor", {"name": name, "cursor": event["cursor"]})
+
+    after = tideline.call("load-cursor", name=name)["cursor"]
+    if not after:  # A first run begins with the oldest retained event.
+        page = tideline.call("read", stream=args.stream, limit=1)
+        for event in page["events"]:
+            handle(event)
+        after = page["cursor"]
+    for event in tideline.watch(after, stream=args.stream):
+        if event["type"] == "APPENDED":
+            handle(event)
+        elif event["type"] == "RESYNC":
+            print("retention removed events that were never handled", flush=True)
+
+
+if __name__ == "__main__":
+    main()

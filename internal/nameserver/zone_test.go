@@ -1,0 +1,96 @@
+package nameserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/miekg/dns"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+
+	"github.com/harborline/tideline/api"
+)
+
+type registry struct {
+	api.TidelineClient
+	services map[string][]*api.Registration
+}
+
+func (r registry) Discover(_ context.Context, request *api.DiscoverRequest, _ ...grpc.CallOption) (*api.DiscoverResponse, error) {
+	if request.GetService() == "app/down" {
+		return nil, errors.New("the shard doesn't answer")
+	}
+	return &api.DiscoverResponse{Instances: r.services[request.GetService()]}, nil
+}
+
+func instances(n int) (list []*api.Registration) {
+	for i := range n {
+		list = append(list, &api.Registration{Endpoint: fmt.Sprintf("10.0.%d.%d:80", i/256, i%256)})
+	}
+	return list
+}
+
+func ask(name string, kind uint16, overUDP bool) *dns.Msg {
+	z := zone{domain: "tideline.", prefixes: []string{"app/"}, lookups: semaphore.NewWeighted(1)}
+	z.registry = registry{services: map[string][]*api.Registration{
+		"app/api": {
+			{Endpoint: "10.0.0.1:80"}, {Endpoint: "10.0.0.1:81"}, {Endpoint: "[::2]:82"}, {Endpoint: "10.0.0.3:80", Draining: true}, {},
+		},
+		"app/named": {{Endpoint: "10.0.0.1:80"}, {Endpoint: "db.example:5432"}},
+		"app/odd":   {{Endpoint: "10.0.0.1:80"}, {Endpoint: "https://db.example/"}},
+		"app/v1.2":  instances(1),
+		"app/large": instances(100),
+		"app/huge":  instances(5000),
+		"secret":    instances(1),
+	}}
+	return z.reply(context.Background(), new(dns.Msg).SetQuestion(name, kind), overUDP)
+}
+
+func TestAnswers(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		kind uint16
+		want string
+	}{
+		{"api.app.tideline.", dns.TypeA, "NOERROR 10.0.0.1"},
+		{"aPi.App.TIDELINE.", dns.TypeAAAA, "NOERROR ::2"},
+		{"_db._tcp.named.app.tideline.", dns.TypeSRV, "NOERROR 1 1 5432 db.example., 1 1 80 ip--0a000001.tideline."},
+		{"ip--0a000001.tideline.", dns.TypeA, "NOERROR 10.0.0.1"},
+		{`v1\.2.app.tideline.`, dns.TypeA, "NOERROR 10.0.0.0"},
+		{"nobody.app.tideline.", dns.TypeA, "NOERROR "},
+		{"api.app.tideline.", dns.TypeTXT, "NOERROR "},
+
+		// Never a short list.
+		{"down.app.tideline.", dns.TypeA, "SERVFAIL "},
+		{"named.app.tideline.", dns.TypeA, "SERVFAIL "},
+		{"odd.app.tideline.", dns.TypeSRV, "SERVFAIL "},
+		{"huge.app.tideline.", dns.TypeA, "SERVFAIL "},
+
+		{"secret.tideline.", dns.TypeA, "REFUSED "},
+		{"tideline.", dns.TypeA, "REFUSED "},
+		{"api.app.example.", dns.TypeA, "REFUSED "},
+	} {
+		reply := ask(c.name, c.kind, true)
+		var records []string
+		for _, r := range reply.Answer {
+			records = append(records, strings.TrimPrefix(r.String(), r.Header().String()))
+		}
+		slices.Sort(records)
+		if got := dns.RcodeToString[reply.Rcode] + " " + strings.Join(records, ", "); got != c.want {
+			t.Errorf("%s %s: got %q, want %q", c.name, dns.TypeToString[c.kind], got, c.want)
+		}
+	}
+}
+
+func TestALargeAnswerComesOnlyOverTCP(t *testing.T) {
+	if udp := ask("large.app.tideline.", dns.TypeA, true); !udp.Truncated || len(udp.Answer) > 0 {
+		t.Errorf("over UDP: truncated is %v, with %d records", udp.Truncated, len(udp.Answer))
+	}
+	if tcp := ask("large.app.tideline.", dns.TypeA, false); tcp.Truncated || len(tcp.Answer) != 100 {
+		t.Errorf("over TCP: truncated is %v, with %d records", tcp.Truncated, len(tcp.Answer))
+	}
+}

@@ -1,0 +1,78 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+func TestBackupUnderLoadAndRestore(t *testing.T) {
+	t.Parallel()
+	ctx, file := deadline(t), filepath.Join(t.TempDir(), "backup")
+	connect := func(c cluster) *client.Client {
+		own, err := client.New(client.Config{Addrs: c.Addrs()})
+		check(t, err)
+		t.Cleanup(func() { own.Close() })
+		return own
+	}
+	source := startCluster(t, localcluster.Config{})
+	old := connect(source)
+
+	// The registration takes an offset, so the events after it come back at other ones.
+	_, err := old.RegisterOnce(ctx, client.Instance{Service: "orders", Name: "a"}, false)
+	check(t, err)
+	const before, handled = 5000, 1234
+	acks := source.start("append", "orders").feed(numbers(0, before)).finish(0)
+	_, err = old.SaveCursor(ctx, "consumer", client.Cursor(acks[handled-1].Cursor))
+	check(t, err)
+	listing, err := old.DiscoverPrefix(ctx, "", client.DiscoverOptions{})
+	check(t, err)
+	_, err = old.SaveCursor(ctx, "prefix", listing.Cursor())
+	check(t, err)
+
+	// Pairs keep arriving, each as one batch.
+	var load sync.WaitGroup
+	load.Go(func() {
+		var err error
+		for i := before; err == nil; i += 2 {
+			_, err = old.Append(ctx, "orders", fmt.Append(nil, i), fmt.Append(nil, i+1))
+		}
+	})
+	source.run("backup", file)
+	old.Close()
+	load.Wait()
+	source.start("restore", file).fails("this very cluster")
+
+	target := startCluster(t, localcluster.Config{})
+	target.run("restore", file)
+	target.start("restore", file).fails("already has events")
+
+	events := target.read("orders")
+	if len(events) < before || len(events)%2 != 0 {
+		t.Fatalf("%d events came back, of %d and some pairs", len(events), before)
+	}
+	for i, e := range events {
+		if e.Data != fmt.Sprint(i) {
+			t.Fatalf("event %d is %q", i, e.Data)
+		}
+	}
+
+	restored := connect(target)
+	if got, err := restored.LoadCursor(ctx, "consumer"); err != nil || string(got) != events[handled-1].Cursor {
+		t.Errorf("the saved cursor is %q (%v), want that of event %d", got, err, handled-1)
+	}
+	if got, err := restored.LoadCursor(ctx, "prefix"); err != nil || got != "" {
+		t.Errorf("the cursor of a prefix came back as %q (%v)", got, err)
+	}
+	if _, err := restored.Read(ctx, "orders", client.ReadOptions{After: client.Cursor(acks[0].Cursor)}); !errors.Is(err, client.ErrBadCursor) {
+		t.Errorf("a cursor of the old cluster gave %v", err)
+	}
+	if listing, err := restored.Discover(ctx, "orders", client.DiscoverOptions{}); err != nil || len(listing.Instances) > 0 {
+		t.Errorf("the restored registry has %v (%v)", listing.Instances, err)
+	}
+}

@@ -1,0 +1,47 @@
+//go:build tools
+
+package tools
+
+import (
+	"net"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+)
+
+func TestGoExampleOutlivesAWorker(t *testing.T) {
+	bin := t.TempDir()
+	run(t, "go", "build", "-o", bin, "./examples/go/...")
+	c, listen := startCluster(t), net.JoinHostPort(ownHost(), "8080")
+	start(t, filepath.Join(bin, "gateway"), "-addr", c.addr, "-listen", listen)
+	await(t, func() string { return attempt(t, "curl", "-sS", listen) }, "404")
+
+	stuck := start(t, filepath.Join(bin, "worker"), "-addr", c.addr, "-step", "1h")
+	caller := start(t, "curl", "-sSN", "-X", "POST", listen+"/executions/17")
+	await(t, func() string { return attempt(t, "curl", "-sS", c.addr+"/v1/discover?service=executions/17") }, "owner")
+	stuck.kill()
+	start(t, filepath.Join(bin, "worker"), "-addr", c.addr, "-step", "10ms")
+
+	output := await(t, caller.output, "done at")
+	if steps := regexp.MustCompile(`(?m)^\w+`).FindAllString(output, -1); !slices.Equal(steps, []string{"fetched", "built", "tested", "done"}) {
+		t.Errorf("the caller got:\n%s", output)
+	}
+}
+
+func TestPythonExampleGoesOnWhereItStopped(t *testing.T) {
+	c := startCluster(t)
+	consume := func() process { return start(t, "python3", "examples/python/consumer.py", "--addr", c.addr, "orders") }
+	c.append("orders", "order 1")
+	first := consume()
+	saved := c.append("orders", "order 2").Cursor()
+	await(t, first.output, "order 1\n", "order 2\n")
+	await(t, func() string { return attempt(t, "curl", "-sS", c.addr+"/v1/load-cursor?name=consumers/orders") }, string(saved))
+	await(t, func() string { return attempt(t, "curl", "-sS", c.addr+"/v1/discover?service=consumers/orders") }, "pid-")
+	first.kill()
+
+	c.append("orders", "order 3")
+	if output := await(t, consume().output, "order 3\n"); regexp.MustCompile(`order [12]`).MatchString(output) {
+		t.Errorf("the second run handled old events:\n%s", output)
+	}
+}

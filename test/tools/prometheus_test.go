@@ -1,0 +1,64 @@
+//go:build tools
+
+package tools
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+func TestPromtool(t *testing.T) {
+	run(t, "promtool", "check", "rules", "deploy/alerts.yaml")
+	run(t, "promtool", "test", "rules", "deploy/alerts_test.yaml")
+
+	metrics := run(t, "curl", "-sSf", startCluster(t).addr+"/metrics")
+	lint := command(t, "promtool", "check", "metrics")
+	lint.Stdin = strings.NewReader(metrics)
+	if output, err := lint.CombinedOutput(); err != nil {
+		t.Errorf("promtool check metrics: %v\n%s", err, output)
+	}
+
+	// An alert on a metric that doesn't exist would be silent for ever.
+	rules, err := os.ReadFile(filepath.Join(root, "deploy/alerts.yaml"))
+	check(t, err)
+	for _, name := range regexp.MustCompile(`tideline_\w+`).FindAllString(string(rules), -1) {
+		if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(metrics) {
+			t.Errorf("the alerts use %s, which a node doesn't serve", name)
+		}
+	}
+}
+
+const prometheusConfig = `
+global: {scrape_interval: 1s}
+scrape_configs:
+  - job_name: found
+    http_sd_configs: [{url: "http://%s/v1/prometheus?prefix=infra/", refresh_interval: 1s}]
+    relabel_configs: [{source_labels: [__meta_tideline_meta_rack], target_label: rack}]
+`
+
+// The service that Prometheus finds and scrapes is one of the nodes themselves.
+func TestPrometheusScrapesARegisteredService(t *testing.T) {
+	c, dir, listen := startCluster(t), t.TempDir(), net.JoinHostPort(ownHost(), "9090")
+	c.register(client.Instance{Service: "infra/log", Name: "0", Endpoint: c.addr, Meta: map[string]string{"rack": "r7"}})
+	config := filepath.Join(dir, "prometheus.yaml")
+	check(t, os.WriteFile(config, fmt.Appendf(nil, prometheusConfig, c.addr), 0o600))
+	start(t, "prometheus", "--config.file", config, "--storage.tsdb.path", filepath.Join(dir, "data"), "--web.listen-address", listen)
+	get := func(path string) func() string {
+		return func() string { return attempt(t, "curl", "-sS", listen+path) }
+	}
+	await(t, get("/api/v1/query?query=tideline_shards"), `"rack":"r7"`, `,"4"]`)
+
+	// Without a quorum, discovery fails, and Prometheus keeps the target that it has.
+	localcluster.Kill(c.Node(1), c.Node(2))
+	await(t, func() string { return attempt(t, "curl", "-sSi", c.addr+"/v1/prometheus?prefix=infra/") }, "HTTP/1.1 50")
+	await(t, get("/api/v1/query?query=tideline_members_unreachable"), `,"2"]`)
+	expect(t, get("/api/v1/targets")(), `"rack":"r7"`)
+}
