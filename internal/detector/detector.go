@@ -219,8 +219,22 @@ func (d *Detector) Down(id shardmap.NodeID) bool {
 
 // Fit reports whether a node could be given work now.
 func (d *Detector) Fit(id shardmap.NodeID) bool {
-	health := d.Health(id)
-	return d.Reachable(id) && !health.Stuck && !health.Leaving
+	return d.Reachable(id) && !d.Health(id).Leaving && !d.Shunned(id)
+}
+
+// Shunned reports whether a node's disk is stuck and two others could do without
+// it. When they can't, a slow disk is better than none.
+func (d *Detector) Shunned(id shardmap.NodeID) bool {
+	if !d.Health(id).Stuck {
+		return false
+	}
+	well := 0
+	for _, member := range d.host.Map.Members {
+		if health := d.Health(member.ID); d.Reachable(member.ID) && !health.Stuck && !health.Leaving {
+			well++
+		}
+	}
+	return well >= 2
 }
 
 // Steady reports whether a node has been fit for a while, and longer if it has flapped.

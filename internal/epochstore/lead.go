@@ -17,7 +17,9 @@ const (
 	// Voters stand for election campaignGap apart, and again after campaignRetry or so.
 	campaignGap   = 30 * time.Millisecond
 	campaignRetry = 150 * time.Millisecond
-	dutyEvery     = 100 * time.Millisecond
+	// longestElection bounds the time that a vote under way is given, which doubles.
+	longestElection = 10 * time.Second
+	dutyEvery       = 100 * time.Millisecond
 	// voterPatience is how long a voter may be silent before another takes its vote.
 	voterPatience = 10 * time.Second
 )
@@ -27,10 +29,18 @@ func (s *Store) Describe(h *peer.Health) {
 	if s.raft != nil {
 		status := s.raft.BasicStatus()
 		h.Term = status.GetTerm()
-		h.Leads = status.RaftState == raft.StateLeader && !h.Stuck && s.hasQuorum(h.Term)
+		h.Leads = status.RaftState == raft.StateLeader && !s.givesWay(h.Stuck) && s.hasQuorum(h.Term)
 	}
 	leader := s.Leader()
 	h.Led = h.Leads || leader != 0 && leader != s.host.ID()
+}
+
+// givesWay reports whether this node, with a disk that is stuck or not, should
+// leave the lead to others. It does only if they could do better without it.
+func (s *Store) givesWay(stuck bool) bool {
+	return stuck && s.CanSpare(s.host.ID()) && slices.ContainsFunc(s.host.Map.VoterList(), func(voter shardmap.Member) bool {
+		return voter.ID != s.host.ID() && s.detector.Reachable(voter.ID) && !s.detector.Health(voter.ID).Stuck
+	})
 }
 
 func (s *Store) hasQuorum(term uint64) bool {
@@ -122,24 +132,39 @@ func (s *Store) lead() {
 func (s *Store) campaign(now time.Duration) {
 	voters := s.log.applied.VoterList()
 	// While another voter follows a leader, the trouble is this node's own link.
-	if !s.isVoter(s.log.applied) || s.behind || s.detector.Health(s.host.ID()).Stuck ||
+	if !s.isVoter(s.log.applied) || s.behind || s.givesWay(s.detector.Health(s.host.ID()).Stuck) ||
 		s.Leader() != 0 || slices.ContainsFunc(voters, s.isLed) {
 		s.campaignAt = 0
 		return
 	}
+	term := s.raft.BasicStatus().GetTerm()
 	if s.campaignAt == 0 {
-		s.campaignAt = now
+		s.campaignAt, s.electionTerm, s.electionTime = now, term, campaignRetry
 		for _, voter := range voters {
 			if voter.ID < s.host.ID() && s.detector.Reachable(voter.ID) {
 				s.campaignAt += campaignGap
 			}
 		}
 	}
+	// A vote takes a sync at the candidate and then one at a voter. On slow disks,
+	// standing again at a fixed pace would cut short every election, for ever.
+	if term != s.electionTerm {
+		s.campaignAt = now + s.jittered(s.electionTime)
+		s.electionTerm, s.electionTime = term, min(2*s.electionTime, longestElection)
+	}
+	if since := s.log.savingSince; since != 0 {
+		s.campaignAt = max(s.campaignAt, now+min(2*(now-since), longestElection))
+	}
 	if now >= s.campaignAt {
-		s.campaignAt = now + campaignRetry + time.Duration(s.host.Rand.Int64N(int64(campaignRetry)))
+		s.campaignAt = now + s.jittered(campaignRetry)
 		s.host.Count(tally.Campaigned)
 		_ = s.raft.Campaign() // It never fails.
 	}
+}
+
+// jittered returns between d and twice that.
+func (s *Store) jittered(d time.Duration) time.Duration {
+	return d + time.Duration(s.host.Rand.Int64N(int64(d)))
 }
 
 // nextMemberChange returns the most pressing change that the members need.

@@ -95,7 +95,7 @@ func (s *Shard) judgeAsReplica() verdict {
 		v.reason = "writer unreachable"
 	case s.restarted(writer):
 		v.reason = "writer restarted"
-	case d.Health(writer.Node).Stuck && d.Fit(s.log.ID()):
+	case d.Shunned(writer.Node) && d.Fit(s.log.ID()):
 		v.reason = "writer's disk stuck"
 	case s.sealed >= s.segment.Epoch:
 		v = verdict{reason: "left sealed", wait: finishAfter, branch: tally.SealedByRival}

@@ -7,9 +7,12 @@ package faults_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -21,7 +24,11 @@ import (
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) {
+	// These tests mostly wait, so even two cores have room for several.
+	_ = flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0), 5)))
+	clustertest.Main(m)
+}
 
 const (
 	shards = 4

@@ -5,6 +5,7 @@ package faults_test
 import (
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -108,4 +109,30 @@ func TestFailedSyncStopsTheNode(t *testing.T) {
 	c.during(workload.Event{Do: workload.Kill, Node: workload.NodeAt(victim.Index), Disk: workload.DiskPowerCut}, func() {})
 	l.audit()
 	c.wantThreeCopies()
+}
+
+// With the leader gone, there is no better disk to move to than the slow ones.
+func TestSlowDisksStillFailOver(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{400 * time.Millisecond, 1100 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			c := start(t, 3)
+			l, cl := c.load(), c.client()
+			c.during(workload.Event{Do: workload.SlowDisk, Node: workload.All, Delay: workload.Duration(delay)}, func() {
+				c.must(l.append(c.ctx, cl, 0).err)
+				c.during(workload.Event{Do: workload.Kill, Node: workload.Leader}, func() {
+					var wg sync.WaitGroup
+					for shard := range uint32(shards) {
+						wg.Go(func() {
+							if err := l.append(c.ctx, cl, shard).err; err != nil {
+								t.Errorf("shard %d: %v", shard, err)
+							}
+						})
+					}
+					wg.Wait()
+				})
+			})
+			l.audit()
+		})
+	}
 }
