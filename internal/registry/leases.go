@@ -45,14 +45,14 @@ func NewLeases(table *Table, now time.Duration) *Leases {
 	return l
 }
 
-// after returns a deadline that is at least d away on any clock. The lease
-// clock was last advanced a little while ago, and may yet count that while.
+// after returns a deadline that is at least d away. The lease clock was last
+// advanced a little while ago, and may yet count that while.
 func (l *Leases) after(d, now time.Duration) time.Duration {
-	return l.clock.now + min(now-l.clock.lastRead, longestStep) + host.Padded(d)
+	return l.clock.now + min(now-l.clock.lastRead, longestStep) + d
 }
 
 func (l *Leases) start(reg *Registration, now time.Duration) *lease {
-	t := &lease{Registration: reg, deadline: l.after(reg.TTL, now)}
+	t := &lease{Registration: reg, deadline: l.after(host.Padded(reg.TTL), now)}
 	t.wake = t.deadline
 	l.byKey[reg.Key] = t
 	heap.Push(&l.queue, t)
@@ -88,7 +88,7 @@ func (l *Leases) Renew(key Key, incarnation uint64, now time.Duration) api.Code 
 		return api.Code_RETRY
 	}
 	t := l.byKey[key]
-	t.deadline, t.guessed = l.after(t.TTL, now), false
+	t.deadline, t.guessed = l.after(host.Padded(t.TTL), now), false
 	return api.Code_OK
 }
 
@@ -132,7 +132,8 @@ func (l *Leases) Timers() peer.Timers {
 }
 
 // Adopt replaces guesses by the timers of the epoch just before this one, so
-// that deploys and rebalancing don't keep the dead alive.
+// that deploys and rebalancing don't keep the dead alive. They are not padded
+// again: the TTL's padding covers any series of clocks.
 func (l *Leases) Adopt(timers peer.Timers, now time.Duration) {
 	l.clock.calmAt = max(l.clock.calmAt, l.clock.now+timers.Grace)
 	left := make(map[uint64]time.Duration, len(timers.Leases))
