@@ -12,6 +12,7 @@
 //	leases_test.go    leases
 //	members_test.go   an operator changes the cluster
 //	losses_test.go    more is lost than the promises allow for
+//	rebuild_test.go   the epoch store is lost too
 //
 // docs/testing.md lists the known ways to lose data, each with its story. To
 // follow one message by message, run it with -tell.

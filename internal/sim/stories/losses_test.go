@@ -7,9 +7,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/session"
-	"github.com/harborline/tideline/internal/shardmap"
 	"github.com/harborline/tideline/internal/sim"
-	"github.com/harborline/tideline/internal/sim/memdisk"
 )
 
 // These stories lose more than the promises allow for. What is left to promise
@@ -35,8 +33,8 @@ func (s *story) acceptLoss() {
 	s.Run(time.Second)
 }
 
-// survivors reads a stream, going on past each loss that a scan reports.
-func (s *story) survivors(stream string) (events []string, gaps int) {
+// surviving reads a stream, going on past each loss that a scan reports.
+func (s *story) surviving(stream string) (entries []*api.Entry, gaps int) {
 	s.t.Helper()
 	shard := s.ShardOf(stream)
 	conn := s.Dial(s.Writer(shard))
@@ -47,8 +45,8 @@ func (s *story) survivors(stream string) (events []string, gaps int) {
 		} else {
 			s.expect(page.Code == api.Code_OK, "a scan was answered %v", page)
 		}
-		if events, next = append(events, payloads(page.Entries)...), page.Next; next >= page.End {
-			return events, gaps
+		if entries, next = append(entries, page.Entries...), page.Next; next >= page.End {
+			return entries, gaps
 		}
 	}
 }
@@ -91,8 +89,8 @@ func TestEveryCopyOfARecordIsLost(t *testing.T) {
 	s.until(func() bool { return len(w.Entries) == 3 })
 	s.expectList(w.Events(), "first", "third", "fourth")
 	s.expect(w.Resyncs == 1, "the watcher had %d resyncs", w.Resyncs)
-	events, gaps := s.survivors(orders)
-	s.expectList(events, "first", "third", "fourth")
+	entries, gaps := s.surviving(orders)
+	s.expectList(payloads(entries), "first", "third", "fourth")
 	s.expect(gaps == 1, "a reader met %d losses", gaps)
 }
 
@@ -146,8 +144,8 @@ func TestDisksOfAnOpenEpochAreLost(t *testing.T) {
 			s.until(func() bool { return slices.Contains(w.Events(), "after") })
 			s.expect(w.Resyncs == 1, "the watcher had %d resyncs", w.Resyncs)
 			s.Settle()
-			events, gaps := s.survivors(orders)
-			s.expectList(events, append(left, "after")...)
+			entries, gaps := s.surviving(orders)
+			s.expectList(payloads(entries), append(left, "after")...)
 			s.expect(gaps == 1, "a reader met %d losses", gaps)
 		})
 	}
@@ -189,159 +187,4 @@ func TestEveryCheckpointIsLost(t *testing.T) {
 		n.Restart()
 	}
 	s.expectList(s.client.Discover(billing), "new")
-}
-
-// loseTheQuorum has two of three nodes go on without the third, whose map still
-// has the epoch open that they closed. Then both lose their disks.
-func (s *story) loseTheQuorum() (last *api.Response, disks map[*sim.Node]*memdisk.Image) {
-	writer, a, stale := s.cast()
-	epoch := s.Epoch(0)
-	s.save("everywhere")
-	s.Run(50 * time.Millisecond)
-	s.Isolate(stale)
-	s.untilClosed(epoch)
-	last = s.client.Append(orders, "lost").Must().Response
-
-	s.WaivePromises()
-	disks = map[*sim.Node]*memdisk.Image{writer: writer.Disk, a: a.Disk}
-	replaceDisks(writer, a)
-	s.Heal()
-	return last, disks
-}
-
-func TestTwoVotersDisksAreLost(t *testing.T) {
-	for name, restarted := range map[string]bool{"the third runs on": false, "the third restarts": true} {
-		t.Run(name, func(t *testing.T) {
-			s := begin(t, sim.Config{})
-			_, _, survivor := s.cast()
-			w := s.client.Watch(sim.Stream(orders))
-			last, _ := s.loseTheQuorum()
-			if restarted {
-				survivor.Restart()
-			}
-			s.expectStopped()
-			s.untilSaid("the epoch store has lost its quorum for good", "accept-loss")
-
-			s.acceptLoss()
-			next := s.client.Append(orders, "after").Must().Response
-			s.expect(next.Epoch > last.Epoch && next.Offset > last.Offset, "%v came after %v", next, last)
-			s.until(func() bool { return slices.Contains(w.Events(), "after") })
-			s.expect(w.Resyncs == 1, "the watcher had %d resyncs", w.Resyncs)
-			s.Settle()
-			events, gaps := s.survivors(orders)
-			s.expectList(events, "everywhere", "after")
-			s.expect(gaps == 1, "a reader met %d losses", gaps)
-		})
-	}
-}
-
-// A close that was meant for the old store is late, and reaches the new one.
-func TestAStaleCloseCannotReuseAForgottenEpoch(t *testing.T) {
-	s := begin(t, sim.Config{})
-	_, _, survivor := s.cast()
-	last, _ := s.loseTheQuorum()
-	s.untilSaid("lost its quorum for good")
-	m := survivor.Map()
-	open := m.Shards[0].Open()
-
-	rebuilt := m.Rebuild(survivor.ID(), nil)
-	stale := shardmap.Close{Epoch: open.Epoch, End: 1, Replicas: open.Replicas}
-	next := rebuilt.Apply(rebuilt.Version+1, rebuilt.Term, shardmap.Command{Closes: []shardmap.Close{stale}}).Shards[0].Open()
-	s.expect(uint64(next.Epoch) > last.Epoch && uint64(next.Start) > last.Offset, "epoch %d opens at %d", next.Epoch, next.Start)
-}
-
-func TestVotersDisksThatArePutBackInTimeLoseNothing(t *testing.T) {
-	s := begin(t, sim.Config{})
-	_, disks := s.loseTheQuorum()
-	s.untilSaid("lost its quorum for good", "put those back")
-	for _, n := range s.Nodes {
-		if disks[n] != nil {
-			n.Crash()
-			n.Disk = disks[n]
-		}
-	}
-	s.end("everywhere", "lost")
-}
-
-func TestARestartedSurvivorRebuildsFromItsNewestMap(t *testing.T) {
-	s := begin(t, sim.Config{})
-	s.Writer(0).Restart()
-	s.Settle()
-	s.save("in the last epoch")
-	s.Run(2 * time.Second)
-
-	s.WaivePromises()
-	replaceDisks(s.Nodes[:2]...)
-	s.Nodes[2].Restart()
-	s.untilSaid("lost its quorum for good")
-	s.acceptLoss()
-	s.Settle()
-	events, _ := s.survivors(orders)
-	s.expectList(events, "in the last epoch")
-}
-
-func TestLostVotersThatTurnUpAfterAllFormNoQuorum(t *testing.T) {
-	s := begin(t, sim.Config{})
-	_, disks := s.loseTheQuorum()
-	s.untilSaid("lost its quorum for good")
-	s.acceptLoss()
-	s.save("after")
-	s.Settle()
-
-	// One at a time, since each is the loss of the disk that had taken its place.
-	for _, n := range s.Nodes {
-		if disks[n] != nil {
-			n.Crash()
-			n.Disk = disks[n]
-			n.Start()
-			s.Run(time.Second)
-			s.Settle()
-		}
-	}
-	s.save("last")
-	events, _ := s.survivors(orders)
-	s.expectList(events, "everywhere", "after", "last")
-}
-
-func TestShardsThatOutliveTheEpochStoreLoseNothingWhenItIsRebuilt(t *testing.T) {
-	for lost := 2; lost <= 3; lost++ {
-		t.Run([]string{2: "two voters", 3: "three voters"}[lost], func(t *testing.T) {
-			s := beginApart(t, sim.Config{})
-			w := s.client.Watch(sim.Stream(orders))
-			s.client.Keep(s.client.Register(billing, "a", ttl).Must())
-			s.save("before")
-			replaceDisks(s.Voters()[:lost]...)
-			s.untilSaid("lost its quorum for good")
-			s.save("during")
-
-			s.acceptLoss()
-			s.Settle()
-			s.Writer(0).Crash()
-			s.save("after")
-			s.end("before", "during", "after")
-			s.expect(w.Resyncs == 0, "the watcher had to resync")
-		})
-	}
-}
-
-func TestTheEpochStoreIsNotRebuiltWhileAMemberIsSilent(t *testing.T) {
-	s := beginApart(t, sim.Config{})
-	silent, version := s.Writer(0), s.Map().Version
-	replaceDisks(s.Voters()[:2]...)
-	silent.Crash()
-	s.untilSaid("lost its quorum for good", silent.Addr)
-	s.acceptLoss()
-	s.Run(5 * time.Second)
-	s.expect(s.Map().Version == version, "the map was rebuilt without a member that may have a newer one")
-}
-
-func TestTheEpochStoreIsNotRebuiltForVotersThatAreOnlyDown(t *testing.T) {
-	s := begin(t, sim.Config{})
-	s.save("kept")
-	replaceDisks(s.Nodes[0])
-	s.Nodes[1].Crash()
-	s.Run(10 * time.Second)
-	s.acceptLoss()
-	s.expect(len(s.losses()) == 0 && !s.Map().Shards[0].IsAbandoned(), "something was given up")
-	s.end("kept")
 }

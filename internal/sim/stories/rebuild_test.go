@@ -1,0 +1,230 @@
+package stories
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/shardmap"
+	"github.com/harborline/tideline/internal/sim"
+	"github.com/harborline/tideline/internal/sim/memdisk"
+)
+
+// loseTheQuorum has two of three nodes go on without the third, whose map still
+// has the epoch open that they closed. Then both lose their disks.
+func (s *story) loseTheQuorum() (last *api.Response, disks map[*sim.Node]*memdisk.Image) {
+	writer, a, stale := s.cast()
+	epoch := s.Epoch(0)
+	s.save("everywhere")
+	s.Run(50 * time.Millisecond)
+	s.Isolate(stale)
+	s.untilClosed(epoch)
+	last = s.client.Append(orders, "lost").Must().Response
+
+	s.WaivePromises()
+	disks = map[*sim.Node]*memdisk.Image{writer: writer.Disk, a: a.Disk}
+	replaceDisks(writer, a)
+	s.Heal()
+	return last, disks
+}
+
+func TestTwoVotersDisksAreLost(t *testing.T) {
+	for name, restarted := range map[string]bool{"the third runs on": false, "the third restarts": true} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			_, _, survivor := s.cast()
+			w := s.client.Watch(sim.Stream(orders))
+			last, _ := s.loseTheQuorum()
+			if restarted {
+				survivor.Restart()
+			}
+			s.expectStopped()
+			s.untilSaid("the epoch store has lost its quorum for good", "accept-loss")
+
+			s.acceptLoss()
+			next := s.client.Append(orders, "after").Must().Response
+			s.expect(next.Epoch > last.Epoch && next.Offset > last.Offset, "%v came after %v", next, last)
+			s.until(func() bool { return slices.Contains(w.Events(), "after") })
+			s.expect(w.Resyncs == 1, "the watcher had %d resyncs", w.Resyncs)
+			s.Settle()
+			entries, gaps := s.surviving(orders)
+			s.expectList(payloads(entries), "everywhere", "after")
+			s.expect(gaps == 1, "a reader met %d losses", gaps)
+		})
+	}
+}
+
+// A close that was meant for the old store is late, and reaches the new one.
+func TestAStaleCloseCannotReuseAForgottenEpoch(t *testing.T) {
+	s := begin(t, sim.Config{})
+	_, _, survivor := s.cast()
+	last, _ := s.loseTheQuorum()
+	s.untilSaid("lost its quorum for good")
+	m := survivor.Map()
+	open := m.Shards[0].Open()
+
+	rebuilt := m.Rebuild(survivor.ID(), nil)
+	stale := shardmap.Close{Epoch: open.Epoch, End: 1, Replicas: open.Replicas}
+	next := rebuilt.Apply(rebuilt.Version+1, rebuilt.Term, shardmap.Command{Closes: []shardmap.Close{stale}}).Shards[0].Open()
+	s.expect(uint64(next.Epoch) > last.Epoch && uint64(next.Start) > last.Offset, "epoch %d opens at %d", next.Epoch, next.Start)
+}
+
+func TestVotersDisksThatArePutBackInTimeLoseNothing(t *testing.T) {
+	s := begin(t, sim.Config{})
+	_, disks := s.loseTheQuorum()
+	s.untilSaid("lost its quorum for good", "put those back")
+	for _, n := range s.Nodes {
+		if disks[n] != nil {
+			n.Crash()
+			n.Disk = disks[n]
+		}
+	}
+	s.end("everywhere", "lost")
+}
+
+func TestARestartedSurvivorRebuildsFromItsNewestMap(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.Writer(0).Restart()
+	s.Settle()
+	s.save("in the last epoch")
+	s.Run(2 * time.Second)
+
+	s.WaivePromises()
+	replaceDisks(s.Nodes[:2]...)
+	s.Nodes[2].Restart()
+	s.untilSaid("lost its quorum for good")
+	s.acceptLoss()
+	s.Settle()
+	entries, _ := s.surviving(orders)
+	s.expectList(payloads(entries), "in the last epoch")
+}
+
+func TestLostVotersThatTurnUpAfterAllFormNoQuorum(t *testing.T) {
+	s := begin(t, sim.Config{})
+	_, disks := s.loseTheQuorum()
+	s.untilSaid("lost its quorum for good")
+	s.acceptLoss()
+	s.save("after")
+	s.Settle()
+
+	// One at a time, since each is the loss of the disk that had taken its place.
+	for _, n := range s.Nodes {
+		if disks[n] != nil {
+			n.Crash()
+			n.Disk = disks[n]
+			n.Start()
+			s.Run(time.Second)
+			s.Settle()
+		}
+	}
+	s.save("last")
+	entries, _ := s.surviving(orders)
+	s.expectList(payloads(entries), "everywhere", "after", "last")
+}
+
+func TestShardsThatOutliveTheEpochStoreLoseNothingWhenItIsRebuilt(t *testing.T) {
+	for lost := 2; lost <= 3; lost++ {
+		t.Run([]string{2: "two voters", 3: "three voters"}[lost], func(t *testing.T) {
+			s := beginApart(t, sim.Config{})
+			w := s.client.Watch(sim.Stream(orders))
+			s.client.Keep(s.client.Register(billing, "a", ttl).Must())
+			s.save("before")
+			replaceDisks(s.Voters()[:lost]...)
+			s.untilSaid("lost its quorum for good")
+			s.save("during")
+
+			s.acceptLoss()
+			s.Settle()
+			s.Writer(0).Crash()
+			s.save("after")
+			s.end("before", "during", "after")
+			s.expect(w.Resyncs == 0, "the watcher had to resync")
+		})
+	}
+}
+
+func TestTheEpochStoreIsNotRebuiltWhileAMemberIsSilent(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	silent, version := s.Writer(0), s.Map().Version
+	replaceDisks(s.Voters()[:2]...)
+	silent.Crash()
+	s.untilSaid("lost its quorum for good", silent.Addr)
+	s.acceptLoss()
+	s.Run(5 * time.Second)
+	s.expect(s.Map().Version == version, "the map was rebuilt without a member that may have a newer one")
+}
+
+func TestTheEpochStoreIsNotRebuiltForVotersThatAreOnlyDown(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("kept")
+	replaceDisks(s.Nodes[0])
+	s.Nodes[1].Crash()
+	s.Run(10 * time.Second)
+	s.acceptLoss()
+	s.expect(len(s.losses()) == 0 && !s.Map().Shards[0].IsAbandoned(), "something was given up")
+	s.end("kept")
+}
+
+// The survivors' maps are stale in whatever way a spell of faults has left them.
+func TestARebuildAfterRandomFaultsHidesNoLoss(t *testing.T) {
+	for run := range uint64(8) {
+		t.Run(fmt.Sprint(run), func(t *testing.T) {
+			t.Parallel()
+			const shards = 4
+			s := newStory(t, sim.Config{Seed: *seed<<32 + run, Nodes: 3 + int(run%3), Shards: shards})
+			s.Weather.Torn, s.client.Timeout = true, time.Second
+			acknowledged := map[string]*api.Response{}
+			for range 4 {
+				s.Heal()
+				s.Nodes[s.Rand.IntN(len(s.Nodes))].Restart()
+				s.Run(s.Between(0, 300*time.Millisecond))
+				s.Isolate(s.Nodes[s.Rand.IntN(len(s.Nodes))])
+				for range 20 {
+					stream, event := s.NameIn(record.ShardID(s.Rand.IntN(shards))), s.client.Unique()
+					s.client.Append(stream, event).Then = func(op *sim.Op) {
+						if op.Err == nil {
+							acknowledged[stream+" "+event] = op.Response
+						}
+					}
+					s.Run(50 * time.Millisecond)
+				}
+			}
+
+			s.WaivePromises()
+			voters := s.Voters()
+			s.Rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+			for _, n := range s.Others(voters[:2]...) {
+				if s.Chance(0.5) {
+					n.Restart()
+				}
+			}
+			replaceDisks(voters[:2]...)
+			s.Heal()
+			s.untilSaid("lost its quorum for good")
+			for s.client.Timeout = sim.Patience; len(s.losses()) > 0; s.Run(3 * time.Second) {
+				s.acceptLoss()
+				s.expect(s.Now() < 2*time.Minute, "there are still losses: %v", s.losses())
+			}
+			s.Settle()
+
+			for shard := range record.ShardID(shards) {
+				stream := s.NameIn(shard)
+				next := s.client.Append(stream, "after").Must().Response
+				entries, _ := s.surviving(stream)
+				for key, was := range acknowledged {
+					event, here := strings.CutPrefix(key, stream+" ")
+					kept := slices.ContainsFunc(entries, func(e *api.Entry) bool {
+						return e.Offset == was.Offset && e.Epoch == was.Epoch && string(e.Data) == event
+					})
+					declared := s.Map().Shards[shard].Lost.Reach(record.Offset(was.Offset)) > record.Offset(was.Offset)
+					s.expect(!here || kept || declared, "%s is missing from %v, and no loss covers it", event, was)
+					s.expect(!here || next.Offset > was.Offset && next.Epoch >= was.Epoch, "%v came after %v", next, was)
+				}
+			}
+		})
+	}
+}
