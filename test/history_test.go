@@ -52,3 +52,28 @@ func TestLosingEveryCopyIsReportedUntilAccepted(t *testing.T) {
 		t.Errorf("the last event is %+v", last)
 	}
 }
+
+// Two of three disks take the epoch store's quorum with them.
+func TestTheLastNodeGoesOnOnceTheLossIsAccepted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	before := c.run("append", "s", "on all three")[0]
+
+	lost := c.Nodes()[:2]
+	localcluster.Kill(lost...)
+	for _, n := range lost {
+		check(t, os.RemoveAll(n.Dir))
+		check(t, n.Start())
+	}
+	reported := func() bool { return strings.Contains(fmt.Sprint(c.run("status")[0].Problems), "accept-loss") }
+	eventually(t, "status reports the loss", reported)
+	c.start("accept-loss").fails("--yes")
+	c.run("accept-loss", "--yes")
+
+	after := c.run("append", "s", "life goes on")[0]
+	if after.Epoch <= before.Epoch || after.Offset <= before.Offset {
+		t.Errorf("%+v came after %+v", after, before)
+	}
+	eventually(t, "status has no problems", func() bool { return len(c.run("status")[0].Problems) == 0 })
+	c.start("read", "s").fails("--after")
+}
