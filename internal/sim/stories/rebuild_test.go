@@ -3,7 +3,6 @@ package stories
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -169,30 +168,38 @@ func TestTheEpochStoreIsNotRebuiltForVotersThatAreOnlyDown(t *testing.T) {
 	s.end("kept")
 }
 
+// stumble appends to every shard while nodes restart and are cut off, and leaves
+// one cut off. It returns where each event was acknowledged, by shard.
+func (s *story) stumble(shards int) [][]*api.Entry {
+	acknowledged := make([][]*api.Entry, shards)
+	for range 4 {
+		s.Heal()
+		s.Nodes[s.Rand.IntN(len(s.Nodes))].Restart()
+		s.Run(s.Between(0, 300*time.Millisecond))
+		s.Isolate(s.Nodes[s.Rand.IntN(len(s.Nodes))])
+		for range 20 {
+			shard := record.ShardID(s.Rand.IntN(shards))
+			event := s.client.Unique()
+			s.client.Append(s.NameIn(shard), event).Then = func(op *sim.Op) {
+				if op.Err == nil {
+					e := &api.Entry{Epoch: op.Response.Epoch, Offset: op.Response.Offset, Data: []byte(event)}
+					acknowledged[shard] = append(acknowledged[shard], e)
+				}
+			}
+			s.Run(50 * time.Millisecond)
+		}
+	}
+	return acknowledged
+}
+
 // The survivors' maps are stale in whatever way a spell of faults has left them.
 func TestARebuildAfterRandomFaultsHidesNoLoss(t *testing.T) {
 	for run := range uint64(8) {
 		t.Run(fmt.Sprint(run), func(t *testing.T) {
 			t.Parallel()
-			const shards = 4
-			s := newStory(t, sim.Config{Seed: *seed<<32 + run, Nodes: 3 + int(run%3), Shards: shards})
+			s := newStory(t, sim.Config{Seed: *seed<<32 + run, Nodes: 3 + int(run%3), Shards: 4})
 			s.Weather.Torn, s.client.Timeout = true, time.Second
-			acknowledged := map[string]*api.Response{}
-			for range 4 {
-				s.Heal()
-				s.Nodes[s.Rand.IntN(len(s.Nodes))].Restart()
-				s.Run(s.Between(0, 300*time.Millisecond))
-				s.Isolate(s.Nodes[s.Rand.IntN(len(s.Nodes))])
-				for range 20 {
-					stream, event := s.NameIn(record.ShardID(s.Rand.IntN(shards))), s.client.Unique()
-					s.client.Append(stream, event).Then = func(op *sim.Op) {
-						if op.Err == nil {
-							acknowledged[stream+" "+event] = op.Response
-						}
-					}
-					s.Run(50 * time.Millisecond)
-				}
-			}
+			acknowledged := s.stumble(4)
 
 			s.WaivePromises()
 			voters := s.Voters()
@@ -210,21 +217,32 @@ func TestARebuildAfterRandomFaultsHidesNoLoss(t *testing.T) {
 				s.expect(s.Now() < 2*time.Minute, "there are still losses: %v", s.losses())
 			}
 			s.Settle()
-
-			for shard := range record.ShardID(shards) {
-				stream := s.NameIn(shard)
-				next := s.client.Append(stream, "after").Must().Response
-				entries, _ := s.surviving(stream)
-				for key, was := range acknowledged {
-					event, here := strings.CutPrefix(key, stream+" ")
-					kept := slices.ContainsFunc(entries, func(e *api.Entry) bool {
-						return e.Offset == was.Offset && e.Epoch == was.Epoch && string(e.Data) == event
-					})
-					declared := s.Map().Shards[shard].Lost.Reach(record.Offset(was.Offset)) > record.Offset(was.Offset)
-					s.expect(!here || kept || declared, "%s is missing from %v, and no loss covers it", event, was)
-					s.expect(!here || next.Offset > was.Offset && next.Epoch >= was.Epoch, "%v came after %v", next, was)
-				}
+			for shard, events := range acknowledged {
+				s.expectKeptOrDeclared(record.ShardID(shard), events)
 			}
 		})
+	}
+}
+
+// expectKeptOrDeclared checks that each event is at its position, or else that
+// its position is empty and a reader who had seen it meets a loss next.
+func (s *story) expectKeptOrDeclared(shard record.ShardID, events []*api.Entry) {
+	s.t.Helper()
+	next := s.client.Append(s.NameIn(shard), "after").Must().Response
+	entries, _ := s.surviving(s.NameIn(shard))
+	info := s.Map().Shards[shard]
+	for _, was := range events {
+		s.expect(next.Offset > was.Offset && next.Epoch >= was.Epoch, "%v came after %v", next, was)
+		if i := slices.IndexFunc(entries, func(e *api.Entry) bool { return e.Epoch == was.Epoch && e.Offset == was.Offset }); i >= 0 {
+			s.expect(string(entries[i].Data) == string(was.Data), "%v is in the place of %v", entries[i], was)
+			continue
+		}
+		// An abandoned epoch may keep records that a forgotten close had dropped, at the
+		// offsets where the forgotten epoch began. The loss then follows those.
+		offset := record.Offset(was.Offset)
+		if epoch, span := info.Locate(offset); epoch == info.Abandoned && uint64(epoch) < was.Epoch {
+			offset = span.To - 1
+		}
+		s.expect(info.Lost.Reach(offset) > offset, "%v is missing, and no loss is declared", was)
 	}
 }
