@@ -81,6 +81,8 @@ func (s *story) requireProgress() {
 		s.Run(10 * time.Second) // Silent leases must expire.
 	case s.Chance(0.3):
 		s.endure()
+	case s.Chance(0.1):
+		s.catastrophe()
 	}
 }
 
