@@ -45,9 +45,11 @@ type Detector struct {
 }
 
 type state struct {
-	boot, formerBoot shardmap.Boot
-	beat             peer.Heartbeat
-	heard            time.Duration
+	boot shardmap.Boot
+	// echoed is the latest of this node's heartbeats that boot has echoed.
+	echoed uint64
+	beat   peer.Heartbeat
+	heard  time.Duration
 	// heardAt is heard on the raw clock.
 	heardAt   time.Duration
 	suspected bool
@@ -114,11 +116,17 @@ func (d *Detector) suspect(member shardmap.Member, why string) {
 func (d *Detector) Heard(from peer.Sender, beat peer.Heartbeat) {
 	s := d.state(from.Node)
 	sameBoot := from.Boot == s.boot
-	if from.Boot == s.formerBoot && !s.suspected || sameBoot && beat.Sequence <= s.beat.Sequence {
+	var echoed uint64
+	if beat.Echo.Boot == d.host.From.Boot {
+		echoed = beat.Echo.Sequence
+	}
+	// Boots have no order, and a dead one's heartbeats may still be arriving. So one
+	// displaces another that is still heard only by proving that it lived later.
+	if sameBoot && beat.Sequence <= s.beat.Sequence || !sameBoot && s.boot != 0 && !s.suspected && echoed <= s.echoed {
 		return
 	}
-	if !sameBoot {
-		s.boot, s.formerBoot, s.unfitAt = from.Boot, s.boot, d.clock
+	if s.echoed = echoed; !sameBoot {
+		s.boot, s.unfitAt = from.Boot, d.clock
 	}
 	if s.suspected {
 		d.host.Log.Info("heard a suspected node", "peer", from.Addr, "restarted", !sameBoot)
@@ -142,15 +150,18 @@ func (d *Detector) Beat(health peer.Health) {
 	d.news, d.lastBeat = false, d.clock
 	beat := peer.Heartbeat{Sequence: d.own.Sequence + 1, MapVersion: d.host.Map.Version, Health: health}
 	for _, member := range d.host.Map.Members {
-		if member.ID == d.host.ID() {
-			continue
-		}
-		if d.state(member.ID).suspected {
+		if member.ID != d.host.ID() && d.state(member.ID).suspected {
 			beat.Unheard = append(beat.Unheard, member.ID)
 		}
-		d.host.To(member.Addr, peer.Control).Heartbeat = &beat
 	}
 	d.own = beat
+	for _, member := range d.host.Map.Members {
+		if s := d.state(member.ID); member.ID != d.host.ID() {
+			personal := beat
+			personal.Echo = peer.Echo{Boot: s.boot, Sequence: s.beat.Sequence}
+			d.host.To(member.Addr, peer.Control).Heartbeat = &personal
+		}
+	}
 }
 
 // Changed reports whether any answer may have changed since it was last called.

@@ -108,6 +108,7 @@ func (s *Store) lead() {
 	now := s.host.Now()
 	s.behind = s.behind && !s.mayElect(s.log.last())
 	if s.raft.BasicStatus().RaftState != raft.StateLeader {
+		s.learnCommit()
 		s.campaign(now)
 		return
 	}

@@ -94,6 +94,17 @@ func (s *Store) onRaft(from peer.Sender, encoded []byte) {
 	_ = s.raft.Step(m) // It refuses only messages that should be ignored.
 }
 
+// learnCommit gives Raft a newer map that came from a peer while there is no
+// leader. Raft would otherwise count votes among voters that have since changed,
+// and might need that of a former voter with a longer log, who will neither give
+// it nor stand. A map is committed, so it is a snapshot like any leader's.
+func (s *Store) learnCommit() {
+	if m := s.host.Map; m.Version > s.log.applied.Version && s.log.savingSince == 0 && s.Leader() == 0 {
+		term := max(m.Term, s.raft.BasicStatus().GetTerm())
+		_ = s.raft.Step(&raftpb.Message{Type: new(raftpb.MsgSnap), Term: &term, Snapshot: snapshotOf(m)}) // It refuses only responses.
+	}
+}
+
 // Flush saves, sends and applies what Raft has ready, in that order.
 func (s *Store) Flush() {
 	for s.raft != nil && s.log.savingSince == 0 && s.raft.HasReady() {

@@ -15,6 +15,15 @@ type Heartbeat struct {
 	// Unheard is the members that the sender suspects.
 	Unheard []shardmap.NodeID `cbor:"3,keyasint,omitempty"`
 	Health  Health            `cbor:"4,keyasint"`
+	Echo    Echo              `cbor:"5,keyasint"`
+}
+
+// An Echo names the last heartbeat that the sender has had from the receiver. It
+// proves that the sender's boot was alive after that one was sent.
+type Echo struct {
+	_        struct{} `cbor:",toarray"`
+	Boot     shardmap.Boot
+	Sequence uint64
 }
 
 // Health is what a node says of itself in its heartbeats.

@@ -263,3 +263,17 @@ func TestOneMachinesManyLeasesAreNotHeld(t *testing.T) {
 	took := s.untilGone(billing)
 	s.expect(took < ttl+time.Second, "they lived %v", took)
 }
+
+func TestHandoversDoNotLengthenTheHold(t *testing.T) {
+	s := begin(t, sim.Config{})
+	for _, machine := range s.fleet(12) {
+		machine.Cut(s.Nodes...)
+	}
+	for began := s.Now(); len(s.client.Discover(billing)) > 0; s.Run(time.Second) {
+		s.expect(s.Now()-began < 4*ttl+5*time.Second, "the hold outlives its bound")
+		writer := s.Writer(0)
+		writer.Stop()
+		writer.Start()
+	}
+	s.expectReached(tally.ExpiryHeld, tally.TimersAdopted)
+}

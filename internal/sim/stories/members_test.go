@@ -225,3 +225,46 @@ func TestAWholeZoneIsLost(t *testing.T) {
 		s.expect(spread(s.Replicas(shard)), "two replicas of shard %d still share a zone", shard)
 	}
 }
+
+func TestAfterABlackoutNobodyWaitsForARemovedVoter(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4})
+	dead := s.Voters()[0]
+	dead.Crash()
+	s.remove(dead)
+	s.Settle()
+	for _, n := range s.Others(dead) {
+		n.Crash()
+	}
+	s.end()
+}
+
+func TestADrainIsCancelledWhenTheNodeIsNeededAfterAll(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4})
+	leaving, dead := s.Nodes[0], s.Nodes[1]
+	s.insist(&api.Admin{Drain: leaving.Addr}, func() bool { return s.state(leaving) == shardmap.Draining })
+	s.Settle()
+	dead.Crash()
+	s.remove(dead)
+	s.Settle()
+	s.expect(s.state(leaving) == shardmap.Active, "%v is %v", leaving, s.state(leaving))
+}
+
+func TestVotersElectWithoutOneWhoseDemotionRaftNeverToldThemOf(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4})
+	leader, successor := s.Leader(), s.Others(s.Voters()...)[0]
+	rest := s.Others(leader, successor)
+	s.Isolate(rest[1])
+	demotedAt := func(n *sim.Node) bool {
+		member, _ := n.Map().Member(leader.ID())
+		return !member.Voter
+	}
+	s.Drop(all(raft, from(leader), func(sim.Message) bool { return demotedAt(leader) }))
+	s.client.Admin(leader, &api.Admin{Drain: leader.Addr})
+	s.until(func() bool { return demotedAt(leader) })
+	successor.Crash()
+	s.until(func() bool { return demotedAt(rest[0]) })
+	leader.Crash()
+
+	s.Heal()
+	s.until(func() bool { return s.Leader() != nil })
+}

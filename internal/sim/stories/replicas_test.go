@@ -201,3 +201,20 @@ func TestAFollowerThatMissesRecordsIsSentThemAgain(t *testing.T) {
 	s.end("missed", "seen", "missed for long")
 	s.expectReached(tally.FollowerLeft, tally.Repaired)
 }
+
+func TestHeartbeatsOfDeadBootsChangeNoEpoch(t *testing.T) {
+	s := begin(t, sim.Config{})
+	writer, a, _ := s.cast()
+	late := s.overhear(all(from(a), to(writer)))
+	for range 3 {
+		s.Run(time.Second)
+		a.Restart()
+	}
+	s.Settle()
+	epoch := s.Epoch(0)
+	for _, m := range slices.Clone(*late) {
+		s.Deliver(m)
+		s.Run(20 * time.Millisecond)
+	}
+	s.expect(s.Epoch(0) == epoch, "the writer took a dead boot for a new one")
+}
