@@ -169,39 +169,12 @@ func (s *Store) jittered(d time.Duration) time.Duration {
 }
 
 // nextMemberChange returns the most pressing change that the members need.
-// A voter is replaced by adding one first, so the map is never on fewer disks.
 func (s *Store) nextMemberChange() (shardmap.MemberChange, bool) {
-	m := s.host.Map
-	voters := m.VoterList()
-	failing := slices.IndexFunc(voters, func(v shardmap.Member) bool {
-		return v.State != shardmap.Active || s.detector.Silence(v.ID) > voterPatience && s.detector.Down(v.ID)
-	})
-	sharesZone := func(n shardmap.Member) bool {
-		return slices.ContainsFunc(voters, func(v shardmap.Member) bool { return v.Zone == n.Zone && v.ID != n.ID })
+	if change, ok := s.nextVoterChange(); ok {
+		return change, true
 	}
-	crowded := slices.IndexFunc(voters, func(v shardmap.Member) bool { return v.ID != s.host.ID() && sharesZone(v) })
-	if len(voters) > shardmap.Voters {
-		if failing < 0 {
-			failing = crowded
-		}
-		if failing < 0 {
-			failing = slices.IndexFunc(voters, func(v shardmap.Member) bool { return v.ID != s.host.ID() })
-		}
-		s.host.Count(tally.VoterReplaced)
-		return shardmap.MemberChange{Op: shardmap.Demote, ID: voters[failing].ID}, true
-	}
-	if len(voters) < shardmap.Voters || failing >= 0 {
-		usable := func(n shardmap.Member) bool { return s.detector.Fit(n.ID) && s.detector.Health(n.ID).Term != 0 }
-		if id := m.NextVoter(usable); id != 0 {
-			return shardmap.MemberChange{Op: shardmap.Promote, ID: id}, true
-		}
-	}
-	for _, n := range m.Members {
+	for _, n := range s.host.Map.Members {
 		switch {
-		case crowded >= 0 && failing < 0 && !n.Voter && !sharesZone(n) && n.State == shardmap.Active &&
-			s.detector.Steady(n.ID) && s.detector.Health(n.ID).Term != 0:
-			// The loss of one zone would cost two voters.
-			return shardmap.MemberChange{Op: shardmap.Promote, ID: n.ID}, true
 		case n.State == shardmap.Active && s.detector.Silence(n.ID) > s.AwayAfter && s.detector.Down(n.ID):
 			return shardmap.MemberChange{Op: shardmap.MarkAway, ID: n.ID}, true
 		case n.State == shardmap.Away && s.detector.Steady(n.ID):
@@ -209,4 +182,39 @@ func (s *Store) nextMemberChange() (shardmap.MemberChange, bool) {
 		}
 	}
 	return shardmap.MemberChange{}, false
+}
+
+// nextVoterChange replaces a voter that is failing, or that shares its zone with
+// another while some zone has none. It adds one first, so that the map is never
+// on fewer disks.
+func (s *Store) nextVoterChange() (shardmap.MemberChange, bool) {
+	m := s.host.Map
+	voters := m.VoterList()
+	sharesZone := func(n shardmap.Member) bool {
+		return slices.ContainsFunc(voters, func(v shardmap.Member) bool { return v.Zone == n.Zone && v.ID != n.ID })
+	}
+	usable := func(n shardmap.Member) bool { return s.detector.Fit(n.ID) && s.detector.Health(n.ID).Term != 0 }
+	failing := slices.IndexFunc(voters, func(v shardmap.Member) bool {
+		return v.State != shardmap.Active || s.detector.Silence(v.ID) > voterPatience && s.detector.Down(v.ID)
+	})
+	crowded := slices.IndexFunc(voters, func(v shardmap.Member) bool { return v.ID != s.host.ID() && sharesZone(v) })
+
+	var next shardmap.NodeID
+	switch {
+	case len(voters) > shardmap.Voters:
+		extra := failing
+		if extra < 0 {
+			extra = crowded
+		}
+		if extra < 0 {
+			extra = slices.IndexFunc(voters, func(v shardmap.Member) bool { return v.ID != s.host.ID() })
+		}
+		s.host.Count(tally.VoterReplaced)
+		return shardmap.MemberChange{Op: shardmap.Demote, ID: voters[extra].ID}, true
+	case len(voters) < shardmap.Voters || failing >= 0:
+		next = m.NextVoter(usable)
+	case crowded >= 0:
+		next = m.NextVoter(func(n shardmap.Member) bool { return usable(n) && s.detector.Steady(n.ID) && !sharesZone(n) })
+	}
+	return shardmap.MemberChange{Op: shardmap.Promote, ID: next}, next != 0
 }

@@ -273,7 +273,8 @@ func (s *Store) Problem() string {
 	case s.raft == nil:
 		return s.checkProblem()
 	case !s.Available():
-		return "the epoch store has no leader that this node can reach: shards with a working writer go on, but none can fail over until two of its three voters are back"
+		return "the epoch store has no leader that this node can reach: shards with a working writer go on, but none can fail over until two of its voters (" +
+			addresses(s.host.Map.VoterList()) + ") are back: start them, with empty disks if their own are gone"
 	}
 	return ""
 }

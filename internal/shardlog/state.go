@@ -31,8 +31,8 @@ type state struct {
 	generation int
 	// askedPeers is set once no peer had a better checkpoint, until catching up stalls or ends.
 	askedPeers bool
-	// starved is set while what it needs next can only be on a node that doesn't answer.
-	starved bool
+	// stalled is why the last fetch in catching up got nothing, or nil.
+	stalled error
 	// forked is where the log ended when the state last skipped lost records, or 0.
 	// Up to there, a copy of the state that was made before may differ from it.
 	forked record.Offset
@@ -74,8 +74,8 @@ func (s *Shard) apply(e record.Entry) {
 }
 
 // catchUp takes the next step in bringing a replica's state up to its window:
-// its own checkpoint, a peer's if it is far behind, and then records. A writer
-// begins to serve when it gets there.
+// its own checkpoint, a peer's if it is far behind or records can't be had, and
+// then records. A writer begins to serve when it gets there.
 func (s *Shard) catchUp() {
 	st := &s.state
 	if !s.member || st.busy {
@@ -89,7 +89,7 @@ func (s *Shard) catchUp() {
 	case behind == 0:
 		st.askedPeers = false
 		s.arrive()
-	case !st.askedPeers && (behind > record.Offset(s.log.PageRecords) || st.applied < s.Horizon() || s.givenUp(st.applied)):
+	case !st.askedPeers && (behind > record.Offset(s.log.PageRecords) || st.stalled != nil || st.applied < s.Horizon() || s.givenUp(st.applied)):
 		s.fetchCheckpoint()
 	default:
 		s.replay()
@@ -128,7 +128,7 @@ func (s *Shard) fetchCheckpoint() {
 	s.log.fetchCheckpoint(s, func(data []byte, err error) {
 		resume(func() {
 			from, horizon := s.state.applied, s.Horizon()
-			s.state.starved = errors.Is(err, ErrUnavailable)
+			s.state.stalled = err
 			switch {
 			case s.restore(data):
 				s.log.Count(tally.CheckpointFetched)
@@ -157,7 +157,7 @@ func (s *Shard) replay() {
 	q := record.Query{Range: record.Range{From: from, To: s.window.start}, MaxRecords: s.log.PageRecords, MaxBytes: pageBytes}
 	s.Read(q, func(page record.Page, err error) {
 		resume(func() {
-			s.state.askedPeers, s.state.starved = s.state.askedPeers && err == nil, errors.Is(err, ErrUnavailable)
+			s.state.askedPeers, s.state.stalled = s.state.askedPeers && err == nil, err
 			for _, e := range page.Entries {
 				if e.Offset == s.state.applied {
 					s.apply(e)

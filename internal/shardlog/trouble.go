@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -105,7 +106,7 @@ func (l *Log) Problems() (problems []string) {
 func (l *Log) catchUpProblem() string {
 	var waiting int
 	for _, s := range l.shards {
-		if s.writer != nil && !s.caughtUp && s.state.starved {
+		if s.writer != nil && !s.caughtUp && errors.Is(s.state.stalled, ErrUnavailable) {
 			waiting++
 		}
 	}

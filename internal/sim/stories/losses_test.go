@@ -94,6 +94,24 @@ func TestEveryCopyOfARecordIsLost(t *testing.T) {
 	s.expect(gaps == 1, "a reader met %d losses", gaps)
 }
 
+func TestALostRecordDoesNotKeepAReplicaFromItsPeersState(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.client.Register(billing, "a", time.Hour).Must()
+	s.Run(2 * time.Second)
+	s.WaivePromises()
+	for _, n := range s.Nodes {
+		n.Disk.DamageRun(0, s.Epoch(0), 0)
+	}
+
+	// Nobody accepts the loss, and the wiped node gets its shard back all the same.
+	writer, epoch := s.Writer(0), s.Epoch(0)
+	replaceDisks(writer)
+	s.untilClosed(epoch)
+	s.until(func() bool { return s.Writer(0) == writer })
+	s.expectList(s.client.Discover(billing), "a")
+	s.untilSaid("every copy of offsets 0 to 0 is gone")
+}
+
 func TestNothingIsCalledLostWhileANodeIsSilent(t *testing.T) {
 	s := begin(t, sim.Config{})
 	writer, a, b := s.cast()
