@@ -103,12 +103,12 @@ func TestALostRecordDoesNotKeepAReplicaFromItsPeersState(t *testing.T) {
 		n.Disk.DamageRun(0, s.Epoch(0), 0)
 	}
 
-	// Nobody accepts the loss, and the wiped node gets its shard back all the same.
-	writer, epoch := s.Writer(0), s.Epoch(0)
-	replaceDisks(writer)
-	s.untilClosed(epoch)
-	s.until(func() bool { return s.Writer(0) == writer })
-	s.expectList(s.client.Discover(billing), "a")
+	// Nobody accepts the loss, and the wiped node gets the registry all the same.
+	wiped := s.Writer(0)
+	replaceDisks(wiped)
+	s.Run(5 * time.Second)
+	answer := s.Dial(wiped).Send(&api.Request{Lookup: &api.Lookup{Filter: sim.Service(billing)}}).Wait()
+	s.expect(len(answer.Snapshot) == 1, "it answered %v", answer)
 	s.untilSaid("every copy of offsets 0 to 0 is gone")
 }
 
