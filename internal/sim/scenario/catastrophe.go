@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -24,7 +25,8 @@ func (s *story) catastrophe() {
 	for i, n := range nodes {
 		if i < 2 {
 			n.Wipe()
-			n.TrustDisk = false
+			// The founders may all be gone now, so the operator lists a survivor too.
+			n.TrustDisk, n.Join = false, append(slices.Clip(n.Join), nodes[2].Addr)
 		} else if s.Chance(0.3) {
 			n.Crash()
 		}
