@@ -19,3 +19,41 @@ the two suspects were each turned into a case of `TestSlowDisksStillFailOver`, a
 again every 150 to 300 ms, sooner than a vote can be synced, and cut every election short. With syncs of 1.1 s, every node
 called its own disk stuck, and none would lead or write. Now the time given to a vote doubles, and stretches while the node's
 own sync is under way; and a stuck disk is avoided only while the others could do without it.
+
+**Deploys kept dead leases alive.** Found by the simulator's L1 check, in about one seed in twenty of its first run (seed 9 among
+them). Timers were passed on in a handover, but each new writer also gave the whole shard 3 s of grace, so a rolling restart with a
+step every 3 s expired nothing. Now the grace is part of the guess that a passed timer replaces, and a clock that stops only for
+the moment of a handover grants none. A rarer seed (13004) then led to a smaller leak: each handover lost the time since the
+last sweep, up to 100 ms.
+
+**Each handover started the hold on expiry afresh.** Found by the simulator, L1, one seed in 10,000. Rule 16 holds a lease for 3 TTLs
+past its deadline, but a timer was handed over as "nothing left", however overdue it was. Passing negative times was my first
+fix, and the seed still failed: the fix above had folded the grace into each deadline, and the hold then counted from there.
+The grace now travels apart from the timers. `TestHandoversDoNotLengthenTheHold`.
+
+**A page of a scan could state a horizon above its own entries.** Found by the simulator, P4, in 3 of 590 seeds. The horizon moved
+while the page was being read, and the answer took it from after the read. A forward page now states the one that it began at.
+
+**After a blackout, the cluster waited for a voter that had been removed long before.** Found by the simulator's progress check, seed
+147. A node started from its last Raft *snapshot*, and applied the committed entries after it only once the restart check had
+passed; but that check asks the voters of the map. It also made the check ask the wrong witnesses. The entries are now applied on
+opening, and the commit of a change of members is synced. `TestAfterABlackoutNobodyWaitsForARemovedVoter`.
+
+**A drain and then a removal left two copies, with a healthy third node standing by.** Found by the simulator's wait for three copies,
+in 10 of 4,000 seeds. A draining node can be neither a home nor a voter. A removal now cancels drains that would leave fewer
+than three. `TestADrainIsCancelledWhenTheNodeIsNeededAfterAll`.
+
+**A client lost a 1 s lease because a node that it didn't need was paused.** Found by the simulator, L2, seed 1018. Its writer came back
+just as the client, after six refusals, tried a tunnel. The tunnel worked and was kept for 5 s, the relay was paused, and noticing
+that takes a second. A client now tries the direct way as soon as a tunnel opens.
+
+**Late heartbeats put dead boots into new epochs.** Found by the simulator once it required progress under a fault that lasts (2 seeds in
+10,000). The detector remembered one former boot of each node. After several quick restarts, late heartbeats made it flip between
+them, and the writer changed the epoch at each flip: seven times in a second, in seed 203905. When that writer then died, its
+epoch named a dead boot, and rule 8 made the shard wait for good. A heartbeat now echoes the receiver's last, and a boot displaces one
+that is still heard only by echoing a later one. `TestHeartbeatsOfDeadBootsChangeNoEpoch`.
+
+**Two of three voters were up, and no leader could be elected.** Found by the simulator, seed 207971, as a lease that never expired. The
+leader demoted itself and one voter lost its disk. Another knew of the demotion only from a peer's map, so its Raft still wanted three
+votes of four. The former leader had the longest log: it refused its vote, and would not stand. With no leader, a node now gives
+Raft a newer map as a snapshot. `TestVotersElectWithoutOneWhoseDemotionRaftNeverToldThemOf`.
