@@ -32,8 +32,8 @@ events. Two kinds are dropped, and listed: those of prefix watches, and those
 that retention or a loss had already overtaken.
 
 Registrations don't come back: their holders must register again, and whoever
-watches a service must start again without a cursor. Incarnations start again
-from 1, so reset whatever uses them as fencing tokens.`,
+watches a service must start again without a cursor. Incarnations can be lower
+than before, so reset whatever uses them as fencing tokens.`,
 		Example: `  tideline restore --check monday.tlb          # only verify the file
   tideline restore --addr new-1:7400 monday.tlb`,
 		Args: arguments(1, 1),

@@ -61,6 +61,10 @@ func (t *translators) close() {
 	if t.dns != nil {
 		t.dns.Close()
 	}
-	t.http.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), flushLimit)
+	defer cancel()
+	if t.http.Shutdown(ctx) != nil { // Requests under way get to hear their outcome.
+		t.http.Close()
+	}
 	t.conn.Close()
 }
