@@ -13,21 +13,19 @@ import (
 	"github.com/harborline/tideline/internal/localcluster"
 )
 
-// meter records what some processes use in each second of the run. The seconds
-// are laid so that one begins as warm-up ends.
+// meter records what some processes use, about every second until the load
+// ends. On a busy disk, read itself can take much longer than that.
 func meter(ctx context.Context, c load.Config, role history.Role, read func() localcluster.Usage) {
-	from := c.Plan.Measured() % time.Second
-	c.Clock.SleepUntil(ctx, from)
-	for before := read(); from < c.Plan.End(); from += time.Second {
-		if !c.Clock.SleepUntil(ctx, min(from+time.Second, c.Plan.End())) {
-			return
-		}
+	c.Clock.SleepUntil(ctx, 0)
+	from, before := c.Clock.Now(), read()
+	for from < c.Plan.End() && c.Clock.SleepUntil(ctx, min(from+time.Second, c.Plan.End())) {
+		to := c.Clock.Now()
 		now, used := read(), make([]uint64, history.UsedFields)
 		now.CPU, now.Written = max(now.CPU, before.CPU), max(now.Written, before.Written)
 		used[history.UsedCPU], used[history.UsedWritten] = uint64(now.CPU-before.CPU), now.Written-before.Written
 		used[history.UsedRSS], used[history.UsedDisk] = now.RSS, now.Disk
-		c.Recorder.Lane(0).Add(&history.Record{Op: history.Usage, Role: role, Due: from, Got: c.Clock.Now(), Members: used})
-		before = now
+		c.Recorder.Lane(0).Add(&history.Record{Op: history.Usage, Role: role, Due: from, Got: to, Members: used})
+		from, before = to, now
 	}
 }
 

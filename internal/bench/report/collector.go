@@ -41,9 +41,15 @@ type usage struct {
 	peakRSS, disk uint64
 }
 
-func (u *usage) add(used []uint64) {
-	u.cpu += time.Duration(used[history.UsedCPU])
-	u.written += used[history.UsedWritten]
+// add takes the part of a sample that lies between two times.
+func (u *usage) add(r *history.Record, from, to time.Duration) {
+	overlap := min(r.Got, to) - max(r.Due, from)
+	if overlap <= 0 {
+		return
+	}
+	part, used := float64(overlap)/float64(r.Got-r.Due), r.Members
+	u.cpu += time.Duration(part * float64(used[history.UsedCPU]))
+	u.written += uint64(part * float64(used[history.UsedWritten]))
 	u.peakRSS, u.disk = max(u.peakRSS, used[history.UsedRSS]), used[history.UsedDisk]
 }
 
@@ -148,17 +154,17 @@ func (c *Collector) onUsage(r *history.Record) {
 		return
 	}
 	c.recent.addUsage(r)
-	if !c.isMeasured(r.Due) {
-		return
-	}
 	switch r.Role {
 	case history.Servers:
-		c.servers.add(r.Members)
-		c.minutes[(r.Due-c.measured)/time.Minute].servers.add(r.Members)
+		c.servers.add(r, c.measured, c.end)
+		for i := range c.minutes {
+			from := c.measured + time.Duration(i)*time.Minute
+			c.minutes[i].servers.add(r, from, min(from+time.Minute, c.end))
+		}
 	case history.Auditor:
-		c.checker.add(r.Members)
+		c.checker.add(r, c.measured, c.end)
 	default:
-		c.clients.add(r.Members)
+		c.clients.add(r, c.measured, c.end)
 	}
 }
 

@@ -62,6 +62,17 @@ func TestAnEventThatRunsLateKeepsTheRunFromBeingCalm(t *testing.T) {
 	}
 }
 
+func TestUsageIsSharedOutByTime(t *testing.T) {
+	c := newTestCollector(t)
+	// One slow sample: two cores from the start of warm-up until well after the end.
+	used := make([]uint64, history.UsedFields)
+	used[history.UsedCPU] = uint64(400 * sec)
+	c.Observe(&history.Record{Op: history.Usage, Role: history.Servers, Got: 200 * sec, Members: used})
+	if r := c.Report(check.Result{}); r.ServerCores != 2 || r.Minutes[0].ServerCores != 2 || r.Minutes[1].ServerCores != 2 {
+		t.Errorf("got %+v", r)
+	}
+}
+
 func TestTheReportHasTheKeysThatScriptsRelyOn(t *testing.T) {
 	text, err := json.Marshal(newTestCollector(t).Report(check.Result{}))
 	if err != nil {
