@@ -57,3 +57,29 @@ that is still heard only by echoing a later one. `TestHeartbeatsOfDeadBootsChang
 leader demoted itself and one voter lost its disk. Another knew of the demotion only from a peer's map, so its Raft still wanted three
 votes of four. The former leader had the longest log: it refused its vote, and would not stand. With no leader, a node now gives
 Raft a newer map as a snapshot. `TestVotersElectWithoutOneWhoseDemotionRaftNeverToldThemOf`.
+
+**Handovers kept the dead alive after all.** Found by `TestRollingRestartsDoNotKeepTheDeadAlive`, on 48 of 100 seeds: after 20 s
+of back-to-back restarts, a lease with a TTL of 20 s was still there a second late. The first guess was that the lease clock
+loses a sweep whenever it meets a sealed shard. Counting that time changed nothing, and was taken out again. The cause was that
+each new writer padded what was left of a timer by 0.1% for clock drift. One padding of the TTL covers any series of clocks. Now 0 of 100 fail.
+
+**A watcher was not told that the registry had lost instances.** Found by `TestEveryCheckpointIsLost`. After the loss was accepted
+the table was rebuilt from the retained log, and a watcher whose cursor lay past the lost range resumed as if nothing had happened,
+keeping instances that no record would ever remove. A checkpoint now says where the state last skipped a loss, and a registry watch from at or before there resyncs.
+
+**Two voters stayed in one zone.** Found by `TestAWholeZoneIsLost`. While a zone was down its vote went to another, and never came
+back, so losing that other zone would have taken the quorum. The leader now moves a vote to a zone that has none.
+
+**Removing a node could wedge the epoch store.** Found by reading, and shown by `TestAChangeThatWouldLeaveTooFewIsRefused`. With one
+voter down, removing a live one left two voters and no quorum to undo it with. That is now refused.
+
+**`--max-bytes` waited for checkpoints that weren't due.** Found by reading, and shown by `TestTheLimitOnRetainedBytesShortensRetention`:
+7,268 bytes were kept 5 s after passing a limit of 2,000. The horizon can't pass the checkpoints, which came every 30 s or 4 MiB.
+One that holds the horizon back is now due at once.
+
+**A replica could wait for a record that it didn't need.** Found by reading, and shown by `TestALostRecordDoesNotKeepAReplicaFromItsPeersState`.
+Less than a page behind, it only ever replayed, even when a record was unreachable and a peer had the state. It now asks for a checkpoint when replay stalls.
+
+**Three things that status or a node failed to say.** Found by the stories. A new writer that needed an absent node's history was
+down with no problem listed. A node with another cluster's directory ran alone for ever if it had `--trust-disk`, or had founded
+that cluster itself after a wipe. And `accept-loss` listed an epoch of unknown end as lost "from offset 0".
