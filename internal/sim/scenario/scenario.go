@@ -67,6 +67,7 @@ func chooseConfig(random *rand.Rand) sim.Config {
 		Shards:    pick(random, 1, 1, 2, 3, 4),
 		Zones:     pick(random, 0, 0, 2, 3),
 		Retention: pick(random, 200*time.Millisecond, time.Second, time.Hour),
+		MaxBytes:  pick[uint64](random, 0, 0, 0, 0, 0, 3000),
 		Drift:     pick(random, 0, 400, 400),
 		Unfounded: true,
 		Tuning: node.Tuning{
