@@ -69,7 +69,7 @@ func (r *run) startWorkers(ctx context.Context) (workers []*worker, err error) {
 	count, part := r.workerCount(), r.header.Share
 	for i := range count {
 		o := orders{Plan: r.plan, Share: load.Share{Index: part.Index + i*part.Of, Of: count * part.Of}, Addrs: r.Addrs, Origin: r.origin}
-		o.Procs = min(runtime.GOMAXPROCS(0), max(4, runtime.GOMAXPROCS(0)/2/count))
+		o.Procs = min(runtime.GOMAXPROCS(0), max(4, runtime.GOMAXPROCS(0)/count))
 		if r.injector != nil {
 			o.Rendezvous = r.injector.Rendezvous()
 		}

@@ -145,9 +145,7 @@ func (n *Node) Flush() (next time.Duration) {
 		n.tick(now)
 	}
 	next = n.lastTick + tickEvery
-	if more := n.watches.Flush(); more {
-		next = now
-	}
+	next = min(next, cmp.Or(n.watches.Flush(now), next))
 	for {
 		if n.log != nil {
 			next = min(next, cmp.Or(n.log.Flush(), next))

@@ -3,6 +3,7 @@ package watch
 import (
 	"errors"
 	"math"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/record"
@@ -11,6 +12,10 @@ import (
 )
 
 const (
+	// batchGap is the least time between two batches of a live subscription. A
+	// record for a quiet one leaves at once. A busy one gets many records in
+	// each message, and messages are what cost both ends.
+	batchGap = 3 * time.Millisecond
 	// maxReads bounds the catch-up reads under way, and readsPerFlush how many
 	// start between two batches of appends. A herd waits its turn in the queue.
 	maxReads      = 16
@@ -21,8 +26,10 @@ const (
 type Watches struct {
 	tally func(tally.Branch)
 	count int
-	// offered has the subscriptions with a batch to send.
-	offered []*Subscription
+	// offered has the subscriptions with a batch to send, and held those of them
+	// that were sent one too lately. They are looked at again at heldUntil.
+	offered, held []*Subscription
+	heldUntil     time.Duration
 	// queue has those that are behind and have credit, and stalled those of
 	// them that must wait for their connection or for a peer.
 	queue, stalled []*Subscription
@@ -48,23 +55,32 @@ func (w *Watches) Retry() {
 }
 
 // Flush sends the live subscriptions their batches, and reads for those behind.
-// It reports whether there is more that it could do at once.
-func (w *Watches) Flush() (more bool) {
-	for _, s := range w.offered {
-		s.flush()
+// It returns when it has more to do, or 0.
+func (w *Watches) Flush(now time.Duration) (next time.Duration) {
+	if now >= w.heldUntil {
+		w.offered, w.held, w.heldUntil = append(w.offered, w.held...), w.held[:0], now+batchGap/4
 	}
-	clear(w.offered)
-	w.offered = w.offered[:0]
+	for _, s := range w.offered {
+		if now-s.sentAt < batchGap {
+			w.held = append(w.held, s)
+			continue
+		}
+		s.flush()
+		s.offered, s.sentAt = false, now
+	}
+	if w.offered = w.offered[:0]; len(w.held) > 0 {
+		next = w.heldUntil
+	}
 
 	for range readsPerFlush {
 		if len(w.queue) == 0 || w.reads == maxReads {
-			return false
+			return next
 		}
 		s := w.queue[0]
 		w.queue[0], w.queue = nil, w.queue[1:]
 		w.read(s)
 	}
-	return true
+	return now
 }
 
 func (w *Watches) read(s *Subscription) {

@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"time"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/record"
 	"github.com/harborline/tideline/internal/tally"
@@ -27,6 +29,9 @@ type Subscription struct {
 	live bool
 	// batch is what it has been offered since the last flush.
 	batch []*api.Entry
+	// offered is set while it is in Watches.offered, and sentAt is when its last batch left there.
+	offered bool
+	sentAt  time.Duration
 	// scheduled is set while it is queued for a read, or being read for.
 	scheduled bool
 	ended     bool
@@ -76,7 +81,8 @@ func (s *Subscription) fallBehind() {
 }
 
 func (s *Subscription) offer(e *api.Entry) {
-	if len(s.batch) == 0 {
+	if !s.offered {
+		s.offered = true
 		s.hub.watches.offered = append(s.hub.watches.offered, s)
 	}
 	s.batch = append(s.batch, e)
