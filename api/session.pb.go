@@ -1065,7 +1065,7 @@ func (x *Admin) GetAcceptLoss() bool {
 
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The request's id, or 0 for pushed routes.
+	// The request's id, or 0 for pushed routes or a mere sign of life.
 	Id   uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Code Code   `protobuf:"varint,2,opt,name=code,proto3,enum=tideline.v1.Code" json:"code,omitempty"`
 	// For people, with a code other than OK.

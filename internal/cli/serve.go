@@ -55,6 +55,7 @@ hands its shards over before it exits.`,
 					return err
 				}
 			}
+			defer server.TuneRuntime()()
 			return server.Run(cmd.Context(), config)
 		},
 	}

@@ -53,7 +53,10 @@ type Node struct {
 	hold    registry.Hold
 
 	sessions []*Session
-	routes   routePusher
+	// marked is the session that had progress marks last, and marksOwed how many are due.
+	marked    int
+	marksOwed float64
+	routes    routePusher
 	// parkedBytes is the size of the requests that wait for a shard.
 	parkedBytes int
 	// loopback has the envelopes that the node has sent to itself.
@@ -141,8 +144,8 @@ func (n *Node) Disconnected(addr string) {
 func (n *Node) Flush() (next time.Duration) {
 	now := n.host.Now()
 	if now-n.lastTick >= tickEvery {
-		n.lastTick = now
 		n.tick(now)
+		n.lastTick = now
 	}
 	next = n.lastTick + tickEvery
 	next = min(next, cmp.Or(n.watches.Flush(now), next))
@@ -189,7 +192,7 @@ func (n *Node) tick(now time.Duration) {
 	n.store.Tick()
 	n.detector.Beat(n.health(now))
 	n.log.Tick()
-	n.markProgress(now)
+	n.markProgress(now - n.lastTick)
 	if now-n.lastSweep >= shardlog.SweepEvery {
 		n.lastSweep = now
 		n.watches.Retry()

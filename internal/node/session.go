@@ -25,14 +25,11 @@ type Session struct {
 	greeted, closed bool
 	// subscriptions has nil for one that has been asked for and has not started.
 	subscriptions map[uint64]*watch.Subscription
-	markedAt      time.Duration
 }
 
 // Open starts a session.
 func (n *Node) Open(conn Conn) *Session {
-	// Sessions that open together shouldn't get their progress marks together.
-	stagger := time.Duration(n.host.Rand.Int64N(int64(api.ProgressInterval)))
-	s := &Session{node: n, conn: conn, index: len(n.sessions), subscriptions: map[uint64]*watch.Subscription{}, markedAt: n.host.Now() - stagger}
+	s := &Session{node: n, conn: conn, index: len(n.sessions), subscriptions: map[uint64]*watch.Subscription{}}
 	n.sessions = append(n.sessions, s)
 	return s
 }
@@ -148,21 +145,24 @@ func (s *Session) cancel(id uint64) {
 	delete(s.subscriptions, id)
 }
 
-// markProgress sends the progress marks that are due, all of a session's together.
-func (n *Node) markProgress(now time.Duration) {
-	for _, s := range n.sessions {
-		if now-s.markedAt < api.ProgressInterval {
-			continue
-		}
-		s.markedAt = now - (now-s.markedAt)%api.ProgressInterval
-		for _, id := range slices.Sorted(maps.Keys(s.subscriptions)) {
-			switch sub := s.subscriptions[id]; {
-			case sub == nil || s.Congested():
-			case sub.Ended():
-				s.cancel(id)
-			default:
-				sub.Mark()
-			}
+// markProgress visits the sessions in turn, each once in a ProgressInterval, so
+// that their marks are spread evenly. All of a session's leave together.
+func (n *Node) markProgress(elapsed time.Duration) {
+	n.marksOwed += float64(len(n.sessions)) * min(float64(elapsed)/float64(api.ProgressInterval), 1)
+	for ; n.marksOwed >= 1 && len(n.sessions) > 0; n.marksOwed-- {
+		n.marked = (n.marked + 1) % len(n.sessions)
+		n.sessions[n.marked].mark()
+	}
+}
+
+func (s *Session) mark() {
+	for _, id := range slices.Sorted(maps.Keys(s.subscriptions)) {
+		switch sub := s.subscriptions[id]; {
+		case sub == nil || s.Congested():
+		case sub.Ended():
+			s.cancel(id)
+		default:
+			sub.Mark()
 		}
 	}
 }

@@ -168,6 +168,8 @@ func (c *Conn) cutFrames(b []byte) error {
 	}
 	if c.partial == nil {
 		c.partial = append(c.partial, b...)
+	} else {
+		c.handler.Receiving()
 	}
 	return nil
 }

@@ -40,6 +40,8 @@ const (
 type Handler interface {
 	// Frame may not keep the payload. An error closes the connection.
 	Frame(payload []byte) error
+	// Receiving is called when bytes have arrived that complete no frame.
+	Receiving()
 	// Closed is called once. A Frame that is under way may outlast it.
 	Closed()
 }

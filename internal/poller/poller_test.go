@@ -22,6 +22,8 @@ func (e echo) Frame(payload []byte) error {
 	return nil
 }
 
+func (echo) Receiving() {}
+
 func (e echo) Closed() { close(e.closed) }
 
 func connect(t *testing.T) (net.Conn, echo) {

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"io"
 	"net"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/node"
 	"github.com/harborline/tideline/internal/poller"
 )
+
+const reassureEvery = 200 * time.Millisecond
 
 var errFlooding = errors.New("the client sends more than the node can queue")
 
@@ -20,6 +23,8 @@ type session struct {
 	loop *loop
 	// open belongs to the node's thread, and is nil until the first request.
 	open *node.Session
+	// reassuredAt belongs to the poller.
+	reassuredAt time.Duration
 }
 
 // serveSession gives a connection to the poller, and so needs no goroutine afterwards.
@@ -62,6 +67,15 @@ func classOf(r *api.Request) class {
 		return changes
 	}
 	return appends
+}
+
+// Receiving implements poller.Handler. A large write on a slow network must not
+// look like a silent node, or its client would start it again and again.
+func (s *session) Receiving() {
+	if now()-s.reassuredAt > reassureEvery {
+		s.reassuredAt = now()
+		s.SendNow(&api.Response{})
+	}
 }
 
 // Closed implements poller.Handler.

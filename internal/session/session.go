@@ -135,7 +135,10 @@ func (s *Session) Receive(id LinkID, r *api.Response) {
 	switch {
 	case a != nil && a.link == l:
 		a.settle()
-		l.proven = max(l.proven, a.sent)
+		// BUSY may come from beside the node's thread, and overtake what that is saying.
+		if r.Code != api.Code_BUSY {
+			l.proven = max(l.proven, a.sent)
+		}
 		a.owner.onAnswer(r)
 	case r.Id == 0 && r.Routes != nil:
 		if err := s.checkRoutes(r.Routes); err != nil {

@@ -176,7 +176,7 @@ func (l *Log) Tick() {
 
 func (l *Log) sweep(now time.Duration) {
 	l.sweeps++
-	saves := checkpointsPerSweep
+	budget := checkpointBytesPerSweep
 	for i := range l.shards {
 		// Starting somewhere new each time shares the checkpoints fairly.
 		s := l.shards[(i+l.sweeps)%len(l.shards)]
@@ -187,8 +187,8 @@ func (l *Log) sweep(now time.Duration) {
 		s.sweepProbes(now)
 		s.trimWindow()
 		s.catchUp()
-		if saves > 0 && s.saveIfDue(now) {
-			saves--
+		if budget > 0 && s.saveIfDue(now) {
+			budget -= s.state.savedBytes + checkpointFileCost
 		}
 	}
 	l.moveHorizons(now)

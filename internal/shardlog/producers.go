@@ -2,6 +2,8 @@ package shardlog
 
 import (
 	"cmp"
+	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 
@@ -11,8 +13,14 @@ import (
 // producers remembers where recent writes went, so that a retry gets the first
 // position. It is part of the shard's state: built from the records, the same
 // on every replica, and kept in checkpoints.
+//
+// Every replica touches it for every write, and it is far larger than any cache.
+// So the usual producer, with one write in flight, is one map entry with no
+// pointers: one cache miss, and nothing for the collector to scan.
 type producers struct {
 	byID map[uint64]producer
+	// earlier has the writes before the newest, for producers that pipeline.
+	earlier map[uint64][]pastWrite
 	// writes counts the remembered writes of them all.
 	writes int
 	// forgotten is an offset below which writes may have been forgotten.
@@ -21,27 +29,35 @@ type producers struct {
 
 type producer struct {
 	// since is what forgotten was when the producer was (again) first seen. Of
-	// its writes from there on, all that it may ask about are in writes.
+	// its writes from there on, all that it may ask about are remembered.
 	since  record.Offset
-	writes []pastWrite
+	newest pastWrite
 }
 
 type pastWrite struct {
-	_        struct{} `cbor:",toarray"`
-	Sequence uint64
-	Epoch    record.Epoch
-	Offset   record.Offset
-	Refusal  byte
+	sequence uint64
+	epoch    record.Epoch
+	offset   record.Offset
+	refusal  byte
 }
 
-func outcomeOf(e record.Entry) Outcome {
-	o := Outcome{Status: Committed, Epoch: e.Epoch, Offset: e.Offset}
+func newProducers(forgotten record.Offset) producers {
+	return producers{byID: map[uint64]producer{}, earlier: map[uint64][]pastWrite{}, forgotten: forgotten}
+}
+
+func pastWriteOf(e record.Entry, sequence uint64) pastWrite {
+	w := pastWrite{sequence: sequence, epoch: e.Epoch, offset: e.Offset}
 	if e.Record.Kind() == record.Refused {
-		o.Refusal = e.Record.Data()[0]
+		w.refusal = e.Record.Data()[0]
 	}
-	return o
+	return w
 }
 
+func (w pastWrite) outcome() Outcome {
+	return Outcome{Status: Committed, Refusal: w.refusal, Epoch: w.epoch, Offset: w.offset}
+}
+
+// find returns a producer. One that is not known has a newest sequence of 0.
 func (t *producers) find(id uint64) producer {
 	if p, ok := t.byID[id]; ok {
 		return p
@@ -49,25 +65,20 @@ func (t *producers) find(id uint64) producer {
 	return producer{since: t.forgotten}
 }
 
-func (p producer) search(sequence uint64) (int, bool) {
-	return slices.BinarySearchFunc(p.writes, sequence, func(w pastWrite, s uint64) int { return cmp.Compare(w.Sequence, s) })
+func search(writes []pastWrite, sequence uint64) (int, bool) {
+	return slices.BinarySearchFunc(writes, sequence, func(w pastWrite, s uint64) int { return cmp.Compare(w.sequence, s) })
 }
 
-func (p producer) outcome(sequence uint64) (Outcome, bool) {
-	i, ok := p.search(sequence)
-	if !ok {
-		return Outcome{}, false
+// recall returns the write from origin, whose producer is p, if it is remembered.
+func (t *producers) recall(p producer, origin record.Origin) (pastWrite, bool) {
+	if origin.Sequence >= p.newest.sequence {
+		return p.newest, origin.Sequence == p.newest.sequence
 	}
-	w := p.writes[i]
-	return Outcome{Status: Committed, Refusal: w.Refusal, Epoch: w.Epoch, Offset: w.Offset}, true
-}
-
-// last returns the producer's highest sequence, or 0.
-func (p producer) last() uint64 {
-	if len(p.writes) == 0 {
-		return 0
+	earlier := t.earlier[origin.Producer]
+	if i, ok := search(earlier, origin.Sequence); ok {
+		return earlier[i], true
 	}
-	return p.writes[len(p.writes)-1].Sequence
+	return pastWrite{}, false
 }
 
 // apply remembers the write that e begins, if any, keeping at most limit writes.
@@ -76,59 +87,79 @@ func (t *producers) apply(e record.Entry, limit int) {
 	if origin.Producer == 0 {
 		return
 	}
-	p := t.find(origin.Producer)
-	settled, _ := p.search(origin.Floor)
-	if settled == len(p.writes) {
-		p.writes = p.writes[:0] // The usual case, which needs no new memory.
-	} else {
-		p.writes = p.writes[settled:]
-	}
-	p.writes = append(p.writes, pastWrite{Sequence: origin.Sequence, Epoch: e.Epoch, Offset: e.Offset, Refusal: outcomeOf(e).Refusal})
-	t.byID[origin.Producer] = p
-	if t.writes += 1 - settled; t.writes > limit {
+	if t.add(origin, t.forgotten, pastWriteOf(e, origin.Sequence)); t.writes > limit {
 		t.forget(limit * 3 / 4)
 	}
 }
 
+// add remembers w, and lets go of the producer's writes below its floor.
+func (t *producers) add(origin record.Origin, since record.Offset, w pastWrite) {
+	id := origin.Producer
+	p, known := t.byID[id]
+	switch earlier := t.earlier[id]; {
+	case !known:
+		p.since = since
+		t.writes++
+	case p.newest.sequence >= origin.Floor:
+		settled, _ := search(earlier, origin.Floor)
+		t.earlier[id] = append(earlier[settled:], p.newest)
+		t.writes += 1 - settled
+	case earlier != nil:
+		delete(t.earlier, id)
+		t.writes -= len(earlier)
+	}
+	p.newest = w
+	t.byID[id] = p
+}
+
 // forget drops the producers that have been quiet longest, down to keep writes.
 func (t *producers) forget(keep int) {
-	newest := func(id uint64) record.Offset {
-		writes := t.byID[id].writes
-		return writes[len(writes)-1].Offset
-	}
+	newest := func(id uint64) record.Offset { return t.byID[id].newest.offset }
 	for _, id := range slices.SortedFunc(maps.Keys(t.byID), func(a, b uint64) int { return cmp.Compare(newest(a), newest(b)) }) {
 		if t.writes <= keep {
 			return
 		}
 		t.forgotten = max(t.forgotten, newest(id)+1)
-		t.writes -= len(t.byID[id].writes)
+		t.writes -= 1 + len(t.earlier[id])
 		delete(t.byID, id)
+		delete(t.earlier, id)
 	}
 }
 
-// savedProducer is a producer in a checkpoint.
-type savedProducer struct {
-	_      struct{} `cbor:",toarray"`
-	ID     uint64
-	Since  record.Offset
-	Writes []pastWrite
-}
-
-func (t *producers) save() []savedProducer {
-	saved := make([]savedProducer, 0, len(t.byID))
+// encode packs the table as varints: forgotten, and then for each write its
+// producer, since, sequence, epoch, offset and refusal.
+func (t *producers) encode() []byte {
+	b := binary.AppendUvarint(make([]byte, 0, 24*t.writes+binary.MaxVarintLen64), uint64(t.forgotten))
 	for id, p := range t.byID {
-		saved = append(saved, savedProducer{ID: id, Since: p.since, Writes: p.writes})
+		put := func(w pastWrite) {
+			for _, n := range [...]uint64{id, uint64(p.since), w.sequence, uint64(w.epoch), uint64(w.offset), uint64(w.refusal)} {
+				b = binary.AppendUvarint(b, n)
+			}
+		}
+		for _, w := range t.earlier[id] {
+			put(w)
+		}
+		put(p.newest)
 	}
-	return saved
+	return b
 }
 
-func restoreProducers(saved []savedProducer, forgotten record.Offset) producers {
-	t := producers{byID: make(map[uint64]producer, len(saved)), forgotten: forgotten}
-	for _, p := range saved {
-		if len(p.Writes) > 0 {
-			t.byID[p.ID] = producer{since: p.Since, writes: p.Writes}
-			t.writes += len(p.Writes)
+func decodeProducers(b []byte) (producers, error) {
+	var numbers []uint64
+	for len(b) > 0 {
+		n, size := binary.Uvarint(b)
+		if size <= 0 {
+			break
 		}
+		numbers, b = append(numbers, n), b[size:]
 	}
-	return t
+	const perWrite = 6
+	if len(b) > 0 || len(numbers)%perWrite != 1 {
+		return producers{}, errors.New("malformed table of producers")
+	}
+	t := newProducers(record.Offset(numbers[0]))
+	for n := range slices.Chunk(numbers[1:], perWrite) {
+		t.add(record.Origin{Producer: n[0]}, record.Offset(n[1]), pastWrite{n[2], record.Epoch(n[3]), record.Offset(n[4]), byte(n[5])})
+	}
+	return t, nil
 }

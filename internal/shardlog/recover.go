@@ -185,7 +185,7 @@ func (s *Shard) decide(now time.Duration) bool {
 	if slices.ContainsFunc(s.segment.Replicas, func(r shardmap.Replica) bool { return !s.log.Map.Has(r.Node) }) {
 		s.log.Count(tally.LostReplica)
 	}
-	r.decidedAt, r.tail = now, uncertainTail(s.segment.Start, r.answers)
+	r.decidedAt, r.tail = now, uncertainTail(max(s.segment.Start, s.Info().Committed()), r.answers)
 	for _, a := range r.answers {
 		if len(a.Held.Gaps(r.tail)) == 0 {
 			r.holders = append(r.holders, a.from.Node)

@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	checkpointFormat    = 1
-	checkpointsPerSweep = 4
+	checkpointFormat = 2
+	// Checkpoints are encoded on the node's thread, so a sweep makes only about
+	// checkpointBytesPerSweep of them. Each counts for a file's cost too.
+	checkpointBytesPerSweep = 128 << 10
+	checkpointFileCost      = 32 << 10
 	// A checkpoint is due once checkpointRatio times its own size has been
 	// applied, which bounds both its share of the disk's work and a restart's replay.
 	checkpointRatio = 16
@@ -48,11 +51,10 @@ type checkpoint struct {
 	Next   record.Offset `cbor:"2,keyasint"`
 	// Epoch was open when it was made. Only a map that has come that far can
 	// tell which epoch each offset below Next is in.
-	Epoch     record.Epoch    `cbor:"3,keyasint"`
-	Producers []savedProducer `cbor:"4,keyasint"`
-	Forgotten record.Offset   `cbor:"5,keyasint"`
-	App       []byte          `cbor:"6,keyasint"`
-	Forked    record.Offset   `cbor:"7,keyasint,omitempty"`
+	Epoch     record.Epoch  `cbor:"3,keyasint"`
+	Producers []byte        `cbor:"4,keyasint"`
+	App       []byte        `cbor:"6,keyasint"`
+	Forked    record.Offset `cbor:"7,keyasint,omitempty"`
 }
 
 // applyWindow applies the committed records that are in memory.
@@ -120,7 +122,7 @@ func (s *Shard) loadOwn(data []byte) {
 		s.log.Count(tally.CheckpointLoaded)
 		return
 	}
-	s.state.loaded, s.state.producers = true, restoreProducers(nil, 0)
+	s.state.loaded, s.state.producers = true, newProducers(0)
 }
 
 func (s *Shard) fetchCheckpoint() {
@@ -176,7 +178,7 @@ func (s *Shard) skipLoss() {
 	s.state.askedPeers = false
 	if s.writer != nil {
 		s.state.applied = min(s.Info().Lost.Reach(s.state.applied), s.window.start)
-		s.state.producers = restoreProducers(nil, s.state.applied)
+		s.state.producers = newProducers(s.state.applied)
 		s.state.savedAt, s.state.forked = 0, s.segment.Start
 		s.restoreApp(s.app.Checkpoint())
 	}
@@ -200,13 +202,13 @@ func (s *Shard) restore(data []byte) bool {
 	if codec.Decode(data, &c) != nil || c.Format != checkpointFormat || c.Epoch > s.segment.Epoch || c.Next <= s.state.applied {
 		return false
 	}
-	before := s.state.applied
-	if s.state.applied = c.Next; !s.restoreApp(c.App) {
-		s.state.applied = before
+	producers, err := decodeProducers(c.Producers)
+	if err != nil || !s.restoreApp(c.App) {
 		return false
 	}
+	s.state.applied = c.Next
 	s.commit, s.state.forked = max(s.commit, c.Next), c.Forked
-	s.state.loaded, s.state.producers = true, restoreProducers(c.Producers, c.Forgotten)
+	s.state.loaded, s.state.producers = true, producers
 	s.state.savedAt, s.state.savedBytes, s.state.unsavedBytes = s.log.Now(), len(data), 0
 	return true
 }
@@ -232,11 +234,11 @@ func (s *Shard) dropState() {
 func (s *Shard) checkpoint() []byte {
 	return codec.Append(nil, checkpoint{
 		Format: checkpointFormat, Next: s.state.applied, Epoch: s.segment.Epoch, Forked: s.state.forked,
-		Producers: s.state.producers.save(), Forgotten: s.state.producers.forgotten, App: s.app.Checkpoint(),
+		Producers: s.state.producers.encode(), App: s.app.Checkpoint(),
 	})
 }
 
-// saveIfDue starts saving a checkpoint, and reports whether it did.
+// saveIfDue reports whether it has started saving a checkpoint.
 func (s *Shard) saveIfDue(now time.Duration) bool {
 	st, saved := &s.state, s.log.Disk.Checkpointed(s.ID)
 	if !st.loaded || st.saving || st.applied <= saved {

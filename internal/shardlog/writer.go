@@ -105,12 +105,12 @@ type Attempt struct {
 func (s *Shard) Admit(a Attempt, done func(Outcome)) bool {
 	w := s.writer
 	past := s.state.producers.find(a.Producer)
-	if outcome, ok := past.outcome(a.Sequence); ok {
+	if write, ok := s.state.producers.recall(past, a.Origin); ok {
 		s.log.Count(tally.RetryRemembered)
-		done(outcome)
+		done(write.outcome())
 		return false
 	}
-	last := max(past.last(), w.numbered[a.Producer])
+	last := max(past.newest.sequence, w.numbered[a.Producer])
 	if a.Sequence <= last && w.await(a.Origin, done) {
 		s.log.Count(tally.RetryPending)
 		return false
@@ -258,7 +258,7 @@ func (w *writer) settle(l *Log, e record.Entry) {
 		delete(w.numbered, p.origin.Producer)
 	}
 	if p.done != nil {
-		p.done(outcomeOf(e))
+		p.done(pastWriteOf(e, p.origin.Sequence).outcome())
 	}
 }
 

@@ -91,6 +91,16 @@ func (m *Map) advance(a Advance) {
 	}
 }
 
+// Committed returns how far the map knows the log to have been committed. If
+// every disk has lost records below it, that is reported as a loss instead of
+// their offsets being given out again.
+func (s *Shard) Committed() record.Offset {
+	if len(s.Marks) == 0 {
+		return max(s.Aged, s.Saved)
+	}
+	return max(s.Aged, s.Saved, s.Marks[len(s.Marks)-1].Offset)
+}
+
 func (s *Shard) moveHorizon() {
 	s.Horizon = min(s.Aged, s.Saved)
 	s.prune()
