@@ -43,10 +43,10 @@ func TestDig(t *testing.T) {
 	c.register(client.Instance{Service: "payments/api", Name: "a", Endpoint: "192.0.2.1:8001"})
 	c.register(client.Instance{Service: "payments/api", Name: "b", Endpoint: "[2001:db8::2]:8002"})
 	c.register(client.Instance{Service: "secret", Name: "a", Endpoint: "192.0.2.9:1"})
-	start(t, clustertest.Binary(t), "serve", "--data", t.TempDir(), "--listen", net.JoinHostPort(host, "7400"),
-		"--join", strings.Join(c.Addrs(), ","), "--dns-listen", net.JoinHostPort(host, "5300"), "--dns-prefix", "payments/")
+	start(t, clustertest.Binary(t), "serve", "--data", t.TempDir(), "--listen", net.JoinHostPort(host, "17400"),
+		"--join", strings.Join(c.Addrs(), ","), "--dns-listen", net.JoinHostPort(host, "15300"), "--dns-prefix", "payments/")
 	dig := func(args ...string) func() string {
-		return func() string { return attempt(t, "dig", append([]string{"@" + host, "-p", "5300"}, args...)...) }
+		return func() string { return attempt(t, "dig", append([]string{"@" + host, "-p", "15300"}, args...)...) }
 	}
 
 	await(t, dig("+short", "api.payments.tideline", "A"), "192.0.2.1")

@@ -13,7 +13,7 @@ import (
 func TestGoExampleOutlivesAWorker(t *testing.T) {
 	bin := t.TempDir()
 	run(t, "go", "build", "-o", bin, "./examples/go/...")
-	c, listen := startCluster(t), net.JoinHostPort(ownHost(), "8080")
+	c, listen := startCluster(t), net.JoinHostPort(ownHost(), "18080")
 	start(t, filepath.Join(bin, "gateway"), "-addr", c.addr, "-listen", listen)
 	await(t, func() string { return attempt(t, "curl", "-sS", listen) }, "404")
 

@@ -46,7 +46,7 @@ scrape_configs:
 
 // The service that Prometheus finds and scrapes is one of the nodes themselves.
 func TestPrometheusScrapesARegisteredService(t *testing.T) {
-	c, dir, listen := startCluster(t), t.TempDir(), net.JoinHostPort(ownHost(), "9090")
+	c, dir, listen := startCluster(t), t.TempDir(), net.JoinHostPort(ownHost(), "19090")
 	c.register(client.Instance{Service: "infra/log", Name: "0", Endpoint: c.addr, Meta: map[string]string{"rack": "r7"}})
 	config := filepath.Join(dir, "prometheus.yaml")
 	check(t, os.WriteFile(config, fmt.Appendf(nil, prometheusConfig, c.addr), 0o600))
