@@ -62,6 +62,7 @@ func (n *Node) sweepLeases(now time.Duration) {
 func (s *shard) handOverLeases() {
 	s.leases.Advance(s.node.host.Now(), s.Staleness() < quorumWithin)
 	timers := s.leases.Timers()
+	timers.Held = s.node.hold.Held()
 	timers.At, s.leases = peer.At{Shard: s.ID, Epoch: s.leasesEpoch}, nil
 	if s.Epoch() == s.leasesEpoch+1 && len(timers.Leases) > 0 {
 		e := s.node.host.ToNode(s.Info().Open().Writer().Node, peer.Control)

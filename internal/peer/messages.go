@@ -173,6 +173,8 @@ type Timers struct {
 	Leases []Timer `cbor:"2,keyasint"`
 	// Grace is how much longer nothing may expire, after trouble on the writer's side.
 	Grace time.Duration `cbor:"3,keyasint,omitempty"`
+	// Held says that the sender was holding expiry, which the receiver may not be.
+	Held bool `cbor:"4,keyasint,omitempty"`
 }
 
 // A Timer is what is left of one lease.

@@ -1,10 +1,15 @@
 package registry
 
-import "time"
+import (
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
 
 // When most of a node's leases fall silent together, and they have many
 // holders, the fault is more likely ours than theirs. Expiry is then held, for
-// a bounded time.
+// a bounded time. The same goes when many fall silent and no renewal arrives at
+// all, though most leases have a longer TTL and can't be told silent yet.
 
 const (
 	holdTTLs     = 3
@@ -32,15 +37,18 @@ func (h *Hold) Review(shards []*Leases) {
 func massSilence(shards []*Leases) bool {
 	var total, silent int
 	holders := map[uint64]bool{}
+	unrenewed, shortestSilent := api.MaxTTL, api.MaxTTL
 	for _, l := range shards {
 		total += len(l.queue)
+		unrenewed = min(unrenewed, l.clock.now-l.renewedAt)
 		for _, t := range l.queue {
 			if t.deadline-l.clock.now < t.TTL/2 {
+				shortestSilent = min(shortestSilent, t.TTL)
 				if silent++; len(holders) < manyHolders {
 					holders[t.Holder] = true
 				}
 			}
 		}
 	}
-	return 2*silent > total && len(holders) >= manyHolders
+	return len(holders) >= manyHolders && (2*silent > total || unrenewed > shortestSilent/4)
 }

@@ -21,6 +21,9 @@ type Leases struct {
 	clock    leaseClock
 	byKey    map[Key]*lease
 	queue    leaseQueue
+	// renewedAt is the last renewal of any lease, and heldUntil the end of a hold
+	// that came with a handover. Both are on the lease clock.
+	renewedAt, heldUntil time.Duration
 }
 
 type lease struct {
@@ -89,6 +92,7 @@ func (l *Leases) Renew(key Key, incarnation uint64, now time.Duration) api.Code 
 	}
 	t := l.byKey[key]
 	t.deadline, t.guessed = l.after(host.Padded(t.TTL), now), false
+	l.renewedAt = l.clock.now
 	return api.Code_OK
 }
 
@@ -105,6 +109,7 @@ func (l *Leases) Due() bool {
 // appended at offset and those after it. With hold, leases get holdTTLs more.
 func (l *Leases) Expire(offset record.Offset, hold bool, propose func(service string, c Change)) {
 	now := l.clock.now
+	hold = hold || now < l.heldUntil
 	for end := offset + expiriesPerSweep; l.Due() && offset < end; {
 		t := l.queue[0]
 		switch reg := l.current(t.Key); {
@@ -136,6 +141,9 @@ func (l *Leases) Timers() peer.Timers {
 // again: the TTL's padding covers any series of clocks.
 func (l *Leases) Adopt(timers peer.Timers, now time.Duration) {
 	l.clock.calmAt = max(l.clock.calmAt, l.clock.now+timers.Grace)
+	if timers.Held {
+		l.heldUntil = l.clock.now + grace
+	}
 	left := make(map[uint64]time.Duration, len(timers.Leases))
 	for _, t := range timers.Leases {
 		left[t.Incarnation] = t.Left

@@ -277,3 +277,16 @@ func TestHandoversDoNotLengthenTheHold(t *testing.T) {
 	}
 	s.expectReached(tally.ExpiryHeld, tally.TimersAdopted)
 }
+
+// Most leases here have an hour to run, so most have not fallen silent.
+func TestExpiryIsHeldWhenNoRenewalArrivesAtAll(t *testing.T) {
+	s := begin(t, sim.Config{})
+	for i := range 30 {
+		s.client.Register(billing, fmt.Sprint("patient-", i), time.Hour).Must()
+	}
+	for _, machine := range s.fleet(12) {
+		machine.Cut(s.Nodes...)
+	}
+	s.Run(5 * ttl / 2)
+	s.expect(len(s.client.Discover(billing)) == 42, "%d are left", len(s.client.Discover(billing)))
+}
