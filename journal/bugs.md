@@ -87,3 +87,11 @@ that cluster itself after a wipe. And `accept-loss` listed an epoch of unknown e
 read as empty and its offsets were given out again. That is beyond the promise, but must not be papered over. Recovery now never closes
 an epoch below what the map's retention marks show was committed, so the gap is reported as a loss. Records newer than the last mark
 can still vanish unreported if all three disks lose them at once.
+
+**Leases expired just after all clients had been cut off for 3 s.** Found by `make chaos`, seed 127: 5 leases with a TTL of 4 s.
+Four nodes held expiry (rule 16) and two didn't. One had just been handed a shard by a node that was holding, so the hold now
+travels with the timers. For the other the guess was that its leases with a TTL of 10 s, which didn't look silent yet, outvoted
+the rest; a story confirmed that this can happen, and a node now also holds when no renewal reaches it at all. The seed still
+lost one lease after that, on a node that writes few shards and didn't hold. L2 exempts a holder that can reach no node of a
+healthy cluster, and the checker knew that only for `cut_machines`. It now applies the same rule, with the same second to
+come back in, to `isolate` of all nodes from the clients. P5 is checked on those leases as before.

@@ -105,6 +105,7 @@ type Checker struct {
 	// unanswered holds the writes that were not acked, to explain entries that no ack does.
 	unanswered map[content]*attempts
 	quorum     quorumLog
+	lockouts   []period
 
 	now, timed, swept time.Duration
 	window            time.Duration
@@ -151,6 +152,8 @@ func (c *Checker) Observe(r *history.Record) {
 		c.onReader(c.readers[r.Reader], r)
 	case history.Outage:
 		c.quorum.outages = append(c.quorum.outages, outage{r.Node, r.Text, period{r.Sent, r.Got}})
+	case history.Lockout:
+		c.lockouts = append(c.lockouts, period{r.Sent, r.Got})
 	case history.Tally:
 		if r.Offset > 0 {
 			c.found("P4e", "%d requests had no outcome long after their deadline", r.Offset)

@@ -185,6 +185,12 @@ var brokenStories = map[string]func(s *story){
 		s.renew(1, Unknown, 9*sec)
 		s.watch(billing, registered(0, 2*sec), expired(1, 1, 12*sec))
 	},
+	"L2 a holder is evicted well after a lockout": func(s *story) {
+		s.register(0, 1*sec)
+		s.renew(1, Unknown, 9*sec)
+		s.add(Record{Op: Lockout, Sent: 2 * sec, Got: 9 * sec})
+		s.watch(billing, registered(0, 2*sec), expired(1, 1, 12*sec))
+	},
 	"L4 a watcher stalls": func(s *story) {
 		s.append(0, 1*sec)
 		s.watch(orders)
@@ -211,6 +217,12 @@ func TestEachBrokenStoryIsCaughtInAnyOrder(t *testing.T) {
 }
 
 var legalStories = map[string]func(s *story){
+	"a lease runs out while no node can be reached": func(s *story) {
+		s.register(0, 1*sec)
+		s.renew(1, Unknown, 9*sec)
+		s.add(Record{Op: Lockout, Sent: 2 * sec, Got: 11 * sec})
+		s.watch(billing, registered(0, 2*sec), expired(1, 1, 12*sec))
+	},
 	"offsets skip": func(s *story) {
 		s.append(3, 1*sec)
 		s.append(700, 2*sec)

@@ -190,7 +190,8 @@ func (c *Checker) checkLease(s *shard, l *lease, watched time.Duration) {
 		case l.reported < l.renewal.to+l.ttl:
 			c.result.LeaseWarnings++
 		}
-		if !l.excused() {
+		// L2 exempts a holder that can reach no node of a healthy cluster.
+		if !l.excused() && !l.ranOutIn(c.lockouts) {
 			c.found(LeaseLost, "%s, and the holder last tried at %v", story(), l.tried)
 		}
 	}
@@ -206,8 +207,11 @@ func (c *Checker) checkLease(s *shard, l *lease, watched time.Duration) {
 }
 
 // excused reports whether the holder's own silence explains an expiry.
-func (l *lease) excused() bool {
-	return slices.ContainsFunc(l.silences, func(p period) bool {
+func (l *lease) excused() bool { return l.ranOutIn(l.silences) }
+
+// ranOutIn reports whether one of these spells without renewals explains an expiry.
+func (l *lease) ranOutIn(spells []period) bool {
+	return slices.ContainsFunc(spells, func(p period) bool {
 		return p.from <= l.reported && l.renewal.from+l.ttl <= p.to+returnGrace
 	})
 }

@@ -74,6 +74,9 @@ const (
 	// Outage says that from Sent to Got, Node could reach no other node. Without
 	// Node, that was true of every node.
 	Outage
+	// Lockout says that from Sent to Got, no client could reach any node, though
+	// the nodes could reach each other.
+	Lockout
 	// Tally counts, in Offset, requests that fell due and had no outcome when the
 	// generator gave up.
 	Tally
