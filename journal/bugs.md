@@ -83,6 +83,7 @@ Less than a page behind, it only ever replayed, even when a record was unreachab
 **Three things that status or a node failed to say.** Found by the stories. A new writer that needed an absent node's history was
 down with no problem listed. A node with another cluster's directory ran alone for ever if it had `--trust-disk`, or had founded
 that cluster itself after a wipe. And `accept-loss` listed an epoch of unknown end as lost "from offset 0".
+
 **Records lost from every disk of an open epoch were not reported.** Found by deleting `log/` on all three nodes by hand: the stream
 read as empty and its offsets were given out again. That is beyond the promise, but must not be papered over. Recovery now never closes
 an epoch below what the map's retention marks show was committed, so the gap is reported as a loss. Records newer than the last mark

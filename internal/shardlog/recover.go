@@ -185,7 +185,7 @@ func (s *Shard) decide(now time.Duration) bool {
 	if slices.ContainsFunc(s.segment.Replicas, func(r shardmap.Replica) bool { return !s.log.Map.Has(r.Node) }) {
 		s.log.Count(tally.LostReplica)
 	}
-	r.decidedAt, r.tail = now, uncertainTail(max(s.segment.Start, s.Info().Committed()), r.answers)
+	r.decidedAt, r.tail = now, s.uncertainTail()
 	for _, a := range r.answers {
 		if len(a.Held.Gaps(r.tail)) == 0 {
 			r.holders = append(r.holders, a.from.Node)
@@ -197,11 +197,11 @@ func (s *Shard) decide(now time.Duration) bool {
 // uncertainTail returns the records that may or may not have been committed,
 // and so must be kept. Damage can leave holes in what a replica holds, so the
 // tail goes on for as long as any of them has the next record.
-func uncertainTail(start record.Offset, answers []answer) record.Range {
+func (s *Shard) uncertainTail() record.Range {
 	var held record.Ranges
 	var longest, tail record.Offset
-	from := start
-	for _, a := range answers {
+	from := max(s.segment.Start, s.Info().Committed())
+	for _, a := range s.recovery.answers {
 		for _, r := range a.Held {
 			held = held.Add(r)
 		}

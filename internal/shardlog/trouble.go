@@ -47,7 +47,7 @@ func (l *Log) Losses() (losses []shardmap.Loss) {
 	}
 	for _, s := range l.recovering {
 		if s.stalled() && len(s.awaited()) == 0 {
-			known := uncertainTail(s.segment.Start, s.recovery.answers).To
+			known := s.uncertainTail().To
 			losses = append(losses, shardmap.Loss{Shard: s.ID, Epoch: s.segment.Epoch, Range: record.Range{From: known}})
 		}
 	}

@@ -115,6 +115,36 @@ func TestAWriteThatMayYetCommitIsNotCalledRefused(t *testing.T) {
 	s.end("limbo")
 }
 
+func TestAWriteWhoseAnswerIsLostIsNotCalledRefused(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.client.Timeout = 2 * time.Second
+	held := s.Hold(acks)
+	op := s.client.Append(orders, "committed")
+	held.Wait()
+	s.client.Cut(s.Nodes...)
+	s.client.Disconnect()
+	held.Release()
+	s.expectError(op, session.ErrOutcomeUnknown)
+
+	s.client.Timeout = sim.Patience
+	s.client.Mend()
+	s.end("committed")
+}
+
+func TestALateConfirmationDoesNotMakeADeposedWriterFresh(t *testing.T) {
+	s := begin(t, sim.Config{})
+	old := s.Writer(0)
+	late := s.Hold(func(m sim.Message) bool { return m.To == old && len(m.Confirms) > 0 && m.Heartbeat == nil })
+	late.Wait()
+	s.Isolate(old)
+	s.client.Register(billing, "new", time.Minute).Must()
+	s.Run(time.Second)
+
+	late.Release()
+	stale := &api.Lookup{Filter: sim.Service(billing), MaxStalenessUs: uint64(time.Second.Microseconds())}
+	s.expectCode(s.Dial(old).Send(&api.Request{Lookup: stale}), api.Code_RETRY)
+}
+
 func TestAWriterThatWakesUpDeposedAnswersNoFreshRead(t *testing.T) {
 	s := begin(t, sim.Config{})
 	sleeper := s.Writer(0)
