@@ -131,18 +131,22 @@ func TestAWriteWhoseAnswerIsLostIsNotCalledRefused(t *testing.T) {
 	s.end("committed")
 }
 
-func TestALateConfirmationDoesNotMakeADeposedWriterFresh(t *testing.T) {
-	s := begin(t, sim.Config{})
-	old := s.Writer(0)
-	late := s.Hold(func(m sim.Message) bool { return m.To == old && len(m.Confirms) > 0 && m.Heartbeat == nil })
-	late.Wait()
-	s.Isolate(old)
-	s.client.Register(billing, "new", time.Minute).Must()
-	s.Run(time.Second)
+func TestALateConfirmationMakesNoReplicaFresh(t *testing.T) {
+	for i, name := range []string{"writer", "follower"} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			n := s.Replicas(0)[i]
+			late := s.Hold(func(m sim.Message) bool { return m.To == n && len(m.Confirms) > 0 && m.Heartbeat == nil })
+			late.Wait()
+			s.Isolate(n)
+			s.client.Register(billing, "new", time.Minute).Must()
+			s.Run(time.Second)
 
-	late.Release()
-	stale := &api.Lookup{Filter: sim.Service(billing), MaxStalenessUs: uint64(time.Second.Microseconds())}
-	s.expectCode(s.Dial(old).Send(&api.Request{Lookup: stale}), api.Code_RETRY)
+			late.Release()
+			recent := &api.Lookup{Filter: sim.Service(billing), MaxStalenessUs: uint64(time.Second.Microseconds())}
+			s.expectCode(s.Dial(n).Send(&api.Request{Lookup: recent}), api.Code_RETRY)
+		})
+	}
 }
 
 func TestAWriterThatWakesUpDeposedAnswersNoFreshRead(t *testing.T) {
