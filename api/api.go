@@ -65,8 +65,9 @@ const (
 )
 
 // RelayPreamble opens a connection that a node passes on to another member, for
-// a client that can't reach that member itself. The member's address and a
-// newline follow it. From then on the node only copies bytes, both ways.
+// a client that can't reach that member itself. The member's address follows
+// it, then a space and the client's token if it has one, and a newline. From then
+// on the node only copies bytes, both ways.
 const RelayPreamble = "TLRELAY "
 
 // ResumeTrailer is the gRPC trailer with the cursor from which to go on after a gap.

@@ -7,6 +7,8 @@
 //   grpcurl -plaintext -d '{"stream": "orders", "events": ["aGk="]}' \
 //     127.0.0.1:7400 tideline.v1.Tideline/Append
 //
+// A cluster that uses TLS wants the metadata "authorization: Bearer TOKEN".
+//
 // NAMES of streams, services, instances and saved cursors are 1 to 255 bytes of
 // UTF-8, without spaces or control characters. Nothing needs creating first.
 //
@@ -19,8 +21,9 @@
 //   FAILED_PRECONDITION  the write's condition does not hold
 //   NOT_FOUND            the registration has expired or was deregistered
 //   ALREADY_EXISTS       a newer registration holds the instance's name
-//   RESOURCE_EXHAUSTED   a disk is nearly full, or the request is far too large
-//   PERMISSION_DENIED    the caller lacks the right
+//   RESOURCE_EXHAUSTED   a disk is nearly full, or the caller is over a limit
+//   UNAUTHENTICATED      the token is missing, wrong or revoked
+//   PERMISSION_DENIED    the token lacks the right
 //   ABORTED              the cluster could not take it in time: safe to repeat
 //
 // After any other code, DEADLINE_EXCEEDED and UNAVAILABLE among them, the outcome

@@ -34,7 +34,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	deadline := c.deadline(ctx)
 	for {
 		status, err := c.survey(ctx, deadline)
-		if err == nil || errors.Is(err, ErrClosed) || c.now()+adminInterval >= deadline {
+		if err == nil || errors.Is(err, ErrClosed) || errors.Is(err, ErrDenied) || c.now()+adminInterval >= deadline {
 			return status, err
 		}
 		select {
@@ -67,7 +67,9 @@ func (c *Client) survey(ctx context.Context, deadline time.Duration) (Status, er
 				continue
 			}
 			status.Silent[addrs[i]] = cmp.Or(r.Err, errors.New("its answer has no status"))
-			failure = cmp.Or(failure, status.Silent[addrs[i]])
+			if failure == nil || errors.Is(r.Err, ErrDenied) {
+				failure = status.Silent[addrs[i]]
+			}
 		}
 		slices.Sort(named)
 		addrs = slices.DeleteFunc(slices.Compact(named), func(addr string) bool { return asked[addr] })

@@ -48,6 +48,8 @@ type Client struct {
 	pending *semaphore.Weighted // bytes of appends that have not ended
 	ready   chan struct{}       // closed when the first routes arrive
 	closing chan struct{}
+	denied  context.Context // ends if the cluster refuses the credentials before ready
+	deny    context.CancelCauseFunc
 	cluster Cluster // without Nodes; fixed once ready is closed
 
 	mu          sync.Mutex // guards the rest, and watchers' queues and leases' state
@@ -82,10 +84,11 @@ func New(config Config) (*Client, error) {
 		links:   make(map[session.LinkID]*link),
 		timerAt: session.Never,
 	}
+	c.denied, c.deny = context.WithCancelCause(context.Background())
 	c.mu.Lock()
 	defer c.unlock()
 	c.timer = time.AfterFunc(session.Never, c.tick)
-	c.session = session.New(session.Config{Seeds: config.Addrs, Cluster: config.Cluster}, session.World{
+	c.session = session.New(session.Config{Seeds: config.Addrs, Cluster: config.Cluster, Token: config.Token}, session.World{
 		Now:      c.now,
 		Rand:     rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Dial:     c.openLink,
@@ -176,6 +179,8 @@ func (c *Client) begin(ctx context.Context) (deadline time.Duration, err error) 
 		return deadline, nil
 	case <-c.closing:
 		return 0, ErrClosed
+	case <-c.denied.Done():
+		return 0, context.Cause(c.denied)
 	case <-ctx.Done():
 	}
 	c.mu.Lock()
@@ -255,6 +260,8 @@ func (c *Client) receive(id session.LinkID, r *api.Response) {
 	if s := c.session; c.cluster.Shards == 0 && s.Shards() > 0 {
 		c.cluster = Cluster{ID: s.Cluster(), Shards: s.Shards(), MaxEventBytes: s.MaxEventBytes()}
 		close(c.ready)
+	} else if c.cluster.Shards == 0 && s.Denial() != nil {
+		c.deny(s.Denial())
 	}
 	c.dispatch()
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -24,7 +25,14 @@ type Config struct {
 	// Cluster is the ID of the cluster to expect. By default the client keeps to
 	// the first that it meets.
 	Cluster uint64
-	// Dial makes a connection to a node. The default is TCP.
+	// TLS is called for the configuration of each connection, so that what is trusted
+	// can change. See TrustFile. The default is no TLS, unless there is a Token: then
+	// it is TLS with the system's authorities.
+	TLS func() *tls.Config
+	// Token is from `tideline token create`, or CreateToken. If it is wrong or
+	// revoked, calls and watches end with ErrDenied.
+	Token string
+	// Dial makes a connection to a node, under any TLS. The default is TCP.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 }
 
@@ -40,6 +48,12 @@ func (c *Config) complete() error {
 	}
 	if c.Timeout < 0 || c.MaxPendingBytes < 0 {
 		return errors.New("the timeout and the bound on pending bytes can't be negative")
+	}
+	if strings.ContainsFunc(c.Token, unicode.IsSpace) {
+		return errors.New("the token has a space or a newline in it")
+	}
+	if c.Token != "" && c.TLS == nil {
+		c.TLS = func() *tls.Config { return new(tls.Config) }
 	}
 	c.Timeout = cmp.Or(c.Timeout, 30*time.Second)
 	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, 32<<20)

@@ -27,7 +27,7 @@ var (
 	ErrReplaced = session.ErrReplaced
 	// ErrInvalid means that the request is wrong, and repeating it won't help.
 	ErrInvalid = session.ErrInvalid
-	// ErrDenied means that the client is not allowed to do this.
+	// ErrDenied means that the token is missing, wrong or revoked, or lacks the right.
 	ErrDenied = session.ErrDenied
 	// ErrFull means that events are refused until a disk has room again.
 	ErrFull = session.ErrFull

@@ -60,11 +60,10 @@ func (c *Client) closeLink(id session.LinkID) {
 
 // run connects, and receives until the link ends.
 func (l *link) run(ctx context.Context, addr, via string) error {
-	conn, err := l.dial(ctx, addr, via)
+	conn, err := l.client.config.dial(ctx, addr, via) // The session closes every link, broken or not.
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(ctx, func() { conn.Close() }) // The session closes every link, broken or not.
 	go l.sendQueued(ctx, conn)
 	l.cancel(l.receiveAll(bufio.NewReaderSize(&watchedConn{conn, l}, readBufferBytes)))
 	return context.Cause(ctx)
@@ -83,21 +82,6 @@ func (l *link) receiveAll(conn io.Reader) error {
 		}
 		l.client.receive(l.id, r)
 	}
-}
-
-func (l *link) dial(ctx context.Context, addr, via string) (net.Conn, error) {
-	if via == "" {
-		return l.client.config.Dial(ctx, addr)
-	}
-	conn, err := l.client.config.Dial(ctx, via)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := io.WriteString(conn, api.RelayPreamble+addr+"\n"); err != nil {
-		conn.Close()
-		return nil, err
-	}
-	return conn, nil
 }
 
 func (l *link) enqueue(r *api.Request) {

@@ -58,6 +58,10 @@ type Config struct {
 
 	// Addrs are a running cluster's. Without them the bench starts its own.
 	Addrs []string
+	// Credentials are for that cluster, and need the admin right over all names.
+	Credentials load.Credentials
+	// Secure turns on TLS and tokens in the bench's own cluster.
+	Secure bool
 	// Dir keeps the data and logs of the bench's own cluster. By default they are removed.
 	Dir string
 	// NodeArgs are more flags for each of its nodes.
@@ -166,7 +170,7 @@ func (r *run) connect(ctx context.Context) (err error) {
 		r.say("the cluster is not the bench's own, so events on nodes are left to you; their times still count as not calm")
 	}
 
-	if r.observer, err = client.New(client.Config{Addrs: r.Addrs}); err != nil {
+	if r.observer, err = r.Credentials.Connect(client.Config{Addrs: r.Addrs}); err != nil {
 		return err
 	}
 	cluster, err := r.observer.Cluster(ctx)
@@ -199,7 +203,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	}
 	r.injector, err = faults.Start(ctx, faults.Config{
 		Cluster: localcluster.Config{
-			Binary: r.Binary, Args: append(args, r.NodeArgs...), Dir: r.Dir,
+			Binary: r.Binary, Args: append(args, r.NodeArgs...), Dir: r.Dir, Secure: r.Secure,
 			Nodes: w.Nodes, Shards: w.Shards, Retention: w.Retention.D(),
 		},
 		Events:       w.Events,
@@ -211,6 +215,13 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	}
 	cluster := r.injector.Cluster()
 	r.Addrs = cluster.Addrs()
+	if r.Credentials = (load.Credentials{}); r.Secure {
+		r.Credentials.CA = cluster.CA()
+		if r.Credentials.Token, err = cluster.CreateToken(ctx, r.plan.Namespace+"bench", client.Rights{Admin: []string{""}}); err != nil {
+			return err
+		}
+		r.say("TLS and tokens are on")
+	}
 	r.say("%d nodes are serving %d shards from %s", w.Nodes, w.Shards, cluster.Dir())
 	r.header.FsyncP99, err = timeFsync(cluster.Dir())
 	return err
@@ -238,7 +249,7 @@ func (r *run) play(ctx context.Context, j *judge) (problems []error, err error) 
 	r.origin = history.OriginAt(start)
 	clock := history.NewClock(r.origin)
 	ownHistory, ownOutput := io.Pipe()
-	r.own = load.Config{Plan: r.plan, Addrs: r.Addrs, Clock: clock, Recorder: history.NewRecorder(ownOutput, clock)}
+	r.own = load.Config{Plan: r.plan, Addrs: r.Addrs, Credentials: r.Credentials, Clock: clock, Recorder: history.NewRecorder(ownOutput, clock)}
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	workers, startErr := r.startWorkers(ctx)

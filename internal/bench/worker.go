@@ -35,12 +35,13 @@ const (
 
 // orders are what a worker reads from its standard input.
 type orders struct {
-	Plan       *load.Plan
-	Share      load.Share
-	Addrs      []string
-	Origin     history.Origin
-	Rendezvous string
-	Profile    string
+	Plan        *load.Plan
+	Share       load.Share
+	Addrs       []string
+	Credentials load.Credentials
+	Origin      history.Origin
+	Rendezvous  string
+	Profile     string
 	// Procs keeps a worker's garbage collector from taking every idle core from the nodes.
 	Procs int
 }
@@ -68,7 +69,7 @@ func (r *run) workerCount() int {
 func (r *run) startWorkers(ctx context.Context) (workers []*worker, err error) {
 	count, part := r.workerCount(), r.header.Share
 	for i := range count {
-		o := orders{Plan: r.plan, Share: load.Share{Index: part.Index + i*part.Of, Of: count * part.Of}, Addrs: r.Addrs, Origin: r.origin}
+		o := orders{Plan: r.plan, Share: load.Share{Index: part.Index + i*part.Of, Of: count * part.Of}, Addrs: r.Addrs, Credentials: r.Credentials, Origin: r.origin}
 		o.Procs = min(runtime.GOMAXPROCS(0), max(4, runtime.GOMAXPROCS(0)/count))
 		if r.injector != nil {
 			o.Rendezvous = r.injector.Rendezvous()
@@ -139,7 +140,8 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 	defer dialer.Close()
 	clock := history.NewClock(o.Origin)
 	config := load.Config{
-		Plan: o.Plan, Share: o.Share, Addrs: o.Addrs, Dial: dialer.Dial, Clock: clock, Recorder: history.NewRecorder(out, clock),
+		Plan: o.Plan, Share: o.Share, Addrs: o.Addrs, Credentials: o.Credentials,
+		Dial: dialer.Dial, Clock: clock, Recorder: history.NewRecorder(out, clock),
 	}
 
 	var helpers sync.WaitGroup

@@ -12,8 +12,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/harborline/tideline/api"
@@ -42,7 +44,8 @@ func runBackup(ctx context.Context, in invocation) error {
 		return err
 	}
 	defer conn.Close()
-	stream, err := api.NewTidelineClient(conn).Backup(ctx, &api.BackupRequest{}, grpc.MaxCallRecvMsgSize(backup.MaxPartBytes))
+	asCaller := metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+in.config.Token)
+	stream, err := api.NewTidelineClient(conn).Backup(asCaller, &api.BackupRequest{}, grpc.MaxCallRecvMsgSize(backup.MaxPartBytes))
 	if err != nil {
 		return err
 	}
@@ -67,8 +70,12 @@ func dialGateway(ctx context.Context, in invocation) (*grpc.ClientConn, error) {
 	if err != nil {
 		return nil, err
 	}
+	transport := insecure.NewCredentials()
+	if in.config.TLS != nil {
+		transport = credentials.NewTLS(in.config.TLS())
+	}
 	return grpc.NewClient("passthrough:///"+overview.Newest(s).Address,
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithTransportCredentials(transport),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second}))
 }
 

@@ -23,6 +23,7 @@ type benchCommand struct {
 	addr, nodeFlags      string
 	part, start, records string
 	skew                 time.Duration
+	credentials          credentialFlags
 	verdict
 }
 
@@ -50,6 +51,8 @@ workloads/README.md describes the files and the report.`,
 	f.Float64Var(&c.Scale, "scale", 1, "multiply the rates, registrations, watchers and machines")
 	b.verdict.add(cmd)
 	f.StringVar(&b.addr, "addr", "", "use the running cluster at `HOST:PORT,...`")
+	b.credentials.add(cmd)
+	f.BoolVar(&c.Secure, "secure", false, "turn on TLS and tokens in the bench's own cluster")
 	f.StringVar(&c.Dir, "data", "", "keep the data and logs of the bench's own cluster in `DIR`")
 	f.StringVar(&b.nodeFlags, "node-flags", "", "more `FLAGS` for each of its nodes, like '--pprof --log-level debug'")
 	f.BoolVar(&c.VerifyCopies, "verify-copies", false, "count each record's copies on disk at the end (default: if an event harms a disk or changes the members)")
@@ -62,6 +65,7 @@ workloads/README.md describes the files and the report.`,
 	f.DurationVar(&b.skew, "skew", 10*time.Millisecond, "how far this machine's clock may be from the true time, with --part")
 	f.StringVar(&b.records, "records", "", "write this part's records to `FILE`, for bench merge")
 	cmd.MarkFlagsRequiredTogether("part", "start", "records")
+	cmd.MarkFlagsMutuallyExclusive("addr", "secure")
 	withoutEnv(cmd, "addr", "data", "part", "start", "records")
 	cmd.AddCommand(newBenchMergeCommand())
 	return cmd
@@ -79,6 +83,10 @@ func (b *benchCommand) run(cmd *cobra.Command, args []string) (err error) {
 	if b.addr != "" {
 		if c.Addrs, err = client.ParseAddrs(b.addr); err != nil {
 			return usagef("--addr: %w", err)
+		}
+		c.Credentials.CA = b.credentials.ca
+		if c.Credentials.Token, err = b.credentials.secret(); err != nil {
+			return err
 		}
 	}
 	if !cmd.Flags().Changed("verify-copies") {

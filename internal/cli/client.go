@@ -17,18 +17,22 @@ type clientFlags struct {
 	addr    string
 	timeout time.Duration
 	json    bool
+	credentialFlags
 }
 
 func (f *clientFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.addr, "addr", "127.0.0.1:7400", "any of the cluster's nodes, as `HOST:PORT,...`")
 	cmd.Flags().DurationVar(&f.timeout, "timeout", 10*time.Second, "how long each request may take, with its retries")
 	cmd.Flags().BoolVar(&f.json, "json", false, "print one JSON object a line")
+	f.credentialFlags.add(cmd)
+	cmd.Flags().StringVar(&f.certs, "certs", "", "act with every right, by a node's certificates in `DIR`, instead of a token")
 }
 
 // An invocation is what a client command works with.
 type invocation struct {
 	*cobra.Command
 	args   []string
+	config client.Config
 	client *client.Client
 	out    *output
 }
@@ -45,12 +49,16 @@ func clientCommand(cmd *cobra.Command, run func(context.Context, invocation) err
 		if flags.timeout <= 0 {
 			return usagef("--timeout must be positive, like 10s")
 		}
-		c, err := client.New(client.Config{Addrs: addrs, Timeout: flags.timeout})
+		config := client.Config{Addrs: addrs, Timeout: flags.timeout}
+		if err := flags.apply(&config); err != nil {
+			return err
+		}
+		c, err := client.New(config)
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		return run(cmd.Context(), invocation{cmd, args, c, newOutput(cmd, flags.json)})
+		return run(cmd.Context(), invocation{cmd, args, config, c, newOutput(cmd, flags.json)})
 	}
 	return cmd
 }
@@ -60,6 +68,8 @@ func advice(err error) string {
 	switch {
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return "The write may still take effect, once. Look before you repeat it; `tideline status` shows what is wrong."
+	case errors.Is(err, client.ErrDenied):
+		return "Give --ca, and a token with this right in TIDELINE_TOKEN. See `tideline token --help`."
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, syscall.ECONNREFUSED):
 		return "Is a cluster running at --addr? `tideline dev` starts one, and `tideline status` shows what is wrong with one."
 	case errors.Is(err, client.ErrBadCursor):

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"io"
 	"log/slog"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/guard"
 	"github.com/harborline/tideline/internal/server"
 )
 
@@ -40,9 +42,11 @@ least three, have met, each with an empty disk. After that, the same command
 restarts a node, replaces a wiped one, or adds a new one.
 
 Clients and other nodes both use the --listen port. On SIGTERM or Ctrl-C the node
-hands its shards over before it exits.`,
+hands its shards over before it exits.
+
+To listen beyond loopback, a node needs --certs or --insecure.`,
 		Example: `  # On each of three machines, with its own address in --listen:
-  tideline serve --data /var/lib/tideline --listen 10.0.0.1:7400 \
+  tideline serve --data /var/lib/tideline --listen 10.0.0.1:7400 --certs /etc/tideline/certs \
       --join 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400`,
 		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -56,7 +60,10 @@ hands its shards over before it exits.`,
 				}
 			}
 			defer server.TuneRuntime()()
-			return server.Run(cmd.Context(), config)
+			if err = server.Run(cmd.Context(), config); errors.Is(err, server.ErrExposed) {
+				return usageError{err}
+			}
+			return err
 		},
 	}
 
@@ -66,6 +73,8 @@ hands its shards over before it exits.`,
 	f.StringVar(&c.Listen, "listen", "", "listen on `HOST:PORT` (required)")
 	f.StringVar(&s.join, "join", "", "the founding nodes or, later, any members, as `HOST:PORT,...` (required)")
 	f.StringVar(&c.Advertise, "advertise", "", "the `HOST:PORT` at which others reach this node (default: --listen)")
+	f.StringVar(&c.Certs, "certs", "", "use TLS and require tokens, with this node's `DIR` from 'tideline certs'")
+	f.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback without --certs: whoever can connect can do anything")
 	f.StringVar(&c.Node.Zone, "zone", "", "the node's failure zone; a shard's copies go to different ones")
 	f.IntVar(&c.Node.Shards, "shards", defaultShards, "how many shards a new cluster has, for good")
 	f.DurationVar(&c.Node.Retention, "retention", defaultRetention, "how long a new cluster keeps events")
@@ -75,10 +84,13 @@ hands its shards over before it exits.`,
 	f.DurationVar(&c.Node.Tuning.AwayAfter, "away-after", 0, "how long a node may be gone before its history is copied elsewhere (default 5m)")
 	f.Var(&s.repairRate, "repair-rate", "the most that repair copies to this node each second, like 100MiB")
 	f.BoolVar(&c.Node.TrustDisk, "trust-disk", false, "vouch that this disk is not an old copy, so the node doesn't wait for absent ones; if you are wrong, acknowledged writes can be lost")
+	f.IntVar(&c.Limits.Connections, "max-connections", guard.DefaultLimits.Connections, "the most connections from one address, and connections and calls of one token")
+	f.IntVar(&c.Limits.Streams, "max-streams", guard.DefaultLimits.Streams, "the most watches of one token over gRPC and HTTP")
+	f.IntVar(&c.Limits.Subscriptions, "max-subscriptions", guard.DefaultLimits.Subscriptions, "the most watches of one token's Go clients, counting one for each shard watched")
 	f.StringVar(&c.DNS.Listen, "dns-listen", "", "answer DNS queries for live instances on `HOST:PORT` (default: off)")
 	f.StringSliceVar(&c.DNS.Prefixes, "dns-prefix", nil, "publish in DNS the services whose names start with `PREFIX,...`")
 	f.StringVar(&c.DNS.Domain, "dns-domain", "tideline.", "the `DOMAIN` under which DNS has the services")
-	f.BoolVar(&c.Profiling, "pprof", false, "serve Go's profiles at /debug/pprof/")
+	f.BoolVar(&c.Profiling, "pprof", false, "serve Go's profiles at /debug/pprof/, to admins")
 	f.StringVar(&s.logLevel, "log-level", "info", "debug, info, warn or error")
 	f.StringVar(&s.logFormat, "log-format", "text", "text or json")
 	for _, name := range []string{"data", "listen", "join"} {
@@ -99,6 +111,10 @@ func (s *serveCommand) build(logTo io.Writer) (c server.Config, err error) {
 	switch {
 	case c.Dir == "":
 		return c, usagef("--data must name a directory")
+	case c.Certs != "" && c.Insecure:
+		return c, usagef("give --certs or --insecure, not both")
+	case min(c.Limits.Connections, c.Limits.Streams, c.Limits.Subscriptions) < 1:
+		return c, usagef("--max-connections, --max-streams and --max-subscriptions must be positive")
 	case c.Node.Shards < 1 || c.Node.Shards > maxShards:
 		return c, usagef("--shards must be from 1 to %d", maxShards)
 	case c.Node.Retention <= 0:

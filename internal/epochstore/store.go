@@ -66,6 +66,8 @@ type Store struct {
 	answers map[string]answer
 	// behind is set while some voter's log may hold what this one forgot.
 	behind bool
+	// caughtUp is set once the map is known to be no older than this boot.
+	caughtUp bool
 
 	// newer is a peer that has had a newer map since a while ago.
 	newer struct {
@@ -190,6 +192,7 @@ func (s *Store) ask() {
 
 func (s *Store) onHeartbeat(from peer.Sender, beat peer.Heartbeat) {
 	m := s.host.Map
+	s.caughtUp = s.caughtUp || beat.Health.Leads && m.Term >= beat.Health.Term && m.Version >= beat.MapVersion
 	if _, gone := m.Tombstone(from.Node); gone {
 		// No one else speaks to a former member, so tell it here.
 		s.onAsk(from, peer.Ask{MapVersion: beat.MapVersion})
@@ -261,6 +264,15 @@ func (s *Store) admits(m *shardmap.Map) bool {
 		s.err = fmt.Errorf("this data directory belongs to the node at %s of cluster %016x: advertise that address, or use an empty directory", member.Addr, m.Cluster)
 	}
 	return ok && s.err == nil
+}
+
+// CaughtUp reports whether the map is known to be at least as new as this boot, and
+// so not from an old disk: it has matched a leader's, or it names this boot.
+func (s *Store) CaughtUp() bool {
+	m, self := s.host.Map, s.host.Self()
+	s.caughtUp = s.caughtUp || s.Leader() == self.Node && m.Term == s.log.hardState.GetTerm() ||
+		slices.ContainsFunc(m.Shards, func(shard *shardmap.Shard) bool { return slices.Contains(shard.Open().Replicas, self) })
+	return s.caughtUp
 }
 
 // Problem says what the node is waiting for, or "" if it takes part in Raft.

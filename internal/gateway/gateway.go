@@ -8,6 +8,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
@@ -38,10 +39,12 @@ type Gateway struct {
 	closed bool
 }
 
-// New returns a Gateway that finds the cluster through the node at addr.
-func New(addr string, dialer net.Dialer) *Gateway {
+// New returns a Gateway that finds the cluster through the node at addr. Its client
+// has the node's certificate, and so every right: package guard checks the callers'.
+func New(addr string, dialer net.Dialer, asNode func() *tls.Config) *Gateway {
 	g := &Gateway{config: client.Config{
 		Addrs: []string{addr},
+		TLS:   asNode,
 		Dial:  func(ctx context.Context, addr string) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", addr) },
 	}}
 	g.watching, g.endWatches = context.WithCancel(context.Background())

@@ -51,6 +51,8 @@ type Config struct {
 	// OwnHosts gives each node a loopback address of its own, so that a packet's
 	// source says who sent it. Clients remain 127.0.0.1. It needs Linux.
 	OwnHosts bool
+	// Secure turns on TLS and tokens, with certificates made for the purpose.
+	Secure bool
 }
 
 // A Cluster is a set of node processes.
@@ -133,6 +135,11 @@ func (c *Cluster) newNode() (*Node, error) {
 	}
 	dir := filepath.Join(c.config.Dir, "node"+strconv.Itoa(index))
 	n := &Node{Index: index, Addr: addr, Dir: dir, Log: dir + ".log", cluster: c}
+	if c.config.Secure {
+		if err := n.issueCerts(); err != nil {
+			return nil, err
+		}
+	}
 	c.nodes = append(c.nodes, n)
 	return n, nil
 }
@@ -181,6 +188,12 @@ func (c *Cluster) checkFree(addr string) error {
 // args is a node's command line, which is the same at every start.
 func (c *Cluster) args(n *Node) []string {
 	args := []string{c.config.Command, "--data", n.Dir, "--listen", n.Addr, "--join", strings.Join(c.founders, ",")}
+	// Even when empty, so that a TIDELINE_CERTS meant for another cluster has no say.
+	certs := ""
+	if c.config.Secure {
+		certs = n.Certs()
+	}
+	args = append(args, "--certs="+certs)
 	if c.config.Shards != 0 {
 		args = append(args, "--shards", strconv.Itoa(c.config.Shards))
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"strings"
 	"time"
 
@@ -28,7 +27,7 @@ func (n *Node) Status(ctx context.Context) (*api.NodeStatus, error) {
 func (n *Node) Admin(ctx context.Context, admin *api.Admin) (*api.NodeStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", n.Addr)
+	conn, err := n.dial(ctx)
 	if err != nil {
 		return nil, err
 	}

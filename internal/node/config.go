@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/disk"
 	"github.com/harborline/tideline/internal/peer"
 )
@@ -79,4 +80,6 @@ type World struct {
 	Log  *slog.Logger
 	// Count, if set, is told the name of each tally.Branch reached.
 	Count func(name string)
+	// Tokens, if set, is told the cluster's tokens when they are first known, and when they change.
+	Tokens func(cluster uint64, tokens access.Tokens)
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/detector"
 	"github.com/harborline/tideline/internal/epochstore"
 	"github.com/harborline/tideline/internal/host"
@@ -57,6 +58,9 @@ type Node struct {
 	marked    int
 	marksOwed float64
 	routes    routePusher
+	// onTokens has been told the tokens of the map tokensOf.
+	onTokens func(cluster uint64, tokens access.Tokens)
+	tokensOf *shardmap.Map
 	// parkedBytes is the size of the requests that wait for a shard.
 	parkedBytes int
 	// loopback has the envelopes that the node has sent to itself.
@@ -73,7 +77,7 @@ type Node struct {
 // New boots a node.
 func New(c Config, w World) *Node {
 	c = c.withDefaults()
-	n := &Node{config: c, send: w.Send, counters: map[string]uint64{}, lastComplained: w.Now()}
+	n := &Node{config: c, send: w.Send, onTokens: w.Tokens, counters: map[string]uint64{}, lastComplained: w.Now()}
 	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Count: func(b tally.Branch) {
 		if n.counters[string(b)]++; w.Count != nil {
 			w.Count(string(b))
@@ -192,6 +196,7 @@ func (n *Node) tick(now time.Duration) {
 	n.store.Tick()
 	n.detector.Beat(n.health(now))
 	n.log.Tick()
+	n.shareTokens()
 	n.markProgress(now - n.lastTick)
 	if now-n.lastSweep >= shardlog.SweepEvery {
 		n.lastSweep = now

@@ -10,9 +10,6 @@ import (
 	"github.com/harborline/tideline/internal/watch"
 )
 
-// maxSubscriptions bounds what one session can hold open. A prefix watch takes one for each shard.
-const maxSubscriptions = 1 << 16
-
 // A Conn carries a session's answers.
 type Conn = watch.Conn
 
@@ -25,6 +22,7 @@ type Session struct {
 	greeted, closed bool
 	// subscriptions has nil for one that has been asked for and has not started.
 	subscriptions map[uint64]*watch.Subscription
+	quota         Quota // may be nil
 }
 
 // Open starts a session.
@@ -84,8 +82,6 @@ func (s *Session) Handle(r *api.Request) {
 		}
 	case !s.greeted:
 		s.fail(r, api.Code_RETRY, "the session has not begun with a Hello")
-	case r.Subscribe != nil && len(s.subscriptions) >= maxSubscriptions:
-		s.fail(r, api.Code_DENIED, fmt.Sprintf("a connection may have at most %d subscriptions", maxSubscriptions))
 	default:
 		if err := check(r, s.node.host.Map); err != nil {
 			s.fail(r, api.Code_INVALID, err.Error())
@@ -93,6 +89,10 @@ func (s *Session) Handle(r *api.Request) {
 		}
 		if r.Subscribe != nil {
 			s.cancel(r.Id)
+			if s.quota != nil && !s.quota.Take(1) {
+				s.fail(r, api.Code_DENIED, "the token has too many watches on this node")
+				return
+			}
 			s.subscriptions[r.Id] = nil
 		}
 		s.node.shards[r.Shard].handle(s, r)
@@ -139,8 +139,12 @@ func (s *Session) awaitsSubscription(id uint64) bool {
 func (s *Session) subscribed(id uint64, sub *watch.Subscription) { s.subscriptions[id] = sub }
 
 func (s *Session) cancel(id uint64) {
-	if sub := s.subscriptions[id]; sub != nil {
+	sub, asked := s.subscriptions[id]
+	if sub != nil {
 		sub.Cancel()
+	}
+	if asked && s.quota != nil {
+		s.quota.Give(1)
 	}
 	delete(s.subscriptions, id)
 }

@@ -76,7 +76,7 @@ func New(maxFrame int, endRound func()) (*Poller, error) {
 }
 
 // Adopt takes over a connection, which is a *Socket or leads to one through
-// NetConn methods. Closing conn afterwards does nothing.
+// NetConn methods. From then on only the poller may close it.
 func (p *Poller) Adopt(conn net.Conn, handler func(*Conn) Handler) error {
 	socket, err := socketUnder(conn)
 	if err == nil {

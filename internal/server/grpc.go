@@ -11,13 +11,19 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/guard"
 )
 
-func newGRPCServer() *grpc.Server {
-	return grpc.NewServer(
+// maxHeaderBytes bounds what is read of a request before its token is checked. It has
+// room for the cursor of a prefix watch, which HTTP carries in a header.
+const maxHeaderBytes = 256 << 10
+
+func newGRPCServer(g *guard.Guard) *grpc.Server {
+	return grpc.NewServer(append(g.ServerOptions(),
 		grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(proto.Name)}),
 		// Room for the largest write, so that the node itself can say what is too large.
 		grpc.MaxRecvMsgSize(2*api.MaxBatchBytes),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxConcurrentStreams(4096),
 		// Fixed windows bound what a stream buffers while the inbox is full, and
 		// spare each connection the pings that would size them.
@@ -27,7 +33,7 @@ func newGRPCServer() *grpc.Server {
 		grpc.ConnectionTimeout(10*time.Second),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 30 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-	)
+	)...)
 }
 
 // codec is protobuf without reflection, for messages that have generated code for it.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/guard"
 	"github.com/harborline/tideline/internal/node"
 	"github.com/harborline/tideline/internal/poller"
 )
@@ -29,6 +30,7 @@ type loop struct {
 	log   *slog.Logger
 	// clients has the sessions' connections.
 	clients *poller.Poller
+	guard   *guard.Guard
 	// failed takes the disk's first error.
 	failed chan error
 	// stopped is closed when run returns.
@@ -89,7 +91,7 @@ func (l *loop) handle(in *input) {
 	case in.envelope != nil:
 		l.node.Receive(in.envelope)
 	case in.request != nil:
-		in.session.opened().Handle(in.request)
+		in.session.handle(in.request)
 	default:
 		in.call()
 	}

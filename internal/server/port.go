@@ -33,7 +33,7 @@ type port struct {
 
 func openPort(c Config, listener net.Listener, l *loop, peers *transport.Peers, store *storage.Store) (*port, error) {
 	status := &statusCache{loop: l}
-	others, err := newTranslators(c, metrics.Source{Status: status.get, Disk: store.Stats})
+	others, err := newTranslators(c, l.guard, metrics.Source{Status: status.get, Disk: store.Stats})
 	if err != nil {
 		listener.Close()
 		peers.Close(0)
@@ -41,16 +41,17 @@ func openPort(c Config, listener net.Listener, l *loop, peers *transport.Peers, 
 	}
 	p := &port{
 		peers:   peers,
-		gateway: gateway.New(c.Node.Addr, c.dialer()),
-		grpc:    newGRPCServer(),
+		gateway: gateway.New(c.Node.Addr, c.dialer(), c.clientTLS),
+		grpc:    newGRPCServer(l.guard),
 		others:  others,
 	}
 	api.RegisterTidelineServer(p.grpc, p.gateway)
 	healthpb.RegisterHealthServer(p.grpc, health{status: status})
 	reflection.Register(p.grpc)
 
-	relay := &transport.Relay{Dialer: c.dialer(), IsMember: status.isMember}
+	relay := &transport.Relay{Dialer: c.dialer(), Admit: l.admitToRelay, IsMember: status.isMember}
 	mux := transport.NewMux(poller.Listener{Listener: listener}, c.Log)
+	mux.TLS, mux.MaxPerHost = c.serverTLS, l.guard.Limits().Connections
 	mux.Handle(transport.PeerPreamble, peers.Serve)
 	mux.Handle(api.SessionPreamble, l.serveSession)
 	mux.Handle(api.RelayPreamble, relay.Serve)

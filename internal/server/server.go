@@ -16,6 +16,7 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -26,6 +27,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/guard"
 	"github.com/harborline/tideline/internal/nameserver"
 	"github.com/harborline/tideline/internal/node"
 	"github.com/harborline/tideline/internal/peer"
@@ -48,6 +50,12 @@ type Config struct {
 	MaxBytes uint64
 	// DNS is served only if its Listen is set.
 	DNS nameserver.Config
+	// Certs is the node's directory of certificates. With it the port speaks only TLS,
+	// and clients need tokens. Without, Listen must be loopback unless Insecure is set.
+	Certs    string
+	Insecure bool
+	// Limits are for each token. Connections is also the limit for each address.
+	Limits guard.Limits
 	// Profiling serves /debug/pprof/ on the port.
 	Profiling bool
 	// Log defaults to slog.Default.
@@ -61,6 +69,9 @@ type Config struct {
 	Control func(network, address string, c syscall.RawConn) error
 	// LocalAddr is the source address for dials.
 	LocalAddr net.Addr
+
+	// serverTLS and clientTLS come from Certs, and are nil without.
+	serverTLS, clientTLS func() *tls.Config
 }
 
 // Run serves until ctx ends, hands the node's shards over, and returns nil. An
@@ -72,6 +83,16 @@ func Run(ctx context.Context, c Config) error {
 	var err error
 	if c.Node.Addr, err = advertised(c); err != nil {
 		return err
+	}
+	id, err := c.identity()
+	if err != nil {
+		return err
+	}
+	if id != nil {
+		c.serverTLS, c.clientTLS = id.Server, id.Client
+		following, stop := context.WithCancel(ctx)
+		defer stop()
+		go id.Follow(following, c.Log)
 	}
 	for replaced := false; ; replaced = true {
 		if err := boot(ctx, c, replaced); !errors.Is(err, node.ErrReplaced) {
@@ -102,6 +123,7 @@ func advertised(c Config) (string, error) {
 // boot is one life of the node, from opening its disk to closing it.
 func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	l := newLoop(c.Log)
+	l.guard = guard.New(c.Certs == "", c.Limits)
 	store, err := storage.Open(storage.Options{
 		Dir: c.Dir, FS: c.FS, MaxBytes: c.MaxBytes, Log: c.Log,
 		Post: l.inbox.post,
@@ -135,6 +157,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	peers := transport.NewPeers(transport.PeersConfig{
 		Addr:   c.Node.Addr,
 		Dialer: c.dialer(),
+		TLS:    c.clientTLS,
 		Log:    c.Log,
 		Receive: func(ctx context.Context, lane peer.Lane, e *peer.Envelope, size int) error {
 			return l.inbox.put(ctx, classOfLane[lane], input{envelope: e}, size)
@@ -145,11 +168,12 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		},
 	})
 	l.node = node.New(c.Node, node.World{
-		Now:  now,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Send: peers.Send,
-		Disk: store,
-		Log:  c.Log,
+		Now:    now,
+		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Send:   peers.Send,
+		Disk:   store,
+		Tokens: l.guard.Update,
+		Log:    c.Log,
 	})
 	port, err := openPort(c, listener, l, peers, store)
 	if err != nil {
@@ -157,7 +181,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	}
 	defer port.close()
 
-	c.Log.Info("listening", "listen", c.Listen, "advertise", c.Node.Addr, "data", c.Dir)
+	c.Log.Info("listening", "listen", c.Listen, "advertise", c.Node.Addr, "data", c.Dir, "tls", c.Certs != "")
 	return l.run(ctx)
 }
 

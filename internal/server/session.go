@@ -3,13 +3,14 @@ package server
 import (
 	"context"
 	"errors"
-	"io"
-	"net"
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/guard"
 	"github.com/harborline/tideline/internal/node"
 	"github.com/harborline/tideline/internal/poller"
+	"github.com/harborline/tideline/internal/transport"
 )
 
 const reassureEvery = 200 * time.Millisecond
@@ -21,6 +22,9 @@ var errFlooding = errors.New("the client sends more than the node can queue")
 type session struct {
 	*poller.Conn
 	loop *loop
+	pass *guard.Pass
+	// end gives back what the connection holds. Revoking its token does so too.
+	end context.CancelFunc
 	// open belongs to the node's thread, and is nil until the first request.
 	open *node.Session
 	// reassuredAt belongs to the poller.
@@ -28,14 +32,25 @@ type session struct {
 }
 
 // serveSession gives a connection to the poller, and so needs no goroutine afterwards.
-func (l *loop) serveSession(_ context.Context, conn net.Conn) {
-	if _, err := io.ReadFull(conn, make([]byte, len(api.SessionPreamble))); err != nil {
+func (l *loop) serveSession(_ context.Context, conn *transport.Conn) {
+	pass := l.greet(conn)
+	if pass == nil {
 		return
 	}
-	err := l.clients.Adopt(conn, func(c *poller.Conn) poller.Handler { return &session{Conn: c, loop: l} })
-	if err != nil {
+	life, end := pass.Begin(context.Background())
+	s := &session{loop: l, pass: pass, end: end}
+	if err := l.clients.Adopt(conn, func(c *poller.Conn) poller.Handler { s.Conn = c; return s }); err != nil {
 		l.log.Warn("can't take a client's connection", "error", err)
+		end()
+		pass.Connections.Give(1)
+		return
 	}
+	release := conn.Keep()
+	context.AfterFunc(life, func() {
+		s.Close()
+		release()
+		pass.Connections.Give(1)
+	})
 }
 
 // Frame implements poller.Handler. The poller reads for every client, so a
@@ -45,7 +60,11 @@ func (s *session) Frame(payload []byte) error {
 	if err := r.UnmarshalVT(payload); err != nil {
 		return err
 	}
-	switch {
+	switch denial := s.pass.Request(r); {
+	case s.pass.Revoked():
+		return access.ErrWrong
+	case denial != nil:
+		s.SendNow(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: denial.Error()})
 	case s.loop.inbox.offer(classOf(r), input{session: s, request: r}, len(payload)):
 	case r.Credit > 0 || r.Cancel:
 		return errFlooding // These have no answer, so they can't be refused.
@@ -79,14 +98,30 @@ func (s *session) Receiving() {
 }
 
 // Closed implements poller.Handler.
-func (s *session) Closed() { s.loop.inbox.post(func() { s.opened().Close() }) }
+func (s *session) Closed() {
+	s.end()
+	s.loop.inbox.post(func() { s.opened().Close() })
+}
 
 // Send implements node.Conn.
-func (s *session) Send(r *api.Response) { s.Conn.Send(r) }
+func (s *session) Send(r *api.Response) {
+	if !s.pass.Revoked() { // The connection is closed a moment later.
+		s.Conn.Send(r)
+	}
+}
+
+func (s *session) handle(r *api.Request) {
+	if r.Tokens != nil {
+		s.Send(s.manageTokens(r))
+	} else {
+		s.opened().Handle(r)
+	}
+}
 
 func (s *session) opened() *node.Session {
 	if s.open == nil {
 		s.open = s.loop.node.Open(s)
+		s.open.LimitSubscriptions(&s.pass.Subscriptions)
 	}
 	return s.open
 }

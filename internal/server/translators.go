@@ -12,9 +12,12 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/guard"
 	"github.com/harborline/tideline/internal/metrics"
 	"github.com/harborline/tideline/internal/nameserver"
 	"github.com/harborline/tideline/internal/web"
@@ -33,7 +36,7 @@ type translators struct {
 	dns   *nameserver.Server
 }
 
-func newTranslators(c Config, node metrics.Source) (t *translators, err error) {
+func newTranslators(c Config, g *guard.Guard, node metrics.Source) (t *translators, err error) {
 	t = &translators{inner: bufconn.Listen(innerBufferBytes)}
 	t.conn, err = grpc.NewClient("passthrough:///"+c.Node.Addr,
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return t.inner.DialContext(ctx) }),
@@ -44,17 +47,29 @@ func newTranslators(c Config, node metrics.Source) (t *translators, err error) {
 	}
 	service := api.NewTidelineClient(t.conn)
 	t.http = &http.Server{
-		Handler:           web.Handler(web.Config{Service: service, Status: node.Status, Metrics: metrics.Handler(node), Profiling: c.Profiling}),
+		Handler:           web.Handler(web.Config{Service: service, Guard: g, Status: node.Status, Metrics: metrics.Handler(node), Profiling: c.Profiling}),
 		ReadHeaderTimeout: 10 * time.Second,
+		MaxHeaderBytes:    maxHeaderBytes,
 		IdleTimeout:       time.Minute,
 		ErrorLog:          slog.NewLogLogger(c.Log.Handler(), slog.LevelWarn),
 	}
 	if c.DNS.Listen != "" {
-		if t.dns, err = nameserver.Start(c.DNS, service); err != nil {
+		published := bearerConn{t.conn, g.Issue(access.Rights{Read: c.DNS.Prefixes})}
+		if t.dns, err = nameserver.Start(c.DNS, api.NewTidelineClient(published)); err != nil {
 			return nil, errors.Join(fmt.Errorf("serving DNS: %w", err), t.conn.Close())
 		}
 	}
 	return t, nil
+}
+
+// A bearerConn adds a token to unary calls.
+type bearerConn struct {
+	*grpc.ClientConn
+	token string
+}
+
+func (c bearerConn) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	return c.ClientConn.Invoke(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+c.token), method, request, response, options...)
 }
 
 func (t *translators) close() {

@@ -29,6 +29,11 @@ func (s *Session) Admin(addr string, a *api.Admin, deadline time.Duration, done 
 	return s.start(&call{node: s.node(addr), admin: a, done: done}, deadline)
 }
 
+// Tokens is Admin for a request about tokens.
+func (s *Session) Tokens(addr string, t *api.Tokens, deadline time.Duration, done func(Result)) Op {
+	return s.start(&call{node: s.node(addr), tokens: t, done: done}, deadline)
+}
+
 func readChoice(maxStaleness uint64) choice {
 	if maxStaleness > 0 {
 		return anyReplica
@@ -52,6 +57,7 @@ type call struct {
 	lookup *api.Lookup
 	scan   *api.Scan
 	admin  *api.Admin
+	tokens *api.Tokens
 
 	tries     int
 	last      *api.Response // why it was last turned away
@@ -91,7 +97,7 @@ func (c *call) resume() {
 		l = c.node.link
 	}
 	if l != nil {
-		c.s.send(&c.attempt, l, c.shard, &api.Request{Renew: c.renew, Lookup: c.lookup, Scan: c.scan, Admin: c.admin})
+		c.s.send(&c.attempt, l, c.shard, &api.Request{Renew: c.renew, Lookup: c.lookup, Scan: c.scan, Admin: c.admin, Tokens: c.tokens})
 	}
 }
 

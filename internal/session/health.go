@@ -126,7 +126,7 @@ func (l *link) sendProbe() {
 	}
 	r := &api.Request{Ping: true}
 	if !l.joined {
-		r = &api.Request{Hello: &api.Hello{Version: api.Version, Cluster: l.s.cluster}}
+		r = &api.Request{Hello: &api.Hello{Version: api.Version, Cluster: l.s.cluster, Token: l.s.token}}
 	}
 	l.s.send(&l.probe, l, nil, r)
 }

@@ -55,6 +55,9 @@ func (l *link) healthy() bool { return l != nil && l.joined && !l.suspect() }
 // Trouble says why the session is not connected, as far as it knows.
 func (s *Session) Trouble() error { return s.trouble }
 
+// Denial says why the cluster has refused the session's credentials, if it has.
+func (s *Session) Denial() error { return s.denial }
+
 // Broken reports that a link's connection has ended, or could not be made.
 func (s *Session) Broken(id LinkID, err error) {
 	l := s.links[id]
@@ -151,9 +154,22 @@ func (l *link) onAnswer(r *api.Response) {
 		s.trouble = fmt.Errorf("%s is not ready: %s", l.node.addr, r.Message)
 		s.promote(l)
 		s.resumeAll()
+	case r.Code == api.Code_DENIED:
+		s.deny(l, answerError(r))
 	default:
 		s.fail(l, answerError(r))
 		s.failAdmin(l.node, answerError(r))
+	}
+}
+
+// deny takes a node's refusal of the session's credentials. A node that is merely
+// behind says RETRY instead, so unless members do take them, waiting won't help.
+func (s *Session) deny(l *link, err error) {
+	s.fail(l, err)
+	s.failAdmin(l.node, err)
+	if s.healthyLinks() == 0 {
+		s.denial = err
+		s.endWork(err)
 	}
 }
 

@@ -55,6 +55,8 @@ type Config struct {
 	Seeds []string
 	// Cluster is the id of the cluster to expect, or 0 for the first one met.
 	Cluster uint64
+	// Token goes in each Hello.
+	Token string
 }
 
 // A Result is how a write or a call ended.
@@ -80,6 +82,7 @@ type Op interface {
 type Session struct {
 	world    World
 	producer uint64
+	token    string
 	timers   timers
 	closed   bool
 
@@ -94,6 +97,7 @@ type Session struct {
 	turn    int     // where the search for another node to dial goes on
 	widened time.Duration
 	trouble error // why the last link failed
+	denial  error // why the cluster last turned the session away
 
 	// These maps are only looked up, never walked: their order is not repeatable.
 	links    map[LinkID]*link
@@ -112,6 +116,7 @@ func New(config Config, world World) *Session {
 		world:    world,
 		producer: world.Rand.Uint64() | 1,
 		cluster:  config.Cluster,
+		token:    config.Token,
 		turn:     world.Rand.IntN(1 << 16),
 		links:    make(map[LinkID]*link),
 		attempts: make(map[uint64]*attempt),
@@ -146,6 +151,8 @@ func (s *Session) Receive(id LinkID, r *api.Response) {
 			return
 		}
 		s.mergeRoutes(r.Routes)
+	case r.Id == 0 && r.Code == api.Code_DENIED:
+		s.deny(l, answerError(r))
 	}
 	l.serveLine()
 }
@@ -157,14 +164,7 @@ func (s *Session) Close() {
 	for _, l := range slices.Clone(s.leases.items) {
 		l.Stop()
 	}
-	for i := range s.shards {
-		for q := &s.shards[i].writes; q.head != nil; {
-			q.head.Cancel(ErrClosed)
-		}
-	}
-	for _, t := range s.allTasks() {
-		t.end(ErrClosed)
-	}
+	s.endWork(ErrClosed)
 	for _, n := range s.nodes {
 		s.hangUp(n.trial)
 		s.hangUp(n.link)
@@ -172,6 +172,17 @@ func (s *Session) Close() {
 		s.timers.stop(&n.pause)
 	}
 	s.timers.stop(&s.sweep)
+}
+
+func (s *Session) endWork(cause error) {
+	for i := range s.shards {
+		for q := &s.shards[i].writes; q.head != nil; {
+			q.head.Cancel(cause)
+		}
+	}
+	for _, t := range s.allTasks() {
+		t.end(cause)
+	}
 }
 
 // jitter returns a random duration from d/2 up to d.

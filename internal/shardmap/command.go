@@ -3,17 +3,19 @@ package shardmap
 import (
 	"slices"
 
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/record"
 )
 
 // A Command changes the map. Proposals get lost, repeated and delayed, so each
 // part names the state that it expects, and does nothing in any other.
 type Command struct {
-	Closes   []Close       `cbor:"1,keyasint,omitempty"`
-	Member   *MemberChange `cbor:"2,keyasint,omitempty"`
-	Progress []Progress    `cbor:"3,keyasint,omitempty"`
-	Advance  *Advance      `cbor:"4,keyasint,omitempty"`
-	Losses   []Loss        `cbor:"5,keyasint,omitempty"`
+	Closes   []Close        `cbor:"1,keyasint,omitempty"`
+	Member   *MemberChange  `cbor:"2,keyasint,omitempty"`
+	Progress []Progress     `cbor:"3,keyasint,omitempty"`
+	Advance  *Advance       `cbor:"4,keyasint,omitempty"`
+	Losses   []Loss         `cbor:"5,keyasint,omitempty"`
+	Tokens   *access.Change `cbor:"6,keyasint,omitempty"`
 }
 
 // Close is the compare-and-set that fixes an epoch's end and opens the next.
@@ -62,6 +64,9 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	}
 	for _, loss := range c.Losses {
 		next.accept(loss)
+	}
+	if c.Tokens != nil {
+		next.Tokens = m.Tokens.Apply(*c.Tokens)
 	}
 	return &next
 }

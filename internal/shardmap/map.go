@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/codec"
 	"github.com/harborline/tideline/internal/record"
 )
@@ -75,6 +76,8 @@ type Map struct {
 	Shards   []*Shard    `cbor:"7,keyasint"`
 	// Age is the clock that retention runs on. See retention.go.
 	Age time.Duration `cbor:"8,keyasint,omitempty"`
+	// Tokens are here so that every node can check one by itself.
+	Tokens access.Tokens `cbor:"9,keyasint,omitempty"`
 }
 
 // Found returns a new cluster's first map. Its shards are in epoch 0, which has

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -51,6 +52,16 @@ func dial(ctx context.Context, d *net.Dialer, addr string, slow func()) (net.Con
 			slow()
 		}
 	}
+}
+
+// secure returns what to read and write for a connection to addr.
+func (c *PeersConfig) secure(conn net.Conn, addr string) net.Conn {
+	if c.TLS == nil {
+		return conn
+	}
+	config := c.TLS().Clone()
+	config.ServerName, _, _ = net.SplitHostPort(addr)
+	return tls.Client(conn, config)
 }
 
 // hungUp reports whether err came from the other machine's kernel, to say that

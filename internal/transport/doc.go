@@ -9,6 +9,9 @@
 //	"PRI * "    HTTP/2, which is gRPC
 //	otherwise   HTTP/1
 //
+// With TLS those bytes come after the handshake, and a link is taken only from a
+// caller that showed a node's certificate in it.
+//
 // # Links
 //
 // A link is one connection that carries one lane from one node to another. It

@@ -115,7 +115,8 @@ func (l *link) connectAndSend(ctx context.Context, first *peer.Envelope) error {
 	context.AfterFunc(ctx, func() { conn.Close() })
 
 	limitUnacknowledged(conn, unacknowledgedLimit)
-	if err := greet(conn, hello{lane: l.lane, from: config.Addr}); err != nil {
+	stream := config.secure(conn, l.addr)
+	if err := greet(stream, hello{lane: l.lane, from: config.Addr}); err != nil {
 		return err
 	}
 	if l.down {
@@ -125,13 +126,13 @@ func (l *link) connectAndSend(ctx context.Context, first *peer.Envelope) error {
 
 	// The peer sends nothing more, so a read returns only when it is gone.
 	go func() {
-		_, err := io.ReadFull(conn, make([]byte, 1))
+		_, err := io.ReadFull(stream, make([]byte, 1))
 		fail(err)
 	}()
 	wrote := make(chan struct{}, 1)
 	go func() { fail(awaitStall(ctx, conn, wrote)) }()
 
-	if err := l.send(ctx, conn, first, wrote); err != nil {
+	if err := l.send(ctx, stream, first, wrote); err != nil {
 		fail(err)
 		return context.Cause(ctx)
 	}

@@ -2,23 +2,36 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
+	"net/netip"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/certs"
+	"github.com/harborline/tideline/internal/frame"
 )
 
 // HTTP2Preamble is how an HTTP/2 connection without TLS begins.
 const HTTP2Preamble = "PRI * "
 
-// openingTimeout is how long a new connection has to say what it is.
-const openingTimeout = 10 * time.Second
+// OpeningTimeout is how long a new connection has to say what it is.
+const OpeningTimeout = 10 * time.Second
 
 // A Mux hands each connection on one port to the protocol that its first bytes
 // name. The protocol reads those bytes again. Add every route before Serve.
 type Mux struct {
+	// TLS, if set, is asked for each connection's configuration, and the first bytes
+	// that count are those inside.
+	TLS func() *tls.Config
+	// MaxPerHost limits the connections from one address. 0 is no limit.
+	MaxPerHost int
+
+	hosts    hosts
 	listener net.Listener
 	log      *slog.Logger
 	routes   []route
@@ -26,22 +39,23 @@ type Mux struct {
 
 type route struct {
 	preamble string
-	handle   func(context.Context, net.Conn)
+	handle   func(context.Context, *Conn)
 }
 
 // NewMux returns a Mux that owns listener.
 func NewMux(listener net.Listener, log *slog.Logger) *Mux {
-	return &Mux{listener: listener, log: log}
+	return &Mux{listener: listener, log: log, hosts: hosts{open: map[netip.Addr]int{}}}
 }
 
 // Handle gives handle the connections that begin with preamble, each on its own
 // goroutine. The first route that matches wins, so the empty preamble goes last.
 // A connection is closed when handle returns, or when the Mux stops.
-func (m *Mux) Handle(preamble string, handle func(context.Context, net.Conn)) {
-	m.routes = append(m.routes, route{preamble, func(ctx context.Context, conn net.Conn) {
-		defer conn.Close()
+func (m *Mux) Handle(preamble string, handle func(context.Context, *Conn)) {
+	m.routes = append(m.routes, route{preamble, func(ctx context.Context, conn *Conn) {
 		defer context.AfterFunc(ctx, func() { conn.Close() })()
-		handle(ctx, conn)
+		if handle(ctx, conn); !conn.kept {
+			conn.Close()
+		}
 	}})
 }
 
@@ -74,16 +88,51 @@ func (m *Mux) Serve(ctx context.Context) {
 	}
 }
 
-func (m *Mux) dispatch(ctx context.Context, conn net.Conn) {
-	stop := context.AfterFunc(ctx, func() { conn.Close() })
-	conn.SetReadDeadline(time.Now().Add(openingTimeout))
-	r, head := m.sniff(conn)
-	conn.SetReadDeadline(time.Time{})
+func (m *Mux) dispatch(ctx context.Context, socket net.Conn) {
+	release := m.hosts.enter(socket, m.MaxPerHost)
+	if release == nil {
+		socket.Close()
+		return
+	}
+	conn := &Conn{Conn: socket, Trusted: m.TLS == nil, socket: socket, release: release}
+	stop := context.AfterFunc(ctx, func() { socket.Close() })
+	socket.SetDeadline(time.Now().Add(OpeningTimeout))
+	var r *route
+	if m.TLS == nil || m.handshake(conn) {
+		r, conn.unread = m.sniff(conn)
+	}
+	socket.SetDeadline(time.Time{})
 	if !stop() || r == nil {
 		conn.Close()
 		return
 	}
-	r.handle(ctx, &replayConn{Conn: conn, head: head})
+	r.handle(ctx, conn)
+}
+
+// handshake puts TLS under conn, and reports whether that worked.
+func (m *Mux) handshake(conn *Conn) bool {
+	secured := tls.Server(conn.Conn, m.TLS())
+	err := secured.Handshake()
+	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+		plain.Conn.Write(useTLS(string(plain.RecordHeader[:])))
+	}
+	if err != nil {
+		m.log.Debug("a TLS handshake failed", "from", conn.RemoteAddr(), "error", err)
+		return false
+	}
+	conn.Conn, conn.Trusted = secured, certs.IsNode(secured.ConnectionState())
+	return true
+}
+
+// useTLS returns a refusal in the protocol that begins with head.
+func useTLS(head string) []byte {
+	switch {
+	case strings.HasPrefix(PeerPreamble, head):
+		return []byte("it uses TLS: start this node with --certs\n")
+	case strings.HasPrefix(api.SessionPreamble, head):
+		return frame.AppendMessage(nil, &api.Response{Code: api.Code_DENIED, Message: "the cluster needs TLS and a token"})
+	}
+	return []byte("HTTP/1.0 400 Bad Request\r\n\r\nThis port uses TLS: begin with https://\n")
 }
 
 // sniff reads until the bytes so far settle the route, or rule out all.
@@ -106,24 +155,6 @@ func (m *Mux) sniff(conn net.Conn) (*route, []byte) {
 	return nil, nil
 }
 
-// A replayConn gives back the bytes that sniff took.
-type replayConn struct {
-	net.Conn
-	head []byte
-}
-
-func (c *replayConn) Read(p []byte) (int, error) {
-	if len(c.head) == 0 {
-		return c.Conn.Read(p)
-	}
-	n := copy(p, c.head)
-	c.head = c.head[n:]
-	return n, nil
-}
-
-// NetConn returns the connection underneath, as a tls.Conn does.
-func (c *replayConn) NetConn() net.Conn { return c.Conn }
-
 type routeListener struct {
 	addr   net.Addr
 	conns  chan net.Conn
@@ -131,7 +162,7 @@ type routeListener struct {
 	once   sync.Once
 }
 
-func (l *routeListener) offer(ctx context.Context, conn net.Conn) {
+func (l *routeListener) offer(ctx context.Context, conn *Conn) {
 	select {
 	case l.conns <- conn:
 	case <-l.closed:

@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -22,6 +23,8 @@ type PeersConfig struct {
 	// Addr is this node's advertised address.
 	Addr   string
 	Dialer net.Dialer
+	// TLS, if set, is asked for the configuration of each link that this node dials.
+	TLS func() *tls.Config
 	// Receive takes an envelope that had size bytes on the wire. By blocking, it
 	// pushes back on that one link. An error ends the link.
 	Receive func(ctx context.Context, lane peer.Lane, e *peer.Envelope, size int) error
@@ -82,13 +85,16 @@ func (p *Peers) Close(grace time.Duration) {
 }
 
 // Serve receives a link that another node has dialled, until it ends.
-func (p *Peers) Serve(ctx context.Context, conn net.Conn) {
-	conn.SetDeadline(time.Now().Add(openingTimeout))
+func (p *Peers) Serve(ctx context.Context, conn *Conn) {
+	conn.SetDeadline(time.Now().Add(OpeningTimeout))
 	line, err := readLine(conn)
 	if err != nil {
 		return
 	}
 	h, err := parseHello(line)
+	if !conn.Trusted {
+		err = errors.New("only a node's certificate opens a link")
+	}
 	if err != nil {
 		fmt.Fprintln(conn, err) // The dialling node logs it.
 		return

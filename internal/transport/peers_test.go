@@ -56,9 +56,9 @@ func startEndpoint(t *testing.T, addr string, routes ...func(*Mux)) *endpoint {
 		Disconnected: func(addr string) { e.disconnected <- addr },
 	})
 	mux := NewMux(listener, log)
-	mux.Handle(PeerPreamble, func(ctx context.Context, conn net.Conn) {
+	mux.Handle(PeerPreamble, func(ctx context.Context, conn *Conn) {
 		e.mu.Lock()
-		e.accepted = append(e.accepted, conn.(*replayConn).Conn)
+		e.accepted = append(e.accepted, conn.Conn)
 		e.mu.Unlock()
 		e.Serve(ctx, conn)
 	})
@@ -167,13 +167,16 @@ func TestAnUnknownVersionIsRefusedInWords(t *testing.T) {
 
 func TestARelayReachesOnlyMembers(t *testing.T) {
 	echo := func(m *Mux) {
-		m.Handle("", func(_ context.Context, conn net.Conn) {
+		m.Handle("", func(_ context.Context, conn *Conn) {
 			line, _ := readLine(conn)
 			fmt.Fprint(conn, "heard ", line)
 		})
 	}
 	member, stranger := startEndpoint(t, "127.0.0.1:0", echo), startEndpoint(t, "127.0.0.1:0", echo)
-	relay := &Relay{IsMember: func(_ context.Context, addr string) bool { return addr == member.addr }}
+	relay := &Relay{
+		Admit:    func(*Conn, string) func() { return func() {} },
+		IsMember: func(_ context.Context, addr string) bool { return addr == member.addr },
+	}
 	via := startEndpoint(t, "127.0.0.1:0", func(m *Mux) { m.Handle(api.RelayPreamble, relay.Serve) })
 
 	// "TL" starts two preambles, and the last route must still get those bytes.

@@ -12,19 +12,32 @@ import (
 
 // A Relay passes a client's connection on to a member that the client can't
 // reach itself. See api.RelayPreamble.
+//
+// It dials without TLS, and the client's own runs inside from end to end. So the
+// member sees the client's credentials, and never this node's.
 type Relay struct {
 	Dialer net.Dialer
+	// Admit keeps strangers out. Unless it returns nil, done is called at the end.
+	Admit func(client *Conn, token string) (done func())
 	// IsMember keeps the node from being a proxy to anywhere else.
 	IsMember func(ctx context.Context, addr string) bool
 }
 
 // Serve copies bytes both ways until either side ends.
-func (r *Relay) Serve(ctx context.Context, client net.Conn) {
-	client.SetReadDeadline(time.Now().Add(openingTimeout))
+func (r *Relay) Serve(ctx context.Context, client *Conn) {
+	client.SetReadDeadline(time.Now().Add(OpeningTimeout))
 	line, err := readLine(client)
 	client.SetReadDeadline(time.Time{})
-	addr := strings.TrimPrefix(line, api.RelayPreamble)
-	if err != nil || !r.IsMember(ctx, addr) {
+	if err != nil {
+		return
+	}
+	addr, token, _ := strings.Cut(strings.TrimPrefix(line, api.RelayPreamble), " ")
+	done := r.Admit(client, token)
+	if done == nil {
+		return
+	}
+	defer done()
+	if !r.IsMember(ctx, addr) {
 		return
 	}
 	member, err := dial(ctx, &r.Dialer, addr, func() {})

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/guard"
 	routes "github.com/harborline/tideline/internal/web/api"
 )
 
@@ -45,6 +46,8 @@ var toJSON = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: tr
 type Config struct {
 	// Service is the node's public service.
 	Service api.TidelineClient
+	// Guard checks the requests that never get to Service.
+	Guard *guard.Guard
 	// Status asks this node how it is, for the health checks.
 	Status  func(context.Context) (*api.NodeStatus, error)
 	Metrics http.Handler
@@ -55,19 +58,19 @@ type Config struct {
 // Handler returns the handler of every route.
 func Handler(c Config) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("/v1/", jsonRoutes(c.Service))
+	mux.Handle("/v1/", c.forTokens(jsonRoutes(c.Service)))
 	mux.Handle("GET /v1/watch", newWatches(c.Service))
 	mux.Handle("GET /v1/prometheus", prometheusTargets{c.Service})
-	mux.Handle("GET /metrics", c.Metrics)
+	mux.Handle("GET /metrics", c.forAdmins(c.Metrics.ServeHTTP))
 	mux.HandleFunc("GET /healthz", c.healthz)
 	mux.HandleFunc("GET /readyz", c.readyz)
 	mux.Handle("GET /{$}", page())
 	mux.Handle("GET /page/", http.StripPrefix("/page", page()))
 	if c.Profiling {
-		mux.HandleFunc("/debug/pprof/", pprof.Index)
-		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-		mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+		mux.Handle("/debug/pprof/", c.forAdmins(pprof.Index))
+		mux.Handle("/debug/pprof/profile", c.forAdmins(pprof.Profile))
+		mux.Handle("/debug/pprof/symbol", c.forAdmins(pprof.Symbol))
+		mux.Handle("/debug/pprof/trace", c.forAdmins(pprof.Trace))
 	}
 	// Otherwise any site that a developer visits could post to their local cluster.
 	return http.NewCrossOriginProtection().Handler(mux)
@@ -126,6 +129,8 @@ func (c Config) readyz(w http.ResponseWriter, r *http.Request) {
 	case status == nil:
 	case status.Ready:
 		fmt.Fprintln(w, "ready")
+	case c.checkAdmin(r) != nil:
+		http.Error(w, "not ready", http.StatusServiceUnavailable)
 	default:
 		http.Error(w, "not ready: "+strings.Join(status.Problems, "; "), http.StatusServiceUnavailable)
 	}

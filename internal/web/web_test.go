@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/guard"
 )
 
 // serve returns the handler in front of a service that answers every call with handle.
@@ -35,7 +36,7 @@ func serve(t *testing.T, node *api.NodeStatus, handle func(grpc.ServerStream) er
 	}
 	t.Cleanup(func() { conn.Close() })
 	return Handler(Config{
-		Service: api.NewTidelineClient(conn), Metrics: http.NotFoundHandler(),
+		Service: api.NewTidelineClient(conn), Guard: guard.New(true, guard.Limits{}), Metrics: http.NotFoundHandler(),
 		Status: func(context.Context) (*api.NodeStatus, error) {
 			if node == nil {
 				return nil, errors.New("stuck")

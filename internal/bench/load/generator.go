@@ -30,12 +30,13 @@ func (s Share) has(n int) bool { return n%s.Of == s.Index }
 
 // Config is all that a process needs to play its share.
 type Config struct {
-	Plan     *Plan
-	Share    Share
-	Addrs    []string
-	Dial     func(ctx context.Context, addr string) (net.Conn, error) // Optional.
-	Clock    history.Clock
-	Recorder *history.Recorder
+	Plan        *Plan
+	Share       Share
+	Addrs       []string
+	Credentials Credentials
+	Dial        func(ctx context.Context, addr string) (net.Conn, error) // Optional.
+	Clock       history.Clock
+	Recorder    *history.Recorder
 }
 
 // A generator is one process's machines, and what they have in common.
@@ -159,7 +160,20 @@ func (g *generator) unanswered() (n int64) {
 }
 
 func (c *Config) newClient() (*client.Client, error) {
-	return client.New(client.Config{Addrs: c.Addrs, Dial: c.Dial, Timeout: Timeout, MaxPendingBytes: 2 * maxPendingBytes})
+	return c.Credentials.Connect(client.Config{Addrs: c.Addrs, Dial: c.Dial, Timeout: Timeout, MaxPendingBytes: 2 * maxPendingBytes})
+}
+
+// Credentials are empty unless the cluster uses TLS and tokens. CA is a file.
+type Credentials struct{ CA, Token string }
+
+// Connect returns a client that presents them.
+func (c Credentials) Connect(config client.Config) (_ *client.Client, err error) {
+	if config.Token = c.Token; c.CA != "" {
+		if config.TLS, err = client.TrustFile(c.CA); err != nil {
+			return nil, err
+		}
+	}
+	return client.New(config)
 }
 
 // await waits until done, or for limit at most.

@@ -41,7 +41,7 @@ export async function watch(query, signal, onEvent, onError) {
     } catch (error) {
       if (signal.aborted) return;
       onError(error);
-      if (error.code === "INVALID_ARGUMENT") return;
+      if (["INVALID_ARGUMENT", "UNAUTHENTICATED", "PERMISSION_DENIED"].includes(error.code)) return;
     }
     await sleep(retryMs);
   }

@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"sync/atomic"
+
+	"github.com/harborline/tideline/api"
+)
+
+// TrustFile returns a Config.TLS that trusts the authorities in a PEM file, such as
+// the ca.crt of `tideline certs`. It follows the file when that is replaced.
+func TrustFile(path string) (func() *tls.Config, error) {
+	var last atomic.Pointer[tls.Config]
+	load := func() error {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		trusted := x509.NewCertPool()
+		if !trusted.AppendCertsFromPEM(text) {
+			return fmt.Errorf("%s has no certificate in PEM", path)
+		}
+		last.Store(&tls.Config{RootCAs: trusted, DynamicRecordSizingDisabled: true})
+		return nil
+	}
+	if err := load(); err != nil {
+		return nil, err
+	}
+	return func() *tls.Config {
+		_ = load() // While the file is being replaced, the last good one stands.
+		return last.Load()
+	}, nil
+}
+
+// dial connects to addr, through the node via unless that is empty. The connection
+// is closed when ctx ends.
+func (c *Config) dial(ctx context.Context, addr, via string) (conn net.Conn, err error) {
+	if via == "" {
+		conn, err = c.Dial(ctx, addr)
+		if err == nil {
+			socket := conn // Closing its TLS instead could wait for room to say goodbye.
+			context.AfterFunc(ctx, func() { socket.Close() })
+		}
+	} else if conn, err = c.dial(ctx, via, ""); err == nil {
+		_, err = io.WriteString(conn, strings.TrimSpace(api.RelayPreamble+addr+" "+c.Token)+"\n")
+	}
+	if err != nil || c.TLS == nil {
+		return conn, err
+	}
+	config := c.TLS().Clone()
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	secured := tls.Client(conn, config)
+	return secured, secured.Handshake()
+}

@@ -1,0 +1,154 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/session"
+)
+
+// Rights are a token's. Each field lists prefixes of the names of streams, services
+// and saved cursors, and the empty prefix is every name.
+type Rights struct {
+	// Read is to read, look up and watch. A whole shard takes the empty prefix.
+	Read []string
+	// Write is to append, register, renew and save cursors.
+	Write []string
+	// Admin is both, and to create and revoke tokens that reach no further. With the
+	// empty prefix it is also the status, metrics, backups and changes of members.
+	Admin []string
+}
+
+// A Token describes one. Its text is not kept anywhere.
+type Token struct {
+	Name   string
+	Serial uint64
+	Rights
+}
+
+// CreateToken returns the text of a new token, for Config.Token. The secret in it is
+// drawn here, and only its hash is sent. After ErrOutcomeUnknown the name may be
+// taken by a token that no one holds: revoke that.
+func (c *Client) CreateToken(ctx context.Context, name string, rights Rights) (text string, err error) {
+	token := access.Token{Name: name, Rights: access.Rights(rights)}
+	err = c.changeTokens(ctx, func(lists []*api.TokenList) (*api.Tokens, error) {
+		made := func(l *api.TokenList) bool {
+			return slices.ContainsFunc(l.Tokens, func(t *api.Token) bool { return bytes.Equal(t.Hash, token.Hash) })
+		}
+		switch newest := newestList(lists); {
+		case !made(newest) && newest.Issued >= token.Serial:
+			// This is the first try, or another token got that serial first.
+			token.Serial = newest.Issued + 1
+			text = access.Text(c.cluster.ID, token.Serial, rand.Text())
+			token.Hash = access.Hash(text)
+		case !slices.ContainsFunc(lists, func(l *api.TokenList) bool { return !made(l) }):
+			return nil, nil
+		}
+		return &api.Tokens{Create: token.Wire()}, nil
+	})
+	if err != nil {
+		return "", err
+	}
+	return text, nil
+}
+
+// RevokeToken ends a token, and its open watches and connections. It returns once
+// every node that answers has stopped taking it.
+func (c *Client) RevokeToken(ctx context.Context, name string) error {
+	var serial uint64
+	return c.changeTokens(ctx, func(lists []*api.TokenList) (*api.Tokens, error) {
+		if serial == 0 {
+			tokens := newestList(lists).Tokens
+			i := slices.IndexFunc(tokens, func(t *api.Token) bool { return t.Name == name })
+			if i < 0 {
+				return nil, invalid("there is no token named %q that this one may revoke", name)
+			}
+			serial = tokens[i].Serial
+		}
+		for _, l := range lists {
+			if l.Issued < serial || slices.ContainsFunc(l.Tokens, func(t *api.Token) bool { return t.Serial == serial }) {
+				return &api.Tokens{Revoke: serial}, nil
+			}
+		}
+		return nil, nil
+	})
+}
+
+// Tokens lists the tokens that this client could revoke, oldest first.
+func (c *Client) Tokens(ctx context.Context) (tokens []Token, err error) {
+	err = c.changeTokens(ctx, func(lists []*api.TokenList) (*api.Tokens, error) {
+		for _, t := range newestList(lists).Tokens {
+			tokens = append(tokens, Token{t.Name, t.Serial, Rights{t.Read, t.Write, t.Admin}})
+		}
+		return nil, nil
+	})
+	return tokens, err
+}
+
+// newestList relies on creations raising Issued, and revocations shortening the list.
+func newestList(lists []*api.TokenList) *api.TokenList {
+	return slices.MaxFunc(lists, func(a, b *api.TokenList) int {
+		if a.Issued != b.Issued {
+			return int(a.Issued - b.Issued)
+		}
+		return len(b.Tokens) - len(a.Tokens)
+	})
+}
+
+// changeTokens asks all nodes for their tokens, and gives next the lists of those
+// that answer. It sends what next returns along with the following round, until that is nil.
+func (c *Client) changeTokens(ctx context.Context, next func([]*api.TokenList) (*api.Tokens, error)) error {
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := c.until(ctx, deadline)
+	defer cancel()
+	_, own := access.Parse(c.config.Token)
+	for request := new(api.Tokens); ; {
+		lists, err := c.askForTokens(ctx, request)
+		// A token that revokes itself is denied from then on, by one node after another.
+		if errors.Is(err, ErrDenied) && request.Revoke != 0 && request.Revoke == own {
+			if len(lists) == 0 {
+				return nil
+			}
+		} else if errors.Is(err, ErrInvalid) || errors.Is(err, ErrDenied) || errors.Is(err, ErrClosed) {
+			return err
+		}
+		if len(lists) > 0 && ctx.Err() == nil {
+			if request, err = next(lists); request == nil {
+				return err
+			}
+		}
+		select {
+		case <-time.After(adminInterval / 4):
+		case <-ctx.Done():
+			if request.Create == nil && request.Revoke == 0 {
+				return fmt.Errorf("no node told its tokens (%v): %w", err, ctx.Err())
+			}
+			return &session.Error{Outcome: ErrOutcomeUnknown, Cause: ctx.Err(), Detail: "not every node has made the change; see the cluster's status"}
+		}
+	}
+}
+
+func (c *Client) askForTokens(ctx context.Context, request *api.Tokens) (lists []*api.TokenList, refusal error) {
+	nodes := c.nodes()
+	results, err := c.awaitAll(ctx, len(nodes), func(i int, done func(session.Result)) session.Op {
+		return c.session.Tokens(nodes[i], request, c.now()+adminTimeout, done)
+	})
+	for _, r := range results {
+		if list := r.Response.GetTokens(); list != nil {
+			lists = append(lists, list)
+		} else if err == nil || errors.Is(r.Err, ErrInvalid) || errors.Is(r.Err, ErrDenied) {
+			err = r.Err
+		}
+	}
+	return lists, err
+}

@@ -1,0 +1,138 @@
+package access
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/harborline/tideline/api"
+)
+
+// maxTokens keeps the map small: every node holds all of it.
+const maxTokens = 1024
+
+// Why a token is not accepted.
+var (
+	ErrMissing = errors.New("a token is needed")
+	ErrWrong   = errors.New("the token is wrong, or was revoked")
+	// ErrTooNew is the only one that asking again can cure.
+	ErrTooNew = errors.New("this node has not heard of the token yet")
+)
+
+// A Token is what the cluster keeps of one. Its holder has the text
+//
+//	tl_<cluster>_<serial>_<secret>
+//
+// The secret is 128 random bits, so one fast hash is enough to hide it.
+type Token struct {
+	Serial uint64 `cbor:"1,keyasint"`
+	Name   string `cbor:"2,keyasint"`
+	Hash   []byte `cbor:"3,keyasint"`
+	Rights Rights `cbor:"4,keyasint"`
+}
+
+// Text returns a token as its holder presents it.
+func Text(cluster, serial uint64, secret string) string {
+	return fmt.Sprintf("tl_%x_%d_%s", cluster, serial, secret)
+}
+
+// Parse returns what a token's text says of itself, or zeros.
+func Parse(text string) (cluster, serial uint64) {
+	parts := strings.SplitN(text, "_", 4)
+	if len(parts) == 4 {
+		cluster, _ = strconv.ParseUint(parts[1], 16, 64)
+		serial, _ = strconv.ParseUint(parts[2], 10, 64)
+	}
+	return cluster, serial
+}
+
+// Hash returns what is kept of a token's text.
+func Hash(text string) []byte {
+	sum := sha256.Sum256([]byte(text))
+	return sum[:]
+}
+
+// Tokens are all of a cluster's. Like the map that they are part of, they are
+// never modified.
+//
+// Serials count up and are never used again, which does two jobs. A proposal
+// that is repeated late can't bring a revoked token back, though nothing of that
+// token is kept. And a node that is behind can tell a token that it has yet to
+// hear of from one that is gone.
+type Tokens struct {
+	// Issued is the last serial.
+	Issued uint64 `cbor:"1,keyasint,omitempty"`
+	// Live is in order of serial.
+	Live []Token `cbor:"2,keyasint,omitempty"`
+}
+
+// A Change creates a token if its serial is the next, or revokes one by serial.
+type Change struct {
+	Create *Token `cbor:"1,keyasint,omitempty"`
+	Revoke uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// Apply returns the tokens after a change.
+func (t Tokens) Apply(c Change) Tokens {
+	if c.Create != nil && c.Create.Serial == t.Issued+1 {
+		t.Issued, t.Live = c.Create.Serial, append(slices.Clip(t.Live), *c.Create)
+	}
+	if t.Find(c.Revoke) != nil {
+		t.Live = slices.DeleteFunc(slices.Clone(t.Live), func(live Token) bool { return live.Serial == c.Revoke })
+	}
+	return t
+}
+
+// Find returns the live token with a serial, or nil.
+func (t Tokens) Find(serial uint64) *Token {
+	i, ok := slices.BinarySearchFunc(t.Live, serial, func(live Token, serial uint64) int { return cmp.Compare(live.Serial, serial) })
+	if !ok {
+		return nil
+	}
+	return &t.Live[i]
+}
+
+// CheckNext says what is wrong with a token that has the next serial. It needn't
+// be checked again when applied: any other creation would take that serial.
+func (t Tokens) CheckNext(next Token) error {
+	switch {
+	case len(next.Hash) != sha256.Size:
+		return errors.New("a token's hash must be SHA-256")
+	case len(t.Live) >= maxTokens:
+		return fmt.Errorf("the cluster has %d tokens, which is the limit: revoke one", maxTokens)
+	case slices.ContainsFunc(t.Live, func(live Token) bool { return live.Name == next.Name }):
+		return fmt.Errorf("there is a token named %q: revoke it, or choose another name", next.Name)
+	}
+	return cmp.Or(api.CheckName("token", next.Name), next.Rights.Check())
+}
+
+// Verify returns the token with this text.
+func (t Tokens) Verify(cluster uint64, text string) (*Token, error) {
+	if text == "" {
+		return nil, ErrMissing
+	}
+	issuer, serial := Parse(text)
+	switch token := t.Find(serial); {
+	case issuer != cluster:
+	case serial > t.Issued:
+		return nil, ErrTooNew
+	case token != nil && subtle.ConstantTimeCompare(token.Hash, Hash(text)) == 1:
+		return token, nil
+	}
+	return nil, ErrWrong
+}
+
+// FromWire is the inverse of Token.Wire.
+func FromWire(t *api.Token) Token {
+	return Token{Serial: t.Serial, Name: t.Name, Hash: t.Hash, Rights: Rights{Read: t.Read, Write: t.Write, Admin: t.Admin}}
+}
+
+// Wire returns the token as a session carries it.
+func (t Token) Wire() *api.Token {
+	return &api.Token{Serial: t.Serial, Name: t.Name, Hash: t.Hash, Read: t.Rights.Read, Write: t.Rights.Write, Admin: t.Rights.Admin}
+}

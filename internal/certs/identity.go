@@ -1,0 +1,141 @@
+package certs
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	reloadEvery = time.Second
+	// A node warns of its certificate's end from expiryNotice before, every warnEvery.
+	expiryNotice = 30 * 24 * time.Hour
+	warnEvery    = time.Hour
+)
+
+// An Identity is a node's directory, as it was last read. It is safe for concurrent use.
+type Identity struct {
+	dir     string
+	current atomic.Pointer[loaded]
+}
+
+type loaded struct {
+	files          []byte
+	leaf           *x509.Certificate
+	server, client *tls.Config
+}
+
+// Load reads a node's directory.
+func Load(dir string) (*Identity, error) {
+	id := &Identity{dir: dir}
+	if _, err := id.reload(); err != nil {
+		return nil, err
+	}
+	return id, nil
+}
+
+// Server returns the configuration for accepting a connection now. It lets in a
+// caller without a certificate, so ask IsNode who that is.
+func (id *Identity) Server() *tls.Config { return id.current.Load().server }
+
+// Client returns the configuration for dialling a node now, as a node.
+func (id *Identity) Client() *tls.Config { return id.current.Load().client }
+
+// Covers fails unless the certificate is good for a host's name or address.
+func (id *Identity) Covers(host string) error { return id.current.Load().leaf.VerifyHostname(host) }
+
+// IsNode reports whether the other end of a connection proved to be a node.
+func IsNode(state tls.ConnectionState) bool {
+	return len(state.VerifiedChains) > 0 && isNodes(state.VerifiedChains[0][0])
+}
+
+func isNodes(cert *x509.Certificate) bool {
+	return slices.Contains(cert.Subject.OrganizationalUnit, NodeUnit)
+}
+
+// Follow takes up new files until ctx ends. They apply to new connections. Files
+// that don't fit together, as when only some have been copied, change nothing.
+func (id *Identity) Follow(ctx context.Context, log *slog.Logger) {
+	var complaint string
+	var warned time.Time
+	for {
+		changed, err := id.reload()
+		expires := id.current.Load().leaf.NotAfter
+		switch {
+		case err != nil && err.Error() != complaint:
+			complaint = err.Error()
+			log.Warn("keeping the old certificates", "error", err)
+		case changed:
+			complaint = ""
+			log.Info("reloaded the certificates", "expires", expires)
+		}
+		if time.Until(expires) < expiryNotice && time.Since(warned) > warnEvery {
+			warned = time.Now()
+			log.Warn("this node's certificate is near its end: renew it with `tideline certs`", "expires", expires)
+		}
+		select {
+		case <-time.After(reloadEvery):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (id *Identity) reload() (changed bool, err error) {
+	var files [3][]byte
+	for i, name := range [...]string{CAFile, CertFile, KeyFile} {
+		if files[i], err = os.ReadFile(filepath.Join(id.dir, name)); err != nil {
+			return false, fmt.Errorf("%w: use a node's directory as `tideline certs` made it", err)
+		}
+	}
+	all := slices.Concat(files[:]...)
+	if old := id.current.Load(); old != nil && bytes.Equal(old.files, all) {
+		return false, nil
+	}
+	next, err := parse(files[0], files[1], files[2])
+	if err != nil {
+		return false, fmt.Errorf("the certificates in %s: %w", id.dir, err)
+	}
+	next.files = all
+	id.current.Store(next)
+	return true, nil
+}
+
+func parse(caPEM, certPEM, keyPEM []byte) (*loaded, error) {
+	trusted := x509.NewCertPool()
+	if !trusted.AppendCertsFromPEM(caPEM) {
+		return nil, errors.New(CAFile + " has no certificate")
+	}
+	pair, err := tls.X509KeyPair(certPEM, keyPEM)
+	if err != nil {
+		return nil, err
+	}
+	if !isNodes(pair.Leaf) {
+		return nil, fmt.Errorf("%s lacks OU=%s", CertFile, NodeUnit)
+	}
+	chain := x509.NewCertPool()
+	chain.AppendCertsFromPEM(certPEM)
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: trusted, Intermediates: chain, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+			return nil, err
+		}
+	}
+
+	client := &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair}, RootCAs: trusted, DynamicRecordSizingDisabled: true}
+	server := client.Clone()
+	server.ClientAuth, server.ClientCAs = tls.VerifyClientCertIfGiven, trusted
+	// Browsers and curl offer both and get the first. So HTTP/2 is left to gRPC, which offers only that.
+	server.NextProtos = []string{"http/1.1", "h2"}
+	// Connections are long-lived, and a ticket would cost each of them a write.
+	server.SessionTicketsDisabled = true
+	return &loaded{leaf: pair.Leaf, server: server, client: client}, nil
+}

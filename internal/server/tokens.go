@@ -1,0 +1,48 @@
+package server
+
+import (
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+)
+
+// manageTokens proposes a change to the tokens, and answers with those that the
+// guard enforces: once an answer lacks a token, this node has stopped taking it.
+func (s *session) manageTokens(r *api.Request) *api.Response {
+	refuse := func(code api.Code, err error) *api.Response {
+		return &api.Response{Id: r.Id, Code: code, Message: err.Error()}
+	}
+	tokens, err := s.loop.guard.Tokens()
+	if err != nil {
+		return refuse(api.Code_RETRY, err)
+	}
+
+	// A change that doesn't fit these tokens was made already, or is for a node
+	// that has newer ones. Either way, the list tells the client what it needs.
+	var change access.Change
+	if create := r.Tokens.Create; create.GetSerial() == tokens.Issued+1 {
+		change.Create = new(access.FromWire(create))
+		if err := s.pass.Manage(change.Create.Rights); err != nil {
+			return refuse(api.Code_DENIED, err)
+		}
+		if err := tokens.CheckNext(*change.Create); err != nil {
+			return refuse(api.Code_INVALID, err)
+		}
+	}
+	if token := tokens.Find(r.Tokens.Revoke); token != nil {
+		if err := s.pass.Manage(token.Rights); err != nil {
+			return refuse(api.Code_DENIED, err)
+		}
+		change.Revoke = token.Serial
+	}
+	if change != (access.Change{}) {
+		s.loop.node.ChangeTokens(change)
+	}
+
+	list := &api.TokenList{Issued: tokens.Issued}
+	for _, token := range tokens.Live {
+		if s.pass.Manage(token.Rights) == nil {
+			list.Tokens = append(list.Tokens, token.Wire())
+		}
+	}
+	return &api.Response{Id: r.Id, Tokens: list}
+}
