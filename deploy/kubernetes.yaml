@@ -1,4 +1,7 @@
 # Three nodes:  kubectl apply -n NAMESPACE -f deploy/kubernetes.yaml
+# First make the certificates, and a secret of them (see docs/security.md):
+#   tideline certs pki '*.tideline-nodes.NAMESPACE.svc,tideline.NAMESPACE.svc'
+#   kubectl create secret generic -n NAMESPACE tideline-certs --from-file pki/tideline-nodes.NAMESPACE.svc
 # Set the image and the storage first. To grow, raise replicas and leave TIDELINE_JOIN as it is.
 apiVersion: v1
 kind: Service
@@ -45,7 +48,8 @@ spec:
   template:
     metadata:
       labels: {app.kubernetes.io/name: tideline}
-      annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7400"}
+      # Prometheus also needs ca.crt and an admin's token.
+      annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7400", prometheus.io/scheme: https}
     spec:
       # Or Kubernetes would set TIDELINE_PORT and others, which read as flags.
       enableServiceLinks: false
@@ -82,20 +86,21 @@ spec:
             - {name: TIDELINE_JOIN, value: "tideline-0.$(NODES),tideline-1.$(NODES),tideline-2.$(NODES)"}
             - {name: TIDELINE_LISTEN, value: ":7400"}
             - {name: TIDELINE_DATA, value: /var/lib/tideline/data}
+            - {name: TIDELINE_CERTS, value: /etc/tideline/certs}
             - {name: TIDELINE_MAX_BYTES, value: 80GiB}
             - {name: TIDELINE_LOG_FORMAT, value: json}
           ports: [{name: tideline, containerPort: 7400}]
           startupProbe:
-            httpGet: {path: /healthz, port: tideline}
+            httpGet: {path: /healthz, port: tideline, scheme: HTTPS}
             periodSeconds: 2
             timeoutSeconds: 3
             failureThreshold: 300
           livenessProbe:
-            httpGet: {path: /healthz, port: tideline}
+            httpGet: {path: /healthz, port: tideline, scheme: HTTPS}
             timeoutSeconds: 3
             failureThreshold: 6
           readinessProbe:
-            httpGet: {path: /readyz, port: tideline}
+            httpGet: {path: /readyz, port: tideline, scheme: HTTPS}
             periodSeconds: 2
             timeoutSeconds: 3
           resources:
@@ -105,7 +110,12 @@ spec:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
             capabilities: {drop: [ALL]}
-          volumeMounts: [{name: data, mountPath: /var/lib/tideline}]
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/tideline}
+            - {name: certs, mountPath: /etc/tideline/certs, readOnly: true}
+      volumes:
+        - name: certs
+          secret: {secretName: tideline-certs, defaultMode: 0440}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:

@@ -66,6 +66,7 @@ func check(t *testing.T, err error) {
 // A line is any line of --json output.
 type line struct {
 	Type, Stream, Service, Instance, Endpoint, Cursor, Writer string
+	Token                                                     string
 	Shard                                                     uint32
 	Epoch, Offset, Incarnation                                uint64
 	Data                                                      string

@@ -42,7 +42,7 @@ func (f *credentialFlags) apply(config *client.Config) (err error) {
 	case err != nil:
 	case f.ca != "":
 		config.TLS, err = client.TrustFile(f.ca)
-	case config.Token != "":
+	case config.Token != "": // As the client would, but backup dials by itself.
 		config.TLS = func() *tls.Config { return new(tls.Config) }
 	}
 	return err

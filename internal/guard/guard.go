@@ -15,7 +15,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"sync"
-	"sync/atomic"
 
 	"github.com/harborline/tideline/internal/access"
 )
@@ -32,12 +31,13 @@ type Limits struct {
 	Streams int
 	// Subscriptions counts those of all its sessions. A prefix watch has one for each shard.
 	Subscriptions int
-	// PartialBytes counts the frames that its sessions have begun and not finished.
-	PartialBytes int
 }
 
 // DefaultLimits leave room for one token to be shared by a few thousand machines.
-var DefaultLimits = Limits{Connections: 8192, Streams: 1024, Subscriptions: 1 << 18, PartialBytes: 512 << 20}
+var DefaultLimits = Limits{Connections: 8192, Streams: 1024, Subscriptions: 1 << 18}
+
+// MaxPartialBytes bounds the frames that one token's sessions have begun and not finished.
+const MaxPartialBytes = 256 << 20
 
 // A Guard is safe for concurrent use.
 type Guard struct {
@@ -56,7 +56,6 @@ func New(open bool, l Limits) *Guard {
 	l.Connections = cmp.Or(l.Connections, DefaultLimits.Connections)
 	l.Streams = cmp.Or(l.Streams, DefaultLimits.Streams)
 	l.Subscriptions = cmp.Or(l.Subscriptions, DefaultLimits.Subscriptions)
-	l.PartialBytes = cmp.Or(l.PartialBytes, DefaultLimits.PartialBytes)
 	return &Guard{open: open, limits: l, own: map[string]*Pass{}}
 }
 
@@ -140,7 +139,7 @@ func (g *Guard) newPass(rights access.Rights) *Pass {
 	p := &Pass{Rights: rights}
 	p.life, p.revoke = context.WithCancel(context.Background())
 	p.Connections.limit, p.Streams.limit = int64(g.limits.Connections), int64(g.limits.Streams)
-	p.Subscriptions.limit, p.PartialBytes.limit = int64(g.limits.Subscriptions), int64(g.limits.PartialBytes)
+	p.Subscriptions.limit, p.PartialBytes.limit = int64(g.limits.Subscriptions), MaxPartialBytes
 	return p
 }
 
@@ -156,21 +155,3 @@ func (p *Pass) Begin(ctx context.Context) (context.Context, context.CancelFunc) 
 		cancel()
 	}
 }
-
-// A Quota is an amount that is taken and given back.
-type Quota struct {
-	limit int64
-	used  atomic.Int64
-}
-
-// Take takes n, or nothing if there is not that much left.
-func (q *Quota) Take(n int) bool {
-	if q.used.Add(int64(n)) > q.limit {
-		q.Give(n)
-		return false
-	}
-	return true
-}
-
-// Give gives back what was taken.
-func (q *Quota) Give(n int) { q.used.Add(-int64(n)) }

@@ -81,6 +81,9 @@ func (c *Conn) queue(m frame.Message) (schedule bool) {
 // Congested reports whether so much is unsent that what can wait should.
 func (c *Conn) Congested() bool { return c.unsent.Load() > congestedBytes }
 
+// Partial returns how much of an unfinished frame is held. It is for Handler.Receiving.
+func (c *Conn) Partial() int { return len(c.partial) }
+
 func (c *Conn) write(buffer *[]byte) {
 	c.io.Lock()
 	c.mu.Lock()

@@ -27,8 +27,11 @@ type session struct {
 	end context.CancelFunc
 	// open belongs to the node's thread, and is nil until the first request.
 	open *node.Session
-	// reassuredAt belongs to the poller.
+	// partial is its share of the token's PartialBytes.
+	partial *guard.Share
+	// reassuredAt and receiving belong to the poller.
 	reassuredAt time.Duration
+	receiving   bool
 }
 
 // serveSession gives a connection to the poller, and so needs no goroutine afterwards.
@@ -38,7 +41,7 @@ func (l *loop) serveSession(_ context.Context, conn *transport.Conn) {
 		return
 	}
 	life, end := pass.Begin(context.Background())
-	s := &session{loop: l, pass: pass, end: end}
+	s := &session{loop: l, pass: pass, end: end, partial: pass.PartialBytes.Share()}
 	if err := l.clients.Adopt(conn, func(c *poller.Conn) poller.Handler { s.Conn = c; return s }); err != nil {
 		l.log.Warn("can't take a client's connection", "error", err)
 		end()
@@ -49,6 +52,7 @@ func (l *loop) serveSession(_ context.Context, conn *transport.Conn) {
 	context.AfterFunc(life, func() {
 		s.Close()
 		release()
+		s.partial.Close()
 		pass.Connections.Give(1)
 	})
 }
@@ -56,6 +60,10 @@ func (l *loop) serveSession(_ context.Context, conn *transport.Conn) {
 // Frame implements poller.Handler. The poller reads for every client, so a
 // request that finds its queue full is turned away instead of waited for.
 func (s *session) Frame(payload []byte) error {
+	if s.receiving {
+		s.receiving = false
+		s.partial.Resize(0)
+	}
 	r := new(api.Request)
 	if err := r.UnmarshalVT(payload); err != nil {
 		return err
@@ -91,6 +99,10 @@ func classOf(r *api.Request) class {
 // Receiving implements poller.Handler. A large write on a slow network must not
 // look like a silent node, or its client would start it again and again.
 func (s *session) Receiving() {
+	if s.receiving = true; !s.partial.Resize(s.Partial()) {
+		s.Close()
+		return
+	}
 	if now()-s.reassuredAt > reassureEvery {
 		s.reassuredAt = now()
 		s.SendNow(&api.Response{})

@@ -1,0 +1,57 @@
+package access
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/harborline/tideline/api"
+)
+
+func TestALateRepeatDoesNotBringATokenBack(t *testing.T) {
+	const cluster = 0xc1
+	text, next := Text(cluster, 1, "secret"), Text(cluster, 2, "secret")
+	create := Change{Create: &Token{Serial: 1, Hash: Hash(text)}}
+	expect := func(tokens Tokens, text string, want error) {
+		t.Helper()
+		if _, err := tokens.Verify(cluster, text); !errors.Is(err, want) {
+			t.Errorf("%q got %v, want %v", text, err, want)
+		}
+	}
+
+	created := Tokens{}.Apply(Change{Revoke: 1}).Apply(create).Apply(create)
+	revoked := created.Apply(Change{Revoke: 1}).Apply(create)
+	expect(created, text, nil)
+	expect(created, text+"x", ErrWrong)
+	expect(created, Text(cluster+1, 9, "secret"), ErrWrong)
+	expect(created, "", ErrMissing)
+	expect(revoked, text, ErrWrong)
+	expect(revoked, next, ErrTooNew)
+	expect(revoked.Apply(Change{Create: &Token{Serial: 2, Hash: Hash(next)}}).Apply(Change{Revoke: 1}), next, nil)
+}
+
+// A kind of request that is added to the protocol must be given a right, or be listed here.
+func TestEveryKindOfRequestNeedsARight(t *testing.T) {
+	harmless := []protoreflect.Name{"id", "shard", "epoch", "hello", "credit", "cancel", "ping"}
+	fields := new(api.Request).ProtoReflect().Descriptor().Fields()
+	for i := range fields.Len() {
+		if field := fields.Get(i); !slices.Contains(harmless, field.Name()) {
+			r := &api.Request{Ping: true}
+			r.ProtoReflect().Set(field, r.ProtoReflect().NewField(field))
+			if new(Rights).Request(r) == nil {
+				t.Errorf("%s needs no right", field.Name())
+			}
+		}
+	}
+}
+
+func TestANameDoesNotNarrowAFilterThatIgnoresIt(t *testing.T) {
+	rights := Rights{Read: []string{"app/"}}
+	for _, kind := range []api.Filter_Kind{api.Filter_SHARD, api.Filter_CURSORS, 99} {
+		if rights.Request(&api.Request{Scan: &api.Scan{Filter: &api.Filter{Kind: kind, Name: "app/s"}}}) == nil {
+			t.Errorf("a filter of kind %v was allowed", kind)
+		}
+	}
+}

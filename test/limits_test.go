@@ -1,0 +1,89 @@
+package test
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/frame"
+	"github.com/harborline/tideline/internal/guard"
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+func TestOneTokenHoldsOnlySoMuch(t *testing.T) {
+	const connections = 60
+	c := startSecure(t, localcluster.Config{Args: []string{"--max-connections", "60", "--max-streams", "2", "--max-subscriptions", "2"}})
+	greedy, ctx := c.token("greedy", readsAll), deadline(t)
+	open := func() net.Conn {
+		if conn, err := dialTLS(t, c.addrs[0], c.trust()); err == nil && greet(conn, greedy) {
+			return conn
+		}
+		return nil
+	}
+
+	t.Log("streams")
+	const watch = "/v1/watch?stream=s"
+	held := c.https(0, greedy, watch, "")
+	c.https(0, greedy, watch, "")
+	if r := c.https(0, greedy, watch, ""); r.StatusCode != http.StatusTooManyRequests {
+		t.Errorf("a third stream got %s", r.Status)
+	}
+	if r := c.https(0, c.root, watch, ""); r.StatusCode != http.StatusOK {
+		t.Errorf("another token's stream got %s", r.Status)
+	}
+	held.Body.Close()
+	eventually(t, "a stream is given back", func() bool { return c.https(0, greedy, watch, "").StatusCode == http.StatusOK })
+
+	t.Log("subscriptions, over all of a token's sessions")
+	subscribe := func() (*client.Client, error) {
+		cl := c.connect(greedy)
+		w, err := cl.WatchStream(ctx, "s", client.WatchOptions{})
+		if err == nil {
+			_, err = w.Next(ctx)
+		}
+		if err != nil {
+			cl.Close()
+		}
+		return cl, err
+	}
+	holder, err := subscribe()
+	check(t, errors.Join(err, errOf(subscribe())))
+	if _, err := subscribe(); !errors.Is(err, client.ErrDenied) {
+		t.Errorf("a third subscription got %v", err)
+	}
+	holder.Close()
+	eventually(t, "a subscription is given back", func() bool { return errOf(subscribe()) == nil })
+
+	t.Log("half-sent frames")
+	request := frame.AppendMessage(nil, &api.Request{Id: 2, Write: &api.Write{Events: [][]byte{make([]byte, api.MaxRequestBytes-100)}}})
+	ended := make(chan struct{}, connections)
+	for range guard.MaxPartialBytes/len(request) + 2 {
+		conn := open()
+		conn.Write(request[:len(request)-1]) // The node may hang up meanwhile.
+		go func() {
+			io.Copy(io.Discard, conn)
+			ended <- struct{}{}
+		}()
+	}
+	if <-ended; ctx.Err() != nil {
+		t.Fatal("the node kept every unfinished frame")
+	}
+
+	t.Log("connections")
+	var last net.Conn
+	for count := 0; ; count++ {
+		conn := open()
+		if conn == nil {
+			break
+		}
+		if last = conn; count == connections {
+			t.Fatal("the node took every connection")
+		}
+	}
+	last.Close()
+	eventually(t, "a connection is given back", func() bool { return open() != nil })
+}

@@ -1,0 +1,93 @@
+package test
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+func TestRevokingEndsWhatIsOpen(t *testing.T) {
+	c := startSecure(t, localcluster.Config{})
+	token := c.token("reader", readsApp)
+
+	ctx, conn := c.grpc(token)
+	watcher, err := c.connect(token).WatchStream(ctx, "app/s", client.WatchOptions{})
+	check(t, err)
+	check(t, errOf(watcher.Next(ctx)))
+	stream, err := api.NewTidelineClient(conn).Watch(ctx, &api.WatchRequest{Source: &api.WatchRequest_Stream{Stream: "app/s"}})
+	check(t, err)
+	nextEvent(t, stream, api.Event_PROGRESS)
+	events := c.https(1, token, "/v1/watch?stream=app/s", "")
+	tunnel := c.tunnel(token)
+	if !greet(tunnel, c.root) {
+		t.Fatal("the relay refused a good token")
+	}
+
+	c.revoke("reader")
+	check(t, errOf(c.admin.Append(ctx, "app/s", []byte("secret"))))
+
+	for err == nil {
+		var e client.Event
+		if e, err = watcher.Next(ctx); len(e.Data) > 0 {
+			t.Errorf("the session got %q", e.Data)
+		}
+	}
+	if !errors.Is(err, client.ErrDenied) {
+		t.Errorf("the session's watch ended with %v", err)
+	}
+	for err = nil; err == nil; {
+		var e *api.Event
+		if e, err = stream.Recv(); len(e.GetData()) > 0 {
+			t.Errorf("gRPC got %q", e.Data)
+		}
+	}
+	expectCode(t, err, codes.Unauthenticated)
+	if text, err := io.ReadAll(events.Body); err != nil || strings.Contains(string(text), "c2VjcmV0") || !strings.Contains(string(text), "UNAUTHENTICATED") {
+		t.Errorf("the events ended with %v:\n%s", err, text)
+	}
+	if io.Copy(io.Discard, tunnel); ctx.Err() != nil {
+		t.Error("the relay stayed open")
+	}
+}
+
+func TestAnOldDiskDoesNotBringATokenBack(t *testing.T) {
+	c := startSecure(t, localcluster.Config{})
+	token, old := c.token("leaked", runsAll), c.Node(0)
+	check(t, c.WaitRepaired(deadline(t)))
+	check(t, old.Stop(deadline(t)))
+	c.revoke("leaked")
+
+	// Alone, the node has no way to learn what it missed.
+	c.Node(1).Pause()
+	c.Node(2).Pause()
+	check(t, old.Start())
+	eventually(t, "the node is up", func() bool { return errOf(old.Status(deadline(t))) == nil })
+	if r := c.https(0, token, "/metrics", ""); r.StatusCode != http.StatusConflict {
+		t.Errorf("a node that is behind answered a revoked token with %s", r.Status)
+	}
+
+	c.Node(1).Resume()
+	c.Node(2).Resume()
+	eventually(t, "the node has caught up", func() bool {
+		r := c.https(0, token, "/metrics", "")
+		if r.StatusCode == http.StatusOK {
+			t.Fatal("a node that was catching up took a revoked token")
+		}
+		return r.StatusCode == http.StatusUnauthorized
+	})
+	if r := c.https(0, c.root, "/metrics", ""); r.StatusCode != http.StatusOK {
+		t.Errorf("a good token got %s", r.Status)
+	}
+	if log, err := os.ReadFile(old.Log); err != nil || strings.Contains(string(log), c.root) {
+		t.Errorf("a token is in the log (%v)", err)
+	}
+}
