@@ -14,6 +14,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"math"
 	"sync"
 
 	"github.com/harborline/tideline/internal/access"
@@ -110,9 +111,17 @@ func (g *Guard) Admit(text string) (*Pass, error) {
 	return nil, err
 }
 
-// AdmitNode returns a pass with every right, and limits of its own. Withholding
+// AdmitNode returns a pass with every right. Withholding
 // any from the holder of a node's key would be pointless: it could join and vote.
-func (g *Guard) AdmitNode() *Pass { return g.newPass(access.All()) }
+func (g *Guard) AdmitNode() *Pass {
+	p := g.newPass(access.All())
+	if !g.open {
+		// A gateway watches for all its callers, each of which has its own limit. One
+		// more here would let a few of them shut out the rest.
+		p.Subscriptions.limit = math.MaxInt64
+	}
+	return p
+}
 
 // Issue returns a token that only this guard knows, for a part of the node itself.
 func (g *Guard) Issue(rights access.Rights) string {
