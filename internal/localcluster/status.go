@@ -182,7 +182,8 @@ func checkRepaired(statuses []*api.NodeStatus) error {
 			continue
 		case status.RepairBacklog > 0:
 			return fmt.Errorf("node %d has %d records left to copy", i, status.RepairBacklog)
-		case len(status.Problems) > 0:
+		// A hold on expiry is one of the problems, but it is the clients' doing.
+		case len(status.Problems) > 1 || len(status.Problems) == 1 && !status.ExpiryHeld:
 			return fmt.Errorf("node %d says: %s", i, strings.Join(status.Problems, "; "))
 		case version != 0 && status.MapVersion != version:
 			return errors.New("the map is still changing")

@@ -65,22 +65,22 @@ func (c *Cluster) Usage() Usage {
 }
 
 func (n *Node) usage() Usage {
-	for {
-		n.mu.Lock()
-		p, u := n.process, n.spent
-		if p == nil {
-			n.mu.Unlock()
-			return u
-		}
-		live, err := ProcessUsage(p.Pid)
-		n.spent.PeakRSS = max(n.spent.PeakRSS, live.PeakRSS)
-		n.mu.Unlock()
-		if err != nil && p.Signal(syscall.Signal(0)) != nil {
-			<-p.exited // It has just been reaped, and its cost is about to be booked.
-			continue
-		}
-		return Usage{CPU: u.CPU + live.CPU, RSS: live.RSS, PeakRSS: max(u.PeakRSS, live.PeakRSS), Written: u.Written + live.Written}
+	n.mu.Lock()
+	p, spent := n.process, n.spent
+	n.mu.Unlock()
+	if p == nil {
+		return spent
 	}
+	// /proc can be slow to answer, and signals must not wait for that.
+	live, err := ProcessUsage(p.Pid)
+	if err != nil && p.Signal(syscall.Signal(0)) != nil {
+		<-p.exited // It has just been reaped, and its cost is about to be booked.
+		return n.usage()
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.spent.PeakRSS = max(n.spent.PeakRSS, live.PeakRSS)
+	return Usage{CPU: spent.CPU + live.CPU, RSS: live.RSS, PeakRSS: n.spent.PeakRSS, Written: spent.Written + live.Written}
 }
 
 func (u *Usage) addExited(state *os.ProcessState) {
