@@ -96,3 +96,9 @@ the rest; a story confirmed that this can happen, and a node now also holds when
 lost one lease after that, on a node that writes few shards and didn't hold. L2 exempts a holder that can reach no node of a
 healthy cluster, and the checker knew that only for `cut_machines`. It now applies the same rule, with the same second to
 come back in, to `isolate` of all nodes from the clients. P5 is checked on those leases as before.
+
+**A client tunnelled through a frozen node, and lost a lease.** Found by `make chaos`, seed 203: one node was cut off from the
+clients while another was paused. A lease with a TTL of 4 s expired, and the longest append wait was 3.54 s, which is what the
+client's timeouts add up to if its first tunnel fails. The relay was drawn from the links that looked healthy, and an idle link
+looks so for 3 s after its node freezes. The client now pings the possible relays when a link first goes quiet, and takes the one
+that answered most lately.

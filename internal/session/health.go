@@ -166,6 +166,7 @@ func (l *link) checkHealth() {
 		l.sendProbe()
 		s.timers.set(&l.check, now+rivalAfter)
 		s.eachTask(task.redirect)
+		s.soundRelays(n)
 		s.keepSpares()
 		s.widen()
 	default:

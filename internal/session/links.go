@@ -115,16 +115,31 @@ func (s *Session) dial(n *node, tunnel bool) *link {
 	return l
 }
 
-// relayFor returns the address of a node that could relay to n, or "".
-func (s *Session) relayFor(n *node) string {
+// relayFor returns the address of a node that could relay to n, or "". It takes
+// the one that has answered most lately: an idle link looks healthy for seconds
+// after its node has frozen, and a tunnel that fails costs as many again.
+func (s *Session) relayFor(n *node) (addr string) {
+	var latest time.Duration
 	start := s.world.Rand.IntN(len(s.nodes))
 	for i := range s.nodes {
 		via := s.nodes[(start+i)%len(s.nodes)]
-		if via != n && via.link.healthy() && !via.link.tunnel {
-			return via.addr
+		if via.canRelayTo(n) && (addr == "" || via.link.proven > latest) {
+			addr, latest = via.addr, via.link.proven
 		}
 	}
-	return ""
+	return addr
+}
+
+func (n *node) canRelayTo(far *node) bool { return n != far && n.link.healthy() && !n.link.tunnel }
+
+// soundRelays pings the nodes that could relay to n, so that relayFor can tell
+// the living from the rest.
+func (s *Session) soundRelays(n *node) {
+	for _, via := range s.nodes {
+		if via.canRelayTo(n) {
+			via.link.sendProbe()
+		}
+	}
 }
 
 // onAnswer takes the answer to the link's own Hello or ping.

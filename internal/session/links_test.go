@@ -3,6 +3,7 @@ package session
 import (
 	"io"
 	"strings"
+	"slices"
 	"testing"
 	"time"
 
@@ -201,4 +202,16 @@ func TestAnAdminCallToADeadNodeFailsEarly(t *testing.T) {
 	s.pass(redialMin)
 	s.disconnect("d")
 	s.ended(&e, io.EOF)
+}
+
+func TestATunnelAvoidsARelayThatFrozeUnnoticed(t *testing.T) {
+	for _, frozen := range []string{"b", "c"} {
+		s := newStory(t)
+		s.unreachable["a"], s.silent[frozen] = true, true
+		s.append(time.Minute)
+		s.pass(pingAfter + rivalAfter)
+		if i := slices.IndexFunc(s.wires, func(w *wire) bool { return w.via != "" }); i < 0 || s.wires[i].via == frozen {
+			t.Errorf("with %s frozen, the first tunnel did not go through the other node", frozen)
+		}
+	}
 }
