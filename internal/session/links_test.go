@@ -2,8 +2,8 @@ package session
 
 import (
 	"io"
-	"strings"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
