@@ -1,6 +1,6 @@
 TOOL := go tool -modfile=tools/go.mod
 
-.PHONY: build test test-tools demo chaos nosync sim sim-mutants lint generate
+.PHONY: audit build test test-tools demo chaos nosync sim sim-mutants lint generate
 
 build:
 	CGO_ENABLED=0 go build -o bin/tideline ./cmd/tideline
@@ -32,6 +32,11 @@ FOR ?= 5m
 PARALLEL ?= 1
 chaos: build
 	go run ./test/chaos -for $(FOR) -parallel $(PARALLEL) $(if $(SEED),-seed $(SEED))
+
+# audit checks the promises from outside, on real processes that suffer each kind
+# of fault once, in an order that SEED decides. See audit/README.md.
+audit: build
+	go run ./audit run -binary bin/tideline $(if $(SEED),-seed $(SEED))
 
 # nosync shows that a build which skips fsync fails the power cut test.
 nosync:

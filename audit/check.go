@@ -1,0 +1,250 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"github.com/harborline/tideline/client"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// A fact is an entry that someone observed at a position. The facts together are
+// the truth, to which every answer is held.
+type fact struct {
+	entry
+	write    *op // Nil for an expiry, or if nobody sent it.
+	readBack bool
+	acked    time.Duration
+	// known is when some client first knew that the shard had got this far.
+	known time.Duration
+}
+
+// sent is a time before which the fact can't have existed.
+func (f *fact) sent() time.Duration {
+	if f.write == nil {
+		return 0
+	}
+	return f.write.Sent
+}
+
+type position struct {
+	shard  uint32
+	offset uint64
+}
+
+// A checker holds one record to the promises.
+type checker struct {
+	ops       []op
+	retention time.Duration
+	facts     map[position]*fact
+	shards    map[uint32][]*fact // In order of offset.
+	histories map[selection]*history
+
+	findings map[string][]string // By promise, as named in README.md.
+	figures  map[string]time.Duration
+}
+
+func check(ops []op) *checker {
+	c := &checker{
+		ops: ops, facts: map[position]*fact{}, shards: map[uint32][]*fact{}, histories: map[selection]*history{},
+		findings: map[string][]string{}, figures: map[string]time.Duration{},
+	}
+	c.gatherFacts()
+	c.attributeFacts()
+	c.dateFacts()
+	c.checkOrder()
+	c.checkWrites()
+	c.checkReads()
+	c.checkWatches()
+	c.checkLeases()
+	return c
+}
+
+func (c *checker) breach(promise, format string, args ...any) {
+	c.findings[promise] = append(c.findings[promise], fmt.Sprintf(format, args...))
+}
+
+func (c *checker) noteWorst(figure string, d time.Duration) {
+	c.figures[figure] = max(c.figures[figure], d)
+}
+
+// each yields the ops of some kinds, in the order in which they were recorded.
+func (c *checker) each(kinds ...string) func(func(*op) bool) {
+	return func(yield func(*op) bool) {
+		for i := range c.ops {
+			if slices.Contains(kinds, c.ops[i].Kind) && !yield(&c.ops[i]) {
+				return
+			}
+		}
+	}
+}
+
+func (c *checker) gatherFacts() {
+	for o := range c.each(kindCluster) {
+		c.retention = o.Retention
+	}
+	for o := range c.each(kindWrite, kindRead, kindReadBack, kindEntry) {
+		if !o.ok() {
+			continue
+		}
+		for _, e := range o.Entries {
+			f := c.facts[position{e.Shard, e.Offset}]
+			if f == nil {
+				f = &fact{entry: e, acked: never, known: never}
+				c.facts[position{e.Shard, e.Offset}] = f
+				c.shards[e.Shard] = append(c.shards[e.Shard], f)
+			}
+			if f.entry != e {
+				c.breach("P1b", "one position holds %+v and, in a %s at %v, %+v", f.entry, o.Kind, o.Got, e)
+				continue
+			}
+			f.known = min(f.known, o.Got)
+			f.readBack = f.readBack || o.Kind == kindReadBack
+			if o.Kind == kindWrite {
+				f.acked = o.Got
+			}
+		}
+	}
+	for _, facts := range c.shards {
+		slices.SortFunc(facts, func(a, b *fact) int { return cmp.Compare(a.Offset, b.Offset) })
+	}
+}
+
+// dateFacts finds when each fact was first known. Whoever learns of a position, by
+// any answer, learns that all before it are committed.
+func (c *checker) dateFacts() {
+	for o := range c.each(kindRead, kindLookUp, kindSnapshot, kindProgress, kindResync) {
+		for _, s := range o.Spans {
+			if facts := between(c.shards[s.Shard], 0, max(s.Next, s.End)); len(facts) > 0 {
+				last := facts[len(facts)-1]
+				last.known = min(last.known, o.Got)
+			}
+		}
+	}
+	for _, facts := range c.shards {
+		for i := len(facts) - 2; i >= 0; i-- {
+			facts[i].known = min(facts[i].known, facts[i+1].known)
+		}
+	}
+}
+
+// between returns the facts at offsets in [from, next).
+func between(facts []*fact, from, next uint64) []*fact {
+	return facts[below(facts, min(from, next)):below(facts, next)]
+}
+
+// below counts the facts at offsets under next.
+func below(facts []*fact, next uint64) int {
+	return sort.Search(len(facts), func(i int) bool { return facts[i].Offset >= next })
+}
+
+type selection struct {
+	shard  uint32
+	filter filter
+}
+
+// A history is the facts of one shard that match a filter.
+type history struct {
+	facts []*fact
+	// firstAck[i] is the earliest acknowledgement among facts[i:].
+	firstAck []time.Duration
+	// states[i] is the live instances after facts[:i], if the filter is of the registry.
+	states []string
+}
+
+func (c *checker) history(shard uint32, f filter) *history {
+	if h := c.histories[selection{shard, f}]; h != nil {
+		return h
+	}
+	h := &history{states: []string{""}}
+	c.histories[selection{shard, f}] = h
+	live := map[[2]string]entry{}
+	for _, fact := range c.shards[shard] {
+		if !f.matches(fact.entry) {
+			continue
+		}
+		h.facts = append(h.facts, fact)
+		if f.isRegistry() {
+			name := [2]string{fact.Name, fact.Instance}
+			if live[name] = fact.entry; fact.isEnding() {
+				delete(live, name)
+			}
+			h.states = append(h.states, describe(slices.Collect(maps.Values(live)), shard))
+		}
+	}
+	h.firstAck = append(make([]time.Duration, len(h.facts)), never)
+	for i, fact := range slices.Backward(h.facts) {
+		h.firstAck[i] = min(fact.acked, h.firstAck[i+1])
+	}
+	return h
+}
+
+// describe puts the instances of one shard in a form that can be compared.
+func describe(instances []entry, shard uint32) string {
+	var lines []string
+	for _, e := range instances {
+		if e.Shard == shard {
+			lines = append(lines, fmt.Sprintf("%s/%s#%d=%s,%x", e.Name, e.Instance, e.Incarnation, e.ID, e.Sum))
+		}
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, " ")
+}
+
+// judge prints what a record holds and what is wrong with it, and fails if anything is.
+func judge(ops []op) error {
+	c := check(ops)
+	counts := map[string]int{}
+	for i := range ops {
+		counts[label(&ops[i])]++
+	}
+	epochs := map[position]bool{}
+	for _, f := range c.facts {
+		counts["in the log: "+f.Type.String()]++
+		epochs[position{f.Shard, f.Epoch}] = true
+	}
+	counts["in the log: epochs"] = len(epochs)
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Printf("%10d  %s\n", counts[name], name)
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.figures)) {
+		fmt.Printf("%10v  %s\n", c.figures[name].Round(time.Millisecond), name)
+	}
+	for _, promise := range slices.Sorted(maps.Keys(c.findings)) {
+		found := c.findings[promise]
+		fmt.Printf("BROKEN %s, %d times:\n  %s\n", promise, len(found), strings.Join(found[:min(len(found), 4)], "\n  "))
+	}
+	if len(c.findings) > 0 {
+		return fmt.Errorf("%d promises were broken", len(c.findings))
+	}
+	if counts[kindReadBack] == 0 || counts["append"] == 0 {
+		return fmt.Errorf("the record proves nothing: it lacks appends or the read-back")
+	}
+	fmt.Println("every promise was kept")
+	return nil
+}
+
+func label(o *op) string {
+	name := o.Kind
+	if o.Kind == kindWrite {
+		if name = "registry write"; o.Entries[0].Type == client.Appended {
+			name = "append"
+		}
+	}
+	switch {
+	case o.ok():
+		return name
+	case o.Cause != "":
+		return name + ": " + o.Cause
+	case o.Refused:
+		return name + ": refused"
+	}
+	return name + ": no answer"
+}

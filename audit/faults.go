@@ -1,0 +1,200 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io/fs"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// A saboteur injects faults, one at a time. Its seed decides their order, their
+// victims and their lengths.
+type saboteur struct {
+	*cluster
+	ctx    context.Context
+	rec    *recorder
+	random *rand.Rand
+}
+
+type fault struct {
+	name   string
+	inject func(s *saboteur, victim *node) error
+}
+
+var faults = []fault{
+	{"kill one", func(s *saboteur, n *node) error { return s.restart(syscall.SIGKILL, s.wait, n) }},
+	{"stop one", func(s *saboteur, n *node) error { return s.restart(syscall.SIGTERM, s.wait, n) }},
+	{"kill two", func(s *saboteur, _ *node) error { return s.restart(syscall.SIGKILL, s.wait, s.some(2)...) }},
+	{"kill all", func(s *saboteur, _ *node) error { return s.restart(syscall.SIGKILL, s.outage, s.nodes...) }},
+	{"freeze one", func(s *saboteur, n *node) error { return s.freeze(s.wait, n) }},
+	{"freeze two", func(s *saboteur, _ *node) error { return s.freeze(s.wait, s.some(2)...) }},
+	{"freeze all but one", func(s *saboteur, _ *node) error { return s.freeze(s.outage, s.some(len(s.nodes)-1)...) }},
+	{"wipe a disk", func(s *saboteur, n *node) error {
+		return s.restart(syscall.SIGKILL, func() error { return os.RemoveAll(n.data) }, n)
+	}},
+	{"put back an old disk", (*saboteur).rollBack},
+	{"flip bits", func(s *saboteur, n *node) error {
+		return s.restart(syscall.SIGKILL, func() error { return s.flipBits(n.data) }, n)
+	}},
+	{"add one and drain one", (*saboteur).replace},
+}
+
+func runCommand(ctx context.Context, args []string) error {
+	flags := flag.NewFlagSet("run", flag.ExitOnError)
+	binary := flags.String("binary", "bin/tideline", "the tideline command")
+	seed := flags.Uint64("seed", 1, "decides the faults")
+	rounds := flags.Int("rounds", 1, "how many times to inject each fault")
+	size := flags.Int("nodes", 5, "the size of the cluster")
+	rate := flags.Int("rate", 2000, "pipelined appends a second")
+	flags.Parse(args)
+
+	dir, err := os.MkdirTemp("", "tideline-audit-")
+	if err != nil {
+		return err
+	}
+	log.Printf("seed %d; if anything fails, the record, logs and disks stay in %s", *seed, dir)
+	path := filepath.Join(dir, "record.jsonl")
+	rec, err := newRecorder(path)
+	if err != nil {
+		return err
+	}
+	s := &saboteur{cluster: &cluster{binary: *binary, dir: dir}, ctx: ctx, rec: rec, random: rand.New(rand.NewPCG(*seed, 0))}
+	runErr := errors.Join(s.run(*size, *rounds, *rate), s.stop(syscall.SIGKILL, s.nodes...), rec.close())
+	ops, err := readRecord(path)
+	if err = errors.Join(runErr, err, judge(ops)); err != nil {
+		return err
+	}
+	if err := tamper(ops); err != nil {
+		return err
+	}
+	return os.RemoveAll(dir)
+}
+
+func (s *saboteur) run(size, rounds, rate int) error {
+	for range size {
+		if _, err := s.addNode(); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(s.start(s.nodes...), s.awaitRepair(s.ctx)); err != nil {
+		return err
+	}
+	loading, stopLoad := context.WithCancel(s.ctx)
+	loaded := make(chan error)
+	addrs := s.addrs()
+	go func() { loaded <- drive(loading, s.rec, addrs, rate, 24*time.Hour) }()
+	err := s.injectAll(rounds)
+	stopLoad()
+	return errors.Join(err, <-loaded)
+}
+
+func (s *saboteur) injectAll(rounds int) error {
+	for range rounds {
+		for _, i := range s.random.Perm(len(faults)) {
+			sleep(s.ctx, 2*time.Second)
+			victim := s.some(1)[0]
+			log.Printf("%6.1fs  %s (%s)", s.rec.now().Seconds(), faults[i].name, victim.addr)
+			if err := errors.Join(faults[i].inject(s, victim), s.awaitRepair(s.ctx)); err != nil {
+				return fmt.Errorf("%s: %w", faults[i].name, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *saboteur) some(n int) []*node {
+	nodes := slices.Clone(s.nodes)
+	s.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes[:n]
+}
+
+// wait lasts from less than a failover to more than the longest TTL.
+func (s *saboteur) wait() error {
+	sleep(s.ctx, []time.Duration{100 * time.Millisecond, time.Second, 4 * time.Second, 12 * time.Second}[s.random.IntN(4)])
+	return nil
+}
+
+// outage is wait, for a time in which no two nodes are running.
+func (s *saboteur) outage() error {
+	sleep(s.ctx, 200*time.Millisecond) // A signal takes a moment to stop every thread.
+	defer s.rec.finish(op{Kind: kindOutage, Sent: s.rec.now()}, nil)
+	return s.wait()
+}
+
+func (s *saboteur) restart(signal syscall.Signal, meanwhile func() error, nodes ...*node) error {
+	if err := s.stop(signal, nodes...); err != nil {
+		return err
+	}
+	return errors.Join(meanwhile(), s.start(nodes...))
+}
+
+func (s *saboteur) freeze(meanwhile func() error, nodes ...*node) error {
+	signalAll(syscall.SIGSTOP, nodes...)
+	defer signalAll(syscall.SIGCONT, nodes...)
+	return meanwhile()
+}
+
+// rollBack copies a disk, lets the node take more writes, and restarts it on the copy.
+func (s *saboteur) rollBack(n *node) error {
+	old := n.data + ".old"
+	err := s.freeze(func() error {
+		sleep(s.ctx, 50*time.Millisecond)
+		return exec.Command("cp", "-a", n.data, old).Run()
+	}, n)
+	if err := errors.Join(err, s.awaitRepair(s.ctx)); err != nil {
+		return err
+	}
+	sleep(s.ctx, 5*time.Second)
+	return s.restart(syscall.SIGKILL, func() error { return errors.Join(os.RemoveAll(n.data), os.Rename(old, n.data)) }, n)
+}
+
+// flipBits damages the largest files of a disk, in bytes that are in use.
+func (s *saboteur) flipBits(dir string) error {
+	const largeFile, flips = 256 << 10, 20
+	return filepath.WalkDir(dir, func(path string, file fs.DirEntry, err error) error {
+		if err != nil || file.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		if err != nil || len(data) < largeFile {
+			return err
+		}
+		// How many files there are depends on timing, so don't draw from the seed's stream.
+		for tries, flipped := 0, 0; tries < 100*flips && flipped < flips; tries++ {
+			if i := rand.N(len(data)); data[i] != 0 {
+				data[i] ^= 1 << rand.N(8)
+				flipped++
+			}
+		}
+		return os.WriteFile(path, data, 0o644)
+	})
+}
+
+// replace adds a node, then drains, stops and removes another.
+func (s *saboteur) replace(old *node) error {
+	added, err := s.addNode()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(s.start(added), s.awaitRepair(s.ctx)); err != nil {
+		return err
+	}
+	if _, err := s.command(s.ctx, "node", "drain", old.addr); err != nil {
+		return err
+	}
+	if err := s.stop(syscall.SIGKILL, old); err != nil {
+		return err
+	}
+	s.nodes = slices.DeleteFunc(s.nodes, func(n *node) bool { return n == old })
+	_, err = s.command(s.ctx, "node", "remove", old.addr)
+	return err
+}

@@ -1,0 +1,207 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/harborline/tideline/client"
+)
+
+// The kinds of op.
+const (
+	kindCluster  = "cluster"   // The first op. It has the retention.
+	kindOutage   = "outage"    // No two nodes could talk from Sent to Got.
+	kindWrite    = "write"     // An append, registration, update or deregistration.
+	kindRenew    = "renew"     // One renewal.
+	kindLetGo    = "let-go"    // A holder stops renewing.
+	kindRead     = "read"      // One page.
+	kindReadBack = "read-back" // One page of the last read of every shard.
+	kindLookUp   = "look-up"   // A listing.
+	kindWatch    = "watch"     // A watcher opens, or resumes.
+	kindEntry    = "entry"     // A watcher is given a record.
+	kindSnapshot = "snapshot"
+	kindResync   = "resync"
+	kindProgress = "progress"
+)
+
+// An op is one line of a record: what a client sent, and what it got. Times are
+// on one monotonic clock. Sent is read before the call, and Got after it.
+type op struct {
+	Kind      string
+	Sent, Got time.Duration `json:",omitempty"`
+	// Error is empty if the call succeeded. Refused says it will never take effect.
+	Error   string `json:",omitempty"`
+	Refused bool   `json:",omitempty"`
+	Cause   string `json:",omitempty"`
+
+	Filter  filter `json:",omitzero"`
+	Watcher int    `json:",omitempty"`
+	// Entries are what a write sent, with positions if it was acknowledged; the
+	// lease that a renewal names; or what a reader got.
+	Entries []entry `json:",omitempty"`
+	// Spans say which part of each shard an answer stands for.
+	Spans []span `json:",omitempty"`
+
+	Writer    string `json:",omitempty"`
+	Pipelined bool   `json:",omitempty"`
+	IfAbsent  bool   `json:",omitempty"`
+	// IfNext is the offset after the event that an append must follow, or 0 for none.
+	IfNext       *uint64       `json:",omitempty"`
+	TTL          time.Duration `json:",omitempty"`
+	MaxStaleness time.Duration `json:",omitempty"`
+	Retention    time.Duration `json:",omitempty"`
+}
+
+// An entry is a record of the log, or an instance in a listing.
+type entry struct {
+	Type          client.EventType `json:",omitempty"`
+	Shard         uint32           `json:",omitempty"`
+	Epoch, Offset uint64           `json:",omitempty"`
+	Name          string
+	// ID is unique to one write. It begins an event's payload, and is an
+	// instance's endpoint. The ending of a lease has none.
+	ID          string `json:",omitempty"`
+	Sum         uint32 `json:",omitempty"`
+	Instance    string `json:",omitempty"`
+	Incarnation uint64 `json:",omitempty"`
+}
+
+// A span is the offsets [From, Next) of a shard that then held [Horizon, End).
+type span struct {
+	Shard                    uint32
+	From, Next, End, Horizon uint64        `json:",omitempty"`
+	Staleness                time.Duration `json:",omitempty"`
+}
+
+// A filter selects a stream, a service, a prefix of services or, if empty, everything.
+type filter struct {
+	Stream, Service, Prefix string `json:",omitempty"`
+}
+
+func (f filter) isRegistry() bool { return f.Service != "" || f.Prefix != "" }
+
+func (f filter) matches(e entry) bool {
+	switch event := e.Type == client.Appended; {
+	case f.Stream != "":
+		return event && e.Name == f.Stream
+	case f.Service != "":
+		return !event && e.Name == f.Service
+	case f.Prefix != "":
+		return !event && strings.HasPrefix(e.Name, f.Prefix)
+	}
+	return true
+}
+
+func (e entry) isEnding() bool { return e.Type == client.Deregistered || e.Type == client.Expired }
+
+func (o *op) ok() bool { return o.Error == "" }
+
+func (o *op) failedWith(cause error) bool { return o.Cause == cause.Error() }
+
+func eventEntry(stream string, payload []byte) entry {
+	id, _, _ := bytes.Cut(payload, []byte(" "))
+	return entry{Name: stream, ID: string(id), Sum: crc32.ChecksumIEEE(payload)}
+}
+
+func instanceEntry(t client.EventType, in client.Instance) entry {
+	e := entry{Type: t, Name: in.Service, Instance: in.Name, Incarnation: in.Incarnation}
+	if !e.isEnding() {
+		e.ID = in.Endpoint
+		e.Sum = crc32.ChecksumIEEE(fmt.Append(nil, in.Meta, in.Draining, in.TTL))
+	}
+	return e
+}
+
+func observedEntry(ev client.Event) entry {
+	e := eventEntry(ev.Name, ev.Data)
+	if ev.Type != client.Appended {
+		e = instanceEntry(ev.Type, *ev.Instance)
+	}
+	e.Shard, e.Epoch, e.Offset = ev.Shard, ev.Epoch, ev.Offset
+	return e
+}
+
+// A recorder writes ops to a file, one JSON object a line, from any goroutine.
+type recorder struct {
+	start time.Time
+	file  *os.File
+
+	mu  sync.Mutex
+	out *bufio.Writer // It keeps its first error for close.
+}
+
+func newRecorder(path string) (*recorder, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	return &recorder{start: time.Now(), file: file, out: bufio.NewWriterSize(file, 1<<20)}, nil
+}
+
+func (r *recorder) now() time.Duration { return time.Since(r.start) }
+
+// finish records an op that has just ended with err.
+func (r *recorder) finish(o op, err error) {
+	o.Got = r.now()
+	if err != nil {
+		o.Error, o.Refused = err.Error(), errors.Is(err, client.ErrRefused)
+		for _, cause := range []error{client.ErrConflict, client.ErrNoLease, client.ErrReplaced, client.ErrTrimmed, client.ErrLost, client.ErrBadCursor, errPartial} {
+			if errors.Is(err, cause) {
+				o.Cause = cause.Error()
+			}
+		}
+	}
+	line, _ := json.Marshal(o) // An op has nothing that can't be encoded.
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.out.Write(append(line, '\n'))
+}
+
+// finishWrite is finish for a write, whose entries get their acknowledged positions.
+func (r *recorder) finishWrite(o op, ack client.Ack, err error) {
+	o.Kind = kindWrite
+	if err == nil {
+		o.Writer = fmt.Sprintf("%s/%d", ack.Writer, ack.WriterBoot)
+		for i := range o.Entries {
+			e := &o.Entries[i]
+			e.Shard, e.Epoch, e.Offset = ack.Shard, ack.Epoch, ack.Offset+uint64(i)
+			if e.Type == client.Registered {
+				e.Incarnation = ack.Incarnation()
+			}
+		}
+	}
+	r.finish(o, err)
+}
+
+func (r *recorder) close() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return errors.Join(r.out.Flush(), r.file.Close())
+}
+
+func readRecord(path string) ([]op, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var ops []op
+	for in := json.NewDecoder(bufio.NewReader(file)); ; {
+		var o op
+		if err := in.Decode(&o); err == io.EOF {
+			return ops, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("line %d of %s: %w", len(ops)+1, path, err)
+		}
+		ops = append(ops, o)
+	}
+}

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/client"
+)
+
+// A lie makes a good record into one that a broken cluster could have caused.
+type lie struct {
+	promise, story string
+	// The lie is told about an op of this kind that succeeded, and suits it.
+	kind  string
+	suits func(o *op) bool
+	// tell changes the op, and may return more to record after it.
+	tell func(o *op) []op
+}
+
+func hasEntries(o *op) bool { return len(o.Entries) > 0 }
+func isAppend(o *op) bool   { return o.Entries[0].Type == client.Appended }
+func isExpiry(o *op) bool   { return o.Entries[0].Type == client.Expired }
+func isBatch(o *op) bool    { return len(o.Entries) > 1 }
+
+func edit(change func(o *op)) func(*op) []op {
+	return func(o *op) []op {
+		change(o)
+		return nil
+	}
+}
+
+var lies = []lie{
+	{"P1a", "the read-back lacks an entry", kindReadBack, hasEntries, edit(func(o *op) { o.Entries = o.Entries[1:] })},
+	{"P1a", "young entries are trimmed", kindReadBack, isBatch, edit(func(o *op) { o.Spans[0].Horizon = o.Spans[0].End })},
+	{"P1a", "a watcher saw an entry that was then dropped", kindEntry, isAppend, edit(func(o *op) { o.Entries[0].Offset += 1 << 40 })},
+	{"P1b", "a payload is damaged", kindRead, hasEntries, edit(func(o *op) { o.Entries[0].Sum++ })},
+	{"P1b", "a retry is stored again", kindWrite, isAppend, edit(func(o *op) { o.Entries[0].Offset += 1 << 40 })},
+	{"P1d", "a refused append is stored", kindWrite, isAppend, edit(func(o *op) { o.Error, o.Refused = "refused", true })},
+	{"P1d", "an entry comes from nowhere", kindWrite, isAppend, edit(func(o *op) { o.Kind = "" })},
+	{"P1e", "a later append has an earlier position", kindWrite, isAppend, edit(func(o *op) { o.Sent, o.Got = o.Got+time.Hour, o.Got+time.Hour })},
+	{"P2a", "a sealed epoch goes on", kindWrite, func(o *op) bool { return o.Entries[0].Epoch > 1 }, edit(func(o *op) { o.Entries[0].Epoch, o.Entries[0].Offset = 0, 1<<40 })},
+	{"P2b", "an epoch has two writers", kindWrite, isAppend, edit(func(o *op) { o.Writer = "another" })},
+	{"P3a", "a watcher gets an entry twice", kindEntry, isAppend, func(o *op) []op { return []op{*o} }},
+	{"P3a", "a watcher misses an entry", kindEntry, isAppend, edit(func(o *op) { o.Entries[0].Offset += 1 << 40 })},
+	{"P3b", "a progress mark passes an entry", kindEntry, isAppend, edit(func(o *op) {
+		o.Kind, o.Spans = kindProgress, []span{{Shard: o.Entries[0].Shard, Next: o.Entries[0].Offset + 1}}
+	})},
+	{"P3d", "a snapshot lacks an instance", kindSnapshot, hasEntries, edit(func(o *op) { o.Entries = o.Entries[1:] })},
+	{"P3e", "a cursor stops working", kindWatch, func(o *op) bool { return o.Sent > time.Minute }, edit(func(o *op) { o.Error = "bad cursor" })},
+	{"P4b", "an old listing is called fresh", kindLookUp, hasEntries, edit(func(o *op) { o.Entries, o.Spans = nil, []span{{Shard: o.Entries[0].Shard}} })},
+	{"P4c", "a listing lacks an instance", kindLookUp, hasEntries, edit(func(o *op) { o.Entries = o.Entries[1:] })},
+	{"P4c", "a page skips an event", kindRead, isBatch, edit(func(o *op) { o.Entries = o.Entries[1:] })},
+	{"P4d", "a write succeeds with no quorum", kindWrite, isAppend, func(o *op) []op { return []op{{Kind: kindOutage, Sent: o.Sent - 1, Got: o.Got + 1}} }},
+	{"P4e", "a write hangs", kindWrite, isAppend, edit(func(o *op) { o.Got += time.Minute })},
+	{"P5a", "a lease expires just after a renewal", kindEntry, isExpiry, func(o *op) []op {
+		return []op{{Kind: kindRenew, Entries: o.Entries, Sent: o.Got - 900*time.Millisecond, Got: o.Got}}
+	}},
+	{"P5a", "a live lease is called expired", kindRenew, hasEntries, func(o *op) []op {
+		return []op{{Kind: kindRenew, Entries: o.Entries, Error: "gone", Cause: client.ErrNoLease.Error()}}
+	}},
+	{"P5b", "an expired lease is renewed", kindEntry, isExpiry, func(o *op) []op {
+		return []op{{Kind: kindRenew, Entries: o.Entries, Sent: o.Got + 1, Got: o.Got + 2}}
+	}},
+	{"P5c", "a lease ends twice", kindEntry, isExpiry, edit(func(o *op) { o.Entries[0].Offset += 1 << 40 })},
+	{"L3", "a current watcher is told to resync", kindEntry, isAppend, edit(func(o *op) {
+		o.Kind, o.Spans, o.Entries = kindResync, []span{{Shard: o.Entries[0].Shard, Next: o.Entries[0].Offset + 1}}, nil
+	})},
+	{"D1", "pipelined appends are reordered", kindWrite, func(o *op) bool { return o.Pipelined }, edit(func(o *op) { o.Sent = 0 })},
+	{"D2", "part of a batch is missing", kindWrite, isBatch, edit(func(o *op) { o.Entries[1].Offset, o.Entries[1].ID = 1<<40, "elsewhere" })},
+	{"D3", "a condition is ignored", kindWrite, func(o *op) bool { return o.IfNext != nil }, edit(func(o *op) { o.IfNext = new(*o.IfNext + 1) })},
+	{"D4", "a read is staler than it allowed", kindRead, func(o *op) bool { return o.MaxStaleness > 0 }, edit(func(o *op) { o.Spans[0].Staleness = time.Hour })},
+}
+
+// tamper tells each lie in turn, in the second half of a good record if it can, and
+// fails unless the checker names the promise that the lie breaks.
+func tamper(ops []op) error {
+	if len(check(ops).findings) > 0 {
+		return errors.New("the record is bad already")
+	}
+	var missed []error
+	for _, l := range lies {
+		suits := func(o op) bool { return o.Kind == l.kind && o.ok() && l.suits(&o) }
+		i := slices.IndexFunc(ops, suits)
+		if late := slices.IndexFunc(ops[len(ops)/2:], suits); late >= 0 {
+			i = len(ops)/2 + late
+		}
+		if i < 0 {
+			missed = append(missed, fmt.Errorf("the record has no place for: %s", l.story))
+			continue
+		}
+		o := ops[i]
+		o.Entries, o.Spans = slices.Clone(o.Entries), slices.Clone(o.Spans)
+		more := l.tell(&o)
+		if len(check(slices.Concat(ops[:i], []op{o}, more, ops[i+1:])).findings[l.promise]) == 0 {
+			missed = append(missed, fmt.Errorf("%s misses: %s", l.promise, l.story))
+			continue
+		}
+		fmt.Printf("%-3s  catches: %s\n", l.promise, l.story)
+	}
+	return errors.Join(missed...)
+}
