@@ -73,12 +73,10 @@ var lies = []lie{
 	{"D4", "a read is staler than it allowed", kindRead, func(o *op) bool { return o.MaxStaleness > 0 }, edit(func(o *op) { o.Spans[0].Staleness = time.Hour })},
 }
 
-// tamper tells each lie in turn, in the second half of a good record if it can, and
-// fails unless the checker names the promise that the lie breaks.
+// tamper tells each lie in turn, in the second half of a record if it can, and
+// fails unless the checker finds a new breach of the promise that the lie breaks.
 func tamper(ops []op) error {
-	if len(check(ops).findings) > 0 {
-		return errors.New("the record is bad already")
-	}
+	before := check(ops).findings
 	var missed []error
 	for _, l := range lies {
 		suits := func(o op) bool { return o.Kind == l.kind && o.ok() && l.suits(&o) }
@@ -93,7 +91,7 @@ func tamper(ops []op) error {
 		o := ops[i]
 		o.Entries, o.Spans = slices.Clone(o.Entries), slices.Clone(o.Spans)
 		more := l.tell(&o)
-		if len(check(slices.Concat(ops[:i], []op{o}, more, ops[i+1:])).findings[l.promise]) == 0 {
+		if len(check(slices.Concat(ops[:i], []op{o}, more, ops[i+1:])).findings[l.promise]) <= len(before[l.promise]) {
 			missed = append(missed, fmt.Errorf("%s misses: %s", l.promise, l.story))
 			continue
 		}
