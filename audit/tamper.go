@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborline/tideline/client"
@@ -73,29 +74,42 @@ var lies = []lie{
 	{"D4", "a read is staler than it allowed", kindRead, func(o *op) bool { return o.MaxStaleness > 0 }, edit(func(o *op) { o.Spans[0].Staleness = time.Hour })},
 }
 
-// tamper tells each lie in turn, in the second half of a record if it can, and
-// fails unless the checker finds a new breach of the promise that the lie breaks.
+// tamper tells each lie by itself, and fails unless the checker finds a new breach
+// of the promise that the lie breaks.
 func tamper(ops []op) error {
 	before := check(ops).findings
-	var missed []error
-	for _, l := range lies {
-		suits := func(o op) bool { return o.Kind == l.kind && o.ok() && l.suits(&o) }
-		i := slices.IndexFunc(ops, suits)
-		if late := slices.IndexFunc(ops[len(ops)/2:], suits); late >= 0 {
-			i = len(ops)/2 + late
-		}
-		if i < 0 {
-			missed = append(missed, fmt.Errorf("the record has no place for: %s", l.story))
-			continue
-		}
-		o := ops[i]
-		o.Entries, o.Spans = slices.Clone(o.Entries), slices.Clone(o.Spans)
-		more := l.tell(&o)
-		if len(check(slices.Concat(ops[:i], []op{o}, more, ops[i+1:])).findings[l.promise]) <= len(before[l.promise]) {
-			missed = append(missed, fmt.Errorf("%s misses: %s", l.promise, l.story))
-			continue
-		}
-		fmt.Printf("%-3s  catches: %s\n", l.promise, l.story)
+	missed := make([]error, len(lies))
+	slots := make(chan struct{}, 6) // Each check has its own copy of the record.
+	var checks sync.WaitGroup
+	for i, l := range lies {
+		slots <- struct{}{}
+		checks.Go(func() {
+			defer func() { <-slots }()
+			if told, ok := l.into(ops); !ok {
+				missed[i] = fmt.Errorf("the record has no place for: %s", l.story)
+			} else if len(check(told).findings[l.promise]) <= len(before[l.promise]) {
+				missed[i] = fmt.Errorf("%s misses: %s", l.promise, l.story)
+			} else {
+				fmt.Printf("%-3s  catches: %s\n", l.promise, l.story)
+			}
+		})
 	}
+	checks.Wait()
 	return errors.Join(missed...)
+}
+
+// into returns a copy of a record with the lie in it, in the second half if it can.
+func (l lie) into(ops []op) ([]op, bool) {
+	suits := func(o op) bool { return o.Kind == l.kind && o.ok() && l.suits(&o) }
+	i := slices.IndexFunc(ops, suits)
+	if i < 0 {
+		return nil, false
+	}
+	if late := slices.IndexFunc(ops[len(ops)/2:], suits); late >= 0 {
+		i = len(ops)/2 + late
+	}
+	o := ops[i]
+	o.Entries, o.Spans = slices.Clone(o.Entries), slices.Clone(o.Spans)
+	more := l.tell(&o)
+	return slices.Concat(ops[:i], []op{o}, more, ops[i+1:]), true
 }
