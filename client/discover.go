@@ -168,7 +168,7 @@ func sortInstances(instances []Instance) {
 func decodeSnapshot(services [][]byte) ([]Instance, error) {
 	var all api.Instances
 	for _, service := range services {
-		if err := all.UnmarshalVT(service); err != nil { // This appends.
+		if err := all.UnmarshalVTUnsafe(service); err != nil { // This appends.
 			return nil, fmt.Errorf("malformed snapshot: %w", err)
 		}
 	}

@@ -13,8 +13,8 @@ import (
 
 // The default of WatchOptions.BufferBytes, and the least that a shard gets of it.
 const (
-	defaultBuffer     = 128 << 10
-	defaultWideBuffer = 1 << 20
+	defaultBuffer     = 1 << 20
+	defaultWideBuffer = 4 << 20
 	minShardBuffer    = 4 << 10
 )
 
@@ -27,7 +27,7 @@ type WatchOptions struct {
 	// That takes load off the writer, and delivers a little later.
 	Follower bool
 	// BufferBytes is roughly how much is fetched ahead of Next. The default is
-	// 128 KiB, or 1 MiB for a shard or a prefix.
+	// 1 MiB, or 4 MiB for a shard or a prefix.
 	BufferBytes int
 }
 

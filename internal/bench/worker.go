@@ -30,7 +30,7 @@ const (
 	appendsPerWorker = 40_000
 	maxFiles         = 20_000
 	// workerGCPercent trades memory, of which clients need little, for their CPU.
-	workerGCPercent = 400
+	workerGCPercent = 1000
 )
 
 // orders are what a worker reads from its standard input.

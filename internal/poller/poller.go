@@ -49,7 +49,7 @@ type Handler interface {
 // A Poller serves the connections that it has adopted.
 type Poller struct {
 	maxFrame int
-	endRound func()
+	endRound func(paced bool)
 	ready    *readiness
 	reading  sync.WaitGroup
 	// sent has the connections sent to since the last Flush. It belongs to its caller.
@@ -64,8 +64,9 @@ type Poller struct {
 }
 
 // New returns a poller for frames of at most maxFrame bytes. It calls endRound
-// after each batch of them.
-func New(maxFrame int, endRound func()) (*Poller, error) {
+// after each batch of them. If paced, it will call it again within about a
+// round, whether or not anything arrives.
+func New(maxFrame int, endRound func(paced bool)) (*Poller, error) {
 	ready, err := newReadiness()
 	if err != nil {
 		return nil, fmt.Errorf("starting the poller: %w", err)
@@ -104,13 +105,18 @@ func (p *Poller) Adopt(conn net.Conn, handler func(*Conn) Handler) error {
 
 func (p *Poller) read() {
 	var (
-		buffer        = make([]byte, 64<<10)
-		events        []event
-		windowAt      time.Time
-		reads, before int
+		buffer   = make([]byte, 64<<10)
+		events   []event
+		windowAt time.Time
+		reads    int
+		paced    bool
 	)
 	for {
-		events = p.ready.wait(events[:0], idleWait)
+		limit := idleWait
+		if paced {
+			limit = 0
+		}
+		events = p.ready.wait(events[:0], limit)
 		began := time.Now()
 		p.mu.Lock()
 		for i := range events {
@@ -126,14 +132,15 @@ func (p *Poller) read() {
 				e.conn.onReady(e, buffer)
 			}
 		}
-		if len(events) > 0 {
-			p.endRound()
-		}
 
-		if began.Sub(windowAt) > busyWindow {
-			windowAt, reads, before = began, 0, reads
+		wasPaced := paced
+		if elapsed := began.Sub(windowAt); elapsed > busyWindow {
+			windowAt, reads, paced = began, 0, reads > int(busyReads*elapsed/busyWindow)
 		}
-		if reads += len(events); before > busyReads {
+		if reads += len(events); len(events) > 0 || paced || wasPaced {
+			p.endRound(paced)
+		}
+		if paced {
 			sleep(roundGap - time.Since(began))
 		}
 	}

@@ -28,7 +28,7 @@ func (e echo) Closed() { close(e.closed) }
 
 func connect(t *testing.T) (net.Conn, echo) {
 	t.Helper()
-	p, err := New(4<<20, func() {})
+	p, err := New(4<<20, func(bool) {})
 	check(t, err)
 	t.Cleanup(func() { p.Close(0) })
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

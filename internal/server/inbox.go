@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -63,6 +64,10 @@ type input struct {
 type inbox struct {
 	// ready holds a token whenever a queue may have something.
 	ready chan struct{}
+	// paced is set while the poller is busy. Its rounds then set the loop's turns
+	// and other inputs wait for the next, so that each turn's messages to a peer,
+	// and the wake-ups that they cost on both sides, serve many requests.
+	paced atomic.Bool
 	room  [classes]*semaphore.Weighted
 
 	mu     sync.Mutex
@@ -91,7 +96,7 @@ func (b *inbox) put(ctx context.Context, c class, in input, size int) error {
 }
 
 // offer queues in if the class has room for size bytes. The loop takes it after
-// the next wake.
+// the round.
 func (b *inbox) offer(c class, in input, size int) bool {
 	in.weight = min(int64(size)+inputOverhead, limits[c].queued/2)
 	if !b.room[c].TryAcquire(in.weight) {
@@ -102,8 +107,9 @@ func (b *inbox) offer(c class, in input, size int) bool {
 }
 
 func (b *inbox) push(c class, in input) {
-	b.queue(c, in)
-	b.wake()
+	if b.queue(c, in); !b.paced.Load() {
+		signal(b.ready)
+	}
 }
 
 func (b *inbox) queue(c class, in input) {
@@ -112,7 +118,11 @@ func (b *inbox) queue(c class, in input) {
 	b.mu.Unlock()
 }
 
-func (b *inbox) wake() { signal(b.ready) }
+// endRound wakes the loop after the poller has read the clients.
+func (b *inbox) endRound(paced bool) {
+	b.paced.Store(paced)
+	signal(b.ready)
+}
 
 // take appends one turn's inputs to batch, the most urgent first.
 func (b *inbox) take(batch []input) []input {

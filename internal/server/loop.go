@@ -70,8 +70,12 @@ func (l *loop) run(ctx context.Context) error {
 			l.handle(&batch[i])
 		}
 		clear(batch)
-		timer.Reset(l.node.Flush() - now())
+		next := l.node.Flush()
 		l.clients.Flush()
+		// While turns are paced the next comes soon anyway, and moving a timer can cost a wake-up.
+		if !l.inbox.paced.Load() {
+			timer.Reset(next - now())
+		}
 
 		switch {
 		case l.node.Err() != nil:

@@ -145,7 +145,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		}
 	}
 
-	if l.clients, err = poller.New(api.MaxRequestBytes, l.inbox.wake); err != nil {
+	if l.clients, err = poller.New(api.MaxRequestBytes, l.inbox.endRound); err != nil {
 		return err
 	}
 	defer l.clients.Close(flushLimit)
