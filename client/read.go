@@ -136,6 +136,11 @@ func (c *Client) scan(ctx context.Context, deadline time.Duration, shard uint32,
 		Events: make([]Event, len(r.Entries)), Shard: shard, Next: r.Next, End: r.End, Horizon: r.Horizon,
 		Staleness: session.Staleness(r), cluster: c.cluster.ID,
 	}
+	if allowed := scan.MaxStalenessUs; allowed > 0 && r.StalenessUs > allowed {
+		// The node's figure includes the time that it took to read. Ours counts
+		// from when the request was sent, and the node was within the bound after that.
+		page.Staleness = time.Duration(allowed) * time.Microsecond
+	}
 	for i, entry := range r.Entries {
 		var err error
 		if page.Events[i], err = c.decodeEntry(shard, entry); err != nil {

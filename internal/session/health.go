@@ -94,6 +94,7 @@ func (s *Session) heard(l *link) {
 // trust ends a false alarm.
 func (l *link) trust() {
 	l.stage, l.node.failures, l.node.tunnel = trusted, 0, false
+	l.s.forgetOutage(l.node)
 	l.s.hangUp(l.node.trial)
 	l.s.timers.set(&l.check, l.quiet+pingAfter)
 	l.s.resumeAll()

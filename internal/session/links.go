@@ -33,6 +33,7 @@ type node struct {
 	link     *link
 	trial    *link
 	failures int   // since a trial last succeeded
+	wanted   bool  // work has been sent to it
 	tunnel   bool  // the next trial goes through another node
 	rest     timer // armed while it must not be dialled
 	pace
@@ -90,6 +91,7 @@ func (s *Session) reach(n *node) *link {
 	case n.link == nil:
 		s.dial(n, n.tunnel)
 	case n.link.joined:
+		n.wanted = true
 		return n.link
 	}
 	return nil
@@ -194,6 +196,7 @@ func (s *Session) promote(l *link) {
 		s.hangUp(n.link)
 		n.link, n.trial, n.failures, n.tunnel = l, nil, 0, false
 		s.timers.stop(&n.rest)
+		s.forgetOutage(n)
 	}
 	l.startChecks()
 }

@@ -47,6 +47,17 @@ func (l *link) slowDown(now time.Duration) {
 	}
 }
 
+// forgetOutage lifts the limit of a node that is heard again and writes no shard.
+// It was away and not overloaded, and its shards will come back all at once.
+func (s *Session) forgetOutage(n *node) {
+	for i := range s.shards {
+		if s.shards[i].writer() == n {
+			return
+		}
+	}
+	n.limit = maxLimit
+}
+
 // onBusy pauses all writes to the node, for one that it has refused.
 func (l *link) onBusy() {
 	n := l.node

@@ -121,7 +121,7 @@ func (s *Session) mergeRoutes(r *api.Routes) {
 // reroute is the client's half of a failover. Everything that waits on the shard
 // goes to the new writer now, with no timeout and no back-off.
 func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node) {
-	before := sh.writer()
+	before, known := sh.writer(), sh.replicas
 	sh.epoch, sh.replicas = epoch, replicas
 	writer := sh.writer()
 	if writer == nil {
@@ -129,6 +129,14 @@ func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node) {
 	}
 	if before != nil && writer != before {
 		s.revive(writer)
+	}
+	// A node that is back becomes a follower some time before it writes again.
+	// Dialling it now spares the handover a herd of new connections.
+	for _, n := range replicas[1:] {
+		if n.wanted && !slices.Contains(known, n) {
+			s.revive(n)
+			s.reach(n)
+		}
 	}
 	sh.writes.redirect()
 	for _, t := range sh.tasks.items {
