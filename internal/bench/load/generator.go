@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/bench/draw"
 	"github.com/harborline/tideline/internal/bench/history"
 	"github.com/harborline/tideline/internal/bench/workload"
 )
@@ -46,8 +47,8 @@ type generator struct {
 	names    *names
 	machines map[int]*machine
 
-	streams, replays, lookups *zipf
-	services                  []*zipf         // For each group.
+	streams, replays, lookups *draw.Zipf
+	services                  []*draw.Zipf    // For each group.
 	discoverable              []history.Topic // By rank.
 
 	// quiet is when the last write had its outcome.
@@ -97,12 +98,12 @@ func newGenerator(config Config) *generator {
 		workload: w,
 		names:    newNames(config.Plan),
 		machines: map[int]*machine{},
-		streams:  newZipf(w.Appends.Streams, w.Appends.Zipf),
-		replays:  newZipf(w.Appends.Streams, w.Replays.Zipf),
+		streams:  draw.NewZipf(w.Appends.Streams, w.Appends.Zipf),
+		replays:  draw.NewZipf(w.Appends.Streams, w.Replays.Zipf),
 	}
 	g.quiet.Store(int64(history.Never))
 	for _, group := range w.Registrations {
-		g.services = append(g.services, newZipf(group.Services, group.Zipf))
+		g.services = append(g.services, draw.NewZipf(group.Services, group.Zipf))
 	}
 	for _, name := range w.Discovery.Groups {
 		group := w.GroupIndex(name)
@@ -110,7 +111,7 @@ func newGenerator(config Config) *generator {
 			g.discoverable = append(g.discoverable, history.Service(group, service))
 		}
 	}
-	g.lookups = newZipf(len(g.discoverable), w.Discovery.Zipf)
+	g.lookups = draw.NewZipf(len(g.discoverable), w.Discovery.Zipf)
 	return g
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/bench/draw"
 	"github.com/harborline/tideline/internal/bench/history"
 )
 
@@ -67,7 +68,7 @@ func (p *pacer) addHolder(m *machine, group int) {
 
 func (p *pacer) newLease(m *machine, group int, due time.Duration) {
 	g := &p.workload.Registrations[group]
-	topic := history.Service(group, p.services[group].draw(p.extra))
+	topic := history.Service(group, p.services[group].Draw(p.extra))
 	service := p.names.of(topic)
 	p.instances++
 	p.schedule(&lease{
@@ -76,7 +77,7 @@ func (p *pacer) newLease(m *machine, group int, due time.Duration) {
 			Service:  service,
 			Name:     fmt.Sprintf("m%d-%d", m.number, p.instances),
 			Endpoint: fmt.Sprintf("machine-%d:%d", m.number, 1024+p.instances%64000),
-			Meta:     map[string]string{metaKey: drawText(p.extra, drawSize(p.extra, g.Size))},
+			Meta:     map[string]string{metaKey: draw.Text(p.extra, draw.Size(p.extra, g.Size))},
 			TTL:      g.TTL.D(),
 		},
 	}, due)
@@ -133,7 +134,7 @@ func (p *pacer) register(l *lease, c *client.Client) {
 			l.due = max(r.Got, r.Sent+time.Duration(p.extra.Float64()*float64(g.RenewEvery)))
 		}
 		if g.Lifetime > 0 {
-			if ends := r.Got + drawGap(p.extra, 1/g.Lifetime.D().Seconds()); ends < p.Plan.End() {
+			if ends := r.Got + draw.Gap(p.extra, 1/g.Lifetime.D().Seconds()); ends < p.Plan.End() {
 				l.ends = ends
 			}
 		}

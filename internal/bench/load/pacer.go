@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/bench/draw"
 	"github.com/harborline/tideline/internal/bench/history"
 )
 
@@ -74,8 +75,8 @@ func newPacer(ctx context.Context, g *generator, number int) *pacer {
 }
 
 func (p *pacer) run() {
-	timer := newTimer()
-	defer timer.close()
+	timer := NewTimer()
+	defer timer.Close()
 	defer p.releaseLeases()
 
 	p.nextAppend = p.appendAfter(p.Plan.Begin())
@@ -90,7 +91,7 @@ func (p *pacer) run() {
 		next := min(p.nextAppend, p.nextLookup, p.nextReplay)
 		p.finished.Store(next == history.Never && now >= p.Plan.End())
 		if nap := min(next, p.leases.next()) - p.Clock.Now(); nap > 0 {
-			timer.sleep(min(max(nap, shortestNap), longestNap))
+			timer.Sleep(min(max(nap, shortestNap), longestNap))
 		}
 	}
 }
@@ -100,19 +101,19 @@ func (p *pacer) run() {
 func (p *pacer) sendDue(now time.Duration) {
 	w := p.workload
 	for stop := p.nextAppend + 20*time.Millisecond; p.nextAppend <= min(now, stop); p.nextAppend = p.appendAfter(p.nextAppend) {
-		j := job{due: p.nextAppend, stream: p.phases[0].ranks.stream(p.streams.draw(p.rand)), size: drawSize(p.rand, w.Appends.Size)}
+		j := job{due: p.nextAppend, stream: p.phases[0].ranks.stream(p.streams.Draw(p.rand)), size: draw.Size(p.rand, w.Appends.Size)}
 		if m := p.drawMachine(j.due); m != nil {
 			p.offer(m, j, now)
 		}
 	}
 	for ; p.nextLookup <= now; p.nextLookup = p.after(p.nextLookup, w.Discovery.Rate) {
-		due, service := p.nextLookup, p.discoverable[p.lookups.draw(p.rand)]
+		due, service := p.nextLookup, p.discoverable[p.lookups.Draw(p.rand)]
 		if m := p.drawMachine(due); m != nil {
 			p.call(m, func(c *client.Client) { p.lookUp(p.ctx, m, c, service, due) })
 		}
 	}
 	for ; p.nextReplay <= now; p.nextReplay = p.after(p.nextReplay, w.Replays.Rate) {
-		due, stream := p.nextReplay, history.Stream(p.phases[0].ranks.stream(p.replays.draw(p.rand)))
+		due, stream := p.nextReplay, history.Stream(p.phases[0].ranks.stream(p.replays.Draw(p.rand)))
 		if m := p.drawMachine(due); m != nil {
 			p.call(m, func(c *client.Client) { p.replay(p.ctx, m, c, stream, due) })
 		}
@@ -130,7 +131,7 @@ func (p *pacer) drawMachine(due time.Duration) *machine {
 
 // after draws the next arrival, for this pacer's part of a rate.
 func (p *pacer) after(last time.Duration, rate float64) time.Duration {
-	next := last + drawGap(p.rand, rate*float64(len(p.machines))/float64(p.workload.Machines))
+	next := last + draw.Gap(p.rand, rate*float64(len(p.machines))/float64(p.workload.Machines))
 	if next >= p.Plan.End() {
 		return history.Never
 	}
@@ -187,7 +188,7 @@ func (p *pacer) send(m *machine, j job) bool {
 		return false
 	}
 	payload := p.payload[:j.size] // The client copies it.
-	drawBytes(p.extra, payload)
+	draw.Bytes(p.extra, payload)
 	name, hash := p.names.of(history.Stream(j.stream)), xxhash.Sum64(payload)
 	m.pendingBytes.Add(int64(j.size + appendOverhead))
 

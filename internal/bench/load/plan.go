@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/bench/draw"
 	"github.com/harborline/tideline/internal/bench/history"
 	"github.com/harborline/tideline/internal/bench/workload"
 )
@@ -135,19 +136,19 @@ func (p *Plan) phases() (phases []phase) {
 func (p *Plan) BusiestShard(at time.Duration) uint32 {
 	w, names := p.Workload, newNames(p)
 	rates := make([]float64, w.Shards)
-	spread := func(rate float64, z *zipf, topic func(rank int) history.Topic) {
-		for rank := range z.head {
-			rates[api.ShardOf(names.of(topic(rank)), w.Shards)] += rate * z.share(rank)
+	spread := func(rate float64, z *draw.Zipf, topic func(rank int) history.Topic) {
+		for rank := range z.Head() {
+			rates[api.ShardOf(names.of(topic(rank)), w.Shards)] += rate * z.Share(rank)
 		}
 	}
 	phases := p.phases()
 	for len(phases) > 1 && phases[0].until <= at {
 		phases = phases[1:]
 	}
-	spread(w.Appends.Rate*phases[0].factor, newZipf(w.Appends.Streams, w.Appends.Zipf),
+	spread(w.Appends.Rate*phases[0].factor, draw.NewZipf(w.Appends.Streams, w.Appends.Zipf),
 		func(rank int) history.Topic { return history.Stream(phases[0].ranks.stream(rank)) })
 	for i, g := range w.Registrations {
-		spread(float64(g.Live)/g.RenewEvery.D().Seconds(), newZipf(g.Services, g.Zipf),
+		spread(float64(g.Live)/g.RenewEvery.D().Seconds(), draw.NewZipf(g.Services, g.Zipf),
 			func(rank int) history.Topic { return history.Service(i, rank) })
 	}
 	return uint32(slices.Index(rates, slices.Max(rates)))

@@ -7,22 +7,24 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A timer sleeps for short times precisely. An idle Go process rounds
+// A Timer sleeps for short times precisely. An idle Go process rounds
 // time.Sleep up to a whole millisecond, which would be added to every wait.
-type timer struct {
+type Timer struct {
 	fd   int
 	file *os.File // nil if the kernel gave no timerfd.
 }
 
-func newTimer() timer {
+// NewTimer returns a timer for one goroutine.
+func NewTimer() Timer {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
-		return timer{}
+		return Timer{}
 	}
-	return timer{fd, os.NewFile(uintptr(fd), "timerfd")}
+	return Timer{fd, os.NewFile(uintptr(fd), "timerfd")}
 }
 
-func (t timer) sleep(d time.Duration) {
+// Sleep waits for d, which must be positive.
+func (t Timer) Sleep(d time.Duration) {
 	if t.file != nil && unix.TimerfdSettime(t.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil) == nil {
 		var expirations [8]byte
 		if _, err := t.file.Read(expirations[:]); err == nil {
@@ -32,4 +34,5 @@ func (t timer) sleep(d time.Duration) {
 	time.Sleep(d)
 }
 
-func (t timer) close() { t.file.Close() }
+// Close frees the timer.
+func (t Timer) Close() { t.file.Close() }

@@ -4,11 +4,14 @@ package load
 
 import "time"
 
-// A timer sleeps for short times, as precisely as Go can.
-type timer struct{}
+// A Timer sleeps for short times, as precisely as Go can.
+type Timer struct{}
 
-func newTimer() timer { return timer{} }
+// NewTimer returns a timer for one goroutine.
+func NewTimer() Timer { return Timer{} }
 
-func (timer) sleep(d time.Duration) { time.Sleep(d) }
+// Sleep waits for d, which must be positive.
+func (Timer) Sleep(d time.Duration) { time.Sleep(d) }
 
-func (timer) close() {}
+// Close frees the timer.
+func (Timer) Close() {}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/bench/draw"
 	"github.com/harborline/tideline/internal/bench/history"
 	"github.com/harborline/tideline/internal/bench/workload"
 )
@@ -59,9 +60,9 @@ func (g *generator) planWatchers() (watchers []*watcher) {
 	shardWatchers := 0
 	for i, set := range g.workload.Watchers {
 		random, group := g.Plan.random(drawsOfWatchers, i), g.workload.GroupIndex(set.Group)
-		ranks := newZipf(g.workload.Appends.Streams, set.Zipf)
+		ranks := draw.NewZipf(g.workload.Appends.Streams, set.Zipf)
 		if set.Kind == workload.WatchService {
-			ranks = newZipf(g.workload.Registrations[group].Services, set.Zipf)
+			ranks = draw.NewZipf(g.workload.Registrations[group].Services, set.Zipf)
 		}
 		for _, turn := range random.Perm(set.Count) {
 			w := &watcher{generator: g, id: uint64(len(watchers) + 1), role: history.Watcher}
@@ -72,11 +73,11 @@ func (g *generator) planWatchers() (watchers []*watcher) {
 			w.life = period{g.Plan.Begin() + time.Duration(ramp+random.Float64()*ramp/2), history.Never}
 			switch set.Kind {
 			case workload.WatchService:
-				w.topic = history.Service(group, ranks.draw(random))
+				w.topic = history.Service(group, ranks.Draw(random))
 			case workload.WatchGroup:
 				w.topic = history.Group(group)
 			case workload.WatchStream:
-				w.topic = history.Stream(ranks.draw(random))
+				w.topic = history.Stream(ranks.Draw(random))
 			case workload.WatchShard:
 				w.topic, w.shard, w.life.from = history.Everything, uint32(shardWatchers%g.workload.Shards), 0
 				shardWatchers++

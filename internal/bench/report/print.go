@@ -42,12 +42,13 @@ func (c *Collector) Progress(now time.Duration) string {
 	c.recent = recent{since: now}
 	seconds := (now - r.since).Seconds()
 	return fmt.Sprintf("%7.0f appends/s  p99 %-8s max %-8s %7.0f deliveries/s  %6.0f renewals/s  cores: servers %.1f, clients %.1f",
-		float64(r.counts[appendWait])/seconds, wait(r.appends.percentileMs(99)), wait(r.appends.longestMs()),
+		float64(r.counts[appendWait])/seconds, Wait(r.appends.percentileMs(99)), Wait(r.appends.longestMs()),
 		float64(r.counts[deliveryWait]+r.counts[registryDeliveryWait])/seconds, float64(r.counts[renewWait])/seconds,
 		r.servers.Seconds()/seconds, r.clients.Seconds()/seconds)
 }
 
-func wait(ms float64) string {
+// Wait writes a wait in milliseconds for people.
+func Wait(ms float64) string {
 	switch {
 	case ms == 0:
 		return "-"
@@ -66,20 +67,20 @@ func (r *Report) Print(out io.Writer) {
 	line := func(format string, args ...any) { fmt.Fprintf(w, format+"\n", args...) }
 
 	line("\n%s at scale %g, seed %d\n", r.Workload, r.Scale, r.Seed)
-	line("appends\t%d of %d acked; longest wait %s", r.AppendsAcked, r.AppendsDue, wait(r.LongestAppendWait))
-	line("calm appends\tp50 %s, p99 %s, p99.9 %s", wait(r.AppendP50), wait(r.AppendP99), wait(r.AppendP999))
+	line("appends\t%d of %d acked; longest wait %s", r.AppendsAcked, r.AppendsDue, Wait(r.LongestAppendWait))
+	line("calm appends\tp50 %s, p99 %s, p99.9 %s", Wait(r.AppendP50), Wait(r.AppendP99), Wait(r.AppendP999))
 	line("other calm p99s\tdelivery %s, registry delivery %s, renew %s, discover %s, replay %s",
-		wait(r.DeliveryP99), wait(r.RegistryDeliveryP99), wait(r.RenewP99), wait(r.DiscoverP99), wait(r.ReplayP99))
+		Wait(r.DeliveryP99), Wait(r.RegistryDeliveryP99), Wait(r.RenewP99), Wait(r.DiscoverP99), Wait(r.ReplayP99))
 	line("watchers\t%d deliveries, %d still owed at the end; %d resyncs, %d inside the retention",
 		r.Deliveries, r.Undelivered, r.Resyncs, r.NeedlessResyncs)
 	line("leases\t%d live ones lost; silent ones outlived their TTL by at most %s when calm, %s at any time",
-		r.LiveLeasesLost, wait(r.ExpiryLateMax), wait(r.ExpiryLateMaxAll))
+		r.LiveLeasesLost, Wait(r.ExpiryLateMax), Wait(r.ExpiryLateMaxAll))
 	line("epochs\t%d changes when calm", r.CalmEpochChanges)
 	if r.ServerCores > 0 {
 		line("servers\t%.2f cores, %.0f MB; %.2f disk bytes per payload byte and copy; a bare fsync's p99 is %s",
-			r.ServerCores, r.ServerRSS, r.DiskPerByte, wait(r.FsyncP99))
+			r.ServerCores, r.ServerRSS, r.DiskPerByte, Wait(r.FsyncP99))
 	}
-	line("clients\t%.2f cores, of which the checker %.2f; generator lag p99 %s", r.ClientCores, r.CheckerCores, wait(r.LagP99))
+	line("clients\t%.2f cores, of which the checker %.2f; generator lag p99 %s", r.ClientCores, r.CheckerCores, Wait(r.LagP99))
 	if r.LagP99 > max(lagWarningMs, r.AppendP99/2) {
 		line("\tthe generator fell behind, so the waits say more about this machine than about the cluster: try a lower --scale")
 	}
@@ -99,7 +100,7 @@ func (r *Report) Print(out io.Writer) {
 			caughtUp = *e.CaughtUp
 		}
 		line("%gs\t%s\t%s\t%s\t%s\t%s\t%s",
-			e.At, e.Do, wait(e.LongestAppendWait), wait(e.AppendP99), wait(e.DeliveryP99), wait(caughtUp), e.Detail)
+			e.At, e.Do, Wait(e.LongestAppendWait), Wait(e.AppendP99), Wait(e.DeliveryP99), Wait(caughtUp), e.Detail)
 	}
 
 	line("")

@@ -1,9 +1,10 @@
-package load
+// Package draw makes the random choices that a workload leaves open: which
+// stream, how large, and when.
+package draw
 
 import (
 	"encoding/binary"
 	"math"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,21 +13,22 @@ import (
 	"github.com/harborline/tideline/internal/bench/workload"
 )
 
-// zipfHead is how many ranks a zipf has a table for. Beyond it the weights
+// zipfHead is how many ranks a Zipf has a table for. Beyond it the weights
 // change so slowly that an integral stands in for their sum.
 const zipfHead = 1 << 16
 
-// A zipf draws ranks from 0 to n-1, rank k with weight 1/(k+1)^s. Unlike the
+// A Zipf draws ranks from 0 to n-1, rank k with weight 1/(k+1)^s. Unlike the
 // standard library's, it allows s <= 1.
-type zipf struct {
+type Zipf struct {
 	n     int
 	s     float64
 	head  []float64 // Running totals of the weights.
 	total float64
 }
 
-func newZipf(n int, s float64) *zipf {
-	z := &zipf{n: n, s: s, head: make([]float64, min(n, zipfHead))}
+// NewZipf returns a Zipf of n ranks with the exponent s.
+func NewZipf(n int, s float64) *Zipf {
+	z := &Zipf{n: n, s: s, head: make([]float64, min(n, zipfHead))}
 	for rank := range z.head {
 		z.total += math.Pow(float64(rank+1), -s)
 		z.head[rank] = z.total
@@ -37,9 +39,14 @@ func newZipf(n int, s float64) *zipf {
 	return z
 }
 
-func (z *zipf) share(rank int) float64 { return math.Pow(float64(rank+1), -z.s) / z.total }
+// Head returns how many of the first ranks matter one by one.
+func (z *Zipf) Head() int { return len(z.head) }
 
-func (z *zipf) draw(r *rand.Rand) int {
+// Share returns the chance of a rank.
+func (z *Zipf) Share(rank int) float64 { return math.Pow(float64(rank+1), -z.s) / z.total }
+
+// Draw returns a rank.
+func (z *Zipf) Draw(r *rand.Rand) int {
 	u := r.Float64() * z.total
 	beyond := u - z.head[len(z.head)-1]
 	if beyond <= 0 {
@@ -50,45 +57,22 @@ func (z *zipf) draw(r *rand.Rand) int {
 	return min(max(rank, 0), z.n-1)
 }
 
-func (z *zipf) integral(x float64) float64 {
+func (z *Zipf) integral(x float64) float64 {
 	if z.s == 1 {
 		return math.Log(x)
 	}
 	return math.Pow(x, 1-z.s) / (1 - z.s)
 }
 
-func (z *zipf) inverse(area float64) float64 {
+func (z *Zipf) inverse(area float64) float64 {
 	if z.s == 1 {
 		return math.Exp(area)
 	}
 	return math.Pow(area*(1-z.s), 1/(1-z.s))
 }
 
-// A ranking maps ranks to streams one to one, without a table.
-type ranking struct{ step, start, n uint64 }
-
-func firstRanking(streams int) ranking { return ranking{1, 0, uint64(max(streams, 1))} }
-
-func drawRanking(r *rand.Rand, streams int) ranking {
-	n := uint64(max(streams, 1))
-	for {
-		step := 1 + r.Uint64N(n)
-		a, b := step, n
-		for b != 0 {
-			a, b = b, a%b
-		}
-		if a == 1 { // A step that shares no factor with n visits every stream.
-			return ranking{step, r.Uint64N(n), n}
-		}
-	}
-}
-
-func (k ranking) stream(rank int) int {
-	high, low := bits.Mul64(k.step, uint64(rank))
-	return int((bits.Rem64(high, low, k.n) + k.start) % k.n)
-}
-
-func drawSize(r *rand.Rand, s workload.Size) int {
+// Size returns a log-uniform number of bytes.
+func Size(r *rand.Rand, s workload.Size) int {
 	if s.Min == s.Max {
 		return s.Min
 	}
@@ -97,16 +81,16 @@ func drawSize(r *rand.Rand, s workload.Size) int {
 	return min(int(low*math.Exp(r.Float64()*math.Log(high/low)))-1, s.Max)
 }
 
-// drawGap returns the time to the next of a Poisson process's arrivals.
-func drawGap(r *rand.Rand, perSecond float64) time.Duration {
+// Gap returns the time to the next of a Poisson process's arrivals.
+func Gap(r *rand.Rand, perSecond float64) time.Duration {
 	if perSecond == 0 {
 		return history.Never
 	}
 	return time.Duration(min(r.ExpFloat64()/perSecond*float64(time.Second), float64(history.Never)/2))
 }
 
-// drawBytes fills b with random bytes.
-func drawBytes(r *rand.Rand, b []byte) {
+// Bytes fills b with random bytes.
+func Bytes(r *rand.Rand, b []byte) {
 	for ; len(b) >= 8; b = b[8:] {
 		binary.LittleEndian.PutUint64(b, r.Uint64())
 	}
@@ -115,10 +99,10 @@ func drawBytes(r *rand.Rand, b []byte) {
 	}
 }
 
-// drawText returns n random characters. Metadata has to be text.
-func drawText(r *rand.Rand, n int) string {
+// Text returns n random characters. Metadata has to be text.
+func Text(r *rand.Rand, n int) string {
 	text := make([]byte, n)
-	drawBytes(r, text)
+	Bytes(r, text)
 	for i, b := range text {
 		text[i] = '!' + b%('~'-'!'+1)
 	}
