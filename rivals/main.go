@@ -106,10 +106,10 @@ func newCompareCommand(systems []system.System) *cobra.Command {
 		defer stop()
 		results, err := compare.Run(ctx, config)
 		defer results.Print(cmd.OutOrStdout())
-		if err != nil {
+		if ctx.Err() != nil {
 			return err
 		}
-		return errors.Join(results.Save(args[1]), results.Render(args[1], "svg"))
+		return errors.Join(err, results.Save(args[1]), results.Render(args[1], "svg"))
 	}
 	return cmd
 }
@@ -142,6 +142,6 @@ func newNodeCommand(name string, serve func(system.Node) error) *cobra.Command {
 	cmd.Flags().StringVar(&node.Listen, "listen", "", "")
 	cmd.Flags().StringSliceVar(&node.Join, "join", nil, "")
 	cmd.Flags().DurationVar(&node.Retention, "retention", 0, "")
-	cmd.Flags().Int("shards", 0, "")
+	cmd.FParseErrWhitelist.UnknownFlags = true // The others mean something only to Tideline.
 	return cmd
 }

@@ -5,6 +5,7 @@ package compare
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -77,7 +78,8 @@ func (s *Standing) held(upTo float64) (last *play.Result) {
 	return last
 }
 
-// Run makes the comparison. After an error, the results have what was done before it.
+// Run makes the comparison. An error with one system doesn't stop the others, so
+// there are always results.
 func Run(ctx context.Context, c Config) (*Results, error) {
 	results := &Results{
 		Workload: c.Workload.Name, Nodes: c.Workload.Nodes, Cores: runtime.NumCPU(), Date: time.Now().Format(time.DateOnly),
@@ -87,15 +89,14 @@ func Run(ctx context.Context, c Config) (*Results, error) {
 	seeded.Seed = cmp.Or(seeded.Seed, new(uint64(rand.Uint32())))
 	c.Workload, results.Seed = &seeded, *seeded.Seed
 
+	var errs []error
 	end := time.Now().Add(c.Budget)
 	for i, entrant := range c.Entrants {
 		share := time.Until(end) / time.Duration(len(c.Entrants)-i)
 		standing, err := c.try(ctx, entrant, time.Now().Add(share))
-		if results.Systems = append(results.Systems, standing); err != nil {
-			return results, err
-		}
+		results.Systems, errs = append(results.Systems, standing), append(errs, err)
 	}
-	return results, nil
+	return results, errors.Join(errs...)
 }
 
 func (c *Config) try(ctx context.Context, e Entrant, end time.Time) (s Standing, err error) {

@@ -101,10 +101,8 @@ func Run(ctx context.Context, config Config) (_ *Result, err error) {
 	}
 	defer func() { err = errors.Join(err, nodes.Close()) }()
 	r.cluster = system.Cluster{Cluster: nodes, Workload: w}
-	for _, node := range nodes.Nodes() {
-		if err := node.Start(); err != nil {
-			return nil, err
-		}
+	if err := r.startNodes(ctx); err != nil {
+		return nil, fmt.Errorf("starting %s: %w", r.system.Name(), err)
 	}
 
 	result := &Result{System: r.system.Name(), Scale: config.Scale, AppendRate: w.Appends.Rate}
@@ -124,6 +122,21 @@ func checkPlayable(w *workload.Workload) error {
 		}
 	}
 	return nil
+}
+
+func (r *run) startNodes(ctx context.Context) error {
+	for _, node := range r.cluster.Nodes() {
+		if err := node.Start(); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, setupLimit)
+	defer cancel()
+	err := r.system.Prepare(ctx, r.cluster)
+	for _, node := range r.cluster.Nodes() {
+		err = cmp.Or(node.Crash(), err)
+	}
+	return err
 }
 
 // play fills in the result, or says why it gave up.
@@ -177,9 +190,6 @@ func (r *run) play(ctx context.Context, result *Result) error {
 }
 
 func (r *run) setUp(ctx context.Context) error {
-	if err := r.system.Prepare(ctx, r.cluster); err != nil {
-		return err
-	}
 	for range r.workload.Machines {
 		r.machines = append(r.machines, &machine{})
 	}
