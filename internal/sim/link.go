@@ -82,8 +82,9 @@ func (l *link) Send(r *api.Response) {
 		c.Tracef("%v answers %s: %s", l.far().machine, l.name, describeResponse(r))
 	}
 	if x := l.exchanges[r.Id]; x != nil {
-		c.observe(l.far().process)
-		x.Answered(r, l.far().process.node.Map())
+		p := l.far().process
+		c.observe(p)
+		x.Answered(r, check.Speaker{Map: p.node.Map(), Confirmed: p.confirmed})
 	}
 	l.push(&l.down, func() {
 		if !l.closed {

@@ -153,6 +153,9 @@ func (c *Cluster) latency() time.Duration {
 func (c *Cluster) arrive(m Message) {
 	if p := m.To.process; p != nil {
 		c.traceMessage("gets", m)
+		if len(m.Confirms) > 0 {
+			p.confirmed = c.Now()
+		}
 		p.input(func() { p.node.Receive(m.Envelope) })
 	} else if m.To.powered && m.Lane == peer.Control {
 		c.refuse(m.To, m.From)

@@ -14,12 +14,13 @@ import (
 
 // A process is one boot of a Node. It does for node.Node what the server does.
 type process struct {
-	cluster *Cluster
-	machine *Node
-	node    *node.Node
-	disk    *memdisk.Disk
-	clock   clock
-	seen    *shardmap.Map // The last map shown to the checkers.
+	cluster   *Cluster
+	machine   *Node
+	node      *node.Node
+	disk      *memdisk.Disk
+	clock     clock
+	seen      *shardmap.Map // The last map shown to the checkers.
+	confirmed time.Duration // When it last got a Confirm.
 
 	leaving bool
 	paused  bool

@@ -147,8 +147,15 @@ func (x *Exchange) Arrived() {
 	}
 }
 
-// Answered checks a response as it is sent by a node that has the map m.
-func (x *Exchange) Answered(r *api.Response, m *shardmap.Map) {
+// A Speaker is what the node that answers can know.
+type Speaker struct {
+	Map *shardmap.Map
+	// Confirmed is when it last got a peer's answer to a probe.
+	Confirmed time.Duration
+}
+
+// Answered checks a response as it is sent.
+func (x *Exchange) Answered(r *api.Response, by Speaker) {
 	c, request := x.checker, x.request
 	if c.Waived() {
 		return
@@ -156,6 +163,9 @@ func (x *Exchange) Answered(r *api.Response, m *shardmap.Map) {
 	// The staleness that is stated counts back from now, and the one that was
 	// asked for from the request.
 	asOf := before(c.ledger.Now(), r.StalenessUs)
+	if r.StalenessUs > 0 {
+		c.reads.knowable(asOf, by.Confirmed)
+	}
 	if request.Subscribe == nil {
 		asOf = max(asOf, before(x.sent, max(request.Lookup.GetMaxStalenessUs(), request.Scan.GetMaxStalenessUs())))
 	}
@@ -168,7 +178,7 @@ func (x *Exchange) Answered(r *api.Response, m *shardmap.Map) {
 	case request.Renew != nil:
 		c.leases.answered(x.shard, request.Renew, x.sent, r.Code)
 		if r.Code == api.Code_OK {
-			c.sealed.renewed(x.shard, m.Shards[x.shard].Open().Epoch, x.sent)
+			c.sealed.renewed(x.shard, by.Map.Shards[x.shard].Open().Epoch, x.sent)
 		}
 	case request.Lookup != nil:
 		c.reads.lookup(x.shard, request.Lookup, r, asOf)

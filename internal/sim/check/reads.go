@@ -22,6 +22,14 @@ func (c *reads) fresh(shard record.ShardID, next uint64, asOf time.Duration) {
 	}
 }
 
+// knowable checks that a node claims nothing about the time since it last heard
+// from a peer. Such a claim may happen to be true, but only by luck.
+func (c *reads) knowable(asOf, confirmed time.Duration) {
+	if asOf > confirmed {
+		c.failf("P4", "an answer claims to be current as of %v, but no peer has confirmed anything since %v", asOf, confirmed)
+	}
+}
+
 func (c *reads) lookup(shard record.ShardID, l *api.Lookup, r *api.Response, asOf time.Duration) {
 	if r.Code != api.Code_OK {
 		return
