@@ -1,0 +1,57 @@
+# The simulator
+
+**The problem.** The core of the protocol had been model-checked, but not restarts, Raft, readers, trimming or leases, and the code
+had never run. The races that matter last a millisecond, so real processes meet them too seldom, and can't meet one twice.
+
+## Checking against the truth, not against a history
+
+The usual way is to record what clients see and search it for contradictions. The bench does that. Here it would waste most runs: a
+record acknowledged with one copy shows only if that disk is then lost as well. So the checkers see every sync, every map and every
+answer as it leaves a node, and keep a ledger of each shard's true log. A broken rule then fails at the step where it is broken.
+All four mutants of rule 1 fall within the first 8 seeds and the first simulated second.
+
+Twice a check on outcomes was too blunt, and a mutant showed it:
+
+| mutant | checking the outcome | checking the cause |
+| --- | --- | --- |
+| 12a, a renewal needs no second replica | an early expiry: survived 2,000 seeds | a deposed writer acknowledged: seed 455 |
+| 17c, no allowance for drift | a record that the answer lacks: survived 6,000 seeds | a claim about a time after the last word from a peer: seed 32 |
+
+(Between the two runs of 12a I also added the fault that cuts off a node together with a client, so the credit is shared.)
+
+## Choosing faults
+
+- **Each seed turns on a random part of the faults and operations,** and makes the limits tiny about half the time.
+- **Ambushes** wait for a seal, a copy, a proposal or the like, and strike its sender or receiver within 2 ms.
+- **One disk at a time.** The next is harmed only when the disks themselves, not the nodes' word, show three copies again.
+- **A fault that never ends.** At first every run healed everything and then asked for progress. That can't see a cluster that waits for a node
+  that it shouldn't need. Adding one lasting fault after the repair found the bug with dead boots, which 20,000 seeds had missed.
+- **Two disks at once,** in a few runs. The checkers stop there, and only recovery by `accept-loss` is required.
+
+## What it found
+
+Eight bugs, in [bugs.md](bugs.md). None lost or repeated a record: they were waits without end, leases that lived too long or too briefly, and one
+wrong horizon. That was suspicious enough to write the mutants early. There are 32, for rules 1 to 9, 12 to 15, 17 and 18, and all
+are caught, the slowest by seed 398. Rule 2's restart is broken together with rule 7, which backs it up. Rule 7's own mutant, and that
+of a voter who skips the restart check, happen to fail first as a stuck read and as a panic in Raft, not as a wrong answer.
+
+## Where the simulator was wrong
+
+Each of these failed a run, and the fault was the test's.
+
+- The last append of a run had to succeed at its first call. But "full" a heartbeat after a disk has room, and "unknown" from a table of two writes, are right answers.
+  Now a shard must acknowledge some append within the same 10 s.
+- A voter was gone for good and another restarted before it could be removed. Waiting is rule 8's stated price, so the scenario's operator now does what the node asks.
+- The operator insisted on a drain that the cluster rightly refused, and once started empty disks with a list of founders that were all gone.
+- L1 knew of a hold on expiry only if some answer happened to mention it. It now asks the nodes, and allows the hold's bound and no more.
+- A backup of a damaged disk was restored, and nothing ever scrubbed it. That one passed for a caught mutant, so the hunt now replays each seed without the mutant too.
+
+## Speed
+
+A seed took 52 ms of one core at first, and takes more since a twentieth of the runs last 30 s longer. I aimed for 20 to 50. The
+profile is flat: a quarter of it is `Flush`, every 10 ms on each node, and a fifth the collector, so I only made the collector lazier.
+
+## What it doesn't cover
+
+The real storage, transport and server; a pause in the middle of a handler; more than 4 shards or 6 nodes; large records. Two machines
+with copies of one disk, running at once, are outside the fault model.
