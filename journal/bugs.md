@@ -106,3 +106,7 @@ that answered most lately.
 up to 202 ms. The node tested the bound when the read began and added the time spent reading. My first fix left that time out at the node,
 and the simulator refused it at once: it holds a node's figure to the moment of answering. The client's figure counts from when the
 request was sent, so the client now caps it at the bound that the node had met.
+
+**After a spell of lost messages, the only voter that could win slept for nine seconds.** Found by the simulator, seed 1002135, as a lease
+that outlived L1's bound. The time given to an election doubles, for the sake of slow disks, and it had doubled up through elections that
+a bad network had spoiled. The long waits now apply only while some voter says that its disk is stuck.

@@ -30,7 +30,7 @@ Twice a check on outcomes was too blunt, and a mutant showed it:
 
 ## What it found
 
-Eight bugs, in [bugs.md](bugs.md). None lost or repeated a record: they were waits without end, leases that lived too long or too briefly, and one
+Nine bugs, in [bugs.md](bugs.md). None lost or repeated a record: they were waits without end, leases that lived too long or too briefly, and one
 wrong horizon. That was suspicious enough to write the mutants early. There are 32, for rules 1 to 9, 12 to 15, 17 and 18, and all
 are caught, the slowest by seed 398. Rule 2's restart is broken together with rule 7, which backs it up. Rule 7's own mutant, and that
 of a voter who skips the restart check, happen to fail first as a stuck read and as a panic in Raft, not as a wrong answer.

@@ -19,7 +19,9 @@ const (
 	campaignRetry = 150 * time.Millisecond
 	// longestElection bounds the time that a vote under way is given, which doubles.
 	longestElection = 10 * time.Second
-	dutyEvery       = 100 * time.Millisecond
+	// briskElection is time enough for a vote while no voter's disk is stuck.
+	briskElection = 1500 * time.Millisecond
+	dutyEvery     = 100 * time.Millisecond
 	// voterPatience is how long a voter may be silent before another takes its vote.
 	voterPatience = 10 * time.Second
 )
@@ -152,6 +154,13 @@ func (s *Store) campaign(now time.Duration) {
 	if term != s.electionTerm {
 		s.campaignAt = now + s.jittered(s.electionTime)
 		s.electionTerm, s.electionTime = term, min(2*s.electionTime, longestElection)
+	}
+	// Lost messages spoil elections too, and waiting longer is no cure for those.
+	stuck := func(voter shardmap.Member) bool {
+		return s.detector.Reachable(voter.ID) && s.detector.Health(voter.ID).Stuck
+	}
+	if s.campaignAt > now+2*briskElection && !slices.ContainsFunc(voters, stuck) {
+		s.campaignAt = now + s.jittered(briskElection)
 	}
 	if since := s.log.savingSince; since != 0 {
 		s.campaignAt = max(s.campaignAt, now+min(2*(now-since), longestElection))
