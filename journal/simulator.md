@@ -44,6 +44,7 @@ Each of these failed a run, and the fault was the test's.
 - A voter was gone for good and another restarted before it could be removed. Waiting is rule 8's stated price, so the scenario's operator now does what the node asks.
 - The operator insisted on a drain that the cluster rightly refused, and once started empty disks with a list of founders that were all gone.
 - L1 knew of a hold on expiry only if some answer happened to mention it. It now asks the nodes, and allows the hold's bound and no more.
+- Two nodes stopped together, for 7 ms, so the second had no heir. L1 already exempted that, but looked only every 250 ms. It now looks at each exit too.
 - A backup of a damaged disk was restored, and nothing ever scrubbed it. That one passed for a caught mutant, so the hunt now replays each seed without the mutant too.
 
 ## Speed

@@ -107,6 +107,7 @@ func (p *process) flush() {
 	case p.leaving && p.node.Left():
 		n.end("exits")
 		n.stoppedCleanly = true
+		c.patrol() // Two stops may overlap for less than a round of it.
 	}
 }
 
