@@ -45,6 +45,7 @@ Each of these failed a run, and the fault was the test's.
 - The operator insisted on a drain that the cluster rightly refused, and once started empty disks with a list of founders that were all gone.
 - L1 knew of a hold on expiry only if some answer happened to mention it. It now asks the nodes, and allows the hold's bound and no more.
 - Two nodes stopped together, for 7 ms, so the second had no heir. L1 already exempted that, but looked only every 250 ms. It now looks at each exit too.
+- A node that was still handing over counted as present, so the fault that never ends struck a second voter, and rule 8 rightly waited.
 - A backup of a damaged disk was restored, and nothing ever scrubbed it. That one passed for a caught mutant, so the hunt now replays each seed without the mutant too.
 
 ## Speed

@@ -64,7 +64,7 @@ func (c *Cluster) Exposed() error {
 	}
 	for _, member := range m.Members {
 		n := c.NodeOf(member.ID)
-		if !n.Running() || n.ID() != member.ID || member.State == shardmap.Away {
+		if !n.Running() || n.process.leaving || n.ID() != member.ID || member.State == shardmap.Away {
 			return fmt.Errorf("the member at %v is absent", n)
 		}
 		if status := n.Status(); !status.Ready || status.MapVersion != m.Version || status.RepairBacklog > 0 {
