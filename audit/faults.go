@@ -157,15 +157,15 @@ func (s *saboteur) rollBack(n *node) error {
 	return s.restart(syscall.SIGKILL, func() error { return errors.Join(os.RemoveAll(n.data), os.Rename(old, n.data)) }, n)
 }
 
-// flipBits damages the largest files of a disk, in bytes that are in use.
+// flipBits damages every file of a disk, in bytes that are in use.
 func (s *saboteur) flipBits(dir string) error {
-	const largeFile, flips = 256 << 10, 20
+	const flips = 20
 	return filepath.WalkDir(dir, func(path string, file fs.DirEntry, err error) error {
 		if err != nil || file.IsDir() {
 			return err
 		}
 		data, err := os.ReadFile(path)
-		if err != nil || len(data) < largeFile {
+		if err != nil || len(data) == 0 {
 			return err
 		}
 		// How many files there are depends on timing, so don't draw from the seed's stream.
