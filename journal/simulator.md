@@ -32,8 +32,8 @@ Twice a check on outcomes was too blunt, and a mutant showed it:
 
 Nine bugs, in [bugs.md](bugs.md). None lost or repeated a record: they were waits without end, leases that lived too long or too briefly, and one
 wrong horizon. That was suspicious enough to write the mutants early. There are 32, for rules 1 to 9, 12 to 15, 17 and 18, and all
-are caught, the slowest by seed 398. Rule 2's restart is broken together with rule 7, which backs it up. Rule 7's own mutant, and that
-of a voter who skips the restart check, happen to fail first as a stuck read and as a panic in Raft, not as a wrong answer.
+are caught, within some hundreds of seeds. Rule 2's restart is broken together with rule 7, which backs it up. Rule 7's own mutant, and that
+of a voter who skips the restart check, have failed first as a stuck read and as a panic in Raft, not as a wrong answer.
 
 ## Where the simulator was wrong
 
@@ -50,7 +50,8 @@ Each of these failed a run, and the fault was the test's.
 
 ## Speed
 
-A seed took 52 ms of one core at first, and takes more since a twentieth of the runs last 30 s longer. I aimed for 20 to 50. The
+A seed took 52 ms of one core at first, and takes more since a twentieth of the runs last 30 s longer. I aimed for 20 to 50.
+The last 10,000 took 3 min 14 s on 8 cores of a crowded machine. The
 profile is flat: a quarter of it is `Flush`, every 10 ms on each node, and a fifth the collector, so I only made the collector lazier.
 
 ## What it doesn't cover
