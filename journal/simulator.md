@@ -32,7 +32,7 @@ Twice a check on outcomes was too blunt, and a mutant showed it:
 
 Nine bugs, in [bugs.md](bugs.md). None lost or repeated a record: they were waits without end, leases that lived too long or too briefly, and one
 wrong horizon. That was suspicious enough to write the mutants early. There are 32, for rules 1 to 9, 12 to 15, 17 and 18, and all
-are caught, within some hundreds of seeds. Rule 2's restart is broken together with rule 7, which backs it up. Rule 7's own mutant, and that
+are caught, the slowest by seed 1,295 in the last hunt. Rule 2's restart is broken together with rule 7, which backs it up. Rule 7's own mutant, and that
 of a voter who skips the restart check, have failed first as a stuck read and as a panic in Raft, not as a wrong answer.
 
 ## Where the simulator was wrong
