@@ -41,7 +41,7 @@ type Code int32
 
 const (
 	Code_OK Code = 0
-	// Not the node for this shard. Routes that say so were or will be pushed.
+	// Not the node for this shard. Its routes follow.
 	Code_MOVED Code = 1
 	// Try again shortly: the shard is between epochs, or an earlier write is missing.
 	Code_RETRY Code = 2

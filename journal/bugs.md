@@ -110,3 +110,10 @@ request was sent, so the client now caps it at the bound that the node had met.
 **After a spell of lost messages, the only voter that could win slept for nine seconds.** Found by the simulator, seed 1002135, as a lease
 that outlived L1's bound. The time given to an election doubles, for the sake of slow disks, and it had doubled up through elections that
 a bad network had spoiled. The long waits now apply only while some voter says that its disk is stuck.
+
+**Leases of 1 s expired when their writer was cut off from clients alone.** Found by the independent check on separate machines: 12
+holders kept renewing, but a client takes about a second to go round by another node. A TTL under 2.5 s is now kept up to 700 ms longer,
+which stays inside the second that a silent lease may outlive its TTL.
+
+**`status --check` passed while a replaced disk was still being filled.** Found by the independent check. A script that rolls disks
+on it would have wiped a second one too early. A repair backlog is now listed as a problem.

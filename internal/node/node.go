@@ -57,7 +57,7 @@ type Node struct {
 	// marked is the session that had progress marks last, and marksOwed how many are due.
 	marked    int
 	marksOwed float64
-	routes    routePusher
+	routes    routes
 	// onTokens has been told the tokens of the map tokensOf.
 	onTokens func(cluster uint64, tokens access.Tokens)
 	tokensOf *shardmap.Map

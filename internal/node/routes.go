@@ -1,63 +1,111 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/shardlog"
 	"github.com/harborline/tideline/internal/shardmap"
 )
 
-// A push goes to every session, so pushes are spaced: closely when a writer has
-// changed, since appends are waiting for that, and otherwise widely.
+// Telling every session at once costs as much as many thousand appends, on both
+// sides, just when there is least to spare. So a session normally gets new routes
+// with its progress marks, or when it asks the wrong node. They are pushed to all
+// only when appends may be waiting on a writer that can't answer: at once by the
+// node that took over, and a little later by the others, for the clients that
+// aren't connected to that one.
 const (
-	urgentPushGap = 10 * time.Millisecond
-	lazyPushGap   = 500 * time.Millisecond
+	pushGap    = 20 * time.Millisecond
+	othersWait = 100 * time.Millisecond
 )
 
-type routePusher struct {
-	// pushed is the map that every session has the routes of.
-	pushed   *shardmap.Map
-	pushedAt time.Duration
-	// gap is the spacing that the unpushed changes call for, or 0 if there are none.
-	gap time.Duration
+type routes struct {
+	// noted is the map that noteRoutes last saw.
+	noted *shardmap.Map
+	// updates has the message that brings a session from each older map to the
+	// host's, or nil if it needs none.
+	updates map[*shardmap.Map]*api.Response
+	// all has every route of the host's map, once a session has asked.
+	all *api.Routes
+	// misled has the sessions that have just asked the wrong node. Their routes
+	// follow the answers: a client that learns of a move first must give up on
+	// the attempts in flight, and can't then say that they were refused.
+	misled []*Session
+	// moved is set if a writer has changed since the last push to all.
+	moved bool
+	// pushAt is when the next is due, or 0.
+	pushAt, pushedAt time.Duration
 }
 
-// noteRoutes looks for changes in the map that clients should hear of.
+// noteRoutes looks for changes in the map that clients can't wait to hear of.
 func (n *Node) noteRoutes() {
-	p, m := &n.routes, n.host.Map
-	if p.pushed == nil {
-		p.pushed = m
-	}
-	if p.gap == 0 && !slices.Equal(p.pushed.Members, m.Members) {
-		p.gap = lazyPushGap
-	}
+	r, m := &n.routes, n.host.Map
+	before := cmp.Or(r.noted, m)
+	r.noted, r.all, r.updates = m, nil, map[*shardmap.Map]*api.Response{m: nil}
 	for id, s := range m.Shards {
-		if was, is := p.pushed.Shards[id].Open(), s.Open(); was.Writer() != is.Writer() {
-			p.gap = urgentPushGap
-			return
-		} else if was.Epoch != is.Epoch && p.gap == 0 {
-			p.gap = lazyPushGap
+		was, is := before.Shards[id].Open(), s.Open()
+		if was.Writer() == is.Writer() {
+			continue
+		}
+		switch r.moved = true; {
+		case is.Reason == shardlog.WriterMovingHome && is.Epoch == was.Epoch+1:
+		case is.Writer() == n.host.Self():
+			r.pushBy(r.pushedAt + pushGap)
+		default:
+			r.pushBy(n.host.Now() + othersWait)
 		}
 	}
 }
 
+func (r *routes) pushBy(at time.Duration) { r.pushAt = min(cmp.Or(r.pushAt, at), at) }
+
+// pushRoutes brings the sessions up to date that are due for it.
 func (n *Node) pushRoutes(now time.Duration) {
-	p, m := &n.routes, n.host.Map
-	if p.gap == 0 || now-p.pushedAt < p.gap {
+	r := &n.routes
+	for _, s := range r.misled {
+		s.updateRoutes()
+	}
+	r.misled = nil
+	// A writer that handed over in good health may have failed since.
+	if r.moved && r.pushAt == 0 && slices.ContainsFunc(n.host.Map.Members, func(m shardmap.Member) bool { return !n.detector.Fit(m.ID) }) {
+		r.pushBy(now + othersWait)
+	}
+	if r.pushAt == 0 || now < r.pushAt && !(n.leaving && n.Left()) {
 		return
 	}
-	push := &api.Response{Routes: routesOf(m, func(id int) bool { return p.pushed.Shards[id].Open().Epoch != m.Shards[id].Open().Epoch })}
 	for _, s := range n.sessions {
-		if s.greeted {
-			s.Send(push)
-		}
+		s.updateRoutes()
 	}
-	*p = routePusher{pushed: m, pushedAt: now}
+	r.moved, r.pushAt, r.pushedAt = false, 0, now
 }
 
+// updateRoutes sends what has changed since the session was last told.
+func (s *Session) updateRoutes() {
+	old, m, updates := s.routed, s.node.host.Map, s.node.routes.updates
+	if old == nil {
+		return
+	}
+	update, ok := updates[old]
+	if !ok {
+		changed := routesOf(m, func(id int) bool { return old.Shards[id].Open().Epoch != m.Shards[id].Open().Epoch })
+		if len(changed.Shards) > 0 || !slices.Equal(old.Members, m.Members) {
+			update = &api.Response{Routes: changed}
+		}
+		updates[old] = update
+	}
+	if s.routed = m; update != nil {
+		s.Send(update)
+	}
+}
+
+// allRoutes returns what a new session needs.
 func (n *Node) allRoutes() *api.Routes {
-	return routesOf(n.host.Map, func(int) bool { return true })
+	if n.routes.all == nil {
+		n.routes.all = routesOf(n.host.Map, func(int) bool { return true })
+	}
+	return n.routes.all
 }
 
 func routesOf(m *shardmap.Map, include func(shard int) bool) *api.Routes {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/shardmap"
 	"github.com/harborline/tideline/internal/watch"
 )
 
@@ -18,8 +19,10 @@ type Session struct {
 	node *Node
 	conn Conn
 	// index is its place in node.sessions.
-	index           int
-	greeted, closed bool
+	index  int
+	closed bool
+	// routed is the map that the client has the routes of, or nil before its Hello.
+	routed *shardmap.Map
 	// subscriptions has nil for one that has been asked for and has not started.
 	subscriptions map[uint64]*watch.Subscription
 	quota         Quota // may be nil
@@ -49,6 +52,9 @@ func (s *Session) Close() {
 
 // Send implements watch.Conn.
 func (s *Session) Send(r *api.Response) {
+	if r.Code == api.Code_MOVED || r.Code == api.Code_INTERRUPTED {
+		s.node.routes.misled = append(s.node.routes.misled, s)
+	}
 	if !s.closed {
 		s.conn.Send(r)
 	}
@@ -80,7 +86,7 @@ func (s *Session) Handle(r *api.Request) {
 		if sub != nil {
 			sub.Credit(int(r.Credit))
 		}
-	case !s.greeted:
+	case s.routed == nil:
 		s.fail(r, api.Code_RETRY, "the session has not begun with a Hello")
 	default:
 		if err := check(r, s.node.host.Map); err != nil {
@@ -125,7 +131,7 @@ func (s *Session) hello(r *api.Request) {
 	case r.Hello.Cluster != 0 && r.Hello.Cluster != m.Cluster:
 		s.fail(r, api.Code_INVALID, fmt.Sprintf("this node is in cluster %016x, not %016x: check the addresses", m.Cluster, r.Hello.Cluster))
 	default:
-		s.greeted = true
+		s.routed = m
 		s.Send(&api.Response{Id: r.Id, Routes: s.node.allRoutes()})
 	}
 }
@@ -160,6 +166,7 @@ func (n *Node) markProgress(elapsed time.Duration) {
 }
 
 func (s *Session) mark() {
+	s.updateRoutes()
 	for _, id := range slices.Sorted(maps.Keys(s.subscriptions)) {
 		switch sub := s.subscriptions[id]; {
 		case sub == nil || s.Congested():

@@ -54,8 +54,16 @@ func (l *Leases) after(d, now time.Duration) time.Duration {
 	return l.clock.now + min(now-l.clock.lastRead, longestStep) + d
 }
 
+// term returns how long a renewal keeps a lease. A holder that can't reach the
+// writer needs about a second to go round by another node, which a short TTL
+// doesn't leave it. Such leases get a little more.
+func term(ttl time.Duration) time.Duration {
+	const extra, short = 700 * time.Millisecond, 2500 * time.Millisecond
+	return host.Padded(max(ttl, min(ttl+extra, short)))
+}
+
 func (l *Leases) start(reg *Registration, now time.Duration) *lease {
-	t := &lease{Registration: reg, deadline: l.after(host.Padded(reg.TTL), now)}
+	t := &lease{Registration: reg, deadline: l.after(term(reg.TTL), now)}
 	t.wake = t.deadline
 	l.byKey[reg.Key] = t
 	heap.Push(&l.queue, t)
@@ -91,7 +99,7 @@ func (l *Leases) Renew(key Key, incarnation uint64, now time.Duration) api.Code 
 		return api.Code_RETRY
 	}
 	t := l.byKey[key]
-	t.deadline, t.guessed = l.after(host.Padded(t.TTL), now), false
+	t.deadline, t.guessed = l.after(term(t.TTL), now), false
 	l.renewedAt = l.clock.now
 	return api.Code_OK
 }

@@ -20,9 +20,15 @@ const (
 	// replaceAfter delays replacing a follower. Commits go on meanwhile, so the
 	// shards that have lost their writer go first.
 	replaceAfter = 500 * time.Millisecond
+	// homecoming lets clients hear of a follower, and connect to it, before it becomes the writer.
+	homecoming = 2500 * time.Millisecond
 	// movesPerSweep paces the changes that only improve placement.
 	movesPerSweep = 4
 )
+
+// WriterMovingHome is the reason for a change of writer in which the old one
+// stays in good health, and so can tell clients where to go.
+const WriterMovingHome = "writer moving home"
 
 // A verdict is a reason to end the open epoch, once it has stood for wait.
 type verdict struct {
@@ -161,7 +167,7 @@ func (s *Shard) judgeAsWriter() verdict {
 		return verdict{reason: "replica moving home", heir: self, optional: true}
 	}
 	if heir := s.heir(d.Steady); heir != 0 && s.homeRank(heir) < s.homeRank(self) {
-		return verdict{reason: "writer moving home", heir: heir, optional: true, branch: tally.Handover}
+		return verdict{reason: WriterMovingHome, wait: homecoming, heir: heir, optional: true, branch: tally.Handover}
 	}
 	return verdict{}
 }
