@@ -1,7 +1,6 @@
 package node
 
 import (
-	"encoding/binary"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -15,28 +14,18 @@ import (
 // quorumWithin is how lately a follower must have confirmed the epoch for leases to run down.
 const quorumWithin = 3 * shardlog.SweepEvery
 
-// renew resets the timer at once, and answers once a record of that is
-// committed. Any later writer then starts the lease's TTL later still.
+// renew resets the timer at once, and answers once the epoch is known to have
+// been open since. Any later writer then starts the lease's TTL later still.
 func (s *shard) renew(session *Session, r *api.Request) {
 	m := r.Renew
 	code := s.leases.Renew(registry.Key{Service: m.Service, Instance: m.Instance}, m.Incarnation, s.node.host.Now())
 	s.node.served.renewals++
-	answer := func(ok bool) {
+	s.Confirm(func(ok bool) {
 		if !ok {
 			code = api.Code_RETRY
 		}
 		session.Send(&api.Response{Id: r.Id, Code: code, ExpiryHeld: s.node.hold.Held()})
-	}
-	switch {
-	case code != api.Code_OK:
-		s.Confirm(answer) // A refusal writes nothing: it is a linearizable read.
-	case s.pushBack(false) != api.Code_OK:
-		answer(false)
-	default:
-		var scratch [binary.MaxVarintLen64]byte
-		renewed := record.New(record.Renewed, m.Service, record.Origin{}, false, binary.AppendUvarint(scratch[:0], m.Incarnation))
-		s.Append([]record.Record{renewed}, func(o shardlog.Outcome) { answer(o.Status == shardlog.Committed) })
-	}
+	})
 }
 
 // sweepLeases runs the lease clocks, and appends the expiries that are due.

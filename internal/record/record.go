@@ -37,9 +37,6 @@ const (
 	// Refused stands in for a write whose condition failed, so that every other
 	// attempt at that write fails too. Its data is one byte, the reason.
 	Refused
-	// Renewed notes a renewal. Its data is the incarnation, as a uvarint. It changes
-	// no state, so checkpoints fold it away, and no watcher sees it.
-	Renewed
 	kinds
 )
 

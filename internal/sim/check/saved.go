@@ -100,7 +100,7 @@ func (c *saved) committed(e *entry) {
 	if kind == record.Event {
 		c.lastEvent[string(e.Record.Name())] = e.Offset
 	}
-	if kind != record.Expired && kind != record.Refused && kind != record.Renewed {
+	if kind != record.Expired && kind != record.Refused {
 		c.spend(e.content())
 	}
 }
