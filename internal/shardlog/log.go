@@ -170,6 +170,7 @@ func (l *Log) Tick() {
 	}
 	l.pressRecoveries(now)
 	l.expireFetches(now)
+	l.tellCommits()
 	l.continueRepair(now)
 }
 
@@ -197,7 +198,6 @@ func (l *Log) sweep(now time.Duration) {
 // returns when it must be called again, or 0.
 func (l *Log) Flush() time.Duration {
 	l.storeAndSend()
-	l.tellCommits()
 	if len(l.closes) > 0 {
 		l.store.Propose(shardmap.Command{Closes: l.closes})
 		l.closes = nil
