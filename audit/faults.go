@@ -157,15 +157,16 @@ func (s *saboteur) rollBack(n *node) error {
 	return s.restart(syscall.SIGKILL, func() error { return errors.Join(os.RemoveAll(n.data), os.Rename(old, n.data)) }, n)
 }
 
-// flipBits damages every file of a disk, in bytes that are in use.
+// flipBits damages the large files of a disk, in bytes that are in use. If the small
+// ones were hit too, the node would lose its identity, which is only a wipe again.
 func (s *saboteur) flipBits(dir string) error {
-	const flips = 20
+	const largeFile, flips = 256 << 10, 20
 	return filepath.WalkDir(dir, func(path string, file fs.DirEntry, err error) error {
 		if err != nil || file.IsDir() {
 			return err
 		}
 		data, err := os.ReadFile(path)
-		if err != nil || len(data) == 0 {
+		if err != nil || len(data) < largeFile {
 			return err
 		}
 		// How many files there are depends on timing, so don't draw from the seed's stream.
