@@ -15,6 +15,7 @@ On loopback, with 32 shards, on a machine that was busy with other work. Each ru
 | 89a278a | seed 1, 5 nodes (`make audit`) | 314,427 | 32,255 | 504,378 | nothing |
 | a4ddedb | seed 2, 3 nodes | 191,690 | 21,684 | 302,293 | D4, 7 times |
 | a4ddedb | seed 3, 5 nodes, two rounds, half the rate | 239,732 | 45,058 | 395,807 | nothing |
+| 862f1a2 | seed 1, 5 nodes (`make audit`) | 323,146 | 34,490 | 516,246 | nothing |
 
 On virtual machines: five servers of 2 cores with 256 shards, and a client of 4 cores that sent 3,000 appends a second beside its reads, leases and watches. The power cuts drop unsynced writes: a file written without a sync just before one came back empty on all five.
 
@@ -26,11 +27,11 @@ On virtual machines: five servers of 2 cores with 256 shards, and a client of 4 
 
 With 20 s of retention, 6,943 reads met the horizon and 32 watches were resynced, and none of them for an entry younger than that.
 
-The checker caught all 29 falsified records, on three different runs. It was not changed after any failure.
+The checker caught all 29 falsified records, on four different runs. It was not changed after any failure.
 
 ## Findings
 
-1. **A read can state more staleness than it allowed (D4).** With `MaxStaleness` of 200 ms, answers stated up to 959 ms, the worst just after nodes woke from SIGSTOP. The stated figure was true, so P4 held. 4ea9770 fixed it for reads of the log. I took the next two clean runs for the end of it, which was wrong: seed 2 on three nodes still showed it for look-ups, at up to 863 ms.
+1. **A read can state more staleness than it allowed (D4).** With `MaxStaleness` of 200 ms, answers stated up to 959 ms, the worst just after nodes woke from SIGSTOP. The stated figure was true, so P4 held. 4ea9770 fixed it for reads of the log. I took the next two clean runs for the end of it, which was wrong: seed 2 on three nodes still showed it for look-ups, at up to 863 ms. That is still open at 862f1a2.
 2. **Leases with a TTL of 1 s expire when the clients lose one healthy node (L2).** Their holders could reach the other four, and kept renewing. All 17 had the shortest TTL allowed, and went within about 1.5 s of the cut; those of 3 s and 10 s survived. None went early, so P5 held. 9ff3ff3 is meant to fix it. The audit has not confirmed that, since it takes a real partition.
 3. **`tideline status --check` passed during a repair.** It said "No problems" while a replaced machine had 518,116 records to copy, so a script that replaces disks in turn would have gone on too soon. 9ff3ff3 makes a backlog a problem.
 
