@@ -6,7 +6,7 @@ build:
 	CGO_ENABLED=0 go build -o bin/tideline ./cmd/tideline
 
 test:
-	go test ./...
+	go test -count=1 ./...
 
 # test-tools needs the outside programs that .ci/run installs.
 test-tools:

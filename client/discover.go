@@ -135,8 +135,9 @@ func (c *Client) list(results []session.Result, o DiscoverOptions) (Listing, err
 		} else {
 			l.Instances = append(l.Instances, instances...)
 		}
-		l.Shards = append(l.Shards, ShardState{result.Shard, r.Next, session.Staleness(r)})
-		l.Staleness = max(l.Staleness, session.Staleness(r))
+		staleness := stalenessOf(r, micros(o.MaxStaleness))
+		l.Shards = append(l.Shards, ShardState{result.Shard, r.Next, staleness})
+		l.Staleness = max(l.Staleness, staleness)
 		l.ExpiryHeld = l.ExpiryHeld || r.ExpiryHeld
 	}
 	switch {

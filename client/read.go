@@ -134,12 +134,7 @@ func (c *Client) scan(ctx context.Context, deadline time.Duration, shard uint32,
 	}
 	page := Page{
 		Events: make([]Event, len(r.Entries)), Shard: shard, Next: r.Next, End: r.End, Horizon: r.Horizon,
-		Staleness: session.Staleness(r), cluster: c.cluster.ID,
-	}
-	if allowed := scan.MaxStalenessUs; allowed > 0 && r.StalenessUs > allowed {
-		// The node's figure includes the time that it took to read. Ours counts
-		// from when the request was sent, and the node was within the bound after that.
-		page.Staleness = time.Duration(allowed) * time.Microsecond
+		Staleness: stalenessOf(r, scan.MaxStalenessUs), cluster: c.cluster.ID,
 	}
 	for i, entry := range r.Entries {
 		var err error
@@ -218,4 +213,14 @@ func (c *Client) SavedCursors(ctx context.Context) (map[string]Cursor, error) {
 		}
 	}
 	return cursors, nil
+}
+
+// stalenessOf returns the staleness of a read, counted from when it was sent. The
+// node counts to when it answered, however long it read or was paused, but it had
+// met any bound that it was given by then.
+func stalenessOf(r *api.Response, allowedUs uint64) time.Duration {
+	if allowedUs > 0 && r.StalenessUs > allowedUs {
+		return time.Duration(allowedUs) * time.Microsecond
+	}
+	return session.Staleness(r)
 }

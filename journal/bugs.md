@@ -105,7 +105,8 @@ that answered most lately.
 **A read could state more staleness than it was allowed.** Found by the independent check: 4 of 59,000 reads that allowed 200 ms stated
 up to 202 ms. The node tested the bound when the read began and added the time spent reading. My first fix left that time out at the node,
 and the simulator refused it at once: it holds a node's figure to the moment of answering. The client's figure counts from when the
-request was sent, so the client now caps it at the bound that the node had met.
+request was sent, so the client now caps it at the bound that the node had met. The same check then
+found it in look-ups, just after a pause, which now share that cap.
 
 **After a spell of lost messages, the only voter that could win slept for nine seconds.** Found by the simulator, seed 1002135, as a lease
 that outlived L1's bound. The time given to an election doubles, for the sake of slow disks, and it had doubled up through elections that
