@@ -24,6 +24,18 @@ type Usage struct {
 	Excess map[record.ShardID]record.Offset
 }
 
+// A Floor is the position of the first record of a shard that is still needed.
+type Floor struct {
+	Epoch  record.Epoch
+	Offset record.Offset
+}
+
+// Above reports whether an epoch's records below end may go. All of an earlier
+// epoch's may: any at or above Offset lie past its closed end.
+func (f Floor) Above(epoch record.Epoch, end record.Offset) bool {
+	return epoch < f.Epoch || end <= f.Offset
+}
+
 // A Disk is used from the node's one thread, and no method blocks. Each done
 // runs later on that same thread, never during the call. There are no errors:
 // a failed write or sync stops the node, and damaged data is simply absent.
@@ -47,9 +59,9 @@ type Disk interface {
 	// Read answers q from what is held. Damage that it meets leaves Held, in
 	// whole runs, before done is called.
 	Read(q record.Query, done func(record.Page))
-	// Drop lets the disk delete each shard's records below its floor, in any
-	// epoch. floors is indexed by shard.
-	Drop(floors []record.Offset)
+	// Drop lets the disk delete each shard's records below its floor. floors is
+	// indexed by shard.
+	Drop(floors []Floor)
 
 	// SaveCheckpoint atomically replaces a shard's checkpoint with one that
 	// covers the records below next. A shard has one save under way at most.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/disk"
 	"github.com/harborline/tideline/internal/shardmap"
 )
 
@@ -19,14 +19,11 @@ func (l *Log) moveHorizons(now time.Duration) {
 	}
 	l.lastReport = now
 	excess := l.Disk.Usage().Excess
-	floors := make([]record.Offset, len(l.shards))
+	floors := make([]disk.Floor, len(l.shards))
 	var reports []shardmap.Progress
 	for _, s := range l.shards {
 		saved := l.Disk.Checkpointed(s.ID)
-		// A node that may have to rebuild the state needs the records after its own checkpoint.
-		if floors[s.ID] = s.Horizon(); s.member || slices.Contains(s.Info().Homes, l.ID()) {
-			floors[s.ID] = min(floors[s.ID], saved)
-		}
+		floors[s.ID] = s.floor()
 		report := shardmap.Progress{Shard: s.ID, Excess: min(excess[s.ID], s.commit)}
 		if s.Serving() {
 			report.Commit = s.commit
@@ -42,4 +39,19 @@ func (l *Log) moveHorizons(now time.Duration) {
 	if len(reports) > 0 {
 		l.store.Propose(shardmap.Command{Progress: reports})
 	}
+}
+
+// floor returns where the records begin that this node must keep.
+func (s *Shard) floor() disk.Floor {
+	floor := disk.Floor{Offset: s.Horizon()}
+	// A node that may have to rebuild the state needs the records after its own checkpoint.
+	if s.member || slices.Contains(s.Info().Homes, s.log.ID()) {
+		floor.Offset = min(floor.Offset, s.log.Disk.Checkpointed(s.ID))
+	}
+	// On an idle shard, the offset alone would never pass records that a close has dropped.
+	// Like any others, they stay until retention has begun.
+	if epoch, span := s.Info().Locate(floor.Offset); floor.Offset > 0 && span.From <= floor.Offset {
+		floor.Epoch = epoch
+	}
+	return floor
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harborline/tideline/internal/disk"
 	"github.com/harborline/tideline/internal/record"
 )
 
@@ -100,7 +101,11 @@ func BenchmarkSteadyLoad(b *testing.B) {
 			}
 		}
 		if history = append(history, l.next); len(history) > 4 {
-			m.store.Drop(history[len(history)-5][:])
+			var floors []disk.Floor
+			for _, offset := range history[len(history)-5] {
+				floors = append(floors, disk.Floor{Offset: offset})
+			}
+			m.store.Drop(floors)
 		}
 	}
 	for range 9 {

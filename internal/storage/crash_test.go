@@ -24,7 +24,7 @@ import (
 type promises struct {
 	identity   disk.Identity
 	runs       []record.Run
-	floors     []record.Offset
+	floors     []disk.Floor
 	checkpoint record.Offset
 	raftItems  int
 }
@@ -66,7 +66,7 @@ func busyLife(m *machine, p *atomic.Pointer[promises]) {
 		now.runs = log.Runs
 		promise()
 		if round%3 == 2 {
-			now.floors = slices.Repeat([]record.Offset{record.Offset(10 * round)}, disktest.Shards)
+			now.floors = floorsAt(record.Offset(10 * round))
 			promise()
 			s.Drop(now.floors)
 		}
@@ -101,7 +101,7 @@ func checkPromises(t *testing.T, fs vfs.FS, p *promises) {
 		t.Fatalf("identity is %+v, want %+v", id, p.identity)
 	}
 	for _, run := range p.runs {
-		if p.floors == nil || run.First >= p.floors[run.Shard] {
+		if p.floors == nil || run.First >= p.floors[run.Shard].Offset {
 			disktest.CheckRun(t, m, run)
 		}
 	}

@@ -184,7 +184,7 @@ func TestUnreadableFileComesBack(t *testing.T) {
 	log.Fill(t, m, 200)
 	broken.Store(true)
 	m.eventually("nothing is held", func() bool { return disktest.Holds(m, nil) })
-	m.store.Drop(make([]record.Offset, disktest.Shards))
+	m.store.Drop(floorsAt(0))
 	broken.Store(false)
 	m.eventually("all is held again", func() bool { return disktest.Holds(m, log.Runs) })
 	log.Check(t, m, log.Runs)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/disk"
 	"github.com/harborline/tideline/internal/record"
 )
 
@@ -34,15 +35,15 @@ func (s *Store) measure() {
 }
 
 // drop deletes the files that have only records below their shards' floors.
-func (l *recordLog) drop(floors []record.Offset) {
-	floor := func(s *span) record.Offset {
+func (l *recordLog) drop(floors []disk.Floor) {
+	floor := func(s *span) disk.Floor {
 		if int(s.Shard) < len(floors) {
 			return floors[s.Shard]
 		}
-		return 0
+		return disk.Floor{}
 	}
-	needed := func(s *span) bool { return s.To > floor(s) }
-	expiring := func(s *span) bool { return s.From < floor(s) }
+	needed := func(s *span) bool { return !floor(s).Above(s.Epoch, s.To) }
+	expiring := func(s *span) bool { return floor(s).Above(s.Epoch, s.From+1) }
 
 	// On a quiet node the active file would never fill, and so never go.
 	if f := l.active.Load(); f != nil {

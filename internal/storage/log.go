@@ -14,7 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/disk"
 	"github.com/harborline/tideline/internal/storage/logfile"
 )
 
@@ -67,7 +67,7 @@ type recordLog struct {
 	catalog catalog
 	handles handles
 	// floors is what Drop was last given.
-	floors atomic.Pointer[[]record.Offset]
+	floors atomic.Pointer[[]disk.Floor]
 
 	// active is nil until a batch needs a file. It changes only under writing.
 	active atomic.Pointer[file]

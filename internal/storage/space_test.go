@@ -11,24 +11,38 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/harborline/tideline/internal/disk"
 	"github.com/harborline/tideline/internal/disk/disktest"
 	"github.com/harborline/tideline/internal/record"
 )
 
+func floorsAt(offset record.Offset) []disk.Floor {
+	return slices.Repeat([]disk.Floor{{Offset: offset}}, disktest.Shards)
+}
+
 func TestDropEmptiesAQuietLog(t *testing.T) {
 	m, log := newMachine(t), disktest.NewLog(1)
 	log.Fill(t, m, 210)
-	m.store.Drop(slices.Repeat([]record.Offset{1 << 40}, disktest.Shards))
+	m.store.Drop(floorsAt(1 << 40))
 	m.eventually("every file has gone", func() bool { return len(m.files(logDir, "")) == 0 && m.store.Usage().Bytes == 0 })
 	if !disktest.Holds(m, nil) || m.store.Stats().Damage > 0 {
 		t.Fatal("dropped records are held, or were taken for damage")
 	}
 }
 
+func TestRecordsPastAClosedEndPinNoFile(t *testing.T) {
+	m := newMachine(t)
+	run := disktest.NewLog(1).Next()
+	m.store.Append(run)
+	m.await(m.store.Sync)
+	m.store.Drop(slices.Repeat([]disk.Floor{{Epoch: run.Epoch + 1, Offset: run.First}}, disktest.Shards))
+	m.eventually("the file has gone", func() bool { return len(m.files(logDir, "")) == 0 })
+}
+
 func TestDropClosesAnAgingFile(t *testing.T) {
 	m := newMachine(t, func(m *machine) { m.tuning.minFileAge = 0 })
 	runs := fillPlaced(m, 6)
-	m.store.Drop([]record.Offset{runs[0].End()})
+	m.store.Drop([]disk.Floor{{Offset: runs[0].End()}})
 	m.eventually("the file is closed", func() bool { return len(m.files(logDir, sidecarSuffix)) == 1 })
 	disktest.CheckRun(t, m, runs[5].Run)
 }
@@ -39,7 +53,7 @@ func TestReadsWhileFilesComeAndGo(t *testing.T) {
 	for round := range record.Offset(100) {
 		log.Fill(t, m, 40)
 		floor := max(round, 5)*15 - 75
-		m.store.Drop(slices.Repeat([]record.Offset{floor}, disktest.Shards))
+		m.store.Drop(floorsAt(floor))
 		for range 40 {
 			run := log.Runs[len(log.Runs)-1-m.rng.IntN(min(len(log.Runs), 600))]
 			if !disktest.Serves(t, m, run) && run.First >= floor {
@@ -57,9 +71,9 @@ func TestExcess(t *testing.T) {
 	m, log := newMachine(t, func(m *machine) { m.maxBytes = limit }), disktest.NewLog(1)
 	log.Fill(t, m, 600)
 	m.restart()
-	floors := make([]record.Offset, disktest.Shards)
+	floors := floorsAt(0)
 	for shard, floor := range m.store.Usage().Excess {
-		floors[shard] = floor
+		floors[shard].Offset = floor
 	}
 	m.store.Drop(floors)
 	m.eventually("there is no excess", func() bool { return m.store.Usage().Excess == nil })

@@ -223,7 +223,7 @@ func (s *Store) Read(q record.Query, done func(record.Page)) {
 }
 
 // Drop implements disk.Disk.
-func (s *Store) Drop(floors []record.Offset) {
+func (s *Store) Drop(floors []disk.Floor) {
 	s.records.floors.Store(&floors)
 	s.janitorWake.notify()
 }

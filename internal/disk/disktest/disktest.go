@@ -140,17 +140,17 @@ func testDropKeepsTheRest(t *testing.T, m Machine) {
 	log := NewLog(4)
 	log.Fill(t, m, 400)
 	// The last shard has no floor.
-	floors := make([]record.Offset, Shards-1)
+	floors := make([]disk.Floor, Shards-1)
 	for _, run := range log.Runs[:300] {
 		if int(run.Shard) < len(floors) {
-			floors[run.Shard] = run.First
+			floors[run.Shard] = disk.Floor{Epoch: run.Epoch, Offset: run.First}
 		}
 	}
 	m.Disk().Drop(floors)
 	for range 2 {
 		log.Fill(t, m, 100)
 		for _, run := range log.Runs {
-			if int(run.Shard) >= len(floors) || run.First >= floors[run.Shard] {
+			if int(run.Shard) >= len(floors) || run.First >= floors[run.Shard].Offset && run.Epoch >= floors[run.Shard].Epoch {
 				CheckRun(t, m, run)
 			}
 		}

@@ -109,10 +109,10 @@ func (d *Disk) Read(q record.Query, done func(record.Page)) {
 }
 
 // Drop deletes all that it may, at once.
-func (d *Disk) Drop(floors []record.Offset) {
+func (d *Disk) Drop(floors []disk.Floor) {
 	for _, e := range d.image.epochs {
 		if int(e.shard) < len(floors) {
-			e.remove(func(run storedRun) bool { return run.End() <= floors[e.shard] })
+			e.remove(func(run storedRun) bool { return floors[e.shard].Above(e.epoch, run.End()) })
 		}
 	}
 }

@@ -220,3 +220,15 @@ func TestTheLimitOnRetainedBytesShortensRetention(t *testing.T) {
 	s.expectList(s.client.Discover(billing), "a")
 	s.end(events[len(events)-len(kept):]...)
 }
+
+func TestRecordsPastAClosedEndGoThoughTheShardStaysIdle(t *testing.T) {
+	s := begin(t, sim.Config{Retention: 5 * time.Second})
+	writer, epoch := s.Writer(0), s.Epoch(0)
+	s.save("committed")
+	s.strand("dropped")
+	s.Isolate(writer)
+	s.untilClosed(epoch)
+	s.Heal()
+	s.untilTrimmed()
+	s.until(func() bool { return len(writer.Disk.Intact(0, epoch)) == 0 })
+}
