@@ -140,8 +140,8 @@ func (s *Session) Receive(id LinkID, r *api.Response) {
 	switch {
 	case a != nil && a.link == l:
 		a.settle()
-		// BUSY may come from beside the node's thread, and overtake what that is saying.
-		if r.Code != api.Code_BUSY {
+		// These may come from beside the node's thread, and overtake what that is saying.
+		if r.Code != api.Code_BUSY && r.Code != api.Code_DENIED {
 			l.proven = max(l.proven, a.sent)
 		}
 		a.owner.onAnswer(r)

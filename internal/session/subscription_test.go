@@ -116,6 +116,20 @@ func TestAMarkThatWaitedInTheSocketDoesNotLookFresh(t *testing.T) {
 	equal(t, "the time that the mark vouches for", (*w.deliveries)[0].AsOf, sent-3*ms)
 }
 
+func TestAMarkThatARefusalOvertookDoesNotLookFresh(t *testing.T) {
+	for _, refusal := range []api.Code{api.Code_BUSY, api.Code_DENIED} {
+		s := newStory(t)
+		w := s.watch(WatchConfig{})
+		r := s.take("a")
+		sent := s.now
+		s.now += time.Minute // The node's thread is held up, with the mark in hand.
+		s.append(time.Minute)
+		s.say(s.take("a"), refusal)
+		s.answer(r, &api.Response{Next: 5, StalenessUs: 3000})
+		equal(t, "the time that the mark vouches for", (*w.deliveries)[0].AsOf, sent-3*ms)
+	}
+}
+
 func TestAFollowerThatFallsBehindIsLeftForAnother(t *testing.T) {
 	s := newStory(t)
 	s.watch(WatchConfig{Follower: true})
