@@ -118,3 +118,11 @@ which stays inside the second that a silent lease may outlive its TTL.
 
 **`status --check` passed while a replaced disk was still being filled.** Found by the independent check. A script that rolls disks
 on it would have wiped a second one too early. A repair backlog is now listed as a problem.
+
+**A denial could make a watch look fresher than it was.** Found by reading. A client dates a progress mark from its latest answered
+request, since answers leave a node in order. BUSY and DENIED don't: they are sent from beside the node's thread, and can overtake a mark
+that the thread is still holding. The client allowed for BUSY only. The simulator can't reach this, having no second thread.
+
+**Records past a closed end pinned a log file for as long as their shard stayed idle.** Found by reading. Files go when all their records
+are below the shards' floors, and a floor never passes the end of the log. A floor now names an epoch too, and all of an earlier epoch may
+go. A shard that has never had a record committed still keeps such a file, until it has had one and retention has passed that.

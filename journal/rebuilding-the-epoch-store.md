@@ -23,7 +23,8 @@ after the quorum was lost, since nothing can have closed it then. The store wait
 confirmation younger than that is the proof.
 
 A rebuild takes no argument and no timeout. A voter is lost only if an empty disk answers at its address, every other member
-must answer, and the survivor with the lowest id does the work. So a partition can't produce two stores. The price is that the
+must answer, and the survivor with the lowest id does the work. So a partition can't produce two stores, unless it hides every member that
+joined after the survivor's map. The price is that the
 old addresses must be usable.
 
 ## What went wrong on the way

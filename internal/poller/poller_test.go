@@ -2,10 +2,13 @@ package poller
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/frame"
@@ -94,6 +97,50 @@ func TestAConnectionThatIsNotReadIsCongestedAndThenClosed(t *testing.T) {
 	if held := e.unsent.Load(); held > abandonBytes+2<<20 {
 		t.Errorf("it held %d bytes", held)
 	}
+}
+
+// Descriptors are closed from both ends and used again, while answers are on their way.
+func TestAnAnswerNeverReachesTheNextOwnerOfItsDescriptor(t *testing.T) {
+	p, err := New(1<<10, func(bool) {})
+	check(t, err)
+	defer p.Close(0)
+	visit := func(listener net.Listener, name []byte) error {
+		client, err := net.Dial("tcp", listener.Addr().String())
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		accepted, err := Listener{listener}.Accept()
+		if err != nil {
+			return err
+		}
+		e := echo{closed: make(chan struct{})}
+		if err := p.Adopt(accepted, func(c *Conn) Handler { e.Conn = c; return e }); err != nil {
+			return err
+		}
+		defer func() { go e.Close() }()
+		if _, err := client.Write(bytes.Repeat(frame.Append(nil, func(b []byte) []byte { return append(b, name...) }), 50)); err != nil {
+			return err
+		}
+		payload, err := frame.Read(client, 1<<10)
+		if err == nil && !bytes.HasSuffix(payload, name) {
+			err = fmt.Errorf("%s was sent %q", name, payload)
+		}
+		return err
+	}
+	var visitors errgroup.Group
+	for i := range 8 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		check(t, err)
+		defer listener.Close()
+		visitors.Go(func() (err error) {
+			for j := 0; j < 100 && err == nil; j++ {
+				err = visit(listener, fmt.Appendf(nil, "visit %d.%d", i, j))
+			}
+			return err
+		})
+	}
+	check(t, visitors.Wait())
 }
 
 func TestABadFrameClosesTheConnection(t *testing.T) {

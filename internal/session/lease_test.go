@@ -55,6 +55,19 @@ func TestALeaseOutlivesAFrozenCluster(t *testing.T) {
 	equal(t, "the state", lease.Status().State, Held)
 }
 
+func TestALeaseOutlivesAFrozenClusterThatLosesItsConnections(t *testing.T) {
+	s := newStory(t)
+	lease := s.keep()
+	s.silent = map[string]bool{"a": true, "b": true, "c": true}
+	s.pass(5 * ttl)
+
+	s.takeAll("a")
+	clear(s.silent)
+	s.disconnect("a")
+	s.say(s.await("a", redialMax), api.Code_OK)
+	equal(t, "the state", lease.Status().State, Held)
+}
+
 func TestAnAnswerThatIsATTLLateProvesNothing(t *testing.T) {
 	s := newStory(t)
 	lease := s.keep()

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/session"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -48,7 +50,10 @@ func (s *story) vouch() {
 	removed := func() bool {
 		return !slices.ContainsFunc(s.retired, func(n *sim.Node) bool { return s.Map().Has(n.ID()) })
 	}
-	if s.Try(3*time.Second, removed) {
+	asks := func(n *sim.Node) bool {
+		return n.Running() && strings.Contains(strings.Join(n.Status().Problems, " "), "--trust-disk")
+	}
+	if s.Try(3*time.Second, removed) || !slices.ContainsFunc(s.Others(s.retired...), asks) {
 		return
 	}
 	s.Tracef("the operator vouches for every disk")
@@ -116,8 +121,8 @@ func (s *story) endure() {
 }
 
 // requireWrites wants every shard to acknowledge an append within serveWithin.
-// One may fail first for a reason that is itself an answer, such as a disk that
-// was full a moment ago, and then another is sent.
+// Only two failures are excused, and another is sent: a disk that was full a moment
+// ago, and a retry forgotten by a table of producers that the story has made tiny.
 func (s *story) requireWrites() {
 	acked := 0
 	for shard := range record.ShardID(s.config.Shards) {
@@ -126,10 +131,14 @@ func (s *story) requireWrites() {
 		try = func() {
 			u.Timeout = serveWithin
 			u.Append(s.NameIn(shard), u.Unique()).Then = func(op *sim.Op) {
-				if op.Err == nil {
+				switch {
+				case op.Err == nil:
 					acked++
-				} else {
+				case errors.Is(op.Err, session.ErrFull),
+					errors.Is(op.Err, session.ErrOutcomeUnknown) && s.config.Tuning.RememberedWrites != 0:
 					s.After(50*time.Millisecond, try)
+				default:
+					s.Failf("L4: an append to shard %d failed after the last fault: %v\n%s", shard, op.Err, s.Describe())
 				}
 			}
 		}

@@ -199,7 +199,7 @@ func TestEveryCheckpointIsLost(t *testing.T) {
 	s.expectList(s.client.Discover(billing), "new")
 	s.expectError(s.client.Renew(old), session.ErrNoLease)
 	s.Run(time.Second)
-	s.expect(w.Resyncs > 0, "a watcher that knew of the old instance was not told")
+	s.expect(w.Resyncs == 1, "a watcher that knew of the old instance had %d resyncs", w.Resyncs)
 	s.Settle()
 	for _, n := range s.Nodes {
 		n.Restart()

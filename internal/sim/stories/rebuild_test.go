@@ -57,6 +57,35 @@ func TestTwoVotersDisksAreLost(t *testing.T) {
 	}
 }
 
+// The survivor can't tell a record that a forgotten close dropped from one that
+// was acknowledged, so it keeps it. Whoever saw the write at that offset is told.
+func TestARebuildKeepsWhatAForgottenCloseDroppedAndTellsItsReaders(t *testing.T) {
+	s := begin(t, sim.Config{})
+	survivor, a, b := s.cast()
+	epoch := s.Epoch(0)
+	s.save("everywhere")
+	s.strand("dropped")
+	s.Isolate(survivor)
+	s.untilClosed(epoch)
+	w := s.client.Watch(sim.Stream(orders))
+	lost := s.client.Append(orders, "lost").Must().Response
+	s.until(func() bool { return len(w.Entries) > 0 })
+
+	s.WaivePromises()
+	replaceDisks(a, b)
+	s.Heal()
+	s.untilSaid("lost its quorum for good")
+	s.acceptLoss()
+	s.until(func() bool { return w.Resyncs > 0 })
+	s.save("after")
+	s.Settle()
+	entries, gaps := s.surviving(orders)
+	s.expectList(payloads(entries), "everywhere", "dropped", "after")
+	kept := entries[1]
+	s.expect(gaps == 1 && kept.Offset == lost.Offset && kept.Epoch < lost.Epoch, "%v is where %v was, and %d losses follow", kept, lost, gaps)
+	s.expectList(w.Events(), "lost", "after")
+}
+
 // A close that was meant for the old store is late, and reaches the new one.
 func TestAStaleCloseCannotReuseAForgottenEpoch(t *testing.T) {
 	s := begin(t, sim.Config{})
@@ -240,7 +269,8 @@ func (s *story) expectKeptOrDeclared(shard record.ShardID, events []*api.Entry) 
 		// An abandoned epoch may keep records that a forgotten close had dropped, at the
 		// offsets where the forgotten epoch began. The loss then follows those.
 		offset := record.Offset(was.Offset)
-		if epoch, span := info.Locate(offset); epoch == info.Abandoned && uint64(epoch) < was.Epoch {
+		taken := slices.ContainsFunc(entries, func(e *api.Entry) bool { return e.Offset == was.Offset && e.Epoch < was.Epoch })
+		if epoch, span := info.Locate(offset); taken && epoch == info.Abandoned {
 			offset = span.To - 1
 		}
 		s.expect(info.Lost.Reach(offset) > offset, "%v is missing, and no loss is declared", was)

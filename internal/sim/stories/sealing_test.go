@@ -225,6 +225,24 @@ func TestQuickFailoversThroughEmptyEpochsLoseNothing(t *testing.T) {
 	s.end("acknowledged")
 }
 
+func TestWritersThatStayDeadUntilTheirEmptyEpochsCloseLoseNothing(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	news := s.Drop(func(m sim.Message) bool { return records(m) && m.Replicates[0].Commit > 0 })
+	s.save("acknowledged")
+	news.Wait()
+
+	for range 5 {
+		writer, epoch := s.Writer(0), s.Epoch(0)
+		writer.Kill()
+		s.untilClosed(epoch)
+		writer.Start()
+		// Killing a second voter any sooner would be rule 8's wait.
+		s.until(func() bool { return writer.Status().Ready })
+	}
+	s.expect(s.Map().Shards[0].Open().Start == 1, "the epochs were not empty")
+	s.end("acknowledged")
+}
+
 func TestAWriterDeposedBeforeItsAnswerAgreesWithItsSuccessor(t *testing.T) {
 	s := begin(t, sim.Config{})
 	writer, epoch := s.Writer(0), s.Epoch(0)

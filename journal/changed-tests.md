@@ -1,0 +1,37 @@
+# Tests that were changed after they failed
+
+When a fault test fails, we fix the system. If the test was wrong, its replacement must be as strict, and someone who didn't
+write the change checks it. These are the verdicts of that check. Those that give no count come from reading the change.
+
+## Too loose, and tightened
+
+| change | verdict |
+| --- | --- |
+| 73ca343: a rebuild may keep, at a lost write's offset, a record that a forgotten close had dropped | The old test was wrong: a survivor can't tell such a record from an acknowledged one, so passing it would mean discarding acknowledged writes. The cause had only been inferred. In 480 runs the exception was used for 168 writes, and each had a record of an older epoch at its offset. The test now requires that record. A new story stages the case, and wants the watcher that saw the lost write to resync. |
+| cef0634: the simulator's last appends are sent again after any error | It now excuses only a full disk, and an unknown outcome where the table of producers was made tiny. Allowing only the first failed 5 of 300 seeds on a forgotten retry, which rule 3 permits. The two that were traced had a table of 2 writes. |
+| 1805f90: the operator vouches for every disk if a removal takes 3 s | Rule 8's wait is real, but restarting every node would have hidden any other stall. Now it happens only if a node's status asks for `--trust-disk`. |
+| e1dbc5b: a watcher may resync any number of times after a loss | Back to exactly once. 501 seeds pass. |
+| e1dbc5b: writers restart at once instead of staying dead until the close | The old story was wrong. It fails on 60 of 60 seeds, and in those that were read it had killed a voter while another was in its restart check. The dead writers are back in a second story, which waits for that check. |
+| ec0b223: a frozen cluster answers the queued renewals, instead of getting a new one | The old test assumed that the client drops a silent link. The new one still needs a renewal less than a TTL old. A second test restores the case in which the connection is lost. |
+
+With these, 3,000 new seeds pass.
+
+## Right as they are
+
+| change | why |
+| --- | --- |
+| 296051f: ask the wiped node, instead of waiting for it to be the writer | Its new identity places it differently. It was not the first home on any of 60 seeds. |
+| e1dbc5b: two stories wait for a commit, and for a crash | They assert the same afterwards. |
+| d7b22d3: `await` | It fails at the limit that it is given. The version that was wrong was never committed, so the two can't be compared. |
+| 2a83672: `Pause` waits for every thread | The checker was told that a fault had begun before it had. No check changed. |
+| 9caa55d: L2 exempts clients that can reach no node | That is L2's own exemption, and P5 still applies. It means that `make chaos` no longer tests rule 16 with that fault. |
+| cfe1b02: a hold on expiry doesn't count against repair | It excuses that one problem, and no other beside it. |
+| 6a141af | It only adds tests. The failure was fixed in the node. |
+| a03c74a, 255c52d | Stricter: stuck watchers are reported, leases are remembered longer, and a fault no longer excuses a lease that was already late. |
+| 3a28b8f, 20f285a | They change the figures for lag and CPU. Waits still count from when a request was due. |
+| ec64aee, 8525fb3: L1 allows for a hold on expiry | It allows rule 16's bound, where it used to start again at every answer that mentioned a hold. A hold at one node excuses leases at all, which is looser than need be. |
+| ec64aee: only drains that the map allows are insisted on | The others are rightly refused for ever. |
+| 1ca5b99: a disk that is rolled back is scrubbed | The copy may hold old damage, which the real disk's scrub would find. |
+| 9c7fffe: a wiped node's `--join` lists a survivor | It can't find a cluster through nodes that were removed. docs/failures.md now says so. |
+| 89a278a, a4ddedb | Two nodes down at once was already a fault, and one that is stopping is about to be down. |
+| bf823b2: checks can be waived | It is for runs that lose more than the promises cover, which then say what they expect. |
