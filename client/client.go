@@ -29,7 +29,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -62,13 +61,6 @@ type Client struct {
 	dispatching bool
 	closed      bool
 }
-
-// A callback is the user's code, which must run without the lock.
-type callback interface{ run() }
-
-type callbackFunc func()
-
-func (f callbackFunc) run() { f() }
 
 // New returns a client, which connects in the background. Calls wait for that.
 func New(config Config) (*Client, error) {
@@ -152,101 +144,6 @@ func (c *Client) Route(shard uint32) (epoch uint64, replicas []string) {
 
 func (c *Client) now() time.Duration { return time.Since(c.born) }
 
-func (c *Client) deadline(ctx context.Context) time.Duration {
-	if at, ok := ctx.Deadline(); ok {
-		return at.Sub(c.born)
-	}
-	return c.now() + c.config.Timeout
-}
-
-// until bounds ctx by a deadline on the session's clock.
-func (c *Client) until(ctx context.Context, deadline time.Duration) (context.Context, context.CancelFunc) {
-	return context.WithDeadline(ctx, c.born.Add(deadline))
-}
-
-// begin starts a call: it fixes the deadline, and waits for the first routes.
-func (c *Client) begin(ctx context.Context) (deadline time.Duration, err error) {
-	deadline = c.deadline(ctx)
-	select {
-	case <-c.ready:
-		return deadline, ctx.Err()
-	default:
-	}
-	ctx, cancel := c.until(ctx, deadline)
-	defer cancel()
-	select {
-	case <-c.ready:
-		return deadline, nil
-	case <-c.closing:
-		return 0, ErrClosed
-	case <-c.denied.Done():
-		return 0, context.Cause(c.denied)
-	case <-ctx.Done():
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if trouble := c.session.Trouble(); trouble != nil {
-		return 0, fmt.Errorf("no cluster at %v (%v): %w", c.config.Addrs, trouble, ctx.Err())
-	}
-	return 0, fmt.Errorf("no answer from %v: %w", c.config.Addrs, ctx.Err())
-}
-
-// lock locks the client in order to start work, unless it is closed.
-func (c *Client) lock() error {
-	c.mu.Lock()
-	if c.closed {
-		c.mu.Unlock()
-		return ErrClosed
-	}
-	return nil
-}
-
-// await starts one operation and waits for its result.
-func (c *Client) await(ctx context.Context, start func(done func(session.Result)) session.Op) session.Result {
-	result := make(chan session.Result, 1)
-	if err := c.lock(); err != nil {
-		return session.Result{Err: refused(err)}
-	}
-	op := start(func(r session.Result) { result <- r })
-	c.unlock()
-	select {
-	case r := <-result:
-		return r
-	case <-ctx.Done():
-		c.mu.Lock()
-		op.Cancel(ctx.Err())
-		c.unlock()
-		return <-result
-	}
-}
-
-// awaitAll starts n operations, at least one, and waits for all their results.
-func (c *Client) awaitAll(ctx context.Context, n int, start func(i int, done func(session.Result)) session.Op) ([]session.Result, error) {
-	results, ops, finished := make([]session.Result, n), make([]session.Op, n), make(chan struct{})
-	if err := c.lock(); err != nil {
-		return nil, err
-	}
-	for i := range ops {
-		ops[i] = start(i, func(r session.Result) {
-			results[i] = r
-			if n--; n == 0 {
-				close(finished)
-			}
-		})
-	}
-	c.unlock()
-	select {
-	case <-finished:
-	case <-ctx.Done():
-		c.mu.Lock()
-		for _, op := range ops {
-			op.Cancel(ctx.Err())
-		}
-		c.unlock()
-	}
-	return results, nil
-}
-
 func (c *Client) tick() {
 	c.mu.Lock()
 	c.timerAt = session.Never
@@ -273,35 +170,4 @@ func (c *Client) armTimer() {
 		c.timerAt = next
 		c.timer.Reset(next - c.now())
 	}
-}
-
-// unlock is for a caller's goroutine. Callbacks never run there, since the caller
-// may hold a lock that they need.
-func (c *Client) unlock() {
-	c.armTimer()
-	if len(c.callbacks) > 0 && !c.dispatching {
-		go func() {
-			c.mu.Lock()
-			c.dispatch()
-		}()
-	}
-	c.mu.Unlock()
-}
-
-// dispatch unlocks, and runs the callbacks that are due unless another goroutine
-// is already doing so.
-func (c *Client) dispatch() {
-	c.armTimer()
-	for len(c.callbacks) > 0 && !c.dispatching {
-		batch := c.callbacks
-		c.callbacks, c.dispatching = c.spare[:0], true
-		c.mu.Unlock()
-		for _, f := range batch {
-			f.run()
-		}
-		clear(batch)
-		c.mu.Lock()
-		c.spare, c.dispatching = batch, false
-	}
-	c.mu.Unlock()
 }

@@ -102,6 +102,7 @@ clients while another was paused. A lease with a TTL of 4 s expired, and the lon
 client's timeouts add up to if its first tunnel fails. The relay was drawn from the links that looked healthy, and an idle link
 looks so for 3 s after its node freezes. The client now pings the possible relays when a link first goes quiet, and takes the one
 that answered most lately.
+
 **A read could state more staleness than it was allowed.** Found by the independent check: 4 of 59,000 reads that allowed 200 ms stated
 up to 202 ms. The node tested the bound when the read began and added the time spent reading. My first fix left that time out at the node,
 and the simulator refused it at once: it holds a node's figure to the moment of answering. The client's figure counts from when the

@@ -37,7 +37,7 @@ type lease struct {
 }
 
 // NewLeases starts the timers of a writer that begins to serve. It can't know
-// when each lease was last renewed, so each gets its own full TTL, and at least
+// when each lease was last renewed, so each gets its own full term, and at least
 // the grace, until Adopt knows better.
 func NewLeases(table *Table, now time.Duration) *Leases {
 	l := &Leases{table: table, proposed: map[Key]proposal{}, byKey: map[Key]*lease{}, clock: leaseClock{lastRead: now}}

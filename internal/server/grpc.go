@@ -25,8 +25,8 @@ func newGRPCServer(g *guard.Guard) *grpc.Server {
 		grpc.MaxRecvMsgSize(2*api.MaxBatchBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxConcurrentStreams(4096),
-		// Fixed windows bound what a stream buffers while the inbox is full, and
-		// spare each connection the pings that would size them.
+		// Fixed windows bound what a stream buffers, and spare each connection
+		// the pings that would size them.
 		grpc.StaticStreamWindowSize(256<<10),
 		grpc.StaticConnWindowSize(4<<20),
 		grpc.ReadBufferSize(16<<10),

@@ -6,7 +6,7 @@
 // kinds of queue:
 //
 //	peer links ---\                      /--> a queue for each link
-//	sessions ------+--> inbox --> loop --+--> an outbox for each session
+//	the poller ----+--> inbox --> loop --+--> an outbox for each session
 //	the disk -----/                      \--> the disk
 //
 // The loop never waits for any of them. A full inbox makes a peer's link wait and

@@ -8,7 +8,8 @@
 //
 //	seal.go      stop the replicas and learn their tails
 //	recover.go   choose the end, copy the tail to two nodes, close it in the map
-//	shard.go     take up the new epoch, catch up, serve
+//	shard.go     take up the new epoch, on the nodes that successors.go chose
+//	catchup.go   load a checkpoint (checkpoint.go), replay the rest, serve
 //
 // probe.go proves that an epoch is still open, for renewals and reads. fetch.go
 // finds records wherever they are, for read.go and for repair.go, which keeps

@@ -267,24 +267,3 @@ func (s *Shard) proposeClose() {
 		Confirmed: r.confirmed,
 	})
 }
-
-// successors returns the next epoch's replicas. Its writer is the heir, or
-// else a replica that has nothing to catch up on, this node if possible.
-func (s *Shard) successors() []shardmap.Replica {
-	r, self := s.recovery, s.log.ID()
-	candidates := []shardmap.NodeID{r.heir}
-	if s.Ready() {
-		candidates = append(candidates, self)
-	}
-	for _, a := range r.answers {
-		if a.Ready {
-			candidates = append(candidates, a.from.Node)
-		}
-	}
-	for _, node := range append(append(candidates, self), s.Info().Homes...) {
-		if s.log.detector.Fit(node) {
-			return s.replicasFor(node)
-		}
-	}
-	return nil
-}

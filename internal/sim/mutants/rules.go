@@ -27,7 +27,7 @@ var All = []Mutant{
 		{"shardlog/writer.go", " || a.Known < past.since", ""},
 	}},
 	{"3b", "checkpoints leave out the table of past writes", []Edit{
-		{"shardlog/state.go", "true, producers", "true, newProducers(0); _ = producers"},
+		{"shardlog/checkpoint.go", "true, producers", "true, newProducers(0); _ = producers"},
 	}},
 	{"3c", "the client calls a write refused after a connection broke under it", []Edit{
 		{"session/write.go", "w.uncertain = true", ""},

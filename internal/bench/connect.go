@@ -1,0 +1,98 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/bench/faults"
+	"github.com/harborline/tideline/internal/bench/load"
+	"github.com/harborline/tideline/internal/bench/workload"
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+// connect starts the cluster if need be, and fits the plan to it.
+func (r *run) connect(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	w := r.plan.Workload
+	r.say("%s at scale %g, seed %d: %d machines, %.0f appends/s, for %v after %v of warm-up",
+		w.Name, r.Scale, r.plan.Seed, w.Machines, w.Appends.Rate, w.Duration, w.Warmup)
+	if len(r.Addrs) == 0 {
+		if err := r.startCluster(ctx); err != nil {
+			return fmt.Errorf("starting the cluster: %w", err)
+		}
+	} else if slices.ContainsFunc(w.Events, faults.Handles) {
+		r.say("the cluster is not the bench's own, so events on nodes are left to you; their times still count as not calm")
+	}
+
+	if r.observer, err = r.Credentials.Connect(client.Config{Addrs: r.Addrs}); err != nil {
+		return err
+	}
+	cluster, err := r.observer.Cluster(ctx)
+	if err != nil {
+		return err
+	}
+	status, err := r.observer.Status(ctx)
+	if err != nil {
+		return err
+	}
+	w.Shards = cluster.Shards
+	if r.injector == nil {
+		w.Nodes = len(cluster.Nodes)
+	}
+	// The bench's own cluster is held to the workload's retention, not to what it says of itself.
+	if r.header.Shared || w.Retention == 0 {
+		w.Retention = 0
+		for _, node := range status.Nodes {
+			w.Retention = max(w.Retention, workload.Duration(time.Duration(node.RetentionMs)*time.Millisecond))
+		}
+	}
+	return nil
+}
+
+func (r *run) startCluster(ctx context.Context) (err error) {
+	w := r.plan.Workload
+	var args []string
+	if w.Appends.Size.Max > api.DefaultMaxEventBytes {
+		args = []string{"--max-event-bytes", strconv.Itoa(w.Appends.Size.Max)}
+	}
+	r.injector, err = faults.Start(ctx, faults.Config{
+		Cluster: localcluster.Config{
+			Binary: r.Binary, Args: append(args, r.NodeArgs...), Dir: r.Dir, Secure: r.Secure,
+			Nodes: w.Nodes, Shards: w.Shards, Retention: w.Retention.D(),
+		},
+		Events:       w.Events,
+		Seed:         r.plan.Seed,
+		BusiestShard: func() uint32 { return r.plan.BusiestShard(r.own.Clock.Now()) },
+	})
+	if err != nil {
+		return err
+	}
+	cluster := r.injector.Cluster()
+	r.Addrs = cluster.Addrs()
+	if r.Credentials = (load.Credentials{}); r.Secure {
+		r.Credentials.CA = cluster.CA()
+		if r.Credentials.Token, err = cluster.CreateToken(ctx, r.plan.Namespace+"bench", client.Rights{Admin: []string{""}}); err != nil {
+			return err
+		}
+		r.say("TLS and tokens are on")
+	}
+	r.say("%d nodes are serving %d shards from %s", w.Nodes, w.Shards, cluster.Dir())
+	r.header.FsyncP99, err = timeFsync(cluster.Dir())
+	return err
+}
+
+func (r *run) close() error {
+	if r.observer != nil {
+		r.observer.Close()
+	}
+	if r.injector != nil {
+		return r.injector.Close()
+	}
+	return nil
+}
