@@ -50,7 +50,7 @@ func (n *Node) noteRoutes() {
 			continue
 		}
 		switch r.moved = true; {
-		case is.Reason == shardlog.WriterMovingHome && is.Epoch == was.Epoch+1:
+		case shardlog.IsHandover(is) && is.Epoch == was.Epoch+1:
 		case is.Writer() == n.host.Self():
 			r.pushBy(r.pushedAt + pushGap)
 		default:
@@ -68,11 +68,14 @@ func (n *Node) pushRoutes(now time.Duration) {
 		s.updateRoutes()
 	}
 	r.misled = nil
-	// A writer that handed over in good health may have failed since.
-	if r.moved && r.pushAt == 0 && slices.ContainsFunc(n.host.Map.Members, func(m shardmap.Member) bool { return !n.detector.Fit(m.ID) }) {
-		r.pushBy(now + othersWait)
+	switch {
+	case !r.moved:
+	case n.leaving && n.Left():
+		r.pushBy(now)
+	case r.pushAt == 0 && slices.ContainsFunc(n.host.Map.Members, func(m shardmap.Member) bool { return !n.detector.Reachable(m.ID) }):
+		r.pushBy(now + othersWait) // A writer that handed over in good health may have failed since.
 	}
-	if r.pushAt == 0 || now < r.pushAt && !(n.leaving && n.Left()) {
+	if r.pushAt == 0 || now < r.pushAt {
 		return
 	}
 	for _, s := range n.sessions {

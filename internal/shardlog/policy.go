@@ -21,28 +21,37 @@ const (
 	replaceAfter = 500 * time.Millisecond
 	// homecoming lets clients hear of a follower, and connect to it, before it becomes the writer.
 	homecoming = 2500 * time.Millisecond
-	// movesPerSweep paces the changes that only improve placement.
-	movesPerSweep = 4
+	// Changes that no append is waiting for are spread over about movingSweeps,
+	// for a node's share of the shards. All at once, they would delay each other.
+	movingSweeps = 8
+	fewestMoves  = 4
 )
 
-// WriterMovingHome is the reason for a change of writer in which the old one
-// stays in good health, and so can tell clients where to go.
-const WriterMovingHome = "writer moving home"
+const (
+	writerMovingHome = "writer moving home"
+	writerStopping   = "writer stopping"
+)
+
+// IsHandover reports whether a segment began with its predecessor's writer in
+// good health, and so able to tell clients where to go.
+func IsHandover(s shardmap.Segment) bool {
+	return s.Reason == writerMovingHome || s.Reason == writerStopping
+}
 
 // A verdict is a reason to end the open epoch, once it has stood for wait.
 type verdict struct {
 	reason string
 	wait   time.Duration
 	heir   shardmap.NodeID
-	// optional changes are paced.
-	optional bool
-	branch   tally.Branch
+	// paced changes wait for their turn in a sweep.
+	paced  bool
+	branch tally.Branch
 }
 
 // review starts the epoch changes that are this node's to make.
 func (l *Log) review(now time.Duration, sweep bool) {
 	// A sealed shard is down until it is closed, so don't seal what can't be.
-	available, moves := l.store.Available(), 0
+	available, moves := l.store.Available(), max(len(l.shards)/len(l.Map.Members)/movingSweeps, fewestMoves)
 	for _, s := range l.shards {
 		if s.recovery != nil {
 			continue
@@ -55,11 +64,11 @@ func (l *Log) review(now time.Duration, sweep bool) {
 		if s.troubleSince == 0 {
 			s.troubleSince = now
 		}
-		if !available || now-s.troubleSince < v.wait || v.optional && (!sweep || moves == movesPerSweep) {
+		if !available || now-s.troubleSince < v.wait || v.paced && (!sweep || moves == 0) {
 			continue
 		}
-		if v.optional {
-			moves++
+		if v.paced {
+			moves--
 		}
 		if v.branch != "" {
 			l.Count(v.branch)
@@ -133,7 +142,7 @@ func (s *Shard) judgeAsWriter() verdict {
 	d, self := s.log.detector, s.log.ID()
 	if d.Health(self).Leaving {
 		if heir := s.heir(d.Fit); heir != 0 {
-			return verdict{reason: "writer stopping", heir: heir, branch: tally.Handover}
+			return verdict{reason: writerStopping, heir: heir, paced: true, branch: tally.Handover}
 		}
 		return verdict{}
 	}
@@ -149,7 +158,7 @@ func (s *Shard) judgeAsWriter() verdict {
 	for _, f := range s.writer.followers {
 		switch {
 		case d.Health(f.Node).Leaving && d.Reachable(f.Node):
-			return verdict{reason: "follower stopping", heir: self}
+			return verdict{reason: "follower stopping", heir: self, paced: true}
 		case f.leftBehind:
 			v.reason, v.branch = "follower left behind", tally.FollowerLeft
 		case d.Fit(f.Node) && s.restarted(f.Replica):
@@ -163,10 +172,10 @@ func (s *Shard) judgeAsWriter() verdict {
 	case v.reason != "":
 		return v
 	case slices.ContainsFunc(want, func(r shardmap.Replica) bool { return !slices.Contains(s.segment.Replicas, r) }):
-		return verdict{reason: "replica moving home", heir: self, optional: true}
+		return verdict{reason: "replica moving home", heir: self, paced: true}
 	}
 	if heir := s.heir(d.Steady); heir != 0 && s.homeRank(heir) < s.homeRank(self) {
-		return verdict{reason: WriterMovingHome, wait: homecoming, heir: heir, optional: true, branch: tally.Handover}
+		return verdict{reason: writerMovingHome, wait: homecoming, heir: heir, paced: true, branch: tally.Handover}
 	}
 	return verdict{}
 }
