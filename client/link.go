@@ -8,8 +8,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/frame"
@@ -20,13 +18,10 @@ const (
 	readBufferBytes = 8 << 10
 	// writeBatchBytes is how much a link gathers for one system call.
 	writeBatchBytes = 64 << 10
-	// A request that comes quietGap after the last is unlikely to have company.
-	quietGap = 200 * time.Microsecond
 )
 
 // A link is one of the session's connections. The session never waits for it:
-// a lone request is written if the socket has room, and the others are queued for
-// the link's own goroutine, which sends them in batches.
+// requests are queued, and the link's own goroutine sends them.
 type link struct {
 	client   *Client
 	id       session.LinkID
@@ -38,11 +33,6 @@ type link struct {
 	// Writes may be large and many, so everything else, renewals above all, goes first.
 	urgent, writes queue[*api.Request]
 	backlog        int // the weight of writes
-	// idle is the socket while the goroutine has nothing to send, unless there is
-	// TLS on top of it. batch is then what a lone request left unwritten.
-	idle     syscall.RawConn
-	batch    []byte
-	lastSent time.Duration
 }
 
 // A slow link can collect writes whose callers have given up and moved on. When it
@@ -96,11 +86,7 @@ func (l *link) receiveAll(conn io.Reader) error {
 
 func (l *link) enqueue(r *api.Request) {
 	l.mu.Lock()
-	if l.sendAlone(r) {
-		l.mu.Unlock()
-		return
-	}
-	if l.idle = nil; r.Write == nil {
+	if r.Write == nil {
 		l.urgent.push(r)
 	} else {
 		l.writes.push(r)
@@ -114,23 +100,10 @@ func (l *link) enqueue(r *api.Request) {
 	signal(l.wake)
 }
 
-// sendAlone takes r if the link has been quiet. Most of a typical client's
-// requests are like that, and it spares each the waking of a goroutine.
-func (l *link) sendAlone(r *api.Request) bool {
-	now, last := l.client.now(), l.lastSent
-	if l.lastSent = now; l.idle == nil || now-last < quietGap || r.SizeVT() > writeBatchBytes {
-		return false
-	}
-	b := frame.AppendMessage(l.batch[:0], r)
-	if l.batch = append(b[:0], b[writeNow(l.idle, b):]...); len(l.batch) > 0 {
-		l.idle = nil
-		signal(l.wake)
-	}
-	return true
-}
-
 // dequeue returns the request to send next, or nil.
 func (l *link) dequeue() *api.Request {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if r, ok := l.urgent.pop(); ok {
 		return r
 	}
@@ -141,44 +114,30 @@ func (l *link) dequeue() *api.Request {
 	return r
 }
 
-// gather returns the next bytes to send, in place of those in spent. If there
-// are none, it leaves the socket to sendAlone.
-func (l *link) gather(spent []byte, socket syscall.RawConn) []byte {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if cap(spent) > 2*writeBatchBytes {
-		spent = nil // One huge write shouldn't pin its buffer for good.
-	}
-	batch := l.batch
-	for l.batch = spent[:0]; len(batch) < writeBatchBytes; {
-		r := l.dequeue()
-		if r == nil {
-			break
-		}
-		batch = frame.AppendMessage(batch, r)
-	}
-	if len(batch) == 0 {
-		l.idle = socket
-	}
-	return batch
-}
-
 // sendQueued writes whatever has gathered, so batches grow with the load.
 func (l *link) sendQueued(ctx context.Context, conn net.Conn) {
-	var socket syscall.RawConn
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		socket, _ = tcp.SyscallConn()
-	}
-	for batch := []byte(api.SessionPreamble); ; batch = l.gather(batch, socket) {
+	for batch := []byte(api.SessionPreamble); ; batch = batch[:0] {
+		for len(batch) < writeBatchBytes {
+			r := l.dequeue()
+			if r == nil {
+				break
+			}
+			batch = frame.AppendMessage(batch, r)
+		}
 		if len(batch) == 0 {
 			select {
 			case <-l.wake:
+				continue
 			case <-ctx.Done():
 				return
 			}
-		} else if _, err := conn.Write(batch); err != nil {
+		}
+		if _, err := conn.Write(batch); err != nil {
 			l.cancel(err)
 			return
+		}
+		if cap(batch) > 2*writeBatchBytes {
+			batch = nil // One huge write shouldn't pin its buffer for good.
 		}
 	}
 }

@@ -14,7 +14,7 @@ There is no hot spot in the clients either: reading 39%, writing 24%, Go's sched
 
 But the waits are not work. With the machine 80% busy, the kernel's own counters show each
 process's threads waiting for a CPU about as long as they run (10 s run and 11.6 s waited,
-for a node, over 4 s, on an Intel machine where another job had six cores), and an append crosses about fourteen threads. A renewal, which
+for a node, over 4 s), and an append crosses about fourteen threads. A renewal, which
 touches no disk, has a p99 of 35 ms against the append's 45.
 
 ## What helped

@@ -16,7 +16,7 @@ import (
 
 const (
 	// requestsPerPacer is how many requests a second one goroutine sends with time to spare.
-	requestsPerPacer = 10_000
+	requestsPerPacer = 25_000
 	// answerWait is how long after the end requests may take to get their outcomes.
 	answerWait = 2*Timeout + 20*time.Second
 	// catchUpWait is how long the watchers may then take to get the last entries.
