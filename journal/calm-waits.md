@@ -38,13 +38,17 @@ round to 1 ms and the gap between syncs to 2 ms, with 4 threads a node. Server c
 half a million or so messages a second between clients and nodes, which no batching
 inside a node can touch.
 
+I guessed that the client's hand-over of each request to a sending goroutine cost a tenth of
+its CPU, and wrote lone requests from the caller instead (5627614, removed in the next commit).
+Clients took 14.0 to 14.1 cores with it and 14.0 without.
+
 I also spent a quarter of an hour reading waits off a machine that was running the
 simulator and the chaos tests at the same time. Only its profiles were any use.
 
 ## What is left
 
-- The client wakes a goroutine for each send, and reads twice for each message. Writing
-  from the caller and skipping the empty read might save a tenth of its CPU.
+- Probes may cost most of a core in all ([renewals.md](renewals.md)). They could ride on the
+  envelopes that carry records, if that can be done without making renewals queue behind appends.
 - A process-wide poller would make the generator much cheaper, but a real machine has one
   client with five connections and would gain nothing. It was left out for that reason.
 - Light load is costly: 7.6 cores for 7,500 appends a second, since below the poller's

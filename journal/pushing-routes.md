@@ -27,6 +27,12 @@ The return got better and the watchers much better. The longest wait hardly move
 it is now at the failure itself: the same kill costs 54 ms at 3% of the load, and at full load
 each of its steps queues for a CPU ([calm-waits.md](calm-waits.md)).
 
+**Pacing a stop** (5d6f553). A stopping node then handed over a few shards each 100 ms, with no push
+until it was done. In three more alternating runs the longest wait for SIGTERM went from 428, 303
+and 325 ms to 311, 254 and 273, and the delivery p99 from 515, 240 and 370 ms to 121, 97 and 196. I had
+expected about 150 ms. My guess at the rest: a change of epoch is a dozen steps in a row, three or four
+of them syncs, and at this load each takes about as long as an append.
+
 **What failed.** I first sent the routes before the answer "not my shard". A client that sees
 new routes gives up on its attempts in flight, and so could no longer prove that they were
 refused. A story of the simulator ended in a needless "outcome unknown". Routes now follow the answer.
