@@ -1,0 +1,48 @@
+# The suspicion timeout
+
+A node that has been silent for `--suspicion` loses its shards. That wait is most of a failover, so shorter is better, until nodes that are only slow start losing theirs. The default of 250 ms had not been tried on a bad network or a starved machine.
+
+## How it was measured
+
+Five 2-core VMs, joined by user-space tunnels, each ran three nodes: one for each timeout. So the three clusters met the same conditions at the same moment. Each got Harborline at scale 0.002 (300 appends/s, 256 shards) from a sixth VM. A run started fresh clusters, stayed calm for 41 s, and then froze three different nodes with SIGSTOP, for 3 s each, 8 s apart. Delay and loss applied to all that a node's VM sent. There is one run for each row, at commit 9ff3ff3.
+
+Epoch changes while calm, all of them false failovers, and in brackets how often one node suspected another by then:
+
+| conditions | 100 ms | 250 ms | 500 ms |
+| --- | --- | --- | --- |
+| none | 0 (1) | 0 (0) | 0 (0) |
+| 10 ms delay, up to 40 ms of jitter | 0 (5) | 0 (1) | 0 (0) |
+| 2 ms delay, 2% loss | 161 (40) | 0 (16) | 0 (1) |
+| 2 ms delay, 10% loss | 770 (89) | 420 (58) | 82 (30) |
+| five times the load, which filled the VMs | 45 (2) | 0 (1) | 0 (0) |
+| 4 busy loops for each core | 0 (1) | 0 (0) | 0 (0) |
+| 32 busy loops for each core | 954 (50) | 139 (9) | 0 (0) |
+
+The longest append wait in each of the three freezes, in ms:
+
+| conditions | 100 ms | 250 ms | 500 ms |
+| --- | --- | --- | --- |
+| none | 91, 200, 113 | 228, 302, 234 | 495, 492, 473 |
+| 10 ms delay, up to 40 ms of jitter | 648, 674, 676 | 797, 796, 794 | 1059, 1057, 1076 |
+| 2 ms delay, 2% loss | 508, 494, 439 | 342, 463, 414 | 513, 675, 517 |
+| 2 ms delay, 10% loss | 2127, 2114, 1078 | 1866, 1724, 1499 | 1514, 1230, 1495 |
+| five times the load | 464, 313, 216 | 443, 441, 427 | 987, 677, 635 |
+| 4 busy loops for each core | 160, 388, 181 | 341, 339, 374 | 518, 617, 506 |
+| 32 busy loops for each core | 3243, 11143, 4639 | 1102, 12231, 6450 | 1862, 1794, 891 |
+
+In all 21 runs every append was acknowledged, no promise was broken and no live lease was lost.
+
+## What it shows
+
+- **In good conditions the wait is about the timeout.** With the jitter, where a plain append took 143 ms, it was 550 ms more.
+- **A suspicion is not yet a failover.** At 2% loss and 250 ms there were 16 suspicions and no epoch change. A node is down only if a second one agrees, and lost packets seldom silence two links at once.
+- **A timeout that is too short makes real failovers slower.** At 2% loss 100 ms was no faster than 250, and at 10% it was the slowest. The likely reason is that each false alarm earns a node more patience, up to 2 s, which is still there when it really stops.
+- **False failovers are cheap until they pile up.** At 10% loss the calm append p99 was 465, 474 and 486 ms, with 770, 420 and 82 of them. But under the worst starvation a freeze set off a chain. Nodes suspected one another in turn, shards waited for more than one suspected replica, and waits reached 12 s. At 500 ms there was no such wait. We did not trace the chain any further.
+
+[Full load on five 4-core VMs](scaling-out.md), which had no CPU to spare, points the same way. With one node cut off for 10 s, the longest wait was 7.1 s at 250 ms and 0.99 s at 500 ms. That is one run each.
+
+## The choice
+
+250 ms stays. It is the shortest of the three with no false failover at 2% loss, and 500 ms would put every silent failure at about half a second or more. 100 ms saves some 130 ms, and suits only a clean network with idle cores. On machines that are shared, throttled or nearly full, use `--suspicion 500ms`.
+
+41 s is too short to show a rare false failover: a 0 above means no more than about one a minute.
