@@ -42,7 +42,7 @@ A run *holds* if every append is acknowledged, no live lease is lost and the app
 
 The two runs that were not checked were abandoned before the merge, and their figures are from the parts' progress lines. At scale 10 the part that we read got about a tenth of its appends through. As the 50-node run at scale 3 began, one VM's tunnel was not answering some others, which may have tipped it over; it ended with one watcher 3 events behind. With one of 15 nodes cut off at scale 1.5, the longest wait was 695 ms.
 
-Measured from outside, the nodes' VMs were over 90% busy in every run that held, even at scale 0.25 on five nodes. Batches shrink when there is time to spare, so the cores fill with smaller messages. Load per core is therefore just the load that held, over all the cores:
+Measured from outside, most of the nodes' VMs were over 90% busy in every run that held, even at scale 0.25 on five nodes. Batches shrink when there is time to spare, so the cores fill with smaller messages. Load per core is therefore just the load that held, over all the cores:
 
 | nodes | appends/s for each core | of the 5-node figure | the next load tried, which failed |
 | --- | --- | --- | --- |
