@@ -1,6 +1,6 @@
 TOOL := go tool -modfile=tools/go.mod
 
-.PHONY: audit build test test-tools demo chaos nosync sim sim-mutants lint generate
+.PHONY: audit build test test-tools demo chaos measure nosync sim sim-mutants lint generate
 
 build:
 	CGO_ENABLED=0 go build -o bin/tideline ./cmd/tideline
@@ -37,6 +37,10 @@ chaos: build
 # of fault once, in an order that SEED decides. See audit/README.md.
 audit: build
 	go run ./audit run -binary bin/tideline $(if $(SEED),-seed $(SEED))
+
+# measure times WHAT no workload can: lone, idle, churn or history. See test/measure.
+measure: build
+	go run ./test/measure $(if $(GB),-gb $(GB)) $(WHAT)
 
 # nosync shows that a build which skips fsync fails the power cut test.
 nosync:

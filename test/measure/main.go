@@ -1,0 +1,104 @@
+// Command measure times, on real processes, what a workload file can't express:
+// `make measure WHAT=name`. It prints figures and passes no judgement on them.
+//
+//	lone     one append at a time on an idle cluster, against a bare sync
+//	idle     what a node costs with no clients, at two sizes of cluster
+//	churn    a look-up, a new watch and a restart, before and after much churn
+//	history  a restart and reads of cold streams, with many gigabytes retained
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+var (
+	binary    = flag.String("tideline", "bin/tideline", "the program to measure")
+	gigabytes = flag.Int64("gb", 20, "for history, what each node retains; the disk needs three times that")
+)
+
+var measurements = map[string]func(context.Context) error{
+	"lone": lone, "idle": idle, "churn": churn, "history": history,
+}
+
+func main() {
+	flag.Parse()
+	log.SetFlags(log.Ltime)
+	measure := measurements[flag.Arg(0)]
+	if measure == nil {
+		log.Fatal("name one of: lone, idle, churn, history")
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := measure(ctx); err != nil {
+		log.Fatal(err)
+	}
+}
+
+// A rig is a cluster and a client of it.
+type rig struct {
+	cluster *localcluster.Cluster
+	client  *client.Client
+}
+
+func startRig(ctx context.Context, nodes, shards int) (*rig, error) {
+	cluster, err := localcluster.Start(ctx, localcluster.Config{Binary: *binary, Nodes: nodes, Shards: shards})
+	if err != nil {
+		return nil, err
+	}
+	c, err := client.New(client.Config{Addrs: cluster.Addrs()})
+	if err != nil {
+		return nil, errors.Join(err, cluster.Close())
+	}
+	return &rig{cluster, c}, nil
+}
+
+func (r *rig) close() {
+	if err := errors.Join(r.client.Close(), r.cluster.Close()); err != nil {
+		log.Print(err)
+	}
+}
+
+// restart kills nodes, and prints how long it takes from starting them again until
+// they are ready and every shard is served. That is polled for, every 50 ms.
+func (r *rig) restart(ctx context.Context, nodes ...*localcluster.Node) error {
+	localcluster.Kill(nodes...)
+	for _, n := range nodes {
+		if err := evict(n.Dir); err != nil {
+			return err
+		}
+	}
+	began := time.Now()
+	if err := r.cluster.Boot(ctx); err != nil {
+		return err
+	}
+	log.Printf("restart of %d of %d nodes: %v", len(nodes), len(r.cluster.Nodes()), time.Since(began).Round(time.Millisecond))
+	return r.cluster.WaitRepaired(ctx)
+}
+
+// sample does something n times, with a pause before each, and prints how long it takes.
+func sample(what string, n int, pause time.Duration, do func(i int) error) error {
+	took := make([]time.Duration, n)
+	for i := range took {
+		time.Sleep(pause)
+		began := time.Now()
+		if err := do(i); err != nil {
+			return fmt.Errorf("%s: %w", what, err)
+		}
+		took[i] = time.Since(began).Round(time.Microsecond)
+	}
+	slices.Sort(took)
+	log.Printf("%s: p50 %v, p99 %v, longest %v of %d", what, took[n/2], took[n*99/100], took[n-1], n)
+	return nil
+}
