@@ -127,3 +127,12 @@ that the thread is still holding. The client allowed for BUSY only. The simulato
 **Records past a closed end pinned a log file for as long as their shard stayed idle.** Found by reading. Files go when all their records
 are below the shards' floors, and a floor never passes the end of the log. A floor now names an epoch too, and all of an earlier epoch may
 go. A shard that has never had a record committed still keeps such a file, until it has had one and retention has passed that.
+
+**A write ended as "outcome unknown" though no attempt had been numbered.** Found by the simulator, in 3 of the first 30,000 seeds
+after its progress check was made stricter. New routes overtook the old writer's "not my shard", so the client stopped listening for
+that answer and had to assume the worst. The new writer had forgotten that far back, and the write failed for nothing. The client now
+keeps listening for such an attempt, and a write whose fate depends on the answer waits up to a second for it.
+
+**A restarted voter said it was ready before it could vote.** Found by the simulator, in 1 of 30,000 seeds. The node had passed the
+restart check but still lacked two entries that only the leader had. It reported ready, the leader was stopped, and no one could be
+elected, as rule 8 demands; `status` only said that there was no leader. Now such a node is not ready, and names whom it waits for.

@@ -72,21 +72,27 @@ func (s *Store) succeeds(a answer) bool {
 
 // mayElect reports whether a log that ends here has all that this node may have forgotten.
 func (s *Store) mayElect(lastTerm, lastIndex uint64) bool {
-	if !s.behind {
-		return true
-	}
-	for _, a := range s.witnesses() {
-		if cmp.Or(cmp.Compare(lastTerm, a.LastTerm), cmp.Compare(lastIndex, a.LastIndex)) < 0 {
-			return false
-		}
-	}
-	return true
+	return !s.behind || len(s.newerThan(lastTerm, lastIndex)) == 0
 }
 
+// newerThan returns the addresses of the witnesses whose logs are newer than one that ends here.
+func (s *Store) newerThan(lastTerm, lastIndex uint64) (addrs []string) {
+	for _, a := range s.witnesses() {
+		if cmp.Or(cmp.Compare(lastTerm, a.LastTerm), cmp.Compare(lastIndex, a.LastIndex)) < 0 {
+			addrs = append(addrs, a.from.Addr)
+		}
+	}
+	return addrs
+}
+
+// ahead returns the witnesses whose logs are newer than this node's.
+func (s *Store) ahead() []string { return s.newerThan(s.log.last()) }
+
+const waitAdvice = ": start that node if it is down (with an empty disk if its own is gone)," +
+	" or, if this node's disk is certainly not an old copy, restart this one with --trust-disk"
+
 func (s *Store) checkProblem() string {
-	return "restarted, and waiting to hear from " + strings.Join(s.awaited(), ", ") +
-		" before it takes part in the epoch store: start that node (with an empty disk if its own is gone)," +
-		" or, if this node's disk is certainly not an old copy, restart this one with --trust-disk"
+	return "restarted, and waiting to hear from " + strings.Join(s.awaited(), ", ") + " before it takes part in the epoch store" + waitAdvice
 }
 
 // isVoter reports whether this node votes according to m.

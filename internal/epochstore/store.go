@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -284,6 +285,8 @@ func (s *Store) Problem() string {
 		return s.lostProblem()
 	case s.raft == nil:
 		return s.checkProblem()
+	case s.behind && len(s.ahead()) > 0:
+		return "restarted, and can't vote until it has the epoch store's entries from " + strings.Join(s.ahead(), " or ") + waitAdvice
 	case !s.Available():
 		return "the epoch store has no leader that this node can reach: shards with a working writer go on, but none can fail over until two of its voters (" +
 			addresses(s.host.Map.VoterList()) + ") are back: start them, with empty disks if their own are gone"

@@ -42,6 +42,7 @@ type write struct {
 	// uncertain is set once an attempt may have been numbered. From then on the
 	// write can't be called refused, unless a final answer says so.
 	uncertain bool
+	strays    []*stray
 }
 
 // A writeQueue holds a shard's unfinished writes, in order of sequence:
@@ -143,7 +144,7 @@ func (w *write) transmit(l *link, floor uint64) {
 	}
 	// Known must lie before any attempt that may have been numbered. If it moved
 	// past one, a shard that had forgotten that attempt would store a second copy.
-	if !w.uncertain {
+	if !w.doubtful() {
 		b.Known = q.shard.known
 	}
 	l.writes++
@@ -169,12 +170,12 @@ func (w *write) onAnswer(r *api.Response) {
 		l.onStored(w)
 		q.tries, q.last, q.window = 0, nil, min(q.window+1, api.MaxWritesInFlight)
 		w.finish(r, nil)
-	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && !w.uncertain:
+	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && w.mayBeCleared():
 		w.uncertain = w.uncertain || r.Code == api.Code_INTERRUPTED
 		q.stall(w, l, r)
 	default:
 		err := answerError(r)
-		err.Outcome = outcome(w.uncertain && !final(r.Code))
+		err.Outcome = outcome(w.doubtful() && !final(r.Code))
 		w.finish(r, err)
 	}
 }
@@ -187,7 +188,7 @@ func (q *writeQueue) stall(w *write, l *link, r *api.Response) {
 			l.onBusy()
 		}
 		// There is nothing to wait for if the next attempt will differ from this one.
-		news := w.epoch < q.shard.epoch || (r.Code == api.Code_FORGOTTEN && q.shard.known > w.body.Known)
+		news := w.epoch < q.shard.epoch || (r.Code == api.Code_FORGOTTEN && !w.doubtful() && q.shard.known > w.body.Known)
 		if !news {
 			q.tries++
 			q.s.backOff(&q.rest, r.Code, q.tries)
@@ -205,10 +206,9 @@ func (q *writeQueue) rewind(w *write) bool {
 	return true
 }
 
-// takeBack gives up on the attempts whose link is gone.
-func (q *writeQueue) takeBack(gone func(*link) bool) {
+func (q *writeQueue) linkLost(lost *link) {
 	for w := q.head; w != nil && w.tried; w = w.next {
-		if w.link != nil && gone(w.link) {
+		if w.link == lost {
 			w.release()
 			w.uncertain = true
 			q.rewind(w)
@@ -216,12 +216,13 @@ func (q *writeQueue) takeBack(gone func(*link) bool) {
 	}
 }
 
-func (q *writeQueue) linkLost(lost *link) {
-	q.takeBack(func(l *link) bool { return l == lost })
-}
-
 func (q *writeQueue) redirect() {
-	q.takeBack(func(l *link) bool { return q.shard.misplaced(l, writerOnly) })
+	for w := q.head; w != nil && w.tried; w = w.next {
+		if q.shard.misplaced(w.link, writerOnly) {
+			w.leaveStray()
+			q.rewind(w)
+		}
+	}
 	q.s.timers.stop(&q.rest)
 	q.tries, q.window = 0, api.MaxWritesInFlight
 	q.pump()
@@ -235,7 +236,7 @@ func (w *write) Cancel(cause error) {
 		return
 	}
 	err := giveUp(cause, w.queue.shard.writer(), w.queue.last)
-	err.Outcome = outcome(w.uncertain || w.link != nil)
+	err.Outcome = outcome(w.doubtful() || w.link != nil)
 	w.finish(nil, err)
 }
 
@@ -243,6 +244,7 @@ func (w *write) finish(r *api.Response, err error) {
 	q, done := w.queue, w.done
 	w.done = nil
 	w.release()
+	w.dropStrays()
 	q.s.timers.stop(&w.deadline)
 	q.remove(w)
 	if q.head == nil {

@@ -184,6 +184,27 @@ func TestAForgottenWriteIsSentAgainWithWhatTheShardKnows(t *testing.T) {
 	equal(t, "the retry", numbersOf(s.take("a")), numbers{1, 1, 0, 500})
 }
 
+func TestTheOldWritersLateAnswerSettlesAForgottenWrite(t *testing.T) {
+	for _, late := range []api.Code{api.Code_MOVED, api.Code_INTERRUPTED} {
+		s := newStory(t)
+		e := s.append(time.Minute)
+		old := s.take("a")
+		s.failOver("b")
+		forgotten := &api.Response{Code: api.Code_FORGOTTEN, Next: 500}
+		s.answer(s.take("b"), forgotten)
+		s.say(old, late)
+
+		retry := s.await("b", time.Second)
+		if late == api.Code_MOVED {
+			equal(t, "the retry of a write that a never numbered", numbersOf(retry), numbers{1, 1, 0, 500})
+			continue
+		}
+		equal(t, "the retry of a write that a did number", numbersOf(retry), numbers{1, 1, 0, 0})
+		s.answer(retry, forgotten)
+		s.ended(e, ErrOutcomeUnknown)
+	}
+}
+
 func TestCloseEndsEverything(t *testing.T) {
 	s := newStory(t)
 	sent := s.append(time.Minute)
