@@ -1,0 +1,44 @@
+# The journal
+
+Each entry is one decision or one hunt: the problem, what was tried, the numbers, and the wrong guesses.
+Entries describe the commits that they name, so the code may have moved on. P1 to P5 and L1 to L4 are the
+[promises](../docs/testing.md#the-promises-by-number), and "rule 8" is one of [the rules](../ARCHITECTURE.md#the-rules).
+
+## The protocol
+
+- [protocol.md](protocol.md): where it departs from the first design, and why.
+- [renewals.md](renewals.md): renewals confirmed in memory, against renewals written to the log.
+- [who-serves-watches.md](who-serves-watches.md): the writer, against its followers.
+- [suspicion-timeout.md](suspicion-timeout.md): 100, 250 and 500 ms, on bad networks and starved machines.
+- [pushing-routes.md](pushing-routes.md): who tells clients of a new writer, and why a node's return hurt.
+- [rebuilding-the-epoch-store.md](rebuilding-the-epoch-store.md): going on after two voters' disks are lost.
+
+## Disks, connections and clients
+
+- [storage.md](storage.md): one log, an index beside each file, and one cure for damage.
+- [sessions-over-framed-tcp.md](sessions-over-framed-tcp.md): why the Go client left gRPC.
+- [links-after-a-partition.md](links-after-a-partition.md): not waiting for TCP's back-off.
+- [renewals-behind-appends.md](renewals-behind-appends.md): leases lost to a queue in front of the node's priorities.
+- [pacing-writes.md](pacing-writes.md): the same trouble, from the client's side.
+- [ways-in.md](ways-in.md): one service behind gRPC, HTTP, DNS and Prometheus.
+- [tokens.md](tokens.md): where they live, and who checks them.
+- [backup.md](backup.md): copying the events, and not the disks.
+
+## Measurements
+
+- [baseline.md](baseline.md): the first figures, before any tuning.
+- [calm-waits.md](calm-waits.md): waits at full load, and why they miss the aim.
+- [limits.md](limits.md): a storm, churn, overload, fifty nodes and a long history.
+- [scaling-out.md](scaling-out.md): 5, 15 and 50 nodes on separate machines, and what gives out.
+- [comparing-with-rivals.md](comparing-with-rivals.md): being fair to etcd and NATS.
+
+## Testing, and what it found
+
+- [bugs.md](bugs.md): the bugs, and what found each.
+- [watch-that-hung-after-a-failover.md](watch-that-hung-after-a-failover.md): a bug that a scripted node couldn't show.
+- [simulator.md](simulator.md): checking against the truth, choosing faults, and breaking the rules on purpose.
+- [checking-every-record.md](checking-every-record.md): the bench's checker, at full load and in bounded memory.
+- [faults-without-root.md](faults-without-root.md): real partitions and power cuts, with no privileges.
+- [independent-check.md](independent-check.md): an audit written from the documents alone.
+- [changed-tests.md](changed-tests.md): the tests that were changed after they failed, and the verdict on each.
+- [final-checks.md](final-checks.md): the last runs before the release.
