@@ -136,3 +136,7 @@ keeps listening for such an attempt, and a write whose fate depends on the answe
 **A restarted voter said it was ready before it could vote.** Found by the simulator, in 1 of 30,000 seeds. The node had passed the
 restart check but still lacked two entries that only the leader had. It reported ready, the leader was stopped, and no one could be
 elected, as rule 8 demands; `status` only said that there was no leader. Now such a node is not ready, and names whom it waits for.
+
+**Clients stayed slow long after an overload.** Found by the simulator, in 3 of 80,000 seeds, all with a tiny limit on pending writes.
+The node committed each small burst in a millisecond, but the clients waited some 80 ms between bursts, and a backlog took over 10 s to
+clear. Their pause shrank by one step for each acknowledgement, about as fast as refusals grew it. It now shrinks by a quarter as well.

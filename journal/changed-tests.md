@@ -35,3 +35,9 @@ With these, 3,000 new seeds pass.
 | 9c7fffe: a wiped node's `--join` lists a survivor | It can't find a cluster through nodes that were removed. docs/failures.md now says so. |
 | 89a278a, a4ddedb | Two nodes down at once was already a fault, and one that is stopping is about to be down. |
 | bf823b2: checks can be waived | It is for runs that lose more than the promises cover, which then say what they expect. |
+
+## A removed writer counts as a crash
+
+Seed 59298923348 failed L1 at 58c015a: the scenario removed a running writer without draining it, the process stopped at once, and
+its successor gave a 1 s lease a full TTL and the grace. The simulator had not counted that stop as a fault. It now does, only when the
+removed node writes a shard.

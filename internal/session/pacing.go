@@ -75,7 +75,8 @@ func (n *node) endPause() {
 }
 
 func (l *link) onStored(w *write) {
-	l.node.busy = max(l.node.busy-1, 0)
+	// A quarter more, so that a long pause ends soon after the overload does.
+	l.node.busy = max(l.node.busy-1-l.node.busy/4, 0)
 	l.speedUp(&w.attempt)
 }
 

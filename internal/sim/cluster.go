@@ -296,6 +296,12 @@ func (c *Cluster) observeMap(n *Node, m *shardmap.Map) {
 		c.Failf("%v has founded a second cluster", n)
 	}
 	if c.newest == nil || m.Version > c.newest.Version {
+		// A writer that is removed without a drain stops at once, as in a crash.
+		for _, s := range m.Shards {
+			if w := s.Open().Writer().Node; c.newest != nil && c.newest.Has(w) && !m.Has(w) {
+				c.disturb()
+			}
+		}
 		c.newest = m
 		if c.tracing() {
 			c.Tracef("%v applies %s", n, c.describeMap(m))
