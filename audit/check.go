@@ -64,6 +64,7 @@ func check(ops []op) *checker {
 	c.checkReads()
 	c.checkWatches()
 	c.checkLeases()
+	c.checkBookmarks()
 	return c
 }
 

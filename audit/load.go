@@ -59,6 +59,7 @@ func drive(ctx context.Context, rec *recorder, addrs []string, rate int, retenti
 		l.repeat(20*time.Millisecond, func() { l.lookUp(c) })
 		l.repeat(300*time.Millisecond, func() { l.contend(c) })
 		l.work.Go(func() { l.view(c) })
+		l.work.Go(func() { l.bookmark(i) })
 	}
 	for i := range holders {
 		l.repeat(time.Second, func() { l.hold(i) })

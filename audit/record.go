@@ -31,6 +31,8 @@ const (
 	kindSnapshot = "snapshot"
 	kindResync   = "resync"
 	kindProgress = "progress"
+	kindSave     = "save-cursor" // The entry has the name, and the cursor as its ID.
+	kindLoad     = "load-cursor"
 )
 
 // An op is one line of a record: what a client sent, and what it got. Times are

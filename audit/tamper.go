@@ -72,6 +72,7 @@ var lies = []lie{
 	{"D2", "part of a batch is missing", kindWrite, isBatch, edit(func(o *op) { o.Entries[1].Offset, o.Entries[1].ID = 1<<40, "elsewhere" })},
 	{"D3", "a condition is ignored", kindWrite, func(o *op) bool { return o.IfNext != nil }, edit(func(o *op) { o.IfNext = new(*o.IfNext + 1) })},
 	{"D4", "a read is staler than it allowed", kindRead, func(o *op) bool { return o.MaxStaleness > 0 }, edit(func(o *op) { o.Spans[0].Staleness = time.Hour })},
+	{"D6", "a saved cursor is lost", kindLoad, func(o *op) bool { return o.Entries[0].ID != "" }, edit(func(o *op) { o.Entries[0].ID = "" })},
 }
 
 // tamper tells each lie by itself, and fails unless the checker finds a new breach

@@ -41,3 +41,11 @@ With these, 3,000 new seeds pass.
 Seed 59298923348 failed L1 at 58c015a: the scenario removed a running writer without draining it, the process stopped at once, and
 its successor gave a 1 s lease a full TTL and the grace. The simulator had not counted that stop as a fault. It now does, only when the
 removed node writes a shard.
+
+## The check of a check
+
+8a70d01 tightened the simulator's last appends (`requireWrites`), and then widened them after 5 of 300 seeds failed. So it needed a verdict from someone else.
+
+**The widening is sound, and stricter than what 8a70d01 replaced.** A shard that has forgotten whether an earlier attempt was stored can neither acknowledge the retry, nor refuse it, nor store it again, so "outcome unknown" is the only right answer. The excuse buys no time: every shard must still acknowledge an append within the same 10 s, and the excused append is still held to P1. A third of the seeds have the real table, and get no such excuse.
+
+It is a little looser than its comment. With a tiny table it excuses any unknown outcome, whatever the cause, and doesn't check that the table overflowed. To see whether that hides anything, each excuse was printed over 2,000 new seeds, which all passed. There were 33 unknown outcomes in 32 seeds, and every one was a forgotten retry: 29 with a table of 2 writes, and 4 with one of 16. The other 15 excuses were refusals for a full disk, all straight after the faults had stopped. Matching the cause would be stricter still, but package `session` doesn't export it.
