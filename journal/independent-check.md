@@ -2,7 +2,7 @@
 
 The bench and the simulator were written with the implementation in view, so they can share its blind spots. [audit/](../audit/README.md) was written from the documents and the public client alone, without reading `internal/`. Its README lists the promises and the checks.
 
-**P1 to P5 held in every run. No acknowledged write was lost, no lease ended early, and no cluster got stuck.** Two lesser promises broke: see the findings.
+**P1 to P5 held in every run. No acknowledged write was lost, no lease ended early, and no cluster got stuck.** Two lesser promises broke: see the findings. Both held in [the repeat after the last fixes](#the-repeat-after-the-last-fixes).
 
 ## What was run
 
@@ -31,9 +31,35 @@ The checker caught all 29 falsified records, on four different runs. It was not 
 
 ## Findings
 
-1. **A read can state more staleness than it allowed (D4).** With `MaxStaleness` of 200 ms, answers stated up to 959 ms, the worst just after nodes woke from SIGSTOP. The stated figure was true, so P4 held. 4ea9770 fixed it for reads of the log. I took the next two clean runs for the end of it, which was wrong: seed 2 on three nodes still showed it for look-ups, at up to 863 ms. That is still open at 862f1a2.
-2. **Leases with a TTL of 1 s expire when the clients lose one healthy node (L2).** Their holders could reach the other four, and kept renewing. All 17 had the shortest TTL allowed, and went within about 1.5 s of the cut; those of 3 s and 10 s survived. None went early, so P5 held. 9ff3ff3 is meant to fix it. The audit has not confirmed that, since it takes a real partition.
+1. **A read can state more staleness than it allowed (D4).** With `MaxStaleness` of 200 ms, answers stated up to 959 ms, the worst just after nodes woke from SIGSTOP. The stated figure was true, so P4 held. 4ea9770 fixed it for reads of the log. I took the next two clean runs for the end of it, which was wrong: seed 2 on three nodes still showed it for look-ups, at up to 863 ms. That was still open at 862f1a2, and is gone in the repeat.
+2. **Leases with a TTL of 1 s expire when the clients lose one healthy node (L2).** Their holders could reach the other four, and kept renewing. All 17 had the shortest TTL allowed, and went within about 1.5 s of the cut; those of 3 s and 10 s survived. None went early, so P5 held. 9ff3ff3 fixed it, as the repeat confirms.
 3. **`tideline status --check` passed during a repair.** It said "No problems" while a replaced machine had 518,116 records to copy, so a script that replaces disks in turn would have gone on too soon. 9ff3ff3 makes a backlog a problem.
+
+## The repeat after the last fixes
+
+A second person listed the promises afresh, and ran the audit on 24333c0 and then, after two more fixes, on 58c015a. Of the implementation, they read only what [one verdict on a test](changed-tests.md#the-check-of-a-check) needed. Saved cursors were promised and not checked, so the load now has them (D6), and there is a 30th lie. The README's list of what isn't checked grew by five rows.
+
+**Every promise was kept in every run, and every lie was caught in each of the six runs that told them.** These are all the runs that were made. The loopback machine had a load average of about 100.
+
+| commit | run | appends acknowledged | renewals | deliveries | cursors saved |
+| --- | --- | --- | --- | --- | --- |
+| 24333c0 | seed 1107, 5 nodes | 217,833 | 22,985 | 343,970 | |
+| 24333c0 | seed 52361, 5 nodes | 226,462 | 24,997 | 357,832 | |
+| 24333c0 | seed 2, 3 nodes | 180,536 | 20,280 | 283,190 | |
+| 24333c0 | seed 7741, 5 nodes | 209,746 | 22,442 | 335,941 | 2,106 |
+| 24333c0 | two rolling restarts of 5 nodes, 10 s of retention | 106,507 | 11,854 | 167,178 | |
+| 24333c0 | the same, with saved cursors | 107,340 | 12,494 | 166,110 | 1,121 |
+| 24333c0 | virtual machines | 615,778 | 48,038 | 971,362 | 4,381 |
+| 58c015a | seed 90413, 5 nodes | 232,811 | 25,338 | 366,571 | 2,280 |
+| 58c015a | seed 2, 3 nodes | 177,778 | 21,566 | 278,892 | 1,851 |
+| 58c015a | virtual machines | 687,444 | 53,977 | 1,089,606 | 4,839 |
+
+The virtual machines were of the same sizes as before, under the same load. Each run had four cuts of a node from the clients (a different node each time, one cut one-way), a power cut of one node, a minority of two cut off, wall clocks moved by +50 and -30 hours, and a power cut of all. An unsynced file again came back empty on all five.
+
+- **Finding 1 is gone.** Seed 2 on three nodes, which had shown it in both its runs, passed on both commits.
+- **Finding 2 is gone, and the cuts did reach it.** At 58c015a, 47 leases of 1 s went over a second without an acknowledged renewal, and none was lost; at 24333c0, 42. The longest gap was 1.35 s, and such a lease is kept for 1.7 s, so about a third of a second was to spare, with round trips of 1 to 2 ms.
+- **Silent leases go on time through rolling restarts.** The latest expiry came 1.08 s and 0.85 s after its TTL. With crashes and outages it was up to 32 s, which is still not judged.
+- **One gap in the documents.** guarantees.md gave a passed deadline as the only cause of an unknown outcome. A write can also end that way sooner, as when the shard has forgotten an earlier attempt at it.
 
 ## What this doesn't show
 
