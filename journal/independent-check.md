@@ -37,9 +37,9 @@ The checker caught all 29 falsified records, on four different runs. It was not 
 
 ## The repeat after the last fixes
 
-A second person listed the promises afresh, and ran the audit on 24333c0 and then, after two more fixes, on 58c015a. Of the implementation, they read only what [one verdict on a test](changed-tests.md#the-check-of-a-check) needed. Saved cursors were promised and not checked, so the load now has them (D6), and there is a 30th lie. The README's list of what isn't checked grew by five rows.
+A second person listed the promises afresh, and ran the audit on 24333c0, and again as more fixes landed: on 58c015a and, on loopback only, on 39a0db1. Of the implementation, they read only what [their verdicts on changed tests](changed-tests.md#the-check-of-a-check) needed. Saved cursors were promised and not checked, so the load now has them (D6), and there is a 30th lie. The README's list of what isn't checked grew by five rows.
 
-**Every promise was kept in every run, and every lie was caught in each of the six runs that told them.** These are all the runs that were made. The loopback machine had a load average of about 100.
+**Every promise was kept in every run, and every lie was caught in each of the eight runs that told them.** These are all the runs that were made. The loopback machine had a load average of about 100.
 
 | commit | run | appends acknowledged | renewals | deliveries | cursors saved |
 | --- | --- | --- | --- | --- | --- |
@@ -53,10 +53,12 @@ A second person listed the promises afresh, and ran the audit on 24333c0 and the
 | 58c015a | seed 90413, 5 nodes | 232,811 | 25,338 | 366,571 | 2,280 |
 | 58c015a | seed 2, 3 nodes | 177,778 | 21,566 | 278,892 | 1,851 |
 | 58c015a | virtual machines | 687,444 | 53,977 | 1,089,606 | 4,839 |
+| 39a0db1 | seed 66029, 5 nodes | 230,091 | 25,732 | 367,842 | 1,782 |
+| 39a0db1 | seed 2, 3 nodes | 187,445 | 22,990 | 295,146 | 1,701 |
 
 The virtual machines were of the same sizes as before, under the same load. Each run had four cuts of a node from the clients (a different node each time, one cut one-way), a power cut of one node, a minority of two cut off, wall clocks moved by +50 and -30 hours, and a power cut of all. An unsynced file again came back empty on all five.
 
-- **Finding 1 is gone.** Seed 2 on three nodes, which had shown it in both its runs, passed on both commits.
+- **Finding 1 is gone.** Seed 2 on three nodes, which had shown it in both its runs, passed on all three commits.
 - **Finding 2 is gone, and the cuts did reach it.** At 58c015a, 47 leases of 1 s went over a second without an acknowledged renewal, and none was lost; at 24333c0, 42. The longest gap was 1.35 s, and such a lease is kept for 1.7 s, so about a third of a second was to spare, with round trips of 1 to 2 ms.
 - **Silent leases go on time through rolling restarts.** The latest expiry came 1.08 s and 0.85 s after its TTL. With crashes and outages it was up to 32 s, which is still not judged.
 - **One gap in the documents.** guarantees.md gave a passed deadline as the only cause of an unknown outcome. A write can also end that way sooner, as when the shard has forgotten an earlier attempt at it.
