@@ -140,3 +140,7 @@ elected, as rule 8 demands; `status` only said that there was no leader. Now suc
 **Clients stayed slow long after an overload.** Found by the simulator, in 3 of 80,000 seeds, all with a tiny limit on pending writes.
 The node committed each small burst in a millisecond, but the clients waited some 80 ms between bursts, and a backlog took over 10 s to
 clear. Their pause shrank by one step for each acknowledgement, about as fast as refusals grew it. It now shrinks by a quarter as well.
+
+**Open: a late close can name a dead boot.** Simulator seed 787499887512, at 39a0db1. After several restarts, an epoch opened with an earlier
+boot of one follower, a third of a second after its writer was cut off for good; the proposal seems to have been made before and delayed. The shard
+then waited for that writer, as rule 8 demands, and `status` said so. No answer was wrong. It is not fixed.

@@ -51,3 +51,10 @@ removed node writes a shard.
 **The widening is sound, and stricter than what 8a70d01 replaced.** A shard that has forgotten whether an earlier attempt was stored can neither acknowledge the retry, nor refuse it, nor store it again, so "outcome unknown" is the only right answer. The excuse buys no time: every shard must still acknowledge an append within the same 10 s, and the excused append is still held to P1. A third of the seeds have the real table, and get no such excuse.
 
 It is a little looser than its comment. With a tiny table it excuses any unknown outcome, whatever the cause, and doesn't check that the table overflowed. To see whether that hides anything, each excuse was printed over 2,000 new seeds, which all passed. There were 33 unknown outcomes in 32 seeds, and every one was a forgotten retry: 29 with a table of 2 writes, and 4 with one of 16. The other 15 excuses were refusals for a full disk, all straight after the faults had stopped. Matching the cause would be stricter still, but package `session` doesn't export it.
+
+## A stop no longer thaws a paused node
+
+`make chaos` seed 605381452 failed P4d at 58c015a: 17 writes were acknowledged by a node that the bench believed frozen for 276 ms. A `stop`
+of the same node had begun 7 ms earlier in the schedule, and the injector followed its SIGTERM with a SIGCONT, which ended the pause. The
+node's own log has a line from inside that time, and no peer suspected it. The injector now leaves a paused node frozen until its pause
+ends, and allows a stop a minute. The checker is unchanged.

@@ -98,7 +98,7 @@ func (n *Node) signal(sig syscall.Signal) <-chan struct{} {
 		close(down)
 		return down
 	}
-	p.paused = sig == syscall.SIGSTOP
+	p.paused = sig == syscall.SIGSTOP || p.paused && sig == syscall.SIGTERM
 	p.doomed = p.doomed || sig == syscall.SIGKILL || sig == syscall.SIGTERM
 	_ = p.Signal(sig) // It fails only if the process has just exited.
 	return p.exited
@@ -118,12 +118,17 @@ func Kill(nodes ...*Node) {
 // Kill sends SIGKILL and waits until the process is gone.
 func (n *Node) Kill() { Kill(n) }
 
-// Stop sends SIGTERM and waits for the exit. If ctx ends first, it kills the node.
+// Stop is Terminate for a node that may be frozen.
 func (n *Node) Stop(ctx context.Context) error {
-	exited := n.signal(syscall.SIGTERM)
 	n.Resume()
+	return n.Terminate(ctx)
+}
+
+// Terminate sends SIGTERM and waits for the exit, which a frozen node makes only
+// once it is resumed. If ctx ends first, it kills the node.
+func (n *Node) Terminate(ctx context.Context) error {
 	select {
-	case <-exited:
+	case <-n.signal(syscall.SIGTERM):
 		return nil
 	case <-ctx.Done():
 		n.Kill()

@@ -16,7 +16,7 @@ import (
 )
 
 // stopTimeout is how long a node may take to exit after SIGTERM.
-const stopTimeout = 30 * time.Second
+const stopTimeout = time.Minute
 
 // A target is a node, with the number of events that hold it down or frozen.
 type target struct {
@@ -86,7 +86,7 @@ func (in *Injector) stop(nodes []*localcluster.Node) (lift func() error, err err
 	errs := make([]error, len(nodes))
 	var wg sync.WaitGroup
 	for i, n := range nodes {
-		wg.Go(func() { errs[i] = n.Stop(ctx) }) // Without its lock: a kill may cut the handover short.
+		wg.Go(func() { errs[i] = n.Terminate(ctx) }) // Without its lock: a kill may cut the handover short.
 	}
 	wg.Wait()
 	return lift, errors.Join(errs...)
