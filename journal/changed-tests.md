@@ -56,7 +56,7 @@ It is a little looser than its comment. With a tiny table it excuses any unknown
 
 `make chaos` seed 605381452 failed P4d at 58c015a: 17 writes were acknowledged by a node that the bench believed frozen for 276 ms. A `stop`
 of the same node had begun 7 ms earlier in the schedule, and the injector followed its SIGTERM with a SIGCONT, which ended the pause. The
-node's own log has a line from inside that time, and no peer suspected it. The injector now leaves a paused node frozen until its pause
-ends, and allows a stop a minute. The checker is unchanged.
+two peers whose links to it were whole never suspected it. The injector now leaves a paused node frozen until its pause
+ends. The checker is unchanged. The change also raised the limit on a stop from 30 s to a minute; the check below objected, and it is 30 s again.
 
 **Verdict, from the logs and the old code: leaving the node frozen is sound, but the minute is not as strict, and should go back to 30 s (not counting time frozen).** Node 0 was running, since nodes 1 and 3, which notice silence in some 20 to 60 ms, never suspected it in the window and no append waited over 30 ms, and the stop's SIGCONT is the only thing in the old injector that could have thawed it; but two of the claims above don't hold, as node 0's nearest log lines fall just outside the window, and node 2 did suspect it, 20 ms after their link was cut.

@@ -16,7 +16,7 @@ import (
 )
 
 // stopTimeout is how long a node may take to exit after SIGTERM.
-const stopTimeout = time.Minute
+const stopTimeout = 30 * time.Second
 
 // A target is a node, with the number of events that hold it down or frozen.
 type target struct {
