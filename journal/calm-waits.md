@@ -1,7 +1,8 @@
 # Calm waits at full load, and why they miss
 
 The aim was an append p99 of 5 ms on 10 server cores and 12 client cores, with all of
-them on one 32-thread machine. We reach about 45 ms, on 11 and 14. This is what was tried.
+them on one 32-thread machine. We reach about 45 ms at best, on 11 and 14 (97 to 215 ms in
+[the final runs](final-checks.md), on a busier host). This is what was tried.
 Unless it says otherwise, a figure is the range of three alternating runs of a shortened
 harborline.json or failover.json at scale 1, on virtual machines (AMD EPYC).
 
