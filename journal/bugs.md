@@ -141,6 +141,12 @@ elected, as rule 8 demands; `status` only said that there was no leader. Now suc
 The node committed each small burst in a millisecond, but the clients waited some 80 ms between bursts, and a backlog took over 10 s to
 clear. Their pause shrank by one step for each acknowledgement, about as fast as refusals grew it. It now shrinks by a quarter as well.
 
-**Open: a late close can name a dead boot.** Simulator seed 787499887512, at 39a0db1. After several restarts, an epoch opened with an earlier
-boot of one follower, a third of a second after its writer was cut off for good; the proposal seems to have been made before and delayed. The shard
-then waited for that writer, as rule 8 demands, and `status` said so. No answer was wrong. It is not fixed.
+**A writer that heard no one took a dead boot for a new one.** Found by the simulator, seed 787499887512 at 39a0db1, one in 100,000. An epoch
+opened with an earlier boot of a follower, its writer was lost, and the shard waited as rule 8 demands. The first guess was a close that had been
+delayed. The trace showed a fresh close and a delayed *heartbeat*: a boot had to prove that it lived later only while the known one was still
+heard, and this writer had just been cut off one way. It must now always prove it, unless the known boot never proved anything either.
+`TestADeadBootIsNotTakenForASuspectedFollower`.
+
+**A wiped node never found its cluster.** Found by the simulator, seed 787499938726 at 39a0db1. The other nodes in its `--join` had been removed
+since. The members were sending heartbeats to its address all along, so it now asks them too. Any cluster that once had a member there might call,
+so it joins only one whose map knows another address in its `--join`. `TestAWipedNodeIsFoundThoughItsJoinListsOnlyRemovedNodes`.

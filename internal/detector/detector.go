@@ -120,9 +120,7 @@ func (d *Detector) Heard(from peer.Sender, beat peer.Heartbeat) {
 	if beat.Echo.Boot == d.host.From.Boot {
 		echoed = beat.Echo.Sequence
 	}
-	// Boots have no order, and a dead one's heartbeats may still be arriving. So one
-	// displaces another that is still heard only by proving that it lived later.
-	if sameBoot && beat.Sequence <= s.beat.Sequence || !sameBoot && s.boot != 0 && !s.suspected && echoed <= s.echoed {
+	if sameBoot && beat.Sequence <= s.beat.Sequence || !sameBoot && !s.yieldsTo(echoed) {
 		return
 	}
 	if s.echoed = echoed; !sameBoot {
@@ -137,6 +135,15 @@ func (d *Detector) Heard(from peer.Sender, beat peer.Heartbeat) {
 	d.news = d.news || s.suspected || !sameBoot
 	d.changed = d.changed || d.news || beat.Health != s.beat.Health || !slices.Equal(beat.Unheard, s.beat.Unheard)
 	s.beat, s.suspected, s.heard, s.heardAt = beat, false, d.clock, d.host.Now()
+}
+
+// yieldsTo reports whether another boot, which has echoed this much, takes the
+// place of the known one. Boots have no order, and a dead one's heartbeats may
+// still be arriving, so it must prove that it lived later. That is waived only if
+// the known one is silent and never proved anything either, or two nodes that
+// each knew a dead boot of the other would never echo the living one.
+func (s *state) yieldsTo(echoed uint64) bool {
+	return s.boot == 0 || echoed > s.echoed || s.suspected && s.echoed == 0
 }
 
 // Beat sends heartbeats if they are due, or if there is news.

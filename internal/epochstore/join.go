@@ -33,12 +33,21 @@ func (s *Store) found() {
 // join adopts a member's map if it names this node, and otherwise asks to be added.
 func (s *Store) join(member peer.Sender, standing peer.Standing, m *shardmap.Map) {
 	switch {
-	case s.log.applied != nil:
+	case s.log.applied != nil || !s.meant(standing.Asked, m):
 	case s.admits(m):
 		s.adopt(m)
 	case s.err == nil:
 		s.host.To(member.Addr, peer.Control).Join = &peer.Join{Zone: s.Zone, Boot: member.Boot, Stamp: standing.Stamp}
 	}
+}
+
+// meant reports whether m, which came from addr, is of the cluster that --join
+// means. The nodes listed there may all have been removed since, but the members
+// still call at the address of a lost disk. So might those of another cluster.
+func (s *Store) meant(addr string, m *shardmap.Map) bool {
+	return slices.ContainsFunc(s.Join, func(listed string) bool {
+		return listed == addr || listed != s.host.From.Addr && m.Knows(listed)
+	})
 }
 
 // adopt starts the Raft log from m. It is synced before anyone hears of it, or

@@ -65,6 +65,8 @@ type Store struct {
 	raft *raft.RawNode
 	// answers has the latest Standing from each address asked in this boot.
 	answers map[string]answer
+	// callers have sent heartbeats to this address while the node had no map.
+	callers []string
 	// behind is set while some voter's log may hold what this one forgot.
 	behind bool
 	// caughtUp is set once the map is known to be no older than this boot.
@@ -124,6 +126,9 @@ func (s *Store) Receive(e *peer.Envelope) {
 	if e.Standing != nil && e.Standing.Asker == s.host.From.Boot {
 		s.onStanding(e.From, *e.Standing)
 	}
+	if s.host.Map == nil && e.Heartbeat != nil && !slices.Contains(s.callers, e.From.Addr) {
+		s.callers = append(s.callers, e.From.Addr)
+	}
 	if s.host.Map == nil || s.foreign(e.From) {
 		return
 	}
@@ -172,7 +177,9 @@ func (s *Store) ask() {
 	if adrift {
 		addrs = s.Join
 	}
-	if m != nil && (adrift || s.behind) {
+	if m == nil {
+		addrs = slices.Concat(addrs, s.callers)
+	} else if adrift || s.behind {
 		for _, member := range m.Members {
 			addrs = append(slices.Clip(addrs), member.Addr)
 		}

@@ -55,6 +55,8 @@ type Tombstone struct {
 	ID NodeID `cbor:"1,keyasint"`
 	// Replaced means that another disk took its address. Otherwise an operator removed it.
 	Replaced bool `cbor:"2,keyasint,omitempty"`
+	// Addr is where it was, which some node's --join may still say.
+	Addr string `cbor:"3,keyasint,omitempty"`
 }
 
 // Settings are fixed when the cluster is founded.
@@ -126,6 +128,12 @@ func (m *Map) Tombstone(id NodeID) (Tombstone, bool) {
 		return m.Gone[i], true
 	}
 	return Tombstone{}, false
+}
+
+// Knows reports whether a member is at addr, or ever was.
+func (m *Map) Knows(addr string) bool {
+	_, ok := m.MemberAt(addr)
+	return ok || slices.ContainsFunc(m.Gone, func(t Tombstone) bool { return t.Addr == addr })
 }
 
 // VoterList returns the members that vote.

@@ -81,8 +81,8 @@ func (m *Map) changeMember(c MemberChange) {
 	case Join:
 		m.Members = append(m.Members, Member{ID: c.ID, Addr: c.Addr, Zone: c.Zone})
 	case Remove, Replace:
+		m.Gone = append(slices.Clip(m.Gone), Tombstone{ID: c.ID, Replaced: c.Op == Replace, Addr: m.Members[i].Addr})
 		m.Members = slices.Delete(m.Members, i, i+1)
-		m.Gone = append(slices.Clip(m.Gone), Tombstone{ID: c.ID, Replaced: c.Op == Replace})
 		if c.Op == Replace {
 			return // The successor is about to join, and takes over these homes.
 		}

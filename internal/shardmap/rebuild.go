@@ -27,7 +27,7 @@ func (m *Map) Rebuild(voter NodeID, lost []Member) *Map {
 	next.Members, next.Gone, next.Shards = nil, slices.Clone(m.Gone), slices.Clone(m.Shards)
 	for _, member := range m.Members {
 		if slices.Contains(lost, member) {
-			next.Gone = append(next.Gone, Tombstone{ID: member.ID, Replaced: true})
+			next.Gone = append(next.Gone, Tombstone{ID: member.ID, Replaced: true, Addr: member.Addr})
 		} else {
 			member.Voter = member.ID == voter
 			next.Members = append(next.Members, member)

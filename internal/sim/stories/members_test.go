@@ -268,3 +268,27 @@ func TestVotersElectWithoutOneWhoseDemotionRaftNeverToldThemOf(t *testing.T) {
 	s.Heal()
 	s.until(func() bool { return s.Leader() != nil })
 }
+
+func TestAWipedNodeIsFoundThoughItsJoinListsOnlyRemovedNodes(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("kept")
+	for _, founder := range s.Nodes[1:3] {
+		s.AddNode()
+		s.Settle()
+		founder.Stop()
+		s.remove(founder)
+		s.Settle()
+	}
+	s.Nodes[0].Wipe()
+	s.end("kept")
+}
+
+func TestAClusterDoesNotTakeInAStrangerAtAMembersAddress(t *testing.T) {
+	s := begin(t, sim.Config{})
+	n := s.Nodes[0]
+	n.Wipe()
+	n.Join = []string{n.Addr, "another:7400", "cluster:7400"}
+	n.Start()
+	s.Run(5 * time.Second)
+	s.expect(!s.Map().Has(n.ID()), "it joined a cluster that it was not told to")
+}

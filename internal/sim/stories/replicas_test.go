@@ -218,3 +218,21 @@ func TestHeartbeatsOfDeadBootsChangeNoEpoch(t *testing.T) {
 	}
 	s.expect(s.Epoch(0) == epoch, "the writer took a dead boot for a new one")
 }
+
+// An epoch that named the dead boot could not be closed without the writer.
+func TestADeadBootIsNotTakenForASuspectedFollower(t *testing.T) {
+	s := begin(t, sim.Config{})
+	writer, a, _ := s.cast()
+	late := s.overhear(all(from(a), to(writer), func(m sim.Message) bool { return m.Heartbeat != nil }))
+	s.until(func() bool { return len(*late) > 0 })
+	a.Restart()
+	s.Settle()
+
+	s.Drop(all(from(a), to(writer)))
+	s.Run(400 * time.Millisecond)
+	s.Deliver((*late)[0])
+	s.Run(50 * time.Millisecond)
+	writer.Crash()
+	s.Heal()
+	s.save("without the writer")
+}
