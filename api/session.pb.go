@@ -1022,7 +1022,11 @@ type Admin struct {
 	// The address of a node that is gone for good.
 	Remove string `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
 	// Gives up the losses that this node lists in its status.
-	AcceptLoss    bool `protobuf:"varint,4,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	AcceptLoss bool `protobuf:"varint,4,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	// If accept_loss rebuilds the epoch store, every token is revoked unless this is set.
+	KeepTokens bool `protobuf:"varint,5,opt,name=keep_tokens,json=keepTokens,proto3" json:"keep_tokens,omitempty"`
+	// The operator's clock, which orders that rebuild after any that was forgotten.
+	UnixSeconds   int64 `protobuf:"varint,6,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1083,6 +1087,20 @@ func (x *Admin) GetAcceptLoss() bool {
 		return x.AcceptLoss
 	}
 	return false
+}
+
+func (x *Admin) GetKeepTokens() bool {
+	if x != nil {
+		return x.KeepTokens
+	}
+	return false
+}
+
+func (x *Admin) GetUnixSeconds() int64 {
+	if x != nil {
+		return x.UnixSeconds
+	}
+	return 0
 }
 
 // Tokens is answered with the node's tokens. Any node takes it. A change is only
@@ -2449,13 +2467,16 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\rR\x06creditB\a\n" +
-	"\x05_from\"n\n" +
+	"\x05_from\"\xb2\x01\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\tR\x06remove\x12\x1f\n" +
 	"\vaccept_loss\x18\x04 \x01(\bR\n" +
-	"acceptLoss\"L\n" +
+	"acceptLoss\x12\x1f\n" +
+	"\vkeep_tokens\x18\x05 \x01(\bR\n" +
+	"keepTokens\x12!\n" +
+	"\funix_seconds\x18\x06 \x01(\x03R\vunixSeconds\"L\n" +
 	"\x06Tokens\x12*\n" +
 	"\x06create\x18\x01 \x01(\v2\x12.tideline.v1.TokenR\x06create\x12\x16\n" +
 	"\x06revoke\x18\x02 \x01(\x04R\x06revoke\"O\n" +

@@ -96,15 +96,23 @@ func (c *Client) Remove(ctx context.Context, addr string) error {
 	return c.propose(ctx, addr, &api.Admin{Remove: addr}, func(m *api.MemberStatus) bool { return m == nil })
 }
 
+// LossOptions are the choices that an operator has in AcceptLoss.
+type LossOptions struct {
+	// KeepTokens spares the tokens if the epoch store is rebuilt. All are revoked
+	// otherwise, since the lost disks alone may have known that one was.
+	KeepTokens bool
+}
+
 // AcceptLoss gives up the records that Status lists as lost, so that their shards
 // can go on. Each node proposes the losses that it sees, so all are asked; it fails
 // only if none takes the request. Status shows when the change has been made.
-func (c *Client) AcceptLoss(ctx context.Context) error {
+func (c *Client) AcceptLoss(ctx context.Context, options LossOptions) error {
 	deadline, err := c.begin(ctx)
 	if err != nil {
 		return err
 	}
-	results, err := c.ask(ctx, deadline, c.nodes(), &api.Admin{AcceptLoss: true})
+	accept := &api.Admin{AcceptLoss: true, KeepTokens: options.KeepTokens, UnixSeconds: time.Now().Unix()}
+	results, err := c.ask(ctx, deadline, c.nodes(), accept)
 	if err != nil || slices.ContainsFunc(results, func(r session.Result) bool { return r.Err == nil }) {
 		return err
 	}

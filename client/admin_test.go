@@ -24,7 +24,7 @@ func TestAChangeThatTheClusterWillNotMakeIsAnError(t *testing.T) {
 	ctx, c := connect(t, client.Config{})
 	wantError(t, c.Drain(ctx, nodes[0]), client.ErrInvalid) // Only two would be left.
 	wantError(t, c.Remove(ctx, "nowhere:1"), client.ErrInvalid)
-	wantError(t, c.AcceptLoss(ctx), nil)
+	wantError(t, c.AcceptLoss(ctx, client.LossOptions{}), nil)
 }
 
 func TestAddressesAreChecked(t *testing.T) {

@@ -150,3 +150,13 @@ heard, and this writer had just been cut off one way. It must now always prove i
 **A wiped node never found its cluster.** Found by the simulator, seed 787499938726 at 39a0db1. The other nodes in its `--join` had been removed
 since. The members were sending heartbeats to its address all along, so it now asks them too. Any cluster that once had a member there might call,
 so it joins only one whose map knows another address in its `--join`. `TestAWipedNodeIsFoundThoughItsJoinListsOnlyRemovedNodes`.
+
+**A rebuild could bring a revoked token back, and a second rebuild could reuse the first one's positions.** Found by a review. Both follow from
+a stale map: see [rebuilding-the-epoch-store.md](rebuilding-the-epoch-store.md#two-more-things-that-a-stale-map-forgets).
+
+**Not a bug: silent leases that outlived their TTL by half a minute.** The audit prints its latest expiry without judging it, and that reached 32 s.
+That run's record was not kept, so three that were kept were replayed, with 2,496 expiries. In the worst, 29.8 s late, a lease of 10 s was due at 72.7 s.
+Its shard had a new writer at 73.0 s, which gave it a full TTL; all nodes were down from 79.7 to 92.7 s; the next writer gave it another, and it went at 102.5 s.
+Allowing the time that a shard was down, a TTL for each change of writer and the grace, 10 expiries were still over 1.2 s late, and none over 2.1 s. Nine of those came
+within 3 s of a stall of their shard, which is the grace again, and the tenth at the same moment as one of the nine. No node held expiry. The record doesn't tell a
+handover from a crash, so this would not show timers lost in a handover; the simulator's planned stories check that.

@@ -40,3 +40,18 @@ old addresses must be usable.
   it would throw away up to 30 s of acknowledged writes that it holds. We keep the records. They have another epoch, so no position
   is reused, and the loss is marked right after them, so whoever saw the missing write is told. The test now asks exactly that,
   and 1,600 runs pass. docs/failures.md states the limit.
+
+## Two more things that a stale map forgets
+
+A review found both. The options were weighed on paper.
+
+**A revocation.** The docs only told the operator to look at the tokens afterwards, by when a revoked one was working again. No survivor can prove that
+its list is the last. Suspending tokens until someone confirms them would need a third state and another command. So a rebuild revokes them all, which
+costs only the work of handing out new ones, and `--keep-tokens` is for an operator who has checked the list. The serial jumps too: a token that the map had
+never heard of would have been told "try again" for ever.
+
+**An earlier rebuild.** Two rebuilds from one map skipped the same distance, and so gave out the same positions. It takes a second disaster and a
+survivor that never saw the first rebuild, such as an old copy of a disk. Nothing on the disks can tell the two apart. A random skip would make positions
+differ, but fencing tokens must also rise. So the command carries the operator's time of day, and offsets, epochs and the map's version go on from
+at least 2^22 for each second since 2026. A wrong clock leaves the fixed skip, as before. `TestASecondRebuildFromTheSameMapReusesNoPosition`.
+What remains: a loss accepted *after* the first rebuild skips 2^40 more, which the clock takes three days to pass.

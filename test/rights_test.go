@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -87,7 +88,7 @@ func (c secureCluster) sessionWays() (ways []way) {
 	add("watch wider prefix", readsAll, func(cl *client.Client) error { return first(ctx)(cl.WatchPrefix(ctx, "ap", watch)) })
 	add("watch shard", readsAll, func(cl *client.Client) error { return first(ctx)(cl.WatchShard(ctx, 0, watch)) })
 	add("status", runsAll, func(cl *client.Client) error { return errOf(cl.Status(ctx)) })
-	add("accept loss", runsAll, func(cl *client.Client) error { return cl.AcceptLoss(ctx) })
+	add("accept loss", runsAll, func(cl *client.Client) error { return cl.AcceptLoss(ctx, client.LossOptions{}) })
 	add("create token", runsAll, func(cl *client.Client) error { return errOf(cl.CreateToken(ctx, "made", readsAll)) })
 	add("revoke token", runsAll, func(cl *client.Client) error {
 		if err := cl.RevokeToken(ctx, "made"); !errors.Is(err, client.ErrInvalid) {
@@ -242,4 +243,35 @@ func TestTokensFromTheCommandLine(t *testing.T) {
 
 	as(team, "token", "revoke", "team").finish(0)
 	as(team, "token", "list").fails("revoked")
+}
+
+func TestARebuildRevokesEveryTokenUnlessToldToKeepThem(t *testing.T) {
+	for _, keep := range []bool{false, true} {
+		t.Run(fmt.Sprint("keep=", keep), func(t *testing.T) {
+			t.Parallel()
+			c := startSecure(t, localcluster.Config{})
+			asNode := func(args ...string) []string { return append(args, "--certs", c.Node(2).Certs()) }
+			lost := c.Nodes()[:2]
+			localcluster.Kill(lost...)
+			for _, n := range lost {
+				check(t, os.RemoveAll(n.Dir))
+				check(t, n.Start())
+			}
+			problems := func() string { return fmt.Sprint(c.run(asNode("status")...)[0].Problems) }
+			eventually(t, "status reports the loss", func() bool { return strings.Contains(problems(), "accept-loss") })
+			if listed := c.run(asNode("token", "list")...); len(listed) != 1 {
+				t.Errorf("the operator sees %d tokens to check, want one", len(listed))
+			}
+			c.run(asNode("accept-loss", "--yes", fmt.Sprint("--keep-tokens=", keep))...)
+			eventually(t, "status has no problems", func() bool { return problems() == "[]" })
+
+			if old := c.start("append", "s", "x", "--ca", c.CA(), "--token", c.root); keep {
+				old.finish(0)
+			} else {
+				old.fails("revoked")
+			}
+			fresh := c.run(asNode("token", "create", "fresh", "--write", "*")...)[0].Token
+			c.start("append", "s", "x", "--ca", c.CA(), "--token", fresh).finish(0)
+		})
+	}
 }

@@ -8,10 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
 )
 
 func newAcceptLossCommand() *cobra.Command {
 	var yes bool
+	var options client.LossOptions
 	cmd := clientCommand(&cobra.Command{
 		Use:   "accept-loss",
 		Short: "Give up records of which every copy is gone",
@@ -22,19 +24,22 @@ writes may be among them. Bring back any disk that you can first.
 
 If the disks of two of the epoch store's three voters are lost, it rebuilds the store
 from the newest map that is left. Every member must be running for that, those that
-lost their disks with empty ones.
+lost their disks with empty ones. That map may lack a revocation, so a rebuild revokes
+every token. To keep them, check "tideline token list" and add --keep-tokens.
 
 Without --yes it only lists what would be given up.`,
 		Example: `  tideline accept-loss
   tideline accept-loss --yes`,
 		Args: arguments(0, 0),
-	}, func(ctx context.Context, in invocation) error { return acceptLoss(ctx, in, yes) })
+	}, func(ctx context.Context, in invocation) error { return acceptLoss(ctx, in, yes, options) })
 	cmd.Flags().BoolVar(&yes, "yes", false, "really give them up")
+	cmd.Flags().BoolVar(&options.KeepTokens, "keep-tokens", false, "keep the tokens in a rebuild, though one may have been revoked")
 	withoutEnv(cmd, "yes")
+	withoutEnv(cmd, "keep-tokens")
 	return cmd
 }
 
-func acceptLoss(ctx context.Context, in invocation, yes bool) error {
+func acceptLoss(ctx context.Context, in invocation, yes bool, options client.LossOptions) error {
 	status, err := in.client.Status(ctx)
 	if err != nil {
 		return err
@@ -53,7 +58,7 @@ func acceptLoss(ctx context.Context, in invocation, yes bool) error {
 				continue
 			}
 			listed[l] = true
-			if err := in.out.result(l, "%s", describeLoss(reported)); err != nil {
+			if err := in.out.result(l, "%s", describeLoss(reported, options)); err != nil {
 				return err
 			}
 		}
@@ -66,17 +71,20 @@ func acceptLoss(ctx context.Context, in invocation, yes bool) error {
 	case !yes:
 		return errors.New("nothing was changed: add --yes to give these records up for good")
 	}
-	if err := in.client.AcceptLoss(ctx); err != nil {
+	if err := in.client.AcceptLoss(ctx, options); err != nil {
 		return err
 	}
 	in.out.note("Asked the cluster to give these up. `tideline status` shows when it has.")
 	return nil
 }
 
-func describeLoss(l *api.Loss) string {
+func describeLoss(l *api.Loss, options client.LossOptions) string {
+	const shards = "every shard that is out of service: whatever was written after the last record that is left"
 	switch {
+	case l.EpochStore && options.KeepTokens:
+		return shards + "; and the last changes to the tokens, so a revoked one may work again"
 	case l.EpochStore:
-		return "every shard that is out of service: whatever was written after the last record that is left"
+		return shards + "; and every token, unless you add --keep-tokens"
 	case l.To == 0:
 		return fmt.Sprintf("shard %d: from offset %d to the end of its open epoch", l.Shard, l.From)
 	}

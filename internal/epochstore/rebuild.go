@@ -76,14 +76,14 @@ func (s *Store) Lost() bool {
 
 // Rebuild starts a new store in the place of a lost one, if that falls to this
 // node. It reports false if it must be asked again later.
-func (s *Store) Rebuild() bool {
+func (s *Store) Rebuild(order shardmap.Order) bool {
 	c := s.census()
 	if !s.Lost() || len(c.silent) > 0 || s.log.savingSince != 0 {
 		return false
 	}
 	if c.rebuilder == s.host.ID() {
 		s.host.Log.Warn("rebuilding the epoch store", "map", s.host.Map.Version, "lost", addresses(c.lost))
-		m := s.host.Map.Rebuild(s.host.ID(), c.lost)
+		m := s.host.Map.Rebuild(s.host.ID(), c.lost, order)
 		// Raft sends nothing until the log has been saved.
 		s.log.begin(m, func() { s.publish(m) })
 		s.behind = false

@@ -17,7 +17,7 @@ func (s *Session) admin(r *api.Request) {
 	switch m := r.Admin; {
 	case m.Status:
 		s.Send(&api.Response{Id: r.Id, Status: n.Status()})
-	case m.AcceptLoss && n.log != nil && n.store.Rebuild():
+	case m.AcceptLoss && n.log != nil && n.store.Rebuild(shardmap.Order{UnixSeconds: m.UnixSeconds, KeepTokens: m.KeepTokens}):
 		s.Send(&api.Response{Id: r.Id})
 	case n.log == nil || !n.store.Available():
 		s.fail(r, api.Code_RETRY, n.store.Problem())

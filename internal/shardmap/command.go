@@ -30,8 +30,8 @@ type Close struct {
 	Confirmed bool `cbor:"6,keyasint,omitempty"`
 }
 
-// So many offsets and epochs are skipped after a guessed end, so that no position
-// or fencing token that a client may have seen is given out again.
+// At least so many offsets and epochs are skipped after a guessed end, so that no
+// position or fencing token that a client may have seen is given out again.
 const (
 	guessedOffsets = 1 << 40
 	guessedEpochs  = 1 << 20
@@ -85,8 +85,9 @@ func (m *Map) close(c Close) {
 	}
 	s := m.edit(c.Shard)
 	if s.IsAbandoned() && !c.Confirmed {
-		s.Lost = slices.Clone(s.Lost).Add(record.Range{From: c.End, To: c.End + guessedOffsets})
-		c.End, c.Epoch = c.End+guessedOffsets, c.Epoch+guessedEpochs
+		lost := record.Range{From: c.End, To: max(c.End+guessedOffsets, record.Offset(m.Floor))}
+		s.Lost = slices.Clone(s.Lost).Add(lost)
+		c.End, c.Epoch = lost.To, max(c.Epoch+guessedEpochs, record.Epoch(m.Floor))
 	}
 	s.Segments = append(slices.Clip(s.Segments), Segment{
 		Epoch: c.Epoch + 1, Start: c.End, Replicas: c.Replicas, WriterAddr: m.Addr(c.Replicas[0].Node), Reason: c.Reason,

@@ -80,6 +80,8 @@ type Map struct {
 	Age time.Duration `cbor:"8,keyasint,omitempty"`
 	// Tokens are here so that every node can check one by itself.
 	Tokens access.Tokens `cbor:"9,keyasint,omitempty"`
+	// Floor is the least offset and epoch that may follow a guessed end. See rebuild.go.
+	Floor uint64 `cbor:"10,keyasint,omitempty"`
 }
 
 // Found returns a new cluster's first map. Its shards are in epoch 0, which has

@@ -141,6 +141,12 @@ func (c *Cluster) AddNode() *Node {
 // promises allow for. From then on the script must say what it expects.
 func (c *Cluster) WaivePromises() { c.checker.Waive() }
 
+// LossAccepted returns what `tideline accept-loss` would send now.
+func (c *Cluster) LossAccepted() *api.Admin {
+	const firstDay = 1_800_000_000
+	return &api.Admin{AcceptLoss: true, UnixSeconds: firstDay + int64(c.Now().Seconds())}
+}
+
 // Failf ends the test.
 func (c *Cluster) Failf(format string, args ...any) {
 	c.t.Helper()

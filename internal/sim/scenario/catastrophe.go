@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/record"
 	"github.com/harborline/tideline/internal/sim"
 )
@@ -33,7 +32,7 @@ func (s *story) catastrophe() {
 	}
 	s.Every(time.Second, func() {
 		for _, n := range nodes {
-			s.users[0].Admin(n, &api.Admin{AcceptLoss: true})
+			s.users[0].Admin(n, s.LossAccepted())
 		}
 	})
 	s.Await("the cluster to be whole", func() error {

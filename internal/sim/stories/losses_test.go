@@ -27,7 +27,7 @@ func (s *story) losses() (losses []*api.Loss) {
 func (s *story) acceptLoss() {
 	for _, n := range s.Nodes {
 		if n.Running() {
-			s.client.Admin(n, &api.Admin{AcceptLoss: true})
+			s.client.Admin(n, s.LossAccepted())
 		}
 	}
 	s.Run(time.Second)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/record"
 	"github.com/harborline/tideline/internal/shardmap"
 	"github.com/harborline/tideline/internal/sim"
@@ -95,10 +96,46 @@ func TestAStaleCloseCannotReuseAForgottenEpoch(t *testing.T) {
 	m := survivor.Map()
 	open := m.Shards[0].Open()
 
-	rebuilt := m.Rebuild(survivor.ID(), nil)
+	rebuilt := m.Rebuild(survivor.ID(), nil, shardmap.Order{})
 	stale := shardmap.Close{Epoch: open.Epoch, End: 1, Replicas: open.Replicas}
 	next := rebuilt.Apply(rebuilt.Version+1, rebuilt.Term, shardmap.Command{Closes: []shardmap.Close{stale}}).Shards[0].Open()
 	s.expect(uint64(next.Epoch) > last.Epoch && uint64(next.Start) > last.Offset, "epoch %d opens at %d", next.Epoch, next.Start)
+}
+
+func TestASecondRebuildFromTheSameMapReusesNoPosition(t *testing.T) {
+	s := begin(t, sim.Config{})
+	_, _, survivor := s.cast()
+	s.loseTheQuorum()
+	s.untilSaid("lost its quorum for good")
+	stale := survivor.Disk.Clone()
+	s.acceptLoss()
+	first := s.client.Append(orders, "after the first").Must().Response
+	s.Settle()
+
+	survivor.Crash()
+	survivor.Disk = stale
+	replaceDisks(s.Others(survivor)...)
+	survivor.Start()
+	s.untilSaid("lost its quorum for good")
+	s.acceptLoss()
+	second := s.client.Append(orders, "after the second").Must().Response
+	s.expect(second.Epoch > first.Epoch && second.Offset > first.Offset, "%v came after %v", second, first)
+}
+
+func TestARebuildRevivesNoTokenUnlessToldToKeepThem(t *testing.T) {
+	const cluster = 1
+	stale := &shardmap.Map{Cluster: cluster}
+	text := access.Text(cluster, 1, "since revoked")
+	stale.Tokens = stale.Tokens.Apply(access.Change{Create: &access.Token{Serial: 1, Hash: access.Hash(text)}})
+	for keep, want := range map[bool]error{false: access.ErrWrong, true: nil} {
+		tokens := stale.Rebuild(1, nil, shardmap.Order{KeepTokens: keep}).Tokens
+		if _, err := tokens.Verify(cluster, text); err != want {
+			t.Errorf("with KeepTokens %t, the token gives %v", keep, err)
+		}
+		if _, err := tokens.Verify(cluster, access.Text(cluster, 2, "forgotten")); err != access.ErrWrong {
+			t.Errorf("a token that the map never had gives %v", err)
+		}
+	}
 }
 
 func TestVotersDisksThatArePutBackInTimeLoseNothing(t *testing.T) {
