@@ -2,16 +2,21 @@ package storage
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harborline/tideline/internal/storage/logfile"
 )
 
 // maxHandles bounds the files kept open for reading.
 const maxHandles = 1024
 
-// handles keeps files open between reads.
+// handles keeps files open between reads, and maps those that are read a lot.
 type handles struct {
 	dir directory
+	// mapAfter is the number of reads that gets a file mapped, or 0 for never.
+	mapAfter int64
 
 	mu   sync.Mutex
 	open map[string]*handle
@@ -23,6 +28,9 @@ type handle struct {
 	vfs.File
 	// users counts readers, and one more while the handle is in open.
 	users int
+	// reads counts those that were system calls, since the last call of cool.
+	reads  atomic.Int64
+	mapped atomic.Pointer[mapping]
 }
 
 func (h *handles) acquire(name string) (*handle, error) {
@@ -39,7 +47,7 @@ func (h *handles) acquire(name string) (*handle, error) {
 	if err != nil {
 		return nil, err
 	}
-	f = &handle{opened, 1}
+	f = &handle{File: opened, users: 1}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	// A file that may have been replaced or deleted meanwhile is used only once.
@@ -66,6 +74,9 @@ func (h *handles) evict(name string) {
 
 func (f *handle) unuse() {
 	if f.users--; f.users == 0 {
+		if m := f.mapped.Load(); m != nil {
+			m.close()
+		}
 		f.Close()
 	}
 }
@@ -77,6 +88,18 @@ func (h *handles) forget(names ...string) {
 	h.forgets++
 	for _, name := range names {
 		h.evict(name)
+	}
+}
+
+// cool closes the mapped files, so that a file stays mapped only while it is
+// read a lot and is in the page cache.
+func (h *handles) cool() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for name, f := range h.open {
+		if f.reads.Store(0); f.mapped.Load() != nil {
+			h.evict(name)
+		}
 	}
 }
 
@@ -98,13 +121,39 @@ type lazyFile struct {
 
 func (h *handles) lazy(name string) *lazyFile { return &lazyFile{handles: h, name: name} }
 
-func (f *lazyFile) ReadAt(p []byte, pos int64) (n int, err error) {
+// prepare opens the file for some reads, and returns its mapping if it has one.
+func (f *lazyFile) prepare(reads int64) (m *mapping, err error) {
 	if f.handle == nil {
 		if f.handle, err = f.handles.acquire(f.name); err != nil {
-			return 0, err
+			return nil, err
 		}
 	}
-	return f.handle.ReadAt(p, pos)
+	if m = f.handle.mapped.Load(); m != nil {
+		return m, nil
+	}
+	if n, enough := f.handle.reads.Add(reads), f.handles.mapAfter; n-reads < enough && enough <= n {
+		if m = mapIfCached(f.handle.File); m != nil && !f.handle.mapped.CompareAndSwap(nil, m) {
+			m.close()
+		}
+	}
+	return f.handle.mapped.Load(), nil
+}
+
+// ReadAt implements io.ReaderAt.
+func (f *lazyFile) ReadAt(p []byte, pos int64) (int, error) {
+	if err := f.Gather(p, []logfile.Piece{{Pos: int(pos), Size: len(p)}}); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// Gather implements logfile.Log.
+func (f *lazyFile) Gather(dst []byte, pieces []logfile.Piece) error {
+	m, err := f.prepare(int64(len(pieces)))
+	if err != nil || m != nil && m.gather(dst, pieces) {
+		return err
+	}
+	return logfile.Gather(f.handle.File, dst, pieces)
 }
 
 func (f *lazyFile) release() {

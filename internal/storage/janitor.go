@@ -12,6 +12,7 @@ import (
 func (s *Store) runJanitor() {
 	ticker := time.NewTicker(s.tick)
 	defer ticker.Stop()
+	cooled := time.Now()
 	for {
 		select {
 		case <-s.janitorWake:
@@ -24,6 +25,10 @@ func (s *Store) runJanitor() {
 		}
 		s.records.saveSidecars()
 		s.measure()
+		if time.Since(cooled) >= s.mapFor {
+			s.records.handles.cool()
+			cooled = time.Now()
+		}
 	}
 }
 

@@ -83,7 +83,7 @@ type recordLog struct {
 func openLog(e *env) (*recordLog, error) {
 	l := &recordLog{env: e, dir: e.dir.sub(logDir)}
 	l.catalog.segments = make(map[logfile.Segment]*segment)
-	l.handles = handles{dir: l.dir, open: make(map[string]*handle)}
+	l.handles = handles{dir: l.dir, mapAfter: l.mapAfter, open: make(map[string]*handle)}
 	names, err := l.dir.prepare()
 	if err != nil {
 		return nil, err

@@ -19,8 +19,10 @@ const patience = 30 * time.Second
 
 var discard = slog.New(slog.DiscardHandler)
 
-// smallTuning gives many files, wide reads and no scrub.
-var smallTuning = tuning{fileBytes: 16 << 10, minFileAge: time.Hour, tick: 2 * time.Millisecond, scrubDelay: time.Hour}
+// smallTuning gives many files, wide reads, no scrub and, on a real disk, mappings that come and go.
+var smallTuning = tuning{
+	fileBytes: 16 << 10, minFileAge: time.Hour, tick: 2 * time.Millisecond, scrubDelay: time.Hour, mapAfter: 2, mapFor: 5 * time.Millisecond,
+}
 
 // A machine is a Store on a file system that can crash, with the test's goroutine
 // as the node's thread.

@@ -71,6 +71,7 @@ func (l *recordLog) readSpans(q record.Query, page *record.Page) *readFailure {
 func (l *recordLog) readWide(q record.Query, page *record.Page) *readFailure {
 	var (
 		parts   [wideSpans]record.Page
+		edges   [wideSpans]record.Offset
 		bad     [wideSpans]*readFailure
 		reading sync.WaitGroup
 		n       int
@@ -86,10 +87,9 @@ func (l *recordLog) readWide(q record.Query, page *record.Page) *readFailure {
 		if next = s.To; q.Backward {
 			next = s.From
 		}
+		edges[i] = next
 	}
 	reading.Wait()
-	// A part that stopped short of its span's edge is full, so it fills the page
-	// too, and the parts after it are never used.
 	for i, part := range parts[:n] {
 		if bad[i] != nil {
 			return bad[i]
@@ -99,7 +99,9 @@ func (l *recordLog) readWide(q record.Query, page *record.Page) *readFailure {
 				return nil
 			}
 		}
-		page.Next = part.Next
+		if page.Next = part.Next; part.Next != edges[i] {
+			break // It stopped short, so the next part doesn't follow it.
+		}
 	}
 	return nil
 }

@@ -12,7 +12,8 @@
 //
 // The node's thread only queues work and reads small tables. One goroutine
 // writes the log (append.go) and publishes what it has synced in the catalog
-// (catalog.go), where a pool of readers finds it (read.go). A janitor saves
+// (catalog.go), where a pool of readers finds it (read.go), and copies it out of
+// a mapping if the file is in demand (mapping.go). A janitor saves
 // sidecars, deletes files and watches free space (janitor.go, space.go).
 // Checkpoints and Raft items have goroutines of their own, so neither waits for
 // the log. Package logfile has the log's formats.
@@ -70,6 +71,9 @@ type tuning struct {
 	scrubDelay, scrubRest time.Duration
 	// A span that takes slowSpan to search was probably not in the page cache.
 	slowSpan time.Duration
+	// A file that has had mapAfter reads is mapped, for up to mapFor.
+	mapAfter int64
+	mapFor   time.Duration
 }
 
 var defaultTuning = tuning{
@@ -79,6 +83,8 @@ var defaultTuning = tuning{
 	scrubDelay: 2 * time.Second,
 	scrubRest:  30 * time.Second,
 	slowSpan:   60 * time.Microsecond,
+	mapAfter:   2000,
+	mapFor:     4 * time.Second,
 }
 
 // A Store is an open data directory. Besides the methods of disk.Disk, which

@@ -28,12 +28,28 @@ func build(names []string, perBatch int) (file []byte, batches []Batch, index In
 	return file, batches, index
 }
 
+type memoryLog []byte
+
+func (m memoryLog) Gather(dst []byte, pieces []Piece) error {
+	return Gather(bytes.NewReader(m), dst, pieces)
+}
+
 func readAll(s Span, file, sidecar []byte, f record.Filter) (page record.Page, err error) {
 	var r Reader
 	q := record.Query{Range: s.Range, Filter: f, MaxRecords: 1 << 30, MaxBytes: 1 << 30}
 	for page.Next = s.From; page.Next < s.To && err == nil; {
-		err = r.Read(s, bytes.NewReader(file), bytes.NewReader(sidecar), q, &page)
+		err = r.Read(s, memoryLog(file), bytes.NewReader(sidecar), q, &page)
 	}
+	return page, err
+}
+
+func readAllBackward(s Span, file, sidecar []byte, f record.Filter) (page record.Page, err error) {
+	var r Reader
+	q := record.Query{Range: s.Range, Filter: f, Backward: true, MaxRecords: 1 << 30, MaxBytes: 1 << 30}
+	for page.Next = s.To; page.Next > s.From && err == nil; {
+		err = r.Read(s, memoryLog(file), bytes.NewReader(sidecar), q, &page)
+	}
+	slices.Reverse(page.Entries)
 	return page, err
 }
 
@@ -102,7 +118,7 @@ func TestScanFindsABatchAfterAnyGap(t *testing.T) {
 func TestFiltersAgainstANaiveSearch(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	for range 10 {
-		zipf, names := rand.NewZipf(rng, 1.1, 1, 500), make([]string, 1+rng.IntN(3000))
+		zipf, names := rand.NewZipf(rng, 1.1, 1, 500), make([]string, 1+rng.IntN(6000))
 		for i := range names {
 			names[i] = fmt.Sprint(zipf.Uint64())
 		}
@@ -113,12 +129,14 @@ func TestFiltersAgainstANaiveSearch(t *testing.T) {
 			t.Fatalf("read %d of %d records: %v", len(all.Entries), len(names), err)
 		}
 		for i := range 200 {
-			f := record.Filter{Class: record.Class(1 + rng.IntN(3)), Name: fmt.Sprint(i)}
+			f := record.Filter{Class: record.Class(1 + i%3), Name: fmt.Sprint(i / 3)}
 			want := slices.DeleteFunc(slices.Clone(all.Entries), func(e record.Entry) bool { return !f.Matches(e.Record) })
 			for _, s := range []Span{index.Spans[0], sum.Spans[0]} {
-				got, err := readAll(s, file, sidecar, f)
-				if err != nil || !slices.EqualFunc(got.Entries, want, func(a, b record.Entry) bool { return a.Offset == b.Offset }) {
-					t.Fatalf("%+v found %d records, want %d: %v", f, len(got.Entries), len(want), err)
+				for _, read := range []func(Span, []byte, []byte, record.Filter) (record.Page, error){readAll, readAllBackward} {
+					got, err := read(s, file, sidecar, f)
+					if err != nil || !slices.EqualFunc(got.Entries, want, func(a, b record.Entry) bool { return a.Offset == b.Offset }) {
+						t.Fatalf("%+v found %d records, want %d: %v", f, len(got.Entries), len(want), err)
+					}
 				}
 			}
 		}

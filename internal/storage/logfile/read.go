@@ -9,13 +9,35 @@ import (
 )
 
 const (
-	// stepRecords bounds one step of an unfiltered read.
-	stepRecords = 1024
-	// Neighbouring records are fetched together, up to fetchBytes at a time, as
-	// long as they average no more than gapBytes apart.
-	fetchBytes = 128 << 10
-	gapBytes   = 32
+	// stepRecords bounds the records that one call of Read looks at.
+	stepRecords = 512
+	// Neighbouring records are fetched as one piece, as long as they are no more
+	// than gapBytes apart.
+	gapBytes = 32
+	// maxGatherBytes is about the most that is fetched at once. It is then still
+	// in the processor's cache when it is checked.
+	maxGatherBytes = 256 << 10
 )
+
+// A Piece is some bytes of a file.
+type Piece struct{ Pos, Size int }
+
+// A Log is a log file, open for reading.
+type Log interface {
+	// Gather fills dst with the pieces, end to end.
+	Gather(dst []byte, pieces []Piece) error
+}
+
+// Gather reads the pieces into dst one at a time.
+func Gather(r io.ReaderAt, dst []byte, pieces []Piece) error {
+	for _, p := range pieces {
+		if err := readFull(r, dst[:p.Size], int64(p.Pos)); err != nil {
+			return err
+		}
+		dst = dst[p.Size:]
+	}
+	return nil
+}
 
 // A Reader reads records through spans. It keeps buffers between calls, so a
 // goroutine needs one of its own. The zero Reader is ready to use.
@@ -25,38 +47,40 @@ type Reader struct {
 	// places are the records that may match, as places in the span, in the order
 	// of reading.
 	places []int
+	// pieces is what to fetch for the next few of them, and group says where each
+	// is in the result.
+	pieces []Piece
 	group  []location
 }
 
 // Read adds to page the span's records that match q, from page.Next on, and
 // advances page.Next. The span must hold the next record to be read, and the
-// page must not be full. An unfiltered read may stop short of the span's edge.
+// page must not be full. A read may stop short of the span's edge.
 //
 // log and sidecar are the span's files; sidecar is used only if it is Saved. An
 // error means that one of them is damaged, and the page must be thrown away.
-func (r *Reader) Read(s Span, log, sidecar io.ReaderAt, q record.Query, page *record.Page) error {
+func (r *Reader) Read(s Span, log Log, sidecar io.ReaderAt, q record.Query, page *record.Page) error {
 	locations, names := s.locations(sidecar), s.names(sidecar)
 	locations.buf, names.buf = r.locations.buf, r.names.buf
 	r.span, r.locations, r.names = s, locations, names
 
-	step := stepOf(s, q, page.Next)
-	if err := r.choose(int(step.From-s.From), int(step.To-s.From), q.Filter); err != nil {
+	edge, err := r.choose(q, page.Next)
+	if err != nil {
 		return err
 	}
-	edge := step.To
-	if q.Backward {
-		slices.Reverse(r.places)
-		edge = step.From
-	}
 	for places := r.places; len(places) > 0; places = places[len(r.group):] {
-		wanted := max(q.MaxRecords-len(page.Entries), 1)
-		data, start, err := r.fetch(log, places[:min(wanted, len(places))])
+		size, err := r.plan(places, q.MaxRecords-len(page.Entries), q.MaxBytes-page.Bytes)
 		if err != nil {
 			return err
 		}
+		data := make([]byte, size)
+		if err := log.Gather(data, r.pieces); err != nil {
+			return err
+		}
+		page.Entries = slices.Grow(page.Entries, len(r.group))
 		for i, at := range r.group {
 			e := record.Entry{Epoch: s.Epoch, Offset: s.From + record.Offset(places[i])}
-			e.Record = slices.Clip(data[at.pos-start:][:at.size])
+			e.Record = slices.Clip(data[at.pos:][:at.size])
 			if crc32.Checksum(e.Record, castagnoli) != at.sum || e.Record.Check() != nil {
 				return ErrDamaged
 			}
@@ -78,82 +102,102 @@ func Fill(page *record.Page, q record.Query, e record.Entry) bool {
 	return page.Full(q)
 }
 
-// stepOf returns the offsets that one call of Read covers.
-func stepOf(s Span, q record.Query, next record.Offset) record.Range {
-	limit := s.To - s.From
-	if q.Filter.Class == record.All {
-		limit = stepRecords
+// choose sets r.places to the next records whose keys fit q's filter, and returns
+// the offset up to which there are no others.
+func (r *Reader) choose(q record.Query, next record.Offset) (edge record.Offset, err error) {
+	s := r.span
+	from, to := int(next-s.From), int(min(s.To, q.Range.To)-s.From)
+	if q.Backward {
+		from, to = int(max(s.From, q.Range.From)-s.From), from
+	}
+	r.places = r.places[:0]
+	if q.Filter.Class != record.All && s.Saved() {
+		to, err = r.chooseSaved(from, to, q)
+	} else {
+		from, to = r.chooseInOrder(from, to, q)
 	}
 	if q.Backward {
-		return record.Range{From: next - min(limit, next-max(s.From, q.Range.From)), To: next}
+		return s.From + record.Offset(from), err
 	}
-	return record.Range{From: next, To: next + min(limit, min(s.To, q.Range.To)-next)}
+	return s.From + record.Offset(to), err
 }
 
-// choose sets r.places to those in [from, to) whose keys fit f, ascending.
-func (r *Reader) choose(from, to int, f record.Filter) error {
-	r.places = r.places[:0]
-	first, last := keysOf(f)
-	switch {
-	case f.Class == record.All:
-		for i := from; i < to; i++ {
+// chooseInOrder looks at each of the places [from, to) until it has enough, and
+// returns the ones that it looked at.
+func (r *Reader) chooseInOrder(from, to int, q record.Query) (int, int) {
+	first, last := keysOf(q.Filter)
+	i, end, step := from, to, 1
+	if q.Backward {
+		i, end, step = to-1, from-1, -1
+	}
+	for ; i != end && len(r.places) < stepRecords; i += step {
+		if q.Filter.Class == record.All || r.span.slots[i].key-first <= last-first {
 			r.places = append(r.places, i)
 		}
-	case r.span.Saved():
-		return r.chooseSaved(from, to, nameRow(first, from), nameRow(last, to-1))
-	default:
-		for i, at := range r.span.slots[from:to] {
-			if at.key-first <= last-first {
-				r.places = append(r.places, from+i)
-			}
-		}
 	}
-	return nil
+	if q.Backward {
+		return i + 1, to
+	}
+	return from, i
 }
 
-func (r *Reader) chooseSaved(from, to int, firstRow, lastRow uint64) error {
-	i, err := r.names.search(firstRow)
+// chooseSaved looks up the places in [from, to) by name. If it has enough before
+// it gets to the end, it returns a lower to.
+func (r *Reader) chooseSaved(from, to int, q record.Query) (int, error) {
+	first, last := keysOf(q.Filter)
+	i, err := r.names.search(nameRow(first, from))
 	if err != nil {
-		return err
+		return 0, err
 	}
-	for ; i < r.names.rows; i++ {
+	// The rows of one key are in order of place, so they can be left for later.
+	mayStop := first == last && !q.Backward
+	for lastRow := nameRow(last, to-1); i < r.names.rows; i++ {
 		b, err := r.names.row(i)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		row := le.Uint64(b)
 		if row > lastRow {
 			break
 		}
-		if place := int(uint32(row)); from <= place && place < to {
+		place := int(uint32(row))
+		if mayStop && len(r.places) == stepRecords {
+			return place, nil
+		}
+		if from <= place && place < to {
 			r.places = append(r.places, place)
 		}
 	}
-	slices.Sort(r.places)
-	return nil
+	if slices.Sort(r.places); q.Backward {
+		slices.Reverse(r.places)
+	}
+	return to, nil
 }
 
-// fetch reads the first of places, and as many of the next as lie close to it.
-// It returns the bytes from start on, and leaves their locations in r.group.
-func (r *Reader) fetch(log io.ReaderAt, places []int) (data []byte, start uint32, err error) {
-	var end, allowed uint32
-	r.group = r.group[:0]
+// plan sets r.pieces and r.group for the first of places, and for as many more as
+// the page has room for. It returns the size of the pieces.
+func (r *Reader) plan(places []int, roomRecords, roomBytes int) (size int, err error) {
+	r.pieces, r.group = r.pieces[:0], r.group[:0]
+	end := 0
 	for i, place := range places {
+		if i > 0 && (i >= roomRecords || size >= min(roomBytes, maxGatherBytes)) {
+			break
+		}
 		at, err := r.locate(place)
 		if err != nil {
-			return nil, 0, err
+			return 0, err
 		}
-		from, to := at.pos, at.pos+at.size
-		allowed += at.size + gapBytes
-		if i > 0 {
-			if from, to = min(from, start), max(to, end); to-from > min(allowed, fetchBytes) {
-				break
-			}
+		pos := int(at.pos)
+		if gap := pos - end; i > 0 && 0 <= gap && gap <= gapBytes {
+			r.pieces[len(r.pieces)-1].Size += gap + int(at.size)
+			size += gap
+		} else {
+			r.pieces = append(r.pieces, Piece{pos, int(at.size)})
 		}
-		start, end, r.group = from, to, append(r.group, at)
+		r.group = append(r.group, location{uint32(size), at.size, at.sum})
+		size, end = size+int(at.size), pos+int(at.size)
 	}
-	data = make([]byte, end-start)
-	return data, start, readFull(log, data, int64(start))
+	return size, nil
 }
 
 func (r *Reader) locate(place int) (location, error) {
