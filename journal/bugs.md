@@ -160,3 +160,8 @@ Its shard had a new writer at 73.0 s, which gave it a full TTL; all nodes were d
 Allowing the time that a shard was down, a TTL for each change of writer and the grace, 10 expiries were still over 1.2 s late, and none over 2.1 s. Nine of those came
 within 3 s of a stall of their shard, which is the grace again, and the tenth at the same moment as one of the nine. No node held expiry. The record doesn't tell a
 handover from a crash, so this would not show timers lost in a handover; the simulator's planned stories check that.
+
+**A calm cluster took five seconds to elect a leader.** Found by the simulator, seed 910005035112 at 9e84924, the only failure in 320,000, as a lease that
+outlived L1's bound. A voter leaves each new term alone for a time that doubles, so as not to cut a slow vote short. But a restart begins a term too, and the only
+voter that could win sat out two terms, in the second of which nobody had stood. It now waits only in a term in which it has voted.
+`TestAVoterDoesNotWaitOutATermInWhichNobodyStands`.

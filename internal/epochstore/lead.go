@@ -140,7 +140,8 @@ func (s *Store) campaign(now time.Duration) {
 		s.campaignAt = 0
 		return
 	}
-	term := s.raft.BasicStatus().GetTerm()
+	status := s.raft.BasicStatus()
+	term := status.GetTerm()
 	if s.campaignAt == 0 {
 		s.campaignAt, s.electionTerm, s.electionTime = now, term, campaignRetry
 		for _, voter := range voters {
@@ -151,9 +152,14 @@ func (s *Store) campaign(now time.Duration) {
 	}
 	// A vote takes a sync at the candidate and then one at a voter. On slow disks,
 	// standing again at a fixed pace would cut short every election, for ever.
-	if term != s.electionTerm {
+	switch {
+	case term == s.electionTerm:
+	case status.GetVote() != raft.None:
 		s.campaignAt = now + s.jittered(s.electionTime)
 		s.electionTerm, s.electionTime = term, min(2*s.electionTime, longestElection)
+	case s.campaignAt > now+2*campaignRetry:
+		// A restart begins a term too, and that ends any vote that was under way.
+		s.campaignAt = now + s.jittered(campaignRetry)
 	}
 	// Lost messages spoil elections too, and waiting longer is no cure for those.
 	stuck := func(voter shardmap.Member) bool {

@@ -81,8 +81,8 @@ type Store struct {
 	lastAsk, lastTick, lastDuty time.Duration
 	// campaignAt is when to stand for election, or 0 while there is a leader.
 	campaignAt time.Duration
-	// electionTerm is the last term seen since then, and electionTime is how long
-	// the vote in the next one will be left alone.
+	// electionTerm is the last term that the node has voted in since then, and
+	// electionTime is how long the vote in the next one will be left alone.
 	electionTerm uint64
 	electionTime time.Duration
 	// agedAt is when this node saw the map's age change.

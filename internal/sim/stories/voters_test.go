@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborline/tideline/internal/sim"
 	"github.com/harborline/tideline/internal/tally"
 )
@@ -71,6 +74,35 @@ func TestALeaderThatRemembersARolledBackVoterIsReplaced(t *testing.T) {
 	follower.Start()
 	s.Settle()
 	s.expect(s.Map().Term > term, "the old leader went on")
+}
+
+// Spoilt elections have made every voter patient. Only one can still stand, and
+// it learns of a term that the others began by restarting.
+func TestAVoterDoesNotWaitOutATermInWhichNobodyStands(t *testing.T) {
+	s := begin(t, sim.Config{})
+	spoilt := s.Drop(raftOfType(raftpb.MsgVote))
+	s.Leader().Restart()
+	s.Run(20 * time.Second)
+
+	last, others := s.Nodes[0], s.Nodes[1:]
+	s.Drop(all(from(others...), raftOfType(raftpb.MsgPreVote)))
+	for _, n := range others {
+		n.Restart()
+		s.Run(200 * time.Millisecond)
+	}
+	spoilt.Discard()
+	stood := s.overhear(all(from(last), raftOfType(raftpb.MsgPreVote)))
+	s.until(func() bool { return len(*stood) > 0 })
+	s.expect(s.Try(time.Second, func() bool { return s.Leader() == last }), "it is waiting for a vote that nobody asked for")
+}
+
+func raftOfType(kind raftpb.MessageType) match {
+	return func(m sim.Message) bool {
+		return slices.ContainsFunc(m.Raft, func(encoded []byte) bool {
+			decoded := new(raftpb.Message)
+			return proto.Unmarshal(encoded, decoded) == nil && decoded.GetType() == kind
+		})
+	}
 }
 
 func TestAnOperatorVouchesForAVoter(t *testing.T) {
