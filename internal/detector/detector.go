@@ -4,6 +4,11 @@
 //
 // Each heartbeat lists whom its sender suspects, so every node knows every link.
 // That tells a dead node from a broken link between two live ones.
+//
+// Only near nodes, whose failure this one must act on, are watched closely: its
+// partners, the epoch store's leader, and a voter's fellow voters. The rest are
+// far, and everything about them is slower, so a large cluster costs a node
+// little more than a small one.
 package detector
 
 import (
@@ -17,6 +22,8 @@ import (
 
 const (
 	beatsPerSuspicion = 5
+	// farSlowdown multiplies a far node's time between heartbeats, and its timeout.
+	farSlowdown = 20
 	// longestTick is the most that one tick counts for. A node that was paused
 	// or starved didn't hear the others through no fault of theirs.
 	longestTick = 30 * time.Millisecond
@@ -35,6 +42,9 @@ type Detector struct {
 	suspicion time.Duration
 	peers     map[shardmap.NodeID]*state
 	own       peer.Heartbeat
+	// partners are this node's in the map partnersIn.
+	partners   map[shardmap.NodeID]bool
+	partnersIn *shardmap.Map
 
 	clock, lastBeat time.Duration
 	// lastTick and awakeSince are on the host's clock.
@@ -53,6 +63,11 @@ type state struct {
 	// heardAt is heard on the raw clock.
 	heardAt   time.Duration
 	suspected bool
+	// far is as of the last tick, and farAt is when it was last true.
+	far   bool
+	farAt time.Duration
+	// owed is set if the node should get the next heartbeat, even though it is far.
+	owed bool
 	// unfitAt is when the node was last seen unfit.
 	unfitAt time.Duration
 	// patience is added to the suspicion timeout, and was last changed at patienceAt.
@@ -67,7 +82,7 @@ func New(h *host.Host, suspicion time.Duration) *Detector {
 func (d *Detector) state(id shardmap.NodeID) *state {
 	s := d.peers[id]
 	if s == nil {
-		s = &state{heard: d.clock, heardAt: d.host.Now(), unfitAt: d.clock}
+		s = &state{heard: d.clock, heardAt: d.host.Now(), unfitAt: d.clock, owed: true}
 		d.peers[id] = s
 	}
 	return s
@@ -81,9 +96,15 @@ func (d *Detector) Tick() {
 	}
 	d.clock += min(now-d.lastTick, longestTick)
 	d.lastTick = now
+	if m := d.host.Map; m != d.partnersIn {
+		d.partners, d.partnersIn = m.Partners(d.host.ID()), m
+	}
 	for _, member := range d.host.Map.Members {
 		s := d.state(member.ID)
-		if member.ID != d.host.ID() && d.clock-s.heard > d.suspicion+s.patience {
+		if s.far = !d.needs(member); s.far {
+			s.farAt = d.clock
+		}
+		if member.ID != d.host.ID() && d.overdue(s) {
 			d.suspect(member, "silent")
 		}
 		if d.clock-s.patienceAt > forgiveAfter {
@@ -94,6 +115,29 @@ func (d *Detector) Tick() {
 		}
 	}
 }
+
+// needs reports whether a member should be near.
+func (d *Detector) needs(member shardmap.Member) bool {
+	if d.Partner(member.ID) || d.own.Health.Leads || d.Health(member.ID).Leads {
+		return true
+	}
+	return member.Voter && slices.ContainsFunc(d.host.Map.Members, func(self shardmap.Member) bool {
+		return self.ID == d.host.ID() && self.Voter
+	})
+}
+
+// overdue reports whether a node has been silent for too long. One that has just
+// come near has yet to learn that it should beat faster, so it gets twice as long.
+func (d *Detector) overdue(s *state) bool {
+	silence, timeout := d.clock-s.heard, d.suspicion+s.patience
+	return silence > timeout && (s.farAt == 0 || d.clock-s.farAt > 2*timeout) || silence > farSlowdown*d.suspicion+s.patience
+}
+
+// Partner reports whether a node has shards in common with this one.
+func (d *Detector) Partner(id shardmap.NodeID) bool { return d.partners[id] }
+
+// Near reports whether a node is watched closely.
+func (d *Detector) Near(id shardmap.NodeID) bool { return !d.state(id).far }
 
 // AwakeSince returns when this node's last long pause ended.
 func (d *Detector) AwakeSince() time.Duration { return d.awakeSince }
@@ -132,6 +176,7 @@ func (d *Detector) Heard(from peer.Sender, beat peer.Heartbeat) {
 			s.patience, s.patienceAt = min(2*s.patience+d.suspicion/2, maxPatience), d.clock
 		}
 	}
+	s.owed = s.owed || s.suspected || !sameBoot
 	d.news = d.news || s.suspected || !sameBoot
 	d.changed = d.changed || d.news || beat.Health != s.beat.Health || !slices.Equal(beat.Unheard, s.beat.Unheard)
 	s.beat, s.suspected, s.heard, s.heardAt = beat, false, d.clock, d.host.Now()
@@ -163,11 +208,14 @@ func (d *Detector) Beat(health peer.Health) {
 	}
 	d.own = beat
 	for _, member := range d.host.Map.Members {
-		if s := d.state(member.ID); member.ID != d.host.ID() {
-			personal := beat
-			personal.Echo = peer.Echo{Boot: s.boot, Sequence: s.beat.Sequence}
-			d.host.To(member.Addr, peer.Control).Heartbeat = &personal
+		s := d.state(member.ID)
+		// Two nodes' maps may differ, so it takes both of them to slow down.
+		if member.ID == d.host.ID() || s.far && s.beat.Far && !s.owed && beat.Sequence%farSlowdown != 0 {
+			continue
 		}
+		personal := beat
+		personal.Echo, personal.Far, s.owed = peer.Echo{Boot: s.boot, Sequence: s.beat.Sequence}, s.far, false
+		d.host.To(member.Addr, peer.Control).Heartbeat = &personal
 	}
 }
 

@@ -94,8 +94,10 @@ func (s *Store) relay() shardmap.NodeID {
 	return 0
 }
 
+// isLed takes the word only of a near member, since a far one may be seconds dead.
 func (s *Store) isLed(member shardmap.Member) bool {
-	return member.ID != s.host.ID() && s.detector.Health(member.ID).Led && s.detector.Reachable(member.ID)
+	d := s.detector
+	return member.ID != s.host.ID() && d.Near(member.ID) && d.Health(member.ID).Led && d.Reachable(member.ID)
 }
 
 // Available reports whether the epoch store had a quorum a heartbeat ago, and

@@ -15,20 +15,24 @@ import (
 // with its progress marks, or when it asks the wrong node. They are pushed to all
 // only when appends may be waiting on a writer that can't answer: at once by the
 // node that took over, and a little later by the others, for the clients that
-// aren't connected to that one.
+// aren't connected to that one. A client with many links hears of them on only a
+// few, and its other sessions are quiet.
 const (
 	pushGap    = 20 * time.Millisecond
 	othersWait = 100 * time.Millisecond
+	// maxUpdates bounds the messages that are kept, since clients choose the versions.
+	maxUpdates = 256
 )
 
 type routes struct {
 	// noted is the map that noteRoutes last saw.
 	noted *shardmap.Map
-	// updates has the message that brings a session from each older map to the
-	// host's, or nil if it needs none.
-	updates map[*shardmap.Map]*api.Response
-	// all has every route of the host's map, once a session has asked.
-	all *api.Routes
+	// shardsAt has the version of the map in which each shard's route was seen to
+	// change last, and changedAt the one in which any did, or the members.
+	shardsAt  []uint64
+	changedAt uint64
+	// updates has the message that brings a session from each older version to the host's.
+	updates map[uint64]*api.Response
 	// misled has the sessions that have just asked the wrong node. Their routes
 	// follow the answers: a client that learns of a move first must give up on
 	// the attempts in flight, and can't then say that they were refused.
@@ -42,10 +46,19 @@ type routes struct {
 // noteRoutes looks for changes in the map that clients can't wait to hear of.
 func (n *Node) noteRoutes() {
 	r, m := &n.routes, n.host.Map
+	if r.noted == nil {
+		r.shardsAt, r.changedAt = slices.Repeat([]uint64{m.Version}, len(m.Shards)), m.Version
+	}
 	before := cmp.Or(r.noted, m)
-	r.noted, r.all, r.updates = m, nil, map[*shardmap.Map]*api.Response{m: nil}
+	r.noted, r.updates = m, map[uint64]*api.Response{}
+	if !slices.Equal(before.Members, m.Members) {
+		r.changedAt = m.Version
+	}
 	for id, s := range m.Shards {
 		was, is := before.Shards[id].Open(), s.Open()
+		if was.Epoch != is.Epoch {
+			r.shardsAt[id], r.changedAt = m.Version, m.Version
+		}
 		if was.Writer() == is.Writer() {
 			continue
 		}
@@ -79,36 +92,31 @@ func (n *Node) pushRoutes(now time.Duration) {
 		return
 	}
 	for _, s := range n.sessions {
-		s.updateRoutes()
+		if !s.quiet {
+			s.updateRoutes()
+		}
 	}
 	r.moved, r.pushAt, r.pushedAt = false, 0, now
 }
 
 // updateRoutes sends what has changed since the session was last told.
 func (s *Session) updateRoutes() {
-	old, m, updates := s.routed, s.node.host.Map, s.node.routes.updates
-	if old == nil {
-		return
-	}
-	update, ok := updates[old]
-	if !ok {
-		changed := routesOf(m, func(id int) bool { return old.Shards[id].Open().Epoch != m.Shards[id].Open().Epoch })
-		if len(changed.Shards) > 0 || !slices.Equal(old.Members, m.Members) {
-			update = &api.Response{Routes: changed}
-		}
-		updates[old] = update
-	}
-	if s.routed = m; update != nil {
-		s.Send(update)
+	if r := &s.node.routes; s.routed != 0 && s.routed < r.changedAt {
+		s.Send(r.since(s.routed))
+		s.routed = r.noted.Version
 	}
 }
 
-// allRoutes returns what a new session needs.
-func (n *Node) allRoutes() *api.Routes {
-	if n.routes.all == nil {
-		n.routes.all = routesOf(n.host.Map, func(int) bool { return true })
+// since returns a message with the routes that have changed after a version.
+func (r *routes) since(version uint64) *api.Response {
+	update := r.updates[version]
+	if update == nil {
+		update = &api.Response{Routes: routesOf(r.noted, func(id int) bool { return r.shardsAt[id] > version })}
+		if len(r.updates) < maxUpdates {
+			r.updates[version] = update
+		}
 	}
-	return n.routes.all
+	return update
 }
 
 func routesOf(m *shardmap.Map, include func(shard int) bool) *api.Routes {

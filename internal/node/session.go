@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/shardmap"
 	"github.com/harborline/tideline/internal/watch"
 )
 
@@ -21,8 +20,10 @@ type Session struct {
 	// index is its place in node.sessions.
 	index  int
 	closed bool
-	// routed is the map that the client has the routes of, or nil before its Hello.
-	routed *shardmap.Map
+	// routed is the version that the client has the routes of, or 0 before its Hello.
+	routed uint64
+	// quiet is set if the client hears of new routes from other nodes.
+	quiet bool
 	// subscriptions has nil for one that has been asked for and has not started.
 	subscriptions map[uint64]*watch.Subscription
 	quota         Quota // may be nil
@@ -77,7 +78,9 @@ func (s *Session) Handle(r *api.Request) {
 	case r.Hello != nil:
 		s.hello(r)
 	case r.Ping:
-		s.Send(&api.Response{Id: r.Id})
+		if s.Send(&api.Response{Id: r.Id}); s.quiet {
+			s.updateRoutes()
+		}
 	case r.Admin != nil:
 		s.admin(r)
 	case r.Cancel:
@@ -86,7 +89,7 @@ func (s *Session) Handle(r *api.Request) {
 		if sub != nil {
 			sub.Credit(int(r.Credit))
 		}
-	case s.routed == nil:
+	case s.routed == 0:
 		s.fail(r, api.Code_RETRY, "the session has not begun with a Hello")
 	default:
 		if err := check(r, s.node.host.Map); err != nil {
@@ -131,8 +134,8 @@ func (s *Session) hello(r *api.Request) {
 	case r.Hello.Cluster != 0 && r.Hello.Cluster != m.Cluster:
 		s.fail(r, api.Code_INVALID, fmt.Sprintf("this node is in cluster %016x, not %016x: check the addresses", m.Cluster, r.Hello.Cluster))
 	default:
-		s.routed = m
-		s.Send(&api.Response{Id: r.Id, Routes: s.node.allRoutes()})
+		s.routed, s.quiet = m.Version, r.Hello.RoutesVersion != 0
+		s.Send(&api.Response{Id: r.Id, Routes: s.node.routes.since(r.Hello.RoutesVersion).Routes})
 	}
 }
 
@@ -166,7 +169,9 @@ func (n *Node) markProgress(elapsed time.Duration) {
 }
 
 func (s *Session) mark() {
-	s.updateRoutes()
+	if !s.quiet {
+		s.updateRoutes()
+	}
 	for _, id := range slices.Sorted(maps.Keys(s.subscriptions)) {
 		switch sub := s.subscriptions[id]; {
 		case sub == nil || s.Congested():

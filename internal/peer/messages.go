@@ -7,7 +7,7 @@ import (
 	"github.com/harborline/tideline/internal/shardmap"
 )
 
-// A Heartbeat goes to every member many times a second.
+// A Heartbeat goes to near members many times a second, and to the others seldom.
 type Heartbeat struct {
 	// Sequence orders one boot's heartbeats.
 	Sequence   uint64 `cbor:"1,keyasint"`
@@ -16,6 +16,8 @@ type Heartbeat struct {
 	Unheard []shardmap.NodeID `cbor:"3,keyasint,omitempty"`
 	Health  Health            `cbor:"4,keyasint"`
 	Echo    Echo              `cbor:"5,keyasint"`
+	// Far means that the sender can do with few heartbeats from the receiver.
+	Far bool `cbor:"6,keyasint,omitempty"`
 }
 
 // An Echo names the last heartbeat that the sender has had from the receiver. It

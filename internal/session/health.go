@@ -27,12 +27,16 @@ const (
 	pingAfter  = 500 * time.Millisecond
 	rivalAfter = 500 * time.Millisecond  // counted from the ping
 	dropAfter  = 1500 * time.Millisecond // counted from the rival
+	// A node that has proved only slow is given slowRivalAfter instead, for slowFor.
+	slowRivalAfter = 2 * time.Second
+	slowFor        = 10 * time.Second
 	// longestSilence ends even a link that is needed, which bounds what queues on it.
 	longestSilence = time.Minute
 
 	// A link is also probed when no request sent in this long has been answered.
 	// That finds a dead link before work needs it, and keeps proven fresh.
 	probeIdle       = 3 * time.Second
+	probeSeldom     = 30 * time.Second // for an idle link that is not an informant
 	probeSubscribed = time.Second
 	probeUnjoined   = 100 * time.Millisecond
 
@@ -62,6 +66,8 @@ type health struct {
 	owed bool
 	// quiet is when the silence began, if the link is waiting.
 	quiet time.Duration
+	// busySince is when a request last found no other in flight.
+	busySince time.Duration
 	// proven is when the latest request that has been answered was sent. A session
 	// is ordered, so whatever arrives from now on left the node after that.
 	proven   time.Duration
@@ -79,6 +85,9 @@ func (s *Session) asked(l *link, now time.Duration) {
 			s.timers.set(&l.check, now+pingAfter)
 		}
 	}
+	if l.awaited == 0 {
+		l.busySince = now
+	}
 	l.owed = true
 	l.awaited++
 }
@@ -94,7 +103,9 @@ func (s *Session) heard(l *link) {
 // trust ends a false alarm.
 func (l *link) trust() {
 	l.stage, l.node.failures, l.node.tunnel = trusted, 0, false
-	l.s.forgetOutage(l.node)
+	if !l.s.forgetOutage(l.node) {
+		l.node.slowUntil = l.quiet + slowFor
+	}
 	l.s.hangUp(l.node.trial)
 	l.s.timers.set(&l.check, l.quiet+pingAfter)
 	l.s.resumeAll()
@@ -116,8 +127,10 @@ func (l *link) probeInterval() time.Duration {
 		return probeUnjoined
 	case l.subscriptions > 0:
 		return probeSubscribed
-	default:
+	case l.informed:
 		return probeIdle
+	default:
+		return probeSeldom
 	}
 }
 
@@ -128,6 +141,9 @@ func (l *link) sendProbe() {
 	r := &api.Request{Ping: true}
 	if !l.joined {
 		r = &api.Request{Hello: &api.Hello{Version: api.Version, Cluster: l.s.cluster, Token: l.s.token}}
+		if !l.informed {
+			r.Hello.RoutesVersion = l.s.version
+		}
 	}
 	l.s.send(&l.probe, l, nil, r)
 }
@@ -165,7 +181,7 @@ func (l *link) checkHealth() {
 	case l.waiting() && now >= l.quiet+pingAfter:
 		l.stage = pinged
 		l.sendProbe()
-		s.timers.set(&l.check, now+rivalAfter)
+		s.timers.set(&l.check, now+n.rivalAfter(now))
 		s.eachTask(task.redirect)
 		s.soundRelays(n)
 		s.keepSpares()
@@ -175,12 +191,19 @@ func (l *link) checkHealth() {
 	}
 }
 
+func (n *node) rivalAfter(now time.Duration) time.Duration {
+	if now < n.slowUntil {
+		return slowRivalAfter
+	}
+	return rivalAfter
+}
+
 // needed reports whether anything but its own ping is in flight on a silent link.
 func (l *link) needed() bool { return l.awaited > 1 || l.subscriptions > 0 }
 
 // challenge keeps a rival on trial while work waits on a silent link.
 func (l *link) challenge() {
-	if l != nil && l.stage == rivalled && l.needed() {
+	if l != nil && l.stage == rivalled && l.needed() && l.s.rivals() < maxRivals {
 		l.s.dial(l.node, l.node.tunnel)
 	}
 }
@@ -198,7 +221,7 @@ func (l *link) maintain(now time.Duration) {
 		s.dial(n, false)
 	}
 	next := l.proven + l.probeInterval()
-	if lagging := l.awaited > 0 && now >= l.proven+pingAfter; lagging || now >= next {
+	if lagging := l.awaited > 0 && now >= max(l.proven, l.busySince)+pingAfter; lagging || now >= next {
 		l.sendProbe()
 		next = now + l.probeInterval()
 	}

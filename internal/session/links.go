@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -24,6 +25,13 @@ const (
 	// goes silent another pushes the new routes.
 	minLinks      = 2
 	widenInterval = 500 * time.Millisecond
+	// informants is how many links hear of new routes. Any more are quiet, or in a
+	// large cluster each change would be sent from every node to every client.
+	informants = 7
+	// A cluster that is slow looks like many broken links at once, and must not be
+	// given more to do for it. So only a few relays are sounded, and rivals tried.
+	maxSounded = 4
+	maxRivals  = 4
 )
 
 // A node is an address, and the session's ways to it. A new connection is a trial
@@ -36,6 +44,8 @@ type node struct {
 	wanted   bool  // work has been sent to it
 	tunnel   bool  // the next trial goes through another node
 	rest     timer // armed while it must not be dialled
+	// slowUntil is in the future if it has lately been taken for silent, and was only slow.
+	slowUntil time.Duration
 	pace
 }
 
@@ -46,7 +56,9 @@ type link struct {
 	node   *node
 	tunnel bool
 	spare  bool // dialled to hear routes, not because work needed it
-	joined bool // its node has answered Hello as a member of our cluster
+	// informed is set if its node is to push new routes unasked.
+	informed bool
+	joined   bool // its node has answered Hello as a member of our cluster
 	health
 	pacing
 }
@@ -107,7 +119,7 @@ func (s *Session) dial(n *node, tunnel bool) *link {
 		via = s.relayFor(n)
 	}
 	s.lastLink++
-	l := &link{s: s, id: s.lastLink, node: n, tunnel: via != ""}
+	l := &link{s: s, id: s.lastLink, node: n, tunnel: via != "", informed: s.needsInformant(n)}
 	l.probe.owner, l.check.fire = l, l.checkHealth
 	n.trial, s.links[l.id] = l, l
 	s.world.Dial(l.id, n.addr, via)
@@ -115,6 +127,17 @@ func (s *Session) dial(n *node, tunnel bool) *link {
 	patience := min(dialTimeout+time.Duration(n.failures)*dialTimeout/2, dialTimeoutMax)
 	s.timers.set(&l.check, s.world.Now()+patience)
 	return l
+}
+
+// needsInformant reports whether too few links, other than to n, hear of new routes.
+func (s *Session) needsInformant(n *node) bool {
+	count := 0
+	for _, other := range s.nodes {
+		if l := cmp.Or(other.link, other.trial); other != n && l != nil && l.informed && !l.suspect() {
+			count++
+		}
+	}
+	return count < informants || s.version == 0
 }
 
 // relayFor returns the address of a node that could relay to n, or "". It takes
@@ -134,14 +157,31 @@ func (s *Session) relayFor(n *node) (addr string) {
 
 func (n *node) canRelayTo(far *node) bool { return n != far && n.link.healthy() && !n.link.tunnel }
 
-// soundRelays pings the nodes that could relay to n, so that relayFor can tell
-// the living from the rest.
+// soundRelays pings a few nodes that could relay to n, so that relayFor can tell
+// the living from the rest. Their answers also bring any new routes.
 func (s *Session) soundRelays(n *node) {
-	for _, via := range s.nodes {
-		if via.canRelayTo(n) {
+	now := s.world.Now()
+	if now < s.soundAt {
+		return
+	}
+	s.soundAt = now + pingAfter
+	for i, left := 0, maxSounded; i < len(s.nodes) && left > 0; i++ {
+		s.turn++
+		if via := s.nodes[s.turn%len(s.nodes)]; via.canRelayTo(n) {
 			via.link.sendProbe()
+			left--
 		}
 	}
+}
+
+// rivals counts the trials that would replace a link.
+func (s *Session) rivals() (count int) {
+	for _, n := range s.nodes {
+		if n.link != nil && n.trial != nil {
+			count++
+		}
+	}
+	return count
 }
 
 // onAnswer takes the answer to the link's own Hello or ping.

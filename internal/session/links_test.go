@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -214,4 +215,53 @@ func TestATunnelAvoidsARelayThatFrozeUnnoticed(t *testing.T) {
 			t.Errorf("with %s frozen, the first tunnel did not go through the other node", frozen)
 		}
 	}
+}
+
+// newLargeStory has work waiting on each of many nodes.
+func newLargeStory(t *testing.T) *story {
+	s := newUnconnectedStory(t)
+	for i := range 20 {
+		s.nodes = append(s.nodes, fmt.Sprint("node-", i))
+	}
+	s.pass(ms)
+	for _, addr := range s.nodes {
+		s.Admin(addr, &api.Admin{Status: true}, s.now+time.Hour, func(Result) {})
+	}
+	s.pass(ms)
+	return s
+}
+
+func TestOnlyAFewLinksHearOfRoutes(t *testing.T) {
+	s := newLargeStory(t)
+	informed := 0
+	for _, n := range s.members {
+		if n.link.informed {
+			informed++
+		}
+	}
+	equal(t, "the number of informants", informed, informants)
+}
+
+func TestASlowClusterIsSentFewRivals(t *testing.T) {
+	s := newLargeStory(t)
+	for _, addr := range s.nodes {
+		s.silent[addr] = true
+	}
+	before := len(s.wires)
+	s.pass(2*pingAfter + rivalAfter)
+	equal(t, "the number of new connections", len(s.wires)-before, maxRivals)
+}
+
+func TestAWriterThatWasOnlySlowIsGivenLonger(t *testing.T) {
+	s := newStory(t)
+	s.append(time.Minute)
+	s.silent["a"] = true
+	s.pass(pingAfter)
+	s.say(s.takeN("a", 2)[0], api.Code_OK)
+
+	s.append(time.Minute)
+	s.pass(pingAfter + slowRivalAfter - ms)
+	equal(t, "the number of connections", len(s.open("a")), 1)
+	s.pass(ms)
+	equal(t, "the number of connections", len(s.open("a")), 2)
 }

@@ -49,13 +49,15 @@ func (l *link) slowDown(now time.Duration) {
 
 // forgetOutage lifts the limit of a node that is heard again and writes no shard.
 // It was away and not overloaded, and its shards will come back all at once.
-func (s *Session) forgetOutage(n *node) {
+// It reports whether that was so.
+func (s *Session) forgetOutage(n *node) bool {
 	for i := range s.shards {
 		if s.shards[i].writer() == n {
-			return
+			return false
 		}
 	}
 	n.limit = maxLimit
+	return true
 }
 
 // onBusy pauses all writes to the node, for one that it has refused.

@@ -96,8 +96,9 @@ type Session struct {
 	nodes   []*node // every node ever named, in a fixed order
 	turn    int     // where the search for another node to dial goes on
 	widened time.Duration
-	trouble error // why the last link failed
-	denial  error // why the cluster last turned the session away
+	soundAt time.Duration // when relays may next be sounded
+	trouble error         // why the last link failed
+	denial  error         // why the cluster last turned the session away
 
 	// These maps are only looked up, never walked: their order is not repeatable.
 	links    map[LinkID]*link

@@ -86,6 +86,7 @@ func (s *Shard) replicasFor(writer shardmap.NodeID) []shardmap.Replica {
 				cmp.Compare(s.homeRank(a.ID), s.homeRank(b.ID)),
 				prefer(present(a.ID), present(b.ID)),
 				prefer(!crowds(a), !crowds(b)),
+				prefer(d.Partner(a.ID), d.Partner(b.ID)),
 				cmp.Compare(shardmap.Affinity(s.ID, a.ID), shardmap.Affinity(s.ID, b.ID)))
 		})
 		chosen = append(chosen, name(best.ID))

@@ -54,31 +54,61 @@ func movedHomes(before, after *Map) (moved int) {
 }
 
 func TestHomesAndWritersAreEven(t *testing.T) {
-	for _, size := range [][2]int{{3, 256}, {5, 256}, {7, 64}, {50, 2048}} {
+	for _, size := range [][2]int{{3, 256}, {5, 256}, {7, 64}, {15, 768}, {50, 2048}} {
 		m := cluster(size[0], 1, size[1])
-		if homes, writers := spread(m, Copies), spread(m, 1); homes > 1 || writers > 2 {
+		if homes, writers := spread(m, Copies), spread(m, 1); homes > 1 && size[0] <= SmallCluster || homes > Copies || writers > 2 {
 			t.Errorf("%d nodes: homes differ by %d and writers by %d", size[0], homes, writers)
 		}
 	}
 }
 
-func TestADeadNodesShardsGoToManyNodes(t *testing.T) {
-	for nodes, atLeast := range map[int]int{5: 4, 50: 20} {
+func TestADeadNodesShardsGoToSeveralPartners(t *testing.T) {
+	for _, nodes := range []int{5, 8, 15, 50} {
 		m := cluster(nodes, 1, 41*nodes)
-		heirs := map[NodeID]bool{}
-		for _, s := range m.Shards {
-			if s.Homes[0] == 1 {
-				heirs[s.Homes[1]] = true
+		for _, member := range m.Members {
+			heirs := map[NodeID]bool{}
+			for _, s := range m.Shards {
+				if s.Homes[0] == member.ID {
+					heirs[s.Homes[1]] = true
+				}
 			}
-		}
-		if len(heirs) < atLeast {
-			t.Errorf("%d nodes: only %d would take over from node 1", nodes, len(heirs))
+			if len(heirs) < 3 || len(heirs) >= SmallCluster {
+				t.Errorf("%d nodes: %d would take over from node %d", nodes, len(heirs), member.ID)
+			}
 		}
 	}
 }
 
+func TestALargeClusterGrowsAndShrinksCheaply(t *testing.T) {
+	const shards = 2048
+	m := cluster(SmallCluster+1, 1, shards)
+	step := func(op Op, id NodeID) {
+		before := m
+		m = change(m, op, id)
+		share := shards * Copies / min(len(before.Members), len(m.Members))
+		if moved := movedHomes(before, m); moved > 2*share || spread(m, Copies) > Copies {
+			t.Errorf("at %d nodes, %d homes moved and they differ by %d", len(m.Members), moved, spread(m, Copies))
+		}
+		for _, member := range m.Members {
+			if partners := len(m.Partners(member.ID)); partners > SmallCluster {
+				t.Errorf("at %d nodes, node %d has %d partners", len(m.Members), member.ID, partners-1)
+			}
+		}
+	}
+	for id := NodeID(SmallCluster + 2); id <= 50; id++ {
+		step(Join, id)
+	}
+	for id := NodeID(4); len(m.Members) > SmallCluster+1; id++ {
+		step(Remove, id)
+	}
+}
+
 func TestHomesAndVotersAreInDifferentZones(t *testing.T) {
-	m := change(cluster(7, 3, 64), Drain, 2)
+	checkZones(t, change(cluster(7, 3, 64), Drain, 2))
+	checkZones(t, change(cluster(20, 3, 64), Drain, 2))
+}
+
+func checkZones(t *testing.T, m *Map) {
 	for id, s := range m.Shards {
 		zones := map[string]bool{}
 		for _, home := range s.Homes {

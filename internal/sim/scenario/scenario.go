@@ -62,7 +62,7 @@ func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN
 
 // chooseConfig makes limits tiny as often as not, so that a short run meets them.
 func chooseConfig(random *rand.Rand) sim.Config {
-	return sim.Config{
+	config := sim.Config{
 		Nodes:     pick(random, 3, 3, 4, 5),
 		Shards:    pick(random, 1, 1, 2, 3, 4),
 		Zones:     pick(random, 0, 0, 2, 3),
@@ -81,6 +81,11 @@ func chooseConfig(random *rand.Rand) sim.Config {
 			PageRecords:          pick(random, 0, 2, 8),
 		},
 	}
+	// Only a large cluster has copysets, far nodes and quiet sessions. It is slow to play.
+	if random.IntN(32) == 0 {
+		config.Nodes, config.Shards = pick(random, 7, 8, 10, 12), pick(random, 2, 8, 16)
+	}
+	return config
 }
 
 type story struct {

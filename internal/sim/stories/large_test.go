@@ -1,0 +1,71 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/sim"
+)
+
+// large has copysets, far nodes and quiet sessions.
+var large = sim.Config{Nodes: 16, Shards: 48}
+
+// saveEverywhere appends to each shard, which links the client to every node.
+func (s *story) saveEverywhere() {
+	for shard := range large.Shards {
+		s.client.Append(s.NameIn(record.ShardID(shard)), s.client.Unique()).Must()
+	}
+}
+
+func TestFarNodesSeldomSpeak(t *testing.T) {
+	s := begin(t, large)
+	messages := s.overhear(anything)
+	s.Run(2 * time.Second)
+	counts := map[[2]*sim.Node]int{}
+	for _, m := range *messages {
+		counts[[2]*sim.Node{m.From, m.To}]++
+	}
+	for pair, count := range counts {
+		a, _ := s.Map().MemberAt(pair[0].Addr)
+		b, _ := s.Map().MemberAt(pair[1].Addr)
+		far := !s.Map().Partners(a.ID)[b.ID] && !a.Voter && !b.Voter
+		s.expect(!far || count <= 3, "%v sent %v %d messages", pair[0], pair[1], count)
+	}
+}
+
+func TestALargeClusterFailsOverAsPromptlyAsASmallOne(t *testing.T) {
+	s := begin(t, large)
+	s.saveEverywhere()
+	for _, n := range []*sim.Node{s.Leader(), s.Others(s.Voters()...)[0]} {
+		s.Isolate(n)
+		s.client.Cut(n)
+		began := s.Now()
+		var appends []*sim.Op
+		for shard := range large.Shards {
+			appends = append(appends, s.client.Append(s.NameIn(record.ShardID(shard)), s.client.Unique()))
+		}
+		for _, op := range appends {
+			op.Must()
+		}
+		s.expect(s.Now()-began < 500*time.Millisecond, "without %v the appends took %v", n, s.Now()-began)
+		s.Run(3 * time.Second) // Or it would be a false alarm, and make the nodes patient.
+		s.Heal()
+		s.client.Mend()
+		s.Settle()
+	}
+}
+
+func TestALargeClusterGrowsAndShrinksUnderLoad(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 7, Shards: 24})
+	check := s.underLoad()
+	for range 2 {
+		s.AddNode().Start()
+		s.Run(time.Second)
+		s.Settle()
+	}
+	dead := s.Writer(0)
+	dead.Crash()
+	s.remove(dead)
+	check()
+}
