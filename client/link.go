@@ -77,7 +77,7 @@ func (l *link) receiveAll(conn io.Reader) error {
 		}
 		// The payload is this response's alone, so its fields can point into it.
 		r := new(api.Response)
-		if err := r.UnmarshalVTUnsafe(payload); err != nil {
+		if err := r.Decode(payload); err != nil {
 			return err
 		}
 		l.client.receive(l.id, r)

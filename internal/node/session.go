@@ -61,6 +61,9 @@ func (s *Session) Send(r *api.Response) {
 	}
 }
 
+// Busy implements watch.Conn.
+func (s *Session) Busy() bool { return s.conn.Busy() }
+
 // Congested implements watch.Conn.
 func (s *Session) Congested() bool { return s.conn.Congested() }
 

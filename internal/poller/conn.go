@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// congestedBytes unsent make a connection Congested, and abandonBytes close
-	// it: its client asks and doesn't read.
+	// busyBytes unsent make a connection Busy, and congestedBytes Congested.
+	// abandonBytes close it: its client asks and doesn't read.
+	busyBytes      = 192 << 10
 	congestedBytes = 2 << 20
 	abandonBytes   = 64 << 20
 	// messageOverhead is added to a message's size, so that small ones are bounded too.
@@ -77,6 +78,9 @@ func (c *Conn) queue(m frame.Message) (schedule bool) {
 	schedule, c.scheduled = !c.scheduled, true
 	return schedule
 }
+
+// Busy reports whether so much is unsent that more would only stand in the way.
+func (c *Conn) Busy() bool { return c.unsent.Load() > busyBytes }
 
 // Congested reports whether so much is unsent that what can wait should.
 func (c *Conn) Congested() bool { return c.unsent.Load() > congestedBytes }

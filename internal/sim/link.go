@@ -93,6 +93,9 @@ func (l *link) Send(r *api.Response) {
 	})
 }
 
+// Busy implements node.Conn.
+func (l *link) Busy() bool { return len(l.down) > congestion/2 }
+
 // Congested implements node.Conn.
 func (l *link) Congested() bool { return len(l.down) > congestion }
 

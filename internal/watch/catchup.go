@@ -11,16 +11,10 @@ import (
 	"github.com/harborline/tideline/internal/tally"
 )
 
-const (
-	// batchGap is the least time between two batches of a live subscription. A
-	// record for a quiet one leaves at once. A busy one gets many records in
-	// each message, and messages are what cost both ends.
-	batchGap = 3 * time.Millisecond
-	// maxReads bounds the catch-up reads under way, and readsPerFlush how many
-	// start between two batches of appends. A herd waits its turn in the queue.
-	maxReads      = 16
-	readsPerFlush = 16
-)
+// batchGap is the least time between two batches of a live subscription. A
+// record for a quiet one leaves at once. A busy one gets many records in
+// each message, and messages are what cost both ends.
+const batchGap = 3 * time.Millisecond
 
 // Watches is what the hubs of one node share.
 type Watches struct {
@@ -30,10 +24,10 @@ type Watches struct {
 	// that were sent one too lately. They are looked at again at heldUntil.
 	offered, held []*Subscription
 	heldUntil     time.Duration
-	// queue has those that are behind and have credit, and stalled those of
-	// them that must wait for their connection or for a peer.
-	queue, stalled []*Subscription
-	reads          int
+	// queue has those that are behind and have credit. They take turns, a page each.
+	// Those in crowded wait for their connection, and those in stalled for a peer.
+	queue, crowded, stalled []*Subscription
+	pace                    pace
 }
 
 // New returns a node's watches.
@@ -47,6 +41,11 @@ func (w *Watches) schedule(s *Subscription) {
 		s.scheduled = true
 		w.queue = append(w.queue, s)
 	}
+}
+
+// Tick gives another turn to the subscriptions whose connections were busy.
+func (w *Watches) Tick() {
+	w.queue, w.crowded = append(w.queue, w.crowded...), nil
 }
 
 // Retry gives stalled subscriptions another turn.
@@ -72,29 +71,41 @@ func (w *Watches) Flush(now time.Duration) (next time.Duration) {
 		next = w.heldUntil
 	}
 
-	for range readsPerFlush {
-		if len(w.queue) == 0 || w.reads == maxReads {
-			return next
-		}
+	if due := w.catchUp(now); next == 0 || due != 0 && due < next {
+		next = due
+	}
+	return next
+}
+
+// catchUp starts the reads that the pace allows. It returns when to go on, or 0.
+func (w *Watches) catchUp(now time.Duration) (due time.Duration) {
+	if len(w.queue) == 0 && w.pace.reads == 0 {
+		w.pace.rest()
+		return 0
+	}
+	due = w.pace.advance(now)
+	for len(w.queue) > 0 && w.pace.admits() {
 		s := w.queue[0]
 		w.queue[0], w.queue = nil, w.queue[1:]
 		w.read(s)
 	}
-	return now
+	return due
 }
 
 func (w *Watches) read(s *Subscription) {
 	if s.ended {
 		return
 	}
-	if s.conn.Congested() {
-		w.stalled = append(w.stalled, s)
+	if s.conn.Busy() {
+		w.crowded = append(w.crowded, s)
 		return
 	}
-	w.reads++
-	q := record.Query{Range: record.Range{From: s.next, To: shardlog.Unbounded}, Filter: s.filter, MaxRecords: math.MaxInt, MaxBytes: s.credit}
+	limit := min(max(2*s.lastPage, minPageBytes), maxPageBytes, s.credit)
+	w.pace.begin(limit)
+	q := record.Query{Range: record.Range{From: s.next, To: shardlog.Unbounded}, Filter: s.filter, MaxRecords: math.MaxInt, MaxBytes: limit}
 	s.hub.log.Read(q, func(page record.Page, err error) {
-		w.reads--
+		w.pace.end(limit, page.Bytes)
+		s.lastPage = page.Bytes
 		lost, _ := errors.AsType[*shardlog.LostError](err)
 		switch {
 		case s.ended:

@@ -3,8 +3,9 @@
 // A subscription is either live or behind. A live one is in its shard's Hub,
 // which hands it each matching record as it is applied (hub.go). One that has
 // just resumed, or has run out of credit, is only a cursor: the node's Watches
-// reads for it, a page at a time, until it is live again (catchup.go). So a
-// slow subscriber costs no memory and delays nobody.
+// reads for it, a page at a time, until it is live again (catchup.go), and only
+// as fast as the node can spare the time (pace.go). So a slow subscriber costs
+// no memory, and a herd of them delays nobody.
 package watch
 
 import (
@@ -53,7 +54,7 @@ func (h *Hub) Publish(e record.Entry) {
 				continue
 			}
 			if entry == nil {
-				entry = Entry(e)
+				entry = describe(new(api.Entry), e, string(e.Record.Name()))
 			}
 			sub.offer(entry)
 		}
@@ -70,20 +71,22 @@ func (h *Hub) Publish(e record.Entry) {
 	}
 }
 
-// Entry returns an event or a registry change as clients see it.
-func Entry(e record.Entry) *api.Entry {
-	return &api.Entry{
-		Kind: api.Entry_Kind(e.Record.Kind()), Name: string(e.Record.Name()),
-		Epoch: uint64(e.Epoch), Offset: uint64(e.Offset), Data: e.Record.Data(),
-	}
+// describe fills in an event or a registry change as clients see it.
+func describe(out *api.Entry, e record.Entry, name string) *api.Entry {
+	out.Kind, out.Name, out.Data = api.Entry_Kind(e.Record.Kind()), name, e.Record.Data()
+	out.Epoch, out.Offset = uint64(e.Epoch), uint64(e.Offset)
+	return out
 }
 
 // Entries returns a page as clients see it, without the log's bookkeeping.
 func Entries(page record.Page) []*api.Entry {
-	entries := make([]*api.Entry, 0, len(page.Entries))
-	for _, e := range page.Entries {
+	entries, all, name := make([]*api.Entry, 0, len(page.Entries)), make([]api.Entry, len(page.Entries)), ""
+	for i, e := range page.Entries {
 		if kind := e.Record.Kind(); kind == record.Event || kind.IsChange() {
-			entries = append(entries, Entry(e))
+			if name != string(e.Record.Name()) {
+				name = string(e.Record.Name())
+			}
+			entries = append(entries, describe(&all[i], e, name))
 		}
 	}
 	return entries

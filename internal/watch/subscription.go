@@ -12,7 +12,9 @@ import (
 type Conn interface {
 	// Send never blocks. Responses and what they point to are never modified.
 	Send(*api.Response)
-	// Congested is true while too much is unsent.
+	// Busy is true while more than a page or so is unsent, and Congested while
+	// too much is.
+	Busy() bool
 	Congested() bool
 }
 
@@ -26,7 +28,9 @@ type Subscription struct {
 
 	// next is the cursor while the subscription is behind.
 	next record.Offset
-	live bool
+	// lastPage is the size of what was last read for it.
+	lastPage int
+	live     bool
 	// batch is what it has been offered since the last flush.
 	batch []*api.Entry
 	// offered is set while it is in Watches.offered, and sentAt is when its last batch left there.

@@ -32,6 +32,25 @@ type place struct {
 	index  *topic
 	next   uint64 // It has had everything below.
 	behind bool
+	// hint is where next was last found in the index.
+	hint int
+}
+
+// ahead returns the offsets in the place's index that are not below next. Far
+// from the end a search is slow, but next is usually just after where it was.
+func (p *place) ahead() []uint64 {
+	offsets := p.index.offsets
+	isFirst := func(i int) bool {
+		return i <= len(offsets) && (i == 0 || offsets[i-1] < p.next) && (i == len(offsets) || offsets[i] >= p.next)
+	}
+	switch {
+	case isFirst(p.hint):
+	case isFirst(p.hint + 1):
+		p.hint++
+	default:
+		p.hint = p.index.search(p.next)
+	}
+	return offsets[p.hint:]
 }
 
 // A delivery is one whose wait is not yet known, because the writer's record has not arrived.
@@ -148,10 +167,10 @@ func (c *Checker) onEntry(w *reader, p *place, r *history.Record) {
 func (c *Checker) pass(w *reader, p *place, r *history.Record, next uint64) {
 	s, t := p.shard, p.index
 	if p.next < r.Offset {
-		if i := t.search(p.next); i < len(t.offsets) && t.offsets[i] < r.Offset {
-			skipped := s.at(t.offsets[i])
+		if ahead := p.ahead(); len(ahead) > 0 && ahead[0] < r.Offset {
+			skipped := s.at(ahead[0])
 			c.found(skipClause(w, r, skipped), "%v went from offset %d to %d of shard %d at %v, past %d entries; the first is %v of epoch %d at offset %d, seen at %v",
-				w, p.next, r.Offset, s.id, r.Got, t.search(r.Offset)-i, skipped.content, skipped.epoch, t.offsets[i], skipped.seen)
+				w, p.next, r.Offset, s.id, r.Got, t.search(r.Offset)-t.search(p.next), skipped.content, skipped.epoch, ahead[0], skipped.seen)
 		}
 	}
 	if from := max(p.next, s.floor); !t.covers(from, next) {
@@ -202,7 +221,7 @@ func (c *Checker) checkCurrent(w *reader, p *place, now time.Duration) {
 	if p.next < p.shard.floor {
 		return
 	}
-	if i := p.index.search(p.next); i < len(p.index.offsets) && p.shard.at(p.index.offsets[i]).seen < max(w.since, now-currentWithin) {
+	if ahead := p.ahead(); len(ahead) > 0 && p.shard.at(ahead[0]).seen < max(w.since, now-currentWithin) {
 		return
 	}
 	p.behind = false
@@ -234,7 +253,7 @@ func (c *Checker) finishReader(w *reader) {
 	}
 	for _, p := range w.places {
 		owed := 0
-		for _, offset := range p.index.offsets[p.index.search(p.next):] {
+		for _, offset := range p.ahead() {
 			if e := p.shard.at(offset); e.claimed() {
 				c.timeDelivery(e, delivery{offset, w.since, history.Never})
 				owed++

@@ -1,0 +1,82 @@
+package watch
+
+import "time"
+
+// Catching up can use any amount of CPU, here and at the clients, and nothing
+// about it is as urgent as an acknowledgement or a renewal. So it has a rate. That
+// grows while the node's thread keeps time, and shrinks when the thread is late:
+// it is then either busy or waiting for a core, and every append waits with it.
+const (
+	// The rate is looked at once a step. tolerance is how late that may happen.
+	step      = time.Millisecond
+	tolerance = 2 * time.Millisecond
+	// Rates are in bytes a step. The least costs a node about a third of a core. It
+	// is that high because watchers that gain on nothing would cost as much for ever.
+	minRate = 96 << 10
+	maxRate = 1 << 20
+	growth  = 4 << 10
+	// burst is the most time whose bytes can be saved up.
+	burst = 8 * step
+
+	// A subscription's pages start small and double while they come back full. So
+	// the many that missed little can be read for together, and are soon done.
+	minPageBytes = 32 << 10
+	maxPageBytes = 192 << 10
+	// searchBytes is the least that a read is charged.
+	searchBytes = 8 << 10
+	// maxReads bounds the reads under way, which a slow disk would let pile up.
+	maxReads = 64
+)
+
+// A pace says when the next catch-up read may start.
+type pace struct {
+	// extra is the rate above minRate.
+	extra int
+	// balance is the bytes that may be read now. It can be in debt by a page.
+	balance int
+	// stepped is when the last step began. If waiting is set, the next is expected on time.
+	stepped time.Duration
+	waiting bool
+	// refused is set once a read has had to wait for bytes in this step.
+	refused bool
+	reads   int
+}
+
+// advance begins a step if one is due, and returns when the next is.
+func (p *pace) advance(now time.Duration) (due time.Duration) {
+	elapsed := now - p.stepped
+	if elapsed < step {
+		return p.stepped + step
+	}
+	switch {
+	case !p.waiting:
+	case elapsed > step+tolerance:
+		p.extra = p.extra * 3 / 4
+	case p.refused: // A rate that isn't used says nothing about a higher one.
+		p.extra = min(p.extra+growth, maxRate-minRate)
+	}
+	bytesIn := func(d time.Duration) int { return int(int64(minRate+p.extra) * int64(d) / int64(step)) }
+	p.balance = min(p.balance+bytesIn(min(elapsed, burst)), bytesIn(burst))
+	p.stepped, p.waiting, p.refused = now, true, false
+	return now + step
+}
+
+// rest says that nothing waits for the next step.
+func (p *pace) rest() { p.waiting = false }
+
+// admits reports whether a read that is waiting may start.
+func (p *pace) admits() bool {
+	p.refused = p.refused || p.balance <= 0
+	return p.balance > 0 && p.reads < maxReads
+}
+
+// begin charges a read for all that it may get, and end gives back what it didn't.
+func (p *pace) begin(limit int) {
+	p.reads++
+	p.balance -= limit
+}
+
+func (p *pace) end(limit, got int) {
+	p.reads--
+	p.balance += limit - max(got, searchBytes)
+}
