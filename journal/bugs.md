@@ -149,7 +149,9 @@ heard, and this writer had just been cut off one way. It must now always prove i
 
 **A wiped node never found its cluster.** Found by the simulator, seed 787499938726 at 39a0db1. The other nodes in its `--join` had been removed
 since. The members were sending heartbeats to its address all along, so it now asks them too. Any cluster that once had a member there might call,
-so it joins only one whose map knows another address in its `--join`. `TestAWipedNodeIsFoundThoughItsJoinListsOnlyRemovedNodes`.
+so it joins only one whose map knows another address in its `--join`. That was not enough: in seed 920006021208 at 4091293 the node restarted after its
+old disk was struck off and before the new one had joined, so no heartbeats came any more. The leader now keeps calling at such an address.
+`TestAWipedNodeIsFoundThoughItsJoinListsOnlyRemovedNodes`.
 
 **A rebuild could bring a revoked token back, and a second rebuild could reuse the first one's positions.** Found by a review. Both follow from
 a stale map: see [rebuilding-the-epoch-store.md](rebuilding-the-epoch-store.md#two-more-things-that-a-stale-map-forgets).
@@ -163,5 +165,8 @@ handover from a crash, so this would not show timers lost in a handover; the sim
 
 **A calm cluster took five seconds to elect a leader.** Found by the simulator, seed 910005035112 at 9e84924, the only failure in 320,000, as a lease that
 outlived L1's bound. A voter leaves each new term alone for a time that doubles, so as not to cut a slow vote short. But a restart begins a term too, and the only
-voter that could win sat out two terms, in the second of which nobody had stood. It now waits only in a term in which it has voted.
+voter that could win sat out two terms, in the second of which nobody had stood. My first fix was to wait only in a term in which it had voted. Seeds 920004014228 and
+920007013090, at 4091293, showed that to be too narrow: in one the vote requests were lost, and in the other the voter sat for 4.6 s after its own vote. All of these waits
+were guesses that a disk might be slow. A voter now says in its heartbeat that its vote is waiting for a sync, and only then does a wait exceed 0.8 s. With every
+disk operation slowed by up to 0.8 s, 60 simulated elections after a crash took at most 2.2 s, where they had taken 2.7 s; by up to 2.2 s, 5.4 s against 7.8 s.
 `TestAVoterDoesNotWaitOutATermInWhichNobodyStands`.

@@ -19,8 +19,9 @@ const (
 	campaignRetry = 150 * time.Millisecond
 	// longestElection bounds the time that a vote under way is given, which doubles.
 	longestElection = 10 * time.Second
-	// briskElection is time enough for a vote while no voter's disk is stuck.
-	briskElection = 1500 * time.Millisecond
+	// briskElection is time enough for a vote that waits for no slowSync.
+	briskElection = 400 * time.Millisecond
+	slowSync      = 50 * time.Millisecond
 	dutyEvery     = 100 * time.Millisecond
 	// voterPatience is how long a voter may be silent before another takes its vote.
 	voterPatience = 10 * time.Second
@@ -35,6 +36,7 @@ func (s *Store) Describe(h *peer.Health) {
 	}
 	leader := s.Leader()
 	h.Led = h.Leads || leader != 0 && leader != s.host.ID()
+	h.Voting = !h.Led && s.log.savingSince != 0 && s.host.Now()-s.log.savingSince > slowSync
 }
 
 // givesWay reports whether this node, with a disk that is stuck or not, should
@@ -142,41 +144,40 @@ func (s *Store) campaign(now time.Duration) {
 		s.campaignAt = 0
 		return
 	}
-	status := s.raft.BasicStatus()
-	term := status.GetTerm()
+	term := s.raft.BasicStatus().GetTerm()
 	if s.campaignAt == 0 {
-		s.campaignAt, s.electionTerm, s.electionTime = now, term, campaignRetry
+		s.campaignAt, s.electionTerm, s.electionTime, s.patientUntil = now, term, campaignRetry, 0
 		for _, voter := range voters {
 			if voter.ID < s.host.ID() && s.detector.Reachable(voter.ID) {
 				s.campaignAt += campaignGap
 			}
 		}
 	}
-	// A vote takes a sync at the candidate and then one at a voter. On slow disks,
-	// standing again at a fixed pace would cut short every election, for ever.
-	switch {
-	case term == s.electionTerm:
-	case status.GetVote() != raft.None:
-		s.campaignAt = now + s.jittered(s.electionTime)
-		s.electionTerm, s.electionTime = term, min(2*s.electionTime, longestElection)
-	case s.campaignAt > now+2*campaignRetry:
-		// A restart begins a term too, and that ends any vote that was under way.
-		s.campaignAt = now + s.jittered(campaignRetry)
-	}
-	// Lost messages spoil elections too, and waiting longer is no cure for those.
-	stuck := func(voter shardmap.Member) bool {
-		return s.detector.Reachable(voter.ID) && s.detector.Health(voter.ID).Stuck
-	}
-	if s.campaignAt > now+2*briskElection && !slices.ContainsFunc(voters, stuck) {
-		s.campaignAt = now + s.jittered(briskElection)
-	}
-	if since := s.log.savingSince; since != 0 {
-		s.campaignAt = max(s.campaignAt, now+min(2*(now-since), longestElection))
-	}
+	s.leaveTimeToVote(now, term, voters)
 	if now >= s.campaignAt {
 		s.campaignAt = now + s.jittered(campaignRetry)
 		s.host.Count(tally.Campaigned)
 		_ = s.raft.Campaign() // It never fails.
+	}
+}
+
+// leaveTimeToVote puts off standing. A vote takes a sync at the candidate and then
+// one at a voter, so on slow disks a fixed pace would cut short every election, for
+// ever. But lost messages and restarts spoil elections too, and waiting is no cure
+// for those. So each term gets longer, but only while some voter is in fact syncing.
+func (s *Store) leaveTimeToVote(now time.Duration, term uint64, voters []shardmap.Member) {
+	if term != s.electionTerm {
+		s.campaignAt, s.patientUntil = now+s.jittered(min(s.electionTime, briskElection)), now+s.jittered(s.electionTime)
+		s.electionTerm, s.electionTime = term, min(2*s.electionTime, longestElection)
+	}
+	if since := s.log.savingSince; since != 0 {
+		s.patientUntil = max(s.patientUntil, now+min(2*(now-since), longestElection))
+	}
+	syncing := func(voter shardmap.Member) bool {
+		return s.detector.Reachable(voter.ID) && s.detector.Health(voter.ID).Voting
+	}
+	if now < s.patientUntil && s.campaignAt < now+campaignRetry && slices.ContainsFunc(voters, syncing) {
+		s.campaignAt = now + s.jittered(campaignRetry)
 	}
 }
 

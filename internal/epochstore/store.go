@@ -65,7 +65,7 @@ type Store struct {
 	raft *raft.RawNode
 	// answers has the latest Standing from each address asked in this boot.
 	answers map[string]answer
-	// callers have sent heartbeats to this address while the node had no map.
+	// callers are members of some cluster that called here while the node had no map.
 	callers []string
 	// behind is set while some voter's log may hold what this one forgot.
 	behind bool
@@ -81,10 +81,10 @@ type Store struct {
 	lastAsk, lastTick, lastDuty time.Duration
 	// campaignAt is when to stand for election, or 0 while there is a leader.
 	campaignAt time.Duration
-	// electionTerm is the last term that the node has voted in since then, and
-	// electionTime is how long the vote in the next one will be left alone.
-	electionTerm uint64
-	electionTime time.Duration
+	// electionTerm is the last term seen since then. A slow vote in it is left
+	// alone until patientUntil, and one in the next will be for electionTime.
+	electionTerm               uint64
+	patientUntil, electionTime time.Duration
 	// agedAt is when this node saw the map's age change.
 	agedAt time.Duration
 	// availableAt is when the store was last available, and possibleAt when it
@@ -126,7 +126,8 @@ func (s *Store) Receive(e *peer.Envelope) {
 	if e.Standing != nil && e.Standing.Asker == s.host.From.Boot {
 		s.onStanding(e.From, *e.Standing)
 	}
-	if s.host.Map == nil && e.Heartbeat != nil && !slices.Contains(s.callers, e.From.Addr) {
+	calls := e.From.Cluster != 0 && (e.Heartbeat != nil || e.Ask != nil)
+	if calls && s.host.Map == nil && !slices.Contains(s.callers, e.From.Addr) {
 		s.callers = append(s.callers, e.From.Addr)
 	}
 	if s.host.Map == nil || s.foreign(e.From) {
@@ -183,6 +184,10 @@ func (s *Store) ask() {
 		for _, member := range m.Members {
 			addrs = append(slices.Clip(addrs), member.Addr)
 		}
+	}
+	// The successor of a replaced disk may have restarted, and forgotten who called.
+	if m != nil && s.Leader() == s.host.ID() {
+		addrs = slices.Concat(addrs, m.Vacancies())
 	}
 	// Raft normally brings the map. This is for a node that is cut off from the leader.
 	if m != nil && s.newer.version > m.Version && s.host.Now()-s.newer.since >= askEvery/2 {

@@ -40,6 +40,8 @@ type Health struct {
 	Leads bool `cbor:"5,keyasint,omitempty"`
 	// Led means that the sender is linked to a node that Leads.
 	Led bool `cbor:"6,keyasint,omitempty"`
+	// Voting means that the sender has no leader, and its part in an election waits for a slow sync.
+	Voting bool `cbor:"7,keyasint,omitempty"`
 }
 
 // An Ask wants a node's Standing. It is sent to found or join a cluster, after

@@ -138,6 +138,17 @@ func (m *Map) Knows(addr string) bool {
 	return ok || slices.ContainsFunc(m.Gone, func(t Tombstone) bool { return t.Addr == addr })
 }
 
+// Vacancies returns the addresses whose disks were replaced by ones that have yet to join.
+func (m *Map) Vacancies() (addrs []string) {
+	for i, t := range m.Gone {
+		_, taken := m.MemberAt(t.Addr)
+		if t.Replaced && !taken && !slices.ContainsFunc(m.Gone[i+1:], func(later Tombstone) bool { return later.Addr == t.Addr }) {
+			addrs = append(addrs, t.Addr)
+		}
+	}
+	return addrs
+}
+
 // VoterList returns the members that vote.
 func (m *Map) VoterList() []Member {
 	return slices.DeleteFunc(slices.Clone(m.Members), func(n Member) bool { return !n.Voter })

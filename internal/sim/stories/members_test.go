@@ -279,7 +279,14 @@ func TestAWipedNodeIsFoundThoughItsJoinListsOnlyRemovedNodes(t *testing.T) {
 		s.remove(founder)
 		s.Settle()
 	}
-	s.Nodes[0].Wipe()
+	n, old := s.Nodes[0], s.Nodes[0].ID()
+	n.Wipe()
+	n.Start()
+	// Once the old disk is struck off, no heartbeats go to its address.
+	s.until(func() bool { return !s.Map().Has(old) })
+	n.Crash()
+	s.Run(time.Second)
+	n.Start()
 	s.end("kept")
 }
 
