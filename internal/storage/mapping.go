@@ -9,8 +9,12 @@ import (
 	"github.com/harborline/tideline/internal/storage/logfile"
 )
 
-// growthBytes are mapped beyond a file's end, since it may be the active one.
-const growthBytes = 64 << 20
+const (
+	// growthBytes are mapped beyond a file's end, since it may be the active one.
+	growthBytes = 64 << 20
+	// maxAbsentPages is the most that are read in so that a file can be mapped.
+	maxAbsentPages = 512
+)
 
 // A mapping is a file in memory. One shard's records lie scattered among all the
 // others', so a reader that has far to go would make a system call for each.
@@ -31,11 +35,26 @@ func mapIfCached(f vfs.File) *mapping {
 		return nil
 	}
 	m := &mapping{bytes}
-	if !resident(bytes[:info.Size()]) {
+	if absent, ok := absentPages(bytes[:info.Size()]); !ok || !readIn(f, absent) {
 		m.close()
 		return nil
 	}
 	return m
+}
+
+// readIn brings a few pages into the page cache. Even a file that was just written
+// may lack some.
+func readIn(f vfs.File, pages []int64) bool {
+	if len(pages) > maxAbsentPages {
+		return false
+	}
+	var b [1]byte
+	for _, pos := range pages {
+		if _, err := f.ReadAt(b[:], pos); err != nil {
+			return false
+		}
+	}
+	return true
 }
 
 func (m *mapping) close() {

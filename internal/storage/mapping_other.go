@@ -2,5 +2,5 @@
 
 package storage
 
-// resident can't tell, so no file stays mapped.
-func resident([]byte) bool { return false }
+// absentPages can't tell, so no file stays mapped.
+func absentPages([]byte) (absent []int64, ok bool) { return nil, false }
