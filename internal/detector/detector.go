@@ -165,6 +165,7 @@ func (d *Detector) Heard(from peer.Sender, beat peer.Heartbeat) {
 		echoed = beat.Echo.Sequence
 	}
 	if sameBoot && beat.Sequence <= s.beat.Sequence || !sameBoot && !s.yieldsTo(echoed) {
+		s.owed = s.owed || !sameBoot // If it lives, it needs something to echo.
 		return
 	}
 	if s.echoed = echoed; !sameBoot {
