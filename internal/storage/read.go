@@ -15,9 +15,10 @@ const (
 
 	// A search for a rare name asks every file in turn, and waits for the disk
 	// each time unless the file is cached. So while spans are slow to give no
-	// more than fewMatches, the search goes on wideSpans at a time.
+	// more than fewMatches, the search takes more and more of them at a time.
 	fewMatches = 16
-	wideSpans  = 16
+	widening   = 8
+	maxWidth   = 64
 )
 
 var spanReaders = sync.Pool{New: func() any { return new(logfile.Reader) }}
@@ -47,50 +48,38 @@ func (l *recordLog) read(q record.Query) record.Page {
 }
 
 func (l *recordLog) readSpans(q record.Query, page *record.Page) *readFailure {
-	for slow := 0; !page.Full(q); {
-		s, ok := l.spanAt(q, page.Next)
-		if !ok {
+	for width, slow := 1, 0; !page.Full(q); {
+		spans := l.spansFrom(q, page.Next, width)
+		if len(spans) == 0 {
 			break
 		}
 		began, had := time.Now(), len(page.Entries)
-		if bad := l.readSpan(s, q, page); bad != nil {
+		if bad := l.readTogether(spans, q, page); bad != nil {
 			return bad
 		}
-		if q.Filter.Class == record.All || len(page.Entries)-had > fewMatches || time.Since(began) < l.slowSpan {
-			slow = 0
-		} else if slow++; slow > 1 && !page.Full(q) { // Once may be only a preempted thread.
-			if bad := l.readWide(q, page); bad != nil {
-				return bad
-			}
+		if q.Filter.Class == record.All || len(page.Entries)-had > fewMatches*width || time.Since(began) < l.slowSpan {
+			width, slow = 1, 0
+		} else if slow++; slow > 1 { // Once may be only a preempted thread.
+			width = min(width*widening, maxWidth)
 		}
 	}
 	return nil
 }
 
-// readWide reads the next few spans of a filtered query at the same time.
-func (l *recordLog) readWide(q record.Query, page *record.Page) *readFailure {
-	var (
-		parts   [wideSpans]record.Page
-		edges   [wideSpans]record.Offset
-		bad     [wideSpans]*readFailure
-		reading sync.WaitGroup
-		n       int
-	)
-	for next := page.Next; n < wideSpans; n++ {
-		s, ok := l.spanAt(q, next)
-		if !ok {
-			break
-		}
-		i := n
-		parts[i].Next = next
+// readTogether reads consecutive spans at the same time.
+func (l *recordLog) readTogether(spans []span, q record.Query, page *record.Page) *readFailure {
+	if len(spans) == 1 {
+		return l.readSpan(spans[0], q, page)
+	}
+	parts, bad := make([]record.Page, len(spans)), make([]*readFailure, len(spans))
+	var reading sync.WaitGroup
+	next := page.Next
+	for i, s := range spans {
+		parts[i].Next, next = next, s.farEdge(q)
 		reading.Go(func() { bad[i] = l.readSpan(s, q, &parts[i]) })
-		if next = s.To; q.Backward {
-			next = s.From
-		}
-		edges[i] = next
 	}
 	reading.Wait()
-	for i, part := range parts[:n] {
+	for i, part := range parts {
 		if bad[i] != nil {
 			return bad[i]
 		}
@@ -99,11 +88,30 @@ func (l *recordLog) readWide(q record.Query, page *record.Page) *readFailure {
 				return nil
 			}
 		}
-		if page.Next = part.Next; part.Next != edges[i] {
+		if page.Next = part.Next; part.Next != spans[i].farEdge(q) {
 			break // It stopped short, so the next part doesn't follow it.
 		}
 	}
 	return nil
+}
+
+// spansFrom returns up to n spans that q reads, in order, after reaching next.
+func (l *recordLog) spansFrom(q record.Query, next record.Offset, n int) (spans []span) {
+	for len(spans) < n {
+		s, ok := l.spanAt(q, next)
+		if !ok {
+			break
+		}
+		spans, next = append(spans, s), s.farEdge(q)
+	}
+	return spans
+}
+
+func (s span) farEdge(q record.Query) record.Offset {
+	if q.Backward {
+		return s.From
+	}
+	return s.To
 }
 
 // spanAt returns the span with the record that q reads after reaching next.
