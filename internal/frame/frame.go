@@ -45,12 +45,15 @@ func Append(dst []byte, encode func([]byte) []byte) []byte {
 
 // AppendMessage appends to dst a frame of m.
 func AppendMessage(dst []byte, m Message) []byte {
-	return Append(dst, func(b []byte) []byte {
-		start, size := len(b), m.SizeVT()
-		b = slices.Grow(b, size)[:start+size]
-		_, _ = m.MarshalToSizedBufferVT(b[start:]) // It fails only for want of room.
-		return b
-	})
+	return Append(dst, func(b []byte) []byte { return Marshal(b, m) })
+}
+
+// Marshal appends m to dst, without a frame.
+func Marshal(dst []byte, m Message) []byte {
+	start, size := len(dst), m.SizeVT()
+	dst = slices.Grow(dst, size)[:start+size]
+	_, _ = m.MarshalToSizedBufferVT(dst[start:]) // It fails only for want of room.
+	return dst
 }
 
 // Read returns the next frame's payload, in a buffer of its own.

@@ -6,8 +6,10 @@
 package peer
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/harborline/tideline/internal/codec"
@@ -16,7 +18,7 @@ import (
 )
 
 // Version is the version of the protocol between nodes.
-const Version = 1
+const Version = 2
 
 // MaxEnvelopeBytes bounds an encoded envelope. The largest hold a checkpoint.
 const MaxEnvelopeBytes = 256 << 20
@@ -35,7 +37,6 @@ const (
 
 // A Sender is who an envelope is from.
 type Sender struct {
-	_ struct{} `cbor:",toarray"`
 	// Cluster is 0 from a node that is in none yet.
 	Cluster uint64
 	Node    shardmap.NodeID
@@ -48,7 +49,7 @@ func (s Sender) Replica() shardmap.Replica { return shardmap.Replica{Node: s.Nod
 
 // An Envelope must not be modified once it is sent.
 type Envelope struct {
-	From Sender `cbor:"1,keyasint"`
+	From Sender `cbor:"-"`
 
 	Heartbeat *Heartbeat `cbor:"2,keyasint,omitempty"`
 
@@ -60,11 +61,11 @@ type Envelope struct {
 	Proposals []Proposal `cbor:"7,keyasint,omitempty"`
 
 	// An open epoch. Deposed tells a writer that its epoch is sealed, and no more.
-	Replicates Replicates `cbor:"8,keyasint,omitzero"`
-	Acks       Acks       `cbor:"9,keyasint,omitzero"`
-	Probes     []Probe    `cbor:"10,keyasint,omitempty"`
-	Confirms   []Confirm  `cbor:"11,keyasint,omitempty"`
-	Deposed    []At       `cbor:"12,keyasint,omitempty"`
+	Replicates []Replicate `cbor:"-"`
+	Acks       []Ack       `cbor:"-"`
+	Probes     []Probe     `cbor:"-"`
+	Confirms   []Confirm   `cbor:"-"`
+	Deposed    []At        `cbor:"12,keyasint,omitempty"`
 
 	// Changing the epoch.
 	Seals  []At     `cbor:"13,keyasint,omitempty"`
@@ -77,13 +78,42 @@ type Envelope struct {
 	Fetched []Fetched `cbor:"19,keyasint,omitempty"`
 }
 
-// Encode appends the envelope's bytes to dst.
-func (e *Envelope) Encode(dst []byte) []byte { return codec.Append(dst, e) }
+// Encode appends the envelope's bytes to dst: the packed messages, and then the
+// others through the codec, if there are any.
+func (e *Envelope) Encode(dst []byte) []byte {
+	dst = e.pack(dst)
+	others := *e
+	others.From, others.Replicates, others.Acks, others.Probes, others.Confirms = Sender{}, nil, nil, nil, nil
+	if reflect.ValueOf(&others).Elem().IsZero() {
+		return dst
+	}
+	return codec.Append(dst, e)
+}
 
-// Decode parses and checks what Encode returned. The envelope may alias b.
+// Weight returns the size of the parts of an envelope that can be large.
+func (e *Envelope) Weight() (size int) {
+	for _, m := range e.Replicates {
+		for _, r := range m.Run.Records {
+			size += len(r)
+		}
+	}
+	for _, m := range e.Fetched {
+		size += m.Page.Bytes + len(m.Checkpoint)
+	}
+	for _, m := range e.Raft {
+		size += len(m)
+	}
+	return size
+}
+
+// Decode parses and checks what Encode returned. It keeps nothing of b.
 func Decode(b []byte) (*Envelope, error) {
 	e := new(Envelope)
-	if err := codec.Decode(b, e); err != nil {
+	others, err := e.unpack(bytes.Clone(b))
+	if err == nil && len(others) > 0 {
+		err = codec.Decode(others, e)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("decode envelope: %w", err)
 	}
 	if e.From.Node == 0 || e.From.Boot == 0 {

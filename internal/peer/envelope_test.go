@@ -14,8 +14,10 @@ func sample() *Envelope {
 	return &Envelope{
 		From:       Sender{Cluster: 1, Node: 2, Boot: 3, Addr: "a:1"},
 		Heartbeat:  &Heartbeat{Sequence: 1, MapVersion: 5, Health: Health{Leads: true}},
-		Replicates: Replicates{{Run: record.Run{Shard: 3, Epoch: 2, First: 7, Records: []record.Record{event}}, Commit: 6, Poll: true}},
-		Acks:       Acks{{At: at, Synced: 7, Gap: true, Tail: 8}},
+		Replicates: []Replicate{{Run: record.Run{Shard: 3, Epoch: 2, First: 7, Records: []record.Record{event}}, Commit: 6, Poll: true}},
+		Acks:       []Ack{{At: at, Synced: 7, Gap: true, Tail: 8}},
+		Probes:     []Probe{{At: at, Stamp: 11}},
+		Confirms:   []Confirm{{Probe: Probe{At: at, Stamp: 12}, Applied: 6, Saved: 4, Ready: true}},
 		Sealed:     []Sealed{{At: at, Held: record.Ranges{{From: 1, To: 8}}}},
 		Fetched:    []Fetched{{ID: 1, Page: record.Page{Entries: []record.Entry{{Epoch: 2, Offset: 7, Record: event}}, Next: 8}}},
 	}

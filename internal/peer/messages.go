@@ -116,7 +116,6 @@ type Ack struct {
 // A Probe from a writer asks whether an epoch is still unsealed. From a
 // follower, it asks how far the epoch is committed.
 type Probe struct {
-	_  struct{} `cbor:",toarray"`
 	At At
 	// Stamp is the sender's clock when it sent the probe.
 	Stamp time.Duration
@@ -124,7 +123,6 @@ type Probe struct {
 
 // A Confirm is a yes to a Probe.
 type Confirm struct {
-	_     struct{} `cbor:",toarray"`
 	Probe Probe
 	// Applied and Saved are how far the sender's state and checkpoint have got.
 	Applied, Saved record.Offset

@@ -1,81 +1,90 @@
 package peer
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/shardmap"
 )
 
-// Replicates and Acks are sent about once for each record, so they are packed
-// as plain varints instead of going through the codec's reflection.
-type (
-	Replicates []Replicate
-	Acks       []Ack
-)
+// The messages of an open epoch are sent about once for each record or renewal,
+// so they are packed as plain varints instead of going through the codec's reflection.
 
 var errPacked = errors.New("malformed packed messages")
 
-// MarshalBinary implements encoding.BinaryMarshaler.
-func (ms Replicates) MarshalBinary() ([]byte, error) {
-	size := 0
-	for _, m := range ms {
-		size += 24
-		for _, r := range m.Run.Records {
-			size += 3 + len(r)
-		}
-	}
-	b := pack(make([]byte, 0, size), uint64(len(ms)))
-	for _, m := range ms {
+func (e *Envelope) pack(b []byte) []byte {
+	b = pack(b, e.From.Cluster, uint64(e.From.Node), uint64(e.From.Boot), uint64(len(e.From.Addr)))
+	b = pack(append(b, e.From.Addr...), uint64(len(e.Replicates)))
+	for _, m := range e.Replicates {
 		b = pack(b, uint64(m.Run.Shard), uint64(m.Run.Epoch), uint64(m.Run.First), uint64(m.Commit), bit(m.Poll), uint64(len(m.Run.Records)))
 		for _, r := range m.Run.Records {
 			b = append(pack(b, uint64(len(r))), r...)
 		}
 	}
-	return b, nil
-}
-
-// UnmarshalBinary implements encoding.BinaryUnmarshaler.
-func (ms *Replicates) UnmarshalBinary(b []byte) error {
-	u := unpacker{rest: bytes.Clone(b)}
-	*ms = make(Replicates, u.count())
-	for i := range *ms {
-		m := &(*ms)[i]
-		m.Run = record.Run{Shard: record.ShardID(u.number()), Epoch: record.Epoch(u.number()), First: record.Offset(u.number())}
-		m.Commit, m.Poll = record.Offset(u.number()), u.number() != 0
-		m.Run.Records = make([]record.Record, u.count())
-		for j := range m.Run.Records {
-			r := record.Record(u.bytes())
-			if r.Check() != nil || (j == len(m.Run.Records)-1 && r.More()) {
-				return errPacked
-			}
-			m.Run.Records[j] = r
-		}
-	}
-	return u.err
-}
-
-// MarshalBinary implements encoding.BinaryMarshaler.
-func (ms Acks) MarshalBinary() ([]byte, error) {
-	b := pack(make([]byte, 0, 12*len(ms)), uint64(len(ms)))
-	for _, m := range ms {
+	b = pack(b, uint64(len(e.Acks)))
+	for _, m := range e.Acks {
 		b = pack(b, uint64(m.At.Shard), uint64(m.At.Epoch), uint64(m.Synced), bit(m.Gap), uint64(m.Tail))
 	}
-	return b, nil
+	b = pack(b, uint64(len(e.Probes)))
+	for _, m := range e.Probes {
+		b = m.pack(b)
+	}
+	b = pack(b, uint64(len(e.Confirms)))
+	for _, m := range e.Confirms {
+		b = pack(m.Probe.pack(b), uint64(m.Applied), uint64(m.Saved), bit(m.Ready))
+	}
+	return b
 }
 
-// UnmarshalBinary implements encoding.BinaryUnmarshaler.
-func (ms *Acks) UnmarshalBinary(b []byte) error {
-	u := unpacker{rest: b}
-	*ms = make(Acks, u.count())
-	for i := range *ms {
-		(*ms)[i] = Ack{
-			At:     At{Shard: record.ShardID(u.number()), Epoch: record.Epoch(u.number())},
-			Synced: record.Offset(u.number()), Gap: u.number() != 0, Tail: record.Offset(u.number()),
+func (m Probe) pack(b []byte) []byte {
+	return pack(b, uint64(m.At.Shard), uint64(m.At.Epoch), uint64(m.Stamp))
+}
+
+// unpack returns what follows the packed messages. The records point into b.
+func (e *Envelope) unpack(b []byte) (rest []byte, err error) {
+	u := &unpacker{rest: b}
+	e.From = Sender{Cluster: u.number(), Node: shardmap.NodeID(u.number()), Boot: shardmap.Boot(u.number()), Addr: string(u.bytes())}
+	e.Replicates = list(u, (*unpacker).replicate)
+	e.Acks = list(u, func(u *unpacker) Ack {
+		return Ack{At: u.at(), Synced: u.offset(), Gap: u.number() != 0, Tail: u.offset()}
+	})
+	e.Probes = list(u, (*unpacker).probe)
+	e.Confirms = list(u, func(u *unpacker) Confirm {
+		return Confirm{Probe: u.probe(), Applied: u.offset(), Saved: u.offset(), Ready: u.number() != 0}
+	})
+	return u.rest, u.err
+}
+
+func (u *unpacker) replicate() Replicate {
+	at := u.at()
+	m := Replicate{Run: record.Run{Shard: at.Shard, Epoch: at.Epoch, First: u.offset()}, Commit: u.offset(), Poll: u.number() != 0}
+	m.Run.Records = list(u, func(u *unpacker) record.Record { return u.bytes() })
+	for i, r := range m.Run.Records {
+		if r.Check() != nil || i == len(m.Run.Records)-1 && r.More() {
+			u.rest, u.err = nil, errPacked
 		}
 	}
-	return u.err
+	return m
+}
+
+func (u *unpacker) probe() Probe          { return Probe{At: u.at(), Stamp: time.Duration(u.number())} }
+func (u *unpacker) offset() record.Offset { return record.Offset(u.number()) }
+
+func (u *unpacker) at() At {
+	return At{Shard: record.ShardID(u.number()), Epoch: record.Epoch(u.number())}
+}
+
+// list reads a count and that many items. It is nil if there are none.
+func list[T any](u *unpacker, item func(*unpacker) T) (items []T) {
+	if n := u.count(); n > 0 {
+		items = make([]T, n)
+	}
+	for i := range items {
+		items[i] = item(u)
+	}
+	return items
 }
 
 func pack(b []byte, numbers ...uint64) []byte {

@@ -1,6 +1,7 @@
 package poller
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"sync"
@@ -20,12 +21,21 @@ const (
 	// messageOverhead is added to a message's size, so that small ones are bounded too.
 	messageOverhead = 256
 	writeBatchBytes = 256 << 10
+	// A round reads only so much from one connection, so that it can't starve the others.
+	readBytes       = 256 << 10
+	urgentReadBytes = 2 << 20
 )
+
+var errAbandoned = errors.New("too much is unsent")
+
+// A Message appends itself to dst, as the payload of a frame.
+type Message interface{ Encode(dst []byte) []byte }
 
 // A Conn is an adopted connection.
 type Conn struct {
 	poller  *Poller
 	handler Handler
+	options Options
 	// partial is the start of a frame. It belongs to the reader.
 	partial []byte
 	// unsent is the size of the outbox.
@@ -47,27 +57,32 @@ type Conn struct {
 }
 
 type outgoing struct {
-	message frame.Message
+	message Message
 	size    int64
 }
 
-// Send queues a message, which must not change afterwards, for the next Flush.
-func (c *Conn) Send(m frame.Message) {
-	if c.queue(m) {
-		c.poller.sent = append(c.poller.sent, c)
+// Send queues a message of about size bytes, which must not change afterwards,
+// and puts the connection in the next Batch.
+func (c *Conn) Send(m Message, size int) {
+	switch b := c.poller.sent; {
+	case !c.queue(m, size):
+	case c.options.Urgent:
+		b.urgent = append(b.urgent, c)
+	default:
+		b.others = append(b.others, c)
 	}
 }
 
-// SendNow is Send for any goroutine, and needs no Flush.
-func (c *Conn) SendNow(m frame.Message) {
-	if c.queue(m) {
+// SendNow is Send for any goroutine, and needs no Batch.
+func (c *Conn) SendNow(m Message, size int) {
+	if c.queue(m, size) {
 		c.poller.schedule(c)
 	}
 }
 
 // queue reports whether the caller must have the connection written.
-func (c *Conn) queue(m frame.Message) (schedule bool) {
-	size := int64(m.SizeVT()) + messageOverhead
+func (c *Conn) queue(m Message, bytes int) (schedule bool) {
+	size := int64(bytes) + messageOverhead
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// Only the backlog counts, so that one answer of any size gets through.
@@ -85,6 +100,25 @@ func (c *Conn) Busy() bool { return c.unsent.Load() > busyBytes }
 // Congested reports whether so much is unsent that what can wait should.
 func (c *Conn) Congested() bool { return c.unsent.Load() > congestedBytes }
 
+// Backlog returns about how many bytes are queued.
+func (c *Conn) Backlog() int { return int(c.unsent.Load()) }
+
+// Drained reports whether the system has taken all that was sent.
+func (c *Conn) Drained() bool {
+	c.io.Lock()
+	defer c.io.Unlock()
+	return c.closed || c.unsent.Load() == 0 && !c.socket.full()
+}
+
+// Control calls f with the socket's descriptor, unless that is closed.
+func (c *Conn) Control(f func(fd int)) {
+	c.io.Lock()
+	defer c.io.Unlock()
+	if !c.closed {
+		f(c.socket.fd)
+	}
+}
+
 // Partial returns how much of an unfinished frame is held. It is for Handler.Receiving.
 func (c *Conn) Partial() int { return len(c.partial) }
 
@@ -94,12 +128,15 @@ func (c *Conn) write(buffer *[]byte) {
 	c.writing = append(c.writing, c.outbox...)
 	clear(c.outbox)
 	c.outbox, c.scheduled = c.outbox[:0], false
-	failed := c.abandoned
+	abandoned := c.abandoned
 	c.mu.Unlock()
-	failed = failed || !c.closed && c.writeOut(buffer) != nil
+	err := errAbandoned
+	if !abandoned {
+		err = c.writeOut(buffer)
+	}
 	c.io.Unlock()
-	if failed {
-		c.Close()
+	if err != nil {
+		c.Close(err)
 	}
 }
 
@@ -110,7 +147,7 @@ func (c *Conn) writeOut(buffer *[]byte) error {
 	for err == nil && !c.socket.full() && done < len(c.writing) {
 		batch, size := (*buffer)[:0], int64(0)
 		for ; done < len(c.writing) && len(batch) < writeBatchBytes; done++ {
-			batch, size = frame.AppendMessage(batch, c.writing[done].message), size+c.writing[done].size
+			batch, size = frame.Append(batch, c.writing[done].message.Encode), size+c.writing[done].size
 		}
 		_, err = c.stream.Write(batch)
 		c.unsent.Add(-size)
@@ -126,7 +163,7 @@ func (c *Conn) writeOut(buffer *[]byte) error {
 	}
 	if err == nil && c.blocked != c.socket.full() {
 		c.blocked = !c.blocked
-		err = c.poller.ready.awaitRoom(c.socket.fd, c.blocked)
+		err = c.poller.ready.awaitRoom(c.socket.fd, c.options.Urgent, c.blocked)
 	}
 	return err
 }
@@ -135,21 +172,27 @@ func (c *Conn) onReady(e event, buffer []byte) {
 	if e.writable {
 		c.poller.schedule(c)
 	}
+	allowance := readBytes
+	if c.options.Urgent {
+		allowance = urgentReadBytes
+	}
 	for fresh := true; ; fresh = false {
 		c.io.Lock()
 		n, err := 0, net.ErrClosed
 		if !c.closed {
 			if fresh {
-				c.socket.allowRead()
+				c.socket.allowance = allowance
 			}
 			n, err = c.stream.Read(buffer)
 		}
 		c.io.Unlock()
-		if n > 0 && c.cutFrames(buffer[:n]) != nil || err != nil && !errors.Is(err, errLater) {
-			c.Close()
-			return
+		if n > 0 {
+			err = cmp.Or(c.cutFrames(buffer[:n]), err)
 		}
 		if err != nil {
+			if !errors.Is(err, errLater) {
+				c.Close(err)
+			}
 			return
 		}
 	}
@@ -161,13 +204,14 @@ func (c *Conn) cutFrames(b []byte) error {
 		b = c.partial
 	}
 	for {
-		payload, rest, err := frame.Cut(b, c.poller.maxFrame)
+		payload, rest, err := frame.Cut(b, c.options.MaxFrame)
 		if err != nil {
 			return err
 		}
 		if payload == nil {
 			break
 		}
+		c.poller.reading.frames++
 		if err := c.handler.Frame(payload); err != nil {
 			return err
 		}
@@ -182,7 +226,7 @@ func (c *Conn) cutFrames(b []byte) error {
 }
 
 // Close drops what is unsent and closes the connection.
-func (c *Conn) Close() {
+func (c *Conn) Close(why error) {
 	c.mu.Lock()
 	c.abandoned, c.outbox = true, nil
 	c.mu.Unlock()
@@ -193,13 +237,15 @@ func (c *Conn) Close() {
 		c.closed, c.writing = true, nil
 		p := c.poller
 		p.mu.Lock()
-		delete(p.conns, c.socket.fd)
-		p.ready.remove(c.socket.fd)
+		if p.conns != nil {
+			p.conns[c.socket.fd] = nil
+		}
+		p.ready.remove(c.socket.fd, c.options.Urgent)
 		p.mu.Unlock()
 		unix.Close(c.socket.fd)
 	}
 	c.io.Unlock()
 	if !already {
-		c.handler.Closed()
+		c.handler.Closed(why)
 	}
 }

@@ -1,16 +1,18 @@
 // Package poller reads and writes frames on thousands of connections with a few
-// goroutines.
+// goroutines, and hardly a wake-up.
 //
 // Each client sends little, so its messages can't be batched. With a goroutine
 // for each connection, every message then costs a wake-up, a read, and another
-// read to learn that there is no more. Here one goroutine reads whichever
-// connections are ready, once each. When they are busy it does so in rounds, a
-// little apart, and everything downstream is batched by those rounds: the node's
-// turns, its messages to other nodes, and its syncs.
+// read to learn that there is no more. Here the work is done in rounds, and one
+// goroutine carries a round from end to end:
 //
-// Writes are gathered in the same way. Send only queues, Flush starts a writer
-// for all the connections that were sent to, and a connection that can't take
-// more costs nothing until it can.
+//	goroutine 1   read | the owner's turn | write
+//	goroutine 2             read | the owner's turn | write
+//	goroutine 3                       read | the owner's turn | write
+//
+// An idle poller begins a round as soon as something arrives. A busy one is
+// paced: its rounds begin a little apart, by the clock, so that no sender has to
+// wake it, and each batches many requests into its turn, messages and sync.
 package poller
 
 import (
@@ -18,22 +20,22 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	// Rounds are roundGap apart while there are more than busyReads in each
+	// Rounds are roundGap apart while more than busyFrames come in each
 	// busyWindow. Below that a request waits for nothing.
 	roundGap   = 500 * time.Microsecond
 	busyWindow = 10 * time.Millisecond
-	busyReads  = 40
-	// idleWait is how long the reader sleeps before it checks for Close.
+	busyFrames = 80
+	// idleWait is how long a round waits before it checks for Close.
 	idleWait = 100 * time.Millisecond
-	// A writer takes connsPerTake at a time, and another starts for each connsPerWriter waiting.
-	connsPerTake   = 8
-	connsPerWriter = 48
+	// maxRounds is how many rounds may overlap, given the threads.
+	maxRounds = 3
 )
 
 // A Handler takes what happens to one connection. Its methods must not block.
@@ -43,42 +45,64 @@ type Handler interface {
 	// Receiving is called when bytes have arrived that complete no frame.
 	Receiving()
 	// Closed is called once. A Frame that is under way may outlast it.
-	Closed()
+	Closed(why error)
+}
+
+// Options describe a connection.
+type Options struct {
+	MaxFrame int
+	// Urgent connections are read in every round, however many others are ready,
+	// and are written first.
+	Urgent bool
 }
 
 // A Poller serves the connections that it has adopted.
 type Poller struct {
-	maxFrame int
-	endRound func(paced bool)
-	ready    *readiness
-	reading  sync.WaitGroup
-	// sent has the connections sent to since the last Flush. It belongs to its caller.
-	sent []*Conn
+	turn          func()
+	ready         *readiness
+	running       sync.WaitGroup
+	paced, closed atomic.Bool
+	// sent belongs to the caller of Send and Sent.
+	sent *Batch
 
-	mu         sync.Mutex // guards the rest
-	conns      map[int]*Conn
-	closed     bool
-	unwritten  []*Conn
-	writers    int
-	maxWriters int
+	reading struct {
+		sync.Mutex
+		events   []event
+		buffer   [64 << 10]byte
+		windowAt time.Time
+		frames   int
+	}
+
+	mu        sync.Mutex // guards the rest
+	conns     []*Conn    // by descriptor
+	lastRound time.Time
+	unwritten []*Conn
+	writers   int
 }
 
-// New returns a poller for frames of at most maxFrame bytes. It calls endRound
-// after each batch of them. If paced, it will call it again within about a
-// round, whether or not anything arrives.
-func New(maxFrame int, endRound func(paced bool)) (*Poller, error) {
+// New returns a poller that calls turn after it has read a round's frames. The
+// calls come from several goroutines, and may overlap.
+func New(turn func()) (*Poller, error) {
 	ready, err := newReadiness()
 	if err != nil {
 		return nil, fmt.Errorf("starting the poller: %w", err)
 	}
-	p := &Poller{maxFrame: maxFrame, endRound: endRound, ready: ready, conns: map[int]*Conn{}, maxWriters: min(max(runtime.GOMAXPROCS(0)/2, 1), 4)}
-	p.reading.Go(p.read)
+	p := &Poller{turn: turn, ready: ready, sent: new(Batch)}
+	for range threads(maxRounds) {
+		p.running.Go(p.run)
+	}
 	return p, nil
 }
 
+// threads returns how many goroutines a stage gets: at most half of all.
+func threads(most int) int { return min(max(runtime.GOMAXPROCS(0)/2, 1), most) }
+
+// Paced reports whether a turn is coming within about a round, even if nothing arrives.
+func (p *Poller) Paced() bool { return p.paced.Load() }
+
 // Adopt takes over a connection, which is a *Socket or leads to one through
 // NetConn methods. From then on only the poller may close it.
-func (p *Poller) Adopt(conn net.Conn, handler func(*Conn) Handler) error {
+func (p *Poller) Adopt(conn net.Conn, o Options, handler func(*Conn) Handler) error {
 	socket, err := socketUnder(conn)
 	if err == nil {
 		err = socket.detach()
@@ -86,122 +110,93 @@ func (p *Poller) Adopt(conn net.Conn, handler func(*Conn) Handler) error {
 	if err != nil {
 		return err
 	}
-	c := &Conn{poller: p, socket: socket, stream: conn, blocked: true}
+	c := &Conn{poller: p, options: o, socket: socket, stream: conn, blocked: true}
 	c.handler = handler(c)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	// Waiting for room brings a first event at once, in which the stream can
 	// give up whatever it has buffered already.
-	if err = net.ErrClosed; !p.closed {
-		err = p.ready.add(socket.fd)
+	if err = net.ErrClosed; !p.closed.Load() {
+		err = p.ready.add(socket.fd, o.Urgent)
 	}
 	if err != nil {
 		unix.Close(socket.fd)
 		return err
 	}
+	p.conns = append(p.conns, make([]*Conn, max(socket.fd+1-len(p.conns), 0))...)
 	p.conns[socket.fd] = c
 	return nil
 }
 
-func (p *Poller) read() {
-	var (
-		buffer   = make([]byte, 64<<10)
-		events   []event
-		windowAt time.Time
-		reads    int
-		paced    bool
-	)
-	for {
-		limit := idleWait
-		if paced {
-			limit = 0
+func (p *Poller) run() {
+	for !p.closed.Load() {
+		if p.Paced() {
+			sleep(p.bookRound())
 		}
-		events = p.ready.wait(events[:0], limit)
-		began := time.Now()
-		p.mu.Lock()
-		for i := range events {
-			events[i].conn = p.conns[events[i].fd]
-		}
-		closed := p.closed
-		p.mu.Unlock()
-		if closed {
-			return
-		}
-		for _, e := range events {
-			if e.conn != nil {
-				e.conn.onReady(e, buffer)
-			}
-		}
-
-		wasPaced := paced
-		if elapsed := began.Sub(windowAt); elapsed > busyWindow {
-			windowAt, reads, paced = began, 0, reads > int(busyReads*elapsed/busyWindow)
-		}
-		if reads += len(events); len(events) > 0 || paced || wasPaced {
-			p.endRound(paced)
-		}
-		if paced {
-			sleep(roundGap - time.Since(began))
+		if p.read() {
+			p.turn()
 		}
 	}
 }
 
-// Flush starts writing what was sent since the last call. Only one goroutine
-// may call Send and Flush.
-func (p *Poller) Flush() {
-	if len(p.sent) > 0 {
-		p.schedule(p.sent...)
-		clear(p.sent)
-		p.sent = p.sent[:0]
-	}
-}
-
-func (p *Poller) schedule(conns ...*Conn) {
+// bookRound takes the next round for the caller, and returns how long until it begins.
+func (p *Poller) bookRound() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.unwritten = append(p.unwritten, conns...)
-	for p.writers < p.maxWriters && len(p.unwritten) > p.writers*connsPerWriter {
-		p.writers++
-		go p.write()
-	}
+	now := time.Now()
+	wait := max(p.lastRound.Add(roundGap).Sub(now), 0)
+	p.lastRound = now.Add(wait)
+	return wait
 }
 
-var scratch = sync.Pool{New: func() any { return new([]byte) }}
-
-func (p *Poller) write() {
-	buffer := scratch.Get().(*[]byte)
-	defer scratch.Put(buffer)
-	var taken [connsPerTake]*Conn
-	for {
-		p.mu.Lock()
-		n := copy(taken[:], p.unwritten)
-		if p.unwritten = p.unwritten[n:]; n == 0 {
-			p.writers--
-		}
-		p.mu.Unlock()
-		if n == 0 {
-			return
-		}
-		for _, c := range taken[:n] {
-			c.write(buffer)
+// read reads each connection that is ready, and reports whether a turn is due.
+func (p *Poller) read() bool {
+	r := &p.reading
+	r.Lock()
+	defer r.Unlock()
+	wasPaced, limit := p.Paced(), idleWait
+	if wasPaced || p.closed.Load() {
+		limit = 0
+	}
+	r.events = p.ready.wait(r.events[:0], limit)
+	p.mu.Lock()
+	for i, e := range r.events {
+		if e.fd < len(p.conns) {
+			r.events[i].conn = p.conns[e.fd]
 		}
 	}
+	p.mu.Unlock()
+	for _, e := range r.events {
+		if e.conn != nil {
+			e.conn.onReady(e, r.buffer[:])
+		}
+	}
+	if elapsed := time.Since(r.windowAt); elapsed > busyWindow {
+		p.paced.Store(r.frames > int(busyFrames*elapsed/busyWindow))
+		r.windowAt, r.frames = time.Now(), 0
+	}
+	return len(r.events) > 0 || wasPaced
 }
 
 // Close gives the writers at most grace to finish, and closes every connection.
 func (p *Poller) Close(grace time.Duration) {
+	p.closed.Store(true)
 	p.mu.Lock()
-	p.closed = true
 	for end := time.Now().Add(grace); p.writers > 0 && time.Now().Before(end); p.mu.Lock() {
 		p.mu.Unlock()
 		time.Sleep(time.Millisecond)
 	}
+	p.mu.Unlock()
+	p.running.Wait()
+
+	p.mu.Lock()
 	conns := p.conns
 	p.conns = nil
 	p.mu.Unlock()
 	for _, c := range conns {
-		c.Close()
+		if c != nil {
+			c.Close(net.ErrClosed)
+		}
 	}
-	p.reading.Wait()
 	p.ready.close()
 }

@@ -14,6 +14,10 @@ import (
 	"github.com/harborline/tideline/internal/frame"
 )
 
+type message []byte
+
+func (m message) Encode(dst []byte) []byte { return append(dst, m...) }
+
 // An echo sends each frame back.
 type echo struct {
 	*Conn
@@ -21,17 +25,17 @@ type echo struct {
 }
 
 func (e echo) Frame(payload []byte) error {
-	e.SendNow(&api.Response{Cursor: bytes.Clone(payload)})
+	e.SendNow(message(bytes.Clone(payload)), len(payload))
 	return nil
 }
 
 func (echo) Receiving() {}
 
-func (e echo) Closed() { close(e.closed) }
+func (e echo) Closed(error) { close(e.closed) }
 
 func connect(t *testing.T) (net.Conn, echo) {
 	t.Helper()
-	p, err := New(4<<20, func(bool) {})
+	p, err := New(func() {})
 	check(t, err)
 	t.Cleanup(func() { p.Close(0) })
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -44,7 +48,7 @@ func connect(t *testing.T) (net.Conn, echo) {
 	accepted, err := Listener{listener}.Accept()
 	check(t, err)
 	e := echo{closed: make(chan struct{})}
-	check(t, p.Adopt(accepted, func(c *Conn) Handler { e.Conn = c; return e }))
+	check(t, p.Adopt(accepted, Options{MaxFrame: 4 << 20}, func(c *Conn) Handler { e.Conn = c; return e }))
 	return client, e
 }
 
@@ -72,18 +76,17 @@ func TestFramesOfEverySizeComeBackInOrder(t *testing.T) {
 	for i, want := range payloads {
 		payload, err := frame.Read(client, api.MaxResponseBytes)
 		check(t, err)
-		var got api.Response
-		if check(t, got.UnmarshalVT(payload)); !bytes.Equal(got.Cursor, want) {
-			t.Fatalf("frame %d came back with %d bytes, want %d", i, len(got.Cursor), len(want))
+		if !bytes.Equal(payload, want) {
+			t.Fatalf("frame %d came back with %d bytes, want %d", i, len(payload), len(want))
 		}
 	}
 }
 
 func TestAConnectionThatIsNotReadIsCongestedAndThenClosed(t *testing.T) {
 	_, e := connect(t)
-	megabyte := &api.Response{Cursor: make([]byte, 1<<20)}
+	megabyte := make(message, 1<<20)
 	for !e.Congested() {
-		e.SendNow(megabyte)
+		e.SendNow(megabyte, len(megabyte))
 	}
 	select {
 	case <-e.closed:
@@ -91,7 +94,7 @@ func TestAConnectionThatIsNotReadIsCongestedAndThenClosed(t *testing.T) {
 	default:
 	}
 	for range 2 * abandonBytes >> 20 {
-		e.SendNow(megabyte)
+		e.SendNow(megabyte, len(megabyte))
 	}
 	<-e.closed
 	if held := e.unsent.Load(); held > abandonBytes+2<<20 {
@@ -101,7 +104,7 @@ func TestAConnectionThatIsNotReadIsCongestedAndThenClosed(t *testing.T) {
 
 // Descriptors are closed from both ends and used again, while answers are on their way.
 func TestAnAnswerNeverReachesTheNextOwnerOfItsDescriptor(t *testing.T) {
-	p, err := New(1<<10, func(bool) {})
+	p, err := New(func() {})
 	check(t, err)
 	defer p.Close(0)
 	visit := func(listener net.Listener, name []byte) error {
@@ -115,10 +118,10 @@ func TestAnAnswerNeverReachesTheNextOwnerOfItsDescriptor(t *testing.T) {
 			return err
 		}
 		e := echo{closed: make(chan struct{})}
-		if err := p.Adopt(accepted, func(c *Conn) Handler { e.Conn = c; return e }); err != nil {
+		if err := p.Adopt(accepted, Options{MaxFrame: 4 << 20}, func(c *Conn) Handler { e.Conn = c; return e }); err != nil {
 			return err
 		}
-		defer func() { go e.Close() }()
+		defer func() { go e.Close(io.EOF) }()
 		if _, err := client.Write(bytes.Repeat(frame.Append(nil, func(b []byte) []byte { return append(b, name...) }), 50)); err != nil {
 			return err
 		}

@@ -6,43 +6,64 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readiness is an epoll set. It is level-triggered, so a connection needn't be
-// read to the end each time.
+// readiness is two epoll sets, the urgent one nested in the other so that it can
+// be asked by itself. They are level-triggered, so a connection needn't be read
+// to the end each time.
 type readiness struct {
-	fd     int
-	events [1024]unix.EpollEvent
+	all, urgent int
+	events      [512]unix.EpollEvent
 }
 
-func newReadiness() (*readiness, error) {
-	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	return &readiness{fd: fd}, err
+func newReadiness() (r *readiness, err error) {
+	r = new(readiness)
+	if r.all, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return nil, err
+	}
+	if r.urgent, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		unix.Close(r.all)
+		return nil, err
+	}
+	return r, r.control(unix.EPOLL_CTL_ADD, r.urgent, false, false)
 }
 
-func (r *readiness) add(fd int) error { return r.control(unix.EPOLL_CTL_ADD, fd, true) }
-
-func (r *readiness) awaitRoom(fd int, room bool) error {
-	return r.control(unix.EPOLL_CTL_MOD, fd, room)
+func (r *readiness) add(fd int, urgent bool) error {
+	return r.control(unix.EPOLL_CTL_ADD, fd, urgent, true)
 }
 
-func (r *readiness) remove(fd int) { _ = r.control(unix.EPOLL_CTL_DEL, fd, false) }
+func (r *readiness) awaitRoom(fd int, urgent, room bool) error {
+	return r.control(unix.EPOLL_CTL_MOD, fd, urgent, room)
+}
 
-func (r *readiness) control(op, fd int, room bool) error {
-	e := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)}
+func (r *readiness) remove(fd int, urgent bool) { _ = r.control(unix.EPOLL_CTL_DEL, fd, urgent, false) }
+
+func (r *readiness) control(op, fd int, urgent, room bool) error {
+	set, e := r.all, unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)}
+	if urgent {
+		set = r.urgent
+	}
 	if room {
 		e.Events |= unix.EPOLLOUT
 	}
-	return unix.EpollCtl(r.fd, op, fd, &e)
+	return unix.EpollCtl(set, op, fd, &e)
 }
 
+// wait lists the urgent connections last, so that what they say is freshest in the turn.
 func (r *readiness) wait(events []event, limit time.Duration) []event {
-	n, _ := unix.EpollWait(r.fd, r.events[:], milliseconds(limit)) // Only a signal makes it fail.
+	return r.collect(r.collect(events, r.all, limit), r.urgent, 0)
+}
+
+func (r *readiness) collect(events []event, set int, limit time.Duration) []event {
+	n, _ := unix.EpollWait(set, r.events[:], milliseconds(limit)) // Only a signal makes it fail.
 	for _, e := range r.events[:max(n, 0)] {
 		events = append(events, event{fd: int(e.Fd), writable: e.Events&unix.EPOLLOUT != 0})
 	}
 	return events
 }
 
-func (r *readiness) close() { unix.Close(r.fd) }
+func (r *readiness) close() {
+	unix.Close(r.urgent)
+	unix.Close(r.all)
+}
 
 // sleep goes to the kernel, since Go's timers round an idle wait up to a millisecond.
 func sleep(d time.Duration) {

@@ -12,7 +12,8 @@ import (
 // noticeChanges is how long a change to the set can go unnoticed.
 const noticeChanges = 5 * time.Millisecond
 
-// readiness is poll(2), which is enough for development.
+// readiness is poll(2), which is enough for development. It reports every
+// connection in every round, so none needs to be urgent.
 type readiness struct {
 	mu     sync.Mutex
 	wanted map[int]int16
@@ -20,9 +21,9 @@ type readiness struct {
 
 func newReadiness() (*readiness, error) { return &readiness{wanted: map[int]int16{}}, nil }
 
-func (r *readiness) add(fd int) error { return r.awaitRoom(fd, true) }
+func (r *readiness) add(fd int, urgent bool) error { return r.awaitRoom(fd, urgent, true) }
 
-func (r *readiness) awaitRoom(fd int, room bool) error {
+func (r *readiness) awaitRoom(fd int, _, room bool) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.wanted[fd] = unix.POLLIN; room {
@@ -31,7 +32,7 @@ func (r *readiness) awaitRoom(fd int, room bool) error {
 	return nil
 }
 
-func (r *readiness) remove(fd int) {
+func (r *readiness) remove(fd int, _ bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.wanted, fd)

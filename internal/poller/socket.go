@@ -1,18 +1,17 @@
 package poller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
-)
 
-// readBytesPerRound keeps one busy connection from starving the others.
-const readBytesPerRound = 256 << 10
+	"github.com/harborline/tideline/internal/socketio"
+)
 
 // errLater is temporary, so a tls.Conn on top of a Socket survives it.
 var errLater error = syscall.EAGAIN
@@ -70,8 +69,6 @@ func (s *Socket) detach() error {
 	return s.Conn.Close()
 }
 
-func (s *Socket) allowRead() { s.allowance = readBytesPerRound }
-
 // Read implements net.Conn.
 func (s *Socket) Read(p []byte) (int, error) {
 	if !s.detached {
@@ -80,14 +77,10 @@ func (s *Socket) Read(p []byte) (int, error) {
 	if s.allowance <= 0 {
 		return 0, errLater
 	}
-	n, err := unix.Read(s.fd, p)
+	n, err := socketio.Read(uintptr(s.fd), p)
 	switch {
-	case err == unix.EAGAIN || err == unix.EINTR:
-		return 0, errLater
-	case err != nil:
-		return 0, err
 	case n == 0:
-		return 0, io.EOF
+		return 0, cmp.Or(err, errLater)
 	case n < len(p):
 		s.allowance = 0 // There is no more, and asking would cost a system call.
 	default:
@@ -102,7 +95,7 @@ func (s *Socket) Write(p []byte) (n int, err error) {
 		return s.Conn.Write(p)
 	}
 	if !s.full() {
-		n, err = s.writeSome(p)
+		n, err = socketio.Write(uintptr(s.fd), p)
 	}
 	s.unwritten = append(s.unwritten, p[n:]...)
 	return len(p), err
@@ -114,19 +107,11 @@ func (s *Socket) drain() error {
 	if !s.full() {
 		return nil
 	}
-	n, err := s.writeSome(s.unwritten)
+	n, err := socketio.Write(uintptr(s.fd), s.unwritten)
 	if s.unwritten = s.unwritten[n:]; !s.full() {
 		s.unwritten = nil
 	}
 	return err
-}
-
-func (s *Socket) writeSome(p []byte) (int, error) {
-	n, err := unix.Write(s.fd, p)
-	if err == unix.EAGAIN || err == unix.EINTR {
-		err = nil
-	}
-	return max(n, 0), err
 }
 
 // An event says that a connection may have bytes, an error, or room.

@@ -1,11 +1,7 @@
 package server
 
 import (
-	"context"
 	"sync"
-	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/peer"
@@ -33,7 +29,7 @@ const (
 	classes
 )
 
-// limits has, for each class, the bytes at which its readers wait, and the bytes
+// limits has, for each class, the bytes at which it is full, and the bytes
 // after which a turn moves on to the next class.
 var limits = [classes]struct{ queued, turn int64 }{
 	local:       {0, 1}, // Its inputs weigh nothing, so a turn takes all.
@@ -64,89 +60,65 @@ type input struct {
 type inbox struct {
 	// ready holds a token whenever a queue may have something.
 	ready chan struct{}
-	// paced is set while the poller is busy. Its rounds then set the loop's turns
-	// and other inputs wait for the next, so that each turn's messages to a peer,
-	// and the wake-ups that they cost on both sides, serve many requests.
-	paced atomic.Bool
-	room  [classes]*semaphore.Weighted
+	// paced is true while the poller is busy. Its rounds then set the turns and
+	// other inputs wait for the next, which spares them a wake-up.
+	paced func() bool
 
 	mu     sync.Mutex
 	queues [classes][]input
+	queued [classes]int64
 }
 
-func newInbox() *inbox {
-	b := &inbox{ready: make(chan struct{}, 1)}
-	for c := range classes {
-		b.room[c] = semaphore.NewWeighted(limits[c].queued)
-	}
-	return b
-}
+func newInbox(paced func() bool) *inbox { return &inbox{ready: make(chan struct{}, 1), paced: paced} }
 
 // post queues a call. It never blocks.
 func (b *inbox) post(call func()) { b.push(local, input{call: call}) }
 
-// put waits until the class has room for size bytes, and queues in.
-func (b *inbox) put(ctx context.Context, c class, in input, size int) error {
-	in.weight = min(int64(size)+inputOverhead, limits[c].queued)
-	if err := b.room[c].Acquire(ctx, in.weight); err != nil {
-		return err
-	}
-	b.push(c, in)
-	return nil
+// push queues in, whatever else is there.
+func (b *inbox) push(c class, in input) {
+	b.mu.Lock()
+	b.queues[c] = append(b.queues[c], in)
+	b.mu.Unlock()
+	b.wake()
 }
 
-// offer queues in if the class has room for size bytes. The loop takes it after
-// the round.
+// offer queues in if the class has room for size bytes. It is for a round, whose
+// turn follows.
 func (b *inbox) offer(c class, in input, size int) bool {
 	in.weight = min(int64(size)+inputOverhead, limits[c].queued/2)
-	if !b.room[c].TryAcquire(in.weight) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.queued[c]+in.weight > limits[c].queued {
 		return false
 	}
-	b.queue(c, in)
+	b.queues[c] = append(b.queues[c], in)
+	b.queued[c] += in.weight
 	return true
 }
 
-func (b *inbox) push(c class, in input) {
-	if b.queue(c, in); !b.paced.Load() {
+// wake sees to it that a turn comes soon.
+func (b *inbox) wake() {
+	if !b.paced() {
 		signal(b.ready)
 	}
 }
 
-func (b *inbox) queue(c class, in input) {
-	b.mu.Lock()
-	b.queues[c] = append(b.queues[c], in)
-	b.mu.Unlock()
-}
-
-// endRound wakes the loop after the poller has read the clients.
-func (b *inbox) endRound(paced bool) {
-	b.paced.Store(paced)
-	signal(b.ready)
-}
-
 // take appends one turn's inputs to batch, the most urgent first.
 func (b *inbox) take(batch []input) []input {
-	var taken [classes]int64
 	b.mu.Lock()
+	defer b.mu.Unlock()
 	for c, queue := range b.queues {
-		n := 0
-		for ; n < len(queue) && taken[c] < limits[c].turn; n++ {
-			taken[c] += queue[n].weight
+		n, taken := 0, int64(0)
+		for ; n < len(queue) && taken < limits[c].turn; n++ {
+			taken += queue[n].weight
 		}
-		batch = append(batch, queue[:n]...)
+		batch, b.queued[c] = append(batch, queue[:n]...), b.queued[c]-taken
 		clear(queue[:n])
 		if n == len(queue) {
 			b.queues[c] = queue[:0]
 		} else {
 			b.queues[c] = queue[n:]
 			signal(b.ready)
-		}
-	}
-	b.mu.Unlock()
-
-	for c, weight := range taken {
-		if weight > 0 {
-			b.room[c].Release(weight)
 		}
 	}
 	return batch

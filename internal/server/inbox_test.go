@@ -1,36 +1,35 @@
 package server
 
 import (
-	"context"
 	"testing"
-	"time"
 
 	"github.com/harborline/tideline/api"
 )
 
-// fill puts as many requests in the inbox as fit, and checks that one more waits.
+func unpaced() bool { return false }
+
+// fill puts as many requests in the inbox as fit, and checks that one more is refused.
 func fill(t *testing.T, b *inbox) uint64 {
 	const size = 1000
 	fit := uint64(limits[appends].queued / (size + inputOverhead))
 	for id := range fit {
-		if err := b.put(t.Context(), appends, input{request: &api.Request{Id: id}}, size); err != nil {
-			t.Fatal(err)
+		if !b.offer(appends, input{request: &api.Request{Id: id}}, size) {
+			t.Fatalf("only %d of %d fit", id, fit)
 		}
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
-	defer cancel()
-	if b.put(ctx, appends, input{}, size) == nil {
+	if b.offer(appends, input{}, size) {
 		t.Fatal("a full inbox took more")
 	}
+	b.wake()
 	return fit
 }
 
 func TestARenewalOvertakesAFullBacklog(t *testing.T) {
-	b := newInbox()
+	b := newInbox(unpaced)
 	backlog := fill(t, b)
 	renewal := &api.Request{Renew: &api.Renew{}}
-	if err := b.put(t.Context(), renewals, input{request: renewal}, 10); err != nil {
-		t.Fatal(err)
+	if !b.offer(renewals, input{request: renewal}, 10) {
+		t.Fatal("the renewal was refused")
 	}
 	turn := b.take(nil)
 	if turn[0].request != renewal {
@@ -42,7 +41,7 @@ func TestARenewalOvertakesAFullBacklog(t *testing.T) {
 }
 
 func TestABacklogDrainsInOrderAndFreesItsRoom(t *testing.T) {
-	b := newInbox()
+	b := newInbox(unpaced)
 	backlog := fill(t, b)
 	var next uint64
 	for len(b.ready) > 0 {
@@ -57,7 +56,7 @@ func TestABacklogDrainsInOrderAndFreesItsRoom(t *testing.T) {
 	if next != backlog {
 		t.Errorf("the loop was woken for %d of %d requests", next, backlog)
 	}
-	if err := b.put(t.Context(), appends, input{}, 1<<30); err != nil {
-		t.Errorf("an empty inbox must take an input of any size: %v", err)
+	if !b.offer(appends, input{}, 1<<30) {
+		t.Error("an empty inbox must take an input of any size")
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -23,71 +25,105 @@ var (
 // now is the node's clock: monotonic, and positive from the start.
 func now() time.Duration { return time.Since(started) + time.Hour }
 
-// A loop is the node's one thread.
+// A loop gives the node its turns, one at a time. A turn is whatever has arrived
+// and then one Flush, so batches grow with the load, and a lone request waits for
+// nothing. Most turns are taken by the poller's rounds.
 type loop struct {
-	node  *node.Node
 	inbox *inbox
 	log   *slog.Logger
-	// clients has the sessions' connections.
-	clients *poller.Poller
-	guard   *guard.Guard
-	// failed takes the disk's first error.
-	failed chan error
+	// poller has the connections of clients and peers.
+	poller *poller.Poller
+	guard  *guard.Guard
+	timer  *time.Timer
+	// ended takes the first reason to stop, which is nil after a handover.
+	ended  chan error
+	ending atomic.Bool
 	// stopped is closed when run returns.
 	stopped chan struct{}
+
+	turn    sync.Mutex // is held for a turn, and guards the rest
+	node    *node.Node
+	running bool // False until run has begun.
+	batch   []input
+	leaveBy time.Duration // 0 until the node is told to leave.
 }
 
-func newLoop(log *slog.Logger) *loop {
-	return &loop{inbox: newInbox(), log: log, failed: make(chan error, 1), stopped: make(chan struct{})}
+func newLoop(log *slog.Logger) (l *loop, err error) {
+	l = &loop{log: log, timer: time.NewTimer(0), ended: make(chan error, 1), stopped: make(chan struct{})}
+	l.inbox = newInbox(func() bool { return l.poller.Paced() })
+	l.poller, err = poller.New(l.afterRound)
+	return l, err
 }
 
-// run takes turns until ctx has ended and the node has handed over, or until the
-// node or its disk fails. A turn is whatever has arrived and then one Flush, so
-// batches grow with the load, and a lone request waits for nothing.
+// run takes the turns that no round does, until ctx has ended and the node has
+// handed over, or until the node or its disk fails.
 func (l *loop) run(ctx context.Context) error {
 	defer close(l.stopped)
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	var (
-		batch   []input
-		stop    = ctx.Done()
-		leaveBy time.Duration // 0 until the node is told to leave.
-	)
-	for {
+	for stop := ctx.Done(); ; {
 		select {
 		case <-l.inbox.ready:
-		case <-timer.C:
-		case err := <-l.failed:
-			return err
+		case <-l.timer.C:
 		case <-stop:
-			l.log.Info("handing over before stopping")
-			stop, leaveBy = nil, now()+handoverLimit
-			l.node.Leave()
+			stop = nil
+			l.inbox.post(l.leave)
+		case err := <-l.ended:
+			l.turn.Lock() // A turn may still be under way.
+			defer l.turn.Unlock()
+			return err
 		}
-
-		batch = l.inbox.take(batch[:0])
-		for i := range batch {
-			l.handle(&batch[i])
-		}
-		clear(batch)
-		next := l.node.Flush()
-		l.clients.Flush()
-		// While turns are paced the next comes soon anyway, and moving a timer can cost a wake-up.
-		if !l.inbox.paced.Load() {
-			timer.Reset(next - now())
-		}
-
-		switch {
-		case l.node.Err() != nil:
-			return l.node.Err()
-		case leaveBy == 0:
-		case l.node.Left():
-			return nil
-		case now() > leaveBy:
-			l.log.Warn("stopping without a complete handover: other nodes will take over as after a crash")
-			return nil
-		}
+		l.turn.Lock()
+		l.running = true
+		l.takeTurn()
 	}
+}
+
+// afterRound never waits for a turn that is under way, so the poller reads on
+// and can tell clients when the node is too busy.
+func (l *loop) afterRound() {
+	if l.turn.TryLock() {
+		l.takeTurn()
+	} else {
+		l.inbox.wake()
+	}
+}
+
+// takeTurn unlocks l.turn, and then writes what the turn has sent.
+func (l *loop) takeTurn() {
+	if l.running && !l.ending.Load() {
+		l.step()
+	}
+	sent := l.poller.Sent()
+	l.turn.Unlock()
+	l.poller.Write(sent)
+}
+
+func (l *loop) step() {
+	l.batch = l.inbox.take(l.batch[:0])
+	for i := range l.batch {
+		l.handle(&l.batch[i])
+	}
+	clear(l.batch)
+	// While rounds are paced the next comes soon anyway, and moving a timer can cost a wake-up.
+	if next := l.node.Flush(); !l.poller.Paced() {
+		l.timer.Reset(next - now())
+	}
+
+	switch {
+	case l.node.Err() != nil:
+		l.end(l.node.Err())
+	case l.leaveBy == 0:
+	case l.node.Left():
+		l.end(nil)
+	case now() > l.leaveBy:
+		l.log.Warn("stopping without a complete handover: other nodes will take over as after a crash")
+		l.end(nil)
+	}
+}
+
+func (l *loop) leave() {
+	l.log.Info("handing over before stopping")
+	l.leaveBy = now() + handoverLimit
+	l.node.Leave()
 }
 
 func (l *loop) handle(in *input) {
@@ -101,11 +137,10 @@ func (l *loop) handle(in *input) {
 	}
 }
 
-// fail stops the loop with err. Any goroutine may call it.
-func (l *loop) fail(err error) {
-	select {
-	case l.failed <- err:
-	default:
+// end stops the loop, and makes run return err. Any goroutine may call it.
+func (l *loop) end(err error) {
+	if !l.ending.Swap(true) {
+		l.ended <- err
 	}
 }
 

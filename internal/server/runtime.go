@@ -3,6 +3,8 @@ package server
 import (
 	"os"
 	"runtime"
+
+	"github.com/harborline/tideline/internal/hugepages"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	// A node has work for a few threads. With more, the collector takes every
 	// core of the machine whenever it runs.
 	maxThreads = 8
+	// hugeBytes is as large as the heap of a busy node gets.
+	hugeBytes = 1 << 30
 )
 
 // TuneRuntime sets up Go's runtime for a process that is one node, unless the
@@ -25,5 +29,6 @@ func TuneRuntime() (release func()) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		ballast = make([]byte, ballastBytes)
 	}
+	hugepages.Request(hugeBytes)
 	return func() { runtime.KeepAlive(ballast) }
 }

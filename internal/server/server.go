@@ -1,17 +1,16 @@
 // Package server runs one node for real: it gives package node a clock, sockets
 // and a disk.
 //
-// The node has no locks, because one goroutine, the loop, makes every call to it.
-// All other goroutines read, decode, encode and write, and meet the loop at two
-// kinds of queue:
+// The node has no locks, because the loop makes every call to it, one turn at a
+// time. All that happens outside a turn meets the node at a queue:
 //
-//	peer links ---\                      /--> a queue for each link
-//	the poller ----+--> inbox --> loop --+--> an outbox for each session
-//	the disk -----/                      \--> the disk
+//	peers, clients -> the poller --\                    /--> an outbox for each connection
+//	                                +--> inbox --> turn +
+//	                  the disk ----/                    \--> the disk
 //
-// The loop never waits for any of them. A full inbox makes a peer's link wait and
-// tells clients that the node is busy, a full link drops, and a full outbox pauses
-// subscriptions and at last ends the session.
+// A turn never waits for any of them. A full inbox drops what peers send and tells
+// clients that the node is busy. A full outbox drops what is for a peer, and for a
+// client it pauses subscriptions and at last ends the session.
 package server
 
 import (
@@ -26,12 +25,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/guard"
 	"github.com/harborline/tideline/internal/nameserver"
 	"github.com/harborline/tideline/internal/node"
 	"github.com/harborline/tideline/internal/peer"
-	"github.com/harborline/tideline/internal/poller"
 	"github.com/harborline/tideline/internal/storage"
 	"github.com/harborline/tideline/internal/transport"
 )
@@ -122,12 +119,16 @@ func advertised(c Config) (string, error) {
 
 // boot is one life of the node, from opening its disk to closing it.
 func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
-	l := newLoop(c.Log)
+	l, err := newLoop(c.Log)
+	if err != nil {
+		return err
+	}
+	defer l.poller.Close(flushLimit)
 	l.guard = guard.New(c.Certs == "", c.Limits)
 	store, err := storage.Open(storage.Options{
 		Dir: c.Dir, FS: c.FS, MaxBytes: c.MaxBytes, Log: c.Log,
 		Post: l.inbox.post,
-		Fail: func(err error) { l.fail(fmt.Errorf("the disk under %s failed: %w", c.Dir, err)) },
+		Fail: func(err error) { l.end(fmt.Errorf("the disk under %s failed: %w", c.Dir, err)) },
 	})
 	if err != nil {
 		return err
@@ -145,11 +146,6 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		}
 	}
 
-	if l.clients, err = poller.New(api.MaxRequestBytes, l.inbox.endRound); err != nil {
-		return err
-	}
-	defer l.clients.Close(flushLimit)
-
 	listener, err := c.listen()
 	if err != nil {
 		return fmt.Errorf("%w: free the port, or choose another with --listen", err)
@@ -157,10 +153,11 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	peers := transport.NewPeers(transport.PeersConfig{
 		Addr:   c.Node.Addr,
 		Dialer: c.dialer(),
+		Poller: l.poller,
 		TLS:    c.clientTLS,
 		Log:    c.Log,
-		Receive: func(ctx context.Context, lane peer.Lane, e *peer.Envelope, size int) error {
-			return l.inbox.put(ctx, classOfLane[lane], input{envelope: e}, size)
+		Receive: func(lane peer.Lane, e *peer.Envelope, size int) {
+			l.inbox.offer(classOfLane[lane], input{envelope: e}, size)
 		},
 		Disconnected: func(addr string) {
 			// Behind the peer's last words, or they would make it seem alive again.

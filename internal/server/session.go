@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/frame"
 	"github.com/harborline/tideline/internal/guard"
 	"github.com/harborline/tideline/internal/node"
 	"github.com/harborline/tideline/internal/poller"
@@ -42,7 +43,7 @@ func (l *loop) serveSession(_ context.Context, conn *transport.Conn) {
 	}
 	life, end := pass.Begin(context.Background())
 	s := &session{loop: l, pass: pass, end: end, partial: pass.PartialBytes.Share()}
-	if err := l.clients.Adopt(conn, func(c *poller.Conn) poller.Handler { s.Conn = c; return s }); err != nil {
+	if err := l.poller.Adopt(conn, poller.Options{MaxFrame: api.MaxRequestBytes}, func(c *poller.Conn) poller.Handler { s.Conn = c; return s }); err != nil {
 		l.log.Warn("can't take a client's connection", "error", err)
 		end()
 		pass.Connections.Give(1)
@@ -50,7 +51,7 @@ func (l *loop) serveSession(_ context.Context, conn *transport.Conn) {
 	}
 	release := conn.Keep()
 	context.AfterFunc(life, func() {
-		s.Close()
+		s.Close(life.Err())
 		release()
 		s.partial.Close()
 		pass.Connections.Give(1)
@@ -72,12 +73,12 @@ func (s *session) Frame(payload []byte) error {
 	case s.pass.Revoked():
 		return access.ErrWrong
 	case denial != nil:
-		s.SendNow(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: denial.Error()})
+		s.sendNow(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: denial.Error()})
 	case s.loop.inbox.offer(classOf(r), input{session: s, request: r}, len(payload)):
 	case r.Credit > 0 || r.Cancel:
 		return errFlooding // These have no answer, so they can't be refused.
 	default:
-		s.SendNow(&api.Response{Id: r.Id, Code: api.Code_BUSY, Message: "the node has too many requests"})
+		s.sendNow(&api.Response{Id: r.Id, Code: api.Code_BUSY, Message: "the node has too many requests"})
 	}
 	return nil
 }
@@ -100,17 +101,17 @@ func classOf(r *api.Request) class {
 // look like a silent node, or its client would start it again and again.
 func (s *session) Receiving() {
 	if s.receiving = true; !s.partial.Resize(s.Partial()) {
-		s.Close()
+		s.Close(errFlooding)
 		return
 	}
 	if now()-s.reassuredAt > reassureEvery {
 		s.reassuredAt = now()
-		s.SendNow(&api.Response{})
+		s.sendNow(&api.Response{})
 	}
 }
 
 // Closed implements poller.Handler.
-func (s *session) Closed() {
+func (s *session) Closed(error) {
 	s.end()
 	s.loop.inbox.post(func() { s.opened().Close() })
 }
@@ -118,9 +119,17 @@ func (s *session) Closed() {
 // Send implements node.Conn.
 func (s *session) Send(r *api.Response) {
 	if !s.pass.Revoked() { // The connection is closed a moment later.
-		s.Conn.Send(r)
+		s.Conn.Send((*response)(r), r.SizeVT())
 	}
 }
+
+// sendNow answers from outside a turn.
+func (s *session) sendNow(r *api.Response) { s.SendNow((*response)(r), r.SizeVT()) }
+
+// response makes a poller.Message of an api.Response.
+type response api.Response
+
+func (r *response) Encode(dst []byte) []byte { return frame.Marshal(dst, (*api.Response)(r)) }
 
 func (s *session) handle(r *api.Request) {
 	if r.Tokens != nil {

@@ -77,7 +77,7 @@ func describePart(part any) string {
 	case peer.Standing:
 		part.Map = part.Map[:min(1, len(part.Map))]
 		return fmt.Sprintf("%+v", part)
-	case peer.Replicates:
+	case []peer.Replicate:
 		for _, r := range part {
 			items = append(items, fmt.Sprintf("%s commit %d", describeRun(r.Run), r.Commit))
 		}

@@ -3,22 +3,20 @@ package transport
 import (
 	"context"
 	"errors"
-	"io"
-	"net"
+	"sync"
 	"time"
 
-	"github.com/harborline/tideline/internal/frame"
 	"github.com/harborline/tideline/internal/peer"
+	"github.com/harborline/tideline/internal/poller"
 )
 
 const (
-	// queuedEnvelopes bounds a link's queue. Beyond it, Send drops.
+	// Send drops an envelope if queuedEnvelopes wait for a connection to be made,
+	// or queuedBytes for room in it.
 	queuedEnvelopes = 4096
-	// writeBatchBytes is how much a link gathers for one system call.
-	writeBatchBytes = 256 << 10
+	queuedBytes     = 32 << 20
 	// unacknowledgedLimit ends a connection whose peer has stopped reading.
 	unacknowledgedLimit = 2 * time.Second
-	writeTimeout        = 30 * time.Second
 	// idleLimit is how long an unused link lasts, so that old addresses are forgotten.
 	idleLimit = time.Minute
 
@@ -38,31 +36,63 @@ type linkID struct {
 	lane peer.Lane
 }
 
-// A link sends one lane to one address, from its own goroutine.
+// A link sends one lane to one address. Its goroutine makes connections and
+// watches over them, and the poller writes to them.
 type link struct {
 	linkID
 	peers *Peers
-	queue chan *peer.Envelope
-	// heard is signalled when the address dials us, so it is worth dialling now.
-	heard chan struct{}
+	// wanted is signalled by each send, and heard when the address dials us, so
+	// that it is worth dialling now.
+	wanted, heard chan struct{}
 	// down is set from a logged failure until the next success.
 	down bool
+
+	mu sync.Mutex // guards the rest
+	// conn is nil while the link is not up, and envelopes wait in queue.
+	conn  *poller.Conn
+	queue []*peer.Envelope
+}
+
+func (l *link) send(e *peer.Envelope) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.conn == nil && len(l.queue) < queuedEnvelopes:
+		l.queue = append(l.queue, e)
+	case l.conn != nil && l.conn.Backlog() < queuedBytes:
+		l.conn.Send(e, e.Weight())
+	}
+	signal(l.wanted)
+}
+
+// use sends the queue on conn, and all that follows. With nil it drops the queue:
+// by the time a link that is down could deliver it, it would only stand in the
+// way of fresh envelopes.
+func (l *link) use(conn *poller.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if conn != nil {
+		for _, e := range l.queue {
+			conn.SendNow(e, e.Weight())
+		}
+	}
+	l.conn, l.queue = conn, nil
 }
 
 // run connects whenever there is something to send, until the link is idle or
 // the node closes.
 func (l *link) run(ctx context.Context) {
 	for {
-		var first *peer.Envelope
 		select {
-		case first = <-l.queue:
+		case <-l.wanted:
 		case <-time.After(idleLimit):
 			return
 		case <-l.peers.closing:
 			return
 		}
 
-		err := l.connectAndSend(ctx, first)
+		err := l.connect(ctx)
+		l.use(nil)
 		if err == nil || errors.Is(err, errIdle) || ctx.Err() != nil {
 			return
 		}
@@ -78,7 +108,6 @@ func (l *link) run(ctx context.Context) {
 }
 
 func (l *link) failed(err error) {
-	l.discard()
 	if l.lane != peer.Control {
 		return
 	}
@@ -91,110 +120,72 @@ func (l *link) failed(err error) {
 	}
 }
 
-// discard drops the queue. By the time a link that is down could deliver it,
-// it would only stand in the way of fresh envelopes.
-func (l *link) discard() {
-	for range len(l.queue) {
-		<-l.queue
-	}
-}
-
-// connectAndSend runs one connection. It returns nil once the node is closing
-// and the queue is written.
-func (l *link) connectAndSend(ctx context.Context, first *peer.Envelope) error {
+// connect runs one connection. It returns nil once the node is closing and all
+// is written.
+func (l *link) connect(ctx context.Context) (err error) {
 	config := &l.peers.config
-	conn, err := dial(ctx, &config.Dialer, l.addr, func() {
-		first = nil
-		l.discard()
-	})
+	socket, err := dial(ctx, &config.Dialer, l.addr, func() { l.use(nil) })
 	if err != nil {
 		return err
 	}
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	context.AfterFunc(ctx, func() { conn.Close() })
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
 
-	limitUnacknowledged(conn, unacknowledgedLimit)
-	stream := config.secure(conn, l.addr)
+	stream, out := config.secure(&poller.Socket{Conn: socket}, l.addr), newEnd()
 	if err := greet(stream, hello{lane: l.lane, from: config.Addr}); err != nil {
 		return err
 	}
+	if err := out.adopt(config.Poller, stream, l.lane, out); err != nil {
+		return err
+	}
+	defer func() { out.conn.Close(err) }()
+	out.conn.Control(func(fd int) { limitUnacknowledged(fd, unacknowledgedLimit) })
 	if l.down {
 		l.down = false
 		config.Log.Info("link is up", "peer", l.addr)
 	}
-
-	// The peer sends nothing more, so a read returns only when it is gone.
-	go func() {
-		_, err := io.ReadFull(stream, make([]byte, 1))
-		fail(err)
-	}()
-	wrote := make(chan struct{}, 1)
-	go func() { fail(awaitStall(ctx, conn, wrote)) }()
-
-	if err := l.send(ctx, stream, first, wrote); err != nil {
-		fail(err)
-		return context.Cause(ctx)
-	}
-	return nil
+	l.use(out.conn)
+	return l.watch(ctx, out)
 }
 
-// send writes next, if there is one, and then the queue as it fills.
-func (l *link) send(ctx context.Context, conn net.Conn, next *peer.Envelope, wrote chan<- struct{}) error {
-	idle := time.NewTicker(idleLimit)
-	defer idle.Stop()
-	var buf []byte
-	for used := false; ; {
-		if next != nil {
-			buf = frame.Append(buf[:0], next.Encode)
-			for len(buf) < writeBatchBytes && len(l.queue) > 0 {
-				buf = frame.Append(buf, (<-l.queue).Encode)
-			}
-			signal(wrote)
-			conn.SetWriteDeadline(time.Now().Add(writeTimeout))
-			if _, err := conn.Write(buf); err != nil {
-				return err
-			}
-			if cap(buf) > 16*writeBatchBytes {
-				buf = nil // One huge envelope shouldn't pin its buffer for good.
-			}
-			next, used = nil, true
-		}
-
+// watch returns when the connection has ended or should. It sleeps while nothing
+// is in flight.
+func (l *link) watch(ctx context.Context, out *end) error {
+	timer := time.NewTimer(stallCheckInterval)
+	defer timer.Stop()
+	// wanted is nil while the timer is set for a check, and not for idleLimit.
+	var wanted chan struct{}
+	for strikes := 0; ; {
 		select {
-		case next = <-l.queue:
-		case <-idle.C:
-			if !used {
-				return errIdle
-			}
-			used = false
+		case err := <-out.closed:
+			return err
 		case <-l.peers.closing:
-			if len(l.queue) == 0 {
-				return nil
+			for !out.conn.Drained() && ctx.Err() == nil {
+				time.Sleep(time.Millisecond)
 			}
-		case <-ctx.Done():
-			return ctx.Err()
+			return nil
+		case <-wanted:
+			wanted = nil
+			timer.Reset(stallCheckInterval)
+			continue
+		case <-timer.C:
 		}
-	}
-}
+		if wanted != nil {
+			return errIdle
+		}
 
-// awaitStall returns errStalled when conn stops getting through. It sleeps while
-// nothing is in flight.
-func awaitStall(ctx context.Context, conn net.Conn, wrote <-chan struct{}) error {
-	for {
-		select {
-		case <-wrote:
-		case <-ctx.Done():
-			return ctx.Err()
+		var inFlight, backingOff bool
+		out.conn.Control(func(fd int) { inFlight, backingOff = sendState(fd) })
+		if !backingOff {
+			strikes = 0
+		} else if strikes++; strikes == stallChecks {
+			return errStalled
 		}
-		for inFlight, strikes := true, 0; inFlight; {
-			time.Sleep(stallCheckInterval)
-			var backingOff bool
-			if inFlight, backingOff = sendState(conn); !backingOff {
-				strikes = 0
-			} else if strikes++; strikes == stallChecks {
-				return errStalled
-			}
+		if inFlight {
+			timer.Reset(stallCheckInterval)
+		} else {
+			wanted = l.wanted
+			timer.Reset(idleLimit)
 		}
 	}
 }

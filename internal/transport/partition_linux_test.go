@@ -21,7 +21,7 @@ func (e *endpoint) deafen(t *testing.T, deaf bool) {
 	defer e.mu.Unlock()
 	sockets := []syscall.Conn{e.listener.(syscall.Conn)}
 	for _, conn := range e.accepted {
-		sockets = append(sockets, conn.(syscall.Conn))
+		sockets = append(sockets, conn)
 	}
 	for _, socket := range sockets {
 		raw, _ := socket.SyscallConn()

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -13,9 +12,8 @@ import (
 
 	"github.com/harborline/tideline/internal/frame"
 	"github.com/harborline/tideline/internal/peer"
+	"github.com/harborline/tideline/internal/poller"
 )
-
-const readBufferBytes = 64 << 10
 
 // PeersConfig connects Peers to a node. Its functions are called from many
 // goroutines.
@@ -23,11 +21,12 @@ type PeersConfig struct {
 	// Addr is this node's advertised address.
 	Addr   string
 	Dialer net.Dialer
+	// Poller reads and writes the links. What Send is given leaves with its next Batch.
+	Poller *poller.Poller
 	// TLS, if set, is asked for the configuration of each link that this node dials.
 	TLS func() *tls.Config
-	// Receive takes an envelope that had size bytes on the wire. By blocking, it
-	// pushes back on that one link. An error ends the link.
-	Receive func(ctx context.Context, lane peer.Lane, e *peer.Envelope, size int) error
+	// Receive takes an envelope that had size bytes on the wire. It must not block.
+	Receive func(lane peer.Lane, e *peer.Envelope, size int)
 	// Disconnected is told whenever addr closes or refuses the control link.
 	Disconnected func(addr string)
 	Log          *slog.Logger
@@ -60,7 +59,7 @@ func (p *Peers) Send(addr string, lane peer.Lane, e *peer.Envelope) {
 	defer p.mu.Unlock()
 	l := p.links[id]
 	if l == nil {
-		l = &link{linkID: id, peers: p, queue: make(chan *peer.Envelope, queuedEnvelopes), heard: make(chan struct{}, 1)}
+		l = &link{linkID: id, peers: p, wanted: make(chan struct{}, 1), heard: make(chan struct{}, 1)}
 		p.links[id] = l
 		p.running.Go(func() {
 			l.run(p.ctx)
@@ -69,10 +68,7 @@ func (p *Peers) Send(addr string, lane peer.Lane, e *peer.Envelope) {
 			delete(p.links, id)
 		})
 	}
-	select {
-	case l.queue <- e:
-	default:
-	}
+	l.send(e)
 }
 
 // Close gives the links that are up at most grace to write their queues, and
@@ -105,26 +101,31 @@ func (p *Peers) Serve(ctx context.Context, conn *Conn) {
 	conn.SetDeadline(time.Time{})
 	p.heardFrom(h.from)
 
-	if err := p.receive(ctx, conn, h.lane); errors.Is(err, frame.ErrMalformed) {
+	in := &inbound{end: newEnd(), config: &p.config, lane: h.lane}
+	if in.adopt(p.config.Poller, conn, h.lane, in) != nil {
+		return
+	}
+	defer context.AfterFunc(ctx, func() { in.conn.Close(ctx.Err()) })()
+	if err := <-in.closed; errors.Is(err, frame.ErrMalformed) {
 		p.config.Log.Warn("closing a link", "peer", h.from, "error", err)
 	}
 }
 
-func (p *Peers) receive(ctx context.Context, conn net.Conn, lane peer.Lane) error {
-	r := bufio.NewReaderSize(conn, readBufferBytes)
-	for {
-		payload, err := frame.Read(r, peer.MaxEnvelopeBytes)
-		if err != nil {
-			return err
-		}
-		e, err := peer.Decode(payload)
-		if err != nil {
-			return fmt.Errorf("%w: %w", frame.ErrMalformed, err)
-		}
-		if err := p.config.Receive(ctx, lane, e, len(payload)); err != nil {
-			return err
-		}
+// inbound is the receiving end of a link.
+type inbound struct {
+	*end
+	config *PeersConfig
+	lane   peer.Lane
+}
+
+// Frame implements poller.Handler.
+func (in *inbound) Frame(payload []byte) error {
+	e, err := peer.Decode(payload)
+	if err != nil {
+		return fmt.Errorf("%w: %w", frame.ErrMalformed, err)
 	}
+	in.config.Receive(in.lane, e, len(payload))
+	return nil
 }
 
 func (p *Peers) heardFrom(addr string) {

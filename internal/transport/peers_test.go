@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/peer"
+	"github.com/harborline/tideline/internal/poller"
 )
 
 const patience = 30 * time.Second
@@ -26,8 +28,9 @@ type endpoint struct {
 	disconnected chan string
 	stop         func()
 
-	mu       sync.Mutex
-	accepted []net.Conn
+	mu sync.Mutex
+	// accepted has a second descriptor for each link that has come in.
+	accepted []*os.File
 }
 
 func startEndpoint(t *testing.T, addr string, routes ...func(*Mux)) *endpoint {
@@ -43,22 +46,26 @@ func startEndpoint(t *testing.T, addr string, routes ...func(*Mux)) *endpoint {
 		addr: listener.Addr().String(), listener: listener,
 		received: make(chan *peer.Envelope, queuedEnvelopes), disconnected: make(chan string, 1000),
 	}
+	polling, err := poller.New(func() {})
+	if err != nil {
+		t.Fatal(err)
+	}
 	e.Peers = NewPeers(PeersConfig{
-		Addr: e.addr, Log: log,
-		Receive: func(ctx context.Context, _ peer.Lane, envelope *peer.Envelope, _ int) error {
+		Addr: e.addr, Log: log, Poller: polling,
+		Receive: func(_ peer.Lane, envelope *peer.Envelope, _ int) {
 			select {
 			case e.received <- envelope:
-				return nil
-			case <-ctx.Done():
-				return ctx.Err()
+			case <-t.Context().Done():
 			}
 		},
 		Disconnected: func(addr string) { e.disconnected <- addr },
 	})
-	mux := NewMux(listener, log)
+	mux := NewMux(poller.Listener{Listener: listener}, log)
 	mux.Handle(PeerPreamble, func(ctx context.Context, conn *Conn) {
 		e.mu.Lock()
-		e.accepted = append(e.accepted, conn.Conn)
+		file, _ := conn.Conn.(*poller.Socket).Conn.(*net.TCPConn).File()
+		defer file.Close()
+		e.accepted = append(e.accepted, file)
 		e.mu.Unlock()
 		e.Serve(ctx, conn)
 	})
@@ -73,9 +80,16 @@ func startEndpoint(t *testing.T, addr string, routes ...func(*Mux)) *endpoint {
 		e.Close(time.Second)
 		cancel()
 		serving.Wait()
+		polling.Close(0)
 	})
 	t.Cleanup(e.stop)
 	return e
+}
+
+// Send sends as a turn would.
+func (e *endpoint) Send(addr string, lane peer.Lane, envelope *peer.Envelope) {
+	e.Peers.Send(addr, lane, envelope)
+	e.config.Poller.Write(e.config.Poller.Sent())
 }
 
 func numbered(n uint64) *peer.Envelope {

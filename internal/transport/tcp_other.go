@@ -2,13 +2,10 @@
 
 package transport
 
-import (
-	"net"
-	"time"
-)
+import "time"
 
-// Elsewhere a stalled link is noticed only by its write timeout.
+// Elsewhere a stalled link is noticed only by TCP's own limits.
 
-func limitUnacknowledged(net.Conn, time.Duration) {}
+func limitUnacknowledged(int, time.Duration) {}
 
-func sendState(net.Conn) (inFlight, backingOff bool) { return false, false }
+func sendState(int) (inFlight, backingOff bool) { return false, false }

@@ -1,0 +1,77 @@
+package poller
+
+import "sync"
+
+const (
+	// A round writes to connsPerRound itself. In a burst, writers take the rest:
+	// connsPerTake at a time, and one more writer for each connsPerWriter waiting.
+	connsPerRound  = 128
+	connsPerTake   = 8
+	connsPerWriter = 64
+	maxWriters     = 4
+)
+
+// A Batch is the connections that one turn has sent to.
+type Batch struct {
+	urgent, others []*Conn
+	buffer         []byte
+}
+
+var batches = sync.Pool{New: func() any { return new(Batch) }}
+
+// Sent returns the connections that Send has been called on since the last call.
+// Calls of Send and Sent must not overlap.
+func (p *Poller) Sent() *Batch {
+	b := p.sent
+	p.sent = batches.Get().(*Batch)
+	return b
+}
+
+// Write writes what the batch's connections have room for, and uses up the batch.
+func (p *Poller) Write(b *Batch) {
+	for _, c := range b.urgent {
+		c.write(&b.buffer)
+	}
+	own := min(len(b.others), connsPerRound)
+	if own < len(b.others) {
+		p.schedule(b.others[own:]...)
+	}
+	for _, c := range b.others[:own] {
+		c.write(&b.buffer)
+	}
+	clear(b.urgent)
+	clear(b.others)
+	b.urgent, b.others = b.urgent[:0], b.others[:0]
+	batches.Put(b)
+}
+
+// schedule leaves connections to the writers.
+func (p *Poller) schedule(conns ...*Conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.unwritten = append(p.unwritten, conns...)
+	for p.writers < threads(maxWriters) && len(p.unwritten) > p.writers*connsPerWriter {
+		p.writers++
+		go p.writeScheduled()
+	}
+}
+
+func (p *Poller) writeScheduled() {
+	b := batches.Get().(*Batch)
+	defer batches.Put(b)
+	var taken [connsPerTake]*Conn
+	for {
+		p.mu.Lock()
+		n := copy(taken[:], p.unwritten)
+		if p.unwritten = p.unwritten[n:]; n == 0 {
+			p.writers--
+		}
+		p.mu.Unlock()
+		if n == 0 {
+			return
+		}
+		for _, c := range taken[:n] {
+			c.write(&b.buffer)
+		}
+	}
+}
