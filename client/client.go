@@ -53,7 +53,8 @@ type Client struct {
 
 	mu          sync.Mutex // guards the rest, and watchers' queues and leases' state
 	session     *session.Session
-	links       map[session.LinkID]*link
+	links       []*link
+	linkIDs     []session.LinkID // of links, in the same order
 	timer       *time.Timer
 	timerAt     time.Duration
 	callbacks   []callback
@@ -73,7 +74,6 @@ func New(config Config) (*Client, error) {
 		pending: semaphore.NewWeighted(int64(config.MaxPendingBytes)),
 		ready:   make(chan struct{}),
 		closing: make(chan struct{}),
-		links:   make(map[session.LinkID]*link),
 		timerAt: session.Never,
 	}
 	c.denied, c.deny = context.WithCancelCause(context.Background())
@@ -84,9 +84,9 @@ func New(config Config) (*Client, error) {
 		Now:      c.now,
 		Rand:     rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Dial:     c.openLink,
-		Send:     func(id session.LinkID, r *api.Request) { c.links[id].enqueue(r) },
+		Send:     func(id session.LinkID, r *api.Request) { c.link(id).send(r) },
 		Close:    c.closeLink,
-		LastByte: func(id session.LinkID) time.Duration { return time.Duration(c.links[id].lastByte.Load()) },
+		LastByte: func(id session.LinkID) time.Duration { return time.Duration(c.link(id).lastByte.Load()) },
 	})
 	return c, nil
 }
@@ -151,9 +151,13 @@ func (c *Client) tick() {
 	c.dispatch()
 }
 
-func (c *Client) receive(id session.LinkID, r *api.Response) {
+func (c *Client) receive(l *link, r *api.Response) error {
 	c.mu.Lock()
-	c.session.Receive(id, r)
+	if l.closed {
+		c.mu.Unlock()
+		return ErrClosed
+	}
+	c.session.Receive(l.id, r)
 	if s := c.session; c.cluster.Shards == 0 && s.Shards() > 0 {
 		c.cluster = Cluster{ID: s.Cluster(), Shards: s.Shards(), MaxEventBytes: s.MaxEventBytes()}
 		close(c.ready)
@@ -161,6 +165,7 @@ func (c *Client) receive(id session.LinkID, r *api.Response) {
 		c.deny(s.Denial())
 	}
 	c.dispatch()
+	return nil
 }
 
 // armTimer only ever moves the timer earlier. A tick that finds nothing to do is

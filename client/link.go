@@ -1,50 +1,62 @@
 package client
 
 import (
-	"bufio"
+	"bytes"
 	"context"
 	"errors"
-	"io"
-	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/frame"
 	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/socketio"
 )
 
 const (
-	readBufferBytes = 8 << 10
-	// writeBatchBytes is how much a link gathers for one system call.
+	// A request is written at once by whoever makes it, which spares a wake-up,
+	// unless it follows another within gatherWithin. Then a goroutine sends it,
+	// with up to writeBatchBytes of whatever has gathered behind it.
+	gatherWithin    = 100 * time.Microsecond
 	writeBatchBytes = 64 << 10
+	// A slow link can collect writes whose callers have given up and moved on. When it
+	// holds this many times what can still be pending, it is cheaper to start afresh.
+	backlogFactor = 4
 )
 
-// A link is one of the session's connections. The session never waits for it:
-// requests are queued, and the link's own goroutine sends them.
-type link struct {
-	client   *Client
-	id       session.LinkID
-	cancel   context.CancelCauseFunc
-	wake     chan struct{}
-	lastByte atomic.Int64 // a time on the session's clock
+var errBacklog = errors.New("the connection can't keep up")
 
-	mu sync.Mutex // guards the rest
+// A link is one of the session's connections. The session never waits for it.
+type link struct {
+	client *Client
+	id     session.LinkID
+	cancel context.CancelCauseFunc
+	// frames belongs to the goroutine that reads.
+	frames frame.Splitter
+	// lastByte is when part of a response last came, on the session's clock.
+	lastByte atomic.Int64
+
+	// The rest is guarded by the client's lock.
+	conn *socketio.Conn
+	// idle is set while there is a connection and no goroutine sends on it.
+	idle, closed bool
+	sentAt       time.Duration
 	// Writes may be large and many, so everything else, renewals above all, goes first.
 	urgent, writes queue[*api.Request]
 	backlog        int // the weight of writes
 }
 
-// A slow link can collect writes whose callers have given up and moved on. When it
-// holds this many times what can still be pending, it is cheaper to start afresh.
-const backlogFactor = 4
-
-var errBacklog = errors.New("the connection can't keep up")
+// link returns an open link. There are few, so a list is quicker than a map.
+func (c *Client) link(id session.LinkID) *link {
+	return c.links[slices.Index(c.linkIDs, id)]
+}
 
 func (c *Client) openLink(id session.LinkID, addr, via string) {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	l := &link{client: c, id: id, cancel: cancel, wake: make(chan struct{}, 1)}
-	c.links[id] = l
+	l := &link{client: c, id: id, cancel: cancel}
+	c.links, c.linkIDs = append(c.links, l), append(c.linkIDs, id)
 	go func() {
 		err := l.run(ctx, addr, via)
 		c.mu.Lock()
@@ -54,8 +66,14 @@ func (c *Client) openLink(id session.LinkID, addr, via string) {
 }
 
 func (c *Client) closeLink(id session.LinkID) {
-	c.links[id].cancel(ErrClosed)
-	delete(c.links, id)
+	i := slices.Index(c.linkIDs, id)
+	c.links[i].close(ErrClosed)
+	c.links, c.linkIDs = slices.Delete(c.links, i, i+1), slices.Delete(c.linkIDs, i, i+1)
+}
+
+func (l *link) close(why error) {
+	l.closed = true
+	l.cancel(why)
 }
 
 // run connects, and receives until the link ends.
@@ -64,102 +82,95 @@ func (l *link) run(ctx context.Context, addr, via string) error {
 	if err != nil {
 		return err
 	}
-	go l.sendQueued(ctx, conn)
-	l.cancel(l.receiveAll(bufio.NewReaderSize(&watchedConn{conn, l}, readBufferBytes)))
+	l.conn = socketio.New(conn)
+	go l.sendQueued([]byte(api.SessionPreamble))
+	l.cancel(l.conn.ReadAll(l.receive))
 	return context.Cause(ctx)
 }
 
-func (l *link) receiveAll(conn io.Reader) error {
-	for {
-		payload, err := frame.Read(conn, api.MaxResponseBytes)
-		if err != nil {
-			return err
+func (l *link) receive(b []byte) error {
+	err := l.frames.Feed(b, api.MaxResponseBytes, func(payload []byte, own bool) error {
+		if !own {
+			payload = bytes.Clone(payload) // The response's fields point into it.
 		}
-		// The payload is this response's alone, so its fields can point into it.
 		r := new(api.Response)
 		if err := r.Decode(payload); err != nil {
 			return err
 		}
-		l.client.receive(l.id, r)
+		return l.client.receive(l, r)
+	})
+	if l.frames.Partial() > 0 {
+		l.lastByte.Store(int64(l.client.now()))
 	}
+	return err
 }
 
-func (l *link) enqueue(r *api.Request) {
-	l.mu.Lock()
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+func (l *link) send(r *api.Request) {
+	weight, now := 0, l.client.now()
+	if r.Write != nil {
+		weight = weigh(r.Write.Events)
+	}
+	lone := l.idle && now-l.sentAt > gatherWithin && weight < writeBatchBytes
+	l.sentAt = now
+	if lone {
+		l.sendAtOnce(r)
+		return
+	}
 	if r.Write == nil {
 		l.urgent.push(r)
 	} else {
 		l.writes.push(r)
-		l.backlog += weigh(r.Write.Events)
 	}
-	hopeless := l.backlog/backlogFactor > max(l.client.config.MaxPendingBytes, api.MaxBatchBytes)
-	l.mu.Unlock()
-	if hopeless {
-		l.cancel(errBacklog)
+	if l.backlog += weight; l.backlog/backlogFactor > max(l.client.config.MaxPendingBytes, api.MaxBatchBytes) {
+		l.close(errBacklog)
 	}
-	signal(l.wake)
+	if l.idle {
+		l.idle = false
+		go l.sendQueued(nil)
+	}
 }
 
-// dequeue returns the request to send next, or nil.
-func (l *link) dequeue() *api.Request {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if r, ok := l.urgent.pop(); ok {
-		return r
+func (l *link) sendAtOnce(r *api.Request) {
+	buffer := scratch.Get().(*[]byte)
+	defer scratch.Put(buffer)
+	*buffer = frame.AppendMessage((*buffer)[:0], r)
+	if n := l.conn.TryWrite(*buffer); n < len(*buffer) {
+		l.idle = false
+		go l.sendQueued(bytes.Clone((*buffer)[n:]))
 	}
-	r, ok := l.writes.pop()
-	if ok {
-		l.backlog -= weigh(r.Write.Events)
-	}
-	return r
 }
 
-// sendQueued writes whatever has gathered, so batches grow with the load.
-func (l *link) sendQueued(ctx context.Context, conn net.Conn) {
-	for batch := []byte(api.SessionPreamble); ; batch = batch[:0] {
-		for len(batch) < writeBatchBytes {
-			r := l.dequeue()
-			if r == nil {
-				break
-			}
+// sendQueued writes first and then whatever has gathered, until nothing has.
+func (l *link) sendQueued(first []byte) {
+	var requests []*api.Request
+	for batch := first; ; batch = batch[:0] {
+		if requests = l.dequeue(requests[:0], len(batch) > 0); len(requests) == 0 && len(batch) == 0 {
+			return
+		}
+		for _, r := range requests {
 			batch = frame.AppendMessage(batch, r)
 		}
-		if len(batch) == 0 {
-			select {
-			case <-l.wake:
-				continue
-			case <-ctx.Done():
-				return
-			}
-		}
-		if _, err := conn.Write(batch); err != nil {
+		if _, err := l.conn.Write(batch); err != nil {
 			l.cancel(err)
 			return
 		}
-		if cap(batch) > 2*writeBatchBytes {
-			batch = nil // One huge write shouldn't pin its buffer for good.
-		}
 	}
 }
 
-// A watchedConn notes when bytes last arrived.
-type watchedConn struct {
-	net.Conn
-	link *link
-}
-
-func (c *watchedConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	if n > 0 {
-		c.link.lastByte.Store(int64(c.link.client.now()))
+// dequeue appends the requests to send next. If there are none, and the sender
+// has nothing else either, the link is idle.
+func (l *link) dequeue(requests []*api.Request, busy bool) []*api.Request {
+	l.client.mu.Lock()
+	defer l.client.mu.Unlock()
+	for r, ok := l.urgent.pop(); ok; r, ok = l.urgent.pop() {
+		requests = append(requests, r)
 	}
-	return n, err
-}
-
-// signal leaves a token in a channel with room for one, without waiting.
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
+	for until := l.backlog - writeBatchBytes; l.backlog > max(until, 0); {
+		r, _ := l.writes.pop()
+		requests, l.backlog = append(requests, r), l.backlog-weigh(r.Write.Events)
 	}
+	l.idle = len(requests) == 0 && !busy
+	return requests
 }

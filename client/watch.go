@@ -53,6 +53,9 @@ type Watcher struct {
 	queue   queue[delivery]
 	pending int // feeds that must answer before the watch has begun
 	err     error
+	// done is of the context that signals wake, until unhook is called.
+	done   <-chan struct{}
+	unhook func() bool
 }
 
 // A feed is a watcher's subscription to one shard.
@@ -120,7 +123,7 @@ func (c *Client) watch(ctx context.Context, filter *api.Filter, shard uint32, o 
 	}
 	w := &Watcher{
 		client: c, registry: filter.Kind == api.Filter_SERVICE || filter.Kind == api.Filter_PREFIX,
-		wake: make(chan struct{}, 1), begun: make(chan struct{}),
+		wake: make(chan struct{}, 1), begun: make(chan struct{}), unhook: func() bool { return false },
 		place: place{cluster: c.cluster.ID, first: shard}, feeds: make([]feed, count),
 	}
 	if o.After == "" {
@@ -206,6 +209,7 @@ func (w *Watcher) deliver(d delivery) {
 // end runs under the client's lock. Next returns err once the queue is empty.
 func (w *Watcher) end(err error) {
 	w.err = cmp.Or(w.err, err)
+	w.unhook()
 	for _, f := range w.feeds {
 		f.subscription.Cancel()
 	}
@@ -241,23 +245,37 @@ func (w *Watcher) take(ctx context.Context) (delivery, error) {
 	c := w.client
 	for {
 		c.mu.Lock()
-		d, ok := w.queue.pop()
-		if ok {
+		if d, ok := w.queue.pop(); ok {
 			w.feeds[d.feed].subscription.Consumed(d.Cost)
-		}
-		err := w.err
-		c.unlock()
-		if ok {
+			c.unlock()
 			return d, nil
 		}
+		err := cmp.Or(w.err, ctx.Err())
+		if err == nil {
+			w.wakeWhenDone(ctx)
+		}
+		c.unlock()
 		if err != nil {
 			return delivery{}, err
 		}
-		select {
-		case <-w.wake:
-		case <-ctx.Done():
-			return delivery{}, ctx.Err()
-		}
+		<-w.wake
+	}
+}
+
+// wakeWhenDone has ctx signal w.wake. Most callers pass the same one each time,
+// and waiting on one channel costs half as much as on two.
+func (w *Watcher) wakeWhenDone(ctx context.Context) {
+	if done := ctx.Done(); done != w.done {
+		w.unhook()
+		w.done, w.unhook = done, context.AfterFunc(ctx, func() { signal(w.wake) })
+	}
+}
+
+// signal leaves a token in a channel with room for one, without waiting.
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }
 

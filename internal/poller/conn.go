@@ -36,8 +36,8 @@ type Conn struct {
 	poller  *Poller
 	handler Handler
 	options Options
-	// partial is the start of a frame. It belongs to the reader.
-	partial []byte
+	// frames belongs to the round that is reading.
+	frames frame.Splitter
 	// unsent is the size of the outbox.
 	unsent atomic.Int64
 
@@ -120,7 +120,7 @@ func (c *Conn) Control(f func(fd int)) {
 }
 
 // Partial returns how much of an unfinished frame is held. It is for Handler.Receiving.
-func (c *Conn) Partial() int { return len(c.partial) }
+func (c *Conn) Partial() int { return c.frames.Partial() }
 
 func (c *Conn) write(buffer *[]byte) {
 	c.io.Lock()
@@ -199,30 +199,16 @@ func (c *Conn) onReady(e event, buffer []byte) {
 }
 
 func (c *Conn) cutFrames(b []byte) error {
-	if len(c.partial) > 0 {
-		c.partial = append(c.partial, b...)
-		b = c.partial
-	}
-	for {
-		payload, rest, err := frame.Cut(b, c.options.MaxFrame)
-		if err != nil {
-			return err
-		}
-		if payload == nil {
-			break
-		}
-		c.poller.reading.frames++
-		if err := c.handler.Frame(payload); err != nil {
-			return err
-		}
-		b, c.partial = rest, nil
-	}
-	if c.partial == nil {
-		c.partial = append(c.partial, b...)
-	} else {
+	frames := &c.poller.reading.frames
+	before, continued := *frames, c.Partial() > 0
+	err := c.frames.Feed(b, c.options.MaxFrame, func(payload []byte, _ bool) error {
+		*frames++
+		return c.handler.Frame(payload)
+	})
+	if err == nil && continued && *frames == before {
 		c.handler.Receiving()
 	}
-	return nil
+	return err
 }
 
 // Close drops what is unsent and closes the connection.

@@ -28,15 +28,53 @@ type attempt struct {
 	awaited bool // no answer has come yet
 }
 
+// attempts finds those in flight by id. Each has the slot that its id's low bits
+// name, and ids whose slot is taken are skipped. A map would cost several cache
+// misses for each message, and this costs one.
+type attempts struct {
+	slots  []*attempt // a power of two, and at most half full
+	count  int
+	lastID uint64
+}
+
+func (t *attempts) slot(id uint64) **attempt { return &t.slots[id&uint64(len(t.slots)-1)] }
+
+func (t *attempts) nextID() uint64 {
+	if old := t.slots; 2*t.count >= len(old) {
+		t.slots = make([]*attempt, max(2*len(old), 16))
+		for _, a := range old {
+			if a != nil {
+				*t.slot(a.id) = a
+			}
+		}
+	}
+	for t.lastID++; *t.slot(t.lastID) != nil; {
+		t.lastID++
+	}
+	return t.lastID
+}
+
+func (t *attempts) add(a *attempt)    { *t.slot(a.id), t.count = a, t.count+1 }
+func (t *attempts) remove(a *attempt) { *t.slot(a.id), t.count = nil, t.count-1 }
+
+func (t *attempts) find(id uint64) *attempt {
+	if t.count == 0 {
+		return nil
+	}
+	if a := *t.slot(id); a != nil && a.id == id {
+		return a
+	}
+	return nil
+}
+
 // send puts r in flight on l. sh is nil for a request that is about no shard.
 func (s *Session) send(a *attempt, l *link, sh *shard, r *api.Request) {
-	s.lastID++
-	r.Id = s.lastID
+	r.Id = s.attempts.nextID()
 	if sh != nil {
 		r.Shard, r.Epoch = sh.id, sh.epoch
 	}
 	a.link, a.id, a.epoch, a.sent, a.awaited = l, r.Id, r.Epoch, s.world.Now(), true
-	s.attempts[a.id] = a
+	s.attempts.add(a)
 	s.asked(l, a.sent)
 	s.world.Send(l.id, r)
 }
@@ -53,7 +91,7 @@ func (a *attempt) settle() {
 func (s *Session) release(a *attempt) {
 	if a.link != nil {
 		a.settle()
-		delete(s.attempts, a.id)
+		s.attempts.remove(a)
 		a.link = nil
 	}
 }

@@ -55,6 +55,7 @@ type link struct {
 	id     LinkID
 	node   *node
 	tunnel bool
+	closed bool
 	spare  bool // dialled to hear routes, not because work needed it
 	// informed is set if its node is to push new routes unasked.
 	informed bool
@@ -273,6 +274,7 @@ func (s *Session) hangUp(l *link) {
 		return
 	}
 	delete(s.links, l.id)
+	l.closed = true
 	s.release(&l.probe)
 	s.timers.stop(&l.check)
 	s.world.Close(l.id)

@@ -100,11 +100,10 @@ type Session struct {
 	trouble error         // why the last link failed
 	denial  error         // why the cluster last turned the session away
 
-	// These maps are only looked up, never walked: their order is not repeatable.
+	// links is only looked up, never walked: its order is not repeatable.
 	links    map[LinkID]*link
-	attempts map[uint64]*attempt
 	lastLink LinkID
-	lastID   uint64
+	attempts attempts
 
 	admin  roster[task]
 	leases roster[*Lease]
@@ -120,7 +119,6 @@ func New(config Config, world World) *Session {
 		token:    config.Token,
 		turn:     world.Rand.IntN(1 << 16),
 		links:    make(map[LinkID]*link),
-		attempts: make(map[uint64]*attempt),
 	}
 	s.sweep.fire = s.sweepSubscriptions
 	for _, addr := range config.Seeds {
@@ -132,12 +130,14 @@ func New(config Config, world World) *Session {
 
 // Receive takes a response that arrived on a link. It does not modify it.
 func (s *Session) Receive(id LinkID, r *api.Response) {
-	l := s.links[id]
-	if l == nil {
+	var l *link
+	a := s.attempts.find(r.Id)
+	if a != nil && a.link.id == id && !a.link.closed {
+		l = a.link // This spares the map's cache misses.
+	} else if l = s.links[id]; l == nil {
 		return
 	}
 	s.heard(l)
-	a := s.attempts[r.Id]
 	switch {
 	case a != nil && a.link == l:
 		a.settle()

@@ -72,8 +72,8 @@ func newUnconnectedStory(t *testing.T) *story {
 	})
 	t.Cleanup(func() {
 		s.Close()
-		if len(s.attempts) > 0 || len(s.links) > 0 || s.Next() != Never {
-			t.Errorf("Close left %d attempts, %d links and %d timers", len(s.attempts), len(s.links), len(s.timers))
+		if s.attempts.count > 0 || len(s.links) > 0 || s.Next() != Never {
+			t.Errorf("Close left %d attempts, %d links and %d timers", s.attempts.count, len(s.links), len(s.timers))
 		}
 	})
 	return s

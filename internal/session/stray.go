@@ -24,7 +24,8 @@ func (w *write) leaveStray() {
 	s := w.queue.s
 	st := &stray{attempt: attempt{link: w.link, id: w.id, sent: w.sent}, write: w, since: s.world.Now()}
 	w.release()
-	st.owner, s.attempts[st.id] = st, &st.attempt
+	st.owner = st
+	s.attempts.add(&st.attempt)
 	w.strays = append(w.strays, st)
 }
 

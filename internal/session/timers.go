@@ -21,7 +21,7 @@ func (s *Session) Next() time.Duration {
 // Tick does whatever is due. Calling it early or late is harmless.
 func (s *Session) Tick() {
 	for now := s.world.Now(); s.Next() <= now; {
-		t := s.timers[0]
+		t := s.timers[0].timer
 		s.timers.stop(t)
 		t.fire()
 	}
@@ -35,17 +35,22 @@ type timer struct {
 	armed bool
 }
 
-// timers is a heap of the armed timers, the earliest first.
-type timers []*timer
+// timers is a heap of the armed timers, the earliest first. It has a copy of each
+// one's time, so that keeping it in order reads nothing else.
+type timers []alarm
+
+type alarm struct {
+	at    time.Duration
+	timer *timer
+}
 
 func (h *timers) set(t *timer, at time.Duration) {
-	t.at = at
-	if t.armed {
-		heap.Fix(h, t.index)
-		return
+	if !t.armed {
+		t.armed, t.index = true, len(*h)
+		*h = append(*h, alarm{timer: t})
 	}
-	t.armed = true
-	heap.Push(h, t)
+	t.at, (*h)[t.index].at = at, at
+	heap.Fix(h, t.index)
 }
 
 func (h *timers) stop(t *timer) {
@@ -60,19 +65,15 @@ func (h timers) Less(i, j int) bool { return h[i].at < h[j].at }
 
 func (h timers) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
+	h[i].timer.index, h[j].timer.index = i, j
 }
 
-func (h *timers) Push(x any) {
-	t := x.(*timer)
-	t.index = len(*h)
-	*h = append(*h, t)
-}
+// Push is never called: set appends, since an alarm in an interface is an allocation.
+func (h *timers) Push(any) { panic("unreachable") }
 
 func (h *timers) Pop() any {
 	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last] = nil
+	(*h)[last] = alarm{}
 	*h = (*h)[:last]
-	return t
+	return nil
 }

@@ -1,5 +1,3 @@
-//go:build unix
-
 // Package socketio reads and writes a non-blocking socket as cheaply as the system allows.
 package socketio
 

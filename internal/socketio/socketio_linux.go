@@ -7,6 +7,8 @@ import (
 	"unsafe"
 )
 
+const supported = true
+
 // These calls never block, so Go's scheduler isn't told of them. And unlike read
 // and write, they go straight to the socket, past the file layer.
 

@@ -1,8 +1,10 @@
-//go:build unix && !(linux && (amd64 || arm64))
+//go:build !unix
 
 package socketio
 
-import "syscall"
+import "errors"
 
-func read(fd uintptr, p []byte) (int, error)  { return syscall.Read(int(fd), p) }
-func write(fd uintptr, p []byte) (int, error) { return syscall.Write(int(fd), p) }
+const supported = false
+
+func read(uintptr, []byte) (int, error)  { return 0, errors.ErrUnsupported }
+func write(uintptr, []byte) (int, error) { return 0, errors.ErrUnsupported }
