@@ -201,7 +201,7 @@ func (n *Node) tick(now time.Duration) {
 	n.markProgress(now - n.lastTick)
 	if now-n.lastSweep >= shardlog.SweepEvery {
 		n.lastSweep = now
-		n.watches.Retry()
+		n.watches.Sweep()
 		n.sweepLeases(now)
 		for _, s := range n.shards {
 			s.expireParked(now)

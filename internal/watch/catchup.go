@@ -3,6 +3,7 @@ package watch
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -28,6 +29,9 @@ type Watches struct {
 	// Those in crowded wait for their connection, and those in stalled for a peer.
 	queue, crowded, stalled []*Subscription
 	pace                    pace
+	recent                  recentPages
+	// served says that one of them has had a turn since the last Sweep.
+	served bool
 }
 
 // New returns a node's watches.
@@ -48,9 +52,13 @@ func (w *Watches) Tick() {
 	w.queue, w.crowded = append(w.queue, w.crowded...), nil
 }
 
-// Retry gives stalled subscriptions another turn.
-func (w *Watches) Retry() {
+// Sweep gives stalled subscriptions another turn, and drops the pages that nobody wants.
+func (w *Watches) Sweep() {
 	w.queue, w.stalled = append(w.queue, w.stalled...), nil
+	if !w.served {
+		w.recent = nil
+	}
+	w.served = false
 }
 
 // Flush sends the live subscriptions their batches, and reads for those behind.
@@ -87,30 +95,46 @@ func (w *Watches) catchUp(now time.Duration) (due time.Duration) {
 	for len(w.queue) > 0 && w.pace.admits() {
 		s := w.queue[0]
 		w.queue[0], w.queue = nil, w.queue[1:]
-		w.read(s)
+		w.serve(s)
 	}
 	return due
 }
 
-func (w *Watches) read(s *Subscription) {
-	if s.ended {
-		return
-	}
-	if s.conn.Busy() {
+// serve gives a subscription its turn.
+func (w *Watches) serve(s *Subscription) {
+	w.served = true
+	switch p := w.recent.find(s); {
+	case s.ended:
+	case s.conn.Busy():
 		w.crowded = append(w.crowded, s)
-		return
+	case p == nil:
+		w.read(s)
+	case p.reading:
+		p.waiting = append(p.waiting, s)
+	default:
+		s.deliver(p)
+		w.pace.share(s.lastPage)
+		w.reschedule(s)
 	}
+}
+
+func (w *Watches) read(s *Subscription) {
 	limit := min(max(2*s.lastPage, minPageBytes), maxPageBytes, s.credit)
-	w.pace.begin(limit)
 	q := record.Query{Range: record.Range{From: s.next, To: shardlog.Unbounded}, Filter: s.filter, MaxRecords: math.MaxInt, MaxBytes: limit}
-	s.hub.log.Read(q, func(page record.Page, err error) {
-		w.pace.end(limit, page.Bytes)
-		s.lastPage = page.Bytes
+	p := &page{hub: s.hub, filter: s.filter, Range: record.Range{From: s.next, To: s.next}, reading: true}
+	w.recent.add(p)
+	w.pace.begin(limit)
+	s.hub.log.Read(q, func(got record.Page, err error) {
+		w.pace.end(limit, got.Bytes)
+		if p.reading = false; err == nil {
+			p.To, p.entries = got.Next, Entries(got)
+		}
+		w.queue, p.waiting = slices.Insert(w.queue, 0, p.waiting...), nil
 		lost, _ := errors.AsType[*shardlog.LostError](err)
 		switch {
 		case s.ended:
 		case err == nil:
-			s.deliver(page)
+			s.deliver(p)
 		case errors.Is(err, shardlog.ErrTrimmed) && s.hub.log.Horizon() <= s.hub.log.Applied():
 			s.resync(s.hub.log.Horizon())
 		case lost != nil && lost.Accepted && lost.Range.To <= s.hub.log.Applied():
@@ -121,17 +145,19 @@ func (w *Watches) read(s *Subscription) {
 			w.stalled = append(w.stalled, s)
 			return
 		}
-		s.scheduled = false
-		w.schedule(s)
+		w.reschedule(s)
 	})
 }
 
-func (s *Subscription) deliver(page record.Page) {
-	entries := Entries(page)
-	for _, e := range entries {
-		s.credit -= e.Cost()
-	}
-	if s.next = page.Next; len(entries) > 0 {
+func (w *Watches) reschedule(s *Subscription) {
+	s.scheduled = false
+	w.schedule(s)
+}
+
+func (s *Subscription) deliver(p *page) {
+	entries, next, cost := p.from(s.next, s.credit)
+	s.next, s.credit, s.lastPage = next, s.credit-cost, cost
+	if len(entries) > 0 {
 		s.conn.Send(&api.Response{Id: s.id, Entries: entries, Next: uint64(s.next)})
 	}
 	if s.credit > 0 && s.next == s.hub.log.Applied() {

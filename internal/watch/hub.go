@@ -4,8 +4,9 @@
 // which hands it each matching record as it is applied (hub.go). One that has
 // just resumed, or has run out of credit, is only a cursor: the node's Watches
 // reads for it, a page at a time, until it is live again (catchup.go), and only
-// as fast as the node can spare the time (pace.go). So a slow subscriber costs
-// no memory, and a herd of them delays nobody.
+// as fast as the node can spare the time (pace.go). Those that want the same
+// page share it (pages.go). So a slow subscriber costs no memory, and a herd of
+// them gives way to other work.
 package watch
 
 import (
@@ -95,6 +96,7 @@ func Entries(page record.Page) []*api.Entry {
 // Jumped says that the shard's state has moved on without publishing the
 // records in between, which live subscriptions must now read for themselves.
 func (h *Hub) Jumped() {
+	h.watches.recent.forget(h)
 	for _, sub := range h.all {
 		if sub.live {
 			sub.fallBehind()
@@ -104,6 +106,7 @@ func (h *Hub) Jumped() {
 
 // EndAll ends every subscription with code.
 func (h *Hub) EndAll(code api.Code) {
+	h.watches.recent.forget(h)
 	for _, sub := range slices.Clone(h.all) {
 		sub.end(&api.Response{Code: code})
 	}

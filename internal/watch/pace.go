@@ -24,6 +24,8 @@ const (
 	maxPageBytes = 192 << 10
 	// searchBytes is the least that a read is charged.
 	searchBytes = 8 << 10
+	// A page that was read for another subscription is charged 1/sharedDiscount.
+	sharedDiscount = 4
 	// maxReads bounds the reads under way, which a slow disk would let pile up.
 	maxReads = 64
 )
@@ -80,3 +82,6 @@ func (p *pace) end(limit, got int) {
 	p.reads--
 	p.balance += limit - max(got, searchBytes)
 }
+
+// share charges for a page that needed no read.
+func (p *pace) share(bytes int) { p.balance -= max(bytes, searchBytes) / sharedDiscount }

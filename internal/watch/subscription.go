@@ -28,7 +28,7 @@ type Subscription struct {
 
 	// next is the cursor while the subscription is behind.
 	next record.Offset
-	// lastPage is the size of what was last read for it.
+	// lastPage is the cost of the last page that it was sent.
 	lastPage int
 	live     bool
 	// batch is what it has been offered since the last flush.
