@@ -9,6 +9,9 @@ const (
 	connsPerTake   = 8
 	connsPerWriter = 64
 	maxWriters     = 4
+	// Writers also take a connection with bulkBytes to write, such as a page of
+	// history, which would hold up the round as long as many others together.
+	bulkBytes = 24 << 10
 )
 
 // A Batch is the connections that one turn has sent to.
@@ -32,7 +35,13 @@ func (p *Poller) Write(b *Batch) {
 	for _, c := range b.urgent {
 		c.write(&b.buffer)
 	}
-	own := min(len(b.others), connsPerRound)
+	own := 0
+	for i, c := range b.others {
+		if own < connsPerRound && c.Backlog() < bulkBytes {
+			b.others[own], b.others[i] = c, b.others[own]
+			own++
+		}
+	}
 	if own < len(b.others) {
 		p.schedule(b.others[own:]...)
 	}
