@@ -13,9 +13,8 @@ import (
 
 // The default of WatchOptions.BufferBytes, and the least that a shard gets of it.
 const (
-	defaultBuffer     = 1 << 20
-	defaultWideBuffer = 4 << 20
-	minShardBuffer    = 4 << 10
+	defaultBuffer  = 4 << 20
+	minShardBuffer = 4 << 10
 )
 
 // WatchOptions adjusts a watch. The zero value is fine.
@@ -26,8 +25,8 @@ type WatchOptions struct {
 	// Follower watches a replica other than the writer, where one can be reached.
 	// That takes load off the writer, and delivers a little later.
 	Follower bool
-	// BufferBytes is roughly how much is fetched ahead of Next. The default is
-	// 1 MiB, or 4 MiB for a shard or a prefix.
+	// BufferBytes is roughly how much is fetched ahead of Next. The default is 4 MiB.
+	// A watch that is behind gains at most this much in each round trip.
 	BufferBytes int
 }
 
@@ -110,7 +109,7 @@ func (c *Client) watch(ctx context.Context, filter *api.Filter, shard uint32, o 
 	if err != nil {
 		return nil, err
 	}
-	count, buffer := 1, defaultWideBuffer
+	count := 1
 	switch filter.Kind {
 	case api.Filter_SHARD:
 		if err := c.checkShard(shard); err != nil {
@@ -119,7 +118,7 @@ func (c *Client) watch(ctx context.Context, filter *api.Filter, shard uint32, o 
 	case api.Filter_PREFIX:
 		count = c.cluster.Shards
 	default:
-		shard, buffer = c.cluster.ShardOf(filter.Name), defaultBuffer
+		shard = c.cluster.ShardOf(filter.Name)
 	}
 	w := &Watcher{
 		client: c, registry: filter.Kind == api.Filter_SERVICE || filter.Kind == api.Filter_PREFIX,
@@ -131,7 +130,7 @@ func (c *Client) watch(ctx context.Context, filter *api.Filter, shard uint32, o 
 	} else if w.place.next, err = c.cluster.offsets(o.After, shard, count); err != nil {
 		return nil, err
 	}
-	window := max(cmp.Or(o.BufferBytes, buffer)/count, minShardBuffer)
+	window := max(cmp.Or(o.BufferBytes, defaultBuffer)/count, minShardBuffer)
 	if err := w.subscribe(session.WatchConfig{Filter: filter, Window: window, Follower: o.Follower}); err != nil {
 		return nil, err
 	}
