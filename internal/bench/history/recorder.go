@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"io"
+	"slices"
 	"sync"
 	"time"
 )
@@ -20,6 +21,8 @@ const (
 	// maxLaneBytes bounds what waits for a slow checker. Beyond it Add waits,
 	// which shows in the report as the generator's lag.
 	maxLaneBytes = 8 << 20
+	// usualBytes is enough for a record with no members or text.
+	usualBytes = 4 + 8*numberCount
 )
 
 // A Recorder writes records to a stream, from any number of goroutines.
@@ -57,6 +60,10 @@ func (l *Lane) Add(r *Record) {
 	for len(l.pending) > maxLaneBytes {
 		l.drained.Wait()
 	}
+	if cap(l.pending)-len(l.pending) < usualBytes {
+		// By itself a large slice grows in small steps, and each costs a copy in fresh pages.
+		l.pending = slices.Grow(l.pending, 2*len(l.pending)+usualBytes)
+	}
 	l.pending = r.encode(l.pending)
 	l.mu.Unlock()
 }
@@ -72,7 +79,7 @@ func (r *Recorder) run(w io.Writer, clock Clock) error {
 	out := bufio.NewWriter(w)
 	ticker := time.NewTicker(frameInterval)
 	defer ticker.Stop()
-	var frame []byte
+	var taken [laneCount][]byte
 	var err error
 	for stopped := false; !stopped; {
 		select {
@@ -81,22 +88,21 @@ func (r *Recorder) run(w io.Writer, clock Clock) error {
 			stopped = true
 		}
 		now := clock.Now()
-		frame = frame[:0]
 		for i := range r.lanes {
-			frame = r.lanes[i].drain(frame)
+			taken[i] = r.lanes[i].swap(taken[i][:0])
 		}
-		err = cmp.Or(err, WriteFrame(out, Frame{now, frame}), out.Flush())
+		err = cmp.Or(err, writeFrame(out, now, taken[:]...), out.Flush())
 	}
 	return cmp.Or(err, WriteFrame(out, Frame{At: Never}), out.Flush())
 }
 
-func (l *Lane) drain(frame []byte) []byte {
+// swap takes what is pending, and leaves empty in its place.
+func (l *Lane) swap(empty []byte) (taken []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	frame = append(frame, l.pending...)
-	l.pending = l.pending[:0]
+	taken, l.pending = l.pending, empty
 	l.drained.Broadcast()
-	return frame
+	return taken
 }
 
 // A Frame is a batch of encoded records. What was recorded before At is in this
@@ -107,15 +113,22 @@ type Frame struct {
 }
 
 // WriteFrame appends f to a stream.
-func WriteFrame(w io.Writer, f Frame) error {
-	var header [frameHeaderBytes]byte
-	binary.LittleEndian.PutUint64(header[:], uint64(f.At))
-	binary.LittleEndian.PutUint64(header[8:], uint64(len(f.records)))
-	if _, err := w.Write(header[:]); err != nil {
-		return err
+func WriteFrame(w io.Writer, f Frame) error { return writeFrame(w, f.At, f.records) }
+
+func writeFrame(w io.Writer, at time.Duration, parts ...[]byte) error {
+	length := 0
+	for _, part := range parts {
+		length += len(part)
 	}
-	_, err := w.Write(f.records)
-	return err
+	var header [frameHeaderBytes]byte
+	binary.LittleEndian.PutUint64(header[:], uint64(at))
+	binary.LittleEndian.PutUint64(header[8:], uint64(length))
+	for _, part := range append([][]byte{header[:]}, parts...) {
+		if _, err := w.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Each calls visit with each record of the frame. It reuses the Record, but not its Members.
