@@ -20,6 +20,7 @@ import (
 	"github.com/harborline/tideline/internal/bench/faults"
 	"github.com/harborline/tideline/internal/bench/history"
 	"github.com/harborline/tideline/internal/bench/load"
+	"github.com/harborline/tideline/internal/hugepages"
 )
 
 // WorkerCommand is the hidden command of the tideline program that calls Work.
@@ -27,10 +28,12 @@ const WorkerCommand = "bench-worker"
 
 const (
 	// appendsPerWorker keeps each worker's heap, and so its collections, small.
-	appendsPerWorker = 40_000
+	appendsPerWorker = 30_000
 	maxFiles         = 20_000
 	// workerGCPercent trades memory, of which clients need little, for their CPU.
 	workerGCPercent = 1000
+	// workerHugeBytes is as large as a busy worker's heap gets.
+	workerHugeBytes = 2 << 30
 )
 
 // orders are what a worker reads from its standard input.
@@ -70,7 +73,7 @@ func (r *run) startWorkers(ctx context.Context) (workers []*worker, err error) {
 	count, part := r.workerCount(), r.header.Share
 	for i := range count {
 		o := orders{Plan: r.plan, Share: load.Share{Index: part.Index + i*part.Of, Of: count * part.Of}, Addrs: r.Addrs, Credentials: r.Credentials, Origin: r.origin}
-		o.Procs = min(runtime.GOMAXPROCS(0), max(4, runtime.GOMAXPROCS(0)/count))
+		o.Procs = min(runtime.GOMAXPROCS(0), max(4, runtime.GOMAXPROCS(0)/2/count))
 		if r.injector != nil {
 			o.Rendezvous = r.injector.Rendezvous()
 		}
@@ -132,6 +135,8 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(workerGCPercent)
 	}
+
+	hugepages.Request(workerHugeBytes)
 
 	dialer, err := faults.NewDialer(o.Rendezvous)
 	if err != nil {

@@ -152,7 +152,7 @@ func (n *Node) Flush() (next time.Duration) {
 		n.lastTick = now
 	}
 	next = n.lastTick + tickEvery
-	next = min(next, cmp.Or(n.watches.Flush(now), next))
+	next = min(next, cmp.Or(n.watches.Flush(now, n.waited.lately), next))
 	for {
 		if n.log != nil {
 			next = min(next, cmp.Or(n.log.Flush(), next))

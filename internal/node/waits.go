@@ -13,6 +13,8 @@ type commitWaits struct {
 	due     bool
 	buckets [api.CommitWaitBuckets]uint64
 	total   time.Duration
+	// lately is a moving average.
+	lately time.Duration
 }
 
 // sample returns an answer that also counts the time from now until the commit.
@@ -24,6 +26,7 @@ func (w *commitWaits) sample(now func() time.Duration, answer func(shardlog.Outc
 			wait := now() - began
 			w.buckets[api.CommitWaitBucket(wait)]++
 			w.total += wait
+			w.lately += (wait - w.lately) / 4
 		}
 		answer(o)
 	}

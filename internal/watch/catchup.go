@@ -12,10 +12,14 @@ import (
 	"github.com/harborline/tideline/internal/tally"
 )
 
-// batchGap is the least time between two batches of a live subscription. A
-// record for a quiet one leaves at once. A busy one gets many records in
-// each message, and messages are what cost both ends.
-const batchGap = 3 * time.Millisecond
+// A record for a quiet subscription leaves at once. A busy one gets a batch after
+// each gap, since messages are what cost both ends. The gap is as long as a commit
+// takes: a machine that is short of CPU then sends fewer, and no delivery waits
+// more than about twice as long as it must.
+const (
+	shortestGap = 3 * time.Millisecond
+	longestGap  = 20 * time.Millisecond
+)
 
 // Watches is what the hubs of one node share.
 type Watches struct {
@@ -63,12 +67,13 @@ func (w *Watches) Sweep() {
 
 // Flush sends the live subscriptions their batches, and reads for those behind.
 // It returns when it has more to do, or 0.
-func (w *Watches) Flush(now time.Duration) (next time.Duration) {
+func (w *Watches) Flush(now, commitWait time.Duration) (next time.Duration) {
+	gap := min(max(commitWait, shortestGap), longestGap)
 	if now >= w.heldUntil {
-		w.offered, w.held, w.heldUntil = append(w.offered, w.held...), w.held[:0], now+batchGap/4
+		w.offered, w.held, w.heldUntil = append(w.offered, w.held...), w.held[:0], now+gap/4
 	}
 	for _, s := range w.offered {
-		if now-s.sentAt < batchGap {
+		if now-s.sentAt < gap {
 			w.held = append(w.held, s)
 			continue
 		}
