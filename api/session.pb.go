@@ -548,8 +548,8 @@ type Write struct {
 	// The nearest earlier sequence that the client still waits for, or 0. The
 	// write is numbered only after that one, which keeps pipelined writes in order.
 	After uint64 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
-	// A next (see Response) of this shard that the client saw before it first
-	// sent this write, or 0. See FORGOTTEN.
+	// A next (see Response) or start (see Route) of this shard that the client saw
+	// before it first sent this write, or 0. See FORGOTTEN.
 	Known uint64 `protobuf:"varint,5,opt,name=known,proto3" json:"known,omitempty"`
 	// The stream, the service, or the name of the saved cursor.
 	Name string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
@@ -1826,7 +1826,9 @@ type Route struct {
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Indexes into this message's nodes, the writer first. Empty while the shard
 	// has no writer.
-	Replicas      []uint32 `protobuf:"varint,3,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas []uint32 `protobuf:"varint,3,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	// The epoch's first offset, which will do as a write's known.
+	Start         uint64 `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1880,6 +1882,13 @@ func (x *Route) GetReplicas() []uint32 {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *Route) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
 }
 
 // NodeStatus is one node's view of itself and of the cluster.
@@ -2562,11 +2571,12 @@ const file_api_session_proto_rawDesc = "" +
 	"shardCount\x12&\n" +
 	"\x0fmax_event_bytes\x18\x04 \x01(\rR\rmaxEventBytes\x12\x14\n" +
 	"\x05nodes\x18\x05 \x03(\tR\x05nodes\x12*\n" +
-	"\x06shards\x18\x06 \x03(\v2\x12.tideline.v1.RouteR\x06shards\"O\n" +
+	"\x06shards\x18\x06 \x03(\v2\x12.tideline.v1.RouteR\x06shards\"e\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\breplicas\x18\x03 \x03(\rR\breplicas\"\x87\x06\n" +
+	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\"\x87\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +

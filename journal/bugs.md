@@ -170,3 +170,11 @@ voter that could win sat out two terms, in the second of which nobody had stood.
 were guesses that a disk might be slow. A voter now says in its heartbeat that its vote is waiting for a sync, and only then does a wait exceed 0.8 s. With every
 disk operation slowed by up to 0.8 s, 60 simulated elections after a crash took at most 2.2 s, where they had taken 2.7 s; by up to 2.2 s, 5.4 s against 7.8 s.
 `TestAVoterDoesNotWaitOutATermInWhichNobodyStands`.
+
+**A lease expired on a timer that was out of date.** Found by the simulator, L2, seed 930001070333 at 628e488. A holder came back just after its expiry was
+proposed, and was told to retry. The epoch ended without that record, and the next writer got a timer that was overdue, so it expired the lease as soon as it
+served. A renewal now resets the timer even when the answer is "retry". `TestAHolderThatWasHeardWhileItsExpiryWasOnItsWayGetsAFullTerm`.
+
+**The first write after an accepted loss ended as "outcome unknown".** Found by the simulator, seed 930003030807 at 628e488. The shard had forgotten all writes from
+before the loss, and the client dated its attempt from before then, because it had heard no offset since. That refusal is harmless unless it is lost, and the client
+hung up on it, swapping a tunnel for a direct link. A route now says where its epoch starts. `TestTheFirstWriteAfterALossSurvivesABrokenConnection`.

@@ -129,7 +129,7 @@ func routesOf(m *shardmap.Map, include func(shard int) bool) *api.Routes {
 		if !include(id) {
 			continue
 		}
-		route := &api.Route{Shard: uint32(id), Epoch: uint64(s.Open().Epoch)}
+		route := &api.Route{Shard: uint32(id), Epoch: uint64(s.Open().Epoch), Start: uint64(s.Open().Start)}
 		for _, r := range s.Open().Replicas {
 			if i, ok := index[r.Node]; ok && m.Has(s.Open().Writer().Node) {
 				route.Replicas = append(route.Replicas, i)

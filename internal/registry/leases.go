@@ -89,18 +89,19 @@ func (l *Leases) Applied(e record.Entry, reg *Registration, now time.Duration) {
 
 // Renew resets a lease's timer. Whatever it returns may be told to the holder
 // only once the epoch is confirmed to have been open since. While a record that
-// ends the lease is on its way, the answer is RETRY.
+// ends the lease is on its way, the answer is RETRY. The timer is reset even so:
+// that record may be dropped, and the next writer should know that the holder lives.
 func (l *Leases) Renew(key Key, incarnation uint64, now time.Duration) api.Code {
 	code := Check(l.table.Get(key), incarnation)
 	if code != api.Code_OK {
 		return code
 	}
-	if Check(l.current(key), incarnation) != api.Code_OK {
-		return api.Code_RETRY
-	}
 	t := l.byKey[key]
 	t.deadline, t.guessed = l.after(term(t.TTL), now), false
 	l.renewedAt = l.clock.now
+	if Check(l.current(key), incarnation) != api.Code_OK {
+		return api.Code_RETRY
+	}
 	return api.Code_OK
 }
 

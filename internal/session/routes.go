@@ -110,7 +110,7 @@ func (s *Session) mergeRoutes(r *api.Routes) {
 		for i, index := range route.Replicas {
 			replicas[i] = nodes[index]
 		}
-		sh.version = r.Version
+		sh.version, sh.known = r.Version, max(sh.known, route.Start)
 		if route.Epoch != sh.epoch || !slices.Equal(replicas, sh.replicas) {
 			s.reroute(sh, route.Epoch, replicas)
 		}

@@ -91,6 +91,23 @@ func TestAnExpiryFromADeposedWriterIsVoid(t *testing.T) {
 	s.expect(len(w.Entries) == 1, "the watcher saw %v", w.Entries)
 }
 
+func TestAHolderThatWasHeardWhileItsExpiryWasOnItsWayGetsAFullTerm(t *testing.T) {
+	s := begin(t, sim.Config{})
+	writer, epoch := s.Writer(0), s.Epoch(0)
+	registration := s.client.Register(billing, "a", ttl).Must()
+	revoke := s.Hold(expiries)
+	revoke.Wait()
+	s.expectCode(s.renewAt(writer, registration), api.Code_RETRY)
+
+	// The followers close the epoch without the expiry, and then get the writer's timers.
+	s.Isolate(writer)
+	s.untilClosed(epoch)
+	s.Heal()
+	s.Run(ttl / 2)
+	s.expectReached(tally.TailDropped, tally.TimersAdopted)
+	s.expectList(s.client.Discover(billing), "a")
+}
+
 func TestADeposedWriterAcknowledgesNoRenewal(t *testing.T) {
 	s := begin(t, sim.Config{})
 	writer, epoch := s.Writer(0), s.Epoch(0)

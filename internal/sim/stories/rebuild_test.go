@@ -138,6 +138,21 @@ func TestARebuildRevivesNoTokenUnlessToldToKeepThem(t *testing.T) {
 	}
 }
 
+// The shard has forgotten all writes from before the loss, but this one is not among them.
+func TestTheFirstWriteAfterALossSurvivesABrokenConnection(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.loseTheQuorum()
+	s.untilSaid("lost its quorum for good")
+	s.acceptLoss()
+	s.Settle()
+	s.client.Admin(s.Writer(0), &api.Admin{Status: true}).Must() // Now the client is connected.
+	s.Run(5 * time.Second)
+
+	op := s.client.Append(orders, "after")
+	s.client.Disconnect()
+	op.Must()
+}
+
 func TestVotersDisksThatArePutBackInTimeLoseNothing(t *testing.T) {
 	s := begin(t, sim.Config{})
 	_, disks := s.loseTheQuorum()
