@@ -325,9 +325,14 @@ type Request struct {
 	// Ends the subscription with this id. No answer.
 	Cancel bool `protobuf:"varint,11,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// Answered with OK at once.
-	Ping          bool    `protobuf:"varint,12,opt,name=ping,proto3" json:"ping,omitempty"`
-	Admin         *Admin  `protobuf:"bytes,13,opt,name=admin,proto3" json:"admin,omitempty"`
-	Tokens        *Tokens `protobuf:"bytes,20,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	Ping   bool    `protobuf:"varint,12,opt,name=ping,proto3" json:"ping,omitempty"`
+	Admin  *Admin  `protobuf:"bytes,13,opt,name=admin,proto3" json:"admin,omitempty"`
+	Tokens *Tokens `protobuf:"bytes,20,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	// With hello or ping: the client has the routes of this version, and wants only
+	// newer ones. With hello it also makes the session quiet, for a client that hears
+	// of changes from enough other nodes: it then gets routes only with a ping's
+	// answer, or when it asks the wrong node.
+	RoutesVersion uint64 `protobuf:"varint,21,opt,name=routes_version,json=routesVersion,proto3" json:"routes_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,18 +465,21 @@ func (x *Request) GetTokens() *Tokens {
 	return nil
 }
 
+func (x *Request) GetRoutesVersion() uint64 {
+	if x != nil {
+		return x.RoutesVersion
+	}
+	return 0
+}
+
 // Hello opens a session. The answer carries all the routes, or RETRY from a
 // node that is not yet part of a cluster.
 type Hello struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The cluster that the client expects, or 0 for any.
-	Cluster uint64 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Token   string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
-	// Set by a client that has the routes of this version, and hears of changes
-	// from enough other nodes. The answer then has only what is newer, and the
-	// session gets routes only when it pings or asks the wrong node.
-	RoutesVersion uint64 `protobuf:"varint,4,opt,name=routes_version,json=routesVersion,proto3" json:"routes_version,omitempty"`
+	Cluster       uint64 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Token         string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,13 +533,6 @@ func (x *Hello) GetToken() string {
 		return x.Token
 	}
 	return ""
-}
-
-func (x *Hello) GetRoutesVersion() uint64 {
-	if x != nil {
-		return x.RoutesVersion
-	}
-	return 0
 }
 
 // A Write sets exactly one of the fields from events on. Its answer has
@@ -2413,7 +2414,7 @@ var File_api_session_proto protoreflect.FileDescriptor
 
 const file_api_session_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/session.proto\x12\vtideline.v1\"\xe8\x03\n" +
+	"\x11api/session.proto\x12\vtideline.v1\"\x8f\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2429,12 +2430,12 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06cancel\x18\v \x01(\bR\x06cancel\x12\x12\n" +
 	"\x04ping\x18\f \x01(\bR\x04ping\x12(\n" +
 	"\x05admin\x18\r \x01(\v2\x12.tideline.v1.AdminR\x05admin\x12+\n" +
-	"\x06tokens\x18\x14 \x01(\v2\x13.tideline.v1.TokensR\x06tokens\"x\n" +
+	"\x06tokens\x18\x14 \x01(\v2\x13.tideline.v1.TokensR\x06tokens\x12%\n" +
+	"\x0eroutes_version\x18\x15 \x01(\x04R\rroutesVersion\"Q\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\x12%\n" +
-	"\x0eroutes_version\x18\x04 \x01(\x04R\rroutesVersion\"\xb5\x03\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\xb5\x03\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +

@@ -82,6 +82,7 @@ func (s *Session) Handle(r *api.Request) {
 		s.hello(r)
 	case r.Ping:
 		if s.Send(&api.Response{Id: r.Id}); s.quiet {
+			s.routed = max(s.routed, r.RoutesVersion)
 			s.updateRoutes()
 		}
 	case r.Admin != nil:
@@ -137,8 +138,8 @@ func (s *Session) hello(r *api.Request) {
 	case r.Hello.Cluster != 0 && r.Hello.Cluster != m.Cluster:
 		s.fail(r, api.Code_INVALID, fmt.Sprintf("this node is in cluster %016x, not %016x: check the addresses", m.Cluster, r.Hello.Cluster))
 	default:
-		s.routed, s.quiet = m.Version, r.Hello.RoutesVersion != 0
-		s.Send(&api.Response{Id: r.Id, Routes: s.node.routes.since(r.Hello.RoutesVersion).Routes})
+		s.routed, s.quiet = m.Version, r.RoutesVersion != 0
+		s.Send(&api.Response{Id: r.Id, Routes: s.node.routes.since(r.RoutesVersion).Routes})
 	}
 }
 

@@ -73,7 +73,9 @@ func (s *Session) start(c *call, deadline time.Duration) Op {
 		c.turn = s.world.Rand.IntN(1 << 16)
 	}
 	s.timers.set(&c.deadline, deadline)
-	c.roster().add(c)
+	if c.roster().add(c); c.shard != nil {
+		s.markBusy(c.shard)
+	}
 	c.resume()
 	return c
 }

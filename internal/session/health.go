@@ -103,7 +103,8 @@ func (s *Session) heard(l *link) {
 // trust ends a false alarm.
 func (l *link) trust() {
 	l.stage, l.node.failures, l.node.tunnel = trusted, 0, false
-	if !l.s.forgetOutage(l.node) {
+	l.node.forgetOutage()
+	if l.node.writes > 0 {
 		l.node.slowUntil = l.quiet + slowFor
 	}
 	l.s.hangUp(l.node.trial)
@@ -141,9 +142,9 @@ func (l *link) sendProbe() {
 	r := &api.Request{Ping: true}
 	if !l.joined {
 		r = &api.Request{Hello: &api.Hello{Version: api.Version, Cluster: l.s.cluster, Token: l.s.token}}
-		if !l.informed {
-			r.Hello.RoutesVersion = l.s.version
-		}
+	}
+	if !l.informed {
+		r.RoutesVersion = l.s.version
 	}
 	l.s.send(&l.probe, l, nil, r)
 }
@@ -212,7 +213,7 @@ func (l *link) challenge() {
 func (l *link) maintain(now time.Duration) {
 	s, n := l.s, l.node
 	unused := l.awaited == 0 && l.subscriptions == 0
-	if unused && s.healthyLinks() >= minLinks && !slices.Contains(s.members, n) {
+	if unused && !slices.Contains(s.members, n) && s.healthyLinks() >= minLinks {
 		s.hangUp(l) // It was a seed under another name, or has left the cluster.
 		return
 	}

@@ -41,6 +41,7 @@ type node struct {
 	link     *link
 	trial    *link
 	failures int   // since a trial last succeeded
+	writes   int   // counts the shards that it is the writer of
 	wanted   bool  // work has been sent to it
 	tunnel   bool  // the next trial goes through another node
 	rest     timer // armed while it must not be dialled
@@ -134,7 +135,7 @@ func (s *Session) dial(n *node, tunnel bool) *link {
 func (s *Session) needsInformant(n *node) bool {
 	count := 0
 	for _, other := range s.nodes {
-		if l := cmp.Or(other.link, other.trial); other != n && l != nil && l.informed && !l.suspect() {
+		if l := cmp.Or(other.link, other.trial); other != n && l != nil && l.informed {
 			count++
 		}
 	}
@@ -237,7 +238,7 @@ func (s *Session) promote(l *link) {
 		s.hangUp(n.link)
 		n.link, n.trial, n.failures, n.tunnel = l, nil, 0, false
 		s.timers.stop(&n.rest)
-		s.forgetOutage(n)
+		n.forgetOutage()
 	}
 	l.startChecks()
 }
@@ -283,8 +284,8 @@ func (s *Session) hangUp(l *link) {
 		return
 	}
 	l.node.link = nil
-	for i := range s.shards {
-		s.shards[i].writes.linkLost(l)
+	for _, sh := range s.busyShards() {
+		sh.writes.linkLost(l)
 	}
 	s.eachTask(func(t task) { t.linkLost(l) })
 }

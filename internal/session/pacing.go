@@ -49,15 +49,10 @@ func (l *link) slowDown(now time.Duration) {
 
 // forgetOutage lifts the limit of a node that is heard again and writes no shard.
 // It was away and not overloaded, and its shards will come back all at once.
-// It reports whether that was so.
-func (s *Session) forgetOutage(n *node) bool {
-	for i := range s.shards {
-		if s.shards[i].writer() == n {
-			return false
-		}
+func (n *node) forgetOutage() {
+	if n.writes == 0 {
+		n.limit = maxLimit
 	}
-	n.limit = maxLimit
-	return true
 }
 
 // onBusy pauses all writes to the node, for one that it has refused.

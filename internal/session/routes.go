@@ -20,6 +20,7 @@ type shard struct {
 	known    uint64  // the highest committed offset heard of; see api.Write.Known
 	writes   writeQueue
 	tasks    roster[task]
+	listed   bool // it is in Session.busy
 }
 
 func (sh *shard) writer() *node {
@@ -123,10 +124,14 @@ func (s *Session) mergeRoutes(r *api.Routes) {
 func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node) {
 	before, known := sh.writer(), sh.replicas
 	sh.epoch, sh.replicas = epoch, replicas
+	if before != nil {
+		before.writes--
+	}
 	writer := sh.writer()
 	if writer == nil {
 		return
 	}
+	writer.writes++
 	if before != nil && writer != before {
 		s.revive(writer)
 	}

@@ -90,6 +90,7 @@ type Session struct {
 	version       uint64 // of the list of members
 	maxEventBytes int
 	shards        []shard
+	busy          []*shard // those that have work, and some that had
 
 	seeds   []*node
 	members []*node

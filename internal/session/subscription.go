@@ -79,6 +79,7 @@ func (s *Session) Subscribe(config WatchConfig, deliver func(Delivery)) *Subscri
 		u.choice, u.turn = preferFollower, s.world.Rand.IntN(1<<16)
 	}
 	u.shard.tasks.add(u)
+	s.markBusy(u.shard)
 	if !s.sweep.armed {
 		s.timers.set(&s.sweep, s.world.Now()+api.ProgressInterval)
 	}

@@ -1,5 +1,7 @@
 package session
 
+import "slices"
+
 // A task is work whose order doesn't matter: a call or a subscription. Only end
 // runs callbacks, so the others are safe to call while walking a roster.
 type task interface {
@@ -13,10 +15,27 @@ type task interface {
 	end(cause error)
 }
 
+// markBusy must be called for a shard that is given work.
+func (s *Session) markBusy(sh *shard) {
+	if !sh.listed {
+		sh.listed, s.busy = true, append(s.busy, sh)
+	}
+}
+
+// busyShards returns the shards that have work. Each change to a link visits
+// them, which in a large cluster must not cost as much as visiting all.
+func (s *Session) busyShards() []*shard {
+	s.busy = slices.DeleteFunc(s.busy, func(sh *shard) bool {
+		sh.listed = sh.writes.head != nil || len(sh.tasks.items) > 0
+		return !sh.listed
+	})
+	return s.busy
+}
+
 // eachTask visits every task. visit must not start or end any.
 func (s *Session) eachTask(visit func(task)) {
-	for i := range s.shards {
-		for _, t := range s.shards[i].tasks.items {
+	for _, sh := range s.busyShards() {
+		for _, t := range sh.tasks.items {
 			visit(t)
 		}
 	}
@@ -33,8 +52,8 @@ func (s *Session) allTasks() (all []task) {
 // resumeAll lets all work that was waiting for a link try again. That is also
 // how links get dialled: a node that no work asks for is left alone.
 func (s *Session) resumeAll() {
-	for i := range s.shards {
-		s.shards[i].writes.pump()
+	for _, sh := range s.busyShards() {
+		sh.writes.pump()
 	}
 	s.eachTask(task.resume)
 	for _, n := range s.nodes {

@@ -25,6 +25,7 @@ func (s *Session) Write(w *api.Write, deadline time.Duration, done func(Result))
 	op.owner, op.deadline.fire = op, op.expire
 	s.timers.set(&op.deadline, deadline)
 	q.push(op)
+	s.markBusy(q.shard)
 	q.pump()
 	return op
 }
