@@ -81,13 +81,17 @@ func describe(out *api.Entry, e record.Entry, name string) *api.Entry {
 
 // Entries returns a page as clients see it, without the log's bookkeeping.
 func Entries(page record.Page) []*api.Entry {
-	entries, all, name := make([]*api.Entry, 0, len(page.Entries)), make([]api.Entry, len(page.Entries)), ""
-	for i, e := range page.Entries {
-		if kind := e.Record.Kind(); kind == record.Event || kind.IsChange() {
+	const perAllocation = 64
+	entries, name := make([]*api.Entry, 0, len(page.Entries)), ""
+	for some := range slices.Chunk(page.Entries, perAllocation) {
+		out := make([]api.Entry, len(some))
+		for i, e := range some {
 			if name != string(e.Record.Name()) {
 				name = string(e.Record.Name())
 			}
-			entries = append(entries, describe(&all[i], e, name))
+			if kind := e.Record.Kind(); kind == record.Event || kind.IsChange() {
+				entries = append(entries, describe(&out[i], e, name))
+			}
 		}
 	}
 	return entries

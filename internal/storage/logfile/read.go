@@ -14,9 +14,9 @@ const (
 	// Neighbouring records are fetched as one piece, as long as they are no more
 	// than gapBytes apart.
 	gapBytes = 32
-	// maxGatherBytes is about the most that is fetched at once. It is then still
-	// in the processor's cache when it is checked.
-	maxGatherBytes = 256 << 10
+	// maxGatherBytes is about the most that is fetched at once. A larger buffer
+	// seldom fits a gap in the heap, and would be in fresh pages.
+	maxGatherBytes = 15 << 10
 )
 
 // A Piece is some bytes of a file.
@@ -68,6 +68,7 @@ func (r *Reader) Read(s Span, log Log, sidecar io.ReaderAt, q record.Query, page
 	if err != nil {
 		return err
 	}
+	page.Entries = slices.Grow(page.Entries, max(min(len(r.places), q.MaxRecords-len(page.Entries)), 0))
 	for places := r.places; len(places) > 0; places = places[len(r.group):] {
 		size, err := r.plan(places, q.MaxRecords-len(page.Entries), q.MaxBytes-page.Bytes)
 		if err != nil {
@@ -77,7 +78,6 @@ func (r *Reader) Read(s Span, log Log, sidecar io.ReaderAt, q record.Query, page
 		if err := log.Gather(data, r.pieces); err != nil {
 			return err
 		}
-		page.Entries = slices.Grow(page.Entries, len(r.group))
 		for i, at := range r.group {
 			e := record.Entry{Epoch: s.Epoch, Offset: s.From + record.Offset(places[i])}
 			e.Record = slices.Clip(data[at.pos:][:at.size])
