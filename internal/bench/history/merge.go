@@ -2,36 +2,53 @@ package history
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
-const maxFrameBytes = 2 * laneCount * maxLaneBytes
+const (
+	maxFrameBytes = 2 * laneCount * maxLaneBytes
+	// A stream is read up to this far ahead. While a herd of watchers outruns the
+	// checker, the backlog is then here, and not in the heaps of the clients that
+	// are being timed.
+	framesAhead = 200
+	bytesAhead  = 256 << 20
+)
+
+// A source is a stream that is being merged.
+type source struct {
+	index  int
+	at     time.Duration
+	frames chan Frame
+	room   *semaphore.Weighted
+	err    error // Why frames was closed.
+}
 
 // Merge reads streams as one, and gives its frames to visit until all the
-// streams have ended. It always reads the stream that is furthest behind. A
-// frame is valid only during the call.
+// streams have ended. It always takes from the stream that is furthest behind.
 func Merge(streams []io.Reader, visit func(Frame) error) error {
-	type source struct {
-		io.Reader
-		index int
-		at    time.Duration
-	}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
 	sources := make([]*source, len(streams))
 	for i, stream := range streams {
-		sources[i] = &source{stream, i, -Never}
+		sources[i] = &source{index: i, at: -Never, frames: make(chan Frame, framesAhead), room: semaphore.NewWeighted(bytesAhead)}
+		go sources[i].readAhead(ctx, stream)
 	}
 	behind := func() *source {
 		return slices.MinFunc(sources, func(a, b *source) int { return cmp.Compare(a.at, b.at) })
 	}
-	var frame Frame
 	for s := behind(); s.at != Never; s = behind() {
-		if err := frame.read(s); err != nil {
-			return fmt.Errorf("history %d: %w", s.index, err)
+		frame, ok := <-s.frames
+		if !ok {
+			return fmt.Errorf("history %d: %w", s.index, s.err)
 		}
+		s.room.Release(frame.weight())
 		s.at = frame.At
 		frame.At = behind().at
 		if err := visit(frame); err != nil {
@@ -41,19 +58,34 @@ func Merge(streams []io.Reader, visit func(Frame) error) error {
 	return nil
 }
 
-func (f *Frame) read(r io.Reader) error {
+func (s *source) readAhead(ctx context.Context, r io.Reader) {
+	defer close(s.frames)
+	for frame := (Frame{}); frame.At != Never; {
+		if frame, s.err = readFrame(r); s.err != nil || s.room.Acquire(ctx, frame.weight()) != nil {
+			return
+		}
+		select {
+		case s.frames <- frame:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (f Frame) weight() int64 { return int64(min(len(f.records), bytesAhead)) }
+
+func readFrame(r io.Reader) (Frame, error) {
 	var header [frameHeaderBytes]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil {
-		return fmt.Errorf("%w: %v", errGarbled, err)
+		return Frame{}, fmt.Errorf("%w: %v", errGarbled, err)
 	}
 	length := binary.LittleEndian.Uint64(header[8:])
 	if length > maxFrameBytes {
-		return errGarbled
+		return Frame{}, errGarbled
 	}
-	f.At = time.Duration(binary.LittleEndian.Uint64(header[:]))
-	f.records = slices.Grow(f.records[:0], int(length))[:length]
+	f := Frame{time.Duration(binary.LittleEndian.Uint64(header[:])), make([]byte, length)}
 	if _, err := io.ReadFull(r, f.records); err != nil {
-		return fmt.Errorf("%w: %v", errGarbled, err)
+		return Frame{}, fmt.Errorf("%w: %v", errGarbled, err)
 	}
-	return nil
+	return f, nil
 }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"io"
-	"slices"
 	"sync"
 	"time"
 )
@@ -21,8 +20,6 @@ const (
 	// maxLaneBytes bounds what waits for a slow checker. Beyond it Add waits,
 	// which shows in the report as the generator's lag.
 	maxLaneBytes = 8 << 20
-	// usualBytes is enough for a record with no members or text.
-	usualBytes = 4 + 8*numberCount
 )
 
 // A Recorder writes records to a stream, from any number of goroutines.
@@ -59,10 +56,6 @@ func (l *Lane) Add(r *Record) {
 	l.mu.Lock()
 	for len(l.pending) > maxLaneBytes {
 		l.drained.Wait()
-	}
-	if cap(l.pending)-len(l.pending) < usualBytes {
-		// By itself a large slice grows in small steps, and each costs a copy in fresh pages.
-		l.pending = slices.Grow(l.pending, 2*len(l.pending)+usualBytes)
 	}
 	l.pending = r.encode(l.pending)
 	l.mu.Unlock()
