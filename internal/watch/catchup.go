@@ -127,7 +127,9 @@ func (w *Watches) read(s *Subscription) {
 	limit := min(max(2*s.lastPage, minPageBytes), maxPageBytes, s.credit)
 	q := record.Query{Range: record.Range{From: s.next, To: shardlog.Unbounded}, Filter: s.filter, MaxRecords: math.MaxInt, MaxBytes: limit}
 	p := &page{hub: s.hub, filter: s.filter, Range: record.Range{From: s.next, To: s.next}, reading: true}
-	w.recent.add(p)
+	if s.hub.alike[s.filter] > 1 {
+		w.recent.add(p)
+	}
 	w.pace.begin(limit)
 	s.hub.log.Read(q, func(got record.Page, err error) {
 		w.pace.end(limit, got.Bytes)

@@ -35,6 +35,8 @@ type Hub struct {
 	// next is the cursor of every live subscription.
 	next record.Offset
 	all  []*Subscription
+	// alike counts them by filter.
+	alike map[record.Filter]int
 	// The live ones are indexed by filter, so that a record wakes only those it matches.
 	streams, services map[string][]*Subscription
 	prefixes, whole   []*Subscription
@@ -42,7 +44,10 @@ type Hub struct {
 
 // NewHub returns the hub for a shard.
 func (w *Watches) NewHub(log Log) *Hub {
-	return &Hub{watches: w, log: log, streams: map[string][]*Subscription{}, services: map[string][]*Subscription{}}
+	return &Hub{
+		watches: w, log: log, alike: map[record.Filter]int{},
+		streams: map[string][]*Subscription{}, services: map[string][]*Subscription{},
+	}
 }
 
 // Publish gives a record that has just been applied to the live subscriptions.

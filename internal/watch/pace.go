@@ -25,7 +25,7 @@ const (
 	// searchBytes is the least that a read is charged.
 	searchBytes = 8 << 10
 	// A page that was read for another subscription is charged 1/sharedDiscount.
-	sharedDiscount = 4
+	sharedDiscount = 8
 	// maxReads bounds the reads under way, which a slow disk would let pile up.
 	maxReads = 64
 )

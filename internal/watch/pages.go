@@ -9,7 +9,7 @@ import (
 )
 
 // maxRecentPages bounds the pages that are kept for other subscriptions.
-const maxRecentPages = 128
+const maxRecentPages = 64
 
 // A page is everything in a range of a shard that matches a filter.
 type page struct {

@@ -46,6 +46,7 @@ type Subscription struct {
 func (h *Hub) Subscribe(conn Conn, id uint64, filter record.Filter, from *uint64, credit int) *Subscription {
 	sub := &Subscription{hub: h, conn: conn, id: id, filter: filter, credit: credit, next: h.log.Applied()}
 	h.all = append(h.all, sub)
+	h.alike[filter]++
 	h.watches.count++
 	switch {
 	case from != nil && sub.isRegistry() && h.log.Diverged(record.Offset(*from)):
@@ -154,6 +155,9 @@ func (s *Subscription) Cancel() {
 	}
 	s.ended, s.batch = true, nil
 	s.hub.all = without(s.hub.all, s)
+	if s.hub.alike[s.filter]--; s.hub.alike[s.filter] == 0 {
+		delete(s.hub.alike, s.filter)
+	}
 	s.hub.watches.count--
 }
 
