@@ -196,7 +196,6 @@ func (n *Node) tick(now time.Duration) {
 	n.store.Tick()
 	n.detector.Beat(n.health(now))
 	n.log.Tick()
-	n.watches.Tick()
 	n.shareTokens()
 	n.markProgress(now - n.lastTick)
 	if now-n.lastSweep >= shardlog.SweepEvery {

@@ -21,6 +21,9 @@ const (
 	longestGap  = 20 * time.Millisecond
 )
 
+// patience is how many steps a subscription waits before its connection counts as slow.
+const patience = 50
+
 // Watches is what the hubs of one node share.
 type Watches struct {
 	tally func(tally.Branch)
@@ -30,7 +33,8 @@ type Watches struct {
 	offered, held []*Subscription
 	heldUntil     time.Duration
 	// queue has those that are behind and have credit. They take turns, a page each.
-	// Those in crowded wait for their connection, and those in stalled for a peer.
+	// Those in crowded wait a step for their connection. Those in stalled wait until
+	// the next Sweep, for a peer or for a connection that is slow.
 	queue, crowded, stalled []*Subscription
 	pace                    pace
 	recent                  recentPages
@@ -49,11 +53,6 @@ func (w *Watches) schedule(s *Subscription) {
 		s.scheduled = true
 		w.queue = append(w.queue, s)
 	}
-}
-
-// Tick gives another turn to the subscriptions whose connections were busy.
-func (w *Watches) Tick() {
-	w.queue, w.crowded = append(w.queue, w.crowded...), nil
 }
 
 // Sweep gives stalled subscriptions another turn, and drops the pages that nobody wants.
@@ -92,17 +91,19 @@ func (w *Watches) Flush(now, commitWait time.Duration) (next time.Duration) {
 
 // catchUp starts the reads that the pace allows. It returns when to go on, or 0.
 func (w *Watches) catchUp(now time.Duration) (due time.Duration) {
-	if len(w.queue) == 0 && w.pace.reads == 0 {
+	if len(w.queue)+len(w.crowded)+w.pace.reads == 0 {
 		w.pace.rest()
 		return 0
 	}
-	due = w.pace.advance(now)
+	if w.pace.advance(now) {
+		w.queue, w.crowded = append(w.queue, w.crowded...), nil
+	}
 	for len(w.queue) > 0 && w.pace.admits() {
 		s := w.queue[0]
 		w.queue[0], w.queue = nil, w.queue[1:]
 		w.serve(s)
 	}
-	return due
+	return w.pace.due()
 }
 
 // serve gives a subscription its turn.
@@ -111,7 +112,11 @@ func (w *Watches) serve(s *Subscription) {
 	switch p := w.recent.find(s); {
 	case s.ended:
 	case s.conn.Busy():
-		w.crowded = append(w.crowded, s)
+		if s.turnsMissed++; s.turnsMissed < patience {
+			w.crowded = append(w.crowded, s)
+		} else {
+			w.stalled = append(w.stalled, s)
+		}
 	case p == nil:
 		w.read(s)
 	case p.reading:
@@ -157,7 +162,7 @@ func (w *Watches) read(s *Subscription) {
 }
 
 func (w *Watches) reschedule(s *Subscription) {
-	s.scheduled = false
+	s.scheduled, s.turnsMissed = false, 0
 	w.schedule(s)
 }
 

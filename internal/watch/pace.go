@@ -44,11 +44,14 @@ type pace struct {
 	reads   int
 }
 
-// advance begins a step if one is due, and returns when the next is.
-func (p *pace) advance(now time.Duration) (due time.Duration) {
+// due returns when the next step should begin.
+func (p *pace) due() time.Duration { return p.stepped + step }
+
+// advance begins a step, if one is due.
+func (p *pace) advance(now time.Duration) (began bool) {
 	elapsed := now - p.stepped
 	if elapsed < step {
-		return p.stepped + step
+		return false
 	}
 	switch {
 	case !p.waiting:
@@ -60,7 +63,7 @@ func (p *pace) advance(now time.Duration) (due time.Duration) {
 	bytesIn := func(d time.Duration) int { return int(int64(minRate+p.extra) * int64(d) / int64(step)) }
 	p.balance = min(p.balance+bytesIn(min(elapsed, burst)), bytesIn(burst))
 	p.stepped, p.waiting, p.refused = now, true, false
-	return now + step
+	return true
 }
 
 // rest says that nothing waits for the next step.

@@ -28,9 +28,10 @@ type Subscription struct {
 
 	// next is the cursor while the subscription is behind.
 	next record.Offset
-	// lastPage is the cost of the last page that it was sent.
-	lastPage int
-	live     bool
+	live bool
+	// lastPage is the cost of the last page that it was sent, and turnsMissed how
+	// often its connection has been busy since.
+	lastPage, turnsMissed int
 	// batch is what it has been offered since the last flush.
 	batch []*api.Entry
 	// offered is set while it is in Watches.offered, and sentAt is when its last batch left there.
