@@ -12,7 +12,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"runtime/pprof"
 	"sync"
 	"syscall"
@@ -20,7 +19,7 @@ import (
 	"github.com/harborline/tideline/internal/bench/faults"
 	"github.com/harborline/tideline/internal/bench/history"
 	"github.com/harborline/tideline/internal/bench/load"
-	"github.com/harborline/tideline/internal/hugepages"
+	"github.com/harborline/tideline/internal/memory"
 )
 
 // WorkerCommand is the hidden command of the tideline program that calls Work.
@@ -30,10 +29,8 @@ const (
 	// appendsPerWorker keeps each worker's heap, and so its collections, small.
 	appendsPerWorker = 30_000
 	maxFiles         = 20_000
-	// workerGCPercent trades memory, of which clients need little, for their CPU.
-	workerGCPercent = 1000
-	// workerHugeBytes is as large as a busy worker's heap gets.
-	workerHugeBytes = 2 << 30
+	// workerGarbageBytes trades memory, of which clients need little, for their CPU.
+	workerGarbageBytes = 1 << 30
 )
 
 // orders are what a worker reads from its standard input.
@@ -132,11 +129,7 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 		cancel()
 	}()
 	runtime.GOMAXPROCS(o.Procs)
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(workerGCPercent)
-	}
-
-	hugepages.Request(workerHugeBytes)
+	defer memory.Tune(workerGarbageBytes)()
 
 	dialer, err := faults.NewDialer(o.Rendezvous)
 	if err != nil {

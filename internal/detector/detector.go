@@ -220,6 +220,9 @@ func (d *Detector) Beat(health peer.Health) {
 	}
 }
 
+// Pending reports whether Changed would be true.
+func (d *Detector) Pending() bool { return d.changed }
+
 // Changed reports whether any answer may have changed since it was last called.
 func (d *Detector) Changed() bool {
 	changed := d.changed

@@ -121,18 +121,39 @@ func (s *Store) Flush() {
 			s.finish(ready)
 			continue
 		}
+		sameTerm := state.GetTerm() == s.log.hardState.GetTerm() && state.GetVote() == s.log.hardState.GetVote()
 		s.log.save(state, ready.Snapshot, ready.Entries, s.CompactAfter, func() { s.finish(ready) })
+		if sameTerm && raft.IsEmptySnap(ready.Snapshot) {
+			ready.Messages = s.sendAppends(ready.Messages)
+		}
+	}
+}
+
+// sendAppends lets followers sync a leader's entries while it does, and returns the
+// other messages. Raft counts the leader's own copy only after Advance.
+func (s *Store) sendAppends(messages []*raftpb.Message) (others []*raftpb.Message) {
+	for _, m := range messages {
+		if m.GetType() == raftpb.MsgApp {
+			s.send(m)
+		} else {
+			others = append(others, m)
+		}
+	}
+	return others
+}
+
+func (s *Store) send(m *raftpb.Message) {
+	e := s.host.ToNode(shardmap.NodeID(m.GetTo()), peer.Control)
+	e.Raft = append(e.Raft, must(proto.Marshal(m)))
+	if m.GetType() == raftpb.MsgSnap {
+		// If it is lost, the follower's next answer makes Raft send another.
+		s.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
 	}
 }
 
 func (s *Store) finish(ready raft.Ready) {
 	for _, m := range ready.Messages {
-		e := s.host.ToNode(shardmap.NodeID(m.GetTo()), peer.Control)
-		e.Raft = append(e.Raft, must(proto.Marshal(m)))
-		if m.GetType() == raftpb.MsgSnap {
-			// If it is lost, the follower's next answer makes Raft send another.
-			s.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
-		}
+		s.send(m)
 	}
 	for _, entry := range ready.CommittedEntries {
 		s.apply(entry)

@@ -147,7 +147,8 @@ func (n *Node) Disconnected(addr string) {
 // batched. Call it after each batch of inputs, and at the time that it returns.
 func (n *Node) Flush() (next time.Duration) {
 	now := n.host.Now()
-	if now-n.lastTick >= tickEvery {
+	// A failover is several steps of news, and none should wait for the next tick.
+	if since := now - n.lastTick; since >= tickEvery || n.log != nil && n.detector.Pending() && since >= tickEvery/10 {
 		n.tick(now)
 		n.lastTick = now
 	}

@@ -14,13 +14,14 @@ const (
 	// with each failure in case the network or the client is only slow.
 	dialTimeout    = time.Second
 	dialTimeoutMax = 3 * time.Second
-	// The rest between dials of one node doubles from redialMin.
+	// The rest between dials of one node grows fast from redialMin: every client
+	// of a dead node dials it, just when the others are taking over.
 	redialMin = 20 * time.Millisecond
 	redialMax = 500 * time.Millisecond
 	// A refused connection almost always means a dead process, which a tunnel won't
 	// reach either. Every client trying one would only burden the nodes that are
 	// taking over, so that waits until the refusals have outlasted a failover.
-	refusalsBeforeTunnel = 6
+	refusalsBeforeTunnel = 4
 	// minLinks is how many nodes the session stays in touch with, so that when one
 	// goes silent another pushes the new routes.
 	minLinks      = 2
@@ -264,7 +265,7 @@ func (s *Session) fail(l *link, err error) {
 	n := l.node
 	s.trouble = fmt.Errorf("%s: %w", n.addr, err)
 	s.hangUp(l)
-	s.timers.set(&n.rest, s.world.Now()+s.jitter(min(redialMin<<min(n.failures, 8), redialMax)))
+	s.timers.set(&n.rest, s.world.Now()+s.jitter(min(redialMin<<min(3*n.failures, 8), redialMax)))
 	n.failures++
 	s.resumeAll()
 }

@@ -78,7 +78,9 @@ type Log struct {
 	dirty, untold, asking worklist
 	// recovering has the shards whose epoch this node is changing.
 	recovering []*Shard
-	closes     []shardmap.Close
+	// closes have been waiting to be proposed since closesSince.
+	closes      []shardmap.Close
+	closesSince time.Duration
 
 	pendingBytes, unsyncedBytes int
 	// syncs has the start of each sync under way, oldest first.
@@ -199,10 +201,7 @@ func (l *Log) sweep(now time.Duration) {
 // returns when it must be called again, or 0.
 func (l *Log) Flush() time.Duration {
 	l.storeAndSend()
-	if len(l.closes) > 0 {
-		l.store.Propose(shardmap.Command{Closes: l.closes})
-		l.closes = nil
-	}
+	l.proposeCloses()
 	return l.sendProbes()
 }
 

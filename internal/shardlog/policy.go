@@ -154,7 +154,7 @@ func (s *Shard) judgeAsWriter() verdict {
 		// Now, while it can show that the epoch is open, the end needn't be a guess.
 		return verdict{reason: "epoch store rebuilt", heir: self}
 	}
-	v := verdict{heir: self, wait: replaceAfter}
+	v := verdict{heir: self, wait: replaceAfter, paced: true}
 	for _, f := range s.writer.followers {
 		switch {
 		case d.Health(f.Node).Leaving && d.Reachable(f.Node):

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/harborline/tideline/internal/record"
@@ -13,12 +12,8 @@ import (
 // producers remembers where recent writes went, so that a retry gets the first
 // position. It is part of the shard's state: built from the records, the same
 // on every replica, and kept in checkpoints.
-//
-// Every replica touches it for every write, and it is far larger than any cache.
-// So the usual producer, with one write in flight, is one map entry with no
-// pointers: one cache miss, and nothing for the collector to scan.
 type producers struct {
-	byID map[uint64]producer
+	byID producerTable
 	// earlier has the writes before the newest, for producers that pipeline.
 	earlier map[uint64][]pastWrite
 	// writes counts the remembered writes of them all.
@@ -28,10 +23,13 @@ type producers struct {
 }
 
 type producer struct {
+	id uint64
 	// since is what forgotten was when the producer was (again) first seen. Of
 	// its writes from there on, all that it may ask about are remembered.
 	since  record.Offset
 	newest pastWrite
+	// pipelines says that it has writes in earlier.
+	pipelines bool
 }
 
 type pastWrite struct {
@@ -42,7 +40,7 @@ type pastWrite struct {
 }
 
 func newProducers(forgotten record.Offset) producers {
-	return producers{byID: map[uint64]producer{}, earlier: map[uint64][]pastWrite{}, forgotten: forgotten}
+	return producers{earlier: map[uint64][]pastWrite{}, forgotten: forgotten}
 }
 
 func pastWriteOf(e record.Entry, sequence uint64) pastWrite {
@@ -59,8 +57,8 @@ func (w pastWrite) outcome() Outcome {
 
 // find returns a producer. One that is not known has a newest sequence of 0.
 func (t *producers) find(id uint64) producer {
-	if p, ok := t.byID[id]; ok {
-		return p
+	if p := t.byID.slot(id); p.id != 0 {
+		return *p
 	}
 	return producer{since: t.forgotten}
 }
@@ -95,34 +93,37 @@ func (t *producers) apply(e record.Entry, limit int) {
 // add remembers w, and lets go of the producer's writes below its floor.
 func (t *producers) add(origin record.Origin, since record.Offset, w pastWrite) {
 	id := origin.Producer
-	p, known := t.byID[id]
-	switch earlier := t.earlier[id]; {
-	case !known:
-		p.since = since
+	p := t.byID.slot(id)
+	switch {
+	case p.id == 0:
+		t.byID.insert(producer{id: id, since: since, newest: w})
 		t.writes++
+		return
 	case p.newest.sequence >= origin.Floor:
+		earlier := t.earlier[id]
 		settled, _ := search(earlier, origin.Floor)
-		t.earlier[id] = append(earlier[settled:], p.newest)
+		t.earlier[id], p.pipelines = append(earlier[settled:], p.newest), true
 		t.writes += 1 - settled
-	case earlier != nil:
+	case p.pipelines:
+		t.writes -= len(t.earlier[id])
 		delete(t.earlier, id)
-		t.writes -= len(earlier)
+		p.pipelines = false
 	}
 	p.newest = w
-	t.byID[id] = p
 }
 
 // forget drops the producers that have been quiet longest, down to keep writes.
 func (t *producers) forget(keep int) {
-	newest := func(id uint64) record.Offset { return t.byID[id].newest.offset }
-	for _, id := range slices.SortedFunc(maps.Keys(t.byID), func(a, b uint64) int { return cmp.Compare(newest(a), newest(b)) }) {
+	all := slices.SortedFunc(t.byID.all(), func(a, b producer) int { return cmp.Compare(a.newest.offset, b.newest.offset) })
+	t.byID = producerTable{}
+	for _, p := range all {
 		if t.writes <= keep {
-			return
+			t.byID.insert(p)
+			continue
 		}
-		t.forgotten = max(t.forgotten, newest(id)+1)
-		t.writes -= 1 + len(t.earlier[id])
-		delete(t.byID, id)
-		delete(t.earlier, id)
+		t.forgotten = max(t.forgotten, p.newest.offset+1)
+		t.writes -= 1 + len(t.earlier[p.id])
+		delete(t.earlier, p.id)
 	}
 }
 
@@ -130,13 +131,13 @@ func (t *producers) forget(keep int) {
 // producer, since, sequence, epoch, offset and refusal.
 func (t *producers) encode() []byte {
 	b := binary.AppendUvarint(make([]byte, 0, 24*t.writes+binary.MaxVarintLen64), uint64(t.forgotten))
-	for id, p := range t.byID {
+	for p := range t.byID.all() {
 		put := func(w pastWrite) {
-			for _, n := range [...]uint64{id, uint64(p.since), w.sequence, uint64(w.epoch), uint64(w.offset), uint64(w.refusal)} {
+			for _, n := range [...]uint64{p.id, uint64(p.since), w.sequence, uint64(w.epoch), uint64(w.offset), uint64(w.refusal)} {
 				b = binary.AppendUvarint(b, n)
 			}
 		}
-		for _, w := range t.earlier[id] {
+		for _, w := range t.earlier[p.id] {
 			put(w)
 		}
 		put(p.newest)
@@ -144,8 +145,10 @@ func (t *producers) encode() []byte {
 	return b
 }
 
+var errMalformedProducers = errors.New("malformed table of producers")
+
 func decodeProducers(b []byte) (producers, error) {
-	var numbers []uint64
+	numbers := make([]uint64, 0, len(b)/2)
 	for len(b) > 0 {
 		n, size := binary.Uvarint(b)
 		if size <= 0 {
@@ -155,10 +158,14 @@ func decodeProducers(b []byte) (producers, error) {
 	}
 	const perWrite = 6
 	if len(b) > 0 || len(numbers)%perWrite != 1 {
-		return producers{}, errors.New("malformed table of producers")
+		return producers{}, errMalformedProducers
 	}
 	t := newProducers(record.Offset(numbers[0]))
+	t.byID.reserve(len(numbers) / perWrite)
 	for n := range slices.Chunk(numbers[1:], perWrite) {
+		if n[0] == 0 {
+			return producers{}, errMalformedProducers
+		}
 		t.add(record.Origin{Producer: n[0]}, record.Offset(n[1]), pastWrite{n[2], record.Epoch(n[3]), record.Offset(n[4]), byte(n[5])})
 	}
 	return t, nil

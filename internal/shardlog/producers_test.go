@@ -8,6 +8,15 @@ import (
 	"github.com/harborline/tideline/internal/record"
 )
 
+// contents is all that a table holds, without the places that it has in its slots.
+func contents(t producers) []any {
+	byID := map[uint64]producer{}
+	for p := range t.byID.all() {
+		byID[p.id] = p
+	}
+	return []any{byID, t.byID.count, t.earlier, t.writes, t.forgotten}
+}
+
 // Whatever the table has forgotten, a write that its producer may still ask
 // about is either recalled at its offset or lies below the producer's since.
 func TestAWriteIsRecalledOrKnownToBeForgotten(t *testing.T) {
@@ -23,7 +32,7 @@ func TestAWriteIsRecalledOrKnownToBeForgotten(t *testing.T) {
 		table.apply(record.Entry{Epoch: 1, Offset: offset, Record: record.New(record.Event, "s", origin, false, nil)}, 16)
 
 		restored, err := decodeProducers(table.encode())
-		if err != nil || !reflect.DeepEqual(restored, table) || table.writes > 16 {
+		if err != nil || !reflect.DeepEqual(contents(restored), contents(table)) || table.writes > 16 {
 			t.Fatalf("at offset %d the table is %+v, and was restored as %+v, %v", offset, table, restored, err)
 		}
 		for id, last := range newest {

@@ -13,6 +13,8 @@ import (
 const (
 	// pressEvery is how often a recovery repeats its present step.
 	pressEvery = 40 * time.Millisecond
+	// gatherCloses is how long a close may wait for those of other recoveries.
+	gatherCloses = 20 * time.Millisecond
 	// copyPatience is how long it waits for copies before it starts again, in
 	// case the only node with the tail that it chose has died.
 	copyPatience = 2 * time.Second
@@ -27,9 +29,9 @@ type recovery struct {
 	heir shardmap.NodeID
 	// confirmed means that the epoch was known to be open just before the
 	// recovery began, which rules out a close that a rebuilt map lacks.
-	confirmed bool
-	answers   []answer
-	pressed   time.Duration
+	confirmed      bool
+	answers        []answer
+	began, pressed time.Duration
 
 	// Once decided, tail is the part of the epoch not known to be committed,
 	// and holders are the nodes that have synced all of it.
@@ -45,7 +47,7 @@ type answer struct {
 
 func (s *Shard) startRecovery(reason string, heir shardmap.NodeID) {
 	confirmed := s.Info().IsAbandoned() && s.Staleness() < shardmap.RebuildDelay
-	s.recovery = &recovery{reason: reason, heir: heir, confirmed: confirmed}
+	s.recovery = &recovery{reason: reason, heir: heir, confirmed: confirmed, began: s.log.Now()}
 	if !slices.Contains(s.log.recovering, s) {
 		s.log.recovering = append(s.log.recovering, s)
 	}
@@ -262,8 +264,29 @@ func (s *Shard) proposeClose() {
 	if slices.ContainsFunc(replicas, func(r shardmap.Replica) bool { return !slices.Contains(s.Info().Homes, r.Node) }) {
 		s.log.Count(tally.StandIn)
 	}
+	if len(s.log.closes) == 0 {
+		s.log.closesSince = s.log.Now()
+	}
 	s.log.closes = append(s.log.closes, shardmap.Close{
 		Shard: s.ID, Epoch: s.segment.Epoch, End: r.tail.To, Replicas: replicas, Reason: r.reason,
 		Confirmed: r.confirmed,
 	})
+}
+
+// proposeCloses waits a little for the recoveries that are nearly done. The first
+// new epochs bring a rush of routes and resent writes, and a recovery that is left
+// behind then takes several times as long.
+func (l *Log) proposeCloses() {
+	if len(l.closes) == 0 {
+		return
+	}
+	now := l.Now()
+	nearlyDone := func(s *Shard) bool {
+		r := s.recovery
+		return r != nil && now-r.began < 2*gatherCloses && (r.decidedAt == 0 || !r.safe())
+	}
+	if now-l.closesSince >= gatherCloses || !slices.ContainsFunc(l.recovering, nearlyDone) {
+		l.store.Propose(shardmap.Command{Closes: l.closes})
+		l.closes = nil
+	}
 }

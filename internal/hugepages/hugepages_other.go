@@ -1,6 +1,0 @@
-//go:build !linux
-
-package hugepages
-
-// Request does nothing on this system.
-func Request(int) {}

@@ -1,0 +1,57 @@
+// Package memory sets up Go's heap for a process that has a small live heap, makes
+// garbage fast, and must not keep anyone waiting.
+package memory
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const checkEvery = 100 * time.Millisecond
+
+// Tune has garbage collected whenever there is room bytes of it, or as much as is
+// live, until stop is called. Call it when the process starts. If the environment
+// has set up the collector, it leaves that alone.
+//
+// Go begins a collection as late as it can, and then makes whoever allocates help
+// to finish in time. For tens of milliseconds that stalls the very goroutines that
+// others wait for. A collection that begins far from the limit needs no help.
+func Tune(room int) (stop func()) {
+	requestHugePages(3 * room)
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return func() {}
+	}
+	stopping := make(chan struct{})
+	go collect(uint64(room), stopping)
+	return func() { close(stopping) }
+}
+
+func collect(room uint64, stopping <-chan struct{}) {
+	ticker := time.NewTicker(checkEvery)
+	defer ticker.Stop()
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	for percent := 0; ; {
+		metrics.Read(samples)
+		live, used := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+		garbage := max(room, live)
+		// Go's own pacing stays as a backstop, for a burst between two checks. Below
+		// leastLive it reckons as if that much were live.
+		const leastLive = 4 << 20
+		if backstop := int(100 * 2 * garbage / max(live, leastLive)); backstop != percent {
+			percent = backstop
+			debug.SetGCPercent(percent)
+		}
+		if used > live+garbage {
+			runtime.GC()
+			continue
+		}
+		select {
+		case <-ticker.C:
+		case <-stopping:
+			return
+		}
+	}
+}
