@@ -61,7 +61,7 @@ The first version missed the goal with a cold cache, because it waited for the d
 nearly empty searches the next 16 at once. **Still missed:** a stream so rare that all of 20 GB must be asked, with no index cached. That run was on a busy
 machine and is three times what 4 GB predicts; we don't know why.
 
-The herd is bound by `pread`, which is over half of the readers' CPU. Files are not mapped, so that tests can inject faults into every read.
+The herd is bound by `pread`, which is over half of the readers' CPU. Files were not mapped then, so that tests could inject faults into every read; [herd.md](herd.md) changed that.
 
 ## Damage
 
