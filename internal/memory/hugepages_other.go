@@ -2,4 +2,9 @@
 
 package memory
 
-func requestHugePages(int) {}
+// A reservation does nothing on this system.
+type reservation struct{}
+
+func reserve(int) *reservation { return nil }
+
+func (*reservation) touch(uint64) {}

@@ -20,20 +20,20 @@ const checkEvery = 100 * time.Millisecond
 // to finish in time. For tens of milliseconds that stalls the very goroutines that
 // others wait for. A collection that begins far from the limit needs no help.
 func Tune(room int) (stop func()) {
-	requestHugePages(3 * room)
+	pages := reserve(3 * room)
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return func() {}
 	}
 	stopping := make(chan struct{})
-	go collect(uint64(room), stopping)
+	go collect(uint64(room), pages, stopping)
 	return func() { close(stopping) }
 }
 
-func collect(room uint64, stopping <-chan struct{}) {
+func collect(room uint64, pages *reservation, stopping <-chan struct{}) {
 	ticker := time.NewTicker(checkEvery)
 	defer ticker.Stop()
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
-	for percent := 0; ; {
+	for percent, before := 0, uint64(0); ; {
 		metrics.Read(samples)
 		live, used := samples[0].Value.Uint64(), samples[1].Value.Uint64()
 		garbage := max(room, live)
@@ -44,7 +44,9 @@ func collect(room uint64, stopping <-chan struct{}) {
 			percent = backstop
 			debug.SetGCPercent(percent)
 		}
-		if used > live+garbage {
+		// Up to the next collection, but no more than will be needed in about a second.
+		pages.touch(min(used+(used-min(before, used))*uint64(time.Second/checkEvery), (live+garbage)*5/4))
+		if before = used; used > live+garbage {
 			runtime.GC()
 			continue
 		}

@@ -76,7 +76,7 @@ func (s *Session) fail(r *api.Request, code api.Code, message string) {
 
 // Handle takes a request, which the node may keep.
 func (s *Session) Handle(r *api.Request) {
-	switch sub := s.subscriptions[r.Id]; {
+	switch {
 	case s.closed:
 	case r.Hello != nil:
 		s.hello(r)
@@ -90,7 +90,7 @@ func (s *Session) Handle(r *api.Request) {
 	case r.Cancel:
 		s.cancel(r.Id)
 	case r.Credit > 0:
-		if sub != nil {
+		if sub := s.subscriptions[r.Id]; sub != nil {
 			sub.Credit(int(r.Credit))
 		}
 	case s.routed == 0:

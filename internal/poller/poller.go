@@ -27,11 +27,15 @@ import (
 )
 
 const (
-	// Rounds are roundGap apart while more than busyFrames come in each
-	// busyWindow. Below that a request waits for nothing.
-	roundGap   = 500 * time.Microsecond
-	busyWindow = 10 * time.Millisecond
-	busyFrames = 80
+	// Rounds are paced while more than busyFrames come in each busyWindow. Below
+	// that a request waits for nothing. They are then shortGap apart, and up to
+	// longGap by the time that crowdedFrames come: each round costs its messages to
+	// peers, and on a crowded machine CPU saved is worth more than a head start.
+	busyWindow    = 10 * time.Millisecond
+	busyFrames    = 80
+	crowdedFrames = 400
+	shortGap      = 500 * time.Microsecond
+	longGap       = time.Millisecond
 	// idleWait is how long a round waits before it checks for Close.
 	idleWait = 100 * time.Millisecond
 	// maxRounds is how many rounds may overlap, given the threads.
@@ -58,10 +62,12 @@ type Options struct {
 
 // A Poller serves the connections that it has adopted.
 type Poller struct {
-	turn          func()
-	ready         *readiness
-	running       sync.WaitGroup
-	paced, closed atomic.Bool
+	turn    func()
+	ready   *readiness
+	running sync.WaitGroup
+	closed  atomic.Bool
+	// gap is the time between rounds, or 0 while they are not paced.
+	gap atomic.Int64
 	// sent belongs to the caller of Send and Sent.
 	sent *Batch
 
@@ -98,14 +104,14 @@ func New(turn func()) (*Poller, error) {
 func threads(most int) int { return min(max(runtime.GOMAXPROCS(0)/2, 1), most) }
 
 // Paced reports whether a turn is coming within about a round, even if nothing arrives.
-func (p *Poller) Paced() bool { return p.paced.Load() }
+func (p *Poller) Paced() bool { return p.gap.Load() > 0 }
 
 // Adopt takes over a connection, which is a *Socket or leads to one through
 // NetConn methods. From then on only the poller may close it.
 func (p *Poller) Adopt(conn net.Conn, o Options, handler func(*Conn) Handler) error {
 	socket, err := socketUnder(conn)
 	if err == nil {
-		err = socket.detach()
+		err = socket.detach(leastDescriptor(o))
 	}
 	if err != nil {
 		return err
@@ -144,7 +150,7 @@ func (p *Poller) bookRound() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	wait := max(p.lastRound.Add(roundGap).Sub(now), 0)
+	wait := max(p.lastRound.Add(time.Duration(p.gap.Load())).Sub(now), 0)
 	p.lastRound = now.Add(wait)
 	return wait
 }
@@ -172,10 +178,18 @@ func (p *Poller) read() bool {
 		}
 	}
 	if elapsed := time.Since(r.windowAt); elapsed > busyWindow {
-		p.paced.Store(r.frames > int(busyFrames*elapsed/busyWindow))
+		p.gap.Store(int64(gapFor(float64(r.frames) * busyWindow.Seconds() / elapsed.Seconds())))
 		r.windowAt, r.frames = time.Now(), 0
 	}
 	return len(r.events) > 0 || wasPaced
+}
+
+// gapFor returns the time between rounds, given the frames in a busyWindow.
+func gapFor(frames float64) time.Duration {
+	if frames <= busyFrames {
+		return 0
+	}
+	return min(max(time.Duration(frames/crowdedFrames*float64(longGap)), shortGap), longGap)
 }
 
 // Close gives the writers at most grace to finish, and closes every connection.

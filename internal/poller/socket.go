@@ -54,19 +54,30 @@ func socketUnder(conn net.Conn) (*Socket, error) {
 }
 
 // detach takes the descriptor away from Go's own poller, which would otherwise
-// wake a thread for every packet.
-func (s *Socket) detach() error {
+// wake a thread for every packet. The new one is no lower than least.
+func (s *Socket) detach(least int) error {
 	raw, err := s.Conn.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return err
 	}
 	var dupErr error
-	err = raw.Control(func(fd uintptr) { s.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	err = raw.Control(func(fd uintptr) { s.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, least) })
 	if err := errors.Join(err, dupErr); err != nil {
 		return err
 	}
 	s.detached = true
 	return s.Conn.Close()
+}
+
+// leastDescriptor puts urgent connections above the others. Linux closes a killed
+// process's sockets from the top down, and a peer shouldn't hear of it only after
+// thousands of clients have.
+func leastDescriptor(o Options) int {
+	var files unix.Rlimit
+	if !o.Urgent || unix.Getrlimit(unix.RLIMIT_NOFILE, &files) != nil {
+		return 0
+	}
+	return int(min(files.Cur/2, 8000))
 }
 
 // Read implements net.Conn.

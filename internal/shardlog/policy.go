@@ -23,8 +23,8 @@ const (
 	homecoming = 2500 * time.Millisecond
 	// Changes that no append is waiting for are spread over about movingSweeps,
 	// for a node's share of the shards. All at once, they would delay each other.
-	movingSweeps = 8
-	fewestMoves  = 4
+	movingSweeps = 16
+	fewestMoves  = 3
 )
 
 const (
