@@ -178,3 +178,7 @@ served. A renewal now resets the timer even when the answer is "retry". `TestAHo
 **The first write after an accepted loss ended as "outcome unknown".** Found by the simulator, seed 930003030807 at 628e488. The shard had forgotten all writes from
 before the loss, and the client dated its attempt from before then, because it had heard no offset since. That refusal is harmless unless it is lost, and the client
 hung up on it, swapping a tunnel for a direct link. A route now says where its epoch starts. `TestTheFirstWriteAfterALossSurvivesABrokenConnection`.
+
+**A node kept asking for the map where it couldn't be heard.** Found by the simulator, seed 950005038579 at 48b0dc0, one in 670,000. A node that Raft doesn't reach asks
+the first peer whose heartbeat shows a newer map. Its link to the leader was cut one way, the leader's heartbeat came first every time, and it went on for 11 s as the writer
+of a closed epoch. It now passes over a peer that says that it doesn't hear it. `TestANodeDoesNotAskForTheMapWhereItIsNotHeard`.

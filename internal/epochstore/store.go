@@ -209,7 +209,8 @@ func (s *Store) onHeartbeat(from peer.Sender, beat peer.Heartbeat) {
 	if _, gone := m.Tombstone(from.Node); gone {
 		// No one else speaks to a former member, so tell it here.
 		s.onAsk(from, peer.Ask{MapVersion: beat.MapVersion})
-	} else if beat.MapVersion > m.Version && s.newer.version <= m.Version {
+	} else if beat.MapVersion > m.Version && s.newer.version <= m.Version && !slices.Contains(beat.Unheard, s.host.ID()) {
+		// A peer that can't hear this node might be the first with the news every time.
 		s.newer.addr, s.newer.version, s.newer.since = from.Addr, beat.MapVersion, s.host.Now()
 	}
 }

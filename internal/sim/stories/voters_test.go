@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/sim"
 	"github.com/harborline/tideline/internal/tally"
 )
@@ -94,6 +95,24 @@ func TestAVoterDoesNotWaitOutATermInWhichNobodyStands(t *testing.T) {
 	stood := s.overhear(all(from(last), raftOfType(raftpb.MsgPreVote)))
 	s.until(func() bool { return len(*stood) > 0 })
 	s.expect(s.Try(time.Second, func() bool { return s.Leader() == last }), "it is waiting for a vote that nobody asked for")
+}
+
+func TestANodeDoesNotAskForTheMapWhereItIsNotHeard(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4})
+	leader := s.Leader()
+	unheard := s.Others(leader)[0]
+	sent := s.overhear(all(from(unheard), to(leader), func(m sim.Message) bool { return m.Ask != nil }))
+	s.CutOneWay(unheard, leader)
+	s.Drop(all(to(unheard), raft))
+	s.Run(2 * time.Second)
+
+	*sent = nil
+	for range 40 {
+		s.client.Admin(leader, &api.Admin{Drain: s.Others(leader, unheard)[0].Addr}) // Each makes a new map.
+		s.Run(s.Between(200*time.Millisecond, 300*time.Millisecond))
+	}
+	s.expect(len(*sent) == 0, "it asked the leader %d times", len(*sent))
+	s.until(func() bool { return unheard.Map().Version == s.Map().Version })
 }
 
 func raftOfType(kind raftpb.MessageType) match {
