@@ -38,7 +38,7 @@ var limits = [classes]struct{ queued, turn int64 }{
 	replication: {32 << 20, 2 << 20},
 	reads:       {16 << 20, 128 << 10},
 	changes:     {8 << 20, 128 << 10},
-	appends:     {8 << 20, 256 << 10},
+	appends:     {8 << 20, 768 << 10},
 	bulk:        {16 << 20, 1 << 20},
 }
 
