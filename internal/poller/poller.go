@@ -36,6 +36,10 @@ const (
 	crowdedFrames = 400
 	shortGap      = 500 * time.Microsecond
 	longGap       = time.Millisecond
+	// A round reads ordinary connections for about longestRead, and looks at the
+	// clock after each readsPerLook. A flood of clients mustn't make a peer seem silent.
+	longestRead  = 2 * time.Millisecond
+	readsPerLook = 8
 	// idleWait is how long a round waits before it checks for Close.
 	idleWait = 100 * time.Millisecond
 	// maxRounds is how many rounds may overlap, given the threads.
@@ -73,7 +77,9 @@ type Poller struct {
 
 	reading struct {
 		sync.Mutex
-		events   []event
+		ordinary, urgent []event
+		// waiting is the end of ordinary, which no round has had time for yet.
+		waiting  []event
 		buffer   [64 << 10]byte
 		windowAt time.Time
 		frames   int
@@ -155,33 +161,55 @@ func (p *Poller) bookRound() time.Duration {
 	return wait
 }
 
-// read reads each connection that is ready, and reports whether a turn is due.
+// read reads the connections that are ready, and reports whether a turn is due.
 func (p *Poller) read() bool {
 	r := &p.reading
 	r.Lock()
 	defer r.Unlock()
-	wasPaced, limit := p.Paced(), idleWait
-	if wasPaced || p.closed.Load() {
-		limit = 0
-	}
-	r.events = p.ready.wait(r.events[:0], limit)
-	p.mu.Lock()
-	for i, e := range r.events {
-		if e.fd < len(p.conns) {
-			r.events[i].conn = p.conns[e.fd]
+	wasPaced := p.Paced()
+	if len(r.waiting) == 0 {
+		limit := idleWait
+		if wasPaced || p.closed.Load() {
+			limit = 0
 		}
+		r.ordinary = p.resolve(p.ready.wait(r.ordinary[:0], limit))
+		r.waiting = r.ordinary
 	}
-	p.mu.Unlock()
-	for _, e := range r.events {
-		if e.conn != nil {
-			e.conn.onReady(e, r.buffer[:])
-		}
+	due := wasPaced || len(r.waiting) > 0
+	for began := time.Now(); len(r.waiting) > 0 && time.Since(began) < longestRead; {
+		n := min(len(r.waiting), readsPerLook)
+		p.readEach(r.waiting[:n])
+		r.waiting = r.waiting[n:]
 	}
+	// These come last, so that what they say is fresh in the turn.
+	r.urgent = p.resolve(p.ready.urgent(r.urgent[:0]))
+	p.readEach(r.urgent)
+
 	if elapsed := time.Since(r.windowAt); elapsed > busyWindow {
 		p.gap.Store(int64(gapFor(float64(r.frames) * busyWindow.Seconds() / elapsed.Seconds())))
 		r.windowAt, r.frames = time.Now(), 0
 	}
-	return len(r.events) > 0 || wasPaced
+	return due || len(r.urgent) > 0
+}
+
+// resolve finds the events' connections.
+func (p *Poller) resolve(events []event) []event {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, e := range events {
+		if e.fd < len(p.conns) {
+			events[i].conn = p.conns[e.fd]
+		}
+	}
+	return events
+}
+
+func (p *Poller) readEach(events []event) {
+	for _, e := range events {
+		if e.conn != nil {
+			e.conn.onReady(e, p.reading.buffer[:])
+		}
+	}
 }
 
 // gapFor returns the time between rounds, given the frames in a busyWindow.

@@ -10,8 +10,8 @@ import (
 // be asked by itself. They are level-triggered, so a connection needn't be read
 // to the end each time.
 type readiness struct {
-	all, urgent int
-	events      [512]unix.EpollEvent
+	all, inner int
+	events     [512]unix.EpollEvent
 }
 
 func newReadiness() (r *readiness, err error) {
@@ -19,11 +19,11 @@ func newReadiness() (r *readiness, err error) {
 	if r.all, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return nil, err
 	}
-	if r.urgent, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+	if r.inner, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		unix.Close(r.all)
 		return nil, err
 	}
-	return r, r.control(unix.EPOLL_CTL_ADD, r.urgent, false, false)
+	return r, r.control(unix.EPOLL_CTL_ADD, r.inner, false, false)
 }
 
 func (r *readiness) add(fd int, urgent bool) error {
@@ -39,7 +39,7 @@ func (r *readiness) remove(fd int, urgent bool) { _ = r.control(unix.EPOLL_CTL_D
 func (r *readiness) control(op, fd int, urgent, room bool) error {
 	set, e := r.all, unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)}
 	if urgent {
-		set = r.urgent
+		set = r.inner
 	}
 	if room {
 		e.Events |= unix.EPOLLOUT
@@ -47,10 +47,13 @@ func (r *readiness) control(op, fd int, urgent, room bool) error {
 	return unix.EpollCtl(set, op, fd, &e)
 }
 
-// wait lists the urgent connections last, so that what they say is freshest in the turn.
+// wait lists the ordinary connections that are ready. It also returns for an urgent one.
 func (r *readiness) wait(events []event, limit time.Duration) []event {
-	return r.collect(r.collect(events, r.all, limit), r.urgent, 0)
+	return r.collect(events, r.all, limit)
 }
+
+// urgent lists the urgent connections that are ready.
+func (r *readiness) urgent(events []event) []event { return r.collect(events, r.inner, 0) }
 
 func (r *readiness) collect(events []event, set int, limit time.Duration) []event {
 	n, _ := unix.EpollWait(set, r.events[:], milliseconds(limit)) // Only a signal makes it fail.
@@ -61,7 +64,7 @@ func (r *readiness) collect(events []event, set int, limit time.Duration) []even
 }
 
 func (r *readiness) close() {
-	unix.Close(r.urgent)
+	unix.Close(r.inner)
 	unix.Close(r.all)
 }
 

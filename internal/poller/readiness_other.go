@@ -12,8 +12,8 @@ import (
 // noticeChanges is how long a change to the set can go unnoticed.
 const noticeChanges = 5 * time.Millisecond
 
-// readiness is poll(2), which is enough for development. It reports every
-// connection in every round, so none needs to be urgent.
+// readiness is poll(2), which is enough for development. It treats no
+// connection as urgent.
 type readiness struct {
 	mu     sync.Mutex
 	wanted map[int]int16
@@ -53,6 +53,8 @@ func (r *readiness) wait(events []event, limit time.Duration) []event {
 	}
 	return events
 }
+
+func (r *readiness) urgent(events []event) []event { return events }
 
 func (r *readiness) close() {}
 
