@@ -44,8 +44,8 @@ type Conn struct {
 	mu        sync.Mutex // guards outbox, scheduled and abandoned
 	outbox    []outgoing
 	scheduled bool
-	// abandoned is set once a message has been dropped, since none may follow it.
-	abandoned bool
+	// abandoned is why a message has been dropped. None may follow it.
+	abandoned error
 
 	// io guards the rest, and keeps the descriptor from being closed while in use.
 	io      sync.Mutex
@@ -86,7 +86,10 @@ func (c *Conn) queue(m Message, bytes int) (schedule bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// Only the backlog counts, so that one answer of any size gets through.
-	if c.abandoned = c.abandoned || c.unsent.Load() > abandonBytes; !c.abandoned {
+	if c.abandoned == nil && c.unsent.Load() > abandonBytes {
+		c.abandoned = errAbandoned
+	}
+	if c.abandoned == nil {
 		c.unsent.Add(size)
 		c.outbox = append(c.outbox, outgoing{m, size})
 	}
@@ -128,10 +131,9 @@ func (c *Conn) write(buffer *[]byte) {
 	c.writing = append(c.writing, c.outbox...)
 	clear(c.outbox)
 	c.outbox, c.scheduled = c.outbox[:0], false
-	abandoned := c.abandoned
+	err := c.abandoned
 	c.mu.Unlock()
-	err := errAbandoned
-	if !abandoned {
+	if err == nil {
 		err = c.writeOut(buffer)
 	}
 	c.io.Unlock()
@@ -161,16 +163,37 @@ func (c *Conn) writeOut(buffer *[]byte) error {
 	} else {
 		c.writing = c.writing[done:]
 	}
-	if err == nil && c.blocked != c.socket.full() {
-		c.blocked = !c.blocked
-		err = c.poller.ready.awaitRoom(c.socket.fd, c.options.Urgent, c.blocked)
+	if err != nil {
+		return err
 	}
-	return err
+	return c.awaitRoom(c.socket.full())
+}
+
+// awaitRoom says whether the poller is to report room in the socket. It needs c.io.
+func (c *Conn) awaitRoom(blocked bool) error {
+	if c.closed || c.blocked == blocked {
+		return nil
+	}
+	c.blocked = blocked
+	return c.poller.ready.awaitRoom(c.socket.fd, c.options.Urgent, blocked)
+}
+
+// onRoom leaves the connection to a writer. Until that has run, the same news
+// would keep the rounds spinning, and on one core they would keep it from running.
+func (c *Conn) onRoom() {
+	c.io.Lock()
+	err := c.awaitRoom(false)
+	c.io.Unlock()
+	if err != nil {
+		c.Close(err)
+		return
+	}
+	c.poller.schedule(c)
 }
 
 func (c *Conn) onReady(e event, buffer []byte) {
 	if e.writable {
-		c.poller.schedule(c)
+		c.onRoom()
 	}
 	allowance := readBytes
 	if c.options.Urgent {
@@ -183,7 +206,7 @@ func (c *Conn) onReady(e event, buffer []byte) {
 			if fresh {
 				c.socket.allowance = allowance
 			}
-			n, err = c.stream.Read(buffer)
+			n, err = c.read(buffer)
 		}
 		c.io.Unlock()
 		if n > 0 {
@@ -196,6 +219,16 @@ func (c *Conn) onReady(e event, buffer []byte) {
 			return
 		}
 	}
+}
+
+// read needs c.io. TLS answers a key update by itself, past the outbox and its bound.
+func (c *Conn) read(buffer []byte) (int, error) {
+	before := len(c.socket.unwritten)
+	n, err := c.stream.Read(buffer)
+	if len(c.socket.unwritten) > max(before, abandonBytes) {
+		return 0, errAbandoned
+	}
+	return n, err
 }
 
 func (c *Conn) cutFrames(b []byte) error {
@@ -211,10 +244,11 @@ func (c *Conn) cutFrames(b []byte) error {
 	return err
 }
 
-// Close drops what is unsent and closes the connection.
+// Close drops what is unsent and closes the connection. The first reason counts.
 func (c *Conn) Close(why error) {
 	c.mu.Lock()
-	c.abandoned, c.outbox = true, nil
+	why = cmp.Or(c.abandoned, why, net.ErrClosed)
+	c.abandoned, c.outbox = why, nil
 	c.mu.Unlock()
 
 	c.io.Lock()

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"testing"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,18 +34,8 @@ func (e echo) Closed(error) { close(e.closed) }
 
 func connect(t *testing.T) (net.Conn, echo) {
 	t.Helper()
-	p, err := New(func() {})
-	check(t, err)
-	t.Cleanup(func() { p.Close(0) })
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	defer listener.Close()
-	client, err := net.Dial("tcp", listener.Addr().String())
-	check(t, err)
-	t.Cleanup(func() { client.Close() })
-	check(t, client.SetDeadline(time.Now().Add(time.Minute)))
-	accepted, err := Listener{listener}.Accept()
-	check(t, err)
+	p := start(t)
+	client, accepted := socketPair(t)
 	e := echo{closed: make(chan struct{})}
 	check(t, p.Adopt(accepted, Options{MaxFrame: 4 << 20}, func(c *Conn) Handler { e.Conn = c; return e }))
 	return client, e

@@ -54,19 +54,25 @@ func socketUnder(conn net.Conn) (*Socket, error) {
 }
 
 // detach takes the descriptor away from Go's own poller, which would otherwise
-// wake a thread for every packet. The new one is no lower than least.
+// wake a thread for every packet. The new one is no lower than least, if any
+// of those is free.
 func (s *Socket) detach(least int) error {
 	raw, err := s.Conn.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return err
 	}
 	var dupErr error
-	err = raw.Control(func(fd uintptr) { s.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, least) })
+	err = raw.Control(func(fd uintptr) {
+		if s.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, least); dupErr != nil {
+			s.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0)
+		}
+	})
 	if err := errors.Join(err, dupErr); err != nil {
 		return err
 	}
 	s.detached = true
-	return s.Conn.Close()
+	s.Conn.Close() // If someone was quicker, the new descriptor still needs its owner.
+	return nil
 }
 
 // leastDescriptor puts urgent connections above the others. Linux closes a killed
