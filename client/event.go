@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -81,7 +82,7 @@ func (c *Client) decodeEntry(shard uint32, entry *api.Entry) (Event, error) {
 	e := Event{Type: EventType(entry.Kind), Shard: shard, Epoch: entry.Epoch, Offset: entry.Offset, Name: entry.Name, cluster: c.cluster.ID}
 	switch {
 	case entry.Kind == api.Entry_EVENT:
-		e.Data = entry.Data
+		e.Data = slices.Clip(entry.Data) // An append must not reach the next event.
 	case entry.Kind < 0 || entry.Kind > api.Entry_EXPIRED:
 		return Event{}, fmt.Errorf("shard %d, offset %d: unknown kind of record %d; upgrade this client", shard, entry.Offset, entry.Kind)
 	default:
