@@ -140,7 +140,7 @@ func (s *Session) Receive(id LinkID, r *api.Response) {
 	}
 	s.heard(l)
 	switch {
-	case a != nil && a.link == l:
+	case a != nil && a.link == l && a.id == r.Id: // Hearing may have had it sent again.
 		a.settle()
 		// These may come from beside the node's thread, and overtake what that is saying.
 		if r.Code != api.Code_BUSY && r.Code != api.Code_DENIED {
