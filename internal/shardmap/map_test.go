@@ -72,7 +72,7 @@ func TestADeadNodesShardsGoToSeveralPartners(t *testing.T) {
 					heirs[s.Homes[1]] = true
 				}
 			}
-			if len(heirs) < 3 || len(heirs) >= SmallCluster {
+			if len(heirs) < 3 || len(heirs) >= SmallCluster || nodes <= SmallCluster && len(heirs) < nodes-1 {
 				t.Errorf("%d nodes: %d would take over from node %d", nodes, len(heirs), member.ID)
 			}
 		}

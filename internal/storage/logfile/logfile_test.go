@@ -128,7 +128,7 @@ func TestFiltersAgainstANaiveSearch(t *testing.T) {
 		if err != nil || len(all.Entries) != len(names) {
 			t.Fatalf("read %d of %d records: %v", len(all.Entries), len(names), err)
 		}
-		for i := range 200 {
+		for i := range 3 * 200 {
 			f := record.Filter{Class: record.Class(1 + i%3), Name: fmt.Sprint(i / 3)}
 			want := slices.DeleteFunc(slices.Clone(all.Entries), func(e record.Entry) bool { return !f.Matches(e.Record) })
 			for _, s := range []Span{index.Spans[0], sum.Spans[0]} {
