@@ -103,14 +103,20 @@ func TestANodeDoesNotAskForTheMapWhereItIsNotHeard(t *testing.T) {
 	unheard := s.Others(leader)[0]
 	sent := s.overhear(all(from(unheard), to(leader), func(m sim.Message) bool { return m.Ask != nil }))
 	s.CutOneWay(unheard, leader)
-	s.Drop(all(to(unheard), raft))
+	s.Drop(all(to(unheard), func(m sim.Message) bool {
+		m.Raft = nil // The heartbeat in the same envelope must arrive.
+		return false
+	}))
 	s.Run(2 * time.Second)
 
+	// The leader's heartbeat is the first to tell of a new map.
 	*sent = nil
-	for range 40 {
-		s.client.Admin(leader, &api.Admin{Drain: s.Others(leader, unheard)[0].Addr}) // Each makes a new map.
-		s.Run(s.Between(200*time.Millisecond, 300*time.Millisecond))
-	}
+	others := s.Others(leader, unheard)
+	late := s.Hold(all(from(others...), to(unheard)))
+	s.client.Admin(leader, &api.Admin{Drain: others[0].Addr})
+	s.Run(100 * time.Millisecond)
+	late.Release()
+	s.Run(time.Second)
 	s.expect(len(*sent) == 0, "it asked the leader %d times", len(*sent))
 	s.until(func() bool { return unheard.Map().Version == s.Map().Version })
 }
