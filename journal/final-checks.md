@@ -13,11 +13,7 @@ The last change to a node or the client is 39a0db1. The timed runs are of 24333c
 | `make audit` | 39a0db1 | Passes ([independent-check.md](independent-check.md)). |
 | rough.json at full scale | f473fcf | No violation or lost lease, and three good copies of 16.5 million records. |
 
-The two seeds:
-
-- 787499887512: a late close names a dead boot, and the shard waits for its writer ([bugs.md](bugs.md)).
-- 787499938726: a wiped node's `--join` lists only removed nodes, so it never finds the cluster. The members
-  know its address and could tell it.
+The two seeds, 787499887512 and 787499938726, have since been mended ([bugs.md](bugs.md)).
 
 The chaos schedule, 108400700, breached P4d in the way that 605381452 had: a `stop` thawed a paused node, and
 acknowledgements resumed just as it did ([changed-tests.md](changed-tests.md)). That run had begun before the injector

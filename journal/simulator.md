@@ -58,3 +58,21 @@ profile is flat: a quarter of it is `Flush`, every 10 ms on each node, and a fif
 
 The real storage, transport and server; a pause in the middle of a handler; more than 4 shards or 6 nodes; large records. Two machines
 with copies of one disk, running at once, are outside the fault model.
+
+## Three and a half million more seeds
+
+On 64 cores, which play about 1,100 seeds a second. Each run had new seeds, and these are all the runs that were made. The protocol was also changing for other reasons
+between them. Counts are rounded down, since most runs were stopped for the next. Each failure was mended in the node or the client, and is in [bugs.md](bugs.md).
+None was a wrong answer, and no checker was changed.
+
+| commit | seeds | failed | why |
+| --- | --- | --- | --- |
+| 9e84924 | 320,000 | 1 | a slow election |
+| 4091293 | 640,000 | 4 | three slow elections, and a wiped node that was not found |
+| 628e488 | 1,000,000 | 2 | a lease lost on an old timer, and a needless "outcome unknown" |
+| a9b67dc, without 2729451 | 480,000 | 0 | |
+| 48b0dc0 | 670,000 | 1 | a node that asked for the map where it wasn't heard |
+| 024eb4f | 70,000 | 0 | |
+| e73b136 | 340,000 | 0 | |
+
+The bug in the fifth row was there during the clean run before it. So a clean run of this size bounds the rate of failures, and doesn't show that there are none.
