@@ -182,3 +182,12 @@ hung up on it, swapping a tunnel for a direct link. A route now says where its e
 **A node kept asking for the map where it couldn't be heard.** Found by the simulator, seed 950005038579 at 48b0dc0, one in 670,000. A node that Raft doesn't reach asks
 the first peer whose heartbeat shows a newer map. Its link to the leader was cut one way, the leader's heartbeat came first every time, and it went on for 11 s as the writer
 of a closed epoch. It now passes over a peer that says that it doesn't hear it. `TestANodeDoesNotAskForTheMapWhereItIsNotHeard`.
+
+**A link could forget why it had closed.** Found by reading the poller. `Close` first marks a connection as abandoned and then closes it, and a writer that came in between
+closed it itself, for "too much is unsent". A reset from a killed peer would then not count as a hang-up until the next dial was refused. The first reason now stands.
+`TestAWriterDoesNotReplaceTheReasonForClosing` fails without that.
+
+**TLS could write past the bound on what is unsent.** Found by reading. TLS answers a key update from inside `Read`, so a client with a token that sent them and never read
+could grow the socket's buffer without limit. `TestAStreamsOwnAnswersAreBounded` stages it with a stream that answers as it reads, not with real key updates.
+
+**Appending to an event's data could overwrite the next event.** Found by reading. The client decodes in place, and the slice's capacity ran on to the end of the frame.

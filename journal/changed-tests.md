@@ -60,3 +60,17 @@ two peers whose links to it were whole never suspected it. The injector now leav
 ends. The checker is unchanged. The change also raised the limit on a stop from 30 s to a minute; the check below objected, and it is 30 s again.
 
 **Verdict, from the logs and the old code: leaving the node frozen is sound, but the minute is not as strict, and should go back to 30 s (not counting time frozen).** Node 0 was running, since nodes 1 and 3, which notice silence in some 20 to 60 ms, never suspected it in the window and no append waited over 30 ms, and the stop's SIGCONT is the only thing in the old injector that could have thawed it; but two of the claims above don't hold, as node 0's nearest log lines fall just outside the window, and node 2 did suspect it, 20 ms after their link was cut.
+
+## The rewrite of the hot path
+
+Every test and checker that changed between efe5c02 and 51517f0 was read by someone who wrote none of those changes.
+
+| change | verdict |
+| --- | --- |
+| 0c7c61f: beyond seven nodes, the numbers of homes may differ by 3 instead of 1 | **Too loose, and back to 1.** They differ by 1 at both 15 and 50 nodes. |
+| 0c7c61f: a dead node's shards go to 3 to 6 heirs, instead of at least 4 of 5 nodes and 20 of 50 | **Too loose for 5 nodes, and back to 4.** For 50 it is weaker on purpose: copysets give up that spread, so each heir takes more of a dead node's load. It now checks every node, and not only the first. |
+| 355db0e: filters are checked against a naive search for 67 names instead of 200 | **Narrower, and back to 200,** each with all three classes. It also gained longer spans and backward reads. |
+| 0c7c61f: one seed in 32 has 7 to 12 nodes | Sound. The draw comes last, from a source that only the configuration uses, so the other 31 play as before. A seed quoted in this journal may need its own commit to replay. |
+| d5570e9: the checker remembers where each reader was in the index | The same check. The hint is used only if it is the answer that the search would give. |
+| the inbox refuses an input, where it used to make it wait | As strict about the new rule: the same number fit, one more doesn't, and the order holds. |
+| the poller's and transport's tests, the tables of producers and attempts, `accept-loss` | They follow new interfaces, and assert the same. The poller's echo and the sample envelope check a little more. |

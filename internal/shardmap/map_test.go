@@ -56,7 +56,7 @@ func movedHomes(before, after *Map) (moved int) {
 func TestHomesAndWritersAreEven(t *testing.T) {
 	for _, size := range [][2]int{{3, 256}, {5, 256}, {7, 64}, {15, 768}, {50, 2048}} {
 		m := cluster(size[0], 1, size[1])
-		if homes, writers := spread(m, Copies), spread(m, 1); homes > 1 && size[0] <= SmallCluster || homes > Copies || writers > 2 {
+		if homes, writers := spread(m, Copies), spread(m, 1); homes > 1 || writers > 2 {
 			t.Errorf("%d nodes: homes differ by %d and writers by %d", size[0], homes, writers)
 		}
 	}
