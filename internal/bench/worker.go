@@ -29,8 +29,9 @@ const (
 	// appendsPerWorker keeps each worker's heap, and so its collections, small.
 	appendsPerWorker = 30_000
 	maxFiles         = 20_000
-	// workerGarbageBytes trades memory, of which clients need little, for their CPU.
-	workerGarbageBytes = 1 << 30
+	// workerGarbageBytes trades memory, of which clients need little, for fewer
+	// collections. With thousands of goroutines, each stalls a worker for some 50 ms.
+	workerGarbageBytes = 2 << 30
 )
 
 // orders are what a worker reads from its standard input.

@@ -4,8 +4,19 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
 	"github.com/harborline/tideline/internal/disk"
 	"github.com/harborline/tideline/internal/record"
+)
+
+// The first gentleFiles that are dropped together go shrinkBytes at a time. Any
+// more than that are a backlog, and room matters more.
+const (
+	gentleFiles = 2
+	shrinkBytes = 2 << 20
+	shrinkEvery = 5 * time.Millisecond
 )
 
 // runJanitor does the log's slow chores, off the path of appends.
@@ -64,16 +75,16 @@ func (l *recordLog) drop(floors []disk.Floor) {
 
 	// A file in which nothing could be read may yet prove readable, so it goes
 	// only together with a newer one.
-	newerWent := false
+	went := 0
 	for _, f := range slices.Backward(l.catalog.list()) {
 		f.work.Lock()
 		goes := f != l.active.Load()
 		l.catalog.inspect(f, func(c contents) {
-			goes = goes && !slices.ContainsFunc(c.spans, needed) && (len(c.spans) > 0 || newerWent)
+			goes = goes && !slices.ContainsFunc(c.spans, needed) && (len(c.spans) > 0 || went > 0)
 		})
 		if goes && !l.isClosing() {
-			newerWent = true
-			l.attempt(func() error { return l.delete(f) })
+			went++
+			l.attempt(func() error { return l.delete(f, went <= gentleFiles) })
 		}
 		f.work.Unlock()
 	}
@@ -81,7 +92,7 @@ func (l *recordLog) drop(floors []disk.Floor) {
 
 // delete removes a closed file. It needn't be synced: a file that comes back
 // after a crash holds true records, and goes again.
-func (l *recordLog) delete(f *file) error {
+func (l *recordLog) delete(f *file, gently bool) error {
 	f.deleted, f.index = true, nil
 	l.catalog.removeFile(f)
 	// Closing before the removal leaves the slow freeing of blocks to this
@@ -92,7 +103,26 @@ func (l *recordLog) delete(f *file) error {
 	if err := l.dir.remove(f.sidecarName); err != nil {
 		return err
 	}
+	if gently {
+		if held, err := l.dir.fs.OpenReadWrite(l.dir.join(f.logName), vfs.WriteCategoryUnspecified); err == nil {
+			defer l.shrinkAndClose(held)
+		}
+	}
 	return l.dir.remove(f.logName)
+}
+
+// shrinkAndClose frees a removed file's blocks a few at a time. Freeing them all at
+// once holds up every sync on the file system for tens of milliseconds.
+func (l *recordLog) shrinkAndClose(f vfs.File) {
+	defer f.Close()
+	var info unix.Stat_t
+	// A file that still has a name is someone's copy, or could not be removed.
+	if unix.Fstat(int(f.Fd()), &info) != nil || info.Nlink > 0 {
+		return
+	}
+	for size := info.Size - shrinkBytes; size > 0 && !l.isClosing() && unix.Ftruncate(int(f.Fd()), size) == nil; size -= shrinkBytes {
+		time.Sleep(shrinkEvery)
+	}
 }
 
 // measure returns the log's size and, if that is over a limit other than 0, the
