@@ -19,7 +19,7 @@ import (
 const (
 	// A pacer sleeps at least shortestNap, so that it wakes for several requests
 	// at high rates, and at most longestNap, so that it reads its inbox.
-	shortestNap = 100 * time.Microsecond
+	shortestNap = 250 * time.Microsecond
 	longestNap  = 5 * time.Millisecond
 
 	// A machine's unanswered appends may hold maxPendingBytes, and all machines'
