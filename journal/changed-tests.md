@@ -74,3 +74,10 @@ Every test and checker that changed between efe5c02 and 51517f0 was read by some
 | d5570e9: the checker remembers where each reader was in the index | The same check. The hint is used only if it is the answer that the search would give. |
 | the inbox refuses an input, where it used to make it wait | As strict about the new rule: the same number fit, one more doesn't, and the order holds. |
 | the poller's and transport's tests, the tables of producers and attempts, `accept-loss` | They follow new interfaces, and assert the same. The poller's echo and the sample envelope check a little more. |
+
+Two later changes were checked by someone else again.
+
+| change | verdict |
+| --- | --- |
+| b52a846: `TestANodeDoesNotAskForTheMapWhereItIsNotHeard` makes one new map and holds back the other heartbeats, instead of making 40 tries | **Stricter.** It asserts the same. With the fix of e73b136 taken out, the old story fails on 64 of 100 seeds, and not on the one that `make test` plays. The new one fails on all 100. With the fix, both pass all 100. |
+| cd0639c: `routes_version` is listed among the fields that need no right | As strict, from reading. It is not a kind of request: the node reads it only in a hello or a ping, which were listed already. It can only narrow the routes that its own session is sent, and a ping's is ignored until a hello has been accepted. Rights are checked for each field that is set, so it can't carry another past the check. |
