@@ -1,5 +1,7 @@
 # Calm waits at full load, and why they miss
 
+This was the first attempt. [The second](rounds.md) got further, and brought back one thing that is rejected here.
+
 The aim was an append p99 of 5 ms on 10 server cores and 12 client cores, with all of
 them on one 32-thread machine. We reach about 45 ms at best, on 11 and 14 (97 to 215 ms in
 [the final runs](final-checks.md), on a busier host). This is what was tried.
