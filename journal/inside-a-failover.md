@@ -2,7 +2,7 @@
 
 At efe5c02 a silent node cost 415 to 500 ms in good runs and seconds in bad ones, and a planned stop cost as much as a crash.
 Nobody had looked at where the time went. We logged each step with its time, on every node and in the clients, and ran
-failover.json with shorter faults. Each figure here is from one such run. The alternating runs are in
+failover.json with shorter faults. Each figure here is from one such run, and the table is of 2729451. The alternating runs are in
 [final-checks.md](final-checks.md).
 
 | ms after the node was cut off | |
@@ -27,8 +27,8 @@ the rush that the early ones had started.
 - Planned moves go half as fast, and replacing a failed follower is now paced like them. It had been done for 100 shards at
   once, and cost 130 to 200 ms by itself. The price is that the last of those shards has only two live copies for about a
   second longer.
-- Peers' sockets get high descriptors. Linux closes a killed process's from the top down, and it took 60 to 90 ms to reach
-  theirs, behind 1,500 clients'. It now takes 20 to 60.
+- Peers' sockets get high descriptors. Linux closes a killed process's from the top down, and it took 40 to 100 ms to reach
+  theirs, behind 1,500 clients'. In two runs afterwards it took under 60 and under 40.
 
 These went in together, in three commits (85a7e6d, fdcdc79, 92b0fc5), so we can't say what each gave.
 

@@ -5,7 +5,7 @@ client cores. [The first attempt](calm-waits.md) had ended at "the waits are que
 
 Unless it says otherwise, a figure is **one run** of harborline.json cut to 14 to 26 s, on an Intel virtual machine where
 builds and tests had four cores at low priority. The same build's server cores varied by a tenth from run to run, so only
-large steps mean anything. The alternating runs are in [final-checks.md](final-checks.md).
+large steps mean anything. Most of these runs also carried the stamps described below. The alternating runs are in [final-checks.md](final-checks.md).
 
 ## Where the waits were
 
@@ -44,7 +44,7 @@ miss's cost and of the profile, which is weak evidence. Huge pages also did harm
 
 A node used to have a reader, a loop, writers, and two goroutines for each link. Now the goroutine that reads a round
 takes the node's turn and writes the results, and a busy poller begins rounds by the clock, so nobody wakes it. Five nodes
-held to five cores went from 125,000 appends a second to over 210,000 (workloads/limits/overload.json).
+held to five cores now take over 210,000 appends a second (workloads/limits/overload.json). They had taken 125,000, on a busier machine.
 
 ## What didn't help
 
@@ -80,8 +80,9 @@ A time series of the p99 then showed three more causes.
 
 ## What went wrong
 
-Reading peers in the same round as clients let a flood of clients hide the heartbeats: the overload run had 32 epoch
-changes. A round now reads clients for 2 ms at most, and always reads peers. The same run then had none.
+The overload run had 32 epoch changes. We reasoned that with peers read in the same round as clients, a flood of clients
+could hide the heartbeats. A round now reads clients for about 2 ms at most, and always reads peers. The next run had none,
+though single nodes still suspected another seven times.
 
 ## What is left
 
