@@ -81,12 +81,13 @@ func New(config Config) (*Client, error) {
 	defer c.unlock()
 	c.timer = time.AfterFunc(session.Never, c.tick)
 	c.session = session.New(session.Config{Seeds: config.Addrs, Cluster: config.Cluster, Token: config.Token}, session.World{
-		Now:      c.now,
-		Rand:     rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Dial:     c.openLink,
-		Send:     func(id session.LinkID, r *api.Request) { c.link(id).send(r) },
-		Close:    c.closeLink,
-		LastByte: func(id session.LinkID) time.Duration { return time.Duration(c.link(id).lastByte.Load()) },
+		Now:       c.now,
+		Rand:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Dial:      c.openLink,
+		Send:      func(id session.LinkID, r *api.Request) { c.link(id).send(r) },
+		Close:     c.closeLink,
+		LastByte:  func(id session.LinkID) time.Duration { return time.Duration(c.link(id).lastByte.Load()) },
+		Resending: func(id session.LinkID) bool { return c.link(id).conn.Resending() },
 	})
 	return c, nil
 }

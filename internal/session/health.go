@@ -168,6 +168,7 @@ func (l *link) checkHealth() {
 	}
 	if n.link == l {
 		l.slowDown(now)
+		l.bypassLoss(now)
 	}
 	switch {
 	case n.trial == l || (l.stage == rivalled && (!l.needed() || now >= l.quiet+longestSilence)):
@@ -209,6 +210,28 @@ func (l *link) challenge() {
 	}
 }
 
+// lagging reports whether requests wait, and none that was sent lately has been answered.
+func (l *link) lagging(now time.Duration) bool {
+	return l.awaited > 0 && now >= max(l.proven, l.busySince)+pingAfter
+}
+
+// bypassLoss starts a rival for a link whose requests are being lost. TCP may sit on
+// them for seconds after the network has healed, and silence need not show that:
+// the other direction backs off by itself, and may be delivering events.
+func (l *link) bypassLoss(now time.Duration) {
+	s, n := l.s, l.node
+	working := l.awaited > 1 || l.probe.link == nil
+	if !working || !l.lagging(now) || s.world.Resending == nil || !s.world.Resending(l.id) {
+		return
+	}
+	if n.failures == 0 {
+		n.tunnel = !l.tunnel
+	}
+	if s.rivals() < maxRivals {
+		s.dial(n, n.tunnel)
+	}
+}
+
 // maintain looks after a link that nothing speaks against.
 func (l *link) maintain(now time.Duration) {
 	s, n := l.s, l.node
@@ -222,7 +245,7 @@ func (l *link) maintain(now time.Duration) {
 		s.dial(n, false)
 	}
 	next := l.proven + l.probeInterval()
-	if lagging := l.awaited > 0 && now >= max(l.proven, l.busySince)+pingAfter; lagging || now >= next {
+	if l.lagging(now) || now >= next {
 		l.sendProbe()
 		next = now + l.probeInterval()
 	}

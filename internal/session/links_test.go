@@ -265,3 +265,19 @@ func TestAWriterThatWasOnlySlowIsGivenLonger(t *testing.T) {
 	s.pass(ms)
 	equal(t, "the number of connections", len(s.open("a")), 2)
 }
+
+func TestALinkThatLosesRequestsIsReplacedThoughItsNodeIsHeard(t *testing.T) {
+	for _, gap := range []time.Duration{100 * ms, 700 * ms} {
+		s := newStory(t)
+		stuck := s.open("a")[0]
+		stuck.resending = true
+		var e ending
+		s.Renew(&api.Renew{Service: "billing"}, s.now+time.Minute, e.record)
+		for end := s.now + 2*pingAfter; s.now < end; s.pass(gap) {
+			s.Receive(stuck.id, &api.Response{Routes: s.routes()})
+		}
+		equal(t, "whether the link is closed", stuck.closed, true)
+		s.say(s.take("a"), api.Code_OK)
+		s.ended(&e)
+	}
+}

@@ -47,6 +47,9 @@ type World struct {
 	// LastByte, if set, says when the link last received any bytes, so that a
 	// large response on a slow link is not taken for silence.
 	LastByte func(id LinkID) time.Duration
+	// Resending, if set, says whether the network is losing what is sent on a
+	// link. It is asked only of a link that has been answered.
+	Resending func(id LinkID) bool
 }
 
 // Config says which cluster to talk to.

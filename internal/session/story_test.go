@@ -36,6 +36,7 @@ type wire struct {
 	id        LinkID
 	addr, via string
 	closed    bool
+	resending bool // Nothing that is sent on it arrives.
 	unread    []*api.Request
 }
 
@@ -69,6 +70,8 @@ func newUnconnectedStory(t *testing.T) *story {
 			}
 		},
 		Close: func(id LinkID) { s.wires[id-1].closed = true },
+
+		Resending: func(id LinkID) bool { return s.wires[id-1].resending },
 	})
 	t.Cleanup(func() {
 		s.Close()
@@ -88,7 +91,7 @@ func (s *story) routes() *api.Routes {
 }
 
 func (s *story) works(w *wire) bool {
-	return !w.closed && !s.silent[w.addr] && (w.via != "" || !s.unreachable[w.addr])
+	return !w.closed && !w.resending && !s.silent[w.addr] && (w.via != "" || !s.unreachable[w.addr])
 }
 
 // pass lets time go by, with nodes answering Hello and ping.
