@@ -41,10 +41,13 @@ func (c *Collector) Progress(now time.Duration) string {
 	r := c.recent
 	c.recent = recent{since: now}
 	seconds := (now - r.since).Seconds()
-	return fmt.Sprintf("%7.0f appends/s  p99 %-8s max %-8s %7.0f deliveries/s  %6.0f renewals/s  cores: servers %.1f, clients %.1f",
+	cores := fmt.Sprintf("clients %.1f", r.clients.Seconds()/seconds)
+	if r.servers > 0 { // Only the bench's own nodes are measured.
+		cores = fmt.Sprintf("servers %.1f, %s", r.servers.Seconds()/seconds, cores)
+	}
+	return fmt.Sprintf("%7.0f appends/s  p99 %-8s max %-8s %7.0f deliveries/s  %6.0f renewals/s  cores: %s",
 		float64(r.counts[appendWait])/seconds, Wait(r.appends.percentileMs(99)), Wait(r.appends.longestMs()),
-		float64(r.counts[deliveryWait]+r.counts[registryDeliveryWait])/seconds, float64(r.counts[renewWait])/seconds,
-		r.servers.Seconds()/seconds, r.clients.Seconds()/seconds)
+		float64(r.counts[deliveryWait]+r.counts[registryDeliveryWait])/seconds, float64(r.counts[renewWait])/seconds, cores)
 }
 
 // Wait writes a wait in milliseconds for people.
