@@ -134,9 +134,9 @@ func (c *Client) propose(ctx context.Context, addr string, change *api.Admin, ma
 	if nodes := c.nodes(); !slices.Contains(nodes, addr) {
 		return invalid("%s is not a member: use one of %v", addr, nodes)
 	}
-	for turn := 0; ctx.Err() == nil; turn++ {
+	for try := 0; ctx.Err() == nil; try++ {
 		nodes := c.nodes()
-		node := nodes[turn%len(nodes)]
+		node := nodes[try%len(nodes)]
 		if node == addr && len(nodes) > 1 {
 			continue // It is the likeliest to be dead.
 		}

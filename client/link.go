@@ -33,18 +33,20 @@ type link struct {
 	client *Client
 	id     session.LinkID
 	cancel context.CancelCauseFunc
+	// conn is set before anything is sent, and then never changes.
+	conn *socketio.Conn
 	// frames belongs to the goroutine that reads.
 	frames frame.Splitter
 	// lastByte is when part of a response last came, on the session's clock.
 	lastByte atomic.Int64
 
 	// The rest is guarded by the client's lock.
-	conn *socketio.Conn
+
 	// idle is set while there is a connection and no goroutine sends on it.
 	idle, closed bool
 	sentAt       time.Duration
 	// Writes may be large and many, so everything else, renewals above all, goes first.
-	urgent, writes queue[*api.Request]
+	others, writes queue[*api.Request]
 	backlog        int // the weight of writes
 }
 
@@ -119,7 +121,7 @@ func (l *link) send(r *api.Request) {
 		return
 	}
 	if r.Write == nil {
-		l.urgent.push(r)
+		l.others.push(r)
 	} else {
 		l.writes.push(r)
 	}
@@ -142,7 +144,7 @@ func (l *link) sendAtOnce(r *api.Request) {
 	}
 }
 
-// sendQueued writes first and then whatever has gathered, until nothing has.
+// sendQueued writes the bytes in first, and then whatever has gathered, until nothing has.
 func (l *link) sendQueued(first []byte) {
 	var requests []*api.Request
 	for batch := first; ; batch = batch[:0] {
@@ -159,18 +161,18 @@ func (l *link) sendQueued(first []byte) {
 	}
 }
 
-// dequeue appends the requests to send next. If there are none, and the sender
-// has nothing else either, the link is idle.
-func (l *link) dequeue(requests []*api.Request, busy bool) []*api.Request {
+// dequeue appends the requests to send next. If there are none, and the caller
+// has nothing unsent either, the link is idle.
+func (l *link) dequeue(requests []*api.Request, unsent bool) []*api.Request {
 	l.client.mu.Lock()
 	defer l.client.mu.Unlock()
-	for r, ok := l.urgent.pop(); ok; r, ok = l.urgent.pop() {
+	for r, ok := l.others.pop(); ok; r, ok = l.others.pop() {
 		requests = append(requests, r)
 	}
 	for until := l.backlog - writeBatchBytes; l.backlog > max(until, 0); {
 		r, _ := l.writes.pop()
 		requests, l.backlog = append(requests, r), l.backlog-weigh(r.Write.Events)
 	}
-	l.idle = len(requests) == 0 && !busy
+	l.idle = len(requests) == 0 && !unsent
 	return requests
 }

@@ -60,7 +60,7 @@ type state struct {
 	echoed uint64
 	beat   peer.Heartbeat
 	heard  time.Duration
-	// heardAt is heard on the raw clock.
+	// heardAt is heard on the host's clock.
 	heardAt   time.Duration
 	suspected bool
 	// far is as of the last tick, and farAt is when it was last true.

@@ -36,8 +36,8 @@ func (f Floor) Above(epoch record.Epoch, end record.Offset) bool {
 	return epoch < f.Epoch || end <= f.Offset
 }
 
-// A Disk is used from the node's one thread, and no method blocks. Each done
-// runs later on that same thread, never during the call. There are no errors:
+// A Disk is used only in the node's turns, and no method blocks. Each done
+// runs later, in a turn too, never during the call. There are no errors:
 // a failed write or sync stops the node, and damaged data is simply absent.
 // Neither side modifies a slice that it has passed or been passed.
 //

@@ -11,8 +11,8 @@ type Splitter struct {
 // Partial returns how much of an unfinished frame is held.
 func (s *Splitter) Partial() int { return len(s.partial) }
 
-// Feed calls take with the payload of each frame that b completes. It may be
-// kept only if own is set: otherwise it points into b.
+// Feed calls take with the payload of each frame that b completes. The payload may
+// be kept only if own is set: otherwise it points into b.
 func (s *Splitter) Feed(b []byte, limit int, take func(payload []byte, own bool) error) error {
 	own := len(s.partial) > 0
 	if own {
@@ -31,7 +31,7 @@ func (s *Splitter) Feed(b []byte, limit int, take func(payload []byte, own bool)
 		if payload == nil {
 			break
 		}
-		// The frames after it would pin a large buffer for a few bytes each.
+		// Only the first frame owns the buffer. Later ones would pin it for a few bytes each.
 		if err := take(payload, own && s.partial != nil); err != nil {
 			return err
 		}

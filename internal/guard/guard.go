@@ -5,8 +5,8 @@
 // against the pass alone, with no lock and no hash. Revoking the token ends the
 // pass's context, and with it whatever the pass let in.
 //
-// The guard runs beside the node, not inside it, so a stranger never reaches the
-// node's thread. The node only hands it the map's tokens as they change.
+// The guard runs beside the node, not inside it, so a stranger never costs it a
+// turn. The node only hands it the map's tokens as they change.
 package guard
 
 import (

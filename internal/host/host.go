@@ -13,7 +13,7 @@ import (
 	"github.com/harborline/tideline/internal/tally"
 )
 
-// A Host is used from the node's one thread.
+// A Host is used only in the node's turns.
 type Host struct {
 	peer.Outbox
 	// Map is the newest map that the node knows, or nil until it is a member.

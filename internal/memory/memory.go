@@ -1,5 +1,9 @@
 // Package memory sets up Go's heap for a process that has a small live heap, makes
-// garbage fast, and must not keep anyone waiting.
+// garbage fast, and must not keep anyone waiting: a node, or a worker of the bench.
+// It spends memory on that, in two ways. Collections are rare and begin early
+// (memory.go), and the heap is in huge pages (hugepages_linux.go).
+//
+// It knows nothing of a container's limit. See docs/sizing.md.
 package memory
 
 import (
@@ -12,9 +16,9 @@ import (
 
 const checkEvery = 100 * time.Millisecond
 
-// Tune has garbage collected whenever there is room bytes of it, or as much as is
-// live, until stop is called. Call it when the process starts. If the environment
-// has set up the collector, it leaves that alone.
+// Tune lets room bytes of garbage build up between collections, or as much as is
+// live if that is more, until stop is called. Call it when the process starts. If
+// GOGC or GOMEMLIMIT is set, it only asks for huge pages.
 //
 // Go begins a collection as late as it can, and then makes whoever allocates help
 // to finish in time. For tens of milliseconds that stalls the very goroutines that
@@ -37,15 +41,16 @@ func collect(room uint64, pages *reservation, stopping <-chan struct{}) {
 		metrics.Read(samples)
 		live, used := samples[0].Value.Uint64(), samples[1].Value.Uint64()
 		garbage := max(room, live)
-		// Go's own pacing stays as a backstop, for a burst between two checks. Below
+		// Go's own trigger stays as a backstop, for a burst between two checks. Below
 		// leastLive it reckons as if that much were live.
 		const leastLive = 4 << 20
 		if backstop := int(100 * 2 * garbage / max(live, leastLive)); backstop != percent {
 			percent = backstop
 			debug.SetGCPercent(percent)
 		}
-		// Up to the next collection, but no more than will be needed in about a second.
-		pages.touch(min(used+(used-min(before, used))*uint64(time.Second/checkEvery), (live+garbage)*5/4))
+		// Have the pages ready that the next second will use, as far as the next collection.
+		perSecond := (used - min(before, used)) * uint64(time.Second/checkEvery)
+		pages.touch(min(used+perSecond, (live+garbage)*5/4))
 		if before = used; used > live+garbage {
 			runtime.GC()
 			continue

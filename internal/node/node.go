@@ -3,8 +3,11 @@
 //
 // Messages, requests, finished disk work and the time go in; sends and disk
 // work come out. It has no goroutines, sockets, files or clocks of its own, so
-// the server and the simulator run the same code. Every method, and every disk
-// callback, must be called from one thread.
+// the server and the simulator run the same code.
+//
+// Its driver gives it turns, one at a time: some inputs, and then a Flush, which
+// sends and stores what they have led to. No method or disk callback may be called
+// outside a turn, so nothing here or below has a lock.
 package node
 
 import (
@@ -144,7 +147,7 @@ func (n *Node) Disconnected(addr string) {
 }
 
 // Flush runs the timers that are due, and sends and stores what has been
-// batched. Call it after each batch of inputs, and at the time that it returns.
+// batched. It ends a turn, and returns when the next is due, inputs or not.
 func (n *Node) Flush() (next time.Duration) {
 	now := n.host.Now()
 	// A failover is several steps of news, and none should wait for the next tick.

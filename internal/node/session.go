@@ -61,8 +61,8 @@ func (s *Session) Send(r *api.Response) {
 	}
 }
 
-// Busy implements watch.Conn.
-func (s *Session) Busy() bool { return s.conn.Busy() }
+// Backlogged implements watch.Conn.
+func (s *Session) Backlogged() bool { return s.conn.Backlogged() }
 
 // Congested implements watch.Conn.
 func (s *Session) Congested() bool { return s.conn.Congested() }

@@ -3,6 +3,9 @@
 // Messages travel in envelopes, each holding all that one node has for another
 // on one lane, whatever the shard. An envelope may be lost, late, repeated or
 // overtaken, and every handler must be safe against each.
+//
+// On the wire, an envelope is its sender and the messages of open epochs as varints
+// (packed.go), and then any others as CBOR.
 package peer
 
 import (
@@ -17,7 +20,7 @@ import (
 	"github.com/harborline/tideline/internal/shardmap"
 )
 
-// Version is the version of the protocol between nodes.
+// Version is the version of the protocol between nodes. A node takes no link of another.
 const Version = 2
 
 // MaxEnvelopeBytes bounds an encoded envelope. The largest hold a checkpoint.

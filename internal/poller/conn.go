@@ -13,11 +13,11 @@ import (
 )
 
 const (
-	// busyBytes unsent make a connection Busy, and congestedBytes Congested.
-	// abandonBytes close it: its client asks and doesn't read.
-	busyBytes      = 192 << 10
-	congestedBytes = 2 << 20
-	abandonBytes   = 64 << 20
+	// backloggedBytes unsent make a connection Backlogged, and congestedBytes Congested.
+	// abandonBytes close it: its other end doesn't read.
+	backloggedBytes = 192 << 10
+	congestedBytes  = 2 << 20
+	abandonBytes    = 64 << 20
 	// messageOverhead is added to a message's size, so that small ones are bounded too.
 	messageOverhead = 256
 	writeBatchBytes = 256 << 10
@@ -62,7 +62,7 @@ type outgoing struct {
 }
 
 // Send queues a message of about size bytes, which must not change afterwards,
-// and puts the connection in the next Batch.
+// and puts the connection in the next Batch. It is for the owner's turns.
 func (c *Conn) Send(m Message, size int) {
 	switch b := c.poller.sent; {
 	case !c.queue(m, size):
@@ -97,8 +97,8 @@ func (c *Conn) queue(m Message, bytes int) (schedule bool) {
 	return schedule
 }
 
-// Busy reports whether so much is unsent that more would only stand in the way.
-func (c *Conn) Busy() bool { return c.unsent.Load() > busyBytes }
+// Backlogged reports whether so much is unsent that a page of history would only stand in the way.
+func (c *Conn) Backlogged() bool { return c.unsent.Load() > backloggedBytes }
 
 // Congested reports whether so much is unsent that what can wait should.
 func (c *Conn) Congested() bool { return c.unsent.Load() > congestedBytes }
@@ -178,7 +178,7 @@ func (c *Conn) awaitRoom(blocked bool) error {
 	return c.poller.ready.awaitRoom(c.socket.fd, c.options.Urgent, blocked)
 }
 
-// onRoom leaves the connection to a writer. Until that has run, the same news
+// onRoom leaves the connection to a courier. Until that has run, the same news
 // would keep the rounds spinning, and on one core they would keep it from running.
 func (c *Conn) onRoom() {
 	c.io.Lock()
@@ -191,6 +191,7 @@ func (c *Conn) onRoom() {
 	c.poller.schedule(c)
 }
 
+// onReady reads the connection until it has nothing more, or has had its allowance.
 func (c *Conn) onReady(e event, buffer []byte) {
 	if e.writable {
 		c.onRoom()
@@ -231,6 +232,7 @@ func (c *Conn) read(buffer []byte) (int, error) {
 	return n, err
 }
 
+// cutFrames hands the frames that b completes to the handler, and counts them for the pace.
 func (c *Conn) cutFrames(b []byte) error {
 	frames := &c.poller.reading.frames
 	before, continued := *frames, c.Partial() > 0

@@ -87,11 +87,11 @@ func TestUrgentConnectionsAreWrittenFirst(t *testing.T) {
 		_, accepted := socketPair(t)
 		conns = append(conns, adopt(t, p, accepted, Options{Urgent: urgent}, newHooks(nil)))
 	}
-	// A new connection is given to a writer once, which must be over.
+	// A new connection is given to a courier once, which must be over.
 	for settled := false; !settled; time.Sleep(time.Millisecond) {
 		p.reading.Lock()
 		p.mu.Lock()
-		settled = p.writers == 0
+		settled = p.couriers == 0
 		p.mu.Unlock()
 		for _, c := range conns {
 			c.io.Lock()

@@ -10,9 +10,14 @@
 //	goroutine 2             read | the owner's turn | write
 //	goroutine 3                       read | the owner's turn | write
 //
-// An idle poller begins a round as soon as something arrives. A busy one is
-// paced: its rounds begin a little apart, by the clock, so that no sender has to
-// wake it, and each batches many requests into its turn, messages and sync.
+// Under a light load, a round begins as soon as something arrives. Under a heavy
+// one the rounds are paced: they begin a little apart, by the clock, so that no
+// sender has to wake the poller, and many requests share a turn, and with it its
+// messages and its sync.
+//
+// A node has one poller for its clients and its peers alike. The peers' links that
+// commits and heartbeats wait on are urgent, so that no crowd of clients delays them.
+// What a round has no time to write, it leaves to couriers (write.go).
 package poller
 
 import (
@@ -27,15 +32,15 @@ import (
 )
 
 const (
-	// Rounds are paced while more than busyFrames come in each busyWindow. Below
-	// that a request waits for nothing. They are then shortGap apart, and up to
-	// longGap by the time that crowdedFrames come: each round costs its messages to
-	// peers, and on a crowded machine CPU saved is worth more than a head start.
-	busyWindow    = 10 * time.Millisecond
-	busyFrames    = 80
-	crowdedFrames = 400
-	shortGap      = 500 * time.Microsecond
-	longGap       = time.Millisecond
+	// Up to lightFrames in each countWindow, a request waits for nothing. Above that,
+	// rounds are paced: shortGap apart at first, and longGap by the time that heavyFrames
+	// come. Each round costs its messages to peers, and on a full machine the CPU
+	// saved is worth more than a head start.
+	countWindow = 10 * time.Millisecond
+	lightFrames = 80
+	heavyFrames = 400
+	shortGap    = 500 * time.Microsecond
+	longGap     = time.Millisecond
 	// A round reads ordinary connections for about longestRead, and looks at the
 	// clock after each readsPerLook. A flood of clients mustn't make a peer seem silent.
 	longestRead  = 2 * time.Millisecond
@@ -75,12 +80,14 @@ type Poller struct {
 	// sent belongs to the caller of Send and Sent.
 	sent *Batch
 
+	// reading is locked by the one round that reads.
 	reading struct {
 		sync.Mutex
 		ordinary, urgent []event
 		// waiting is the end of ordinary, which no round has had time for yet.
-		waiting  []event
-		buffer   [64 << 10]byte
+		waiting []event
+		buffer  [64 << 10]byte
+		// frames have come since windowAt.
 		windowAt time.Time
 		frames   int
 	}
@@ -88,8 +95,8 @@ type Poller struct {
 	mu        sync.Mutex // guards the rest
 	conns     []*Conn    // by descriptor
 	lastRound time.Time
-	unwritten []*Conn
-	writers   int
+	unwritten []*Conn // for the couriers
+	couriers  int
 }
 
 // New returns a poller that calls turn after it has read a round's frames. The
@@ -106,7 +113,7 @@ func New(turn func()) (*Poller, error) {
 	return p, nil
 }
 
-// threads returns how many goroutines a stage gets: at most half of all.
+// threads returns how many goroutines rounds or couriers get: at most half of Go's threads.
 func threads(most int) int { return min(max(runtime.GOMAXPROCS(0)/2, 1), most) }
 
 // Paced reports whether a turn is coming within about a round, even if nothing arrives.
@@ -185,8 +192,8 @@ func (p *Poller) read() bool {
 	r.urgent = p.resolve(p.ready.urgent(r.urgent[:0]))
 	p.readEach(r.urgent)
 
-	if elapsed := time.Since(r.windowAt); elapsed > busyWindow {
-		p.gap.Store(int64(gapFor(float64(r.frames) * busyWindow.Seconds() / elapsed.Seconds())))
+	if elapsed := time.Since(r.windowAt); elapsed > countWindow {
+		p.gap.Store(int64(gapFor(float64(r.frames) * countWindow.Seconds() / elapsed.Seconds())))
 		r.windowAt, r.frames = time.Now(), 0
 	}
 	return due || len(r.urgent) > 0
@@ -212,19 +219,19 @@ func (p *Poller) readEach(events []event) {
 	}
 }
 
-// gapFor returns the time between rounds, given the frames in a busyWindow.
+// gapFor returns the time between rounds, given the frames in a countWindow.
 func gapFor(frames float64) time.Duration {
-	if frames <= busyFrames {
+	if frames <= lightFrames {
 		return 0
 	}
-	return min(max(time.Duration(frames/crowdedFrames*float64(longGap)), shortGap), longGap)
+	return min(max(time.Duration(frames/heavyFrames*float64(longGap)), shortGap), longGap)
 }
 
-// Close gives the writers at most grace to finish, and closes every connection.
+// Close gives the couriers at most grace to finish, and closes every connection.
 func (p *Poller) Close(grace time.Duration) {
 	p.closed.Store(true)
 	p.mu.Lock()
-	for end := time.Now().Add(grace); p.writers > 0 && time.Now().Before(end); p.mu.Lock() {
+	for end := time.Now().Add(grace); p.couriers > 0 && time.Now().Before(end); p.mu.Lock() {
 		p.mu.Unlock()
 		time.Sleep(time.Millisecond)
 	}

@@ -3,13 +3,13 @@ package poller
 import "sync"
 
 const (
-	// A round writes to connsPerRound itself. In a burst, writers take the rest:
-	// connsPerTake at a time, and one more writer for each connsPerWriter waiting.
-	connsPerRound  = 128
-	connsPerTake   = 8
-	connsPerWriter = 64
-	maxWriters     = 4
-	// Writers also take a connection with bulkBytes to write, such as a page of
+	// A round writes to connsPerRound itself. In a burst it leaves the rest to couriers:
+	// goroutines that write connsPerTake at a time, one for each connsPerCourier waiting.
+	connsPerRound   = 128
+	connsPerTake    = 8
+	connsPerCourier = 64
+	maxCouriers     = 4
+	// Couriers also take a connection with bulkBytes to write, such as a page of
 	// history, which would hold up the round as long as many others together.
 	bulkBytes = 24 << 10
 )
@@ -35,6 +35,7 @@ func (p *Poller) Write(b *Batch) {
 	for _, c := range b.urgent {
 		c.write(&b.buffer)
 	}
+	// The couriers get theirs first, so that they write while this round does.
 	own := 0
 	for i, c := range b.others {
 		if own < connsPerRound && c.Backlog() < bulkBytes {
@@ -54,18 +55,18 @@ func (p *Poller) Write(b *Batch) {
 	batches.Put(b)
 }
 
-// schedule leaves connections to the writers.
+// schedule leaves connections to the couriers.
 func (p *Poller) schedule(conns ...*Conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.unwritten = append(p.unwritten, conns...)
-	for p.writers < threads(maxWriters) && len(p.unwritten) > p.writers*connsPerWriter {
-		p.writers++
-		go p.writeScheduled()
+	for p.couriers < threads(maxCouriers) && len(p.unwritten) > p.couriers*connsPerCourier {
+		p.couriers++
+		go p.runCourier()
 	}
 }
 
-func (p *Poller) writeScheduled() {
+func (p *Poller) runCourier() {
 	b := batches.Get().(*Batch)
 	defer batches.Put(b)
 	var taken [connsPerTake]*Conn
@@ -73,7 +74,7 @@ func (p *Poller) writeScheduled() {
 		p.mu.Lock()
 		n := copy(taken[:], p.unwritten)
 		if p.unwritten = p.unwritten[n:]; n == 0 {
-			p.writers--
+			p.couriers--
 		}
 		p.mu.Unlock()
 		if n == 0 {

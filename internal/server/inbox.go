@@ -56,12 +56,12 @@ type input struct {
 	weight   int64
 }
 
-// The inbox is the only way to the node's thread.
+// The inbox is the only way into the node's turns.
 type inbox struct {
 	// ready holds a token whenever a queue may have something.
 	ready chan struct{}
-	// paced is true while the poller is busy. Its rounds then set the turns and
-	// other inputs wait for the next, which spares them a wake-up.
+	// paced is true while the poller's rounds are. Other inputs then wait for the
+	// next round's turn, which spares them a wake-up.
 	paced func() bool
 
 	mu     sync.Mutex
@@ -74,7 +74,7 @@ func newInbox(paced func() bool) *inbox { return &inbox{ready: make(chan struct{
 // post queues a call. It never blocks.
 func (b *inbox) post(call func()) { b.push(local, input{call: call}) }
 
-// push queues in, whatever else is there.
+// push queues in, however full its class is.
 func (b *inbox) push(c class, in input) {
 	b.mu.Lock()
 	b.queues[c] = append(b.queues[c], in)
@@ -82,8 +82,8 @@ func (b *inbox) push(c class, in input) {
 	b.wake()
 }
 
-// offer queues in if the class has room for size bytes. It is for a round, whose
-// turn follows.
+// offer queues in if the class has room for size bytes. It wakes nobody, since it
+// is called in a round, whose turn follows.
 func (b *inbox) offer(c class, in input, size int) bool {
 	in.weight = min(int64(size)+inputOverhead, limits[c].queued/2)
 	b.mu.Lock()
@@ -103,7 +103,7 @@ func (b *inbox) wake() {
 	}
 }
 
-// take appends one turn's inputs to batch, the most urgent first.
+// take appends one turn's inputs to batch, in the order of their classes.
 func (b *inbox) take(batch []input) []input {
 	b.mu.Lock()
 	defer b.mu.Unlock()

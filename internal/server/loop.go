@@ -27,7 +27,8 @@ func now() time.Duration { return time.Since(started) + time.Hour }
 
 // A loop gives the node its turns, one at a time. A turn is whatever has arrived
 // and then one Flush, so batches grow with the load, and a lone request waits for
-// nothing. Most turns are taken by the poller's rounds.
+// nothing. Most turns are taken by the poller's rounds (afterReading), and run takes
+// those that a timer or the disk calls for in between.
 type loop struct {
 	inbox *inbox
 	log   *slog.Logger
@@ -51,7 +52,7 @@ type loop struct {
 func newLoop(log *slog.Logger) (l *loop, err error) {
 	l = &loop{log: log, timer: time.NewTimer(0), ended: make(chan error, 1), stopped: make(chan struct{})}
 	l.inbox = newInbox(func() bool { return l.poller.Paced() })
-	l.poller, err = poller.New(l.afterRound)
+	l.poller, err = poller.New(l.afterReading)
 	return l, err
 }
 
@@ -77,9 +78,9 @@ func (l *loop) run(ctx context.Context) error {
 	}
 }
 
-// afterRound never waits for a turn that is under way, so the poller reads on
-// and can tell clients when the node is too busy.
-func (l *loop) afterRound() {
+// afterReading takes a turn for what a round has read. It never waits for one that
+// is under way, so the poller reads on, and can tell clients that the node is busy.
+func (l *loop) afterReading() {
 	if l.turn.TryLock() {
 		l.takeTurn()
 	} else {
@@ -97,6 +98,7 @@ func (l *loop) takeTurn() {
 	l.poller.Write(sent)
 }
 
+// step is the turn itself.
 func (l *loop) step() {
 	l.batch = l.inbox.take(l.batch[:0])
 	for i := range l.batch {

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// garbageBytes spaces a busy node's collections about two seconds apart.
+	// garbageBytes spaces a fully loaded node's collections about two seconds apart.
 	garbageBytes = 320 << 20
 	// A node has work for a few threads. With more, the collector takes every
 	// core of the machine whenever it runs.

@@ -26,7 +26,7 @@ type session struct {
 	pass *guard.Pass
 	// end gives back what the connection holds. Revoking its token does so too.
 	end context.CancelFunc
-	// open belongs to the node's thread, and is nil until the first request.
+	// open is used only in the node's turns, and is nil until the first request.
 	open *node.Session
 	// partial is its share of the token's PartialBytes.
 	partial *guard.Share

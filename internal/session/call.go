@@ -47,10 +47,10 @@ type call struct {
 	slot
 	s *Session
 	// An admin call has a node. The others have a shard.
-	node   *node
-	shard  *shard
-	choice choice
-	turn   int
+	node     *node
+	shard    *shard
+	choice   choice
+	rotation int
 
 	// One of these is set.
 	renew  *api.Renew
@@ -70,11 +70,11 @@ type call struct {
 func (s *Session) start(c *call, deadline time.Duration) Op {
 	c.s, c.owner, c.deadline.fire = s, c, c.expire
 	if c.choice != writerOnly {
-		c.turn = s.world.Rand.IntN(1 << 16)
+		c.rotation = s.world.Rand.IntN(1 << 16)
 	}
 	s.timers.set(&c.deadline, deadline)
 	if c.roster().add(c); c.shard != nil {
-		s.markBusy(c.shard)
+		s.markActive(c.shard)
 	}
 	c.resume()
 	return c
@@ -93,7 +93,7 @@ func (c *call) resume() {
 	}
 	var l *link
 	if c.shard != nil {
-		l = c.s.choose(c.shard, c.choice, c.turn+c.tries)
+		l = c.s.choose(c.shard, c.choice, c.rotation+c.tries)
 	} else {
 		c.s.reach(c.node)
 		l = c.node.link

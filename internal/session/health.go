@@ -64,10 +64,10 @@ type health struct {
 	// owed is set from a request until the next response. Unlike awaited it outlives
 	// an attempt that was taken back, whose bytes are still stuck in the connection.
 	owed bool
-	// quiet is when the silence began, if the link is waiting.
-	quiet time.Duration
-	// busySince is when a request last found no other in flight.
-	busySince time.Duration
+	// silentSince is when the silence began, if the link is waiting.
+	silentSince time.Duration
+	// awaitedSince is when a request last found no other in flight.
+	awaitedSince time.Duration
 	// proven is when the latest request that has been answered was sent. A session
 	// is ordered, so whatever arrives from now on left the node after that.
 	proven   time.Duration
@@ -80,13 +80,13 @@ func (h *health) waiting() bool { return h.owed || h.awaited > 0 }
 // asked notes that a request which needs an answer is being sent.
 func (s *Session) asked(l *link, now time.Duration) {
 	if !l.waiting() {
-		l.quiet = now
+		l.silentSince = now
 		if l.check.armed && l.check.at > now+pingAfter {
 			s.timers.set(&l.check, now+pingAfter)
 		}
 	}
 	if l.awaited == 0 {
-		l.busySince = now
+		l.awaitedSince = now
 	}
 	l.owed = true
 	l.awaited++
@@ -94,7 +94,7 @@ func (s *Session) asked(l *link, now time.Duration) {
 
 // heard notes that a response has arrived.
 func (s *Session) heard(l *link) {
-	l.quiet, l.owed, l.excuses = s.world.Now(), false, 0
+	l.silentSince, l.owed, l.excuses = s.world.Now(), false, 0
 	if l.suspect() {
 		l.trust()
 	}
@@ -104,11 +104,11 @@ func (s *Session) heard(l *link) {
 func (l *link) trust() {
 	l.stage, l.node.failures, l.node.tunnel = trusted, 0, false
 	l.node.forgetOutage()
-	if l.node.writes > 0 {
-		l.node.slowUntil = l.quiet + slowFor
+	if l.node.writerOf > 0 {
+		l.node.slowUntil = l.silentSince + slowFor
 	}
 	l.s.hangUp(l.node.trial)
-	l.s.timers.set(&l.check, l.quiet+pingAfter)
+	l.s.timers.set(&l.check, l.silentSince+pingAfter)
 	l.s.resumeAll()
 }
 
@@ -128,7 +128,7 @@ func (l *link) probeInterval() time.Duration {
 		return probeUnjoined
 	case l.subscriptions > 0:
 		return probeSubscribed
-	case l.informed:
+	case l.informant:
 		return probeIdle
 	default:
 		return probeSeldom
@@ -143,7 +143,7 @@ func (l *link) sendProbe() {
 	if !l.joined {
 		r = &api.Request{Hello: &api.Hello{Version: api.Version, Cluster: l.s.cluster, Token: l.s.token}}
 	}
-	if !l.informed {
+	if !l.informant {
 		r.RoutesVersion = l.s.version
 	}
 	l.s.send(&l.probe, l, nil, r)
@@ -158,8 +158,8 @@ func (l *link) checkHealth() {
 		return
 	}
 	if n.link == l && s.world.LastByte != nil {
-		if last := s.world.LastByte(l.id); last > l.quiet {
-			l.quiet = last
+		if last := s.world.LastByte(l.id); last > l.silentSince {
+			l.silentSince = last
 			if l.suspect() {
 				l.trust()
 				return
@@ -171,7 +171,7 @@ func (l *link) checkHealth() {
 		l.bypassLoss(now)
 	}
 	switch {
-	case n.trial == l || (l.stage == rivalled && (!l.needed() || now >= l.quiet+longestSilence)):
+	case n.trial == l || (l.stage == rivalled && (!l.needed() || now >= l.silentSince+longestSilence)):
 		n.tunnel = !l.tunnel
 		s.fail(l, errSilent)
 	case l.suspect():
@@ -180,7 +180,7 @@ func (l *link) checkHealth() {
 		}
 		s.timers.set(&l.check, now+dropAfter)
 		l.challenge()
-	case l.waiting() && now >= l.quiet+pingAfter:
+	case l.waiting() && now >= l.silentSince+pingAfter:
 		l.stage = pinged
 		l.sendProbe()
 		s.timers.set(&l.check, now+n.rivalAfter(now))
@@ -212,7 +212,7 @@ func (l *link) challenge() {
 
 // lagging reports whether requests wait, and none that was sent lately has been answered.
 func (l *link) lagging(now time.Duration) bool {
-	return l.awaited > 0 && now >= max(l.proven, l.busySince)+pingAfter
+	return l.awaited > 0 && now >= max(l.proven, l.awaitedSince)+pingAfter
 }
 
 // bypassLoss starts a rival for a link whose requests are being lost. TCP may sit on
@@ -250,7 +250,7 @@ func (l *link) maintain(now time.Duration) {
 		next = now + l.probeInterval()
 	}
 	if l.waiting() {
-		next = min(next, l.quiet+pingAfter)
+		next = min(next, l.silentSince+pingAfter)
 	}
 	s.timers.set(&l.check, next)
 }

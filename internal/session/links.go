@@ -26,8 +26,8 @@ const (
 	// goes silent another pushes the new routes.
 	minLinks      = 2
 	widenInterval = 500 * time.Millisecond
-	// informants is how many links hear of new routes. Any more are quiet, or in a
-	// large cluster each change would be sent from every node to every client.
+	// informants is how many links hear of new routes unasked. If all did, in a large
+	// cluster each change would be sent from every node to every client.
 	informants = 7
 	// A cluster that is slow looks like many broken links at once, and must not be
 	// given more to do for it. So only a few relays are sounded, and rivals tried.
@@ -42,13 +42,13 @@ type node struct {
 	link     *link
 	trial    *link
 	failures int   // since a trial last succeeded
-	writes   int   // counts the shards that it is the writer of
+	writerOf int   // how many shards it is the writer of
 	wanted   bool  // work has been sent to it
 	tunnel   bool  // the next trial goes through another node
 	rest     timer // armed while it must not be dialled
 	// slowUntil is in the future if it has lately been taken for silent, and was only slow.
 	slowUntil time.Duration
-	pace
+	nodePace
 }
 
 // A link is one connection, and one session of the protocol.
@@ -59,11 +59,11 @@ type link struct {
 	tunnel bool
 	closed bool
 	spare  bool // dialled to hear routes, not because work needed it
-	// informed is set if its node is to push new routes unasked.
-	informed bool
-	joined   bool // its node has answered Hello as a member of our cluster
+	// informant is set if its node is to push new routes unasked. Otherwise its session is quiet.
+	informant bool
+	joined    bool // its node has answered Hello as a member of our cluster
 	health
-	pacing
+	linkPace
 }
 
 func (l *link) healthy() bool { return l != nil && l.joined && !l.suspect() }
@@ -122,7 +122,7 @@ func (s *Session) dial(n *node, tunnel bool) *link {
 		via = s.relayFor(n)
 	}
 	s.lastLink++
-	l := &link{s: s, id: s.lastLink, node: n, tunnel: via != "", informed: s.needsInformant(n)}
+	l := &link{s: s, id: s.lastLink, node: n, tunnel: via != "", informant: s.needsInformant(n)}
 	l.probe.owner, l.check.fire = l, l.checkHealth
 	n.trial, s.links[l.id] = l, l
 	s.world.Dial(l.id, n.addr, via)
@@ -136,7 +136,7 @@ func (s *Session) dial(n *node, tunnel bool) *link {
 func (s *Session) needsInformant(n *node) bool {
 	count := 0
 	for _, other := range s.nodes {
-		if l := cmp.Or(other.link, other.trial); other != n && l != nil && l.informed {
+		if l := cmp.Or(other.link, other.trial); other != n && l != nil && l.informant {
 			count++
 		}
 	}
@@ -169,8 +169,8 @@ func (s *Session) soundRelays(n *node) {
 	}
 	s.soundAt = now + pingAfter
 	for i, left := 0, maxSounded; i < len(s.nodes) && left > 0; i++ {
-		s.turn++
-		if via := s.nodes[s.turn%len(s.nodes)]; via.canRelayTo(n) {
+		s.rotation++
+		if via := s.nodes[s.rotation%len(s.nodes)]; via.canRelayTo(n) {
 			via.link.sendProbe()
 			left--
 		}
@@ -285,7 +285,7 @@ func (s *Session) hangUp(l *link) {
 		return
 	}
 	l.node.link = nil
-	for _, sh := range s.busyShards() {
+	for _, sh := range s.activeShards() {
 		sh.writes.linkLost(l)
 	}
 	s.eachTask(func(t task) { t.linkLost(l) })
@@ -334,8 +334,8 @@ func (s *Session) widen() {
 // dialAnother dials the next of nodes that has no link, and reports if there was one.
 func (s *Session) dialAnother(nodes []*node) bool {
 	for range nodes {
-		s.turn++
-		n := nodes[s.turn%len(nodes)]
+		s.rotation++
+		n := nodes[s.rotation%len(nodes)]
 		if n.link != nil {
 			continue
 		}

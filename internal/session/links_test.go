@@ -233,13 +233,13 @@ func newLargeStory(t *testing.T) *story {
 
 func TestOnlyAFewLinksHearOfRoutes(t *testing.T) {
 	s := newLargeStory(t)
-	informed := 0
+	count := 0
 	for _, n := range s.members {
-		if n.link.informed {
-			informed++
+		if n.link.informant {
+			count++
 		}
 	}
-	equal(t, "the number of informants", informed, informants)
+	equal(t, "the number of informants", count, informants)
 }
 
 func TestASlowClusterIsSentFewRivals(t *testing.T) {

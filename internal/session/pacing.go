@@ -21,17 +21,17 @@ const (
 	maxLimit   = 1 << 20 // In effect no limit.
 )
 
-// A pace is how fast a node is sent writes. It outlasts the node's links.
-type pace struct {
+// A nodePace is how fast a node is sent writes. It outlasts the node's links.
+type nodePace struct {
 	limit int // on writes in flight
-	// busy counts refusals less acknowledgements, and sets the length of the pause.
+	// refused counts refusals less acknowledgements, and sets the length of the pause.
 	// So the pause grows until at least half of what is sent is taken.
-	busy  int
-	pause timer
+	refused int
+	pause   timer
 }
 
-// pacing is a link's share of that.
-type pacing struct {
+// A linkPace is a link's share of that.
+type linkPace struct {
 	writes int           // in flight
 	line   []*writeQueue // shards that wait for room, the first to come first
 }
@@ -50,7 +50,7 @@ func (l *link) slowDown(now time.Duration) {
 // forgetOutage lifts the limit of a node that is heard again and writes no shard.
 // It was away and not overloaded, and its shards will come back all at once.
 func (n *node) forgetOutage() {
-	if n.writes == 0 {
+	if n.writerOf == 0 {
 		n.limit = maxLimit
 	}
 }
@@ -58,10 +58,10 @@ func (n *node) forgetOutage() {
 // onBusy pauses all writes to the node, for one that it has refused.
 func (l *link) onBusy() {
 	n := l.node
-	n.busy = min(n.busy+1, int(busyMax/busyStep))
+	n.refused = min(n.refused+1, int(busyMax/busyStep))
 	if !n.pause.armed {
 		l.halveLimit()
-		l.s.backOff(&n.pause, api.Code_BUSY, n.busy)
+		l.s.backOff(&n.pause, api.Code_BUSY, n.refused)
 	}
 }
 
@@ -73,14 +73,14 @@ func (n *node) endPause() {
 
 func (l *link) onStored(w *write) {
 	// A quarter more, so that a long pause ends soon after the overload does.
-	l.node.busy = max(l.node.busy-1-l.node.busy/4, 0)
+	l.node.refused = max(l.node.refused-1-l.node.refused/4, 0)
 	l.speedUp(&w.attempt)
 }
 
 // speedUp raises the limit for a prompt answer. When writes are prompt, that doubles
 // it every round trip. When only pings are, the queue is not in the socket.
 func (l *link) speedUp(a *attempt) {
-	if n := l.node; n.limit < maxLimit && l.quiet-a.sent < slowAnswer {
+	if n := l.node; n.limit < maxLimit && l.silentSince-a.sent < slowAnswer {
 		if a == &l.probe {
 			n.limit += n.limit / 4
 		} else {

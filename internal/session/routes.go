@@ -20,7 +20,7 @@ type shard struct {
 	known    uint64  // the highest committed offset heard of; see api.Write.Known
 	writes   writeQueue
 	tasks    roster[task]
-	listed   bool // it is in Session.busy
+	listed   bool // it is in Session.active
 }
 
 func (sh *shard) writer() *node {
@@ -125,13 +125,13 @@ func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node) {
 	before, known := sh.writer(), sh.replicas
 	sh.epoch, sh.replicas = epoch, replicas
 	if before != nil {
-		before.writes--
+		before.writerOf--
 	}
 	writer := sh.writer()
 	if writer == nil {
 		return
 	}
-	writer.writes++
+	writer.writerOf++
 	if before != nil && writer != before {
 		s.revive(writer)
 	}
@@ -160,8 +160,8 @@ const (
 )
 
 // choose returns a link to a replica that suits c, or nil if the work must wait
-// for one. Different turns prefer different replicas.
-func (s *Session) choose(sh *shard, c choice, turn int) *link {
+// for one. Different rotations prefer different replicas.
+func (s *Session) choose(sh *shard, c choice, rotation int) *link {
 	if len(sh.replicas) == 0 {
 		return nil
 	}
@@ -173,7 +173,7 @@ func (s *Session) choose(sh *shard, c choice, turn int) *link {
 		candidates = sh.replicas[1:]
 	}
 	for i := range candidates {
-		n := candidates[(turn+i)%len(candidates)]
+		n := candidates[(rotation+i)%len(candidates)]
 		l := s.reach(n)
 		if l.healthy() {
 			return l

@@ -93,16 +93,16 @@ type Session struct {
 	version       uint64 // of the list of members
 	maxEventBytes int
 	shards        []shard
-	busy          []*shard // those that have work, and some that had
+	active        []*shard // those that have work, and some that had
 
-	seeds   []*node
-	members []*node
-	nodes   []*node // every node ever named, in a fixed order
-	turn    int     // where the search for another node to dial goes on
-	widened time.Duration
-	soundAt time.Duration // when relays may next be sounded
-	trouble error         // why the last link failed
-	denial  error         // why the cluster last turned the session away
+	seeds    []*node
+	members  []*node
+	nodes    []*node // every node ever named, in a fixed order
+	rotation int     // where the search for another node to dial goes on
+	widened  time.Duration
+	soundAt  time.Duration // when relays may next be sounded
+	trouble  error         // why the last link failed
+	denial   error         // why the cluster last turned the session away
 
 	// links is only looked up, never walked: its order is not repeatable.
 	links    map[LinkID]*link
@@ -121,7 +121,7 @@ func New(config Config, world World) *Session {
 		producer: world.Rand.Uint64() | 1,
 		cluster:  config.Cluster,
 		token:    config.Token,
-		turn:     world.Rand.IntN(1 << 16),
+		rotation: world.Rand.IntN(1 << 16),
 		links:    make(map[LinkID]*link),
 	}
 	s.sweep.fire = s.sweepSubscriptions
@@ -145,7 +145,7 @@ func (s *Session) Receive(id LinkID, r *api.Response) {
 	switch {
 	case a != nil && a.link == l && a.id == r.Id: // Hearing may have had it sent again.
 		a.settle()
-		// These may come from beside the node's thread, and overtake what that is saying.
+		// The server may give these outside the node's turns, so they can overtake its answers.
 		if r.Code != api.Code_BUSY && r.Code != api.Code_DENIED {
 			l.proven = max(l.proven, a.sent)
 		}

@@ -47,12 +47,12 @@ type Delivery struct {
 type Subscription struct {
 	attempt
 	slot
-	s       *Session
-	shard   *shard
-	config  WatchConfig
-	choice  choice
-	turn    int
-	deliver func(Delivery) // nil once it has ended
+	s        *Session
+	shard    *shard
+	config   WatchConfig
+	choice   choice
+	rotation int
+	deliver  func(Delivery) // nil once it has ended
 
 	started bool // whether next is known
 	next    uint64
@@ -76,10 +76,10 @@ func (s *Session) Subscribe(config WatchConfig, deliver func(Delivery)) *Subscri
 		u.started, u.next = true, *config.From
 	}
 	if config.Follower {
-		u.choice, u.turn = preferFollower, s.world.Rand.IntN(1<<16)
+		u.choice, u.rotation = preferFollower, s.world.Rand.IntN(1<<16)
 	}
 	u.shard.tasks.add(u)
-	s.markBusy(u.shard)
+	s.markActive(u.shard)
 	if !s.sweep.armed {
 		s.timers.set(&s.sweep, s.world.Now()+api.ProgressInterval)
 	}
@@ -125,7 +125,7 @@ func (u *Subscription) resume() {
 	if u.deliver == nil || u.link != nil || u.rest.armed || u.held >= u.config.Window {
 		return
 	}
-	l := u.s.choose(u.shard, u.choice, u.turn)
+	l := u.s.choose(u.shard, u.choice, u.rotation)
 	if l == nil {
 		return
 	}
@@ -144,7 +144,7 @@ func (u *Subscription) onAnswer(r *api.Response) {
 		u.advance(r)
 	case retryable(r.Code):
 		u.detach()
-		u.turn++
+		u.rotation++
 		if u.epoch < u.shard.epoch {
 			u.resume()
 			return
@@ -212,7 +212,7 @@ func (u *Subscription) redirect() {
 // move subscribes afresh, at another replica if there is a choice.
 func (u *Subscription) move() {
 	u.unsubscribe()
-	u.turn++
+	u.rotation++
 	u.spread()
 }
 

@@ -122,7 +122,7 @@ func TestAMarkThatARefusalOvertookDoesNotLookFresh(t *testing.T) {
 		w := s.watch(WatchConfig{})
 		r := s.take("a")
 		sent := s.now
-		s.now += time.Minute // The node's thread is held up, with the mark in hand.
+		s.now += time.Minute // The node is held up, with the mark in hand.
 		s.append(time.Minute)
 		s.say(s.take("a"), refusal)
 		s.answer(r, &api.Response{Next: 5, StalenessUs: 3000})

@@ -15,26 +15,26 @@ type task interface {
 	end(cause error)
 }
 
-// markBusy must be called for a shard that is given work.
-func (s *Session) markBusy(sh *shard) {
+// markActive must be called for a shard that is given work.
+func (s *Session) markActive(sh *shard) {
 	if !sh.listed {
-		sh.listed, s.busy = true, append(s.busy, sh)
+		sh.listed, s.active = true, append(s.active, sh)
 	}
 }
 
-// busyShards returns the shards that have work. Each change to a link visits
+// activeShards returns the shards that have work. Each change to a link visits
 // them, which in a large cluster must not cost as much as visiting all.
-func (s *Session) busyShards() []*shard {
-	s.busy = slices.DeleteFunc(s.busy, func(sh *shard) bool {
+func (s *Session) activeShards() []*shard {
+	s.active = slices.DeleteFunc(s.active, func(sh *shard) bool {
 		sh.listed = sh.writes.head != nil || len(sh.tasks.items) > 0
 		return !sh.listed
 	})
-	return s.busy
+	return s.active
 }
 
 // eachTask visits every task. visit must not start or end any.
 func (s *Session) eachTask(visit func(task)) {
-	for _, sh := range s.busyShards() {
+	for _, sh := range s.activeShards() {
 		for _, t := range sh.tasks.items {
 			visit(t)
 		}
@@ -52,7 +52,7 @@ func (s *Session) allTasks() (all []task) {
 // resumeAll lets all work that was waiting for a link try again. That is also
 // how links get dialled: a node that no work asks for is left alone.
 func (s *Session) resumeAll() {
-	for _, sh := range s.busyShards() {
+	for _, sh := range s.activeShards() {
 		sh.writes.pump()
 	}
 	s.eachTask(task.resume)

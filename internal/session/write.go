@@ -25,7 +25,7 @@ func (s *Session) Write(w *api.Write, deadline time.Duration, done func(Result))
 	op.owner, op.deadline.fire = op, op.expire
 	s.timers.set(&op.deadline, deadline)
 	q.push(op)
-	s.markBusy(q.shard)
+	s.markActive(q.shard)
 	q.pump()
 	return op
 }
@@ -100,7 +100,7 @@ func (q *writeQueue) remove(w *write) {
 
 func (q *writeQueue) ready() bool { return q.cursor != nil && !q.rest.armed && !q.s.closed }
 
-// pump sends what it can from the cursor on, when its turn at the link comes.
+// pump sends what it can from the cursor on, once it is first in the link's line.
 func (q *writeQueue) pump() {
 	if !q.ready() {
 		return

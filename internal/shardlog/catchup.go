@@ -12,7 +12,7 @@ import (
 // then records. A writer begins to serve when it gets there.
 func (s *Shard) catchUp() {
 	st := &s.state
-	if !s.member || st.busy {
+	if !s.member || st.suspended {
 		return
 	}
 	s.applyWindow()
@@ -30,10 +30,10 @@ func (s *Shard) catchUp() {
 	}
 }
 
-// suspend marks the state busy. resume runs a step, unless the state has been
-// dropped meanwhile, and goes on catching up.
+// suspend stops catching up until resume is called. That runs a step, unless the
+// state has been dropped meanwhile, and goes on.
 func (s *Shard) suspend() (resume func(step func())) {
-	s.state.busy = true
+	s.state.suspended = true
 	generation := s.state.generation
 	return func(step func()) {
 		if generation != s.state.generation {
@@ -41,7 +41,7 @@ func (s *Shard) suspend() (resume func(step func())) {
 		}
 		loaded, applied, asked := s.state.loaded, s.state.applied, s.state.askedPeers
 		step()
-		s.state.busy = false
+		s.state.suspended = false
 		// A step that got nowhere is tried again at the next sweep.
 		if !loaded || s.state.applied > applied || s.state.askedPeers && !asked {
 			s.catchUp()

@@ -9,7 +9,7 @@ import (
 
 const (
 	checkpointFormat = 2
-	// Checkpoints are encoded on the node's thread, so a sweep makes only about
+	// Checkpoints are encoded in the node's turns, so a sweep makes only about
 	// checkpointBytesPerSweep of them. Each counts for a file's cost too.
 	checkpointBytesPerSweep = 128 << 10
 	checkpointFileCost      = 32 << 10

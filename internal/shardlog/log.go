@@ -15,8 +15,8 @@
 // finds records wherever they are, for read.go and for repair.go, which keeps
 // history on the homes. retention.go moves the horizon.
 //
-// The package is a state machine, used from one thread. It knows nothing of
-// what records mean.
+// The package is a state machine, used only in the node's turns. It knows nothing
+// of what records mean.
 package shardlog
 
 import (

@@ -12,8 +12,8 @@ import (
 // only cost time: any choice made here is safe.
 
 const (
-	// turn separates the replicas that could take over, so that they seldom compete.
-	turn = 150 * time.Millisecond
+	// stagger separates the replicas that could take over, so that they seldom compete.
+	stagger = 150 * time.Millisecond
 	// finishAfter is how long a sealed replica leaves the change to whoever sealed it.
 	finishAfter = 300 * time.Millisecond
 	// replaceAfter delays replacing a follower. Commits go on meanwhile, so the
@@ -43,7 +43,7 @@ type verdict struct {
 	reason string
 	wait   time.Duration
 	heir   shardmap.NodeID
-	// paced changes wait for their turn in a sweep.
+	// Of the changes that are paced, only a few begin in each sweep.
 	paced  bool
 	branch tally.Branch
 }
@@ -116,7 +116,7 @@ func (s *Shard) judgeAsReplica() verdict {
 	default:
 		return verdict{}
 	}
-	// Replicas take turns: those that still have the shard's state go first.
+	// Replicas try one after another: first those that still have the shard's state.
 	place := func(i int) int {
 		if r := s.segment.Replicas[i]; !d.Fit(r.Node) || s.restarted(r) {
 			return i + shardmap.Copies
@@ -126,7 +126,7 @@ func (s *Shard) judgeAsReplica() verdict {
 	own := place(slices.IndexFunc(s.segment.Replicas, func(r shardmap.Replica) bool { return r.Node == s.log.ID() }))
 	for i, r := range s.segment.Replicas {
 		if place(i) < own && d.Fit(r.Node) {
-			v.wait += turn
+			v.wait += stagger
 		}
 	}
 	return v

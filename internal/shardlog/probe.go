@@ -17,7 +17,7 @@ import (
 // written to disk, and one envelope carries the probes of every shard.
 
 const (
-	// probeGap lets the renewals of a busy node share their rounds.
+	// probeGap lets renewals that come close together share a probe.
 	probeGap = 2 * time.Millisecond
 	// followerProbeSweeps is how often a follower that nobody reads from probes.
 	followerProbeSweeps = 10

@@ -7,9 +7,9 @@ import (
 )
 
 // A producerTable is a hash table with linear probing. Every replica touches it
-// for every write, and it is far larger than any cache. Go's map took a quarter of
-// the node's turns, for several misses each time. This takes one, and has nothing
-// for the collector to scan.
+// for every write, and it is far larger than any cache. Go's map had several misses
+// each time, which took a quarter of the time in the node's turns. This has one, and
+// nothing for the collector to scan.
 type producerTable struct {
 	slots []producer // a power of two, at most three quarters full; id 0 is free
 	count int

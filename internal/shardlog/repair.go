@@ -17,7 +17,7 @@ const planEvery = 500 * time.Millisecond
 type repair struct {
 	plan      []gap
 	plannedAt time.Duration
-	busy      bool
+	copying   bool
 	// readyAt throttles: it is when the bytes copied so far have been paid for.
 	readyAt time.Duration
 }
@@ -66,7 +66,7 @@ func (l *Log) RepairBacklog() (backlog uint64) {
 
 func (l *Log) continueRepair(now time.Duration) {
 	r := &l.repair
-	if len(r.plan) == 0 && !r.busy && now-r.plannedAt >= planEvery && !l.Disk.Usage().Full {
+	if len(r.plan) == 0 && !r.copying && now-r.plannedAt >= planEvery && !l.Disk.Usage().Full {
 		r.plannedAt = now
 		for _, s := range l.shards {
 			r.plan = append(r.plan, s.gaps()...)
@@ -74,7 +74,7 @@ func (l *Log) continueRepair(now time.Duration) {
 	}
 	// Ticks are coarse, so a little unused time may be made up.
 	r.readyAt = max(r.readyAt, now-20*time.Millisecond)
-	if len(r.plan) == 0 || r.busy || now < r.readyAt {
+	if len(r.plan) == 0 || r.copying || now < r.readyAt {
 		return
 	}
 	g := &r.plan[0]
@@ -83,7 +83,7 @@ func (l *Log) continueRepair(now time.Duration) {
 		r.plan = r.plan[1:]
 		return
 	}
-	r.busy = true
+	r.copying = true
 	g.shard.bring(g.epoch, g.Range, func(page record.Page, err error) {
 		if err != nil {
 			_ = g.shard.explain(record.Query{}, err) // The next plan tries again.
@@ -97,7 +97,7 @@ func (l *Log) continueRepair(now time.Duration) {
 		}
 		// Waiting for the sync keeps repair from outrunning a slow disk.
 		l.sync(func() {
-			r.busy = false
+			r.copying = false
 			l.continueRepair(l.Now())
 		})
 	})

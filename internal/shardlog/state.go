@@ -12,9 +12,9 @@ type state struct {
 	applied   record.Offset
 	producers producers
 
-	// busy is set while the state waits for a checkpoint or a page of records.
+	// suspended is set while the state waits for a checkpoint or a page of records.
 	// generation makes the answer void if the state was dropped meanwhile.
-	busy       bool
+	suspended  bool
 	generation int
 	// askedPeers is set once no peer had a better checkpoint, until catching up stalls or ends.
 	askedPeers bool

@@ -100,7 +100,7 @@ type Attempt struct {
 	Known record.Offset
 }
 
-// Admit reports whether an attempt is a new write whose turn has come.
+// Admit reports whether an attempt is a new write, with no earlier one missing.
 // Otherwise it sees to it that done is called. The shard must be serving.
 func (s *Shard) Admit(a Attempt, done func(Outcome)) bool {
 	w := s.writer

@@ -85,9 +85,9 @@ func overlap(a, b []NodeID) (count int) {
 }
 
 // inOrderOf returns set with the old homes first, so that a writer stays if it can.
-// The new ones begin at a place that varies with turn.
-func inOrderOf(old, set []NodeID, turn int) (homes []NodeID) {
-	for _, n := range slices.Concat(old, set[turn%len(set):], set) {
+// The new ones begin at a place that varies with rotation.
+func inOrderOf(old, set []NodeID, rotation int) (homes []NodeID) {
+	for _, n := range slices.Concat(old, set[rotation%len(set):], set) {
 		if slices.Contains(set, n) && !slices.Contains(homes, n) {
 			homes = append(homes, n)
 		}

@@ -93,8 +93,8 @@ func (l *link) Send(r *api.Response) {
 	})
 }
 
-// Busy implements node.Conn.
-func (l *link) Busy() bool { return len(l.down) > congestion/2 }
+// Backlogged implements node.Conn.
+func (l *link) Backlogged() bool { return len(l.down) > congestion/2 }
 
 // Congested implements node.Conn.
 func (l *link) Congested() bool { return len(l.down) > congestion }

@@ -59,7 +59,7 @@ func newProcess(n *Node) *process {
 
 func (p *process) alive() bool { return p.machine.process == p }
 
-// input runs f on the node's thread. Inputs that come close together share a Flush.
+// input runs f in a turn of the node. Inputs that come close together share a Flush.
 func (p *process) input(f func()) {
 	switch {
 	case !p.alive():

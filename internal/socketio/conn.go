@@ -7,8 +7,8 @@ import (
 )
 
 // A Conn is a connection that can be written without waiting, and that holds no
-// buffer while it waits to read. Both take a plain TCP connection: on any other
-// it does without.
+// buffer while it waits to read. Both need plain TCP. Over anything else, such as
+// TLS, TryWrite writes nothing and ReadAll keeps a small buffer.
 type Conn struct {
 	net.Conn
 	raw syscall.RawConn // or nil

@@ -1,4 +1,8 @@
-// Package socketio reads and writes a non-blocking socket as cheaply as the system allows.
+// Package socketio reads and writes a non-blocking socket as cheaply as the system
+// allows. Most messages are small, so the calls cost more than the bytes.
+//
+// Read and Write are for the poller, which has taken its descriptors away from Go.
+// A Conn is for the client, which leaves the waiting to Go.
 package socketio
 
 import (

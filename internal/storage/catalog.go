@@ -12,7 +12,7 @@ import (
 // A catalog knows which file holds which records. It has an entry for each span
 // of each file, whatever the number of records or streams in them.
 //
-// Its lock is shared by the node's thread, the appender and the readers, so it
+// Its lock is shared by the node's turns, the appender and the readers, so it
 // is never held across I/O, nor for more than one batch or one segment.
 type catalog struct {
 	mu       sync.Mutex

@@ -25,7 +25,7 @@ var smallTuning = tuning{
 }
 
 // A machine is a Store on a file system that can crash, with the test's goroutine
-// as the node's thread.
+// taking the node's turns.
 type machine struct {
 	t      testing.TB
 	store  *Store

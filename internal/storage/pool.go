@@ -6,7 +6,7 @@ import (
 )
 
 // A pool starts jobs in order on a fixed number of goroutines. Its queue has no
-// bound, because the node's thread may not block; the node bounds what it asks.
+// bound, because a turn of the node may not block; the node bounds what it asks.
 type pool struct {
 	workers sync.WaitGroup
 

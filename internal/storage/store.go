@@ -10,13 +10,12 @@
 //	raft/                   the epoch store's Raft items, in Pebble
 //	ballast                 space to give back when the disk fills
 //
-// The node's thread only queues work and reads small tables. One goroutine
-// writes the log (append.go) and publishes what it has synced in the catalog
-// (catalog.go), where a pool of readers finds it (read.go), and copies it out of
-// a mapping if the file is in demand (mapping.go). A janitor saves
-// sidecars, deletes files and watches free space (janitor.go, space.go).
-// Checkpoints and Raft items have goroutines of their own, so neither waits for
-// the log. Package logfile has the log's formats.
+// The node's own calls only queue work and read small tables. One goroutine writes
+// the log (append.go) and publishes what it has synced in the catalog (catalog.go).
+// There a pool of readers finds it (read.go), and copies it out of a mapping if the
+// file is in demand (mapping.go). A janitor saves sidecars, deletes files and watches
+// free space (janitor.go, space.go). Checkpoints and Raft items have goroutines of
+// their own, so neither waits for the log. Package logfile has the log's formats.
 //
 // Damage to the log has one cure, whether Open, a read or the scrub finds it:
 // scan the file again, and let the batches that still check out be its index
@@ -52,8 +51,8 @@ type Options struct {
 	// MaxBytes is the size of the log above which Usage has an Excess, or 0.
 	MaxBytes uint64
 	Log      *slog.Logger
-	// Post runs a callback on the node's thread, in order of call. It is called
-	// from any goroutine, and must not wait for a thread that is in Close or
+	// Post runs a callback in a turn of the node, in order of call. It is called
+	// from any goroutine, and must not wait for a caller that is in Close or
 	// RenewIdentity.
 	Post func(func())
 	// Fail is called once, from any goroutine, when a write or sync has failed.
@@ -88,7 +87,7 @@ var defaultTuning = tuning{
 }
 
 // A Store is an open data directory. Besides the methods of disk.Disk, which
-// belong to the node's thread, it has Stats, which any goroutine may call.
+// are for the node's turns, it has Stats, which any goroutine may call.
 type Store struct {
 	*env
 	lock        io.Closer

@@ -4,7 +4,7 @@
 // A [Mux] tells connections apart by their first bytes:
 //
 //	"TLPEER "   another node's link: see [Peers]
-//	"TLCLIENT"  a client's session: see package poller
+//	"TLCLIENT"  a client's session: see package server
 //	"TLRELAY "  a client that wants to be passed on: see [Relay]
 //	"PRI * "    HTTP/2, which is gRPC
 //	otherwise   HTTP/1
@@ -21,7 +21,8 @@
 //	-> TLPEER <version> <lane> <the sender's advertised address>\n
 //	<- OK\n                  or the reason for refusing, and the end
 //
-// From then on only the dialling side writes, one frame for each envelope.
+// Both ends then give it to the node's poller. Only the dialling side writes, one
+// frame for each envelope.
 //
 // Links promise nothing: the protocol repeats whatever matters. So a link never
 // makes its sender wait, and prefers dropping an envelope to delivering it late.

@@ -18,6 +18,7 @@ type end struct {
 
 func newEnd() *end { return &end{closed: make(chan error, 1)} }
 
+// adopt gives conn to the poller. Only the bulk lane can wait behind clients.
 func (e *end) adopt(p *poller.Poller, conn net.Conn, lane peer.Lane, handler poller.Handler) error {
 	options := poller.Options{MaxFrame: peer.MaxEnvelopeBytes, Urgent: lane != peer.Bulk}
 	return p.Adopt(conn, options, func(c *poller.Conn) poller.Handler { e.conn = c; return handler })

@@ -41,8 +41,8 @@ type linkID struct {
 type link struct {
 	linkID
 	peers *Peers
-	// wanted is signalled by each send, and heard when the address dials us, so
-	// that it is worth dialling now.
+	// wanted is signalled by each send. heard is signalled when the address dials us,
+	// and so is worth dialling now.
 	wanted, heard chan struct{}
 	// down is set from a logged failure until the next success.
 	down bool

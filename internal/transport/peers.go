@@ -51,8 +51,8 @@ func NewPeers(config PeersConfig) *Peers {
 	return p
 }
 
-// Send queues e for addr, or drops it if the queue is full. It never blocks, and
-// must not be called once Close has been.
+// Send queues e for addr, or drops it if the queue is full. It never blocks. It is
+// for the node's turns, and must not be called once Close has been.
 func (p *Peers) Send(addr string, lane peer.Lane, e *peer.Envelope) {
 	id := linkID{addr, lane}
 	p.mu.Lock()

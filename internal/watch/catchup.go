@@ -12,7 +12,7 @@ import (
 	"github.com/harborline/tideline/internal/tally"
 )
 
-// A record for a quiet subscription leaves at once. A busy one gets a batch after
+// A record for a quiet subscription leaves at once. One with many gets a batch after
 // each gap, since messages are what cost both ends. The gap is as long as a commit
 // takes: a machine that is short of CPU then sends fewer, and no delivery waits
 // more than about twice as long as it must.
@@ -21,7 +21,8 @@ const (
 	longestGap  = 20 * time.Millisecond
 )
 
-// patience is how many steps a subscription waits before its connection counts as slow.
+// patience is how many steps in a row a subscription may find its connection
+// backlogged, before that counts as slow.
 const patience = 50
 
 // Watches is what the hubs of one node share.
@@ -32,13 +33,13 @@ type Watches struct {
 	// that were sent one too lately. They are looked at again at heldUntil.
 	offered, held []*Subscription
 	heldUntil     time.Duration
-	// queue has those that are behind and have credit. They take turns, a page each.
-	// Those in crowded wait a step for their connection. Those in stalled wait until
+	// queue has those that are behind and have credit. Each gets a page, and goes to the back.
+	// Those in blocked wait a step for their connection. Those in stalled wait until
 	// the next Sweep, for a peer or for a connection that is slow.
-	queue, crowded, stalled []*Subscription
+	queue, blocked, stalled []*Subscription
 	pace                    pace
 	recent                  recentPages
-	// served says that one of them has had a turn since the last Sweep.
+	// served says that one of them has been served since the last Sweep.
 	served bool
 }
 
@@ -55,7 +56,7 @@ func (w *Watches) schedule(s *Subscription) {
 	}
 }
 
-// Sweep gives stalled subscriptions another turn, and drops the pages that nobody wants.
+// Sweep queues the stalled subscriptions again, and drops the pages that nobody wants.
 func (w *Watches) Sweep() {
 	w.queue, w.stalled = append(w.queue, w.stalled...), nil
 	if !w.served {
@@ -91,12 +92,12 @@ func (w *Watches) Flush(now, commitWait time.Duration) (next time.Duration) {
 
 // catchUp starts the reads that the pace allows. It returns when to go on, or 0.
 func (w *Watches) catchUp(now time.Duration) (due time.Duration) {
-	if len(w.queue)+len(w.crowded)+w.pace.reads == 0 {
+	if len(w.queue)+len(w.blocked)+w.pace.reads == 0 {
 		w.pace.rest()
 		return 0
 	}
 	if w.pace.advance(now) {
-		w.queue, w.crowded = append(w.queue, w.crowded...), nil
+		w.queue, w.blocked = append(w.queue, w.blocked...), nil
 	}
 	for len(w.queue) > 0 && w.pace.admits() {
 		s := w.queue[0]
@@ -106,14 +107,14 @@ func (w *Watches) catchUp(now time.Duration) (due time.Duration) {
 	return w.pace.due()
 }
 
-// serve gives a subscription its turn.
+// serve sends a subscription its next page, or finds what it must wait for.
 func (w *Watches) serve(s *Subscription) {
 	w.served = true
 	switch p := w.recent.find(s); {
 	case s.ended:
-	case s.conn.Busy():
-		if s.turnsMissed++; s.turnsMissed < patience {
-			w.crowded = append(w.crowded, s)
+	case s.conn.Backlogged():
+		if s.passedOver++; s.passedOver < patience {
+			w.blocked = append(w.blocked, s)
 		} else {
 			w.stalled = append(w.stalled, s)
 		}
@@ -128,6 +129,7 @@ func (w *Watches) serve(s *Subscription) {
 	}
 }
 
+// read fetches a page for s, and for any others that come to wait for it.
 func (w *Watches) read(s *Subscription) {
 	limit := min(max(2*s.lastPage, minPageBytes), maxPageBytes, s.credit)
 	q := record.Query{Range: record.Range{From: s.next, To: shardlog.Unbounded}, Filter: s.filter, MaxRecords: math.MaxInt, MaxBytes: limit}
@@ -162,7 +164,7 @@ func (w *Watches) read(s *Subscription) {
 }
 
 func (w *Watches) reschedule(s *Subscription) {
-	s.scheduled, s.turnsMissed = false, 0
+	s.scheduled, s.passedOver = false, 0
 	w.schedule(s)
 }
 

@@ -32,7 +32,7 @@ func (l *slowLog) Read(q record.Query, done func(record.Page, error)) {
 	l.pending = append(l.pending, func() { done(page, nil) })
 }
 
-// A subscriber checks what it is sent. Its connection is busy until it has read that.
+// A subscriber checks what it is sent. Its connection is backlogged until it has read that.
 type subscriber struct {
 	t      *testing.T
 	sub    *Subscription
@@ -41,12 +41,12 @@ type subscriber struct {
 	unread int
 }
 
-func (s *subscriber) Busy() bool      { return s.unread > maxPageBytes }
-func (s *subscriber) Congested() bool { return false }
+func (s *subscriber) Backlogged() bool { return s.unread > maxPageBytes }
+func (s *subscriber) Congested() bool  { return false }
 
 func (s *subscriber) Send(r *api.Response) {
-	if len(r.Entries) > 0 && s.Busy() {
-		s.t.Fatal("a page was sent to a busy connection")
+	if len(r.Entries) > 0 && s.Backlogged() {
+		s.t.Fatal("a page was sent to a backlogged connection")
 	}
 	for _, e := range r.Entries {
 		if e.Offset != s.next || s.unread >= s.window {

@@ -2,10 +2,10 @@ package watch
 
 import "time"
 
-// Catching up can use any amount of CPU, here and at the clients, and nothing
-// about it is as urgent as an acknowledgement or a renewal. So it has a rate. That
-// grows while the node's thread keeps time, and shrinks when the thread is late:
-// it is then either busy or waiting for a core, and every append waits with it.
+// Catching up can use any amount of CPU, here and at the clients, and it matters
+// less than an acknowledgement or a renewal. So it has a rate. That grows while the
+// node's turns come on time, and shrinks when they are late: the node then has too
+// much to do or is waiting for a core, and every append waits with it.
 const (
 	// The rate is looked at once a step. tolerance is how late that may happen.
 	step      = time.Millisecond

@@ -42,8 +42,8 @@ func (p *page) from(offset record.Offset, credit int) (entries []*api.Entry, nex
 }
 
 // recentPages is the last pages that were read. The busiest streams also have the
-// most watchers, which return together and take turns, so each wants what another
-// has just been sent.
+// most watchers, which return together and are served side by side, so each
+// wants what another has just been sent.
 type recentPages []*page
 
 func (r *recentPages) add(p *page) {

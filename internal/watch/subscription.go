@@ -12,9 +12,9 @@ import (
 type Conn interface {
 	// Send never blocks. Responses and what they point to are never modified.
 	Send(*api.Response)
-	// Busy is true while more than a page or so is unsent, and Congested while
-	// too much is.
-	Busy() bool
+	// Backlogged is true while more than a page or so is unsent, which holds back
+	// catching up. Congested is true while so much is that live ones must pause too.
+	Backlogged() bool
 	Congested() bool
 }
 
@@ -29,9 +29,9 @@ type Subscription struct {
 	// next is the cursor while the subscription is behind.
 	next record.Offset
 	live bool
-	// lastPage is the cost of the last page that it was sent, and turnsMissed how
-	// often its connection has been busy since.
-	lastPage, turnsMissed int
+	// lastPage is the cost of the last page that it was sent, and passedOver how
+	// often its connection has been backlogged since.
+	lastPage, passedOver int
 	// batch is what it has been offered since the last flush.
 	batch []*api.Entry
 	// offered is set while it is in Watches.offered, and sentAt is when its last batch left there.

@@ -32,7 +32,7 @@ const (
 	maxBodyBytes = 2 * api.MaxBatchBytes
 	// bodyTimeout is how long a caller may take to send its request.
 	bodyTimeout = time.Minute
-	// probeTimeout is how long the node's thread gets to answer a health check.
+	// probeTimeout is how long the node gets to answer a health check.
 	probeTimeout = 2 * time.Second
 )
 
@@ -116,7 +116,7 @@ func page() http.Handler {
 	})
 }
 
-// healthz fails only if the node's thread is stuck. A restart wouldn't cure anything
+// healthz fails only if the node's turns have stopped. A restart wouldn't cure anything
 // else, and with another node down it could make the cluster wait for that one.
 func (c Config) healthz(w http.ResponseWriter, r *http.Request) {
 	if c.probe(w, r) != nil {

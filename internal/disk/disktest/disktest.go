@@ -15,7 +15,7 @@ import (
 )
 
 // A Machine owns a disk that starts empty and suffers no damage. The test's
-// goroutine is the node's thread.
+// goroutine takes the node's turns.
 type Machine interface {
 	Disk() disk.Disk
 	// Step lets the disk work until it has run at least one callback.

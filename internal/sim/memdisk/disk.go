@@ -21,8 +21,8 @@ const (
 
 // A Driver connects a Disk to the simulated world.
 type Driver interface {
-	// Perform calls work when the operation's time has come, and then done on the
-	// node's thread. It keeps each queue in order, and calls neither after a crash.
+	// Perform calls work when the operation's time has come, and then done in a
+	// turn of the node. It keeps each queue in order, and calls neither after a crash.
 	Perform(q Queue, work, done func())
 	// Queued and Synced are told of each run as it gets that far.
 	Queued(record.Run)
