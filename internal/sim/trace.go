@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"reflect"
+	"slices"
 	"strings"
 
 	"go.etcd.io/raft/v3"
@@ -71,6 +74,8 @@ func (c *Cluster) traceMessage(fate string, m Message) {
 	}
 }
 
+// describePart leaves out addresses and the order of Go's maps, so that two traces
+// of a seed are the same to the byte, and those of two commits can be compared.
 func describePart(part any) string {
 	var items []string
 	switch part := part.(type) {
@@ -85,6 +90,14 @@ func describePart(part any) string {
 		for _, f := range part {
 			items = append(items, fmt.Sprintf("#%d %d entries to %d, checkpoint of %d bytes, held %v",
 				f.ID, len(f.Page.Entries), f.Page.Next, len(f.Checkpoint), f.Held))
+		}
+	case []peer.Proposal:
+		text, _ := json.Marshal(part) // It is plain data.
+		return string(text)
+	case []peer.Timers:
+		for _, t := range part {
+			t.Leases = slices.SortedFunc(slices.Values(t.Leases), func(a, b peer.Timer) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
+			items = append(items, strings.ReplaceAll(fmt.Sprintf("%+v", t), "_:{} ", ""))
 		}
 	case [][]byte:
 		for _, encoded := range part {

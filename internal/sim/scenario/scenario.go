@@ -102,7 +102,9 @@ type story struct {
 }
 
 func (s *story) tell() {
-	s.Tracef("%+v", s.config)
+	shown := s.config
+	shown.Trace = nil // Its address would differ from run to run.
+	s.Tracef("%+v", shown)
 	// One story in eight has only planned changes, through which leases must still expire on time.
 	planned := s.Rand.IntN(8) == 0
 	s.longestFault = pick(s.Rand, 500*time.Millisecond, 2*time.Second, 8*time.Second, 8*time.Second)
