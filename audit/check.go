@@ -65,6 +65,10 @@ func check(ops []op) *checker {
 	c.checkWatches()
 	c.checkLeases()
 	c.checkBookmarks()
+	c.checkTokens()
+	for loss := range c.each(kindLoss) {
+		c.checkLoss(loss)
+	}
 	return c
 }
 
@@ -210,6 +214,9 @@ func judge(ops []op) error {
 	for _, f := range c.facts {
 		counts["in the log: "+f.Type.String()]++
 		epochs[position{f.Shard, f.Epoch}] = true
+		if !f.readBack && f.acked != never {
+			counts["acknowledged, and since trimmed or lost"]++
+		}
 	}
 	counts["in the log: epochs"] = len(epochs)
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
@@ -237,6 +244,9 @@ func label(o *op) string {
 	if o.Kind == kindWrite {
 		if name = "registry write"; o.Entries[0].Type == client.Appended {
 			name = "append"
+		}
+		if o.Token != "" {
+			name += " with a token"
 		}
 	}
 	switch {

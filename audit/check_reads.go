@@ -29,7 +29,7 @@ func (c *checker) checkReads() {
 				c.checkListing("P4c", o, o.Filter, s)
 				c.checkFresh(o, o.Filter, s.Shard, s.Next, s.Staleness)
 			} else {
-				c.checkPage(o, s)
+				c.checkPage("P4c", o, s)
 				c.checkFresh(o, filter{}, s.Shard, s.End, s.Staleness)
 			}
 		}
@@ -56,10 +56,10 @@ func (c *checker) checkHorizon(promise string, o *op, shard uint32, horizon uint
 	}
 }
 
-func (c *checker) checkPage(o *op, s span) {
+func (c *checker) checkPage(promise string, o *op, s span) {
 	want := between(c.history(s.Shard, o.Filter).facts, s.From, s.Next)
 	if !slices.EqualFunc(want, o.Entries, func(f *fact, e entry) bool { return f.entry == e }) {
-		c.breach("P4c", "a %s of %+v at %v for %+v has %d entries, which are not the %d there", o.Kind, o.Filter, o.Got, s, len(o.Entries), len(want))
+		c.breach(promise, "a %s of %+v at %v for %+v has %d entries, which are not the %d there", o.Kind, o.Filter, o.Got, s, len(o.Entries), len(want))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -18,12 +19,15 @@ import (
 type cluster struct {
 	binary, dir string
 	nodes       []*node
+	retention   time.Duration
+	zones       int      // Nodes are dealt into this many, if any.
+	flags       []string // For every node and command.
 }
 
 type node struct {
-	addr, data string
-	process    *os.Process
-	exited     chan struct{}
+	addr, data, zone string
+	process          *os.Process
+	exited           chan struct{}
 }
 
 func (c *cluster) addNode() (*node, error) {
@@ -33,6 +37,9 @@ func (c *cluster) addNode() (*node, error) {
 	}
 	_, port, _ := net.SplitHostPort(listener.Addr().String())
 	n := &node{addr: listener.Addr().String(), data: filepath.Join(c.dir, port)}
+	if c.zones > 0 {
+		n.zone = fmt.Sprint("zone-", len(c.nodes)%c.zones)
+	}
 	c.nodes = append(c.nodes, n)
 	return n, listener.Close()
 }
@@ -52,7 +59,8 @@ func (c *cluster) start(nodes ...*node) error {
 			return err
 		}
 		cmd := exec.Command(c.binary, "serve", "--data", n.data, "--listen", n.addr,
-			"--join", strings.Join(c.addrs(), ","), "--shards", "32")
+			"--join", strings.Join(c.addrs(), ","), "--shards", "32", "--retention", c.retention.String(), "--zone", n.zone)
+		cmd.Args = append(cmd.Args, c.flags...)
 		cmd.Stdout, cmd.Stderr = output, output
 		if err := errors.Join(cmd.Start(), output.Close()); err != nil {
 			return err
@@ -94,7 +102,8 @@ func signalAll(signal syscall.Signal, nodes ...*node) {
 func (c *cluster) command(ctx context.Context, args ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, settleLimit)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, c.binary, append(args, "--addr", strings.Join(c.addrs(), ","))...).Output()
+	addr := []string{"--addr", strings.Join(c.addrs(), ",")}
+	output, err := exec.CommandContext(ctx, c.binary, slices.Concat(args, addr, c.flags)...).Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		err = fmt.Errorf("tideline %s: %w: %s%s", strings.Join(args, " "), err, output, exit.Stderr)
 	}

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/harborline/tideline/client"
 )
 
 // A saboteur injects faults, one at a time. Its seed decides their order, their
@@ -55,6 +57,10 @@ func runCommand(ctx context.Context, args []string) error {
 	rounds := flags.Int("rounds", 1, "how many times to inject each fault")
 	size := flags.Int("nodes", 5, "the size of the cluster")
 	rate := flags.Int("rate", 2000, "pipelined appends a second")
+	retention := flags.Duration("retention", 24*time.Hour, "the cluster's retention")
+	secure := flags.Bool("tls", false, "use TLS, and check tokens too")
+	zones := flags.Bool("zones", false, "use three zones, and begin by wiping one")
+	loss := flags.Bool("loss", false, "instead of the faults, lose two disks of three, with TLS")
 	flags.Parse(args)
 
 	dir, err := os.MkdirTemp("", "tideline-audit-")
@@ -67,8 +73,15 @@ func runCommand(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	s := &saboteur{cluster: &cluster{binary: *binary, dir: dir}, ctx: ctx, rec: rec, random: rand.New(rand.NewPCG(*seed, 0))}
-	runErr := errors.Join(s.run(*size, *rounds, *rate), s.stop(syscall.SIGKILL, s.nodes...), rec.close())
+	s := &saboteur{cluster: &cluster{binary: *binary, dir: dir, retention: *retention}, ctx: ctx, rec: rec, random: rand.New(rand.NewPCG(*seed, 0))}
+	inject := func() error { return s.injectAll(*rounds) }
+	switch {
+	case *loss:
+		*size, *secure, inject = 3, true, s.loseTwoDisks
+	case *zones:
+		s.zones = 3
+	}
+	runErr := errors.Join(s.run(*size, *rate, *secure, inject), s.stop(syscall.SIGKILL, s.nodes...), rec.close())
 	ops, err := readRecord(path)
 	if err = errors.Join(runErr, err, judge(ops)); err != nil {
 		return err
@@ -79,9 +92,15 @@ func runCommand(ctx context.Context, args []string) error {
 	return os.RemoveAll(dir)
 }
 
-func (s *saboteur) run(size, rounds, rate int) error {
+func (s *saboteur) run(size, rate int, secure bool, inject func() error) (err error) {
 	for range size {
 		if _, err := s.addNode(); err != nil {
+			return err
+		}
+	}
+	config := client.Config{Addrs: s.addrs()}
+	if secure {
+		if config.TLS, err = s.secure(s.ctx); err != nil {
 			return err
 		}
 	}
@@ -90,14 +109,18 @@ func (s *saboteur) run(size, rounds, rate int) error {
 	}
 	loading, stopLoad := context.WithCancel(s.ctx)
 	loaded := make(chan error)
-	addrs := s.addrs()
-	go func() { loaded <- drive(loading, s.rec, addrs, rate, 24*time.Hour) }()
-	err := s.injectAll(rounds)
+	go func() { loaded <- drive(loading, s.rec, config, rate, s.retention) }()
+	err = inject()
 	stopLoad()
 	return errors.Join(err, <-loaded)
 }
 
 func (s *saboteur) injectAll(rounds int) error {
+	if s.zones > 0 {
+		if err := errors.Join(s.wipeZone(), s.awaitRepair(s.ctx)); err != nil {
+			return fmt.Errorf("wipe a zone: %w", err)
+		}
+	}
 	for range rounds {
 		for _, i := range s.random.Perm(len(faults)) {
 			sleep(s.ctx, 2*time.Second)
@@ -138,6 +161,9 @@ func (s *saboteur) restart(signal syscall.Signal, meanwhile func() error, nodes 
 }
 
 func (s *saboteur) freeze(meanwhile func() error, nodes ...*node) error {
+	if len(nodes) > 1 {
+		defer s.rec.finish(op{Kind: kindCut, Sent: s.rec.now()}, nil)
+	}
 	signalAll(syscall.SIGSTOP, nodes...)
 	defer signalAll(syscall.SIGCONT, nodes...)
 	return meanwhile()
@@ -155,6 +181,21 @@ func (s *saboteur) rollBack(n *node) error {
 	}
 	sleep(s.ctx, 5*time.Second)
 	return s.restart(syscall.SIGKILL, func() error { return errors.Join(os.RemoveAll(n.data), os.Rename(old, n.data)) }, n)
+}
+
+// wipeZone comes before the other faults, which may leave two of a shard's replicas
+// in one zone. The promise doesn't cover that.
+func (s *saboteur) wipeZone() error {
+	sleep(s.ctx, 10*time.Second)
+	zone := s.some(1)[0].zone
+	nodes := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.zone != zone })
+	log.Printf("%6.1fs  wipe a zone (%s)", s.rec.now().Seconds(), zone)
+	return s.restart(syscall.SIGKILL, func() (err error) {
+		for _, n := range nodes {
+			err = errors.Join(err, os.RemoveAll(n.data))
+		}
+		return errors.Join(err, s.wait())
+	}, nodes...)
 }
 
 // flipBits damages the large files of a disk, in bytes that are in use. If the small

@@ -36,10 +36,11 @@ type load struct {
 }
 
 // drive loads a cluster until ctx ends, then reads everything back.
-func drive(ctx context.Context, rec *recorder, addrs []string, rate int, retention time.Duration) error {
+func drive(ctx context.Context, rec *recorder, config client.Config, rate int, retention time.Duration) error {
 	l := &load{recorder: rec, running: ctx}
+	config.Timeout = callTimeout
 	for range clientCount {
-		c, err := client.New(client.Config{Addrs: addrs, Timeout: callTimeout})
+		c, err := client.New(config)
 		if err != nil {
 			return err
 		}
@@ -63,6 +64,9 @@ func drive(ctx context.Context, rec *recorder, addrs []string, rate int, retenti
 	}
 	for i := range holders {
 		l.repeat(time.Second, func() { l.hold(i) })
+	}
+	if config.TLS != nil {
+		l.work.Go(func() { l.host(config) })
 	}
 	l.work.Wait()
 

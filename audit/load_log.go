@@ -96,7 +96,7 @@ func (l *load) readLast(c *client.Client, stream string, n int) (client.Page, er
 // finishRead records a page that claims to have all that matches in [from, next).
 func (l *load) finishRead(o op, page client.Page, from, next uint64, err error) {
 	if gap, ok := errors.AsType[*client.GapError](err); ok {
-		o.Spans = []span{{Shard: gap.Shard, Horizon: gap.Next}}
+		o.Spans = []span{{Shard: gap.Shard, From: from, Horizon: gap.Next}}
 	} else if err == nil {
 		o.Spans = []span{{Shard: page.Shard, From: from, Next: next, End: page.End, Horizon: page.Horizon, Staleness: page.Staleness}}
 		for _, ev := range page.Events {

@@ -20,6 +20,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/harborline/tideline/client"
 )
 
 func main() {
@@ -70,7 +72,7 @@ func recordCommand(ctx context.Context, args []string) error {
 			}
 		}
 	}()
-	return errors.Join(drive(ctx, rec, strings.Split(*addrs, ","), *rate, *retention), rec.close())
+	return errors.Join(drive(ctx, rec, client.Config{Addrs: strings.Split(*addrs, ",")}, *rate, *retention), rec.close())
 }
 
 func withRecord(args []string, use func([]op) error) error {

@@ -20,6 +20,8 @@ import (
 const (
 	kindCluster  = "cluster"   // The first op. It has the retention.
 	kindOutage   = "outage"    // No two nodes could talk from Sent to Got.
+	kindCut      = "cut"       // Two or more nodes were cut off from Sent to Got.
+	kindLoss     = "loss"      // An operator accepted a loss, from Sent to Got.
 	kindWrite    = "write"     // An append, registration, update or deregistration.
 	kindRenew    = "renew"     // One renewal.
 	kindLetGo    = "let-go"    // A holder stops renewing.
@@ -33,6 +35,8 @@ const (
 	kindProgress = "progress"
 	kindSave     = "save-cursor" // The entry has the name, and the cursor as its ID.
 	kindLoad     = "load-cursor"
+	kindGrant    = "create-token"
+	kindRevoke   = "revoke-token"
 )
 
 // An op is one line of a record: what a client sent, and what it got. Times are
@@ -53,6 +57,7 @@ type op struct {
 	// Spans say which part of each shard an answer stands for.
 	Spans []span `json:",omitempty"`
 
+	Token     string `json:",omitempty"` // Its name.
 	Writer    string `json:",omitempty"`
 	Pipelined bool   `json:",omitempty"`
 	IfAbsent  bool   `json:",omitempty"`
@@ -156,7 +161,7 @@ func (r *recorder) finish(o op, err error) {
 	o.Got = r.now()
 	if err != nil {
 		o.Error, o.Refused = err.Error(), errors.Is(err, client.ErrRefused)
-		for _, cause := range []error{client.ErrConflict, client.ErrNoLease, client.ErrReplaced, client.ErrTrimmed, client.ErrLost, client.ErrBadCursor, errPartial} {
+		for _, cause := range []error{client.ErrConflict, client.ErrNoLease, client.ErrReplaced, client.ErrTrimmed, client.ErrLost, client.ErrBadCursor, client.ErrDenied, errPartial} {
 			if errors.Is(err, cause) {
 				o.Cause = cause.Error()
 			}

@@ -75,10 +75,47 @@ var lies = []lie{
 	{"D6", "a saved cursor is lost", kindLoad, func(o *op) bool { return o.Entries[0].ID != "" }, edit(func(o *op) { o.Entries[0].ID = "" })},
 }
 
+func isGuestWrite(o *op) bool { return o.Token != "" }
+
+var tokenLies = []lie{
+	{"D7", "a revoked token writes", kindWrite, isGuestWrite, func(o *op) []op {
+		o.Token = "old"
+		return []op{{Kind: kindRevoke, Token: o.Token}}
+	}},
+	{"D7", "a token writes beyond its rights", kindWrite, isGuestWrite, edit(func(o *op) { o.Entries[0].Name = "private/" })},
+	{"D7", "a good token is denied", kindWrite, isGuestWrite, edit(func(o *op) { o.Error, o.Cause, o.Got = "denied", client.ErrDenied.Error(), 0 })},
+}
+
+// lossLies stand in for the others in a record with a loss.
+var lossLies = []lie{
+	{"P1b", "a lost position is used again", kindWrite, isAppend, edit(func(o *op) { o.Entries[0].Offset = 1 })},
+	{"D8", "a read passes a loss in silence", kindReadBack, func(o *op) bool { return o.Spans[0].From > 0 }, edit(func(o *op) { o.Spans[0].From = 0 })},
+	{"D8", "a write after the loss is lost too", kindWrite, isAppend, edit(func(o *op) { o.Entries[0].Offset += 1 << 60 })},
+	{"D8", "a watcher passes a loss in silence", kindResync, func(*op) bool { return true }, edit(func(o *op) { o.Kind = kindProgress })},
+	{"D8", "a loss is given up before it is accepted", kindResync, func(*op) bool { return true }, edit(func(o *op) { o.Got = 0 })},
+	{"D8", "an incarnation is used again", kindReadBack, hasEntries, func(o *op) []op {
+		first := entry{Type: client.Registered, Shard: o.Spans[0].Shard, Offset: 1 << 60, Incarnation: 1}
+		second := first
+		second.Offset++
+		return []op{{Kind: kindReadBack, Entries: []entry{first, second}, Spans: []span{{Shard: first.Shard, From: first.Offset, Next: first.Offset + 2}}}}
+	}},
+}
+
+func liesFor(ops []op) []lie {
+	has := func(kind string) bool { return slices.ContainsFunc(ops, func(o op) bool { return o.Kind == kind }) }
+	switch {
+	case has(kindLoss):
+		return slices.Concat(lossLies, tokenLies)
+	case has(kindGrant):
+		return slices.Concat(lies, tokenLies)
+	}
+	return lies
+}
+
 // tamper tells each lie by itself, and fails unless the checker finds a new breach
 // of the promise that the lie breaks.
 func tamper(ops []op) error {
-	before := check(ops).findings
+	before, lies := check(ops).findings, liesFor(ops)
 	missed := make([]error, len(lies))
 	slots := make(chan struct{}, 6) // Each check has its own copy of the record.
 	var checks sync.WaitGroup
