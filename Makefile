@@ -34,9 +34,10 @@ chaos: build
 	go run ./test/chaos -for $(FOR) -parallel $(PARALLEL) $(if $(SEED),-seed $(SEED))
 
 # audit checks the promises from outside, on real processes that suffer each kind
-# of fault once, in an order that SEED decides. See audit/README.md.
+# of fault once, in an order that SEED decides, then lose two disks. See audit/README.md.
 audit: build
 	go run ./audit run -binary bin/tideline $(if $(SEED),-seed $(SEED))
+	go run ./audit run -binary bin/tideline -loss $(if $(SEED),-seed $(SEED))
 
 # measure times WHAT no workload can: lone, idle, churn or history. See test/measure.
 measure: build
