@@ -22,7 +22,8 @@ func (c *Conn) Resending() (resending bool) {
 	raw, _ := tcp.SyscallConn() // It fails only for a nil connection.
 	_ = raw.Control(func(fd uintptr) {
 		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-		resending = err == nil && info.Retransmits > 0
+		// Not Retransmits: a late acknowledgement can clear that, and leave the timer backed off.
+		resending = err == nil && info.Backoff > 0 && info.Unacked > 0
 	})
 	return resending
 }
