@@ -281,3 +281,18 @@ func TestALinkThatLosesRequestsIsReplacedThoughItsNodeIsHeard(t *testing.T) {
 		s.ended(&e)
 	}
 }
+
+func TestAWriterThatRestartsIsDialledAfresh(t *testing.T) {
+	s := newStory(t)
+	s.silent["a"] = true
+	s.append(time.Minute)
+	for len(s.open("a")) == 0 || s.open("a")[0].via == "" {
+		s.disconnect("a")
+		s.pass(redialMax)
+	}
+	s.open("a")[0].resending = true // The relay has died unnoticed.
+
+	s.silent["a"] = false
+	s.failOver("a")
+	equal(t, "the relay", s.take("a").wire.via, "")
+}

@@ -132,7 +132,7 @@ func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node) {
 		return
 	}
 	writer.writerOf++
-	if before != nil && writer != before {
+	if before != nil && (writer != before || writer.link == nil) { // It may have restarted.
 		s.revive(writer)
 	}
 	// A node that is back becomes a follower some time before it writes again.
