@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/internal/bench/workload"
+	"github.com/harborline/tideline/internal/memory"
 	"github.com/harborline/tideline/rivals/compare"
 	"github.com/harborline/tideline/rivals/play"
 	"github.com/harborline/tideline/rivals/system"
@@ -61,6 +62,7 @@ func newRunCommand(systems []system.System) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		defer memory.Tune(garbageBytes)()
 		ctx, stop := interruptible()
 		defer stop()
 		result, err := play.Run(ctx, play.Config{
@@ -86,6 +88,9 @@ var defaultScales = map[string][]float64{
 
 const freezeScale = 0.05
 
+// garbageBytes keeps the generator's own collections out of every system's waits.
+const garbageBytes = 4 << 30
+
 func newCompareCommand(systems []system.System) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "compare WORKLOAD DOCS", Short: "Sweep each system's load, freeze a node of each, and write the results into DOCS",
@@ -102,6 +107,7 @@ func newCompareCommand(systems []system.System) *cobra.Command {
 		if config.Workload, err = workload.Load(args[0]); err != nil {
 			return err
 		}
+		defer memory.Tune(garbageBytes)()
 		ctx, stop := interruptible()
 		defer stop()
 		results, err := compare.Run(ctx, config)
