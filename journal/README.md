@@ -32,7 +32,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [inside-a-failover.md](inside-a-failover.md): where its milliseconds go.
 - [limits.md](limits.md): a storm, churn, overload, fifty nodes and a long history.
 - [herd.md](herd.md): 20,000 watchers that return at once: mapped files, a rate that gives way, and shared pages.
-- [scaling-out.md](scaling-out.md): 5, 15 and 50 nodes on separate machines, and what gives out.
+- [scaling-out.md](scaling-out.md): all with all, or a few partners each: 5, 15 and 50 nodes on separate machines, and what gives out.
 - [comparing-with-rivals.md](comparing-with-rivals.md): being fair to etcd and NATS.
 
 ## Testing, and what it found

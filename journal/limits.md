@@ -15,8 +15,8 @@ No run of the bench broke a promise or lost a live lease.
 | The same with two cores for five nodes | rate and leases kept, but 607 epoch changes | **missed** |
 | One stream takes 100,000 appends/s | all acked, p99 13.5 ms | met |
 | A lone append waits for no timer | p50 2.1 ms; a bare sync 0.67 ms | probably |
-| Idle cost is flat from 5 nodes to 50 | 0.135 → 0.367 cores a node, 49 → 225 MB | **missed** |
-| Failover is flat from 5 nodes to 50 | 21–295 ms → 298–497 ms, on a nearly full machine | **missed** |
+| Idle cost is flat from 5 nodes to 50 | 0.135 → 0.367 cores a node, 49 → 225 MB; [since then](scaling-out.md) 0.145 → 0.171 cores, 43 → 116 MB | nearly |
+| Failover is flat from 5 nodes to 50 | 21–295 ms → 298–497 ms, and since then 205–486 ms, on a full machine | **missed** |
 | With 20 GB, a restart serves within 5 s | 0.34 s; all three nodes 2.1 s | met at **13 GB** |
 | A cold stream's last 100 events in 20 ms at p99 | 35.6 ms from the disk, 18.7 ms cached | **missed** |
 | Append p99 under 20 ms while a wiped node is rebuilt | 977 ms at full load, on a full machine; 33 ms at 0.4 of it | **missed** |
@@ -110,7 +110,8 @@ Fifty idle nodes take 18 of the 26 cores, so the right column's waits are partly
 Failover can't be called flat from this, and it takes separate machines to say how far from flat it is.
 
 In an 8 s profile of one of the fifty, idle, 29% went to receiving from peers, 19% to sending to them, 29% to Go's scheduler, and 19% to the node's own
-thread. That fits the heartbeats: each node sends one to every other, 20 times a second, so its cost grows with the cluster.
+thread. That fits the heartbeats: each node sent one to every other, 20 times a second, so its cost grew with the cluster.
+That has since changed, and [scaling-out.md](scaling-out.md) has the newer figures.
 
 ## A long history
 
