@@ -191,3 +191,11 @@ closed it itself, for "too much is unsent". A reset from a killed peer would the
 could grow the socket's buffer without limit. `TestAStreamsOwnAnswersAreBounded` stages it with a stream that answers as it reads, not with real key updates.
 
 **Appending to an event's data could overwrite the next event.** Found by reading. The client decodes in place, and the slice's capacity ran on to the end of the frame.
+
+**A link that was stuck in one direction was trusted.** Found by `make chaos`, L2, seeds 115725648 and 689662987 at d2247af. After a cut, a node's events arrived while the client's
+renewals waited out TCP's back-off. The first fix missed one state of the kernel's. See [links-after-a-partition.md](links-after-a-partition.md#the-clients-links).
+`TestALinkThatLosesRequestsIsReplacedThoughItsNodeIsHeard`.
+
+**A client waited on a dead relay while its writer was back.** Found by the simulator, L2, seed 570764322345 at f71e767, one in 201,000. The writer was killed, and after enough refusals the client
+tried a tunnel, through a node that had just crashed. The writer restarted and took the next epoch too. The client heard that route, but dialled afresh only for a different writer, so it gave the
+tunnel its 3 s. It now does so for any writer that it has no link to. The fix changes how that seed plays, so its passing shows little: `TestAWriterThatRestartsIsDialledAfresh` stages the case, and fails without it.

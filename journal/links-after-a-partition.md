@@ -39,3 +39,30 @@ in the last two rows.
 
 A link that ends in any of these ways is not reported to the node as disconnected.
 Only a close or a refusal from the other kernel says that the process is gone.
+
+## The client's links
+
+The client had the same trouble for longer, because it judged a link by silence alone. At d2247af, 2 of 96 schedules of `make chaos` each lost one live
+lease (L2). In 115725648 a node was cut off from its clients five times, for at most 250 ms each, yet an append waited 3.4 s. In 689662987 everything was
+cut for 3.3 s, and an append waited 8.8 s, through 1.7 s in which the nodes' logs show nothing wrong.
+
+The two directions of a connection back off separately. If the node's direction wakes first, its events and progress marks arrive, and each one ends the client's
+suspicion. Meanwhile the renewals sit in the client's kernel until its next retransmission, 3.2 or 6.4 s after the first loss. The simulator can't show this: when its network heals, both directions flow at once.
+
+One cure would count only answers as signs of life. It wasn't tried, because an answer can also be late behind a replay, and a herd would then reconnect.
+So the client asks the kernel, as a node does. If nothing sent in the last 500 ms has been answered and TCP is backing off, it starts a rival link, whatever it is hearing.
+
+Each schedule's cuts were made into a workload of a minute, with 400 leases. The first has eight bursts of those five short cuts. The second,
+`workloads/limits/blackouts.json`, has six of the long one. They ran four at a time on virtual machines of 8 cores.
+
+| | short cuts: live leases lost | longest wait | long cuts: live leases lost | longest wait |
+| --- | --- | --- | --- | --- |
+| silence alone (d2247af) | 5 in 6 runs | 3.35 s | 894 in 12 runs | 6.76 s |
+| and `Retransmits > 0` (f71e767) | 0 in 6 runs | 0.82 s | 12 in 12 runs | 6.60 s |
+| and `Backoff > 0` with data in flight, instead (d7cce65) | 0 in 6 runs | 1.08 s | 0 in 18 runs | 4.68 s |
+
+The first fix looked complete on the short cuts. On the long ones, a trace showed links that stayed stuck after the node was heard again, while the kernel counted no
+retransmissions. `TCP_INFO` had them at a back-off of 4, with data in flight and a timer of 3 s or more. Presumably the node's first packet had cleared the count without moving the timer.
+
+The links between nodes still read `Retransmits`. They give up within the first second of a silence, and have the user timeout behind that.
+Only Linux tells of back-off, so elsewhere, or with a `Config.Dial` that doesn't return a TCP connection, the client still goes by silence.
