@@ -84,6 +84,10 @@ The overload run had 32 epoch changes. We reasoned that with peers read in the s
 could hide the heartbeats. A round now reads clients for about 2 ms at most, and always reads peers. The next run had none,
 though single nodes still suspected another seven times.
 
+A fixed 320 MiB of garbage made even a lightly loaded node grow that large, and on two cores, finding the pages seems to have
+put whole runs behind (a median of 0.7 to 5.9 s at scale 0.05, against 28 to 40 ms with `GOGC=200`; another run was fine). A node
+now also collects after two seconds. At scale 0.25 five nodes take 1.2 GB and not 2.4, and the p99 was 12 and 16 ms against 12.
+
 ## What is left
 
 The p99 is still about six times its aim of 5 ms. Two fifths of all the CPU is the kernel's TCP, at about 8 to 12 µs to

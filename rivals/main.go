@@ -62,7 +62,7 @@ func newRunCommand(systems []system.System) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		defer memory.Tune(garbageBytes)()
+		defer memory.Tune(garbageBytes, time.Minute)()
 		ctx, stop := interruptible()
 		defer stop()
 		result, err := play.Run(ctx, play.Config{
@@ -107,7 +107,7 @@ func newCompareCommand(systems []system.System) *cobra.Command {
 		if config.Workload, err = workload.Load(args[0]); err != nil {
 			return err
 		}
-		defer memory.Tune(garbageBytes)()
+		defer memory.Tune(garbageBytes, time.Minute)()
 		ctx, stop := interruptible()
 		defer stop()
 		results, err := compare.Run(ctx, config)

@@ -15,6 +15,7 @@ import (
 	"runtime/pprof"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/harborline/tideline/internal/bench/faults"
 	"github.com/harborline/tideline/internal/bench/history"
@@ -32,6 +33,7 @@ const (
 	// workerGarbageBytes trades memory, of which clients need little, for fewer
 	// collections. With thousands of goroutines, each stalls a worker for some 50 ms.
 	workerGarbageBytes = 2 << 30
+	workerCollectEvery = 14 * time.Second
 )
 
 // orders are what a worker reads from its standard input.
@@ -130,7 +132,7 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 		cancel()
 	}()
 	runtime.GOMAXPROCS(o.Procs)
-	defer memory.Tune(workerGarbageBytes)()
+	defer memory.Tune(workerGarbageBytes, workerCollectEvery)()
 
 	dialer, err := faults.NewDialer(o.Rendezvous)
 	if err != nil {

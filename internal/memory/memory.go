@@ -14,29 +14,37 @@ import (
 	"time"
 )
 
-const checkEvery = 100 * time.Millisecond
+const (
+	checkEvery = 100 * time.Millisecond
+	// leastGarbage is not worth a collection.
+	leastGarbage = 16 << 20
+)
 
 // Tune lets room bytes of garbage build up between collections, or as much as is
 // live if that is more, until stop is called. Call it when the process starts. If
 // GOGC or GOMEMLIMIT is set, it only asks for huge pages.
 //
+// Once period has passed since the last collection, room no longer counts. So a
+// process with a light load stays small, and spares itself the cost of fresh pages.
+//
 // Go begins a collection as late as it can, and then makes whoever allocates help
 // to finish in time. For tens of milliseconds that stalls the very goroutines that
 // others wait for. A collection that begins far from the limit needs no help.
-func Tune(room int) (stop func()) {
+func Tune(room int, period time.Duration) (stop func()) {
 	pages := reserve(3 * room)
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return func() {}
 	}
 	stopping := make(chan struct{})
-	go collect(uint64(room), pages, stopping)
+	go collect(uint64(room), period, pages, stopping)
 	return func() { close(stopping) }
 }
 
-func collect(room uint64, pages *reservation, stopping <-chan struct{}) {
+func collect(room uint64, period time.Duration, pages *reservation, stopping <-chan struct{}) {
 	ticker := time.NewTicker(checkEvery)
 	defer ticker.Stop()
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	collected := time.Now()
 	for percent, before := 0, uint64(0); ; {
 		metrics.Read(samples)
 		live, used := samples[0].Value.Uint64(), samples[1].Value.Uint64()
@@ -51,8 +59,12 @@ func collect(room uint64, pages *reservation, stopping <-chan struct{}) {
 		// Have the pages ready that the next second will use, as far as the next collection.
 		perSecond := (used - min(before, used)) * uint64(time.Second/checkEvery)
 		pages.touch(min(used+perSecond, (live+garbage)*5/4))
+		if time.Since(collected) > period {
+			garbage = max(leastGarbage, live)
+		}
 		if before = used; used > live+garbage {
 			runtime.GC()
+			collected = time.Now()
 			continue
 		}
 		select {

@@ -3,13 +3,15 @@ package server
 import (
 	"os"
 	"runtime"
+	"time"
 
 	"github.com/harborline/tideline/internal/memory"
 )
 
 const (
-	// garbageBytes spaces a fully loaded node's collections about two seconds apart.
+	// A busy node makes garbageBytes in about collectEvery.
 	garbageBytes = 320 << 20
+	collectEvery = 2 * time.Second
 	// A node has work for a few threads. With more, the collector takes every
 	// core of the machine whenever it runs.
 	maxThreads = 8
@@ -21,5 +23,5 @@ func TuneRuntime() (release func()) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
 		runtime.GOMAXPROCS(maxThreads)
 	}
-	return memory.Tune(garbageBytes)
+	return memory.Tune(garbageBytes, collectEvery)
 }
