@@ -81,3 +81,16 @@ Two later changes were checked by someone else again.
 | --- | --- |
 | b52a846: `TestANodeDoesNotAskForTheMapWhereItIsNotHeard` makes one new map and holds back the other heartbeats, instead of making 40 tries | **Stricter.** It asserts the same. With the fix of e73b136 taken out, the old story fails on 64 of 100 seeds, and not on the one that `make test` plays. The new one fails on all 100. With the fix, both pass all 100. |
 | cd0639c: `routes_version` is listed among the fields that need no right | As strict, from reading. It is not a kind of request: the node reads it only in a hello or a ping, which were listed already. It can only narrow the routes that its own session is sent, and a ping's is ignored until a hello has been accepted. Rights are checked for each field that is set, so it can't carry another past the check. |
+
+## A frozen node puts up its end of a cut late
+
+`make chaos` seed 961458135 failed P4d at dab308c: at least six writes that node 1 had numbered were acknowledged while the bench believed it cut off. A firewall here stops only what comes in, and a
+node sets up its own. Node 0 was frozen when the cut began, so its kernel went on taking node 1's records for another 130 ms. It could store them when it woke, and the next epoch would keep them. A retry is then rightly
+acknowledged, in the name of the writer that numbered it. The five acknowledgements that the log details came within 7 ms of each other, about 220 ms into the cut, which is when the others suspected node 1.
+
+That account is inferred from the times, and was then staged. Four cuts that each began during another node's pause gave 8 violations. With each pause beginning 10 ms after its cut instead, there were none.
+
+The injector now reports when a frozen node put up its end, and that node's links count as cut only from then. Its pause still counts until it wakes, and every other link from the start. So P4d
+is checked on both sides of the wake, and no longer for a request that spans it. The schedule and the checker's rule are unchanged. The staged cuts then passed 3 runs of 3.
+
+**This change has not yet had a verdict from someone else.**

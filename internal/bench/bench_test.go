@@ -100,3 +100,14 @@ func TestOutagesNeedEveryLinkDown(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+// What reached the frozen node's kernel may be stored when it wakes, and then acked.
+func TestANodeThatWasFrozenWhenACutBeganSplitsTheOutage(t *testing.T) {
+	pause := blow{node: 0, peer: everyNode, from: 1, to: 5}
+	cut := blow{node: 1, peer: everyNode, from: 3, to: 9, late: map[int]time.Duration{0: 6}}
+	got := outages([]blow{pause, cut}, 4)
+	want := []outage{{0, 1, 5}, {1, 3, 5}, {1, 6, 9}}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -15,6 +16,13 @@ const everyNode = -1
 type blow struct {
 	node, peer int
 	from, to   time.Duration
+	// late has the nodes for whose links it began only later, and when.
+	late map[int]time.Duration
+}
+
+func (x blow) parts(a, b int, at time.Duration) bool {
+	return max(x.from, x.late[a], x.late[b]) <= at && at < x.to &&
+		(x.node == a && (x.peer == b || x.peer == everyNode) || x.node == b && (x.peer == a || x.peer == everyNode))
 }
 
 // An outage is a time in which one node, or each, could talk with no other.
@@ -26,9 +34,13 @@ type outage struct {
 // blowsOf errs on the side of too few, so that P4d stays sound.
 func blowsOf(e workload.Event, o faults.Outcome, clock history.Clock) (blows []blow) {
 	from, to := clock.At(o.Holds), clock.At(o.Lifts)
+	late := map[int]time.Duration{}
+	for node, at := range o.Late {
+		late[node] = clock.At(at)
+	}
 	switch {
 	case e.Do == workload.CutLink && !e.OneWay && len(o.Nodes) == 2:
-		return []blow{{o.Nodes[0], o.Nodes[1], from, to}}
+		return []blow{{o.Nodes[0], o.Nodes[1], from, to, late}}
 	case e.Do == workload.AddNode:
 		from, to = 0, clock.At(o.Began)
 	case e.Do == workload.Kill && e.For == 0:
@@ -39,7 +51,7 @@ func blowsOf(e workload.Event, o faults.Outcome, clock history.Clock) (blows []b
 		return nil
 	}
 	for _, node := range o.Nodes {
-		blows = append(blows, blow{node, everyNode, from, to})
+		blows = append(blows, blow{node, everyNode, from, to, late})
 	}
 	return blows
 }
@@ -48,7 +60,7 @@ func blowsOf(e workload.Event, o faults.Outcome, clock history.Clock) (blows []b
 func outages(blows []blow, nodes int) (found []outage) {
 	var edges []time.Duration
 	for _, b := range blows {
-		edges = append(edges, b.from, b.to)
+		edges = slices.AppendSeq(append(edges, b.from, b.to), maps.Values(b.late))
 	}
 	slices.Sort(edges)
 	edges = slices.Compact(edges)
@@ -71,10 +83,7 @@ func outages(blows []blow, nodes int) (found []outage) {
 func alone(blows []blow, nodes, node int, at time.Duration) bool {
 	for a := range nodes {
 		for b := range a {
-			parted := func(x blow) bool {
-				return x.from <= at && at < x.to &&
-					(x.node == a && (x.peer == b || x.peer == everyNode) || x.node == b && (x.peer == a || x.peer == everyNode))
-			}
+			parted := func(x blow) bool { return x.parts(a, b, at) }
 			if (node == everyNode || node == a || node == b) && !slices.ContainsFunc(blows, parted) {
 				return false
 			}

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -50,6 +51,8 @@ type remoteAgent struct {
 	encoder *json.Encoder
 	owed    int // Answers.
 	failure string
+	// caughtUp is made when it begins to owe, and set when it owes nothing again.
+	caughtUp *time.Time
 }
 
 // agentTimeout is how long an agent may take to apply its conditions.
@@ -85,11 +88,15 @@ func (h *hub) serve(conn net.Conn) {
 	h.mu.Unlock()
 	for failure := ""; decoder.Decode(&failure) == nil; {
 		h.mu.Lock()
-		a.owed, a.failure = a.owed-1, failure
+		if a.owed, a.failure = a.owed-1, failure; a.owed == 0 {
+			*a.caughtUp = time.Now()
+		}
 		h.mu.Unlock()
 	}
 	h.mu.Lock()
-	delete(h.agents, a)
+	if delete(h.agents, a); a.owed > 0 {
+		*a.caughtUp = time.Now() // Its sockets have gone with it.
+	}
 	h.mu.Unlock()
 }
 
@@ -105,7 +112,9 @@ func (h *hub) tell(a *remoteAgent) {
 	}
 	slices.SortFunc(sum.Drop, netip.Addr.Compare)
 	sum.Drop = slices.Compact(sum.Drop)
-	a.owed++
+	if a.owed++; a.owed == 1 {
+		a.caughtUp = new(time.Time)
+	}
 	_ = a.encoder.Encode(sum) // If the agent is gone, serve is about to notice.
 }
 
@@ -134,8 +143,30 @@ func (h *hub) set(i *impairment, active bool) error {
 	return nil
 }
 
+// behind notes the agents that have yet to apply their conditions. The function
+// that it returns says when each did, or gives the present if it still hasn't.
+func (h *hub) behind() (caughtUp func() map[netip.Addr]time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	pending := map[netip.Addr]*time.Time{}
+	for a := range h.agents {
+		if a.owed > 0 {
+			pending[a.host] = a.caughtUp
+		}
+	}
+	return func() map[netip.Addr]time.Time {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		times := map[netip.Addr]time.Time{}
+		for host, at := range pending {
+			times[host] = cmp.Or(*at, time.Now())
+		}
+		return times
+	}
+}
+
 // await waits until an agent has answered, gone or frozen. One that is frozen
-// does nothing until it wakes, and then finds its conditions waiting.
+// finds its conditions waiting when it wakes. Until then its kernel takes packets.
 func (h *hub) await(a *remoteAgent, deadline time.Time) error {
 	for ; time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		h.mu.Lock()

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"errors"
+	"time"
 
 	"github.com/harborline/tideline/internal/bench/faults/baddisk"
 	"github.com/harborline/tideline/internal/bench/workload"
@@ -15,6 +16,24 @@ func (in *Injector) impose(i impairment) (lift func() error, err error) {
 		return nil, errUnannounced
 	}
 	return in.hub.impose(i)
+}
+
+// cut imposes i. Lifting it fills late, for Outcome.Late.
+func (in *Injector) cut(i impairment, late map[int]time.Time) (lift func() error, err error) {
+	heal, err := in.impose(i)
+	if err != nil {
+		return heal, err
+	}
+	caughtUp := in.hub.behind()
+	return func() error {
+		times := caughtUp()
+		for _, n := range in.cluster.Nodes() {
+			if at, ok := times[hostOf(n)]; ok {
+				late[n.Index] = at
+			}
+		}
+		return heal()
+	}, nil
 }
 
 func (in *Injector) isolation(nodes []*localcluster.Node, from workload.Side) impairment {

@@ -133,6 +133,9 @@ type Outcome struct {
 	// Began or after Ended. A kill has ended when the process is started again.
 	// An event that is never undone has Holds, Lifts and Ended alike.
 	Began, Holds, Lifts, Ended time.Time
+	// Late is the exception to Holds: a node that is frozen when a cut begins puts
+	// up its end of it only once it wakes. This has when, by the node's index.
+	Late map[int]time.Time
 }
 
 // Inject begins e now, and returns when it is over. If ctx ends first, the fault
@@ -189,9 +192,11 @@ func (in *Injector) Begin(ctx context.Context, e workload.Event) (f Fault, err e
 	case workload.Pause:
 		f.lift = in.pause(nodes)
 	case workload.Isolate:
-		f.lift, err = in.impose(in.isolation(nodes, e.From))
+		f.Late = map[int]time.Time{}
+		f.lift, err = in.cut(in.isolation(nodes, e.From), f.Late)
 	case workload.CutLink:
-		f.lift, err = in.impose(cutLinks(nodes, peers, e.OneWay))
+		f.Late = map[int]time.Time{}
+		f.lift, err = in.cut(cutLinks(nodes, peers, e.OneWay), f.Late)
 	case workload.SlowDisk:
 		f.lift, err = in.BreakDisks(baddisk.Fault{SyncDelay: e.Delay.D()}, nodes...)
 	case workload.AddNode:
