@@ -2,7 +2,7 @@
 
 The bench and the simulator were written with the implementation in view, so they can share its blind spots. [audit/](../audit/README.md) was written from the documents and the public client alone, without reading `internal/`. Its README lists the promises and the checks.
 
-**P1 to P5 held in every run. No acknowledged write was lost, no lease ended early, and no cluster got stuck.** Two lesser promises broke: see the findings. Both held in [the repeat after the last fixes](#the-repeat-after-the-last-fixes).
+**P1 to P5 held in every run. No acknowledged write was lost, no lease ended early, and no cluster got stuck.** Two lesser promises broke: see the findings. Both held in [the repeat after the last fixes](#the-repeat-after-the-last-fixes). [The third check](#the-third-check) found a rarer way to lose a live lease of 1 s, which is open.
 
 ## What was run
 
@@ -63,8 +63,35 @@ The virtual machines were of the same sizes as before, under the same load. Each
 - **Silent leases go on time through rolling restarts.** The latest expiry came 1.08 s and 0.85 s after its TTL. With crashes and outages it was up to 32 s, which is still not judged.
 - **One gap in the documents.** guarantees.md gave a passed deadline as the only cause of an unknown outcome. A write can also end that way sooner, as when the shard has forgotten an earlier attempt at it.
 
+## The third check
+
+A third person listed the promises again after the hot path was rewritten, and read none of the implementation. The audit gained tokens (D7), two lost disks and `accept-loss` (D8), a wiped zone, a short retention, and nine lies. No check was loosened. The first run of `-loss` was abandoned: the script took the exit status of a dry `accept-loss` for a failure.
+
+**P1 to P5 held in every run. L2 broke in two.**
+
+On loopback, on a virtual machine of 8 cores, two or three runs at a time, with 3 to 12 nodes and new seeds. Every promise was kept, and every lie was caught. In each of the ten runs with `-loss`, about 11,500 acknowledged records were lost, and every reader was told.
+
+| commit | runs | of them `-tls` / `-zones` / `-loss` | appends acknowledged | renewals | deliveries |
+| --- | --- | --- | --- | --- | --- |
+| d2247af | 16 | 5 / 3 / 3 | 3,229,433 | 343,006 | 5,104,961 |
+| f34b184 | 5 | 1 / 1 / 1 | 1,020,633 | 110,056 | 1,609,407 |
+| 8a96e93 | 9 | 2 / 1 / 3 | 1,707,838 | 171,437 | 2,700,633 |
+| dab308c | 7 | 1 / 1 / 3 | 1,348,261 | 139,034 | 2,129,243 |
+
+On separate virtual machines, of the same sizes and under the same load as before:
+
+| commit | faults | appends acknowledged | renewals | deliveries | broken |
+| --- | --- | --- | --- | --- | --- |
+| d2247af | Power cuts: two of one node, and six of all (on slow disks, in a partition, during a repair, with a wipe). Partitions of each earlier shape. Packet loss. Wall clocks moved by up to 80 hours. The epoch store's leader destroyed and replaced. | 1,897,009 | 150,022 | 3,043,486 | nothing |
+| f34b184 | 20 s of retention. Nodes flapping from the clients. Four power cuts of all; a node and a minority away for longer than the retention. Wall clocks moved. | 862,015 | 68,864 | 1,367,499 | nothing |
+| 8a96e93 | Flapping. Power cuts of one node while the clients are cut from another, and two of all. Partitions, one-way too. Wall clocks moved. The leader destroyed and replaced. | 919,046 | 73,435 | 1,472,695 | L2, twice |
+| dab308c | The same, up to the replacement. | 673,870 | 54,899 | 1,084,898 | nothing |
+| dab308c | Ten times: the clients are cut from one node, and 5 s later another loses power. | 614,434 | 50,899 | 972,007 | L2, twice |
+
+**Finding 4, open: a lease of 1 s can expire when the clients are cut from its writer and a second node then loses power.** It happened in two of twelve such cases, to two leases each time, though the holders could reach three healthy nodes. Appends to the first node's shards waited up to 2.8 s and 1.8 s, where 0.5 s is usual, and such a lease is kept for 1.7 s. None went early, and no lease of 3 s or 10 s was lost. My guess is that the second node was the client's relay, and that the client was slow to give it up. The record can't show that. The clean run on dab308c was luck: only the timing of garbage collection had changed.
+
 ## What this doesn't show
 
 - Flipping bits in *every* file looked stricter, and passed four times, but it destroys both copies of the node's identity. The node then sets its data aside and joins as a new one, which is only a wipe. So the audit damages the large files, and damage to the small ones alone is untested here.
-- The latest expiry came 30 s after its TTL, in a run with outages of 12 s. The audit doesn't judge that figure.
+- The latest expiry came 30 s after its TTL, in a run with outages of 12 s, and 39 s in the third check. The audit doesn't judge that figure.
 - The README lists what isn't checked at all.
