@@ -27,6 +27,8 @@ const (
 	pingAfter  = 500 * time.Millisecond
 	rivalAfter = 500 * time.Millisecond  // counted from the ping
 	dropAfter  = 1500 * time.Millisecond // counted from the rival
+	// A tunnel has more ways to fail, and is given only as long as relays need to answer.
+	tunnelRivalAfter = 150 * time.Millisecond
 	// A node that has proved only slow is given slowRivalAfter instead, for slowFor.
 	slowRivalAfter = 2 * time.Second
 	slowFor        = 10 * time.Second
@@ -176,14 +178,17 @@ func (l *link) checkHealth() {
 		s.fail(l, errSilent)
 	case l.suspect():
 		if l.stage == pinged {
-			l.stage, n.tunnel = rivalled, !l.tunnel
+			l.stage, n.tunnel = rivalled, true
+			if l.tunnel {
+				s.preferTunnel(n)
+			}
 		}
 		s.timers.set(&l.check, now+dropAfter)
 		l.challenge()
 	case l.waiting() && now >= l.silentSince+pingAfter:
 		l.stage = pinged
 		l.sendProbe()
-		s.timers.set(&l.check, now+n.rivalAfter(now))
+		s.timers.set(&l.check, now+l.rivalAfter(now))
 		s.eachTask(task.redirect)
 		s.soundRelays(n)
 		s.keepSpares()
@@ -193,11 +198,24 @@ func (l *link) checkHealth() {
 	}
 }
 
-func (n *node) rivalAfter(now time.Duration) time.Duration {
-	if now < n.slowUntil {
+func (l *link) rivalAfter(now time.Duration) time.Duration {
+	switch {
+	case now < l.node.slowUntil:
 		return slowRivalAfter
+	case l.tunnel:
+		return tunnelRivalAfter
 	}
 	return rivalAfter
+}
+
+// preferTunnel is for a node whose tunnel has failed. The direct way is known to be
+// bad and the relay may be at fault, so no direct trial may hold up another tunnel.
+func (s *Session) preferTunnel(n *node) {
+	if n.trial != nil && !n.trial.tunnel {
+		s.hangUp(n.trial)
+	}
+	s.timers.stop(&n.rest)
+	n.failures, n.tunnel = 0, true
 }
 
 // needed reports whether anything but its own ping is in flight on a silent link.

@@ -82,6 +82,9 @@ func (s *Session) Broken(id LinkID, err error) {
 	}
 	n := l.node
 	n.tunnel = !l.tunnel && n.failures >= refusalsBeforeTunnel
+	if l.tunnel && l.joined {
+		s.preferTunnel(n)
+	}
 	s.fail(l, err)
 	if n.link == nil && n.failures > 1 {
 		s.failAdmin(n, err)

@@ -217,6 +217,27 @@ func TestATunnelAvoidsARelayThatFrozeUnnoticed(t *testing.T) {
 	}
 }
 
+func TestATunnelWhoseRelayDiesIsSoonReplacedByAnother(t *testing.T) {
+	// Direct trials come and go meanwhile, so try every moment among them.
+	for wait := time.Duration(0); wait < 2*directAfter; wait += 250 * ms {
+		s := newStory(t)
+		s.unreachable["a"] = true
+		tunnelled := func(within time.Duration) received {
+			s.append(time.Minute)
+			for end := s.now + within; ; {
+				if r := s.await("a", end-s.now); r.Write != nil && r.wire.via != "" && !s.silent[r.wire.via] {
+					return r
+				}
+			}
+		}
+		first := tunnelled(2 * (pingAfter + rivalAfter))
+		s.say(first, api.Code_OK)
+		s.pass(wait)
+		s.silent[first.wire.via] = true
+		tunnelled(pingAfter + 2*tunnelRivalAfter)
+	}
+}
+
 // newLargeStory has work waiting on each of many nodes.
 func newLargeStory(t *testing.T) *story {
 	s := newUnconnectedStory(t)

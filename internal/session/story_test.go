@@ -91,7 +91,7 @@ func (s *story) routes() *api.Routes {
 }
 
 func (s *story) works(w *wire) bool {
-	return !w.closed && !w.resending && !s.silent[w.addr] && (w.via != "" || !s.unreachable[w.addr])
+	return !w.closed && !w.resending && !s.silent[w.addr] && !s.silent[w.via] && (w.via != "" || !s.unreachable[w.addr])
 }
 
 // pass lets time go by, with nodes answering Hello and ping.
