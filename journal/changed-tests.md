@@ -93,4 +93,13 @@ That account is inferred from the times, and was then staged. Four cuts that eac
 The injector now reports when a frozen node put up its end, and that node's links count as cut only from then. Its pause still counts until it wakes, and every other link from the start. So P4d
 is checked on both sides of the wake, and no longer for a request that spans it. The schedule and the checker's rule are unchanged. The staged cuts then passed 3 runs of 3.
 
-**This change has not yet had a verdict from someone else.**
+Someone else then checked the change, 091f70f. **The test was wrong, but its replacement was too loose in one case, and has been tightened.**
+
+- **No breach is hidden.** Node 1's records could reach a second replica, so P4d didn't apply, and a correct system could fail. The five staged violations that the log details were all sent in the cut's first 63 ms,
+  and node 0 had about 130 ms left to sleep. The original seed was not played again, so its account remains an inference.
+- **Too loose where the frozen node is itself the one cut off.** Its peers drop its packets from the start, yet its outage was split at the wake too. That excused a deposed writer that wakes and acknowledges,
+  alone, what was waiting in its sockets. Lateness now counts only for the node that receives. `TestANodeThatIsCutOffWhileFrozenHasOneOutage` fails without that.
+- **Otherwise as strict.** A cut for which every agent has answered is judged as before. What is still excused is a request sent before a late receiver put up its end, whether or not that node held the shard,
+  since the checker doesn't know placement.
+
+With the tighter rule, the four staged cuts passed, and so did four in which each node in turn was frozen and then cut off. Each schedule was run once.

@@ -111,3 +111,14 @@ func TestANodeThatWasFrozenWhenACutBeganSplitsTheOutage(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+// Nobody hears it from the start, so it may not ack what it finds waiting when it wakes.
+func TestANodeThatIsCutOffWhileFrozenHasOneOutage(t *testing.T) {
+	pause := blow{node: 1, peer: everyNode, from: 1, to: 5}
+	cut := blow{node: 1, peer: everyNode, from: 3, to: 9, late: map[int]time.Duration{1: 6}}
+	got := outages([]blow{pause, cut}, 4)
+	want := []outage{{1, 1, 9}}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}

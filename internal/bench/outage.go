@@ -16,12 +16,14 @@ const everyNode = -1
 type blow struct {
 	node, peer int
 	from, to   time.Duration
-	// late has the nodes for whose links it began only later, and when.
+	// late has the nodes that went on taking packets after it began, and until when.
 	late map[int]time.Duration
 }
 
-func (x blow) parts(a, b int, at time.Duration) bool {
-	return max(x.from, x.late[a], x.late[b]) <= at && at < x.to &&
+// stops reports whether x kept what a sent from b. The receiver's firewall does
+// that, so it makes no difference whether a was late.
+func (x blow) stops(a, b int, at time.Duration) bool {
+	return max(x.from, x.late[b]) <= at && at < x.to &&
 		(x.node == a && (x.peer == b || x.peer == everyNode) || x.node == b && (x.peer == a || x.peer == everyNode))
 }
 
@@ -80,11 +82,12 @@ func outages(blows []blow, nodes int) (found []outage) {
 	return found
 }
 
+// alone reports whether nobody could hear node: it can't then get a write to a second replica.
 func alone(blows []blow, nodes, node int, at time.Duration) bool {
 	for a := range nodes {
-		for b := range a {
-			parted := func(x blow) bool { return x.parts(a, b, at) }
-			if (node == everyNode || node == a || node == b) && !slices.ContainsFunc(blows, parted) {
+		for b := range nodes {
+			stopped := func(x blow) bool { return x.stops(a, b, at) }
+			if a != b && (node == everyNode || node == a) && !slices.ContainsFunc(blows, stopped) {
 				return false
 			}
 		}
