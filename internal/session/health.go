@@ -179,6 +179,9 @@ func (l *link) checkHealth() {
 	case l.suspect():
 		if l.stage == pinged {
 			l.stage, n.tunnel = rivalled, true
+			if n.trial != nil && n.trial.tunnel {
+				s.hangUp(n.trial) // bypassLoss chose its relay before they were sounded.
+			}
 			if l.tunnel {
 				s.preferTunnel(n)
 			}

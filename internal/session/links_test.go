@@ -3,6 +3,7 @@ package session
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -221,6 +222,7 @@ func TestATunnelWhoseRelayDiesIsSoonReplacedByAnother(t *testing.T) {
 	// Direct trials come and go meanwhile, so try every moment among them.
 	for wait := time.Duration(0); wait < 2*directAfter; wait += 250 * ms {
 		s := newStory(t)
+		s.world.Rand = rand.New(rand.NewPCG(uint64(wait), 1)) // It chooses among idle relays.
 		s.unreachable["a"] = true
 		tunnelled := func(within time.Duration) received {
 			s.append(time.Minute)
@@ -233,7 +235,7 @@ func TestATunnelWhoseRelayDiesIsSoonReplacedByAnother(t *testing.T) {
 		first := tunnelled(2 * (pingAfter + rivalAfter))
 		s.say(first, api.Code_OK)
 		s.pass(wait)
-		s.silent[first.wire.via] = true
+		s.silent[first.wire.via], first.wire.resending = true, true
 		tunnelled(pingAfter + 2*tunnelRivalAfter)
 	}
 }
