@@ -199,3 +199,7 @@ renewals waited out TCP's back-off. The first fix missed one state of the kernel
 **A client waited on a dead relay while its writer was back.** Found by the simulator, L2, seed 570764322345 at f71e767, one in 201,000. The writer was killed, and after enough refusals the client
 tried a tunnel, through a node that had just crashed. The writer restarted and took the next epoch too. The client heard that route, but dialled afresh only for a different writer, so it gave the
 tunnel its 3 s. It now does so for any writer that it has no link to. The fix changes how that seed plays, so its passing shows little: `TestAWriterThatRestartsIsDialledAfresh` stages the case, and fails without it.
+
+**A tunnel was redialled through its dead relay.** Found by staging 2b05fb1's case with TCP in back-off, as it would really be. The check for lost requests came before the relays were pinged, so it could choose the dead one
+again, and that trial held up the next. In the session's scripted world, 605 of 1,280 tries took 3.6 to 4.7 s to leave the relay. Such a trial is now ended once the relays have been sounded, and all take 650 ms or less.
+It still takes 2.1 to 2.5 s if the node has lately been found slow. `TestATunnelWhoseRelayDiesIsSoonReplacedByAnother`.
