@@ -203,3 +203,6 @@ tunnel its 3 s. It now does so for any writer that it has no link to. The fix ch
 **A tunnel was redialled through its dead relay.** Found by staging 2b05fb1's case with TCP in back-off, as it would really be. The check for lost requests came before the relays were pinged, so it could choose the dead one
 again, and that trial held up the next. In the session's scripted world, 605 of 1,280 tries took 3.6 to 4.7 s to leave the relay. Such a trial is now ended once the relays have been sounded, and all take 650 ms or less.
 It still takes 2.1 to 2.5 s if the node has lately been found slow. `TestATunnelWhoseRelayDiesIsSoonReplacedByAnother`.
+**A client whose relay died tried the direct way first.** Found by the audit on separate machines, L2, at 8a96e93. Clients were cut off from a node and had tunnels to it when a relay, we
+infer, lost power. The next trial was direct, which was known not to work and took seconds to fail, and two leases with a TTL of 1 s expired. A tunnel that falls silent or breaks is now replaced
+by another first. `TestATunnelWhoseRelayDiesIsSoonReplacedByAnother` fails without that.

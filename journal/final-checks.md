@@ -1,47 +1,73 @@
 # The last checks
 
-The last change to a node or the client is 39a0db1. The timed runs are of 24333c0, three small fixes earlier.
-
 ## Promises
 
-| check | commit | result |
-| --- | --- | --- |
-| `make sim` | 39a0db1 | 10,000 new seeds pass, and reach every rare branch. |
-| `make sim SEEDS=100000` | 39a0db1 | **2 fail**, both on progress. No answer was wrong. |
-| `make sim-mutants` | 39a0db1 | All 32 broken rules are caught. |
-| `make chaos FOR=12m PARALLEL=5` | 39a0db1 | 54 schedules pass and **1 fails**. |
-| `make audit` | 39a0db1 | Passes ([independent-check.md](independent-check.md)). |
-| rough.json at full scale | f473fcf | No violation or lost lease, and three good copies of 16.5 million records. |
-
-The two seeds, 787499887512 and 787499938726, have since been mended ([bugs.md](bugs.md)).
-
-The chaos schedule, 108400700, breached P4d in the way that 605381452 had: a `stop` thawed a paused node, and
-acknowledgements resumed just as it did ([changed-tests.md](changed-tests.md)). That run had begun before the injector
-was mended. Both schedules pass with the mended one.
+CHECKS
 
 ## Figures
 
-`tideline bench workloads/NAME.json` at full scale, three runs, on a 32-thread virtual machine (AMD EPYC). Its host took
-589, 218 and 314 CPU-seconds away in the three rounds, and the waits follow that order. No run broke a promise.
+`tideline bench workloads/NAME.json` at full scale on a 32-thread virtual machine (AMD EPYC), alternating with efe5c02, the
+commit before [rounds](rounds.md) and [the faster failover](inside-a-failover.md). Each cell has the three runs in order, and waits
+are in ms. "Stolen" is the CPU-seconds that the machine waited for its host, and the waits follow it. No run broke P1 to P5.
 
-| | run 1 | run 2 | run 3 |
-| --- | --- | --- | --- |
-| harborline: append p50 / p99 / p99.9, ms | 63 / 215 / 291 | 32 / 97 / 137 | 41 / 145 / 239 |
-| p99 of delivery / registry delivery, ms | 224 / 173 | 100 / 92 | 147 / 123 |
-| p99 of renewal / discovery, ms | 128 / 137 | 73 / 78 | 98 / 109 |
-| server / client cores | 11.0 / 13.5 | 11.2 / 14.0 | 10.9 / 14.0 |
-| calm epoch changes | 0 | 0 | 0 |
-| failover, longest wait: silent / leader frozen, ms | 1,910 / 607 | 475 / 494 | 1,573 / 494 |
-| SIGKILL / SIGTERM, ms | 2,027 / 862 | 422 / 415 | 587 / 416 |
-| herd: current inside / beyond the horizon, s | 15.8 / 35.1 | 17.5 / 30.1 | 11.3 / 29.5 |
-| herd: appends failed; live leases lost | **229**; 0 | 0; **2,128** | 0; 0 |
+| failover.json | efe5c02 | dab308c |
+| --- | --- | --- |
+| longest wait: busiest node silent | 510, 464, 400 | 353, 383, 337 |
+| leader frozen | 617, 459, 463 | 359, 343, 392 |
+| SIGKILL | 370, 330, 344 | 128, 146, 128 |
+| SIGTERM | 218, 221, 231 | 99, **240**, 85 |
+| server memory, GB | 2.9 in each | 4.3, 4.1, 4.7 |
+| stolen | 63, 12, 2 | 3, 45, 2 |
 
-With TLS and tokens (`--secure`, one run, after run 3), harborline took 12.0 server and 14.5 client cores, with an append p99 of 96 ms.
+Three earlier runs, of 92b0fc5, had 390 to 427 ms for the silent node, and 102 to 142 ms for SIGTERM.
 
-**The herd is the worst miss, and has not been profiled.** The generator ran 3 to 4 s late, so its own processes were
-full, and a renewal shares them with the replay. With all 20,000 watchers and a quarter of the appends
-(`workloads/limits/small-herd.json`, one run, on an Intel machine), all were current in 1.7 and 2.4 s and no lease was lost.
+| harborline.json | efe5c02 | 6594baa |
+| --- | --- | --- |
+| append p50 | collapsed, 27, 16 | 10.7, 8.2, 7.9 |
+| append p99 | collapsed, 263, 44 | 28, 23, 16 |
+| append p99.9 | collapsed, 366, 74 | 44, 113, 32 |
+| p99 of delivery | collapsed, 279, 46 | 34, 25, 20 |
+| p99 of registry delivery | collapsed, 194, 46 | 31, 26, 18 |
+| p99 of renewal | collapsed, 139, 37 | 19, 17, 12 |
+| p99 of discovery | collapsed, 145, 40 | 24, 21, 14 |
+| server cores | collapsed, 10.6, 11.5 | 10.2, 9.9, 10.2 |
+| client cores | collapsed, 13.1, 13.6 | 11.8, 12.0, 12.5 |
+| calm epoch changes | collapsed, 0, 0 | 0, 0, 0 |
+| stolen | 328, 295, 2 | 112, 126, 2 |
 
-**The soak** ran for 26 minutes at scale 0.1 (f473fcf), not for its hour. From minutes 5 to 15 to the last ten, cores went
-from 3.7 to 3.1, memory from 1,721 to 1,744 MB and disk from 1,067 to 1,071 MB. The append p99 went from 19 to 37 ms, but other
-tests were loading the machine by then, so that shows nothing either way.
+The run that collapsed lost tens of thousands of live leases. Only the third pair had an even chance.
+
+| herd.json | efe5c02 | f34b184 |
+| --- | --- | --- |
+| all current, inside the horizon, s | 45, 12, 8.0 | 11, 6.5, 4.7 |
+| beyond it, s | 47, 30, 26 | 20, 19, 17 |
+| append p99 meanwhile, the worse of the two | never, 353, 1,880 | 159, 45, 32 |
+| everything served | no, no, no | yes, yes, yes |
+| server memory, mapped log files included, GB | 3.3, 2.9, 3.0 | 11.4, 11.2, 11.7 |
+| stolen | 1,798, 760, 64 | 1,073, 535, 30 |
+
+Beyond the horizon, the watchers of streams and shards read all 40 s that are retained, at a rate that [gives way to appends](herd.md).
+
+**Against [the baseline](baseline.md)**, which can't carry the full load, at scale 0.25:
+
+| harborline.json | 8525fb3 | d2247af |
+| --- | --- | --- |
+| server cores | 15.8, 16.3, 15.8 | 5.4, 5.0, 5.3 |
+| client cores | 6.1, 6.3, 6.1 | 4.7, 4.4, 4.6 |
+| append p99 | 20, 16, 18 | **24, 19, 25** |
+| the generator's own lateness, p99 | 3 in each | 20, 15, 20 |
+
+So at that load the tail got worse, and most of it is the generator's. We suspected its growing heap, but touching pages
+further ahead changed nothing that we could measure, and we have not found the cause.
+
+**The soak** ran its hour at full scale (d2247af, on an Intel machine), with all 108 million appends acknowledged and no epoch change.
+
+| | minutes 5 to 15 | the last ten |
+| --- | --- | --- |
+| server cores | 6.5 | 4.8 |
+| memory, MB | 2,739 | 2,767 |
+| disk, MB | 5,878 | 5,971 |
+| p99 of append / delivery / renewal / discovery / replay | 12 / 14 / 8 / 11 / 12 | 6 / 7 / 5 / 6 / 7 |
+
+Nothing grew by 2%. The cores and waits fell by more than the 10% allowed either way, probably because builds and tests shared
+the machine early on. Minutes 45 to 50 were within 4% of the last ten.

@@ -5,6 +5,10 @@ Each figure is from **one run**, of commit f473fcf, on 26 cores of a 32-core VM.
 the disk, and builds and tests came and went on all of them (load averages of 38 to 86 were seen). So waits are on the high side.
 No run of the bench broke a promise or lost a live lease.
 
+Some were measured again after [the hot path was rewritten](rounds.md), once each, at 51517f0. Overloaded on five cores, the nodes took
+210,000 appends a second when that was offered and 225,000 to 328,000 when twice that was, and lost no lease or writer. The hot stream had a p99
+of 11.7 ms, and a lone append a p50 of 1.7 ms. Idle cost is in [scaling-out.md](scaling-out.md), and cold reads in [herd.md](herd.md).
+
 | goal | found | |
 | --- | --- | --- |
 | Freezing a writer, or everything, evicts no one | 0 of 60,000 | met |
