@@ -7,7 +7,8 @@ No run of the bench broke a promise or lost a live lease.
 
 Some were measured again after [the hot path was rewritten](rounds.md), once each, at 51517f0. Overloaded on five cores, the nodes took
 210,000 appends a second when that was offered and 225,000 to 328,000 when twice that was, and lost no lease or writer. The hot stream had a p99
-of 11.7 ms, and a lone append a p50 of 1.7 ms. Idle cost is in [scaling-out.md](scaling-out.md), and cold reads in [herd.md](herd.md).
+of 11.7 ms, and a lone append a p50 of 1.7 ms. While a wiped node was
+rebuilt at full load (2b05fb1) the append p99 was 36 ms, which still misses 20. Idle cost is in [scaling-out.md](scaling-out.md), and cold reads in [herd.md](herd.md).
 
 | goal | found | |
 | --- | --- | --- |
