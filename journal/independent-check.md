@@ -2,7 +2,7 @@
 
 The bench and the simulator were written with the implementation in view, so they can share its blind spots. [audit/](../audit/README.md) was written from the documents and the public client alone, without reading `internal/`. Its README lists the promises and the checks.
 
-**P1 to P5 held in every run. No acknowledged write was lost, no lease ended early, and no cluster got stuck.** Two lesser promises broke: see the findings. Both held in [the repeat after the last fixes](#the-repeat-after-the-last-fixes). [The third check](#the-third-check) found a rarer way to lose a live lease of 1 s, which is open.
+**P1 to P5 held in every run. No acknowledged write was lost, no lease ended early, and no cluster got stuck.** Two lesser promises broke: see the findings. Both held in [the repeat after the last fixes](#the-repeat-after-the-last-fixes). [The third check](#the-third-check) found a rarer way to lose a live lease of 1 s, and did not see it again after the fix.
 
 ## What was run
 
@@ -67,9 +67,9 @@ The virtual machines were of the same sizes as before, under the same load. Each
 
 A third person listed the promises again after the hot path was rewritten, and read none of the implementation. The audit gained tokens (D7), two lost disks and `accept-loss` (D8), a wiped zone, a short retention, and nine lies. No check was loosened. The first run of `-loss` was abandoned: the script took the exit status of a dry `accept-loss` for a failure.
 
-**P1 to P5 held in every run. L2 broke in two.**
+**P1 to P5 held in every run. L2 broke in two, before it was fixed.**
 
-On loopback, on a virtual machine of 8 cores, two or three runs at a time, with 3 to 12 nodes and new seeds. Every promise was kept, and every lie was caught. In each of the ten runs with `-loss`, about 11,500 acknowledged records were lost, and every reader was told.
+On loopback, on a virtual machine of 8 cores, up to three runs at a time, with 3 to 12 nodes and new seeds. Every promise was kept, and every lie was caught. In each of the 16 runs with `-loss`, about 11,500 acknowledged records were lost, and every reader was told.
 
 | commit | runs | of them `-tls` / `-zones` / `-loss` | appends acknowledged | renewals | deliveries |
 | --- | --- | --- | --- | --- | --- |
@@ -77,6 +77,8 @@ On loopback, on a virtual machine of 8 cores, two or three runs at a time, with 
 | f34b184 | 5 | 1 / 1 / 1 | 1,020,633 | 110,056 | 1,609,407 |
 | 8a96e93 | 9 | 2 / 1 / 3 | 1,707,838 | 171,437 | 2,700,633 |
 | dab308c | 7 | 1 / 1 / 3 | 1,348,261 | 139,034 | 2,129,243 |
+| 2b05fb1 | 7 | 1 / 1 / 3 | 1,297,611 | 126,484 | 2,044,875 |
+| 32ba5b2 | 6 | 0 / 0 / 3 | 1,001,308 | 100,397 | 1,567,681 |
 
 On separate virtual machines, of the same sizes and under the same load as before:
 
@@ -87,8 +89,12 @@ On separate virtual machines, of the same sizes and under the same load as befor
 | 8a96e93 | Flapping. Power cuts of one node while the clients are cut from another, and two of all. Partitions, one-way too. Wall clocks moved. The leader destroyed and replaced. | 919,046 | 73,435 | 1,472,695 | L2, twice |
 | dab308c | The same, up to the replacement. | 673,870 | 54,899 | 1,084,898 | nothing |
 | dab308c | Ten times: the clients are cut from one node, and 5 s later another loses power. | 614,434 | 50,899 | 972,007 | L2, twice |
+| 2b05fb1 | The same ten, and ten more power cuts during one long cut. | 992,880 | 81,373 | 1,576,613 | nothing |
+| 32ba5b2 | As at 8a96e93, up to the replacement. | 606,027 | 45,962 | 970,589 | nothing |
 
-**Finding 4, open: a lease of 1 s can expire when the clients are cut from its writer and a second node then loses power.** It happened in two of twelve such cases, to two leases each time, though the holders could reach three healthy nodes. Appends to the first node's shards waited up to 2.8 s and 1.8 s, where 0.5 s is usual, and such a lease is kept for 1.7 s. None went early, and no lease of 3 s or 10 s was lost. My guess is that the second node was the client's relay, and that the client was slow to give it up. The record can't show that. The clean run on dab308c was luck: only the timing of garbage collection had changed.
+**Finding 4: a lease of 1 s could expire when the clients were cut from its writer and a second node then lost power.** It happened in two of twelve such cases, to two leases each time, though the holders could reach three healthy nodes. Appends to the first node's shards waited up to 2.8 s and 1.8 s, where 0.5 s is usual, and such a lease is kept for 1.7 s. None went early, and no lease of 3 s or 10 s was lost. My guess is that the second node was the client's relay, and that the client was slow to give it up. The record can't show that. The clean run on dab308c was luck: only the timing of garbage collection had changed.
+
+2b05fb1 and 32ba5b2 fix it. On the first, no write waited over 680 ms in 20 such cases. That is fair evidence, not proof: a developer's test found a path that was still slow there, which these runs didn't reach. The second closes that path, and met only one such case here.
 
 ## What this doesn't show
 
