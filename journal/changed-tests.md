@@ -103,3 +103,5 @@ Someone else then checked the change, 091f70f. **The test was wrong, but its rep
   since the checker doesn't know placement.
 
 With the tighter rule, the four staged cuts passed, and so did four in which each node in turn was frozen and then cut off. Each schedule was run once.
+
+Seed 30660261 later failed in the same way at f71e767, under the old rule: node 3 was cut off while node 0 was frozen. At 32ba5b2 it passed, and so did 961458135 at 091f70f. Each was played once more.
