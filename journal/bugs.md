@@ -206,3 +206,6 @@ It still takes 2.1 to 2.5 s if the node has lately been found slow. `TestATunnel
 **A client whose relay died tried the direct way first.** Found by the audit on separate machines, L2, at 8a96e93. Clients were cut off from a node and had tunnels to it when a relay, we
 infer, lost power. The next trial was direct, which was known not to work and took seconds to fail, and two leases with a TTL of 1 s expired. A tunnel that falls silent or breaks is now replaced
 by another first. `TestATunnelWhoseRelayDiesIsSoonReplacedByAnother` fails without that.
+
+**`accept-loss` could say yes and do nothing.** Found by `make test`, once: `TestLosingEveryCopyIsReportedUntilAccepted` waited in vain, just after all three nodes had restarted. From the code, the
+node proposed the loss once, and a proposal may be dropped. It now proposes again each sweep, for as long as it sees the very losses that the operator accepted. We did not stage the dropped proposal.

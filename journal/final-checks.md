@@ -2,7 +2,15 @@
 
 ## Promises
 
-CHECKS
+The last change to the client is 32ba5b2. After it, only `accept-loss` changed, to repeat its proposal ([bugs.md](bugs.md)).
+
+| check | commit | result |
+| --- | --- | --- |
+| `make sim SEEDS=100000` | 32ba5b2 | All pass. So did 204,000 at d7cce65. |
+| `make sim-mutants` | d7cce65 | All 32 broken rules are caught. |
+| `make chaos` | 32ba5b2 | 86 schedules pass, in about 16 minutes. **It has not had its hour since the last fix.** At d7cce65, 316 passed in 44 + 16 minutes. Of 381 at other commits, two lost a lease, which is mended, and two met a fault of the injector ([changed-tests.md](changed-tests.md)). |
+| `make audit`, and the audit on five machines | 32ba5b2 | Passes. It had found leases lost when a relay died ([independent-check.md](independent-check.md)). |
+| rough.json at full scale | d2247af | No violation or lost lease, and three good copies of 16.5 million records. |
 
 ## Figures
 
@@ -19,7 +27,8 @@ are in ms. "Stolen" is the CPU-seconds that the machine waited for its host, and
 | server memory, GB | 2.9 in each | 4.3, 4.1, 4.7 |
 | stolen | 63, 12, 2 | 3, 45, 2 |
 
-Three earlier runs, of 92b0fc5, had 390 to 427 ms for the silent node, and 102 to 142 ms for SIGTERM.
+Three earlier runs, of 92b0fc5, had 390 to 427 ms for the silent node, and 102 to 142 ms for SIGTERM. One run of 32ba5b2's code on a quiet
+Intel machine had 323, 341, 142 and 51 ms, with a calm p99 of 13 ms.
 
 | harborline.json | efe5c02 | 6594baa |
 | --- | --- | --- |

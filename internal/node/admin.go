@@ -22,9 +22,7 @@ func (s *Session) admin(r *api.Request) {
 	case n.log == nil || !n.store.Available():
 		s.fail(r, api.Code_RETRY, n.store.Problem())
 	case m.AcceptLoss:
-		if losses := n.log.Losses(); len(losses) > 0 {
-			n.store.Propose(shardmap.Command{Losses: losses})
-		}
+		n.log.AcceptLosses()
 		s.Send(&api.Response{Id: r.Id})
 	case m.Drain != "":
 		s.changeMember(r, m.Drain, shardmap.Drain, fmt.Sprintf("fewer than %d nodes would be left: add one first", shardmap.Copies))

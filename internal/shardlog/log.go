@@ -90,6 +90,8 @@ type Log struct {
 	lastFetch uint64
 	repair    repair
 	losses    []seenLoss
+	// accepted has the losses that an operator has given up, until the map has them.
+	accepted []shardmap.Loss
 
 	lastSweep, lastProbe, lastReport time.Duration
 	sweeps                           int
@@ -195,6 +197,7 @@ func (l *Log) sweep(now time.Duration) {
 		}
 	}
 	l.moveHorizons(now)
+	l.proposeLosses()
 }
 
 // Flush stores and sends what the inputs since the last call have led to. It

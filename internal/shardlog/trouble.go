@@ -54,6 +54,24 @@ func (l *Log) Losses() (losses []shardmap.Loss) {
 	return losses
 }
 
+// AcceptLosses gives up what Losses returns now, and nothing that is found later.
+func (l *Log) AcceptLosses() {
+	l.accepted = l.Losses()
+	l.proposeLosses()
+}
+
+// proposeLosses is repeated while the losses are still seen, since a proposal may be lost.
+func (l *Log) proposeLosses() {
+	if len(l.accepted) == 0 {
+		return
+	}
+	seen := l.Losses()
+	l.accepted = slices.DeleteFunc(l.accepted, func(loss shardmap.Loss) bool { return !slices.Contains(seen, loss) })
+	if len(l.accepted) > 0 {
+		l.store.Propose(shardmap.Command{Losses: slices.Clone(l.accepted)})
+	}
+}
+
 func (s *Shard) stalled() bool { return s.recovery != nil && s.evidence() == tooLittle }
 
 // awaited returns the addresses of the replicas that haven't answered the seal.
