@@ -29,7 +29,8 @@ const (
 //
 // Go begins a collection as late as it can, and then makes whoever allocates help
 // to finish in time. For tens of milliseconds that stalls the very goroutines that
-// others wait for. A collection that begins far from the limit needs no help.
+// others wait for. A collection that begins far from the limit should need less
+// help, though with thousands of goroutines it did not (journal/rounds.md).
 func Tune(room int, period time.Duration) (stop func()) {
 	pages := reserve(3 * room)
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
