@@ -209,3 +209,5 @@ by another first. `TestATunnelWhoseRelayDiesIsSoonReplacedByAnother` fails witho
 
 **`accept-loss` could say yes and do nothing.** Found by `make test`, once: `TestLosingEveryCopyIsReportedUntilAccepted` waited in vain, just after all three nodes had restarted. From the code, the
 node proposed the loss once, and a proposal may be dropped. It now proposes again each sweep, for as long as it sees the very losses that the operator accepted. We did not stage the dropped proposal.
+
+**Two test clusters chose one port.** Found by `make test`, once: a node could not bind the port that had just been found free, and its peer linked to whoever had it. A local cluster now holds a claim on each of its ports.

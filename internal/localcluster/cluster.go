@@ -22,6 +22,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -57,6 +58,7 @@ type Config struct {
 
 // A Cluster is a set of node processes.
 type Cluster struct {
+	claims    []net.Listener
 	config    Config
 	temporary bool
 	founders  []string
@@ -167,11 +169,24 @@ func (c *Cluster) freeAddr(index int) (addr string, err error) {
 	}
 	for range 100 {
 		addr = net.JoinHostPort(host, strconv.Itoa(lowestPort+rand.IntN(highestPort-lowestPort)))
-		if err = c.checkFree(addr); err == nil {
+		if err = c.claim(addr); err == nil {
 			break
 		}
 	}
 	return addr, err
+}
+
+// claim keeps other local clusters from choosing a free address while its node is
+// starting or down. The claim lasts as long as the Cluster, and is Linux's alone.
+func (c *Cluster) claim(addr string) error {
+	if runtime.GOOS == "linux" {
+		lock, err := net.Listen("unix", "@tideline-"+addr)
+		if err != nil {
+			return err
+		}
+		c.claims = append(c.claims, lock)
+	}
+	return c.checkFree(addr)
 }
 
 func (c *Cluster) checkFree(addr string) error {
