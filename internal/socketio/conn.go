@@ -1,6 +1,7 @@
 package socketio
 
 import (
+	"crypto/tls"
 	"net"
 	"sync"
 	"syscall"
@@ -38,6 +39,19 @@ func (c *Conn) TryWrite(p []byte) int {
 		c.unsent = nil
 	}
 	return c.written
+}
+
+// Resending reports whether TCP is resending on the socket beneath c: see SendState.
+func (c *Conn) Resending() (resending bool) {
+	conn := c.Conn
+	for secured, ok := conn.(*tls.Conn); ok; secured, ok = conn.(*tls.Conn) {
+		conn = secured.NetConn() // A tunnel has two layers.
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		raw, _ := tcp.SyscallConn() // It fails only for a nil connection.
+		_ = raw.Control(func(fd uintptr) { _, resending = SendState(fd) })
+	}
+	return resending
 }
 
 const bufferBytes = 256 << 10

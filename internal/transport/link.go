@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/tideline/internal/peer"
 	"github.com/harborline/tideline/internal/poller"
+	"github.com/harborline/tideline/internal/socketio"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 	// idleLimit is how long an unused link lasts, so that old addresses are forgotten.
 	idleLimit = time.Minute
 
-	// A connection found backing off by stallChecks checks in a row is given up.
+	// A connection found resending by stallChecks checks in a row is given up.
 	// TCP doubles its wait each time, and would sleep long past a partition's end.
 	stallChecks        = 3
 	stallCheckInterval = 100 * time.Millisecond
@@ -174,9 +175,9 @@ func (l *link) watch(ctx context.Context, out *end) error {
 			return errIdle
 		}
 
-		var inFlight, backingOff bool
-		out.conn.Control(func(fd int) { inFlight, backingOff = sendState(fd) })
-		if !backingOff {
+		var inFlight, resending bool
+		out.conn.Control(func(fd int) { inFlight, resending = socketio.SendState(uintptr(fd)) })
+		if !resending {
 			strikes = 0
 		} else if strikes++; strikes == stallChecks {
 			return errStalled

@@ -11,10 +11,3 @@ func limitUnacknowledged(fd int, limit time.Duration) {
 	// Without the option, TCP's own limits do the same job more slowly.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
 }
-
-// sendState reports whether a socket has data in flight, and whether TCP has timed
-// out on that data and is backing off.
-func sendState(fd int) (inFlight, backingOff bool) {
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	return err == nil && info.Unacked > 0, err == nil && info.Retransmits > 0
-}

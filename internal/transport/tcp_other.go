@@ -7,5 +7,3 @@ import "time"
 // Elsewhere a stalled link is noticed only by TCP's own limits.
 
 func limitUnacknowledged(int, time.Duration) {}
-
-func sendState(int) (inFlight, backingOff bool) { return false, false }
