@@ -202,7 +202,13 @@ tunnel its 3 s. It now does so for any writer that it has no link to. The fix ch
 
 **A tunnel was redialled through its dead relay.** Found by staging 2b05fb1's case with TCP in back-off, as it would really be. The check for lost requests came before the relays were pinged, so it could choose the dead one
 again, and that trial held up the next. In the session's scripted world, 605 of 1,280 tries took 3.6 to 4.7 s to leave the relay. Such a trial is now ended once the relays have been sounded, and all take 650 ms or less.
-It still takes 2.1 to 2.5 s if the node has lately been found slow. `TestATunnelWhoseRelayDiesIsSoonReplacedByAnother`.
+`TestATunnelWhoseRelayDiesIsSoonReplacedByAnother`.
+
+**A node that had been slow bought its dead relay 2 s.** Found with the last. A client is patient with a node that has just proved merely slow, and that patience covered any way to it, so leaving the relay took 2.1 to 2.5 s.
+A slow node's kernel still acknowledges, so the patience now ends when TCP is resending. `TestASlowNodeEarnsNoPatienceForADeadRelay` fails without that. A relay that is frozen, not dead, still gets the 2 s.
+
+**Links between nodes missed the same state of TCP as the client's first fix.** Found by reading: the two had a function each to ask the kernel, and only the client's had been mended. They now share one. We never saw a link stall for it.
+
 **A client whose relay died tried the direct way first.** Found by the audit on separate machines, L2, at 8a96e93. Clients were cut off from a node and had tunnels to it when a relay, we
 infer, lost power. The next trial was direct, which was known not to work and took seconds to fail, and two leases with a TTL of 1 s expired. A tunnel that falls silent or breaks is now replaced
 by another first. `TestATunnelWhoseRelayDiesIsSoonReplacedByAnother` fails without that.

@@ -203,7 +203,7 @@ func (l *link) checkHealth() {
 
 func (l *link) rivalAfter(now time.Duration) time.Duration {
 	switch {
-	case now < l.node.slowUntil:
+	case now < l.node.slowUntil && !l.resending():
 		return slowRivalAfter
 	case l.tunnel:
 		return tunnelRivalAfter
@@ -236,13 +236,16 @@ func (l *link) lagging(now time.Duration) bool {
 	return l.awaited > 0 && now >= max(l.proven, l.awaitedSince)+pingAfter
 }
 
+// resending reports whether l's packets are being lost, which no slow node explains.
+func (l *link) resending() bool { return l.s.world.Resending != nil && l.s.world.Resending(l.id) }
+
 // bypassLoss starts a rival for a link whose requests are being lost. TCP may sit on
 // them for seconds after the network has healed, and silence need not show that:
 // the other direction backs off by itself, and may be delivering events.
 func (l *link) bypassLoss(now time.Duration) {
 	s, n := l.s, l.node
 	working := l.awaited > 1 || l.probe.link == nil
-	if !working || !l.lagging(now) || s.world.Resending == nil || !s.world.Resending(l.id) {
+	if !working || !l.lagging(now) || !l.resending() {
 		return
 	}
 	if n.failures == 0 {

@@ -224,19 +224,35 @@ func TestATunnelWhoseRelayDiesIsSoonReplacedByAnother(t *testing.T) {
 		s := newStory(t)
 		s.world.Rand = rand.New(rand.NewPCG(uint64(wait), 1)) // It chooses among idle relays.
 		s.unreachable["a"] = true
-		tunnelled := func(within time.Duration) received {
-			s.append(time.Minute)
-			for end := s.now + within; ; {
-				if r := s.await("a", end-s.now); r.Write != nil && r.wire.via != "" && !s.silent[r.wire.via] {
-					return r
-				}
-			}
-		}
-		first := tunnelled(2 * (pingAfter + rivalAfter))
+		first := s.appendByTunnel(2 * (pingAfter + rivalAfter))
 		s.say(first, api.Code_OK)
 		s.pass(wait)
 		s.silent[first.wire.via], first.wire.resending = true, true
-		tunnelled(pingAfter + 2*tunnelRivalAfter)
+		s.appendByTunnel(pingAfter + 2*tunnelRivalAfter)
+	}
+}
+
+func TestASlowNodeEarnsNoPatienceForADeadRelay(t *testing.T) {
+	for wait := time.Duration(0); wait < slowFor; wait += 250 * ms {
+		s := newStory(t)
+		s.world.Rand = rand.New(rand.NewPCG(uint64(wait), 1))
+		s.unreachable["a"] = true
+		first := s.appendByTunnel(2 * (pingAfter + rivalAfter))
+		s.say(first, api.Code_OK)
+		s.node("a").slowUntil = s.now + slowFor
+		s.pass(wait)
+		s.silent[first.wire.via], first.wire.resending = true, true
+		s.appendByTunnel(pingAfter + 2*tunnelRivalAfter)
+	}
+}
+
+// appendByTunnel appends, and wants the write to reach a through a living relay in time.
+func (s *story) appendByTunnel(within time.Duration) received {
+	s.append(time.Minute)
+	for end := s.now + within; ; {
+		if r := s.await("a", end-s.now); r.Write != nil && r.wire.via != "" && !s.silent[r.wire.via] {
+			return r
+		}
 	}
 }
 
