@@ -105,7 +105,7 @@ spec:
             timeoutSeconds: 3
           resources:
             # No limit on CPU: to its peers, a throttled node looks paused.
-            # A node doesn't see a limit on memory: read docs/sizing.md before you add one.
+            # Read docs/sizing.md before you add a limit on memory.
             requests: {cpu: "2", memory: 4Gi}
           securityContext:
             allowPrivilegeEscalation: false

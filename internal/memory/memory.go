@@ -2,8 +2,7 @@
 // garbage fast, and must not keep anyone waiting: a node, or a worker of the bench.
 // It spends memory on that, in two ways. Collections are rare and begin early
 // (memory.go), and the heap is in huge pages (hugepages_linux.go).
-//
-// It knows nothing of a container's limit. See docs/sizing.md.
+// Under a container's limit it spends less. See docs/sizing.md.
 package memory
 
 import (
@@ -12,6 +11,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 const (
@@ -32,9 +33,17 @@ const (
 // others wait for. A collection that begins far from the limit should need less
 // help, though with thousands of goroutines it did not (journal/rounds.md).
 func Tune(room int, period time.Duration) (stop func()) {
+	limit, err := memlimit.FromCgroup()
+	limited := err == nil
+	if limited {
+		room = int(min(uint64(room), limit/8))
+	}
 	pages := reserve(3 * room)
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return func() {}
+	}
+	if limited {
+		debug.SetMemoryLimit(int64(limit / 4 * 3)) // Sockets and the page cache count too.
 	}
 	stopping := make(chan struct{})
 	go collect(uint64(room), period, pages, stopping)
