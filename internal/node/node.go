@@ -5,7 +5,11 @@
 // work come out. It has no goroutines, sockets, files or clocks of its own, so
 // the server and the simulator run the same code.
 //
-// Its driver gives it turns, one at a time: some inputs, and then a Flush, which
+// A request enters at session.go, is validated by check.go, and goes to its shard
+// (shard.go), which may park it (parking.go). Then it is a write (write.go), a renewal
+// (leases.go), a read (read.go) or a subscription (subscriptions.go).
+//
+// The driver gives a node turns, one at a time: some inputs, and then a Flush, which
 // sends and stores what they have led to. No method or disk callback may be called
 // outside a turn, so nothing here or below has a lock.
 package node
@@ -188,7 +192,7 @@ func (n *Node) tick(now time.Duration) {
 	n.waited.due = true
 	if now-n.lastComplained >= complainEvery {
 		n.lastComplained = now
-		for _, problem := range n.waits() {
+		for _, problem := range n.problems() {
 			n.host.Log.Warn(problem)
 		}
 	}

@@ -111,14 +111,3 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 		session.Send(answer)
 	})
 }
-
-// subscribe first makes sure that the state is current, so that a snapshot is
-// never older than anything the subscriber has seen.
-func (s *shard) subscribe(session *Session, r *api.Request) {
-	m := r.Subscribe
-	s.whenFresh(session, r, 0, func() {
-		if session.awaitsSubscription(r.Id) && s.withinLog(session, r, m.GetFrom()) {
-			session.subscribed(r.Id, s.hub.Subscribe(session, r.Id, filterOf(m.Filter), m.From, int(m.Credit)))
-		}
-	})
-}

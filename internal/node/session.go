@@ -2,9 +2,6 @@ package node
 
 import (
 	"fmt"
-	"maps"
-	"slices"
-	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/watch"
@@ -112,23 +109,6 @@ func (s *Session) Handle(r *api.Request) {
 	}
 }
 
-// handle answers a request that has been checked, or parks it.
-func (s *shard) handle(session *Session, r *api.Request) {
-	switch {
-	case !s.admit(session, r, r.Write != nil || r.Renew != nil):
-	case r.Write != nil:
-		s.write(session, r)
-	case r.Renew != nil:
-		s.renew(session, r)
-	case r.Lookup != nil:
-		s.lookup(session, r)
-	case r.Scan != nil:
-		s.scan(session, r)
-	default:
-		s.subscribe(session, r)
-	}
-}
-
 func (s *Session) hello(r *api.Request) {
 	switch m := s.node.host.Map; {
 	case r.Hello.Version != api.Version:
@@ -140,49 +120,5 @@ func (s *Session) hello(r *api.Request) {
 	default:
 		s.routed, s.quiet = m.Version, r.RoutesVersion != 0
 		s.Send(&api.Response{Id: r.Id, Routes: s.node.routes.since(r.RoutesVersion).Routes})
-	}
-}
-
-// awaitsSubscription reports whether a subscription was asked for, and neither started nor cancelled.
-func (s *Session) awaitsSubscription(id uint64) bool {
-	sub, asked := s.subscriptions[id]
-	return asked && sub == nil
-}
-
-func (s *Session) subscribed(id uint64, sub *watch.Subscription) { s.subscriptions[id] = sub }
-
-func (s *Session) cancel(id uint64) {
-	sub, asked := s.subscriptions[id]
-	if sub != nil {
-		sub.Cancel()
-	}
-	if asked && s.quota != nil {
-		s.quota.Give(1)
-	}
-	delete(s.subscriptions, id)
-}
-
-// markProgress visits the sessions in turn, each once in a ProgressInterval, so
-// that their marks are spread evenly. All of a session's leave together.
-func (n *Node) markProgress(elapsed time.Duration) {
-	n.marksOwed += float64(len(n.sessions)) * min(float64(elapsed)/float64(api.ProgressInterval), 1)
-	for ; n.marksOwed >= 1 && len(n.sessions) > 0; n.marksOwed-- {
-		n.marked = (n.marked + 1) % len(n.sessions)
-		n.sessions[n.marked].mark()
-	}
-}
-
-func (s *Session) mark() {
-	if !s.quiet {
-		s.updateRoutes()
-	}
-	for _, id := range slices.Sorted(maps.Keys(s.subscriptions)) {
-		switch sub := s.subscriptions[id]; {
-		case sub == nil || s.Congested():
-		case sub.Ended():
-			s.cancel(id)
-		default:
-			sub.Mark()
-		}
 	}
 }

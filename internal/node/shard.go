@@ -1,9 +1,6 @@
 package node
 
 import (
-	"slices"
-	"time"
-
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/peer"
 	"github.com/harborline/tideline/internal/record"
@@ -11,9 +8,6 @@ import (
 	"github.com/harborline/tideline/internal/shardlog"
 	"github.com/harborline/tideline/internal/watch"
 )
-
-// longestParking is how long a request waits for its shard before the client is told to retry.
-const longestParking = 500 * time.Millisecond
 
 // A shard is the log's shard with what is built on it. It is the log's App.
 type shard struct {
@@ -31,13 +25,6 @@ type shard struct {
 
 	// parked has the requests that wait for an epoch change to finish, oldest first.
 	parked []parkedRequest
-}
-
-type parkedRequest struct {
-	session *Session
-	request *api.Request
-	bytes   int
-	since   time.Duration
 }
 
 func (n *Node) newShard(log *shardlog.Shard) shardlog.App {
@@ -91,47 +78,19 @@ func (s *shard) Changed() {
 // Snapshot implements watch.Log.
 func (s *shard) Snapshot(f record.Filter) [][]byte { return s.table.Snapshot(f) }
 
-// admit reports whether the shard can answer a request now, as its writer or as
-// any replica. Otherwise it parks the request or turns it away.
-func (s *shard) admit(session *Session, r *api.Request, asWriter bool) bool {
-	able, named := s.Ready(), s.IsReplica()
-	if asWriter {
-		able, named = s.Serving(), s.IsWriter()
-	}
-	switch behind := record.Epoch(r.Epoch) > s.Epoch(); {
-	case able && !behind:
-		return true
-	case !named && !behind:
-		session.fail(r, api.Code_MOVED, "")
-	case s.node.parkedBytes > s.node.config.Tuning.PendingBytes:
-		session.fail(r, api.Code_BUSY, "")
+// handle answers a request that has been checked, or parks it.
+func (s *shard) handle(session *Session, r *api.Request) {
+	switch {
+	case !s.canAnswer(session, r, r.Write != nil || r.Renew != nil):
+	case r.Write != nil:
+		s.write(session, r)
+	case r.Renew != nil:
+		s.renew(session, r)
+	case r.Lookup != nil:
+		s.lookup(session, r)
+	case r.Scan != nil:
+		s.scan(session, r)
 	default:
-		const overhead = 256
-		p := parkedRequest{session, r, r.SizeVT() + overhead, s.node.host.Now()}
-		s.parked = append(s.parked, p)
-		s.node.parkedBytes += p.bytes
-	}
-	return false
-}
-
-func (s *shard) unpark(n int) []parkedRequest {
-	first := s.parked[:n]
-	s.parked = slices.Clone(s.parked[n:])
-	for _, p := range first {
-		s.node.parkedBytes -= p.bytes
-	}
-	return first
-}
-
-func (s *shard) expireParked(now time.Duration) {
-	if len(s.parked) == 0 {
-		return
-	}
-	n := 0
-	for n < len(s.parked) && now-s.parked[n].since > longestParking {
-		n++
-	}
-	for _, p := range s.unpark(n) {
-		p.session.fail(p.request, api.Code_RETRY, "the shard is between epochs")
+		s.subscribe(session, r)
 	}
 }

@@ -5,16 +5,6 @@ import (
 	"github.com/harborline/tideline/internal/shardmap"
 )
 
-// A Quota is shared by the sessions of one client.
-type Quota interface {
-	// Take takes n, or nothing if there is not that much left.
-	Take(n int) bool
-	Give(n int)
-}
-
-// LimitSubscriptions makes each subscription take one of q. Call it before Handle.
-func (s *Session) LimitSubscriptions(q Quota) { s.quota = q }
-
 // ChangeTokens proposes a change, which may be lost. The node only keeps the
 // tokens: checking them is for whoever opens its sessions.
 func (n *Node) ChangeTokens(c access.Change) { n.store.Propose(shardmap.Command{Tokens: &c}) }
