@@ -6,7 +6,7 @@ might spare the writer. We measured three ways:
 
 - **The writer**, which is the default.
 - **Followers**, with `WatchOptions.Follower`. They learn of a commit with the shard's next
-  record, or at the next 10 ms tick (`tellCommits` in `shardlog/writer.go`).
+  record, or at the next 10 ms tick (`tellCommits` in `shardlog/commit.go`).
 - **Followers told at once**, in case the tick was all that held them back. Commit `e79326d`
   tells them at every flush, and the next one takes that out.
 

@@ -192,3 +192,18 @@ func (s *Shard) onFetch(from peer.Sender, m peer.Fetch) {
 		answer(peer.Fetched{})
 	}
 }
+
+// bring fetches the first page of a range and appends it to this node's disk.
+func (s *Shard) bring(epoch record.Epoch, r record.Range, done func(record.Page, error)) {
+	q := record.Query{Shard: s.ID, Epoch: epoch, Range: r, MaxRecords: s.log.PageRecords, MaxBytes: pageBytes}
+	s.fetch(q, func(page record.Page, err error) {
+		if err == nil {
+			run := record.Run{Shard: s.ID, Epoch: epoch, First: r.From, Records: make([]record.Record, 0, len(page.Entries))}
+			for _, e := range page.Entries {
+				run.Records = append(run.Records, e.Record)
+			}
+			s.log.Disk.Append(run)
+		}
+		done(page, err)
+	})
+}

@@ -1,19 +1,28 @@
 // Package shardlog is the replicated log: every shard, as one node sees it.
 //
-// An append is numbered by the shard's writer (writer.go), stored by its
-// replicas (replica.go), committed once two have synced it, and then applied
-// to the shard's App (state.go). A retry is recognised by producers.go.
+// An append goes through these files:
 //
-// An epoch ends when policy.go finds a reason, and always in the same steps:
+//	admit.go      tell a new write from a retry, which producers.go remembers
+//	writer.go     number it, in the window of newest records (window.go)
+//	replicate.go  give it to the disk and to the followers
+//	follower.go   take it from the writer, and acknowledge it once it is synced
+//	commit.go     commit what two replicas have synced
+//	state.go      apply it to the shard's App, and have the write answered
 //
-//	seal.go      stop the replicas and learn their tails
-//	recover.go   choose the end, copy the tail to two nodes, close it in the map
-//	shard.go     take up the new epoch, on the nodes that successors.go chose
-//	catchup.go   load a checkpoint (checkpoint.go), replay the rest, serve
+// An epoch ends when policy.go finds a reason. recover.go then always drives the
+// same four steps, and two more follow on every node that the new map reaches:
+//
+//	seal.go       stop the replicas and learn their tails
+//	end.go        choose the end
+//	copy.go       get the tail onto two disks
+//	close.go      fix the end in the map, with the replicas that successors.go chose
+//	shard.go      take up the new epoch
+//	catchup.go    load a checkpoint (checkpoint.go), replay the rest, serve
 //
 // probe.go proves that an epoch is still open, for renewals and reads. fetch.go
 // finds records wherever they are, for read.go and for repair.go, which keeps
-// history on the homes. retention.go moves the horizon.
+// history on the homes. retention.go moves the horizon, and trouble.go tells an
+// operator what is lost or awaited.
 //
 // The package is a state machine, used only in the node's turns. It knows nothing
 // of what records mean.

@@ -3,10 +3,26 @@ package shardlog
 import (
 	"github.com/harborline/tideline/internal/peer"
 	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/shardmap"
 )
 
-// This file is a replica's side of an epoch change. Both requests may be
-// repeated, and may come from several nodes at once.
+// A recovery's first step is to seal the replicas and learn their tails. A Seal may
+// be repeated, and may come from several nodes at once.
+
+// An answer is what one replica said to the seal.
+type answer struct {
+	from shardmap.Replica
+	peer.Sealed
+}
+
+func (s *Shard) sendSeals() {
+	for _, replica := range s.segment.Replicas {
+		if s.recovery.answerOf(replica.Node) == nil {
+			e := s.log.ToNode(replica.Node, peer.Control)
+			e.Seals = append(e.Seals, s.at())
+		}
+	}
+}
 
 // seal makes this node take, acknowledge and confirm nothing more in an epoch.
 func (s *Shard) seal(epoch record.Epoch) { s.sealed = max(s.sealed, epoch) }
@@ -31,41 +47,26 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 	})
 }
 
-// onCopy gets what this node lacks of a range, and answers once all of it is synced.
-func (s *Shard) onCopy(from peer.Sender, c peer.Copy) {
-	s.seal(c.At.Epoch)
-	if !s.copying {
-		s.copying = true
-		s.log.sync(func() { s.copy(from, c) })
-	}
-}
-
-func (s *Shard) copy(from peer.Sender, c peer.Copy) {
-	gaps := s.log.Disk.Held(s.ID, c.At.Epoch).Gaps(c.Range)
-	if len(gaps) == 0 {
-		s.copying = false
-		e := s.log.To(from.Addr, peer.Control)
-		e.Copied = append(e.Copied, c)
+func (s *Shard) onSealed(from peer.Sender, m peer.Sealed) {
+	r := s.recovery
+	if _, replica := s.segment.On(from.Node); !replica || r == nil || m.At != s.at() || r.answerOf(from.Node) != nil {
 		return
 	}
-	s.bring(c.At.Epoch, gaps[0], func(_ record.Page, err error) {
-		if s.copying = err == nil; s.copying {
-			s.log.sync(func() { s.copy(from, c) })
+	r.answers = append(r.answers, answer{from.Replica(), m})
+	if r.decidedAt != 0 {
+		if len(m.Held.Gaps(r.tail)) == 0 {
+			s.addHolder(from.Node)
 		}
-	})
+	} else if s.evidence() != tooLittle {
+		s.press(s.log.Now())
+	}
 }
 
-// bring fetches the first page of a range and appends it to this node's disk.
-func (s *Shard) bring(epoch record.Epoch, r record.Range, done func(record.Page, error)) {
-	q := record.Query{Shard: s.ID, Epoch: epoch, Range: r, MaxRecords: s.log.PageRecords, MaxBytes: pageBytes}
-	s.fetch(q, func(page record.Page, err error) {
-		if err == nil {
-			run := record.Run{Shard: s.ID, Epoch: epoch, First: r.From, Records: make([]record.Record, 0, len(page.Entries))}
-			for _, e := range page.Entries {
-				run.Records = append(run.Records, e.Record)
-			}
-			s.log.Disk.Append(run)
+func (r *recovery) answerOf(node shardmap.NodeID) *answer {
+	for i := range r.answers {
+		if r.answers[i].from.Node == node {
+			return &r.answers[i]
 		}
-		done(page, err)
-	})
+	}
+	return nil
 }

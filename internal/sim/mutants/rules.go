@@ -4,16 +4,16 @@ package mutants
 // are about files, disk space and policy, and have tests of their own.
 var All = []Mutant{
 	{"1a", "one synced copy commits a record", []Edit{
-		{"shardlog/writer.go", "if second > s.commit {", "if second = first; second > s.commit {"},
+		{"shardlog/commit.go", "if second > s.commit {", "if second = first; second > s.commit {"},
 	}},
 	{"1b", "a follower acknowledges what it has not synced", []Edit{
-		{"shardlog/replica.go", "Synced: s.synced}", "Synced: s.tail}"},
+		{"shardlog/follower.go", "Synced: s.synced}", "Synced: s.tail}"},
 	}},
 	{"1c", "a follower applies records before it hears that they are committed", []Edit{
-		{"shardlog/replica.go", "s.commit = max(s.commit, commit)", "s.commit = max(s.commit, commit, s.synced)"},
+		{"shardlog/commit.go", "s.commit = max(s.commit, commit)", "s.commit = max(s.commit, commit, s.synced)"},
 	}},
 	{"1d", "an epoch is closed before its tail is on two disks", []Edit{
-		{"shardlog/recover.go", "len(r.holders) >= 2", "len(r.holders) >= 1"},
+		{"shardlog/copy.go", "len(r.holders) >= 2", "len(r.holders) >= 1"},
 	}},
 	{"2a", "a writer goes on after it has sealed", []Edit{
 		{"shardlog/shard.go", "s.member && s.sealed < s.segment.Epoch", "s.member && (s.writer != nil || s.sealed < s.segment.Epoch)"},
@@ -21,10 +21,10 @@ var All = []Mutant{
 	{"2b", "a restarted writer resumes its epoch (with rule 7, which backs this one up)", []Edit{
 		memberUnderAnyBoot,
 		{"shardlog/shard.go", "next.Writer() == s.log.Self()", "next.Writer().Node == s.log.ID()"},
-		{"shardlog/replica.go", "from.Replica() == s.segment.Writer()", "from.Node == s.segment.Writer().Node"},
+		{"shardlog/follower.go", "from.Replica() == s.segment.Writer()", "from.Node == s.segment.Writer().Node"},
 	}},
 	{"3a", "a write that the shard may have forgotten is taken as new", []Edit{
-		{"shardlog/writer.go", " || a.Known < past.since", ""},
+		{"shardlog/admit.go", " || a.Known < past.since", ""},
 	}},
 	{"3b", "checkpoints leave out the table of past writes", []Edit{
 		{"shardlog/checkpoint.go", "true, producers", "true, newProducers(0); _ = producers"},
@@ -36,24 +36,24 @@ var All = []Mutant{
 		{"shardlog/seal.go", "s.seal(at.Epoch)", ""},
 	}},
 	{"4b", "one answer to a seal is enough", []Edit{
-		{"shardlog/recover.go", "certain >= len(s.segment.Replicas)-1", "certain >= 1"},
+		{"shardlog/end.go", "certain >= len(s.segment.Replicas)-1", "certain >= 1"},
 	}},
 	{"5", "a sealed follower still answers the old writer", []Edit{
-		{"shardlog/replica.go", " || at.Epoch <= s.sealed", ""},
+		{"shardlog/follower.go", " || at.Epoch <= s.sealed", ""},
 		{"shardlog/shard.go", "s.member && s.sealed < s.segment.Epoch", "s.member && (s.writer == nil || s.sealed < s.segment.Epoch)"},
 	}},
 	{"6a", "closing is not a compare-and-set", []Edit{
 		{"shardmap/command.go", "c.Epoch != open.Epoch || ", ""},
 	}},
 	{"6b", "a recovery takes the end that it chose for final", []Edit{
-		{"shardlog/recover.go", "r, replicas := s.recovery, s.successors()", "s.learnCommit(s.recovery.tail.To); r, replicas := s.recovery, s.successors()"},
+		{"shardlog/close.go", "r, replicas := s.recovery, s.successors()", "s.learnCommit(s.recovery.tail.To); r, replicas := s.recovery, s.successors()"},
 	}},
 	{"7", "a restarted follower goes on in its epoch, having forgotten any seal", []Edit{
 		memberUnderAnyBoot,
-		{"shardlog/writer.go", "f.Replica == from.Replica()", "f.Node == from.Node"},
+		{"shardlog/replicate.go", "f.Replica == from.Replica()", "f.Node == from.Node"},
 	}},
 	{"8a", "a restarted replica's tail is taken as certain", []Edit{
-		{"shardlog/recover.go", "case a.Trusted:", "default:"},
+		{"shardlog/end.go", "case a.Trusted:", "default:"},
 	}},
 	{"8b", "a restarted voter votes at once", []Edit{
 		{"epochstore/check.go", "!s.TrustDisk && len(s.awaited()) > 0", "false"},
@@ -62,7 +62,7 @@ var All = []Mutant{
 		{"epochstore/check.go", "s.behind = true", ""},
 	}},
 	{"9a", "a lost disk counts as a replica that has nothing", []Edit{
-		{"shardlog/recover.go", "lost++", "certain++"},
+		{"shardlog/end.go", "lost++", "certain++"},
 	}},
 	{"9b", "an empty disk founds a cluster although others are in one", []Edit{
 		{"epochstore/join.go", " || a.from.Cluster != 0 || a.LastIndex != 0", ""},

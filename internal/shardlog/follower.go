@@ -1,12 +1,12 @@
 package shardlog
 
 import (
-	"math"
-
 	"github.com/harborline/tideline/internal/peer"
-	"github.com/harborline/tideline/internal/record"
 	"github.com/harborline/tideline/internal/tally"
 )
+
+// This file is a follower's side of an append. What it takes goes to its disk
+// as the writer's own records do, in replicate.go.
 
 const (
 	// maxEarlyRuns bounds what a shard holds for an epoch that it hasn't heard
@@ -57,11 +57,6 @@ func (s *Shard) accepts(from peer.Sender, at peer.At) bool {
 	return s.member && at == s.at() && from.Replica() == s.segment.Writer()
 }
 
-func (s *Shard) learnCommit(commit record.Offset) {
-	s.commit = max(s.commit, commit)
-	s.applyWindow()
-}
-
 func (s *Shard) acknowledge(gap bool) {
 	ack := peer.Ack{At: s.at(), Synced: s.synced}
 	if gap {
@@ -69,51 +64,4 @@ func (s *Shard) acknowledge(gap bool) {
 	}
 	e := s.log.ToNode(s.segment.Writer().Node, peer.Replication)
 	e.Acks = append(e.Acks, ack)
-}
-
-// storeAndSend gives the disk every shard's new records, under one sync. A
-// writer sends them to its followers meanwhile.
-func (l *Log) storeAndSend() {
-	type stored struct {
-		shard *Shard
-		epoch record.Epoch
-		tail  record.Offset
-	}
-	batch := make([]stored, 0, len(l.dirty.shards))
-	var batchBytes int
-	l.dirty.drain(func(s *Shard) {
-		if !s.open() {
-			return
-		}
-		if s.tail < s.window.end() {
-			records, bytes := s.window.records(s.tail, s.window.end(), math.MaxInt)
-			l.Disk.Append(record.Run{Shard: s.ID, Epoch: s.segment.Epoch, First: s.tail, Records: records})
-			s.tail = s.window.end()
-			batch, batchBytes = append(batch, stored{s, s.segment.Epoch, s.tail}), batchBytes+bytes
-		}
-		if s.writer != nil {
-			s.replicate()
-		}
-	})
-	if len(batch) == 0 {
-		return
-	}
-	l.unsyncedBytes += batchBytes
-	l.sync(func() {
-		l.unsyncedBytes -= batchBytes
-		for _, b := range batch {
-			b.shard.onSynced(b.epoch, b.tail)
-		}
-	})
-}
-
-func (s *Shard) onSynced(epoch record.Epoch, tail record.Offset) {
-	if epoch != s.segment.Epoch || !s.open() {
-		return
-	}
-	if s.synced = tail; s.writer != nil {
-		s.advanceCommit()
-	} else {
-		s.acknowledge(false)
-	}
 }
