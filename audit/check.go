@@ -49,6 +49,8 @@ type checker struct {
 
 	findings map[string][]string // By promise, as named in README.md.
 	figures  map[string]time.Duration
+	// undisturbed counts the expiries that were allowed no delay.
+	undisturbed int
 }
 
 func check(ops []op) *checker {
@@ -219,6 +221,7 @@ func judge(ops []op) error {
 		}
 	}
 	counts["in the log: epochs"] = len(epochs)
+	counts["in the log: expired, with no trouble"] = c.undisturbed
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		fmt.Printf("%10d  %s\n", counts[name], name)
 	}
@@ -250,6 +253,8 @@ func label(o *op) string {
 		}
 	}
 	switch {
+	case o.Partial:
+		return name + ", marked partial"
 	case o.ok():
 		return name
 	case o.Cause != "":

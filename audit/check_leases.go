@@ -21,6 +21,8 @@ type lease struct {
 	// renewed is when the last acknowledged renewal, or the registration, was sent.
 	renewed time.Duration
 	letGo   time.Duration
+	// heard is the last time at which a renewal may have reached the cluster.
+	heard time.Duration
 }
 
 func (l *lease) safeUntil() time.Duration { return l.renewed + l.registration.write.TTL }
@@ -28,7 +30,11 @@ func (l *lease) safeUntil() time.Duration { return l.renewed + l.registration.wr
 func (c *checker) checkLeases() {
 	leases := c.replayRegistry()
 	for o := range c.each(kindRenew, kindLetGo) {
-		switch l := leases[leaseOf(o.Entries[0])]; {
+		l := leases[leaseOf(o.Entries[0])]
+		if l != nil && !o.Refused {
+			l.heard = max(l.heard, o.Got)
+		}
+		switch {
 		case l == nil || !o.ok():
 		case o.Kind == kindLetGo:
 			l.letGo = o.Sent
@@ -48,12 +54,13 @@ func (c *checker) checkLeases() {
 			c.breach("P5a", "%+v was safe until %v, but at %v: %s", l.registration.entry, l.safeUntil(), o.Got, o.Error)
 		}
 	}
+	troubles := c.troubles()
 	for _, l := range leases {
-		c.checkEnding(l)
+		c.checkEnding(l, troubles[l.registration.Name])
 	}
 }
 
-func (c *checker) checkEnding(l *lease) {
+func (c *checker) checkEnding(l *lease, troubles []trouble) {
 	if l.ending == nil {
 		c.breach("L1", "%+v never expired", l.registration.entry)
 		return
@@ -61,6 +68,7 @@ func (c *checker) checkEnding(l *lease) {
 	if l.ending.Type != client.Expired {
 		return
 	}
+	c.checkLateness(l, troubles)
 	at := l.ending.known
 	c.noteWorst("the latest expiry, after its TTL", at-l.safeUntil())
 	if at < l.safeUntil() {
@@ -93,7 +101,7 @@ func (c *checker) replayRegistry() map[leaseID]*lease {
 						c.breach("D5", "%+v took a name that %+v held", f.entry, last.registration.entry)
 					}
 				}
-				newest[name] = &lease{registration: f, renewed: f.sent(), letGo: never}
+				newest[name] = &lease{registration: f, renewed: f.sent(), letGo: never, heard: f.known}
 				leases[leaseOf(f.entry)] = newest[name]
 			case !live || last.registration.Incarnation != f.Incarnation:
 				c.breach("P5c", "%+v is about an incarnation that is not live", f.entry)

@@ -86,9 +86,10 @@ func (c *checker) checkWrites() {
 	for o := range c.each(kindWrite, kindRenew) {
 		if o.Kind == kindWrite {
 			c.noteWorst("the longest wait of a write", o.Got-o.Sent)
-			if o.Got-o.Sent > callTimeout+deadlineSlack {
-				c.breach("P4e", "a write that was sent at %v ended at %v", o.Sent, o.Got)
-			}
+		}
+		// A holder may note a successful renewal long after it.
+		if (o.Kind == kindWrite || !o.ok()) && o.Got-o.Sent > callTimeout+deadlineSlack {
+			c.breach("P4e", "a %s that was sent at %v ended at %v", o.Kind, o.Sent, o.Got)
 		}
 		if !o.ok() {
 			continue

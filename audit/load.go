@@ -58,6 +58,7 @@ func drive(ctx context.Context, rec *recorder, config client.Config, rate int, r
 		l.repeat(20*time.Millisecond, func() { l.appendIf(c) })
 		l.repeat(30*time.Millisecond, func() { l.read(c) })
 		l.repeat(20*time.Millisecond, func() { l.lookUp(c) })
+		l.repeat(2*time.Second, func() { l.glance(c) })
 		l.repeat(300*time.Millisecond, func() { l.contend(c) })
 		l.work.Go(func() { l.view(c) })
 		l.work.Go(func() { l.bookmark(i) })
@@ -68,10 +69,17 @@ func drive(ctx context.Context, rec *recorder, config client.Config, rate int, r
 	if config.TLS != nil {
 		l.work.Go(func() { l.host(config) })
 	}
+	probing, stopProbes := context.WithCancel(context.Background())
+	var probes sync.WaitGroup
+	for i := range services {
+		probes.Go(func() { l.probe(probing, serviceName(i)) })
+	}
 	l.work.Wait()
 
 	log.Print("the load has ended; waiting for the last leases to expire")
 	l.awaitEmptyRegistry()
+	stopProbes()
+	probes.Wait()
 	ends, err := l.readBack()
 	watchers.stopAt(ends)
 	return err

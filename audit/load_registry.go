@@ -94,6 +94,12 @@ func (l *load) contend(c *client.Client) {
 			o := about(kindRenew, in, l.now())
 			l.finish(o, c.Renew(ctx, in.Service, in.Name, in.Incarnation))
 		}
+		if oneIn(2) { // By now, another incarnation often has the name.
+			in.Endpoint = l.newID() + ":80"
+			o := l.change(client.Updated, in)
+			ack, err := c.Update(ctx, in)
+			l.finishWrite(o, ack, err)
+		}
 		if oneIn(2) {
 			o := l.change(client.Deregistered, in)
 			ack, err := c.Deregister(ctx, in.Service, in.Name, in.Incarnation)
@@ -107,17 +113,28 @@ func (l *load) lookUp(c *client.Client) {
 	if oneIn(100) {
 		f = filter{Prefix: "service/1/"}
 	}
-	l.discover(c, f, anyStaleness())
+	l.discover(context.Background(), c, f, client.DiscoverOptions{MaxStaleness: anyStaleness()})
 }
 
-func (l *load) discover(c *client.Client, f filter, maxStaleness time.Duration) (client.Listing, error) {
+// glance takes whatever part of a listing comes quickly.
+func (l *load) glance(c *client.Client) {
+	ctx, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
+	defer cancel()
+	l.discover(ctx, c, filter{Prefix: "service/1/"}, client.DiscoverOptions{MaxStaleness: anyStaleness(), AllowPartial: true})
+}
+
+func (l *load) discover(ctx context.Context, c *client.Client, f filter, options client.DiscoverOptions) (client.Listing, error) {
 	call, name := c.Discover, f.Service
 	if f.Prefix != "" {
 		call, name = c.DiscoverPrefix, f.Prefix
 	}
-	o := op{Filter: f, MaxStaleness: maxStaleness, Sent: l.now()}
-	listing, err := call(context.Background(), name, client.DiscoverOptions{MaxStaleness: maxStaleness})
-	if err == nil && len(listing.Shards) != len(l.shardsOf(f)) {
+	o := op{Filter: f, MaxStaleness: options.MaxStaleness, Sent: l.now()}
+	listing, err := call(ctx, name, options)
+	covered := len(listing.Shards)
+	if options.AllowPartial {
+		covered += len(listing.Missing)
+	}
+	if err == nil && covered != len(l.shardsOf(f)) {
 		err = fmt.Errorf("%w: it covers %d shards", errPartial, len(listing.Shards))
 	}
 	l.finishLookUp(o, listing, err)
@@ -143,7 +160,7 @@ func (l *load) view(c *client.Client) {
 }
 
 func (l *load) finishLookUp(o op, listing client.Listing, err error) {
-	o.Kind, o.Entries = kindLookUp, l.listed(listing.Instances)
+	o.Kind, o.Entries, o.Partial = kindLookUp, l.listed(listing.Instances), len(listing.Missing) > 0
 	for _, s := range listing.Shards {
 		o.Spans = append(o.Spans, span{Shard: s.Shard, Next: s.Next, Staleness: min(s.Staleness, listing.Staleness)})
 	}
@@ -163,7 +180,8 @@ func (l *load) listed(instances []client.Instance) []entry {
 // awaitEmptyRegistry gives up in silence: the checker reports the leases that are left.
 func (l *load) awaitEmptyRegistry() {
 	for deadline := time.Now().Add(settleLimit); time.Now().Before(deadline); time.Sleep(time.Second) {
-		if listing, err := l.discover(l.anyClient(), filter{Prefix: "service/"}, 0); err == nil && len(listing.Instances) == 0 {
+		listing, err := l.discover(context.Background(), l.anyClient(), filter{Prefix: "service/"}, client.DiscoverOptions{})
+		if err == nil && len(listing.Instances) == 0 {
 			return
 		}
 	}

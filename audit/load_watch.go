@@ -50,6 +50,9 @@ func (l *load) startWatchers() *watchers {
 			if w.cursor == "" { // Start in the thick of things.
 				sleep(l.running, rand.N(20*time.Second))
 			}
+			if w.filter.Service != "" && oneIn(2) {
+				w.startAtListing()
+			}
 			for !w.done(all) {
 				w.follow(all)
 			}
@@ -95,6 +98,17 @@ func (w *watch) done(all *watchers) bool {
 		}
 	}
 	return true
+}
+
+// startAtListing takes the watch's first cursor from a look-up, in place of a snapshot.
+func (w *watch) startAtListing() {
+	listing, err := w.discover(context.Background(), w.anyClient(), w.filter, client.DiscoverOptions{MaxStaleness: anyStaleness()})
+	if err != nil {
+		return
+	}
+	s := listing.Shards[0]
+	w.cursor, w.next[s.Shard] = listing.Cursor(), s.Next
+	w.finish(op{Kind: kindWatch, Watcher: w.id, Filter: w.filter, Spans: []span{{Shard: s.Shard, Next: s.Next}}}, nil)
 }
 
 // open starts or resumes the watch, on any client, at the writer or a follower.

@@ -72,7 +72,9 @@ func recordCommand(ctx context.Context, args []string) error {
 			}
 		}
 	}()
-	return errors.Join(drive(ctx, rec, client.Config{Addrs: strings.Split(*addrs, ",")}, *rate, *retention), rec.close())
+	err = drive(ctx, rec, client.Config{Addrs: strings.Split(*addrs, ",")}, *rate, *retention)
+	rec.finish(op{Kind: kindFault}, nil) // A fault may have come at any time.
+	return errors.Join(err, rec.close())
 }
 
 func withRecord(args []string, use func([]op) error) error {

@@ -19,6 +19,7 @@ import (
 // The kinds of op.
 const (
 	kindCluster  = "cluster"   // The first op. It has the retention.
+	kindFault    = "fault"     // Nodes may have been dead, frozen or cut off from Sent to Got.
 	kindOutage   = "outage"    // No two nodes could talk from Sent to Got.
 	kindCut      = "cut"       // Two or more nodes were cut off from Sent to Got.
 	kindLoss     = "loss"      // An operator accepted a loss, from Sent to Got.
@@ -60,6 +61,7 @@ type op struct {
 	Token     string `json:",omitempty"` // Its name.
 	Writer    string `json:",omitempty"`
 	Pipelined bool   `json:",omitempty"`
+	Partial   bool   `json:",omitempty"`
 	IfAbsent  bool   `json:",omitempty"`
 	// IfNext is the offset after the event that an append must follow, or 0 for none.
 	IfNext       *uint64       `json:",omitempty"`

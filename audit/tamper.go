@@ -65,6 +65,21 @@ var lies = []lie{
 		return []op{{Kind: kindRenew, Entries: o.Entries, Sent: o.Got + 1, Got: o.Got + 2}}
 	}},
 	{"P5c", "a lease ends twice", kindEntry, isExpiry, edit(func(o *op) { o.Entries[0].Offset += 1 << 40 })},
+	{"L1", "a silent lease stays for 3 s too long", kindEntry, isExpiry, func(o *op) []op {
+		const later, ttl = 24 * time.Hour, 10 * time.Second
+		expiry := o.Entries[0]
+		expiry.Instance, expiry.Offset = "late", 1<<40
+		registration := expiry
+		registration.Type = client.Registered
+		registration.Offset--
+		return []op{
+			{Kind: kindWrite, Entries: []entry{registration}, TTL: ttl, Sent: later, Got: later},
+			{Kind: kindEntry, Entries: []entry{expiry}, Got: later + ttl + 3*time.Second},
+		}
+	}},
+	{"L2", "a lease expires under its holder", kindEntry, func(o *op) bool { return isExpiry(o) && o.Entries[0].Instance != "contended" }, func(o *op) []op {
+		return []op{{Kind: kindLetGo, Entries: o.Entries, Sent: o.Got + time.Hour}}
+	}},
 	{"L3", "a current watcher is told to resync", kindEntry, isAppend, edit(func(o *op) {
 		o.Kind, o.Spans, o.Entries = kindResync, []span{{Shard: o.Entries[0].Shard, Next: o.Entries[0].Offset + 1}}, nil
 	})},

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/tideline/client"
+)
+
+// How late a silent lease may go, from docs/guarantees.md.
+const (
+	shortTTL, shortGrace = 2500 * time.Millisecond, 700 * time.Millisecond
+	quietAfterTrouble    = 3 * time.Second
+	expirySlack          = 2 * time.Second // "About a second".
+)
+
+// A probe that waits for as long as the pause between probes has met a stall.
+const probePause = 100 * time.Millisecond
+
+// probe appends to the stream that is named like a service, and so shares its shard.
+// The record then shows when that shard stood still, and who wrote it.
+func (l *load) probe(ctx context.Context, service string) {
+	for c := l.anyClient(); sleep(ctx, probePause); {
+		o, payloads := l.newEvents(service, 1)
+		ack, err := c.Append(context.Background(), service, payloads...)
+		l.finishWrite(o, ack, err)
+	}
+}
+
+// A trouble is a time that may delay the expiries of one service.
+type trouble struct {
+	from, to time.Duration
+	stall    bool // Lease time may have stopped.
+	takeover bool // The shard got a new writer, and not by a planned handover.
+}
+
+// troubles lists each service's, in order. A new epoch with no fault and no stall
+// is a planned change, which excuses nothing.
+func (c *checker) troubles() map[string][]trouble {
+	faults := slices.Collect(c.each(kindFault))
+	troubles, last := map[string][]trouble{}, map[string]*op{}
+	for o := range c.each(kindWrite) {
+		e := o.Entries[0]
+		if e.Type != client.Appended || !strings.HasPrefix(e.Name, "service/") {
+			continue
+		}
+		t := trouble{from: o.Sent, to: o.Got, stall: !o.ok() || o.Got-o.Sent >= probePause}
+		excused := t.stall
+		if before := last[e.Name]; o.ok() && before != nil && before.Entries[0].Epoch != e.Epoch {
+			excused = t.stall || slices.ContainsFunc(faults, func(f *op) bool {
+				return f.Sent < o.Got && before.Sent < f.Got+quietAfterTrouble
+			})
+			t.takeover = excused && before.Writer != o.Writer
+		}
+		if o.ok() {
+			last[e.Name] = o
+		}
+		if excused {
+			troubles[e.Name] = append(troubles[e.Name], t)
+		}
+	}
+	for service := range last {
+		for _, f := range faults {
+			troubles[service] = append(troubles[service], trouble{from: f.Sent, to: f.Sent}, trouble{from: f.Got, to: f.Got})
+		}
+		slices.SortFunc(troubles[service], func(a, b trouble) int { return cmp.Compare(a.from, b.from) })
+	}
+	return troubles
+}
+
+// checkLateness wants a lease to have expired by its TTL and the documented delays.
+// It allows no hold on expiry, which takes more clients than the load has.
+func (c *checker) checkLateness(l *lease, troubles []trouble) {
+	ttl := l.registration.write.TTL
+	calm := l.heard + max(ttl, min(ttl+shortGrace, shortTTL))
+	due, at := calm, l.ending.known
+	for _, t := range troubles {
+		if t.from > min(at, due+expirySlack) {
+			break
+		}
+		if t.to > l.heard && t.stall {
+			due += t.to - max(t.from, l.heard)
+		}
+		if t.to > l.heard && t.takeover {
+			due += ttl
+		}
+		due = max(due, t.to+quietAfterTrouble)
+	}
+	if due == calm {
+		c.undisturbed++
+		c.noteWorst("the latest expiry, past what is documented, with no trouble", at-due)
+	} else {
+		c.noteWorst("the latest expiry, past what is documented, after trouble", at-due)
+	}
+	if at > due+expirySlack {
+		c.breach("L1", "%+v, with a TTL of %v, was silent from %v and due at %v, but not known until %v", l.ending.entry, ttl, l.heard, due, at)
+	}
+}
