@@ -132,30 +132,6 @@ func (c *Client) admit(ctx context.Context, stream string, last *Cursor, events 
 	return a, nil
 }
 
-func (c *Client) checkEvents(events [][]byte) error {
-	if len(events) == 0 || len(events) > api.MaxBatchEvents {
-		return invalid("a batch of %d events: send 1 to %d at a time", len(events), api.MaxBatchEvents)
-	}
-	total := 0
-	for _, e := range events {
-		if limit := c.cluster.MaxEventBytes; len(e) > limit {
-			return invalid("an event of %d bytes is over this cluster's limit of %d: split it, or store it elsewhere and append a reference", len(e), limit)
-		}
-		total += len(e)
-	}
-	if total > api.MaxBatchBytes {
-		return invalid("a batch of %d bytes is over the limit of %d: split it", total, api.MaxBatchBytes)
-	}
-	return nil
-}
-
-func checkName(what, name string) error {
-	if err := api.CheckName(what, name); err != nil {
-		return invalid("%v", err)
-	}
-	return nil
-}
-
 // weigh estimates the memory that a pending write holds.
 func weigh(events [][]byte) int {
 	const perWrite, perEvent = 768, 24

@@ -101,13 +101,6 @@ func (c *Client) DiscoverPrefix(ctx context.Context, prefix string, o DiscoverOp
 	return c.list(results, o)
 }
 
-func checkPrefix(prefix string) error {
-	if prefix == "" {
-		return nil
-	}
-	return checkName("prefix", prefix)
-}
-
 func (c *Client) lookUp(ctx context.Context, deadline time.Duration, l *api.Lookup) session.Result {
 	return c.await(ctx, func(done func(session.Result)) session.Op {
 		return c.session.Lookup(c.cluster.ShardOf(l.Filter.Name), l, deadline, done)

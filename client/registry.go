@@ -56,10 +56,6 @@ func (in Instance) encode() (*api.Instance, error) {
 	return out, nil
 }
 
-func checkInstanceName(service, instance string) error {
-	return cmp.Or(checkName("service", service), checkName("instance", instance))
-}
-
 // RegisterOnce begins a new incarnation of an instance, which replaces any other.
 // With ifAbsent it is refused with ErrConflict if there is one. The caller must
 // renew it; most should use Register, which does.
