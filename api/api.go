@@ -30,6 +30,10 @@ const (
 	MaxTTL            = 24 * time.Hour
 )
 
+// MaxShards is the most that a cluster can have. It also bounds what a node's
+// routes can make a client allocate.
+const MaxShards = 1 << 16
+
 // ProgressInterval is how often a subscription gets a progress mark.
 const ProgressInterval = 2 * time.Second
 

@@ -7,9 +7,6 @@ import (
 	"github.com/harborline/tideline/api"
 )
 
-// maxShards keeps a damaged header from asking for all the memory there is.
-const maxShards = 1 << 16
-
 // Contents sums up a backup, or as much of it as has been read.
 type Contents struct {
 	Cluster uint64
@@ -40,7 +37,7 @@ func (c *Contents) add(part *api.BackupPart) error {
 	switch begun := c.shards != nil; {
 	case c.ended:
 		return fmt.Errorf("%w: it goes on after its end", ErrDamaged)
-	case header != nil && !begun && header.Shards <= maxShards:
+	case header != nil && !begun && header.Shards <= api.MaxShards: // A damaged one must not take all memory.
 		c.Cluster, c.Shards, c.Began = header.Cluster, header.Shards, time.UnixMilli(header.UnixMs)
 		c.shards = make([]shardContents, header.Shards)
 	case cursor != nil && cursor.Shard < c.Shards:

@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/node"
+	"github.com/harborline/tideline/internal/shardmap"
 )
 
 const (
@@ -27,8 +29,8 @@ Kill or freeze one of them to see a failover.`,
   tideline dev --nodes 5 --data ./cluster   # keeps its data for next time`,
 		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if config.Nodes < minFounders {
-				return usagef("--nodes must be at least %d", minFounders)
+			if config.Nodes < shardmap.Copies {
+				return usagef("--nodes must be at least %d", shardmap.Copies)
 			}
 			return runDev(cmd.Context(), config, newOutput(cmd, false))
 		},
@@ -36,8 +38,8 @@ Kill or freeze one of them to see a failover.`,
 	cmd.Flags().IntVar(&config.Nodes, "nodes", 3, "how many nodes")
 	cmd.Flags().StringVar(&config.Dir, "data", "", "keep data and logs in `DIR` (default: a temporary one, removed at the end)")
 	cmd.Flags().IntVar(&config.Port, "port", 7400, "the first node's port; the others count up from it")
-	cmd.Flags().IntVar(&config.Shards, "shards", defaultShards, "how many shards a new cluster has")
-	cmd.Flags().DurationVar(&config.Retention, "retention", defaultRetention, "how long a new cluster keeps events")
+	cmd.Flags().IntVar(&config.Shards, "shards", node.DefaultShards, "how many shards a new cluster has")
+	cmd.Flags().DurationVar(&config.Retention, "retention", node.DefaultRetention, "how long a new cluster keeps events")
 	return cmd
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -12,14 +11,8 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/guard"
+	"github.com/harborline/tideline/internal/node"
 	"github.com/harborline/tideline/internal/server"
-)
-
-const (
-	defaultShards    = 256
-	maxShards        = 1 << 16
-	defaultRetention = 24 * time.Hour
-	minFounders      = 3
 )
 
 type serveCommand struct {
@@ -76,8 +69,8 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.StringVar(&c.Certs, "certs", "", "use TLS and require tokens, with this node's `DIR` from 'tideline certs'")
 	f.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback without --certs: whoever can connect can do anything")
 	f.StringVar(&c.Node.Zone, "zone", "", "the node's failure zone; a shard's copies go to different ones")
-	f.IntVar(&c.Node.Shards, "shards", defaultShards, "how many shards a new cluster has, for good")
-	f.DurationVar(&c.Node.Retention, "retention", defaultRetention, "how long a new cluster keeps events")
+	f.IntVar(&c.Node.Shards, "shards", node.DefaultShards, "how many shards a new cluster has, for good")
+	f.DurationVar(&c.Node.Retention, "retention", node.DefaultRetention, "how long a new cluster keeps events")
 	f.Var(&s.maxEventBytes, "max-event-bytes", "the largest event that a new cluster takes")
 	f.Var(&s.maxBytes, "max-bytes", "shorten retention to keep this node's log under a size, like 500GiB (default: no limit)")
 	f.DurationVar(&c.Node.Tuning.Suspicion, "suspicion", 0, "how long a node may be silent before its shards move (default 250ms)")
@@ -115,8 +108,8 @@ func (s *serveCommand) build(logTo io.Writer) (c server.Config, err error) {
 		return c, usagef("give --certs or --insecure, not both")
 	case min(c.Limits.Connections, c.Limits.Streams, c.Limits.Subscriptions) < 1:
 		return c, usagef("--max-connections, --max-streams and --max-subscriptions must be positive")
-	case c.Node.Shards < 1 || c.Node.Shards > maxShards:
-		return c, usagef("--shards must be from 1 to %d", maxShards)
+	case c.Node.Shards < 1 || c.Node.Shards > api.MaxShards:
+		return c, usagef("--shards must be from 1 to %d", api.MaxShards)
 	case c.Node.Retention <= 0:
 		return c, usagef("--retention must be positive, like 24h")
 	case s.maxEventBytes < 1 || s.maxEventBytes > api.MaxBatchBytes:

@@ -8,9 +8,6 @@ import (
 	"github.com/harborline/tideline/api"
 )
 
-// MaxShards bounds what a node's routes can make the session allocate.
-const MaxShards = 1 << 16
-
 // A shard is the route to one shard, and the work that waits on it.
 type shard struct {
 	id       uint32
@@ -69,7 +66,7 @@ var errBadRoutes = errors.New("malformed routes")
 // checkRoutes validates routes, so that mergeRoutes can trust their numbers.
 func (s *Session) checkRoutes(r *api.Routes) error {
 	switch {
-	case r == nil || r.ShardCount == 0 || r.ShardCount > MaxShards:
+	case r == nil || r.ShardCount == 0 || r.ShardCount > api.MaxShards:
 		return errBadRoutes
 	case s.cluster != 0 && r.Cluster != s.cluster:
 		return fmt.Errorf("it belongs to cluster %016x, not %016x", r.Cluster, s.cluster)
