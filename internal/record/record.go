@@ -17,7 +17,7 @@ import (
 // ShardID names one of the cluster's ordered logs.
 type ShardID uint32
 
-// Epoch counts a shard's writers, from 1.
+// Epoch numbers a shard's spells with one writer and one set of replicas, from 1.
 type Epoch uint64
 
 // Offset numbers a shard's records. Offsets start at 0 and run on across epochs.

@@ -36,8 +36,8 @@ type LostError struct {
 
 func (e *LostError) Error() string { return "every copy of some records is gone" }
 
-// A call is a fetch that goes from peer to peer until one has the answer.
-type call struct {
+// A peerFetch is a fetch that goes from peer to peer until one has the answer.
+type peerFetch struct {
 	request peer.Fetch
 	// sources has the peer that is being asked, then those still to ask.
 	sources []shardmap.NodeID
@@ -57,7 +57,7 @@ func (s *Shard) fetch(q record.Query, done func(record.Page, error)) {
 			done(page, nil)
 			return
 		}
-		c := &call{request: peer.Fetch{Query: q}, sources: s.sources(q.Epoch), held: s.log.Disk.Held(s.ID, q.Epoch)}
+		c := &peerFetch{request: peer.Fetch{Query: q}, sources: s.sources(q.Epoch), held: s.log.Disk.Held(s.ID, q.Epoch)}
 		c.done = func(answer peer.Fetched, err error) {
 			if errors.Is(err, errNowhere) {
 				err = lossAtStart(q, c.held)
@@ -92,7 +92,7 @@ func (l *Log) fetchCheckpoint(s *Shard, done func([]byte, error)) {
 	if s.givenUp(s.state.applied) {
 		past = s.state.applied
 	}
-	l.askNext(&call{
+	l.askNext(&peerFetch{
 		request: peer.Fetch{Checkpoint: true, Query: record.Query{Shard: s.ID, Range: record.Range{From: past}}},
 		sources: s.sources(s.segment.Epoch),
 		done:    func(answer peer.Fetched, err error) { done(answer.Checkpoint, err) },
@@ -121,7 +121,7 @@ func (s *Shard) sources(epoch record.Epoch) (nodes []shardmap.NodeID) {
 	return nodes
 }
 
-func (l *Log) askNext(c *call) {
+func (l *Log) askNext(c *peerFetch) {
 	for len(c.sources) > 0 && !l.detector.Reachable(c.sources[0]) {
 		c.sources, c.unsure = c.sources[1:], true
 	}
@@ -140,8 +140,8 @@ func (l *Log) askNext(c *call) {
 }
 
 func (l *Log) expireFetches(now time.Duration) {
-	var late []*call
-	l.fetches = slices.DeleteFunc(l.fetches, func(c *call) bool {
+	var late []*peerFetch
+	l.fetches = slices.DeleteFunc(l.fetches, func(c *peerFetch) bool {
 		expired := now-c.askedAt > fetchPatience || !l.detector.Reachable(c.sources[0])
 		if expired {
 			late = append(late, c)
@@ -155,7 +155,7 @@ func (l *Log) expireFetches(now time.Duration) {
 }
 
 func (l *Log) onFetched(from peer.Sender, m peer.Fetched) {
-	i := slices.IndexFunc(l.fetches, func(c *call) bool { return c.request.ID == m.ID && c.sources[0] == from.Node })
+	i := slices.IndexFunc(l.fetches, func(c *peerFetch) bool { return c.request.ID == m.ID && c.sources[0] == from.Node })
 	if i < 0 {
 		return
 	}

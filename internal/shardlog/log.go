@@ -95,7 +95,7 @@ type Log struct {
 	// syncs has the start of each sync under way, oldest first.
 	syncs []time.Duration
 
-	fetches   []*call
+	fetches   []*peerFetch
 	lastFetch uint64
 	repair    repair
 	losses    []seenLoss

@@ -7,19 +7,6 @@ import (
 	"time"
 )
 
-// Stats counts what a Store has done since it was opened.
-type Stats struct {
-	// Syncs counts the log's batches, and SyncTime is what writing and syncing
-	// them took.
-	Syncs    uint64
-	SyncTime time.Duration
-	// WrittenBytes is the size of those batches.
-	WrittenBytes uint64
-	// Damage counts the times that a file was found damaged.
-	Damage        uint64
-	ScrubbedBytes uint64
-}
-
 // env is what the parts of a Store share.
 type env struct {
 	tuning
@@ -33,17 +20,6 @@ type env struct {
 	failed   error
 
 	syncs, syncNanos, writtenBytes, damage, scrubbedBytes atomic.Uint64
-}
-
-// Stats returns the Store's counters.
-func (s *Store) Stats() Stats {
-	return Stats{
-		Syncs:         s.syncs.Load(),
-		SyncTime:      time.Duration(s.syncNanos.Load()),
-		WrittenBytes:  s.writtenBytes.Load(),
-		Damage:        s.damage.Load(),
-		ScrubbedBytes: s.scrubbedBytes.Load(),
-	}
 }
 
 // attempt runs a write, unless one has failed. If this one does, it is the last.

@@ -49,7 +49,8 @@ func NewMux(listener net.Listener, log *slog.Logger) *Mux {
 
 // Handle gives handle the connections that begin with preamble, each on its own
 // goroutine. The first route that matches wins, so the empty preamble goes last.
-// A connection is closed when handle returns, or when the Mux stops.
+// Unless handle keeps it (see Conn.Keep), a connection is closed when handle
+// returns, or when the Mux stops.
 func (m *Mux) Handle(preamble string, handle func(context.Context, *Conn)) {
 	m.routes = append(m.routes, route{preamble, func(ctx context.Context, conn *Conn) {
 		defer context.AfterFunc(ctx, func() { conn.Close() })()

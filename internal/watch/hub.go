@@ -1,8 +1,10 @@
 // Package watch delivers a shard's committed records to subscribers.
 //
 // A subscription is either live or behind. A live one is in its shard's Hub,
-// which hands it each matching record as it is applied (hub.go). One that has
-// just resumed, or has run out of credit, is only a cursor: the node's Watches
+// which hands it each matching record as it is applied (hub.go), and the node's
+// Watches sends those in batches at the end of a turn (watches.go).
+//
+// One that has just resumed, or has run out of credit, is only a cursor: Watches
 // reads for it, a page at a time, until it is live again (catchup.go), and only
 // as fast as the node can spare the time (pace.go). Those that want the same
 // page share it (pages.go). So a slow subscriber costs no memory, and a herd of
