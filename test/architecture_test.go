@@ -1,0 +1,94 @@
+package test
+
+import (
+	"go/parser"
+	"go/token"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/harborline/tideline/"
+
+func architecture(t *testing.T) string {
+	t.Helper()
+	text, err := os.ReadFile("../ARCHITECTURE.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+// listedPackages returns the directories in a list of ARCHITECTURE.md, from the top.
+func listedPackages(list string) (dirs []string) {
+	for _, row := range regexp.MustCompile(`(?m)^ *([a-z./-]+(?:, [a-z./-]+)*)  +\S`).FindAllStringSubmatch(list, -1) {
+		for name := range strings.SplitSeq(row[1], ", ") {
+			if !strings.HasPrefix(name, "./") {
+				name = "internal/" + name
+			}
+			dirs = append(dirs, path.Clean(name))
+		}
+	}
+	return dirs
+}
+
+// ownImports returns the directories of this module that the package in dir imports.
+func ownImports(t *testing.T, dir string) (dirs []string) {
+	t.Helper()
+	names, _ := filepath.Glob(path.Join("..", dir, "*.go"))
+	if len(names) == 0 {
+		t.Errorf("there is no package %s", dir)
+	}
+	for _, name := range slices.DeleteFunc(names, func(n string) bool { return strings.HasSuffix(n, "_test.go") }) {
+		file, err := parser.ParseFile(token.NewFileSet(), name, nil, parser.ImportsOnly)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, spec := range file.Imports {
+			if imported, ok := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), module); ok {
+				dirs = append(dirs, imported)
+			}
+		}
+	}
+	return dirs
+}
+
+func TestImportsPointDownTheListOfPackages(t *testing.T) {
+	_, section, _ := strings.Cut(architecture(t), "## Packages")
+	blocks := strings.Split(section, "```")
+	product, tools := listedPackages(blocks[1]), listedPackages(blocks[3])
+	for i, dir := range product {
+		allowed := product[i:]
+		if dir == "internal/cli" {
+			allowed = slices.Concat(allowed, tools)
+		}
+		for _, imported := range ownImports(t, dir) {
+			if !slices.ContainsFunc(allowed, func(a string) bool { return strings.HasPrefix(imported+"/", a+"/") }) {
+				t.Errorf("%s imports %s, which ARCHITECTURE.md doesn't list below it", dir, imported)
+			}
+		}
+	}
+	all, _ := filepath.Glob("../internal/*")
+	for _, dir := range all {
+		if dir = strings.TrimPrefix(dir, "../"); !slices.Contains(slices.Concat(product, tools), dir) {
+			t.Errorf("ARCHITECTURE.md doesn't list %s", dir)
+		}
+	}
+}
+
+// A file that is named without its package is in the package named before it.
+func TestTheWalksGoThroughFilesThatExist(t *testing.T) {
+	var dir string
+	for _, name := range regexp.MustCompile("`(?:([a-z/]+)/)?([a-z_]+\\.go)`").FindAllStringSubmatch(architecture(t), -1) {
+		if name[1] != "" {
+			dir = name[1]
+		}
+		if _, err := os.Stat(path.Join("../internal", dir, name[2])); err != nil {
+			t.Errorf("ARCHITECTURE.md names %s: %v", name[0], err)
+		}
+	}
+}
