@@ -2,8 +2,8 @@
 // detection is most of an outage and a wrong guess costs only an epoch change:
 // nothing that it says is needed for safety.
 //
-// Each heartbeat lists whom its sender suspects, so every node knows every link.
-// That tells a dead node from a broken link between two live ones.
+// Each heartbeat lists whom its sender suspects (heartbeats.go), so every node knows
+// every link. That tells a dead node from a broken link between two live ones (verdicts.go).
 //
 // Only near nodes, whose failure this one must act on, are watched closely: its
 // partners, the epoch store's leader, and a voter's fellow voters. The rest are
@@ -156,70 +156,6 @@ func (d *Detector) suspect(member shardmap.Member, why string) {
 	}
 }
 
-// Heard takes a member's heartbeat.
-func (d *Detector) Heard(from peer.Sender, beat peer.Heartbeat) {
-	s := d.state(from.Node)
-	sameBoot := from.Boot == s.boot
-	var echoed uint64
-	if beat.Echo.Boot == d.host.From.Boot {
-		echoed = beat.Echo.Sequence
-	}
-	if sameBoot && beat.Sequence <= s.beat.Sequence || !sameBoot && !s.yieldsTo(echoed) {
-		s.owed = s.owed || !sameBoot // If it lives, it needs something to echo.
-		return
-	}
-	if s.echoed = echoed; !sameBoot {
-		s.boot, s.unfitAt = from.Boot, d.clock
-	}
-	if s.suspected {
-		d.host.Log.Info("heard a suspected node", "peer", from.Addr, "restarted", !sameBoot)
-		if sameBoot && d.clock-s.heard < d.suspicion+s.patience+falseAlarm {
-			s.patience, s.patienceAt = min(2*s.patience+d.suspicion/2, maxPatience), d.clock
-		}
-	}
-	s.owed = s.owed || s.suspected || !sameBoot
-	d.news = d.news || s.suspected || !sameBoot
-	d.changed = d.changed || d.news || beat.Health != s.beat.Health || !slices.Equal(beat.Unheard, s.beat.Unheard)
-	s.beat, s.suspected, s.heard, s.heardAt = beat, false, d.clock, d.host.Now()
-}
-
-// yieldsTo reports whether another boot, which has echoed this much, takes the
-// place of the known one. Boots have no order, and a dead one's heartbeats may
-// still be arriving, so it must prove that it lived later. That is waived only if
-// the known one is silent and never proved anything either, or two nodes that
-// each knew a dead boot of the other would never echo the living one.
-func (s *state) yieldsTo(echoed uint64) bool {
-	return s.boot == 0 || echoed > s.echoed || s.suspected && s.echoed == 0
-}
-
-// Beat sends heartbeats if they are due, or if there is news.
-func (d *Detector) Beat(health peer.Health) {
-	if health != d.own.Health {
-		d.news, d.changed = true, true
-	}
-	if !d.news && d.clock-d.lastBeat < d.suspicion/beatsPerSuspicion {
-		return
-	}
-	d.news, d.lastBeat = false, d.clock
-	beat := peer.Heartbeat{Sequence: d.own.Sequence + 1, MapVersion: d.host.Map.Version, Health: health}
-	for _, member := range d.host.Map.Members {
-		if member.ID != d.host.ID() && d.state(member.ID).suspected {
-			beat.Unheard = append(beat.Unheard, member.ID)
-		}
-	}
-	d.own = beat
-	for _, member := range d.host.Map.Members {
-		s := d.state(member.ID)
-		// Two nodes' maps may differ, so it takes both of them to slow down.
-		if member.ID == d.host.ID() || s.far && s.beat.Far && !s.owed && beat.Sequence%farSlowdown != 0 {
-			continue
-		}
-		personal := beat
-		personal.Echo, personal.Far, s.owed = peer.Echo{Boot: s.boot, Sequence: s.beat.Sequence}, s.far, false
-		d.host.To(member.Addr, peer.Control).Heartbeat = &personal
-	}
-}
-
 // Pending reports whether Changed would be true.
 func (d *Detector) Pending() bool { return d.changed }
 
@@ -255,60 +191,4 @@ func (d *Detector) Silence(id shardmap.NodeID) time.Duration {
 		return 0
 	}
 	return d.clock - d.state(id).heard
-}
-
-// suspects reports whether a, as far as this node knows, suspects b.
-func (d *Detector) suspects(a, b shardmap.NodeID) bool {
-	if a == d.host.ID() {
-		return a != b && d.state(b).suspected
-	}
-	return slices.Contains(d.state(a).beat.Unheard, b)
-}
-
-// Linked reports whether two nodes hear each other.
-func (d *Detector) Linked(a, b shardmap.NodeID) bool {
-	return !d.suspects(a, b) && !d.suspects(b, a)
-}
-
-// Reachable reports whether a node is a member that is linked to this one.
-func (d *Detector) Reachable(id shardmap.NodeID) bool {
-	return d.host.Map.Has(id) && d.Boot(id) != 0 && d.Linked(d.host.ID(), id)
-}
-
-// Down reports whether neither this node nor some second one is linked to id.
-func (d *Detector) Down(id shardmap.NodeID) bool {
-	self := d.host.ID()
-	return !d.Linked(self, id) && slices.ContainsFunc(d.host.Map.Members, func(second shardmap.Member) bool {
-		if second.ID == self || !d.Reachable(second.ID) {
-			return false
-		}
-		// What id said of its links counts only while it is still heard.
-		return d.suspects(second.ID, id) || !d.suspects(self, id) && d.suspects(id, second.ID)
-	})
-}
-
-// Fit reports whether a node could be given work now.
-func (d *Detector) Fit(id shardmap.NodeID) bool {
-	return d.Reachable(id) && !d.Health(id).Leaving && !d.Shunned(id)
-}
-
-// Shunned reports whether a node's disk is stuck and two others could do without
-// it. When they can't, a slow disk is better than none.
-func (d *Detector) Shunned(id shardmap.NodeID) bool {
-	if !d.Health(id).Stuck {
-		return false
-	}
-	well := 0
-	for _, member := range d.host.Map.Members {
-		if health := d.Health(member.ID); d.Reachable(member.ID) && !health.Stuck && !health.Leaving {
-			well++
-		}
-	}
-	return well >= 2
-}
-
-// Steady reports whether a node has been fit for a while, and longer if it has flapped.
-func (d *Detector) Steady(id shardmap.NodeID) bool {
-	s := d.state(id)
-	return d.Fit(id) && d.clock-s.unfitAt >= steadyAfter+4*s.patience
 }
