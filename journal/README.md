@@ -6,12 +6,14 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 
 ## The protocol
 
-- [protocol.md](protocol.md): where it departs from the first design, and why.
+- [protocol.md](protocol.md): where it departs from the paper design that it began with, and why.
 - [renewals.md](renewals.md): renewals confirmed in memory, against renewals written to the log.
 - [who-serves-watches.md](who-serves-watches.md): the writer, against its followers.
 - [suspicion-timeout.md](suspicion-timeout.md): 100, 250 and 500 ms, on bad networks and starved machines.
 - [pushing-routes.md](pushing-routes.md): who tells clients of a new writer, and why a node's return hurt.
 - [rebuilding-the-epoch-store.md](rebuilding-the-epoch-store.md): going on after two voters' disks are lost.
+- In bugs.md, three designs that their failures shaped: [lease timers](bugs.md#lease-timers-handovers-and-the-hold),
+  [elections](bugs.md#elections-and-voters), and [telling boots apart](bugs.md#boots-and-heartbeats).
 
 ## Disks, connections and clients
 
@@ -37,7 +39,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 
 ## Testing, and what it found
 
-- [bugs.md](bugs.md): the bugs, and what found each.
+- [bugs.md](bugs.md): the bugs, by subject, and what found each.
 - [watch-that-hung-after-a-failover.md](watch-that-hung-after-a-failover.md): a bug that a scripted node couldn't show.
 - [simulator.md](simulator.md): checking against the truth, choosing faults, and breaking the rules on purpose.
 - [checking-every-record.md](checking-every-record.md): the bench's checker, at full load and in bounded memory.

@@ -42,7 +42,7 @@ Seed 59298923348 failed L1 at 58c015a: the scenario removed a running writer wit
 its successor gave a 1 s lease a full TTL and the grace. The simulator had not counted that stop as a fault. It now does, only when the
 removed node writes a shard.
 
-**Verdict, from reading the change: sound.** A writer that is removed can't hand its timers over, so P5 obliges its successor to give each lease a full TTL, and L1 allows that for a crash. Only L1's deadline moves, once for each such removal, and by as much as for any other fault. A drained node writes no shard, so planned changes are held to the same bound as before. It excuses the leases of every shard, not only the removed writer's, as the other faults do. guarantees.md names only a crash here, and not a removal.
+**Verdict, from reading the change: sound.** A writer that is removed can't hand its timers over, so P5 obliges its successor to give each lease a full TTL, and L1 allows that for a crash. Only L1's deadline moves, once for each such removal, and by as much as for any other fault. A drained node writes no shard, so planned changes are held to the same bound as before. It excuses the leases of every shard, not only the removed writer's, as the other faults do. guarantees.md then named only a crash here, and not a removal.
 
 ## The check of a check
 

@@ -64,5 +64,5 @@ Each schedule's cuts were made into a workload of a minute, with 400 leases. The
 The first fix looked complete on the short cuts. On the long ones, a trace showed links that stayed stuck after the node was heard again, while the kernel counted no
 retransmissions. `TCP_INFO` had them at a back-off of 4, with data in flight and a timer of 3 s or more. Presumably the node's first packet had cleared the count without moving the timer.
 
-The links between nodes still read `Retransmits`. They give up within the first second of a silence, and have the user timeout behind that.
+The links between nodes went on reading `Retransmits` until b107420, which gave both one test. They give up within the first second of a silence, and have the user timeout behind that.
 Only Linux tells of back-off, so elsewhere, or with a `Config.Dial` that doesn't return a TCP connection, the client still goes by silence.

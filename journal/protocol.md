@@ -1,7 +1,8 @@
-# Where the protocol departs from the first design
+# Where the protocol departs from the paper design
 
-These were decided on paper, before any code ran, by walking through each rule
-with a failure in mind. No alternative here was built, so there are no numbers.
+Tideline began with a design on paper, which is not in this repository. Each section
+says what that called for. These changes were also decided before any code ran, by
+walking through each rule with a failure in mind. No alternative here was built, so there are no numbers.
 What the simulator and the fault tests later found is in [bugs.md](bugs.md).
 
 ## A failed condition is a record

@@ -2,7 +2,7 @@
 
 A renewal may be acknowledged only if the writer has not been deposed. Either a follower
 says so (`shardlog/probe.go`), or the renewal is a record and its commit proves it. The
-design assumed that the first is cheaper, since it writes nothing. That is only half true.
+[paper design](protocol.md) assumed that the first is cheaper, since it writes nothing. That is only half true.
 
 ## The other side
 

@@ -56,7 +56,7 @@ profile is flat: a quarter of it is `Flush`, every 10 ms on each node, and a fif
 
 ## What it doesn't cover
 
-The real storage, transport and server; a pause in the middle of a handler; more than 4 shards or 6 nodes; large records. Two machines
+The real storage, transport and server; a pause in the middle of a handler; more than 16 shards or about a dozen nodes, and more than 4 and 6 only in one seed of 32; large records. Two machines
 with copies of one disk, running at once, are outside the fault model.
 
 ## Three and a half million more seeds
