@@ -32,8 +32,14 @@ type Status struct {
 // needs no quorum, and works before the cluster has formed.
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	deadline := c.deadline(ctx)
+	var earlier error
 	for {
 		status, err := c.survey(ctx, deadline)
+		if !errors.Is(err, context.DeadlineExceeded) {
+			earlier = err
+		} else if earlier != nil { // It says why, which a survey that was cut short can't.
+			err = fmt.Errorf("%w: %w", earlier, context.DeadlineExceeded)
+		}
 		if err == nil || errors.Is(err, ErrClosed) || errors.Is(err, ErrDenied) || c.now()+adminInterval >= deadline {
 			return status, err
 		}

@@ -61,7 +61,7 @@ func makeCerts(out *output, dir string, nodes []string, life time.Duration) erro
 	if err := out.table(rows); err != nil {
 		return err
 	}
-	out.note("\nStart each node with --certs and its directory. Then make the first token:\n\n"+
+	out.note("\nStart each node with --certs and its directory. If the cluster is new, make its first token:\n\n"+
 		"  tideline token create root --admin '*' --certs %s --addr HOST:PORT", rows[1][1])
 	return nil
 }

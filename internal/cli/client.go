@@ -70,6 +70,8 @@ func advice(err error) string {
 		return "The write may still take effect, once. Look before you repeat it; `tideline status` shows what is wrong."
 	case errors.Is(err, client.ErrDenied):
 		return "Give --ca, and a token with this right in TIDELINE_TOKEN. See `tideline token --help`."
+	case strings.Contains(err.Error(), "x509: "): // The client retries it, and reports only its text.
+		return "A node answered, with a certificate that isn't trusted. Give the cluster's ca.crt as --ca, and in --addr a host that `tideline certs` was given."
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, syscall.ECONNREFUSED):
 		return "Is a cluster running at --addr? `tideline dev` starts one, and `tideline status` shows what is wrong with one."
 	case errors.Is(err, client.ErrBadCursor):

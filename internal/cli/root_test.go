@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"io"
+	"log"
+	"net/http/httptest"
 	"strings"
 	"testing"
 )
@@ -47,6 +50,19 @@ func TestNoClusterExits1AndSaysWhatToDo(t *testing.T) {
 	for _, line := range []string{"append s x", "read s", "watch --stream s", "discover s", "--json status"} {
 		code, output := run(t, line+" --addr 127.0.0.1:1 --timeout 100ms")
 		if code != 1 || !strings.Contains(output, "tideline dev") {
+			t.Errorf("tideline %s: exit %d with:\n%s", line, code, output)
+		}
+	}
+}
+
+func TestAnUntrustedCertificateIsNotCalledAnAbsentCluster(t *testing.T) {
+	stranger := httptest.NewUnstartedServer(nil)
+	stranger.Config.ErrorLog = log.New(io.Discard, "", 0)
+	stranger.StartTLS()
+	defer stranger.Close()
+	for _, line := range []string{"read s", "status"} {
+		code, output := run(t, line+" --token t --timeout 3s --addr "+stranger.Listener.Addr().String())
+		if code != 1 || !strings.Contains(output, "--ca") {
 			t.Errorf("tideline %s: exit %d with:\n%s", line, code, output)
 		}
 	}
