@@ -8,6 +8,7 @@ It uses Tideline's HTTP API and Python's standard library, and nothing else.
 
 import argparse
 import base64
+import contextlib
 import http.client
 import itertools
 import json
@@ -107,4 +108,5 @@ def main():
 
 
 if __name__ == "__main__":
-    main()
+    with contextlib.suppress(KeyboardInterrupt):
+        main()

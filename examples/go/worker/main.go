@@ -25,7 +25,7 @@ type worker struct {
 
 func main() {
 	addr := flag.String("addr", "127.0.0.1:7400", "any Tideline node")
-	step := flag.Duration("step", time.Second, "how long each step of an execution takes")
+	step := flag.Duration("step", 3*time.Second, "how long each step of an execution takes")
 	flag.Parse()
 
 	c, err := client.New(client.Config{Addrs: []string{*addr}})
@@ -61,6 +61,7 @@ func (w worker) start(response http.ResponseWriter, r *http.Request) {
 	case err != nil:
 		http.Error(response, err.Error(), http.StatusServiceUnavailable)
 	default:
+		log.Println("running", name)
 		go func() {
 			ctx := context.Background()
 			if err := w.run(ctx, name); err != nil {
