@@ -1,9 +1,12 @@
 TOOL := go tool -modfile=tools/go.mod
 
+# Tests run the code that ships, and share its build. With cgo, Pebble brings in C.
+export CGO_ENABLED := 0
+
 .PHONY: audit build test test-tools demo chaos measure nosync sim sim-mutants lint generate
 
 build:
-	CGO_ENABLED=0 go build -o bin/tideline ./cmd/tideline
+	go build -o bin/tideline ./cmd/tideline
 
 test:
 	go test -count=1 ./...
