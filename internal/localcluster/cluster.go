@@ -58,14 +58,14 @@ type Config struct {
 
 // A Cluster is a set of node processes.
 type Cluster struct {
-	claims    []net.Listener
 	config    Config
 	temporary bool
 	founders  []string
 	crashes   chan error
 
-	mu    sync.Mutex
-	nodes []*Node
+	mu     sync.Mutex
+	nodes  []*Node
+	claims []net.Listener
 }
 
 // Start starts the nodes and returns when every shard is served.
@@ -177,7 +177,7 @@ func (c *Cluster) freeAddr(index int) (addr string, err error) {
 }
 
 // claim keeps other local clusters from choosing a free address while its node is
-// starting or down. The claim lasts as long as the Cluster, and is Linux's alone.
+// starting or down. The claim lasts until Close, and is Linux's alone.
 func (c *Cluster) claim(addr string) error {
 	if runtime.GOOS == "linux" {
 		lock, err := net.Listen("unix", "@tideline-"+addr)
@@ -187,6 +187,15 @@ func (c *Cluster) claim(addr string) error {
 		c.claims = append(c.claims, lock)
 	}
 	return c.checkFree(addr)
+}
+
+func (c *Cluster) releaseClaims() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, lock := range c.claims {
+		lock.Close()
+	}
+	c.claims = nil
 }
 
 func (c *Cluster) checkFree(addr string) error {
@@ -259,6 +268,7 @@ func (c *Cluster) Stop(ctx context.Context) error {
 // Close kills the nodes, and removes the directory if it was temporary.
 func (c *Cluster) Close() error {
 	Kill(c.Nodes()...)
+	c.releaseClaims()
 	if c.temporary {
 		return os.RemoveAll(c.config.Dir)
 	}
