@@ -1033,12 +1033,14 @@ type Admin struct {
 	Drain string `protobuf:"bytes,2,opt,name=drain,proto3" json:"drain,omitempty"`
 	// The address of a node that is gone for good.
 	Remove string `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
-	// Gives up the losses that this node lists in its status.
+	// Proposes to give up those of losses that this node lists in its status. The
+	// answer is RETRY until its map has all of them.
 	AcceptLoss bool `protobuf:"varint,4,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	// If accept_loss rebuilds the epoch store, every token is revoked unless this is set.
 	KeepTokens bool `protobuf:"varint,5,opt,name=keep_tokens,json=keepTokens,proto3" json:"keep_tokens,omitempty"`
 	// The operator's clock, which orders that rebuild after any that was forgotten.
-	UnixSeconds   int64 `protobuf:"varint,6,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	UnixSeconds   int64   `protobuf:"varint,6,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	Losses        []*Loss `protobuf:"bytes,7,rep,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1113,6 +1115,13 @@ func (x *Admin) GetUnixSeconds() int64 {
 		return x.UnixSeconds
 	}
 	return 0
+}
+
+func (x *Admin) GetLosses() []*Loss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
 }
 
 // Tokens is answered with the node's tokens. Any node takes it. A change is only
@@ -2347,7 +2356,9 @@ type Loss struct {
 	To uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	// Set alone: most voters' disks are lost, and with them the end of every open
 	// epoch that has not stayed in service.
-	EpochStore    bool `protobuf:"varint,4,opt,name=epoch_store,json=epochStore,proto3" json:"epoch_store,omitempty"`
+	EpochStore bool `protobuf:"varint,4,opt,name=epoch_store,json=epochStore,proto3" json:"epoch_store,omitempty"`
+	// The open epoch, if to is 0.
+	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2408,6 +2419,13 @@ func (x *Loss) GetEpochStore() bool {
 		return x.EpochStore
 	}
 	return false
+}
+
+func (x *Loss) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 var File_api_session_proto protoreflect.FileDescriptor
@@ -2489,7 +2507,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\rR\x06creditB\a\n" +
-	"\x05_from\"\xb2\x01\n" +
+	"\x05_from\"\xdd\x01\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
@@ -2498,7 +2516,8 @@ const file_api_session_proto_rawDesc = "" +
 	"acceptLoss\x12\x1f\n" +
 	"\vkeep_tokens\x18\x05 \x01(\bR\n" +
 	"keepTokens\x12!\n" +
-	"\funix_seconds\x18\x06 \x01(\x03R\vunixSeconds\"L\n" +
+	"\funix_seconds\x18\x06 \x01(\x03R\vunixSeconds\x12)\n" +
+	"\x06losses\x18\a \x03(\v2\x11.tideline.v1.LossR\x06losses\"L\n" +
 	"\x06Tokens\x12*\n" +
 	"\x06create\x18\x01 \x01(\v2\x12.tideline.v1.TokenR\x06create\x12\x16\n" +
 	"\x06revoke\x18\x02 \x01(\x04R\x06revoke\"O\n" +
@@ -2625,13 +2644,14 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\tR\breplicas\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"a\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"w\n" +
 	"\x04Loss\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x1f\n" +
 	"\vepoch_store\x18\x04 \x01(\bR\n" +
-	"epochStore*\xb2\x01\n" +
+	"epochStore\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\xb2\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\t\n" +
 	"\x05MOVED\x10\x01\x12\t\n" +
@@ -2716,29 +2736,30 @@ var file_api_session_proto_depIdxs = []int32{
 	8,  // 12: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
 	8,  // 13: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
 	8,  // 14: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
-	15, // 15: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
-	15, // 16: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
-	0,  // 17: tideline.v1.Response.code:type_name -> tideline.v1.Code
-	17, // 18: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
-	1,  // 19: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	27, // 20: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
-	20, // 21: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	22, // 22: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	14, // 23: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	3,  // 24: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	28, // 25: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	18, // 26: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	21, // 27: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	23, // 28: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	24, // 29: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	26, // 30: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	29, // 31: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	25, // 32: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	26, // 15: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
+	15, // 16: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
+	15, // 17: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
+	0,  // 18: tideline.v1.Response.code:type_name -> tideline.v1.Code
+	17, // 19: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
+	1,  // 20: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
+	27, // 21: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	20, // 22: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	22, // 23: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	14, // 24: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	3,  // 25: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	28, // 26: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	18, // 27: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	21, // 28: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	23, // 29: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	24, // 30: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	26, // 31: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	29, // 32: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	25, // 33: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }

@@ -109,20 +109,32 @@ type LossOptions struct {
 	KeepTokens bool
 }
 
-// AcceptLoss gives up the records that Status lists as lost, so that their shards
-// can go on. Each node proposes the losses that it sees, so all are asked; it fails
-// only if none takes the request. Status shows when the change has been made.
-func (c *Client) AcceptLoss(ctx context.Context, options LossOptions) error {
+// AcceptLoss gives up losses that Status has listed, so that their shards can go on,
+// and returns when the cluster has agreed to all of them. One that no node lists
+// any more is not given up, and the call then ends with ErrOutcomeUnknown.
+func (c *Client) AcceptLoss(ctx context.Context, losses []*api.Loss, options LossOptions) error {
 	deadline, err := c.begin(ctx)
 	if err != nil {
 		return err
 	}
-	accept := &api.Admin{AcceptLoss: true, KeepTokens: options.KeepTokens, UnixSeconds: time.Now().Unix()}
-	results, err := c.ask(ctx, deadline, c.nodes(), accept)
-	if err != nil || slices.ContainsFunc(results, func(r session.Result) bool { return r.Err == nil }) {
-		return err
+	ctx, cancel := c.until(ctx, deadline)
+	defer cancel()
+	accept := &api.Admin{AcceptLoss: true, Losses: losses, KeepTokens: options.KeepTokens, UnixSeconds: time.Now().Unix()}
+	for ctx.Err() == nil {
+		// Only a node that sees a loss proposes it, but any can tell that the map has it.
+		results, err := c.ask(ctx, deadline, c.nodes(), accept)
+		if err != nil || slices.ContainsFunc(results, func(r session.Result) bool { return r.Err == nil }) {
+			return err
+		}
+		if i := slices.IndexFunc(results, func(r session.Result) bool { return errors.Is(r.Err, ErrDenied) }); i >= 0 {
+			return results[i].Err
+		}
+		select {
+		case <-time.After(adminInterval):
+		case <-ctx.Done():
+		}
 	}
-	return results[0].Err
+	return &session.Error{Outcome: ErrOutcomeUnknown, Cause: ctx.Err(), Detail: "the cluster has not agreed to every loss; see its status"}
 }
 
 // propose asks one node after another for a change to the member at addr, until

@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
@@ -24,7 +26,11 @@ func TestAChangeThatTheClusterWillNotMakeIsAnError(t *testing.T) {
 	ctx, c := connect(t, client.Config{})
 	wantError(t, c.Drain(ctx, nodes[0]), client.ErrInvalid) // Only two would be left.
 	wantError(t, c.Remove(ctx, "nowhere:1"), client.ErrInvalid)
-	wantError(t, c.AcceptLoss(ctx, client.LossOptions{}), nil)
+	wantError(t, c.AcceptLoss(ctx, nil, client.LossOptions{}), nil)
+
+	brief, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
+	defer cancel()
+	wantError(t, c.AcceptLoss(brief, []*api.Loss{{From: 0, To: 1}}, client.LossOptions{}), client.ErrOutcomeUnknown) // It isn't lost.
 }
 
 func TestAddressesAreChecked(t *testing.T) {

@@ -88,7 +88,7 @@ func (c secureCluster) sessionWays() (ways []way) {
 	add("watch wider prefix", readsAll, func(cl *client.Client) error { return first(ctx)(cl.WatchPrefix(ctx, "ap", watch)) })
 	add("watch shard", readsAll, func(cl *client.Client) error { return first(ctx)(cl.WatchShard(ctx, 0, watch)) })
 	add("status", runsAll, func(cl *client.Client) error { return errOf(cl.Status(ctx)) })
-	add("accept loss", runsAll, func(cl *client.Client) error { return cl.AcceptLoss(ctx, client.LossOptions{}) })
+	add("accept loss", runsAll, func(cl *client.Client) error { return cl.AcceptLoss(ctx, nil, client.LossOptions{}) })
 	add("create token", runsAll, func(cl *client.Client) error { return errOf(cl.CreateToken(ctx, "made", readsAll)) })
 	add("revoke token", runsAll, func(cl *client.Client) error {
 		if err := cl.RevokeToken(ctx, "made"); !errors.Is(err, client.ErrInvalid) {

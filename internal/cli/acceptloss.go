@@ -50,6 +50,7 @@ func acceptLoss(ctx context.Context, in invocation, yes bool, options client.Los
 		To         uint64 `json:"to,omitempty"`
 		EpochStore bool   `json:"epoch_store,omitempty"`
 	}
+	var losses []*api.Loss
 	listed := make(map[loss]bool)
 	for _, n := range status.Nodes {
 		for _, reported := range n.Losses {
@@ -57,7 +58,7 @@ func acceptLoss(ctx context.Context, in invocation, yes bool, options client.Los
 			if listed[l] {
 				continue
 			}
-			listed[l] = true
+			listed[l], losses = true, append(losses, reported)
 			if err := in.out.result(l, "%s", describeLoss(reported, options)); err != nil {
 				return err
 			}
@@ -71,10 +72,10 @@ func acceptLoss(ctx context.Context, in invocation, yes bool, options client.Los
 	case !yes:
 		return errors.New("nothing was changed: add --yes to give these records up for good")
 	}
-	if err := in.client.AcceptLoss(ctx, options); err != nil {
+	if err := in.client.AcceptLoss(ctx, losses, options); err != nil {
 		return err
 	}
-	in.out.note("Asked the cluster to give these up. `tideline status` shows when it has.")
+	in.out.note("The cluster has given these up. Look at `tideline status` again, since one loss can hide another.")
 	return nil
 }
 

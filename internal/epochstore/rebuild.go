@@ -74,21 +74,22 @@ func (s *Store) Lost() bool {
 	return s.host.Map != nil && s.host.Now()-s.possibleAt > host.Padded(shardmap.RebuildDelay) && s.census().noQuorum
 }
 
-// Rebuild starts a new store in the place of a lost one, if that falls to this
-// node. It reports false if it must be asked again later.
-func (s *Store) Rebuild(order shardmap.Order) bool {
+// Rebuild starts a new store in the place of a lost one, and calls done when that is
+// on the disk. It reports false if that does not fall to this node, or not yet.
+func (s *Store) Rebuild(order shardmap.Order, done func()) bool {
 	c := s.census()
-	if !s.Lost() || len(c.silent) > 0 || s.log.savingSince != 0 {
+	if !s.Lost() || len(c.silent) > 0 || c.rebuilder != s.host.ID() || s.log.savingSince != 0 {
 		return false
 	}
-	if c.rebuilder == s.host.ID() {
-		s.host.Log.Warn("rebuilding the epoch store", "map", s.host.Map.Version, "lost", addresses(c.lost))
-		m := s.host.Map.Rebuild(s.host.ID(), c.lost, order)
-		// Raft sends nothing until the log has been saved.
-		s.log.begin(m, func() { s.publish(m) })
-		s.behind = false
-		s.startRaft(m.Term)
-	}
+	s.host.Log.Warn("rebuilding the epoch store", "map", s.host.Map.Version, "lost", addresses(c.lost))
+	m := s.host.Map.Rebuild(s.host.ID(), c.lost, order)
+	// Raft sends nothing until the log has been saved.
+	s.log.begin(m, func() {
+		s.publish(m)
+		done()
+	})
+	s.behind = false
+	s.startRaft(m.Term)
 	return true
 }
 

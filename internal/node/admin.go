@@ -12,13 +12,10 @@ func (s *Session) admin(r *api.Request) {
 	switch m := r.Admin; {
 	case m.Status:
 		s.Send(&api.Response{Id: r.Id, Status: n.Status()})
-	case m.AcceptLoss && n.log != nil && n.store.Rebuild(shardmap.Order{UnixSeconds: m.UnixSeconds, KeepTokens: m.KeepTokens}):
-		s.Send(&api.Response{Id: r.Id})
+	case m.AcceptLoss && n.log != nil:
+		s.acceptLoss(r)
 	case n.log == nil || !n.store.Available():
 		s.fail(r, api.Code_RETRY, n.store.Problem())
-	case m.AcceptLoss:
-		n.log.AcceptLosses()
-		s.Send(&api.Response{Id: r.Id})
 	case m.Drain != "":
 		s.changeMember(r, m.Drain, shardmap.Drain, fmt.Sprintf("fewer than %d nodes would be left: add one first", shardmap.Copies))
 	default:

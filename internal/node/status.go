@@ -66,12 +66,7 @@ func (n *Node) Status() *api.NodeStatus {
 			status.Leases += uint64(s.leases.Len())
 		}
 	}
-	if n.store.Lost() {
-		status.Losses = append(status.Losses, &api.Loss{EpochStore: true})
-	}
-	for _, loss := range n.log.Losses() {
-		status.Losses = append(status.Losses, &api.Loss{Shard: uint32(loss.Shard), From: uint64(loss.Range.From), To: uint64(loss.Range.To)})
-	}
+	status.Losses = n.losses()
 	return status
 }
 

@@ -99,8 +99,6 @@ type Log struct {
 	lastFetch uint64
 	repair    repair
 	losses    []seenLoss
-	// accepted has the losses that an operator has given up, until the map has them.
-	accepted []shardmap.Loss
 
 	lastSweep, lastProbe, lastReport time.Duration
 	sweeps                           int
@@ -206,7 +204,6 @@ func (l *Log) sweep(now time.Duration) {
 		}
 	}
 	l.moveHorizons(now)
-	l.proposeLosses()
 }
 
 // Flush stores and sends what the inputs since the last call have led to. It

@@ -19,22 +19,31 @@ const lossMemory = 5 * time.Second
 type seenLoss struct {
 	shardmap.Loss
 	at time.Duration
+	// boots are the members' at that time. One that starts again may bring a copy back.
+	boots []shardmap.Boot
 }
 
 func (l *Log) noteLoss(shard record.ShardID, r record.Range) {
 	loss := shardmap.Loss{Shard: shard, Range: r}
 	if i := slices.IndexFunc(l.losses, func(s seenLoss) bool { return s.Loss == loss }); i >= 0 {
-		l.losses[i].at = l.Now()
+		l.losses[i].at, l.losses[i].boots = l.Now(), l.boots()
 		return
 	}
 	l.Log.Error("every copy of some records is gone", "shard", shard, "from", r.From, "to", r.To)
 	l.forgetLosses()
-	l.losses = append(l.losses, seenLoss{loss, l.Now()})
+	l.losses = append(l.losses, seenLoss{loss, l.Now(), l.boots()})
+}
+
+func (l *Log) boots() (boots []shardmap.Boot) {
+	for _, member := range l.Map.Members {
+		boots = append(boots, l.detector.Boot(member.ID))
+	}
+	return boots
 }
 
 func (l *Log) forgetLosses() {
 	l.losses = slices.DeleteFunc(l.losses, func(s seenLoss) bool {
-		return l.Now()-s.at > lossMemory || len(l.Map.Shards[s.Shard].Lost.Gaps(s.Range)) == 0
+		return l.Now()-s.at > lossMemory || l.Map.Accepted(s.Loss) || !slices.Equal(s.boots, l.boots())
 	})
 }
 
@@ -52,24 +61,6 @@ func (l *Log) Losses() (losses []shardmap.Loss) {
 		}
 	}
 	return losses
-}
-
-// AcceptLosses gives up what Losses returns now, and nothing that is found later.
-func (l *Log) AcceptLosses() {
-	l.accepted = l.Losses()
-	l.proposeLosses()
-}
-
-// proposeLosses is repeated while the losses are still seen, since a proposal may be lost.
-func (l *Log) proposeLosses() {
-	if len(l.accepted) == 0 {
-		return
-	}
-	seen := l.Losses()
-	l.accepted = slices.DeleteFunc(l.accepted, func(loss shardmap.Loss) bool { return !slices.Contains(seen, loss) })
-	if len(l.accepted) > 0 {
-		l.store.Propose(shardmap.Command{Losses: slices.Clone(l.accepted)})
-	}
 }
 
 func (s *Shard) stalled() bool { return s.recovery != nil && s.evidence() == tooLittle }

@@ -95,6 +95,17 @@ func (m *Map) close(c Close) {
 	s.prune()
 }
 
+// Accepted reports whether the map has given l up.
+func (m *Map) Accepted(l Loss) bool {
+	switch {
+	case !m.HasShard(l.Shard):
+		return false
+	case l.Epoch != 0:
+		return m.Shards[l.Shard].Abandoned >= l.Epoch
+	}
+	return len(m.Shards[l.Shard].Lost.Gaps(l.Range)) == 0
+}
+
 func (m *Map) accept(l Loss) {
 	if !m.HasShard(l.Shard) {
 		return

@@ -141,10 +141,20 @@ func (c *Cluster) AddNode() *Node {
 // promises allow for. From then on the script must say what it expects.
 func (c *Cluster) WaivePromises() { c.checker.Waive() }
 
+// Losses returns what any node lists in its status.
+func (c *Cluster) Losses() (losses []*api.Loss) {
+	for _, n := range c.Nodes {
+		if n.Running() {
+			losses = append(losses, n.Status().Losses...)
+		}
+	}
+	return losses
+}
+
 // LossAccepted returns what `tideline accept-loss` would send now.
 func (c *Cluster) LossAccepted() *api.Admin {
 	const firstDay = 1_800_000_000
-	return &api.Admin{AcceptLoss: true, UnixSeconds: firstDay + int64(c.Now().Seconds())}
+	return &api.Admin{AcceptLoss: true, Losses: c.Losses(), UnixSeconds: firstDay + int64(c.Now().Seconds())}
 }
 
 // Failf ends the test.

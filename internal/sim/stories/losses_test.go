@@ -8,20 +8,11 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/session"
 	"github.com/harborline/tideline/internal/sim"
+	"github.com/harborline/tideline/internal/sim/memdisk"
 )
 
 // These stories lose more than the promises allow for. What is left to promise
 // is that nothing is papered over, and that an operator can make the rest go on.
-
-// losses returns what any node lists in its status.
-func (s *story) losses() (losses []*api.Loss) {
-	for _, n := range s.Nodes {
-		if n.Running() {
-			losses = append(losses, n.Status().Losses...)
-		}
-	}
-	return losses
-}
 
 // acceptLoss asks every node once, as the command does.
 func (s *story) acceptLoss() {
@@ -84,7 +75,7 @@ func TestEveryCopyOfARecordIsLost(t *testing.T) {
 
 	s.acceptLoss()
 	s.Settle()
-	s.expect(len(s.losses()) == 0, "status still lists %v", s.losses())
+	s.expect(len(s.Losses()) == 0, "status still lists %v", s.Losses())
 	w = s.resume(sim.Stream(orders), 0)
 	s.until(func() bool { return len(w.Entries) == 3 })
 	s.expectList(w.Events(), "first", "third", "fourth")
@@ -124,7 +115,7 @@ func TestNothingIsCalledLostWhileANodeIsSilent(t *testing.T) {
 
 	s.expectError(s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders)}), session.ErrTimeout)
 	s.acceptLoss()
-	s.expect(len(s.losses()) == 0 && len(s.Map().Shards[0].Lost) == 0, "a record that b has was given up")
+	s.expect(len(s.Losses()) == 0 && len(s.Map().Shards[0].Lost) == 0, "a record that b has was given up")
 	a.Disk.Scrub()
 	s.end("only on b")
 }
@@ -149,7 +140,7 @@ func TestDisksOfAnOpenEpochAreLost(t *testing.T) {
 			s.expectStopped()
 			s.expect(s.Epoch(0) == epoch, "the epoch was closed")
 			s.untilSaid("shard 0", "accept-loss")
-			loss := s.losses()[0]
+			loss := s.Losses()[0]
 			s.expect(loss.From == uint64(len(left)) && loss.To == 0, "status lists %v", loss)
 
 			s.acceptLoss()
@@ -205,4 +196,69 @@ func TestEveryCheckpointIsLost(t *testing.T) {
 		n.Restart()
 	}
 	s.expectList(s.client.Discover(billing), "new")
+}
+
+// loseARecord damages every copy of offset 0, and returns a disk that still has it.
+func (s *story) loseARecord(holder *sim.Node) *memdisk.Image {
+	s.t.Helper()
+	s.save("lost")
+	s.Run(2 * time.Second)
+	s.WaivePromises()
+	intact := holder.Disk.Clone()
+	for _, n := range s.Nodes {
+		n.Disk.DamageRun(0, s.Epoch(0), 0)
+	}
+	s.expectError(s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders)}), session.ErrLost)
+	s.until(func() bool { return len(holder.Status().Losses) > 0 })
+	return intact
+}
+
+func TestALossIsAcceptedOnlyOnceTheMapHasIt(t *testing.T) {
+	for name, restarts := range map[string]bool{"its proposal is dropped": false, "and the node restarts": true} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			asked := s.Others(s.Leader())[0]
+			s.loseARecord(asked)
+
+			accept := s.LossAccepted()
+			dropped := s.Drop(proposals)
+			op := s.client.Admin(asked, accept)
+			s.Run(time.Second)
+			if restarts {
+				asked.Restart()
+			}
+			dropped.Release()
+			s.until(func() bool {
+				if op.Done && op.Err != nil {
+					op = s.client.Admin(asked, accept)
+				}
+				return op.Done
+			})
+			s.Run(time.Second)
+			s.expect(len(s.Map().Shards[0].Lost) == 1, "the answer was yes, but nothing was given up")
+		})
+	}
+}
+
+func TestALossThatWasNotNamedIsNotGivenUp(t *testing.T) {
+	s := begin(t, sim.Config{})
+	early := s.LossAccepted()
+	s.loseARecord(s.Nodes[0])
+	s.client.Admin(s.Nodes[0], early).Must()
+	s.Run(time.Second)
+	s.expect(len(s.Map().Shards[0].Lost) == 0, "a loss that the operator never saw was given up")
+}
+
+func TestARecordThatIsFoundAgainIsNotGivenUp(t *testing.T) {
+	s := begin(t, sim.Config{})
+	writer, holder, _ := s.cast()
+	intact := s.loseARecord(holder)
+	late := s.LossAccepted()
+
+	holder.Crash()
+	holder.Disk = intact
+	holder.Start()
+	s.Run(time.Second)
+	s.expectError(s.client.Admin(writer, late), session.ErrTimeout)
+	s.end("lost")
 }

@@ -245,7 +245,7 @@ func TestTheEpochStoreIsNotRebuiltForVotersThatAreOnlyDown(t *testing.T) {
 	s.Nodes[1].Crash()
 	s.Run(10 * time.Second)
 	s.acceptLoss()
-	s.expect(len(s.losses()) == 0 && !s.Map().Shards[0].IsAbandoned(), "something was given up")
+	s.expect(len(s.Losses()) == 0 && !s.Map().Shards[0].IsAbandoned(), "something was given up")
 	s.end("kept")
 }
 
@@ -293,9 +293,9 @@ func TestARebuildAfterRandomFaultsHidesNoLoss(t *testing.T) {
 			replaceDisks(voters[:2]...)
 			s.Heal()
 			s.untilSaid("lost its quorum for good")
-			for s.client.Timeout = sim.Patience; len(s.losses()) > 0; s.Run(3 * time.Second) {
+			for s.client.Timeout = sim.Patience; len(s.Losses()) > 0; s.Run(3 * time.Second) {
 				s.acceptLoss()
-				s.expect(s.Now() < 2*time.Minute, "there are still losses: %v", s.losses())
+				s.expect(s.Now() < 2*time.Minute, "there are still losses: %v", s.Losses())
 			}
 			s.Settle()
 			for shard, events := range acknowledged {
