@@ -153,8 +153,17 @@ go. A shard that has never had a record committed still keeps such a file, until
 **A rebuild could bring a revoked token back, and a second rebuild could reuse the first one's positions.** Found by a review. Both follow from
 a stale map: see [rebuilding-the-epoch-store.md](rebuilding-the-epoch-store.md#two-more-things-that-a-stale-map-forgets).
 
-**`accept-loss` could say yes and do nothing.** Found by `make test`, once: `TestLosingEveryCopyIsReportedUntilAccepted` waited in vain, just after all three nodes had restarted. From the code, the
-node proposed the loss once, and a proposal may be dropped. It now proposes again each sweep, for as long as it sees the very losses that the operator accepted. We did not stage the dropped proposal.
+**`accept-loss` could say yes and do nothing.** Found by `make test`, once: `TestLosingEveryCopyIsReportedUntilAccepted` waited in vain, just after all three nodes had restarted. Looped on four busy cores, it failed
+6 times in 777. In the simulator, with slow disks, the same story failed for 4 seeds in 600, and in each the epoch store's term rose after the command. A node proposed the loss once and said yes, and an election can drop a proposal.
+The first fix, 64275c8, had the node propose again each sweep. Staging showed three things still wrong:
+
+- A node that restarted after its yes forgot. `TestALossIsAcceptedOnlyOnceTheMapHasIt`.
+- The request named no loss, so a node gave up whatever it saw by then, whether the command had listed it or not. `TestALossThatWasNotNamedIsNotGivenUp`.
+- A loss stayed listed for 5 s after a disk with the record was put back, and could be given up in that time. `TestARecordThatIsFoundAgainIsNotGivenUp`.
+
+Now the request names its losses. A node proposes those that it still sees, and says "try again" until its map has them all, so the client does the repeating. A node forgets the losses that it saw when any member starts again.
+A rebuild of the epoch store is answered once the new map is on a disk: nodes used to say yes at once, even those that would not do it. The test then passed 800 times in 800, and the story for all 600 seeds.
+A proposal that is already on its way when a disk comes back still takes effect.
 
 ## Reads, writes and their answers
 
