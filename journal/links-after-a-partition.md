@@ -65,4 +65,5 @@ The first fix looked complete on the short cuts. On the long ones, a trace showe
 retransmissions. `TCP_INFO` had them at a back-off of 4, with data in flight and a timer of 3 s or more. Presumably the node's first packet had cleared the count without moving the timer.
 
 The links between nodes went on reading `Retransmits` until b107420, which gave both one test. They give up within the first second of a silence, and have the user timeout behind that.
+A full receiver also raises the back-off, but as a rule with nothing in flight. Over 36 loopback connections to stopped or slow readers, 1 sample in 2,160 looked like resending, and it takes three in a row to end a link.
 Only Linux tells of back-off, so elsewhere, or with a `Config.Dial` that doesn't return a TCP connection, the client still goes by silence.
