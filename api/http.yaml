@@ -1,6 +1,6 @@
 # The HTTP routes of tideline.proto, kept apart so that it needs no imports.
 # Names may hold slashes, so they go in the query or the body and never in the path.
-# Watch is GET /v1/watch, as server-sent events: see internal/web.
+# Watch is GET /v1/watch, as server-sent events: see internal/server/web.
 type: google.api.Service
 config_version: 3
 

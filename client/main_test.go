@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/node"
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server"
 )
 

@@ -33,7 +33,7 @@ those in `pread`. The guesses about checksums over whole batches were wrong: eac
 
 ## Reading
 
-`go test ./internal/storage -run XXX -bench '^BenchmarkHerd'` reads what one node's watchers missed. CPU for each record, in µs, over
+`go test ./internal/server/storage -run XXX -bench '^BenchmarkHerd'` reads what one node's watchers missed. CPU for each record, in µs, over
 three alternating runs on busy cores:
 
 | | shard watchers | stream watchers | watchers of hot streams |

@@ -4,7 +4,7 @@ An outage lasts until the links are back, and TCP is in no hurry. While packets
 vanish it doubles its wait between retransmissions, from 200 ms, so a connection
 can sleep through the end of a partition for as long again as the partition lasted.
 
-`go test -v -run SilentPartition ./internal/transport` shows it. A socket filter drops
+`go test -v -run SilentPartition ./internal/server/transport` shows it. A socket filter drops
 every packet for one end, while the other sends every 50 ms. The table has the time
 from the end of the silence to the first fresh envelope, in ms, as the worst of
 three runs on loopback. The variants differ only in the constants of `link.go`.

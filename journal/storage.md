@@ -8,8 +8,8 @@ Numbers are from a 32-core VM with ext4 **without a journal**, shared with other
 Disk bytes are what the kernel charges to the process, so on a file system with a journal, expect more. To repeat them:
 
 ```
-go test ./internal/storage -run XXX -bench 'Lone|Steady' -benchtime 10x
-go test ./internal/storage -run XXX -bench Retained -benchtime 5x -retained-gb 20
+go test ./internal/server/storage -run XXX -bench 'Lone|Steady' -benchtime 10x
+go test ./internal/server/storage -run XXX -bench Retained -benchtime 5x -retained-gb 20
 ```
 
 ## Writing

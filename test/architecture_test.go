@@ -23,14 +23,24 @@ func architecture(t *testing.T) string {
 	return string(text)
 }
 
+// directory returns where the package is that ARCHITECTURE.md calls name.
+func directory(name string) string {
+	if strings.HasPrefix(name, "./") {
+		return path.Clean(name)
+	}
+	for _, group := range []string{"internal/protocol", "internal/server"} {
+		if _, err := os.Stat(path.Join("..", group, name)); err == nil {
+			return path.Join(group, name)
+		}
+	}
+	return path.Join("internal", name)
+}
+
 // listedPackages returns the directories in a list of ARCHITECTURE.md, from the top.
 func listedPackages(list string) (dirs []string) {
 	for _, row := range regexp.MustCompile(`(?m)^ *([a-z./-]+(?:, [a-z./-]+)*)  +\S`).FindAllStringSubmatch(list, -1) {
 		for name := range strings.SplitSeq(row[1], ", ") {
-			if !strings.HasPrefix(name, "./") {
-				name = "internal/" + name
-			}
-			dirs = append(dirs, path.Clean(name))
+			dirs = append(dirs, directory(name))
 		}
 	}
 	return dirs
@@ -61,21 +71,28 @@ func TestImportsPointDownTheListOfPackages(t *testing.T) {
 	_, section, _ := strings.Cut(architecture(t), "## Packages")
 	blocks := strings.Split(section, "```")
 	product, tools := listedPackages(blocks[1]), listedPackages(blocks[3])
+	listed := slices.Concat(product, tools)
 	for i, dir := range product {
 		allowed := product[i:]
 		if dir == "internal/cli" {
 			allowed = slices.Concat(allowed, tools)
 		}
 		for _, imported := range ownImports(t, dir) {
-			if !slices.ContainsFunc(allowed, func(a string) bool { return strings.HasPrefix(imported+"/", a+"/") }) {
+			owner := imported // A package that isn't listed counts as part of the one that it is in.
+			for owner != "." && !slices.Contains(listed, owner) {
+				owner = path.Dir(owner)
+			}
+			if !slices.Contains(allowed, owner) {
 				t.Errorf("%s imports %s, which ARCHITECTURE.md doesn't list below it", dir, imported)
 			}
 		}
 	}
-	all, _ := filepath.Glob("../internal/*")
-	for _, dir := range all {
-		if dir = strings.TrimPrefix(dir, "../"); !slices.Contains(slices.Concat(product, tools), dir) {
-			t.Errorf("ARCHITECTURE.md doesn't list %s", dir)
+	for _, group := range []string{"internal", "internal/protocol", "internal/server"} {
+		entries, _ := os.ReadDir(path.Join("..", group))
+		for _, entry := range entries {
+			if dir := path.Join(group, entry.Name()); entry.IsDir() && !slices.Contains(listed, dir) {
+				t.Errorf("ARCHITECTURE.md doesn't list %s", dir)
+			}
 		}
 	}
 }
@@ -87,7 +104,7 @@ func TestTheWalksGoThroughFilesThatExist(t *testing.T) {
 		if name[1] != "" {
 			dir = name[1]
 		}
-		if _, err := os.Stat(path.Join("../internal", dir, name[2])); err != nil {
+		if _, err := os.Stat(path.Join("..", directory(dir), name[2])); err != nil {
 			t.Errorf("ARCHITECTURE.md names %s: %v", name[0], err)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/localcluster"
-	"github.com/harborline/tideline/internal/transport"
+	"github.com/harborline/tideline/internal/server/transport"
 )
 
 // Each bad input gets an error that says what to do, and harms nothing.

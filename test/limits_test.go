@@ -10,8 +10,8 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/frame"
-	"github.com/harborline/tideline/internal/guard"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/server/guard"
 )
 
 func TestOneTokenHoldsOnlySoMuch(t *testing.T) {

@@ -22,13 +22,13 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/certs"
 	"github.com/harborline/tideline/internal/frame"
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
-	"github.com/harborline/tideline/internal/peer"
-	"github.com/harborline/tideline/internal/shardmap"
-	"github.com/harborline/tideline/internal/transport"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/server/certs"
+	"github.com/harborline/tideline/internal/server/transport"
 )
 
 var loopback = []string{localcluster.ClientHost.String()}

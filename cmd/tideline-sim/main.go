@@ -13,8 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/sim/scenario"
-	"github.com/harborline/tideline/internal/tally"
 )
 
 // enoughSeeds is the fewest seeds that are expected to reach every rare branch.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/tideline/internal/certs"
+	"github.com/harborline/tideline/internal/server/certs"
 )
 
 var hostPattern = regexp.MustCompile(`^((\*\.)?[a-zA-Z0-9][a-zA-Z0-9.-]*|[0-9a-fA-F.]*:[0-9a-fA-F]*:[0-9a-fA-F:.]*)$`)

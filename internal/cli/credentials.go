@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/certs"
+	"github.com/harborline/tideline/internal/server/certs"
 )
 
 // credentialFlags are how a client and a cluster know each other.

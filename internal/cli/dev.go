@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/internal/localcluster"
-	"github.com/harborline/tideline/internal/node"
-	"github.com/harborline/tideline/internal/shardmap"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/guard"
-	"github.com/harborline/tideline/internal/node"
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server"
+	"github.com/harborline/tideline/internal/server/guard"
 )
 
 type serveCommand struct {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/peer"
+	"github.com/harborline/tideline/internal/protocol/peer"
 )
 
 func newVersionCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/certs"
+	"github.com/harborline/tideline/internal/server/certs"
 )
 
 // AuthorityDir has the authority of a secure cluster.

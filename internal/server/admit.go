@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/certs"
 	"github.com/harborline/tideline/internal/frame"
-	"github.com/harborline/tideline/internal/guard"
-	"github.com/harborline/tideline/internal/transport"
+	"github.com/harborline/tideline/internal/server/certs"
+	"github.com/harborline/tideline/internal/server/guard"
+	"github.com/harborline/tideline/internal/server/transport"
 )
 
 // maxGreetingBytes bounds a frame from a caller that has yet to be admitted.

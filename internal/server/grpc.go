@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/guard"
+	"github.com/harborline/tideline/internal/server/guard"
 )
 
 // maxHeaderBytes bounds what is read of a request before its token is checked. It has

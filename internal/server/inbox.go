@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/peer"
+	"github.com/harborline/tideline/internal/protocol/peer"
 )
 
 // A class is one of the inbox's queues. Each turn of the loop serves them in this

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/guard"
-	"github.com/harborline/tideline/internal/node"
-	"github.com/harborline/tideline/internal/poller"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/server/guard"
+	"github.com/harborline/tideline/internal/server/poller"
 )
 
 // handoverLimit is how long a node that was told to stop tries to hand over.

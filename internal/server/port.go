@@ -11,11 +11,11 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/gateway"
-	"github.com/harborline/tideline/internal/metrics"
-	"github.com/harborline/tideline/internal/poller"
-	"github.com/harborline/tideline/internal/storage"
-	"github.com/harborline/tideline/internal/transport"
+	"github.com/harborline/tideline/internal/server/gateway"
+	"github.com/harborline/tideline/internal/server/metrics"
+	"github.com/harborline/tideline/internal/server/poller"
+	"github.com/harborline/tideline/internal/server/storage"
+	"github.com/harborline/tideline/internal/server/transport"
 )
 
 // flushLimit is how long a stopped node's last messages get to leave.

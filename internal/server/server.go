@@ -25,12 +25,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harborline/tideline/internal/guard"
-	"github.com/harborline/tideline/internal/nameserver"
-	"github.com/harborline/tideline/internal/node"
-	"github.com/harborline/tideline/internal/peer"
-	"github.com/harborline/tideline/internal/storage"
-	"github.com/harborline/tideline/internal/transport"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/server/guard"
+	"github.com/harborline/tideline/internal/server/nameserver"
+	"github.com/harborline/tideline/internal/server/storage"
+	"github.com/harborline/tideline/internal/server/transport"
 )
 
 // Config describes one node.

@@ -16,7 +16,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/node"
+	"github.com/harborline/tideline/internal/protocol/node"
 )
 
 func freeAddr(t *testing.T) string {

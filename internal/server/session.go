@@ -8,10 +8,10 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/frame"
-	"github.com/harborline/tideline/internal/guard"
-	"github.com/harborline/tideline/internal/node"
-	"github.com/harborline/tideline/internal/poller"
-	"github.com/harborline/tideline/internal/transport"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/server/guard"
+	"github.com/harborline/tideline/internal/server/poller"
+	"github.com/harborline/tideline/internal/server/transport"
 )
 
 const reassureEvery = 200 * time.Millisecond

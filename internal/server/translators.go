@@ -17,10 +17,10 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/guard"
-	"github.com/harborline/tideline/internal/metrics"
-	"github.com/harborline/tideline/internal/nameserver"
-	"github.com/harborline/tideline/internal/web"
+	"github.com/harborline/tideline/internal/server/guard"
+	"github.com/harborline/tideline/internal/server/metrics"
+	"github.com/harborline/tideline/internal/server/nameserver"
+	"github.com/harborline/tideline/internal/server/web"
 )
 
 // innerBufferBytes is the size of the in-memory connection, each way.

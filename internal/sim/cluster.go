@@ -26,9 +26,9 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/node"
-	"github.com/harborline/tideline/internal/record"
-	"github.com/harborline/tideline/internal/shardmap"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/sim/check"
 	"github.com/harborline/tideline/internal/sim/timeline"
 )

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/harborline/tideline/internal/record"
-	"github.com/harborline/tideline/internal/shardmap"
-	"github.com/harborline/tideline/internal/tally"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
 // Await runs until pending, which it asks now and then, returns nil. If that

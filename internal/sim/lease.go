@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/session"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/tideline/internal/peer"
+	"github.com/harborline/tideline/internal/protocol/peer"
 )
 
 // A Message is an envelope on its way between two nodes.

@@ -5,10 +5,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/harborline/tideline/internal/node"
-	"github.com/harborline/tideline/internal/peer"
-	"github.com/harborline/tideline/internal/record"
-	"github.com/harborline/tideline/internal/shardmap"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/sim/memdisk"
 )
 

@@ -14,10 +14,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/peer"
-	"github.com/harborline/tideline/internal/record"
-	"github.com/harborline/tideline/internal/shardmap"
-	"github.com/harborline/tideline/internal/tally"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
 func (c *Cluster) tracing() bool { return c.config.Trace != nil }

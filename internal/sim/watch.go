@@ -2,7 +2,7 @@ package sim
 
 import (
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/session"
 	"github.com/harborline/tideline/internal/sim/check"
 )

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/bench/history"
-	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 const pageEntries = 256

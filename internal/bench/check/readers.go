@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/bench/history"
-	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // currentWithin is how far behind a watcher may be and still count as current.

@@ -12,8 +12,8 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/bench/workload"
 	"github.com/harborline/tideline/internal/localcluster"
-	"github.com/harborline/tideline/internal/record"
-	"github.com/harborline/tideline/internal/storage"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/server/storage"
 )
 
 const wantCopies = 3

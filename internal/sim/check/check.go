@@ -22,8 +22,8 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/record"
-	"github.com/harborline/tideline/internal/shardmap"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // A Violation is a broken promise.

@@ -3,7 +3,7 @@ package check
 import (
 	"time"
 
-	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // The ledger is the truth that the checkers compare against. It takes the word

@@ -4,7 +4,7 @@ import (
 	"bytes"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // saved checks P1: what is committed is on two disks, was asked for, and is

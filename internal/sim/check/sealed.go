@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // sealed checks P2: each epoch has one writer and one end, and nothing that was

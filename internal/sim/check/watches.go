@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // watches checks P3, that a watcher gets exactly what follows its cursor or is

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/harborline/tideline/internal/disk"
-	"github.com/harborline/tideline/internal/disk/disktest"
-	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/disk/disktest"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // machine performs operations one at a time, in order.

@@ -4,101 +4,101 @@ package mutants
 // are about files, disk space and policy, and have tests of their own.
 var All = []Mutant{
 	{"1a", "one synced copy commits a record", []Edit{
-		{"shardlog/commit.go", "if second > s.commit {", "if second = first; second > s.commit {"},
+		{"protocol/shardlog/commit.go", "if second > s.commit {", "if second = first; second > s.commit {"},
 	}},
 	{"1b", "a follower acknowledges what it has not synced", []Edit{
-		{"shardlog/follower.go", "Synced: s.synced}", "Synced: s.tail}"},
+		{"protocol/shardlog/follower.go", "Synced: s.synced}", "Synced: s.tail}"},
 	}},
 	{"1c", "a follower applies records before it hears that they are committed", []Edit{
-		{"shardlog/commit.go", "s.commit = max(s.commit, commit)", "s.commit = max(s.commit, commit, s.synced)"},
+		{"protocol/shardlog/commit.go", "s.commit = max(s.commit, commit)", "s.commit = max(s.commit, commit, s.synced)"},
 	}},
 	{"1d", "an epoch is closed before its tail is on two disks", []Edit{
-		{"shardlog/copy.go", "len(r.holders) >= 2", "len(r.holders) >= 1"},
+		{"protocol/shardlog/copy.go", "len(r.holders) >= 2", "len(r.holders) >= 1"},
 	}},
 	{"2a", "a writer goes on after it has sealed", []Edit{
-		{"shardlog/shard.go", "s.member && s.sealed < s.segment.Epoch", "s.member && (s.writer != nil || s.sealed < s.segment.Epoch)"},
+		{"protocol/shardlog/shard.go", "s.member && s.sealed < s.segment.Epoch", "s.member && (s.writer != nil || s.sealed < s.segment.Epoch)"},
 	}},
 	{"2b", "a restarted writer resumes its epoch (with rule 7, which backs this one up)", []Edit{
 		memberUnderAnyBoot,
-		{"shardlog/shard.go", "next.Writer() == s.log.Self()", "next.Writer().Node == s.log.ID()"},
-		{"shardlog/follower.go", "from.Replica() == s.segment.Writer()", "from.Node == s.segment.Writer().Node"},
+		{"protocol/shardlog/shard.go", "next.Writer() == s.log.Self()", "next.Writer().Node == s.log.ID()"},
+		{"protocol/shardlog/follower.go", "from.Replica() == s.segment.Writer()", "from.Node == s.segment.Writer().Node"},
 	}},
 	{"3a", "a write that the shard may have forgotten is taken as new", []Edit{
-		{"shardlog/admit.go", " || a.Known < past.since", ""},
+		{"protocol/shardlog/admit.go", " || a.Known < past.since", ""},
 	}},
 	{"3b", "checkpoints leave out the table of past writes", []Edit{
-		{"shardlog/checkpoint.go", "true, producers", "true, newProducers(0); _ = producers"},
+		{"protocol/shardlog/checkpoint.go", "true, producers", "true, newProducers(0); _ = producers"},
 	}},
 	{"3c", "the client calls a write refused after a connection broke under it", []Edit{
 		{"session/write.go", "w.uncertain = true", ""},
 	}},
 	{"4a", "a tail is read without sealing", []Edit{
-		{"shardlog/seal.go", "s.seal(at.Epoch)", ""},
+		{"protocol/shardlog/seal.go", "s.seal(at.Epoch)", ""},
 	}},
 	{"4b", "one answer to a seal is enough", []Edit{
-		{"shardlog/end.go", "certain >= len(s.segment.Replicas)-1", "certain >= 1"},
+		{"protocol/shardlog/end.go", "certain >= len(s.segment.Replicas)-1", "certain >= 1"},
 	}},
 	{"5", "a sealed follower still answers the old writer", []Edit{
-		{"shardlog/follower.go", " || at.Epoch <= s.sealed", ""},
-		{"shardlog/shard.go", "s.member && s.sealed < s.segment.Epoch", "s.member && (s.writer == nil || s.sealed < s.segment.Epoch)"},
+		{"protocol/shardlog/follower.go", " || at.Epoch <= s.sealed", ""},
+		{"protocol/shardlog/shard.go", "s.member && s.sealed < s.segment.Epoch", "s.member && (s.writer == nil || s.sealed < s.segment.Epoch)"},
 	}},
 	{"6a", "closing is not a compare-and-set", []Edit{
-		{"shardmap/command.go", "c.Epoch != open.Epoch || ", ""},
+		{"protocol/shardmap/command.go", "c.Epoch != open.Epoch || ", ""},
 	}},
 	{"6b", "a recovery takes the end that it chose for final", []Edit{
-		{"shardlog/close.go", "r, replicas := s.recovery, s.successors()", "s.learnCommit(s.recovery.tail.To); r, replicas := s.recovery, s.successors()"},
+		{"protocol/shardlog/close.go", "r, replicas := s.recovery, s.successors()", "s.learnCommit(s.recovery.tail.To); r, replicas := s.recovery, s.successors()"},
 	}},
 	{"7", "a restarted follower goes on in its epoch, having forgotten any seal", []Edit{
 		memberUnderAnyBoot,
-		{"shardlog/replicate.go", "f.Replica == from.Replica()", "f.Node == from.Node"},
+		{"protocol/shardlog/replicate.go", "f.Replica == from.Replica()", "f.Node == from.Node"},
 	}},
 	{"8a", "a restarted replica's tail is taken as certain", []Edit{
-		{"shardlog/end.go", "case a.Trusted:", "default:"},
+		{"protocol/shardlog/end.go", "case a.Trusted:", "default:"},
 	}},
 	{"8b", "a restarted voter votes at once", []Edit{
-		{"epochstore/check.go", "!s.TrustDisk && len(s.awaited()) > 0", "false"},
+		{"protocol/epochstore/check.go", "!s.TrustDisk && len(s.awaited()) > 0", "false"},
 	}},
 	{"8c", "a restarted voter votes for a log older than the other voters'", []Edit{
-		{"epochstore/check.go", "s.behind = true", ""},
+		{"protocol/epochstore/check.go", "s.behind = true", ""},
 	}},
 	{"9a", "a lost disk counts as a replica that has nothing", []Edit{
-		{"shardlog/end.go", "lost++", "certain++"},
+		{"protocol/shardlog/end.go", "lost++", "certain++"},
 	}},
 	{"9b", "an empty disk founds a cluster although others are in one", []Edit{
-		{"epochstore/join.go", " || a.from.Cluster != 0 || a.LastIndex != 0", ""},
+		{"protocol/epochstore/join.go", " || a.from.Cluster != 0 || a.LastIndex != 0", ""},
 	}},
 	{"12a", "a renewal is acknowledged without a second replica", []Edit{
-		{"node/leases.go", "s.Confirm(func(ok bool) {", "func(answer func(bool)) { answer(true) }(func(ok bool) {"},
+		{"protocol/node/leases.go", "s.Confirm(func(ok bool) {", "func(answer func(bool)) { answer(true) }(func(ok bool) {"},
 	}},
 	{"12b", "a writer answers linearizable reads without a second replica", []Edit{
-		{"node/read.go", "staleness <= maxStalenessUs &&", "s.Serving() || staleness <= maxStalenessUs &&"},
+		{"protocol/node/read.go", "staleness <= maxStalenessUs &&", "s.Serving() || staleness <= maxStalenessUs &&"},
 	}},
 	{"13", "a lease is renewed while its expiry is on its way", []Edit{
-		{"registry/leases.go", "if Check(l.current(key), incarnation) != api.Code_OK {", "if false {"},
+		{"protocol/registry/leases.go", "if Check(l.current(key), incarnation) != api.Code_OK {", "if false {"},
 	}},
 	{"14a", "a new writer gives unknown leases half their TTL", []Edit{
-		{"registry/leases.go", "max(t.deadline, grace), true", "t.deadline/2, true; t.wake = t.deadline; heap.Init(&l.queue)"},
+		{"protocol/registry/leases.go", "max(t.deadline, grace), true", "t.deadline/2, true; t.wake = t.deadline; heap.Init(&l.queue)"},
 	}},
 	{"14b", "timers are not passed on in a handover", []Edit{
-		{"node/leases.go", "s.leases.Adopt(timers, s.node.host.Now())", ""},
+		{"protocol/node/leases.go", "s.leases.Adopt(timers, s.node.host.Now())", ""},
 	}},
 	{"15", "the lease clock runs on through pauses and without a quorum", []Edit{
-		{"registry/clock.go", "!quorum || step > longestStep", "false"},
+		{"protocol/registry/clock.go", "!quorum || step > longestStep", "false"},
 	}},
 	{"17a", "staleness runs from when a probe was answered, not sent", []Edit{
-		{"shardlog/probe.go", "claim{c.Probe.Stamp, c.Applied}", "claim{s.log.Now(), c.Applied}"},
+		{"protocol/shardlog/probe.go", "claim{c.Probe.Stamp, c.Applied}", "claim{s.log.Now(), c.Applied}"},
 	}},
 	{"17b", "staleness is read from the last tick", []Edit{
-		{"shardlog/probe.go", "s.log.Now() - s.freshness.at", "max(s.log.lastSweep-s.freshness.at, 0)"},
+		{"protocol/shardlog/probe.go", "s.log.Now() - s.freshness.at", "max(s.log.lastSweep-s.freshness.at, 0)"},
 	}},
 	{"17c", "staleness makes no allowance for drift", []Edit{
-		{"shardlog/probe.go", "host.Padded(s.log.Now() - s.freshness.at)", "s.log.Now() - s.freshness.at + host.Padded(0)"},
+		{"protocol/shardlog/probe.go", "host.Padded(s.log.Now() - s.freshness.at)", "s.log.Now() - s.freshness.at + host.Padded(0)"},
 	}},
 	{"18a", "a watch skips trimmed records without a resync", []Edit{
-		{"watch/catchup.go", "s.resync(s.hub.log.Horizon())", "s.next = s.hub.log.Horizon()"},
+		{"protocol/watch/catchup.go", "s.resync(s.hub.log.Horizon())", "s.next = s.hub.log.Horizon()"},
 	}},
 	{"18b", "a watch skips the records that a checkpoint jumps over", []Edit{
-		{"node/shard.go", "s.hub.Jumped()", ""},
+		{"protocol/node/shard.go", "s.hub.Jumped()", ""},
 	}},
 	{"18c", "a client that reconnects resumes from where it first began", []Edit{
 		{"session/subscription.go", "subscribe.From = new(u.next)", "subscribe.From = u.config.From"},
@@ -106,6 +106,6 @@ var All = []Mutant{
 }
 
 var memberUnderAnyBoot = Edit{
-	"shardlog/shard.go", "slices.Contains(next.Replicas, s.log.Self())",
+	"protocol/shardlog/shard.go", "slices.Contains(next.Replicas, s.log.Self())",
 	"slices.ContainsFunc(next.Replicas, func(r shardmap.Replica) bool { return r.Node == s.log.ID() })",
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/sim"
 )
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/shardmap"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/sim"
 	"github.com/harborline/tideline/internal/sim/memdisk"
 )

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborline/tideline/internal/peer"
-	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/sim"
 )
 

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/node"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/session"
 	"github.com/harborline/tideline/internal/sim"
-	"github.com/harborline/tideline/internal/tally"
 )
 
 func TestPipelinedAppendsCrossAFailoverOnceAndInOrder(t *testing.T) {

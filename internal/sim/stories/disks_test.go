@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/session"
 	"github.com/harborline/tideline/internal/sim"
 	"github.com/harborline/tideline/internal/sim/memdisk"
-	"github.com/harborline/tideline/internal/tally"
 )
 
 // busy starts an append each millisecond, and returns when the first n have been started.

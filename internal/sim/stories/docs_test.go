@@ -18,7 +18,7 @@ func TestEveryTestThatTheDocsNameExists(t *testing.T) {
 		return string(text)
 	}
 	var sources strings.Builder
-	for _, dir := range []string{"internal/sim/stories", "internal/storage", "test/faults"} {
+	for _, dir := range []string{"internal/sim/stories", "internal/server/storage", "test/faults"} {
 		paths, _ := filepath.Glob(filepath.Join(root, dir, "*_test.go")) // The pattern is well formed.
 		for _, path := range paths {
 			sources.WriteString(read(path))

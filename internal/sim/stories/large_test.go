@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/sim"
 )
 

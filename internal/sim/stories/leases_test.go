@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/session"
 	"github.com/harborline/tideline/internal/sim"
-	"github.com/harborline/tideline/internal/tally"
 )
 
 // The checkers fail any story in which a lease ends within a TTL of an

@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/node"
-	"github.com/harborline/tideline/internal/record"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/session"
-	"github.com/harborline/tideline/internal/shardmap"
 	"github.com/harborline/tideline/internal/sim"
-	"github.com/harborline/tideline/internal/tally"
 )
 
 const manyShards = 12

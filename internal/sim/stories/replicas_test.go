@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/sim"
-	"github.com/harborline/tideline/internal/tally"
 )
 
 func TestNothingIsAcknowledgedOnReplicasThatTheMapLacks(t *testing.T) {

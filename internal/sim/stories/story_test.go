@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/record"
-	"github.com/harborline/tideline/internal/shardmap"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/sim"
-	"github.com/harborline/tideline/internal/tally"
 )
 
 var (

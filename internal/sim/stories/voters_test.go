@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/sim"
-	"github.com/harborline/tideline/internal/tally"
 )
 
 // forgetACommit has two voters close an epoch without the third, which is

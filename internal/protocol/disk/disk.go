@@ -1,0 +1,83 @@
+// Package disk is what the protocol asks of a node's disk. Package storage
+// provides it with real files, and the simulator with hostile memory.
+package disk
+
+import "github.com/harborline/tideline/internal/protocol/record"
+
+// Identity is who a data directory belongs to.
+type Identity struct {
+	// Node is random, and is synced when an empty directory is first opened.
+	Node uint64
+	// Cluster is 0 until the node has founded or joined one.
+	Cluster uint64
+	// New is true only in the boot that drew Node.
+	New bool
+}
+
+// Usage says how much room the disk has.
+type Usage struct {
+	Bytes uint64
+	// Full is set while only the room kept for the map and the registry is left.
+	Full bool
+	// Excess is set while the log is over its limit on retained bytes. It has,
+	// for each shard, the floor that Drop needs to get back under the limit.
+	Excess map[record.ShardID]record.Offset
+}
+
+// A Floor is the position of the first record of a shard that is still needed.
+type Floor struct {
+	Epoch  record.Epoch
+	Offset record.Offset
+}
+
+// Above reports whether an epoch's records below end may go. All of an earlier
+// epoch's may: any at or above Offset lie past its closed end.
+func (f Floor) Above(epoch record.Epoch, end record.Offset) bool {
+	return epoch < f.Epoch || end <= f.Offset
+}
+
+// A Disk is used only in the node's turns, and no method blocks. Each done
+// runs later, in a turn too, never during the call. There are no errors:
+// a failed write or sync stops the node, and damaged data is simply absent.
+// Neither side modifies a slice that it has passed or been passed.
+//
+// Whatever a Disk reports after it opens is synced.
+type Disk interface {
+	Identity() Identity
+	// SaveCluster syncs the cluster's id.
+	SaveCluster(cluster uint64, done func())
+
+	// Append queues a run for the log. A run is kept or lost whole. It may
+	// overlap earlier runs of its epoch, with the same records, or leave a gap.
+	// A crash loses only a suffix of the runs that were queued.
+	Append(run record.Run)
+	// Sync calls done once every run queued so far is synced, in order of call.
+	Sync(done func())
+	// Held returns the offsets of an epoch that are synced and not known to be
+	// damaged. The caller may keep the result.
+	Held(shard record.ShardID, epoch record.Epoch) record.Ranges
+	// Read answers q from what is held. Damage that it meets leaves Held, in
+	// whole runs, before done is called.
+	Read(q record.Query, done func(record.Page))
+	// Drop lets the disk delete each shard's records below its floor. floors is
+	// indexed by shard.
+	Drop(floors []Floor)
+
+	// SaveCheckpoint atomically replaces a shard's checkpoint with one that
+	// covers the records below next. A shard has one save under way at most.
+	SaveCheckpoint(shard record.ShardID, next record.Offset, data []byte, done func())
+	// LoadCheckpoint gives the shard's checkpoint, or nil if it has no good one.
+	LoadCheckpoint(shard record.ShardID, done func(data []byte))
+	// Checkpointed returns the next of the shard's synced checkpoint, or 0 if
+	// it has none or that one is known to be damaged.
+	Checkpointed(shard record.ShardID) record.Offset
+
+	// RaftLog returns the items that SaveRaft had left when the disk opened.
+	// Damage shortens it to a prefix, or leaves an earlier state of it.
+	RaftLog() [][]byte
+	// SaveRaft syncs an item, after the others or, with replace, atomically in
+	// their stead. One save is under way at most. It doesn't wait for the log.
+	SaveRaft(item []byte, replace bool, done func())
+
+	Usage() Usage
+}

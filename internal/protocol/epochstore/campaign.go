@@ -1,0 +1,71 @@
+package epochstore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/tally"
+)
+
+const (
+	// Voters stand for election campaignGap apart, and again after campaignRetry or so.
+	campaignGap   = 30 * time.Millisecond
+	campaignRetry = 150 * time.Millisecond
+	// longestElection bounds the time that a vote under way is given, which doubles.
+	longestElection = 10 * time.Second
+	// briskElection is time enough for a vote that waits for no slowSync.
+	briskElection = 400 * time.Millisecond
+	slowSync      = 50 * time.Millisecond
+)
+
+// campaign stands for election when it is this voter's turn and there is no leader.
+func (s *Store) campaign(now time.Duration) {
+	voters := s.log.applied.VoterList()
+	// While another voter follows a leader, the trouble is this node's own link.
+	if !s.isVoter(s.log.applied) || s.behind || s.givesWay(s.detector.Health(s.host.ID()).Stuck) ||
+		s.Leader() != 0 || slices.ContainsFunc(voters, s.isLed) {
+		s.campaignAt = 0
+		return
+	}
+	term := s.raft.BasicStatus().GetTerm()
+	if s.campaignAt == 0 {
+		s.campaignAt, s.electionTerm, s.electionTime, s.patientUntil = now, term, campaignRetry, 0
+		for _, voter := range voters {
+			if voter.ID < s.host.ID() && s.detector.Reachable(voter.ID) {
+				s.campaignAt += campaignGap
+			}
+		}
+	}
+	s.leaveTimeToVote(now, term, voters)
+	if now >= s.campaignAt {
+		s.campaignAt = now + s.jittered(campaignRetry)
+		s.host.Count(tally.Campaigned)
+		_ = s.raft.Campaign() // It never fails.
+	}
+}
+
+// leaveTimeToVote puts off standing. A vote takes a sync at the candidate and then
+// one at a voter, so on slow disks a fixed pace would cut short every election, for
+// ever. But lost messages and restarts spoil elections too, and waiting is no cure
+// for those. So each term gets longer, but only while some voter is in fact syncing.
+func (s *Store) leaveTimeToVote(now time.Duration, term uint64, voters []shardmap.Member) {
+	if term != s.electionTerm {
+		s.campaignAt, s.patientUntil = now+s.jittered(min(s.electionTime, briskElection)), now+s.jittered(s.electionTime)
+		s.electionTerm, s.electionTime = term, min(2*s.electionTime, longestElection)
+	}
+	if since := s.log.savingSince; since != 0 {
+		s.patientUntil = max(s.patientUntil, now+min(2*(now-since), longestElection))
+	}
+	syncing := func(voter shardmap.Member) bool {
+		return s.detector.Reachable(voter.ID) && s.detector.Health(voter.ID).Voting
+	}
+	if now < s.patientUntil && s.campaignAt < now+campaignRetry && slices.ContainsFunc(voters, syncing) {
+		s.campaignAt = now + s.jittered(campaignRetry)
+	}
+}
+
+// jittered returns between d and twice that.
+func (s *Store) jittered(d time.Duration) time.Duration {
+	return d + time.Duration(s.host.Rand.Int64N(int64(d)))
+}

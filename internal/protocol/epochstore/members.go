@@ -1,0 +1,63 @@
+package epochstore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/tally"
+)
+
+// voterPatience is how long a voter may be silent before another takes its vote.
+const voterPatience = 10 * time.Second
+
+// nextMemberChange returns the most pressing change that the members need.
+func (s *Store) nextMemberChange() (shardmap.MemberChange, bool) {
+	if change, ok := s.nextVoterChange(); ok {
+		return change, true
+	}
+	for _, n := range s.host.Map.Members {
+		switch {
+		case n.State == shardmap.Active && s.detector.Silence(n.ID) > s.AwayAfter && s.detector.Down(n.ID):
+			return shardmap.MemberChange{Op: shardmap.MarkAway, ID: n.ID}, true
+		case n.State == shardmap.Away && s.detector.Steady(n.ID):
+			return shardmap.MemberChange{Op: shardmap.MarkBack, ID: n.ID}, true
+		}
+	}
+	return shardmap.MemberChange{}, false
+}
+
+// nextVoterChange replaces a voter that is failing, or that shares its zone with
+// another while some zone has none. It adds one first, so that the map is never
+// on fewer disks.
+func (s *Store) nextVoterChange() (shardmap.MemberChange, bool) {
+	m := s.host.Map
+	voters := m.VoterList()
+	sharesZone := func(n shardmap.Member) bool {
+		return slices.ContainsFunc(voters, func(v shardmap.Member) bool { return v.Zone == n.Zone && v.ID != n.ID })
+	}
+	usable := func(n shardmap.Member) bool { return s.detector.Fit(n.ID) && s.detector.Health(n.ID).Term != 0 }
+	failing := slices.IndexFunc(voters, func(v shardmap.Member) bool {
+		return v.State != shardmap.Active || s.detector.Silence(v.ID) > voterPatience && s.detector.Down(v.ID)
+	})
+	crowded := slices.IndexFunc(voters, func(v shardmap.Member) bool { return v.ID != s.host.ID() && sharesZone(v) })
+
+	var next shardmap.NodeID
+	switch {
+	case len(voters) > shardmap.Voters:
+		extra := failing
+		if extra < 0 {
+			extra = crowded
+		}
+		if extra < 0 {
+			extra = slices.IndexFunc(voters, func(v shardmap.Member) bool { return v.ID != s.host.ID() })
+		}
+		s.host.Count(tally.VoterReplaced)
+		return shardmap.MemberChange{Op: shardmap.Demote, ID: voters[extra].ID}, true
+	case len(voters) < shardmap.Voters || failing >= 0:
+		next = m.NextVoter(usable)
+	case crowded >= 0:
+		next = m.NextVoter(func(n shardmap.Member) bool { return usable(n) && s.detector.Steady(n.ID) && !sharesZone(n) })
+	}
+	return shardmap.MemberChange{Op: shardmap.Promote, ID: next}, next != 0
+}

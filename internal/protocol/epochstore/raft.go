@@ -1,0 +1,189 @@
+package epochstore
+
+import (
+	"io"
+	"log"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborline/tideline/internal/protocol/codec"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/tally"
+)
+
+// confChanges has the member changes that Raft must know of.
+var confChanges = map[shardmap.Op]raftpb.ConfChangeType{
+	shardmap.Join:    raftpb.ConfChangeAddLearnerNode,
+	shardmap.Promote: raftpb.ConfChangeAddNode,
+	shardmap.Demote:  raftpb.ConfChangeAddLearnerNode,
+	shardmap.Remove:  raftpb.ConfChangeRemoveNode,
+	shardmap.Replace: raftpb.ConfChangeRemoveNode,
+}
+
+func (s *Store) startRaft(term uint64) {
+	if old := s.log.hardState; term > old.GetTerm() {
+		s.log.hardState = &raftpb.HardState{Term: new(term), Commit: old.Commit}
+	}
+	s.raft = must(raft.NewRawNode(&raft.Config{
+		ID:      uint64(s.host.ID()),
+		Storage: s.log,
+		Applied: s.log.applied.Version,
+		// Only a leader is ticked, for its heartbeats.
+		HeartbeatTick:             1,
+		ElectionTick:              2,
+		PreVote:                   true,
+		StepDownOnRemoval:         true,
+		DisableProposalForwarding: true,
+		MaxSizePerMsg:             1 << 20,
+		MaxInflightMsgs:           64,
+		MaxUncommittedEntriesSize: 4 << 20,
+		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	}))
+}
+
+// Propose sends a command towards the leader. It may be lost, so the caller
+// watches the map and proposes again.
+func (s *Store) Propose(c shardmap.Command) { s.route(peer.Proposal{Command: c}) }
+
+func (s *Store) route(p peer.Proposal) {
+	to := s.Leader()
+	if to == 0 && !p.Relayed {
+		to, p.Relayed = s.relay(), true
+	}
+	if to == 0 {
+		return
+	}
+	if to != s.host.ID() {
+		e := s.host.ToNode(to, peer.Control)
+		e.Proposals = append(e.Proposals, p)
+		return
+	}
+	// An error means that Raft dropped the proposal, as the network might have.
+	data := codec.Append(nil, p.Command)
+	if change, ok := confChange(p.Command); ok {
+		change.Context = data
+		_ = s.raft.ProposeConfChange(change)
+	} else {
+		_ = s.raft.Propose(data)
+	}
+}
+
+func confChange(c shardmap.Command) (*raftpb.ConfChange, bool) {
+	if c.Member == nil {
+		return nil, false
+	}
+	kind, ok := confChanges[c.Member.Op]
+	return &raftpb.ConfChange{Type: new(kind), NodeId: new(uint64(c.Member.ID))}, ok
+}
+
+func (s *Store) onRaft(from peer.Sender, encoded []byte) {
+	m := new(raftpb.Message)
+	// A message for a predecessor at this address is not for us.
+	if s.raft == nil || proto.Unmarshal(encoded, m) != nil || m.GetTo() != uint64(s.host.ID()) || m.GetFrom() != uint64(from.Node) {
+		return
+	}
+	if kind := m.GetType(); (kind == raftpb.MsgVote || kind == raftpb.MsgPreVote) && !s.mayElect(m.GetLogTerm(), m.GetIndex()) {
+		s.host.Count(tally.VoteWithheld)
+		return
+	}
+	_ = s.raft.Step(m) // It refuses only messages that should be ignored.
+}
+
+// learnCommit gives Raft a newer map that came from a peer while there is no
+// leader. Raft would otherwise count votes among voters that have since changed,
+// and might need that of a former voter with a longer log, who will neither give
+// it nor stand. A map is committed, so it is a snapshot like any leader's.
+func (s *Store) learnCommit() {
+	if m := s.host.Map; m.Version > s.log.applied.Version && s.log.savingSince == 0 && s.Leader() == 0 {
+		term := max(m.Term, s.raft.BasicStatus().GetTerm())
+		_ = s.raft.Step(&raftpb.Message{Type: new(raftpb.MsgSnap), Term: &term, Snapshot: snapshotOf(m)}) // It refuses only responses.
+	}
+}
+
+// Flush saves, sends and applies what Raft has ready, in that order.
+func (s *Store) Flush() {
+	for s.raft != nil && s.log.savingSince == 0 && s.raft.HasReady() {
+		ready := s.raft.Ready()
+		state := s.log.hardState
+		if !raft.IsEmptyHardState(ready.HardState) {
+			state = ready.HardState
+		}
+		if !raft.IsEmptySnap(ready.Snapshot) {
+			s.host.Count(tally.RaftSnapshot)
+		} else if !ready.MustSync && !slices.ContainsFunc(ready.CommittedEntries, isConfChange) {
+			// A commit may be forgotten, unless a restart would then wait for a former voter.
+			s.log.hardState = state
+			s.finish(ready)
+			continue
+		}
+		sameTerm := state.GetTerm() == s.log.hardState.GetTerm() && state.GetVote() == s.log.hardState.GetVote()
+		s.log.save(state, ready.Snapshot, ready.Entries, s.CompactAfter, func() { s.finish(ready) })
+		if sameTerm && raft.IsEmptySnap(ready.Snapshot) {
+			ready.Messages = s.sendAppends(ready.Messages)
+		}
+	}
+}
+
+// sendAppends lets followers sync a leader's entries while it does, and returns the
+// other messages. Raft counts the leader's own copy only after Advance.
+func (s *Store) sendAppends(messages []*raftpb.Message) (others []*raftpb.Message) {
+	for _, m := range messages {
+		if m.GetType() == raftpb.MsgApp {
+			s.send(m)
+		} else {
+			others = append(others, m)
+		}
+	}
+	return others
+}
+
+func (s *Store) send(m *raftpb.Message) {
+	e := s.host.ToNode(shardmap.NodeID(m.GetTo()), peer.Control)
+	e.Raft = append(e.Raft, must(proto.Marshal(m)))
+	if m.GetType() == raftpb.MsgSnap {
+		// If it is lost, the follower's next answer makes Raft send another.
+		s.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
+	}
+}
+
+func (s *Store) finish(ready raft.Ready) {
+	for _, m := range ready.Messages {
+		s.send(m)
+	}
+	for _, entry := range ready.CommittedEntries {
+		s.apply(entry)
+	}
+	s.raft.Advance(ready)
+	s.publish(s.log.applied)
+}
+
+func isConfChange(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange }
+
+func commandOf(entry *raftpb.Entry) (c shardmap.Command) {
+	data := entry.Data
+	if isConfChange(entry) {
+		change := new(raftpb.ConfChange)
+		must(0, proto.Unmarshal(data, change))
+		data = change.Context
+	}
+	if len(data) > 0 {
+		must(0, codec.Decode(data, &c))
+	}
+	return c
+}
+
+func (s *Store) apply(entry *raftpb.Entry) {
+	c := commandOf(entry)
+	if change, ok := confChange(c); ok && s.log.applied.Allows(*c.Member) {
+		s.raft.ApplyConfChange(change)
+	}
+	s.log.applied = s.log.applied.Apply(entry.GetIndex(), entry.GetTerm(), c)
+}
+
+// SavingSince returns when the sync that the store is waiting for began, or 0.
+func (s *Store) SavingSince() time.Duration { return s.log.savingSince }

@@ -1,0 +1,151 @@
+package epochstore
+
+import (
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// raftLog is Raft's storage: in memory, and behind that on the disk as a list
+// of items. The first item has a snapshot, and each has the hard state and some
+// entries. An item is encoded as a Raft message, which has fields for them all.
+type raftLog struct {
+	*raft.MemoryStorage
+	host      *host.Host
+	hardState *raftpb.HardState
+	// applied is the map that the log has led to, or nil if there is no log.
+	// The host's map may be newer.
+	applied *shardmap.Map
+	// items counts those on the disk.
+	items int
+	// savingSince is when the save under way began, or 0.
+	savingSince time.Duration
+	// savedCommit is the commit index on the disk, as of savedAt.
+	savedCommit uint64
+	savedAt     time.Duration
+}
+
+// openLog reads the disk. What it can't parse is left out, which the restart check makes safe.
+func openLog(h *host.Host) *raftLog {
+	l := &raftLog{MemoryStorage: raft.NewMemoryStorage(), host: h}
+	for _, b := range h.Disk.RaftLog() {
+		item := new(raftpb.Message)
+		if proto.Unmarshal(b, item) != nil || !l.take(item) {
+			l.items = math.MaxInt32 // The next save replaces them all.
+			break
+		}
+		l.items++
+	}
+	// The restart check asks the voters of this map, so it must be the newest known.
+	for l.applied != nil && l.applied.Version < l.hardState.GetCommit() {
+		index := l.applied.Version + 1
+		entry := must(l.Entries(index, index+1, math.MaxUint64))[0]
+		l.applied = l.applied.Apply(index, entry.GetTerm(), commandOf(entry))
+	}
+	return l
+}
+
+// take applies an item to the log in memory.
+func (l *raftLog) take(item *raftpb.Message) bool {
+	if !raft.IsEmptySnap(item.Snapshot) {
+		m, err := shardmap.Decode(item.Snapshot.Data)
+		if err != nil || l.ApplySnapshot(item.Snapshot) != nil {
+			return false
+		}
+		l.applied = m
+	}
+	if l.applied == nil || l.Append(item.Entries) != nil {
+		return false
+	}
+	l.hardState = &raftpb.HardState{Term: item.Term, Vote: item.Vote, Commit: item.Commit}
+	return true
+}
+
+// begin starts an empty log at m.
+func (l *raftLog) begin(m *shardmap.Map, done func()) {
+	l.save(&raftpb.HardState{Term: new(m.Term), Commit: new(m.Version)}, snapshotOf(m), nil, 0, done)
+}
+
+// save adds to the log and syncs it. Once it has more than keep items on the
+// disk, they are replaced by a snapshot and what follows that.
+func (l *raftLog) save(state *raftpb.HardState, snapshot *raftpb.Snapshot, entries []*raftpb.Entry, keep int, done func()) {
+	item := &raftpb.Message{Term: state.Term, Vote: state.Vote, Commit: state.Commit, Snapshot: snapshot, Entries: entries}
+	if !l.take(item) {
+		panic("epochstore: Raft produced an entry or snapshot that its log refuses")
+	}
+	replace := !raft.IsEmptySnap(snapshot)
+	if l.items++; !replace && l.items > keep {
+		replace, item.Snapshot, item.Entries = true, snapshotOf(l.applied), nil
+		if _, last := l.last(); last > l.applied.Version {
+			item.Entries = must(l.Entries(l.applied.Version+1, last+1, math.MaxUint64))
+		}
+		if first := must(l.FirstIndex()); l.applied.Version > first+uint64(keep) {
+			_ = l.Compact(l.applied.Version - uint64(keep)) // It fails only below first.
+		}
+	}
+	if replace {
+		l.items = 1
+	}
+	l.savingSince = l.host.Now()
+	l.savedCommit, l.savedAt = state.GetCommit(), l.savingSince
+	l.host.Disk.SaveRaft(must(proto.Marshal(item)), replace, func() {
+		l.savingSince = 0
+		done()
+	})
+}
+
+// saveCommit syncs a commit index that no later entry has carried to the disk.
+// Raft doesn't need it, but a rebuild gives up whatever the surviving maps lack.
+func (l *raftLog) saveCommit(keep int) {
+	if l.savingSince == 0 && l.hardState.GetCommit() > l.savedCommit && l.host.Now()-l.savedAt > time.Second {
+		l.save(l.hardState, nil, nil, keep, func() {})
+	}
+}
+
+// last returns the term and index of the last entry.
+func (l *raftLog) last() (term, index uint64) {
+	index = must(l.LastIndex())
+	return must(l.Term(index)), index
+}
+
+// InitialState implements raft.Storage.
+func (l *raftLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return l.hardState, confStateOf(l.applied), nil
+}
+
+// Snapshot implements raft.Storage. It is always made afresh, since Raft
+// ignores one that was made before its receiver joined.
+func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) { return snapshotOf(l.applied), nil }
+
+func snapshotOf(m *shardmap.Map) *raftpb.Snapshot {
+	return &raftpb.Snapshot{
+		Data:     m.Encode(),
+		Metadata: &raftpb.SnapshotMetadata{ConfState: confStateOf(m), Index: new(m.Version), Term: new(m.Term)},
+	}
+}
+
+func confStateOf(m *shardmap.Map) *raftpb.ConfState {
+	state := &raftpb.ConfState{AutoLeave: new(false)}
+	for _, member := range m.Members {
+		if member.Voter {
+			state.Voters = append(state.Voters, uint64(member.ID))
+		} else {
+			state.Learners = append(state.Learners, uint64(member.ID))
+		}
+	}
+	return state
+}
+
+// must is for calls that fail only if this package has a bug.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

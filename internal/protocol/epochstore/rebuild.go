@@ -1,0 +1,112 @@
+package epochstore
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// Once most voters' disks are lost, Raft never has a quorum again. An operator
+// can then have the store rebuilt from the newest map that survives, which
+// shardmap/rebuild.go makes safe to go on from. Two stores must never run side
+// by side, so this takes proof, not patience:
+//
+//   - a voter is lost only if an empty disk answers at its address;
+//   - every other member must answer too, since one may have a newer map; and
+//   - of those, only the one with the lowest id rebuilds.
+
+// recently is how long an answer stands for who is at an address, and how long
+// the store may be unavailable before the node asks every member why.
+const recently = time.Second
+
+// A census sorts the members by who has lately answered at their addresses.
+type census struct {
+	lost, silent []shardmap.Member
+	// rebuilder is the surviving member that would rebuild the store.
+	rebuilder shardmap.NodeID
+	// noQuorum means that the voters that aren't lost are no majority.
+	noQuorum bool
+}
+
+func (s *Store) census() census {
+	c := census{rebuilder: s.host.ID()}
+	voters := len(s.host.Map.VoterList())
+	left := voters
+	for _, member := range s.host.Map.Members {
+		switch a, ok := s.answers[member.Addr]; {
+		case member.ID == s.host.ID():
+		case !ok || s.host.Now()-a.at > recently:
+			c.silent = append(c.silent, member)
+		case a.from.Node == member.ID:
+			if a.LastIndex != 0 {
+				c.rebuilder = min(c.rebuilder, member.ID)
+			}
+		case s.succeeds(a):
+			if c.lost = append(c.lost, member); member.Voter {
+				left--
+			}
+		default:
+			c.silent = append(c.silent, member)
+		}
+	}
+	c.noQuorum = 2*left <= voters
+	return c
+}
+
+// watchQuorum notes when the store was last available, and last could have been.
+func (s *Store) watchQuorum(now time.Duration) {
+	switch {
+	case s.Available():
+		s.availableAt, s.possibleAt = now, now
+	case s.census().noQuorum:
+		s.lostMap = s.host.Map.Version
+	default:
+		s.possibleAt = now
+	}
+}
+
+// Lost reports whether the store will never have a quorum again unless it is rebuilt.
+func (s *Store) Lost() bool {
+	return s.host.Map != nil && s.host.Now()-s.possibleAt > host.Padded(shardmap.RebuildDelay) && s.census().noQuorum
+}
+
+// Rebuild starts a new store in the place of a lost one, and calls done when that is
+// on the disk. It reports false if that does not fall to this node, or not yet.
+func (s *Store) Rebuild(order shardmap.Order, done func()) bool {
+	c := s.census()
+	if !s.Lost() || len(c.silent) > 0 || c.rebuilder != s.host.ID() || s.log.savingSince != 0 {
+		return false
+	}
+	s.host.Log.Warn("rebuilding the epoch store", "map", s.host.Map.Version, "lost", addresses(c.lost))
+	m := s.host.Map.Rebuild(s.host.ID(), c.lost, order)
+	// Raft sends nothing until the log has been saved.
+	s.log.begin(m, func() {
+		s.publish(m)
+		done()
+	})
+	s.behind = false
+	s.startRaft(m.Term)
+	return true
+}
+
+func (s *Store) lostProblem() string {
+	c := s.census()
+	problem := fmt.Sprintf("the epoch store has lost its quorum for good, with the disks of %s: put those back if they exist, or else ", addresses(c.lost))
+	if len(c.silent) > 0 {
+		problem += fmt.Sprintf("start %s (with an empty disk if its own is gone) and ", addresses(c.silent))
+	}
+	return problem + "run `tideline accept-loss`, which gives up whatever only they held"
+}
+
+func addresses(members []shardmap.Member) string {
+	var addrs []string
+	for _, member := range members {
+		addrs = append(addrs, member.Addr)
+	}
+	slices.Sort(addrs)
+	return strings.Join(addrs, ", ")
+}

@@ -1,0 +1,102 @@
+package epochstore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/tally"
+)
+
+// Outside Raft, nodes ask each other for their standing: a term, a last entry and
+// any newer map. Founding, joining and the restart check all go by the answers.
+
+// askEvery paces questions to other nodes.
+const askEvery = 100 * time.Millisecond
+
+type answer struct {
+	from peer.Sender
+	peer.Standing
+	at time.Duration
+}
+
+// ask sends the questions that the node's stage calls for.
+func (s *Store) ask() {
+	var addrs []string
+	m := s.host.Map
+	adrift := s.raft == nil || s.host.Now()-s.availableAt > recently
+	if adrift {
+		addrs = s.Join
+	}
+	if m == nil {
+		addrs = slices.Concat(addrs, s.callers)
+	} else if adrift || s.behind {
+		for _, member := range m.Members {
+			addrs = append(slices.Clip(addrs), member.Addr)
+		}
+	}
+	// The successor of a replaced disk may have restarted, and forgotten who called.
+	if m != nil && s.Leader() == s.host.ID() {
+		addrs = slices.Concat(addrs, m.Vacancies())
+	}
+	// Raft normally brings the map. This is for a node that is cut off from the leader.
+	if m != nil && s.newer.version > m.Version && s.host.Now()-s.newer.since >= askEvery/2 {
+		addrs = append(slices.Clip(addrs), s.newer.addr)
+		s.newer.version = 0
+	}
+	for _, addr := range addrs {
+		ask := &peer.Ask{Addr: addr}
+		if m != nil {
+			ask.MapVersion = m.Version
+		}
+		s.host.To(addr, peer.Control).Ask = ask
+	}
+}
+
+func (s *Store) onHeartbeat(from peer.Sender, beat peer.Heartbeat) {
+	m := s.host.Map
+	s.caughtUp = s.caughtUp || beat.Health.Leads && m.Term >= beat.Health.Term && m.Version >= beat.MapVersion
+	if _, gone := m.Tombstone(from.Node); gone {
+		// No one else speaks to a former member, so tell it here.
+		s.onAsk(from, peer.Ask{MapVersion: beat.MapVersion})
+	} else if beat.MapVersion > m.Version && s.newer.version <= m.Version && !slices.Contains(beat.Unheard, s.host.ID()) {
+		// A peer that can't hear this node might be the first with the news every time.
+		s.newer.addr, s.newer.version, s.newer.since = from.Addr, beat.MapVersion, s.host.Now()
+	}
+}
+
+func (s *Store) onAsk(from peer.Sender, ask peer.Ask) {
+	standing := &peer.Standing{
+		Asker: from.Boot, Asked: ask.Addr, Stamp: s.host.Now(), Zone: s.Zone, Founders: s.Join,
+		Term: s.log.hardState.GetTerm(), Checked: s.raft != nil,
+	}
+	standing.LastTerm, standing.LastIndex = s.log.last()
+	if m := s.host.Map; m != nil && m.Version > ask.MapVersion && !s.foreign(from) {
+		standing.Map = m.Encode()
+	}
+	s.host.To(from.Addr, peer.Control).Standing = standing
+}
+
+func (s *Store) onStanding(from peer.Sender, standing peer.Standing) {
+	encoded := standing.Map
+	standing.Map = nil
+	s.answers[standing.Asked] = answer{from, standing, s.host.Now()}
+	if s.foreign(from) {
+		s.checkCluster()
+		return
+	}
+	m, err := shardmap.Decode(encoded)
+	switch {
+	case s.host.Map == nil && err == nil:
+		s.join(from, standing, m)
+	case s.host.Map == nil:
+		s.found()
+	case err == nil && m.Cluster == s.host.Map.Cluster && m.Version > s.host.Map.Version:
+		s.host.Count(tally.MapFromPeer)
+		s.publish(m)
+	}
+	if s.host.Map != nil && s.raft == nil {
+		s.check()
+	}
+}

@@ -1,0 +1,219 @@
+// Package epochstore keeps the map in one Raft group inside the nodes. Three
+// members vote and the others follow as learners.
+//
+// A node goes through three stages:
+//
+//	founding or joining   it has no map (join.go)
+//	the restart check     it has one, but can't trust its own disk (check.go)
+//	taking part in Raft   (raft.go), and perhaps leading it (lead.go, members.go)
+//
+// In the first two it goes by what other nodes say of themselves (standing.go).
+// If most voters' disks are lost, an operator can start it afresh (rebuild.go).
+//
+// Raft's own election timers are never run. The failure detector starts
+// elections instead (campaign.go), so that losing the leader adds little to a
+// failover, and so that a simulation is repeatable.
+package epochstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/harborline/tideline/internal/protocol/detector"
+	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// ErrReplaced means that another disk has held this node's address since it
+// last ran. The node can come back under a new identity.
+var ErrReplaced = errors.New("this disk's identity was replaced while it was away")
+
+// Config is how the node was started.
+type Config struct {
+	Zone string
+	Join []string
+	// Shards and Settings are used only to found a cluster.
+	Shards   int
+	Settings shardmap.Settings
+	// TrustDisk skips the restart check.
+	TrustDisk bool
+	// AwayAfter is how long a member may be down before it stops being a home.
+	AwayAfter time.Duration
+	// CompactAfter is how many Raft entries are kept.
+	CompactAfter int
+}
+
+// A Store is one node's part in the epoch store. It sets the host's Map.
+type Store struct {
+	Config
+	host     *host.Host
+	detector *detector.Detector
+	onMap    func()
+	err      error
+
+	log *raftLog
+	// raft is nil until the restart check has passed.
+	raft *raft.RawNode
+	// answers has the latest Standing from each address asked in this boot.
+	answers map[string]answer
+	// callers are members of some cluster that called here while the node had no map.
+	callers []string
+	// behind is set while some voter's log may hold what this one forgot.
+	behind bool
+	// caughtUp is set once the map is known to be no older than this boot.
+	caughtUp bool
+
+	// newer is a peer that has had a newer map since a while ago.
+	newer struct {
+		addr    string
+		version uint64
+		since   time.Duration
+	}
+	lastAsk, lastTick, lastDuty time.Duration
+	// campaignAt is when to stand for election, or 0 while there is a leader.
+	campaignAt time.Duration
+	// electionTerm is the last term seen since then. A slow vote in it is left
+	// alone until patientUntil, and one in the next will be for electionTime.
+	electionTerm               uint64
+	patientUntil, electionTime time.Duration
+	// agedAt is when this node saw the map's age change.
+	agedAt time.Duration
+	// availableAt is when the store was last available, and possibleAt when it
+	// was last not known to have lost its quorum for good.
+	availableAt, possibleAt time.Duration
+	// lostMap is the version that the map had when the quorum was last seen lost.
+	lostMap uint64
+}
+
+// New returns a store that calls onMap after each change of the host's Map.
+// Nothing happens until Start.
+func New(c Config, h *host.Host, d *detector.Detector, onMap func()) *Store {
+	c.Join = slices.Compact(slices.Sorted(slices.Values(c.Join)))
+	return &Store{Config: c, host: h, detector: d, onMap: onMap, answers: map[string]answer{}, log: openLog(h)}
+}
+
+// Start takes up the map that is on the disk, if there is one.
+func (s *Store) Start() {
+	if m := s.log.applied; m != nil {
+		s.enter(m)
+	}
+}
+
+// Err returns why the node must stop, or nil.
+func (s *Store) Err() error { return s.err }
+
+// Receive handles an envelope's messages for the epoch store. Unlike the other
+// parts of a node, it also takes those from outside the cluster.
+func (s *Store) Receive(e *peer.Envelope) {
+	if e.Ask != nil {
+		s.onAsk(e.From, *e.Ask)
+	}
+	if e.Standing != nil && e.Standing.Asker == s.host.From.Boot {
+		s.onStanding(e.From, *e.Standing)
+	}
+	calls := e.From.Cluster != 0 && (e.Heartbeat != nil || e.Ask != nil)
+	if calls && s.host.Map == nil && !slices.Contains(s.callers, e.From.Addr) {
+		s.callers = append(s.callers, e.From.Addr)
+	}
+	if s.host.Map == nil || s.foreign(e.From) {
+		return
+	}
+	if e.Join != nil {
+		s.onJoin(e.From, *e.Join)
+	}
+	if e.From.Cluster == 0 {
+		return
+	}
+	if e.Heartbeat != nil {
+		s.onHeartbeat(e.From, *e.Heartbeat)
+	}
+	for _, m := range e.Raft {
+		s.onRaft(e.From, m)
+	}
+	for _, p := range e.Proposals {
+		s.route(p)
+	}
+}
+
+func (s *Store) foreign(from peer.Sender) bool {
+	own := s.host.Disk.Identity().Cluster
+	return own != 0 && from.Cluster != 0 && from.Cluster != own
+}
+
+// Tick runs the store's timers.
+func (s *Store) Tick() {
+	if now := s.host.Now(); now-s.lastAsk >= askEvery {
+		s.lastAsk = now
+		if s.host.Map != nil {
+			s.watchQuorum(now)
+		}
+		s.ask()
+	}
+	if s.raft != nil {
+		s.lead()
+		s.log.saveCommit(s.CompactAfter)
+	}
+}
+
+// publish makes m the node's map, if it is the newest yet.
+func (s *Store) publish(m *shardmap.Map) {
+	old := s.host.Map
+	if s.err != nil || old != nil && m.Version <= old.Version || !s.admits(m) {
+		return
+	}
+	if old == nil {
+		s.availableAt, s.possibleAt = s.host.Now(), s.host.Now()
+	}
+	if old == nil || old.Age != m.Age {
+		s.agedAt = s.host.Now()
+	}
+	s.host.Map = m
+	s.onMap()
+}
+
+// admits reports whether m has this node as a member, and stops the node if it never will.
+func (s *Store) admits(m *shardmap.Map) bool {
+	member, ok := m.Member(s.host.ID())
+	switch tombstone, gone := m.Tombstone(s.host.ID()); {
+	case gone && tombstone.Replaced:
+		s.err = ErrReplaced
+	case gone:
+		s.err = errors.New("this node was removed from the cluster: to add it again, start it with an empty data directory")
+	case ok && member.Addr != s.host.From.Addr:
+		s.err = fmt.Errorf("this data directory belongs to the node at %s of cluster %016x: advertise that address, or use an empty directory", member.Addr, m.Cluster)
+	}
+	return ok && s.err == nil
+}
+
+// CaughtUp reports whether the map is known to be at least as new as this boot, and
+// so not from an old disk: it has matched a leader's, or it names this boot.
+func (s *Store) CaughtUp() bool {
+	m, self := s.host.Map, s.host.Self()
+	s.caughtUp = s.caughtUp || s.Leader() == self.Node && m.Term == s.log.hardState.GetTerm() ||
+		slices.ContainsFunc(m.Shards, func(shard *shardmap.Shard) bool { return slices.Contains(shard.Open().Replicas, self) })
+	return s.caughtUp
+}
+
+// Problem says what the node is waiting for, or "" if it takes part in Raft.
+func (s *Store) Problem() string {
+	switch {
+	case s.host.Map == nil:
+		return s.joinProblem()
+	case s.Lost():
+		return s.lostProblem()
+	case s.raft == nil:
+		return s.checkProblem()
+	case s.behind && len(s.ahead()) > 0:
+		return "restarted, and can't vote until it has the epoch store's entries from " + strings.Join(s.ahead(), " or ") + waitAdvice
+	case !s.Available():
+		return "the epoch store has no leader that this node can reach: shards with a working writer go on, but none can fail over until two of its voters (" +
+			addresses(s.host.Map.VoterList()) + ") are back: start them, with empty disks if their own are gone"
+	}
+	return ""
+}

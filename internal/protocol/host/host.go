@@ -1,0 +1,42 @@
+// Package host holds what every part of one node's protocol shares: who the
+// node is, and its only ways to the clock, the disk and the other nodes.
+package host
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/tally"
+)
+
+// A Host is used only in the node's turns.
+type Host struct {
+	peer.Outbox
+	// Map is the newest map that the node knows, or nil until it is a member.
+	Map *shardmap.Map
+
+	Now   func() time.Duration
+	Rand  *rand.Rand
+	Disk  disk.Disk
+	Log   *slog.Logger
+	Count func(tally.Branch)
+}
+
+// ID returns this node's id.
+func (h *Host) ID() shardmap.NodeID { return h.From.Node }
+
+// Self returns the name that a segment would have for this node.
+func (h *Host) Self() shardmap.Replica { return h.From.Replica() }
+
+// ToNode returns the envelope to put messages for a member in, this node included.
+func (h *Host) ToNode(id shardmap.NodeID, lane peer.Lane) *peer.Envelope {
+	return h.To(h.Map.Addr(id), lane)
+}
+
+// Padded lengthens d by as much as two nodes' clocks may differ in rate, a
+// thousandth. Waiting that long on one clock covers d on any other.
+func Padded(d time.Duration) time.Duration { return d + d/1000 + 1 }

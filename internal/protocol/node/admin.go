@@ -1,0 +1,41 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+func (s *Session) admin(r *api.Request) {
+	n := s.node
+	switch m := r.Admin; {
+	case m.Status:
+		s.Send(&api.Response{Id: r.Id, Status: n.Status()})
+	case m.AcceptLoss && n.log != nil:
+		s.acceptLoss(r)
+	case n.log == nil || !n.store.Available():
+		s.fail(r, api.Code_RETRY, n.store.Problem())
+	case m.Drain != "":
+		s.changeMember(r, m.Drain, shardmap.Drain, fmt.Sprintf("fewer than %d nodes would be left: add one first", shardmap.Copies))
+	default:
+		s.changeMember(r, m.Remove, shardmap.Remove, "the epoch store would be left on one disk: add a node first")
+	}
+}
+
+func (s *Session) changeMember(r *api.Request, addr string, op shardmap.Op, whyNot string) {
+	m := s.node.host.Map
+	member, ok := m.MemberAt(addr)
+	change := shardmap.MemberChange{Op: op, ID: member.ID}
+	switch {
+	case !ok:
+		s.fail(r, api.Code_INVALID, fmt.Sprintf("no member has the address %q: `tideline status` lists them", addr))
+	case !m.Allows(change) && !(op == shardmap.Drain && member.State == shardmap.Draining):
+		s.fail(r, api.Code_INVALID, whyNot)
+	case op == shardmap.Remove && member.Voter && !s.node.store.CanSpare(member.ID):
+		s.fail(r, api.Code_INVALID, "another voter is down, so the epoch store would be left without a quorum: start or remove that one first")
+	default:
+		s.node.store.Propose(shardmap.Command{Member: &change})
+		s.Send(&api.Response{Id: r.Id})
+	}
+}

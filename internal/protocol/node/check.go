@@ -1,0 +1,130 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// check says what is wrong with a request about a shard. Whatever passes is
+// safe for the rest of the node to act on.
+func check(r *api.Request, m *shardmap.Map) error {
+	if !m.HasShard(record.ShardID(r.Shard)) {
+		return fmt.Errorf("there is no shard %d: this cluster has %d", r.Shard, len(m.Shards))
+	}
+	if count(r.Write != nil, r.Renew != nil, r.Lookup != nil, r.Scan != nil, r.Subscribe != nil) != 1 {
+		return errors.New("a request must ask for exactly one thing")
+	}
+	c := checker{r.Shard, m}
+	switch {
+	case r.Write != nil:
+		return c.write(r.Write)
+	case r.Renew != nil:
+		return c.name("service", r.Renew.Service)
+	case r.Lookup != nil:
+		return c.filter(r.Lookup.Filter, api.Filter_SERVICE, api.Filter_PREFIX, api.Filter_CURSOR, api.Filter_CURSORS)
+	case r.Scan != nil:
+		return c.filter(r.Scan.Filter, api.Filter_SHARD, api.Filter_STREAM)
+	default:
+		return c.filter(r.Subscribe.Filter, api.Filter_SHARD, api.Filter_STREAM, api.Filter_SERVICE, api.Filter_PREFIX)
+	}
+}
+
+func count(conditions ...bool) (n int) {
+	for _, c := range conditions {
+		if c {
+			n++
+		}
+	}
+	return n
+}
+
+type checker struct {
+	shard uint32
+	m     *shardmap.Map
+}
+
+func (c checker) name(what, name string) error {
+	if err := api.CheckName(what, name); err != nil {
+		return err
+	}
+	if shard := api.ShardOf(name, len(c.m.Shards)); shard != c.shard {
+		return fmt.Errorf("%s %q belongs to shard %d, not %d", what, name, shard, c.shard)
+	}
+	return nil
+}
+
+func (c checker) filter(f *api.Filter, allowed ...api.Filter_Kind) error {
+	switch kind := f.GetKind(); {
+	case !slices.Contains(allowed, kind):
+		return fmt.Errorf("this request can't filter by %v", kind)
+	case kind == api.Filter_SHARD || kind == api.Filter_CURSORS:
+		return nil
+	case kind == api.Filter_PREFIX:
+		if len(f.Name) > api.MaxNameBytes {
+			return fmt.Errorf("the prefix has %d bytes: use at most %d", len(f.Name), api.MaxNameBytes)
+		}
+		return nil
+	default:
+		return c.name(strings.ToLower(kind.String()), f.Name)
+	}
+}
+
+func (c checker) write(w *api.Write) error {
+	switch {
+	case w.Producer == 0 || w.Sequence == 0 || w.Floor > w.Sequence || w.After >= w.Sequence || w.Sequence-w.Floor > api.MaxWritesInFlight:
+		return errors.New("the write's producer, sequence, floor and after don't fit together")
+	case count(len(w.Events) > 0, w.Register != nil, w.Update != nil, w.Deregister != nil, w.Cursor != nil) != 1:
+		return errors.New("a write must do exactly one thing")
+	case len(w.Events) > 0:
+		return cmp.Or(c.name("stream", w.Name), c.events(w.Events))
+	case w.Cursor != nil && len(w.Cursor) > api.MaxInstanceBytes:
+		return fmt.Errorf("the cursor has %d bytes: the limit is %d", len(w.Cursor), api.MaxInstanceBytes)
+	case w.Cursor != nil:
+		return c.name("cursor", w.Name)
+	}
+	in := cmp.Or(w.Register, w.Update, w.Deregister)
+	switch ttl := time.Duration(in.TtlMs) * time.Millisecond; {
+	case in.Service != w.Name:
+		return fmt.Errorf("the write is for service %q, but its instance is of %q", w.Name, in.Service)
+	case w.Register != nil && (ttl < api.MinTTL || ttl > api.MaxTTL):
+		return fmt.Errorf("the TTL is %v: use %v to %v", ttl, api.MinTTL, api.MaxTTL)
+	case in.SizeVT() > api.MaxInstanceBytes:
+		return fmt.Errorf("the registration has %d bytes: the limit is %d", in.SizeVT(), api.MaxInstanceBytes)
+	case !validText(in):
+		return errors.New("the registration's endpoint and metadata must be UTF-8")
+	}
+	return cmp.Or(c.name("service", w.Name), api.CheckName("instance", in.Instance))
+}
+
+// validText keeps one bad registration from making a whole service unreadable
+// to clients whose protobuf library checks strings.
+func validText(in *api.Instance) bool {
+	for k, v := range in.Meta {
+		if !utf8.ValidString(k) || !utf8.ValidString(v) {
+			return false
+		}
+	}
+	return utf8.ValidString(in.Endpoint)
+}
+
+func (c checker) events(events [][]byte) error {
+	total, limit := 0, c.m.Settings.MaxEventBytes
+	for _, event := range events {
+		if total += len(event); len(event) > limit {
+			return fmt.Errorf("an event has %d bytes, and this cluster's limit is %d: split it, or store it elsewhere and append a reference", len(event), limit)
+		}
+	}
+	if len(events) > api.MaxBatchEvents || total > api.MaxBatchBytes {
+		return fmt.Errorf("the batch has %d events and %d bytes, and the limits are %d and %d: split it", len(events), total, api.MaxBatchEvents, api.MaxBatchBytes)
+	}
+	return nil
+}

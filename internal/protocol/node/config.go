@@ -1,0 +1,85 @@
+package node
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/peer"
+)
+
+// Defaults for a new cluster.
+const (
+	DefaultShards    = 256
+	DefaultRetention = 24 * time.Hour
+)
+
+// Config is how a node was started. Zero fields take defaults.
+type Config struct {
+	// Addr is the address that others reach the node at.
+	Addr string
+	Zone string
+	// Join lists the founders of a new cluster, or some members of one that exists.
+	Join []string
+
+	// Shards, Retention and MaxEventBytes are used only to found a cluster.
+	Shards        int
+	Retention     time.Duration
+	MaxEventBytes int
+
+	// TrustDisk says that an operator knows the disk not to be an old copy.
+	TrustDisk bool
+	Tuning    Tuning
+}
+
+// Tuning trades time and memory, and never changes an answer.
+type Tuning struct {
+	// Suspicion is how long a node may be silent before it is suspected.
+	Suspicion time.Duration
+	// AwayAfter is how long a node may be down before others take over its history.
+	AwayAfter time.Duration
+	// RaftEntries is how many entries the epoch store keeps behind its snapshot.
+	RaftEntries int
+
+	// See shardlog.Config.
+	RepairBytesPerSecond int
+	RememberedWrites     int
+	CheckpointBytes      int
+	PendingBytes         int
+	PageRecords          int
+}
+
+func (c Config) withDefaults() Config {
+	c.Shards = cmp.Or(c.Shards, DefaultShards)
+	c.Retention = cmp.Or(c.Retention, DefaultRetention)
+	c.MaxEventBytes = cmp.Or(c.MaxEventBytes, api.DefaultMaxEventBytes)
+	t := &c.Tuning
+	t.Suspicion = cmp.Or(t.Suspicion, 250*time.Millisecond)
+	t.AwayAfter = cmp.Or(t.AwayAfter, 5*time.Minute)
+	t.RaftEntries = cmp.Or(t.RaftEntries, 256)
+	t.RepairBytesPerSecond = cmp.Or(t.RepairBytesPerSecond, 64<<20)
+	t.RememberedWrites = cmp.Or(t.RememberedWrites, 4*api.MaxWritesInFlight)
+	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 4<<20)
+	t.PendingBytes = cmp.Or(t.PendingBytes, 16<<20)
+	t.PageRecords = cmp.Or(t.PageRecords, 2048)
+	return c
+}
+
+// A World is everything outside a node: real in the server, hostile in the simulator.
+type World struct {
+	// Now reads a monotonic clock afresh. It is positive.
+	Now  func() time.Duration
+	Rand *rand.Rand
+	// Send never blocks, and may drop the envelope.
+	Send func(addr string, lane peer.Lane, e *peer.Envelope)
+	Disk disk.Disk
+	Log  *slog.Logger
+	// Count, if set, is told the name of each tally.Branch reached.
+	Count func(name string)
+	// Tokens, if set, is told the cluster's tokens when they are first known, and when they change.
+	Tokens func(cluster uint64, tokens access.Tokens)
+}

@@ -1,0 +1,57 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// A loss is given up only if the operator names it and this node still sees it.
+// The node remembers nothing of the request. It says "try again" until the map has
+// the loss, so the client's retries make up for a lost proposal or a restart.
+
+func (n *Node) losses() (losses []*api.Loss) {
+	if n.store.Lost() {
+		losses = append(losses, &api.Loss{EpochStore: true})
+	}
+	for _, l := range n.log.Losses() {
+		losses = append(losses, &api.Loss{Shard: uint32(l.Shard), Epoch: uint64(l.Epoch), From: uint64(l.Range.From), To: uint64(l.Range.To)})
+	}
+	return losses
+}
+
+func (s *Session) acceptLoss(r *api.Request) {
+	store := s.node.store
+	order := shardmap.Order{UnixSeconds: r.Admin.UnixSeconds, KeepTokens: r.Admin.KeepTokens}
+	switch {
+	case store.Available():
+		s.giveUpRecords(r)
+	case slices.ContainsFunc(r.Admin.Losses, (*api.Loss).GetEpochStore) && store.Rebuild(order, func() { s.giveUpRecords(r) }):
+		// A retry could not get the answer, since the rebuild may revoke the caller's token.
+	default:
+		s.fail(r, api.Code_RETRY, store.Problem())
+	}
+}
+
+func (s *Session) giveUpRecords(r *api.Request) {
+	n := s.node
+	var left []shardmap.Loss
+	for _, l := range r.Admin.Losses {
+		span := record.Range{From: record.Offset(l.From), To: record.Offset(l.To)}
+		loss := shardmap.Loss{Shard: record.ShardID(l.Shard), Epoch: record.Epoch(l.Epoch), Range: span}
+		if !l.EpochStore && !n.host.Map.Accepted(loss) {
+			left = append(left, loss)
+		}
+	}
+	if len(left) == 0 {
+		s.Send(&api.Response{Id: r.Id})
+		return
+	}
+	seen := slices.DeleteFunc(n.log.Losses(), func(l shardmap.Loss) bool { return !slices.Contains(left, l) })
+	if len(seen) > 0 {
+		n.store.Propose(shardmap.Command{Losses: seen})
+	}
+	s.fail(r, api.Code_RETRY, "the map does not have every loss yet")
+}

@@ -1,0 +1,246 @@
+// Package node is one whole Tideline node as a state machine. It joins the
+// epoch store, the log, the registry and the watches, and answers clients.
+//
+// Messages, requests, finished disk work and the time go in; sends and disk
+// work come out. It has no goroutines, sockets, files or clocks of its own, so
+// the server and the simulator run the same code.
+//
+// A request enters at session.go, is validated by check.go, and goes to its shard
+// (shard.go), which may park it (parking.go). Then it is a write (write.go), a renewal
+// (leases.go), a read (read.go) or a subscription (subscriptions.go).
+//
+// The driver gives a node turns, one at a time: some inputs, and then a Flush, which
+// sends and stores what they have led to. No method or disk callback may be called
+// outside a turn, so nothing here or below has a lock.
+package node
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/detector"
+	"github.com/harborline/tideline/internal/protocol/epochstore"
+	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/registry"
+	"github.com/harborline/tideline/internal/protocol/shardlog"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/watch"
+)
+
+// ErrReplaced means that another disk has taken this one's place in the cluster.
+// The node can start again with a new identity and the same records.
+var ErrReplaced = epochstore.ErrReplaced
+
+const (
+	tickEvery = 10 * time.Millisecond
+	// stuckAfter is how long a sync may take before the disk counts as stuck,
+	// and stuckFor how long it still counts so afterwards.
+	stuckAfter = time.Second
+	stuckFor   = 3 * time.Second
+	// complainEvery paces the log's reminders of what the node is waiting for.
+	complainEvery = 5 * time.Second
+)
+
+// A Node is one boot of one member.
+type Node struct {
+	config Config
+	send   func(addr string, lane peer.Lane, e *peer.Envelope)
+	host   *host.Host
+
+	detector *detector.Detector
+	store    *epochstore.Store
+	// log and shards are nil until the node has a map.
+	log     *shardlog.Log
+	shards  []*shard
+	watches *watch.Watches
+	hold    registry.Hold
+
+	sessions []*Session
+	// marked is the session that had progress marks last, and marksOwed how many are due.
+	marked    int
+	marksOwed float64
+	routes    routes
+	// onTokens has been told the tokens of the map tokensOf.
+	onTokens func(cluster uint64, tokens access.Tokens)
+	tokensOf *shardmap.Map
+	// parkedBytes is the size of the requests that wait for a shard.
+	parkedBytes int
+	// loopback has the envelopes that the node has sent to itself.
+	loopback []*peer.Envelope
+	counters map[string]uint64
+	served   served
+	waited   commitWaits
+
+	leaving                             bool
+	stuckUntil                          time.Duration
+	lastTick, lastSweep, lastComplained time.Duration
+}
+
+// New boots a node.
+func New(c Config, w World) *Node {
+	c = c.withDefaults()
+	n := &Node{config: c, send: w.Send, onTokens: w.Tokens, counters: map[string]uint64{}, lastComplained: w.Now()}
+	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Count: func(b tally.Branch) {
+		if n.counters[string(b)]++; w.Count != nil {
+			w.Count(string(b))
+		}
+	}}
+	identity := w.Disk.Identity()
+	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
+	n.detector = detector.New(n.host, c.Tuning.Suspicion)
+	n.watches = watch.New(n.host.Count)
+	n.store = epochstore.New(epochstore.Config{
+		Zone: c.Zone, Join: c.Join, Shards: c.Shards, TrustDisk: c.TrustDisk,
+		Settings:  shardmap.Settings{Retention: c.Retention, MaxEventBytes: c.MaxEventBytes},
+		AwayAfter: c.Tuning.AwayAfter, CompactAfter: c.Tuning.RaftEntries,
+	}, n.host, n.detector, n.onMap)
+	n.store.Start()
+	return n
+}
+
+func (n *Node) onMap() {
+	if t := n.config.Tuning; n.log == nil {
+		n.log = shardlog.New(shardlog.Config{
+			TrustDisk: n.config.TrustDisk, PendingBytes: t.PendingBytes, RememberedWrites: t.RememberedWrites,
+			CheckpointBytes: t.CheckpointBytes, PageRecords: t.PageRecords, RepairBytesPerSecond: t.RepairBytesPerSecond,
+		}, n.host, n.detector, n.store, n.newShard)
+	}
+	n.noteRoutes()
+	n.log.MapChanged()
+}
+
+// Err returns why the node must stop, or nil.
+func (n *Node) Err() error { return n.store.Err() }
+
+// Self returns the name that a segment would have for this boot.
+func (n *Node) Self() shardmap.Replica { return n.host.Self() }
+
+// Map returns the newest map that the node knows, or nil.
+func (n *Node) Map() *shardmap.Map { return n.host.Map }
+
+// Applied returns how far a node that has a map has applied a shard.
+func (n *Node) Applied(shard record.ShardID) record.Offset { return n.shards[shard].Applied() }
+
+// Receive handles an envelope from another node.
+func (n *Node) Receive(e *peer.Envelope) {
+	n.store.Receive(e)
+	if n.log == nil || e.From.Cluster != n.host.From.Cluster {
+		return
+	}
+	if e.Heartbeat != nil && n.host.Map.Has(e.From.Node) {
+		n.detector.Heard(e.From, *e.Heartbeat)
+	}
+	n.log.Receive(e)
+	for _, timers := range e.Timers {
+		if n.host.Map.HasShard(timers.At.Shard) {
+			n.shards[timers.At.Shard].onTimers(timers)
+		}
+	}
+}
+
+// Disconnected says that the process at addr closed or refused a connection.
+func (n *Node) Disconnected(addr string) {
+	if n.log != nil {
+		n.detector.Disconnected(addr)
+	}
+}
+
+// Flush runs the timers that are due, and sends and stores what has been
+// batched. It ends a turn, and returns when the next is due, inputs or not.
+func (n *Node) Flush() (next time.Duration) {
+	now := n.host.Now()
+	// A failover is several steps of news, and none should wait for the next tick.
+	if since := now - n.lastTick; since >= tickEvery || n.log != nil && n.detector.Pending() && since >= tickEvery/10 {
+		n.tick(now)
+		n.lastTick = now
+	}
+	next = n.lastTick + tickEvery
+	next = min(next, cmp.Or(n.watches.Flush(now, n.waited.lately), next))
+	for {
+		if n.log != nil {
+			next = min(next, cmp.Or(n.log.Flush(), next))
+		}
+		n.store.Flush()
+		n.host.Flush(n.dispatch)
+		if len(n.loopback) == 0 {
+			break
+		}
+		own := n.loopback
+		n.loopback = nil
+		for _, e := range own {
+			n.Receive(e)
+		}
+	}
+	n.pushRoutes(now)
+	return next
+}
+
+func (n *Node) dispatch(addr string, lane peer.Lane, e *peer.Envelope) {
+	if addr == n.config.Addr {
+		n.loopback = append(n.loopback, e)
+	} else {
+		n.send(addr, lane, e)
+	}
+}
+
+func (n *Node) tick(now time.Duration) {
+	n.waited.due = true
+	if now-n.lastComplained >= complainEvery {
+		n.lastComplained = now
+		for _, problem := range n.problems() {
+			n.host.Log.Warn(problem)
+		}
+	}
+	if n.log == nil {
+		n.store.Tick()
+		return
+	}
+	n.detector.Tick()
+	n.store.Tick()
+	n.detector.Beat(n.health(now))
+	n.log.Tick()
+	n.shareTokens()
+	n.markProgress(now - n.lastTick)
+	if now-n.lastSweep >= shardlog.SweepEvery {
+		n.lastSweep = now
+		n.watches.Sweep()
+		n.sweepLeases(now)
+		for _, s := range n.shards {
+			s.expireParked(now)
+		}
+	}
+}
+
+func (n *Node) health(now time.Duration) peer.Health {
+	for _, since := range [...]time.Duration{n.log.SyncingSince(), n.store.SavingSince()} {
+		// After a pause of the whole node, a finished sync is just waiting to be noticed.
+		if since != 0 && now-max(since, n.detector.AwakeSince()) > stuckAfter {
+			n.stuckUntil = now + stuckFor
+		}
+	}
+	h := peer.Health{Stuck: now < n.stuckUntil, Full: n.host.Disk.Usage().Full, Leaving: n.leaving}
+	n.store.Describe(&h)
+	return h
+}
+
+// Leave begins handing this node's work to others, so that it can stop unnoticed.
+func (n *Node) Leave() { n.leaving = true }
+
+// Left reports whether a leaving node has nothing more that it can hand over.
+func (n *Node) Left() bool {
+	if n.log == nil {
+		return true
+	}
+	heirs := 0
+	for _, member := range n.host.Map.Members {
+		if member.ID != n.host.ID() && n.detector.Fit(member.ID) {
+			heirs++
+		}
+	}
+	return heirs < 2 || !slices.ContainsFunc(n.shards, func(s *shard) bool { return s.IsReplica() })
+}

@@ -1,0 +1,113 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"math"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardlog"
+	"github.com/harborline/tideline/internal/protocol/watch"
+)
+
+var classes = map[api.Filter_Kind]record.Class{
+	api.Filter_SHARD:   record.All,
+	api.Filter_STREAM:  record.Stream,
+	api.Filter_SERVICE: record.Service,
+	api.Filter_PREFIX:  record.Prefix,
+}
+
+func filterOf(f *api.Filter) record.Filter {
+	return record.Filter{Class: classes[f.GetKind()], Name: f.GetName()}
+}
+
+// whenFresh runs read once the shard's state here is at most so stale.
+func (s *shard) whenFresh(session *Session, r *api.Request, maxStalenessUs uint64, read func()) {
+	if staleness := api.Micros(s.Staleness()); staleness <= maxStalenessUs && staleness != api.UnknownStaleness {
+		read()
+		return
+	}
+	s.Confirm(func(ok bool) {
+		if ok {
+			read()
+		} else {
+			session.fail(r, api.Code_RETRY, "the shard's replicas did not confirm its epoch")
+		}
+	})
+}
+
+func (s *shard) lookup(session *Session, r *api.Request) {
+	s.node.served.lookups++
+	s.whenFresh(session, r, r.Lookup.MaxStalenessUs, func() {
+		answer := &api.Response{Id: r.Id, Next: uint64(s.Applied()), StalenessUs: api.Micros(s.Staleness()), ExpiryHeld: s.node.hold.Held()}
+		switch f := r.Lookup.Filter; f.Kind {
+		case api.Filter_CURSOR:
+			answer.Cursor = s.table.Cursor(f.Name)
+		case api.Filter_CURSORS:
+			answer.Cursors = s.table.Cursors()
+		default:
+			answer.Snapshot = s.table.Snapshot(filterOf(f))
+		}
+		session.Send(answer)
+	})
+}
+
+func (s *shard) scan(session *Session, r *api.Request) {
+	s.node.served.scans++
+	maxStalenessUs := r.Scan.MaxStalenessUs
+	if record.Offset(max(r.Scan.GetFrom(), r.Scan.GetTo())) > s.Applied() {
+		maxStalenessUs = 0 // The client has seen more than this node has.
+	}
+	s.whenFresh(session, r, maxStalenessUs, func() {
+		if s.withinLog(session, r, max(r.Scan.GetFrom(), r.Scan.GetTo())) {
+			s.readPage(session, r)
+		}
+	})
+}
+
+// withinLog refuses a cursor that is beyond the end of a state known to be current.
+func (s *shard) withinLog(session *Session, r *api.Request, offset uint64) bool {
+	ok := record.Offset(offset) <= s.Applied()
+	if !ok {
+		session.fail(r, api.Code_INVALID, "the cursor is beyond the end of the shard")
+	}
+	return ok
+}
+
+func (s *shard) readPage(session *Session, r *api.Request) {
+	m, now := r.Scan, s.node.host.Now
+	began, staleness, horizon := now(), s.Staleness(), s.Horizon()
+	q := record.Query{
+		Range:  record.Range{From: min(horizon, s.Applied()), To: s.Applied()},
+		Filter: filterOf(m.Filter), Backward: m.Backward,
+		MaxRecords: int(cmp.Or(min(m.Limit, math.MaxInt32), math.MaxInt32)), MaxBytes: math.MaxInt,
+	}
+	if m.From != nil {
+		q.Range.From = record.Offset(*m.From)
+	}
+	if m.To != nil {
+		q.Range.To = record.Offset(*m.To)
+	}
+	s.Read(q, func(page record.Page, err error) {
+		if err != nil || m.Backward {
+			horizon = s.Horizon() // Otherwise it must be the one that the page began at.
+		}
+		answer := &api.Response{
+			Id: r.Id, Entries: watch.Entries(page), Next: uint64(page.Next), End: uint64(q.Range.To),
+			Horizon: uint64(horizon), StalenessUs: api.Micros(staleness + host.Padded(now()-began)),
+		}
+		switch lost, _ := errors.AsType[*shardlog.LostError](err); {
+		case lost != nil && m.Backward:
+			answer.Code, answer.Message, answer.Next = api.Code_LOST, err.Error(), uint64(lost.Range.From)
+		case lost != nil:
+			answer.Code, answer.Message, answer.Next = api.Code_LOST, err.Error(), uint64(lost.Range.To)
+		case errors.Is(err, shardlog.ErrTrimmed) && m.From != nil:
+			answer.Code = api.Code_TRIMMED
+		case err != nil:
+			answer.Code, answer.Message = api.Code_RETRY, err.Error()
+		}
+		session.Send(answer)
+	})
+}

@@ -1,0 +1,124 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/watch"
+)
+
+// A Conn carries a session's answers.
+type Conn = watch.Conn
+
+// A Session is one client's connection to this node.
+type Session struct {
+	node *Node
+	conn Conn
+	// index is its place in node.sessions.
+	index  int
+	closed bool
+	// routed is the version that the client has the routes of, or 0 before its Hello.
+	routed uint64
+	// quiet is set if the client hears of new routes from other nodes.
+	quiet bool
+	// subscriptions has nil for one that has been asked for and has not started.
+	subscriptions map[uint64]*watch.Subscription
+	quota         Quota // may be nil
+}
+
+// Open starts a session.
+func (n *Node) Open(conn Conn) *Session {
+	s := &Session{node: n, conn: conn, index: len(n.sessions), subscriptions: map[uint64]*watch.Subscription{}}
+	n.sessions = append(n.sessions, s)
+	return s
+}
+
+// Close ends the session. Writes that it has sent may still be committed.
+func (s *Session) Close() {
+	if s.closed {
+		return
+	}
+	s.closed = true
+	for id := range s.subscriptions {
+		s.cancel(id)
+	}
+	sessions := s.node.sessions
+	last := len(sessions) - 1
+	sessions[s.index], sessions[last].index = sessions[last], s.index
+	sessions[last], s.node.sessions = nil, sessions[:last]
+}
+
+// Send implements watch.Conn.
+func (s *Session) Send(r *api.Response) {
+	if r.Code == api.Code_MOVED || r.Code == api.Code_INTERRUPTED {
+		s.node.routes.misled = append(s.node.routes.misled, s)
+	}
+	if !s.closed {
+		s.conn.Send(r)
+	}
+}
+
+// Backlogged implements watch.Conn.
+func (s *Session) Backlogged() bool { return s.conn.Backlogged() }
+
+// Congested implements watch.Conn.
+func (s *Session) Congested() bool { return s.conn.Congested() }
+
+func (s *Session) fail(r *api.Request, code api.Code, message string) {
+	if r.Subscribe != nil {
+		s.cancel(r.Id)
+	}
+	s.Send(&api.Response{Id: r.Id, Code: code, Message: message})
+}
+
+// Handle takes a request, which the node may keep.
+func (s *Session) Handle(r *api.Request) {
+	switch {
+	case s.closed:
+	case r.Hello != nil:
+		s.hello(r)
+	case r.Ping:
+		if s.Send(&api.Response{Id: r.Id}); s.quiet {
+			s.routed = max(s.routed, r.RoutesVersion)
+			s.updateRoutes()
+		}
+	case r.Admin != nil:
+		s.admin(r)
+	case r.Cancel:
+		s.cancel(r.Id)
+	case r.Credit > 0:
+		if sub := s.subscriptions[r.Id]; sub != nil {
+			sub.Credit(int(r.Credit))
+		}
+	case s.routed == 0:
+		s.fail(r, api.Code_RETRY, "the session has not begun with a Hello")
+	default:
+		if err := check(r, s.node.host.Map); err != nil {
+			s.fail(r, api.Code_INVALID, err.Error())
+			return
+		}
+		if r.Subscribe != nil {
+			s.cancel(r.Id)
+			if s.quota != nil && !s.quota.Take(1) {
+				s.fail(r, api.Code_DENIED, "the token has too many watches on this node")
+				return
+			}
+			s.subscriptions[r.Id] = nil
+		}
+		s.node.shards[r.Shard].handle(s, r)
+	}
+}
+
+func (s *Session) hello(r *api.Request) {
+	switch m := s.node.host.Map; {
+	case r.Hello.Version != api.Version:
+		s.fail(r, api.Code_INVALID, fmt.Sprintf("the client speaks protocol version %d and this node %d: upgrade the older", r.Hello.Version, api.Version))
+	case m == nil:
+		s.fail(r, api.Code_RETRY, s.node.store.Problem())
+	case r.Hello.Cluster != 0 && r.Hello.Cluster != m.Cluster:
+		s.fail(r, api.Code_INVALID, fmt.Sprintf("this node is in cluster %016x, not %016x: check the addresses", m.Cluster, r.Hello.Cluster))
+	default:
+		s.routed, s.quiet = m.Version, r.RoutesVersion != 0
+		s.Send(&api.Response{Id: r.Id, Routes: s.node.routes.since(r.RoutesVersion).Routes})
+	}
+}

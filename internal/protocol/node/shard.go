@@ -1,0 +1,96 @@
+package node
+
+import (
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/registry"
+	"github.com/harborline/tideline/internal/protocol/shardlog"
+	"github.com/harborline/tideline/internal/protocol/watch"
+)
+
+// A shard is the log's shard with what is built on it. It is the log's App.
+type shard struct {
+	*shardlog.Shard
+	node  *Node
+	table *registry.Table
+	hub   *watch.Hub
+
+	// leases and heads exist while this node serves as the writer of leasesEpoch.
+	leases      *registry.Leases
+	leasesEpoch record.Epoch
+	heads       map[string]*head
+	// handed is the latest timers from an earlier writer.
+	handed peer.Timers
+
+	// parked has the requests that wait for an epoch change to finish, oldest first.
+	parked []parkedRequest
+}
+
+func (n *Node) newShard(log *shardlog.Shard) shardlog.App {
+	s := &shard{Shard: log, node: n, table: registry.NewTable()}
+	s.hub = n.watches.NewHub(s)
+	n.shards = append(n.shards, s)
+	return s
+}
+
+// Apply implements shardlog.App.
+func (s *shard) Apply(e record.Entry) {
+	if kind := e.Record.Kind(); kind.IsChange() || kind == record.CursorSaved {
+		if reg := s.table.Apply(e.Record); reg != nil && s.leases != nil {
+			s.leases.Applied(e, reg, s.node.host.Now())
+		}
+	}
+	s.hub.Publish(e)
+}
+
+// Checkpoint implements shardlog.App.
+func (s *shard) Checkpoint() []byte { return s.table.Encode() }
+
+// Restore implements shardlog.App.
+func (s *shard) Restore(data []byte) error {
+	table, err := registry.Decode(data)
+	if err == nil {
+		s.table = table
+		s.hub.Jumped()
+	}
+	return err
+}
+
+// Changed implements shardlog.App.
+func (s *shard) Changed() {
+	if s.leases != nil && s.leasesEpoch != s.Epoch() {
+		s.handOverLeases()
+		s.heads = nil
+	}
+	if s.leases == nil && s.Serving() {
+		s.takeUpLeases()
+		s.heads = map[string]*head{}
+	}
+	if !s.IsReplica() {
+		s.hub.EndAll(api.Code_MOVED)
+	}
+	for _, p := range s.unpark(len(s.parked)) {
+		s.handle(p.session, p.request)
+	}
+}
+
+// Snapshot implements watch.Log.
+func (s *shard) Snapshot(f record.Filter) [][]byte { return s.table.Snapshot(f) }
+
+// handle answers a request that has been checked, or parks it.
+func (s *shard) handle(session *Session, r *api.Request) {
+	switch {
+	case !s.canAnswer(session, r, r.Write != nil || r.Renew != nil):
+	case r.Write != nil:
+		s.write(session, r)
+	case r.Renew != nil:
+		s.renew(session, r)
+	case r.Lookup != nil:
+		s.lookup(session, r)
+	case r.Scan != nil:
+		s.scan(session, r)
+	default:
+		s.subscribe(session, r)
+	}
+}

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// served counts what the node has done for clients.
+type served struct{ events, renewals, expiries, lookups, scans uint64 }
+
+// problems says what the node is waiting for that may need an operator.
+func (n *Node) problems() (problems []string) {
+	if problem := n.store.Problem(); problem != "" {
+		problems = append(problems, problem)
+	}
+	if n.log != nil {
+		problems = append(problems, n.log.Problems()...)
+	}
+	return problems
+}
+
+// Status describes the node, and the cluster as it sees it.
+func (n *Node) Status() *api.NodeStatus {
+	usage := n.host.Disk.Usage()
+	status := &api.NodeStatus{
+		Address: n.config.Addr, Problems: n.problems(), DiskBytes: usage.Bytes, Ready: n.store.Problem() == "",
+		Sessions: uint64(len(n.sessions)), Subscriptions: uint64(n.watches.Len()), ExpiryHeld: n.hold.Held(),
+		DiskFull: usage.Full, CommitWaits: slices.Clone(n.waited.buckets[:]), CommitWaitUs: uint64(n.waited.total.Microseconds()),
+		Counters: map[string]uint64{
+			"events": n.served.events, "renewals": n.served.renewals, "expiries": n.served.expiries,
+			"lookups": n.served.lookups, "scans": n.served.scans,
+		},
+	}
+	maps.Copy(status.Counters, n.counters)
+	m := n.host.Map
+	if m == nil {
+		return status
+	}
+	if n.log.Rejoining() {
+		status.Ready = false
+		status.Problems = append(status.Problems, "restarted, and still rejoining its shards: don't stop another node yet")
+	}
+	if usage.Full {
+		status.Problems = append(status.Problems, "the disk is nearly full, so events are refused: free some space, or add a node")
+	}
+	if n.detector.Health(n.host.ID()).Stuck {
+		status.Problems = append(status.Problems, "the disk is taking over a second to sync, so work is moving to other nodes")
+	}
+	if n.hold.Held() {
+		status.Problems = append(status.Problems, "expiry is on hold, because most leases fell silent together: check that clients can reach this node")
+	}
+	status.Cluster, status.MapVersion, status.Leader = m.Cluster, m.Version, m.Addr(n.store.Leader())
+	status.RetentionMs, status.RepairBacklog = uint64(m.Settings.Retention.Milliseconds()), n.log.RepairBacklog()
+	for _, member := range m.Members {
+		status.Members = append(status.Members, &api.MemberStatus{
+			Address: member.Addr, Zone: member.Zone, Id: uint64(member.ID), Voter: member.Voter,
+			State: member.State.String(), Reachable: n.detector.Reachable(member.ID),
+		})
+	}
+	for _, s := range n.shards {
+		status.Shards = append(status.Shards, s.status(m))
+		if s.leases != nil {
+			status.Leases += uint64(s.leases.Len())
+		}
+	}
+	status.Losses = n.losses()
+	return status
+}
+
+func (s *shard) status(m *shardmap.Map) *api.ShardStatus {
+	status := &api.ShardStatus{Shard: uint32(s.ID), Horizon: uint64(s.Horizon()), Applied: uint64(s.Applied()), Serving: s.Serving()}
+	for _, home := range s.Info().Homes {
+		status.Homes = append(status.Homes, m.Addr(home))
+	}
+	for _, segment := range s.Info().Segments {
+		described := &api.SegmentStatus{Epoch: uint64(segment.Epoch), Start: uint64(segment.Start), Reason: segment.Reason}
+		for i, r := range segment.Replicas {
+			if i == 0 {
+				described.Replicas = append(described.Replicas, segment.WriterAddr)
+			} else if m.Has(r.Node) {
+				described.Replicas = append(described.Replicas, m.Addr(r.Node))
+			}
+		}
+		status.Segments = append(status.Segments, described)
+	}
+	status.Homes = slices.DeleteFunc(status.Homes, func(addr string) bool { return addr == "" })
+	return status
+}

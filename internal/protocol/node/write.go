@@ -1,0 +1,106 @@
+package node
+
+import (
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/registry"
+	"github.com/harborline/tideline/internal/protocol/shardlog"
+	"github.com/harborline/tideline/internal/protocol/tally"
+)
+
+// registryBacklog is how far past the limit on pending writes the registry may go.
+const registryBacklog = 2
+
+// write numbers a client's write, and answers when it is committed. A write
+// whose condition fails is numbered too, as a refusal: otherwise an earlier
+// attempt, still on its way, could succeed after the client was told no.
+func (s *shard) write(session *Session, r *api.Request) {
+	w := r.Write
+	origin := record.Origin{Producer: w.Producer, Sequence: w.Sequence, Floor: w.Floor}
+	id := r.Id
+	answer := func(o shardlog.Outcome) { session.Send(s.answer(id, o)) }
+	if !s.Admit(shardlog.Attempt{Origin: origin, After: w.After, Known: record.Offset(w.Known)}, answer) {
+		return
+	}
+	if code := s.pushBack(len(w.Events) > 0); code != api.Code_OK {
+		s.node.host.Count(tally.PushedBack)
+		session.fail(r, code, pushBackReasons[code])
+		return
+	}
+
+	if s.node.waited.due {
+		answer = s.node.waited.sample(s.node.host.Now, answer)
+	}
+
+	var change registry.Change
+	switch {
+	case w.Register != nil:
+		change = s.leases.Register(w.Register, w.IfAbsent, s.Next())
+	case w.Update != nil:
+		change = s.leases.Update(w.Update, s.Next())
+	case w.Deregister != nil:
+		change = s.leases.Deregister(w.Deregister, s.Next())
+	case w.Cursor != nil:
+		change = registry.Change{Kind: record.CursorSaved, Data: w.Cursor}
+	case w.IfNext != nil && !s.headKnown(session, r):
+		return
+	case w.IfNext != nil && !s.heads[w.Name].is(record.Offset(*w.IfNext), s.Horizon()):
+		change.Refusal = api.Code_CONFLICT
+	default:
+		s.appendEvents(w, origin, answer)
+		return
+	}
+	if change.Refusal != api.Code_OK {
+		change.Kind, change.Data = record.Refused, []byte{byte(change.Refusal)}
+	}
+	s.Append([]record.Record{record.New(change.Kind, w.Name, origin, false, change.Data)}, answer)
+}
+
+func (s *shard) appendEvents(w *api.Write, origin record.Origin, answer func(shardlog.Outcome)) {
+	var one [1]record.Record // Most writes have one event, which then needs no slice on the heap.
+	records := one[:0]
+	for i, event := range w.Events {
+		records = append(records, record.New(record.Event, w.Name, origin, i < len(w.Events)-1, event))
+		origin = record.Origin{}
+	}
+	s.Append(records, answer)
+	s.node.served.events += uint64(len(records))
+	if h := s.heads[w.Name]; h != nil {
+		h.next = s.Next()
+	}
+}
+
+var pushBackReasons = map[api.Code]string{
+	api.Code_BUSY: "the node has too many uncommitted writes",
+	api.Code_FULL: "a disk of this shard is nearly full: free some space, shorten what is retained with --max-bytes, or add a node",
+}
+
+// pushBack refuses events first, so that the registry goes on under overload.
+func (s *shard) pushBack(events bool) api.Code {
+	if backlog := s.Backlog(); backlog >= registryBacklog || events && backlog >= 1 {
+		return api.Code_BUSY
+	}
+	for _, r := range s.Info().Open().Replicas {
+		if events && s.node.detector.Health(r.Node).Full && s.node.detector.Reachable(r.Node) {
+			return api.Code_FULL
+		}
+	}
+	return api.Code_OK
+}
+
+func (s *shard) answer(id uint64, o shardlog.Outcome) *api.Response {
+	answer := &api.Response{Id: id, Next: uint64(s.Applied())}
+	switch o.Status {
+	case shardlog.Committed:
+		segment, _, _ := s.Info().Segment(o.Epoch)
+		answer.Code, answer.Offset, answer.Epoch = api.Code(o.Refusal), uint64(o.Offset), uint64(o.Epoch)
+		answer.Writer, answer.WriterBoot = segment.WriterAddr, uint64(segment.Writer().Boot)
+	case shardlog.OutOfTurn:
+		answer.Code = api.Code_RETRY
+	case shardlog.Forgotten:
+		answer.Code = api.Code_FORGOTTEN
+	case shardlog.Interrupted:
+		answer.Code = api.Code_INTERRUPTED
+	}
+	return answer
+}

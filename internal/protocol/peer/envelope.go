@@ -1,0 +1,168 @@
+// Package peer is what nodes say to each other.
+//
+// Messages travel in envelopes, each holding all that one node has for another
+// on one lane, whatever the shard. An envelope may be lost, late, repeated or
+// overtaken, and every handler must be safe against each.
+//
+// On the wire, an envelope is its sender and the messages of open epochs as varints
+// (packed.go), and then any others as CBOR.
+package peer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/harborline/tideline/internal/protocol/codec"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// Version is the version of the protocol between nodes. A node takes no link of another.
+const Version = 2
+
+// MaxEnvelopeBytes bounds an encoded envelope. The largest hold a checkpoint.
+const MaxEnvelopeBytes = 256 << 20
+
+// A Lane has a connection of its own, so that no lane waits behind another.
+type Lane uint8
+
+const (
+	// Control carries small messages that must be prompt.
+	Control Lane = iota
+	Replication
+	// Bulk carries old records and checkpoints.
+	Bulk
+	Lanes
+)
+
+// A Sender is who an envelope is from.
+type Sender struct {
+	// Cluster is 0 from a node that is in none yet.
+	Cluster uint64
+	Node    shardmap.NodeID
+	Boot    shardmap.Boot
+	Addr    string
+}
+
+// Replica returns the name that a segment would have for the sender.
+func (s Sender) Replica() shardmap.Replica { return shardmap.Replica{Node: s.Node, Boot: s.Boot} }
+
+// An Envelope must not be modified once it is sent.
+type Envelope struct {
+	From Sender `cbor:"-"`
+
+	Heartbeat *Heartbeat `cbor:"2,keyasint,omitempty"`
+
+	// The epoch store.
+	Ask       *Ask       `cbor:"3,keyasint,omitempty"`
+	Standing  *Standing  `cbor:"4,keyasint,omitempty"`
+	Join      *Join      `cbor:"5,keyasint,omitempty"`
+	Raft      [][]byte   `cbor:"6,keyasint,omitempty"`
+	Proposals []Proposal `cbor:"7,keyasint,omitempty"`
+
+	// An open epoch. Deposed tells a writer that its epoch is sealed, and no more.
+	Replicates []Replicate `cbor:"-"`
+	Acks       []Ack       `cbor:"-"`
+	Probes     []Probe     `cbor:"-"`
+	Confirms   []Confirm   `cbor:"-"`
+	Deposed    []At        `cbor:"12,keyasint,omitempty"`
+
+	// Changing the epoch.
+	Seals  []At     `cbor:"13,keyasint,omitempty"`
+	Sealed []Sealed `cbor:"14,keyasint,omitempty"`
+	Copies []Copy   `cbor:"15,keyasint,omitempty"`
+	Copied []Copy   `cbor:"16,keyasint,omitempty"`
+	Timers []Timers `cbor:"17,keyasint,omitempty"`
+
+	Fetches []Fetch   `cbor:"18,keyasint,omitempty"`
+	Fetched []Fetched `cbor:"19,keyasint,omitempty"`
+}
+
+// Encode appends the envelope's bytes to dst: the packed messages, and then the
+// others through the codec, if there are any.
+func (e *Envelope) Encode(dst []byte) []byte {
+	dst = e.pack(dst)
+	others := *e
+	others.From, others.Replicates, others.Acks, others.Probes, others.Confirms = Sender{}, nil, nil, nil, nil
+	if reflect.ValueOf(&others).Elem().IsZero() {
+		return dst
+	}
+	return codec.Append(dst, e)
+}
+
+// Weight returns the size of the parts of an envelope that can be large.
+func (e *Envelope) Weight() (size int) {
+	for _, m := range e.Replicates {
+		for _, r := range m.Run.Records {
+			size += len(r)
+		}
+	}
+	for _, m := range e.Fetched {
+		size += m.Page.Bytes + len(m.Checkpoint)
+	}
+	for _, m := range e.Raft {
+		size += len(m)
+	}
+	return size
+}
+
+// Decode parses and checks what Encode returned. It keeps nothing of b.
+func Decode(b []byte) (*Envelope, error) {
+	e := new(Envelope)
+	others, err := e.unpack(bytes.Clone(b))
+	if err == nil && len(others) > 0 {
+		err = codec.Decode(others, e)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode envelope: %w", err)
+	}
+	if e.From.Node == 0 || e.From.Boot == 0 {
+		return nil, errors.New("decode envelope: no sender")
+	}
+	for _, f := range e.Fetched {
+		if slices.ContainsFunc(f.Page.Entries, func(e record.Entry) bool { return e.Record.Check() != nil }) {
+			return nil, errors.New("decode envelope: malformed record")
+		}
+	}
+	return e, nil
+}
+
+// An Outbox gathers messages into envelopes until it is flushed.
+type Outbox struct {
+	// From is stamped on each envelope when it is sent.
+	From    Sender
+	parcels []parcel
+}
+
+type parcel struct {
+	addr     string
+	lane     Lane
+	envelope *Envelope
+}
+
+// To returns the envelope to put messages for addr in. Those for "", the
+// address of a node that is no longer a member, go nowhere.
+func (o *Outbox) To(addr string, lane Lane) *Envelope {
+	for i := range o.parcels {
+		if p := &o.parcels[i]; p.lane == lane && p.addr == addr {
+			return p.envelope
+		}
+	}
+	o.parcels = append(o.parcels, parcel{addr, lane, new(Envelope)})
+	return o.parcels[len(o.parcels)-1].envelope
+}
+
+// Flush passes each envelope to send, which may put more in the outbox.
+func (o *Outbox) Flush(send func(addr string, lane Lane, e *Envelope)) {
+	parcels := o.parcels
+	o.parcels = nil
+	for _, p := range parcels {
+		if p.addr != "" {
+			p.envelope.From = o.From
+			send(p.addr, p.lane, p.envelope)
+		}
+	}
+}

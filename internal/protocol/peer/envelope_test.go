@@ -1,0 +1,49 @@
+package peer
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+func sample() *Envelope {
+	at := At{Shard: 3, Epoch: 2}
+	event := record.New(record.Event, "orders", record.Origin{Producer: 9, Sequence: 4, Floor: 2}, false, []byte("hello"))
+	return &Envelope{
+		From:       Sender{Cluster: 1, Node: 2, Boot: 3, Addr: "a:1"},
+		Heartbeat:  &Heartbeat{Sequence: 1, MapVersion: 5, Health: Health{Leads: true}},
+		Replicates: []Replicate{{Run: record.Run{Shard: 3, Epoch: 2, First: 7, Records: []record.Record{event}}, Commit: 6, Poll: true}},
+		Acks:       []Ack{{At: at, Synced: 7, Gap: true, Tail: 8}},
+		Probes:     []Probe{{At: at, Stamp: 11}},
+		Confirms:   []Confirm{{Probe: Probe{At: at, Stamp: 12}, Applied: 6, Saved: 4, Ready: true}},
+		Sealed:     []Sealed{{At: at, Held: record.Ranges{{From: 1, To: 8}}}},
+		Fetched:    []Fetched{{ID: 1, Page: record.Page{Entries: []record.Entry{{Epoch: 2, Offset: 7, Record: event}}, Next: 8}}},
+	}
+}
+
+func TestAnEnvelopeSurvivesEncoding(t *testing.T) {
+	got, err := Decode(sample().Encode(nil))
+	if err != nil || !reflect.DeepEqual(got, sample()) {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(sample().Encode(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		e, err := Decode(b)
+		if err != nil {
+			return
+		}
+		for _, m := range e.Replicates {
+			for _, r := range m.Run.Records {
+				_, _, _ = r.Name(), r.Origin(), r.Data()
+			}
+		}
+		if again, err := Decode(e.Encode(nil)); err != nil || !bytes.Equal(again.Encode(nil), e.Encode(nil)) {
+			t.Fatalf("the envelope doesn't survive encoding: %v", err)
+		}
+	})
+}

@@ -1,0 +1,187 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// A Heartbeat goes to near members many times a second, and to the others seldom.
+type Heartbeat struct {
+	// Sequence orders one boot's heartbeats.
+	Sequence   uint64 `cbor:"1,keyasint"`
+	MapVersion uint64 `cbor:"2,keyasint"`
+	// Unheard is the members that the sender suspects.
+	Unheard []shardmap.NodeID `cbor:"3,keyasint,omitempty"`
+	Health  Health            `cbor:"4,keyasint"`
+	Echo    Echo              `cbor:"5,keyasint"`
+	// Far means that the sender can do with few heartbeats from the receiver.
+	Far bool `cbor:"6,keyasint,omitempty"`
+}
+
+// An Echo names the last heartbeat that the sender has had from the receiver. It
+// proves that the sender's boot was alive after that one was sent.
+type Echo struct {
+	_        struct{} `cbor:",toarray"`
+	Boot     shardmap.Boot
+	Sequence uint64
+}
+
+// Health is what a node says of itself in its heartbeats.
+type Health struct {
+	// Stuck means that a sync is long overdue.
+	Stuck   bool `cbor:"1,keyasint,omitempty"`
+	Full    bool `cbor:"2,keyasint,omitempty"`
+	Leaving bool `cbor:"3,keyasint,omitempty"`
+	// Term is the sender's Raft term, or 0 until it may take part in Raft.
+	Term uint64 `cbor:"4,keyasint,omitempty"`
+	// Leads means that the sender leads the epoch store and has a quorum.
+	Leads bool `cbor:"5,keyasint,omitempty"`
+	// Led means that the sender is linked to a node that Leads.
+	Led bool `cbor:"6,keyasint,omitempty"`
+	// Voting means that the sender has no leader, and its part in an election waits for a slow sync.
+	Voting bool `cbor:"7,keyasint,omitempty"`
+}
+
+// An Ask wants a node's Standing. It is sent to found or join a cluster, after
+// a restart, and to catch up with the map.
+type Ask struct {
+	MapVersion uint64 `cbor:"1,keyasint"`
+	// Addr is where the question was sent, which may be another name for the node.
+	Addr string `cbor:"2,keyasint"`
+}
+
+// Standing is a node's place in the epoch store.
+type Standing struct {
+	// Asker is the boot that asked, which proves that this was said after it began.
+	Asker shardmap.Boot `cbor:"1,keyasint"`
+	// Stamp is the sender's clock, for a Join to quote.
+	Stamp time.Duration `cbor:"2,keyasint"`
+	// Zone and Founders are how the sender was started.
+	Zone     string   `cbor:"3,keyasint,omitempty"`
+	Founders []string `cbor:"4,keyasint,omitempty"`
+	// Term, LastTerm and LastIndex are the sender's Raft term and last entry.
+	Term      uint64 `cbor:"5,keyasint,omitempty"`
+	LastTerm  uint64 `cbor:"6,keyasint,omitempty"`
+	LastIndex uint64 `cbor:"7,keyasint,omitempty"`
+	// Checked means that the sender is past the check that follows a restart.
+	Checked bool `cbor:"8,keyasint,omitempty"`
+	// Map is the sender's map, if that is newer than the asker's.
+	Map []byte `cbor:"9,keyasint,omitempty"`
+	// Asked is the Ask's Addr.
+	Asked string `cbor:"10,keyasint,omitempty"`
+}
+
+// Join asks a member to add the sender. It quotes that member's boot and Stamp,
+// so that a late one from a dead node can't evict a live one at its address.
+type Join struct {
+	Zone  string        `cbor:"1,keyasint,omitempty"`
+	Boot  shardmap.Boot `cbor:"2,keyasint"`
+	Stamp time.Duration `cbor:"3,keyasint"`
+}
+
+// A Proposal is a command on its way to the epoch store's leader.
+type Proposal struct {
+	Command shardmap.Command `cbor:"1,keyasint"`
+	// Relayed stops a proposal from being passed on more than once.
+	Relayed bool `cbor:"2,keyasint,omitempty"`
+}
+
+// At names an epoch of a shard.
+type At struct {
+	_     struct{} `cbor:",toarray"`
+	Shard record.ShardID
+	Epoch record.Epoch
+}
+
+// Replicate carries a writer's records, and how far they are committed. One
+// without records still shows the follower whether it has missed any.
+type Replicate struct {
+	Run    record.Run
+	Commit record.Offset
+	// Poll wants an Ack even though there is nothing to sync.
+	Poll bool
+}
+
+// An Ack tells the writer how far an unsealed follower has synced.
+type Ack struct {
+	At     At
+	Synced record.Offset
+	// Gap says that the follower missed the records from Tail on.
+	Gap  bool
+	Tail record.Offset
+}
+
+// A Probe from a writer asks whether an epoch is still unsealed. From a
+// follower, it asks how far the epoch is committed.
+type Probe struct {
+	At At
+	// Stamp is the sender's clock when it sent the probe.
+	Stamp time.Duration
+}
+
+// A Confirm is a yes to a Probe.
+type Confirm struct {
+	Probe Probe
+	// Applied and Saved are how far the sender's state and checkpoint have got.
+	Applied, Saved record.Offset
+	// Ready means that the sender could take over without catching up.
+	Ready bool
+}
+
+// Sealed answers a seal, once everything that the sender took before it is synced.
+type Sealed struct {
+	At At `cbor:"1,keyasint"`
+	// Tail is the first offset that the sender never took in this boot.
+	Tail record.Offset `cbor:"2,keyasint,omitempty"`
+	Held record.Ranges `cbor:"3,keyasint,omitempty"`
+	// Commit is an offset below which the sender knows all to be committed.
+	Commit record.Offset `cbor:"4,keyasint,omitempty"`
+	// Ready is as in Confirm.
+	Ready bool `cbor:"5,keyasint,omitempty"`
+	// Trusted means that an operator has vouched for the sender's disk.
+	Trusted bool `cbor:"6,keyasint,omitempty"`
+}
+
+// A Copy asks a node to get and sync a range of a sealed epoch. It comes back
+// unchanged as the answer.
+type Copy struct {
+	At    At           `cbor:"1,keyasint"`
+	Range record.Range `cbor:"2,keyasint"`
+}
+
+// A Fetch asks for records or, with Checkpoint, for a checkpoint of the query's
+// shard that is past the start of its range.
+type Fetch struct {
+	ID         uint64       `cbor:"1,keyasint"`
+	Query      record.Query `cbor:"2,keyasint"`
+	Checkpoint bool         `cbor:"3,keyasint,omitempty"`
+}
+
+// Fetched answers a Fetch.
+type Fetched struct {
+	ID         uint64      `cbor:"1,keyasint"`
+	Page       record.Page `cbor:"2,keyasint"`
+	Checkpoint []byte      `cbor:"3,keyasint,omitempty"`
+	// Held and MapVersion let the asker judge a no.
+	Held       record.Ranges `cbor:"4,keyasint,omitempty"`
+	MapVersion uint64        `cbor:"5,keyasint"`
+}
+
+// Timers passes what is left of each lease from an epoch's writer to the next one's.
+type Timers struct {
+	At     At      `cbor:"1,keyasint"`
+	Leases []Timer `cbor:"2,keyasint"`
+	// Grace is how much longer nothing may expire, after trouble on the writer's side.
+	Grace time.Duration `cbor:"3,keyasint,omitempty"`
+	// Held says that the sender was holding expiry, which the receiver may not be.
+	Held bool `cbor:"4,keyasint,omitempty"`
+}
+
+// A Timer is what is left of one lease.
+type Timer struct {
+	_           struct{} `cbor:",toarray"`
+	Incarnation uint64
+	Left        time.Duration
+}

@@ -1,0 +1,135 @@
+package peer
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// The messages of an open epoch are sent about once for each record or renewal,
+// so they are packed as plain varints instead of going through the codec's reflection.
+
+var errPacked = errors.New("malformed packed messages")
+
+func (e *Envelope) pack(b []byte) []byte {
+	b = pack(b, e.From.Cluster, uint64(e.From.Node), uint64(e.From.Boot), uint64(len(e.From.Addr)))
+	b = pack(append(b, e.From.Addr...), uint64(len(e.Replicates)))
+	for _, m := range e.Replicates {
+		b = pack(b, uint64(m.Run.Shard), uint64(m.Run.Epoch), uint64(m.Run.First), uint64(m.Commit), bit(m.Poll), uint64(len(m.Run.Records)))
+		for _, r := range m.Run.Records {
+			b = append(pack(b, uint64(len(r))), r...)
+		}
+	}
+	b = pack(b, uint64(len(e.Acks)))
+	for _, m := range e.Acks {
+		b = pack(b, uint64(m.At.Shard), uint64(m.At.Epoch), uint64(m.Synced), bit(m.Gap), uint64(m.Tail))
+	}
+	b = pack(b, uint64(len(e.Probes)))
+	for _, m := range e.Probes {
+		b = m.pack(b)
+	}
+	b = pack(b, uint64(len(e.Confirms)))
+	for _, m := range e.Confirms {
+		b = pack(m.Probe.pack(b), uint64(m.Applied), uint64(m.Saved), bit(m.Ready))
+	}
+	return b
+}
+
+func (m Probe) pack(b []byte) []byte {
+	return pack(b, uint64(m.At.Shard), uint64(m.At.Epoch), uint64(m.Stamp))
+}
+
+// unpack returns what follows the packed messages. The records point into b.
+func (e *Envelope) unpack(b []byte) (rest []byte, err error) {
+	u := &unpacker{rest: b}
+	e.From = Sender{Cluster: u.number(), Node: shardmap.NodeID(u.number()), Boot: shardmap.Boot(u.number()), Addr: string(u.bytes())}
+	e.Replicates = list(u, (*unpacker).replicate)
+	e.Acks = list(u, func(u *unpacker) Ack {
+		return Ack{At: u.at(), Synced: u.offset(), Gap: u.number() != 0, Tail: u.offset()}
+	})
+	e.Probes = list(u, (*unpacker).probe)
+	e.Confirms = list(u, func(u *unpacker) Confirm {
+		return Confirm{Probe: u.probe(), Applied: u.offset(), Saved: u.offset(), Ready: u.number() != 0}
+	})
+	return u.rest, u.err
+}
+
+func (u *unpacker) replicate() Replicate {
+	at := u.at()
+	m := Replicate{Run: record.Run{Shard: at.Shard, Epoch: at.Epoch, First: u.offset()}, Commit: u.offset(), Poll: u.number() != 0}
+	m.Run.Records = list(u, func(u *unpacker) record.Record { return u.bytes() })
+	for i, r := range m.Run.Records {
+		if r.Check() != nil || i == len(m.Run.Records)-1 && r.More() {
+			u.rest, u.err = nil, errPacked
+		}
+	}
+	return m
+}
+
+func (u *unpacker) probe() Probe          { return Probe{At: u.at(), Stamp: time.Duration(u.number())} }
+func (u *unpacker) offset() record.Offset { return record.Offset(u.number()) }
+
+func (u *unpacker) at() At {
+	return At{Shard: record.ShardID(u.number()), Epoch: record.Epoch(u.number())}
+}
+
+// list reads a count and that many items. It is nil if there are none.
+func list[T any](u *unpacker, item func(*unpacker) T) (items []T) {
+	if n := u.count(); n > 0 {
+		items = make([]T, n)
+	}
+	for i := range items {
+		items[i] = item(u)
+	}
+	return items
+}
+
+func pack(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+func bit(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+// An unpacker returns zeros once it has met an error.
+type unpacker struct {
+	rest []byte
+	err  error
+}
+
+func (u *unpacker) number() uint64 {
+	n, size := binary.Uvarint(u.rest)
+	if size <= 0 {
+		u.rest, u.err = nil, errPacked
+		return 0
+	}
+	u.rest = u.rest[size:]
+	return n
+}
+
+// count reads how many things follow, each of which takes at least a byte.
+func (u *unpacker) count() int {
+	n := u.number()
+	if n > uint64(len(u.rest)) {
+		u.rest, u.err = nil, errPacked
+		return 0
+	}
+	return int(n)
+}
+
+func (u *unpacker) bytes() []byte {
+	n := u.count()
+	b := u.rest[:n:n]
+	u.rest = u.rest[n:]
+	return b
+}

@@ -1,0 +1,86 @@
+package registry
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// This file turns a client's write into the record for it. The writer judges
+// each against the table as it will be once everything before it is committed.
+
+// A Change is a record that the writer is about to append, or the reason that
+// it refuses to.
+type Change struct {
+	Kind    record.Kind
+	Data    []byte
+	Refusal api.Code
+}
+
+// A proposal is a key as its last uncommitted record leaves it.
+type proposal struct {
+	offset record.Offset
+	// live is nil if the record ends the registration.
+	live *Registration
+}
+
+func (l *Leases) current(key Key) *Registration {
+	if p, ok := l.proposed[key]; ok {
+		return p.live
+	}
+	return l.table.Get(key)
+}
+
+// Register starts an incarnation with the record at offset.
+func (l *Leases) Register(in *api.Instance, ifAbsent bool, offset record.Offset) Change {
+	if ifAbsent && l.current(Key{in.Service, in.Instance}) != nil {
+		return Change{Refusal: api.Code_CONFLICT}
+	}
+	return l.set(record.Registered, in, uint64(offset)+1, time.Duration(in.TtlMs)*time.Millisecond, offset)
+}
+
+// Update changes what an incarnation says of itself, but not its lease.
+func (l *Leases) Update(in *api.Instance, offset record.Offset) Change {
+	reg := l.current(Key{in.Service, in.Instance})
+	if code := Check(reg, in.Incarnation); code != api.Code_OK {
+		return Change{Refusal: code}
+	}
+	return l.set(record.Updated, in, reg.Incarnation, reg.TTL, offset)
+}
+
+// Deregister ends an incarnation.
+func (l *Leases) Deregister(in *api.Instance, offset record.Offset) Change {
+	reg := l.current(Key{in.Service, in.Instance})
+	if code := Check(reg, in.Incarnation); code != api.Code_OK {
+		return Change{Refusal: code}
+	}
+	return l.end(record.Deregistered, reg, offset)
+}
+
+// Check says whether an incarnation is the one that a key's registration, or nil, has.
+func Check(live *Registration, incarnation uint64) api.Code {
+	switch {
+	case live == nil || live.Incarnation < incarnation:
+		return api.Code_NO_LEASE
+	case live.Incarnation > incarnation:
+		return api.Code_REPLACED
+	}
+	return api.Code_OK
+}
+
+func (l *Leases) set(kind record.Kind, in *api.Instance, incarnation uint64, ttl time.Duration, offset record.Offset) Change {
+	stored := api.Instance{
+		Service: in.Service, Instance: in.Instance, Incarnation: incarnation,
+		Endpoint: in.Endpoint, Meta: in.Meta, Draining: in.Draining, TtlMs: uint32(ttl / time.Millisecond),
+	}
+	data, _ := stored.MarshalVT() // It can't fail.
+	key := Key{in.Service, in.Instance}
+	l.proposed[key] = proposal{offset, &Registration{Key: key, Incarnation: incarnation, TTL: ttl, Data: data}}
+	return Change{Kind: kind, Data: data}
+}
+
+func (l *Leases) end(kind record.Kind, reg *Registration, offset record.Offset) Change {
+	l.proposed[reg.Key] = proposal{offset: offset}
+	return Change{Kind: kind, Data: reg.Data}
+}

@@ -1,0 +1,80 @@
+package shardlog
+
+import (
+	"slices"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/tally"
+)
+
+// This file is the first step of a write: telling a new one from a retry.
+
+// An Attempt is one try at a write. See api.Write for its fields.
+type Attempt struct {
+	record.Origin
+	After uint64
+	Known record.Offset
+}
+
+// Status is how an attempt at a write ended.
+type Status uint8
+
+const (
+	// Committed: the write has a position, from this attempt or an earlier one.
+	Committed Status = iota
+	// OutOfTurn: the write that it must follow has not arrived.
+	OutOfTurn
+	// Forgotten: the shard can't tell whether an earlier attempt was committed.
+	Forgotten
+	// Interrupted: the write was numbered, and the epoch ended.
+	Interrupted
+)
+
+// An Outcome has a position if the write was committed.
+type Outcome struct {
+	Status Status
+	// Refusal is the reason, if what was committed is a record.Refused.
+	Refusal byte
+	Epoch   record.Epoch
+	Offset  record.Offset
+}
+
+// Admit reports whether an attempt is a new write, with no earlier one missing.
+// Otherwise it sees to it that done is called. The shard must be serving.
+func (s *Shard) Admit(a Attempt, done func(Outcome)) bool {
+	w := s.writer
+	past := s.state.producers.find(a.Producer)
+	if write, ok := s.state.producers.recall(past, a.Origin); ok {
+		s.log.Count(tally.RetryRemembered)
+		done(write.outcome())
+		return false
+	}
+	last := max(past.newest.sequence, w.numbered[a.Producer])
+	if a.Sequence <= last && w.await(a.Origin, done) {
+		s.log.Count(tally.RetryPending)
+		return false
+	}
+	switch {
+	case a.Sequence <= last || a.Known < past.since:
+		s.log.Count(tally.RetryForgotten)
+		done(Outcome{Status: Forgotten})
+	case a.After > last:
+		s.log.Count(tally.OutOfTurn)
+		done(Outcome{Status: OutOfTurn})
+	default:
+		return true
+	}
+	return false
+}
+
+// await has done called too when a pending write ends, if there is one from origin.
+func (w *writer) await(origin record.Origin, done func(Outcome)) bool {
+	for i := range slices.Backward(w.pending) {
+		if p := &w.pending[i]; p.origin.Producer == origin.Producer && p.origin.Sequence == origin.Sequence {
+			earlier := p.done
+			p.done = func(o Outcome) { earlier(o); done(o) }
+			return true
+		}
+	}
+	return false
+}

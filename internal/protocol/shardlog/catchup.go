@@ -1,0 +1,129 @@
+package shardlog
+
+import (
+	"errors"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/tally"
+)
+
+// catchUp takes the next step in bringing a replica's state up to its window:
+// its own checkpoint, a peer's if it is far behind or records can't be had, and
+// then records. A writer begins to serve when it gets there.
+func (s *Shard) catchUp() {
+	st := &s.state
+	if !s.member || st.suspended {
+		return
+	}
+	s.applyWindow()
+	switch behind := max(s.window.start, st.applied) - st.applied; {
+	case !st.loaded:
+		resume := s.suspend()
+		s.log.Disk.LoadCheckpoint(s.ID, func(data []byte) { resume(func() { s.loadOwn(data) }) })
+	case behind == 0:
+		st.askedPeers = false
+		s.arrive()
+	case !st.askedPeers && (behind > record.Offset(s.log.PageRecords) || st.stalled != nil || st.applied < s.Horizon() || s.givenUp(st.applied)):
+		s.fetchCheckpoint()
+	default:
+		s.replay()
+	}
+}
+
+// suspend stops catching up until resume is called. That runs a step, unless the
+// state has been dropped meanwhile, and goes on.
+func (s *Shard) suspend() (resume func(step func())) {
+	s.state.suspended = true
+	generation := s.state.generation
+	return func(step func()) {
+		if generation != s.state.generation {
+			return
+		}
+		loaded, applied, asked := s.state.loaded, s.state.applied, s.state.askedPeers
+		step()
+		s.state.suspended = false
+		// A step that got nowhere is tried again at the next sweep.
+		if !loaded || s.state.applied > applied || s.state.askedPeers && !asked {
+			s.catchUp()
+		}
+	}
+}
+
+func (s *Shard) loadOwn(data []byte) {
+	if s.restore(data) {
+		s.log.Count(tally.CheckpointLoaded)
+		return
+	}
+	s.state.loaded, s.state.producers = true, newProducers(0)
+}
+
+func (s *Shard) fetchCheckpoint() {
+	resume := s.suspend()
+	s.log.fetchCheckpoint(s, func(data []byte, err error) {
+		resume(func() {
+			from, horizon := s.state.applied, s.Horizon()
+			s.state.stalled = err
+			switch {
+			case s.restore(data):
+				s.log.Count(tally.CheckpointFetched)
+				s.state.savedAt = 0
+			case errors.Is(err, errNowhere):
+				s.state.askedPeers = true
+				if from < horizon && !s.givenUp(from) {
+					s.log.noteLoss(s.ID, record.Range{From: from, To: horizon})
+				}
+			default:
+				// The log will do instead, unless a silent peer may have what it lacks.
+				s.state.askedPeers = from >= horizon && !s.givenUp(from)
+			}
+		})
+	})
+}
+
+// replay applies the next page of records from before the window.
+func (s *Shard) replay() {
+	from := s.state.applied
+	resume := s.suspend()
+	if s.givenUp(from) {
+		resume(s.skipLoss)
+		return
+	}
+	q := record.Query{Range: record.Range{From: from, To: s.window.start}, MaxRecords: s.log.PageRecords, MaxBytes: pageBytes}
+	s.Read(q, func(page record.Page, err error) {
+		resume(func() {
+			s.state.askedPeers, s.state.stalled = s.state.askedPeers && err == nil, err
+			for _, e := range page.Entries {
+				if e.Offset == s.state.applied {
+					s.apply(e)
+				}
+			}
+		})
+	})
+}
+
+// givenUp reports whether an operator has accepted the loss of an offset.
+func (s *Shard) givenUp(offset record.Offset) bool { return s.Info().Lost.Reach(offset) > offset }
+
+// skipLoss goes on past records that were given up. Only the writer does, and
+// its followers take its checkpoint, so that they all agree on what is left.
+func (s *Shard) skipLoss() {
+	s.state.askedPeers = false
+	if s.writer != nil {
+		s.state.applied = min(s.Info().Lost.Reach(s.state.applied), s.window.start)
+		s.state.producers = newProducers(s.state.applied)
+		s.state.savedAt, s.state.forked = 0, s.segment.Start
+		s.restoreApp(s.app.Checkpoint())
+	}
+}
+
+// arrive tells the App, once in each epoch, that the state has caught up.
+func (s *Shard) arrive() {
+	// A writer whose state is past its epoch's start has been deposed.
+	if s.caughtUp || !s.Ready() || s.writer != nil && s.state.applied != s.segment.Start {
+		return
+	}
+	if s.caughtUp = true; s.writer != nil {
+		s.log.asking.add(s)
+	}
+	s.app.Changed()
+}

@@ -1,0 +1,54 @@
+package shardlog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/tally"
+)
+
+// A recovery's last step is to propose the close. It is repeated until the map has
+// a next epoch, whoever's close that was.
+
+// gatherCloses is how long a close may wait for those of other recoveries.
+const gatherCloses = 20 * time.Millisecond
+
+// proposeClose queues the close for the next flush, if the next epoch has two replicas.
+func (s *Shard) proposeClose() {
+	r, replicas := s.recovery, s.successors()
+	if len(replicas) < 2 {
+		return
+	}
+	if len(replicas) < shardmap.Copies {
+		s.log.Count(tally.TwoReplicas)
+	}
+	if slices.ContainsFunc(replicas, func(r shardmap.Replica) bool { return !slices.Contains(s.Info().Homes, r.Node) }) {
+		s.log.Count(tally.StandIn)
+	}
+	if len(s.log.closes) == 0 {
+		s.log.closesSince = s.log.Now()
+	}
+	s.log.closes = append(s.log.closes, shardmap.Close{
+		Shard: s.ID, Epoch: s.segment.Epoch, End: r.tail.To, Replicas: replicas, Reason: r.reason,
+		Confirmed: r.confirmed,
+	})
+}
+
+// proposeCloses waits a little for the recoveries that are nearly done. The first
+// new epochs bring a rush of routes and resent writes, and a recovery that is left
+// behind then takes several times as long.
+func (l *Log) proposeCloses() {
+	if len(l.closes) == 0 {
+		return
+	}
+	now := l.Now()
+	nearlyDone := func(s *Shard) bool {
+		r := s.recovery
+		return r != nil && now-r.began < 2*gatherCloses && (r.decidedAt == 0 || !r.safe())
+	}
+	if now-l.closesSince >= gatherCloses || !slices.ContainsFunc(l.recovering, nearlyDone) {
+		l.store.Propose(shardmap.Command{Closes: l.closes})
+		l.closes = nil
+	}
+}

@@ -1,0 +1,76 @@
+package shardlog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// A recovery's third step is to get the tail that it keeps onto two disks, since the
+// close will commit it. A Copy may be repeated, and may come from several nodes at once.
+
+// safe reports whether the loss of one disk would leave the whole tail.
+func (r *recovery) safe() bool { return r.tail.From == r.tail.To || len(r.holders) >= 2 }
+
+// sendCopies asks the epoch's own replicas first, since they lack the least.
+func (s *Shard) sendCopies(now time.Duration) {
+	r := s.recovery
+	var targets []shardmap.NodeID
+	for _, replica := range s.segment.Replicas {
+		if s.log.detector.Reachable(replica.Node) {
+			targets = append(targets, replica.Node)
+		}
+	}
+	if len(targets) < 2 || now > r.decidedAt {
+		for _, replica := range s.successors() {
+			targets = append(targets, replica.Node)
+		}
+	}
+	for i, node := range targets {
+		if !slices.Contains(r.holders, node) && !slices.Contains(targets[:i], node) {
+			e := s.log.ToNode(node, peer.Control)
+			e.Copies = append(e.Copies, peer.Copy{At: s.at(), Range: r.tail})
+		}
+	}
+}
+
+// onCopy gets what this node lacks of a range, and answers once all of it is synced.
+func (s *Shard) onCopy(from peer.Sender, c peer.Copy) {
+	s.seal(c.At.Epoch)
+	if !s.copying {
+		s.copying = true
+		s.log.sync(func() { s.copy(from, c) })
+	}
+}
+
+func (s *Shard) copy(from peer.Sender, c peer.Copy) {
+	gaps := s.log.Disk.Held(s.ID, c.At.Epoch).Gaps(c.Range)
+	if len(gaps) == 0 {
+		s.copying = false
+		e := s.log.To(from.Addr, peer.Control)
+		e.Copied = append(e.Copied, c)
+		return
+	}
+	s.bring(c.At.Epoch, gaps[0], func(_ record.Page, err error) {
+		if s.copying = err == nil; s.copying {
+			s.log.sync(func() { s.copy(from, c) })
+		}
+	})
+}
+
+func (s *Shard) onCopied(from peer.Sender, c peer.Copy) {
+	if r := s.recovery; r != nil && r.decidedAt != 0 && c == (peer.Copy{At: s.at(), Range: r.tail}) {
+		s.addHolder(from.Node)
+	}
+}
+
+func (s *Shard) addHolder(node shardmap.NodeID) {
+	if r := s.recovery; !r.safe() && !slices.Contains(r.holders, node) {
+		if r.holders = append(r.holders, node); r.safe() {
+			s.press(s.log.Now())
+		}
+	}
+}

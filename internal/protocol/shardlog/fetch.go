@@ -1,0 +1,209 @@
+package shardlog
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/tally"
+)
+
+// The map doesn't say who holds what: a disk can lose records without telling
+// anyone. So a fetch asks the likeliest nodes first, and then all the others.
+
+const (
+	// pageBytes is about the most that is read or copied at a time.
+	pageBytes = 256 << 10
+	// fetchPatience is how long a reachable peer has to answer.
+	fetchPatience = time.Second
+)
+
+// ErrUnavailable means that no reachable node has the records, but another may.
+var ErrUnavailable = errors.New("no reachable node has the records")
+
+// errNowhere means that every member has answered no.
+var errNowhere = errors.New("no node has a copy")
+
+// A LostError says that no member has any record in a range.
+type LostError struct {
+	Range record.Range
+	// Accepted means that an operator has given them up.
+	Accepted bool
+}
+
+func (e *LostError) Error() string { return "every copy of some records is gone" }
+
+// A peerFetch is a fetch that goes from peer to peer until one has the answer.
+type peerFetch struct {
+	request peer.Fetch
+	// sources has the peer that is being asked, then those still to ask.
+	sources []shardmap.NodeID
+	askedAt time.Duration
+	// unsure is set once a peer was silent, or knew of a newer map.
+	unsure bool
+	// held is what those who said no have instead.
+	held record.Ranges
+	done func(peer.Fetched, error)
+}
+
+// fetch answers q from memory, the disk or a peer. Unless it fails, the page
+// covers at least one offset. done may be called before fetch returns.
+func (s *Shard) fetch(q record.Query, done func(record.Page, error)) {
+	s.readHere(q, func(page record.Page) {
+		if page.Next != q.Start() {
+			done(page, nil)
+			return
+		}
+		c := &peerFetch{request: peer.Fetch{Query: q}, sources: s.sources(q.Epoch), held: s.log.Disk.Held(s.ID, q.Epoch)}
+		c.done = func(answer peer.Fetched, err error) {
+			if errors.Is(err, errNowhere) {
+				err = lossAtStart(q, c.held)
+			}
+			done(answer.Page, err)
+		}
+		s.log.askNext(c)
+	})
+}
+
+func lossAtStart(q record.Query, held record.Ranges) error {
+	for _, gap := range held.Gaps(q.Range) {
+		if q.Backward && gap.To == q.Range.To || !q.Backward && gap.From == q.Range.From {
+			return &LostError{Range: gap}
+		}
+	}
+	return ErrUnavailable // Someone got it while we were asking.
+}
+
+func (s *Shard) readHere(q record.Query, done func(record.Page)) {
+	if page := s.window.read(q); page.Next != q.Start() {
+		done(page)
+	} else {
+		s.log.Disk.Read(q, done)
+	}
+}
+
+// fetchCheckpoint gets a checkpoint from a peer that is ahead of this node's state.
+func (l *Log) fetchCheckpoint(s *Shard, done func([]byte, error)) {
+	// One from below the horizon could not be followed by records.
+	past := max(s.state.applied+1, s.Horizon()) - 1
+	if s.givenUp(s.state.applied) {
+		past = s.state.applied
+	}
+	l.askNext(&peerFetch{
+		request: peer.Fetch{Checkpoint: true, Query: record.Query{Shard: s.ID, Range: record.Range{From: past}}},
+		sources: s.sources(s.segment.Epoch),
+		done:    func(answer peer.Fetched, err error) { done(answer.Checkpoint, err) },
+	})
+}
+
+// sources lists the other members, those likeliest to hold an epoch first.
+func (s *Shard) sources(epoch record.Epoch) (nodes []shardmap.NodeID) {
+	add := func(node shardmap.NodeID) {
+		if node != s.log.ID() && s.log.Map.Has(node) && !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	segment, _, _ := s.Info().Segment(epoch)
+	for _, r := range segment.Replicas {
+		add(r.Node)
+	}
+	for _, home := range s.Info().Homes {
+		add(home)
+	}
+	for _, member := range s.log.Map.Members {
+		add(member.ID)
+	}
+	stuck := func(node shardmap.NodeID) bool { return s.log.detector.Health(node).Stuck }
+	slices.SortStableFunc(nodes, func(a, b shardmap.NodeID) int { return prefer(!stuck(a), !stuck(b)) })
+	return nodes
+}
+
+func (l *Log) askNext(c *peerFetch) {
+	for len(c.sources) > 0 && !l.detector.Reachable(c.sources[0]) {
+		c.sources, c.unsure = c.sources[1:], true
+	}
+	switch {
+	case len(c.sources) > 0:
+		l.lastFetch++
+		c.request.ID, c.askedAt = l.lastFetch, l.Now()
+		l.fetches = append(l.fetches, c)
+		e := l.ToNode(c.sources[0], peer.Bulk)
+		e.Fetches = append(e.Fetches, c.request)
+	case c.unsure:
+		c.done(peer.Fetched{}, ErrUnavailable)
+	default:
+		c.done(peer.Fetched{}, errNowhere)
+	}
+}
+
+func (l *Log) expireFetches(now time.Duration) {
+	var late []*peerFetch
+	l.fetches = slices.DeleteFunc(l.fetches, func(c *peerFetch) bool {
+		expired := now-c.askedAt > fetchPatience || !l.detector.Reachable(c.sources[0])
+		if expired {
+			late = append(late, c)
+		}
+		return expired
+	})
+	for _, c := range late {
+		c.sources, c.unsure = c.sources[1:], true
+		l.askNext(c)
+	}
+}
+
+func (l *Log) onFetched(from peer.Sender, m peer.Fetched) {
+	i := slices.IndexFunc(l.fetches, func(c *peerFetch) bool { return c.request.ID == m.ID && c.sources[0] == from.Node })
+	if i < 0 {
+		return
+	}
+	c := l.fetches[i]
+	l.fetches = slices.Delete(l.fetches, i, i+1)
+	if m.Checkpoint != nil || !c.request.Checkpoint && m.Page.Next != c.request.Query.Start() {
+		l.Count(tally.FetchedFromPeer)
+		c.done(m, nil)
+		return
+	}
+	for _, r := range m.Held {
+		c.held = c.held.Add(r)
+	}
+	c.sources, c.unsure = c.sources[1:], c.unsure || m.MapVersion > l.Map.Version
+	l.askNext(c)
+}
+
+func (s *Shard) onFetch(from peer.Sender, m peer.Fetch) {
+	q := m.Query
+	answer := func(f peer.Fetched) {
+		f.ID, f.MapVersion = m.ID, s.log.Map.Version
+		e := s.log.To(from.Addr, peer.Bulk)
+		e.Fetched = append(e.Fetched, f)
+	}
+	switch {
+	case !m.Checkpoint:
+		q.MaxRecords, q.MaxBytes = min(max(q.MaxRecords, 1), s.log.PageRecords), min(max(q.MaxBytes, 1), pageBytes)
+		s.readHere(q, func(page record.Page) { answer(peer.Fetched{Page: page, Held: s.log.Disk.Held(s.ID, q.Epoch)}) })
+	case s.state.loaded && s.state.applied > q.Range.From:
+		answer(peer.Fetched{Checkpoint: s.checkpoint()})
+	case s.log.Disk.Checkpointed(s.ID) > q.Range.From:
+		s.log.Disk.LoadCheckpoint(s.ID, func(data []byte) { answer(peer.Fetched{Checkpoint: data}) })
+	default:
+		answer(peer.Fetched{})
+	}
+}
+
+// bring fetches the first page of a range and appends it to this node's disk.
+func (s *Shard) bring(epoch record.Epoch, r record.Range, done func(record.Page, error)) {
+	q := record.Query{Shard: s.ID, Epoch: epoch, Range: r, MaxRecords: s.log.PageRecords, MaxBytes: pageBytes}
+	s.fetch(q, func(page record.Page, err error) {
+		if err == nil {
+			run := record.Run{Shard: s.ID, Epoch: epoch, First: r.From, Records: make([]record.Record, 0, len(page.Entries))}
+			for _, e := range page.Entries {
+				run.Records = append(run.Records, e.Record)
+			}
+			s.log.Disk.Append(run)
+		}
+		done(page, err)
+	})
+}

@@ -1,0 +1,257 @@
+// Package shardlog is the replicated log: every shard, as one node sees it.
+//
+// An append goes through these files:
+//
+//	admit.go      tell a new write from a retry, which producers.go remembers
+//	writer.go     number it, in the window of newest records (window.go)
+//	replicate.go  give it to the disk and to the followers
+//	follower.go   take it from the writer, and acknowledge it once it is synced
+//	commit.go     commit what two replicas have synced
+//	state.go      apply it to the shard's App, and have the write answered
+//
+// An epoch ends when policy.go finds a reason. recover.go then always drives the
+// same four steps, and two more follow on every node that the new map reaches:
+//
+//	seal.go       stop the replicas and learn their tails
+//	end.go        choose the end
+//	copy.go       get the tail onto two disks
+//	close.go      fix the end in the map, with the replicas that successors.go chose
+//	shard.go      take up the new epoch
+//	catchup.go    load a checkpoint (checkpoint.go), replay the rest, serve
+//
+// probe.go proves that an epoch is still open, for renewals and reads. fetch.go
+// finds records wherever they are, for read.go and for repair.go, which keeps
+// history on the homes. retention.go moves the horizon, and trouble.go tells an
+// operator what is lost or awaited.
+//
+// The package is a state machine, used only in the node's turns. It knows nothing
+// of what records mean.
+package shardlog
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/detector"
+	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// SweepEvery is how often each shard's slow timers run.
+const SweepEvery = 100 * time.Millisecond
+
+// An App is the state that a shard's records fold into.
+type App interface {
+	// Apply takes each committed record, in order.
+	Apply(record.Entry)
+	// Checkpoint encodes the state.
+	Checkpoint() []byte
+	// Restore replaces the state by a checkpoint's, or by an empty one for nil.
+	Restore([]byte) error
+	// Changed says that the shard has a new epoch, or has caught up with it.
+	Changed()
+}
+
+// An EpochStore takes proposals for the map.
+type EpochStore interface {
+	Available() bool
+	Propose(shardmap.Command)
+}
+
+// Config holds the log's limits.
+type Config struct {
+	// TrustDisk says that an operator has vouched for this node's disk.
+	TrustDisk bool
+	// PendingBytes bounds what this node has numbered and not yet committed.
+	PendingBytes int
+	// RememberedWrites bounds each shard's table of past writes.
+	RememberedWrites int
+	// CheckpointBytes is the least that a busy shard applies between checkpoints.
+	CheckpointBytes int
+	// PageRecords bounds one read from a disk or a peer.
+	PageRecords          int
+	RepairBytesPerSecond int
+}
+
+// A Log holds all the shards of one node.
+type Log struct {
+	Config
+	*host.Host
+	detector *detector.Detector
+	store    EpochStore
+	shards   []*Shard
+
+	// dirty has the shards with records to store or send, untold those whose
+	// followers haven't heard the latest commit, and asking those that need a probe.
+	dirty, untold, asking worklist
+	// recovering has the shards whose epoch this node is changing.
+	recovering []*Shard
+	// closes have been waiting to be proposed since closesSince.
+	closes      []shardmap.Close
+	closesSince time.Duration
+
+	pendingBytes, unsyncedBytes int
+	// syncs has the start of each sync under way, oldest first.
+	syncs []time.Duration
+
+	fetches   []*peerFetch
+	lastFetch uint64
+	repair    repair
+	losses    []seenLoss
+
+	lastSweep, lastProbe, lastReport time.Duration
+	sweeps                           int
+}
+
+// New returns the log of a node that has a map. It makes an App for each shard.
+// The shards take up their epochs at the first MapChanged.
+func New(c Config, h *host.Host, d *detector.Detector, store EpochStore, newApp func(*Shard) App) *Log {
+	l := &Log{Config: c, Host: h, detector: d, store: store, lastFetch: h.Rand.Uint64()}
+	l.dirty.bit, l.untold.bit, l.asking.bit = 1, 2, 4
+	for id := range h.Map.Shards {
+		s := &Shard{ID: record.ShardID(id), log: l}
+		s.app = newApp(s)
+		l.shards = append(l.shards, s)
+	}
+	return l
+}
+
+// MapChanged follows the host's map.
+func (l *Log) MapChanged() {
+	for _, s := range l.shards {
+		if open := s.Info().Open(); open.Epoch != s.segment.Epoch {
+			s.enter(open)
+		}
+	}
+}
+
+// Receive handles an envelope's messages for the log.
+func (l *Log) Receive(e *peer.Envelope) {
+	for _, m := range e.Replicates {
+		l.with(m.Run.Shard, func(s *Shard) { s.onReplicate(e.From, m) })
+	}
+	for _, m := range e.Acks {
+		l.with(m.At.Shard, func(s *Shard) { s.onAck(e.From, m) })
+	}
+	for _, m := range e.Probes {
+		l.with(m.At.Shard, func(s *Shard) { s.onProbe(e.From, m) })
+	}
+	for _, m := range e.Confirms {
+		l.with(m.Probe.At.Shard, func(s *Shard) { s.onConfirm(e.From, m) })
+	}
+	for _, m := range e.Deposed {
+		l.with(m.Shard, func(s *Shard) { s.onDeposed(m) })
+	}
+	for _, m := range e.Seals {
+		l.with(m.Shard, func(s *Shard) { s.onSeal(e.From, m) })
+	}
+	for _, m := range e.Sealed {
+		l.with(m.At.Shard, func(s *Shard) { s.onSealed(e.From, m) })
+	}
+	for _, m := range e.Copies {
+		l.with(m.At.Shard, func(s *Shard) { s.onCopy(e.From, m) })
+	}
+	for _, m := range e.Copied {
+		l.with(m.At.Shard, func(s *Shard) { s.onCopied(e.From, m) })
+	}
+	for _, m := range e.Fetches {
+		l.with(m.Query.Shard, func(s *Shard) { s.onFetch(e.From, m) })
+	}
+	for _, m := range e.Fetched {
+		l.onFetched(e.From, m)
+	}
+}
+
+func (l *Log) with(id record.ShardID, handle func(*Shard)) {
+	if l.Map.HasShard(id) {
+		handle(l.shards[id])
+	}
+}
+
+// Tick runs the log's timers. It is called many times in each SweepEvery.
+func (l *Log) Tick() {
+	now := l.Now()
+	sweep := now-l.lastSweep >= SweepEvery
+	if sweep {
+		l.lastSweep = now
+		l.sweep(now)
+	}
+	if changed := l.detector.Changed(); changed || sweep {
+		l.review(now, sweep)
+	}
+	l.pressRecoveries(now)
+	l.expireFetches(now)
+	l.tellCommits()
+	l.continueRepair(now)
+}
+
+func (l *Log) sweep(now time.Duration) {
+	l.sweeps++
+	budget := checkpointBytesPerSweep
+	for i := range l.shards {
+		// Starting somewhere new each time shares the checkpoints fairly.
+		s := l.shards[(i+l.sweeps)%len(l.shards)]
+		if !s.member {
+			continue
+		}
+		s.pollFollowers()
+		s.sweepProbes(now)
+		s.trimWindow()
+		s.catchUp()
+		if budget > 0 && s.saveIfDue(now) {
+			budget -= s.state.savedBytes + checkpointFileCost
+		}
+	}
+	l.moveHorizons(now)
+}
+
+// Flush stores and sends what the inputs since the last call have led to. It
+// returns when it must be called again, or 0.
+func (l *Log) Flush() time.Duration {
+	l.storeAndSend()
+	l.proposeCloses()
+	return l.sendProbes()
+}
+
+// sync calls done once everything appended so far is on the disk.
+func (l *Log) sync(done func()) {
+	l.syncs = append(l.syncs, l.Now())
+	l.Disk.Sync(func() {
+		l.syncs = l.syncs[1:]
+		done()
+	})
+}
+
+// SyncingSince returns when the oldest sync under way began, or 0.
+func (l *Log) SyncingSince() time.Duration {
+	if len(l.syncs) == 0 {
+		return 0
+	}
+	return l.syncs[0]
+}
+
+// A worklist is a set of shards that keeps the order they were added in, so
+// that an idle shard costs nothing and a simulation is repeatable.
+type worklist struct {
+	bit    uint8
+	shards []*Shard
+}
+
+func (w *worklist) add(s *Shard) {
+	if s.listed&w.bit == 0 {
+		s.listed |= w.bit
+		w.shards = append(w.shards, s)
+	}
+}
+
+// drain empties the list. What visit adds stays for the next time.
+func (w *worklist) drain(visit func(*Shard)) {
+	n := len(w.shards)
+	for i := range n {
+		s := w.shards[i]
+		s.listed &^= w.bit
+		visit(s)
+	}
+	w.shards = append(w.shards[:0], w.shards[n:]...)
+}

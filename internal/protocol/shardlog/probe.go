@@ -1,0 +1,153 @@
+package shardlog
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// A writer can be deposed without knowing. To answer a renewal or a read it
+// probes its followers: if one confirms that the epoch is unsealed, and the
+// writer's own copy still is, then no later epoch existed when the probe was
+// sent. A follower gets the same assurance by probing the writer. Nothing is
+// written to disk, and one envelope carries the probes of every shard.
+
+const (
+	// probeGap lets renewals that come close together share a probe.
+	probeGap = 2 * time.Millisecond
+	// followerProbeSweeps is how often a follower that nobody reads from probes.
+	followerProbeSweeps = 10
+	// longestWait is how long anyone waits for a probe.
+	longestWait = time.Second
+)
+
+type freshness struct {
+	// at is a time by which every write acknowledged anywhere is applied here, or 0.
+	at time.Duration
+	// claim is what at will be once the state has come far enough.
+	claim   claim
+	waiters []waiter
+}
+
+type claim struct {
+	at      time.Duration
+	applied record.Offset
+}
+
+type waiter struct {
+	since time.Duration
+	done  func(ok bool)
+}
+
+// Staleness returns an upper bound on how old the shard's state here is: for
+// ever, until the first confirmation.
+func (s *Shard) Staleness() time.Duration {
+	if s.freshness.at == 0 {
+		return math.MaxInt64
+	}
+	return host.Padded(s.log.Now() - s.freshness.at)
+}
+
+// Confirm calls done(true) once the state has everything that was acknowledged
+// before now and, on the writer, the epoch is known to have been open since. It
+// calls done(false) if that takes too long or the epoch changes. The shard must be Ready.
+func (s *Shard) Confirm(done func(ok bool)) {
+	s.freshness.waiters = append(s.freshness.waiters, waiter{s.log.Now(), done})
+	s.log.asking.add(s)
+}
+
+// sendProbes returns when it wants to be called again, or 0.
+func (l *Log) sendProbes() time.Duration {
+	if len(l.asking.shards) == 0 {
+		return 0
+	}
+	now := l.Now()
+	if now < l.lastProbe+probeGap {
+		return l.lastProbe + probeGap
+	}
+	l.lastProbe = now
+	l.asking.drain(func(s *Shard) {
+		if !s.open() {
+			return
+		}
+		asked := s.segment.Replicas[:1]
+		if s.writer != nil {
+			asked = s.segment.Replicas[1:]
+		}
+		for _, r := range asked {
+			e := l.ToNode(r.Node, peer.Control)
+			e.Probes = append(e.Probes, peer.Probe{At: s.at(), Stamp: now})
+		}
+	})
+	return 0
+}
+
+func (s *Shard) sweepProbes(now time.Duration) {
+	s.failWaiters(now - longestWait)
+	if s.writer != nil || len(s.freshness.waiters) > 0 || s.log.sweeps%followerProbeSweeps == 0 {
+		s.log.asking.add(s)
+	}
+}
+
+func (s *Shard) onProbe(from peer.Sender, probe peer.Probe) {
+	confirm := func(ok bool) {
+		if ok {
+			e := s.log.To(from.Addr, peer.Control)
+			e.Confirms = append(e.Confirms, peer.Confirm{
+				Probe: probe, Applied: s.state.applied, Saved: s.log.Disk.Checkpointed(s.ID), Ready: s.Ready(),
+			})
+		}
+	}
+	if s.follower(from, probe.At) == nil {
+		confirm(s.accepts(from, probe.At))
+	} else if s.Serving() {
+		s.Confirm(confirm)
+	}
+}
+
+func (s *Shard) onConfirm(from peer.Sender, c peer.Confirm) {
+	if c.Probe.At != s.at() || !s.open() {
+		return
+	}
+	fresh := &s.freshness
+	if f := s.follower(from, c.Probe.At); f != nil {
+		f.ready, f.saved = c.Ready, c.Saved
+		fresh.claim = claim{max(c.Probe.Stamp, fresh.claim.at), s.commit}
+		s.settleFreshness()
+	} else if from.Replica() == s.segment.Writer() {
+		// Always chasing the newest claim could leave a busy follower short of it for ever.
+		if fresh.claim.at <= fresh.at || s.state.applied >= c.Applied {
+			fresh.claim = claim{c.Probe.Stamp, c.Applied}
+		}
+		s.learnCommit(c.Applied)
+	}
+}
+
+// settleFreshness honours the claim once the state has reached it.
+func (s *Shard) settleFreshness() {
+	fresh := &s.freshness
+	if fresh.claim.at > fresh.at && s.state.loaded && s.state.applied >= fresh.claim.applied {
+		fresh.at = fresh.claim.at
+		s.release(fresh.at, true)
+	}
+}
+
+// failWaiters gives up on those that began by the given time.
+func (s *Shard) failWaiters(by time.Duration) { s.release(by, false) }
+
+func (s *Shard) release(by time.Duration, ok bool) {
+	waiters := s.freshness.waiters
+	n := slices.IndexFunc(waiters, func(w waiter) bool { return w.since > by })
+	if n < 0 {
+		n = len(waiters)
+	}
+	s.freshness.waiters = waiters[n:]
+	for _, w := range waiters[:n] {
+		w.done(ok)
+	}
+	clear(waiters[:n])
+}

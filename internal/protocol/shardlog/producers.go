@@ -1,0 +1,172 @@
+package shardlog
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// producers remembers where recent writes went, so that a retry gets the first
+// position. It is part of the shard's state: built from the records, the same
+// on every replica, and kept in checkpoints.
+type producers struct {
+	byID producerTable
+	// earlier has the writes before the newest, for producers that pipeline.
+	earlier map[uint64][]pastWrite
+	// writes counts the remembered writes of them all.
+	writes int
+	// forgotten is an offset below which writes may have been forgotten.
+	forgotten record.Offset
+}
+
+type producer struct {
+	id uint64
+	// since is what forgotten was when the producer was (again) first seen. Of
+	// its writes from there on, all that it may ask about are remembered.
+	since  record.Offset
+	newest pastWrite
+	// pipelines says that it has writes in earlier.
+	pipelines bool
+}
+
+type pastWrite struct {
+	sequence uint64
+	epoch    record.Epoch
+	offset   record.Offset
+	refusal  byte
+}
+
+func newProducers(forgotten record.Offset) producers {
+	return producers{earlier: map[uint64][]pastWrite{}, forgotten: forgotten}
+}
+
+func pastWriteOf(e record.Entry, sequence uint64) pastWrite {
+	w := pastWrite{sequence: sequence, epoch: e.Epoch, offset: e.Offset}
+	if e.Record.Kind() == record.Refused {
+		w.refusal = e.Record.Data()[0]
+	}
+	return w
+}
+
+func (w pastWrite) outcome() Outcome {
+	return Outcome{Status: Committed, Refusal: w.refusal, Epoch: w.epoch, Offset: w.offset}
+}
+
+// find returns a producer. One that is not known has a newest sequence of 0.
+func (t *producers) find(id uint64) producer {
+	if p := t.byID.slot(id); p.id != 0 {
+		return *p
+	}
+	return producer{since: t.forgotten}
+}
+
+func search(writes []pastWrite, sequence uint64) (int, bool) {
+	return slices.BinarySearchFunc(writes, sequence, func(w pastWrite, s uint64) int { return cmp.Compare(w.sequence, s) })
+}
+
+// recall returns the write from origin, whose producer is p, if it is remembered.
+func (t *producers) recall(p producer, origin record.Origin) (pastWrite, bool) {
+	if origin.Sequence >= p.newest.sequence {
+		return p.newest, origin.Sequence == p.newest.sequence
+	}
+	earlier := t.earlier[origin.Producer]
+	if i, ok := search(earlier, origin.Sequence); ok {
+		return earlier[i], true
+	}
+	return pastWrite{}, false
+}
+
+// apply remembers the write that e begins, if any, keeping at most limit writes.
+func (t *producers) apply(e record.Entry, limit int) {
+	origin := e.Record.Origin()
+	if origin.Producer == 0 {
+		return
+	}
+	if t.add(origin, t.forgotten, pastWriteOf(e, origin.Sequence)); t.writes > limit {
+		t.forget(limit * 3 / 4)
+	}
+}
+
+// add remembers w, and lets go of the producer's writes below its floor.
+func (t *producers) add(origin record.Origin, since record.Offset, w pastWrite) {
+	id := origin.Producer
+	p := t.byID.slot(id)
+	switch {
+	case p.id == 0:
+		t.byID.insert(producer{id: id, since: since, newest: w})
+		t.writes++
+		return
+	case p.newest.sequence >= origin.Floor:
+		earlier := t.earlier[id]
+		settled, _ := search(earlier, origin.Floor)
+		t.earlier[id], p.pipelines = append(earlier[settled:], p.newest), true
+		t.writes += 1 - settled
+	case p.pipelines:
+		t.writes -= len(t.earlier[id])
+		delete(t.earlier, id)
+		p.pipelines = false
+	}
+	p.newest = w
+}
+
+// forget drops the producers that have been quiet longest, down to keep writes.
+func (t *producers) forget(keep int) {
+	all := slices.SortedFunc(t.byID.all(), func(a, b producer) int { return cmp.Compare(a.newest.offset, b.newest.offset) })
+	t.byID = producerTable{}
+	for _, p := range all {
+		if t.writes <= keep {
+			t.byID.insert(p)
+			continue
+		}
+		t.forgotten = max(t.forgotten, p.newest.offset+1)
+		t.writes -= 1 + len(t.earlier[p.id])
+		delete(t.earlier, p.id)
+	}
+}
+
+// encode packs the table as varints: forgotten, and then for each write its
+// producer, since, sequence, epoch, offset and refusal.
+func (t *producers) encode() []byte {
+	b := binary.AppendUvarint(make([]byte, 0, 24*t.writes+binary.MaxVarintLen64), uint64(t.forgotten))
+	for p := range t.byID.all() {
+		put := func(w pastWrite) {
+			for _, n := range [...]uint64{p.id, uint64(p.since), w.sequence, uint64(w.epoch), uint64(w.offset), uint64(w.refusal)} {
+				b = binary.AppendUvarint(b, n)
+			}
+		}
+		for _, w := range t.earlier[p.id] {
+			put(w)
+		}
+		put(p.newest)
+	}
+	return b
+}
+
+var errMalformedProducers = errors.New("malformed table of producers")
+
+func decodeProducers(b []byte) (producers, error) {
+	numbers := make([]uint64, 0, len(b)/2)
+	for len(b) > 0 {
+		n, size := binary.Uvarint(b)
+		if size <= 0 {
+			break
+		}
+		numbers, b = append(numbers, n), b[size:]
+	}
+	const perWrite = 6
+	if len(b) > 0 || len(numbers)%perWrite != 1 {
+		return producers{}, errMalformedProducers
+	}
+	t := newProducers(record.Offset(numbers[0]))
+	t.byID.reserve(len(numbers) / perWrite)
+	for n := range slices.Chunk(numbers[1:], perWrite) {
+		if n[0] == 0 {
+			return producers{}, errMalformedProducers
+		}
+		t.add(record.Origin{Producer: n[0]}, record.Offset(n[1]), pastWrite{n[2], record.Epoch(n[3]), record.Offset(n[4]), byte(n[5])})
+	}
+	return t, nil
+}

@@ -1,0 +1,56 @@
+package shardlog
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// contents is all that a table holds, without the places that it has in its slots.
+func contents(t producers) []any {
+	byID := map[uint64]producer{}
+	for p := range t.byID.all() {
+		byID[p.id] = p
+	}
+	return []any{byID, t.byID.count, t.earlier, t.writes, t.forgotten}
+}
+
+// Whatever the table has forgotten, a write that its producer may still ask
+// about is either recalled at its offset or lies below the producer's since.
+func TestAWriteIsRecalledOrKnownToBeForgotten(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	table := newProducers(0)
+	newest := map[uint64]record.Origin{}
+	offsets := map[[2]uint64]record.Offset{}
+	for offset := range record.Offset(5000) {
+		id := 1 + random.Uint64N(12)
+		origin := record.Origin{Producer: id, Sequence: newest[id].Sequence + 1}
+		origin.Floor = min(max(newest[id].Floor, 1)+random.Uint64N(3), origin.Sequence)
+		newest[id], offsets[[2]uint64{id, origin.Sequence}] = origin, offset
+		table.apply(record.Entry{Epoch: 1, Offset: offset, Record: record.New(record.Event, "s", origin, false, nil)}, 16)
+
+		restored, err := decodeProducers(table.encode())
+		if err != nil || !reflect.DeepEqual(contents(restored), contents(table)) || table.writes > 16 {
+			t.Fatalf("at offset %d the table is %+v, and was restored as %+v, %v", offset, table, restored, err)
+		}
+		for id, last := range newest {
+			for sequence := last.Floor; sequence <= last.Sequence; sequence++ {
+				p, want := table.find(id), offsets[[2]uint64{id, sequence}]
+				if w, ok := table.recall(p, record.Origin{Producer: id, Sequence: sequence}); ok && w.offset != want || !ok && want >= p.since {
+					t.Fatalf("write %d of %d is at %d, but the table says %+v, %v, since %d", sequence, id, want, w, ok, p.since)
+				}
+			}
+		}
+	}
+}
+
+func FuzzDecodeProducers(f *testing.F) {
+	f.Add([]byte{0, 7, 0, 1, 1, 5, 0})
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if table, err := decodeProducers(b); err == nil {
+			table.forget(0)
+		}
+	})
+}

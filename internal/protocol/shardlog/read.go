@@ -1,0 +1,120 @@
+package shardlog
+
+import (
+	"errors"
+	"math"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// ErrTrimmed means that a read starts below the horizon.
+var ErrTrimmed = errors.New("retention has removed the records")
+
+// Unbounded as the end of a forward read is however far the shard has been
+// applied when the read gets there.
+const Unbounded = record.Offset(math.MaxUint64)
+
+// Read gets a page of committed records, across epochs and from whichever
+// nodes hold them; q's Shard and Epoch are ignored. A backward read stops at
+// the horizon. It fails only if it gets nowhere, with ErrTrimmed,
+// ErrUnavailable or a *LostError. done may be called before Read returns.
+func (s *Shard) Read(q record.Query, done func(record.Page, error)) {
+	q.Shard = s.ID
+	q.MaxRecords, q.MaxBytes = min(q.MaxRecords, s.log.PageRecords), min(q.MaxBytes, pageBytes)
+	s.readOn(q, record.Page{Next: q.Start()}, done)
+}
+
+func (s *Shard) readOn(q record.Query, page record.Page, done func(record.Page, error)) {
+	fail := func(err error) {
+		if page.Next != q.Start() {
+			err = nil
+		}
+		done(page, err)
+	}
+	step, err := s.nextStep(q, page)
+	switch {
+	case err != nil:
+		fail(err)
+	case page.Full(q) || step.Range.From >= step.Range.To:
+		done(page, nil)
+	default:
+		s.fetch(step, func(got record.Page, err error) {
+			if err != nil {
+				fail(s.explain(step, err))
+				return
+			}
+			if page.Entries != nil {
+				got.Entries = append(page.Entries, got.Entries...)
+			}
+			got.Bytes += page.Bytes
+			s.readOn(q, got, done)
+		})
+	}
+}
+
+// nextStep returns the part of q that comes next and lies in one segment.
+func (s *Shard) nextStep(q record.Query, page record.Page) (record.Query, error) {
+	info, rest, first := s.Info(), q.Range, page.Next
+	if q.Backward {
+		rest.From, rest.To, first = max(rest.From, info.Horizon), page.Next, page.Next-1
+	} else if rest.From = page.Next; rest.To == Unbounded {
+		rest.To = s.state.applied
+	}
+	if q.Range = rest; rest.From >= rest.To {
+		return q, nil
+	}
+	if first < info.Horizon {
+		return q, ErrTrimmed
+	}
+	for _, lost := range info.Lost {
+		if lost.From <= first && first < lost.To {
+			return q, &LostError{Range: lost, Accepted: true}
+		}
+	}
+	epoch, span := info.Locate(first)
+	q.Epoch, q.Range = epoch, record.Range{From: max(rest.From, span.From), To: min(rest.To, span.To)}
+	for _, lost := range info.Lost {
+		if lost.From > first {
+			q.Range.To = min(q.Range.To, lost.From)
+		} else {
+			q.Range.From = max(q.Range.From, lost.To)
+		}
+	}
+	q.MaxRecords, q.MaxBytes = max(q.MaxRecords-len(page.Entries), 1), max(q.MaxBytes-page.Bytes, 1)
+	return q, nil
+}
+
+// explain tells a real loss, which it notes, from a race with retention.
+func (s *Shard) explain(q record.Query, err error) error {
+	lost, ok := errors.AsType[*LostError](err)
+	switch horizon := s.Horizon(); {
+	case !ok:
+		return err
+	case lost.Range.From < horizon && q.Backward:
+		return ErrUnavailable
+	case lost.Range.From < horizon:
+		return ErrTrimmed
+	}
+	s.log.noteLoss(s.ID, lost.Range)
+	return err
+}
+
+// Newest finds the offset after the last retained record below to that matches,
+// or 0 if there is none. On the writer, to may include uncommitted records.
+func (s *Shard) Newest(filter record.Filter, to record.Offset, done func(next record.Offset, err error)) {
+	q := record.Query{Range: record.Range{To: to}, Filter: filter, Backward: true, MaxRecords: 1, MaxBytes: 1}
+	s.Read(q, func(page record.Page, err error) {
+		switch lost, _ := errors.AsType[*LostError](err); {
+		case lost != nil && lost.Accepted:
+			s.Newest(filter, lost.Range.From, done)
+		case err != nil:
+			done(0, err)
+		case len(page.Entries) > 0:
+			done(page.Entries[0].Offset+1, nil)
+		case page.Next > s.Horizon():
+			s.Newest(filter, page.Next, done)
+		default:
+			done(0, nil)
+		}
+	})
+}

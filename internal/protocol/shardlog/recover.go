@@ -1,0 +1,84 @@
+package shardlog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/tally"
+)
+
+const (
+	// pressEvery is how often a recovery repeats its present step.
+	pressEvery = 40 * time.Millisecond
+	// copyPatience is how long it waits for copies before it starts again, in
+	// case the only node with the tail that it chose has died.
+	copyPatience = 2 * time.Second
+)
+
+// A recovery ends one epoch: it seals (seal.go), chooses an end (end.go), has the
+// tail copied (copy.go) and proposes the close (close.go). Any node may run one, twice
+// or against a rival, and the map's compare-and-set picks the end that counts.
+type recovery struct {
+	reason string
+	// heir is the writer wanted for the next epoch, or 0 for any that is ready.
+	heir shardmap.NodeID
+	// confirmed means that the epoch was known to be open just before the
+	// recovery began, which rules out a close that a rebuilt map lacks.
+	confirmed      bool
+	answers        []answer
+	began, pressed time.Duration
+
+	// Once decided, tail is the part of the epoch not known to be committed,
+	// and holders are the nodes that have synced all of it.
+	decidedAt time.Duration
+	tail      record.Range
+	holders   []shardmap.NodeID
+}
+
+func (s *Shard) startRecovery(reason string, heir shardmap.NodeID) {
+	confirmed := s.Info().IsAbandoned() && s.Staleness() < shardmap.RebuildDelay
+	s.recovery = &recovery{reason: reason, heir: heir, confirmed: confirmed, began: s.log.Now()}
+	if !slices.Contains(s.log.recovering, s) {
+		s.log.recovering = append(s.log.recovering, s)
+	}
+	s.press(s.log.Now())
+}
+
+func (s *Shard) endRecovery(next shardmap.Segment) {
+	if r := s.recovery; r != nil && r.decidedAt != 0 && next.Epoch == s.segment.Epoch+1 && next.Start != r.tail.To {
+		s.log.Count(tally.RivalClosed)
+	}
+	s.recovery = nil
+}
+
+func (l *Log) pressRecoveries(now time.Duration) {
+	l.recovering = slices.DeleteFunc(l.recovering, func(s *Shard) bool { return s.recovery == nil })
+	for _, s := range l.recovering {
+		if now-s.recovery.pressed >= pressEvery {
+			s.press(now)
+		}
+	}
+}
+
+// press sends whatever the recovery is waiting on an answer to.
+func (s *Shard) press(now time.Duration) {
+	r := s.recovery
+	if r.decidedAt != 0 && !r.safe() && now-r.decidedAt > copyPatience {
+		s.log.Count(tally.RecoveryRepeated)
+		*r = recovery{reason: r.reason, heir: r.heir, confirmed: r.confirmed}
+	}
+	r.pressed = now
+	if r.decidedAt == 0 && s.decide(now) && !r.safe() {
+		s.log.Count(tally.TailCopied)
+	}
+	switch {
+	case r.decidedAt == 0:
+		s.sendSeals()
+	case !r.safe():
+		s.sendCopies(now)
+	default:
+		s.proposeClose()
+	}
+}

@@ -1,0 +1,116 @@
+package shardlog
+
+import (
+	"math"
+
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// This file gets new records to the disk and to the followers. Nothing here waits
+// for the writer's own sync: the three copies are made side by side.
+
+// sendBytes is about the most that one shard sends a follower in one flush.
+const sendBytes = 1 << 20
+
+type follower struct {
+	shardmap.Replica
+	// sent and synced are its tails, and told is the commit that it was sent.
+	sent, synced, told record.Offset
+	// polled is sent as of the last sweep.
+	polled record.Offset
+	// rewound allows one rewind a sweep, however many gaps are reported.
+	rewound bool
+	// leftBehind means that it lacks records which have left the window. It
+	// starts again in the next epoch, and repair fills the gap.
+	leftBehind bool
+	// ready and saved are from its last Confirm.
+	ready bool
+	saved record.Offset
+}
+
+// follower returns the follower that sent a message about at, if this node is that epoch's writer.
+func (s *Shard) follower(from peer.Sender, at peer.At) *follower {
+	if s.writer == nil || at != s.at() {
+		return nil
+	}
+	for i := range s.writer.followers {
+		if f := &s.writer.followers[i]; f.Replica == from.Replica() {
+			return f
+		}
+	}
+	return nil
+}
+
+// storeAndSend gives the disk every shard's new records, under one sync. A
+// writer sends them to its followers meanwhile.
+func (l *Log) storeAndSend() {
+	type stored struct {
+		shard *Shard
+		epoch record.Epoch
+		tail  record.Offset
+	}
+	batch := make([]stored, 0, len(l.dirty.shards))
+	var batchBytes int
+	l.dirty.drain(func(s *Shard) {
+		if !s.open() {
+			return
+		}
+		if s.tail < s.window.end() {
+			records, bytes := s.window.records(s.tail, s.window.end(), math.MaxInt)
+			l.Disk.Append(record.Run{Shard: s.ID, Epoch: s.segment.Epoch, First: s.tail, Records: records})
+			s.tail = s.window.end()
+			batch, batchBytes = append(batch, stored{s, s.segment.Epoch, s.tail}), batchBytes+bytes
+		}
+		if s.writer != nil {
+			s.replicate()
+		}
+	})
+	if len(batch) == 0 {
+		return
+	}
+	l.unsyncedBytes += batchBytes
+	l.sync(func() {
+		l.unsyncedBytes -= batchBytes
+		for _, b := range batch {
+			b.shard.onSynced(b.epoch, b.tail)
+		}
+	})
+}
+
+// replicate sends each follower what it has not been sent.
+func (s *Shard) replicate() {
+	for i := range s.writer.followers {
+		if f := &s.writer.followers[i]; f.sent < s.tail {
+			s.send(f, false)
+		}
+	}
+}
+
+func (s *Shard) send(f *follower, poll bool) {
+	if f.leftBehind = f.leftBehind || f.sent < s.window.start; f.leftBehind {
+		return
+	}
+	run := record.Run{Shard: s.ID, Epoch: s.segment.Epoch, First: f.sent}
+	run.Records, _ = s.window.records(f.sent, s.tail, sendBytes)
+	e := s.log.ToNode(f.Node, peer.Replication)
+	e.Replicates = append(e.Replicates, peer.Replicate{Run: run, Commit: s.commit, Poll: poll})
+	if f.sent, f.told = run.End(), s.commit; f.sent < s.tail {
+		s.log.dirty.add(s)
+	}
+}
+
+// pollFollowers asks after records that have gone a whole sweep unacknowledged.
+func (s *Shard) pollFollowers() {
+	if !s.Serving() {
+		return
+	}
+	for i := range s.writer.followers {
+		f := &s.writer.followers[i]
+		if f.synced < f.polled {
+			s.send(f, true)
+		}
+		f.polled, f.rewound = f.sent, false
+	}
+}

@@ -1,0 +1,72 @@
+package shardlog
+
+import (
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// A recovery's first step is to seal the replicas and learn their tails. A Seal may
+// be repeated, and may come from several nodes at once.
+
+// An answer is what one replica said to the seal.
+type answer struct {
+	from shardmap.Replica
+	peer.Sealed
+}
+
+func (s *Shard) sendSeals() {
+	for _, replica := range s.segment.Replicas {
+		if s.recovery.answerOf(replica.Node) == nil {
+			e := s.log.ToNode(replica.Node, peer.Control)
+			e.Seals = append(e.Seals, s.at())
+		}
+	}
+}
+
+// seal makes this node take, acknowledge and confirm nothing more in an epoch.
+func (s *Shard) seal(epoch record.Epoch) { s.sealed = max(s.sealed, epoch) }
+
+// onSeal answers with what this node has, once that is all synced. This is the
+// only place where a tail is read, so a tail is never read before it is final.
+func (s *Shard) onSeal(from peer.Sender, at peer.At) {
+	s.seal(at.Epoch)
+	s.log.sync(func() {
+		answer := peer.Sealed{
+			At:      at,
+			Held:    s.log.Disk.Held(s.ID, at.Epoch),
+			Commit:  s.log.Disk.Checkpointed(s.ID),
+			Ready:   s.Ready(),
+			Trusted: s.log.TrustDisk,
+		}
+		if s.member && at == s.at() {
+			answer.Tail, answer.Commit = s.tail, max(answer.Commit, s.commit)
+		}
+		e := s.log.To(from.Addr, peer.Control)
+		e.Sealed = append(e.Sealed, answer)
+	})
+}
+
+func (s *Shard) onSealed(from peer.Sender, m peer.Sealed) {
+	r := s.recovery
+	if _, replica := s.segment.On(from.Node); !replica || r == nil || m.At != s.at() || r.answerOf(from.Node) != nil {
+		return
+	}
+	r.answers = append(r.answers, answer{from.Replica(), m})
+	if r.decidedAt != 0 {
+		if len(m.Held.Gaps(r.tail)) == 0 {
+			s.addHolder(from.Node)
+		}
+	} else if s.evidence() != tooLittle {
+		s.press(s.log.Now())
+	}
+}
+
+func (r *recovery) answerOf(node shardmap.NodeID) *answer {
+	for i := range r.answers {
+		if r.answers[i].from.Node == node {
+			return &r.answers[i]
+		}
+	}
+	return nil
+}

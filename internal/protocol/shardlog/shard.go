@@ -1,0 +1,138 @@
+package shardlog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/tally"
+)
+
+// A Shard is one shard at one node. On a replica its offsets are normally
+//
+//	horizon <= window start <= applied <= commit <= tail <= window end
+//	                                      synced <= tail
+//
+// but a follower can hear of a commit, or load a checkpoint, beyond its tail.
+type Shard struct {
+	ID     record.ShardID
+	log    *Log
+	app    App
+	listed uint8
+
+	// segment is the open one, and member says that it names this node and boot.
+	segment shardmap.Segment
+	member  bool
+	// sealed is the highest epoch that this node has sealed. It is not on the
+	// disk, because a restart seals every epoch anyway.
+	sealed record.Epoch
+
+	window window
+	// tail and synced are how much of the open epoch the disk was given and has synced.
+	tail, synced record.Offset
+	// commit is how far the log is known to be committed.
+	commit record.Offset
+	// early holds what a new writer sent before this node had the map that names it.
+	early []earlyRun
+
+	state state
+	// caughtUp is set once the App has been told that its state has reached the open epoch.
+	caughtUp  bool
+	freshness freshness
+	// writer is set while this node is the open epoch's writer.
+	writer *writer
+
+	recovery *recovery
+	// troubleSince is when this node first saw a reason to end the open epoch, or 0.
+	troubleSince time.Duration
+	copying      bool
+}
+
+// Info returns the map's entry for the shard.
+func (s *Shard) Info() *shardmap.Shard { return s.log.Map.Shards[s.ID] }
+
+// Epoch returns the open epoch.
+func (s *Shard) Epoch() record.Epoch { return s.segment.Epoch }
+
+// Applied returns the offset that the App's state is at.
+func (s *Shard) Applied() record.Offset { return s.state.applied }
+
+// Horizon returns where the retained log begins.
+func (s *Shard) Horizon() record.Offset { return s.Info().Horizon }
+
+// Diverged reports whether a copy of the App's state at a cursor may have what
+// the state here lacks, because that had to go on without some lost records.
+func (s *Shard) Diverged(cursor record.Offset) bool {
+	return s.state.forked != 0 && cursor <= s.state.forked
+}
+
+// IsReplica reports whether this node is one of the open epoch's replicas.
+func (s *Shard) IsReplica() bool { return s.member }
+
+// IsWriter reports whether the open epoch names this node as its writer.
+func (s *Shard) IsWriter() bool { return s.writer != nil }
+
+// Serving reports whether this node takes the shard's writes.
+func (s *Shard) Serving() bool { return s.writer != nil && s.caughtUp && s.open() }
+
+// Ready reports whether this node is a replica whose state has reached the open epoch.
+func (s *Shard) Ready() bool { return s.member && s.state.loaded && s.state.applied >= s.segment.Start }
+
+// open reports whether this node is an unsealed replica of the open epoch.
+func (s *Shard) open() bool { return s.member && s.sealed < s.segment.Epoch }
+
+func (s *Shard) at() peer.At { return peer.At{Shard: s.ID, Epoch: s.segment.Epoch} }
+
+// enter leaves the epoch that has closed and takes up the open one.
+func (s *Shard) enter(next shardmap.Segment) {
+	s.seal(s.segment.Epoch)
+	s.endRecovery(next)
+	// A claim from a closed epoch must not release anyone who is waiting.
+	s.freshness.claim = claim{}
+	s.keepClosedRecords()
+	deposed := s.writer
+
+	s.segment, s.writer, s.caughtUp, s.troubleSince = next, nil, false, 0
+	s.member = slices.Contains(next.Replicas, s.log.Self())
+	s.tail, s.synced, s.commit = next.Start, next.Start, next.Start
+	if !s.member || s.window.end() != next.Start {
+		s.window = window{start: next.Start}
+	}
+	if !s.member {
+		s.dropState()
+	}
+	if next.Writer() == s.log.Self() {
+		s.writer = newWriter(next)
+	}
+
+	if deposed != nil {
+		deposed.interrupt(s.log)
+	}
+	s.failWaiters(s.log.Now())
+	s.app.Changed()
+	s.catchUp()
+	early := s.early
+	s.early = nil
+	for _, e := range early {
+		s.onReplicate(e.from, e.message)
+	}
+}
+
+// keepClosedRecords cuts the window at the end that the map gave this node's
+// epoch, and applies what is left. A writer thereby acknowledges the writes
+// that made it in.
+func (s *Shard) keepClosedRecords() {
+	if !s.member {
+		return
+	}
+	if _, span, ok := s.Info().Segment(s.segment.Epoch); ok {
+		s.commit = span.To
+	}
+	if s.window.end() > s.commit {
+		s.log.Count(tally.TailDropped)
+		s.window.cut(s.commit)
+	}
+	s.applyWindow()
+}

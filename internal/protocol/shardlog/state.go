@@ -1,0 +1,58 @@
+package shardlog
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// state is a replica's fold of the log: the App's part, and the producers.
+type state struct {
+	loaded    bool
+	applied   record.Offset
+	producers producers
+
+	// suspended is set while the state waits for a checkpoint or a page of records.
+	// generation makes the answer void if the state was dropped meanwhile.
+	suspended  bool
+	generation int
+	// askedPeers is set once no peer had a better checkpoint, until catching up stalls or ends.
+	askedPeers bool
+	// stalled is why the last fetch in catching up got nothing, or nil.
+	stalled error
+	// forked is where the log ended when the state last skipped lost records, or 0.
+	// Up to there, a copy of the state that was made before may differ from it.
+	forked record.Offset
+
+	saving                   bool
+	savedAt                  time.Duration
+	savedBytes, unsavedBytes int
+}
+
+// applyWindow applies the committed records that are in memory.
+func (s *Shard) applyWindow() {
+	for s.state.loaded && s.state.applied < s.commit && s.window.has(s.state.applied) {
+		s.apply(s.window.at(s.state.applied))
+	}
+	s.settleFreshness()
+}
+
+func (s *Shard) apply(e record.Entry) {
+	s.state.applied = e.Offset + 1
+	s.state.unsavedBytes += len(e.Record) + recordOverhead
+	s.state.producers.apply(e, s.log.RememberedWrites)
+	s.app.Apply(e)
+	if s.writer != nil {
+		s.writer.settle(s.log, e)
+	}
+}
+
+// dropState frees the state of a shard that this node is no longer a replica of.
+func (s *Shard) dropState() {
+	loaded := s.state.loaded
+	s.state = state{generation: s.state.generation + 1, saving: s.state.saving}
+	s.freshness.at, s.freshness.claim = 0, claim{}
+	if loaded {
+		s.restoreApp(nil)
+	}
+}

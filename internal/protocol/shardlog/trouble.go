@@ -1,0 +1,133 @@
+package shardlog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// This file is what the log tells an operator.
+
+// lossMemory is how long a loss stays listed without being seen again.
+const lossMemory = 5 * time.Second
+
+type seenLoss struct {
+	shardmap.Loss
+	at time.Duration
+	// boots are the members' at that time. One that starts again may bring a copy back.
+	boots []shardmap.Boot
+}
+
+func (l *Log) noteLoss(shard record.ShardID, r record.Range) {
+	loss := shardmap.Loss{Shard: shard, Range: r}
+	if i := slices.IndexFunc(l.losses, func(s seenLoss) bool { return s.Loss == loss }); i >= 0 {
+		l.losses[i].at, l.losses[i].boots = l.Now(), l.boots()
+		return
+	}
+	l.Log.Error("every copy of some records is gone", "shard", shard, "from", r.From, "to", r.To)
+	l.forgetLosses()
+	l.losses = append(l.losses, seenLoss{loss, l.Now(), l.boots()})
+}
+
+func (l *Log) boots() (boots []shardmap.Boot) {
+	for _, member := range l.Map.Members {
+		boots = append(boots, l.detector.Boot(member.ID))
+	}
+	return boots
+}
+
+func (l *Log) forgetLosses() {
+	l.losses = slices.DeleteFunc(l.losses, func(s seenLoss) bool {
+		return l.Now()-s.at > lossMemory || l.Map.Accepted(s.Loss) || !slices.Equal(s.boots, l.boots())
+	})
+}
+
+// Losses returns what this node has found no copy of, and the epochs that it
+// can't close because too many of their disks are lost.
+func (l *Log) Losses() (losses []shardmap.Loss) {
+	l.forgetLosses()
+	for _, s := range l.losses {
+		losses = append(losses, s.Loss)
+	}
+	for _, s := range l.recovering {
+		if s.stalled() && len(s.awaited()) == 0 {
+			known := s.uncertainTail().To
+			losses = append(losses, shardmap.Loss{Shard: s.ID, Epoch: s.segment.Epoch, Range: record.Range{From: known}})
+		}
+	}
+	return losses
+}
+
+func (s *Shard) stalled() bool { return s.recovery != nil && s.evidence() == tooLittle }
+
+// awaited returns the addresses of the replicas that haven't answered the seal.
+func (s *Shard) awaited() (addrs []string) {
+	for _, r := range s.segment.Replicas {
+		if s.log.Map.Has(r.Node) && s.recovery.answerOf(r.Node) == nil {
+			addrs = append(addrs, s.log.Map.Addr(r.Node))
+		}
+	}
+	return addrs
+}
+
+// Rejoining reports whether some open epoch still names an earlier boot of this
+// node. If another of its replicas went down now, the shard would wait for it.
+func (l *Log) Rejoining() bool {
+	return slices.ContainsFunc(l.shards, func(s *Shard) bool {
+		_, named := s.segment.On(l.ID())
+		return named && !s.member
+	})
+}
+
+// Problems says which shards are down, for whom they wait, and what to do.
+func (l *Log) Problems() (problems []string) {
+	var waiting int
+	var awaited []string
+	for _, s := range l.recovering {
+		if s.stalled() && len(s.awaited()) > 0 && l.Now()-s.troubleSince > time.Second {
+			waiting, awaited = waiting+1, append(awaited, s.awaited()...)
+		}
+	}
+	if slices.Sort(awaited); waiting > 0 {
+		problems = append(problems, fmt.Sprintf("%d shards are down, waiting for %s, which may hold acknowledged records:"+
+			" start it (with an empty disk if its own is gone), or restart the replicas that did come back with --trust-disk if their disks are certainly not old copies",
+			waiting, strings.Join(slices.Compact(awaited), " or ")))
+	}
+	if problem := l.catchUpProblem(); problem != "" {
+		problems = append(problems, problem)
+	}
+	for _, loss := range l.Losses() {
+		what := fmt.Sprintf("every copy of offsets %d to %d is gone", loss.Range.From, loss.Range.To-1)
+		if loss.Epoch != 0 {
+			what = fmt.Sprintf("too many disks of epoch %d are lost, and with them any records from offset %d on", loss.Epoch, loss.Range.From)
+		}
+		problems = append(problems, fmt.Sprintf("shard %d: %s: to go on without them, run `tideline accept-loss`", loss.Shard, what))
+	}
+	return problems
+}
+
+// catchUpProblem names the absent nodes that new writers need their state from.
+func (l *Log) catchUpProblem() string {
+	var waiting int
+	for _, s := range l.shards {
+		if s.writer != nil && !s.caughtUp && errors.Is(s.state.stalled, ErrUnavailable) {
+			waiting++
+		}
+	}
+	var absent []string
+	for _, member := range l.Map.Members {
+		if !l.detector.Reachable(member.ID) {
+			absent = append(absent, member.Addr)
+		}
+	}
+	if waiting == 0 || len(absent) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d shards are down, waiting for %s, since no other node has their history: start it, or remove it if its disk is gone for good",
+		waiting, strings.Join(absent, " or "))
+}

@@ -1,0 +1,80 @@
+package shardlog
+
+import "github.com/harborline/tideline/internal/protocol/record"
+
+// windowSweeps is the least time, in sweeps, that a committed record stays in memory.
+const windowSweeps = 4
+
+// A window is a replica's newest records, in memory: those not yet committed or
+// synced, and enough before them to resend from and for watchers to resume in.
+type window struct {
+	start   record.Offset
+	entries []record.Entry
+	// settled is what was committed and synced at the last trim.
+	settled record.Offset
+}
+
+func (w *window) end() record.Offset { return w.start + record.Offset(len(w.entries)) }
+
+func (w *window) has(offset record.Offset) bool { return w.start <= offset && offset < w.end() }
+
+func (w *window) at(offset record.Offset) record.Entry { return w.entries[offset-w.start] }
+
+func (w *window) add(epoch record.Epoch, records []record.Record) {
+	for _, r := range records {
+		w.entries = append(w.entries, record.Entry{Epoch: epoch, Offset: w.end(), Record: r})
+	}
+}
+
+// cut drops the records from end on.
+func (w *window) cut(end record.Offset) {
+	keep := max(end, w.start) - w.start
+	clear(w.entries[keep:])
+	w.entries = w.entries[:keep]
+}
+
+// records returns whole writes from from on, until to or about maxBytes.
+func (w *window) records(from, to record.Offset, maxBytes int) (records []record.Record, bytes int) {
+	records = make([]record.Record, 0, min(to-from, 1024))
+	for _, e := range w.entries[from-w.start : to-w.start] {
+		records, bytes = append(records, e.Record), bytes+len(e.Record)
+		if bytes >= maxBytes && !e.Record.More() {
+			break
+		}
+	}
+	return records, bytes
+}
+
+// read answers q as a disk would.
+func (w *window) read(q record.Query) record.Page {
+	page := record.Page{Next: q.Start()}
+	for !page.Full(q) {
+		offset, next := page.Next, page.Next+1
+		if q.Backward {
+			offset, next = page.Next-1, page.Next-1
+		}
+		if offset < q.Range.From || offset >= q.Range.To || !w.has(offset) || w.at(offset).Epoch != q.Epoch {
+			break
+		}
+		if e := w.at(offset); q.Filter.Matches(e.Record) {
+			page.Add(e)
+		}
+		page.Next = next
+	}
+	return page
+}
+
+func (s *Shard) trimWindow() {
+	if (s.log.sweeps+int(s.ID))%windowSweeps != 0 {
+		return
+	}
+	w := &s.window
+	if drop := min(w.settled, w.end()); drop > w.start {
+		clear(w.entries[:drop-w.start])
+		w.start, w.entries = drop, w.entries[drop-w.start:]
+	}
+	if len(w.entries) == 0 {
+		w.entries = nil
+	}
+	w.settled = min(s.commit, s.synced)
+}

@@ -1,0 +1,98 @@
+package shardlog
+
+import (
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/tally"
+)
+
+// recordOverhead is what a pending record costs beside its bytes.
+const recordOverhead = 128
+
+// A writer lasts for one epoch, and never outlives its process.
+type writer struct {
+	followers []follower
+	// pending has the writes that are numbered and not committed, in order.
+	pending      []pendingWrite
+	pendingBytes int
+	// numbered has the last sequence of each producer with a pending write.
+	numbered map[uint64]uint64
+}
+
+type pendingWrite struct {
+	origin record.Origin
+	first  record.Offset
+	bytes  int
+	done   func(Outcome)
+}
+
+func newWriter(segment shardmap.Segment) *writer {
+	w := &writer{numbered: map[uint64]uint64{}}
+	for _, r := range segment.Replicas[1:] {
+		w.followers = append(w.followers, follower{Replica: r, sent: segment.Start, synced: segment.Start})
+	}
+	return w
+}
+
+// Backlog returns how much of the limit on pending writes is used, from 0 to 1
+// and beyond. A shard may take only half, so that one that is stuck leaves room.
+func (s *Shard) Backlog() float64 {
+	return float64(max(s.log.pendingBytes, 2*s.writer.pendingBytes)) / float64(s.log.PendingBytes)
+}
+
+// Next returns the offset that the next record appended will get.
+func (s *Shard) Next() record.Offset { return s.window.end() }
+
+// Append numbers the records of one write. If they have an origin, Admit has
+// just accepted it, and done is not nil.
+func (s *Shard) Append(records []record.Record, done func(Outcome)) {
+	w := s.writer
+	p := pendingWrite{origin: records[0].Origin(), first: s.Next(), done: done}
+	for _, r := range records {
+		p.bytes += len(r) + recordOverhead
+	}
+	if p.origin.Producer != 0 {
+		w.numbered[p.origin.Producer] = p.origin.Sequence
+	}
+	w.pending = append(w.pending, p)
+	w.pendingBytes += p.bytes
+	s.log.pendingBytes += p.bytes
+	s.window.add(s.segment.Epoch, records)
+	s.log.dirty.add(s)
+}
+
+// settle answers the pending write that begins with e, which has just been applied.
+func (w *writer) settle(l *Log, e record.Entry) {
+	if len(w.pending) == 0 || w.pending[0].first != e.Offset {
+		return
+	}
+	p := w.pending[0]
+	w.pending[0], w.pending = pendingWrite{}, w.pending[1:]
+	w.pendingBytes -= p.bytes
+	l.pendingBytes -= p.bytes
+	if w.numbered[p.origin.Producer] == p.origin.Sequence {
+		delete(w.numbered, p.origin.Producer)
+	}
+	if p.done != nil {
+		p.done(pastWriteOf(e, p.origin.Sequence).outcome())
+	}
+}
+
+// interrupt answers the writes that were pending when the epoch closed.
+func (w *writer) interrupt(l *Log) {
+	l.pendingBytes -= w.pendingBytes
+	for _, p := range w.pending {
+		if p.done != nil {
+			p.done(Outcome{Status: Interrupted})
+		}
+	}
+}
+
+// onDeposed stops the writer for good: only a new epoch goes on from here.
+func (s *Shard) onDeposed(at peer.At) {
+	if s.writer != nil && at == s.at() && s.open() {
+		s.log.Count(tally.WriterToldSealed)
+		s.seal(at.Epoch)
+	}
+}

@@ -1,0 +1,118 @@
+package shardmap
+
+import (
+	"slices"
+
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// A Command changes the map. Proposals get lost, repeated and delayed, so each
+// part names the state that it expects, and does nothing in any other.
+type Command struct {
+	Closes   []Close        `cbor:"1,keyasint,omitempty"`
+	Member   *MemberChange  `cbor:"2,keyasint,omitempty"`
+	Progress []Progress     `cbor:"3,keyasint,omitempty"`
+	Advance  *Advance       `cbor:"4,keyasint,omitempty"`
+	Losses   []Loss         `cbor:"5,keyasint,omitempty"`
+	Tokens   *access.Change `cbor:"6,keyasint,omitempty"`
+}
+
+// Close is the compare-and-set that fixes an epoch's end and opens the next.
+type Close struct {
+	Shard    record.ShardID `cbor:"1,keyasint"`
+	Epoch    record.Epoch   `cbor:"2,keyasint"`
+	End      record.Offset  `cbor:"3,keyasint"`
+	Replicas []Replica      `cbor:"4,keyasint"`
+	Reason   string         `cbor:"5,keyasint"`
+	// Confirmed says that an abandoned epoch was found to be open after all. Without
+	// it, the End of such an epoch is a guess: more records may have followed.
+	Confirmed bool `cbor:"6,keyasint,omitempty"`
+}
+
+// At least so many offsets and epochs are skipped after a guessed end, so that no
+// position or fencing token that a client may have seen is given out again.
+const (
+	guessedOffsets = 1 << 40
+	guessedEpochs  = 1 << 20
+)
+
+// A Loss is an operator's leave to go on without a range, or, if Epoch is set,
+// without knowing where that ends. Range.From is then as far as it is known to go.
+type Loss struct {
+	Shard record.ShardID `cbor:"1,keyasint"`
+	Epoch record.Epoch   `cbor:"2,keyasint"`
+	Range record.Range   `cbor:"3,keyasint"`
+}
+
+// Apply returns the map after the Raft entry at index, which holds c.
+func (m *Map) Apply(index, term uint64, c Command) *Map {
+	next := *m
+	next.Version, next.Term = index, term
+	next.Shards = slices.Clone(m.Shards)
+	for _, change := range c.Closes {
+		next.close(change)
+	}
+	if c.Member != nil {
+		next.changeMember(*c.Member)
+	}
+	for _, p := range c.Progress {
+		next.progress(p)
+	}
+	if c.Advance != nil {
+		next.advance(*c.Advance)
+	}
+	for _, loss := range c.Losses {
+		next.accept(loss)
+	}
+	if c.Tokens != nil {
+		next.Tokens = m.Tokens.Apply(*c.Tokens)
+	}
+	return &next
+}
+
+// HasShard reports whether id is one of the cluster's shards.
+func (m *Map) HasShard(id record.ShardID) bool { return int64(id) < int64(len(m.Shards)) }
+
+func (m *Map) close(c Close) {
+	if !m.HasShard(c.Shard) || len(c.Replicas) < 2 ||
+		slices.ContainsFunc(c.Replicas, func(r Replica) bool { return !m.Has(r.Node) }) {
+		return
+	}
+	open := m.Shards[c.Shard].Open()
+	if c.Epoch != open.Epoch || c.End < open.Start {
+		return
+	}
+	s := m.edit(c.Shard)
+	if s.IsAbandoned() && !c.Confirmed {
+		lost := record.Range{From: c.End, To: max(c.End+guessedOffsets, record.Offset(m.Floor))}
+		s.Lost = slices.Clone(s.Lost).Add(lost)
+		c.End, c.Epoch = lost.To, max(c.Epoch+guessedEpochs, record.Epoch(m.Floor))
+	}
+	s.Segments = append(slices.Clip(s.Segments), Segment{
+		Epoch: c.Epoch + 1, Start: c.End, Replicas: c.Replicas, WriterAddr: m.Addr(c.Replicas[0].Node), Reason: c.Reason,
+	})
+	s.prune()
+}
+
+// Accepted reports whether the map has given l up.
+func (m *Map) Accepted(l Loss) bool {
+	switch {
+	case !m.HasShard(l.Shard):
+		return false
+	case l.Epoch != 0:
+		return m.Shards[l.Shard].Abandoned >= l.Epoch
+	}
+	return len(m.Shards[l.Shard].Lost.Gaps(l.Range)) == 0
+}
+
+func (m *Map) accept(l Loss) {
+	if !m.HasShard(l.Shard) {
+		return
+	}
+	if s := m.edit(l.Shard); l.Epoch != 0 {
+		s.Abandoned = max(s.Abandoned, l.Epoch)
+	} else {
+		s.Lost = slices.Clone(s.Lost).Add(l.Range)
+	}
+}

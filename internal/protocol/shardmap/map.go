@@ -1,0 +1,208 @@
+// Package shardmap is the map: the cluster's members, and each shard's homes
+// and chain of segments. The epoch store replicates it by applying the same
+// commands in the same order on every node.
+//
+// Homes are chosen in placement.go and, in a large cluster, copysets.go.
+//
+// A Map is never modified. Apply returns a new one that shares what is unchanged.
+package shardmap
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/codec"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// Copies is how many homes a shard has, and how many replicas an epoch wants.
+const Copies = 3
+
+// Voters is how many members vote in the epoch store. The check that a
+// restarted voter makes (see package epochstore) is only sound for three.
+const Voters = 3
+
+// NodeID names a disk, not a machine: a wiped node comes back with a new one.
+type NodeID uint64
+
+// Boot names one run of a node's process.
+type Boot uint64
+
+// State says whether a member may be a home.
+type State uint8
+
+const (
+	Active State = iota
+	// Away is a member that has been down long enough for others to take its place.
+	Away
+	Draining
+)
+
+func (s State) String() string { return [...]string{"active", "away", "draining"}[s] }
+
+// A Member is a node of the cluster.
+type Member struct {
+	ID    NodeID `cbor:"1,keyasint"`
+	Addr  string `cbor:"2,keyasint"`
+	Zone  string `cbor:"3,keyasint,omitempty"`
+	Voter bool   `cbor:"4,keyasint,omitempty"`
+	State State  `cbor:"5,keyasint,omitempty"`
+}
+
+// A Tombstone is a former member, whose disk counts as lost.
+type Tombstone struct {
+	ID NodeID `cbor:"1,keyasint"`
+	// Replaced means that another disk took its address. Otherwise an operator removed it.
+	Replaced bool `cbor:"2,keyasint,omitempty"`
+	// Addr is where it was, which some node's --join may still say.
+	Addr string `cbor:"3,keyasint,omitempty"`
+}
+
+// Settings are fixed when the cluster is founded.
+type Settings struct {
+	Retention     time.Duration `cbor:"1,keyasint"`
+	MaxEventBytes int           `cbor:"2,keyasint"`
+}
+
+// A Map is one version of the map.
+type Map struct {
+	Cluster uint64 `cbor:"1,keyasint"`
+	// Version and Term are those of the last Raft entry applied, which makes
+	// any map a Raft snapshot.
+	Version  uint64      `cbor:"2,keyasint"`
+	Term     uint64      `cbor:"3,keyasint"`
+	Settings Settings    `cbor:"4,keyasint"`
+	Members  []Member    `cbor:"5,keyasint"`
+	Gone     []Tombstone `cbor:"6,keyasint,omitempty"`
+	Shards   []*Shard    `cbor:"7,keyasint"`
+	// Age is the clock that retention runs on. See retention.go.
+	Age time.Duration `cbor:"8,keyasint,omitempty"`
+	// Tokens are here so that every node can check one by itself.
+	Tokens access.Tokens `cbor:"9,keyasint,omitempty"`
+	// Floor is the least offset and epoch that may follow a guessed end. See rebuild.go.
+	Floor uint64 `cbor:"10,keyasint,omitempty"`
+}
+
+// Found returns a new cluster's first map. Its shards are in epoch 0, which has
+// no replicas and no records.
+func Found(cluster uint64, founders []Member, shards int, settings Settings) *Map {
+	m := &Map{Cluster: cluster, Version: 1, Term: 1, Settings: settings, Members: slices.Clone(founders)}
+	for range Voters {
+		next := m.NextVoter(func(Member) bool { return true })
+		m.Members[m.index(next)].Voter = true
+	}
+	for range shards {
+		m.Shards = append(m.Shards, &Shard{Segments: []Segment{{}}})
+	}
+	m.rehome()
+	return m
+}
+
+// Member returns the member with this id.
+func (m *Map) Member(id NodeID) (Member, bool) {
+	if i := m.index(id); i >= 0 {
+		return m.Members[i], true
+	}
+	return Member{}, false
+}
+
+// MemberAt returns the member with this address.
+func (m *Map) MemberAt(addr string) (Member, bool) {
+	if i := slices.IndexFunc(m.Members, func(n Member) bool { return n.Addr == addr }); i >= 0 {
+		return m.Members[i], true
+	}
+	return Member{}, false
+}
+
+// Addr returns a member's address, or "" for a node that is not one.
+func (m *Map) Addr(id NodeID) string {
+	member, _ := m.Member(id)
+	return member.Addr
+}
+
+// Has reports whether id is a member.
+func (m *Map) Has(id NodeID) bool { return m.index(id) >= 0 }
+
+// Tombstone returns what is known of a former member.
+func (m *Map) Tombstone(id NodeID) (Tombstone, bool) {
+	if i := slices.IndexFunc(m.Gone, func(t Tombstone) bool { return t.ID == id }); i >= 0 {
+		return m.Gone[i], true
+	}
+	return Tombstone{}, false
+}
+
+// Knows reports whether a member is at addr, or ever was.
+func (m *Map) Knows(addr string) bool {
+	_, ok := m.MemberAt(addr)
+	return ok || slices.ContainsFunc(m.Gone, func(t Tombstone) bool { return t.Addr == addr })
+}
+
+// Vacancies returns the addresses whose disks were replaced by ones that have yet to join.
+func (m *Map) Vacancies() (addrs []string) {
+	for i, t := range m.Gone {
+		_, taken := m.MemberAt(t.Addr)
+		if t.Replaced && !taken && !slices.ContainsFunc(m.Gone[i+1:], func(later Tombstone) bool { return later.Addr == t.Addr }) {
+			addrs = append(addrs, t.Addr)
+		}
+	}
+	return addrs
+}
+
+// VoterList returns the members that vote.
+func (m *Map) VoterList() []Member {
+	return slices.DeleteFunc(slices.Clone(m.Members), func(n Member) bool { return !n.Voter })
+}
+
+// NextVoter returns the best usable member to make a voter, or 0 if there is
+// none: an active one, in a zone that has no usable voter if possible.
+func (m *Map) NextVoter(usable func(Member) bool) NodeID {
+	var best NodeID
+	for _, n := range m.Members {
+		if n.Voter || n.State != Active || !usable(n) {
+			continue
+		}
+		if !slices.ContainsFunc(m.Members, func(v Member) bool { return v.Voter && v.Zone == n.Zone && usable(v) }) {
+			return n.ID
+		}
+		if best == 0 {
+			best = n.ID
+		}
+	}
+	return best
+}
+
+func (m *Map) index(id NodeID) int {
+	for i := range m.Members {
+		if m.Members[i].ID == id {
+			return i
+		}
+	}
+	return -1
+}
+
+// Encode returns the map's bytes.
+func (m *Map) Encode() []byte { return codec.Append(nil, m) }
+
+// Decode parses and checks what Encode returned.
+func Decode(b []byte) (*Map, error) {
+	m := new(Map)
+	if err := codec.Decode(b, m); err != nil {
+		return nil, fmt.Errorf("decode map: %w", err)
+	}
+	if m.Cluster == 0 || m.Version == 0 || len(m.Shards) == 0 ||
+		slices.ContainsFunc(m.Shards, func(s *Shard) bool { return s == nil || len(s.Segments) == 0 }) ||
+		slices.ContainsFunc(m.Members, func(n Member) bool { return n.ID == 0 || n.State > Draining }) {
+		return nil, errors.New("decode map: incomplete")
+	}
+	return m, nil
+}
+
+// edit replaces a shard by a copy that the caller may assign fields of.
+func (m *Map) edit(id record.ShardID) *Shard {
+	s := *m.Shards[id]
+	m.Shards[id] = &s
+	return &s
+}

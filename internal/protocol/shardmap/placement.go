@@ -1,0 +1,160 @@
+package shardmap
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// Affinity ranks a node for a shard, the same everywhere. Breaking ties by it
+// scatters any one node's shards over all its partners.
+func Affinity(shard record.ShardID, node NodeID) uint64 {
+	x := uint64(node) ^ (uint64(shard)+1)*0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// A placement is sets of homes being rearranged: one for each shard, or in a
+// large cluster one for each copyset. Moving a home copies history, so it starts
+// from the present homes and moves few.
+type placement struct {
+	nodes []NodeID // those that may be homes
+	zone  map[NodeID]string
+	load  map[NodeID]int
+	sets  [][]NodeID
+}
+
+// rehome gives every shard its homes among the active members: in as many zones
+// as possible, and then as evenly as possible.
+func (m *Map) rehome() {
+	p := placement{zone: map[NodeID]string{}, load: map[NodeID]int{}}
+	for _, n := range m.Members {
+		if n.State == Active {
+			p.nodes = append(p.nodes, n.ID)
+			p.zone[n.ID] = n.Zone
+		}
+	}
+	homes := make([][]NodeID, len(m.Shards))
+	for shard, s := range m.Shards {
+		homes[shard] = p.kept(s.Homes)
+	}
+	if len(m.Members) <= SmallCluster || len(p.nodes) <= Copies {
+		p.arrange(homes)
+	} else {
+		sets := p.copysets(m.Shards, min(len(p.nodes), len(homes)))
+		p.arrange(sets)
+		deal(homes, sets)
+	}
+	spreadWriters(homes)
+	for shard, s := range m.Shards {
+		if !slices.Equal(homes[shard], s.Homes) {
+			m.edit(record.ShardID(shard)).Homes = homes[shard]
+		}
+	}
+}
+
+// kept returns a copy of homes without the nodes that may no longer be one.
+func (p *placement) kept(homes []NodeID) []NodeID {
+	return slices.DeleteFunc(slices.Clone(homes), func(n NodeID) bool { return !slices.Contains(p.nodes, n) })
+}
+
+// arrange completes the sets, and evens them out.
+func (p *placement) arrange(sets [][]NodeID) {
+	p.sets = sets
+	for _, n := range slices.Concat(sets...) {
+		p.load[n]++
+	}
+	for set := range sets {
+		p.fill(set)
+	}
+	for p.improve() {
+	}
+}
+
+// crowding counts a set's homes, other than except, that are in n's zone.
+func (p *placement) crowding(set int, n, except NodeID) (count int) {
+	for _, home := range p.sets[set] {
+		if home != except && p.zone[home] == p.zone[n] {
+			count++
+		}
+	}
+	return count
+}
+
+// best returns the node that would best join a set's homes if except left them.
+func (p *placement) best(set int, except NodeID) (best NodeID) {
+	id := record.ShardID(set)
+	for _, n := range p.nodes {
+		if slices.Contains(p.sets[set], n) {
+			continue
+		}
+		if best == 0 || cmp.Or(
+			cmp.Compare(p.crowding(set, n, except), p.crowding(set, best, except)),
+			cmp.Compare(p.load[n], p.load[best]),
+			cmp.Compare(Affinity(id, n), Affinity(id, best))) < 0 {
+			best = n
+		}
+	}
+	return best
+}
+
+func (p *placement) fill(set int) {
+	for len(p.sets[set]) < min(Copies, len(p.nodes)) {
+		n := p.best(set, 0)
+		p.sets[set] = append(p.sets[set], n)
+		p.load[n]++
+	}
+}
+
+// improve moves at most one home of each set, and reports whether it moved any.
+func (p *placement) improve() (moved bool) {
+	for set, homes := range p.sets {
+		if len(homes) == 0 {
+			continue
+		}
+		from := slices.MaxFunc(homes, func(a, b NodeID) int {
+			return cmp.Or(cmp.Compare(p.crowding(set, a, a), p.crowding(set, b, b)), cmp.Compare(p.load[a], p.load[b]))
+		})
+		to := p.best(set, from)
+		if to != 0 && cmp.Or(
+			cmp.Compare(p.crowding(set, to, from), p.crowding(set, from, from)),
+			cmp.Compare(p.load[to]+1, p.load[from])) < 0 {
+			homes[slices.Index(homes, from)] = to
+			p.load[from]--
+			p.load[to]++
+			moved = true
+		}
+	}
+	return moved
+}
+
+// spreadWriters reorders homes until the first places are even. The second home
+// takes over from a dead writer, so those are scattered.
+func spreadWriters(shards [][]NodeID) {
+	writes := map[NodeID]int{}
+	for _, homes := range shards {
+		if len(homes) > 0 {
+			writes[homes[0]]++
+		}
+	}
+	for moved := true; moved; {
+		moved = false
+		for _, homes := range shards {
+			for i := 1; i < len(homes); i++ {
+				if writes[homes[i]]+1 < writes[homes[0]] {
+					writes[homes[0]]--
+					writes[homes[i]]++
+					homes[0], homes[i] = homes[i], homes[0]
+					moved = true
+				}
+			}
+		}
+	}
+	for shard, homes := range shards {
+		if id := record.ShardID(shard); len(homes) == Copies && Affinity(id, homes[1]) < Affinity(id, homes[2]) {
+			homes[1], homes[2] = homes[2], homes[1]
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package shardmap
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// Retention runs on the map's Age, not on wall clocks, which jump. The epoch
+// store's leader adds one AgeStep each time that much has passed on its own
+// monotonic clock, so Age can run slow but never fast. Writers leave marks of
+// how far their shards had got at each age, and the horizon follows the marks.
+
+// cursorSlack is kept beyond the retention, because the cursor of a watcher
+// that is current is only as new as its last progress mark.
+const cursorSlack = 5 * time.Second
+
+// marksPerRetention trades the map's size against records kept too long.
+const marksPerRetention = 16
+
+// A Mark says that the records below Offset were committed by Age.
+type Mark struct {
+	Age    time.Duration `cbor:"1,keyasint"`
+	Offset record.Offset `cbor:"2,keyasint"`
+}
+
+// Progress is what a node reports of a shard so that its horizon can move.
+type Progress struct {
+	Shard  record.ShardID `cbor:"1,keyasint"`
+	Commit record.Offset  `cbor:"2,keyasint,omitempty"`
+	Saved  record.Offset  `cbor:"3,keyasint,omitempty"`
+	// Excess is where the records end that don't fit a node's limit on retained bytes.
+	Excess record.Offset `cbor:"4,keyasint,omitempty"`
+}
+
+// Advance adds an AgeStep to the map's age, if that is still From.
+type Advance struct {
+	From time.Duration `cbor:"1,keyasint"`
+}
+
+// AgeStep is how much the map's age grows at a time.
+func (m *Map) AgeStep() time.Duration {
+	return min(max(m.Settings.Retention/marksPerRetention, 250*time.Millisecond), 30*time.Second)
+}
+
+// Aging reports whether any mark is waiting to grow old.
+func (m *Map) Aging() bool {
+	return slices.ContainsFunc(m.Shards, func(s *Shard) bool { return len(s.Marks) > 0 })
+}
+
+// Wants reports whether p is worth proposing.
+func (m *Map) Wants(p Progress) bool {
+	s := m.Shards[p.Shard]
+	return m.needsMark(s, p.Commit) || (s.Saved < s.Aged && p.Saved > s.Saved) || p.Excess > s.Aged
+}
+
+func (m *Map) needsMark(s *Shard, commit record.Offset) bool {
+	if len(s.Marks) == 0 {
+		return commit > s.Aged
+	}
+	last := s.Marks[len(s.Marks)-1]
+	return commit > last.Offset && m.Age-last.Age >= m.Settings.Retention/marksPerRetention
+}
+
+func (m *Map) progress(p Progress) {
+	if !m.HasShard(p.Shard) {
+		return
+	}
+	s := m.edit(p.Shard)
+	if m.needsMark(s, p.Commit) {
+		s.Marks = append(slices.Clip(s.Marks), Mark{m.Age, p.Commit})
+	}
+	s.Saved, s.Aged = max(s.Saved, p.Saved), max(s.Aged, p.Excess)
+	s.moveHorizon()
+}
+
+func (m *Map) advance(a Advance) {
+	if a.From != m.Age {
+		return
+	}
+	m.Age += m.AgeStep()
+	// A mark may have been left just before a step, so one step doesn't count.
+	old := m.Age - m.AgeStep() - m.Settings.Retention - cursorSlack
+	for id := range m.Shards {
+		for len(m.Shards[id].Marks) > 0 && m.Shards[id].Marks[0].Age <= old {
+			s := m.edit(record.ShardID(id))
+			s.Aged, s.Marks = max(s.Aged, s.Marks[0].Offset), s.Marks[1:]
+			s.moveHorizon()
+		}
+	}
+}
+
+// Committed returns how far the map knows the log to have been committed. If
+// every disk has lost records below it, that is reported as a loss instead of
+// their offsets being given out again.
+func (s *Shard) Committed() record.Offset {
+	if len(s.Marks) == 0 {
+		return max(s.Aged, s.Saved)
+	}
+	return max(s.Aged, s.Saved, s.Marks[len(s.Marks)-1].Offset)
+}
+
+func (s *Shard) moveHorizon() {
+	s.Horizon = min(s.Aged, s.Saved)
+	s.prune()
+}

@@ -1,0 +1,113 @@
+package shardmap
+
+import (
+	"slices"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// A Replica takes its epoch's records only under this boot, so a restart seals it.
+type Replica struct {
+	Node NodeID `cbor:"1,keyasint"`
+	Boot Boot   `cbor:"2,keyasint"`
+}
+
+// A Segment is the records of one epoch. It is closed once another follows it,
+// and then ends where that one starts.
+type Segment struct {
+	Epoch record.Epoch  `cbor:"1,keyasint"`
+	Start record.Offset `cbor:"2,keyasint"`
+	// Replicas has the writer first. Only epoch 0 has none.
+	Replicas []Replica `cbor:"3,keyasint"`
+	// WriterAddr outlives the writer's membership, for the answers to retries.
+	WriterAddr string `cbor:"4,keyasint"`
+	// Reason tells an operator why the epoch began.
+	Reason string `cbor:"5,keyasint"`
+}
+
+// Writer returns the segment's writer, or zero in epoch 0.
+func (s Segment) Writer() Replica {
+	if len(s.Replicas) == 0 {
+		return Replica{}
+	}
+	return s.Replicas[0]
+}
+
+// On returns the segment's replica on a node, under whichever boot.
+func (s Segment) On(node NodeID) (Replica, bool) {
+	for _, r := range s.Replicas {
+		if r.Node == node {
+			return r, true
+		}
+	}
+	return Replica{}, false
+}
+
+// A Shard is the map's entry for one shard.
+type Shard struct {
+	// Segments are in order and never empty. The last is open.
+	Segments []Segment `cbor:"1,keyasint"`
+	// Homes keep the shard's history. The first is its writer when all is well.
+	Homes []NodeID `cbor:"2,keyasint"`
+
+	// Horizon is where the retained log begins: the lower of Aged and Saved.
+	Horizon record.Offset `cbor:"3,keyasint,omitempty"`
+	// Aged is where the records begin that retention still wants.
+	Aged record.Offset `cbor:"4,keyasint,omitempty"`
+	// Saved is an offset that the checkpoints of two replicas have reached.
+	Saved record.Offset `cbor:"5,keyasint,omitempty"`
+	Marks []Mark        `cbor:"6,keyasint,omitempty"`
+
+	// Lost is what an operator has given up, every copy being gone.
+	Lost record.Ranges `cbor:"7,keyasint,omitempty"`
+	// Abandoned is an epoch that an operator lets close though its end can't be known.
+	Abandoned record.Epoch `cbor:"8,keyasint,omitempty"`
+}
+
+// Open returns the open segment.
+func (s *Shard) Open() Segment { return s.Segments[len(s.Segments)-1] }
+
+// IsAbandoned reports whether an operator lets the open epoch end on a guess.
+func (s *Shard) IsAbandoned() bool { return s.Abandoned != 0 && s.Abandoned == s.Open().Epoch }
+
+// Span returns the offsets of the i-th segment. The open one has no end.
+func (s *Shard) Span(i int) record.Range {
+	if i == len(s.Segments)-1 {
+		return record.Range{From: s.Segments[i].Start, To: ^record.Offset(0)}
+	}
+	return record.Range{From: s.Segments[i].Start, To: s.Segments[i+1].Start}
+}
+
+// Locate returns the epoch and span of the segment with an offset at or above the horizon.
+func (s *Shard) Locate(offset record.Offset) (record.Epoch, record.Range) {
+	i := len(s.Segments) - 1
+	for i > 0 && s.Segments[i].Start > offset {
+		i--
+	}
+	return s.Segments[i].Epoch, s.Span(i)
+}
+
+// Segment returns an epoch's segment and span, unless it has been pruned.
+func (s *Shard) Segment(epoch record.Epoch) (Segment, record.Range, bool) {
+	for i, seg := range slices.Backward(s.Segments) {
+		if seg.Epoch == epoch {
+			return seg, s.Span(i), true
+		}
+	}
+	return Segment{}, record.Range{}, false
+}
+
+// recentSegments are kept even when they hold nothing, for an operator to see.
+const recentSegments = 4
+
+// prune drops the segments that hold no retained record.
+func (s *Shard) prune() {
+	var kept []Segment
+	for i, seg := range s.Segments {
+		span := s.Span(i)
+		if span.To > max(span.From, s.Horizon) || i >= len(s.Segments)-recentSegments {
+			kept = append(kept, seg)
+		}
+	}
+	s.Segments = kept
+}

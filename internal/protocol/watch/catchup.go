@@ -1,0 +1,128 @@
+package watch
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardlog"
+	"github.com/harborline/tideline/internal/protocol/tally"
+)
+
+// patience is how many steps in a row a subscription may find its connection
+// backlogged, before that counts as slow.
+const patience = 50
+
+func (w *Watches) schedule(s *Subscription) {
+	if !s.live && !s.scheduled && !s.ended && s.credit > 0 {
+		s.scheduled = true
+		w.queue = append(w.queue, s)
+	}
+}
+
+// Sweep queues the stalled subscriptions again, and drops the pages that nobody wants.
+func (w *Watches) Sweep() {
+	w.queue, w.stalled = append(w.queue, w.stalled...), nil
+	if !w.served {
+		w.recent = nil
+	}
+	w.served = false
+}
+
+// catchUp starts the reads that the pace allows. It returns when to go on, or 0.
+func (w *Watches) catchUp(now time.Duration) (due time.Duration) {
+	if len(w.queue)+len(w.blocked)+w.pace.reads == 0 {
+		w.pace.rest()
+		return 0
+	}
+	if w.pace.advance(now) {
+		w.queue, w.blocked = append(w.queue, w.blocked...), nil
+	}
+	for len(w.queue) > 0 && w.pace.admits() {
+		s := w.queue[0]
+		w.queue[0], w.queue = nil, w.queue[1:]
+		w.serve(s)
+	}
+	return w.pace.due()
+}
+
+// serve sends a subscription its next page, or finds what it must wait for.
+func (w *Watches) serve(s *Subscription) {
+	w.served = true
+	switch p := w.recent.find(s); {
+	case s.ended:
+	case s.conn.Backlogged():
+		if s.passedOver++; s.passedOver < patience {
+			w.blocked = append(w.blocked, s)
+		} else {
+			w.stalled = append(w.stalled, s)
+		}
+	case p == nil:
+		w.read(s)
+	case p.reading:
+		p.waiting = append(p.waiting, s)
+	default:
+		s.deliver(p)
+		w.pace.share(s.lastPage)
+		w.reschedule(s)
+	}
+}
+
+// read fetches a page for s, and for any others that come to wait for it.
+func (w *Watches) read(s *Subscription) {
+	limit := min(max(2*s.lastPage, minPageBytes), maxPageBytes, s.credit)
+	q := record.Query{Range: record.Range{From: s.next, To: shardlog.Unbounded}, Filter: s.filter, MaxRecords: math.MaxInt, MaxBytes: limit}
+	p := &page{hub: s.hub, filter: s.filter, Range: record.Range{From: s.next, To: s.next}, reading: true}
+	if s.hub.alike[s.filter] > 1 {
+		w.recent.add(p)
+	}
+	w.pace.begin(limit)
+	s.hub.log.Read(q, func(got record.Page, err error) {
+		w.pace.end(limit, got.Bytes)
+		if p.reading = false; err == nil {
+			p.To, p.entries = got.Next, Entries(got)
+		}
+		w.queue, p.waiting = slices.Insert(w.queue, 0, p.waiting...), nil
+		lost, _ := errors.AsType[*shardlog.LostError](err)
+		switch {
+		case s.ended:
+		case err == nil:
+			s.deliver(p)
+		case errors.Is(err, shardlog.ErrTrimmed) && s.hub.log.Horizon() <= s.hub.log.Applied():
+			s.resync(s.hub.log.Horizon())
+		case lost != nil && lost.Accepted && lost.Range.To <= s.hub.log.Applied():
+			s.resync(lost.Range.To)
+		case lost != nil && !lost.Accepted:
+			s.end(&api.Response{Code: api.Code_LOST, Message: lost.Error(), Next: uint64(lost.Range.To)})
+		default:
+			w.stalled = append(w.stalled, s)
+			return
+		}
+		w.reschedule(s)
+	})
+}
+
+func (w *Watches) reschedule(s *Subscription) {
+	s.scheduled, s.passedOver = false, 0
+	w.schedule(s)
+}
+
+func (s *Subscription) deliver(p *page) {
+	entries, next, cost := p.from(s.next, s.credit)
+	s.next, s.credit, s.lastPage = next, s.credit-cost, cost
+	if len(entries) > 0 {
+		s.conn.Send(&api.Response{Id: s.id, Entries: entries, Next: uint64(s.next)})
+	}
+	if s.credit > 0 && s.next == s.hub.log.Applied() {
+		s.goLive()
+		s.Mark() // So that the subscriber knows it is current.
+	}
+}
+
+func (s *Subscription) resync(next record.Offset) {
+	s.hub.watches.tally(tally.Resync)
+	s.restart(api.Restart_RESTART_RESYNC, next)
+}

@@ -1,0 +1,149 @@
+// Package watch delivers a shard's committed records to subscribers.
+//
+// A subscription is either live or behind. A live one is in its shard's Hub,
+// which hands it each matching record as it is applied (hub.go), and the node's
+// Watches sends those in batches at the end of a turn (watches.go).
+//
+// One that has just resumed, or has run out of credit, is only a cursor: Watches
+// reads for it, a page at a time, until it is live again (catchup.go), and only
+// as fast as the node can spare the time (pace.go). Those that want the same
+// page share it (pages.go). So a slow subscriber costs no memory, and a herd of
+// them gives way to other work.
+package watch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// A Log is the shard that a Hub serves. See shardlog.Shard.
+type Log interface {
+	Applied() record.Offset
+	Staleness() time.Duration
+	Read(record.Query, func(record.Page, error))
+	Horizon() record.Offset
+	Diverged(cursor record.Offset) bool
+	// Snapshot returns the registry at Applied.
+	Snapshot(record.Filter) [][]byte
+}
+
+// A Hub has the subscriptions of one shard.
+type Hub struct {
+	watches *Watches
+	log     Log
+	// next is the cursor of every live subscription.
+	next record.Offset
+	all  []*Subscription
+	// alike counts them by filter.
+	alike map[record.Filter]int
+	// The live ones are indexed by filter, so that a record wakes only those it matches.
+	streams, services map[string][]*Subscription
+	prefixes, whole   []*Subscription
+}
+
+// NewHub returns the hub for a shard.
+func (w *Watches) NewHub(log Log) *Hub {
+	return &Hub{
+		watches: w, log: log, alike: map[record.Filter]int{},
+		streams: map[string][]*Subscription{}, services: map[string][]*Subscription{},
+	}
+}
+
+// Publish gives a record that has just been applied to the live subscriptions.
+func (h *Hub) Publish(e record.Entry) {
+	h.next = e.Offset + 1
+	var entry *api.Entry
+	offer := func(subs []*Subscription) {
+		for _, sub := range subs {
+			if !sub.filter.Matches(e.Record) {
+				continue
+			}
+			if entry == nil {
+				entry = describe(new(api.Entry), e, string(e.Record.Name()))
+			}
+			sub.offer(entry)
+		}
+	}
+	switch kind := e.Record.Kind(); {
+	case len(h.all) == 0:
+	case kind == record.Event:
+		offer(h.streams[string(e.Record.Name())])
+		offer(h.whole)
+	case kind.IsChange():
+		offer(h.services[string(e.Record.Name())])
+		offer(h.prefixes)
+		offer(h.whole)
+	}
+}
+
+// describe fills in an event or a registry change as clients see it.
+func describe(out *api.Entry, e record.Entry, name string) *api.Entry {
+	out.Kind, out.Name, out.Data = api.Entry_Kind(e.Record.Kind()), name, e.Record.Data()
+	out.Epoch, out.Offset = uint64(e.Epoch), uint64(e.Offset)
+	return out
+}
+
+// Entries returns a page as clients see it, without the log's bookkeeping.
+func Entries(page record.Page) []*api.Entry {
+	const perAllocation = 64
+	entries, name := make([]*api.Entry, 0, len(page.Entries)), ""
+	for some := range slices.Chunk(page.Entries, perAllocation) {
+		out := make([]api.Entry, len(some))
+		for i, e := range some {
+			if name != string(e.Record.Name()) {
+				name = string(e.Record.Name())
+			}
+			if kind := e.Record.Kind(); kind == record.Event || kind.IsChange() {
+				entries = append(entries, describe(&out[i], e, name))
+			}
+		}
+	}
+	return entries
+}
+
+// Jumped says that the shard's state has moved on without publishing the
+// records in between, which live subscriptions must now read for themselves.
+func (h *Hub) Jumped() {
+	h.watches.recent.forget(h)
+	for _, sub := range h.all {
+		if sub.live {
+			sub.fallBehind()
+		}
+	}
+}
+
+// EndAll ends every subscription with code.
+func (h *Hub) EndAll(code api.Code) {
+	h.watches.recent.forget(h)
+	for _, sub := range slices.Clone(h.all) {
+		sub.end(&api.Response{Code: code})
+	}
+}
+
+// index changes the list that a subscription is in while it is live. The list
+// may be in use, so change must leave it as it is.
+func (h *Hub) index(f record.Filter, change func([]*Subscription) []*Subscription) {
+	byName := h.streams
+	switch f.Class {
+	case record.All:
+		h.whole = change(h.whole)
+		return
+	case record.Prefix:
+		h.prefixes = change(h.prefixes)
+		return
+	case record.Service:
+		byName = h.services
+	}
+	if byName[f.Name] = change(byName[f.Name]); len(byName[f.Name]) == 0 {
+		delete(byName, f.Name)
+	}
+}
+
+// without returns a copy of subs that lacks sub.
+func without(subs []*Subscription, sub *Subscription) []*Subscription {
+	i := slices.Index(subs, sub)
+	return slices.Concat(subs[:i], subs[i+1:])
+}

@@ -1,0 +1,67 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// maxRecentPages bounds the pages that are kept for other subscriptions.
+const maxRecentPages = 64
+
+// A page is everything in a range of a shard that matches a filter.
+type page struct {
+	hub    *Hub
+	filter record.Filter
+	record.Range
+	entries []*api.Entry
+	// While it is being read its range is empty, and others may wait for it.
+	reading bool
+	waiting []*Subscription
+}
+
+// has reports whether the page has what s is to get next, or soon will.
+func (p *page) has(s *Subscription) bool {
+	return p.hub == s.hub && (p.From <= s.next && s.next < p.To || p.reading && p.From == s.next) && p.filter == s.filter
+}
+
+// from returns the entries from an offset on, as far as credit goes, with the
+// offset after them and their cost.
+func (p *page) from(offset record.Offset, credit int) (entries []*api.Entry, next record.Offset, cost int) {
+	first, _ := slices.BinarySearchFunc(p.entries, uint64(offset), func(e *api.Entry, at uint64) int { return cmp.Compare(e.Offset, at) })
+	entries = p.entries[first:]
+	for i, e := range entries {
+		if cost >= credit {
+			return entries[:i], record.Offset(e.Offset), cost
+		}
+		cost += e.Cost()
+	}
+	return entries, p.To, cost
+}
+
+// recentPages is the last pages that were read. The busiest streams also have the
+// most watchers, which return together and are served side by side, so each
+// wants what another has just been sent.
+type recentPages []*page
+
+func (r *recentPages) add(p *page) {
+	if len(*r) == maxRecentPages {
+		*r = slices.Delete(*r, 0, 1)
+	}
+	*r = append(*r, p)
+}
+
+func (r recentPages) find(s *Subscription) *page {
+	for _, p := range slices.Backward(r) {
+		if p.has(s) {
+			return p
+		}
+	}
+	return nil
+}
+
+func (r *recentPages) forget(h *Hub) {
+	*r = slices.DeleteFunc(*r, func(p *page) bool { return p.hub == h })
+}

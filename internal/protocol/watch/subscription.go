@@ -1,0 +1,170 @@
+package watch
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/tally"
+)
+
+// A Conn is the connection that a subscription's answers go to.
+type Conn interface {
+	// Send never blocks. Responses and what they point to are never modified.
+	Send(*api.Response)
+	// Backlogged is true while more than a page or so is unsent, which holds back
+	// catching up. Congested is true while so much is that live ones must pause too.
+	Backlogged() bool
+	Congested() bool
+}
+
+// A Subscription has been sent every matching record before its cursor, and none after.
+type Subscription struct {
+	hub    *Hub
+	conn   Conn
+	id     uint64
+	filter record.Filter
+	credit int
+
+	// next is the cursor while the subscription is behind.
+	next record.Offset
+	live bool
+	// lastPage is the cost of the last page that it was sent, and passedOver how
+	// often its connection has been backlogged since.
+	lastPage, passedOver int
+	// batch is what it has been offered since the last flush.
+	batch []*api.Entry
+	// offered is set while it is in Watches.offered, and sentAt is when its last batch left there.
+	offered bool
+	sentAt  time.Duration
+	// scheduled is set while it is queued for a read, or being read for.
+	scheduled bool
+	ended     bool
+}
+
+// Subscribe starts a subscription at from, or now if from is nil. The shard's
+// staleness must be known, and from must not be ahead of it.
+func (h *Hub) Subscribe(conn Conn, id uint64, filter record.Filter, from *uint64, credit int) *Subscription {
+	sub := &Subscription{hub: h, conn: conn, id: id, filter: filter, credit: credit, next: h.log.Applied()}
+	h.all = append(h.all, sub)
+	h.alike[filter]++
+	h.watches.count++
+	switch {
+	case from != nil && sub.isRegistry() && h.log.Diverged(record.Offset(*from)):
+		sub.resync(sub.next)
+	case from != nil && record.Offset(*from) < sub.next:
+		sub.next = record.Offset(*from)
+		sub.Mark()
+		h.watches.schedule(sub)
+	case from == nil && sub.isRegistry():
+		sub.restart(api.Restart_RESTART_FIRST, sub.next)
+	default:
+		sub.goLive()
+		sub.Mark()
+	}
+	return sub
+}
+
+func (s *Subscription) isRegistry() bool {
+	return s.filter.Class == record.Service || s.filter.Class == record.Prefix
+}
+
+// goLive is for a subscription whose cursor is where the shard is applied to.
+func (s *Subscription) goLive() {
+	s.live, s.hub.next = true, s.next
+	s.hub.index(s.filter, func(subs []*Subscription) []*Subscription { return append(subs, s) })
+}
+
+func (s *Subscription) leaveIndex() {
+	s.live, s.next = false, s.hub.next
+	s.hub.index(s.filter, func(subs []*Subscription) []*Subscription { return without(subs, s) })
+}
+
+func (s *Subscription) fallBehind() {
+	s.flush()
+	s.leaveIndex()
+	s.hub.watches.schedule(s)
+}
+
+func (s *Subscription) offer(e *api.Entry) {
+	if !s.offered {
+		s.offered = true
+		s.hub.watches.offered = append(s.hub.watches.offered, s)
+	}
+	s.batch = append(s.batch, e)
+	if s.credit -= e.Cost(); s.credit <= 0 || s.conn.Congested() {
+		s.hub.watches.tally(tally.WatcherPaused)
+		s.fallBehind()
+	}
+}
+
+func (s *Subscription) flush() {
+	if len(s.batch) > 0 {
+		s.conn.Send(&api.Response{Id: s.id, Entries: s.batch, Next: uint64(s.hub.next)})
+		s.batch = nil
+	}
+}
+
+// Mark sends a progress mark.
+func (s *Subscription) Mark() {
+	if s.ended {
+		return
+	}
+	s.flush()
+	s.conn.Send(s.position())
+}
+
+// position returns an answer with the cursor, and how stale a view from there is.
+func (s *Subscription) position() *api.Response {
+	if !s.live {
+		return &api.Response{Id: s.id, Next: uint64(s.next), StalenessUs: api.UnknownStaleness}
+	}
+	return &api.Response{Id: s.id, Next: uint64(s.hub.next), StalenessUs: api.Micros(s.hub.log.Staleness())}
+}
+
+// restart tells the subscriber that its history begins again: with the present
+// state for the registry, and at next for events.
+func (s *Subscription) restart(why api.Restart, next record.Offset) {
+	var snapshot [][]byte
+	if s.next = next; s.isRegistry() {
+		s.next, snapshot = s.hub.log.Applied(), s.hub.log.Snapshot(s.filter)
+	}
+	if s.next == s.hub.log.Applied() {
+		s.goLive()
+	}
+	answer := s.position()
+	answer.Restart, answer.Snapshot, answer.Horizon = why, snapshot, uint64(s.hub.log.Horizon())
+	s.conn.Send(answer)
+}
+
+// Credit lets the subscription send more.
+func (s *Subscription) Credit(bytes int) {
+	s.credit += bytes
+	s.hub.watches.schedule(s)
+}
+
+// Ended reports whether the subscription is over.
+func (s *Subscription) Ended() bool { return s.ended }
+
+// Cancel ends the subscription without a word.
+func (s *Subscription) Cancel() {
+	if s.ended {
+		return
+	}
+	if s.live {
+		s.leaveIndex()
+	}
+	s.ended, s.batch = true, nil
+	s.hub.all = without(s.hub.all, s)
+	if s.hub.alike[s.filter]--; s.hub.alike[s.filter] == 0 {
+		delete(s.hub.alike, s.filter)
+	}
+	s.hub.watches.count--
+}
+
+func (s *Subscription) end(why *api.Response) {
+	s.flush()
+	s.Cancel()
+	why.Id = s.id
+	s.conn.Send(why)
+}

@@ -1,0 +1,65 @@
+package watch
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/tally"
+)
+
+// A record for a quiet subscription leaves at once. One with many gets a batch after
+// each gap, since messages are what cost both ends. The gap is as long as a commit
+// takes: a machine that is short of CPU then sends fewer, and no delivery waits
+// more than about twice as long as it must.
+const (
+	shortestGap = 3 * time.Millisecond
+	longestGap  = 20 * time.Millisecond
+)
+
+// Watches is what the hubs of one node share.
+type Watches struct {
+	tally func(tally.Branch)
+	count int
+	// offered has the subscriptions with a batch to send, and held those of them
+	// that were sent one too lately. They are looked at again at heldUntil.
+	offered, held []*Subscription
+	heldUntil     time.Duration
+	// queue has those that are behind and have credit. Each gets a page, and goes to the back.
+	// Those in blocked wait a step for their connection. Those in stalled wait until
+	// the next Sweep, for a peer or for a connection that is slow.
+	queue, blocked, stalled []*Subscription
+	pace                    pace
+	recent                  recentPages
+	// served says that one of them has been served since the last Sweep.
+	served bool
+}
+
+// New returns a node's watches.
+func New(count func(tally.Branch)) *Watches { return &Watches{tally: count} }
+
+// Len returns the number of subscriptions.
+func (w *Watches) Len() int { return w.count }
+
+// Flush sends the live subscriptions their batches, and reads for those behind.
+// It returns when it has more to do, or 0.
+func (w *Watches) Flush(now, commitWait time.Duration) (next time.Duration) {
+	gap := min(max(commitWait, shortestGap), longestGap)
+	if now >= w.heldUntil {
+		w.offered, w.held, w.heldUntil = append(w.offered, w.held...), w.held[:0], now+gap/4
+	}
+	for _, s := range w.offered {
+		if now-s.sentAt < gap {
+			w.held = append(w.held, s)
+			continue
+		}
+		s.flush()
+		s.offered, s.sentAt = false, now
+	}
+	if w.offered = w.offered[:0]; len(w.held) > 0 {
+		next = w.heldUntil
+	}
+
+	if due := w.catchUp(now); next == 0 || due != 0 && due < next {
+		next = due
+	}
+	return next
+}

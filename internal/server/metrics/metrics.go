@@ -1,0 +1,165 @@
+// Package metrics presents one node to Prometheus.
+//
+// Nothing here is touched by a request. The node and its disk keep plain counters,
+// and a scrape asks for them and translates. No metric is labelled by shard, stream
+// or service, so the number of series doesn't grow with use.
+package metrics
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/overview"
+	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/server/storage"
+)
+
+// statusTimeout is how long the node gets to answer before the scrape fails.
+const statusTimeout = 5 * time.Second
+
+// A Source is the node that is measured. Any goroutine may call its functions.
+type Source struct {
+	Status func(context.Context) (*api.NodeStatus, error)
+	Disk   func() storage.Stats
+}
+
+// Handler serves the node's metrics, with those of its process and of Go.
+func Handler(source Source) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector{source})
+	prometheus.WrapRegistererWithPrefix("tideline_", registry).MustRegister(
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+type collector struct{ Source }
+
+// Describe says nothing, which lets Collect describe each metric where it is read.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
+	defer cancel()
+	status, err := c.Status(ctx)
+	if err != nil {
+		out <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return
+	}
+	s := scrape(out)
+	s.health(status)
+	s.shards(status)
+	s.work(status)
+	s.commitWaits(status)
+	s.disk(status, c.Disk())
+}
+
+type scrape chan<- prometheus.Metric
+
+func describe(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("tideline_"+name, help, labels, nil)
+}
+
+func (s scrape) gauge(name, help string, value float64) {
+	s <- prometheus.MustNewConstMetric(describe(name, help), prometheus.GaugeValue, value)
+}
+
+func (s scrape) counter(name, help string, value float64) {
+	s <- prometheus.MustNewConstMetric(describe(name+"_total", help), prometheus.CounterValue, value)
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (s scrape) health(status *api.NodeStatus) {
+	var unreachable float64
+	for _, m := range status.Members {
+		unreachable += oneIf(!m.Reachable)
+	}
+	s.gauge("ready", "Whether this node is a member, has the map and can reach the epoch store.", oneIf(status.Ready))
+	s.gauge("problems", "Problems that this node lists in `tideline status`.", float64(len(status.Problems)))
+	s.gauge("members", "Members in this node's map.", float64(len(status.Members)))
+	s.gauge("members_unreachable", "Members that this node can't hear.", unreachable)
+	s.gauge("epoch_store_leader", "Whether this node leads the epoch store.", oneIf(status.Leader == status.Address))
+	s.gauge("map_version", "The version of this node's map.", float64(status.MapVersion))
+	s.gauge("expiry_held", "Whether expiry is on hold, because most leases fell silent together.", oneIf(status.ExpiryHeld))
+}
+
+func (s scrape) shards(status *api.NodeStatus) {
+	const copies = 3
+	var serving, short, epochs float64
+	for _, shard := range status.Shards {
+		open := overview.OpenSegment(shard)
+		serving += oneIf(shard.Serving)
+		short += oneIf(len(open.GetReplicas()) < copies)
+		epochs += float64(open.GetEpoch())
+	}
+	s.gauge("shards", "Shards in the cluster.", float64(len(status.Shards)))
+	s.gauge("shards_serving", "Shards for which this node is the writer and takes writes.", serving)
+	s.gauge("shards_short_of_replicas", "Shards in the cluster whose open epoch has fewer than three replicas.", short)
+	s.gauge("epochs", "The sum of all shards' epochs. It rises by one with each change of epoch in the cluster.", epochs)
+	s.gauge("repair_backlog", "Records and checkpoints that this node has yet to copy.", float64(status.RepairBacklog))
+	s.gauge("losses", "Ranges of records of which this node has found no copy anywhere.", float64(len(status.Losses)))
+}
+
+var workCounters = map[string]string{
+	"events":   "Events that this node has numbered as a writer.",
+	"renewals": "Renewals that this node has taken.",
+	"expiries": "Leases that this node has expired.",
+	"lookups":  "Look-ups that this node has taken, one for each shard asked.",
+	"scans":    "Pages of the log that clients have asked this node for.",
+}
+
+func (s scrape) work(status *api.NodeStatus) {
+	s.gauge("sessions", "Open sessions of clients.", float64(status.Sessions))
+	s.gauge("subscriptions", "Open watches, one for each shard watched.", float64(status.Subscriptions))
+	s.gauge("leases", "Leases whose timers this node keeps.", float64(status.Leases))
+	for name, help := range workCounters {
+		s.counter(name, help, float64(status.Counters[name]))
+	}
+
+	// Every branch is listed from the start, or a rate would miss its first count.
+	branches := make(map[string]uint64)
+	for _, branch := range tally.All {
+		branches[string(branch)] = 0
+	}
+	maps.Copy(branches, status.Counters)
+	desc := describe("branches_total", "Times that the protocol took a rare branch.", "branch")
+	for name, n := range branches {
+		if workCounters[name] == "" {
+			s <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, float64(n), name)
+		}
+	}
+}
+
+func (s scrape) commitWaits(status *api.NodeStatus) {
+	var count uint64
+	upTo := make(map[float64]uint64)
+	for i, n := range status.CommitWaits {
+		if count += n; i < api.CommitWaitBuckets-1 {
+			upTo[(api.FirstCommitWait << i).Seconds()] = count
+		}
+	}
+	desc := describe("commit_wait_seconds", "Time from numbering a write until two replicas have synced it, for one write in each 10 ms.")
+	s <- prometheus.MustNewConstHistogram(desc, count, float64(status.CommitWaitUs)/1e6, upTo)
+}
+
+func (s scrape) disk(status *api.NodeStatus, stats storage.Stats) {
+	s.gauge("disk_bytes", "The size of this node's data.", float64(status.DiskBytes))
+	s.gauge("disk_full", "Whether the disk is so full that events are refused.", oneIf(status.DiskFull))
+	s.counter("disk_syncs", "Batches that were written and synced to the log.", float64(stats.Syncs))
+	s.counter("disk_sync_seconds", "Time spent writing and syncing those batches.", stats.SyncTime.Seconds())
+	s.counter("disk_written_bytes", "The size of those batches.", float64(stats.WrittenBytes))
+	s.counter("disk_scrubbed_bytes", "Bytes that were read back to check their checksums.", float64(stats.ScrubbedBytes))
+	s.counter("disk_damage", "Times that a file was found damaged.", float64(stats.Damage))
+}

@@ -1,0 +1,223 @@
+package storage
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/server/storage/logfile"
+)
+
+const (
+	// batchBytes bounds a batch, and so what one flipped bit can cost, unless a
+	// single run is larger.
+	batchBytes = 1 << 20
+	// After a batch of busyRuns or more, the next begins no sooner than syncEvery
+	// after it began. Each sync costs CPU and rewrites a partial page, so under
+	// load it pays to let a batch fill. A lightly loaded log never waits.
+	busyRuns  = 16
+	syncEvery = time.Millisecond
+)
+
+// An appender commits queued runs in groups: one batch, one write, one sync. It
+// never writes a batch before the last is synced, so a crash can tear only one.
+type appender struct {
+	log     *recordLog
+	wake    signal
+	janitor signal
+	stopped chan struct{}
+	// synced counts the runs that are synced. It belongs to the goroutine.
+	synced uint64
+
+	mu      sync.Mutex
+	runs    []record.Run
+	queued  uint64
+	waiters []waiter
+}
+
+// A waiter is a call of Sync, made when after runs had been queued.
+type waiter struct {
+	after uint64
+	done  func()
+}
+
+func startAppender(l *recordLog, janitor signal) *appender {
+	a := &appender{log: l, wake: newSignal(), janitor: janitor, stopped: make(chan struct{})}
+	go a.run()
+	return a
+}
+
+// append doesn't wake the goroutine. More runs and a Sync usually follow at once,
+// and would miss a batch that was begun now.
+func (a *appender) append(run record.Run) {
+	if len(run.Records) == 0 {
+		return
+	}
+	a.mu.Lock()
+	a.runs = append(a.runs, run)
+	a.queued++
+	a.mu.Unlock()
+}
+
+func (a *appender) sync(done func()) {
+	a.mu.Lock()
+	a.waiters = append(a.waiters, waiter{a.queued, done})
+	a.mu.Unlock()
+	a.wake.notify()
+}
+
+// wait returns once the Store is closing and what was queued has been written.
+func (a *appender) wait() { <-a.stopped }
+
+func (a *appender) run() {
+	defer close(a.stopped)
+	ticker := time.NewTicker(a.log.tick)
+	defer ticker.Stop()
+	var runs []record.Run
+	for last := false; !last; {
+		select {
+		case <-a.wake:
+		case <-ticker.C:
+		case <-a.log.closing:
+			last = true
+		}
+		a.mu.Lock()
+		runs, a.runs = a.runs, runs[:0]
+		a.mu.Unlock()
+
+		began := time.Now()
+		a.commit(runs)
+		clear(runs)
+		if len(runs) >= busyRuns {
+			nap(syncEvery - time.Since(began))
+		}
+	}
+}
+
+func (a *appender) commit(runs []record.Run) {
+	a.release()
+	for len(runs) > 0 {
+		n := batchLength(runs)
+		if a.log.attempt(func() error { return a.log.writeBatch(runs[:n]) }) != nil {
+			return
+		}
+		runs, a.synced = runs[n:], a.synced+uint64(n)
+		a.release()
+		if a.log.closeIfFull() {
+			a.janitor.notify()
+		}
+	}
+}
+
+// batchLength returns how many of runs go in the next batch.
+func batchLength(runs []record.Run) int {
+	size := 0
+	for i, run := range runs {
+		for _, r := range run.Records {
+			size += len(r)
+		}
+		if size > batchBytes {
+			return max(i, 1)
+		}
+	}
+	return len(runs)
+}
+
+// release posts, as one callback, the waiters whose runs are synced.
+func (a *appender) release() {
+	a.mu.Lock()
+	n := 0
+	for n < len(a.waiters) && a.waiters[n].after <= a.synced {
+		n++
+	}
+	ready := slices.Clone(a.waiters[:n])
+	a.waiters = slices.Delete(a.waiters, 0, n)
+	a.mu.Unlock()
+	if n > 0 {
+		a.log.deliver(func() {
+			for _, w := range ready {
+				w.done()
+			}
+		})
+	}
+}
+
+// nap sleeps for less than a millisecond, to which Go's timers round up.
+func nap(d time.Duration) {
+	if d > 0 {
+		timeout := unix.NsecToTimeval(int64(d))
+		_, _ = unix.Select(0, nil, nil, nil, &timeout) // Waking early is harmless.
+	}
+}
+
+// writeBatch writes and syncs runs, and only then lets them be seen.
+func (l *recordLog) writeBatch(runs []record.Run) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if l.active.Load() == nil {
+		if err := l.startFile(); err != nil {
+			return err
+		}
+	}
+	f := l.active.Load()
+	batch := logfile.Encode(l.buf, f.salt, f.index.End, runs)
+	l.grown = f.index.Add(batch, l.grown[:0])
+	if len(batch.Bytes) <= 2*batchBytes {
+		l.buf = batch.Bytes
+	}
+
+	began := time.Now()
+	if _, err := l.output.Write(batch.Bytes); err != nil {
+		return err
+	}
+	if err := l.output.SyncData(); err != nil {
+		return err
+	}
+	return l.confirm(func() {
+		l.syncs.Add(1)
+		l.syncNanos.Add(uint64(time.Since(began)))
+		l.writtenBytes.Add(uint64(len(batch.Bytes)))
+		l.catalog.publish(f, f.index, l.grown)
+	})
+}
+
+func (l *recordLog) startFile() (err error) {
+	l.lastNumber++
+	f := newFile(fileID{l.lastNumber, rand.Uint64()})
+	f.created, f.index = time.Now(), new(logfile.Index)
+	if l.output, err = l.dir.fs.Create(l.dir.join(f.logName), vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	l.active.Store(f)
+	l.catalog.addFile(f)
+	return l.dir.sync()
+}
+
+func (l *recordLog) closeIfFull() (full bool) {
+	if f := l.active.Load(); f != nil {
+		l.catalog.inspect(f, func(c contents) { full = c.End >= l.fileBytes })
+		if full {
+			l.closeIfActive(f)
+		}
+	}
+	return full
+}
+
+// closeIfActive makes sure that no more batches go to f.
+func (l *recordLog) closeIfActive(f *file) {
+	if f == nil || f != l.active.Load() {
+		return
+	}
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if l.active.CompareAndSwap(f, nil) {
+		if err := l.output.Close(); err != nil {
+			l.fail(err)
+		}
+	}
+}

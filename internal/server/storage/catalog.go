@@ -1,0 +1,166 @@
+package storage
+
+import (
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/server/storage/logfile"
+)
+
+// A catalog knows which file holds which records. It has an entry for each span
+// of each file, whatever the number of records or streams in them.
+//
+// Its lock is shared by the node's turns, the appender and the readers, so it
+// is never held across I/O, nor for more than one batch or one segment.
+type catalog struct {
+	mu       sync.Mutex
+	segments map[logfile.Segment]*segment
+	// files is oldest first.
+	files []*file
+}
+
+type segment struct {
+	// spans is sorted by From. They overlap where records were appended twice.
+	spans []*span
+	// held is the union of spans.
+	held record.Ranges
+}
+
+// A span is a logfile.Span with its place in the log.
+type span struct {
+	logfile.Span
+	file *file
+	// generation is the file's when the span was found.
+	generation int
+	segment    *segment
+}
+
+// contents is what the catalog knows of a file.
+type contents struct {
+	logfile.Extent
+	spans []*span
+	// size counts the file and its sidecar.
+	size int64
+}
+
+func (c *catalog) held(shard record.ShardID, epoch record.Epoch) record.Ranges {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if seg := c.segments[logfile.Segment{Shard: shard, Epoch: epoch}]; seg != nil {
+		return slices.Clone(seg.held)
+	}
+	return nil
+}
+
+// find returns a snapshot of a span that holds the record at offset.
+func (c *catalog) find(key logfile.Segment, offset record.Offset) (span, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	seg := c.segments[key]
+	if seg == nil || seg.held.Reach(offset) == offset {
+		return span{}, false
+	}
+	i := seg.after(offset) - 1
+	for seg.spans[i].To <= offset {
+		i--
+	}
+	return *seg.spans[i], true
+}
+
+// after returns the place of the first span that begins after offset.
+func (s *segment) after(offset record.Offset) int {
+	return sort.Search(len(s.spans), func(i int) bool { return s.spans[i].From > offset })
+}
+
+func (c *catalog) addFile(f *file) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.files = append(c.files, f)
+}
+
+func (c *catalog) removeFile(f *file) {
+	c.replace(f, logfile.Summary{}, 0)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.files = slices.DeleteFunc(c.files, func(other *file) bool { return other == f })
+}
+
+func (c *catalog) list() []*file {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.files)
+}
+
+// inspect calls look with a file's contents, under the lock.
+func (c *catalog) inspect(f *file, look func(contents)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	look(f.contents)
+}
+
+// publish makes a synced batch of the active file readable. grown is what
+// adding it to the file's index returned.
+func (c *catalog) publish(f *file, index *logfile.Index, grown []int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f.contents.Extent, f.contents.size = index.Extent, index.End
+	for _, i := range grown {
+		if i == len(f.contents.spans) {
+			f.contents.spans = append(f.contents.spans, c.insert(f, index.Spans[i]))
+			continue
+		}
+		s := f.contents.spans[i]
+		s.Span = index.Spans[i]
+		s.segment.held = s.segment.held.Add(s.Range)
+	}
+}
+
+// replace sets a closed file's contents. The new spans go in before the old ones
+// come out, so that no record that survives is ever missing.
+func (c *catalog) replace(f *file, sum logfile.Summary, logBytes int64) {
+	fresh := contents{Extent: sum.Extent, size: logBytes + sum.Size}
+	for _, s := range sum.Spans {
+		c.mu.Lock()
+		fresh.spans = append(fresh.spans, c.insert(f, s))
+		c.mu.Unlock()
+	}
+	c.mu.Lock()
+	old := f.contents.spans
+	f.contents = fresh
+	c.mu.Unlock()
+	for _, s := range old {
+		c.mu.Lock()
+		c.delete(s)
+		c.mu.Unlock()
+	}
+}
+
+func (c *catalog) insert(f *file, found logfile.Span) *span {
+	seg := c.segments[found.Segment]
+	if seg == nil {
+		seg = new(segment)
+		c.segments[found.Segment] = seg
+	}
+	s := &span{found, f, f.generation, seg}
+	seg.spans = slices.Insert(seg.spans, seg.after(s.From), s)
+	seg.held = seg.held.Add(s.Range)
+	return s
+}
+
+func (c *catalog) delete(s *span) {
+	seg := s.segment
+	seg.spans = slices.DeleteFunc(seg.spans, func(other *span) bool { return other == s })
+	seg.held = seg.held[:0]
+	for _, other := range seg.spans {
+		if n := len(seg.held) - 1; n >= 0 && other.From <= seg.held[n].To {
+			seg.held[n].To = max(seg.held[n].To, other.To)
+		} else {
+			seg.held = append(seg.held, other.Range)
+		}
+	}
+	if len(seg.spans) == 0 {
+		delete(c.segments, s.Segment)
+	}
+}

@@ -1,0 +1,150 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/server/storage/logfile"
+)
+
+// An identity file is:
+//
+//	"tideline" | format version (4) | node (8) | cluster (8) | checksum (4)
+//
+// The version covers every file in the directory. All versions begin and end in
+// this way, and the checksum is tested first, so that a flipped bit is taken for
+// damage and not for a newer format.
+const (
+	identityMagic = "tideline"
+	formatVersion = 1
+)
+
+// identityNames are the two copies. They are written in this order, so the first
+// that is good is the newest.
+var identityNames = []string{"identity.0", "identity.1"}
+
+var le = binary.LittleEndian
+
+func encodeIdentity(id disk.Identity) []byte {
+	b := le.AppendUint32([]byte(identityMagic), formatVersion)
+	return logfile.Seal(le.AppendUint64(le.AppendUint64(b, id.Node), id.Cluster), 0, 0)
+}
+
+func decodeIdentity(sealed []byte) (disk.Identity, error) {
+	b, _ := logfile.Unseal(sealed, 0)
+	b, ok := bytes.CutPrefix(b, []byte(identityMagic))
+	if !ok || len(b) < 4 {
+		return disk.Identity{}, logfile.ErrDamaged
+	}
+	if version := le.Uint32(b); version != formatVersion {
+		return disk.Identity{}, fmt.Errorf("%w (format %d, not %d)", ErrVersion, version, formatVersion)
+	}
+	if len(b) != 20 {
+		return disk.Identity{}, logfile.ErrDamaged
+	}
+	return disk.Identity{Node: le.Uint64(b[4:]), Cluster: le.Uint64(b[12:])}, nil
+}
+
+func readIdentity(dir directory, name string) (disk.Identity, error) {
+	b, err := dir.readFile(name)
+	if err != nil {
+		return disk.Identity{}, err
+	}
+	return decodeIdentity(b)
+}
+
+func newIdentity(cluster uint64) disk.Identity {
+	return disk.Identity{Node: max(rand.Uint64(), 1), Cluster: cluster, New: true}
+}
+
+// identity keeps the directory's identity.
+type identity struct {
+	*env
+	current atomic.Pointer[disk.Identity]
+	writing sync.Mutex
+}
+
+func openIdentity(e *env) (*identity, error) {
+	var found []disk.Identity
+	var unreadable error
+	for _, name := range identityNames {
+		switch id, err := readIdentity(e.dir, name); {
+		case err == nil:
+			found = append(found, id)
+		case errors.Is(err, ErrVersion):
+			return nil, err
+		case errors.Is(err, logfile.ErrDamaged):
+			e.reportDamage(e.dir.join(name), err)
+		case !errors.Is(err, fs.ErrNotExist):
+			unreadable = err
+		}
+	}
+	if len(found) == 0 {
+		if unreadable != nil {
+			// It may be only a matter of permissions, which is no reason to start again.
+			return nil, unreadable
+		}
+		id := newIdentity(0)
+		if err := setAsideOrphans(e, orphanSuffix(id)); err != nil {
+			return nil, err
+		}
+		found = append(found, id)
+	}
+	// Writing both again syncs them, and mends a bad copy.
+	i := &identity{env: e}
+	return i, i.set(found[0])
+}
+
+func orphanSuffix(successor disk.Identity) string {
+	return fmt.Sprintf("orphaned-%016x", successor.Node)
+}
+
+// setAsideOrphans moves away data whose cluster is unknown. The node may go on to
+// join any cluster, where the same positions mean other records. The data isn't
+// deleted, since it may be the last copy.
+func setAsideOrphans(e *env, suffix string) error {
+	for _, name := range []string{raftDir, checkpointsDir, logDir} {
+		path := e.dir.join(name)
+		if _, err := e.dir.fs.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err := e.dir.fs.Rename(path, path+"."+suffix); err != nil {
+			return err
+		}
+		e.logger.Error("the data directory has lost its identity; starting as a new node", "set_aside", path+"."+suffix)
+	}
+	return e.dir.sync()
+}
+
+func (i *identity) get() disk.Identity { return *i.current.Load() }
+
+func (i *identity) set(id disk.Identity) error {
+	i.writing.Lock()
+	defer i.writing.Unlock()
+	for _, name := range identityNames {
+		if err := i.dir.replace(name, encodeIdentity(id)); err != nil {
+			return err
+		}
+	}
+	i.current.Store(&id)
+	return nil
+}
+
+// scrub writes again any copy that is damaged.
+func (i *identity) scrub() {
+	i.writing.Lock()
+	defer i.writing.Unlock()
+	for _, name := range identityNames {
+		if _, err := readIdentity(i.dir, name); isDamage(err) {
+			i.reportDamage(i.dir.join(name), err)
+			i.attempt(func() error { return i.dir.replace(name, encodeIdentity(i.get())) })
+		}
+	}
+}

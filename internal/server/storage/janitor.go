@@ -1,0 +1,145 @@
+package storage
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// The first gentleFiles that are dropped together go shrinkBytes at a time. Any
+// more than that are a backlog, and room matters more.
+const (
+	gentleFiles = 2
+	shrinkBytes = 2 << 20
+	shrinkEvery = 5 * time.Millisecond
+)
+
+// runJanitor does the log's slow chores, off the path of appends.
+func (s *Store) runJanitor() {
+	ticker := time.NewTicker(s.tick)
+	defer ticker.Stop()
+	cooled := time.Now()
+	for {
+		select {
+		case <-s.janitorWake:
+		case <-ticker.C:
+		case <-s.closing:
+			return
+		}
+		if floors := s.records.floors.Load(); floors != nil {
+			s.records.drop(*floors)
+		}
+		s.records.saveSidecars()
+		s.measure()
+		if time.Since(cooled) >= s.mapFor {
+			s.records.handles.cool()
+			cooled = time.Now()
+		}
+	}
+}
+
+// measure brings Usage up to date.
+func (s *Store) measure() {
+	logBytes, excess := s.records.measure(s.space.maxBytes)
+	_, checkpointBytes := s.checkpoints.list()
+	s.space.update(logBytes+checkpointBytes, excess)
+}
+
+// drop deletes the files that have only records below their shards' floors.
+func (l *recordLog) drop(floors []disk.Floor) {
+	floor := func(s *span) disk.Floor {
+		if int(s.Shard) < len(floors) {
+			return floors[s.Shard]
+		}
+		return disk.Floor{}
+	}
+	needed := func(s *span) bool { return !floor(s).Above(s.Epoch, s.To) }
+	expiring := func(s *span) bool { return floor(s).Above(s.Epoch, s.From+1) }
+
+	// On a quiet node the active file would never fill, and so never go.
+	if f := l.active.Load(); f != nil {
+		var due bool
+		l.catalog.inspect(f, func(c contents) {
+			due = slices.ContainsFunc(c.spans, expiring) &&
+				(time.Since(f.created) >= l.minFileAge || !slices.ContainsFunc(c.spans, needed))
+		})
+		if due {
+			l.closeIfActive(f)
+		}
+	}
+
+	// A file in which nothing could be read may yet prove readable, so it goes
+	// only together with a newer one.
+	went := 0
+	for _, f := range slices.Backward(l.catalog.list()) {
+		f.work.Lock()
+		goes := f != l.active.Load()
+		l.catalog.inspect(f, func(c contents) {
+			goes = goes && !slices.ContainsFunc(c.spans, needed) && (len(c.spans) > 0 || went > 0)
+		})
+		if goes && !l.isClosing() {
+			went++
+			l.attempt(func() error { return l.delete(f, went <= gentleFiles) })
+		}
+		f.work.Unlock()
+	}
+}
+
+// delete removes a closed file. It needn't be synced: a file that comes back
+// after a crash holds true records, and goes again.
+func (l *recordLog) delete(f *file, gently bool) error {
+	f.deleted, f.index = true, nil
+	l.catalog.removeFile(f)
+	// Closing before the removal leaves the slow freeing of blocks to this
+	// goroutine, outside any lock. Closing after catches readers that were late.
+	l.handles.forget(f.logName, f.sidecarName)
+	defer l.handles.forget(f.logName, f.sidecarName)
+	// The sidecar goes first, so that one without a log file means damage.
+	if err := l.dir.remove(f.sidecarName); err != nil {
+		return err
+	}
+	if gently {
+		if held, err := l.dir.fs.OpenReadWrite(l.dir.join(f.logName), vfs.WriteCategoryUnspecified); err == nil {
+			defer l.shrinkAndClose(held)
+		}
+	}
+	return l.dir.remove(f.logName)
+}
+
+// shrinkAndClose frees a removed file's blocks a few at a time. Freeing them all at
+// once holds up every sync on the file system for tens of milliseconds.
+func (l *recordLog) shrinkAndClose(f vfs.File) {
+	defer f.Close()
+	var info unix.Stat_t
+	// A file that still has a name is someone's copy, or could not be removed.
+	if unix.Fstat(int(f.Fd()), &info) != nil || info.Nlink > 0 {
+		return
+	}
+	for size := info.Size - shrinkBytes; size > 0 && !l.isClosing() && unix.Ftruncate(int(f.Fd()), size) == nil; size -= shrinkBytes {
+		time.Sleep(shrinkEvery)
+	}
+}
+
+// measure returns the log's size and, if that is over a limit other than 0, the
+// floors that would let enough of its oldest files go.
+func (l *recordLog) measure(limit uint64) (size uint64, excess map[record.ShardID]record.Offset) {
+	for _, f := range slices.Backward(l.catalog.list()) {
+		l.catalog.inspect(f, func(c contents) {
+			if size += uint64(c.size); limit == 0 || size <= limit {
+				return
+			}
+			if excess == nil {
+				excess = make(map[record.ShardID]record.Offset)
+			}
+			for _, s := range c.spans {
+				excess[s.Shard] = max(excess[s.Shard], s.To)
+			}
+		})
+	}
+	return size, excess
+}

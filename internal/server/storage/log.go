@@ -1,0 +1,222 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/server/storage/logfile"
+)
+
+const (
+	logSuffix     = ".log"
+	sidecarSuffix = ".idx"
+)
+
+// A fileID is a log file's place in the log, and the salt of its checksums.
+type fileID struct{ number, salt uint64 }
+
+func (id fileID) stem() string { return fmt.Sprintf("%012d-%016x", id.number, id.salt) }
+
+func parseFileName(name, suffix string) (id fileID, ok bool) {
+	stem, ok := strings.CutSuffix(name, suffix)
+	_, err := fmt.Sscanf(stem, "%d-%x", &id.number, &id.salt)
+	return id, ok && err == nil && stem == id.stem()
+}
+
+// A file is one file of the log. It is active while batches are added to it, and
+// then closed. The janitor soon saves its index as a sidecar, and in the end
+// deletes it.
+type file struct {
+	fileID
+	logName, sidecarName string
+	// created is zero if the file is from an earlier boot.
+	created time.Time
+	// contents belongs to the catalog's lock.
+	contents contents
+
+	// work is held to save, rebuild or delete a closed file. It guards the rest,
+	// except that the index of the active file belongs to recordLog.writing.
+	work sync.Mutex
+	// index is nil once there is a sidecar.
+	index *logfile.Index
+	// generation counts the times that the file's spans were found wrong.
+	generation int
+	deleted    bool
+}
+
+func newFile(id fileID) *file {
+	return &file{fileID: id, logName: id.stem() + logSuffix, sidecarName: id.stem() + sidecarSuffix}
+}
+
+// recordLog is the files of the log. Its locks are taken in this order:
+// file.work, writing, env.failedMu, catalog.mu.
+type recordLog struct {
+	*env
+	dir     directory
+	catalog catalog
+	handles handles
+	// floors is what Drop was last given.
+	floors atomic.Pointer[[]disk.Floor]
+
+	// active is nil until a batch needs a file. It changes only under writing.
+	active atomic.Pointer[file]
+
+	// writing is held to write a batch or close the active file.
+	writing    sync.Mutex
+	output     vfs.File
+	lastNumber uint64
+	buf        []byte
+	grown      []int
+}
+
+func openLog(e *env) (*recordLog, error) {
+	l := &recordLog{env: e, dir: e.dir.sub(logDir)}
+	l.catalog.segments = make(map[logfile.Segment]*segment)
+	l.handles = handles{dir: l.dir, mapAfter: l.mapAfter, open: make(map[string]*handle)}
+	names, err := l.dir.prepare()
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if id, ok := parseFileName(name, logSuffix); ok {
+			l.catalog.addFile(newFile(id))
+			l.lastNumber = id.number
+		} else if isOrphanSidecar(name, names) {
+			l.reportDamage(l.dir.join(name), errLogMissing)
+			if err := l.dir.remove(name); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return l, inParallel(l.catalog.list(), l.load)
+}
+
+var errLogMissing = errors.New("its log file is missing")
+
+// isOrphanSidecar reports whether name is a sidecar whose log file isn't in sorted.
+func isOrphanSidecar(name string, sorted []string) bool {
+	id, ok := parseFileName(name, sidecarSuffix)
+	_, found := slices.BinarySearch(sorted, id.stem()+logSuffix)
+	return ok && !found
+}
+
+// load adds a file that Open found to the catalog, from its sidecar if it can.
+func (l *recordLog) load(f *file) error {
+	// A killed process leaves batches that are only in the page cache.
+	size, err := l.dir.syncFile(f.logName)
+	if err != nil {
+		return err
+	}
+	sum, err := l.readSummary(f)
+	if err == nil && size < sum.End {
+		err = fmt.Errorf("cut short, from %d bytes to %d", sum.End, size)
+	}
+	if err == nil {
+		l.catalog.replace(f, sum, size)
+		return nil
+	}
+	index, size, scanErr := l.scan(f)
+	if scanErr != nil {
+		return scanErr
+	}
+	// After a crash, a missing sidecar and a torn last batch are to be expected.
+	if !errors.Is(err, fs.ErrNotExist) {
+		l.reportDamage(l.dir.join(f.logName), err)
+	} else if index.Intact < index.End {
+		l.reportDamage(l.dir.join(f.logName), logfile.ErrDamaged)
+	}
+	return l.saveSidecar(f, index, size)
+}
+
+func (l *recordLog) readSummary(f *file) (logfile.Summary, error) {
+	r, size, err := l.dir.open(f.sidecarName)
+	if err != nil {
+		return logfile.Summary{}, err
+	}
+	defer r.Close()
+	return logfile.ReadSummary(r, size, f.salt)
+}
+
+// scan indexes the good batches of a file, and returns its size.
+func (l *recordLog) scan(f *file) (*logfile.Index, int64, error) {
+	index := new(logfile.Index)
+	r, size, err := l.dir.open(f.logName)
+	if err != nil {
+		return index, 0, ignoreMissing(err)
+	}
+	defer r.Close()
+	var grown []int
+	logfile.Scan(r, size, f.salt, func(b logfile.Batch) { grown = index.Add(b, grown[:0]) })
+	return index, size, nil
+}
+
+// saveSidecar writes a closed file's sidecar, and has the catalog use it.
+func (l *recordLog) saveSidecar(f *file, index *logfile.Index, logBytes int64) error {
+	b, sum := index.Sidecar(f.salt)
+	if err := l.dir.replace(f.sidecarName, b); err != nil {
+		return err
+	}
+	l.handles.forget(f.logName, f.sidecarName)
+	l.catalog.replace(f, sum, logBytes)
+	f.index = nil
+	return nil
+}
+
+// saveSidecars saves the index of each closed file that has it in memory.
+func (l *recordLog) saveSidecars() {
+	for _, f := range l.catalog.list() {
+		f.work.Lock()
+		if f != l.active.Load() && f.index != nil {
+			l.attempt(func() error { return l.saveSidecar(f, f.index, f.index.End) })
+		}
+		f.work.Unlock()
+	}
+}
+
+// reindex replaces a file's spans with what a scan finds now, because a span of
+// the given generation proved wrong. The new sidecar keeps what was lost out of
+// Held after a restart too.
+func (l *recordLog) reindex(f *file, generation int, why error) {
+	f.work.Lock()
+	defer f.work.Unlock()
+	if f.deleted || f.generation != generation {
+		return
+	}
+	l.closeIfActive(f)
+	index, size, err := l.scan(f)
+	if err != nil {
+		l.logger.Warn("cannot check a log file", "error", err)
+		return
+	}
+	l.reportDamage(l.dir.join(f.logName), why)
+	f.generation++
+	l.attempt(func() error { return l.saveSidecar(f, index, size) })
+}
+
+// isDamage reports whether an error from reading a file is about the file, and
+// not about this process, which may be short of descriptors or memory.
+func isDamage(err error) bool {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return errno == syscall.EIO || errno == syscall.ENOENT
+	}
+	return errors.Is(err, logfile.ErrDamaged) || errors.Is(err, fs.ErrNotExist) ||
+		errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// close leaves every file with a sidecar, so that the next Open scans nothing.
+func (l *recordLog) close() {
+	l.closeIfActive(l.active.Load())
+	l.saveSidecars()
+	l.handles.close()
+}

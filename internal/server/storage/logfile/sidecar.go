@@ -1,0 +1,226 @@
+package logfile
+
+import (
+	"io"
+	"slices"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// A sidecar is a summary, which is all that stays in memory, then two tables
+// for each span:
+//
+//	summary    span count (4) | end (8) | intact (8) | spans | checksum (4)
+//	span       shard (4) | epoch (8) | first offset (8) | record count (4)
+//	locations  position (4) | size (4) | record checksum (4), in offset order
+//	names      key << 32 | the record's place in its span (8), sorted
+//
+// Tables are cut into blocks of blockRows rows, each followed by a checksum, so
+// that a look-up reads and verifies about a kilobyte. A block's checksum is
+// seeded with the summary's: it passes only with the summary it was written for.
+const (
+	summaryBytes  = 20
+	spanBytes     = 24
+	locationBytes = 12
+	nameBytes     = 8
+	blockRows     = 128
+)
+
+// A Summary is what a sidecar says of its log file.
+type Summary struct {
+	Extent
+	Spans []Span
+	// Size is the size of the sidecar.
+	Size int64
+}
+
+// summarize lays out a sidecar whose summary has the given checksum.
+func summarize(extent Extent, spans []Span, seed uint32) Summary {
+	sum := Summary{extent, make([]Span, len(spans)), summarySize(int64(len(spans)))}
+	for i, s := range spans {
+		sum.Spans[i] = Span{Segment: s.Segment, Range: s.Range, tables: sum.Size, seed: seed}
+		sum.Size = sum.Spans[i].names(nil).end()
+	}
+	return sum
+}
+
+func summarySize(spans int64) int64 { return summaryBytes + spans*spanBytes + sumBytes }
+
+// Sidecar encodes the index of the file with the given salt.
+func (x *Index) Sidecar(salt uint64) ([]byte, Summary) {
+	b := le.AppendUint32(nil, uint32(len(x.Spans)))
+	b = le.AppendUint64(b, uint64(x.End))
+	b = le.AppendUint64(b, uint64(x.Intact))
+	for _, s := range x.Spans {
+		b = le.AppendUint32(b, uint32(s.Shard))
+		b = le.AppendUint64(b, uint64(s.Epoch))
+		b = le.AppendUint64(b, uint64(s.From))
+		b = le.AppendUint32(b, uint32(s.count()))
+	}
+	b = Seal(b, 0, seedAt(salt, 0))
+	seed := Sum(b)
+	sum := summarize(x.Extent, x.Spans, seed)
+	b = slices.Grow(b, int(sum.Size)-len(b))
+
+	var names []uint64
+	for _, s := range x.Spans {
+		b = appendTable(b, seed, s.slots, func(b []byte, at slot) []byte {
+			return le.AppendUint32(le.AppendUint32(le.AppendUint32(b, at.pos), at.size), at.sum)
+		})
+		names = names[:0]
+		for i, at := range s.slots {
+			names = append(names, nameRow(at.key, i))
+		}
+		slices.Sort(names)
+		b = appendTable(b, seed, names, le.AppendUint64)
+	}
+	return b, sum
+}
+
+func nameRow(key uint32, place int) uint64 { return uint64(key)<<32 | uint64(place) }
+
+func appendTable[T any](b []byte, seed uint32, rows []T, appendRow func([]byte, T) []byte) []byte {
+	for block := range slices.Chunk(rows, blockRows) {
+		start := len(b)
+		for _, row := range block {
+			b = appendRow(b, row)
+		}
+		b = Seal(b, start, seed^uint32(start))
+	}
+	return b
+}
+
+// ReadSummary reads the summary of a sidecar of the given size.
+func ReadSummary(r io.ReaderAt, size int64, salt uint64) (Summary, error) {
+	var count [4]byte
+	if _, err := r.ReadAt(count[:], 0); err != nil {
+		return Summary{}, err
+	}
+	n := summarySize(int64(le.Uint32(count[:])))
+	if n > size {
+		return Summary{}, ErrDamaged
+	}
+	sealed := make([]byte, n)
+	if err := readFull(r, sealed, 0); err != nil {
+		return Summary{}, err
+	}
+	b, ok := Unseal(sealed, seedAt(salt, 0))
+	if !ok {
+		return Summary{}, ErrDamaged
+	}
+	var spans []Span
+	for row := range slices.Chunk(b[summaryBytes:], spanBytes) {
+		s := Span{Segment: Segment{record.ShardID(le.Uint32(row)), record.Epoch(le.Uint64(row[4:]))}}
+		s.From = record.Offset(le.Uint64(row[12:]))
+		if s.To = s.From + record.Offset(le.Uint32(row[20:])); s.To <= s.From {
+			return Summary{}, ErrDamaged
+		}
+		spans = append(spans, s)
+	}
+	sum := summarize(Extent{int64(le.Uint64(b[4:])), int64(le.Uint64(b[12:]))}, spans, Sum(sealed))
+	if sum.Size != size {
+		return Summary{}, ErrDamaged
+	}
+	return sum, nil
+}
+
+// CheckSidecar verifies every byte of a sidecar.
+func CheckSidecar(b io.ReaderAt, size int64, salt uint64) (Summary, error) {
+	sum, err := ReadSummary(b, size, salt)
+	if err != nil {
+		return Summary{}, err
+	}
+	for _, s := range sum.Spans {
+		for _, t := range []table{s.locations(b), s.names(b)} {
+			for i := 0; i < t.rows; i += blockRows {
+				if _, err := t.row(i); err != nil {
+					return Summary{}, err
+				}
+			}
+		}
+	}
+	return sum, nil
+}
+
+// A table reads rows of a sidecar, and keeps the last block that it verified.
+type table struct {
+	r        io.ReaderAt
+	start    int64
+	rows     int
+	rowBytes int
+	seed     uint32
+
+	buf     []byte
+	current int // the number of the block in buf, or -1
+}
+
+func (s Span) locations(sidecar io.ReaderAt) table {
+	return table{r: sidecar, start: s.tables, rows: s.count(), rowBytes: locationBytes, seed: s.seed, current: -1}
+}
+
+func (s Span) names(sidecar io.ReaderAt) table {
+	t := s.locations(sidecar)
+	t.start, t.rowBytes = t.end(), nameBytes
+	return t
+}
+
+func (t table) blocks() int { return (t.rows + blockRows - 1) / blockRows }
+
+func (t table) end() int64 { return t.start + int64(t.rows*t.rowBytes+t.blocks()*sumBytes) }
+
+// row returns bytes that begin with row i. They are valid until the next call.
+func (t *table) row(i int) ([]byte, error) {
+	if n := i / blockRows; n != t.current {
+		pos := t.start + int64(n*(blockRows*t.rowBytes+sumBytes))
+		size := min(blockRows, t.rows-n*blockRows)*t.rowBytes + sumBytes
+		t.buf, t.current = slices.Grow(t.buf[:0], size)[:size], -1
+		if err := readFull(t.r, t.buf, pos); err != nil {
+			return nil, err
+		}
+		if _, ok := Unseal(t.buf, t.seed^uint32(pos)); !ok {
+			return nil, ErrDamaged
+		}
+		t.current = n
+	}
+	return t.buf[i%blockRows*t.rowBytes:], nil
+}
+
+// search returns the first row of a table of names that is at least want.
+//
+// Keys are hashes, so the first probe goes to the block where want would be if
+// they were spread evenly, and the second to its neighbour. A hot name can spoil
+// that guess, so later probes halve what is left.
+func (t *table) search(want uint64) (int, error) {
+	lo, hi := 0, t.blocks()
+	n := int((want >> 32) * uint64(hi) >> 32)
+	for probes := 1; lo < hi; probes++ {
+		first := n * blockRows
+		block, err := t.row(first)
+		if err != nil {
+			return 0, err
+		}
+		rows, below := min(blockRows, t.rows-first), 0
+		for below < rows && le.Uint64(block[below*nameBytes:]) < want {
+			below++
+		}
+		switch below {
+		case 0:
+			hi, n = n, n-1
+		case rows:
+			lo, n = n+1, n+1
+		default:
+			return first + below, nil
+		}
+		if probes >= 2 {
+			n = (lo + hi) / 2
+		}
+	}
+	return min(lo*blockRows, t.rows), nil
+}
+
+func readFull(r io.ReaderAt, b []byte, pos int64) error {
+	if n, err := r.ReadAt(b, pos); n < len(b) {
+		return err
+	}
+	return nil
+}

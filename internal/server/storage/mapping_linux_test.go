@@ -1,0 +1,40 @@
+package storage
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// A mapping shows the file as it is now, so damage must be found there as in a read.
+func TestDamageUnderAMapping(t *testing.T) {
+	for name, harm := range map[string]func(*machine, placedRun){
+		"flipped record": func(m *machine, victim placedRun) { m.flip(victim.path, victim.end-10) },
+		"cut short":      func(m *machine, victim placedRun) { m.must(os.Truncate(m.root().join(victim.path), 0)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t, onRealDisk, func(m *machine) { m.tuning.mapFor = time.Hour })
+			victim := fillPlaced(m, 40)[0]
+			read := func() int {
+				return len(m.store.records.read(record.Query{
+					Shard: victim.Shard, Epoch: victim.Epoch, Range: record.Range{From: victim.First, To: victim.End()}, MaxRecords: 10, MaxBytes: 1 << 20,
+				}).Entries)
+			}
+			m.eventually("the file is mapped", func() bool {
+				if n := read(); n != len(victim.Records) {
+					t.Fatalf("read %d records", n)
+				}
+				log := m.store.records.handles.lazy(m.fs.PathBase(victim.path))
+				defer log.release()
+				mapped, err := log.prepare(0)
+				return err == nil && mapped != nil
+			})
+			harm(m, victim)
+			if n, held := read(), m.store.Held(victim.Shard, victim.Epoch); n != 0 || held.Reach(victim.First) != victim.First {
+				t.Fatalf("read %d damaged records, and holds %v", n, held)
+			}
+		})
+	}
+}

@@ -1,0 +1,109 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/harborline/tideline/internal/server/storage/logfile"
+)
+
+const (
+	scrubBytesPerSecond = 50 << 20
+	// After a pass, the scrub rests this many times as long as the pass took.
+	scrubRestFactor = 4
+)
+
+// runScrub reads everything now and then, so that damage to data that nobody
+// asks for is found while the other copies are still good.
+func (s *Store) runScrub() {
+	for rest := s.scrubDelay; s.sleep(rest); {
+		began := time.Now()
+		s.identity.scrub()
+		shards, _ := s.checkpoints.list()
+		for _, shard := range shards {
+			if !s.paceScrub(len(s.checkpoints.load(shard))) {
+				return
+			}
+		}
+		for _, f := range s.records.catalog.list() {
+			// What was just written would be read back from the page cache.
+			if began.Sub(f.created) >= s.scrubRest && !s.isClosing() {
+				s.records.scrub(f)
+			}
+		}
+		rest = max(s.scrubRest, scrubRestFactor*time.Since(began))
+	}
+}
+
+// paceScrub accounts for n bytes, and returns false if the Store is closing.
+func (e *env) paceScrub(n int) bool {
+	e.scrubbedBytes.Add(uint64(n))
+	return e.sleep(time.Duration(n) * time.Second / scrubBytesPerSecond)
+}
+
+// scrub checks that a file still has the batches that the catalog expects.
+func (l *recordLog) scrub(f *file) {
+	var want logfile.Extent
+	f.work.Lock()
+	generation, saved := f.generation, f.index == nil
+	l.catalog.inspect(f, func(c contents) { want = c.Extent })
+	f.work.Unlock()
+
+	err := l.scrubBatches(f, want, saved)
+	if err == nil && saved {
+		var sum logfile.Summary
+		sum, err = checkSidecar(l.dir, f)
+		l.paceScrub(int(sum.Size))
+	}
+	if isDamage(err) && !l.isClosing() {
+		l.reindex(f, generation, err)
+	}
+}
+
+// scrubBatches opens the file by name, since a handle would outlive its removal.
+func (l *recordLog) scrubBatches(f *file, want logfile.Extent, whole bool) error {
+	r, size, err := l.dir.open(f.logName)
+	if err != nil {
+		if want.Intact == 0 {
+			return nil // Its loss is already known.
+		}
+		return err
+	}
+	defer r.Close()
+	if !whole {
+		size = min(size, want.End)
+	}
+	return compareExtents(logfile.Scan(pacedReader{r, l.env}, size, f.salt, func(logfile.Batch) {}), want)
+}
+
+func compareExtents(found, want logfile.Extent) error {
+	if found != want {
+		return fmt.Errorf("%w: %d bytes are intact, not %d", logfile.ErrDamaged, found.Intact, want.Intact)
+	}
+	return nil
+}
+
+func checkSidecar(dir directory, f *file) (logfile.Summary, error) {
+	b, err := dir.readFile(f.sidecarName)
+	if err != nil {
+		return logfile.Summary{}, err
+	}
+	return logfile.CheckSidecar(bytes.NewReader(b), int64(len(b)), f.salt)
+}
+
+// A pacedReader reads at the scrub's rate, and not at all once the Store is closing.
+type pacedReader struct {
+	r   io.ReaderAt
+	env *env
+}
+
+func (p pacedReader) ReadAt(b []byte, pos int64) (int, error) {
+	if p.env.isClosing() {
+		return 0, io.ErrClosedPipe
+	}
+	n, err := p.r.ReadAt(b, pos)
+	p.env.paceScrub(n)
+	return n, err
+}

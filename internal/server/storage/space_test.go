@@ -1,0 +1,137 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/disk/disktest"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+func floorsAt(offset record.Offset) []disk.Floor {
+	return slices.Repeat([]disk.Floor{{Offset: offset}}, disktest.Shards)
+}
+
+func TestDropEmptiesAQuietLog(t *testing.T) {
+	m, log := newMachine(t), disktest.NewLog(1)
+	log.Fill(t, m, 210)
+	m.store.Drop(floorsAt(1 << 40))
+	m.eventually("every file has gone", func() bool { return len(m.files(logDir, "")) == 0 && m.store.Usage().Bytes == 0 })
+	if !disktest.Holds(m, nil) || m.store.Stats().Damage > 0 {
+		t.Fatal("dropped records are held, or were taken for damage")
+	}
+}
+
+func TestRecordsPastAClosedEndPinNoFile(t *testing.T) {
+	m := newMachine(t)
+	run := disktest.NewLog(1).Next()
+	m.store.Append(run)
+	m.await(m.store.Sync)
+	m.store.Drop(slices.Repeat([]disk.Floor{{Epoch: run.Epoch + 1, Offset: run.First}}, disktest.Shards))
+	m.eventually("the file has gone", func() bool { return len(m.files(logDir, "")) == 0 })
+}
+
+func TestDropClosesAnAgingFile(t *testing.T) {
+	m := newMachine(t, func(m *machine) { m.tuning.minFileAge = 0 })
+	runs := fillPlaced(m, 6)
+	m.store.Drop([]disk.Floor{{Offset: runs[0].End()}})
+	m.eventually("the file is closed", func() bool { return len(m.files(logDir, sidecarSuffix)) == 1 })
+	disktest.CheckRun(t, m, runs[5].Run)
+}
+
+// Reads race with rotation, the saving of sidecars and deletion.
+func TestReadsWhileFilesComeAndGo(t *testing.T) {
+	m, log := newMachine(t, withScrub), disktest.NewLog(1)
+	for round := range record.Offset(100) {
+		log.Fill(t, m, 40)
+		floor := max(round, 5)*15 - 75
+		m.store.Drop(floorsAt(floor))
+		for range 40 {
+			run := log.Runs[len(log.Runs)-1-m.rng.IntN(min(len(log.Runs), 600))]
+			if !disktest.Serves(t, m, run) && run.First >= floor {
+				t.Fatalf("lost offset %d, with the floor at %d", run.First, floor)
+			}
+		}
+	}
+	if m.store.Stats().Damage > 0 {
+		t.Fatal("a race was taken for damage")
+	}
+}
+
+func TestExcess(t *testing.T) {
+	const limit = 100 << 10
+	m, log := newMachine(t, func(m *machine) { m.maxBytes = limit }), disktest.NewLog(1)
+	log.Fill(t, m, 600)
+	m.restart()
+	floors := floorsAt(0)
+	for shard, floor := range m.store.Usage().Excess {
+		floors[shard].Offset = floor
+	}
+	m.store.Drop(floors)
+	m.eventually("there is no excess", func() bool { return m.store.Usage().Excess == nil })
+	if size := m.store.Usage().Bytes; size > limit || size < limit/2 {
+		t.Fatalf("%d bytes are left, with a limit of %d", size, limit)
+	}
+}
+
+func TestFullHasHysteresis(t *testing.T) {
+	mem := vfs.NewMem()
+	s := newSpace(directory{mem, "/"}, discard, 0)
+	for _, step := range []struct {
+		freeMB        uint64
+		full, ballast bool
+	}{{5000, false, true}, {1100, false, true}, {1000, true, true}, {1100, true, true}, {10, true, false}, {1100, true, false}, {1400, false, true}} {
+		mem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: step.freeMB << 20})
+		s.update(0, nil)
+		if _, err := mem.Stat(ballastName); s.usage().Full != step.full || (err == nil) != step.ballast {
+			t.Fatalf("%+v: full is %t, and the ballast gives %v", step, s.usage().Full, err)
+		}
+	}
+}
+
+func TestBallastMakesRoom(t *testing.T) {
+	for _, path := range []string{logDir, checkpointsDir, raftDir} {
+		var full, hopeless atomic.Bool
+		mem := vfs.NewCrashableMem()
+		mem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 50 << 30})
+		m := newMachine(t, func(m *machine) { m.fs = mem }, injecting(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpRemove && strings.HasSuffix(op.Path, ballastName) {
+				full.Store(hopeless.Load())
+			}
+			if writes := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt; writes && strings.Contains(op.Path, "/"+path+"/") && full.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		log := disktest.NewLog(1)
+		writeAll := func(done func()) {
+			m.store.Append(log.Next())
+			m.store.Sync(done)
+			m.store.SaveCheckpoint(0, 1, []byte("state"), done)
+			m.store.SaveRaft([]byte("map"), false, done)
+		}
+		full.Store(true)
+		writeAll(func() {})
+		for range 3 {
+			m.Step()
+		}
+		if log.Check(t, m, log.Runs); !m.store.Usage().Full {
+			t.Fatalf("%s ran out of space, but the disk isn't full", path)
+		}
+
+		hopeless.Store(true)
+		full.Store(true)
+		writeAll(func() {})
+		if err := <-m.failures; !strings.Contains(err.Error(), syscall.ENOSPC.Error()) || !errors.Is(m.store.Close(), err) {
+			t.Fatalf("%s failed with %v", path, err)
+		}
+	}
+}

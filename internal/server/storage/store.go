@@ -1,0 +1,270 @@
+// Package storage keeps a node's data in files. Store is the real disk.Disk.
+//
+// A data directory holds:
+//
+//	tideline.lock           held while a Store is open
+//	identity.0, identity.1  format version, node id and cluster id, twice
+//	log/N-SALT.log          records of all shards, in the order they came
+//	log/N-SALT.idx          the sidecar: the index of a closed log file
+//	checkpoints/SHARD.ckpt  each shard's checkpoint
+//	raft/                   the epoch store's Raft items, in Pebble
+//	ballast                 space to give back when the disk fills
+//
+// The node's own calls only queue work and read small tables. One goroutine writes
+// the log (append.go) and publishes what it has synced in the catalog (catalog.go).
+// There a pool of readers finds it (read.go), and copies it out of a mapping if the
+// file is in demand (mapping.go). A janitor saves sidecars, deletes files and watches
+// free space (janitor.go, space.go). Checkpoints and Raft items have goroutines of
+// their own, so neither waits for the log. Package logfile has the log's formats.
+//
+// Damage to the log has one cure, whether Open, a read or the scrub finds it:
+// scan the file again, and let the batches that still check out be its index
+// (reindex, in log.go). What is lost thereby leaves Held, and the node copies it
+// from a peer like anything else that it lacks. Nothing is mended in place, and
+// a restart never appends to an old file.
+//
+// A write or sync that fails stops the Store for good. The kernel may have
+// dropped the dirty pages, so a second sync that succeeded would prove nothing.
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// Options configures a Store. Dir, Post and Fail are required.
+type Options struct {
+	Dir string
+	// FS is the file system, or nil for the real one.
+	FS vfs.FS
+	// MaxBytes is the size of the log above which Usage has an Excess, or 0.
+	MaxBytes uint64
+	Log      *slog.Logger
+	// Post runs a callback in a turn of the node, in order of call. It is called
+	// from any goroutine, and must not wait for a caller that is in Close or
+	// RenewIdentity.
+	Post func(func())
+	// Fail is called once, from any goroutine, when a write or sync has failed.
+	// No write is begun or confirmed afterwards, and the node must stop.
+	Fail func(error)
+}
+
+// tuning holds the sizes and times that tests shrink.
+type tuning struct {
+	fileBytes int64
+	// minFileAge keeps Drop from cutting the log into tiny files.
+	minFileAge time.Duration
+	// tick paces the janitor, and bounds the wait of a run that no Sync follows.
+	tick                  time.Duration
+	scrubDelay, scrubRest time.Duration
+	// A span that takes slowSpan to search was probably not in the page cache.
+	slowSpan time.Duration
+	// A file that has had mapAfter reads is mapped, for up to mapFor.
+	mapAfter int64
+	mapFor   time.Duration
+}
+
+var defaultTuning = tuning{
+	fileBytes:  64 << 20,
+	minFileAge: 10 * time.Second,
+	tick:       200 * time.Millisecond,
+	scrubDelay: 2 * time.Second,
+	scrubRest:  30 * time.Second,
+	slowSpan:   60 * time.Microsecond,
+	mapAfter:   2000,
+	mapFor:     4 * time.Second,
+}
+
+// A Store is an open data directory. Besides the methods of disk.Disk, which
+// are for the node's turns, it has Stats, which any goroutine may call.
+type Store struct {
+	*env
+	lock        io.Closer
+	space       *space
+	identity    *identity
+	records     *recordLog
+	checkpoints *checkpoints
+	raft        *raftLog
+	raftAtOpen  [][]byte
+
+	appender                         *appender
+	readers, checkpointers, metadata *pool
+	janitorWake                      signal
+	background                       sync.WaitGroup
+	closeOnce                        sync.Once
+}
+
+var _ disk.Disk = (*Store)(nil)
+
+// Open opens the data directory, making it if need be. It refuses one that is in
+// use, isn't Tideline's, or has an unknown format. Damage is not an error.
+func Open(o Options) (*Store, error) { return open(o, defaultTuning) }
+
+func open(o Options, t tuning) (*Store, error) {
+	if o.MaxBytes > 0 {
+		// The log shrinks by whole files, so the limit must hold several.
+		t.fileBytes = int64(min(uint64(t.fileBytes), max(o.MaxBytes/8, 64<<10)))
+	}
+	s := &Store{janitorWake: newSignal(), env: &env{
+		dir:     directory{cmp.Or(o.FS, vfs.Default), o.Dir},
+		logger:  cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
+		tuning:  t,
+		post:    o.Post,
+		onFail:  o.Fail,
+		closing: make(chan struct{}),
+	}}
+	s.space = newSpace(s.dir, s.logger, o.MaxBytes)
+	s.dir.fs = ballastFS{s.dir.fs, s.space}
+
+	var err error
+	if s.lock, err = s.dir.claim(); err != nil {
+		return nil, err
+	}
+	if err := s.load(); err != nil {
+		s.lock.Close()
+		return nil, fmt.Errorf("open data directory %s: %w", o.Dir, err)
+	}
+	s.measure()
+	s.appender = startAppender(s.records, s.janitorWake)
+	s.readers = startPool(min(max(runtime.GOMAXPROCS(0), 4), 8))
+	s.checkpointers = startPool(4)
+	s.metadata = startPool(1)
+	s.background.Go(s.runJanitor)
+	s.background.Go(s.runScrub)
+	return s, nil
+}
+
+func (s *Store) load() (err error) {
+	if s.identity, err = openIdentity(s.env); err != nil {
+		return err
+	}
+	if s.records, err = openLog(s.env); err != nil {
+		return err
+	}
+	if s.checkpoints, err = openCheckpoints(s.env); err != nil {
+		return err
+	}
+	if s.raft, err = openRaftLog(s.env); err != nil {
+		return err
+	}
+	s.raftAtOpen = s.raft.snapshot()
+	return nil
+}
+
+// Close syncs the runs that are queued and releases the directory. Other work
+// that has not begun is abandoned, and no more callbacks are posted. It returns
+// the failure that stopped the Store, if there was one.
+func (s *Store) Close() (err error) {
+	s.closeOnce.Do(func() {
+		close(s.closing)
+		s.appender.wait()
+		s.readers.stop()
+		s.checkpointers.stop()
+		s.metadata.stop()
+		s.background.Wait()
+		s.records.close()
+		err = errors.Join(s.raft.close(), s.lock.Close())
+	})
+	return cmp.Or(s.failure(), err)
+}
+
+// Identity implements disk.Disk.
+func (s *Store) Identity() disk.Identity { return s.identity.get() }
+
+// SaveCluster implements disk.Disk.
+func (s *Store) SaveCluster(cluster uint64, done func()) {
+	s.write(s.metadata, done, func() error {
+		id := s.identity.get()
+		id.Cluster = cluster
+		return s.identity.set(id)
+	})
+}
+
+// RenewIdentity makes the directory a new member of its cluster: it draws a new
+// node id and empties the Raft log. Records and checkpoints stay. It blocks.
+func (s *Store) RenewIdentity() error {
+	done := make(chan error)
+	s.metadata.submit(func() {
+		done <- s.attempt(func() error {
+			// In this order, a crash can't leave the new member with the old one's votes.
+			if err := s.raft.save(nil, true); err != nil {
+				return err
+			}
+			return s.identity.set(newIdentity(s.identity.get().Cluster))
+		})
+	})
+	s.raftAtOpen = nil
+	return <-done
+}
+
+// Append implements disk.Disk.
+func (s *Store) Append(run record.Run) { s.appender.append(run) }
+
+// Sync implements disk.Disk.
+func (s *Store) Sync(done func()) { s.appender.sync(done) }
+
+// Held implements disk.Disk.
+func (s *Store) Held(shard record.ShardID, epoch record.Epoch) record.Ranges {
+	return s.records.catalog.held(shard, epoch)
+}
+
+// Read implements disk.Disk.
+func (s *Store) Read(q record.Query, done func(record.Page)) {
+	s.readers.submit(func() {
+		page := s.records.read(q)
+		s.deliver(func() { done(page) })
+	})
+}
+
+// Drop implements disk.Disk.
+func (s *Store) Drop(floors []disk.Floor) {
+	s.records.floors.Store(&floors)
+	s.janitorWake.notify()
+}
+
+// SaveCheckpoint implements disk.Disk.
+func (s *Store) SaveCheckpoint(shard record.ShardID, next record.Offset, data []byte, done func()) {
+	s.write(s.checkpointers, done, func() error { return s.checkpoints.save(shard, next, data) })
+}
+
+// LoadCheckpoint implements disk.Disk.
+func (s *Store) LoadCheckpoint(shard record.ShardID, done func(data []byte)) {
+	s.checkpointers.submit(func() {
+		data := s.checkpoints.load(shard)
+		s.deliver(func() { done(data) })
+	})
+}
+
+// Checkpointed implements disk.Disk.
+func (s *Store) Checkpointed(shard record.ShardID) record.Offset { return s.checkpoints.next(shard) }
+
+// RaftLog implements disk.Disk.
+func (s *Store) RaftLog() [][]byte { return s.raftAtOpen }
+
+// SaveRaft implements disk.Disk.
+func (s *Store) SaveRaft(item []byte, replace bool, done func()) {
+	s.write(s.metadata, done, func() error { return s.raft.save([][]byte{item}, replace) })
+}
+
+// Usage implements disk.Disk. It is up to a tick out of date.
+func (s *Store) Usage() disk.Usage { return s.space.usage() }
+
+// write runs op on p, and posts done if it succeeds.
+func (s *Store) write(p *pool, done func(), op func() error) {
+	p.submit(func() {
+		if s.attempt(op) == nil {
+			s.deliver(done)
+		}
+	})
+}

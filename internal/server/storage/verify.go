@@ -1,0 +1,95 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/server/storage/logfile"
+)
+
+// Damage is a file that doesn't hold what its node believes it does.
+type Damage struct {
+	Path string
+	Err  error
+}
+
+func (d Damage) String() string { return fmt.Sprintf("%s: %v", d.Path, d.Err) }
+
+// Verify reads the data directory of a stopped node, and changes nothing in it.
+// fsys is nil for the real file system.
+//
+// It calls visit with every good record, in the order in which they were
+// appended, so twice with one that was appended twice. The record's bytes are
+// valid only during the call.
+//
+// It returns the damage to records, sidecars, checkpoints and the identity that
+// the node had yet to find. Records that the node knew it had lost are absent,
+// but are not damage; nor is the torn batch that a crash leaves.
+func Verify(path string, fsys vfs.FS, visit func(record.ShardID, record.Entry)) ([]Damage, error) {
+	dir := directory{cmp.Or(fsys, vfs.Default), path}
+	if _, err := dir.fs.Stat(dir.join(logDir)); err != nil {
+		return nil, fmt.Errorf("not a data directory: %w", err)
+	}
+	lock, err := dir.lock()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+
+	var found []Damage
+	check := func(dir directory, name string, err error) {
+		if err != nil {
+			found = append(found, Damage{dir.join(name), err})
+		}
+	}
+	for _, name := range identityNames {
+		_, err := readIdentity(dir, name)
+		if errors.Is(err, ErrVersion) {
+			return nil, fmt.Errorf("%s is %w", path, err)
+		}
+		check(dir, name, err)
+	}
+	for _, sub := range []directory{dir.sub(checkpointsDir), dir.sub(logDir)} {
+		names, err := sub.fs.List(sub.path)
+		if ignoreMissing(err) != nil {
+			return nil, err
+		}
+		slices.Sort(names)
+		for _, name := range names {
+			if shard, ok := parseCheckpointName(name); ok {
+				_, _, err := readCheckpoint(sub, shard)
+				check(sub, name, err)
+			} else if id, ok := parseFileName(name, logSuffix); ok {
+				check(sub, name, verifyFile(sub, newFile(id), visit))
+			} else if isOrphanSidecar(name, names) {
+				check(sub, name, errLogMissing)
+			}
+		}
+	}
+	return found, nil
+}
+
+func verifyFile(dir directory, f *file, visit func(record.ShardID, record.Entry)) error {
+	r, size, err := dir.open(f.logName)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	found := logfile.Scan(r, size, f.salt, func(b logfile.Batch) {
+		b.Walk(func(shard record.ShardID, e record.Entry, _ int64) { visit(shard, e) })
+	})
+	switch sum, err := checkSidecar(dir, f); {
+	case errors.Is(err, fs.ErrNotExist):
+		return compareExtents(found, logfile.Extent{End: found.End, Intact: found.End})
+	case err != nil:
+		return fmt.Errorf("its sidecar: %w", err)
+	default:
+		return compareExtents(found, sum.Extent)
+	}
+}

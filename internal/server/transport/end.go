@@ -1,0 +1,29 @@
+package transport
+
+import (
+	"net"
+
+	"github.com/harborline/tideline/internal/frame"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/server/poller"
+)
+
+// An end is either end of a link's connection, once the poller has it. As a
+// poller.Handler it is the dialling end, which is sent nothing.
+type end struct {
+	conn *poller.Conn
+	// closed is told why the connection ended.
+	closed chan error
+}
+
+func newEnd() *end { return &end{closed: make(chan error, 1)} }
+
+// adopt gives conn to the poller. Only the bulk lane can wait behind clients.
+func (e *end) adopt(p *poller.Poller, conn net.Conn, lane peer.Lane, handler poller.Handler) error {
+	options := poller.Options{MaxFrame: peer.MaxEnvelopeBytes, Urgent: lane != peer.Bulk}
+	return p.Adopt(conn, options, func(c *poller.Conn) poller.Handler { e.conn = c; return handler })
+}
+
+func (e *end) Frame([]byte) error { return frame.ErrMalformed }
+func (e *end) Receiving()         {}
+func (e *end) Closed(why error)   { e.closed <- why }

@@ -1,0 +1,139 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/harborline/tideline/internal/frame"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/server/poller"
+)
+
+// PeersConfig connects Peers to a node. Its functions are called from many
+// goroutines.
+type PeersConfig struct {
+	// Addr is this node's advertised address.
+	Addr   string
+	Dialer net.Dialer
+	// Poller reads and writes the links. What Send is given leaves with its next Batch.
+	Poller *poller.Poller
+	// TLS, if set, is asked for the configuration of each link that this node dials.
+	TLS func() *tls.Config
+	// Receive takes an envelope that had size bytes on the wire. It must not block.
+	Receive func(lane peer.Lane, e *peer.Envelope, size int)
+	// Disconnected is told whenever addr closes or refuses the control link.
+	Disconnected func(addr string)
+	Log          *slog.Logger
+}
+
+// Peers is a node's links, to and from all other nodes.
+type Peers struct {
+	config  PeersConfig
+	ctx     context.Context
+	abort   context.CancelFunc
+	closing chan struct{}
+	running sync.WaitGroup
+
+	mu    sync.Mutex
+	links map[linkID]*link
+}
+
+// NewPeers returns Peers with no links yet. Each is dialled when first used.
+func NewPeers(config PeersConfig) *Peers {
+	p := &Peers{config: config, closing: make(chan struct{}), links: make(map[linkID]*link)}
+	p.ctx, p.abort = context.WithCancel(context.Background())
+	return p
+}
+
+// Send queues e for addr, or drops it if the queue is full. It never blocks. It is
+// for the node's turns, and must not be called once Close has been.
+func (p *Peers) Send(addr string, lane peer.Lane, e *peer.Envelope) {
+	id := linkID{addr, lane}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := p.links[id]
+	if l == nil {
+		l = &link{linkID: id, peers: p, wanted: make(chan struct{}, 1), heard: make(chan struct{}, 1)}
+		p.links[id] = l
+		p.running.Go(func() {
+			l.run(p.ctx)
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			delete(p.links, id)
+		})
+	}
+	l.send(e)
+}
+
+// Close gives the links that are up at most grace to write their queues, and
+// ends them all.
+func (p *Peers) Close(grace time.Duration) {
+	close(p.closing)
+	defer p.abort()
+	defer time.AfterFunc(grace, p.abort).Stop()
+	p.running.Wait()
+}
+
+// Serve receives a link that another node has dialled, until it ends.
+func (p *Peers) Serve(ctx context.Context, conn *Conn) {
+	conn.SetDeadline(time.Now().Add(OpeningTimeout))
+	line, err := readLine(conn)
+	if err != nil {
+		return
+	}
+	h, err := parseHello(line)
+	if !conn.Trusted {
+		err = errors.New("only a node's certificate opens a link")
+	}
+	if err != nil {
+		fmt.Fprintln(conn, err) // The dialling node logs it.
+		return
+	}
+	if _, err := fmt.Fprintln(conn, welcome); err != nil {
+		return
+	}
+	conn.SetDeadline(time.Time{})
+	p.heardFrom(h.from)
+
+	in := &inbound{end: newEnd(), config: &p.config, lane: h.lane}
+	if in.adopt(p.config.Poller, conn, h.lane, in) != nil {
+		return
+	}
+	defer context.AfterFunc(ctx, func() { in.conn.Close(ctx.Err()) })()
+	if err := <-in.closed; errors.Is(err, frame.ErrMalformed) {
+		p.config.Log.Warn("closing a link", "peer", h.from, "error", err)
+	}
+}
+
+// inbound is the receiving end of a link.
+type inbound struct {
+	*end
+	config *PeersConfig
+	lane   peer.Lane
+}
+
+// Frame implements poller.Handler.
+func (in *inbound) Frame(payload []byte) error {
+	e, err := peer.Decode(payload)
+	if err != nil {
+		return fmt.Errorf("%w: %w", frame.ErrMalformed, err)
+	}
+	in.config.Receive(in.lane, e, len(payload))
+	return nil
+}
+
+func (p *Peers) heardFrom(addr string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for lane := range peer.Lanes {
+		if l := p.links[linkID{addr, lane}]; l != nil {
+			signal(l.heard)
+		}
+	}
+}

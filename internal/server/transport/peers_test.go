@@ -1,0 +1,203 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/server/poller"
+)
+
+const patience = 30 * time.Second
+
+// An endpoint is a node's port and links, without the node.
+type endpoint struct {
+	*Peers
+	addr         string
+	listener     net.Listener
+	received     chan *peer.Envelope
+	disconnected chan string
+	stop         func()
+
+	mu sync.Mutex
+	// accepted has a second descriptor for each link that has come in.
+	accepted []*os.File
+}
+
+func startEndpoint(t *testing.T, addr string, routes ...func(*Mux)) *endpoint {
+	t.Helper()
+	var config net.ListenConfig
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(t.Context(), "tcp", addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	log := slog.New(slog.DiscardHandler)
+	e := &endpoint{
+		addr: listener.Addr().String(), listener: listener,
+		received: make(chan *peer.Envelope, queuedEnvelopes), disconnected: make(chan string, 1000),
+	}
+	polling, err := poller.New(func() {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	e.Peers = NewPeers(PeersConfig{
+		Addr: e.addr, Log: log, Poller: polling,
+		Receive: func(_ peer.Lane, envelope *peer.Envelope, _ int) {
+			select {
+			case e.received <- envelope:
+			case <-t.Context().Done():
+			}
+		},
+		Disconnected: func(addr string) { e.disconnected <- addr },
+	})
+	mux := NewMux(poller.Listener{Listener: listener}, log)
+	mux.Handle(PeerPreamble, func(ctx context.Context, conn *Conn) {
+		e.mu.Lock()
+		file, _ := conn.Conn.(*poller.Socket).Conn.(*net.TCPConn).File()
+		defer file.Close()
+		e.accepted = append(e.accepted, file)
+		e.mu.Unlock()
+		e.Serve(ctx, conn)
+	})
+	for _, add := range routes {
+		add(mux)
+	}
+
+	ctx, cancel := context.WithCancel(context.Background())
+	var serving sync.WaitGroup
+	serving.Go(func() { mux.Serve(ctx) })
+	e.stop = sync.OnceFunc(func() {
+		e.Close(time.Second)
+		cancel()
+		serving.Wait()
+		polling.Close(0)
+	})
+	t.Cleanup(e.stop)
+	return e
+}
+
+// Send sends as a turn would.
+func (e *endpoint) Send(addr string, lane peer.Lane, envelope *peer.Envelope) {
+	e.Peers.Send(addr, lane, envelope)
+	e.config.Poller.Write(e.config.Poller.Sent())
+}
+
+func numbered(n uint64) *peer.Envelope {
+	return &peer.Envelope{From: peer.Sender{Node: 1, Boot: 1}, Heartbeat: &peer.Heartbeat{Sequence: n}}
+}
+
+func await[T any](t *testing.T, c <-chan T) T {
+	t.Helper()
+	select {
+	case v := <-c:
+		return v
+	case <-time.After(patience):
+		t.Fatal("nothing came")
+		panic("unreachable")
+	}
+}
+
+// reach repeats envelope n, as the protocol would, until it arrives.
+func (e *endpoint) reach(t *testing.T, to *endpoint, n uint64) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); {
+		e.Send(to.addr, peer.Control, numbered(n))
+		time.Sleep(5 * time.Millisecond)
+		for len(to.received) > 0 {
+			if (<-to.received).Heartbeat.Sequence == n {
+				return
+			}
+		}
+	}
+	t.Fatalf("envelope %d never arrived", n)
+}
+
+func TestALinkKeepsOrderAndCloseFlushesIt(t *testing.T) {
+	a, b := startEndpoint(t, "127.0.0.1:0"), startEndpoint(t, "127.0.0.1:0")
+	a.reach(t, b, 0)
+	for n := range uint64(1000) {
+		a.Send(b.addr, peer.Control, numbered(n+1))
+	}
+	a.stop()
+	for want := uint64(1); want <= 1000; {
+		if got := await(t, b.received).Heartbeat.Sequence; got == want {
+			want++
+		} else if got != 0 {
+			t.Fatalf("got envelope %d, want %d", got, want)
+		}
+	}
+}
+
+func TestAPeerThatExitsIsReportedAndFoundAgain(t *testing.T) {
+	a, b := startEndpoint(t, "127.0.0.1:0"), startEndpoint(t, "127.0.0.1:0")
+	a.reach(t, b, 1)
+	b.stop()
+	if got := await(t, a.disconnected); got != b.addr {
+		t.Errorf("%s was reported, want %s", got, b.addr)
+	}
+	a.reach(t, startEndpoint(t, b.addr), 2)
+}
+
+func TestSendDoesNotWaitForAPeerThatStoppedReading(t *testing.T) {
+	a, b := startEndpoint(t, "127.0.0.1:0"), startEndpoint(t, "127.0.0.1:0")
+	big := numbered(1)
+	big.Raft = [][]byte{make([]byte, 4<<10)}
+	for range 10 * queuedEnvelopes {
+		a.Send(b.addr, peer.Bulk, big)
+	}
+}
+
+func exchange(t *testing.T, addr, request string) string {
+	t.Helper()
+	conn, err := net.Dial("tcp", addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(patience))
+	for _, b := range []byte(request) { // The preamble may come in pieces.
+		conn.Write([]byte{b})
+	}
+	answer, _ := io.ReadAll(conn)
+	return string(answer)
+}
+
+func TestAnUnknownVersionIsRefusedInWords(t *testing.T) {
+	e := startEndpoint(t, "127.0.0.1:0")
+	if answer := exchange(t, e.addr, PeerPreamble+"99 a new field\n"); !strings.Contains(answer, `version "99" is unknown`) {
+		t.Errorf("the answer was %q", answer)
+	}
+}
+
+func TestARelayReachesOnlyMembers(t *testing.T) {
+	echo := func(m *Mux) {
+		m.Handle("", func(_ context.Context, conn *Conn) {
+			line, _ := readLine(conn)
+			fmt.Fprint(conn, "heard ", line)
+		})
+	}
+	member, stranger := startEndpoint(t, "127.0.0.1:0", echo), startEndpoint(t, "127.0.0.1:0", echo)
+	relay := &Relay{
+		Admit:    func(*Conn, string) func() { return func() {} },
+		IsMember: func(_ context.Context, addr string) bool { return addr == member.addr },
+	}
+	via := startEndpoint(t, "127.0.0.1:0", func(m *Mux) { m.Handle(api.RelayPreamble, relay.Serve) })
+
+	// "TL" starts two preambles, and the last route must still get those bytes.
+	if answer := exchange(t, via.addr, api.RelayPreamble+member.addr+"\nTLDR\n"); answer != "heard TLDR" {
+		t.Errorf("the member answered %q", answer)
+	}
+	if answer := exchange(t, via.addr, api.RelayPreamble+stranger.addr+"\nhello\n"); answer != "" {
+		t.Errorf("a stranger answered %q", answer)
+	}
+}

@@ -1,0 +1,149 @@
+// Package web is everything that a node says over HTTP: the public API as JSON,
+// watches as server-sent events, service discovery for Prometheus, the status page,
+// metrics and health checks.
+//
+// It knows the cluster only as a gRPC client of the node's own public service, and
+// passes each request's Authorization header on as metadata. So it can do nothing
+// that a gRPC caller couldn't, and rights need checking in one place only.
+// The JSON routes are generated from api/tideline.proto and api/http.yaml.
+package web
+
+import (
+	"context"
+	"embed"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/server/guard"
+	routes "github.com/harborline/tideline/internal/server/web/api"
+)
+
+const (
+	// maxBodyBytes has room for the largest batch in base64.
+	maxBodyBytes = 2 * api.MaxBatchBytes
+	// bodyTimeout is how long a caller may take to send its request.
+	bodyTimeout = time.Minute
+	// probeTimeout is how long the node gets to answer a health check.
+	probeTimeout = 2 * time.Second
+)
+
+//go:embed page
+var embedded embed.FS
+
+// toJSON keeps the .proto file's names, and spells out zeros.
+var toJSON = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
+
+// Config is what the handler serves.
+type Config struct {
+	// Service is the node's public service.
+	Service api.TidelineClient
+	// Guard checks the requests that never get to Service.
+	Guard *guard.Guard
+	// Status asks this node how it is, for the health checks.
+	Status  func(context.Context) (*api.NodeStatus, error)
+	Metrics http.Handler
+	// Profiling serves /debug/pprof/.
+	Profiling bool
+}
+
+// Handler returns the handler of every route.
+func Handler(c Config) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/v1/", c.forTokens(jsonRoutes(c.Service)))
+	mux.Handle("GET /v1/watch", newWatches(c.Service))
+	mux.Handle("GET /v1/prometheus", prometheusTargets{c.Service})
+	mux.Handle("GET /metrics", c.forAdmins(c.Metrics.ServeHTTP))
+	mux.HandleFunc("GET /healthz", c.healthz)
+	mux.HandleFunc("GET /readyz", c.readyz)
+	mux.Handle("GET /{$}", page())
+	mux.Handle("GET /page/", http.StripPrefix("/page", page()))
+	if c.Profiling {
+		mux.Handle("/debug/pprof/", c.forAdmins(pprof.Index))
+		mux.Handle("/debug/pprof/profile", c.forAdmins(pprof.Profile))
+		mux.Handle("/debug/pprof/symbol", c.forAdmins(pprof.Symbol))
+		mux.Handle("/debug/pprof/trace", c.forAdmins(pprof.Trace))
+	}
+	// Otherwise any site that a developer visits could post to their local cluster.
+	return http.NewCrossOriginProtection().Handler(mux)
+}
+
+func jsonRoutes(service api.TidelineClient) http.Handler {
+	mux := runtime.NewServeMux(
+		// Unknown fields are refused: a misspelt condition must not be ignored.
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{MarshalOptions: toJSON}),
+		runtime.WithErrorHandler(onCallError),
+		runtime.WithRoutingErrorHandler(onNoRoute),
+		runtime.WithOutgoingHeaderMatcher(func(string) (string, bool) { return "", false }),
+		runtime.WithDisablePathLengthFallback(),
+	)
+	_ = routes.RegisterTidelineHandlerClient(context.Background(), mux, service) // It never fails.
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
+		}
+		r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
+		mux.ServeHTTP(w, r)
+	})
+}
+
+// asCaller returns the context for a gRPC call that is made on a request's behalf.
+// The generated routes do the same by themselves.
+func asCaller(r *http.Request) context.Context {
+	ctx := r.Context()
+	for _, credential := range r.Header.Values("Authorization") {
+		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", credential)
+	}
+	return ctx
+}
+
+func page() http.Handler {
+	dir, _ := fs.Sub(embedded, "page") // It fails only for a malformed name.
+	files := http.FileServerFS(dir)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// The page shows names and payloads that any client may have written.
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
+		w.Header().Set("Cache-Control", "no-cache")
+		files.ServeHTTP(w, r)
+	})
+}
+
+// healthz fails only if the node's turns have stopped. A restart wouldn't cure anything
+// else, and with another node down it could make the cluster wait for that one.
+func (c Config) healthz(w http.ResponseWriter, r *http.Request) {
+	if c.probe(w, r) != nil {
+		fmt.Fprintln(w, "ok")
+	}
+}
+
+func (c Config) readyz(w http.ResponseWriter, r *http.Request) {
+	switch status := c.probe(w, r); {
+	case status == nil:
+	case status.Ready:
+		fmt.Fprintln(w, "ready")
+	case c.checkAdmin(r) != nil:
+		http.Error(w, "not ready", http.StatusServiceUnavailable)
+	default:
+		http.Error(w, "not ready: "+strings.Join(status.Problems, "; "), http.StatusServiceUnavailable)
+	}
+}
+
+// probe returns the node's status, or answers with an error and returns nil.
+func (c Config) probe(w http.ResponseWriter, r *http.Request) *api.NodeStatus {
+	ctx, cancel := context.WithTimeout(r.Context(), probeTimeout)
+	defer cancel()
+	status, err := c.Status(ctx)
+	if err != nil {
+		http.Error(w, "the node doesn't answer: "+err.Error(), http.StatusServiceUnavailable)
+		return nil
+	}
+	return status
+}
