@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/socketio"
 )
 
 // TrustFile returns a Config.TLS that trusts the authorities in a PEM file, such as
@@ -45,6 +46,7 @@ func (c *Config) dial(ctx context.Context, addr, via string) (conn net.Conn, err
 	if via == "" {
 		conn, err = c.Dial(ctx, addr)
 		if err == nil {
+			socketio.DropUnsentOnClose(conn)
 			socket := conn // Closing its TLS instead could wait for room to say goodbye.
 			context.AfterFunc(ctx, func() { socket.Close() })
 		}

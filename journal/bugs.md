@@ -43,6 +43,14 @@ handover from a crash, so this would not show timers lost in a handover; the sim
 proposed, and was told to retry. The epoch ended without that record, and the next writer got a timer that was overdue, so it expired the lease as soon as it
 served. A renewal now resets the timer even when the answer is "retry". `TestAHolderThatWasHeardWhileItsExpiryWasOnItsWayGetsAFullTerm`.
 
+**Two nodes that were unplugged together evicted the living.** Found by the audit on separate machines, L2, at b78d4f0. Two nodes of five were cut from the other three and from the clients for 12 s. A writer with its follower beside it
+kept its quorum, heard no renewal, and expired ten leases, of every TTL. The hold didn't help: it wants ten holders, and ends after 3 TTLs. So rule 15, as designed, was too narrow: a quorum shows that the writer *could* acknowledge, not that
+holders can reach it. Lease time now also stops while half of the nodes are out of reach. The price is that the dead stay listed meanwhile, and `status` says so. The simulator had missed it because it
+exempts from L2 any client that was ever cut from a node. `TestAWriterThatIsCutOffWithAFollowerEvictsNobody` fails without the fix.
+
+**A renewal came back from a closed connection.** Found by the same run, L1: a silent lease went 7.2 s late. We infer from the timing, which fits TCP's sixth retransmission to 10 ms, that the client had given up a connection with a renewal in it,
+and the kernel delivered that after the heal. Clients and relays now reset such a connection when they close it.
+
 ## Elections and voters
 
 **With slow disks, the epoch store never elected a leader.** Found by `make chaos`, seed 119, on a starved machine: two of three

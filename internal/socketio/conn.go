@@ -54,6 +54,15 @@ func (c *Conn) Resending() (resending bool) {
 	return resending
 }
 
+// DropUnsentOnClose is for a connection that carries renewals. Otherwise the kernel
+// goes on resending after it is closed, and when the network heals, a renewal that
+// is many seconds old gives a dead holder's lease another term.
+func DropUnsentOnClose(conn net.Conn) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // It fails only if the connection has ended.
+	}
+}
+
 const bufferBytes = 256 << 10
 
 // buffers are shared, so the one that a read gets is probably in the cache.

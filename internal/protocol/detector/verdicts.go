@@ -39,6 +39,25 @@ func (d *Detector) Down(id shardmap.NodeID) bool {
 	})
 }
 
+// Outnumbered reports whether half of the members or more are out of reach, or half
+// of the near ones, whose silence shows sooner. Those that are away don't count.
+func (d *Detector) Outnumbered() bool {
+	var lead, nearLead int // of the reachable over the rest
+	for _, member := range d.host.Map.Members {
+		if member.State == shardmap.Away {
+			continue
+		}
+		vote := -1
+		if d.Reachable(member.ID) {
+			vote = 1
+		}
+		if lead += vote; member.ID == d.host.ID() || d.Near(member.ID) {
+			nearLead += vote
+		}
+	}
+	return lead <= 0 || nearLead <= 0
+}
+
 // Fit reports whether a node could be given work now.
 func (d *Detector) Fit(id shardmap.NodeID) bool {
 	return d.Reachable(id) && !d.Health(id).Leaving && !d.Shunned(id)

@@ -32,12 +32,14 @@ func (s *shard) renew(session *Session, r *api.Request) {
 func (n *Node) sweepLeases(now time.Duration) {
 	var all []*registry.Leases
 	var due []*shard
+	// Two replicas that are cut off together keep their quorum, and lose their holders.
+	outnumbered := n.detector.Outnumbered()
 	for _, s := range n.shards {
 		if s.leases == nil {
 			continue
 		}
 		all = append(all, s.leases)
-		if !s.leases.Advance(now, s.Serving() && s.Staleness() < quorumWithin) {
+		if !s.leases.Advance(now, s.Serving() && s.Staleness() < quorumWithin && !outnumbered) {
 			n.host.Count(tally.ClockStopped)
 		} else if s.leases.Due() {
 			due = append(due, s)

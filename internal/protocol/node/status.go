@@ -52,6 +52,9 @@ func (n *Node) Status() *api.NodeStatus {
 	if n.hold.Held() {
 		status.Problems = append(status.Problems, "expiry is on hold, because most leases fell silent together: check that clients can reach this node")
 	}
+	if n.detector.Outnumbered() {
+		status.Problems = append(status.Problems, "half of the nodes or more are out of reach, so leases don't run down here: bring them back, or remove them")
+	}
 	status.Cluster, status.MapVersion, status.Leader = m.Cluster, m.Version, m.Addr(n.store.Leader())
 	status.RetentionMs, status.RepairBacklog = uint64(m.Settings.Retention.Milliseconds()), n.log.RepairBacklog()
 	for _, member := range m.Members {

@@ -10,8 +10,8 @@ const (
 )
 
 // A leaseClock runs only while renewals could have been acknowledged: it stops
-// while the writer is paused or has no quorum. It is never faster than the
-// node's own clock.
+// while the writer is paused, has no quorum, or is cut off with a minority of the
+// nodes. It is never faster than the node's own clock.
 type leaseClock struct {
 	now, lastRead time.Duration
 	// stopped is how long it has been stopped for, by the node's clock.
@@ -21,10 +21,10 @@ type leaseClock struct {
 }
 
 // advance moves the clock to the node's time, and reports whether it was running.
-func (c *leaseClock) advance(nodeTime time.Duration, quorum bool) bool {
+func (c *leaseClock) advance(nodeTime time.Duration, inTouch bool) bool {
 	step := nodeTime - c.lastRead
 	c.lastRead = nodeTime
-	if !quorum || step > longestStep {
+	if !inTouch || step > longestStep {
 		// The moment that a planned handover takes is no trouble, or a deploy would
 		// keep the dead alive.
 		if c.stopped += step; c.stopped > longestStep {

@@ -105,9 +105,9 @@ func (l *Leases) Renew(key Key, incarnation uint64, now time.Duration) api.Code 
 	return api.Code_OK
 }
 
-// Advance moves the lease clock, and reports whether it was running. quorum
-// says that a follower has confirmed the epoch lately.
-func (l *Leases) Advance(now time.Duration, quorum bool) bool { return l.clock.advance(now, quorum) }
+// Advance moves the lease clock, and reports whether it was running. inTouch
+// says that the writer is where holders can reach it, and has its quorum.
+func (l *Leases) Advance(now time.Duration, inTouch bool) bool { return l.clock.advance(now, inTouch) }
 
 // Due reports whether Expire has anything to look at.
 func (l *Leases) Due() bool {

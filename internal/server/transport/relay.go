@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/socketio"
 )
 
 // A Relay passes a client's connection on to a member that the client can't
@@ -45,6 +46,7 @@ func (r *Relay) Serve(ctx context.Context, client *Conn) {
 		return
 	}
 	defer member.Close()
+	socketio.DropUnsentOnClose(member)
 
 	go func() {
 		io.Copy(member, client)

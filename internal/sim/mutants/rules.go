@@ -83,7 +83,7 @@ var All = []Mutant{
 		{"protocol/node/leases.go", "s.leases.Adopt(timers, s.node.host.Now())", ""},
 	}},
 	{"15", "the lease clock runs on through pauses and without a quorum", []Edit{
-		{"protocol/registry/clock.go", "!quorum || step > longestStep", "false"},
+		{"protocol/registry/clock.go", "!inTouch || step > longestStep", "false"},
 	}},
 	{"17a", "staleness runs from when a probe was answered, not sent", []Edit{
 		{"protocol/shardlog/probe.go", "claim{c.Probe.Stamp, c.Applied}", "claim{s.log.Now(), c.Applied}"},

@@ -232,6 +232,28 @@ func TestAnOutageLongerThanTheTTLEvictsNobody(t *testing.T) {
 	}
 }
 
+// Two replicas are a quorum, though the holder can reach neither.
+func TestAWriterThatIsCutOffWithAFollowerEvictsNobody(t *testing.T) {
+	for name, config := range map[string]sim.Config{"five nodes": {Nodes: 5}, "large": large} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, config)
+			shard := s.ShardOf(billing)
+			s.client.Keep(s.client.Register(billing, "live", time.Second).Must())
+			s.client.Register(billing, "dead", ttl).Must()
+			rack := s.Replicas(shard)[:2]
+			s.Isolate(rack...)
+			s.client.Cut(rack...)
+			s.Run(time.Minute)
+			s.untilSaid("leases don't run down")
+
+			s.Heal()
+			s.client.Mend()
+			s.Run(2 * ttl)
+			s.expectList(s.client.Discover(billing), "live")
+		})
+	}
+}
+
 // fleet starts machines that each keep a lease.
 func (s *story) fleet(n int) (machines []*sim.Client) {
 	for i := range n {
