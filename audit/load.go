@@ -50,7 +50,7 @@ func drive(ctx context.Context, rec *recorder, config client.Config, rate int, r
 		}
 		l.clients = append(l.clients, c)
 	}
-	l.finish(op{Kind: kindCluster, Retention: retention}, nil)
+	l.finish(op{Kind: kindCluster, Retention: retention, Start: rec.start}, nil)
 
 	watchers := l.startWatchers()
 	for i, c := range l.clients {

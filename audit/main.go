@@ -2,8 +2,8 @@
 // client and the tideline command, and shares no code with the bench.
 //
 //	audit record -addr ADDRS FILE   load an unused cluster, and write down every call
-//	audit check FILE                check a record against the promises
-//	audit tamper FILE               falsify a good record, and expect each lie to be caught
+//	audit check FILE [FAULTS]       check a record against the promises
+//	audit tamper FILE [FAULTS]      falsify a good record, and expect each lie to be caught
 //	audit run -binary FILE          all three, on a local cluster that suffers faults
 //
 // README.md lists the promises, and how each is checked.
@@ -72,16 +72,17 @@ func recordCommand(ctx context.Context, args []string) error {
 			}
 		}
 	}()
-	err = drive(ctx, rec, client.Config{Addrs: strings.Split(*addrs, ",")}, *rate, *retention)
-	rec.finish(op{Kind: kindFault}, nil) // A fault may have come at any time.
-	return errors.Join(err, rec.close())
+	return errors.Join(drive(ctx, rec, client.Config{Addrs: strings.Split(*addrs, ",")}, *rate, *retention), rec.close())
 }
 
 func withRecord(args []string, use func([]op) error) error {
-	if len(args) != 1 {
-		return errors.New("name one record")
+	if len(args) != 1 && len(args) != 2 {
+		return errors.New("name a record and, if it has faults that it doesn't list, a file of their times")
 	}
 	ops, err := readRecord(args[0])
+	if err == nil && len(args) == 2 {
+		ops, err = addFaults(ops, args[1])
+	}
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -18,7 +19,7 @@ import (
 
 // The kinds of op.
 const (
-	kindCluster  = "cluster"   // The first op. It has the retention.
+	kindCluster  = "cluster"   // The first op. It has the retention, and the time of day.
 	kindFault    = "fault"     // Nodes may have been dead, frozen or cut off from Sent to Got.
 	kindOutage   = "outage"    // No two nodes could talk from Sent to Got.
 	kindCut      = "cut"       // Two or more nodes were cut off from Sent to Got.
@@ -68,6 +69,7 @@ type op struct {
 	TTL          time.Duration `json:",omitempty"`
 	MaxStaleness time.Duration `json:",omitempty"`
 	Retention    time.Duration `json:",omitempty"`
+	Start        time.Time     `json:",omitzero"` // When the record's clock read 0.
 }
 
 // An entry is a record of the log, or an instance in a listing.
@@ -213,4 +215,26 @@ func readRecord(path string) ([]op, error) {
 		}
 		ops = append(ops, o)
 	}
+}
+
+// addFaults adds those that someone else injected. Each line of the file has the
+// beginning and end of one, in Unix seconds by the recording machine's clock.
+func addFaults(ops []op, path string) ([]op, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	first := slices.IndexFunc(ops, func(o op) bool { return o.Kind == kindCluster })
+	if first < 0 {
+		return nil, errors.New("the record doesn't say when it starts")
+	}
+	since := func(unix float64) time.Duration { return time.UnixMilli(int64(unix * 1000)).Sub(ops[first].Start) }
+	for line := range strings.Lines(string(text)) {
+		var began, ended float64
+		if _, err := fmt.Sscan(line, &began, &ended); err != nil {
+			return nil, fmt.Errorf("%s: %q: %w", path, line, err)
+		}
+		ops = append(ops, op{Kind: kindFault, Sent: since(began), Got: since(ended)})
+	}
+	return ops, nil
 }
