@@ -12,9 +12,8 @@ import (
 
 // How late a silent lease may go, from docs/guarantees.md.
 const (
-	shortTTL, shortGrace = 2500 * time.Millisecond, 700 * time.Millisecond
-	quietAfterTrouble    = 3 * time.Second
-	expirySlack          = 2 * time.Second // "About a second".
+	quietAfterTrouble = 3 * time.Second
+	expirySlack       = 2 * time.Second
 )
 
 // A probe that waits for as long as the pause between probes has met a stall.
@@ -65,6 +64,9 @@ func (c *checker) troubles() map[string][]trouble {
 	for service := range last {
 		for _, f := range faults {
 			troubles[service] = append(troubles[service], trouble{from: f.Sent, to: f.Sent}, trouble{from: f.Got, to: f.Got})
+			if f.Split {
+				troubles[service] = append(troubles[service], trouble{from: f.Sent, to: f.Got, stall: true})
+			}
 		}
 		slices.SortFunc(troubles[service], func(a, b trouble) int { return cmp.Compare(a.from, b.from) })
 	}
@@ -75,7 +77,7 @@ func (c *checker) troubles() map[string][]trouble {
 // It allows no hold on expiry, which takes more clients than the load has.
 func (c *checker) checkLateness(l *lease, troubles []trouble) {
 	ttl := l.registration.write.TTL
-	calm := l.heard + max(ttl, min(ttl+shortGrace, shortTTL))
+	calm := l.heard + ttl
 	due, at := calm, l.ending.known
 	for _, t := range troubles {
 		if t.from > min(at, due+expirySlack) {
@@ -91,9 +93,9 @@ func (c *checker) checkLateness(l *lease, troubles []trouble) {
 	}
 	if due == calm {
 		c.undisturbed++
-		c.noteWorst("the latest expiry, past what is documented, with no trouble", at-due)
+		c.noteWorst("the latest expiry, after it was due, with no trouble", at-due)
 	} else {
-		c.noteWorst("the latest expiry, past what is documented, after trouble", at-due)
+		c.noteWorst("the latest expiry, after it was due, with trouble", at-due)
 	}
 	if at > due+expirySlack {
 		c.breach("L1", "%+v, with a TTL of %v, was silent from %v and due at %v, but not known until %v", l.ending.entry, ttl, l.heard, due, at)

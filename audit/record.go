@@ -64,6 +64,8 @@ type op struct {
 	Pipelined bool   `json:",omitempty"`
 	Partial   bool   `json:",omitempty"`
 	IfAbsent  bool   `json:",omitempty"`
+	// Split says that a fault left a minority that could serve clients.
+	Split bool `json:",omitempty"`
 	// IfNext is the offset after the event that an append must follow, or 0 for none.
 	IfNext       *uint64       `json:",omitempty"`
 	TTL          time.Duration `json:",omitempty"`
@@ -218,7 +220,8 @@ func readRecord(path string) ([]op, error) {
 }
 
 // addFaults adds those that someone else injected. Each line of the file has the
-// beginning and end of one, in Unix seconds by the recording machine's clock.
+// beginning and end of one, in Unix seconds by the recording machine's clock,
+// and perhaps the word "split".
 func addFaults(ops []op, path string) ([]op, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -234,7 +237,7 @@ func addFaults(ops []op, path string) ([]op, error) {
 		if _, err := fmt.Sscan(line, &began, &ended); err != nil {
 			return nil, fmt.Errorf("%s: %q: %w", path, line, err)
 		}
-		ops = append(ops, op{Kind: kindFault, Sent: since(began), Got: since(ended)})
+		ops = append(ops, op{Kind: kindFault, Sent: since(began), Got: since(ended), Split: strings.Contains(line, "split")})
 	}
 	return ops, nil
 }
