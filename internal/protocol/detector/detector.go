@@ -49,6 +49,8 @@ type Detector struct {
 	clock, lastBeat time.Duration
 	// lastTick and awakeSince are on the host's clock.
 	lastTick, awakeSince time.Duration
+	// jitter is the worst recent delay. See timeout.go.
+	jitter time.Duration
 	// news is set when the others should hear from us at once.
 	news    bool
 	changed bool
@@ -74,9 +76,10 @@ type state struct {
 	patience, patienceAt time.Duration
 }
 
-// New returns a detector that suspects a node after it has been silent for suspicion.
+// New returns a detector that suspects a node after it has been silent for suspicion,
+// or for as little as three fifths of that once it has seen that nothing is late.
 func New(h *host.Host, suspicion time.Duration) *Detector {
-	return &Detector{host: h, suspicion: suspicion, peers: map[shardmap.NodeID]*state{}, lastTick: h.Now()}
+	return &Detector{host: h, suspicion: suspicion, jitter: suspicion / 3, peers: map[shardmap.NodeID]*state{}, lastTick: h.Now()}
 }
 
 func (d *Detector) state(id shardmap.NodeID) *state {
@@ -94,7 +97,10 @@ func (d *Detector) Tick() {
 	if now-d.lastTick > d.suspicion {
 		d.awakeSince = now
 	}
-	d.clock += min(now-d.lastTick, longestTick)
+	step := min(now-d.lastTick, longestTick)
+	d.clock += step
+	d.forgetDelays(step)
+	d.noteDelay(now - d.lastTick - step)
 	d.lastTick = now
 	if m := d.host.Map; m != d.partnersIn {
 		d.partners, d.partnersIn = m.Partners(d.host.ID()), m
@@ -126,11 +132,16 @@ func (d *Detector) needs(member shardmap.Member) bool {
 	})
 }
 
-// overdue reports whether a node has been silent for too long. One that has just
-// come near has yet to learn that it should beat faster, so it gets twice as long.
+// overdue reports whether a node has been silent for too long.
 func (d *Detector) overdue(s *state) bool {
-	silence, timeout := d.clock-s.heard, d.suspicion+s.patience
-	return silence > timeout && (s.farAt == 0 || d.clock-s.farAt > 2*timeout) || silence > farSlowdown*d.suspicion+s.patience
+	silence, timeout := d.clock-s.heard, d.timeout()+s.patience
+	return silence > timeout && d.settled(s) || silence > farSlowdown*d.suspicion+s.patience
+}
+
+// settled reports whether a node has been near for long enough to have learnt that
+// it should beat faster.
+func (d *Detector) settled(s *state) bool {
+	return s.farAt == 0 || d.clock-s.farAt > 2*(d.suspicion+s.patience)
 }
 
 // Partner reports whether a node has shards in common with this one.
@@ -152,7 +163,7 @@ func (d *Detector) Disconnected(addr string) {
 func (d *Detector) suspect(member shardmap.Member, why string) {
 	if s := d.state(member.ID); !s.suspected {
 		s.suspected, d.news, d.changed = true, true, true
-		d.host.Log.Warn("suspecting a node", "peer", member.Addr, "why", why)
+		d.host.Log.Warn("suspecting a node", "peer", member.Addr, "why", why, "silence", d.clock-s.heard)
 	}
 }
 

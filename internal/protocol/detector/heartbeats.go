@@ -11,7 +11,7 @@ func (d *Detector) Beat(health peer.Health) {
 	if health != d.own.Health {
 		d.news, d.changed = true, true
 	}
-	if !d.news && d.clock-d.lastBeat < d.suspicion/beatsPerSuspicion {
+	if !d.news && d.clock-d.lastBeat < d.period() {
 		return
 	}
 	d.news, d.lastBeat = false, d.clock
@@ -49,9 +49,14 @@ func (d *Detector) Heard(from peer.Sender, beat peer.Heartbeat) {
 	if s.echoed = echoed; !sameBoot {
 		s.boot, s.unfitAt = from.Boot, d.clock
 	}
+	silence := d.clock - s.heard
+	onlySlow := sameBoot && silence < d.suspicion+s.patience+falseAlarm
+	if onlySlow && d.settled(s) {
+		d.noteDelay(silence - d.period())
+	}
 	if s.suspected {
 		d.host.Log.Info("heard a suspected node", "peer", from.Addr, "restarted", !sameBoot)
-		if sameBoot && d.clock-s.heard < d.suspicion+s.patience+falseAlarm {
+		if onlySlow {
 			s.patience, s.patienceAt = min(2*s.patience+d.suspicion/2, maxPatience), d.clock
 		}
 	}
