@@ -41,12 +41,13 @@ func TestARestartDoesNotUndoASeal(t *testing.T) {
 	call, late := s.strand("too late")
 
 	// The followers seal and choose an end, but the epoch store is slow to record it.
-	store := s.Hold(raft)
+	// A close of the writer's own could rightly win with the record, so none gets there.
+	s.Drop(all(from(writer), proposals))
+	store := s.Hold(proposals)
 	s.Drop(all(to(writer), seals))
 	s.Cut(writer, b)
 	writer.Pause()
-	proposed := s.overhear(proposals)
-	s.until(func() bool { return len(*proposed) > 0 })
+	store.Wait()
 
 	// a forgets its seal, and the writer wakes up knowing nothing.
 	a.Restart()
