@@ -38,7 +38,8 @@ type Config struct {
 
 // Tuning trades time and memory, and never changes an answer.
 type Tuning struct {
-	// Suspicion is how long a node may be silent before it is suspected.
+	// Suspicion is how long a node may be silent before it is suspected, unless the
+	// cluster is punctual enough for less.
 	Suspicion time.Duration
 	// AwayAfter is how long a node may be down before others take over its history.
 	AwayAfter time.Duration

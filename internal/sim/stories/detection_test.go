@@ -1,0 +1,39 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/internal/sim"
+)
+
+// hiccup freezes the writer for longer than the shortest timeout, though not for
+// the whole --suspicion, and reports whether that cost it the shard.
+func (s *story) hiccup() (deposed bool) {
+	writer, epoch := s.Writer(0), s.Epoch(0)
+	writer.Pause()
+	s.Run(180 * time.Millisecond)
+	writer.Resume()
+	s.Run(time.Second)
+	return s.Epoch(0) != epoch
+}
+
+func TestAPunctualClusterSuspectsSooner(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	s.Run(30 * time.Second)
+	s.expect(s.hiccup(), "the writer was given the whole timeout")
+}
+
+func TestOneLateNodeMakesTheClusterPatientForAWhile(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	s.Run(30 * time.Second)
+	late := s.Leader()
+	late.Pause()
+	s.Run(140 * time.Millisecond)
+	late.Resume()
+	s.Run(100 * time.Millisecond)
+	s.expect(!s.hiccup(), "the writer was deposed, in a cluster that had just been late")
+
+	s.Run(time.Minute)
+	s.expect(s.hiccup(), "the delays were never forgotten")
+}
