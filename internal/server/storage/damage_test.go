@@ -40,7 +40,11 @@ func fillPlaced(m *machine, n int) (runs []placedRun) {
 		runs = append(runs, placed)
 	}
 	m.eventually("closed files have sidecars", func() bool {
-		return len(m.files(logDir, sidecarSuffix)) == len(m.files(logDir, logSuffix))-1
+		closed := len(m.files(logDir, logSuffix))
+		if m.store.records.active.Load() != nil { // The last run may have filled its file.
+			closed--
+		}
+		return len(m.files(logDir, sidecarSuffix)) == closed
 	})
 	return runs
 }
