@@ -46,7 +46,7 @@ served. A renewal now resets the timer even when the answer is "retry". `TestAHo
 **Two nodes that were unplugged together evicted the living.** Found by the audit on separate machines, L2, at b78d4f0. Two nodes of five were cut from the other three and from the clients for 12 s. A writer with its follower beside it
 kept its quorum, heard no renewal, and expired ten leases, of every TTL. The hold didn't help: it wants ten holders, and ends after 3 TTLs. So rule 15, as designed, was too narrow: a quorum shows that the writer *could* acknowledge, not that
 holders can reach it. Lease time now also stops while half of the nodes are out of reach. The price is that the dead stay listed meanwhile, and `status` says so. The simulator had missed it because it
-exempts from L2 any client that was ever cut from a node. `TestAWriterThatIsCutOffWithAFollowerEvictsNobody` fails without the fix.
+exempts from L2 any client that was ever cut from a node. It now unplugs such a pair too, and catches the old rule (mutant 15a). `TestAWriterThatIsCutOffWithAFollowerEvictsNobody` fails without the fix.
 
 **A renewal came back from a closed connection.** Found by the same run, L1: a silent lease went 7.2 s late. We infer from the timing, which fits TCP's sixth retransmission to 10 ms, that the client had given up a connection with a renewal in it,
 and the kernel delivered that after the heal. Clients and relays now reset such a connection when they close it.

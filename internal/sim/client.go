@@ -69,7 +69,7 @@ func (cl *Client) dial(id session.LinkID, addr, via string) {
 	c.Tracef("%v dials %v", cl, path)
 	cl.links[id] = c.connect(&link{
 		name:    cl.String(),
-		blocked: func(first *Node) bool { return len(cl.cut) > 0 && cl.cut[first] },
+		blocked: func(first *Node) bool { return len(cl.cut) > 0 && cl.cut[first] || c.Unplugged(first) },
 		receive: func(r *api.Response) {
 			cl.session.Receive(id, r)
 			cl.rearm()

@@ -94,10 +94,11 @@ type Cluster struct {
 	newest  *shardmap.Map
 	digest  uint64
 
-	cuts    map[[2]*Node]bool
-	rules   []*Rule
-	links   []*link
-	clients int
+	cuts      map[[2]*Node]bool
+	unplugged []*Node
+	rules     []*Rule
+	links     []*link
+	clients   int
 }
 
 // New starts a cluster, and waits for it to Settle.

@@ -117,7 +117,7 @@ func (c *Cluster) disturb() { c.checker.Disturbed(c.Now() + recovery) }
 // in good order is no fault.
 func (c *Cluster) patrol() {
 	w := c.Weather
-	faulty := len(c.cuts) > 0 || len(c.rules) > 0 || w.Lost > 0 || w.Late > 0 || w.Slow > 0
+	faulty := len(c.cuts) > 0 || len(c.unplugged) > 0 || len(c.rules) > 0 || w.Lost > 0 || w.Late > 0 || w.Slow > 0
 	down := 0
 	for _, n := range c.Nodes {
 		faulty = faulty || n.Paused() || n.diskStalled || n.diskDelay > 0

@@ -36,6 +36,19 @@ func (c *Cluster) Isolate(side ...*Node) {
 	}
 }
 
+// Unplug cuts these nodes, as one rack, from the others and from every client. It
+// is the cluster's fault, so no holder may lose its lease to it. With no nodes, it
+// plugs the last rack in again.
+func (c *Cluster) Unplug(rack ...*Node) {
+	c.Tracef("unplugged: %v", rack)
+	c.disturb()
+	c.unplugged = rack
+	c.pumpLinks()
+}
+
+// Unplugged reports whether a node is in the rack that was last given to Unplug.
+func (c *Cluster) Unplugged(n *Node) bool { return slices.Contains(c.unplugged, n) }
+
 // Mend undoes the cuts between two nodes.
 func (c *Cluster) Mend(a, b *Node) {
 	c.Tracef("%v and %v can reach each other", a, b)
@@ -48,13 +61,16 @@ func (c *Cluster) Mend(a, b *Node) {
 func (c *Cluster) Heal() {
 	c.Tracef("the network heals")
 	clear(c.cuts)
+	c.unplugged = nil
 	for len(c.rules) > 0 {
 		c.rules[0].Release()
 	}
 	c.pumpLinks()
 }
 
-func (c *Cluster) cut(from, to *Node) bool { return len(c.cuts) > 0 && c.cuts[[2]*Node{from, to}] }
+func (c *Cluster) cut(from, to *Node) bool {
+	return len(c.cuts) > 0 && c.cuts[[2]*Node{from, to}] || c.Unplugged(from) != c.Unplugged(to)
+}
 
 // A Rule catches messages as they are sent. An envelope carries all that one
 // node had for another on a lane, so more may be caught than was asked for.

@@ -82,7 +82,10 @@ var All = []Mutant{
 	{"14b", "timers are not passed on in a handover", []Edit{
 		{"protocol/node/leases.go", "s.leases.Adopt(timers, s.node.host.Now())", ""},
 	}},
-	{"15", "the lease clock runs on through pauses and without a quorum", []Edit{
+	{"15a", "the lease clock runs on in a minority of the nodes", []Edit{
+		{"protocol/node/leases.go", "outnumbered := n.detector.Outnumbered()", "outnumbered := false"},
+	}},
+	{"15b", "the lease clock runs on through pauses and without a quorum", []Edit{
 		{"protocol/registry/clock.go", "!inTouch || step > longestStep", "false"},
 	}},
 	{"17a", "staleness runs from when a probe was answered, not sent", []Edit{

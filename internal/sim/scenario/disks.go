@@ -89,7 +89,7 @@ func (s *story) scrubSoon(n *sim.Node) {
 func (s *story) changeMembers() {
 	spare := len(s.Nodes)-len(s.retired) > shardmap.Copies && len(s.retired) < 2 && !s.harmed
 	switch n := s.target(); {
-	case s.requests > 0:
+	case s.requests > 0 || slices.ContainsFunc(s.Nodes, s.Unplugged):
 	case !spare || s.Chance(0.2):
 		if len(s.Nodes) < 6 {
 			s.AddNode()

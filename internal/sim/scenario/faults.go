@@ -24,6 +24,7 @@ func (s *story) scheduleFaults() {
 		{3 * churn, onTarget(s.harmDisk)},
 		{churn, s.blackout},
 		{1, s.split},
+		{2, s.unplug},
 		{2, onTarget(s.maroon)},
 		{6, s.ambush},
 		{3 * churn, s.corner},
@@ -152,6 +153,19 @@ func (s *story) cutLink(n *sim.Node) {
 func (s *story) split() {
 	side := slices.DeleteFunc(s.Others(), func(*sim.Node) bool { return s.Chance(0.5) })
 	s.cut(side, s.Others(side...))
+}
+
+// unplug takes away a writer with one of its followers, which leaves it a quorum and
+// no holders. The two must stay outnumbered, or they would be the cluster, and the
+// holders the ones who are gone.
+func (s *story) unplug() {
+	replicas := s.Replicas(s.anyShard())
+	outnumbered := len(s.Map().Members) >= 4 && len(s.retired) == 0 && s.requests == 0 && s.config.Tuning.AwayAfter == 0
+	if !outnumbered || len(replicas) < 2 || slices.ContainsFunc(s.Nodes, s.Unplugged) {
+		return
+	}
+	s.Unplug(replicas[0], pick(s.Rand, replicas[1:]...))
+	s.forAWhile(func() { s.Unplug() })
 }
 
 // maroon isolates a node together with a client, so that neither hears of a new epoch.

@@ -240,14 +240,11 @@ func TestAWriterThatIsCutOffWithAFollowerEvictsNobody(t *testing.T) {
 			shard := s.ShardOf(billing)
 			s.client.Keep(s.client.Register(billing, "live", time.Second).Must())
 			s.client.Register(billing, "dead", ttl).Must()
-			rack := s.Replicas(shard)[:2]
-			s.Isolate(rack...)
-			s.client.Cut(rack...)
+			s.Unplug(s.Replicas(shard)[:2]...)
 			s.Run(time.Minute)
 			s.untilSaid("leases don't run down")
 
 			s.Heal()
-			s.client.Mend()
 			s.Run(2 * ttl)
 			s.expectList(s.client.Discover(billing), "live")
 		})
