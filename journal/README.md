@@ -9,7 +9,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [protocol.md](protocol.md): where it departs from the paper design that it began with, and why.
 - [renewals.md](renewals.md): renewals confirmed in memory, against renewals written to the log.
 - [who-serves-watches.md](who-serves-watches.md): the writer, against its followers.
-- [suspicion-timeout.md](suspicion-timeout.md): 100, 250 and 500 ms, on bad networks and starved machines.
+- [suspicion-timeout.md](suspicion-timeout.md): 100, 250 and 500 ms, on bad networks and starved machines, and a timeout that follows the jitter.
 - [pushing-routes.md](pushing-routes.md): who tells clients of a new writer, and why a node's return hurt.
 - [rebuilding-the-epoch-store.md](rebuilding-the-epoch-store.md): going on after two voters' disks are lost.
 - In bugs.md, three designs that their failures shaped: [lease timers](bugs.md#lease-timers-handovers-and-the-hold),

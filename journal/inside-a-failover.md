@@ -40,5 +40,6 @@ quarter of a CPU-second in all, with seven CPUs idle, so they were left alone.
 Carrying the uncertain tail in the seal and its answer would save the copy's five hops. Gathering the closes made that copy
 cheap enough, without touching the rules.
 
-The suspicion timeout is now more than half of the wait. It [stays at 250 ms](suspicion-timeout.md): healthy nodes had
+The suspicion timeout is now more than half of the wait. We left it at 250 ms, since healthy nodes had
 turns of up to 80 ms in these runs, and one false alarm adds 125 ms to that node's next real failure.
+Later it came to [follow the jitter](suspicion-timeout.md#a-timeout-that-follows-the-jitter).

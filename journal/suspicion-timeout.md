@@ -41,8 +41,38 @@ In all 21 runs every append was acknowledged, no promise was broken and no live 
 
 [Full load on five 4-core VMs](scaling-out.md), which had no CPU to spare, points the same way. With one node cut off for 10 s, the longest wait was 7.1 s at 250 ms and 0.99 s at 500 ms. That is one run each.
 
-## The choice
+## The first choice
 
-250 ms stays. It is the shortest of the three with no false failover at 2% loss, and 500 ms would put every silent failure at about half a second or more. 100 ms saves some 130 ms, and suits only a clean network with idle cores. On machines that are shared, throttled or nearly full, use `--suspicion 500ms`.
+250 ms stayed. It is the shortest of the three with no false failover at 2% loss, and 500 ms would put every silent failure at about half a second or more. 100 ms saves some 130 ms, and suits only a clean network with idle cores. On machines that are shared, throttled or nearly full, use `--suspicion 500ms`.
 
 41 s is too short to show a rare false failover: a 0 above means no more than about one a minute.
+
+## A timeout that follows the jitter
+
+Once the rest of a failover was down to about 100 ms, the timeout was two thirds of [the wait](inside-a-failover.md), and it had been chosen for conditions that a healthy cluster is seldom in. We tried two ways to shorten it.
+
+**A fixed 150 ms.** At full load on one 32-thread machine, with the busiest node cut off three times a run, and three runs of each in turn (ea65476 and 0e249cf), the longest waits were 321 to 469 ms at 250 ms, and 244 to 320 ms at 150.
+Neither had a false failover. But a fixed timeout can't know when the machine is starved.
+
+**One that follows the jitter** (`detector/timeout.go`, 315a310). A node remembers the worst lateness of any near node's heartbeat, or of its own tick, and lets that fade with a time constant of 15 s. A heartbeat may be late by 2.5 times as much,
+and always by 100 ms. `--suspicion` is now the upper limit, so no failure is noticed later than before. We guessed that full load would keep it near 200 ms. In fact it was at its floor at each of these faults:
+
+| longest wait in ms, first two faults of failover.json, runs in turn | fixed 250 ms | follows the jitter |
+| --- | --- | --- |
+| busiest node silent | 345, 418, 343 | 254, 260, 218 |
+| leader frozen | 409, 401, 387 | 287, 271, 233 |
+| CPU-seconds lost to the host | 67, 81, 4 | 24, 6, 1 |
+
+The fixed timeout had the noisier hosts. The last pair is the evenest.
+
+What it costs shows under starvation. Three clusters at scale 0.002 shared two cores with busy loops for 92 calm seconds, one run a row. These are the calm epoch changes, of which one false failover makes 100 to 150:
+
+| busy loops for each core | fixed 150 ms | follows the jitter | fixed 250 ms |
+| --- | --- | --- | --- |
+| 4 | 0 | 0 | 0 |
+| 12 | 121 | 0 | 0 |
+| 20 | 177 | 118 | 1 |
+| 32 | 103 | 153 | 214 |
+
+We chose the one that follows the jitter: it has the gain of 150 ms, and gives it up when there are signs of trouble. **It is not free.** A stall of 100 to 200 ms that comes with no warning now costs a failover, where it used to be sat out.
+Each append then waits about as long as for a real failure, and no promise is at stake. `--suspicion 420ms` brings back a floor of 250 ms.
