@@ -14,11 +14,14 @@ import (
 // These stories lose more than the promises allow for. What is left to promise
 // is that nothing is papered over, and that an operator can make the rest go on.
 
-// acceptLoss asks every node once, as the command does.
-func (s *story) acceptLoss() {
+// acceptLoss asks every node once, as the command does. It also names the unlisted
+// losses, as an order would that was given when they looked real.
+func (s *story) acceptLoss(unlisted ...*api.Loss) {
+	accept := s.LossAccepted()
+	accept.Losses = append(accept.Losses, unlisted...)
 	for _, n := range s.Nodes {
 		if n.Running() {
-			s.client.Admin(n, s.LossAccepted())
+			s.client.Admin(n, accept)
 		}
 	}
 	s.Run(time.Second)
@@ -114,7 +117,7 @@ func TestNothingIsCalledLostWhileANodeIsSilent(t *testing.T) {
 	a.Disk.DamageRun(0, epoch, 0)
 
 	s.expectError(s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders)}), session.ErrTimeout)
-	s.acceptLoss()
+	s.acceptLoss(&api.Loss{From: 0, To: 1})
 	s.expect(len(s.Losses()) == 0 && len(s.Map().Shards[0].Lost) == 0, "a record that b has was given up")
 	a.Disk.Scrub()
 	s.end("only on b")
@@ -245,6 +248,7 @@ func TestALossThatWasNotNamedIsNotGivenUp(t *testing.T) {
 	early := s.LossAccepted()
 	s.loseARecord(s.Nodes[0])
 	s.client.Admin(s.Nodes[0], early).Must()
+	s.client.Admin(s.Nodes[0], &api.Admin{AcceptLoss: true, Losses: []*api.Loss{{From: 7, To: 8}}})
 	s.Run(time.Second)
 	s.expect(len(s.Map().Shards[0].Lost) == 0, "a loss that the operator never saw was given up")
 }

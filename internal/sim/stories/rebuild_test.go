@@ -244,8 +244,20 @@ func TestTheEpochStoreIsNotRebuiltForVotersThatAreOnlyDown(t *testing.T) {
 	replaceDisks(s.Nodes[0])
 	s.Nodes[1].Crash()
 	s.Run(10 * time.Second)
-	s.acceptLoss()
+	s.acceptLoss(&api.Loss{EpochStore: true})
 	s.expect(len(s.Losses()) == 0 && !s.Map().Shards[0].IsAbandoned(), "something was given up")
+	s.end("kept")
+}
+
+// Every member answers and has its disk, but no leader can be elected.
+func TestTheEpochStoreIsNotRebuiltForWantOfALeader(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("kept")
+	s.Drop(raft)
+	s.Leader().Restart()
+	s.Run(10 * time.Second)
+	s.acceptLoss(&api.Loss{EpochStore: true})
+	s.expect(s.Map().Shards[0].Abandoned == 0, "a store that had all its disks was rebuilt")
 	s.end("kept")
 }
 

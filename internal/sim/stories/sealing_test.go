@@ -49,7 +49,8 @@ func TestARestartDoesNotUndoASeal(t *testing.T) {
 	writer.Pause()
 	store.Wait()
 
-	// a forgets its seal, and the writer wakes up knowing nothing.
+	// a forgets its seal, and the writer wakes up knowing nothing. b can't seal a anew.
+	again := s.Hold(all(from(b), seals))
 	a.Restart()
 	acknowledged := s.overhear(acks)
 	s.deliver(late.Caught, to(a))
@@ -58,6 +59,7 @@ func TestARestartDoesNotUndoASeal(t *testing.T) {
 	s.expect(len(*acknowledged) == 0 && len(call.Answers) == 0, "a took a record of the epoch that it had sealed")
 
 	store.Release()
+	again.Release()
 	s.expectCode(call, api.Code_INTERRUPTED)
 	s.end()
 }
