@@ -48,6 +48,10 @@ kept its quorum, heard no renewal, and expired ten leases, of every TTL. The hol
 holders can reach it. Lease time now also stops while half of the nodes are out of reach. The price is that the dead stay listed meanwhile, and `status` says so. The simulator had missed it because it
 exempts from L2 any client that was ever cut from a node. It now unplugs such a pair too, and catches the old rule (mutant 15a). `TestAWriterThatIsCutOffWithAFollowerEvictsNobody` fails without the fix.
 
+**That fix came too late in two cases.** Found by a review of it, which staged both in the simulator, and then seen by the audit on separate machines (two leases of 1 s, at 718faf1). It waited until nodes were *suspected*. A far node is suspected only
+after 5 s, and one that has flapped after up to 2.25 s. Of 12 random cuts of 7 nodes from 16, seven lost leases. For this purpose a node is now out of reach as soon as its heartbeat is 200 ms overdue, since being wrong only delays an expiry.
+`TestAWriterThatIsCutOffWithItsPartnersEvictsNobody` and `TestARackThatFlapsBeforeItIsCutOffEvictsNobody` fail without that.
+
 **A renewal came back from a closed connection.** Found by the same run, L1: a silent lease went 7.2 s late. We infer from the timing, which fits TCP's sixth retransmission to 10 ms, that the client had given up a connection with a renewal in it,
 and the kernel delivered that after the heal. Clients and relays now reset such a connection when they close it.
 

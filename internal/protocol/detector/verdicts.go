@@ -48,7 +48,7 @@ func (d *Detector) Outnumbered() bool {
 			continue
 		}
 		vote := -1
-		if d.Reachable(member.ID) {
+		if d.Reachable(member.ID) && !d.missedBeats(member.ID) {
 			vote = 1
 		}
 		if lead += vote; member.ID == d.host.ID() || d.Near(member.ID) {
@@ -56,6 +56,16 @@ func (d *Detector) Outnumbered() bool {
 		}
 	}
 	return lead <= 0 || nearLead <= 0
+}
+
+// missedBeats is quicker than suspicion, since it has no patience, and allows a far
+// node no more lateness than a near one. A short lease can't wait for either.
+func (d *Detector) missedBeats(id shardmap.NodeID) bool {
+	allowed := d.suspicion
+	if !d.settled(d.state(id)) {
+		allowed += (farSlowdown - 1) * d.period()
+	}
+	return d.Silence(id) > allowed
 }
 
 // Fit reports whether a node could be given work now.

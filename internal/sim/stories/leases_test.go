@@ -2,6 +2,7 @@ package stories
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -249,6 +250,44 @@ func TestAWriterThatIsCutOffWithAFollowerEvictsNobody(t *testing.T) {
 			s.expectList(s.client.Discover(billing), "live")
 		})
 	}
+}
+
+// unplug cuts a rack off from the other nodes and from the client, for a while.
+func (s *story) unplug(rack ...*sim.Node) {
+	s.Unplug(rack...)
+	s.Run(7 * time.Second)
+	s.Heal()
+	s.Run(3 * time.Second)
+}
+
+// The writer misses only far nodes and the leader, and a far one is suspected late.
+func TestAWriterThatIsCutOffWithItsPartnersEvictsNobody(t *testing.T) {
+	s := begin(t, large)
+	s.client.Keep(s.client.Register(billing, "live", time.Second).Must())
+	rack := s.Replicas(s.ShardOf(billing))
+	partners := s.Map().Partners(rack[0].ID())
+	for _, n := range s.Others(slices.Concat(rack, s.Voters())...) {
+		if partners[n.ID()] && len(rack) < 6 {
+			rack = append(rack, n)
+		}
+	}
+	s.unplug(rack...)
+	s.expectList(s.client.Discover(billing), "live")
+}
+
+// False alarms have made the writer wait longer to suspect a node than the lease lasts.
+func TestARackThatFlapsBeforeItIsCutOffEvictsNobody(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	s.client.Keep(s.client.Register(billing, "live", time.Second).Must())
+	rack := s.Replicas(0)
+	for range 5 {
+		s.Isolate(rack...)
+		s.Run(1500 * time.Millisecond)
+		s.Heal()
+		s.Run(4 * time.Second)
+	}
+	s.unplug(rack...)
+	s.expectList(s.client.Discover(billing), "live")
 }
 
 // fleet starts machines that each keep a lease.
