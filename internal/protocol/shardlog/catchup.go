@@ -12,7 +12,7 @@ import (
 // then records. A writer begins to serve when it gets there.
 func (s *Shard) catchUp() {
 	st := &s.state
-	if !s.member || st.suspended {
+	if !s.isReplica || st.suspended {
 		return
 	}
 	s.applyWindow()

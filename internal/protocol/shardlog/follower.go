@@ -54,7 +54,7 @@ func (s *Shard) accepts(from peer.Sender, at peer.At) bool {
 		e.Deposed = append(e.Deposed, at)
 		return false
 	}
-	return s.member && at == s.at() && from.Replica() == s.segment.Writer()
+	return s.isReplica && at == s.at() && from.Replica() == s.segment.Writer()
 }
 
 func (s *Shard) acknowledge(gap bool) {

@@ -192,7 +192,7 @@ func (l *Log) sweep(now time.Duration) {
 	for i := range l.shards {
 		// Starting somewhere new each time shares the checkpoints fairly.
 		s := l.shards[(i+l.sweeps)%len(l.shards)]
-		if !s.member {
+		if !s.isReplica {
 			continue
 		}
 		s.pollFollowers()

@@ -34,7 +34,7 @@ func (s *Shard) gaps() (gaps []gap) {
 	home := slices.Contains(info.Homes, s.log.ID())
 	for i, segment := range info.Segments {
 		want := info.Span(i)
-		if open := i == len(info.Segments)-1; open && s.member {
+		if open := i == len(info.Segments)-1; open && s.isReplica {
 			want.To = min(s.synced, s.commit)
 		} else if open || !home {
 			continue

@@ -45,7 +45,7 @@ func (l *Log) moveHorizons(now time.Duration) {
 func (s *Shard) floor() disk.Floor {
 	floor := disk.Floor{Offset: s.Horizon()}
 	// A node that may have to rebuild the state needs the records after its own checkpoint.
-	if s.member || slices.Contains(s.Info().Homes, s.log.ID()) {
+	if s.isReplica || slices.Contains(s.Info().Homes, s.log.ID()) {
 		floor.Offset = min(floor.Offset, s.log.Disk.Checkpointed(s.ID))
 	}
 	// On an idle shard, the offset alone would never pass records that a close has dropped.

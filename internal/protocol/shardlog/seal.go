@@ -39,7 +39,7 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 			Ready:   s.Ready(),
 			Trusted: s.log.TrustDisk,
 		}
-		if s.member && at == s.at() {
+		if s.isReplica && at == s.at() {
 			answer.Tail, answer.Commit = s.tail, max(answer.Commit, s.commit)
 		}
 		e := s.log.To(from.Addr, peer.Control)

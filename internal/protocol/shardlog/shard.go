@@ -22,9 +22,9 @@ type Shard struct {
 	app    App
 	listed uint8
 
-	// segment is the open one, and member says that it names this node and boot.
-	segment shardmap.Segment
-	member  bool
+	// segment is the open one, and isReplica says that it names this node and boot.
+	segment   shardmap.Segment
+	isReplica bool
 	// sealed is the highest epoch that this node has sealed. It is not on the
 	// disk, because a restart seals every epoch anyway.
 	sealed record.Epoch
@@ -69,7 +69,7 @@ func (s *Shard) Diverged(cursor record.Offset) bool {
 }
 
 // IsReplica reports whether this node is one of the open epoch's replicas.
-func (s *Shard) IsReplica() bool { return s.member }
+func (s *Shard) IsReplica() bool { return s.isReplica }
 
 // IsWriter reports whether the open epoch names this node as its writer.
 func (s *Shard) IsWriter() bool { return s.writer != nil }
@@ -78,10 +78,12 @@ func (s *Shard) IsWriter() bool { return s.writer != nil }
 func (s *Shard) Serving() bool { return s.writer != nil && s.caughtUp && s.open() }
 
 // Ready reports whether this node is a replica whose state has reached the open epoch.
-func (s *Shard) Ready() bool { return s.member && s.state.loaded && s.state.applied >= s.segment.Start }
+func (s *Shard) Ready() bool {
+	return s.isReplica && s.state.loaded && s.state.applied >= s.segment.Start
+}
 
 // open reports whether this node is an unsealed replica of the open epoch.
-func (s *Shard) open() bool { return s.member && s.sealed < s.segment.Epoch }
+func (s *Shard) open() bool { return s.isReplica && s.sealed < s.segment.Epoch }
 
 func (s *Shard) at() peer.At { return peer.At{Shard: s.ID, Epoch: s.segment.Epoch} }
 
@@ -95,12 +97,12 @@ func (s *Shard) enter(next shardmap.Segment) {
 	deposed := s.writer
 
 	s.segment, s.writer, s.caughtUp, s.troubleSince = next, nil, false, 0
-	s.member = slices.Contains(next.Replicas, s.log.Self())
+	s.isReplica = slices.Contains(next.Replicas, s.log.Self())
 	s.tail, s.synced, s.commit = next.Start, next.Start, next.Start
-	if !s.member || s.window.end() != next.Start {
+	if !s.isReplica || s.window.end() != next.Start {
 		s.window = window{start: next.Start}
 	}
-	if !s.member {
+	if !s.isReplica {
 		s.dropState()
 	}
 	if next.Writer() == s.log.Self() {
@@ -124,7 +126,7 @@ func (s *Shard) enter(next shardmap.Segment) {
 // epoch, and applies what is left. A writer thereby acknowledges the writes
 // that made it in.
 func (s *Shard) keepClosedRecords() {
-	if !s.member {
+	if !s.isReplica {
 		return
 	}
 	if _, span, ok := s.Info().Segment(s.segment.Epoch); ok {

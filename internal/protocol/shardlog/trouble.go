@@ -80,7 +80,7 @@ func (s *Shard) awaited() (addrs []string) {
 func (l *Log) Rejoining() bool {
 	return slices.ContainsFunc(l.shards, func(s *Shard) bool {
 		_, named := s.segment.On(l.ID())
-		return named && !s.member
+		return named && !s.isReplica
 	})
 }
 

@@ -16,7 +16,7 @@ var All = []Mutant{
 		{"protocol/shardlog/copy.go", "len(r.holders) >= 2", "len(r.holders) >= 1"},
 	}},
 	{"2a", "a writer goes on after it has sealed", []Edit{
-		{"protocol/shardlog/shard.go", "s.member && s.sealed < s.segment.Epoch", "s.member && (s.writer != nil || s.sealed < s.segment.Epoch)"},
+		{"protocol/shardlog/shard.go", "s.isReplica && s.sealed < s.segment.Epoch", "s.isReplica && (s.writer != nil || s.sealed < s.segment.Epoch)"},
 	}},
 	{"2b", "a restarted writer resumes its epoch (with rule 7, which backs this one up)", []Edit{
 		memberUnderAnyBoot,
@@ -40,7 +40,7 @@ var All = []Mutant{
 	}},
 	{"5", "a sealed follower still answers the old writer", []Edit{
 		{"protocol/shardlog/follower.go", " || at.Epoch <= s.sealed", ""},
-		{"protocol/shardlog/shard.go", "s.member && s.sealed < s.segment.Epoch", "s.member && (s.writer == nil || s.sealed < s.segment.Epoch)"},
+		{"protocol/shardlog/shard.go", "s.isReplica && s.sealed < s.segment.Epoch", "s.isReplica && (s.writer == nil || s.sealed < s.segment.Epoch)"},
 	}},
 	{"6a", "closing is not a compare-and-set", []Edit{
 		{"protocol/shardmap/command.go", "c.Epoch != open.Epoch || ", ""},
