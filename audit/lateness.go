@@ -36,8 +36,8 @@ type trouble struct {
 	takeover bool // The shard got a new writer, and not by a planned handover.
 }
 
-// troubles lists each service's, in order. A new epoch with no fault and no stall
-// is a planned change, which excuses nothing.
+// troubles lists each service's, in order. A new writer with no fault and no stall
+// is a planned change, which excuses nothing. Nor does a fault that spares the writer.
 func (c *checker) troubles() map[string][]trouble {
 	faults := slices.Collect(c.each(kindFault))
 	troubles, last := map[string][]trouble{}, map[string]*op{}
@@ -47,23 +47,25 @@ func (c *checker) troubles() map[string][]trouble {
 			continue
 		}
 		t := trouble{from: o.Sent, to: o.Got, stall: !o.ok() || o.Got-o.Sent >= probePause}
-		excused := t.stall
-		if before := last[e.Name]; o.ok() && before != nil && before.Entries[0].Epoch != e.Epoch {
-			excused = t.stall || slices.ContainsFunc(faults, func(f *op) bool {
-				return f.Sent < o.Got && before.Sent < f.Got+quietAfterTrouble
-			})
-			t.takeover = excused && before.Writer != o.Writer
+		if before := last[e.Name]; o.ok() && before != nil && before.Writer != o.Writer {
+			t.takeover = t.stall
+			for _, f := range faults {
+				if f.Sent < o.Got && before.Sent < f.Got+quietAfterTrouble {
+					t.takeover = true
+					// The writer that was replaced may be heard again then.
+					troubles[e.Name] = append(troubles[e.Name], trouble{from: f.Got, to: f.Got})
+				}
+			}
 		}
 		if o.ok() {
 			last[e.Name] = o
 		}
-		if excused {
+		if t.stall || t.takeover {
 			troubles[e.Name] = append(troubles[e.Name], t)
 		}
 	}
 	for service := range last {
 		for _, f := range faults {
-			troubles[service] = append(troubles[service], trouble{from: f.Sent, to: f.Sent}, trouble{from: f.Got, to: f.Got})
 			if f.Split {
 				troubles[service] = append(troubles[service], trouble{from: f.Sent, to: f.Got, stall: true})
 			}
