@@ -105,3 +105,16 @@ Someone else then checked the change, 091f70f. **The test was wrong, but its rep
 With the tighter rule, the four staged cuts passed, and so did four in which each node in turn was frozen and then cut off. Each schedule was run once.
 
 Seed 30660261 later failed in the same way at f71e767, under the old rule: node 3 was cut off while node 0 was frozen. At 32ba5b2 it passed, and so did 961458135 at 091f70f. Each was played once more.
+
+## After the shorter timeout
+
+Four changes were checked by someone who wrote none of them. Each rule was broken on purpose, to see whether its test noticed.
+
+| change | verdict |
+| --- | --- |
+| 5eba6da: `TestARestartDoesNotUndoASeal` holds proposals instead of all of Raft, and drops the writer's own | **The old story was wrong.** It failed 17 of 100 seeds before the detector changed, and 11 after. In the one that was traced, the followers' close was not recorded, and the writer sealed, copied its record to a second disk and proposed its own: rules 1 and 6 allow that. The new story was about as strict, but both missed a broken rule 7 on a fifth of the seeds (18 and 20 of 100). In the one that was traced, b sealed a again before a could acknowledge. **b's seals are now held too:** it passes 200 seeds, and fails all 200 with the rule broken. |
+| ec13fae: `fillPlaced` counts the open file only if there is one | **The old wait was wrong, and the new one is stricter.** The 40th run fills its file, so the old condition held only until the janitor had saved the last sidecar. With 300 ms of delay before it, both cases timed out, with two files, two sidecars and none open; the new one passed. It wants a sidecar for every closed file, and no assertion changed. |
+| ee0d558: the simulator's `accept-loss` names the losses that are listed | Right, since the command does. But **the stories of refusal had become too loose**: with nothing listed, they asked for nothing. With the checks in `Rebuild` taken out, `TestTheEpochStoreIsNotRebuiltForVotersThatAreOnlyDown` used to fail, and no longer did. They now name the loss anyway. Two more breaks had passed every story about losses: a rebuild that doesn't ask whether the store is lost, and giving up all that is seen when something else is named. Each now fails one. |
+| 8514e35, 06536d9: the audit's L1 is told when faults on other machines began and ended | It needed those times: a new writer may add a TTL, and an old one that is heard again passes on its 3 s. But the check was **looser than guarantees.md, and has been tightened.** Any fault's beginning or end, and any new epoch near one, excused 3 s on every shard. That made the one real breach on record, 7.2 s late, look 2.4 s late, against a limit of 2. Now a fault excuses only shards that stalled or changed writer. Of that record's 1,990 expiries, 1,479 get no excuse, where 851 did, and that breach is still the only one. Three more such records pass it, and so does a new run on loopback. |
+
+The audit still excuses more than it need in two ways, since a client can't see a lease clock: a probe that waits 100 ms counts as a stop, and a fault marked `split` stops every shard, not only the minority's.
