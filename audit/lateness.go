@@ -47,7 +47,7 @@ func (c *checker) troubles() map[string][]trouble {
 			continue
 		}
 		t := trouble{from: o.Sent, to: o.Got, stall: !o.ok() || o.Got-o.Sent >= probePause}
-		if before := last[e.Name]; o.ok() && before != nil && before.Writer != o.Writer {
+		if before := last[e.Name]; o.ok() && before != nil && mayHaveChangedWriter(before, o) {
 			t.takeover = t.stall
 			for _, f := range faults {
 				if f.Sent < o.Got && before.Sent < f.Got+quietAfterTrouble {
@@ -73,6 +73,12 @@ func (c *checker) troubles() map[string][]trouble {
 		slices.SortFunc(troubles[service], func(a, b trouble) int { return cmp.Compare(a.from, b.from) })
 	}
 	return troubles
+}
+
+// mayHaveChangedWriter compares two acknowledged probes. An epoch between theirs may
+// have had another writer, as when a shard is handed to a node that was just cut off.
+func mayHaveChangedWriter(before, after *op) bool {
+	return before.Writer != after.Writer || after.Entries[0].Epoch > before.Entries[0].Epoch+1
 }
 
 // checkLateness wants a lease to have expired by its TTL and the documented delays.
