@@ -152,13 +152,14 @@ func tamper(ops []op) error {
 }
 
 // into returns a copy of a record with the lie in it, in the second half if it can.
+// A lie about a resync takes the first, since a later one may have no gap to cross.
 func (l lie) into(ops []op) ([]op, bool) {
 	suits := func(o op) bool { return o.Kind == l.kind && o.ok() && l.suits(&o) }
 	i := slices.IndexFunc(ops, suits)
 	if i < 0 {
 		return nil, false
 	}
-	if late := slices.IndexFunc(ops[len(ops)/2:], suits); late >= 0 {
+	if late := slices.IndexFunc(ops[len(ops)/2:], suits); late >= 0 && l.kind != kindResync {
 		i = len(ops)/2 + late
 	}
 	o := ops[i]
