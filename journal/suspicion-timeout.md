@@ -74,5 +74,11 @@ What it costs shows under starvation. Three clusters at scale 0.002 shared two c
 | 20 | 177 | 118 | 1 |
 | 32 | 103 | 153 | 214 |
 
+Six more runs with 20 loops a core, on a machine whose disk and other cores were now busy too, were far worse for all three, and didn't tell them apart. In the order of the table, they had 158 to 826, 254 to 1,732 and 246 to 814 changes.
+A freeze then cost 1 to 17 s with a fixed timeout. With the jitter it cost 2 to 25 s, and in one run some appends were never acknowledged. At such delays its timeout is the full 250 ms, so we take that for chance, but haven't shown it.
+No run broke a promise or lost a live lease.
+
+On five separate machines, the start of 2% packet loss set off a false failover within 3 s, through suspicions at 150 ms. After those, every timeout was back at 250 ms or more. A second burst came late in that minute.
+
 We chose the one that follows the jitter: it has the gain of 150 ms, and gives it up when there are signs of trouble. **It is not free.** A stall of 100 to 200 ms that comes with no warning now costs a failover, where it used to be sat out.
 Each append then waits about as long as for a real failure, and no promise is at stake. `--suspicion 420ms` brings back a floor of 250 ms.
