@@ -2,7 +2,7 @@
 
 The bench and the simulator were written with the implementation in view, so they can share its blind spots. [audit/](../audit/README.md) was written from the documents and the public client alone, without reading `internal/`. Its README lists the promises and the checks.
 
-**P1 to P5 held in every run. No acknowledged write was lost, no lease ended early, and no cluster got stuck.** Two lesser promises broke: see the findings. Both held in [the repeat after the last fixes](#the-repeat-after-the-last-fixes). [The third check](#the-third-check) found a rarer way to lose a live lease of 1 s, and did not see it again after the fix. [The fourth](#the-fourth-check) found two more, and a silent lease that went late. None of the three came back after its fix. A needless resync after a loss is still open.
+**P1 to P5 held in every run. No acknowledged write was lost, no lease ended early, and no cluster got stuck.** Two lesser promises broke: see the findings. Both held in [the repeat after the last fixes](#the-repeat-after-the-last-fixes). [The third check](#the-third-check) found a rarer way to lose a live lease of 1 s, and did not see it again after the fix. [The fourth](#the-fourth-check) found two more, and a silent lease that went late. None of the three came back after its fix.
 
 ## What was run
 
@@ -108,7 +108,7 @@ A fourth person listed the promises again, and read none of the implementation. 
 | 0e249cf | 6 | 1 / 1 / 1 / 1 | 1,485,440 | 152,705 | 4,582 | nothing |
 | 8514e35 | 2 | 0 / 0 / 0 / 0 | 486,068 | 41,992 | 1,346 | nothing |
 | 718faf1 | 9 | 2 / 1 / 2 / 2 | 2,008,998 | 188,243 | 5,581 | nothing |
-| 78627e4 | 9 | 2 / 1 / 2 / 2 | 2,070,682 | 186,469 | 5,856 | one lie was missed: finding 8 |
+| 78627e4 | 11 | 2 / 1 / 2 / 3 | 2,406,618 | 217,366 | 6,866 | one lie was missed: finding 8 |
 
 On separate virtual machines, as before, but with a client of 8 cores from 718faf1 on. A *rack* is two nodes, cut off from the other three and from the clients. The last four records were falsified too, and all 32 lies were caught in each.
 
@@ -124,7 +124,7 @@ On separate virtual machines, as before, but with a client of 8 cores from 718fa
 - **Finding 5: unplugging a rack evicted live leases**, of 1, 3 and 10 s, whose holders reached three healthy nodes. A shard with two replicas in the rack kept its quorum there, heard no renewals, and expired them all. a3bceac stops lease time for a writer in a minority.
 - **Finding 6: a silent lease went 7.2 s late.** By its timing, a renewal went into a connection that had just been cut, and the kernel delivered it 13 s later, after the client had given that connection up. a3bceac resets such connections.
 - **Finding 7: after a rack had flapped, cutting it still evicted two leases of 1 s.** False alarms had made the writer slow to notice. A reviewer found this in the simulator first, and the machines confirmed it. 2b6b67e fixes it.
-- **Finding 8, open: after `accept-loss`, a watcher that resumes from the cursor of its resync is told to resync again**, in 11 of 11 such resumptions, all of registry watches. It is told, and gets a snapshot, so no answer is wrong.
+- **Finding 8: after `accept-loss`, a watcher that resumes from the cursor of its resync is told to resync again**, in 11 of 11 such resumptions, all of registry watches. It is told, and gets a snapshot, so no answer is wrong. The developers say that this is by design, and guarantees.md now mentions it.
 - **Silent leases go on time.** At 78627e4 none was known later than 0.85 s after it was due, and that includes the 700 ms of a short TTL. With the documented delays, the latest went 40 s after its TTL.
 - **2% packet loss causes needless failovers**, and broke no promise. On the 104 shards that the load writes, its minute brought 167 epoch changes at 718faf1 and 28 at 78627e4, of which 75 and 10 changed the writer. Writes waited about 170 ms at p99, and 754 ms at most. That is one run each.
 
