@@ -118,3 +118,13 @@ Four changes were checked by someone who wrote none of them. Each rule was broke
 | 8514e35, 06536d9: the audit's L1 is told when faults on other machines began and ended | It needed those times: a new writer may add a TTL, and an old one that is heard again passes on its 3 s. But the check was **looser than guarantees.md, and has been tightened.** Any fault's beginning or end, and any new epoch near one, excused 3 s on every shard. That made the one real breach on record, 7.2 s late, look 2.4 s late, against a limit of 2. Now a fault excuses only shards that stalled or changed writer. Of that record's 1,990 expiries, 1,479 get no excuse, where 851 did, and that breach is still the only one. Three more such records pass it, and so does a new run on loopback. |
 
 The audit still excuses more than it need in two ways, since a client can't see a lease clock: a probe that waits 100 ms counts as a stop, and a fault marked `split` stops every shard, not only the minority's.
+
+## Four last changes to the audit and the stories
+
+Each was read by someone who hadn't written it. None was broken on purpose again.
+
+| change | verdict |
+| --- | --- |
+| 440afc2: for L1, a skipped epoch may have had another writer | **Looser, and it had to be.** A client can't see who wrote an epoch that no probe met, so the old check could fail a correct system. In the case reported, the probe stalled for 377 ms, 2.7 s into an epoch, which is when writers move home. That fits a handover to a node that had just been cut off. It was not staged. Two changes by one writer during a fault are now excused too, though they pass their timers on. |
+| 75c712d: the lie about a resync is told of the first | As strict. No check changed. The old lie could land on a resync that had no gap to cross, where it was no lie. |
+| 04b11a7 and 3c16457, the tightenings above | They only add to what is asked. |

@@ -88,6 +88,9 @@ A fixed 320 MiB of garbage made even a lightly loaded node grow that large, and 
 put whole runs behind (a median of 0.7 to 5.9 s at scale 0.05, against 28 to 40 ms with `GOGC=200`; another run was fine). A node
 now also collects after two seconds. At scale 0.25 five nodes take 1.2 GB and not 2.4, and the p99 was 12 and 16 ms against 12.
 
+That room was taken whatever a container allowed. It is now at most an eighth of the cgroup's limit (0e249cf). In one run on three machines at scale 0.15, a node limited to 256 MiB peaked at 86 MiB,
+where the old code beside it took 200 MiB under the same limit, and an unlimited node 231. None was killed.
+
 ## What is left
 
 The p99 is still about six times its aim of 5 ms. Two fifths of all the CPU is the kernel's TCP, at about 8 to 12 µs to
