@@ -94,7 +94,7 @@ On separate virtual machines, of the same sizes and under the same load as befor
 
 **Finding 4: a lease of 1 s could expire when the clients were cut from its writer and a second node then lost power.** It happened in two of twelve such cases, to two leases each time, though the holders could reach three healthy nodes. Appends to the first node's shards waited up to 2.8 s and 1.8 s, where 0.5 s is usual, and such a lease is kept for 1.7 s. None went early, and no lease of 3 s or 10 s was lost. My guess is that the second node was the client's relay, and that the client was slow to give it up. The record can't show that. The clean run on dab308c was luck: only the timing of garbage collection had changed.
 
-2b05fb1 and 32ba5b2 fix it. On the first, no write waited over 680 ms in 20 such cases. That is fair evidence, not proof: a developer's test found a path that was still slow there, which these runs didn't reach. The second closes that path, and met only one such case here.
+2b05fb1 and 32ba5b2 fix it. On the first, no write waited over 680 ms in 20 such cases. That is fair evidence, not proof: a scripted test found a path that was still slow there, which these runs didn't reach. The second closes that path, and met only one such case here.
 
 ## The fourth check
 
@@ -124,7 +124,7 @@ On separate virtual machines, as before, but with a client of 8 cores from 718fa
 - **Finding 5: unplugging a rack evicted live leases**, of 1, 3 and 10 s, whose holders reached three healthy nodes. A shard with two replicas in the rack kept its quorum there, heard no renewals, and expired them all. a3bceac stops lease time for a writer in a minority.
 - **Finding 6: a silent lease went 7.2 s late.** By its timing, a renewal went into a connection that had just been cut, and the kernel delivered it 13 s later, after the client had given that connection up. a3bceac resets such connections.
 - **Finding 7: after a rack had flapped, cutting it still evicted two leases of 1 s.** False alarms had made the writer slow to notice. A reviewer found this in the simulator first, and the machines confirmed it. 2b6b67e fixes it.
-- **Finding 8: after `accept-loss`, a watcher that resumes from the cursor of its resync is told to resync again**, in 11 of 11 such resumptions, all of registry watches. It is told, and gets a snapshot, so no answer is wrong. The developers say that this is by design, and guarantees.md now mentions it.
+- **Finding 8: after `accept-loss`, a watcher that resumes from the cursor of its resync is told to resync again**, in 11 of 11 such resumptions, all of registry watches. It is told, and gets a snapshot, so no answer is wrong. It is by design, since a watcher that had seen the lost changes can have the same cursor, and guarantees.md now says so.
 - **Silent leases go on time.** At 78627e4 none was known later than 0.85 s after it was due, and that includes the 700 ms of a short TTL. With the documented delays, the latest went 40 s after its TTL.
 - **2% packet loss causes needless failovers**, and broke no promise. On the 104 shards that the load writes, its minute brought 167 epoch changes at 718faf1 and 28 at 78627e4, of which 75 and 10 changed the writer. Writes waited about 170 ms at p99, and 754 ms at most. That is one run each.
 
