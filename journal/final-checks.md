@@ -2,17 +2,55 @@
 
 ## Promises
 
-The last change to the client is 32ba5b2. After it, only `accept-loss` changed, to repeat its proposal ([bugs.md](bugs.md)).
+The last change to the node or the client is 78627e4, and every check here ran on it. Later commits change only documents and the audit's checker.
 
-| check | commit | result |
-| --- | --- | --- |
-| `make sim SEEDS=100000` | 32ba5b2 | All pass. So did 204,000 at d7cce65. |
-| `make sim-mutants` | d7cce65 | All 32 broken rules are caught. |
-| `make chaos` | 32ba5b2 | 86 schedules pass, in about 16 minutes. **It has not had its hour since the last fix.** At d7cce65, 316 passed in 44 + 16 minutes. Of 381 at other commits, two lost a lease, which is mended, and two met a fault of the injector ([changed-tests.md](changed-tests.md)). |
-| `make audit`, and the audit on five machines | 32ba5b2 | Passes. It had found leases lost when a relay died ([independent-check.md](independent-check.md)). |
-| rough.json at full scale | d2247af | No violation or lost lease, and three good copies of 16.5 million records. |
+| check | result |
+| --- | --- |
+| `make chaos FOR=1h PARALLEL=6` | An unbroken hour: all 312 schedules pass, from seed 894126131, with 4,534 faults and no live lease lost. |
+| `make sim SEEDS=100000` | All pass, from seed 70259683694. |
+| `make sim-mutants` | All 33 broken rules are caught. |
+| The audit, on loopback and on five machines | No promise is broken. Two runs first failed through the checker, which [was changed](changed-tests.md#four-last-changes-to-the-audit-and-the-stories). On earlier commits it had found leases lost when a rack was unplugged ([independent-check.md](independent-check.md#the-fourth-check)). |
+| rough.json at full scale | No violation or lost lease, and three good copies of 16.4 million records. It counted 12 calm epoch changes, which we didn't look into. |
+| `make demo` and `make test`, on two cores | Pass. |
+
+A first hour, at 718faf1, was stopped after 102 schedules had passed, because a review had found a bug that they don't reach.
 
 ## Figures
+
+`tideline bench workloads/NAME.json` at full scale at 78627e4, on two 32-thread virtual machines. Each cell has the three runs in order, and waits are in ms.
+"Stolen" is the CPU-seconds that the machine waited for its host. On the quiet machine, failover.json alternated with ea65476, the commit before [the shorter timeout](suspicion-timeout.md).
+Every append was acknowledged, and no run broke a promise, lost a live lease or had a calm epoch change.
+
+| | ea65476, quiet Intel | quiet Intel | busy AMD EPYC |
+| --- | --- | --- | --- |
+| stolen, in a round of the workloads | 1, 1, 0 | 2, 2, 2 | 849, 2,118, 467 |
+| **failover.json**, longest wait: busiest node silent | 353, 293, 329 | 230, 295, 229 | 304, **736**, 263 |
+| leader frozen | 361, 337, 358 | 241, 245, 232 | 270, 374, 374 |
+| SIGKILL | 133, 107, 104 | 140, 117, 101 | 178, 405, 287 |
+| SIGTERM | 71, 42, 50 | 54, 69, 56 | 81, 164, 87 |
+| calm append p99 | 14, 13, 13 | 14, 20, 12 | 31, 220, 48 |
+| server memory, GB | 5.1, 5.0, 5.0 | 5.1, 4.8, 4.9 | 4.1, 3.3, 3.8 |
+| **harborline.json**, append p50 | | 5.5, 7.1, 5.3 | 7.6, 15, 8.5 |
+| append p99 | | 11, 16, 10 | 18, 69, 20 |
+| append p99.9 | | 22, 35, 20 | 32, 117, 37 |
+| p99 of delivery | | 13, 19, 13 | 21, 82, 23 |
+| p99 of renewal | | 8, 12, 8 | 13, 47, 15 |
+| p99 of discovery | | 9, 14, 9 | 15, 58, 18 |
+| server cores | | 8.5, 9.8, 8.1 | 10.1, 9.9, 10.4 |
+| client cores | | 12.0, 12.5, 11.9 | 12.6, 11.2, 12.6 |
+| **herd.json**, all current inside the horizon, s | | 2.4, 2.4, 2.9 | 6.6, 7.2, 4.8 |
+| beyond it, s | | 8.1, 8.1, 10 | 24, 21, 15 |
+| append p99 meanwhile, the worse of the two | | 40, 23, 24 | 278, 86, 31 |
+| longest append wait meanwhile | | 675, 420, 302 | 644, 384, 170 |
+| server memory, mapped log files included, GB | | 11.3, 11.9, 11.3 | 10.8, 11.6, 11.4 |
+
+Only the first two rows of failover.json changed because of the code. The rest look better than the figures below because the machine is quiet.
+We haven't traced the long append waits during the second herd.
+
+718faf1, which differs only in when lease time stops, also alternated with ea65476 on the AMD machine. The silent node cost 365, 330 and 324 ms against 808, 390 and 354,
+but the hosts were too uneven to compare: its calm p99 was 62 to 103 ms, and the other's 41 to 227.
+
+## Earlier figures
 
 `tideline bench workloads/NAME.json` at full scale on a 32-thread virtual machine (AMD EPYC), alternating with efe5c02, the
 commit before [rounds](rounds.md) and [the faster failover](inside-a-failover.md). Each cell has the three runs in order, and waits
