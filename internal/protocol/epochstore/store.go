@@ -167,6 +167,11 @@ func (s *Store) publish(m *shardmap.Map) {
 	if s.err != nil || old != nil && m.Version <= old.Version || !s.admits(m) {
 		return
 	}
+	if old != nil {
+		if err := m.Follows(old); err != nil {
+			panic(fmt.Sprintf("broken invariant: map %d after map %d: %v", m.Version, old.Version, err))
+		}
+	}
 	if old == nil {
 		s.availableAt, s.possibleAt = s.host.Now(), s.host.Now()
 	}

@@ -22,7 +22,7 @@ func (s *shard) write(session *Session, r *api.Request) {
 	if !s.Admit(shardlog.Attempt{Origin: origin, After: w.After, Known: record.Offset(w.Known)}, answer) {
 		return
 	}
-	if code := s.pushBack(len(w.Events) > 0); code != api.Code_OK {
+	if code := s.pushBack(w); code != api.Code_OK {
 		s.node.host.Count(tally.PushedBack)
 		session.fail(r, code, pushBackReasons[code])
 		return
@@ -71,13 +71,18 @@ func (s *shard) appendEvents(w *api.Write, origin record.Origin, answer func(sha
 }
 
 var pushBackReasons = map[api.Code]string{
-	api.Code_BUSY: "the node has too many uncommitted writes",
-	api.Code_FULL: "a disk of this shard is nearly full: free some space, shorten what is retained with --max-bytes, or add a node",
+	api.Code_RETRY: "the shard's writer can reach neither of its followers",
+	api.Code_BUSY:  "the node has too many uncommitted writes",
+	api.Code_FULL:  "a disk of this shard is nearly full: free some space, shorten what is retained with --max-bytes, or add a node",
 }
 
 // pushBack refuses events first, so that the registry goes on under overload.
-func (s *shard) pushBack(events bool) api.Code {
-	if backlog := s.Backlog(); backlog >= registryBacklog || events && backlog >= 1 {
+func (s *shard) pushBack(w *api.Write) api.Code {
+	events := len(w.Events) > 0
+	if backlog := s.Backlog(w.SizeVT()); backlog >= registryBacklog || (events && backlog >= 1) {
+		if !s.HasFollower() {
+			return api.Code_RETRY // BUSY would make the client hold back its writes to the node's other shards.
+		}
 		return api.Code_BUSY
 	}
 	for _, r := range s.Info().Open().Replicas {

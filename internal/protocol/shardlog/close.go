@@ -20,6 +20,7 @@ func (s *Shard) proposeClose() {
 	if len(replicas) < 2 {
 		return
 	}
+	s.require(r.safe(), "a close is proposed only when its tail is on two disks")
 	if len(replicas) < shardmap.Copies {
 		s.log.Count(tally.TwoReplicas)
 	}

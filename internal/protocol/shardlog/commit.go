@@ -1,8 +1,11 @@
 package shardlog
 
 import (
+	"slices"
+
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
@@ -13,7 +16,9 @@ func (s *Shard) onSynced(epoch record.Epoch, tail record.Offset) {
 	if epoch != s.segment.Epoch || !s.open() {
 		return
 	}
-	if s.synced = tail; s.writer != nil {
+	s.require(s.synced <= tail, "syncs finish in order")
+	s.synced = tail
+	if s.writer != nil {
 		s.advanceCommit()
 	} else {
 		s.acknowledge(false)
@@ -36,16 +41,23 @@ func (s *Shard) onAck(from peer.Sender, ack peer.Ack) {
 
 // advanceCommit commits what any two replicas have synced.
 func (s *Shard) advanceCommit() {
-	first, second := s.synced, s.segment.Start
+	tails := append(make([]record.Offset, 0, shardmap.Copies), s.synced)
 	for i := range s.writer.followers {
-		synced := s.writer.followers[i].synced
-		first, second = max(first, synced), max(second, min(first, synced))
+		tails = append(tails, s.writer.followers[i].synced)
 	}
-	if second > s.commit {
-		s.commit = second
+	if commit := syncedOnTwo(tails); commit > s.commit {
+		s.commit = commit
+		s.checkInvariants()
 		s.log.untold.add(s)
 		s.applyWindow()
 	}
+}
+
+// syncedOnTwo returns the first offset that fewer than two replicas have synced. tails
+// has one entry for each replica, silent ones included, and is sorted in place.
+func syncedOnTwo(tails []record.Offset) record.Offset {
+	slices.Sort(tails)
+	return tails[len(tails)-2]
 }
 
 // tellCommits tells followers of commits that no later record has carried.

@@ -58,6 +58,7 @@ func (s *Shard) accepts(from peer.Sender, at peer.At) bool {
 }
 
 func (s *Shard) acknowledge(gap bool) {
+	s.require(s.open(), "a sealed follower acknowledges nothing")
 	ack := peer.Ack{At: s.at(), Synced: s.synced}
 	if gap {
 		ack.Gap, ack.Tail = true, s.window.end()

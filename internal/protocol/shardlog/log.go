@@ -195,6 +195,7 @@ func (l *Log) sweep(now time.Duration) {
 		if !s.isReplica {
 			continue
 		}
+		s.checkInvariants()
 		s.pollFollowers()
 		s.sweepProbes(now)
 		s.trimWindow()

@@ -53,6 +53,9 @@ func (l *Log) review(now time.Duration, sweep bool) {
 	// A sealed shard is down until it is closed, so don't seal what can't be.
 	available, moves := l.store.Available(), max(len(l.shards)/len(l.Map.Members)/movingSweeps, fewestMoves)
 	for _, s := range l.shards {
+		if s.writer != nil {
+			s.noteFollowers()
+		}
 		if s.recovery != nil {
 			continue
 		}

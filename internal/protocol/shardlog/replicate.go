@@ -66,6 +66,7 @@ func (l *Log) storeAndSend() {
 		if s.writer != nil {
 			s.replicate()
 		}
+		s.checkInvariants()
 	})
 	if len(batch) == 0 {
 		return

@@ -10,12 +10,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
-// A Shard is one shard at one node. On a replica its offsets are normally
-//
-//	horizon <= window start <= applied <= commit <= tail <= window end
-//	                                      synced <= tail
-//
-// but a follower can hear of a commit, or load a checkpoint, beyond its tail.
+// A Shard is one shard at one node. invariants.go says how its offsets are ordered.
 type Shard struct {
 	ID     record.ShardID
 	log    *Log
@@ -89,6 +84,7 @@ func (s *Shard) at() peer.At { return peer.At{Shard: s.ID, Epoch: s.segment.Epoc
 
 // enter leaves the epoch that has closed and takes up the open one.
 func (s *Shard) enter(next shardmap.Segment) {
+	s.require(next.Epoch > s.segment.Epoch, "epochs only rise")
 	s.seal(s.segment.Epoch)
 	s.endRecovery(next)
 	// A claim from a closed epoch must not release anyone who is waiting.
@@ -130,6 +126,8 @@ func (s *Shard) keepClosedRecords() {
 		return
 	}
 	if _, span, ok := s.Info().Segment(s.segment.Epoch); ok {
+		// After a guessed end, an operator has accepted that committed records may be lost.
+		s.require(span.To >= s.commit || s.Info().Abandoned >= s.segment.Epoch, "a close keeps every committed record")
 		s.commit = span.To
 	}
 	if s.window.end() > s.commit {

@@ -38,6 +38,8 @@ func (s *Shard) applyWindow() {
 }
 
 func (s *Shard) apply(e record.Entry) {
+	s.require(e.Offset == s.state.applied, "records are applied in order, once each")
+	s.require(e.Offset < s.commit, "only committed records are applied")
 	s.state.applied = e.Offset + 1
 	s.state.unsavedBytes += len(e.Record) + recordOverhead
 	s.state.producers.apply(e, s.log.RememberedWrites)

@@ -1,6 +1,8 @@
 package shardlog
 
 import (
+	"slices"
+
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -13,6 +15,8 @@ const recordOverhead = 128
 // A writer lasts for one epoch, and never outlives its process.
 type writer struct {
 	followers []follower
+	// hasFollower is as of the last review, which follows every change in the detector.
+	hasFollower bool
 	// pending has the writes that are numbered and not committed, in order.
 	pending      []pendingWrite
 	pendingBytes int
@@ -28,17 +32,36 @@ type pendingWrite struct {
 }
 
 func newWriter(segment shardmap.Segment) *writer {
-	w := &writer{numbered: map[uint64]uint64{}}
+	w := &writer{hasFollower: true, numbered: map[uint64]uint64{}}
 	for _, r := range segment.Replicas[1:] {
 		w.followers = append(w.followers, follower{Replica: r, sent: segment.Start, synced: segment.Start})
 	}
 	return w
 }
 
-// Backlog returns how much of the limit on pending writes is used, from 0 to 1
-// and beyond. A shard may take only half, so that one that is stuck leaves room.
-func (s *Shard) Backlog() float64 {
-	return float64(max(s.log.pendingBytes, 2*s.writer.pendingBytes)) / float64(s.log.PendingBytes)
+// Backlog returns how full the writer's memory for pending writes is, for a write
+// of this size: from 0, through 1 at the limit, and beyond.
+//
+// The shards share one pool, of which each may take half. Shards that can't commit
+// would keep all of it until their epochs end, so every shard also has a small
+// reserve of its own, and one with no follower in reach has only that.
+func (s *Shard) Backlog(writeBytes int) float64 {
+	l := s.log
+	reserve := float64(l.PendingBytes) / float64(2*len(l.shards))
+	ofReserve := float64(s.writer.pendingBytes+writeBytes) / reserve
+	if !s.HasFollower() {
+		return ofReserve
+	}
+	ofPool := float64(max(l.pendingBytes, 2*s.writer.pendingBytes)) / float64(l.PendingBytes)
+	return min(ofReserve, ofPool)
+}
+
+// HasFollower reports whether this writer can reach a follower, which a commit needs.
+func (s *Shard) HasFollower() bool { return s.writer.hasFollower }
+
+// noteFollowers updates what HasFollower reports.
+func (s *Shard) noteFollowers() {
+	s.writer.hasFollower = slices.ContainsFunc(s.writer.followers, func(f follower) bool { return s.log.detector.Reachable(f.Node) })
 }
 
 // Next returns the offset that the next record appended will get.
@@ -47,6 +70,7 @@ func (s *Shard) Next() record.Offset { return s.window.end() }
 // Append numbers the records of one write. If they have an origin, Admit has
 // just accepted it, and done is not nil.
 func (s *Shard) Append(records []record.Record, done func(Outcome)) {
+	s.require(s.Serving(), "only the unsealed writer numbers records")
 	w := s.writer
 	p := pendingWrite{origin: records[0].Origin(), first: s.Next(), done: done}
 	for _, r := range records {

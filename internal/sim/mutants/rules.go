@@ -4,7 +4,7 @@ package mutants
 // are about files, disk space and policy, and have tests of their own.
 var All = []Mutant{
 	{"1a", "one synced copy commits a record", []Edit{
-		{"protocol/shardlog/commit.go", "if second > s.commit {", "if second = first; second > s.commit {"},
+		{"protocol/shardlog/commit.go", "tails[len(tails)-2]", "tails[len(tails)-1]"},
 	}},
 	{"1b", "a follower acknowledges what it has not synced", []Edit{
 		{"protocol/shardlog/follower.go", "Synced: s.synced}", "Synced: s.tail}"},

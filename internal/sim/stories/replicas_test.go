@@ -2,10 +2,13 @@ package stories
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/sim"
 )
@@ -235,4 +238,39 @@ func TestADeadBootIsNotTakenForASuspectedFollower(t *testing.T) {
 	writer.Crash()
 	s.Heal()
 	s.save("without the writer")
+}
+
+// The writes of a shard that can't commit stay in its writer's memory until the epoch ends.
+func TestStuckShardsLeaveRoomForTheOthers(t *testing.T) {
+	for name, stick := range map[string]func(*sim.Node){"dead followers": (*sim.Node).Crash, "stalled disks": (*sim.Node).StallDisk} {
+		t.Run(name, func(t *testing.T) {
+			const shards = 120
+			s := begin(t, sim.Config{Nodes: 5, Shards: shards, Tuning: node.Tuning{PendingBytes: 256 << 10}})
+			lost := s.Voters()[:2] // Without them, no epoch can change.
+			var stuck, sound []record.ShardID
+			for shard := range record.ShardID(shards) {
+				switch replicas := s.Replicas(shard); {
+				case slices.Contains(lost, replicas[1]) && slices.Contains(lost, replicas[2]):
+					stuck = append(stuck, shard)
+				case !slices.Contains(lost, replicas[0]):
+					sound = append(sound, shard)
+				}
+			}
+			s.expect(len(stuck) > 6, "only %d shards are stuck", len(stuck))
+			stick(lost[0])
+			stick(lost[1])
+			s.Run(time.Second)
+
+			flood := s.NewClient()
+			for range 200 {
+				for _, shard := range stuck {
+					flood.Append(s.NameIn(shard), flood.Unique()+strings.Repeat(".", 1000))
+				}
+			}
+			s.Run(time.Second)
+			for _, shard := range sound {
+				s.client.Append(s.NameIn(shard), s.client.Unique()).Must()
+			}
+		})
+	}
 }
