@@ -4,100 +4,162 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
 // A recovery's second step is to choose an end that no committed record lies beyond.
-// Rivals may choose different ones, and any of them would do.
+// Rival recoveries may choose different ends, and any of them would do.
 
-// evidence is why a set of answers must include every committed record.
-type evidence uint8
+// A Reply is what one replica answered to a seal.
+type Reply struct {
+	// From names the boot that answered, which may be later than the segment's.
+	From shardmap.Replica
+	peer.Sealed
+}
+
+// Evidence says whether a set of replies must include every committed record, and why.
+type Evidence uint8
 
 const (
-	tooLittle evidence = iota
-	// allButOne: a commit takes two replicas, so one of them has answered.
-	allButOne
-	// theWriter: it has synced all that it ever sent, and commits no more.
-	theWriter
-	// everyDisk: a restarted replica's disk may be an old copy, so its tail is
-	// only a lower bound. But at most one disk is ever bad, and all have answered.
-	everyDisk
-	// aGuess: too many disks are lost, and an operator has said to go on.
-	aGuess
+	// Incomplete means that a replica which has not replied may hold committed
+	// records that no reply shows. The recovery must wait for it.
+	Incomplete Evidence = iota
+	// TooManyBadDisks means that every remaining replica has replied, but two disks
+	// are lost or damaged, so committed records may be gone. Only an operator can
+	// let the epoch close.
+	TooManyBadDisks
+	// AllButOne means that all replicas but one have reported a tail that is certain.
+	// A commit takes two replicas, so one of those two is among them.
+	AllButOne
+	// TheWriter means that the writer has replied without having restarted. It has
+	// synced every record that it ever sent, and will commit no more.
+	TheWriter
+	// EveryDisk means that every remaining replica has replied. A restarted one may have
+	// an old disk, but at most one disk is bad, so each committed record is on a good one.
+	EveryDisk
 )
 
-// evidence weighs the answers so far. Silence counts for nothing.
-func (s *Shard) evidence() evidence {
+// Sufficient reports whether the epoch can be closed without losing a committed record.
+func (e Evidence) Sufficient() bool { return e != Incomplete && e != TooManyBadDisks }
+
+func (e Evidence) String() string {
+	return [...]string{
+		Incomplete:      "too few replies",
+		TooManyBadDisks: "too many disks lost or damaged",
+		AllButOne:       "all replicas but one",
+		TheWriter:       "the writer",
+		EveryDisk:       "every remaining disk",
+	}[e]
+}
+
+// ChooseEnd weighs the replies to a segment's seal, at most one from each replica.
+// The range that it returns ends where the epoch should, and covers the records that
+// must first be copied to two disks. committed is an offset below which all records
+// are known to be committed, and isMember is false for a node whose disk is lost.
+//
+// With TooManyBadDisks the range ends after the last record that survives. With
+// Incomplete it means nothing.
+func ChooseEnd(segment shardmap.Segment, committed record.Offset, replies []Reply, isMember func(shardmap.NodeID) bool) (record.Range, Evidence) {
+	tail, held := uncertainTail(max(segment.Start, committed), replies)
+	// Replicas store records in order, so a record after a gap shows that a disk is damaged.
+	damaged := held.End() > tail.To
+
 	var certain, lost, awaited int
-	var writer bool
-	for i, replica := range s.segment.Replicas {
-		a := s.recovery.answerOf(replica.Node)
+	var fromWriter bool
+	for _, replica := range segment.Replicas {
+		reply := replyOf(replies, replica.Node)
 		switch {
-		case a == nil && !s.log.Map.Has(replica.Node):
+		case reply == nil && !isMember(replica.Node):
 			lost++
-		case a == nil:
+		case reply == nil:
 			awaited++
-		case a.from == replica:
+		case reply.From == replica:
 			certain++
-			writer = writer || i == 0
-		case a.Trusted:
+			fromWriter = fromWriter || replica == segment.Writer()
+		case reply.Trusted && !damaged:
 			certain++
 		}
 	}
 	switch {
-	case certain >= len(s.segment.Replicas)-1:
-		return allButOne
-	case writer:
-		return theWriter
-	case awaited == 0 && lost <= 1:
-		return everyDisk
-	case awaited == 0 && s.Info().IsAbandoned():
-		return aGuess
+	case certain >= len(segment.Replicas)-1:
+		return tail, AllButOne
+	case fromWriter:
+		return tail, TheWriter
+	case awaited > 0:
+		return tail, Incomplete
+	case lost == 0 || (lost == 1 && !damaged):
+		// Any gap is on the only bad disk. The good ones lack its records, so none was committed.
+		return tail, EveryDisk
+	case damaged:
+		// The records after the gap may have been acknowledged, so they are kept.
+		// Repair will find the gap itself, and report it as a loss of its own.
+		return held[len(held)-1], TooManyBadDisks
 	}
-	return tooLittle
+	return tail, TooManyBadDisks
 }
 
-// decide chooses the end, if the answers allow it.
+// uncertainTail returns the records from an offset on that may or may not have been
+// committed, and so must be kept, and all that the replies hold between them. Damage
+// can leave gaps in one replica's records, so the tail goes on for as long as any
+// replica has the next record.
+func uncertainTail(from record.Offset, replies []Reply) (tail record.Range, held record.Ranges) {
+	var longest, taken record.Offset
+	for _, reply := range replies {
+		for _, r := range reply.Held {
+			held = held.Add(r)
+		}
+		// What two replicas have synced needs no copy: any gap in it is left to repair.
+		from = max(from, reply.Commit, min(longest, reply.Held.End()))
+		longest, taken = max(longest, reply.Held.End()), max(taken, reply.Tail)
+	}
+	return record.Range{From: from, To: held.Reach(max(from, taken))}, held
+}
+
+func replyOf(replies []Reply, node shardmap.NodeID) *Reply {
+	for i := range replies {
+		if replies[i].From.Node == node {
+			return &replies[i]
+		}
+	}
+	return nil
+}
+
+// chooseEnd weighs the replies that this shard's recovery has so far.
+func (s *Shard) chooseEnd() (record.Range, Evidence) {
+	return ChooseEnd(s.segment, s.Info().Committed(), s.recovery.answers, s.log.Map.Has)
+}
+
+// mayEnd reports whether the evidence, or failing that an operator, lets the epoch end.
+func (s *Shard) mayEnd(evidence Evidence) bool {
+	return evidence.Sufficient() || (evidence == TooManyBadDisks && s.Info().IsAbandoned())
+}
+
+// decide fixes the end that this recovery will propose, if the replies allow it.
 func (s *Shard) decide(now time.Duration) bool {
-	r := s.recovery
-	switch s.evidence() {
-	case tooLittle:
+	tail, evidence := s.chooseEnd()
+	if !s.mayEnd(evidence) {
 		return false
-	case theWriter:
+	}
+	r := s.recovery
+	switch evidence {
+	case TheWriter:
 		s.log.Count(tally.WriterAlone)
-	case everyDisk:
+	case EveryDisk:
 		s.log.Count(tally.HeardEveryone)
-	case aGuess:
+	case TooManyBadDisks:
 		r.confirmed = false
 	}
 	if slices.ContainsFunc(s.segment.Replicas, func(r shardmap.Replica) bool { return !s.log.Map.Has(r.Node) }) {
 		s.log.Count(tally.LostReplica)
 	}
-	r.decidedAt, r.tail = now, s.uncertainTail()
-	for _, a := range r.answers {
-		if len(a.Held.Gaps(r.tail)) == 0 {
-			r.holders = append(r.holders, a.from.Node)
+	r.decidedAt, r.tail, r.evidence = now, tail, evidence
+	for _, reply := range r.answers {
+		if len(reply.Held.Gaps(tail)) == 0 {
+			r.holders = append(r.holders, reply.From.Node)
 		}
 	}
 	return true
-}
-
-// uncertainTail returns the records that may or may not have been committed,
-// and so must be kept. Damage can leave holes in what a replica holds, so the
-// tail goes on for as long as any of them has the next record.
-func (s *Shard) uncertainTail() record.Range {
-	var held record.Ranges
-	var longest, tail record.Offset
-	from := max(s.segment.Start, s.Info().Committed())
-	for _, a := range s.recovery.answers {
-		for _, r := range a.Held {
-			held = held.Add(r)
-		}
-		// What two replicas have synced needs no copy: any hole in it is repair's work.
-		from = max(from, a.Commit, min(longest, a.Held.End()))
-		longest, tail = max(longest, a.Held.End()), max(tail, a.Tail)
-	}
-	return record.Range{From: from, To: held.Reach(max(from, tail))}
 }

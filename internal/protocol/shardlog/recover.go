@@ -27,7 +27,7 @@ type recovery struct {
 	// confirmed means that the epoch was known to be open just before the
 	// recovery began, which rules out a close that a rebuilt map lacks.
 	confirmed      bool
-	answers        []answer
+	answers        []Reply
 	began, pressed time.Duration
 
 	// Once decided, tail is the part of the epoch not known to be committed,
@@ -35,6 +35,7 @@ type recovery struct {
 	decidedAt time.Duration
 	tail      record.Range
 	holders   []shardmap.NodeID
+	evidence  Evidence
 }
 
 func (s *Shard) startRecovery(reason string, heir shardmap.NodeID) {

@@ -3,21 +3,14 @@ package shardlog
 import (
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // A recovery's first step is to seal the replicas and learn their tails. A Seal may
 // be repeated, and may come from several nodes at once.
 
-// An answer is what one replica said to the seal.
-type answer struct {
-	from shardmap.Replica
-	peer.Sealed
-}
-
 func (s *Shard) sendSeals() {
 	for _, replica := range s.segment.Replicas {
-		if s.recovery.answerOf(replica.Node) == nil {
+		if replyOf(s.recovery.answers, replica.Node) == nil {
 			e := s.log.ToNode(replica.Node, peer.Control)
 			e.Seals = append(e.Seals, s.at())
 		}
@@ -49,24 +42,15 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 
 func (s *Shard) onSealed(from peer.Sender, m peer.Sealed) {
 	r := s.recovery
-	if _, replica := s.segment.On(from.Node); !replica || r == nil || m.At != s.at() || r.answerOf(from.Node) != nil {
+	if _, replica := s.segment.On(from.Node); !replica || r == nil || m.At != s.at() || replyOf(r.answers, from.Node) != nil {
 		return
 	}
-	r.answers = append(r.answers, answer{from.Replica(), m})
+	r.answers = append(r.answers, Reply{from.Replica(), m})
 	if r.decidedAt != 0 {
 		if len(m.Held.Gaps(r.tail)) == 0 {
 			s.addHolder(from.Node)
 		}
-	} else if s.evidence() != tooLittle {
+	} else if !s.stalled() {
 		s.press(s.log.Now())
 	}
-}
-
-func (r *recovery) answerOf(node shardmap.NodeID) *answer {
-	for i := range r.answers {
-		if r.answers[i].from.Node == node {
-			return &r.answers[i]
-		}
-	}
-	return nil
 }

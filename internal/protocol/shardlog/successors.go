@@ -19,7 +19,7 @@ func (s *Shard) successors() []shardmap.Replica {
 	}
 	for _, a := range r.answers {
 		if a.Ready {
-			candidates = append(candidates, a.from.Node)
+			candidates = append(candidates, a.From.Node)
 		}
 	}
 	for _, node := range append(append(candidates, self), s.Info().Homes...) {

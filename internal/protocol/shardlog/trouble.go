@@ -56,19 +56,26 @@ func (l *Log) Losses() (losses []shardmap.Loss) {
 	}
 	for _, s := range l.recovering {
 		if s.stalled() && len(s.awaited()) == 0 {
-			known := s.uncertainTail().To
-			losses = append(losses, shardmap.Loss{Shard: s.ID, Epoch: s.segment.Epoch, Range: record.Range{From: known}})
+			known, _ := s.chooseEnd()
+			losses = append(losses, shardmap.Loss{Shard: s.ID, Epoch: s.segment.Epoch, Range: record.Range{From: known.To}})
 		}
 	}
 	return losses
 }
 
-func (s *Shard) stalled() bool { return s.recovery != nil && s.evidence() == tooLittle }
+// stalled reports whether this node is recovering the shard and can't yet choose an end.
+func (s *Shard) stalled() bool {
+	if s.recovery == nil {
+		return false
+	}
+	_, evidence := s.chooseEnd()
+	return !s.mayEnd(evidence)
+}
 
 // awaited returns the addresses of the replicas that haven't answered the seal.
 func (s *Shard) awaited() (addrs []string) {
 	for _, r := range s.segment.Replicas {
-		if s.log.Map.Has(r.Node) && s.recovery.answerOf(r.Node) == nil {
+		if s.log.Map.Has(r.Node) && replyOf(s.recovery.answers, r.Node) == nil {
 			addrs = append(addrs, s.log.Map.Addr(r.Node))
 		}
 	}
@@ -104,7 +111,7 @@ func (l *Log) Problems() (problems []string) {
 	for _, loss := range l.Losses() {
 		what := fmt.Sprintf("every copy of offsets %d to %d is gone", loss.Range.From, loss.Range.To-1)
 		if loss.Epoch != 0 {
-			what = fmt.Sprintf("too many disks of epoch %d are lost, and with them any records from offset %d on", loss.Epoch, loss.Range.From)
+			what = fmt.Sprintf("too many disks of epoch %d are lost or damaged, and with them any records from offset %d on", loss.Epoch, loss.Range.From)
 		}
 		problems = append(problems, fmt.Sprintf("shard %d: %s: to go on without them, run `tideline accept-loss`", loss.Shard, what))
 	}

@@ -36,7 +36,7 @@ var All = []Mutant{
 		{"protocol/shardlog/seal.go", "s.seal(at.Epoch)", ""},
 	}},
 	{"4b", "one answer to a seal is enough", []Edit{
-		{"protocol/shardlog/end.go", "certain >= len(s.segment.Replicas)-1", "certain >= 1"},
+		{"protocol/shardlog/end.go", "certain >= len(segment.Replicas)-1", "certain >= 1"},
 	}},
 	{"5", "a sealed follower still answers the old writer", []Edit{
 		{"protocol/shardlog/follower.go", " || at.Epoch <= s.sealed", ""},
@@ -53,7 +53,7 @@ var All = []Mutant{
 		{"protocol/shardlog/replicate.go", "f.Replica == from.Replica()", "f.Node == from.Node"},
 	}},
 	{"8a", "a restarted replica's tail is taken as certain", []Edit{
-		{"protocol/shardlog/end.go", "case a.Trusted:", "default:"},
+		{"protocol/shardlog/end.go", "case reply.Trusted && !damaged:", "default:"},
 	}},
 	{"8b", "a restarted voter votes at once", []Edit{
 		{"protocol/epochstore/check.go", "!s.TrustDisk && len(s.awaited()) > 0", "false"},

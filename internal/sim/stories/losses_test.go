@@ -266,3 +266,35 @@ func TestARecordThatIsFoundAgainIsNotGivenUp(t *testing.T) {
 	s.expectError(s.client.Admin(writer, late), session.ErrTimeout)
 	s.end("lost")
 }
+
+// The writer's disk is lost, one follower's has a hole, and the other follower lags.
+// The record after the hole proves that a second disk is bad, so the end is unknown.
+func TestALostDiskAndADamagedOneAreReportedAsALoss(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	writer, damaged, stale := s.cast()
+	epoch := s.Epoch(0)
+	s.save("everywhere")
+	s.Run(time.Second)
+	lag := s.Drop(all(to(stale), records))
+	s.save("in the hole", "after the hole")
+
+	s.WaivePromises()
+	writer.Wipe()
+	damaged.Crash()
+	damaged.Disk.DamageRun(0, epoch, 1)
+	damaged.Disk.Scrub()
+	lag.Discard()
+	writer.Start()
+	damaged.Start()
+	s.Run(10 * time.Second)
+	s.expect(s.Epoch(0) == epoch, "the epoch was closed, and nobody was told of the loss")
+	s.untilSaid("too many disks of epoch", "from offset 3 on", "accept-loss")
+
+	// The operator gives up the unknown end and then the hole, and keeps what is intact.
+	s.acceptLoss()
+	s.untilSaid("every copy of offsets 1 to 1 is gone")
+	s.acceptLoss()
+	s.save("later")
+	entries, _ := s.surviving(orders)
+	s.expectList(payloads(entries), "everywhere", "after the hole", "later")
+}
