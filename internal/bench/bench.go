@@ -77,6 +77,8 @@ type run struct {
 	plan     *load.Plan
 	injector *faults.Injector // Nil unless the cluster is the bench's own.
 	observer *client.Client
+	// releaseCores is nil unless this process is kept off the nodes' cores.
+	releaseCores func() error
 
 	origin history.Origin
 	own    load.Config // For what this process records.

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -28,6 +29,9 @@ func (r *run) connect(ctx context.Context) (err error) {
 		}
 	} else if slices.ContainsFunc(w.Events, faults.Handles) {
 		r.say("the cluster is not the bench's own, so events on nodes are left to you; their times still count as not calm")
+	}
+	if r.injector == nil && w.NodeCores > 0 {
+		r.say("the cluster is not the bench's own, so node_cores is left to you")
 	}
 
 	if r.observer, err = r.Credentials.Connect(client.Config{Addrs: r.Addrs}); err != nil {
@@ -61,10 +65,14 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	if w.Appends.Size.Max > api.DefaultMaxEventBytes {
 		args = []string{"--max-event-bytes", strconv.Itoa(w.Appends.Size.Max)}
 	}
+	cpus, err := r.divideCores()
+	if err != nil {
+		return fmt.Errorf("node_cores: %w", err)
+	}
 	r.injector, err = faults.Start(ctx, faults.Config{
 		Cluster: localcluster.Config{
 			Binary: r.Binary, Args: append(args, r.NodeArgs...), Dir: r.Dir, Secure: r.Secure,
-			Nodes: w.Nodes, Shards: w.Shards, Retention: w.Retention.D(),
+			Nodes: w.Nodes, Shards: w.Shards, Retention: w.Retention.D(), CPUs: cpus,
 		},
 		Events:       w.Events,
 		Seed:         r.plan.Seed,
@@ -87,12 +95,31 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	return err
 }
 
-func (r *run) close() error {
+// divideCores returns the CPUs of each node, those that events will add included,
+// and holds this process and its workers to the rest.
+func (r *run) divideCores() (byNode []localcluster.CPUSet, err error) {
+	w := r.plan.Workload
+	if w.NodeCores == 0 {
+		return nil, nil
+	}
+	byNode, rest, err := localcluster.DivideCores(w.NodesBy(w.Duration), w.NodeCores)
+	if err != nil {
+		return nil, err
+	}
+	r.say("the nodes have CPUs %v, and the clients %v", byNode, rest)
+	r.releaseCores, err = localcluster.Confine(rest)
+	return byNode, err
+}
+
+func (r *run) close() (err error) {
 	if r.observer != nil {
 		r.observer.Close()
 	}
 	if r.injector != nil {
-		return r.injector.Close()
+		err = r.injector.Close()
 	}
-	return nil
+	if r.releaseCores != nil {
+		err = errors.Join(err, r.releaseCores())
+	}
+	return err
 }

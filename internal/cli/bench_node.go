@@ -13,3 +13,13 @@ func newBenchNodeCommand() *cobra.Command {
 	cmd.Use, cmd.Hidden = faults.NodeCommand, true
 	return cmd
 }
+
+func newBenchThrottleCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    faults.ThrottleCommand,
+		Short:  "Stop and wake one of a bench's nodes",
+		Hidden: true,
+		Args:   arguments(0, 0),
+		RunE:   func(cmd *cobra.Command, _ []string) error { return faults.Throttle(cmd.InOrStdin()) },
+	}
+}

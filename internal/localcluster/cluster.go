@@ -47,6 +47,10 @@ type Config struct {
 	Shards    int
 	Retention time.Duration
 
+	// CPUs holds each node, by index, to some CPUs at every start: see DivideCores.
+	// A node beyond its end shares those of this process.
+	CPUs []CPUSet
+
 	// Port is node 0's, and the others count up from it. 0 picks free ports.
 	Port int
 	// OwnHosts gives each node a loopback address of its own, so that a packet's
@@ -226,6 +230,9 @@ func (c *Cluster) args(n *Node) []string {
 	}
 	return append(args, c.config.Args...)
 }
+
+// Binary returns the tideline program that the nodes run.
+func (c *Cluster) Binary() string { return c.config.Binary }
 
 // Dir returns the directory that holds the data and the logs.
 func (c *Cluster) Dir() string { return c.config.Dir }

@@ -59,7 +59,7 @@ func (n *Node) Start() error {
 		// The child is killed when the thread that started it ends, so keep that one.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		err := cmd.Start()
+		err := n.launch(cmd)
 		started <- err
 		if err == nil {
 			_ = cmd.Wait() // ProcessState says how it went.
@@ -71,6 +71,16 @@ func (n *Node) Start() error {
 	}
 	n.process, n.crash = &process{Process: cmd.Process, exited: make(chan struct{})}, nil
 	return nil
+}
+
+// launch starts cmd, on the node's own CPUs if it has any.
+func (n *Node) launch(cmd *exec.Cmd) error {
+	cpus := n.cluster.config.CPUs
+	if n.Index >= len(cpus) {
+		return cmd.Start()
+	}
+	cmd.Env = append(cmd.Env, "GOMAXPROCS=") // An inherited value would override Go's count of the CPUs.
+	return startOn(cpus[n.Index], cmd)
 }
 
 func (n *Node) onExit(state *os.ProcessState) {

@@ -109,6 +109,7 @@ func (h *hub) tell(a *remoteAgent) {
 		sum.Disk.SyncDelay += c.Disk.SyncDelay
 		sum.Disk.FailSync = sum.Disk.FailSync || c.Disk.FailSync
 		sum.Disk.Full = sum.Disk.Full || c.Disk.Full
+		sum.Disk.Quota = sum.Disk.Quota.Tighter(c.Disk.Quota)
 	}
 	slices.SortFunc(sum.Drop, netip.Addr.Compare)
 	sum.Drop = slices.Compact(sum.Drop)

@@ -76,14 +76,23 @@ func cutLinks(nodes, peers []*localcluster.Node, oneWay bool) impairment {
 }
 
 // BreakDisks gives the nodes' disks a fault, which lasts through restarts until
-// it is lifted. Config.Events must have a slow disk or a power cut.
+// it is lifted. Config.Events must have a slow or full disk, or a power cut.
 func (in *Injector) BreakDisks(fault baddisk.Fault, nodes ...*localcluster.Node) (lift func() error, err error) {
+	return in.breakEach(nodes, func(*localcluster.Node) baddisk.Fault { return fault })
+}
+
+// fillDisks leaves each node no more room than its files take now.
+func (in *Injector) fillDisks(nodes []*localcluster.Node) (lift func() error, err error) {
+	return in.breakEach(nodes, func(n *localcluster.Node) baddisk.Fault { return baddisk.Fault{Quota: baddisk.Fill(n.Dir)} })
+}
+
+func (in *Injector) breakEach(nodes []*localcluster.Node, faultOf func(*localcluster.Node) baddisk.Fault) (lift func() error, err error) {
 	if in.config.diskMode() == diskPlain {
 		return nil, errUnannounced
 	}
 	i := impairment{}
 	for _, n := range nodes {
-		i[hostOf(n)] = conditions{Disk: fault}
+		i[hostOf(n)] = conditions{Disk: faultOf(n)}
 	}
 	return in.impose(i)
 }

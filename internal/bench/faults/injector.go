@@ -49,7 +49,7 @@ func (c Config) diskMode() diskMode {
 	switch {
 	case slices.ContainsFunc(c.Events, func(e workload.Event) bool { return e.Disk == workload.DiskPowerCut }):
 		return diskNoted
-	case c.has(workload.SlowDisk):
+	case c.has(workload.SlowDisk, workload.FillDisk):
 		return diskFaulty
 	}
 	return diskPlain
@@ -94,8 +94,11 @@ func (in *Injector) start(ctx context.Context) (err error) {
 	return in.cluster.Boot(ctx)
 }
 
+// frozen reports whether a host's node may be stopped now, by a pause or a throttle.
 func (in *Injector) frozen(host netip.Addr) bool {
-	return slices.ContainsFunc(in.cluster.Nodes(), func(n *localcluster.Node) bool { return hostOf(n) == host && n.Paused() })
+	return slices.ContainsFunc(in.cluster.Nodes(), func(n *localcluster.Node) bool {
+		return hostOf(n) == host && (n.Paused() || in.target(n).throttler.Load() != nil)
+	})
 }
 
 func hostOf(n *localcluster.Node) netip.Addr { return localcluster.OwnHost(n.Index) }
@@ -114,6 +117,9 @@ func (in *Injector) Rendezvous() string {
 // Close kills the nodes and cleans up.
 func (in *Injector) Close() (err error) {
 	if in.cluster != nil {
+		for _, n := range in.cluster.Nodes() {
+			in.target(n).endThrottler()
+		}
 		err = in.cluster.Close()
 	}
 	if in.hub != nil {
@@ -191,6 +197,8 @@ func (in *Injector) Begin(ctx context.Context, e workload.Event) (f Fault, err e
 		f.lift, err = in.stop(nodes)
 	case workload.Pause:
 		f.lift = in.pause(nodes)
+	case workload.Throttle:
+		f.lift, err = in.throttle(nodes, e.Share, e.Period.D())
 	case workload.Isolate:
 		f.Late = map[int]time.Time{}
 		f.lift, err = in.cut(in.isolation(nodes, e.From), f.Late)
@@ -199,6 +207,8 @@ func (in *Injector) Begin(ctx context.Context, e workload.Event) (f Fault, err e
 		f.lift, err = in.cut(cutLinks(nodes, peers, e.OneWay), f.Late)
 	case workload.SlowDisk:
 		f.lift, err = in.BreakDisks(baddisk.Fault{SyncDelay: e.Delay.D()}, nodes...)
+	case workload.FillDisk:
+		f.lift, err = in.fillDisks(nodes)
 	case workload.AddNode:
 		nodes, err = in.addNode()
 	case workload.RemoveNode:

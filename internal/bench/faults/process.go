@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/tideline/internal/bench/faults/baddisk"
@@ -18,14 +20,18 @@ import (
 // stopTimeout is how long a node may take to exit after SIGTERM.
 const stopTimeout = 30 * time.Second
 
-// A target is a node, with the number of events that hold it down or frozen.
+// A target is a node, with the events that hold it down, frozen or throttled.
 type target struct {
 	*localcluster.Node
 
 	mu     sync.Mutex // Also held while the node's files are changed.
 	downs  int
 	pauses int
+	cycles []*dutyCycle
 	random *rand.Rand
+
+	// throttler is the process that carries out the cycles, or nil. It can be read without the lock.
+	throttler atomic.Pointer[exec.Cmd]
 }
 
 // each runs do on the nodes side by side, with each one's lock held.
@@ -64,11 +70,10 @@ func (in *Injector) holdDown(nodes []*localcluster.Node) (lift func() error) {
 			if t.downs--; t.downs > 0 {
 				return nil
 			}
-			err := t.Start()
-			if t.pauses > 0 {
-				t.Pause()
+			if err := t.Start(); err != nil {
+				return err
 			}
-			return err
+			return in.pace(t)
 		})
 	}
 }
@@ -95,15 +100,11 @@ func (in *Injector) stop(nodes []*localcluster.Node) (lift func() error, err err
 func (in *Injector) pause(nodes []*localcluster.Node) (lift func() error) {
 	change := func(by int) error {
 		return in.each(nodes, func(t *target) error {
-			if t.pauses += by; t.pauses > 0 {
-				t.Pause()
-			} else {
-				t.Resume()
-			}
-			return nil
+			t.pauses += by
+			return in.pace(t)
 		})
 	}
-	_ = change(+1)
+	_ = change(+1) // Only waking a node can fail, if its throttler won't start.
 	return func() error { return change(-1) }
 }
 

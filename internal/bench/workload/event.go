@@ -19,6 +19,7 @@ type Event struct {
 	From   Side     `json:"from,omitempty"` // Parse makes it FromAll for an isolate that has none.
 	OneWay bool     `json:"one_way,omitempty"`
 	Delay  Duration `json:"delay,omitempty"`
+	Period Duration `json:"period,omitempty"`
 
 	Share  float64 `json:"share,omitempty"`
 	Factor float64 `json:"factor,omitempty"`
@@ -38,6 +39,8 @@ const (
 	Isolate    Action = "isolate"
 	CutLink    Action = "cut_link"
 	SlowDisk   Action = "slow_disk"
+	Throttle   Action = "throttle"
+	FillDisk   Action = "fill_disk"
 	AddNode    Action = "add_node"
 	RemoveNode Action = "remove_node"
 )

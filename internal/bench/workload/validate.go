@@ -33,6 +33,7 @@ func (w *Workload) validate() error {
 	var p problems
 	p.require(w.Nodes > 0 && w.Shards > 0 && w.Machines > 0, "nodes, shards and machines must be positive")
 	p.require(w.Duration > 0, "duration must be positive")
+	p.require(w.NodeCores >= 0, "node_cores can't be negative")
 
 	p.require(w.Appends.Rate >= 0 && w.Discovery.Rate >= 0 && w.Replays.Rate >= 0, "a rate can't be negative")
 	p.require(w.Appends.Zipf >= 0 && w.Discovery.Zipf >= 0 && w.Replays.Zipf >= 0, "a zipf can't be negative")
@@ -104,6 +105,9 @@ func (w *Workload) validateEvent(p *problems, i int) {
 		p.require(e.Peer != "", "%s: peer is missing", where)
 	case SlowDisk:
 		p.require(e.Delay > 0, "%s: delay is missing", where)
+	case Throttle:
+		p.share(where, e.Share)
+		p.require(e.Period > 0, "%s: period is missing", where)
 	case AddNode, Shift:
 		needsNode, needsFor = false, false
 	case RemoveNode:
@@ -112,7 +116,7 @@ func (w *Workload) validateEvent(p *problems, i int) {
 		p.share(where, e.Share)
 	case Burst:
 		p.require(e.Factor > 0, "%s: factor must be positive", where)
-	case Stop, Pause:
+	case Stop, Pause, FillDisk:
 	default:
 		p.require(false, "events[%d]: unknown action %q", i, e.Do)
 		return

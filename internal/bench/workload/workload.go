@@ -27,7 +27,8 @@ type Workload struct {
 
 	Nodes     int      `json:"nodes"`
 	Shards    int      `json:"shards"`
-	Retention Duration `json:"retention,omitempty"` // 0 leaves it to the nodes.
+	Retention Duration `json:"retention,omitempty"`  // 0 leaves it to the nodes.
+	NodeCores int      `json:"node_cores,omitempty"` // 0 lets all processes share all cores.
 
 	Warmup   Duration `json:"warmup"`
 	Duration Duration `json:"duration"`

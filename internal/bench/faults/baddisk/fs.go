@@ -32,6 +32,8 @@ type Fault struct {
 	FailSync bool
 	// Full makes the disk report that it has only a little room left.
 	Full bool
+	// Quota leaves it no room at all, except what the node itself frees.
+	Quota Quota
 }
 
 // roomWhenFull is what a Full disk says is available.
@@ -40,8 +42,9 @@ const roomWhenFull = 16 << 20
 // FS is the real file system, with a Fault that can change at any time.
 type FS struct {
 	vfs.FS
-	notes *notes // Nil if the power never fails.
-	fault atomic.Pointer[Fault]
+	notes  *notes // Nil if the power never fails.
+	fault  atomic.Pointer[Fault]
+	ledger atomic.Pointer[ledger] // Nil unless the fault has a Quota.
 }
 
 // New returns a healthy file system that keeps its notes for PowerCut in the
@@ -56,7 +59,16 @@ func New(undo string) (fs *FS, err error) {
 }
 
 // Set replaces the fault.
-func (fs *FS) Set(fault Fault) { fs.fault.Store(&fault) }
+func (fs *FS) Set(fault Fault) {
+	fs.fault.Store(&fault)
+	current := fs.ledger.Load()
+	switch {
+	case fault.Quota.Dir == "":
+		fs.ledger.Store(nil)
+	case current == nil || current.quota != fault.Quota:
+		fs.ledger.Store(newLedger(fault.Quota))
+	}
+}
 
 // Unwrap implements vfs.FS.
 func (fs *FS) Unwrap() vfs.FS { return fs.FS }
@@ -66,6 +78,10 @@ func (fs *FS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	usage, err := fs.FS.GetDiskUsage(path)
 	if err == nil && fs.fault.Load().Full {
 		usage.AvailBytes = min(usage.AvailBytes, roomWhenFull)
+		usage.UsedBytes = usage.TotalBytes - usage.AvailBytes
+	}
+	if l := fs.ledger.Load(); err == nil && l != nil {
+		usage.AvailBytes = min(usage.AvailBytes, uint64(l.available()))
 		usage.UsedBytes = usage.TotalBytes - usage.AvailBytes
 	}
 	return usage, err
@@ -147,7 +163,7 @@ func (fs *FS) open(name string, isNew bool, open func() (vfs.File, error)) (vfs.
 	if err != nil {
 		return nil, err
 	}
-	f := &file{File: inner, fs: fs}
+	f := &file{File: inner, fs: fs, name: name}
 	if fs.notes != nil {
 		f.inode, err = fs.notes.opened(name, inner, isNew)
 	}
@@ -161,6 +177,7 @@ func (fs *FS) open(name string, isNew bool, open func() (vfs.File, error)) (vfs.
 type file struct {
 	vfs.File
 	fs       *FS
+	name     string
 	inode    inode
 	position int64 // Of Read and Write.
 }
@@ -181,6 +198,13 @@ func (f *file) Write(p []byte) (int, error) {
 }
 
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
+	if l := f.fs.ledger.Load(); l != nil {
+		return f.writeWithin(l, p, offset)
+	}
+	return f.writeAt(p, offset)
+}
+
+func (f *file) writeAt(p []byte, offset int64) (int, error) {
 	if f.fs.notes == nil {
 		return f.File.WriteAt(p, offset)
 	}
