@@ -77,6 +77,7 @@ type run struct {
 	plan     *load.Plan
 	injector *faults.Injector // Nil unless the cluster is the bench's own.
 	observer *client.Client
+	members  []string // The nodes' addresses, in the order that the report numbers them.
 	// releaseCores is nil unless this process is kept off the nodes' cores.
 	releaseCores func() error
 
@@ -206,6 +207,10 @@ func (r *run) direct(ctx context.Context, workers []*worker) (problems []error, 
 		r.say("reading back all that is retained")
 		if r.injector != nil {
 			r.own.Addrs = r.injector.Cluster().Addrs() // There may be more by now.
+			r.members = r.own.Addrs
+		}
+		for index, addr := range r.members {
+			r.own.Recorder.Lane(0).Add(&history.Record{Op: history.Member, Offset: uint64(index), Text: addr})
 		}
 		if err := load.ReadBack(ctx, r.own); err != nil {
 			problems = append(problems, err)

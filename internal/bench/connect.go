@@ -47,7 +47,7 @@ func (r *run) connect(ctx context.Context) (err error) {
 	}
 	w.Shards = cluster.Shards
 	if r.injector == nil {
-		w.Nodes = len(cluster.Nodes)
+		w.Nodes, r.members = len(cluster.Nodes), slices.Sorted(slices.Values(cluster.Nodes))
 	}
 	// The bench's own cluster is held to the workload's retention, not to what it says of itself.
 	if r.header.Shared || w.Retention == 0 {

@@ -87,6 +87,9 @@ func (r *run) inject(ctx context.Context, index int, e workload.Event) ([]blow, 
 		clock.SleepUntil(ctx, ended.Got+2*time.Second) // For the shards to move.
 	}
 	ended.Text = r.describeOutcome(outcome, before)
+	for _, node := range outcome.Nodes {
+		ended.Members = append(ended.Members, uint64(node))
+	}
 	lane.Add(&ended)
 	r.say("%6.0fs  %s is over: %s", (ended.Got - r.plan.Measured()).Seconds(), e.Do, ended.Text)
 	if err != nil {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
 )
@@ -39,5 +41,40 @@ func TestUsageOutlivesProcessesAndOnlyCrashesAreReported(t *testing.T) {
 	}
 	if err := c.Boot(ctx); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAPinnedNodeKeepsItsCPUAtEveryStart(t *testing.T) {
+	byNode, rest, err := localcluster.DivideCores(1, 1)
+	if err != nil {
+		t.Skip(err)
+	}
+	binary := clustertest.Binary(t)
+	release, err := localcluster.Confine(rest)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() {
+		if err := release(); err != nil {
+			t.Error(err)
+		}
+	}()
+	c, err := localcluster.New(localcluster.Config{Binary: binary, CPUs: byNode})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+
+	// Node 1 is not pinned, so it gets the CPUs that this process is confined to.
+	for _, index := range []int{0, 1, 0} {
+		n, want := c.Node(index), []localcluster.CPUSet{byNode[0], rest}[index]
+		if err := n.Start(); err != nil {
+			t.Fatal(err)
+		}
+		var got unix.CPUSet
+		if err := unix.SchedGetaffinity(n.PID(), &got); err != nil || got.Count() != len(want) || !got.IsSet(want[0]) {
+			t.Errorf("node %d may use %d CPUs (%v), want just %v", index, got.Count(), err, want)
+		}
+		n.Kill()
 	}
 }

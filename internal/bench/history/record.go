@@ -68,7 +68,8 @@ const (
 // What the bench itself does and measures.
 const (
 	// EventBegan and EventEnded say when, in Got, the workload's event with the
-	// index in Offset was carried out. Text says what it did.
+	// index in Offset was carried out. Text says what it did, and Members
+	// has the indexes of the nodes that it struck.
 	EventBegan Op = iota + 32
 	EventEnded
 	// Outage says that from Sent to Got, Node could reach no other node. Without
@@ -83,6 +84,9 @@ const (
 	// Usage is what the clients or, by Role, the servers used from Due to
 	// Got: Members has the numbers, indexed by UsedCPU and so on.
 	Usage
+	// Member says that the node with the index in Offset has the address in Text.
+	// The records come in the order of the indexes.
+	Member
 )
 
 // Indexes into the Members of a Usage record.

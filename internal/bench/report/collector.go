@@ -25,6 +25,11 @@ type Collector struct {
 	minutes []minute
 	payload uint64 // Bytes acked.
 	recent  recent
+	series  series
+
+	members      []string // The nodes' addresses, by index.
+	terms        terms
+	calmByWriter map[uint64]int // Acknowledged appends, by NodeID.
 
 	servers, clients, checker usage
 }
@@ -59,6 +64,10 @@ func NewCollector(w *workload.Workload, measured time.Duration) *Collector {
 		timeline: newTimeline(w, measured),
 		report:   Report{Workload: w.Name, Errors: map[string]int{}},
 		minutes:  make([]minute, (w.Duration.D()+time.Minute-1)/time.Minute),
+		series:   newSeries(measured, w.Duration.D()),
+		terms:    terms{},
+
+		calmByWriter: map[uint64]int{},
 	}
 }
 
@@ -66,6 +75,9 @@ func NewCollector(w *workload.Workload, measured time.Duration) *Collector {
 func (c *Collector) Observe(r *history.Record) {
 	switch r.Op {
 	case history.Write:
+		if r.Outcome == history.Acked && r.Epoch != 0 {
+			c.terms.addAck(r)
+		}
 		if r.Kind == history.Event {
 			c.onAppend(r)
 		} else {
@@ -87,6 +99,11 @@ func (c *Collector) Observe(r *history.Record) {
 	case history.EventEnded:
 		e := c.events[r.Offset]
 		e.ended, e.detail = max(r.Got, c.measured+e.End()), r.Text
+		for _, node := range r.Members {
+			e.nodes = append(e.nodes, int(node))
+		}
+	case history.Member:
+		c.members = append(c.members, r.Text)
 	case history.Usage:
 		c.onUsage(r)
 	}
@@ -94,6 +111,12 @@ func (c *Collector) Observe(r *history.Record) {
 
 func (c *Collector) onAppend(r *history.Record) {
 	c.onRequest(appendWait, r)
+	c.series.addAppend(r)
+	for _, e := range c.events {
+		if r.Outcome == history.Acked && e.inForce(r.Got) && r.Got < c.end {
+			e.ackedInForce++
+		}
+	}
 	if !c.isMeasured(r.Due) {
 		return
 	}
@@ -101,6 +124,9 @@ func (c *Collector) onAppend(r *history.Record) {
 	if r.Outcome == history.Acked {
 		c.report.AppendsAcked++
 		c.payload += r.Bytes
+		if c.isCalm(r.Due, r.Due) {
+			c.calmByWriter[r.Node]++
+		}
 	}
 }
 
@@ -138,13 +164,30 @@ func (c *Collector) addWait(kind int, due, got time.Duration) {
 		return
 	}
 	c.minutes[(due-c.measured)/time.Minute].waits[kind].add(wait)
+	if kind == appendWait {
+		c.series.addWait(due, wait)
+	}
 	if c.isCalm(due, due) {
 		c.calm[kind].add(wait)
+		if kind == appendWait {
+			c.addCalmBeforeBursts(due, wait)
+		}
 		return
 	}
 	for _, e := range c.events {
 		if e.covers(due) {
 			e.waits[kind].add(wait)
+		}
+		if kind == appendWait && due >= e.began+settling && e.inForce(due) {
+			e.settled.add(wait)
+		}
+	}
+}
+
+func (c *Collector) addCalmBeforeBursts(due, wait time.Duration) {
+	for _, e := range c.events {
+		if due < e.began && e.Do == workload.Burst {
+			e.calmBefore.add(wait)
 		}
 	}
 }
@@ -204,8 +247,24 @@ func (c *Collector) Expiry(lastRenewal, ttl, reported time.Duration) {
 
 // EpochChanges implements check.Timings.
 func (c *Collector) EpochChanges(n int, after, before time.Duration) {
-	if c.isMeasured(before) && c.isCalm(min(after, before), before) {
+	if !c.isMeasured(before) {
+		return
+	}
+	second, _ := c.series.at(before)
+	second.epochChanges += n
+	if c.isCalm(min(after, before), before) {
 		c.report.CalmEpochChanges += n
+		if before >= c.measured+time.Minute {
+			c.report.LateCalmEpochChanges += n
+		}
+	}
+	for _, e := range c.events {
+		if e.covers(before) {
+			e.epochChanges += n
+		}
+		if e.inForce(before) {
+			e.epochChangesInForce += n
+		}
 	}
 }
 
@@ -227,16 +286,16 @@ func (c *Collector) Report(found check.Result) *Report {
 	r.ClientCores, r.CheckerCores = cores(c.clients.cpu+c.checker.cpu, duration), cores(c.checker.cpu, duration)
 	r.DiskPerByte = ratio(float64(c.servers.written), float64(copies*c.payload))
 
+	writers, addrs := c.writers()
+	r.Nodes, r.Seconds, r.BusiestAgainstMean = addrs, c.series.report(writers), c.busiestAgainstMean()
+	for _, writer := range writers {
+		r.CalmAppendsByWriter = append(r.CalmAppendsByWriter, c.calmByWriter[writer])
+	}
+
 	r.Events = []Event{}
+	moves := c.terms.moves()
 	for _, e := range c.events {
-		event := Event{
-			Do: string(e.Do), At: e.At.D().Seconds(), Detail: e.detail,
-			LongestAppendWait: e.waits[appendWait].longestMs(), P99s: e.waits.p99s(),
-		}
-		if e.isCut() {
-			event.CaughtUp = new(milliseconds(e.caughtUp))
-		}
-		r.Events = append(r.Events, event)
+		r.Events = append(r.Events, c.reportEvent(e, &r, moves))
 	}
 	for i := range c.minutes {
 		m := &c.minutes[i]

@@ -78,7 +78,10 @@ func (r *Report) Print(out io.Writer) {
 		r.Deliveries, r.Undelivered, r.Resyncs, r.NeedlessResyncs)
 	line("leases\t%d live ones lost; silent ones outlived their TTL by at most %s when calm, %s at any time",
 		r.LiveLeasesLost, Wait(r.ExpiryLateMax), Wait(r.ExpiryLateMaxAll))
-	line("epochs\t%d changes when calm", r.CalmEpochChanges)
+	line("epochs\t%d changes when calm, %d of them after the first minute", r.CalmEpochChanges, r.LateCalmEpochChanges)
+	if r.BusiestAgainstMean > 0 {
+		line("writers\tthe busiest had %.2f times the mean of the calm appends: %v", r.BusiestAgainstMean, r.CalmAppendsByWriter)
+	}
 	if r.ServerCores > 0 {
 		line("servers\t%.2f cores, %.0f MB; %.2f disk bytes per payload byte and copy; a bare fsync's p99 is %s",
 			r.ServerCores, r.ServerRSS, r.DiskPerByte, Wait(r.FsyncP99))
@@ -94,17 +97,7 @@ func (r *Report) Print(out io.Writer) {
 		line("failed\t%d times: %s", r.Errors[text], text)
 	}
 
-	if len(r.Events) > 0 {
-		line("\nat\tevent\tlongest append wait\tappend p99\tdelivery p99\tcaught up\t")
-	}
-	for _, e := range r.Events {
-		caughtUp := 0.0
-		if e.CaughtUp != nil {
-			caughtUp = *e.CaughtUp
-		}
-		line("%gs\t%s\t%s\t%s\t%s\t%s\t%s",
-			e.At, e.Do, Wait(e.LongestAppendWait), Wait(e.AppendP99), Wait(e.DeliveryP99), Wait(caughtUp), e.Detail)
-	}
+	r.printEvents(line)
 
 	line("")
 	for _, f := range r.Findings {
@@ -120,4 +113,62 @@ func (r *Report) Print(out io.Writer) {
 		verdict = "SAFE, BUT NOT ALL WAS SERVED"
 	}
 	line("%s: %d violations of P1 to P5 in %d observations", verdict, r.Violations, r.Checked)
+}
+
+// printEvents writes a table of the events, and then what became of the nodes that they struck.
+func (r *Report) printEvents(line func(format string, args ...any)) {
+	if len(r.Events) == 0 {
+		return
+	}
+	line("\nat\tevent\tlongest append wait\tappend p99\tsettled p99\tdelivery p99\tepoch changes\tcaught up\t")
+	for _, e := range r.Events {
+		settled, caughtUp := Wait(e.SettledAppendP99), "-"
+		if e.SettledAgainstCalm > 0 && e.SettledAppendP99 < NeverMs {
+			settled += fmt.Sprintf(" (%.2f x calm)", e.SettledAgainstCalm)
+		}
+		if e.CaughtUp != nil {
+			caughtUp = Wait(*e.CaughtUp)
+		}
+		line("%gs\t%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s", e.At, e.Do, Wait(e.LongestAppendWait), Wait(e.AppendP99),
+			settled, Wait(e.DeliveryP99), e.EpochChanges, caughtUp, e.Detail)
+	}
+
+	if slices.ContainsFunc(r.Events, func(e Event) bool { return len(e.Nodes) > 0 }) {
+		line("\nat\tevent\tnode\tshare before\tshards lost\tgained\ttimes it got some back\tits share again")
+	}
+	for _, e := range r.Events {
+		for _, n := range e.Nodes {
+			line("%gs\t%s\t%d\t%.2f\t%d\t%d\t%d\t%s",
+				e.At, e.Do, n.Node, n.ShareBefore, n.ShardsLost, n.ShardsGained, n.ShardReturns, n.describeShare())
+		}
+	}
+
+	for _, e := range r.Events {
+		if b := e.Burst; b != nil {
+			line("\nthe burst at %gs: %d epoch changes; %.0f appends/s acked, %.0f%% of the best second's %d",
+				e.At, b.EpochChanges, b.AckedRate, 100*b.RateAgainstBest, b.BestSecond)
+			line("  backlog through: %s; then calm waits again: %s", delay(b.BacklogThrough), delay(b.CalmBack))
+		}
+	}
+}
+
+func (s Struck) describeShare() string {
+	switch {
+	case s.ShareBack == nil:
+		return "-"
+	case *s.ShareBack >= NeverMs:
+		return fmt.Sprintf("not in the %.0f s watched", *s.ShareWatched/1000)
+	}
+	return delay(*s.ShareBack)
+}
+
+// delay writes for people how long something took to come.
+func delay(ms float64) string {
+	switch {
+	case ms == 0:
+		return "at once"
+	case ms >= NeverMs:
+		return "never"
+	}
+	return fmt.Sprintf("after %.1f s", ms/1000)
 }

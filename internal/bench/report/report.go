@@ -45,6 +45,13 @@ type Report struct {
 	Resyncs          int     `json:"resyncs"`
 	NeedlessResyncs  int     `json:"needless_resyncs"`
 	CalmEpochChanges int     `json:"calm_epoch_changes"`
+	// LateCalmEpochChanges leaves out the first minute, in which a new cluster finds its balance.
+	LateCalmEpochChanges int `json:"calm_epoch_changes_after_first_minute"`
+
+	// Nodes has the addresses by index, which is the order of every list by writer.
+	Nodes               []string `json:"nodes"`
+	CalmAppendsByWriter []int    `json:"calm_appends_by_writer"`
+	BusiestAgainstMean  float64  `json:"busiest_writer_against_mean"`
 
 	ServerCores  float64 `json:"server_cores"`
 	ClientCores  float64 `json:"client_cores"`
@@ -59,6 +66,7 @@ type Report struct {
 
 	Events  []Event  `json:"events"`
 	Minutes []Minute `json:"minutes"`
+	Seconds []Second `json:"seconds"`
 }
 
 // P99s are the 99th percentiles of the waits. One is 0 if nothing was measured.
@@ -79,6 +87,53 @@ type Event struct {
 	LongestAppendWait float64  `json:"longest_append_wait_ms"`
 	CaughtUp          *float64 `json:"caught_up_ms,omitempty"`
 	P99s
+	SettledAppendP99   float64 `json:"settled_append_p99_ms"`
+	SettledAgainstCalm float64 `json:"settled_p99_against_calm"`
+	EpochChanges       int     `json:"epoch_changes"`
+
+	Nodes []Struck `json:"nodes,omitempty"`
+	Burst *Burst   `json:"burst,omitempty"`
+}
+
+// Struck is what became of the work of a node that an event struck.
+type Struck struct {
+	Node int `json:"node"`
+	// These count changes of writer while the event was in force.
+	ShardsLost   int `json:"shards_lost"`
+	ShardsGained int `json:"shards_gained"`
+	ShardReturns int `json:"shard_returns"`
+	// ShareBefore is the node's appends against the mean, just before the event.
+	ShareBefore float64 `json:"share_before"`
+	// ShareBack and ShareWatched count from the event's end. They are nil if the
+	// node was gone for good, or the event lasted to the end of the run.
+	ShareBack    *float64 `json:"share_back_ms,omitempty"`
+	ShareWatched *float64 `json:"share_watched_ms,omitempty"`
+}
+
+// Burst is how the cluster bore a burst.
+type Burst struct {
+	EpochChanges    int     `json:"epoch_changes"`
+	AckedRate       float64 `json:"acked_per_s"`
+	BestSecond      int     `json:"best_second"`
+	RateAgainstBest float64 `json:"rate_against_best_second"`
+	// BacklogThrough counts from the burst's end, and CalmBack from then.
+	BacklogThrough float64 `json:"backlog_through_ms"`
+	CalmBack       float64 `json:"calm_back_ms"`
+	// CalmP99 is what the waits had to come back to.
+	CalmP99 float64 `json:"calm_p99_before_ms"`
+}
+
+// A Second is one second of the run. Waits belong to the second in which the append
+// fell due, and acknowledgements to the one in which they arrived.
+type Second struct {
+	At                int     `json:"at_s"`
+	AppendsDue        int     `json:"appends_due"`
+	AppendsAcked      int     `json:"appends_acked"`
+	Backlog           int     `json:"backlog"` // At its end.
+	AppendP99         float64 `json:"append_p99_ms"`
+	LongestAppendWait float64 `json:"longest_append_wait_ms"`
+	EpochChanges      int     `json:"epoch_changes"`
+	AppendsByWriter   []int   `json:"appends_by_writer"`
 }
 
 // A Minute is one minute of the run, calm or not. The last may be shorter.

@@ -19,10 +19,12 @@ func (h *histogram) add(wait time.Duration) {
 	if h.counts == nil {
 		h.counts = hdr.New(1, neverMicros, 3)
 	}
-	micros := min(max(wait.Microseconds(), 0), neverMicros)
+	micros := inMicros(wait)
 	_ = h.counts.RecordValue(micros) // It is in range.
 	h.longest = max(h.longest, micros)
 }
+
+func inMicros(wait time.Duration) int64 { return min(max(wait.Microseconds(), 0), neverMicros) }
 
 func (h *histogram) percentileMs(percent float64) float64 {
 	if h.counts == nil {

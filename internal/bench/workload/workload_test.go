@@ -41,6 +41,7 @@ func TestParseExplainsMistakes(t *testing.T) {
 		`"events": [{"do": "kill", "node": 3}]`:                     "no node 3",
 		`"events": [{"do": "kill", "node": "any"}]`:                 "use an index",
 		`"events": [{"do": "melt"}]`:                                "unknown action",
+		`"events": [{"do": "throttle", "node": 0, "for": "1s"}]`:    "period is missing",
 	} {
 		_, err := Parse([]byte(`{"duration": "1s", ` + fields + `}`))
 		if err == nil || !strings.Contains(err.Error(), want) {
