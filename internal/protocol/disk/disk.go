@@ -2,7 +2,11 @@
 // provides it with real files, and the simulator with hostile memory.
 package disk
 
-import "github.com/harborline/tideline/internal/protocol/record"
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
 
 // Identity is who a data directory belongs to.
 type Identity struct {
@@ -19,8 +23,15 @@ type Usage struct {
 	Bytes uint64
 	// Full is set while only the room kept for the map and the registry is left.
 	Full bool
+	// Low is set well before Full, and whenever Full is. Repair waits meanwhile, so
+	// that copies of old records never take the room that new ones need.
+	Low bool
+	// NearLimit is set while the log is within an eighth of its limit on retained
+	// bytes, or over it.
+	NearLimit bool
 	// Excess is set while the log is over its limit on retained bytes. It has,
-	// for each shard, the floor that Drop needs to get back under the limit.
+	// for each shard, the floor that Drop needs to get back under the limit, by
+	// giving up the records that are oldest by Age.
 	Excess map[record.ShardID]record.Offset
 }
 
@@ -53,6 +64,16 @@ type Disk interface {
 	Append(run record.Run)
 	// Sync calls done once every run queued so far is synced, in order of call.
 	Sync(done func())
+	// Backfill syncs a run of old records that repair has copied from a peer, and
+	// then calls done. They were all first written at least age ago. The disk keeps
+	// them apart from new records, so that their room is free when they expire.
+	// Backfills are not ordered with appends, and one is under way at most.
+	Backfill(run record.Run, age time.Duration, done func())
+	// Age returns how long ago, at least, a held record was first written: here if
+	// it was appended, or on a peer if it was backfilled. It is 0 if the disk can't
+	// tell. Ages only decide what is copied and what is Excess first, so a clock
+	// that jumps can do no more than disturb that order.
+	Age(shard record.ShardID, epoch record.Epoch, offset record.Offset) time.Duration
 	// Held returns the offsets of an epoch that are synced and not known to be
 	// damaged. The caller may keep the result.
 	Held(shard record.ShardID, epoch record.Epoch) record.Ranges

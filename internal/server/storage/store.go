@@ -214,6 +214,15 @@ func (s *Store) Append(run record.Run) { s.appender.append(run) }
 // Sync implements disk.Disk.
 func (s *Store) Sync(done func()) { s.appender.sync(done) }
 
+// Backfill implements disk.Disk.
+func (s *Store) Backfill(run record.Run, _ time.Duration, done func()) {
+	s.Append(run)
+	s.Sync(done)
+}
+
+// Age implements disk.Disk.
+func (s *Store) Age(record.ShardID, record.Epoch, record.Offset) time.Duration { return 0 }
+
 // Held implements disk.Disk.
 func (s *Store) Held(shard record.ShardID, epoch record.Epoch) record.Ranges {
 	return s.records.catalog.held(shard, epoch)

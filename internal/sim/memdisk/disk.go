@@ -3,6 +3,7 @@ package memdisk
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -90,6 +91,13 @@ func (d *Disk) Sync(done func()) {
 	d.driver.Perform(Log, func() { d.syncThrough(queued) }, done)
 }
 
+func (d *Disk) Backfill(run record.Run, _ time.Duration, done func()) {
+	d.Append(run)
+	d.Sync(done)
+}
+
+func (d *Disk) Age(record.ShardID, record.Epoch, record.Offset) time.Duration { return 0 }
+
 func (d *Disk) syncThrough(count int) {
 	for ; d.synced < count; d.synced++ {
 		run := d.unsynced[0]
@@ -148,7 +156,7 @@ func (d *Disk) SaveRaft(item []byte, replace bool, done func()) {
 
 // Usage counts the newest epochs first, so that the excess is in the oldest.
 func (d *Disk) Usage() disk.Usage {
-	usage := disk.Usage{Full: d.Full}
+	usage := disk.Usage{Full: d.Full, Low: d.Full}
 	for _, e := range slices.Backward(d.image.epochs) {
 		for _, run := range slices.Backward(e.runs) {
 			for _, r := range run.Records {
