@@ -41,17 +41,22 @@ func (m *Map) Partners(id NodeID) map[NodeID]bool {
 
 // copysets returns count sets of homes to start from: those in use, less the ones
 // that have lost the most members, or with empty ones added.
-func (p *placement) copysets(shards []*Shard, count int) (sets [][]NodeID) {
+func (p *placement) copysets(shards [][]NodeID, count int) (sets [][]NodeID) {
 	seen := map[[Copies]NodeID]bool{}
-	for _, s := range shards {
-		var key [Copies]NodeID
-		copy(key[:], slices.Sorted(slices.Values(s.Homes)))
+	for _, homes := range shards {
+		key := copysetOf(homes)
 		if !seen[key] {
-			seen[key], sets = true, append(sets, p.kept(s.Homes))
+			seen[key], sets = true, append(sets, p.kept(homes))
 		}
 	}
 	slices.SortStableFunc(sets, func(a, b []NodeID) int { return cmp.Compare(len(b), len(a)) })
 	return append(sets, make([][]NodeID, count)...)[:count]
+}
+
+// copysetOf returns a key that is the same for the same homes in any order.
+func copysetOf(homes []NodeID) (key [Copies]NodeID) {
+	copy(key[:], slices.Sorted(slices.Values(homes)))
+	return key
 }
 
 // deal shares the shards evenly among the copysets. Those that can keep the most

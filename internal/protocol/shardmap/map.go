@@ -2,7 +2,8 @@
 // and chain of segments. The epoch store replicates it by applying the same
 // commands in the same order on every node.
 //
-// Homes are chosen in placement.go and, in a large cluster, copysets.go.
+// Homes are chosen in placement.go and, in a large cluster, copysets.go. While a
+// member is away, away.go chooses who covers for it.
 //
 // A Map is never modified. Apply returns a new one that shares what is unchanged.
 package shardmap

@@ -134,6 +134,62 @@ func TestFewHomesMove(t *testing.T) {
 	}
 }
 
+func sameHomes(a, b *Map) bool {
+	return slices.EqualFunc(a.Shards, b.Shards, func(a, b *Shard) bool { return slices.Equal(a.Homes, b.Homes) })
+}
+
+func homesOf(m *Map, id NodeID) (count int) {
+	for _, s := range m.Shards {
+		if slices.Contains(s.Homes, id) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestNodesThatReturnGetTheirOwnHomesBack(t *testing.T) {
+	for _, size := range [][2]int{{3, 1}, {5, 1}, {5, 3}, {6, 3}, {9, 3}, {20, 1}} {
+		before := cluster(size[0], size[1], 256)
+		away := change(before, MarkAway, 1)
+		if moved := movedHomes(before, away); homesOf(away, 1) > 0 || (size[0] > Copies && moved != homesOf(before, 1)) {
+			t.Errorf("%v: %d homes moved for a node that had %d, and it keeps %d", size, moved, homesOf(before, 1), homesOf(away, 1))
+		}
+		// The absences overlap, and the map passes through a snapshot.
+		both, err := Decode(change(away, MarkAway, 2).Encode())
+		if err != nil {
+			t.Fatal(err)
+		}
+		back := change(change(both, MarkBack, 1), MarkBack, 2)
+		if !sameHomes(before, back) {
+			t.Errorf("%v: %d homes are new once both nodes are back", size, movedHomes(before, back))
+		}
+	}
+}
+
+func TestTemporaryHomesAreEvenAndKeepPartnersFew(t *testing.T) {
+	if away := change(cluster(5, 1, 256), MarkAway, 1); spread(away, Copies) > 4 || spread(away, 1) > 2 {
+		t.Errorf("homes differ by %d and writers by %d", spread(away, Copies), spread(away, 1))
+	}
+	checkZones(t, change(cluster(7, 3, 64), MarkAway, 2))
+	away := change(cluster(50, 1, 2048), MarkAway, 1)
+	for _, member := range away.Members {
+		if partners := len(away.Partners(member.ID)) - 1; partners > SmallCluster+1 {
+			t.Errorf("node %d has %d partners", member.ID, partners)
+		}
+	}
+}
+
+func TestTheHomesOfANodeThatNeverReturns(t *testing.T) {
+	before := cluster(5, 1, 256)
+	away := change(before, MarkAway, 5)
+	if removed := change(away, Remove, 5); movedHomes(away, removed) > 2 {
+		t.Errorf("its removal moved %d homes from the nodes that had copied them", movedHomes(away, removed))
+	}
+	if replaced := change(change(away, Replace, 5), Join, 6); movedHomes(before, replaced) > homesOf(before, 5)+2 {
+		t.Errorf("its new disk moved %d homes, and the old one had %d", movedHomes(before, replaced), homesOf(before, 5))
+	}
+}
+
 func TestOnlyTheFirstCloseCounts(t *testing.T) {
 	replicas := []Replica{{1, 1}, {2, 1}, {3, 1}}
 	first := apply(cluster(3, 1, 1), Command{Closes: []Close{{Replicas: replicas}}})

@@ -26,33 +26,54 @@ type placement struct {
 	sets  [][]NodeID
 }
 
-// rehome gives every shard its homes among the active members: in as many zones
-// as possible, and then as evenly as possible.
-func (m *Map) rehome() {
-	p := placement{zone: map[NodeID]string{}, load: map[NodeID]int{}}
+// newPlacement returns an empty placement among the members in the given states.
+func (m *Map) newPlacement(states ...State) *placement {
+	p := &placement{zone: map[NodeID]string{}, load: map[NodeID]int{}}
 	for _, n := range m.Members {
-		if n.State == Active {
+		if slices.Contains(states, n.State) {
 			p.nodes = append(p.nodes, n.ID)
 			p.zone[n.ID] = n.Zone
 		}
 	}
+	return p
+}
+
+// rehome gives every shard its homes. A member that is away keeps its place among
+// the usual homes, and others only cover for it (away.go). It has those shards'
+// history on its disk, so when it returns it has to copy only what it missed.
+func (m *Map) rehome() {
+	usual := m.placeUsualHomes()
+	homes := m.coverForAway(usual)
+	for shard, s := range m.Shards {
+		if slices.Equal(usual[shard], homes[shard]) {
+			usual[shard] = nil
+		}
+		if !slices.Equal(homes[shard], s.Homes) || !slices.Equal(usual[shard], s.Usual) {
+			edited := m.edit(record.ShardID(shard))
+			edited.Homes, edited.Usual = homes[shard], usual[shard]
+		}
+	}
+}
+
+// placeUsualHomes spreads the shards over the members that are staying: in as many
+// zones as possible, and then as evenly as possible.
+func (m *Map) placeUsualHomes() [][]NodeID {
+	p := m.newPlacement(Active, Away)
+	before := make([][]NodeID, len(m.Shards))
 	homes := make([][]NodeID, len(m.Shards))
 	for shard, s := range m.Shards {
-		homes[shard] = p.kept(s.Homes)
+		before[shard] = m.withHeirs(s)
+		homes[shard] = p.kept(before[shard])
 	}
 	if len(m.Members) <= SmallCluster || len(p.nodes) <= Copies {
 		p.arrange(homes)
 	} else {
-		sets := p.copysets(m.Shards, min(len(p.nodes), len(homes)))
+		sets := p.copysets(before, min(len(p.nodes), len(homes)))
 		p.arrange(sets)
 		deal(homes, sets)
 	}
 	spreadWriters(homes)
-	for shard, s := range m.Shards {
-		if !slices.Equal(homes[shard], s.Homes) {
-			m.edit(record.ShardID(shard)).Homes = homes[shard]
-		}
-	}
+	return homes
 }
 
 // kept returns a copy of homes without the nodes that may no longer be one.

@@ -49,6 +49,8 @@ type Shard struct {
 	Segments []Segment `cbor:"1,keyasint"`
 	// Homes keep the shard's history. The first is its writer when all is well.
 	Homes []NodeID `cbor:"2,keyasint"`
+	// Usual is what Homes will be again once no member is away, or nil if it is that now.
+	Usual []NodeID `cbor:"30,keyasint,omitempty"`
 
 	// Horizon is where the retained log begins: the lower of Aged and Saved.
 	Horizon record.Offset `cbor:"3,keyasint,omitempty"`
@@ -66,6 +68,19 @@ type Shard struct {
 
 // Open returns the open segment.
 func (s *Shard) Open() Segment { return s.Segments[len(s.Segments)-1] }
+
+// usualHomes returns the homes that the shard has when no member is away.
+func (s *Shard) usualHomes() []NodeID {
+	if s.Usual != nil {
+		return s.Usual
+	}
+	return s.Homes
+}
+
+// IsTemporaryHome reports whether node is a home only while another member is away.
+func (s *Shard) IsTemporaryHome(node NodeID) bool {
+	return slices.Contains(s.Homes, node) && !slices.Contains(s.usualHomes(), node)
+}
 
 // IsAbandoned reports whether an operator lets the open epoch end on a guess.
 func (s *Shard) IsAbandoned() bool { return s.Abandoned != 0 && s.Abandoned == s.Open().Epoch }
