@@ -167,6 +167,9 @@ type Fetched struct {
 	// Held and MapVersion let the asker judge a no.
 	Held       record.Ranges `cbor:"4,keyasint,omitempty"`
 	MapVersion uint64        `cbor:"5,keyasint"`
+	// Age is how long ago, at least, the page's last entry was first written. It is
+	// set only for a query with WholeWrites, which is what repair asks.
+	Age time.Duration `cbor:"30,keyasint,omitempty"`
 }
 
 // Timers passes what is left of each lease from an epoch's writer to the next one's.

@@ -42,6 +42,9 @@ type Query struct {
 	Filter Filter
 	// Backward reads from the end of the range towards its start.
 	Backward bool
+	// WholeWrites keeps an unfiltered backward page from stopping inside a write,
+	// so that it can become a copy.
+	WholeWrites bool `cbor:",omitempty"`
 	// A page is full once it has MaxRecords or MaxBytes. Both are positive.
 	MaxRecords, MaxBytes int
 }
@@ -76,6 +79,9 @@ func (p *Page) Add(e Entry) {
 func (p *Page) Full(q Query) bool {
 	n := len(p.Entries)
 	if n > 0 && q.Filter.Class == All && !q.Backward && p.Entries[n-1].Record.More() {
+		return false
+	}
+	if n > 0 && q.Backward && q.WholeWrites && !p.Entries[n-1].Record.beginsWrite() {
 		return false
 	}
 	return n >= q.MaxRecords || p.Bytes >= q.MaxBytes

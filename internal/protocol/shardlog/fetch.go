@@ -57,15 +57,20 @@ func (s *Shard) fetch(q record.Query, done func(record.Page, error)) {
 			done(page, nil)
 			return
 		}
-		c := &peerFetch{request: peer.Fetch{Query: q}, sources: s.sources(q.Epoch), held: s.log.Disk.Held(s.ID, q.Epoch)}
-		c.done = func(answer peer.Fetched, err error) {
-			if errors.Is(err, errNowhere) {
-				err = lossAtStart(q, c.held)
-			}
-			done(answer.Page, err)
-		}
-		s.log.askNext(c)
+		s.fetchFromPeers(q, func(answer peer.Fetched, err error) { done(answer.Page, err) })
 	})
+}
+
+// fetchFromPeers answers q from the first peer that has the record at its start.
+func (s *Shard) fetchFromPeers(q record.Query, done func(peer.Fetched, error)) {
+	c := &peerFetch{request: peer.Fetch{Query: q}, sources: s.sources(q.Epoch), held: s.log.Disk.Held(s.ID, q.Epoch)}
+	c.done = func(answer peer.Fetched, err error) {
+		if errors.Is(err, errNowhere) {
+			err = lossAtStart(q, c.held)
+		}
+		done(answer, err)
+	}
+	s.log.askNext(c)
 }
 
 func lossAtStart(q record.Query, held record.Ranges) error {
@@ -183,7 +188,13 @@ func (s *Shard) onFetch(from peer.Sender, m peer.Fetch) {
 	switch {
 	case !m.Checkpoint:
 		q.MaxRecords, q.MaxBytes = min(max(q.MaxRecords, 1), s.log.PageRecords), min(max(q.MaxBytes, 1), pageBytes)
-		s.readHere(q, func(page record.Page) { answer(peer.Fetched{Page: page, Held: s.log.Disk.Held(s.ID, q.Epoch)}) })
+		s.readHere(q, func(page record.Page) {
+			fetched := peer.Fetched{Page: page, Held: s.log.Disk.Held(s.ID, q.Epoch)}
+			if n := len(page.Entries); n > 0 && q.WholeWrites {
+				fetched.Age = s.log.Disk.Age(s.ID, q.Epoch, page.Entries[n-1].Offset)
+			}
+			answer(fetched)
+		})
 	case s.state.loaded && s.state.applied > q.Range.From:
 		answer(peer.Fetched{Checkpoint: s.checkpoint()})
 	case s.log.Disk.Checkpointed(s.ID) > q.Range.From:

@@ -98,6 +98,7 @@ type Log struct {
 	fetches   []*peerFetch
 	lastFetch uint64
 	repair    repair
+	excessLog excessLog
 	losses    []seenLoss
 
 	lastSweep, lastProbe, lastReport time.Duration
@@ -108,6 +109,7 @@ type Log struct {
 // The shards take up their epochs at the first MapChanged.
 func New(c Config, h *host.Host, d *detector.Detector, store EpochStore, newApp func(*Shard) App) *Log {
 	l := &Log{Config: c, Host: h, detector: d, store: store, lastFetch: h.Rand.Uint64()}
+	l.excessLog.asked = make(map[record.ShardID]record.Offset)
 	l.dirty.bit, l.untold.bit, l.asking.bit = 1, 2, 4
 	for id := range h.Map.Shards {
 		s := &Shard{ID: record.ShardID(id), log: l}

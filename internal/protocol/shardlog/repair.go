@@ -1,9 +1,15 @@
 package shardlog
 
 import (
+	"cmp"
+	"container/heap"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/tally"
 )
@@ -11,21 +17,59 @@ import (
 // Repair compares what a home should hold with what its disk does hold, and
 // fetches the difference. So one loop mends a wiped, old or damaged disk, a
 // spell away, and a change of homes.
+//
+// It copies the newest records first, taking each page from whichever shard has
+// the newest left. A disk frees room by whole files, so records that expire together
+// must reach it together: otherwise a refilled disk would need more room than its
+// peers, and the files that it gave up for a limit on retained bytes would take
+// recent history with them, on every node. Going backwards also tells the age of a
+// page before it is fetched, for it is no newer than the page before.
 
 const planEvery = 500 * time.Millisecond
 
 type repair struct {
-	plan      []gap
+	plan      repairPlan
 	plannedAt time.Duration
 	copying   bool
+	// pages counts those copied.
+	pages uint64
 	// readyAt throttles: it is when the bytes copied so far have been paid for.
 	readyAt time.Duration
 }
 
-type gap struct {
+// A shardRepair is what one shard still lacks.
+type shardRepair struct {
 	shard *Shard
+	// gaps is in order, and never empty while it is in the plan.
+	gaps []gap
+	// writtenBy is a time, on this node's clock, by which the records in gaps had
+	// all been written. It may be before the node started.
+	writtenBy time.Duration
+	// lastPage is repair.pages at the shard's last page. Shards whose records are
+	// of the same age take turns.
+	lastPage uint64
+}
+
+type gap struct {
 	epoch record.Epoch
 	record.Range
+}
+
+// A repairPlan is a heap, with the shard that lacks the newest records on top.
+type repairPlan []*shardRepair
+
+func (p repairPlan) Len() int      { return len(p) }
+func (p repairPlan) Swap(i, j int) { p[i], p[j] = p[j], p[i] }
+func (p *repairPlan) Push(x any)   { *p = append(*p, x.(*shardRepair)) }
+
+func (p repairPlan) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(p[j].writtenBy, p[i].writtenBy), cmp.Compare(p[i].lastPage, p[j].lastPage)) < 0
+}
+
+func (p *repairPlan) Pop() any {
+	last := (*p)[len(*p)-1]
+	*p = slices.Delete(*p, len(*p)-1, len(*p))
+	return last
 }
 
 // gaps returns the retained records that this node should hold and doesn't.
@@ -44,7 +88,7 @@ func (s *Shard) gaps() (gaps []gap) {
 		}
 		for _, lacking := range s.log.Disk.Held(s.ID, segment.Epoch).Gaps(want) {
 			for _, r := range info.Lost.Gaps(lacking) {
-				gaps = append(gaps, gap{s, segment.Epoch, r})
+				gaps = append(gaps, gap{segment.Epoch, r})
 			}
 		}
 	}
@@ -64,41 +108,130 @@ func (l *Log) RepairBacklog() (backlog uint64) {
 	return backlog
 }
 
+// hasRoomToRepair reports whether old records of the shard may be copied to the disk.
+// A node's own homes are repaired up to its limit on retained bytes and beyond, which
+// shortens their history as the operator asked. But the absence of another node
+// must not delete history, so a temporary home copies only into room that is spare.
+func (s *Shard) hasRoomToRepair(usage disk.Usage) bool {
+	return !usage.Low && !(usage.NearLimit && s.Info().IsTemporaryHome(s.log.ID()))
+}
+
+// repairProblem says how many shards lack records that there is no room for.
+func (l *Log) repairProblem() string {
+	usage, waiting := l.Disk.Usage(), 0
+	for _, s := range l.shards {
+		if !s.hasRoomToRepair(usage) && len(s.gaps()) > 0 {
+			waiting++
+		}
+	}
+	if waiting == 0 {
+		return ""
+	}
+	advice := "the log is near --max-bytes: bring back the node that is away, raise the limit, or remove that node and accept a shorter history"
+	if usage.Low {
+		advice = "free some space on this disk, shorten what is retained with --max-bytes, or bring back or add a node"
+	}
+	return fmt.Sprintf("repair is waiting for room, so older records of %d shards have too few copies: %s", waiting, advice)
+}
+
+// continueRepair starts to copy the next page, if it is time for one.
 func (l *Log) continueRepair(now time.Duration) {
 	r := &l.repair
-	if len(r.plan) == 0 && !r.copying && now-r.plannedAt >= planEvery && !l.Disk.Usage().Full {
-		r.plannedAt = now
-		for _, s := range l.shards {
-			r.plan = append(r.plan, s.gaps()...)
-		}
+	if len(r.plan) == 0 && !r.copying && now-r.plannedAt >= planEvery {
+		l.planRepair(now)
 	}
 	// Ticks are coarse, so a little unused time may be made up.
 	r.readyAt = max(r.readyAt, now-20*time.Millisecond)
 	if len(r.plan) == 0 || r.copying || now < r.readyAt {
 		return
 	}
-	g := &r.plan[0]
-	g.From = min(max(g.From, g.shard.Horizon()), g.To)
-	if g.From == g.To {
-		r.plan = r.plan[1:]
-		return
+	// A plan can last for hours, so each page is checked against the disk and the map
+	// as they are now. A shard that is passed over waits for the next plan.
+	usage := l.Disk.Usage()
+	for len(r.plan) > 0 {
+		next := heap.Pop(&r.plan).(*shardRepair)
+		s := next.shard
+		next.dropBelow(s.Horizon())
+		wanted := s.isReplica || slices.Contains(s.Info().Homes, l.ID())
+		if wanted && len(next.gaps) > 0 && s.hasRoomToRepair(usage) {
+			l.repairPage(next)
+			return
+		}
 	}
-	r.copying = true
-	g.shard.bring(g.epoch, g.Range, func(page record.Page, err error) {
+}
+
+func (l *Log) planRepair(now time.Duration) {
+	l.repair.plannedAt = now
+	usage := l.Disk.Usage()
+	for _, s := range l.shards {
+		if !s.hasRoomToRepair(usage) {
+			continue
+		}
+		if gaps := s.gaps(); len(gaps) > 0 {
+			// The gaps are no newer than the record that follows them.
+			next := gaps[len(gaps)-1].To
+			epoch, _ := s.Info().Locate(next)
+			age := l.Disk.Age(s.ID, epoch, next)
+			heap.Push(&l.repair.plan, &shardRepair{shard: s, gaps: gaps, writtenBy: now - age})
+		}
+	}
+}
+
+// dropBelow forgets the gaps, or their parts, that retention has overtaken.
+func (r *shardRepair) dropBelow(horizon record.Offset) {
+	for len(r.gaps) > 0 && r.gaps[0].To <= horizon {
+		r.gaps = r.gaps[1:]
+	}
+	if len(r.gaps) > 0 {
+		r.gaps[0].From = max(r.gaps[0].From, horizon)
+	}
+}
+
+// repairPage copies the last page of a shard's last gap.
+func (l *Log) repairPage(r *shardRepair) {
+	s, g := r.shard, r.gaps[len(r.gaps)-1]
+	q := record.Query{
+		Shard: s.ID, Epoch: g.epoch, Range: g.Range, Backward: true, WholeWrites: true,
+		MaxRecords: l.PageRecords, MaxBytes: pageBytes,
+	}
+	l.repair.copying = true
+	s.fetchFromPeers(q, func(answer peer.Fetched, err error) {
 		if err != nil {
-			_ = g.shard.explain(record.Query{}, err) // The next plan tries again.
-			page.Next = g.To
-		} else {
-			l.Count(tally.Repaired)
+			// The next plan tries again what is passed over here.
+			next := g.From
+			if lost, ok := errors.AsType[*LostError](s.explain(q, err)); ok {
+				next = lost.Range.From
+			}
+			// Going on in a later turn keeps a long run of failures from holding up this one.
+			l.sync(func() { l.finishPage(r, next) })
+			return
 		}
-		r.readyAt += time.Duration(page.Bytes) * time.Second / time.Duration(l.RepairBytesPerSecond)
-		if g.From = page.Next; g.From == g.To {
-			r.plan = r.plan[1:]
+		l.Count(tally.Repaired)
+		page, now := answer.Page, l.Now()
+		run := record.Run{Shard: s.ID, Epoch: g.epoch, First: page.Next, Records: make([]record.Record, 0, len(page.Entries))}
+		for _, e := range slices.Backward(page.Entries) {
+			run.Records = append(run.Records, e.Record)
 		}
+		age := now - r.writtenBy
+		r.writtenBy = min(r.writtenBy, now-answer.Age)
+		l.repair.readyAt += time.Duration(page.Bytes) * time.Second / time.Duration(l.RepairBytesPerSecond)
 		// Waiting for the sync keeps repair from outrunning a slow disk.
-		l.sync(func() {
-			r.copying = false
-			l.continueRepair(l.Now())
-		})
+		l.Disk.Backfill(run, age, func() { l.finishPage(r, page.Next) })
 	})
+}
+
+// finishPage shortens the shard's last gap to end, and goes on to the next page.
+func (l *Log) finishPage(r *shardRepair, end record.Offset) {
+	last := len(r.gaps) - 1
+	r.gaps[last].To = end
+	if end <= r.gaps[last].From {
+		r.gaps = r.gaps[:last]
+	}
+	l.repair.copying = false
+	l.repair.pages++
+	r.lastPage = l.repair.pages
+	if len(r.gaps) > 0 {
+		heap.Push(&l.repair.plan, r)
+	}
+	l.continueRepair(l.Now())
 }

@@ -5,11 +5,24 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // longestReportGap keeps a node that is over its limit on retained bytes from waiting long.
 const longestReportGap = time.Second
+
+// excessLogEvery paces the warning of a node that is over its limit on retained
+// bytes. One that lives at its limit goes over it every few seconds.
+const excessLogEvery = time.Minute
+
+// excessLog is what a node has yet to log of the history that its limit has cost.
+type excessLog struct {
+	// asked is the highest Excess that the node has reported for each shard.
+	asked   map[record.ShardID]record.Offset
+	records uint64
+	nextAt  time.Duration
+}
 
 // moveHorizons tells the map how far this node's shards have got, and lets the
 // disk drop what lies below their horizons. shardmap/retention.go has the rest.
@@ -36,8 +49,27 @@ func (l *Log) moveHorizons(now time.Duration) {
 		}
 	}
 	l.Disk.Drop(floors)
+	l.logExcess(reports, now)
 	if len(reports) > 0 {
 		l.store.Propose(shardmap.Command{Progress: reports})
+	}
+}
+
+// logExcess warns that reports give up records which retention would have kept.
+func (l *Log) logExcess(reports []shardmap.Progress, now time.Duration) {
+	e := &l.excessLog
+	for _, report := range reports {
+		// A report is repeated until the map has taken it.
+		from := max(l.Map.Shards[report.Shard].Aged, e.asked[report.Shard])
+		if report.Excess > from {
+			e.asked[report.Shard] = report.Excess
+			e.records += uint64(report.Excess - from)
+		}
+	}
+	if e.records > 0 && now >= e.nextAt {
+		l.Log.Warn("--max-bytes is shortening retention: this node's log is over the limit, so its shards' oldest records are dropped early on every node",
+			"records", e.records, "disk_bytes", l.Disk.Usage().Bytes, "retention", l.Map.Settings.Retention)
+		e.records, e.nextAt = 0, now+excessLogEvery
 	}
 }
 

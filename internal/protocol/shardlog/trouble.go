@@ -108,6 +108,9 @@ func (l *Log) Problems() (problems []string) {
 	if problem := l.catchUpProblem(); problem != "" {
 		problems = append(problems, problem)
 	}
+	if problem := l.repairProblem(); problem != "" {
+		problems = append(problems, problem)
+	}
 	for _, loss := range l.Losses() {
 		what := fmt.Sprintf("every copy of offsets %d to %d is gone", loss.Range.From, loss.Range.To-1)
 		if loss.Epoch != 0 {
