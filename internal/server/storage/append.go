@@ -103,12 +103,12 @@ func (a *appender) commit(runs []record.Run) {
 	a.release()
 	for len(runs) > 0 {
 		n := batchLength(runs)
-		if a.log.attempt(func() error { return a.log.writeBatch(runs[:n]) }) != nil {
+		if a.log.attempt(func() error { return a.log.writeBatch(&a.log.live, runs[:n], a.log.clock.now()) }) != nil {
 			return
 		}
 		runs, a.synced = runs[n:], a.synced+uint64(n)
 		a.release()
-		if a.log.closeIfFull() {
+		if a.log.closeIfFull(&a.log.live) {
 			a.janitor.notify()
 		}
 	}
@@ -155,52 +155,55 @@ func nap(d time.Duration) {
 	}
 }
 
-// writeBatch writes and syncs runs, and only then lets them be seen.
-func (l *recordLog) writeBatch(runs []record.Run) error {
-	l.writing.Lock()
-	defer l.writing.Unlock()
-	if l.active.Load() == nil {
-		if err := l.startFile(); err != nil {
+// writeBatch writes and syncs runs, and only then lets them be seen. If they begin
+// a file, it gets the given number.
+func (l *recordLog) writeBatch(h *head, runs []record.Run, number uint64) error {
+	if err := l.space.awaitRoomForRecords(); err != nil {
+		return err
+	}
+	h.writing.Lock()
+	defer h.writing.Unlock()
+	if h.active.Load() == nil {
+		if err := l.startFile(h, number); err != nil {
 			return err
 		}
 	}
-	f := l.active.Load()
-	batch := logfile.Encode(l.buf, f.salt, f.index.End, runs)
-	l.grown = f.index.Add(batch, l.grown[:0])
+	f := h.active.Load()
+	batch := logfile.Encode(h.buf, f.salt, f.index.End, runs)
+	h.grown = f.index.Add(batch, h.grown[:0])
 	if len(batch.Bytes) <= 2*batchBytes {
-		l.buf = batch.Bytes
+		h.buf = batch.Bytes
 	}
 
 	began := time.Now()
-	if _, err := l.output.Write(batch.Bytes); err != nil {
+	if _, err := h.output.Write(batch.Bytes); err != nil {
 		return err
 	}
-	if err := l.output.SyncData(); err != nil {
+	if err := h.output.SyncData(); err != nil {
 		return err
 	}
 	return l.confirm(func() {
 		l.syncs.Add(1)
 		l.syncNanos.Add(uint64(time.Since(began)))
 		l.writtenBytes.Add(uint64(len(batch.Bytes)))
-		l.catalog.publish(f, f.index, l.grown)
+		l.catalog.publish(f, f.index, h.grown)
 	})
 }
 
-func (l *recordLog) startFile() (err error) {
-	l.lastNumber++
-	f := newFile(fileID{l.lastNumber, rand.Uint64()})
+func (l *recordLog) startFile(h *head, number uint64) (err error) {
+	f := newFile(fileID{number, rand.Uint64()})
 	f.created, f.index = time.Now(), new(logfile.Index)
-	if l.output, err = l.dir.fs.Create(l.dir.join(f.logName), vfs.WriteCategoryUnspecified); err != nil {
+	if h.output, err = l.patientFS.Create(l.dir.join(f.logName), vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
-	l.active.Store(f)
+	h.active.Store(f)
 	l.catalog.addFile(f)
 	return l.dir.sync()
 }
 
-func (l *recordLog) closeIfFull() (full bool) {
-	if f := l.active.Load(); f != nil {
-		l.catalog.inspect(f, func(c contents) { full = c.End >= l.fileBytes })
+func (l *recordLog) closeIfFull(h *head) (full bool) {
+	if f := h.active.Load(); f != nil {
+		l.catalog.inspect(f, func(c contents) { full = c.End >= h.fileBytes })
 		if full {
 			l.closeIfActive(f)
 		}
@@ -210,13 +213,19 @@ func (l *recordLog) closeIfFull() (full bool) {
 
 // closeIfActive makes sure that no more batches go to f.
 func (l *recordLog) closeIfActive(f *file) {
-	if f == nil || f != l.active.Load() {
-		return
+	for _, h := range l.heads() {
+		if f != nil && f == h.active.Load() {
+			h.writing.Lock()
+			l.closeLocked(h, f)
+			h.writing.Unlock()
+		}
 	}
-	l.writing.Lock()
-	defer l.writing.Unlock()
-	if l.active.CompareAndSwap(f, nil) {
-		if err := l.output.Close(); err != nil {
+}
+
+// closeLocked closes f if it is still the active file of h, whose lock the caller holds.
+func (l *recordLog) closeLocked(h *head, f *file) {
+	if h.active.CompareAndSwap(f, nil) {
+		if err := h.output.Close(); err != nil {
 			l.fail(err)
 		}
 	}

@@ -17,7 +17,9 @@ import (
 type catalog struct {
 	mu       sync.Mutex
 	segments map[logfile.Segment]*segment
-	// files is oldest first.
+	// epochs lists each shard's segments, in order.
+	epochs map[record.ShardID][]record.Epoch
+	// files is sorted by number, so those with the oldest records come first.
 	files []*file
 }
 
@@ -69,6 +71,21 @@ func (c *catalog) find(key logfile.Segment, offset record.Offset) (span, bool) {
 	return *seg.spans[i], true
 }
 
+// fileBefore returns the file with the shard's nearest records before run, or nil.
+func (c *catalog) fileBefore(run record.Run) *file {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	epochs := c.epochs[run.Shard]
+	through, _ := slices.BinarySearch(epochs, run.Epoch+1)
+	for _, epoch := range slices.Backward(epochs[:through]) {
+		seg := c.segments[logfile.Segment{Shard: run.Shard, Epoch: epoch}]
+		if i := seg.after(run.First); i > 0 {
+			return seg.spans[i-1].file
+		}
+	}
+	return nil
+}
+
 // after returns the place of the first span that begins after offset.
 func (s *segment) after(offset record.Offset) int {
 	return sort.Search(len(s.spans), func(i int) bool { return s.spans[i].From > offset })
@@ -77,7 +94,33 @@ func (s *segment) after(offset record.Offset) int {
 func (c *catalog) addFile(f *file) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.files = append(c.files, f)
+	c.files = slices.Insert(c.files, c.filesThrough(f.number), f)
+}
+
+// filesThrough counts the files whose numbers are at most number.
+func (c *catalog) filesThrough(number uint64) int {
+	return sort.Search(len(c.files), func(i int) bool { return c.files[i].number > number })
+}
+
+// numberAfter returns the lowest number of a file that is above number, if there is one.
+func (c *catalog) numberAfter(number uint64) (uint64, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i := c.filesThrough(number)
+	if i == len(c.files) {
+		return 0, false
+	}
+	return c.files[i].number, true
+}
+
+// newest returns the highest number of any file, or 0.
+func (c *catalog) newest() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.files) == 0 {
+		return 0
+	}
+	return c.files[len(c.files)-1].number
 }
 
 func (c *catalog) removeFile(f *file) {
@@ -142,6 +185,8 @@ func (c *catalog) insert(f *file, found logfile.Span) *span {
 	if seg == nil {
 		seg = new(segment)
 		c.segments[found.Segment] = seg
+		i, _ := slices.BinarySearch(c.epochs[found.Shard], found.Epoch)
+		c.epochs[found.Shard] = slices.Insert(c.epochs[found.Shard], i, found.Epoch)
 	}
 	s := &span{found, f, f.generation, seg}
 	seg.spans = slices.Insert(seg.spans, seg.after(s.From), s)
@@ -162,5 +207,7 @@ func (c *catalog) delete(s *span) {
 	}
 	if len(seg.spans) == 0 {
 		delete(c.segments, s.Segment)
+		i, _ := slices.BinarySearch(c.epochs[s.Shard], s.Epoch)
+		c.epochs[s.Shard] = slices.Delete(c.epochs[s.Shard], i, i+1)
 	}
 }

@@ -41,7 +41,7 @@ func fillPlaced(m *machine, n int) (runs []placedRun) {
 	}
 	m.eventually("closed files have sidecars", func() bool {
 		closed := len(m.files(logDir, logSuffix))
-		if m.store.records.active.Load() != nil { // The last run may have filled its file.
+		if m.store.records.live.active.Load() != nil { // The last run may have filled its file.
 			closed--
 		}
 		return len(m.files(logDir, sidecarSuffix)) == closed

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 // Reasons for which Open refuses a directory.
@@ -25,6 +26,30 @@ const (
 	raftDir        = "raft"
 	tempSuffix     = ".tmp"
 )
+
+// Records hold whatever clients sent, so only the node's own user may read them.
+const (
+	dirMode  = 0o700
+	fileMode = 0o600
+)
+
+// privateFS makes each file that it creates private, before anything is written to it.
+type privateFS struct{ vfs.FS }
+
+func (fs privateFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, category)
+	if err == nil {
+		setMode(f, fileMode)
+	}
+	return f, err
+}
+
+// setMode does its best. Some file systems have no modes, or fix them when mounted.
+func setMode(f vfs.File, mode uint32) {
+	if f.Fd() != vfs.InvalidFd {
+		_ = unix.Fchmod(int(f.Fd()), mode)
+	}
+}
 
 // A directory has the steps that make files and their names durable.
 type directory struct {
@@ -75,17 +100,31 @@ func (d directory) make() error {
 			return err
 		}
 	}
-	if err := d.fs.MkdirAll(d.path, 0o755); err != nil {
+	if err := d.fs.MkdirAll(d.path, dirMode); err != nil {
 		return err
 	}
 	return parent.sync()
+}
+
+// makePrivate creates a subdirectory if need be. It also closes one that is open to
+// other users, as after a copy, which covers whatever files are in it already.
+func (d directory) makePrivate() error {
+	if err := d.make(); err != nil {
+		return err
+	}
+	f, err := d.fs.OpenDir(d.path)
+	if err != nil {
+		return err
+	}
+	setMode(f, dirMode)
+	return f.Close()
 }
 
 // prepare makes a subdirectory ready for use, and returns the names in it.
 // It removes temporary files, and syncs what a killed process may have left
 // only in the page cache.
 func (d directory) prepare() ([]string, error) {
-	if err := d.make(); err != nil {
+	if err := d.makePrivate(); err != nil {
 		return nil, err
 	}
 	names, err := d.fs.List(d.path)
@@ -119,6 +158,20 @@ func (d directory) syncFile(name string) (int64, error) {
 		return 0, err
 	}
 	return size, errors.Join(f.SyncData(), f.Close())
+}
+
+// syncAll syncs the directory and every file in it.
+func (d directory) syncAll() error {
+	names, err := d.fs.List(d.path)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if _, err := d.syncFile(name); err != nil {
+			return err
+		}
+	}
+	return d.sync()
 }
 
 // open opens a file for reading, and returns its size.
@@ -157,12 +210,18 @@ func (d directory) replace(name string, contents []byte) error {
 		err = f.SyncData()
 	}
 	if err := errors.Join(err, f.Close()); err != nil {
-		return err
+		// On a full disk, the part that was written holds room that others need.
+		return errors.Join(err, d.remove(name+tempSuffix))
 	}
 	if err := d.fs.Rename(temp, d.join(name)); err != nil {
 		return err
 	}
-	return d.sync()
+	if err := d.sync(); err != nil {
+		// The new file can be written again if it found no room, but a directory
+		// whose sync has failed can't be trusted. So the cause is hidden from isNoRoom.
+		return fmt.Errorf("sync %s: %v", d.path, err)
+	}
+	return nil
 }
 
 // remove deletes a file, if it is there.

@@ -3,6 +3,9 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,6 +36,21 @@ func TestOpenRefuses(t *testing.T) {
 	if _, err := m.open(); !errors.Is(err, ErrForeign) || len(m.files(".", "")) != 1 {
 		t.Errorf("someone else's directory gave %v, and holds %v", err, m.files(".", ""))
 	}
+}
+
+func TestOnlyTheNodesUserCanReadItsData(t *testing.T) {
+	m := newMachine(t, func(m *machine) { m.fs, m.dir = vfs.Default, filepath.Join(t.TempDir(), "data") })
+	m.await(func(done func()) { m.store.SaveRaft([]byte("tokens"), false, done) })
+	m.await(func(done func()) { m.store.SaveCheckpoint(0, 3, []byte("state"), done) })
+	disktest.NewLog(1).Fill(t, m, 50)
+	m.must(os.Chmod(m.root().join(logDir), 0o755)) // As a careless copy leaves it.
+	m.restart()
+	m.must(filepath.Walk(m.dir, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().Perm()&0o077 != 0 && info.Name() != lockName { // The lock is empty.
+			t.Errorf("%s has mode %v", path, info.Mode())
+		}
+		return err
+	}))
 }
 
 // member returns a machine that has joined a cluster and holds some of everything.

@@ -5,16 +5,23 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // env is what the parts of a Store share.
 type env struct {
 	tuning
-	dir     directory
-	logger  *slog.Logger
-	post    func(func())
-	onFail  func(error)
-	closing chan struct{}
+	// A write to dir fails if the disk has no room for it. One to patientFS waits.
+	dir       directory
+	patientFS vfs.FS
+	space     *space
+	logger    *slog.Logger
+	post      func(func())
+	onFail    func(error)
+	closing   chan struct{}
+	// running is unset inside Open and RenewIdentity, while the node isn't running.
+	running atomic.Bool
 
 	failedMu sync.Mutex
 	failed   error
@@ -83,6 +90,11 @@ func (e *env) isClosing() bool {
 		return false
 	}
 }
+
+// pauseForRoom waits a tick, and reports whether a write that found no room should
+// be tried again. Unless the node is running it shouldn't: no retention could free
+// room, and no signal could stop the node.
+func (e *env) pauseForRoom() bool { return e.running.Load() && e.sleep(e.tick) }
 
 // sleep waits for d, and returns false as soon as the Store is closing.
 func (e *env) sleep(d time.Duration) bool {

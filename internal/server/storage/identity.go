@@ -86,6 +86,7 @@ func openIdentity(e *env) (*identity, error) {
 			unreadable = err
 		}
 	}
+	i := &identity{env: e}
 	if len(found) == 0 {
 		if unreadable != nil {
 			// It may be only a matter of permissions, which is no reason to start again.
@@ -95,11 +96,18 @@ func openIdentity(e *env) (*identity, error) {
 		if err := setAsideOrphans(e, orphanSuffix(id)); err != nil {
 			return nil, err
 		}
-		found = append(found, id)
+		return i, i.set(id)
 	}
 	// Writing both again syncs them, and mends a bad copy.
-	i := &identity{env: e}
-	return i, i.set(found[0])
+	if !e.space.isFull() {
+		if err := i.set(found[0]); !isNoRoom(err) {
+			return i, err
+		}
+	}
+	// A node must be able to start on a full disk, to run retention there. Each copy
+	// was synced before it got its name, and the scrub mends a bad one later.
+	i.current.Store(&found[0])
+	return i, e.dir.sync()
 }
 
 func orphanSuffix(successor disk.Identity) string {
@@ -142,9 +150,12 @@ func (i *identity) scrub() {
 	i.writing.Lock()
 	defer i.writing.Unlock()
 	for _, name := range identityNames {
-		if _, err := readIdentity(i.dir, name); isDamage(err) {
+		if _, err := readIdentity(i.dir, name); isDamage(err) && i.failure() == nil {
 			i.reportDamage(i.dir.join(name), err)
-			i.attempt(func() error { return i.dir.replace(name, encodeIdentity(i.get())) })
+			err := i.dir.replace(name, encodeIdentity(i.get()))
+			if err != nil && !isNoRoom(err) { // Without room, it waits for the next scrub.
+				i.fail(err)
+			}
 		}
 	}
 }

@@ -45,9 +45,10 @@ func (s *Store) runJanitor() {
 
 // measure brings Usage up to date.
 func (s *Store) measure() {
-	logBytes, excess := s.records.measure(s.space.maxBytes)
+	logBytes, excess := s.records.measure(s.maxBytes)
 	_, checkpointBytes := s.checkpoints.list()
-	s.space.update(logBytes+checkpointBytes, excess)
+	nearLimit := s.maxBytes > 0 && logBytes > s.maxBytes-s.maxBytes/8
+	s.space.update(disk.Usage{Bytes: logBytes + checkpointBytes, NearLimit: nearLimit, Excess: excess})
 }
 
 // drop deletes the files that have only records below their shards' floors.
@@ -61,15 +62,21 @@ func (l *recordLog) drop(floors []disk.Floor) {
 	needed := func(s *span) bool { return !floor(s).Above(s.Epoch, s.To) }
 	expiring := func(s *span) bool { return floor(s).Above(s.Epoch, s.From+1) }
 
-	// On a quiet node the active file would never fill, and so never go.
-	if f := l.active.Load(); f != nil {
+	// On a quiet node an active file would never fill, and so never go.
+	for _, h := range l.heads() {
+		f := h.active.Load()
+		if f == nil {
+			continue
+		}
 		var due bool
 		l.catalog.inspect(f, func(c contents) {
 			due = slices.ContainsFunc(c.spans, expiring) &&
 				(time.Since(f.created) >= l.minFileAge || !slices.ContainsFunc(c.spans, needed))
 		})
-		if due {
-			l.closeIfActive(f)
+		// A head that is busy is tried again at the next tick.
+		if due && h.writing.TryLock() {
+			l.closeLocked(h, f)
+			h.writing.Unlock()
 		}
 	}
 
@@ -77,10 +84,13 @@ func (l *recordLog) drop(floors []disk.Floor) {
 	// only together with a newer one.
 	went := 0
 	for _, f := range slices.Backward(l.catalog.list()) {
+		if l.isActive(f) {
+			continue
+		}
 		f.work.Lock()
-		goes := f != l.active.Load()
+		var goes bool
 		l.catalog.inspect(f, func(c contents) {
-			goes = goes && !slices.ContainsFunc(c.spans, needed) && (len(c.spans) > 0 || went > 0)
+			goes = !slices.ContainsFunc(c.spans, needed) && (len(c.spans) > 0 || went > 0)
 		})
 		if goes && !l.isClosing() {
 			went++
@@ -126,7 +136,7 @@ func (l *recordLog) shrinkAndClose(f vfs.File) {
 }
 
 // measure returns the log's size and, if that is over a limit other than 0, the
-// floors that would let enough of its oldest files go.
+// floors that would let enough of the files with its oldest records go.
 func (l *recordLog) measure(limit uint64) (size uint64, excess map[record.ShardID]record.Offset) {
 	for _, f := range slices.Backward(l.catalog.list()) {
 		l.catalog.inspect(f, func(c contents) {

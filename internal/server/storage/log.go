@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
@@ -23,7 +24,9 @@ const (
 	sidecarSuffix = ".idx"
 )
 
-// A fileID is a log file's place in the log, and the salt of its checksums.
+// A fileID is a log file's place in the log, and the salt of its checksums. The
+// number is when the file's first record was first written, on the log's clock
+// (age.go). So the files are in order of the age of their records.
 type fileID struct{ number, salt uint64 }
 
 func (id fileID) stem() string { return fmt.Sprintf("%012d-%016x", id.number, id.salt) }
@@ -46,9 +49,9 @@ type file struct {
 	contents contents
 
 	// work is held to save, rebuild or delete a closed file. It guards the rest,
-	// except that the index of the active file belongs to recordLog.writing.
+	// except that the index of an active file belongs to head.writing.
 	work sync.Mutex
-	// index is nil once there is a sidecar.
+	// index is nil once there is a sidecar. On a full disk that may take a while.
 	index *logfile.Index
 	// generation counts the times that the file's spans were found wrong.
 	generation int
@@ -59,8 +62,23 @@ func newFile(id fileID) *file {
 	return &file{fileID: id, logName: id.stem() + logSuffix, sidecarName: id.stem() + sidecarSuffix}
 }
 
+// A head is a place where the log grows.
+type head struct {
+	// active is nil until a batch needs a file. It changes only under writing.
+	active atomic.Pointer[file]
+	// fileBytes is the size at which the active file is closed.
+	fileBytes int64
+
+	// writing is held to write a batch or close the active file. On a disk with no
+	// room it may be held until some is freed, so the janitor never waits for it.
+	writing sync.Mutex
+	output  vfs.File
+	buf     []byte
+	grown   []int
+}
+
 // recordLog is the files of the log. Its locks are taken in this order:
-// file.work, writing, env.failedMu, catalog.mu.
+// file.work, head.writing, env.failedMu, catalog.mu.
 type recordLog struct {
 	*env
 	dir     directory
@@ -69,21 +87,28 @@ type recordLog struct {
 	// floors is what Drop was last given.
 	floors atomic.Pointer[[]disk.Floor]
 
-	// active is nil until a batch needs a file. It changes only under writing.
-	active atomic.Pointer[file]
+	// live takes what is appended, and backfill the old records that repair copies.
+	// A file goes only when all of its records may, so the two never share one.
+	live, backfill head
+	clock          clock
+	// lastBackfill is the number of the last file that backfill began. It belongs to the backfiller.
+	lastBackfill uint64
+}
 
-	// writing is held to write a batch or close the active file.
-	writing    sync.Mutex
-	output     vfs.File
-	lastNumber uint64
-	buf        []byte
-	grown      []int
+func (l *recordLog) heads() [2]*head { return [...]*head{&l.live, &l.backfill} }
+
+func (l *recordLog) isActive(f *file) bool {
+	return f == l.live.active.Load() || f == l.backfill.active.Load()
 }
 
 func openLog(e *env) (*recordLog, error) {
 	l := &recordLog{env: e, dir: e.dir.sub(logDir)}
 	l.catalog.segments = make(map[logfile.Segment]*segment)
+	l.catalog.epochs = make(map[record.ShardID][]record.Epoch)
 	l.handles = handles{dir: l.dir, mapAfter: l.mapAfter, open: make(map[string]*handle)}
+	// Backfilled records are only roughly in order of age, so smaller files keep
+	// them from outstaying their copies on the peers.
+	l.live.fileBytes, l.backfill.fileBytes = l.fileBytes, l.fileBytes/2
 	names, err := l.dir.prepare()
 	if err != nil {
 		return nil, err
@@ -91,7 +116,6 @@ func openLog(e *env) (*recordLog, error) {
 	for _, name := range names {
 		if id, ok := parseFileName(name, logSuffix); ok {
 			l.catalog.addFile(newFile(id))
-			l.lastNumber = id.number
 		} else if isOrphanSidecar(name, names) {
 			l.reportDamage(l.dir.join(name), errLogMissing)
 			if err := l.dir.remove(name); err != nil {
@@ -99,6 +123,7 @@ func openLog(e *env) (*recordLog, error) {
 			}
 		}
 	}
+	l.clock = startClock(l.catalog.newest())
 	return l, inParallel(l.catalog.list(), l.load)
 }
 
@@ -161,23 +186,40 @@ func (l *recordLog) scan(f *file) (*logfile.Index, int64, error) {
 	return index, size, nil
 }
 
-// saveSidecar writes a closed file's sidecar, and has the catalog use it.
+// saveSidecar writes a closed file's sidecar, and has the catalog use it. If there
+// is no room for one, the index stays in memory until there is.
 func (l *recordLog) saveSidecar(f *file, index *logfile.Index, logBytes int64) error {
-	b, sum := index.Sidecar(f.salt)
-	if err := l.dir.replace(f.sidecarName, b); err != nil {
-		return err
+	if !l.space.isFull() {
+		b, sum := index.Sidecar(f.salt)
+		err := l.dir.replace(f.sidecarName, b)
+		if err == nil {
+			l.useIndex(f, nil, sum, logBytes)
+		}
+		if !isNoRoom(err) {
+			return err
+		}
 	}
+	l.useIndex(f, index, logfile.Summary{Extent: index.Extent, Spans: index.Spans}, logBytes)
+	return l.dir.remove(f.sidecarName) // One that is there was found wrong.
+}
+
+func (l *recordLog) useIndex(f *file, unsaved *logfile.Index, sum logfile.Summary, logBytes int64) {
 	l.handles.forget(f.logName, f.sidecarName)
 	l.catalog.replace(f, sum, logBytes)
-	f.index = nil
-	return nil
+	f.index = unsaved
 }
 
 // saveSidecars saves the index of each closed file that has it in memory.
 func (l *recordLog) saveSidecars() {
 	for _, f := range l.catalog.list() {
+		if l.space.isFull() {
+			return
+		}
+		if l.isActive(f) {
+			continue
+		}
 		f.work.Lock()
-		if f != l.active.Load() && f.index != nil {
+		if f.index != nil {
 			l.attempt(func() error { return l.saveSidecar(f, f.index, f.index.End) })
 		}
 		f.work.Unlock()
@@ -214,9 +256,11 @@ func isDamage(err error) bool {
 		errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
-// close leaves every file with a sidecar, so that the next Open scans nothing.
+// close leaves every file with a sidecar, room permitting, so that the next Open scans nothing.
 func (l *recordLog) close() {
-	l.closeIfActive(l.active.Load())
+	for _, h := range l.heads() {
+		l.closeIfActive(h.active.Load())
+	}
 	l.saveSidecars()
 	l.handles.close()
 }

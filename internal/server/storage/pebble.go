@@ -15,6 +15,8 @@ import (
 type guardedDB struct {
 	*env
 	db *pebble.DB
+	// readOnly opens the database without writing to the disk.
+	readOnly bool
 	// damaged is set when Pebble meets damage in the background.
 	damaged atomic.Bool
 
@@ -24,13 +26,14 @@ type guardedDB struct {
 }
 
 func (g *guardedDB) open(dir directory) error {
-	if err := dir.make(); err != nil {
+	if err := dir.makePrivate(); err != nil {
 		return err
 	}
 	opened := make(chan *pebble.DB, 1)
 	err := g.do(func(*pebble.DB) error {
 		db, err := pebble.Open(dir.path, &pebble.Options{
-			FS:                 unlockedFS{dir.fs},
+			FS:                 unlockedFS{g.patientFS},
+			ReadOnly:           g.readOnly,
 			Logger:             g,
 			FormatMajorVersion: pebble.FormatWALSyncChunks,
 			MemTableSize:       1 << 20,

@@ -30,20 +30,31 @@ type raftLog struct {
 
 func raftKey(i int) []byte { return binary.BigEndian.AppendUint64(nil, uint64(i)) }
 
-// openRaftLog loads the items. If Pebble can't, the log starts empty: a restarted
-// voter never trusts its log to be complete, so that costs only time.
 func openRaftLog(e *env) (*raftLog, error) {
 	r := &raftLog{env: e}
-	err := r.load()
-	if isRefusal(err) {
-		return nil, errors.Join(err, r.close())
-	} else if err != nil {
-		e.reportDamage(e.dir.join(raftDir), err)
-		if err := r.startAgain(); err != nil {
-			return nil, errors.Join(err, r.close())
-		}
+	// Pebble writes several files as it opens. On a full disk that is left to the
+	// first save, which can wait for room while the node runs.
+	return r, r.open(e.space.isFull())
+}
+
+// open loads the items. If Pebble can't, the log starts empty: a restarted
+// voter never trusts its log to be complete, so that costs only time.
+func (r *raftLog) open(readOnly bool) error {
+	r.items, r.sum = nil, 0
+	err := r.load(readOnly)
+	switch {
+	case err == nil:
+		return nil
+	case isRefusal(err):
+		return errors.Join(err, r.close())
+	case readOnly:
+		return nil // The database is missing or damaged, which the first save will find again.
 	}
-	return r, nil
+	r.reportDamage(r.dir.join(raftDir), err)
+	if err := r.startAgain(); err != nil {
+		return errors.Join(err, r.close())
+	}
+	return nil
 }
 
 // isRefusal reports whether one of Pebble's errors came from the operating system,
@@ -53,8 +64,8 @@ func isRefusal(err error) bool {
 	return ok && errno != syscall.ENOENT
 }
 
-func (r *raftLog) load() error {
-	r.db = &guardedDB{env: r.env, dead: make(chan struct{})}
+func (r *raftLog) load(readOnly bool) error {
+	r.db = &guardedDB{env: r.env, readOnly: readOnly, dead: make(chan struct{})}
 	if err := r.db.open(r.dir.sub(raftDir)); err != nil {
 		return err
 	}
@@ -78,6 +89,12 @@ func (r *raftLog) load() error {
 		return err
 	}
 	r.items, r.sum = items, sum
+	if readOnly {
+		// A killed process leaves items that are only in the page cache.
+		if err := r.dir.sub(raftDir).syncAll(); err != nil {
+			return err
+		}
+	}
 	// The files that Pebble found are synced by now, but perhaps not its directory.
 	return r.dir.sync()
 }
@@ -92,13 +109,23 @@ func (r *raftLog) startAgain() error {
 	if err := r.dir.fs.Rename(path, path+".damaged"); ignoreMissing(err) != nil {
 		return err
 	}
-	return r.load()
+	return r.load(false)
 }
 
 func (r *raftLog) snapshot() [][]byte { return slices.Clone(r.items) }
 
 // save syncs items after the others or, with replace, in their stead.
 func (r *raftLog) save(items [][]byte, replace bool) error {
+	if r.db.readOnly {
+		// The items are all written again, in case the files have changed since they were read.
+		if !replace {
+			items, replace = slices.Concat(r.items, items), true
+		}
+		_ = r.close() // It has nothing to lose.
+		if err := r.open(false); err != nil {
+			return err
+		}
+	}
 	if r.db.damaged.Load() {
 		r.reportDamage(r.dir.join(raftDir), pebble.ErrCorruption)
 		if !replace {

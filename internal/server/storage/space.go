@@ -5,74 +5,111 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
-	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 const (
 	ballastName = "ballast"
-	// The reserve is an eighth of the disk and the ballast half of that, up to
-	// these sizes.
+	// The reserve is an eighth of the disk, up to maxReserve.
 	maxReserve = 1 << 30
-	maxBallast = 64 << 20
+	// The ballast begins at firstBallast, and doubles while that is no more than a
+	// quarter of the Store's size, so a busy node's holds seconds of its writes. It
+	// is never more than half of the reserve.
+	firstBallast = 64 << 20
 	// fullFor is how long a write that found no space keeps the disk full, even if
 	// the file system reports room, as it does under a quota.
 	fullFor = 5 * time.Second
 )
 
-// space decides when the disk is full. Events are refused from then on, which
-// keeps a reserve for the map and the registry. Another program can take that
-// reserve, so part of it is held as a ballast file, until a write needs it.
+// space decides what a disk that is filling up may still be used for:
+//
+//	low    Repair waits. New records still have room, a tenth of the Store's size.
+//	full   Events are refused, which keeps a reserve for the map and the registry.
+//	none   Writes wait for room, the log's first (room.go).
+//
+// Another program can take the reserve, so more room is held as a ballast file,
+// until a write needs it.
 type space struct {
-	dir      directory
-	logger   *slog.Logger
-	maxBytes uint64
-	measured atomic.Pointer[disk.Usage]
-	full     atomic.Bool
+	dir    directory
+	logger *slog.Logger
+	// pause waits a little, and reports whether a write should go on waiting for room.
+	pause     func() bool
+	measured  atomic.Pointer[disk.Usage]
+	low, full atomic.Bool
 
-	mu         sync.Mutex
-	hasBallast bool
-	ranOut     time.Time
+	mu sync.Mutex
+	// ballast is the size of the ballast file, if this Store has made one.
+	ballast uint64
+	ranOut  time.Time
+	// warnedAt is when a write that waits for room was last logged.
+	warnedAt time.Time
 }
 
-func newSpace(dir directory, logger *slog.Logger, maxBytes uint64) *space {
-	return &space{dir: dir, logger: logger, maxBytes: maxBytes}
+func newSpace(dir directory, logger *slog.Logger, pause func() bool) *space {
+	s := &space{dir: dir, logger: logger, pause: pause}
+	s.measured.Store(new(disk.Usage))
+	return s
 }
+
+func (s *space) isFull() bool { return s.full.Load() }
 
 func (s *space) usage() disk.Usage {
 	u := *s.measured.Load()
 	u.Full = s.full.Load()
+	u.Low = u.Full || s.low.Load()
 	return u
 }
 
-// update records the Store's size, and polls the free space.
-func (s *space) update(size uint64, excess map[record.ShardID]record.Offset) {
-	s.measured.Store(&disk.Usage{Bytes: size, Excess: excess})
-	free, err := s.dir.fs.GetDiskUsage(s.dir.path)
-	reserve := min(free.TotalBytes/8, maxReserve)
-	ballast := min(reserve/2, maxBallast)
+// update records what the Store holds, and polls the free space.
+func (s *space) update(measured disk.Usage) {
+	s.measured.Store(&measured)
+	s.poll()
+}
 
+func reserveOf(free vfs.DiskUsage) uint64 { return min(free.TotalBytes/8, maxReserve) }
+
+// poll asks the file system for the free space, and acts on it.
+func (s *space) poll() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch {
-	case time.Since(s.ranOut) < fullFor:
-	case err != nil:
+	if time.Since(s.ranOut) < fullFor {
+		return
+	}
+	free, err := s.dir.fs.GetDiskUsage(s.dir.path)
+	if err != nil {
 		s.setFull(false) // Only a failed write can tell.
-	case free.AvailBytes < ballast/4:
+		return
+	}
+	size, reserve := s.measured.Load().Bytes, reserveOf(free)
+	// The margin keeps a disk at an edge from crossing it back and forth.
+	margin := reserve / 4
+
+	ballast := uint64(firstBallast)
+	for 2*ballast <= size/4 {
+		ballast *= 2
+	}
+	ballast = max(min(ballast, reserve/2), s.ballast)
+	switch {
+	case free.AvailBytes < min(firstBallast, reserve/2)/4:
 		// Some file systems report a lack of space only to a sync, which is fatal.
 		s.dropBallast()
 		s.setFull(true)
 	case free.AvailBytes < reserve:
 		s.setFull(true)
-	case free.AvailBytes >= reserve+reserve/4+ballast:
-		// The margin keeps a disk at the edge from taking and refusing by turns.
-		s.makeBallast(int64(ballast))
+	case free.AvailBytes+s.ballast >= reserve+margin+ballast:
+		s.makeBallast(ballast)
 		s.setFull(false)
+	}
+
+	low := reserve + max(reserve/2, size/10)
+	if free.AvailBytes < low {
+		s.low.Store(true)
+	} else if free.AvailBytes >= low+margin {
+		s.low.Store(false)
 	}
 }
 
@@ -89,14 +126,14 @@ func (s *space) setFull(full bool) {
 
 // makeBallast allocates blocks without writing them. The Store works without
 // them, so a failure is only logged.
-func (s *space) makeBallast(size int64) {
-	if s.hasBallast {
+func (s *space) makeBallast(size uint64) {
+	if s.ballast == size {
 		return
 	}
-	s.hasBallast = true
+	s.ballast = size
 	f, err := s.dir.fs.Create(s.dir.join(ballastName), vfs.WriteCategoryUnspecified)
 	if err == nil {
-		err = errors.Join(f.Preallocate(0, size), f.Close())
+		err = errors.Join(f.Preallocate(0, int64(size)), f.Close())
 	}
 	if err != nil {
 		s.logger.Warn("cannot make the ballast file", "error", err)
@@ -104,62 +141,17 @@ func (s *space) makeBallast(size int64) {
 }
 
 func (s *space) dropBallast() {
-	s.hasBallast = false
+	s.ballast = 0
 	if err := s.dir.remove(ballastName); err != nil {
 		s.logger.Warn("cannot remove the ballast file", "error", err)
 	}
 }
 
-// madeRoom reports whether err is a lack of space. If so, it has dropped the
-// ballast, and the call is worth making once more.
-func (s *space) madeRoom(err error) bool {
-	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
-		return false
-	}
+// runOut records that a write found no room, and gives up the ballast for it.
+func (s *space) runOut() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.ranOut = time.Now()
 	s.dropBallast()
 	s.setFull(true)
-	return true
-}
-
-// ballastFS gives a create or write that finds no space a second chance. That is
-// safe, because the kernel has said just what it didn't take. A sync gets none.
-type ballastFS struct {
-	vfs.FS
-	space *space
-}
-
-func (fs ballastFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := fs.FS.Create(name, category)
-	if fs.space.madeRoom(err) {
-		f, err = fs.FS.Create(name, category)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return ballastFile{f, fs.space}, nil
-}
-
-func (fs ballastFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := fs.FS.ReuseForWrite(old, name, category)
-	if err != nil {
-		return nil, err
-	}
-	return ballastFile{f, fs.space}, nil
-}
-
-type ballastFile struct {
-	vfs.File
-	space *space
-}
-
-func (f ballastFile) Write(p []byte) (int, error) {
-	n, err := f.File.Write(p)
-	if f.space.madeRoom(err) {
-		more, err := f.File.Write(p[n:])
-		return n + more, err
-	}
-	return n, err
 }

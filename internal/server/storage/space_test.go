@@ -84,13 +84,13 @@ func TestExcess(t *testing.T) {
 
 func TestFullHasHysteresis(t *testing.T) {
 	mem := vfs.NewMem()
-	s := newSpace(directory{mem, "/"}, discard, 0)
+	s := newSpace(directory{mem, "/"}, discard, nil)
 	for _, step := range []struct {
 		freeMB        uint64
 		full, ballast bool
 	}{{5000, false, true}, {1100, false, true}, {1000, true, true}, {1100, true, true}, {10, true, false}, {1100, true, false}, {1400, false, true}} {
 		mem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: step.freeMB << 20})
-		s.update(0, nil)
+		s.poll()
 		if _, err := mem.Stat(ballastName); s.usage().Full != step.full || (err == nil) != step.ballast {
 			t.Fatalf("%+v: full is %t, and the ballast gives %v", step, s.usage().Full, err)
 		}

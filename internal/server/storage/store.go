@@ -4,7 +4,7 @@
 //
 //	tideline.lock           held while a Store is open
 //	identity.0, identity.1  format version, node id and cluster id, twice
-//	log/N-SALT.log          records of all shards, in the order they came
+//	log/N-SALT.log          records of all shards; N orders the files by their records' age
 //	log/N-SALT.idx          the sidecar: the index of a closed log file
 //	checkpoints/SHARD.ckpt  each shard's checkpoint
 //	raft/                   the epoch store's Raft items, in Pebble
@@ -12,8 +12,10 @@
 //
 // The node's own calls only queue work and read small tables. One goroutine writes
 // the log (append.go) and publishes what it has synced in the catalog (catalog.go).
-// There a pool of readers finds it (read.go), and copies it out of a mapping if the
-// file is in demand (mapping.go). A janitor saves sidecars, deletes files and watches
+// Another writes the old records that repair copies, to files of their own (age.go).
+// A pool of readers finds records in the catalog (read.go), and copies them out of a
+// mapping if the file is in demand (mapping.go).
+// A janitor saves sidecars, deletes files and watches
 // free space (janitor.go, space.go). Checkpoints and Raft items have goroutines of
 // their own, so neither waits for the log. Package logfile has the log's formats.
 //
@@ -25,6 +27,7 @@
 //
 // A write or sync that fails stops the Store for good. The kernel may have
 // dropped the dirty pages, so a second sync that succeeded would prove nothing.
+// A lack of room is no such failure: the write waits for some (room.go).
 package storage
 
 import (
@@ -41,6 +44,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
 // Options configures a Store. Dir, Post and Fail are required.
@@ -91,55 +95,60 @@ var defaultTuning = tuning{
 type Store struct {
 	*env
 	lock        io.Closer
-	space       *space
+	maxBytes    uint64
 	identity    *identity
 	records     *recordLog
 	checkpoints *checkpoints
 	raft        *raftLog
 	raftAtOpen  [][]byte
 
-	appender                         *appender
-	readers, checkpointers, metadata *pool
-	janitorWake                      signal
-	background                       sync.WaitGroup
-	closeOnce                        sync.Once
+	appender                                     *appender
+	readers, checkpointers, metadata, backfiller *pool
+	janitorWake                                  signal
+	background                                   sync.WaitGroup
+	closeOnce                                    sync.Once
 }
 
 var _ disk.Disk = (*Store)(nil)
 
 // Open opens the data directory, making it if need be. It refuses one that is in
-// use, isn't Tideline's, or has an unknown format. Damage is not an error.
+// use, isn't Tideline's, or has an unknown format. Damage is not an error, and nor
+// is a full disk, unless the directory is new.
 func Open(o Options) (*Store, error) { return open(o, defaultTuning) }
 
 func open(o Options, t tuning) (*Store, error) {
 	if o.MaxBytes > 0 {
-		// The log shrinks by whole files, so the limit must hold several.
-		t.fileBytes = int64(min(uint64(t.fileBytes), max(o.MaxBytes/8, 64<<10)))
+		// The log shrinks by whole files, so the limit must hold many.
+		t.fileBytes = int64(min(uint64(t.fileBytes), max(o.MaxBytes/16, 64<<10)))
 	}
-	s := &Store{janitorWake: newSignal(), env: &env{
-		dir:     directory{cmp.Or(o.FS, vfs.Default), o.Dir},
+	s := &Store{maxBytes: o.MaxBytes, janitorWake: newSignal(), env: &env{
+		dir:     directory{privateFS{cmp.Or(o.FS, vfs.Default)}, o.Dir},
 		logger:  cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		tuning:  t,
 		post:    o.Post,
 		onFail:  o.Fail,
 		closing: make(chan struct{}),
 	}}
-	s.space = newSpace(s.dir, s.logger, o.MaxBytes)
-	s.dir.fs = ballastFS{s.dir.fs, s.space}
+	s.space = newSpace(s.dir, s.logger, s.pauseForRoom)
+	s.patientFS = ballastFS{FS: s.dir.fs, space: s.space, patient: true}
+	s.dir.fs = ballastFS{FS: s.dir.fs, space: s.space}
 
 	var err error
 	if s.lock, err = s.dir.claim(); err != nil {
 		return nil, err
 	}
+	s.space.poll() // What load writes depends on whether the disk is full.
 	if err := s.load(); err != nil {
 		s.lock.Close()
 		return nil, fmt.Errorf("open data directory %s: %w", o.Dir, err)
 	}
 	s.measure()
+	s.running.Store(true)
 	s.appender = startAppender(s.records, s.janitorWake)
 	s.readers = startPool(min(max(runtime.GOMAXPROCS(0), 4), 8))
 	s.checkpointers = startPool(4)
 	s.metadata = startPool(1)
+	s.backfiller = startPool(1)
 	s.background.Go(s.runJanitor)
 	s.background.Go(s.runScrub)
 	return s, nil
@@ -172,6 +181,7 @@ func (s *Store) Close() (err error) {
 		s.readers.stop()
 		s.checkpointers.stop()
 		s.metadata.stop()
+		s.backfiller.stop()
 		s.background.Wait()
 		s.records.close()
 		err = errors.Join(s.raft.close(), s.lock.Close())
@@ -187,13 +197,15 @@ func (s *Store) SaveCluster(cluster uint64, done func()) {
 	s.write(s.metadata, done, func() error {
 		id := s.identity.get()
 		id.Cluster = cluster
-		return s.identity.set(id)
+		return s.space.untilRoom(func() error { return s.identity.set(id) })
 	})
 }
 
 // RenewIdentity makes the directory a new member of its cluster: it draws a new
 // node id and empties the Raft log. Records and checkpoints stay. It blocks.
 func (s *Store) RenewIdentity() error {
+	s.running.Store(false)
+	defer s.running.Store(true)
 	done := make(chan error)
 	s.metadata.submit(func() {
 		done <- s.attempt(func() error {
@@ -215,13 +227,25 @@ func (s *Store) Append(run record.Run) { s.appender.append(run) }
 func (s *Store) Sync(done func()) { s.appender.sync(done) }
 
 // Backfill implements disk.Disk.
-func (s *Store) Backfill(run record.Run, _ time.Duration, done func()) {
-	s.Append(run)
-	s.Sync(done)
+func (s *Store) Backfill(run record.Run, age time.Duration, done func()) {
+	writtenBy := s.records.clock.ago(age)
+	s.write(s.backfiller, done, func() error {
+		if err := s.records.writeBackfill(run, writtenBy); err != nil {
+			return err
+		}
+		if s.records.closeIfFull(&s.records.backfill) {
+			s.janitorWake.notify()
+		}
+		// Repair can write megabytes in one of the janitor's ticks.
+		s.space.poll()
+		return nil
+	})
 }
 
 // Age implements disk.Disk.
-func (s *Store) Age(record.ShardID, record.Epoch, record.Offset) time.Duration { return 0 }
+func (s *Store) Age(shard record.ShardID, epoch record.Epoch, offset record.Offset) time.Duration {
+	return s.records.age(logfile.Segment{Shard: shard, Epoch: epoch}, offset)
+}
 
 // Held implements disk.Disk.
 func (s *Store) Held(shard record.ShardID, epoch record.Epoch) record.Ranges {
@@ -244,7 +268,9 @@ func (s *Store) Drop(floors []disk.Floor) {
 
 // SaveCheckpoint implements disk.Disk.
 func (s *Store) SaveCheckpoint(shard record.ShardID, next record.Offset, data []byte, done func()) {
-	s.write(s.checkpointers, done, func() error { return s.checkpoints.save(shard, next, data) })
+	s.write(s.checkpointers, done, func() error {
+		return s.space.untilRoom(func() error { return s.checkpoints.save(shard, next, data) })
+	})
 }
 
 // LoadCheckpoint implements disk.Disk.

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -35,6 +36,7 @@ func Run(t *testing.T, newMachine func(*testing.T) Machine) {
 		{"Reads", testReads},
 		{"PowerCutLosesSuffix", testPowerCutLosesSuffix},
 		{"DropKeepsTheRest", testDropKeepsTheRest},
+		{"Backfill", testBackfill},
 		{"Checkpoints", testCheckpoints},
 		{"RaftLog", testRaftLog},
 	} {
@@ -156,6 +158,21 @@ func testDropKeepsTheRest(t *testing.T, m Machine) {
 		}
 		m.PowerCut()
 	}
+}
+
+func testBackfill(t *testing.T, m Machine) {
+	log := NewLog(5)
+	for range 200 {
+		log.Next()
+	}
+	for i, run := range slices.Backward(log.Runs) {
+		m.Disk().Append(log.Next())
+		Await(t, m, func(done func()) { m.Disk().Backfill(run, time.Duration(200-i)*time.Second, done) })
+		CheckRun(t, m, run)
+	}
+	Await(t, m, m.Disk().Sync)
+	m.PowerCut()
+	log.Check(t, m, log.Runs)
 }
 
 func testCheckpoints(t *testing.T, m Machine) {
