@@ -100,6 +100,7 @@ func TestFullHasHysteresis(t *testing.T) {
 func TestBallastMakesRoom(t *testing.T) {
 	for _, path := range []string{logDir, checkpointsDir, raftDir} {
 		var full, hopeless atomic.Bool
+		var refusals atomic.Int64
 		mem := vfs.NewCrashableMem()
 		mem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 50 << 30})
 		m := newMachine(t, func(m *machine) { m.fs = mem }, injecting(func(op errorfs.Op) error {
@@ -107,6 +108,7 @@ func TestBallastMakesRoom(t *testing.T) {
 				full.Store(hopeless.Load())
 			}
 			if writes := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt; writes && strings.Contains(op.Path, "/"+path+"/") && full.Load() {
+				refusals.Add(1)
 				return syscall.ENOSPC
 			}
 			return nil
@@ -127,11 +129,30 @@ func TestBallastMakesRoom(t *testing.T) {
 			t.Fatalf("%s ran out of space, but the disk isn't full", path)
 		}
 
+		// With no room even without the ballast, the write waits, and is not confirmed.
 		hopeless.Store(true)
 		full.Store(true)
+		before := refusals.Load()
 		writeAll(func() {})
-		if err := <-m.failures; !strings.Contains(err.Error(), syscall.ENOSPC.Error()) || !errors.Is(m.store.Close(), err) {
-			t.Fatalf("%s failed with %v", path, err)
+		m.eventually("the write has been tried many times", func() bool { return refusals.Load() > before+20 })
+		if len(m.posted) > 2 || len(m.failures) > 0 {
+			t.Fatalf("with no room in %s, %d of 3 writes were confirmed and %d failed", path, len(m.posted), len(m.failures))
+		}
+		hopeless.Store(false)
+		full.Store(false)
+		for range 3 {
+			m.Step()
+		}
+		log.Check(t, m, log.Runs)
+
+		// Close ends the wait, and says why the write was never made.
+		hopeless.Store(true)
+		full.Store(true)
+		before = refusals.Load()
+		writeAll(func() {})
+		m.eventually("the write has been tried", func() bool { return refusals.Load() > before })
+		if err := m.store.Close(); err == nil || !strings.Contains(err.Error(), syscall.ENOSPC.Error()) || !errors.Is(<-m.failures, err) {
+			t.Fatalf("with no room in %s, Close gave %v", path, err)
 		}
 	}
 }
