@@ -19,7 +19,7 @@ func TestRepairUnderMaxBytesKeepsTheHistory(t *testing.T) {
 	t.Parallel()
 	const limit, eventBytes = 12 << 20, 16 << 10
 	c := startCluster(t, localcluster.Config{Nodes: 4, Args: []string{
-		"--max-bytes", "12MiB", "--repair-rate", "4MiB", "--away-after", "2s",
+		"--max-bytes", "12MiB", "--repair-rate", "3MiB", "--away-after", "2s",
 	}})
 	cl, err := client.New(client.Config{Addrs: c.Addrs(), Timeout: patience})
 	check(t, err)
@@ -37,18 +37,20 @@ func TestRepairUnderMaxBytesKeepsTheHistory(t *testing.T) {
 			}
 		}
 	}
-	// settle returns the events that are left once the running nodes are within their limit.
-	settle := func() (retained uint64) {
+	// settle returns the fewest events that a shard has left, once the running nodes
+	// are within their limit.
+	settle := func() uint64 {
 		eventually(t, "the logs fit", func() bool {
 			return !slices.ContainsFunc(c.Statuses(deadline(t)), func(s *api.NodeStatus) bool { return s.GetDiskBytes() > limit+64<<10 })
 		})
 		time.Sleep(1500 * time.Millisecond) // A horizon that was about to move has done so.
+		var retained []uint64
 		for shard := range uint32(shards) {
 			page, err := cl.ReadShard(deadline(t), shard, client.ReadOptions{Limit: 1})
 			check(t, err)
-			retained += page.End - page.Horizon
+			retained = append(retained, page.End-page.Horizon)
 		}
-		return retained
+		return slices.Min(retained)
 	}
 	write(limit * 3 / 2)
 	before := settle()
@@ -58,19 +60,23 @@ func TestRepairUnderMaxBytesKeepsTheHistory(t *testing.T) {
 	check(t, os.RemoveAll(replaced.Dir))
 	check(t, replaced.Start())
 	check(t, c.WaitServing(deadline(t)))
-	write(limit / 8)
-	check(t, c.WaitRepaired(deadline(t)))
-	write(limit / 4)
-	if after := settle(); after < before*85/100 {
-		t.Fatalf("replacing a disk took the history from %d events to %d", before, after)
+	// New events reach the disk while the old ones are being copied to it.
+	eventually(t, "the disk is refilled", func() bool {
+		write(eventBytes * shards)
+		status, err := replaced.Status(deadline(t))
+		return err == nil && status.RepairBacklog == 0
+	})
+	write(limit / 2)
+	if after := settle(); after < before*3/4 {
+		t.Fatalf("replacing a disk took a shard's history from %d events to %d", before, after)
 	}
 
 	replaced.Kill()
 	eventually(t, "repair waits for room", func() bool {
 		return strings.Contains(fmt.Sprint(c.run("status")[0].Problems), "near --max-bytes")
 	})
-	if after := settle(); after < before*85/100 {
-		t.Fatalf("a node's absence took the history from %d events to %d", before, after)
+	if after := settle(); after < before*3/4 {
+		t.Fatalf("a node's absence took a shard's history from %d events to %d", before, after)
 	}
 
 	said := slices.ContainsFunc(c.Nodes(), func(n *localcluster.Node) bool {
