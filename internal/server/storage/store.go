@@ -14,10 +14,9 @@
 // the log (append.go) and publishes what it has synced in the catalog (catalog.go).
 // Another writes the old records that repair copies, to files of their own (age.go).
 // A pool of readers finds records in the catalog (read.go), and copies them out of a
-// mapping if the file is in demand (mapping.go).
-// A janitor saves sidecars, deletes files and watches
-// free space (janitor.go, space.go). Checkpoints and Raft items have goroutines of
-// their own, so neither waits for the log. Package logfile has the log's formats.
+// mapping if the file is in demand (mapping.go). A janitor saves sidecars, deletes
+// files and watches free space (janitor.go, space.go). Checkpoints and Raft items have
+// goroutines of their own, so neither waits for the log. Package logfile has the formats.
 //
 // Damage to the log has one cure, whether Open, a read or the scrub finds it:
 // scan the file again, and let the batches that still check out be its index

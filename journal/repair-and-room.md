@@ -1,0 +1,48 @@
+# Repair and room: files in order of age, and a disk that runs out
+
+An independent review found two ways in which routine repair did harm.
+
+- With three nodes at their `--max-bytes`, replacing one disk cut the readable history from 15,506 events to 1,696, on every node. Repair appended old records to the files that live ones went to, and the limit took the first files for the oldest. Without a limit, the same mixing kept a refilled node at up to 1.62 times its peers' size.
+- With six disks about three quarters full, one dead node stopped four more. Repair looked at the free space once for each plan, a write that found no room stopped the node, and `Open` wrote files, so the node could not start again.
+
+## Which records are oldest
+
+A disk frees whole files, so a file should hold records of one age, and the node must know that age. We built only the last of these options. The others were rejected by reasoning, and have no numbers.
+
+| option | why not |
+| --- | --- |
+| Files of their own for repair, counted as older than every live file | Repair also fills recent gaps, after a restart. Giving up such a file first would move the horizon to that restart. And a file that holds one shard's whole history can't go until all of it has expired. |
+| Small files, one shard each | Thousands of files after a refill, and the limit still has no order among them. |
+| Guess age from an offset's place between the horizon and the tail | Wrong for a shard whose writes come in bursts: its recent records would go first. |
+| Take age from the map's marks | There are 16 for each retention. A limit that keeps an hour of a 24-hour retention sees one. |
+| **The peer says how old each page is** | Chosen. |
+
+A file's number is now a time: when a live file was begun, or when a backfilled file's newest records were first written. The format is the same, and files with the old small numbers sort first. A peer sends an age and not a time, so clocks need not agree.
+
+Repair runs newest first, from whichever shard lacks the newest records. Oldest first, it would learn a page's age only after fetching it, too late to know whether it was that page's turn. Backwards, the page before gives a bound. The price is one span in the catalog for each page, since spans only grow forwards. We did not measure that memory.
+
+Our first guard against a peer with a wrong clock capped a page's age at the age of the local record before the gap. On reading it again we saw that this age is only a lower bound, near zero after a restart, so a whole gap would have got one age. The guard now uses the number of the file that holds that record. Two smaller rules have tests that fail without them: files of equal age are numbered downwards, and small repairs share a file.
+
+The review's reproductions, on real processes:
+
+| | before | after |
+| --- | --- | --- |
+| least history after replacing a disk, of what there was | 11% | 94% (97% with no change at all) |
+| the same after adding a node | 64% | 96% |
+| a refilled node's peak size against its peers' | 1.62 | 1.01 |
+
+Our own first test of this passed on the old code, twice over. It counted the events of all shards together, and its writes ended before the new disk had become a replica. It now takes the poorest shard and writes throughout the refill, and the old code goes from 224 events to 125.
+
+## Room
+
+Repair checks for room before each page, and the Store polls the free space after each. It leaves the reserve plus a tenth of the node's own log. We did not use a share of the whole disk, because a small cluster on a laptop that is 92% full would then never repair.
+
+A temporary home also stops short of `--max-bytes`. Otherwise a six-minute reboot in a zone of two would make the zone-mate copy twice its limit, and halve the history for good.
+
+A write that finds no room now waits, where it used to stop the node. Retrying a write is safe, unlike retrying a sync. A stopped node can't run retention, and a restarted one would have stopped again at its first Raft item. On a full disk `Open` writes nothing: Pebble is opened read-only until the first save, and indexes stay in memory. Records leave the last 4 MiB to the Raft log and the checkpoints, since no horizon moves without them.
+
+On six 400 MB file systems that were 77 to 82% full, a dead node's zone-mate stopped repairing at 81%, and every node stayed up. A node restarted with no free byte, no ballast and `--max-bytes` had room again after 7 s. All six, killed and restarted on filled disks with their ballast, were clear of problems when we looked 25 s later.
+
+## Homes
+
+A node that returned after `--away-after` was dealt 116 to 196 homes that were new to it or to others. The map now keeps each shard's usual homes while a member is away, and covers only that member's places. The temporary homes are a little less even than a full rearrangement made them: they differ by 3 in 192 on five nodes.
