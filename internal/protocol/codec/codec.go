@@ -10,7 +10,15 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-var decoder = must(cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode())
+// The decoder must accept whatever Append can write, or a node could save a
+// checkpoint or a map that it can never read. So the library's limits on lists and
+// maps are lifted, and a string may hold any bytes, as it may in Go. The size of
+// the input still bounds how many elements it can have.
+var decoder = must(cbor.DecOptions{
+	MaxArrayElements: math.MaxInt32,
+	MaxMapPairs:      math.MaxInt32,
+	UTF8:             cbor.UTF8DecodeInvalid,
+}.DecMode())
 
 // Append encodes v after dst. It panics on a type that CBOR can't hold.
 func Append(dst []byte, v any) []byte {
