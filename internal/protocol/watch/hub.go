@@ -36,19 +36,19 @@ type Hub struct {
 	log     Log
 	// next is the cursor of every live subscription.
 	next record.Offset
-	all  []*Subscription
+	all  list
 	// alike counts them by filter.
 	alike map[record.Filter]int
 	// The live ones are indexed by filter, so that a record wakes only those it matches.
-	streams, services map[string][]*Subscription
-	prefixes, whole   []*Subscription
+	streams, services map[string]*list
+	prefixes, whole   list
 }
 
 // NewHub returns the hub for a shard.
 func (w *Watches) NewHub(log Log) *Hub {
 	return &Hub{
 		watches: w, log: log, alike: map[record.Filter]int{},
-		streams: map[string][]*Subscription{}, services: map[string][]*Subscription{},
+		streams: map[string]*list{}, services: map[string]*list{},
 	}
 }
 
@@ -56,8 +56,8 @@ func (w *Watches) NewHub(log Log) *Hub {
 func (h *Hub) Publish(e record.Entry) {
 	h.next = e.Offset + 1
 	var entry *api.Entry
-	offer := func(subs []*Subscription) {
-		for _, sub := range subs {
+	offer := func(subs *list) {
+		for sub := range subs.each {
 			if !sub.filter.Matches(e.Record) {
 				continue
 			}
@@ -68,14 +68,14 @@ func (h *Hub) Publish(e record.Entry) {
 		}
 	}
 	switch kind := e.Record.Kind(); {
-	case len(h.all) == 0:
+	case h.all.len() == 0:
 	case kind == record.Event:
 		offer(h.streams[string(e.Record.Name())])
-		offer(h.whole)
+		offer(&h.whole)
 	case kind.IsChange():
 		offer(h.services[string(e.Record.Name())])
-		offer(h.prefixes)
-		offer(h.whole)
+		offer(&h.prefixes)
+		offer(&h.whole)
 	}
 }
 
@@ -108,7 +108,7 @@ func Entries(page record.Page) []*api.Entry {
 // records in between, which live subscriptions must now read for themselves.
 func (h *Hub) Jumped() {
 	h.watches.recent.forget(h)
-	for _, sub := range h.all {
+	for sub := range h.all.each {
 		if sub.live {
 			sub.fallBehind()
 		}
@@ -118,32 +118,31 @@ func (h *Hub) Jumped() {
 // EndAll ends every subscription with code.
 func (h *Hub) EndAll(code api.Code) {
 	h.watches.recent.forget(h)
-	for _, sub := range slices.Clone(h.all) {
+	for sub := range h.all.each {
 		sub.end(&api.Response{Code: code})
 	}
 }
 
-// index changes the list that a subscription is in while it is live. The list
-// may be in use, so change must leave it as it is.
-func (h *Hub) index(f record.Filter, change func([]*Subscription) []*Subscription) {
+// index changes the list that subscriptions with a filter are in while they are live.
+func (h *Hub) index(f record.Filter, change func(*list)) {
 	byName := h.streams
 	switch f.Class {
 	case record.All:
-		h.whole = change(h.whole)
+		change(&h.whole)
 		return
 	case record.Prefix:
-		h.prefixes = change(h.prefixes)
+		change(&h.prefixes)
 		return
 	case record.Service:
 		byName = h.services
 	}
-	if byName[f.Name] = change(byName[f.Name]); len(byName[f.Name]) == 0 {
+	subs := byName[f.Name]
+	if subs == nil {
+		subs = new(list)
+		byName[f.Name] = subs
+	}
+	change(subs)
+	if subs.len() == 0 {
 		delete(byName, f.Name)
 	}
-}
-
-// without returns a copy of subs that lacks sub.
-func without(subs []*Subscription, sub *Subscription) []*Subscription {
-	i := slices.Index(subs, sub)
-	return slices.Concat(subs[:i], subs[i+1:])
 }

@@ -40,13 +40,15 @@ type Subscription struct {
 	// scheduled is set while it is queued for a read, or being read for.
 	scheduled bool
 	ended     bool
+	// inAll is its position in the hub's list of all subscriptions, and inIndex in that of the live ones.
+	inAll, inIndex int
 }
 
 // Subscribe starts a subscription at from, or now if from is nil. The shard's
 // staleness must be known, and from must not be ahead of it.
 func (h *Hub) Subscribe(conn Conn, id uint64, filter record.Filter, from *uint64, credit int) *Subscription {
 	sub := &Subscription{hub: h, conn: conn, id: id, filter: filter, credit: credit, next: h.log.Applied()}
-	h.all = append(h.all, sub)
+	h.all.add(sub, &sub.inAll)
 	h.alike[filter]++
 	h.watches.count++
 	switch {
@@ -72,12 +74,12 @@ func (s *Subscription) isRegistry() bool {
 // goLive is for a subscription whose cursor is where the shard is applied to.
 func (s *Subscription) goLive() {
 	s.live, s.hub.next = true, s.next
-	s.hub.index(s.filter, func(subs []*Subscription) []*Subscription { return append(subs, s) })
+	s.hub.index(s.filter, func(subs *list) { subs.add(s, &s.inIndex) })
 }
 
 func (s *Subscription) leaveIndex() {
 	s.live, s.next = false, s.hub.next
-	s.hub.index(s.filter, func(subs []*Subscription) []*Subscription { return without(subs, s) })
+	s.hub.index(s.filter, func(subs *list) { subs.remove(s.inIndex) })
 }
 
 func (s *Subscription) fallBehind() {
@@ -155,7 +157,7 @@ func (s *Subscription) Cancel() {
 		s.leaveIndex()
 	}
 	s.ended, s.batch = true, nil
-	s.hub.all = without(s.hub.all, s)
+	s.hub.all.remove(s.inAll)
 	if s.hub.alike[s.filter]--; s.hub.alike[s.filter] == 0 {
 		delete(s.hub.alike, s.filter)
 	}
