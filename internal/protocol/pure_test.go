@@ -12,7 +12,7 @@ import (
 
 // The simulator can replay a run only if the protocol reaches the world through World alone.
 func TestTheProtocolHasNoWorldOfItsOwn(t *testing.T) {
-	forbidden := []string{`"net"`, `"os"`, `"sync"`, `"syscall"`, `"crypto/rand"`}
+	forbidden := []string{`"net"`, `"os"`, `"sync"`, `"syscall"`, `"crypto/rand"`, `"hash/maphash"`}
 	clocks := []string{"Now", "Since", "Sleep", "After", "AfterFunc", "NewTimer", "NewTicker"}
 	for _, dir := range []string{"*", "../session"} {
 		names, _ := filepath.Glob(filepath.Join(dir, "*.go"))

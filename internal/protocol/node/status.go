@@ -43,6 +43,9 @@ func (n *Node) Status() *api.NodeStatus {
 		status.Ready = false
 		status.Problems = append(status.Problems, "restarted, and still rejoining its shards: don't stop another node yet")
 	}
+	if n.log.HasUnusableCheckpoint() {
+		status.Ready = false
+	}
 	if usage.Full {
 		status.Problems = append(status.Problems, "the disk is nearly full, so events are refused: free some space, or add a node")
 	}

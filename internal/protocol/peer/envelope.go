@@ -21,10 +21,19 @@ import (
 )
 
 // Version is the version of the protocol between nodes. A node takes no link of another.
-const Version = 2
+const Version = 3
 
-// MaxEnvelopeBytes bounds an encoded envelope. The largest hold a checkpoint.
-const MaxEnvelopeBytes = 256 << 20
+const (
+	// MaxEnvelopeBytes bounds an encoded envelope. The largest hold a checkpoint.
+	MaxEnvelopeBytes = 256 << 20
+	// fullBulkBytes is the Weight at which an envelope of the bulk lane takes no more
+	// messages. Without it, the answers of one turn could add up to more than
+	// MaxEnvelopeBytes, and the receiver would refuse them all.
+	fullBulkBytes = 1 << 20
+	// MaxCheckpointBytes is the largest checkpoint that is sure to fit in an envelope.
+	// Weight leaves out the framing of the other messages, so they get ample room.
+	MaxCheckpointBytes = MaxEnvelopeBytes - 64*fullBulkBytes
+)
 
 // A Lane has a connection of its own, so that no lane waits behind another.
 type Lane uint8
@@ -146,8 +155,11 @@ type parcel struct {
 // To returns the envelope to put messages for addr in. Those for "", the
 // address of a node that is no longer a member, go nowhere.
 func (o *Outbox) To(addr string, lane Lane) *Envelope {
-	for i := range o.parcels {
+	for i := range slices.Backward(o.parcels) {
 		if p := &o.parcels[i]; p.lane == lane && p.addr == addr {
+			if lane == Bulk && p.envelope.Weight() >= fullBulkBytes {
+				break
+			}
 			return p.envelope
 		}
 	}

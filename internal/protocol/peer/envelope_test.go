@@ -8,6 +8,26 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
+func TestLargeAnswersGoInEnvelopesOfTheirOwn(t *testing.T) {
+	const answers = 2 * MaxEnvelopeBytes / fullBulkBytes
+	var outbox Outbox
+	checkpoint := make([]byte, fullBulkBytes)
+	for range answers {
+		e := outbox.To("peer", Bulk)
+		e.Fetched = append(e.Fetched, Fetched{Checkpoint: checkpoint})
+	}
+	sent := 0
+	outbox.Flush(func(_ string, _ Lane, e *Envelope) {
+		sent += len(e.Fetched)
+		if e.Weight()-len(checkpoint)+MaxCheckpointBytes > MaxEnvelopeBytes {
+			t.Errorf("an envelope of %d bytes would not fit if its last checkpoint were the largest", e.Weight())
+		}
+	})
+	if sent != answers {
+		t.Errorf("%d of %d answers were sent", sent, answers)
+	}
+}
+
 func sample() *Envelope {
 	at := At{Shard: 3, Epoch: 2}
 	event := record.New(record.Event, "orders", record.Origin{Producer: 9, Sequence: 4, Floor: 2}, false, []byte("hello"))

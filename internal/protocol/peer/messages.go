@@ -170,6 +170,8 @@ type Fetched struct {
 	// Age is how long ago, at least, the page's last entry was first written. It is
 	// set only for a query with WholeWrites, which is what repair asks.
 	Age time.Duration `cbor:"30,keyasint,omitempty"`
+	// Shard is set with Checkpoint, which is of use even after its Fetch was given up.
+	Shard record.ShardID `cbor:"45,keyasint,omitempty"`
 }
 
 // Timers passes what is left of each lease from an epoch's writer to the next one's.

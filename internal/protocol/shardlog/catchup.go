@@ -21,7 +21,7 @@ func (s *Shard) catchUp() {
 		resume := s.suspend()
 		s.log.Disk.LoadCheckpoint(s.ID, func(data []byte) { resume(func() { s.loadOwn(data) }) })
 	case behind == 0:
-		st.askedPeers = false
+		st.askedPeers, st.unusableFetched, st.unusableFetches = false, nil, 0
 		s.arrive()
 	case !st.askedPeers && (behind > record.Offset(s.log.PageRecords) || st.stalled != nil || st.applied < s.Horizon() || s.givenUp(st.applied)):
 		s.fetchCheckpoint()
@@ -50,11 +50,13 @@ func (s *Shard) suspend() (resume func(step func())) {
 }
 
 func (s *Shard) loadOwn(data []byte) {
-	if s.restore(data) {
+	restored, unusable := s.restore(data)
+	if restored {
 		s.log.Count(tally.CheckpointLoaded)
 		return
 	}
-	s.state.loaded, s.state.producers = true, newProducers(0)
+	s.state.unusableOwn = unusable
+	s.state.loaded, s.state.producers = true, newProducers(0, s.log.producerSeed)
 }
 
 func (s *Shard) fetchCheckpoint() {
@@ -63,8 +65,13 @@ func (s *Shard) fetchCheckpoint() {
 		resume(func() {
 			from, horizon := s.state.applied, s.Horizon()
 			s.state.stalled = err
+			restored, unusable := s.restore(data)
+			if unusable != nil {
+				s.state.unusableFetched = unusable
+				s.state.unusableFetches++
+			}
 			switch {
-			case s.restore(data):
+			case restored:
 				s.log.Count(tally.CheckpointFetched)
 				s.state.savedAt = 0
 			case errors.Is(err, errNowhere):
@@ -110,7 +117,7 @@ func (s *Shard) skipLoss() {
 	s.state.askedPeers = false
 	if s.writer != nil {
 		s.state.applied = min(s.Info().Lost.Reach(s.state.applied), s.window.start)
-		s.state.producers = newProducers(s.state.applied)
+		s.state.producers = newProducers(s.state.applied, s.log.producerSeed)
 		s.state.savedAt, s.state.forked = 0, s.segment.Start
 		s.restoreApp(s.app.Checkpoint())
 	}

@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/codec"
@@ -8,7 +9,9 @@ import (
 )
 
 const (
-	checkpointFormat = 2
+	// checkpointFormat is what is written. Formats back to oldestCheckpointFormat can be read.
+	checkpointFormat       = 3
+	oldestCheckpointFormat = 2
 	// Checkpoints are encoded in the node's turns, so a sweep makes only about
 	// checkpointBytesPerSweep of them. Each counts for a file's cost too.
 	checkpointBytesPerSweep = 128 << 10
@@ -42,42 +45,56 @@ func (s *Shard) checkpoint() []byte {
 // saveIfDue reports whether it has started saving a checkpoint.
 func (s *Shard) saveIfDue(now time.Duration) bool {
 	st, saved := &s.state, s.log.Disk.Checkpointed(s.ID)
-	if !st.loaded || st.saving || st.applied <= saved {
+	// An unusable checkpoint is replaced as soon as the state has come as far as it had.
+	replace := st.unusableOwn != nil && st.applied >= saved
+	if !st.loaded || st.saving || (st.applied <= saved && !replace) {
 		return false
 	}
 	big := st.unsavedBytes >= max(s.log.CheckpointBytes, checkpointRatio*st.savedBytes)
 	old := st.savedAt == 0 || now-st.savedAt >= min(longestUnsaved, s.log.Map.Settings.Retention/4)
 	// The horizon can't pass a checkpoint, so one that holds it back is due too.
-	if !big && !old && saved >= s.Info().Aged {
+	if !big && !old && !replace && saved >= s.Info().Aged {
 		return false
 	}
 	data := s.checkpoint()
 	st.saving, st.savedAt, st.savedBytes, st.unsavedBytes = true, now, len(data), 0
-	s.log.Disk.SaveCheckpoint(s.ID, st.applied, data, func() { st.saving = false })
+	s.log.Disk.SaveCheckpoint(s.ID, st.applied, data, func() { st.saving, st.unusableOwn = false, nil })
 	return true
 }
 
-// restore takes up a checkpoint, if it is sound and ahead of the state.
-func (s *Shard) restore(data []byte) bool {
-	var c checkpoint
-	if codec.Decode(data, &c) != nil || c.Format != checkpointFormat || c.Epoch > s.segment.Epoch || c.Next <= s.state.applied {
-		return false
+// restore takes up a checkpoint if there is one, and it is ahead of the state. It
+// returns an error for one that can't be decoded.
+func (s *Shard) restore(data []byte) (restored bool, err error) {
+	if data == nil {
+		return false, nil
 	}
-	producers, err := decodeProducers(c.Producers)
-	if err != nil || !s.restoreApp(c.App) {
-		return false
+	var c checkpoint
+	if err := codec.Decode(data, &c); err != nil {
+		return false, fmt.Errorf("decode checkpoint: %w", err)
+	}
+	if c.Format < oldestCheckpointFormat || c.Format > checkpointFormat {
+		return false, fmt.Errorf("it has format %d, and this release reads %d to %d", c.Format, oldestCheckpointFormat, checkpointFormat)
+	}
+	if c.Epoch > s.segment.Epoch || c.Next <= s.state.applied {
+		return false, nil
+	}
+	producers, err := decodeProducers(c.Producers, s.log.producerSeed)
+	if err != nil {
+		return false, err
+	}
+	if err := s.app.Restore(c.App); err != nil {
+		return false, err
 	}
 	s.state.applied = c.Next
 	s.commit, s.state.forked = max(s.commit, c.Next), c.Forked
 	s.state.loaded, s.state.producers = true, producers
 	s.state.savedAt, s.state.savedBytes, s.state.unsavedBytes = s.log.Now(), len(data), 0
-	return true
+	return true, nil
 }
 
-func (s *Shard) restoreApp(data []byte) bool {
-	err := s.app.Restore(data)
-	if err != nil {
-		s.log.Log.Error("unusable checkpoint", "shard", s.ID, "error", err)
+// restoreApp is for data that is nil, or that the App has just encoded.
+func (s *Shard) restoreApp(data []byte) {
+	if err := s.app.Restore(data); err != nil {
+		panic(fmt.Sprintf("shard %d can't decode the state that it has just encoded: %v", s.ID, err))
 	}
-	return err == nil
 }

@@ -97,9 +97,12 @@ func (l *Log) fetchCheckpoint(s *Shard, done func([]byte, error)) {
 	if s.givenUp(s.state.applied) {
 		past = s.state.applied
 	}
+	// After an unusable checkpoint, start with another peer, which may have a good one.
+	sources := s.sources(s.segment.Epoch)
+	first := s.state.unusableFetches % max(len(sources), 1)
 	l.askNext(&peerFetch{
 		request: peer.Fetch{Checkpoint: true, Query: record.Query{Shard: s.ID, Range: record.Range{From: past}}},
-		sources: s.sources(s.segment.Epoch),
+		sources: slices.Concat(sources[first:], sources[:first]),
 		done:    func(answer peer.Fetched, err error) { done(answer.Checkpoint, err) },
 	})
 }
@@ -159,8 +162,18 @@ func (l *Log) expireFetches(now time.Duration) {
 	}
 }
 
+// answeredBy reports whether m is an answer to the fetch. A large checkpoint can take
+// longer than fetchPatience to arrive, every time. So a checkpoint from any earlier
+// request for the same shard is taken too, or the shard would never get one.
+func (c *peerFetch) answeredBy(from peer.Sender, m peer.Fetched) bool {
+	if m.Checkpoint != nil {
+		return c.request.Checkpoint && c.request.Query.Shard == m.Shard
+	}
+	return c.request.ID == m.ID && c.sources[0] == from.Node
+}
+
 func (l *Log) onFetched(from peer.Sender, m peer.Fetched) {
-	i := slices.IndexFunc(l.fetches, func(c *peerFetch) bool { return c.request.ID == m.ID && c.sources[0] == from.Node })
+	i := slices.IndexFunc(l.fetches, func(c *peerFetch) bool { return c.answeredBy(from, m) })
 	if i < 0 {
 		return
 	}
@@ -179,29 +192,26 @@ func (l *Log) onFetched(from peer.Sender, m peer.Fetched) {
 }
 
 func (s *Shard) onFetch(from peer.Sender, m peer.Fetch) {
+	if m.Checkpoint {
+		s.onCheckpointRequest(from, m)
+		return
+	}
 	q := m.Query
-	answer := func(f peer.Fetched) {
-		f.ID, f.MapVersion = m.ID, s.log.Map.Version
-		e := s.log.To(from.Addr, peer.Bulk)
-		e.Fetched = append(e.Fetched, f)
-	}
-	switch {
-	case !m.Checkpoint:
-		q.MaxRecords, q.MaxBytes = min(max(q.MaxRecords, 1), s.log.PageRecords), min(max(q.MaxBytes, 1), pageBytes)
-		s.readHere(q, func(page record.Page) {
-			fetched := peer.Fetched{Page: page, Held: s.log.Disk.Held(s.ID, q.Epoch)}
-			if n := len(page.Entries); n > 0 && q.WholeWrites {
-				fetched.Age = s.log.Disk.Age(s.ID, q.Epoch, page.Entries[n-1].Offset)
-			}
-			answer(fetched)
-		})
-	case s.state.loaded && s.state.applied > q.Range.From:
-		answer(peer.Fetched{Checkpoint: s.checkpoint()})
-	case s.log.Disk.Checkpointed(s.ID) > q.Range.From:
-		s.log.Disk.LoadCheckpoint(s.ID, func(data []byte) { answer(peer.Fetched{Checkpoint: data}) })
-	default:
-		answer(peer.Fetched{})
-	}
+	answer := func(f peer.Fetched) { s.log.sendFetched(from.Addr, m, f) }
+	q.MaxRecords, q.MaxBytes = min(max(q.MaxRecords, 1), s.log.PageRecords), min(max(q.MaxBytes, 1), pageBytes)
+	s.readHere(q, func(page record.Page) {
+		fetched := peer.Fetched{Page: page, Held: s.log.Disk.Held(s.ID, q.Epoch)}
+		if n := len(page.Entries); n > 0 && q.WholeWrites {
+			fetched.Age = s.log.Disk.Age(s.ID, q.Epoch, page.Entries[n-1].Offset)
+		}
+		answer(fetched)
+	})
+}
+
+func (l *Log) sendFetched(addr string, request peer.Fetch, answer peer.Fetched) {
+	answer.ID, answer.MapVersion = request.ID, l.Map.Version
+	e := l.To(addr, peer.Bulk)
+	e.Fetched = append(e.Fetched, answer)
 }
 
 // bring fetches the first page of a range and appends it to this node's disk.

@@ -101,6 +101,10 @@ type Log struct {
 	excessLog excessLog
 	losses    []seenLoss
 
+	checkpointSender checkpointSender
+	// producerSeed keys the hash of every shard's producerTable.
+	producerSeed uint64
+
 	lastSweep, lastProbe, lastReport time.Duration
 	sweeps                           int
 }
@@ -110,6 +114,7 @@ type Log struct {
 func New(c Config, h *host.Host, d *detector.Detector, store EpochStore, newApp func(*Shard) App) *Log {
 	l := &Log{Config: c, Host: h, detector: d, store: store, lastFetch: h.Rand.Uint64()}
 	l.excessLog.asked = make(map[record.ShardID]record.Offset)
+	l.producerSeed = l.lastFetch // Random, and seen only by peers.
 	l.dirty.bit, l.untold.bit, l.asking.bit = 1, 2, 4
 	for id := range h.Map.Shards {
 		s := &Shard{ID: record.ShardID(id), log: l}
@@ -184,6 +189,7 @@ func (l *Log) Tick() {
 	}
 	l.pressRecoveries(now)
 	l.expireFetches(now)
+	l.checkpointSender.tick()
 	l.tellCommits()
 	l.continueRepair(now)
 }

@@ -39,8 +39,8 @@ type pastWrite struct {
 	refusal  byte
 }
 
-func newProducers(forgotten record.Offset) producers {
-	return producers{earlier: map[uint64][]pastWrite{}, forgotten: forgotten}
+func newProducers(forgotten record.Offset, seed uint64) producers {
+	return producers{byID: producerTable{seed: seed}, earlier: map[uint64][]pastWrite{}, forgotten: forgotten}
 }
 
 func pastWriteOf(e record.Entry, sequence uint64) pastWrite {
@@ -115,7 +115,7 @@ func (t *producers) add(origin record.Origin, since record.Offset, w pastWrite) 
 // forget drops the producers that have been quiet longest, down to keep writes.
 func (t *producers) forget(keep int) {
 	all := slices.SortedFunc(t.byID.all(), func(a, b producer) int { return cmp.Compare(a.newest.offset, b.newest.offset) })
-	t.byID = producerTable{}
+	t.byID = producerTable{seed: t.byID.seed}
 	for _, p := range all {
 		if t.writes <= keep {
 			t.byID.insert(p)
@@ -127,13 +127,27 @@ func (t *producers) forget(keep int) {
 	}
 }
 
+// numbersPerWrite is how many varints encode writes for each remembered write, and
+// MaxRememberedWriteBytes the most that they can take in a checkpoint.
+const (
+	numbersPerWrite         = 6
+	MaxRememberedWriteBytes = numbersPerWrite * binary.MaxVarintLen64
+)
+
 // encode packs the table as varints: forgotten, and then for each write its
-// producer, since, sequence, epoch, offset and refusal.
+// producer, since, sequence, epoch, offset and refusal. Producers are in order of
+// id, so that replicas with the same state write the same bytes.
 func (t *producers) encode() []byte {
 	b := binary.AppendUvarint(make([]byte, 0, 24*t.writes+binary.MaxVarintLen64), uint64(t.forgotten))
+	ids := make([]uint64, 0, t.byID.count)
 	for p := range t.byID.all() {
+		ids = append(ids, p.id)
+	}
+	slices.Sort(ids)
+	for _, id := range ids {
+		p := t.byID.slot(id)
 		put := func(w pastWrite) {
-			for _, n := range [...]uint64{p.id, uint64(p.since), w.sequence, uint64(w.epoch), uint64(w.offset), uint64(w.refusal)} {
+			for _, n := range [numbersPerWrite]uint64{p.id, uint64(p.since), w.sequence, uint64(w.epoch), uint64(w.offset), uint64(w.refusal)} {
 				b = binary.AppendUvarint(b, n)
 			}
 		}
@@ -147,7 +161,7 @@ func (t *producers) encode() []byte {
 
 var errMalformedProducers = errors.New("malformed table of producers")
 
-func decodeProducers(b []byte) (producers, error) {
+func decodeProducers(b []byte, seed uint64) (producers, error) {
 	numbers := make([]uint64, 0, len(b)/2)
 	for len(b) > 0 {
 		n, size := binary.Uvarint(b)
@@ -156,13 +170,12 @@ func decodeProducers(b []byte) (producers, error) {
 		}
 		numbers, b = append(numbers, n), b[size:]
 	}
-	const perWrite = 6
-	if len(b) > 0 || len(numbers)%perWrite != 1 {
+	if len(b) > 0 || len(numbers)%numbersPerWrite != 1 {
 		return producers{}, errMalformedProducers
 	}
-	t := newProducers(record.Offset(numbers[0]))
-	t.byID.reserve(len(numbers) / perWrite)
-	for n := range slices.Chunk(numbers[1:], perWrite) {
+	t := newProducers(record.Offset(numbers[0]), seed)
+	t.byID.reserve(len(numbers) / numbersPerWrite)
+	for n := range slices.Chunk(numbers[1:], numbersPerWrite) {
 		if n[0] == 0 {
 			return producers{}, errMalformedProducers
 		}

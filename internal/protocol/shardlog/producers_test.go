@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"reflect"
 	"testing"
@@ -21,7 +22,7 @@ func contents(t producers) []any {
 // about is either recalled at its offset or lies below the producer's since.
 func TestAWriteIsRecalledOrKnownToBeForgotten(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	table := newProducers(0)
+	table := newProducers(0, 1)
 	newest := map[uint64]record.Origin{}
 	offsets := map[[2]uint64]record.Offset{}
 	for offset := range record.Offset(5000) {
@@ -31,7 +32,7 @@ func TestAWriteIsRecalledOrKnownToBeForgotten(t *testing.T) {
 		newest[id], offsets[[2]uint64{id, origin.Sequence}] = origin, offset
 		table.apply(record.Entry{Epoch: 1, Offset: offset, Record: record.New(record.Event, "s", origin, false, nil)}, 16)
 
-		restored, err := decodeProducers(table.encode())
+		restored, err := decodeProducers(table.encode(), 2)
 		if err != nil || !reflect.DeepEqual(contents(restored), contents(table)) || table.writes > 16 {
 			t.Fatalf("at offset %d the table is %+v, and was restored as %+v, %v", offset, table, restored, err)
 		}
@@ -46,10 +47,22 @@ func TestAWriteIsRecalledOrKnownToBeForgotten(t *testing.T) {
 	}
 }
 
+func TestEqualTablesOfProducersEncodeAlike(t *testing.T) {
+	a, b := newProducers(0, 1), newProducers(0, 2)
+	for id := range uint64(100) {
+		e := record.Entry{Offset: record.Offset(id), Record: record.New(record.Event, "s", record.Origin{Producer: id + 1, Sequence: 1}, false, nil)}
+		a.apply(e, 1000)
+		b.apply(e, 1000)
+	}
+	if !bytes.Equal(a.encode(), b.encode()) {
+		t.Error("the encoding depends on the table's seed")
+	}
+}
+
 func FuzzDecodeProducers(f *testing.F) {
 	f.Add([]byte{0, 7, 0, 1, 1, 5, 0})
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if table, err := decodeProducers(b); err == nil {
+		if table, err := decodeProducers(b, 1); err == nil {
 			table.forget(0)
 		}
 	})

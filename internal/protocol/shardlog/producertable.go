@@ -1,7 +1,6 @@
 package shardlog
 
 import (
-	"hash/maphash"
 	"iter"
 	"math/bits"
 )
@@ -13,15 +12,23 @@ import (
 type producerTable struct {
 	slots []producer // a power of two, at most three quarters full; id 0 is free
 	count int
+	// seed is random, because clients choose their ids and mustn't know which collide.
+	seed uint64
 }
 
-// Clients choose their ids, so they mustn't know which collide.
-var producerSeed = maphash.MakeSeed()
+// hash mixes an id with the seed in two rounds of wide multiplication. The order
+// of the slots differs from node to node, so it must never show outside the table.
+func (t *producerTable) hash(id uint64) uint64 {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	high, low := bits.Mul64(id^t.seed, goldenRatio)
+	high, low = bits.Mul64(high^low^bits.RotateLeft64(t.seed, 32), goldenRatio)
+	return high ^ low
+}
 
 // slot returns the producer with an id, or else the free slot where it would go.
 func (t *producerTable) slot(id uint64) *producer {
 	t.reserve(1)
-	for i := maphash.Comparable(producerSeed, id); ; i++ {
+	for i := t.hash(id); ; i++ {
 		if p := &t.slots[i&uint64(len(t.slots)-1)]; p.id == id || p.id == 0 {
 			return p
 		}

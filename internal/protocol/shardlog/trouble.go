@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -111,6 +112,9 @@ func (l *Log) Problems() (problems []string) {
 	if problem := l.repairProblem(); problem != "" {
 		problems = append(problems, problem)
 	}
+	if problem := l.checkpointProblem(); problem != "" {
+		problems = append(problems, problem)
+	}
 	for _, loss := range l.Losses() {
 		what := fmt.Sprintf("every copy of offsets %d to %d is gone", loss.Range.From, loss.Range.To-1)
 		if loss.Epoch != 0 {
@@ -119,6 +123,33 @@ func (l *Log) Problems() (problems []string) {
 		problems = append(problems, fmt.Sprintf("shard %d: %s: to go on without them, run `tideline accept-loss`", loss.Shard, what))
 	}
 	return problems
+}
+
+// unusableCheckpoint returns why a checkpoint that the shard depends on can't be decoded, or nil.
+func (s *Shard) unusableCheckpoint() error {
+	return cmp.Or(s.state.unusableOwn, s.state.unusableFetched)
+}
+
+// HasUnusableCheckpoint reports whether some shard has met a checkpoint that it
+// can't decode, and has yet to get its state in another way. Other nodes may then
+// hold that state only in memory, so restarting them could destroy it.
+func (l *Log) HasUnusableCheckpoint() bool {
+	return slices.ContainsFunc(l.shards, func(s *Shard) bool { return s.unusableCheckpoint() != nil })
+}
+
+func (l *Log) checkpointProblem() string {
+	var affected []*Shard
+	for _, s := range l.shards {
+		if s.unusableCheckpoint() != nil {
+			affected = append(affected, s)
+		}
+	}
+	if len(affected) == 0 {
+		return ""
+	}
+	first := affected[0]
+	return fmt.Sprintf("%d shards have a checkpoint that can't be used (shard %d: %v): don't stop another node,"+
+		" and if no peer can supply the state, run the release that wrote the checkpoint", len(affected), first.ID, first.unusableCheckpoint())
 }
 
 // catchUpProblem names the absent nodes that new writers need their state from.

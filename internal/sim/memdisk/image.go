@@ -109,6 +109,15 @@ func (im *Image) DamageCheckpoint(shard record.ShardID) {
 	}
 }
 
+// GarbleCheckpoint leaves a shard's checkpoint intact as far as the disk can tell,
+// but with contents that the node can't decode, like one from a later release.
+func (im *Image) GarbleCheckpoint(shard record.ShardID) {
+	if c, ok := im.checkpoints[shard]; ok {
+		c.data = c.data[:len(c.data)/2]
+		im.checkpoints[shard] = c
+	}
+}
+
 // DamageRaftLog loses the last n items of the Raft log, or all if it has fewer.
 func (im *Image) DamageRaftLog(n int) { im.raft = slices.Clone(im.raft[:max(0, len(im.raft)-n)]) }
 

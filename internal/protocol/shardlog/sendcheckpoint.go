@@ -1,0 +1,75 @@
+package shardlog
+
+import (
+	"slices"
+
+	"github.com/harborline/tideline/internal/protocol/peer"
+)
+
+// A node with a new disk asks for the checkpoints of all its shards at once. Making
+// them all in one turn could stall this node until its peers took it for dead. So
+// requests are answered at a pace, and those beyond it wait here.
+
+const (
+	// sentCheckpointBytesPerTick is the pace. A larger checkpoint is sent whole, and
+	// the next waits until it has been paid for.
+	sentCheckpointBytesPerTick = 1 << 20
+	// checkpointLoadBytes is charged when a load from the disk starts, since the
+	// checkpoint's size is known only when it ends.
+	checkpointLoadBytes = 256 << 10
+)
+
+type checkpointSender struct {
+	// waiting has at most one request for each shard and peer, oldest first.
+	waiting []checkpointRequest
+	// unpaid is the bytes that have been sent and that ticks have yet to pay for.
+	unpaid int
+}
+
+type checkpointRequest struct {
+	shard *Shard
+	from  string
+	fetch peer.Fetch
+}
+
+func (s *Shard) onCheckpointRequest(from peer.Sender, m peer.Fetch) {
+	sender, request := &s.log.checkpointSender, checkpointRequest{s, from.Addr, m}
+	i := slices.IndexFunc(sender.waiting, func(r checkpointRequest) bool { return r.shard == s && r.from == from.Addr })
+	if i >= 0 {
+		sender.waiting[i] = request
+	} else {
+		sender.waiting = append(sender.waiting, request)
+	}
+	sender.send()
+}
+
+func (c *checkpointSender) tick() {
+	c.unpaid = max(c.unpaid-sentCheckpointBytesPerTick, 0)
+	c.send()
+}
+
+func (c *checkpointSender) send() {
+	for len(c.waiting) > 0 && c.unpaid < sentCheckpointBytesPerTick {
+		request := c.waiting[0]
+		c.waiting = c.waiting[1:]
+		c.answer(request)
+	}
+}
+
+// answer sends a checkpoint that is past the offset in the request, or says that there is none.
+func (c *checkpointSender) answer(r checkpointRequest) {
+	s, past := r.shard, r.fetch.Query.Range.From
+	reply := func(data []byte) {
+		c.unpaid += len(data)
+		s.log.sendFetched(r.from, r.fetch, peer.Fetched{Checkpoint: data, Shard: s.ID})
+	}
+	switch {
+	case s.state.loaded && s.state.applied > past:
+		reply(s.checkpoint())
+	case s.log.Disk.Checkpointed(s.ID) > past:
+		c.unpaid += checkpointLoadBytes
+		s.log.Disk.LoadCheckpoint(s.ID, reply)
+	default:
+		reply(nil)
+	}
+}
