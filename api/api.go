@@ -24,6 +24,11 @@ const (
 	MaxBatchEvents = 1000
 	// MaxInstanceBytes bounds an encoded registration, and a saved cursor.
 	MaxInstanceBytes = 64 << 10
+	// MaxShardStateBytes bounds the live registrations and saved cursors of one
+	// shard. Each counts as its size and StateEntryBytes more. A node encodes the
+	// whole state without a break, so this also bounds how long that takes.
+	MaxShardStateBytes = 32 << 20
+	StateEntryBytes    = 512
 	// MaxWritesInFlight is how far a write's sequence may run ahead of its floor.
 	MaxWritesInFlight = 4096
 	MinTTL            = time.Second

@@ -61,9 +61,13 @@ const (
 	Code_NO_LEASE Code = 7
 	// A newer incarnation holds the instance's name.
 	Code_REPLACED Code = 8
-	Code_INVALID  Code = 9
-	Code_DENIED   Code = 10
-	// A disk is nearly full, so events are refused.
+	// The shard has no room for more registrations or saved cursors, or the token
+	// has used its share of that room. See MaxShardStateBytes.
+	Code_STATE_FULL Code = 45
+	Code_INVALID    Code = 9
+	Code_DENIED     Code = 10
+	// A disk is nearly full, so events are refused. So are other writes, once they
+	// have used the allowance that they have on a full disk.
 	Code_FULL Code = 11
 	// Retention has removed the start of the scan. See horizon.
 	Code_TRIMMED Code = 12
@@ -83,6 +87,7 @@ var (
 		6:  "CONFLICT",
 		7:  "NO_LEASE",
 		8:  "REPLACED",
+		45: "STATE_FULL",
 		9:  "INVALID",
 		10: "DENIED",
 		11: "FULL",
@@ -99,6 +104,7 @@ var (
 		"CONFLICT":    6,
 		"NO_LEASE":    7,
 		"REPLACED":    8,
+		"STATE_FULL":  45,
 		"INVALID":     9,
 		"DENIED":      10,
 		"FULL":        11,
@@ -539,7 +545,10 @@ func (x *Hello) GetToken() string {
 // offset, epoch, writer and next.
 type Write struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Random, one for each client, never 0.
+	// Random, one for each client, never 0. It is private to the session's token: with
+	// another token the same number is another producer, whose writes are all new. So
+	// a client that changes its token must not send an unanswered write again. The
+	// outcome of such a write is unknown.
 	Producer uint64 `protobuf:"fixed64,1,opt,name=producer,proto3" json:"producer,omitempty"`
 	// Counts this producer's writes to this shard, from 1.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -568,7 +577,10 @@ type Write struct {
 	// Ends this instance and incarnation.
 	Deregister *Instance `protobuf:"bytes,12,opt,name=deregister,proto3" json:"deregister,omitempty"`
 	// Saves a cursor under name. An empty one deletes it.
-	Cursor        []byte `protobuf:"bytes,13,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
+	Cursor []byte `protobuf:"bytes,13,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
+	// The serial of the token that this write is charged to, if a node's gateway sends
+	// it for a caller. It is ignored on a session that has a token of its own.
+	OnBehalfOf    uint64 `protobuf:"varint,45,opt,name=on_behalf_of,json=onBehalfOf,proto3" json:"on_behalf_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -692,6 +704,13 @@ func (x *Write) GetCursor() []byte {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *Write) GetOnBehalfOf() uint64 {
+	if x != nil {
+		return x.OnBehalfOf
+	}
+	return 0
 }
 
 type Renew struct {
@@ -2453,7 +2472,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"\xb5\x03\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\xd7\x03\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -2470,7 +2489,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\n" +
 	"deregister\x18\f \x01(\v2\x15.tideline.v1.InstanceR\n" +
 	"deregister\x12\x1b\n" +
-	"\x06cursor\x18\r \x01(\fH\x01R\x06cursor\x88\x01\x01B\n" +
+	"\x06cursor\x18\r \x01(\fH\x01R\x06cursor\x88\x01\x01\x12 \n" +
+	"\fon_behalf_of\x18- \x01(\x04R\n" +
+	"onBehalfOfB\n" +
 	"\n" +
 	"\b_if_nextB\t\n" +
 	"\a_cursor\"_\n" +
@@ -2651,7 +2672,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x1f\n" +
 	"\vepoch_store\x18\x04 \x01(\bR\n" +
 	"epochStore\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\xb2\x01\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\xc2\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\t\n" +
 	"\x05MOVED\x10\x01\x12\t\n" +
@@ -2661,7 +2682,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\tFORGOTTEN\x10\x05\x12\f\n" +
 	"\bCONFLICT\x10\x06\x12\f\n" +
 	"\bNO_LEASE\x10\a\x12\f\n" +
-	"\bREPLACED\x10\b\x12\v\n" +
+	"\bREPLACED\x10\b\x12\x0e\n" +
+	"\n" +
+	"STATE_FULL\x10-\x12\v\n" +
 	"\aINVALID\x10\t\x12\n" +
 	"\n" +
 	"\x06DENIED\x10\n" +

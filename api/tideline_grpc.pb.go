@@ -21,7 +21,7 @@
 //   FAILED_PRECONDITION  the write's condition does not hold
 //   NOT_FOUND            the registration has expired or was deregistered
 //   ALREADY_EXISTS       a newer registration holds the instance's name
-//   RESOURCE_EXHAUSTED   a disk is nearly full, or the caller is over a limit
+//   RESOURCE_EXHAUSTED   a disk or a shard's registry is full, or the caller is over a limit
 //   UNAUTHENTICATED      the token is missing, wrong or revoked
 //   PERMISSION_DENIED    the token lacks the right
 //   ABORTED              the cluster could not take it in time: safe to repeat

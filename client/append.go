@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/session"
 )
 
@@ -143,6 +144,7 @@ func weigh(events [][]byte) int {
 }
 
 func (c *Client) write(ctx context.Context, w *api.Write, deadline time.Duration) session.Result {
+	w.OnBehalfOf = access.Caller(ctx)
 	return c.await(ctx, func(done func(session.Result)) session.Op { return c.session.Write(w, deadline, done) })
 }
 

@@ -29,8 +29,13 @@ var (
 	ErrInvalid = session.ErrInvalid
 	// ErrDenied means that the token is missing, wrong or revoked, or lacks the right.
 	ErrDenied = session.ErrDenied
-	// ErrFull means that events are refused until a disk has room again.
+	// ErrFull means that events are refused until a disk has room again. Other
+	// writes go on meanwhile, up to an allowance.
 	ErrFull = session.ErrFull
+	// ErrStateFull means that a registration or saved cursor would take its shard, or
+	// this token's share of the shard, over the limit. Deregister instances or delete
+	// saved cursors. Writes that add nothing are never refused for this reason.
+	ErrStateFull = session.ErrStateFull
 	// ErrTrimmed means that retention has overtaken a cursor. See GapError.
 	ErrTrimmed = session.ErrTrimmed
 	// ErrLost means that every copy of some records is gone. See GapError.

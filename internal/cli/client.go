@@ -76,6 +76,8 @@ func advice(err error) string {
 		return "Is a cluster running at --addr? `tideline dev` starts one, and `tideline status` shows what is wrong with one."
 	case errors.Is(err, client.ErrBadCursor):
 		return "Use a cursor exactly as this cluster gave it, or leave it out."
+	case errors.Is(err, client.ErrStateFull):
+		return "Give the instances less metadata, or spread them over more services. Each service is in one shard."
 	case errors.Is(err, client.ErrFull):
 		return "Free some space on the nodes' disks, or add a node. `tideline status` shows which are full."
 	}

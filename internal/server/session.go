@@ -142,6 +142,7 @@ func (s *session) handle(r *api.Request) {
 func (s *session) opened() *node.Session {
 	if s.open == nil {
 		s.open = s.loop.node.Open(s)
+		s.open.SetToken(s.pass.Serial)
 		s.open.LimitSubscriptions(&s.pass.Subscriptions)
 	}
 	return s.open

@@ -28,6 +28,8 @@ var (
 	ErrClosed   = errors.New("closed")
 	ErrTimeout  = context.DeadlineExceeded
 
+	ErrStateFull = errors.New("the shard has no room for more registrations or saved cursors")
+
 	errForgotten = errors.New("the shard no longer remembers whether an earlier attempt took effect")
 )
 
@@ -41,6 +43,8 @@ var causes = map[api.Code]error{
 	api.Code_FULL:      ErrFull,
 	api.Code_TRIMMED:   ErrTrimmed,
 	api.Code_LOST:      ErrLost,
+
+	api.Code_STATE_FULL: ErrStateFull,
 }
 
 // An Error is why work failed. It matches both its outcome and its cause.
@@ -88,7 +92,7 @@ func outcome(uncertain bool) error {
 
 // final reports whether code proves that no attempt ever takes effect.
 func final(code api.Code) bool {
-	return code == api.Code_CONFLICT || code == api.Code_NO_LEASE || code == api.Code_REPLACED
+	return code == api.Code_CONFLICT || code == api.Code_NO_LEASE || code == api.Code_REPLACED || code == api.Code_STATE_FULL
 }
 
 // giveUp makes the error for work that was ended from outside, saying what it was

@@ -135,7 +135,7 @@ func (w *write) transmit(l *link, floor uint64) {
 		b = &api.Write{
 			Producer: b.Producer, Sequence: b.Sequence, Known: b.Known, Name: b.Name,
 			Events: b.Events, IfNext: b.IfNext, Register: b.Register, IfAbsent: b.IfAbsent,
-			Update: b.Update, Deregister: b.Deregister, Cursor: b.Cursor,
+			Update: b.Update, Deregister: b.Deregister, Cursor: b.Cursor, OnBehalfOf: b.OnBehalfOf,
 		}
 		w.body = b
 	}

@@ -50,6 +50,10 @@ func (conn *Conn) Send(r *api.Request) *Call {
 	return conn.calls[r.Id]
 }
 
+// Snapshots counts the answers with a snapshot that the node has sent on the
+// connection and that have yet to arrive.
+func (conn *Conn) Snapshots() int { return conn.link.snapshots }
+
 // Wait runs until the call has an answer, and returns the first.
 func (call *Call) Wait() *api.Response {
 	call.cluster.t.Helper()

@@ -24,6 +24,7 @@ type link struct {
 	session   *node.Session // Set once the connection has reached a process.
 	exchanges map[uint64]*check.Exchange
 	up, down  pipe
+	snapshots int  // How many of the responses in down have a snapshot.
 	closed    bool // At the client's end.
 }
 
@@ -86,7 +87,10 @@ func (l *link) Send(r *api.Response) {
 		c.observe(p)
 		x.Answered(r, check.Speaker{Map: p.node.Map(), Confirmed: p.confirmed})
 	}
+	snapshots := min(len(r.Snapshot), 1)
+	l.snapshots += snapshots
 	l.push(&l.down, func() {
+		l.snapshots -= snapshots
 		if !l.closed {
 			l.receive(r)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardlog"
 )
 
 // Defaults for a new cluster.
@@ -17,6 +18,15 @@ const (
 	DefaultShards    = 256
 	DefaultRetention = 24 * time.Hour
 )
+
+const defaultRememberedWrites = 4 * api.MaxWritesInFlight
+
+// largestCheckpoint bounds a shard's checkpoint: its registry, its remembered writes
+// and a few numbers. A replica with a new disk can get the state in no other way, so
+// the declaration below fails to compile unless a peer can send that much.
+const largestCheckpoint = api.MaxShardStateBytes + defaultRememberedWrites*shardlog.MaxRememberedWriteBytes + 1<<10
+
+const _ = uint(peer.MaxCheckpointBytes - largestCheckpoint)
 
 // Config is how a node was started. Zero fields take defaults.
 type Config struct {
@@ -63,7 +73,7 @@ func (c Config) withDefaults() Config {
 	t.AwayAfter = cmp.Or(t.AwayAfter, 5*time.Minute)
 	t.RaftEntries = cmp.Or(t.RaftEntries, 256)
 	t.RepairBytesPerSecond = cmp.Or(t.RepairBytesPerSecond, 64<<20)
-	t.RememberedWrites = cmp.Or(t.RememberedWrites, 4*api.MaxWritesInFlight)
+	t.RememberedWrites = cmp.Or(t.RememberedWrites, defaultRememberedWrites)
 	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 4<<20)
 	t.PendingBytes = cmp.Or(t.PendingBytes, 16<<20)
 	t.PageRecords = cmp.Or(t.PageRecords, 2048)

@@ -1,12 +1,21 @@
 package node
 
 import (
+	"maps"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
-// maxHeads bounds the streams whose last offset a shard's writer keeps at hand.
-const maxHeads = 4096
+const (
+	// maxHeads bounds the streams whose last offset a shard's writer keeps at hand.
+	maxHeads = 4096
+	// maxHeadLookupBytes bounds the writes that a node holds while it looks up their
+	// streams' heads. Tokens share it. Each write counts for headLookupOverhead more
+	// than its size, which also bounds the look-ups under way, to 512.
+	maxHeadLookupBytes = 32 << 20
+	headLookupOverhead = 64 << 10
+)
 
 // A head is the offset after a stream's last event, committed or not. The writer
 // looks it up in the log at the stream's first conditional append, so streams
@@ -34,12 +43,20 @@ func (s *shard) headKnown(session *Session, r *api.Request) bool {
 		}
 		return h.known
 	}
+	lookups, token, bytes := &s.node.headLookups, session.payer(r.Write), r.SizeVT()+headLookupOverhead
+	if !lookups.Take(token, bytes, maxHeadLookupBytes) {
+		session.fail(r, api.Code_BUSY, "the node is looking up too many streams for conditional appends")
+		return false
+	}
 	if len(s.heads) >= maxHeads {
-		s.heads = map[string]*head{}
+		// A head that is being looked up must stay. Its write would otherwise start
+		// another look-up, and such writes could evict each other's heads for ever.
+		maps.DeleteFunc(s.heads, func(_ string, h *head) bool { return h.known })
 	}
 	h, heads := new(head), s.heads
 	heads[name] = h
 	s.Newest(record.Filter{Class: record.Stream, Name: name}, s.Next(), func(next record.Offset, err error) {
+		lookups.Add(token, -bytes)
 		if err != nil {
 			delete(heads, name)
 			session.fail(r, api.Code_RETRY, err.Error())

@@ -7,7 +7,8 @@
 //
 // A request enters at session.go, is validated by check.go, and goes to its shard
 // (shard.go), which may park it (parking.go). Then it is a write (write.go), a renewal
-// (leases.go), a read (read.go) or a subscription (subscriptions.go).
+// (leases.go), a read (read.go) or a subscription (subscriptions.go). A large answer
+// waits until its connection has room (congestion.go).
 //
 // The driver gives a node turns, one at a time: some inputs, and then a Flush, which
 // sends and stores what they have led to. No method or disk callback may be called
@@ -22,6 +23,7 @@ import (
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/detector"
 	"github.com/harborline/tideline/internal/protocol/epochstore"
+	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -70,6 +72,11 @@ type Node struct {
 	tokensOf *shardmap.Map
 	// parkedBytes is the size of the requests that wait for a shard.
 	parkedBytes int
+	// congested has the sessions with waiting reads, which are next looked at at congestionCheckAt.
+	congested         []*Session
+	congestionCheckAt time.Duration
+	// These record how much each token has used of the limits in congestion.go, head.go and fulldisk.go.
+	waitingReads, headLookups, writtenWhileFull fairshare.Account
 	// loopback has the envelopes that the node has sent to itself.
 	loopback []*peer.Envelope
 	counters map[string]uint64
@@ -159,6 +166,7 @@ func (n *Node) Flush() (next time.Duration) {
 		n.tick(now)
 		n.lastTick = now
 	}
+	n.answerWaitingReads(now)
 	next = n.lastTick + tickEvery
 	next = min(next, cmp.Or(n.watches.Flush(now, n.waited.lately), next))
 	for {
@@ -177,6 +185,9 @@ func (n *Node) Flush() (next time.Duration) {
 		}
 	}
 	n.pushRoutes(now)
+	if len(n.congested) > 0 {
+		next = min(next, now+congestionCheckEvery)
+	}
 	return next
 }
 
@@ -209,6 +220,7 @@ func (n *Node) tick(now time.Duration) {
 	if now-n.lastSweep >= shardlog.SweepEvery {
 		n.lastSweep = now
 		n.watches.Sweep()
+		n.renewFullDiskAllowance()
 		n.sweepLeases(now)
 		for _, s := range n.shards {
 			s.expireParked(now)

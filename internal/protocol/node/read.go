@@ -40,7 +40,7 @@ func (s *shard) whenFresh(session *Session, r *api.Request, maxStalenessUs uint6
 
 func (s *shard) lookup(session *Session, r *api.Request) {
 	s.node.served.lookups++
-	s.whenFresh(session, r, r.Lookup.MaxStalenessUs, func() {
+	s.whenFreshAndUncongested(session, r, r.Lookup.MaxStalenessUs, func() {
 		answer := &api.Response{Id: r.Id, Next: uint64(s.Applied()), StalenessUs: api.Micros(s.Staleness()), ExpiryHeld: s.node.hold.Held()}
 		switch f := r.Lookup.Filter; f.Kind {
 		case api.Filter_CURSOR:

@@ -24,6 +24,13 @@ type Session struct {
 	// subscriptions has nil for one that has been asked for and has not started.
 	subscriptions map[uint64]*watch.Subscription
 	quota         Quota // may be nil
+	// token is the serial of the session's token, or 0. See caller.go.
+	token        uint64
+	lastProducer producerID
+	// waiting has the reads that wait for room in the connection, oldest first.
+	// listedAsCongested is set while the session is in node.congested.
+	waiting           []waitingRead
+	listedAsCongested bool
 }
 
 // Open starts a session.
@@ -41,6 +48,9 @@ func (s *Session) Close() {
 	s.closed = true
 	for id := range s.subscriptions {
 		s.cancel(id)
+	}
+	for len(s.waiting) > 0 {
+		s.nextWaiting()
 	}
 	sessions := s.node.sessions
 	last := len(sessions) - 1

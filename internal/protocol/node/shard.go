@@ -37,8 +37,11 @@ func (n *Node) newShard(log *shardlog.Shard) shardlog.App {
 // Apply implements shardlog.App.
 func (s *shard) Apply(e record.Entry) {
 	if kind := e.Record.Kind(); kind.IsChange() || kind == record.CursorSaved {
-		if reg := s.table.Apply(e.Record); reg != nil && s.leases != nil {
+		reg := s.table.Apply(e.Record)
+		if s.leases != nil && reg != nil {
 			s.leases.Applied(e, reg, s.node.host.Now())
+		} else if s.leases != nil {
+			s.leases.CursorApplied(e)
 		}
 	}
 	s.hub.Publish(e)

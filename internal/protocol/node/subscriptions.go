@@ -22,8 +22,11 @@ func (s *Session) LimitSubscriptions(q Quota) { s.quota = q }
 // subscribe first makes sure that the state is current, so that a snapshot is
 // never older than anything the subscriber has seen.
 func (s *shard) subscribe(session *Session, r *api.Request) {
-	m := r.Subscribe
-	s.whenFresh(session, r, 0, func() {
+	m, when := r.Subscribe, s.whenFresh
+	if kind := m.Filter.GetKind(); kind == api.Filter_SERVICE || kind == api.Filter_PREFIX {
+		when = s.whenFreshAndUncongested // It may begin with a snapshot.
+	}
+	when(session, r, 0, func() {
 		if session.awaitsSubscription(r.Id) && s.withinLog(session, r, m.GetFrom()) {
 			session.subscribed(r.Id, s.hub.Subscribe(session, r.Id, filterOf(m.Filter), m.From, int(m.Credit)))
 		}

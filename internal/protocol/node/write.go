@@ -1,6 +1,8 @@
 package node
 
 import (
+	"fmt"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
@@ -12,17 +14,19 @@ import (
 const registryBacklog = 2
 
 // write numbers a client's write, and answers when it is committed. A write
-// whose condition fails is numbered too, as a refusal: otherwise an earlier
-// attempt, still on its way, could succeed after the client was told no.
+// whose condition fails, or that the shard's state has no room for, is numbered too,
+// as a refusal: otherwise an earlier attempt, still on its way, could succeed after
+// the client was told no.
 func (s *shard) write(session *Session, r *api.Request) {
 	w := r.Write
-	origin := record.Origin{Producer: w.Producer, Sequence: w.Sequence, Floor: w.Floor}
+	origin := record.Origin{Producer: session.producer(w.Producer), Sequence: w.Sequence, Floor: w.Floor}
 	id := r.Id
 	answer := func(o shardlog.Outcome) { session.Send(s.answer(id, o)) }
 	if !s.Admit(shardlog.Attempt{Origin: origin, After: w.After, Known: record.Offset(w.Known)}, answer) {
 		return
 	}
-	if code := s.pushBack(w); code != api.Code_OK {
+	token := session.payer(w)
+	if code := s.pushBack(w, token); code != api.Code_OK {
 		s.node.host.Count(tally.PushedBack)
 		session.fail(r, code, pushBackReasons[code])
 		return
@@ -35,13 +39,13 @@ func (s *shard) write(session *Session, r *api.Request) {
 	var change registry.Change
 	switch {
 	case w.Register != nil:
-		change = s.leases.Register(w.Register, w.IfAbsent, s.Next())
+		change = s.leases.Register(w.Register, w.IfAbsent, token, s.Next())
 	case w.Update != nil:
-		change = s.leases.Update(w.Update, s.Next())
+		change = s.leases.Update(w.Update, token, s.Next())
 	case w.Deregister != nil:
 		change = s.leases.Deregister(w.Deregister, s.Next())
 	case w.Cursor != nil:
-		change = registry.Change{Kind: record.CursorSaved, Data: w.Cursor}
+		change = s.leases.SaveCursor(w.Name, w.Cursor, token, s.Next())
 	case w.IfNext != nil && !s.headKnown(session, r):
 		return
 	case w.IfNext != nil && !s.heads[w.Name].is(record.Offset(*w.IfNext), s.Horizon()):
@@ -53,6 +57,7 @@ func (s *shard) write(session *Session, r *api.Request) {
 	if change.Refusal != api.Code_OK {
 		change.Kind, change.Data = record.Refused, []byte{byte(change.Refusal)}
 	}
+	origin.Token = token
 	s.Append([]record.Record{record.New(change.Kind, w.Name, origin, false, change.Data)}, answer)
 }
 
@@ -76,8 +81,11 @@ var pushBackReasons = map[api.Code]string{
 	api.Code_FULL:  "a disk of this shard is nearly full: free some space, shorten what is retained with --max-bytes, or add a node",
 }
 
+var stateFullReason = fmt.Sprintf("a shard holds %d MiB of them, and a token no more than it leaves free:"+
+	" deregister instances, or delete cursors by saving an empty one", api.MaxShardStateBytes>>20)
+
 // pushBack refuses events first, so that the registry goes on under overload.
-func (s *shard) pushBack(w *api.Write) api.Code {
+func (s *shard) pushBack(w *api.Write, token uint64) api.Code {
 	events := len(w.Events) > 0
 	if backlog := s.Backlog(w.SizeVT()); backlog >= registryBacklog || (events && backlog >= 1) {
 		if !s.HasFollower() {
@@ -85,10 +93,8 @@ func (s *shard) pushBack(w *api.Write) api.Code {
 		}
 		return api.Code_BUSY
 	}
-	for _, r := range s.Info().Open().Replicas {
-		if events && s.node.detector.Health(r.Node).Full && s.node.detector.Reachable(r.Node) {
-			return api.Code_FULL
-		}
+	if !s.takeDiskRoom(w, token) {
+		return api.Code_FULL
 	}
 	return api.Code_OK
 }
@@ -100,6 +106,9 @@ func (s *shard) answer(id uint64, o shardlog.Outcome) *api.Response {
 		segment, _, _ := s.Info().Segment(o.Epoch)
 		answer.Code, answer.Offset, answer.Epoch = api.Code(o.Refusal), uint64(o.Offset), uint64(o.Epoch)
 		answer.Writer, answer.WriterBoot = segment.WriterAddr, uint64(segment.Writer().Boot)
+		if answer.Code == api.Code_STATE_FULL {
+			answer.Message = stateFullReason
+		}
 	case shardlog.OutOfTurn:
 		answer.Code = api.Code_RETRY
 	case shardlog.Forgotten:

@@ -6,6 +6,7 @@
 //	kind | flags   1 byte
 //	name           1 byte of length, then the bytes
 //	origin         if flagged: producer (8 bytes), sequence and sequence-floor (uvarints)
+//	token          if flagged, and only after an origin: a serial (uvarint)
 //	data           the rest
 package record
 
@@ -47,6 +48,7 @@ const (
 	kindMask   = 0x0f
 	flagOrigin = 0x10
 	flagMore   = 0x20
+	flagToken  = 0x80
 )
 
 // Origin identifies the write that made a record. Only a write's first record
@@ -56,6 +58,9 @@ type Origin struct {
 	Sequence uint64
 	// Floor is the lowest sequence that the producer may still ask about.
 	Floor uint64
+	// Token is the serial of the token that the write is charged to. It is 0 for
+	// events, and in a cluster without tokens.
+	Token uint64
 }
 
 // A Record is immutable. Its methods assume that it came from New or passed Check.
@@ -63,7 +68,7 @@ type Record []byte
 
 // New encodes a record. more says that the next record is part of the same write.
 func New(kind Kind, name string, origin Origin, more bool, data []byte) Record {
-	var scratch [8 + 2*binary.MaxVarintLen64]byte
+	var scratch [8 + 3*binary.MaxVarintLen64]byte
 	head, from := byte(kind), scratch[:0]
 	if more {
 		head |= flagMore
@@ -73,6 +78,10 @@ func New(kind Kind, name string, origin Origin, more bool, data []byte) Record {
 		from = binary.LittleEndian.AppendUint64(from, origin.Producer)
 		from = binary.AppendUvarint(from, origin.Sequence)
 		from = binary.AppendUvarint(from, origin.Sequence-origin.Floor)
+		if origin.Token != 0 {
+			head |= flagToken
+			from = binary.AppendUvarint(from, origin.Token)
+		}
 	}
 	r := make(Record, 0, 2+len(name)+len(from)+len(data))
 	r = append(r, head, byte(len(name)))
@@ -135,7 +144,15 @@ func (r Record) split() (origin Origin, data []byte, ok bool) {
 	if m <= 0 || ahead > sequence {
 		return origin, nil, false
 	}
-	return Origin{producer, sequence, sequence - ahead}, rest[8+n+m:], true
+	origin, rest = Origin{Producer: producer, Sequence: sequence, Floor: sequence - ahead}, rest[8+n+m:]
+	if r[0]&flagToken == 0 {
+		return origin, rest, true
+	}
+	origin.Token, n = binary.Uvarint(rest)
+	if n <= 0 {
+		return Origin{}, nil, false
+	}
+	return origin, rest[n:], true
 }
 
 // An Entry is a record at its place in a shard.

@@ -10,6 +10,7 @@ func FuzzCheck(f *testing.F) {
 	f.Add([]byte(New(Event, "orders", Origin{Producer: 7, Sequence: 300, Floor: 290}, true, []byte("data"))))
 	f.Add([]byte(New(Expired, "billing", Origin{}, false, nil)))
 	f.Add([]byte(New(Refused, "", Origin{Producer: 1}, false, []byte{1})))
+	f.Add([]byte(New(CursorSaved, "reader", Origin{Producer: 7, Sequence: 1, Token: 300}, false, []byte("data"))))
 	f.Add([]byte{flagOrigin, 200})
 	f.Fuzz(func(t *testing.T, b []byte) {
 		r := Record(b)

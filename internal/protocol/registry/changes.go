@@ -32,21 +32,32 @@ func (l *Leases) current(key Key) *Registration {
 	return l.table.Get(key)
 }
 
+// SaveCursor saves a cursor with the record at offset, or deletes it if data is
+// empty. Here and below, token is the serial of the token that is charged.
+func (l *Leases) SaveCursor(name string, data []byte, token uint64, offset record.Offset) Change {
+	saved := cursor{data, token}.charge(name)
+	if !l.reserve(l.currentCursor(name), saved) {
+		return Change{Refusal: api.Code_STATE_FULL}
+	}
+	l.projected.cursors[name] = proposedCursor{offset, saved}
+	return Change{Kind: record.CursorSaved, Data: data}
+}
+
 // Register starts an incarnation with the record at offset.
-func (l *Leases) Register(in *api.Instance, ifAbsent bool, offset record.Offset) Change {
+func (l *Leases) Register(in *api.Instance, ifAbsent bool, token uint64, offset record.Offset) Change {
 	if ifAbsent && l.current(Key{in.Service, in.Instance}) != nil {
 		return Change{Refusal: api.Code_CONFLICT}
 	}
-	return l.set(record.Registered, in, uint64(offset)+1, time.Duration(in.TtlMs)*time.Millisecond, offset)
+	return l.set(record.Registered, in, uint64(offset)+1, time.Duration(in.TtlMs)*time.Millisecond, token, offset)
 }
 
 // Update changes what an incarnation says of itself, but not its lease.
-func (l *Leases) Update(in *api.Instance, offset record.Offset) Change {
+func (l *Leases) Update(in *api.Instance, token uint64, offset record.Offset) Change {
 	reg := l.current(Key{in.Service, in.Instance})
 	if code := Check(reg, in.Incarnation); code != api.Code_OK {
 		return Change{Refusal: code}
 	}
-	return l.set(record.Updated, in, reg.Incarnation, reg.TTL, offset)
+	return l.set(record.Updated, in, reg.Incarnation, reg.TTL, token, offset)
 }
 
 // Deregister ends an incarnation.
@@ -69,18 +80,22 @@ func Check(live *Registration, incarnation uint64) api.Code {
 	return api.Code_OK
 }
 
-func (l *Leases) set(kind record.Kind, in *api.Instance, incarnation uint64, ttl time.Duration, offset record.Offset) Change {
+func (l *Leases) set(kind record.Kind, in *api.Instance, incarnation uint64, ttl time.Duration, token uint64, offset record.Offset) Change {
 	stored := api.Instance{
 		Service: in.Service, Instance: in.Instance, Incarnation: incarnation,
 		Endpoint: in.Endpoint, Meta: in.Meta, Draining: in.Draining, TtlMs: uint32(ttl / time.Millisecond),
 	}
-	data, _ := stored.MarshalVT() // It can't fail.
-	key := Key{in.Service, in.Instance}
-	l.proposed[key] = proposal{offset, &Registration{Key: key, Incarnation: incarnation, TTL: ttl, Data: data}}
+	data, _ := stored.MarshalVT()   // It can't fail.
+	reg, _ := parse(data, 0, token) // Nor can this, on what was just encoded.
+	if !l.reserve(l.current(reg.Key).charge(), reg.charge()) {
+		return Change{Refusal: api.Code_STATE_FULL}
+	}
+	l.proposed[reg.Key] = proposal{offset, reg}
 	return Change{Kind: kind, Data: data}
 }
 
 func (l *Leases) end(kind record.Kind, reg *Registration, offset record.Offset) Change {
+	l.reserve(reg.charge(), charge{})
 	l.proposed[reg.Key] = proposal{offset: offset}
 	return Change{Kind: kind, Data: reg.Data}
 }

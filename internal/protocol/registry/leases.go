@@ -18,9 +18,12 @@ const expiriesPerSweep = 512
 type Leases struct {
 	table    *Table
 	proposed map[Key]proposal
-	clock    leaseClock
-	byKey    map[Key]*lease
-	queue    leaseQueue
+	// projected is the room that the table will use. See room.go.
+	projected projection
+
+	clock leaseClock
+	byKey map[Key]*lease
+	queue leaseQueue
 	// renewedAt is the last renewal of any lease, and heldUntil the end of a hold
 	// that came with a handover. Both are on the lease clock.
 	renewedAt, heldUntil time.Duration

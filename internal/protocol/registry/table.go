@@ -17,7 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/protocol/codec"
+	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -33,20 +33,53 @@ type Registration struct {
 	Holder uint64
 	// Data is the encoded api.Instance.
 	Data []byte
+
+	// token is the serial of the token that it is charged to, and size the bytes of
+	// its names, endpoint and metadata. The other fields are left out of size, so
+	// that registering again or starting to drain never needs more room.
+	token uint64
+	size  int
 }
 
-func parse(data []byte, holder uint64) (*Registration, error) {
+// parse reads what the table needs of an encoded api.Instance. It skips the metadata,
+// since building a map for each registration would make a checkpoint slow to load.
+func parse(data []byte, holder, token uint64) (*Registration, error) {
+	const metaField = 5
 	var in api.Instance
-	if err := in.UnmarshalVT(data); err != nil {
-		return nil, fmt.Errorf("decode registration: %w", err)
+	size := 0
+	for rest := data; len(rest) > 0; {
+		field, kind, length := protowire.ConsumeField(rest)
+		if length < 0 {
+			return nil, fmt.Errorf("decode registration: %w", protowire.ParseError(length))
+		}
+		if kind == protowire.BytesType {
+			size += length
+		}
+		if field != metaField {
+			if err := in.UnmarshalVT(rest[:length]); err != nil { // This adds to the fields so far.
+				return nil, fmt.Errorf("decode registration: %w", err)
+			}
+		}
+		rest = rest[length:]
 	}
-	return &Registration{Key{in.Service, in.Instance}, in.Incarnation, time.Duration(in.TtlMs) * time.Millisecond, holder, data}, nil
+	return &Registration{
+		Key: Key{in.Service, in.Instance}, Incarnation: in.Incarnation, TTL: time.Duration(in.TtlMs) * time.Millisecond,
+		Holder: holder, Data: data, token: token, size: size,
+	}, nil
 }
 
 // A Table is a shard's live registrations and saved cursors.
 type Table struct {
 	services map[string]*service
-	cursors  map[string][]byte
+	cursors  map[string]cursor
+	// used is the room that they take. See room.go.
+	used fairshare.Account
+}
+
+// A cursor is a saved one, and the token that it is charged to.
+type cursor struct {
+	data  []byte
+	token uint64
 }
 
 type service struct {
@@ -58,7 +91,7 @@ type service struct {
 
 // NewTable returns an empty table.
 func NewTable() *Table {
-	return &Table{services: map[string]*service{}, cursors: map[string][]byte{}}
+	return &Table{services: map[string]*service{}, cursors: map[string]cursor{}}
 }
 
 func (s *service) search(instance string) (int, bool) {
@@ -76,23 +109,27 @@ func (t *Table) Get(key Key) *Registration {
 }
 
 // Cursor returns the cursor saved under a name, or nil.
-func (t *Table) Cursor(name string) []byte { return t.cursors[name] }
+func (t *Table) Cursor(name string) []byte { return t.cursors[name].data }
 
 // Cursors returns every saved cursor, by name.
-func (t *Table) Cursors() map[string][]byte { return maps.Clone(t.cursors) }
+func (t *Table) Cursors() map[string][]byte {
+	all := make(map[string][]byte, len(t.cursors))
+	for name, c := range t.cursors {
+		all[name] = c.data
+	}
+	return all
+}
 
 // Apply folds in a committed record. It returns the registration that the
 // record is about, or nil. The writer has already checked any condition.
 func (t *Table) Apply(r record.Record) *Registration {
 	// The record shares its memory with a whole batch, which a copy lets go of.
-	data := slices.Clone(r.Data())
+	data, origin := slices.Clone(r.Data()), r.Origin()
 	if r.Kind() == record.CursorSaved {
-		if t.cursors[string(r.Name())] = data; len(data) == 0 {
-			delete(t.cursors, string(r.Name()))
-		}
+		t.setCursor(string(r.Name()), cursor{data, origin.Token})
 		return nil
 	}
-	reg, err := parse(data, r.Origin().Producer)
+	reg, err := parse(data, origin.Producer, origin.Token)
 	if err != nil {
 		panic(err) // A writer encoded it, and a checksum has covered it since.
 	}
@@ -104,7 +141,18 @@ func (t *Table) Apply(r record.Record) *Registration {
 	return reg
 }
 
+// setCursor saves a cursor, or deletes the name if it is empty.
+func (t *Table) setCursor(name string, c cursor) {
+	exchange(&t.used, t.cursors[name].charge(name), c.charge(name))
+	if len(c.data) == 0 {
+		delete(t.cursors, name)
+	} else {
+		t.cursors[name] = c
+	}
+}
+
 func (t *Table) put(reg *Registration) {
+	exchange(&t.used, t.Get(reg.Key).charge(), reg.charge())
 	s := t.services[reg.Service]
 	if s == nil {
 		s = new(service)
@@ -119,6 +167,7 @@ func (t *Table) put(reg *Registration) {
 }
 
 func (t *Table) remove(key Key) {
+	exchange(&t.used, t.Get(key).charge(), charge{})
 	s := t.services[key.Service]
 	if s == nil {
 		return
@@ -171,45 +220,4 @@ func (t *Table) all(yield func(*Registration) bool) {
 			}
 		}
 	}
-}
-
-type savedTable struct {
-	Registrations []savedRegistration `cbor:"1,keyasint"`
-	Cursors       map[string][]byte   `cbor:"2,keyasint"`
-}
-
-type savedRegistration struct {
-	_      struct{} `cbor:",toarray"`
-	Holder uint64
-	Data   []byte
-}
-
-// Encode returns the table's part of a checkpoint.
-func (t *Table) Encode() []byte {
-	saved := savedTable{Cursors: t.cursors}
-	for reg := range t.all {
-		saved.Registrations = append(saved.Registrations, savedRegistration{Holder: reg.Holder, Data: reg.Data})
-	}
-	return codec.Append(nil, saved)
-}
-
-// Decode returns the table that Encode encoded, or an empty one for nil.
-func Decode(b []byte) (*Table, error) {
-	t := NewTable()
-	if b == nil {
-		return t, nil
-	}
-	var saved savedTable
-	if err := codec.Decode(b, &saved); err != nil {
-		return nil, fmt.Errorf("decode registry: %w", err)
-	}
-	maps.Copy(t.cursors, saved.Cursors)
-	for _, s := range saved.Registrations {
-		reg, err := parse(s.Data, s.Holder)
-		if err != nil {
-			return nil, err
-		}
-		t.put(reg)
-	}
-	return t, nil
 }

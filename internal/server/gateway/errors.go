@@ -29,6 +29,7 @@ var errorCodes = []struct {
 	{client.ErrNoLease, codes.NotFound},
 	{client.ErrReplaced, codes.AlreadyExists},
 	{client.ErrFull, codes.ResourceExhausted},
+	{client.ErrStateFull, codes.ResourceExhausted},
 	{client.ErrDenied, codes.PermissionDenied},
 	{client.ErrRefused, codes.Aborted},
 	{client.ErrTrimmed, codes.OutOfRange},

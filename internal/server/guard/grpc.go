@@ -84,7 +84,7 @@ func checkUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, ha
 		return nil, errTooMany
 	}
 	defer pass.Connections.Give(1)
-	return handle(ctx, request)
+	return handle(access.WithCaller(ctx, pass.Serial), request)
 }
 
 func checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {

@@ -71,6 +71,7 @@ func (g *Guard) Update(cluster uint64, tokens access.Tokens) {
 	for _, token := range tokens.Live {
 		if passes[token.Serial] = g.passes[token.Serial]; passes[token.Serial] == nil {
 			passes[token.Serial] = g.newPass(token.Rights)
+			passes[token.Serial].Serial = token.Serial
 		}
 	}
 	for serial, pass := range g.passes {
@@ -138,6 +139,9 @@ func Passing(err error) bool { return errors.Is(err, ErrBehind) || errors.Is(err
 // A Pass is a token's standing with one node.
 type Pass struct {
 	access.Rights
+	// Serial is the token's, or 0 for a pass that the node has given itself.
+	Serial uint64
+
 	Connections, Streams, Subscriptions, PartialBytes Quota
 
 	life   context.Context

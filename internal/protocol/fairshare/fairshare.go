@@ -1,0 +1,49 @@
+// Package fairshare divides a limited amount, such as a shard's room for
+// registrations, among the tokens that use it.
+//
+// There is one rule: a token may hold no more than it leaves free. So one token
+// gets at most half, a second at most half of the rest, and so on. Unlike fixed
+// quotas, this needs no settings and no count of the tokens, and a token that
+// needs little finds room unless many others have taken all that they can.
+package fairshare
+
+import "maps"
+
+// NoToken stands for the callers of a cluster that has no tokens, and for the
+// nodes themselves. It may take everything.
+const NoToken = 0
+
+// An Account records how much each token holds, by the token's serial. The zero
+// Account is empty.
+type Account struct {
+	total   int
+	byToken map[uint64]int
+}
+
+// Total returns how much all tokens hold together.
+func (a *Account) Total() int { return a.total }
+
+// Add charges n to a token, whatever the limit. A negative n gives it back.
+func (a *Account) Add(token uint64, n int) {
+	if a.byToken == nil {
+		a.byToken = map[uint64]int{}
+	}
+	a.total += n
+	a.byToken[token] += n
+	if a.byToken[token] == 0 {
+		delete(a.byToken, token)
+	}
+}
+
+// Take charges n to a token, unless the token would then hold more than its share of limit.
+func (a *Account) Take(token uint64, n, limit int) bool {
+	free := limit - a.total - n
+	if free < 0 || (token != NoToken && a.byToken[token]+n > free) {
+		return false
+	}
+	a.Add(token, n)
+	return true
+}
+
+// Clone returns a copy that later changes don't affect.
+func (a *Account) Clone() *Account { return &Account{a.total, maps.Clone(a.byToken)} }

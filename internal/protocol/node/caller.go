@@ -1,0 +1,45 @@
+package node
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/fairshare"
+)
+
+// SetToken gives the serial of the session's token. Call it before Handle. The
+// sessions of nodes, and all those of a cluster without tokens, have none.
+func (s *Session) SetToken(serial uint64) { s.token = serial }
+
+// payer returns the token that a write is charged to.
+func (s *Session) payer(w *api.Write) uint64 {
+	if s.token == fairshare.NoToken {
+		return w.OnBehalfOf
+	}
+	return s.token
+}
+
+// A producerID is the id that a client chose, and the one that the log knows it by.
+type producerID struct{ chosen, scoped uint64 }
+
+// producer returns the id under which the log remembers a client's writes.
+//
+// Clients choose their ids. If two tenants chose the same one, the second's write
+// would pass for a retry of the first's, and be acknowledged without being stored.
+// So the id is hashed with the token. The hash is cryptographic, so that no one can
+// work out an id that meets another token's, or a gateway's. Every node must compute
+// the same hash for ever: otherwise a retry after a failover would be stored twice.
+func (s *Session) producer(chosen uint64) uint64 {
+	if s.token == fairshare.NoToken {
+		return chosen
+	}
+	if s.lastProducer.chosen != chosen { // A session has one producer as a rule.
+		var input [16]byte
+		binary.LittleEndian.PutUint64(input[:8], s.token)
+		binary.LittleEndian.PutUint64(input[8:], chosen)
+		sum := sha256.Sum256(input[:])
+		s.lastProducer = producerID{chosen, max(binary.LittleEndian.Uint64(sum[:]), 1)}
+	}
+	return s.lastProducer.scoped
+}

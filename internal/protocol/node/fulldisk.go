@@ -1,0 +1,45 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/fairshare"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// A disk that is nearly full keeps a reserve, so that the registry and the map can
+// go on when events are refused. This file keeps clients from using that reserve up.
+
+const (
+	// fullDiskAllowance is how much a node writes for clients to shards that have a
+	// full disk, until no disk is full any more. Tokens share it.
+	fullDiskAllowance = 64 << 20
+	// writeOverhead is about what a write takes on the disk beside its contents.
+	writeOverhead = 128
+)
+
+func (n *Node) hasFullDisk(id shardmap.NodeID) bool {
+	return n.detector.Health(id).Full && n.detector.Reachable(id)
+}
+
+// takeDiskRoom reports whether the disks of the shard's replicas have room for a
+// write. If one is nearly full, the write is charged to the allowance.
+func (s *shard) takeDiskRoom(w *api.Write, token uint64) bool {
+	if !slices.ContainsFunc(s.Info().Open().Replicas, func(r shardmap.Replica) bool { return s.node.hasFullDisk(r.Node) }) {
+		return true
+	}
+	if len(w.Events) > 0 {
+		return false
+	}
+	// Removals are free. They can write no more than the shard's state holds.
+	return s.leases.Frees(w) || s.node.writtenWhileFull.Take(token, w.SizeVT()+writeOverhead, fullDiskAllowance)
+}
+
+// renewFullDiskAllowance starts the allowance afresh if every disk has room.
+func (n *Node) renewFullDiskAllowance() {
+	full := func(m shardmap.Member) bool { return n.hasFullDisk(m.ID) }
+	if n.writtenWhileFull.Total() > 0 && !slices.ContainsFunc(n.host.Map.Members, full) {
+		n.writtenWhileFull = fairshare.Account{}
+	}
+}

@@ -1,0 +1,158 @@
+package registry
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// A pipeline is a shard's writer, which commits its changes when it is told to.
+type pipeline struct {
+	*Leases
+	next    record.Offset
+	pending []record.Entry
+}
+
+func newPipeline() *pipeline { return &pipeline{Leases: NewLeases(NewTable(), time.Hour)} }
+
+// propose reports whether the change was taken.
+func (p *pipeline) propose(name string, token uint64, c Change) bool {
+	if c.Refusal == api.Code_OK {
+		r := record.New(c.Kind, name, record.Origin{Producer: math.MaxUint64, Token: token}, false, c.Data)
+		p.pending = append(p.pending, record.Entry{Offset: p.next, Record: r})
+	}
+	p.next++
+	return c.Refusal == api.Code_OK
+}
+
+func (p *pipeline) register(in *api.Instance, token uint64) bool {
+	return p.propose(in.Service, token, p.Register(in, false, token, p.next))
+}
+
+func (p *pipeline) saveCursor(name string, size int, token uint64) bool {
+	return p.propose(name, token, p.SaveCursor(name, make([]byte, size), token, p.next))
+}
+
+func (p *pipeline) commit(n int) {
+	for _, e := range p.pending[:n] {
+		if reg := p.table.Apply(e.Record); reg != nil {
+			p.Applied(e, reg, time.Hour)
+		} else {
+			p.CursorApplied(e)
+		}
+	}
+	p.pending = p.pending[n:]
+}
+
+// fill commits what add proposes, until that is refused. It returns how many were taken.
+func (p *pipeline) fill(add func(p *pipeline, name string) bool) (taken int) {
+	for add(p, fmt.Sprintf("%06d", taken)) {
+		p.commit(1)
+		taken++
+	}
+	return taken
+}
+
+// fullShards are the ways to fill a shard that cost the most, each in its own way.
+var fullShards = map[string]func(p *pipeline, name string) bool{
+	"small cursors":  func(p *pipeline, name string) bool { return p.saveCursor(name, 1, 0) },
+	"large cursors":  func(p *pipeline, name string) bool { return p.saveCursor(name, api.MaxInstanceBytes, 0) },
+	"small services": func(p *pipeline, name string) bool { return p.register(&api.Instance{Service: name, Instance: "a"}, 0) },
+}
+
+func TestTheCheckpointOfAFullShardIsWithinTheLimit(t *testing.T) {
+	for name, add := range fullShards {
+		p := newPipeline()
+		p.fill(add)
+		data := p.table.Encode()
+		restored, err := Decode(data)
+		if err != nil || len(data) > api.MaxShardStateBytes || restored.used.Total() != p.table.used.Total() {
+			t.Errorf("%s: the checkpoint has %d bytes, and decoding it gave %v", name, len(data), err)
+		}
+	}
+}
+
+func TestOneTokenHasRoomForALargeServiceAndCanAlwaysReplaceIt(t *testing.T) {
+	const token = 5
+	instance := func(name string) *api.Instance {
+		return &api.Instance{Service: "billing", Instance: name, TtlMs: 1000, Meta: map[string]string{"k": strings.Repeat("v", 380)}}
+	}
+	p := newPipeline()
+	if !p.saveCursor("reader", 20, token) {
+		t.Fatal("the first cursor was refused")
+	}
+	p.commit(1)
+	if taken := p.fill(func(p *pipeline, name string) bool { return p.register(instance(name), token) }); taken < 18_000 {
+		t.Errorf("only %d instances of 400 bytes fit", taken)
+	}
+	p.fill(func(p *pipeline, name string) bool { return p.saveCursor(name, 1, token) })
+
+	again := instance("000000") // Its incarnation and its TTL take more bytes than before.
+	again.Draining, again.TtlMs = true, 1_000_000
+	if !p.register(again, token) || !p.saveCursor("reader", 30, token) {
+		t.Error("a token that has used its share can't replace what it has")
+	}
+	if !p.register(instance("other"), token+1) {
+		t.Error("one token left no room for another")
+	}
+}
+
+// However the writer's changes overlap, its projection ends up as what the
+// table has, and a checkpoint keeps who is charged for what.
+func TestTheProjectedRoomIsWhatTheTableComesToUse(t *testing.T) {
+	random, p := rand.New(rand.NewPCG(1, 2)), newPipeline()
+	for range 5000 {
+		name, token, size := fmt.Sprint(random.IntN(5)), random.Uint64N(3), 100*random.IntN(4)
+		in := &api.Instance{Service: "billing", Instance: name, Endpoint: strings.Repeat("x", size)}
+		if live := p.current(Key{in.Service, name}); live != nil {
+			in.Incarnation = live.Incarnation
+		}
+		switch random.IntN(5) {
+		case 0:
+			p.register(in, token)
+		case 1:
+			p.propose(in.Service, token, p.Update(in, token, p.next))
+		case 2:
+			p.propose(in.Service, token, p.Deregister(in, p.next))
+		case 3:
+			p.saveCursor(name, size, token)
+		case 4:
+			p.commit(random.IntN(len(p.pending) + 1))
+		}
+	}
+	p.commit(len(p.pending))
+	restored, err := Decode(p.table.Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if want := p.table.used; !reflect.DeepEqual(*p.projected.used, want) || !reflect.DeepEqual(restored.used, want) || len(p.projected.cursors) > 0 {
+		t.Errorf("the table uses %v, its checkpoint %v, and the projection is %v", want, restored.used, p.projected)
+	}
+}
+
+func BenchmarkTheCheckpointOfAFullShard(b *testing.B) {
+	for name, add := range fullShards {
+		p := newPipeline()
+		p.fill(add)
+		data := p.table.Encode()
+		b.Run("encode "+name, func(b *testing.B) {
+			for b.Loop() {
+				p.table.Encode()
+			}
+		})
+		b.Run("decode "+name, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := Decode(data); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,95 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+func TestTenantsOfOneShardDoNotHarmEachOther(t *testing.T) {
+	c, ctx := startSecure(t, localcluster.Config{}), deadline(t)
+	tokens := map[string]string{}
+	for _, tenant := range []string{"red", "blue"} {
+		tokens[tenant] = c.token(tenant, client.Rights{Write: []string{tenant + "/"}})
+	}
+
+	// All that the tenants write goes to shard 0.
+	cluster, err := c.admin.Cluster(ctx)
+	check(t, err)
+	names := map[string]string{}
+	for tenant := range tokens {
+		for i := 0; names[tenant] == "" || api.ShardOf(names[tenant], cluster.Shards) != 0; i++ {
+			names[tenant] = fmt.Sprint(tenant, "/", i)
+		}
+	}
+
+	t.Log("both use the same producer id")
+	appendAsProducerOne := func(tenant string) {
+		eventually(t, "the writer takes the append", func() bool {
+			for _, addr := range c.addrs {
+				conn, err := dialTLS(t, addr, c.trust())
+				if err != nil || !greet(conn, tokens[tenant]) {
+					continue
+				}
+				w := &api.Write{Producer: 1, Sequence: 1, Floor: 1, Name: names[tenant], Events: [][]byte{{1}}}
+				if answer := ask(conn, &api.Request{Id: 2, Write: w}); answer != nil && answer.Code == api.Code_OK {
+					return true
+				}
+			}
+			return false
+		})
+	}
+	for tenant := range tokens {
+		appendAsProducerOne(tenant)
+		appendAsProducerOne(tenant) // A retry, on another connection.
+		page, err := c.admin.Read(ctx, names[tenant], client.ReadOptions{})
+		if err != nil || len(page.Events) != 1 {
+			t.Errorf("%s has %d events, want 1: %v", tenant, len(page.Events), err)
+		}
+	}
+
+	t.Log("one registers all that it can, through the gateway and the Go client by turns")
+	endpoint := strings.Repeat("x", api.MaxInstanceBytes-100)
+	redCtx, conn := c.grpc(tokens["red"])
+	overGRPC := func(name string) error {
+		in := &api.Registration{Service: names["red"], Instance: name, Endpoint: endpoint, TtlMs: 3_600_000}
+		return errOf(api.NewTidelineClient(conn).Register(redCtx, &api.RegisterRequest{Registration: in}))
+	}
+	red := c.connect(tokens["red"])
+	overGo := func(name string) error {
+		return errOf(red.RegisterOnce(ctx, client.Instance{Service: names["red"], Name: name, Endpoint: endpoint, TTL: time.Hour}, false))
+	}
+	ways := []func(string) error{overGo, overGRPC}
+	for i := 0; ways[i%2](fmt.Sprint(i)) == nil; i++ {
+		if i*len(endpoint) > api.MaxShardStateBytes/2 {
+			t.Fatal("one token took over half of the shard")
+		}
+	}
+	if err := overGo("more"); !errors.Is(err, client.ErrStateFull) || !errors.Is(err, client.ErrRefused) {
+		t.Errorf("the Go client got %v", err)
+	}
+	if err := overGRPC("more"); status.Code(err) != codes.ResourceExhausted {
+		t.Errorf("gRPC got %v", err)
+	}
+	overHTTP := func(tenant string) int {
+		body := fmt.Sprintf(`{"registration": {"service": %q, "instance": "more", "endpoint": %q}}`, names[tenant], endpoint)
+		return c.https(0, tokens[tenant], "/v1/register", body).StatusCode
+	}
+	if got := overHTTP("red"); got != http.StatusTooManyRequests {
+		t.Errorf("HTTP got %d", got)
+	}
+	if got := overHTTP("blue"); got != http.StatusOK {
+		t.Errorf("the other tenant got %d", got)
+	}
+	check(t, overGo("0")) // It replaces one of the same size.
+}
