@@ -19,7 +19,7 @@ const (
 	DefaultRetention = 24 * time.Hour
 )
 
-const defaultRememberedWrites = 4 * api.MaxWritesInFlight
+const defaultRememberedWrites = 8 * api.MaxWritesInFlight
 
 // largestCheckpoint bounds a shard's checkpoint: its registry, its remembered writes
 // and a few numbers. A replica with a new disk can get the state in no other way, so

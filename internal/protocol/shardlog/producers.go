@@ -24,8 +24,9 @@ type producers struct {
 
 type producer struct {
 	id uint64
-	// since is what forgotten was when the producer was (again) first seen. Of
-	// its writes from there on, all that it may ask about are remembered.
+	// since is what forgotten was when the producer was (again) first seen, or is
+	// past its earlier writes if those were forgotten. Of its writes from there on,
+	// all that it may ask about are remembered.
 	since  record.Offset
 	newest pastWrite
 	// pipelines says that it has writes in earlier.
@@ -112,18 +113,26 @@ func (t *producers) add(origin record.Origin, since record.Offset, w pastWrite) 
 	p.newest = w
 }
 
-// forget drops the producers that have been quiet longest, down to keep writes.
+// forget goes down to keep writes, starting with the producers that have been quiet
+// longest. Half of that room is reserved for the newest write of each producer.
+// Otherwise a few clients with long pipelines, as after an outage, could push out
+// everyone who has yet to reconnect and ask what became of their last write.
 func (t *producers) forget(keep int) {
 	all := slices.SortedFunc(t.byID.all(), func(a, b producer) int { return cmp.Compare(a.newest.offset, b.newest.offset) })
 	t.byID = producerTable{seed: t.byID.seed}
-	for _, p := range all {
-		if t.writes <= keep {
-			t.byID.insert(p)
-			continue
+	for i, p := range all {
+		if earlier := t.earlier[p.id]; t.writes > keep && len(earlier) > 0 {
+			p.since, p.pipelines = max(p.since, earlier[len(earlier)-1].offset+1), false
+			t.writes -= len(earlier)
+			delete(t.earlier, p.id)
 		}
-		t.forgotten = max(t.forgotten, p.newest.offset+1)
-		t.writes -= 1 + len(t.earlier[p.id])
-		delete(t.earlier, p.id)
+		remaining := len(all) - i
+		if t.writes > keep && remaining > keep/2 {
+			t.forgotten = max(t.forgotten, p.newest.offset+1)
+			t.writes--
+		} else {
+			t.byID.insert(p)
+		}
 	}
 }
 

@@ -180,3 +180,29 @@ func TestAClientThatCannotReachTheWriterGoesThroughAnotherNode(t *testing.T) {
 	s.expect(s.Epoch(0) == epoch, "the writer changed")
 	s.end("relayed")
 }
+
+// After an outage, the clients that return first send their backlogs, many writes at
+// a time. Those must not push out the one write that a slower client is unsure of.
+func TestABacklogDoesNotMakeAShardForgetAQuietClient(t *testing.T) {
+	s := begin(t, sim.Config{Tuning: node.Tuning{RememberedWrites: 64}})
+	others := []*sim.Client{s.NewClient(), s.NewClient(), s.NewClient()}
+	s.save("connected")
+	unsure := s.client.Append(orders, "once")
+	s.until(func() bool { return len(s.Log(0)) == 2 })
+	s.client.Cut(s.Nodes...)
+	s.client.Disconnect() // The acknowledgement is lost.
+
+	var backlog []*sim.Op
+	for _, other := range others {
+		for range 40 {
+			backlog = append(backlog, other.Append("other", other.Unique()))
+		}
+	}
+	for _, op := range backlog {
+		op.Must()
+	}
+	s.expect(!unsure.Done, "the client heard of its append while it was cut off")
+	s.client.Mend()
+	unsure.Must()
+	s.end("connected", "once")
+}
