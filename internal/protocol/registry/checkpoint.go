@@ -43,7 +43,7 @@ type oldRegistration struct {
 // api.MaxShardStateBytes, because every entry is charged more than it takes here.
 func (t *Table) Encode() []byte {
 	saved := savedTable{Cursors: make([]savedCursor, 0, len(t.cursors))}
-	for _, name := range slices.Sorted(maps.Keys(t.services)) {
+	for _, name := range t.names {
 		for _, reg := range t.services[name].live {
 			saved.Registrations = append(saved.Registrations, savedRegistration{Holder: reg.Holder, Token: reg.token, Data: reg.Data})
 		}

@@ -9,7 +9,6 @@ package registry
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -71,7 +70,9 @@ func parse(data []byte, holder, token uint64) (*Registration, error) {
 // A Table is a shard's live registrations and saved cursors.
 type Table struct {
 	services map[string]*service
-	cursors  map[string]cursor
+	// names has the keys of services in order, so that a prefix finds its own without a walk over the rest.
+	names   []string
+	cursors map[string]cursor
 	// used is the room that they take. See room.go.
 	used fairshare.Account
 }
@@ -157,6 +158,8 @@ func (t *Table) put(reg *Registration) {
 	if s == nil {
 		s = new(service)
 		t.services[reg.Service] = s
+		i, _ := slices.BinarySearch(t.names, reg.Service)
+		t.names = slices.Insert(t.names, i, reg.Service)
 	}
 	s.snapshot = nil
 	if i, ok := s.search(reg.Instance); ok {
@@ -177,21 +180,21 @@ func (t *Table) remove(key Key) {
 	}
 	if len(s.live) == 0 {
 		delete(t.services, key.Service)
+		i, _ := slices.BinarySearch(t.names, key.Service)
+		t.names = slices.Delete(t.names, i, i+1)
 	}
 }
 
 // Snapshot returns an encoded api.Instances for each service that a Service or
 // Prefix filter picks, in order of name.
 func (t *Table) Snapshot(f record.Filter) (encoded [][]byte) {
-	names := []string{f.Name}
-	if f.Class == record.Prefix {
-		names = slices.DeleteFunc(slices.Collect(maps.Keys(t.services)), func(name string) bool { return !strings.HasPrefix(name, f.Name) })
-		slices.Sort(names)
-	}
-	for _, name := range names {
-		if s := t.services[name]; s != nil {
-			encoded = append(encoded, s.encode())
+	first, _ := slices.BinarySearch(t.names, f.Name)
+	for _, name := range t.names[first:] {
+		picked := name == f.Name || (f.Class == record.Prefix && strings.HasPrefix(name, f.Name))
+		if !picked {
+			break
 		}
+		encoded = append(encoded, t.services[name].encode())
 	}
 	return encoded
 }
