@@ -91,3 +91,18 @@ func TestAnOldDiskDoesNotBringATokenBack(t *testing.T) {
 		t.Errorf("a token is in the log (%v)", err)
 	}
 }
+
+func TestRevokingEndsALease(t *testing.T) {
+	c := startSecure(t, localcluster.Config{})
+	ctx := deadline(t)
+	lease, err := c.connect(c.token("holder", runsAll)).Register(ctx, client.Instance{Service: "app/s", Name: "1"}, client.LeaseOptions{})
+	check(t, err)
+	c.revoke("holder")
+	select {
+	case <-lease.Done():
+	case <-ctx.Done():
+	}
+	if status := lease.Status(); !errors.Is(status.Err, client.ErrDenied) {
+		t.Errorf("the lease is %+v", status)
+	}
+}

@@ -48,7 +48,7 @@ type LeaseStatus struct {
 	Renewed time.Duration
 	// Until is when the lease becomes AtRisk, unless it is renewed.
 	Until time.Duration
-	// Err is why it Ended: ErrNoLease, ErrReplaced or ErrClosed.
+	// Err is why it Ended: ErrNoLease, ErrReplaced, ErrDenied or ErrClosed.
 	Err error
 }
 

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -90,4 +91,17 @@ func TestALeaseEndsOnlyWhenTheClusterSaysSo(t *testing.T) {
 		s.pass(ttl)
 		s.takeN("a", 0)
 	}
+}
+
+func TestALeaseEndsWhenItsTokenIsRevoked(t *testing.T) {
+	s := newStory(t)
+	lease := s.keep()
+	// Each node closes its sessions, and denies the next Hello.
+	s.silent = map[string]bool{"a": true, "b": true, "c": true}
+	for _, addr := range s.nodes {
+		s.disconnect(addr)
+	}
+	s.say(s.await("a", ttl), api.Code_DENIED)
+	equal(t, "the state", lease.Status().State, Ended)
+	equal(t, "whether it was denied", errors.Is(lease.Status().Err, ErrDenied), true)
 }

@@ -166,9 +166,6 @@ func (s *Session) Receive(id LinkID, r *api.Response) {
 // started afterwards, nor by the callbacks that it runs.
 func (s *Session) Close() {
 	s.closed = true
-	for _, l := range slices.Clone(s.leases.items) {
-		l.Stop()
-	}
 	s.endWork(ErrClosed)
 	for _, n := range s.nodes {
 		s.hangUp(n.trial)
@@ -180,6 +177,9 @@ func (s *Session) Close() {
 }
 
 func (s *Session) endWork(cause error) {
+	for _, l := range slices.Clone(s.leases.items) {
+		l.end(cause)
+	}
 	for i := range s.shards {
 		for q := &s.shards[i].writes; q.head != nil; {
 			q.head.Cancel(cause)
