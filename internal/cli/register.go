@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,27 +13,31 @@ import (
 	"github.com/harborline/tideline/client"
 )
 
-// commandGrace is how long COMMAND has between SIGTERM and SIGKILL.
-const commandGrace = 10 * time.Second
-
 type registerCommand struct {
-	instance client.Instance
-	meta     []string
-	ifAbsent bool
+	instance  client.Instance
+	meta      []string
+	ifAbsent  bool
+	deadlines *deadlineCell
 }
 
 func newRegisterCommand() *cobra.Command {
-	var r registerCommand
+	r := registerCommand{deadlines: newDeadlineCell()}
 	cmd := clientCommand(&cobra.Command{
 		Use:   "register SERVICE INSTANCE --endpoint HOST:PORT [flags] [-- COMMAND...]",
 		Short: "Keep an instance of a service registered",
 		Long: `Register an instance, and renew its lease until interrupted or until COMMAND
-ends. Then deregister it. If this process dies, the instance expires after its TTL.
+ends. Then deregister it. If this process dies, COMMAND is killed at once, and the
+instance expires after its TTL. On Linux, whatever COMMAND started ends with it.
 
 If the lease expires meanwhile, say because this machine was cut off, the instance
-is registered again, though not with --if-absent. If another process takes the
-name, COMMAND is sent SIGTERM and register fails. COMMAND finds the incarnation it
-started under, a fencing token, in $TIDELINE_INCARNATION.`,
+is registered again. If another process takes the name, COMMAND is sent SIGTERM
+and register fails.
+
+With --if-absent the name is a lock, and COMMAND is stopped before the lease can
+have expired: without a renewal it gets SIGTERM after three quarters of the TTL,
+and SIGKILL after nine tenths. Then register fails. Nothing can stop a command in
+time on a machine that is frozen whole, so give what the lock protects the fencing
+token that COMMAND finds in $TIDELINE_INCARNATION.`,
 		Example: `  tideline register billing billing-1 --endpoint 10.0.0.7:8080 --meta zone=a -- ./billing
 
   # Only one at a time:
@@ -72,7 +74,7 @@ func (r *registerCommand) run(ctx context.Context, in invocation) (err error) {
 	working, stopWork := context.WithCancel(ctx)
 	defer stopWork()
 	finished := make(chan error, 1)
-	go func(incarnation uint64) { finished <- work(working, in, incarnation) }(lease.Incarnation())
+	go func(incarnation uint64) { finished <- r.work(working, in, incarnation) }(lease.Incarnation())
 	for {
 		select {
 		case err := <-finished:
@@ -89,6 +91,7 @@ func (r *registerCommand) run(ctx context.Context, in invocation) (err error) {
 func (r *registerCommand) register(ctx context.Context, in invocation, ifAbsent bool) (*client.Lease, error) {
 	lease, err := in.client.Register(ctx, r.instance, client.LeaseOptions{
 		IfAbsent: ifAbsent,
+		OnRenew:  r.setDeadline,
 		OnChange: func(s client.LeaseStatus) {
 			switch s.State {
 			case client.AtRisk:
@@ -104,6 +107,7 @@ func (r *registerCommand) register(ctx context.Context, in invocation, ifAbsent 
 	if err != nil {
 		return nil, err
 	}
+	r.setDeadline(lease.Status())
 	r.instance.Incarnation = lease.Incarnation()
 	return lease, r.print(in.out, client.Registered, lease.Ack())
 }
@@ -130,19 +134,29 @@ func (r *registerCommand) print(out *output, change client.EventType, ack client
 	return out.record(e, ack.Cursor(), false)
 }
 
+// setDeadline tells COMMAND's supervisor how long the lease is sure to last. Without
+// --if-absent there is no deadline: a service should outlast an outage of the cluster.
+func (r *registerCommand) setDeadline(status client.LeaseStatus) {
+	if !r.ifAbsent {
+		return
+	}
+	// SIGTERM leaves a renewal, due after a third of the TTL, over a third more to
+	// get through. SIGKILL leaves time to find the processes on a busy machine.
+	r.deadlines.set(deadline{
+		Terminate: onSystemClock(status.Until.Add(-r.instance.TTL / 4)),
+		Kill:      onSystemClock(status.Until.Add(-r.instance.TTL / 10)),
+	})
+}
+
 // work runs COMMAND, if there is one, until it or ctx ends.
-func work(ctx context.Context, in invocation, incarnation uint64) error {
+func (r *registerCommand) work(ctx context.Context, in invocation, incarnation uint64) error {
 	command := in.args[2:]
 	if len(command) == 0 {
 		<-ctx.Done()
 		return nil
 	}
-	child := exec.CommandContext(ctx, command[0], command[1:]...)
-	child.Stdin, child.Stdout, child.Stderr = in.InOrStdin(), in.OutOrStdout(), in.ErrOrStderr()
-	child.Env = append(os.Environ(), fmt.Sprintf("TIDELINE_INCARNATION=%d", incarnation))
-	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
-	child.WaitDelay = commandGrace
-	if err := child.Run(); err != nil && ctx.Err() == nil {
+	env := append(os.Environ(), fmt.Sprintf("TIDELINE_INCARNATION=%d", incarnation))
+	if err := runSupervised(ctx, in.Command, command, env, r.deadlines); err != nil && ctx.Err() == nil {
 		return fmt.Errorf("%s: %w", command[0], err)
 	}
 	return nil

@@ -76,7 +76,7 @@ as TIDELINE_MAX_BYTES, and so on.`,
 	group("Cluster", newDevCommand(), newServeCommand(), newStatusCommand(), newNodeCommand(), newAcceptLossCommand(), newBenchCommand())
 	group("Security", newCertsCommand(), newTokenCommand())
 	group("Backups", newBackupCommand(), newRestoreCommand())
-	root.AddCommand(newVersionCommand(), newBenchNodeCommand(), newBenchThrottleCommand(), newBenchWorkerCommand())
+	root.AddCommand(newVersionCommand(), newBenchNodeCommand(), newBenchThrottleCommand(), newBenchWorkerCommand(), newSuperviseCommand())
 	completeArguments(root)
 	return root
 }

@@ -1,0 +1,192 @@
+package cli
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"os/signal"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+const (
+	superviseCommand = "supervise"
+	// The descriptors of the pipes that runSupervised passes.
+	deadlinesFD, failureFD = 3, 4
+	// commandGrace is the longest that COMMAND has between SIGTERM and SIGKILL.
+	commandGrace = 10 * time.Second
+	// killAgainAfter paces the search for processes that were forked during a kill.
+	killAgainAfter = 20 * time.Millisecond
+)
+
+var errLeaseAtRisk = errors.New("stopped, because the lease was not renewed in time and could have been lost")
+
+// newSuperviseCommand returns the hidden command that runSupervised starts.
+func newSuperviseCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:                superviseCommand + " COMMAND...",
+		Hidden:             true,
+		DisableFlagParsing: true,
+		Args:               cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			syscall.CloseOnExec(deadlinesFD)
+			syscall.CloseOnExec(failureFD)
+			outliveSignals()
+			if err := supervise(cmd.Context(), args, readDeadlines(os.NewFile(deadlinesFD, "deadlines"))); err != nil {
+				fmt.Fprint(os.NewFile(failureFD, "failure"), err)
+			}
+			return nil
+		},
+	}
+}
+
+// outliveSignals keeps a signal to the whole process group, such as a second Ctrl-C,
+// from ending the supervisor together with the holder. A signal that is already
+// ignored, as under nohup, is left so, in order that COMMAND inherits that.
+func outliveSignals() {
+	for _, sig := range []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT} {
+		if !signal.Ignored(sig) {
+			signal.Notify(make(chan os.Signal, 1), sig)
+		}
+	}
+}
+
+// readDeadlines returns a channel that is closed when the holder has died.
+func readDeadlines(pipe io.Reader) <-chan deadline {
+	deadlines := make(chan deadline)
+	go func() {
+		defer close(deadlines)
+		for {
+			var d deadline
+			if err := binary.Read(pipe, binary.NativeEndian, &d); err != nil {
+				return
+			}
+			deadlines <- d
+		}
+	}()
+	return deadlines
+}
+
+// supervise runs a command, and returns when it and its descendants are all gone.
+func supervise(ctx context.Context, command []string, deadlines <-chan deadline) error {
+	s := supervisor{deadlines: deadlines, deadline: <-deadlines, ended: make(chan error, 1), allGone: make(chan struct{})}
+	if systemClock() >= s.deadline.Terminate {
+		return errLeaseAtRisk
+	}
+	if err := s.start(command); err != nil {
+		return err
+	}
+	err := s.awaitEnd(ctx)
+	signalDescendants(syscall.SIGTERM, s.command)
+	s.awaitGrace()
+	killUntil(s.allGone, func() { signalDescendants(syscall.SIGKILL, s.command) })
+	return err
+}
+
+type supervisor struct {
+	deadlines <-chan deadline
+	deadline  deadline // the latest; zero, and so past, once the holder has died
+	command   *os.Process
+	ended     chan error    // gets the command's result
+	allGone   chan struct{} // closed when no descendant is left
+}
+
+func (s *supervisor) start(command []string) error {
+	if err := adoptOrphans(); err != nil {
+		return err
+	}
+	// Linux sends the parent-death signal when the thread that forked exits.
+	runtime.LockOSThread()
+	child := exec.Command(command[0], command[1:]...)
+	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
+	child.SysProcAttr = dieWithParent()
+	if err := child.Start(); err != nil {
+		return err
+	}
+	s.command = child.Process
+	go func() {
+		defer close(s.allGone)
+		commandPID := child.Process.Pid
+		reapChildren(func(pid int, status syscall.WaitStatus) {
+			if pid == commandPID {
+				commandPID = 0 // The id may be given to a descendant now.
+				s.ended <- exitError(status)
+			}
+		})
+	}()
+	return nil
+}
+
+// awaitEnd waits until the command has ended or must be stopped.
+func (s *supervisor) awaitEnd(ctx context.Context) error {
+	for {
+		select {
+		case s.deadline = <-s.deadlines:
+			if s.deadline == (deadline{}) {
+				return errors.New("the holder of the lease has died")
+			}
+		case <-time.After(s.deadline.Terminate - systemClock()):
+			return errLeaseAtRisk
+		case <-ctx.Done():
+			return errors.New("stopped by a signal")
+		case err := <-s.ended:
+			return err
+		}
+	}
+}
+
+// awaitGrace gives the processes time to exit, for as long as the lease allows.
+func (s *supervisor) awaitGrace() {
+	graceEnd := systemClock() + commandGrace
+	for s.deadline != (deadline{}) {
+		select {
+		case s.deadline = <-s.deadlines:
+		case <-time.After(min(graceEnd, s.deadline.Kill) - systemClock()):
+			return
+		case <-s.allGone:
+			return
+		}
+	}
+}
+
+// killUntil calls kill again and again until gone is closed.
+func killUntil(gone <-chan struct{}, kill func()) {
+	for pause := time.Duration(0); ; pause = killAgainAfter {
+		select {
+		case <-gone:
+			return
+		case <-time.After(pause):
+			kill()
+		}
+	}
+}
+
+// reapChildren reports each child of this process as it exits, until none is left.
+func reapChildren(exited func(pid int, status syscall.WaitStatus)) {
+	for {
+		var status syscall.WaitStatus
+		pid, err := syscall.Wait4(-1, &status, 0, nil)
+		if err == nil {
+			exited(pid, status)
+		} else if err != syscall.EINTR {
+			return
+		}
+	}
+}
+
+func exitError(status syscall.WaitStatus) error {
+	switch {
+	case status.Signaled():
+		return fmt.Errorf("signal: %v", status.Signal())
+	case status.ExitStatus() != 0:
+		return fmt.Errorf("exit status %d", status.ExitStatus())
+	}
+	return nil
+}
