@@ -23,10 +23,13 @@ type Ack struct {
 	WriterBoot uint64
 
 	cluster uint64
+	source  source
 }
 
 // Cursor returns the cursor after the write's last record.
-func (a Ack) Cursor() Cursor { return cursorAt(a.cluster, a.Shard, a.Offset+uint64(a.Count)) }
+func (a Ack) Cursor() Cursor {
+	return cursorAt(a.cluster, a.source, a.Shard, a.Offset+uint64(a.Count))
+}
 
 // Incarnation returns the incarnation that a registration began.
 func (a Ack) Incarnation() uint64 { return a.Offset + 1 }
@@ -40,6 +43,9 @@ func (c *Client) Append(ctx context.Context, stream string, events ...[]byte) (A
 // AppendIf is Append, provided that last is the cursor of the stream's last event,
 // or is empty and the stream has no retained event. Otherwise it is refused with
 // ErrConflict. The cursor must be an Event's or an Ack's, not a Page's.
+//
+// If retention has removed that event, and the stream has no later one left, the
+// cluster can't tell whether it was the last. The refusal is then ErrTrimmed.
 func (c *Client) AppendIf(ctx context.Context, stream string, last Cursor, events ...[]byte) (Ack, error) {
 	return c.append(ctx, stream, &last, events)
 }
@@ -154,6 +160,6 @@ func (c *Client) ack(r session.Result, count int) (Ack, error) {
 	}
 	return Ack{
 		Shard: r.Shard, Epoch: r.Response.Epoch, Offset: r.Response.Offset, Count: count,
-		Writer: r.Response.Writer, WriterBoot: r.Response.WriterBoot, cluster: c.cluster.ID,
+		Writer: r.Response.Writer, WriterBoot: r.Response.WriterBoot, cluster: c.cluster.ID, source: logSource,
 	}, nil
 }

@@ -93,16 +93,17 @@ func New(config Config) (*Client, error) {
 }
 
 // Close ends every call and watch with ErrClosed, and closes the connections.
-// Leases are no longer renewed, but they are not deregistered.
+// Leases are no longer renewed, but they are not deregistered. The callbacks that
+// report all this may run after Close has returned.
 func (c *Client) Close() error {
 	c.mu.Lock()
+	defer c.unlock()
 	if !c.closed {
 		c.closed = true
 		close(c.closing)
 		c.session.Close()
 		c.timer.Stop()
 	}
-	c.dispatch()
 	return nil
 }
 
@@ -117,8 +118,11 @@ type Cluster struct {
 // ShardOf returns the shard of a stream or service.
 func (c Cluster) ShardOf(name string) uint32 { return api.ShardOf(name, c.Shards) }
 
-// CursorAt returns the cursor that goes on with the record at offset next.
-func (c Cluster) CursorAt(shard uint32, next uint64) Cursor { return cursorAt(c.ID, shard, next) }
+// CursorAt returns the cursor that goes on with the record at offset next. It comes
+// from no read or watch, so any of that shard takes it.
+func (c Cluster) CursorAt(shard uint32, next uint64) Cursor {
+	return cursorAt(c.ID, anySource, shard, next)
+}
 
 // Cluster waits until the client is connected, and describes the cluster.
 func (c *Client) Cluster(ctx context.Context) (Cluster, error) {

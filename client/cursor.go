@@ -6,27 +6,60 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+
+	"github.com/harborline/tideline/api"
 )
 
 // A Cursor is a place in a cluster's history, from which a read or a watch can go
 // on. It is opaque, safe in a URL or a shell, and valid on any client of its cluster,
 // through every failover. The empty cursor is no place.
+//
+// A watch of a service or a prefix takes only a cursor that came from the same
+// service or prefix. It resumes without a Snapshot, so with any other cursor the
+// caller would never learn of the instances that were live at that place.
 type Cursor string
 
 // A place is what a cursor means. It is encoded in URL-safe base64 as
 //
 //	version    1 byte
 //	cluster    8 bytes
+//	source     4 bytes, in version 2 only
 //	first      uvarint
 //	next + 1   a uvarint for each shard from first on; 0 is notBegun
 //	CRC-32     4 bytes, of all the above
 type place struct {
 	cluster uint64
+	source  source
 	first   uint32
 	next    []uint64
 }
 
-const cursorVersion = 1
+// The versions of the encoding. A cursor with anySource has the first.
+const (
+	versionWithoutSource = 1
+	versionWithSource    = 2
+)
+
+// A source identifies the kind of read or watch that a cursor came from. For a
+// service or a prefix it is a hash, since it only has to catch mistakes.
+type source uint32
+
+const (
+	anySource source = iota // Cluster.CursorAt
+	logSource               // any stream or whole shard
+)
+
+func sourceOf(filter *api.Filter) source {
+	if filter.Kind != api.Filter_SERVICE && filter.Kind != api.Filter_PREFIX {
+		return logSource
+	}
+	hash := crc32.ChecksumIEEE(append([]byte{byte(filter.Kind)}, filter.Name...))
+	return max(source(hash), logSource+1)
+}
+
+func serviceSource(service string) source {
+	return sourceOf(&api.Filter{Kind: api.Filter_SERVICE, Name: service})
+}
 
 // notBegun stands for a shard whose snapshot has not been read yet. A watch that
 // resumes there starts that shard with a snapshot, so that none of it is missed.
@@ -34,13 +67,17 @@ const notBegun = math.MaxUint64
 
 var cursorEncoding = base64.RawURLEncoding.Strict()
 
-func cursorAt(cluster uint64, shard uint32, next uint64) Cursor {
-	return place{cluster, shard, []uint64{next}}.cursor()
+func cursorAt(cluster uint64, from source, shard uint32, next uint64) Cursor {
+	return place{cluster, from, shard, []uint64{next}}.cursor()
 }
 
 func (p place) cursor() Cursor {
-	b := append(make([]byte, 0, 32), cursorVersion)
+	b := append(make([]byte, 0, 32), versionWithoutSource)
 	b = binary.BigEndian.AppendUint64(b, p.cluster)
+	if p.source != anySource {
+		b[0] = versionWithSource
+		b = binary.BigEndian.AppendUint32(b, uint32(p.source))
+	}
 	b = binary.AppendUvarint(b, uint64(p.first))
 	for _, next := range p.next {
 		b = binary.AppendUvarint(b, next+1) // notBegun wraps round to 0.
@@ -52,7 +89,7 @@ func (p place) cursor() Cursor {
 var errGarbled = fmt.Errorf("%w: it is garbled or cut short; pass it exactly as it was given", ErrBadCursor)
 
 func parseCursor(c Cursor) (place, error) {
-	const head, sum = 1 + 8, 4
+	const head, sourceBytes, sum = 1 + 8, 4, 4
 	b, err := cursorEncoding.DecodeString(string(c))
 	if err != nil || len(b) < head+sum {
 		return place{}, errGarbled
@@ -61,11 +98,18 @@ func parseCursor(c Cursor) (place, error) {
 	if crc32.ChecksumIEEE(body) != binary.BigEndian.Uint32(b[len(body):]) {
 		return place{}, errGarbled
 	}
-	if body[0] != cursorVersion {
+	p, rest := place{cluster: binary.BigEndian.Uint64(body[1:])}, body[head:]
+	if body[0] == versionWithSource {
+		if len(rest) < sourceBytes {
+			return place{}, errGarbled
+		}
+		p.source = source(binary.BigEndian.Uint32(rest))
+		rest = rest[sourceBytes:]
+	} else if body[0] != versionWithoutSource {
 		return place{}, fmt.Errorf("%w: its format is version %d; upgrade this client", ErrBadCursor, body[0])
 	}
 	var numbers []uint64
-	for rest := body[head:]; len(rest) > 0; {
+	for len(rest) > 0 {
 		v, n := binary.Uvarint(rest)
 		if n <= 0 {
 			return place{}, errGarbled
@@ -75,7 +119,7 @@ func parseCursor(c Cursor) (place, error) {
 	if len(numbers) < 2 || numbers[0] > math.MaxUint32 {
 		return place{}, errGarbled
 	}
-	p := place{binary.BigEndian.Uint64(body[1:]), uint32(numbers[0]), numbers[1:]}
+	p.first, p.next = uint32(numbers[0]), numbers[1:]
 	for i := range p.next {
 		p.next[i]--
 	}
@@ -101,8 +145,9 @@ func (c Cluster) Locate(cursor Cursor) (shard uint32, next uint64, err error) {
 	return p.first, next, err
 }
 
-// offsets returns where a cursor goes on in each of count shards, from first.
-func (c Cluster) offsets(cursor Cursor, first uint32, count int) ([]uint64, error) {
+// offsets returns where a cursor goes on in each of count shards, from first,
+// for a read or a watch of the given source.
+func (c Cluster) offsets(cursor Cursor, want source, first uint32, count int) ([]uint64, error) {
 	p, err := c.locate(cursor)
 	if err != nil {
 		return nil, err
@@ -111,12 +156,15 @@ func (c Cluster) offsets(cursor Cursor, first uint32, count int) ([]uint64, erro
 		return nil, fmt.Errorf("%w: it is for %s, not %s; use one from the same stream, service, prefix or shard",
 			ErrBadCursor, describeShards(p.first, len(p.next)), describeShards(first, count))
 	}
+	if want != logSource && p.source != anySource && p.source != want {
+		return nil, fmt.Errorf("%w: it is not from this service or prefix; start without it, to get a snapshot", ErrBadCursor)
+	}
 	return p.next, nil
 }
 
 // offset returns where a cursor goes on in one shard's log.
 func (c Cluster) offset(cursor Cursor, shard uint32) (uint64, error) {
-	next, err := c.offsets(cursor, shard, 1)
+	next, err := c.offsets(cursor, logSource, shard, 1)
 	if err != nil {
 		return 0, err
 	}

@@ -39,6 +39,7 @@ type Listing struct {
 	Missing []uint32
 
 	cluster uint64
+	source  source
 }
 
 // A ShardState is a shard as it was after all its records below Next.
@@ -54,7 +55,7 @@ func (l Listing) Cursor() Cursor {
 	if len(l.Shards) == 0 {
 		return ""
 	}
-	p := place{cluster: l.cluster, first: l.Shards[0].Shard}
+	p := place{cluster: l.cluster, source: l.source, first: l.Shards[0].Shard}
 	if len(l.Missing) > 0 {
 		p.first = 0
 	}
@@ -74,10 +75,9 @@ func (c *Client) Discover(ctx context.Context, service string, o DiscoverOptions
 	if err != nil {
 		return Listing{}, err
 	}
-	r := c.lookUp(ctx, deadline, &api.Lookup{
-		Filter: &api.Filter{Kind: api.Filter_SERVICE, Name: service}, MaxStalenessUs: micros(o.MaxStaleness),
-	})
-	return c.list([]session.Result{r}, o)
+	filter := &api.Filter{Kind: api.Filter_SERVICE, Name: service}
+	r := c.lookUp(ctx, deadline, &api.Lookup{Filter: filter, MaxStalenessUs: micros(o.MaxStaleness)})
+	return c.list(filter, []session.Result{r}, o)
 }
 
 // DiscoverPrefix lists the live instances of every service whose name starts with
@@ -98,7 +98,7 @@ func (c *Client) DiscoverPrefix(ctx context.Context, prefix string, o DiscoverOp
 	if err != nil {
 		return Listing{}, err
 	}
-	return c.list(results, o)
+	return c.list(lookup.Filter, results, o)
 }
 
 func (c *Client) lookUp(ctx context.Context, deadline time.Duration, l *api.Lookup) session.Result {
@@ -108,8 +108,8 @@ func (c *Client) lookUp(ctx context.Context, deadline time.Duration, l *api.Look
 }
 
 // list merges the shards' answers.
-func (c *Client) list(results []session.Result, o DiscoverOptions) (Listing, error) {
-	l := Listing{cluster: c.cluster.ID}
+func (c *Client) list(filter *api.Filter, results []session.Result, o DiscoverOptions) (Listing, error) {
+	l := Listing{cluster: c.cluster.ID, source: sourceOf(filter)}
 	var failure error
 	for _, result := range results {
 		if result.Err != nil {

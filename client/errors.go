@@ -36,13 +36,14 @@ var (
 	// this token's share of the shard, over the limit. Deregister instances or delete
 	// saved cursors. Writes that add nothing are never refused for this reason.
 	ErrStateFull = session.ErrStateFull
-	// ErrTrimmed means that retention has overtaken a cursor. See GapError.
+	// ErrTrimmed means that retention has overtaken a cursor. See GapError and AppendIf.
 	ErrTrimmed = session.ErrTrimmed
 	// ErrLost means that every copy of some records is gone. See GapError.
 	ErrLost = session.ErrLost
 	// ErrClosed means that the client, watcher or lease was closed.
 	ErrClosed = session.ErrClosed
-	// ErrBadCursor means that a cursor is garbled, or is for another cluster or shard.
+	// ErrBadCursor means that a cursor is garbled, or is for another cluster,
+	// shard, service or prefix.
 	ErrBadCursor = errors.New("bad cursor")
 )
 

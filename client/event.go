@@ -63,13 +63,17 @@ type Event struct {
 	// that was acknowledged more than this long before Watcher.Next returned it.
 	// It is UnknownStaleness until a resumed watch has caught up.
 	Staleness time.Duration
+	// AsOf is the same bound as a time, which stays true however long the event is
+	// kept: it reflects every write that was acknowledged before then.
+	AsOf time.Time
 
 	cluster uint64
+	source  source
 }
 
 // Cursor returns the cursor after e, in its own shard. A watch by prefix spans all
 // shards, so it resumes from Watcher.Cursor instead.
-func (e Event) Cursor() Cursor { return cursorAt(e.cluster, e.Shard, e.next()) }
+func (e Event) Cursor() Cursor { return cursorAt(e.cluster, e.source, e.Shard, e.next()) }
 
 func (e Event) next() uint64 {
 	if e.Type >= Snapshot {
@@ -79,7 +83,7 @@ func (e Event) next() uint64 {
 }
 
 func (c *Client) decodeEntry(shard uint32, entry *api.Entry) (Event, error) {
-	e := Event{Type: EventType(entry.Kind), Shard: shard, Epoch: entry.Epoch, Offset: entry.Offset, Name: entry.Name, cluster: c.cluster.ID}
+	e := Event{Type: EventType(entry.Kind), Shard: shard, Epoch: entry.Epoch, Offset: entry.Offset, Name: entry.Name, cluster: c.cluster.ID, source: logSource}
 	switch {
 	case entry.Kind == api.Entry_EVENT:
 		e.Data = slices.Clip(entry.Data) // An append must not reach the next event.
@@ -91,6 +95,7 @@ func (c *Client) decodeEntry(shard uint32, entry *api.Entry) (Event, error) {
 			return Event{}, fmt.Errorf("shard %d, offset %d: malformed instance: %w", shard, entry.Offset, err)
 		}
 		e.Instance = new(instanceOf(&in))
+		e.source = serviceSource(entry.Name)
 	}
 	return e, nil
 }

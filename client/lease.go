@@ -31,8 +31,8 @@ type LeaseStatus struct {
 	Renewed time.Time
 	// Until is when the lease becomes AtRisk, unless it is renewed.
 	Until time.Time
-	// Err is why it Ended: ErrNoLease or ErrReplaced if the cluster said so, or
-	// ErrClosed if the holder ended it.
+	// Err is why it Ended: ErrNoLease or ErrReplaced if the cluster said so,
+	// ErrDenied if the token was revoked, or ErrClosed if the holder ended it.
 	Err error
 }
 
@@ -70,7 +70,7 @@ func (c *Client) Register(ctx context.Context, in Instance, o LeaseOptions) (*Le
 		return nil, refused(invalid("renewing every %v: use less than the TTL of %v", o.RenewEvery, in.TTL))
 	}
 	result := c.register(ctx, in, o.IfAbsent)
-	ack, err := c.ack(result, 1)
+	ack, err := c.registryAck(result, in.Service)
 	if err != nil {
 		return nil, err
 	}

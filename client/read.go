@@ -30,6 +30,12 @@ type Page struct {
 	// Next is the offset after the stretch. The shard held the records from Horizon
 	// up to End when it was read.
 	Next, End, Horizon uint64
+	// StartMayBeTrimmed says that the read wanted records from below Horizon, so a
+	// stream's first events may be missing. It is never set on a read with a cursor,
+	// which fails instead, nor if ReadLast found all that it was asked for. The
+	// cluster keeps nothing of what it has removed, so this is also set for a stream
+	// that began after the horizon.
+	StartMayBeTrimmed bool
 	// More says that the page stops short of End.
 	More bool
 	// Staleness bounds the age of End: it lies beyond every write that was
@@ -40,10 +46,10 @@ type Page struct {
 }
 
 // Cursor returns the cursor from which a read or a watch goes on after the page.
-func (p Page) Cursor() Cursor { return cursorAt(p.cluster, p.Shard, p.Next) }
+func (p Page) Cursor() Cursor { return cursorAt(p.cluster, logSource, p.Shard, p.Next) }
 
 // Read returns a page of a stream. If records after the cursor are trimmed or lost,
-// the error is a *GapError.
+// the error is a *GapError. Without a cursor, see Page.StartMayBeTrimmed.
 func (c *Client) Read(ctx context.Context, stream string, o ReadOptions) (Page, error) {
 	if err := checkName("stream", stream); err != nil {
 		return Page{}, err
@@ -97,6 +103,7 @@ func (c *Client) ReadLast(ctx context.Context, stream string, n int, maxStalenes
 		if len(last.Events) >= n || page.Next <= page.Horizon {
 			slices.Reverse(last.Events)
 			last.Next = last.End
+			last.StartMayBeTrimmed = len(last.Events) < n && last.Horizon > 0
 			return last, nil
 		}
 		to = &page.Next
@@ -118,6 +125,7 @@ func (c *Client) read(ctx context.Context, deadline time.Duration, shard uint32,
 	}
 	page.Next = max(page.Next, scan.GetFrom()) // A replica that is behind must not move the cursor back.
 	page.More = page.Next < page.End
+	page.StartMayBeTrimmed = o.After == "" && page.Horizon > 0
 	return page, nil
 }
 

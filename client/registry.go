@@ -60,7 +60,7 @@ func (in Instance) encode() (*api.Instance, error) {
 // With ifAbsent it is refused with ErrConflict if there is one. The caller must
 // renew it; most should use Register, which does.
 func (c *Client) RegisterOnce(ctx context.Context, in Instance, ifAbsent bool) (Ack, error) {
-	return c.ack(c.register(ctx, in, ifAbsent), 1)
+	return c.registryAck(c.register(ctx, in, ifAbsent), in.Service)
 }
 
 func (c *Client) register(ctx context.Context, in Instance, ifAbsent bool) session.Result {
@@ -71,14 +71,14 @@ func (c *Client) register(ctx context.Context, in Instance, ifAbsent bool) sessi
 // Update replaces the Endpoint, Meta and Draining of the incarnation that in names.
 // If that has ended, it is refused with ErrNoLease or ErrReplaced.
 func (c *Client) Update(ctx context.Context, in Instance) (Ack, error) {
-	return c.ack(c.change(ctx, in, func(w *api.Write, in *api.Instance) { w.Update = in }), 1)
+	return c.registryAck(c.change(ctx, in, func(w *api.Write, in *api.Instance) { w.Update = in }), in.Service)
 }
 
 // Deregister ends an incarnation. If that has ended already, it is refused with
 // ErrNoLease or ErrReplaced: it never removes a newer one.
 func (c *Client) Deregister(ctx context.Context, service, instance string, incarnation uint64) (Ack, error) {
 	in := Instance{Service: service, Name: instance, Incarnation: incarnation}
-	return c.ack(c.change(ctx, in, func(w *api.Write, in *api.Instance) { w.Deregister = in }), 1)
+	return c.registryAck(c.change(ctx, in, func(w *api.Write, in *api.Instance) { w.Deregister = in }), in.Service)
 }
 
 // change makes one write to the registry. operation says which.
@@ -94,6 +94,17 @@ func (c *Client) change(ctx context.Context, in Instance, operation func(*api.Wr
 	w := &api.Write{Name: in.Service}
 	operation(w, encoded)
 	return c.write(ctx, w, deadline)
+}
+
+// registryAck acknowledges a change to a service, with a cursor that can resume a
+// watch of that service.
+func (c *Client) registryAck(r session.Result, service string) (Ack, error) {
+	ack, err := c.ack(r, 1)
+	if err != nil {
+		return Ack{}, err
+	}
+	ack.source = serviceSource(service)
+	return ack, nil
 }
 
 // Renew renews an incarnation once. If it succeeds, the lease lasts for at least its

@@ -152,3 +152,55 @@ func TestWithoutAQuorumReadsFailAndStatusStillAnswers(t *testing.T) {
 		t.Errorf("the status is %+v", status)
 	}
 }
+
+func TestCloseRunsNoCallbackOnItsCaller(t *testing.T) {
+	ctx, c := connect(t, client.Config{})
+	closeReturned, ranAfterClose := make(chan struct{}), make(chan bool)
+	onChange := func(client.LeaseStatus) {
+		select {
+		case <-closeReturned: // As if it took a lock that the caller of Close holds.
+			ranAfterClose <- true
+		case <-time.After(10 * time.Second):
+			t.Error("Close waits for a callback")
+			close(ranAfterClose)
+		}
+	}
+	must(c.Register(ctx, client.Instance{Service: newName(), Name: "1", TTL: time.Hour}, client.LeaseOptions{OnChange: onChange}))
+	c.Close()
+	close(closeReturned)
+	<-ranAfterClose
+}
+
+// Such a watch would skip its snapshot, and so never list the instances that were live.
+func TestARegistryWatchRefusesTheCursorOfAnotherFilter(t *testing.T) {
+	ctx, c := connect(t, client.Config{})
+	cluster := must(c.Cluster(ctx))
+	service, neighbour := newName(), newName()
+	for cluster.ShardOf(neighbour) != cluster.ShardOf(service) {
+		neighbour = newName()
+	}
+	resume := func(watch func(context.Context, string, client.WatchOptions) (*client.Watcher, error), name string, after client.Cursor) error {
+		_, err := watch(ctx, name, client.WatchOptions{After: after})
+		return err
+	}
+
+	watcher := must(c.WatchService(ctx, service, client.WatchOptions{}))
+	snapshot := next(ctx, watcher)
+	ack := must(c.RegisterOnce(ctx, client.Instance{Service: service, Name: "1"}, false))
+	listing := must(c.Discover(ctx, service, client.DiscoverOptions{}))
+	view := must(c.View(ctx, service))
+	for _, cursor := range []client.Cursor{snapshot.Cursor(), ack.Cursor(), next(ctx, watcher).Cursor(), watcher.Cursor(), listing.Cursor(), view.Listing().Cursor()} {
+		wantError(t, resume(c.WatchService, service, cursor), nil)
+		wantError(t, resume(c.WatchService, neighbour, cursor), client.ErrBadCursor)
+	}
+
+	prefixWatcher := must(c.WatchPrefix(ctx, service, client.WatchOptions{}))
+	prefixListing := must(c.DiscoverPrefix(ctx, service, client.DiscoverOptions{}))
+	for _, cursor := range []client.Cursor{prefixWatcher.Cursor(), prefixListing.Cursor()} {
+		wantError(t, resume(c.WatchPrefix, service, cursor), nil)
+		wantError(t, resume(c.WatchPrefix, "", cursor), client.ErrBadCursor)
+	}
+
+	wantError(t, resume(c.WatchService, service, must(c.Append(ctx, service, nil)).Cursor()), client.ErrBadCursor)
+	wantError(t, resume(c.WatchService, service, cluster.CursorAt(cluster.ShardOf(service), 0)), nil)
+}

@@ -52,7 +52,7 @@ func (v *View) step() error {
 	}
 	v.shard, v.next = e.Shard, e.next()
 	if e.Type >= Snapshot {
-		v.asOf = v.watcher.client.born.Add(v.watcher.asOf)
+		v.asOf = e.AsOf
 	}
 	switch e.Type {
 	case Snapshot, Resync:
@@ -80,7 +80,7 @@ func (v *View) Listing() Listing {
 	staleness := time.Since(v.asOf)
 	l := Listing{
 		Instances: slices.Collect(maps.Values(v.instances)), Staleness: staleness,
-		Shards: []ShardState{{v.shard, v.next, staleness}}, cluster: v.watcher.client.cluster.ID,
+		Shards: []ShardState{{v.shard, v.next, staleness}}, cluster: v.watcher.place.cluster, source: v.watcher.place.source,
 	}
 	sortInstances(l.Instances)
 	return l

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/session"
@@ -42,10 +41,9 @@ type Watcher struct {
 	begun    chan struct{} // closed when every shard has answered, or on an error
 
 	// Only Next and Cursor touch these, once the watch has begun.
-	place   place         // after what Next has returned
-	entries []*api.Entry  // what is left of the delivery that Next is reading
-	shard   uint32        // whose those are
-	asOf    time.Duration // of the last event that stated a staleness
+	place   place        // after what Next has returned
+	entries []*api.Entry // what is left of the delivery that Next is reading
+	shard   uint32       // whose those are
 
 	// Guarded by the client's lock.
 	feeds   []feed // one for each shard, from place.first
@@ -123,11 +121,11 @@ func (c *Client) watch(ctx context.Context, filter *api.Filter, shard uint32, o 
 	w := &Watcher{
 		client: c, registry: filter.Kind == api.Filter_SERVICE || filter.Kind == api.Filter_PREFIX,
 		wake: make(chan struct{}, 1), begun: make(chan struct{}), unhook: func() bool { return false },
-		place: place{cluster: c.cluster.ID, first: shard}, feeds: make([]feed, count),
+		place: place{cluster: c.cluster.ID, source: sourceOf(filter), first: shard}, feeds: make([]feed, count),
 	}
 	if o.After == "" {
 		w.place.next, w.pending = slices.Repeat([]uint64{notBegun}, count), count
-	} else if w.place.next, err = c.cluster.offsets(o.After, shard, count); err != nil {
+	} else if w.place.next, err = c.cluster.offsets(o.After, w.place.source, shard, count); err != nil {
 		return nil, err
 	}
 	window := max(cmp.Or(o.BufferBytes, defaultBuffer)/count, minShardBuffer)
@@ -281,7 +279,7 @@ func signal(c chan struct{}) {
 // decodeNotice decodes a delivery that has no entries.
 func (w *Watcher) decodeNotice(d session.Delivery) (e Event, err error) {
 	r := d.Response
-	e = Event{Type: Progress, Shard: w.shard, Offset: r.Next, cluster: w.place.cluster}
+	e = Event{Type: Progress, Shard: w.shard, Offset: r.Next, cluster: w.place.cluster, source: w.place.source}
 	if r.Restart != api.Restart_RESTART_NONE {
 		e.Type = Resync
 		if r.Restart == api.Restart_RESTART_FIRST {
@@ -289,7 +287,8 @@ func (w *Watcher) decodeNotice(d session.Delivery) (e Event, err error) {
 		}
 		e.Instances, err = decodeSnapshot(r.Snapshot)
 	}
-	w.asOf, e.Staleness = d.AsOf, min(w.client.now()-d.AsOf, UnknownStaleness)
+	e.AsOf = w.client.born.Add(d.AsOf)
+	e.Staleness = min(w.client.now()-d.AsOf, UnknownStaleness)
 	return e, err
 }
 
