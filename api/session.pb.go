@@ -69,7 +69,8 @@ const (
 	// A disk is nearly full, so events are refused. So are other writes, once they
 	// have used the allowance that they have on a full disk.
 	Code_FULL Code = 11
-	// Retention has removed the start of the scan. See horizon.
+	// Retention has removed the start of the scan: see horizon. For a write, it has
+	// removed the event that if_next names, and this is as final as CONFLICT.
 	Code_TRIMMED Code = 12
 	// Every copy is gone of the records from where the read had got to, to next.
 	Code_LOST Code = 13
@@ -566,7 +567,8 @@ type Write struct {
 	// Appends these events at consecutive offsets, all or none.
 	Events [][]byte `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
 	// With events: append only if the stream's last retained event is at offset
-	// if_next - 1, or, for 0, if it has none. Otherwise CONFLICT.
+	// if_next - 1, or, for 0, if it has none. Otherwise CONFLICT, or TRIMMED if
+	// that offset is below the horizon and the stream has no retained event.
 	IfNext *uint64 `protobuf:"varint,8,opt,name=if_next,json=ifNext,proto3,oneof" json:"if_next,omitempty"`
 	// Starts a new incarnation, numbered offset + 1, which replaces any other.
 	Register *Instance `protobuf:"bytes,9,opt,name=register,proto3" json:"register,omitempty"`

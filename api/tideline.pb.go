@@ -19,6 +19,7 @@
 //
 //   INVALID_ARGUMENT     a bad name, size, TTL or cursor
 //   FAILED_PRECONDITION  the write's condition does not hold
+//   OUT_OF_RANGE         retention has removed the event that if_last names
 //   NOT_FOUND            the registration has expired or was deregistered
 //   ALREADY_EXISTS       a newer registration holds the instance's name
 //   RESOURCE_EXHAUSTED   a disk or a shard's registry is full, or the caller is over a limit
@@ -30,7 +31,7 @@
 // is unknown: the write takes effect at most once, perhaps later. Calling again
 // is a new write. To repeat an append without risk of a duplicate, use if_last.
 //
-// Reads are always safe to repeat, and have two codes of their own:
+// Reads are always safe to repeat, and have two codes for missing events:
 //
 //   OUT_OF_RANGE  retention has removed events after the cursor
 //   DATA_LOSS     every copy of some events after the cursor is gone
@@ -78,7 +79,8 @@ const (
 	// Records after your cursor are gone, and the watch goes on from offset. For
 	// a service or prefix, instances replace all that you hold of this shard.
 	Event_RESYNC Event_Type = 7
-	// The watch is alive and has missed nothing. It comes about every 2 seconds.
+	// The watch is alive and has missed nothing. It comes about every 2 seconds
+	// while the node hears from any watched shard, and speaks for the stalest.
 	Event_PROGRESS Event_Type = 8
 )
 
@@ -141,7 +143,8 @@ type AppendRequest struct {
 	// 1 to 1000 payloads, of 4 MiB in all and, by default, 1 MiB each.
 	Events [][]byte `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
 	// Append only if this is the cursor of the stream's last retained event or,
-	// when set to "", if the stream has none.
+	// when set to "", if the stream has none. If retention has removed that event
+	// and the stream has no later one left, the code is OUT_OF_RANGE.
 	IfLast        *string `protobuf:"bytes,3,opt,name=if_last,json=ifLast,proto3,oneof" json:"if_last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -457,9 +460,17 @@ type ReadResponse struct {
 	// Whether there is more to read after cursor. It may be set on an empty page.
 	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	// The answer reflects every write acknowledged this long before it was sent.
-	StalenessMs   uint64 `protobuf:"varint,4,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StalenessMs uint64 `protobuf:"varint,4,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
+	// The offset where the shard's retained history begins. Retention has removed
+	// every record below it, of whatever stream.
+	Horizon uint64 `protobuf:"varint,50,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// The read wanted records from below horizon, so a stream's first events may be
+	// missing. It is never set on a Read with a cursor, which fails instead, nor on
+	// a ReadLast that found all of count. The cluster keeps nothing of what it has
+	// removed, so this is also set for a stream that began after the horizon.
+	StartMayBeTrimmed bool `protobuf:"varint,51,opt,name=start_may_be_trimmed,json=startMayBeTrimmed,proto3" json:"start_may_be_trimmed,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -520,6 +531,20 @@ func (x *ReadResponse) GetStalenessMs() uint64 {
 	return 0
 }
 
+func (x *ReadResponse) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetStartMayBeTrimmed() bool {
+	if x != nil {
+		return x.StartMayBeTrimmed
+	}
+	return false
+}
+
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Source:
@@ -530,7 +555,8 @@ type WatchRequest struct {
 	//	*WatchRequest_Shard
 	Source isWatchRequest_Source `protobuf_oneof:"source"`
 	// Empty starts now: a service with a SNAPSHOT, a prefix with a SNAPSHOT of each
-	// shard, and the others with a PROGRESS.
+	// shard, and the others with a PROGRESS. A service or a prefix takes only a
+	// cursor that came from the same service or prefix.
 	After         string `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -659,8 +685,16 @@ type Event struct {
 	Data         []byte          `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
 	Registration *Registration   `protobuf:"bytes,8,opt,name=registration,proto3" json:"registration,omitempty"`
 	Instances    []*Registration `protobuf:"bytes,9,rep,name=instances,proto3" json:"instances,omitempty"`
-	// With SNAPSHOT, RESYNC and PROGRESS: as in ReadResponse.
-	StalenessMs   uint64 `protobuf:"varint,10,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
+	// With SNAPSHOT, RESYNC and PROGRESS: as in ReadResponse. It is a century or
+	// more while no bound is known. It leaves out the time that the event has since
+	// spent in buffers, which has no limit if you read slowly: use as_of_ms.
+	StalenessMs uint64 `protobuf:"varint,10,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
+	// With the same types: the event reflects every write that was acknowledged
+	// before the time at which you sent this Watch call, plus as_of_ms. It may be
+	// negative. So at any moment, by your own monotonic clock, what you hold is at
+	// most (now - time of the call - as_of_ms) stale. To allow for clock drift that
+	// bound loosens by 3.6 s in each hour of the call; call again to reset it.
+	AsOfMs        int64 `protobuf:"varint,50,opt,name=as_of_ms,json=asOfMs,proto3" json:"as_of_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,6 +795,13 @@ func (x *Event) GetInstances() []*Registration {
 func (x *Event) GetStalenessMs() uint64 {
 	if x != nil {
 		return x.StalenessMs
+	}
+	return 0
+}
+
+func (x *Event) GetAsOfMs() int64 {
+	if x != nil {
+		return x.AsOfMs
 	}
 	return 0
 }
@@ -2342,19 +2383,21 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x0fReadLastRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12(\n" +
-	"\x10max_staleness_ms\x18\x03 \x01(\rR\x0emaxStalenessMs\"\x89\x01\n" +
+	"\x10max_staleness_ms\x18\x03 \x01(\rR\x0emaxStalenessMs\"\xd4\x01\n" +
 	"\fReadResponse\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.tideline.v1.EventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12!\n" +
-	"\fstaleness_ms\x18\x04 \x01(\x04R\vstalenessMs\"\x96\x01\n" +
+	"\fstaleness_ms\x18\x04 \x01(\x04R\vstalenessMs\x12\x18\n" +
+	"\ahorizon\x182 \x01(\x04R\ahorizon\x12/\n" +
+	"\x14start_may_be_trimmed\x183 \x01(\bR\x11startMayBeTrimmed\"\x96\x01\n" +
 	"\fWatchRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12\x1a\n" +
 	"\aservice\x18\x02 \x01(\tH\x00R\aservice\x12\x18\n" +
 	"\x06prefix\x18\x03 \x01(\tH\x00R\x06prefix\x12\x16\n" +
 	"\x05shard\x18\x04 \x01(\rH\x00R\x05shard\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\tR\x05afterB\b\n" +
-	"\x06source\"\xe8\x03\n" +
+	"\x06source\"\x82\x04\n" +
 	"\x05Event\x12+\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x17.tideline.v1.Event.TypeR\x04type\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -2366,7 +2409,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\fregistration\x18\b \x01(\v2\x19.tideline.v1.RegistrationR\fregistration\x127\n" +
 	"\tinstances\x18\t \x03(\v2\x19.tideline.v1.RegistrationR\tinstances\x12!\n" +
 	"\fstaleness_ms\x18\n" +
-	" \x01(\x04R\vstalenessMs\"\x8e\x01\n" +
+	" \x01(\x04R\vstalenessMs\x12\x18\n" +
+	"\bas_of_ms\x182 \x01(\x03R\x06asOfMs\"\x8e\x01\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bAPPENDED\x10\x01\x12\x0e\n" +

@@ -19,6 +19,7 @@
 //
 //   INVALID_ARGUMENT     a bad name, size, TTL or cursor
 //   FAILED_PRECONDITION  the write's condition does not hold
+//   OUT_OF_RANGE         retention has removed the event that if_last names
 //   NOT_FOUND            the registration has expired or was deregistered
 //   ALREADY_EXISTS       a newer registration holds the instance's name
 //   RESOURCE_EXHAUSTED   a disk or a shard's registry is full, or the caller is over a limit
@@ -30,7 +31,7 @@
 // is unknown: the write takes effect at most once, perhaps later. Calling again
 // is a new write. To repeat an append without risk of a duplicate, use if_last.
 //
-// Reads are always safe to repeat, and have two codes of their own:
+// Reads are always safe to repeat, and have two codes for missing events:
 //
 //   OUT_OF_RANGE  retention has removed events after the cursor
 //   DATA_LOSS     every copy of some events after the cursor is gone

@@ -72,6 +72,8 @@ type line struct {
 	Data                                                      string
 	Binary                                                    []byte  `json:"data_base64"`
 	Staleness                                                 *uint64 `json:"staleness_ms"`
+	Horizon                                                   uint64
+	StartMayBeTrimmed                                         bool `json:"start_may_be_trimmed"`
 	Meta                                                      map[string]string
 	Instances                                                 []line
 	Problems                                                  []string

@@ -73,6 +73,9 @@ func (a *appendCommand) run(ctx context.Context, in invocation) (err error) {
 	if errors.Is(err, client.ErrConflict) {
 		return fmt.Errorf("%w: `tideline read %s --last 1 --json` gives the stream's last event and its cursor", err, stream)
 	}
+	if errors.Is(err, client.ErrTrimmed) {
+		return fmt.Errorf("%w: the event that --if-last names is gone, and %s has no later one; --if-empty starts it afresh", err, stream)
+	}
 	if err != nil {
 		return err
 	}

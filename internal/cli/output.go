@@ -149,16 +149,23 @@ func (o *output) record(e client.Event, cursor client.Cursor, verbose bool) erro
 	return o.result(line, "%s%s", where, e.Data)
 }
 
-// progress prints, only as JSON, how far a read or watch has got.
+// progressJSON says how far a read or watch has got.
+type progressJSON struct {
+	Type      string        `json:"type"`
+	Cursor    client.Cursor `json:"cursor"`
+	Staleness uint64        `json:"staleness_ms"`
+}
+
+func toProgressJSON(cursor client.Cursor, staleness time.Duration) progressJSON {
+	return progressJSON{"progress", cursor, feed.Millis(staleness)}
+}
+
+// progress prints, only as JSON, how far a watch has got.
 func (o *output) progress(cursor client.Cursor, staleness time.Duration) error {
 	if !o.json {
 		return nil
 	}
-	return o.object(struct {
-		Type      string        `json:"type"`
-		Cursor    client.Cursor `json:"cursor"`
-		Staleness uint64        `json:"staleness_ms"`
-	}{"progress", cursor, feed.Millis(staleness)})
+	return o.object(toProgressJSON(cursor, staleness))
 }
 
 // resync prints that a shard's records below offset are gone. A staleness comes

@@ -29,7 +29,11 @@ func newReadCommand() *cobra.Command {
 		Long: `Print the retained events of a stream, oldest first, and exit.
 
 With --json, the last line has the type "progress". It states the read's
-staleness, and has the cursor from which a later read or watch goes on.`,
+staleness, and has the cursor from which a later read or watch goes on.
+
+Retention removes old events, so a stream may have lost its first ones. If so, a
+note on standard error says where retained history begins. With --json the last
+line has that offset as "horizon", and "start_may_be_trimmed" is true.`,
 		Example: `  tideline read orders
   tideline read orders --last 10 --json
   tideline read orders --after "$cursor"
@@ -72,14 +76,28 @@ func (r *readCommand) run(ctx context.Context, in invocation) error {
 	if err != nil {
 		return err
 	}
-	if !in.out.json {
-		in.out.note("(at most %d ms stale; go on with --after %s)", feed.Millis(last.Staleness), last.Cursor())
+	return printReadEnd(in.out, last)
+}
+
+// printReadEnd says how complete and how fresh the read was, and where it goes on.
+func printReadEnd(out *output, last client.Page) error {
+	if out.json {
+		return out.object(struct {
+			progressJSON
+			Horizon           uint64 `json:"horizon"`
+			StartMayBeTrimmed bool   `json:"start_may_be_trimmed"`
+		}{toProgressJSON(last.Cursor(), last.Staleness), last.Horizon, last.StartMayBeTrimmed})
 	}
-	return in.out.progress(last.Cursor(), last.Staleness)
+	if last.StartMayBeTrimmed {
+		out.note("(earlier events may be missing: retained history begins at offset %d of shard %d)", last.Horizon, last.Shard)
+	}
+	out.note("(at most %d ms stale; go on with --after %s)", feed.Millis(last.Staleness), last.Cursor())
+	return nil
 }
 
 // printPages reads as far as the log reached when it began, or a busy stream
-// would keep it for ever. It returns the last page, with the whole read's staleness.
+// would keep it for ever. It returns the last page, with the staleness and
+// the horizon of the first, which hold for the whole read.
 func (r *readCommand) printPages(out *output, read func(client.ReadOptions) (client.Page, error)) (client.Page, error) {
 	options := client.ReadOptions{After: client.Cursor(r.after), Limit: int(r.limit), MaxStaleness: r.maxStaleness}
 	var first *client.Page
@@ -110,6 +128,7 @@ func (r *readCommand) printPages(out *output, read func(client.ReadOptions) (cli
 		}
 		if !page.More || page.Next >= first.End || r.limit > 0 && options.Limit <= 0 {
 			page.Staleness = first.Staleness
+			page.Horizon, page.StartMayBeTrimmed = first.Horizon, first.StartMayBeTrimmed
 			return page, nil
 		}
 		options.After = page.Cursor()

@@ -31,11 +31,13 @@ func newWatchCommand() *cobra.Command {
 interrupted. Within a shard, records arrive in order and once each, through any
 failover. If retention has overtaken the cursor, the watch says "resync".
 
+--prefix matches the names of services only: it shows no stream's events.
+
 Without --after the watch starts now, and one of the registry first prints the
 live instances. They are printed again after a resync, and replace all earlier
 ones of that shard.`,
 		Example: `  tideline watch --stream orders
-  tideline watch --prefix billing/ --json
+  tideline watch --prefix billing/ --json   # the services under billing/
 
   # A consumer that goes on where it stopped, on any machine:
   tideline watch --stream orders --name invoicer | ./make-invoices`,
@@ -43,7 +45,7 @@ ones of that shard.`,
 	}, w.run)
 	cmd.Flags().StringVar(&w.stream, "stream", "", "watch the events of stream `S`")
 	cmd.Flags().StringVar(&w.service, "service", "", "watch the instances of service `S`")
-	cmd.Flags().StringVar(&w.prefix, "prefix", "", "watch every service whose name starts with `P`")
+	cmd.Flags().StringVar(&w.prefix, "prefix", "", "watch the instances of every service (not stream) whose name starts with `P`")
 	cmd.Flags().Uint32Var(&w.shard, "shard", 0, "watch everything in shard `N`")
 	cmd.Flags().StringVar(&w.after, "after", "", "start after `CURSOR`")
 	cmd.Flags().StringVar(&w.name, "name", "", "resume from the cursor saved as `NAME`, and keep saving it; a crash repeats the last few seconds")

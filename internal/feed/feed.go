@@ -8,6 +8,8 @@ package feed
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -28,8 +30,11 @@ type Feed struct {
 	*client.Watcher
 	shards int
 	// asOf has, for each shard heard from, a time before which nothing is missing.
-	asOf     map[uint32]time.Time
-	lastMark time.Time
+	asOf map[uint32]time.Time
+	// lastMark is when the last mark was given, or the watch was opened, and
+	// markedAllShards whether every shard had answered by then.
+	lastMark        time.Time
+	markedAllShards bool
 }
 
 // Open starts a watch. ctx covers only the start.
@@ -38,7 +43,7 @@ func Open(ctx context.Context, c *client.Client, s Source, after client.Cursor) 
 	if err != nil {
 		return nil, err
 	}
-	f := &Feed{shards: 1, asOf: make(map[uint32]time.Time)}
+	f := &Feed{shards: 1, asOf: make(map[uint32]time.Time), lastMark: time.Now()}
 	options := client.WatchOptions{After: after}
 	switch {
 	case s.Stream != nil:
@@ -62,29 +67,42 @@ func Open(ctx context.Context, c *client.Client, s Source, after client.Cursor) 
 // Next is the Watcher's Next, but a progress mark speaks for all the shards.
 func (f *Feed) Next(ctx context.Context) (client.Event, error) {
 	for ctx.Err() == nil {
-		// Read before the event's staleness is, so that asOf errs on the early side.
-		asked := time.Now()
 		e, err := f.Watcher.Next(ctx)
 		if err != nil || f.shards == 1 {
 			return e, err
 		}
-		switch e.Type {
-		case client.Snapshot, client.Resync:
-			f.asOf[e.Shard] = asked.Add(-e.Staleness)
-		case client.Progress:
-			f.asOf[e.Shard] = asked.Add(-e.Staleness)
-			if len(f.asOf) < f.shards || time.Since(f.lastMark) < api.ProgressInterval {
-				continue
-			}
-			f.lastMark = time.Now()
-			e = client.Event{Type: client.Progress}
-			for _, t := range f.asOf {
-				e.Staleness = max(e.Staleness, f.lastMark.Sub(t))
-			}
+		if !e.AsOf.IsZero() {
+			f.asOf[e.Shard] = e.AsOf
 		}
-		return e, nil
+		if e.Type != client.Progress {
+			return e, nil
+		}
+		if f.markDue() {
+			return f.mark(), nil
+		}
 	}
 	return client.Event{}, ctx.Err()
+}
+
+// markDue doesn't wait for shards that have yet to answer, or one that is down
+// would silence the watch. Silence is kept to mean that no shard is heard at all,
+// which is when the reader should try another node.
+func (f *Feed) markDue() bool {
+	firstOfAllShards := !f.markedAllShards && len(f.asOf) == f.shards
+	return firstOfAllShards || time.Since(f.lastMark) >= api.ProgressInterval
+}
+
+// mark returns a progress mark that is as stale as the stalest shard.
+func (f *Feed) mark() client.Event {
+	now := time.Now()
+	f.lastMark = now
+	f.markedAllShards = len(f.asOf) == f.shards
+	staleness := client.UnknownStaleness
+	if f.markedAllShards {
+		oldest := slices.MinFunc(slices.Collect(maps.Values(f.asOf)), time.Time.Compare)
+		staleness = min(now.Sub(oldest), client.UnknownStaleness)
+	}
+	return client.Event{Type: client.Progress, Staleness: staleness, AsOf: now.Add(-staleness)}
 }
 
 // Millis rounds a staleness up to milliseconds, so that it stays an upper bound.

@@ -92,7 +92,11 @@ func outcome(uncertain bool) error {
 
 // final reports whether code proves that no attempt ever takes effect.
 func final(code api.Code) bool {
-	return code == api.Code_CONFLICT || code == api.Code_NO_LEASE || code == api.Code_REPLACED || code == api.Code_STATE_FULL
+	switch code {
+	case api.Code_CONFLICT, api.Code_NO_LEASE, api.Code_REPLACED, api.Code_STATE_FULL, api.Code_TRIMMED:
+		return true
+	}
+	return false
 }
 
 // giveUp makes the error for work that was ended from outside, saying what it was

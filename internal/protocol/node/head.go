@@ -33,6 +33,15 @@ func (h *head) is(next, horizon record.Offset) bool {
 	return next == h.next
 }
 
+// refusal says why next is not the head. If retention has removed both the event
+// that the caller names and the stream's last, they may have been the same one.
+func (h *head) refusal(next, horizon record.Offset) api.Code {
+	if h.next <= horizon && next <= horizon {
+		return api.Code_TRIMMED
+	}
+	return api.Code_CONFLICT
+}
+
 // headKnown reports whether the head of a write's stream is at hand. Otherwise
 // it handles the request again when it is, or turns it away.
 func (s *shard) headKnown(session *Session, r *api.Request) bool {

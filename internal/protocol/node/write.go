@@ -49,7 +49,7 @@ func (s *shard) write(session *Session, r *api.Request) {
 	case w.IfNext != nil && !s.headKnown(session, r):
 		return
 	case w.IfNext != nil && !s.heads[w.Name].is(record.Offset(*w.IfNext), s.Horizon()):
-		change.Refusal = api.Code_CONFLICT
+		change.Refusal = s.heads[w.Name].refusal(record.Offset(*w.IfNext), s.Horizon())
 	default:
 		s.appendEvents(w, origin, answer)
 		return

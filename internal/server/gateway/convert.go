@@ -77,11 +77,21 @@ func fromEvent(e client.Event, cursor client.Cursor) *api.Event {
 	return event
 }
 
+// asOfMillis dates an event from the start of its call, which its reader can place
+// on its own clock. It errs early, since the two clocks may differ in rate by 0.1%.
+func asOfMillis(asOf, called time.Time) int64 {
+	since := asOf.Sub(called)
+	return (since - since.Abs()/1000).Milliseconds() - 1
+}
+
 func fromPage(p client.Page, err error) (*api.ReadResponse, error) {
 	if err != nil {
 		return nil, err
 	}
-	response := &api.ReadResponse{Cursor: string(p.Cursor()), More: p.More, StalenessMs: feed.Millis(p.Staleness)}
+	response := &api.ReadResponse{
+		Cursor: string(p.Cursor()), More: p.More, StalenessMs: feed.Millis(p.Staleness),
+		Horizon: p.Horizon, StartMayBeTrimmed: p.StartMayBeTrimmed,
+	}
 	for _, e := range p.Events {
 		response.Events = append(response.Events, fromEvent(e, e.Cursor()))
 	}

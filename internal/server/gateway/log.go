@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
@@ -61,6 +62,7 @@ func (g *Gateway) Watch(r *api.WatchRequest, stream api.Tideline_WatchServer) er
 // watch ends only with an error. While send blocks, the client stops giving the
 // cluster credit, so a slow caller holds a bounded buffer and a cursor.
 func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest, send func(*api.Event) error) error {
+	called := time.Now()
 	c, err := g.connect()
 	if err != nil {
 		return err
@@ -75,7 +77,11 @@ func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest, send func(*api
 		if err != nil {
 			return err
 		}
-		if err := send(fromEvent(e, f.Cursor())); err != nil {
+		event := fromEvent(e, f.Cursor())
+		if !e.AsOf.IsZero() {
+			event.AsOfMs = asOfMillis(e.AsOf, called)
+		}
+		if err := send(event); err != nil {
 			return err
 		}
 	}

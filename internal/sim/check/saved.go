@@ -137,7 +137,7 @@ func (c *saved) answered(shard record.ShardID, w *api.Write, r *api.Response) {
 		if e = c.written[origin{shard, w.Producer, w.Sequence}]; e == nil || uint64(e.Offset) != r.Offset {
 			c.failf("P1", "a write was acknowledged at offset %d of shard %d, which another write made", r.Offset, shard)
 		}
-	case api.Code_CONFLICT, api.Code_NO_LEASE, api.Code_REPLACED, api.Code_STATE_FULL:
+	case api.Code_CONFLICT, api.Code_NO_LEASE, api.Code_REPLACED, api.Code_STATE_FULL, api.Code_TRIMMED:
 		if e != nil && e.Record.Kind() != record.Refused {
 			c.failf("P1", "a write was answered %v, but is committed as %v", r.Code, e)
 		}
