@@ -1,13 +1,19 @@
 package test
 
 import (
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/localcluster"
 )
 
@@ -21,6 +27,70 @@ func TestRetentionOvertakesACursor(t *testing.T) {
 		t.Errorf("a read from the old cursor gave %+v", lines)
 	}
 	c.start("watch", "--stream", "s", "--after", old).next("resync")
+}
+
+func TestAStreamThatLostItsStartSaysSo(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Retention: time.Second})
+	summary := func(args ...string) line {
+		lines := c.run(append([]string{"read", "account"}, args...)...)
+		return lines[len(lines)-1]
+	}
+	if got := summary(); got.StartMayBeTrimmed {
+		t.Errorf("before any trimming, a read ended with %+v", got)
+	}
+	opened := c.run("append", "account", "opened")[0]
+	eventually(t, "the event is trimmed", func() bool { return len(c.read("account")) == 0 })
+	c.start("append", "account", "deposit", "--if-last", opened.Cursor).fails("refused: retention has removed")
+	gateway := api.NewTidelineClient(dialGRPC(t, c.Node(0)))
+	_, err := gateway.Append(deadline(t), &api.AppendRequest{Stream: "account", Events: payloads("deposit"), IfLast: &opened.Cursor})
+	expectCode(t, err, codes.OutOfRange)
+
+	deposit := c.run("append", "account", "deposit")[0]
+	c.start("append", "account", "withdraw", "--if-last", opened.Cursor).fails("the condition does not hold")
+	for args, want := range map[string]bool{"": true, "--last 2": true, "--last 1": false, "--after " + deposit.Cursor: false} {
+		if got := summary(strings.Fields(args)...); got.StartMayBeTrimmed != want || got.Horizon <= opened.Offset {
+			t.Errorf("read %s ended with %+v", args, got)
+		}
+	}
+	text := c.start("read", "account", "--json=false")
+	if text.wait(); !strings.Contains(text.stderr.String(), "retained history begins at offset") {
+		t.Errorf("as text, a read said %q", &text.stderr)
+	}
+	response, err := http.Get("http://" + c.Node(0).Addr + "/v1/read?stream=account")
+	check(t, err)
+	defer response.Body.Close()
+	var page struct {
+		Horizon           uint64 `json:",string"`
+		StartMayBeTrimmed bool   `json:"start_may_be_trimmed"`
+	}
+	check(t, json.NewDecoder(response.Body).Decode(&page))
+	if !page.StartMayBeTrimmed || page.Horizon <= opened.Offset {
+		t.Errorf("over HTTP, a read gave %+v", page)
+	}
+}
+
+func TestAFlagThatCannotTakeEffectIsReported(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	n := c.Node(0)
+	check(t, n.Stop(deadline(t)))
+	// The cluster doesn't have the default number of shards, but --shards isn't given.
+	node := c.start("serve", "--data", n.Dir, "--listen", n.Addr, "--join", strings.Join(c.addrs, ","),
+		"--retention", "720h", "--max-event-bytes", "2MiB", "--zone", "b")
+	var problems string
+	eventually(t, "status reports the flags", func() bool {
+		problems = fmt.Sprint(c.run("status")[0].Problems)
+		return strings.Contains(problems, "--retention")
+	})
+	node.signal(syscall.SIGTERM).finish(0)
+	for _, report := range []string{problems, node.stderr.String()} {
+		for flag, want := range map[string]bool{"--retention 720h": true, "--max-event-bytes": true, "--zone": true, "--shards": false} {
+			if strings.Contains(report, flag) != want {
+				t.Errorf("%s should be named (%v) in:\n%s", flag, want, report)
+			}
+		}
+	}
 }
 
 // Losing every copy is beyond the promise, so it must be said, and never papered over.

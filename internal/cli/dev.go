@@ -32,6 +32,13 @@ Kill or freeze one of them to see a failover.`,
 			if config.Nodes < shardmap.Copies {
 				return usagef("--nodes must be at least %d", shardmap.Copies)
 			}
+			// A cluster in --data keeps its own settings, so pass on only those that were given.
+			if !cmd.Flags().Changed("shards") {
+				config.Shards = 0
+			}
+			if !cmd.Flags().Changed("retention") {
+				config.Retention = 0
+			}
 			return runDev(cmd.Context(), config, newOutput(cmd, false))
 		},
 	}

@@ -37,6 +37,10 @@ restarts a node, replaces a wiped one, or adds a new one.
 Clients and other nodes both use the --listen port. On SIGTERM or Ctrl-C the node
 hands its shards over before it exits.
 
+--shards, --retention and --max-event-bytes are fixed when the cluster forms, and
+--zone when the node joins. A different value later has no effect, and the node's
+log and 'tideline status' say so.
+
 To listen beyond loopback, a node needs --certs or --insecure.`,
 		Example: `  # On each of three machines, with its own address in --listen:
   tideline serve --data /var/lib/tideline --listen 10.0.0.1:7400 --certs /etc/tideline/certs \
@@ -47,6 +51,7 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 			if err != nil {
 				return err
 			}
+			clearFoundingDefaults(cmd, &config.Node)
 			for _, p := range prepare {
 				if err := p(&config); err != nil {
 					return err
@@ -121,6 +126,20 @@ func (s *serveCommand) build(logTo io.Writer) (c server.Config, err error) {
 	}
 	c.Log, err = s.logger(logTo)
 	return c, err
+}
+
+// clearFoundingDefaults zeroes the founding settings whose flags were not given. The
+// node then takes the same defaults, and doesn't report them as differing from its cluster's.
+func clearFoundingDefaults(cmd *cobra.Command, c *node.Config) {
+	if !cmd.Flags().Changed("shards") {
+		c.Shards = 0
+	}
+	if !cmd.Flags().Changed("retention") {
+		c.Retention = 0
+	}
+	if !cmd.Flags().Changed("max-event-bytes") {
+		c.MaxEventBytes = 0
+	}
 }
 
 func (s *serveCommand) logger(w io.Writer) (*slog.Logger, error) {

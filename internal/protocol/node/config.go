@@ -36,7 +36,8 @@ type Config struct {
 	// Join lists the founders of a new cluster, or some members of one that exists.
 	Join []string
 
-	// Shards, Retention and MaxEventBytes are used only to found a cluster.
+	// Shards, Retention and MaxEventBytes are used only to found a cluster, and Zone
+	// only to join one. Any that is set and differs from the map is reported as a problem.
 	Shards        int
 	Retention     time.Duration
 	MaxEventBytes int

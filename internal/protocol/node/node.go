@@ -51,6 +51,7 @@ const (
 // A Node is one boot of one member.
 type Node struct {
 	config Config
+	given  Config // config before its defaults were filled in
 	send   func(addr string, lane peer.Lane, e *peer.Envelope)
 	host   *host.Host
 
@@ -89,9 +90,9 @@ type Node struct {
 }
 
 // New boots a node.
-func New(c Config, w World) *Node {
-	c = c.withDefaults()
-	n := &Node{config: c, send: w.Send, onTokens: w.Tokens, counters: map[string]uint64{}, lastComplained: w.Now()}
+func New(given Config, w World) *Node {
+	c := given.withDefaults()
+	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, counters: map[string]uint64{}, lastComplained: w.Now()}
 	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Count: func(b tally.Branch) {
 		if n.counters[string(b)]++; w.Count != nil {
 			w.Count(string(b))
@@ -116,6 +117,9 @@ func (n *Node) onMap() {
 			TrustDisk: n.config.TrustDisk, PendingBytes: t.PendingBytes, RememberedWrites: t.RememberedWrites,
 			CheckpointBytes: t.CheckpointBytes, PageRecords: t.PageRecords, RepairBytesPerSecond: t.RepairBytesPerSecond,
 		}, n.host, n.detector, n.store, n.newShard)
+		for _, problem := range ignoredFlags(n.given, n.host.Map, n.host.ID()) {
+			n.host.Log.Warn(problem)
+		}
 	}
 	n.noteRoutes()
 	n.log.MapChanged()

@@ -39,6 +39,7 @@ func (n *Node) Status() *api.NodeStatus {
 	if m == nil {
 		return status
 	}
+	status.Problems = append(status.Problems, ignoredFlags(n.given, m, n.host.ID())...)
 	if n.log.Rejoining() {
 		status.Ready = false
 		status.Problems = append(status.Problems, "restarted, and still rejoining its shards: don't stop another node yet")
