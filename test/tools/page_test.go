@@ -5,6 +5,7 @@ package tools
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -70,6 +71,14 @@ func TestPageFollowsAFailover(t *testing.T) {
 	await(t, page.text("#services"), "payments/ledger")
 	await(t, page.text("#problems"), writer.Addr)
 	await(t, page.text("#shard"), fmt.Sprintf("Epoch %d", ack.Epoch))
+}
+
+// Epoch 0 is only where a new shard's map begins, and has no writer to show.
+func TestPageShowsAFreshShardsFirstEpochOnly(t *testing.T) {
+	page := openTab(t, "http://"+startCluster(t).addr)
+	if text := await(t, page.text("#shard"), "Epoch 1"); strings.Contains(text, "undefined") || strings.Contains(text, "Epoch 0") {
+		t.Errorf("the page shows:\n%s", text)
+	}
 }
 
 // The browser's own EventSource reconnects by itself, and must miss and repeat nothing.

@@ -14,7 +14,7 @@ let shards = [];
 let picked = 0;
 
 const openEpoch = shard => shard.epochs.at(-1);
-const writerOf = shard => openEpoch(shard).replicas[0];
+const writerOf = shard => openEpoch(shard).replicas[0] ?? "";
 const fillOf = shard => (shard.serving ? colourOf(writerOf(shard)) : theme("bad"));
 
 function remember(shard, time) {
@@ -60,7 +60,8 @@ function showGrid() {
 function showPicked() {
   const shard = shards[picked];
   $("#shard-title").replaceChildren(`Shard ${picked}`, el("small", "", `offsets ${count(shard.horizon)} to ${count(shard.next)}`));
-  const epochs = shard.epochs.toReversed().map(({epoch, start, replicas: [writer, ...followers], reason}) =>
+  // A new shard's map begins with epoch 0, which has no replicas and no records.
+  const epochs = shard.epochs.filter(({replicas}) => replicas.length).toReversed().map(({epoch, start, replicas: [writer, ...followers], reason}) =>
     el("p", "",
       el("b", "", `Epoch ${epoch}`), el("span", "quiet", ` from ${count(start)}${reason && `: ${reason}`}`), el("br", ""),
       dot(writer), writer, el("span", "quiet", " followed by "), ...followers.map(dot)));
