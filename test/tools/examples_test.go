@@ -29,6 +29,21 @@ func TestGoExampleOutlivesAWorker(t *testing.T) {
 	}
 }
 
+func TestGoExampleRepeatsNoStepWhenTheFirstAreTrimmed(t *testing.T) {
+	bin := t.TempDir()
+	run(t, "go", "build", "-o", bin, "./examples/go/...")
+	c, listen := startCluster(t), net.JoinHostPort(ownHost(), "18080")
+	start(t, filepath.Join(bin, "gateway"), "-addr", c.addr, "-listen", listen)
+	start(t, filepath.Join(bin, "worker"), "-addr", c.addr, "-step", "10ms")
+	await(t, func() string { return attempt(t, "curl", "-sS", listen) }, "404")
+
+	c.append("executions/17", "tested at another worker") // All that retention has left.
+	output := await(t, start(t, "curl", "-sSN", "-X", "POST", listen+"/executions/17").output, "done at")
+	if steps := regexp.MustCompile(`(?m)^\w+`).FindAllString(output, -1); !slices.Equal(steps, []string{"tested", "done"}) {
+		t.Errorf("the caller got:\n%s", output)
+	}
+}
+
 func TestPythonExampleGoesOnWhereItStopped(t *testing.T) {
 	c := startCluster(t)
 	consume := func() process { return start(t, "python3", "examples/python/consumer.py", "--addr", c.addr, "orders") }

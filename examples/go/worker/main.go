@@ -10,6 +10,8 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborline/tideline/client"
@@ -77,15 +79,18 @@ func (w worker) start(response http.ResponseWriter, r *http.Request) {
 // record a step a second time.
 func (w worker) run(ctx context.Context, stream string) error {
 	steps := []string{"fetched", "built", "tested", "done"}
-	past, err := w.tideline.ReadLast(ctx, stream, len(steps), 0)
+	past, err := w.tideline.ReadLast(ctx, stream, 1, 0)
 	if err != nil {
 		return err
 	}
 	var last client.Cursor
 	for _, e := range past.Events {
+		// Go by the last step's name and not by a count: retention may have removed the first.
+		name, _, _ := strings.Cut(string(e.Data), " ")
+		steps = steps[slices.Index(steps, name)+1:]
 		last = e.Cursor()
 	}
-	for _, step := range steps[len(past.Events):] {
+	for _, step := range steps {
 		time.Sleep(w.step)
 		ack, err := w.tideline.AppendIf(ctx, stream, last, fmt.Appendf(nil, "%s at %s", step, w.endpoint))
 		if err != nil {
