@@ -6,7 +6,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
+	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -130,4 +133,20 @@ func (c secureCluster) tunnel(token string) net.Conn {
 	config := c.trust().Clone()
 	config.ServerName = localcluster.ClientHost.String()
 	return tls.Client(outer, config)
+}
+
+func TestTheDocumentedTokenCanRunANamedConsumer(t *testing.T) {
+	text, err := os.ReadFile("../docs/security.md")
+	check(t, err)
+	example := regexp.MustCompile(`(?m)^tideline (token create billing [^#\n]*)`).FindSubmatch(text)
+	if example == nil {
+		t.Fatal("the example is gone")
+	}
+	c := startSecure(t, localcluster.Config{})
+	t.Setenv("TIDELINE_CA", c.CA())
+	t.Setenv("TIDELINE_TOKEN", c.root)
+	t.Setenv("TIDELINE_TOKEN", c.run(strings.Fields(string(example[1]))...)[0].Token)
+	consumer := c.start("watch", "--stream", "orders/new", "--name", "billing/invoicer")
+	consumer.next("progress")
+	consumer.signal(syscall.SIGTERM).finish(0)
 }
