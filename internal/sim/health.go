@@ -6,7 +6,6 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
 // Await runs until pending, which it asks now and then, returns nil. If that
@@ -121,9 +120,6 @@ func (c *Cluster) patrol() {
 	down := 0
 	for _, n := range c.Nodes {
 		faulty = faulty || n.Paused() || n.diskStalled || n.diskDelay > 0
-		if c.Reached[string(tally.ExpiryHeld)] > 0 && n.Running() && n.Status().ExpiryHeld {
-			c.checker.ExpiryHeld()
-		}
 		if !n.Running() && c.newest != nil && c.newest.Has(n.ID()) {
 			faulty, down = faulty || !n.stoppedCleanly, down+1
 		}

@@ -30,8 +30,8 @@ func (c *Cluster) Tracef(format string, args ...any) {
 }
 
 func (c *Cluster) reach(n *Node, branch string) {
-	if c.Reached[branch]++; branch == string(tally.ExpiryHeld) {
-		c.checker.ExpiryHeld()
+	if c.Reached[branch]++; branch == string(tally.MassSilence) {
+		c.checker.MassSilence()
 	}
 	c.Tracef("%v reaches %s", n, branch)
 }

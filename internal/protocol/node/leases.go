@@ -47,9 +47,11 @@ func (n *Node) sweepLeases(now time.Duration) {
 	}
 	if was := n.hold.Held(); was || len(due) > 0 {
 		if n.hold.Review(all); n.hold.Held() && !was {
-			n.host.Count(tally.ExpiryHeld)
 			n.host.Log.Warn("holding expiry: most of this node's leases fell silent together")
 		}
+	}
+	if n.hold.Held() {
+		n.host.Count(tally.MassSilence)
 	}
 	for _, s := range due {
 		s.leases.Expire(s.Next(), n.hold.Held(), func(service string, c registry.Change) {

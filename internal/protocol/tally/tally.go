@@ -63,7 +63,7 @@ var (
 var (
 	TimersAdopted = branch("lease_timers_adopted")
 	ClockStopped  = branch("lease_clock_stopped")
-	ExpiryHeld    = branch("expiry_held")
+	MassSilence   = branch("leases_silent_together")
 	Resync        = branch("watch_resync")
 	WatcherPaused = branch("watcher_paused")
 )

@@ -9,7 +9,7 @@ import (
 const (
 	// lateness is how long after its TTL a silent lease may live in a calm cluster.
 	lateness = time.Second
-	// A node that says that it holds expiry may add holdTTLs, and then the grace.
+	// A mass silence may add holdTTLs, and then the grace.
 	holdTTLs = 3
 	grace    = 3 * time.Second
 )
@@ -20,15 +20,16 @@ const (
 type expiry struct {
 	*leases
 	calm time.Duration // From when the cluster is known to be free of faults.
-	held time.Duration // When a node last held expiry.
+	held time.Duration // When a node last saw a mass silence.
 }
 
 // Disturbed notes that faults may hold up expiry until the given time. Every
 // lease may live for a full TTL after that.
 func (c *Checker) Disturbed(until time.Duration) { c.expiry.calm = max(c.expiry.calm, until) }
 
-// ExpiryHeld notes that a node says that it is holding expiry.
-func (c *Checker) ExpiryHeld() { c.expiry.held = c.ledger.Now() }
+// MassSilence notes that a node holds expiry because most of its leases are silent. That
+// is the only doubt that a calm cluster may have.
+func (c *Checker) MassSilence() { c.expiry.held = c.ledger.Now() }
 
 // Kept notes that a holder whose own connections are sound starts or stops
 // renewing an incarnation.

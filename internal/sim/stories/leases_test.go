@@ -308,7 +308,7 @@ func TestExpiryIsHeldWhenMostLeasesFallSilentTogether(t *testing.T) {
 		machine.Cut(s.Nodes...)
 	}
 	s.Run(5 * ttl / 2)
-	s.expectReached(tally.ExpiryHeld)
+	s.expectReached(tally.MassSilence)
 	s.untilSaid("expiry is on hold")
 	s.expect(s.client.Lookup(0, sim.Service(billing), 0).Must().Response.ExpiryHeld, "a look-up doesn't say so")
 
@@ -350,7 +350,7 @@ func TestHandoversDoNotLengthenTheHold(t *testing.T) {
 		writer.Stop()
 		writer.Start()
 	}
-	s.expectReached(tally.ExpiryHeld, tally.TimersAdopted)
+	s.expectReached(tally.MassSilence, tally.TimersAdopted)
 }
 
 // Most leases here have an hour to run, so most have not fallen silent.
