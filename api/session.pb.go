@@ -1367,14 +1367,16 @@ type Response struct {
 	Horizon uint64            `protobuf:"varint,14,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	Cursor  []byte            `protobuf:"bytes,15,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Cursors map[string][]byte `protobuf:"bytes,19,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// With the answer to a renewal or look-up: expiry is on hold at this node,
-	// because most of its leases fell silent together.
-	ExpiryHeld    bool        `protobuf:"varint,16,opt,name=expiry_held,json=expiryHeld,proto3" json:"expiry_held,omitempty"`
-	Routes        *Routes     `protobuf:"bytes,17,opt,name=routes,proto3" json:"routes,omitempty"`
-	Status        *NodeStatus `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
-	Tokens        *TokenList  `protobuf:"bytes,24,opt,name=tokens,proto3" json:"tokens,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With the answer to a renewal or a look-up, and with a restart or a progress mark
+	// other than a stream's: the shard may list instances that are dead, since its writer
+	// has doubted that holders can reach it. For the reasons, see DiscoverResponse.
+	ExpiryHeld       bool        `protobuf:"varint,16,opt,name=expiry_held,json=expiryHeld,proto3" json:"expiry_held,omitempty"`
+	ExpiryHeldReason string      `protobuf:"bytes,55,opt,name=expiry_held_reason,json=expiryHeldReason,proto3" json:"expiry_held_reason,omitempty"`
+	Routes           *Routes     `protobuf:"bytes,17,opt,name=routes,proto3" json:"routes,omitempty"`
+	Status           *NodeStatus `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
+	Tokens           *TokenList  `protobuf:"bytes,24,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1526,6 +1528,13 @@ func (x *Response) GetExpiryHeld() bool {
 	return false
 }
 
+func (x *Response) GetExpiryHeldReason() string {
+	if x != nil {
+		return x.ExpiryHeldReason
+	}
+	return ""
+}
+
 func (x *Response) GetRoutes() *Routes {
 	if x != nil {
 		return x.Routes
@@ -1631,11 +1640,14 @@ type Instance struct {
 	Service  string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Instance string                 `protobuf:"bytes,2,opt,name=instance,proto3" json:"instance,omitempty"`
 	// Rises with every registration of this name: a fencing token.
-	Incarnation   uint64            `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Endpoint      string            `protobuf:"bytes,4,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	Meta          map[string]string `protobuf:"bytes,5,rep,name=meta,proto3" json:"meta,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Draining      bool              `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
-	TtlMs         uint32            `protobuf:"varint,7,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	Incarnation uint64            `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Endpoint    string            `protobuf:"bytes,4,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	Meta        map[string]string `protobuf:"bytes,5,rep,name=meta,proto3" json:"meta,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Draining    bool              `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	TtlMs       uint32            `protobuf:"varint,7,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// Set by a proxy that registers for others: any number that tells them apart. A writer
+	// holds expiry when many holders fall silent together. 0 stands for the write's producer.
+	Holder        uint64 `protobuf:"fixed64,55,opt,name=holder,proto3" json:"holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1715,6 +1727,13 @@ func (x *Instance) GetDraining() bool {
 func (x *Instance) GetTtlMs() uint32 {
 	if x != nil {
 		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *Instance) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
 	}
 	return 0
 }
@@ -1941,7 +1960,9 @@ type NodeStatus struct {
 	Leases        uint64 `protobuf:"varint,11,opt,name=leases,proto3" json:"leases,omitempty"`
 	Subscriptions uint64 `protobuf:"varint,12,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	Sessions      uint64 `protobuf:"varint,13,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	ExpiryHeld    bool   `protobuf:"varint,14,opt,name=expiry_held,json=expiryHeld,proto3" json:"expiry_held,omitempty"`
+	// As in Response, for any shard that this node writes.
+	ExpiryHeld       bool   `protobuf:"varint,14,opt,name=expiry_held,json=expiryHeld,proto3" json:"expiry_held,omitempty"`
+	ExpiryHeldReason string `protobuf:"bytes,55,opt,name=expiry_held_reason,json=expiryHeldReason,proto3" json:"expiry_held_reason,omitempty"`
 	// Totals since the node started, by name.
 	Counters    map[string]uint64 `protobuf:"bytes,15,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	RetentionMs uint64            `protobuf:"varint,16,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
@@ -2082,6 +2103,13 @@ func (x *NodeStatus) GetExpiryHeld() bool {
 		return x.ExpiryHeld
 	}
 	return false
+}
+
+func (x *NodeStatus) GetExpiryHeldReason() string {
+	if x != nil {
+		return x.ExpiryHeldReason
+	}
+	return ""
 }
 
 func (x *NodeStatus) GetCounters() map[string]uint64 {
@@ -2553,7 +2581,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04read\x18\x04 \x03(\tR\x04read\x12\x14\n" +
 	"\x05write\x18\x05 \x03(\tR\x05write\x12\x14\n" +
-	"\x05admin\x18\x06 \x03(\tR\x05admin\"\xe0\x05\n" +
+	"\x05admin\x18\x06 \x03(\tR\x05admin\"\x8e\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -2574,7 +2602,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06cursor\x18\x0f \x01(\fR\x06cursor\x12<\n" +
 	"\acursors\x18\x13 \x03(\v2\".tideline.v1.Response.CursorsEntryR\acursors\x12\x1f\n" +
 	"\vexpiry_held\x18\x10 \x01(\bR\n" +
-	"expiryHeld\x12+\n" +
+	"expiryHeld\x12,\n" +
+	"\x12expiry_held_reason\x187 \x01(\tR\x10expiryHeldReason\x12+\n" +
 	"\x06routes\x18\x11 \x01(\v2\x13.tideline.v1.RoutesR\x06routes\x12/\n" +
 	"\x06status\x18\x12 \x01(\v2\x17.tideline.v1.NodeStatusR\x06status\x12.\n" +
 	"\x06tokens\x18\x18 \x01(\v2\x16.tideline.v1.TokenListR\x06tokens\x1a:\n" +
@@ -2593,7 +2622,7 @@ const file_api_session_proto_rawDesc = "" +
 	"REGISTERED\x10\x01\x12\v\n" +
 	"\aUPDATED\x10\x02\x12\x10\n" +
 	"\fDEREGISTERED\x10\x03\x12\v\n" +
-	"\aEXPIRED\x10\x04\"\x9f\x02\n" +
+	"\aEXPIRED\x10\x04\"\xb7\x02\n" +
 	"\bInstance\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
@@ -2601,7 +2630,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\bendpoint\x18\x04 \x01(\tR\bendpoint\x123\n" +
 	"\x04meta\x18\x05 \x03(\v2\x1f.tideline.v1.Instance.MetaEntryR\x04meta\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x15\n" +
-	"\x06ttl_ms\x18\a \x01(\rR\x05ttlMs\x1a7\n" +
+	"\x06ttl_ms\x18\a \x01(\rR\x05ttlMs\x12\x16\n" +
+	"\x06holder\x187 \x01(\x06R\x06holder\x1a7\n" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
@@ -2619,7 +2649,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\x04R\x05start\"\x87\x06\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\"\xb5\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -2639,7 +2669,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\rsubscriptions\x18\f \x01(\x04R\rsubscriptions\x12\x1a\n" +
 	"\bsessions\x18\r \x01(\x04R\bsessions\x12\x1f\n" +
 	"\vexpiry_held\x18\x0e \x01(\bR\n" +
-	"expiryHeld\x12A\n" +
+	"expiryHeld\x12,\n" +
+	"\x12expiry_held_reason\x187 \x01(\tR\x10expiryHeldReason\x12A\n" +
 	"\bcounters\x18\x0f \x03(\v2%.tideline.v1.NodeStatus.CountersEntryR\bcounters\x12!\n" +
 	"\fretention_ms\x18\x10 \x01(\x04R\vretentionMs\x12\x14\n" +
 	"\x05ready\x18\x11 \x01(\bR\x05ready\x12!\n" +

@@ -694,9 +694,12 @@ type Event struct {
 	// negative. So at any moment, by your own monotonic clock, what you hold is at
 	// most (now - time of the call - as_of_ms) stale. To allow for clock drift that
 	// bound loosens by 3.6 s in each hour of the call; call again to reset it.
-	AsOfMs        int64 `protobuf:"varint,50,opt,name=as_of_ms,json=asOfMs,proto3" json:"as_of_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AsOfMs int64 `protobuf:"varint,50,opt,name=as_of_ms,json=asOfMs,proto3" json:"as_of_ms,omitempty"`
+	// With SNAPSHOT, RESYNC and PROGRESS, unless of a stream: as in DiscoverResponse.
+	ExpiryHeld       bool   `protobuf:"varint,55,opt,name=expiry_held,json=expiryHeld,proto3" json:"expiry_held,omitempty"`
+	ExpiryHeldReason string `protobuf:"bytes,56,opt,name=expiry_held_reason,json=expiryHeldReason,proto3" json:"expiry_held_reason,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -804,6 +807,20 @@ func (x *Event) GetAsOfMs() int64 {
 		return x.AsOfMs
 	}
 	return 0
+}
+
+func (x *Event) GetExpiryHeld() bool {
+	if x != nil {
+		return x.ExpiryHeld
+	}
+	return false
+}
+
+func (x *Event) GetExpiryHeldReason() string {
+	if x != nil {
+		return x.ExpiryHeldReason
+	}
+	return ""
 }
 
 // A Registration is one instance of a service, for as long as its lease lasts.
@@ -1269,11 +1286,14 @@ type DiscoverResponse struct {
 	StalenessMs uint64 `protobuf:"varint,3,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
 	// Not empty only with allow_partial: the list lacks these shards' instances.
 	MissingShards []uint32 `protobuf:"varint,4,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
-	// Many leases fell silent together, so expiry is on hold for a while, and some
-	// of these instances may be dead.
-	ExpiryHeld    bool `protobuf:"varint,5,opt,name=expiry_held,json=expiryHeld,proto3" json:"expiry_held,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Some of these instances may be dead: a writer has doubted that holders can reach
+	// it, and keeps their leases beyond the TTL.
+	ExpiryHeld bool `protobuf:"varint,5,opt,name=expiry_held,json=expiryHeld,proto3" json:"expiry_held,omitempty"`
+	// With expiry_held: "paused", "no_quorum", "minority", "overloaded" or "mass_silence".
+	// docs/guarantees.md explains them. Others may be added.
+	ExpiryHeldReason string `protobuf:"bytes,55,opt,name=expiry_held_reason,json=expiryHeldReason,proto3" json:"expiry_held_reason,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DiscoverResponse) Reset() {
@@ -1339,6 +1359,13 @@ func (x *DiscoverResponse) GetExpiryHeld() bool {
 		return x.ExpiryHeld
 	}
 	return false
+}
+
+func (x *DiscoverResponse) GetExpiryHeldReason() string {
+	if x != nil {
+		return x.ExpiryHeldReason
+	}
+	return ""
 }
 
 type SaveCursorRequest struct {
@@ -1826,9 +1853,11 @@ type NodeSummary struct {
 	// A sample of the writes since the node started, by how long they took to
 	// commit. Element i counts those of over half of 125 us << i, up to that; the
 	// first also has all that are shorter, and the last all that are longer.
-	CommitWaits   []uint64 `protobuf:"varint,15,rep,packed,name=commit_waits,json=commitWaits,proto3" json:"commit_waits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitWaits []uint64 `protobuf:"varint,15,rep,packed,name=commit_waits,json=commitWaits,proto3" json:"commit_waits,omitempty"`
+	// Why a shard that it writes holds expiry, as in DiscoverResponse, or empty.
+	ExpiryHeldReason string `protobuf:"bytes,55,opt,name=expiry_held_reason,json=expiryHeldReason,proto3" json:"expiry_held_reason,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeSummary) Reset() {
@@ -1964,6 +1993,13 @@ func (x *NodeSummary) GetCommitWaits() []uint64 {
 		return x.CommitWaits
 	}
 	return nil
+}
+
+func (x *NodeSummary) GetExpiryHeldReason() string {
+	if x != nil {
+		return x.ExpiryHeldReason
+	}
+	return ""
 }
 
 type BackupRequest struct {
@@ -2397,7 +2433,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06prefix\x18\x03 \x01(\tH\x00R\x06prefix\x12\x16\n" +
 	"\x05shard\x18\x04 \x01(\rH\x00R\x05shard\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\tR\x05afterB\b\n" +
-	"\x06source\"\x82\x04\n" +
+	"\x06source\"\xd1\x04\n" +
 	"\x05Event\x12+\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x17.tideline.v1.Event.TypeR\x04type\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -2410,7 +2446,10 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\tinstances\x18\t \x03(\v2\x19.tideline.v1.RegistrationR\tinstances\x12!\n" +
 	"\fstaleness_ms\x18\n" +
 	" \x01(\x04R\vstalenessMs\x12\x18\n" +
-	"\bas_of_ms\x182 \x01(\x03R\x06asOfMs\"\x8e\x01\n" +
+	"\bas_of_ms\x182 \x01(\x03R\x06asOfMs\x12\x1f\n" +
+	"\vexpiry_held\x187 \x01(\bR\n" +
+	"expiryHeld\x12,\n" +
+	"\x12expiry_held_reason\x188 \x01(\tR\x10expiryHeldReason\"\x8e\x01\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bAPPENDED\x10\x01\x12\x0e\n" +
@@ -2456,14 +2495,15 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
-	"\x06source\"\xce\x01\n" +
+	"\x06source\"\xfc\x01\n" +
 	"\x10DiscoverResponse\x127\n" +
 	"\tinstances\x18\x01 \x03(\v2\x19.tideline.v1.RegistrationR\tinstances\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12!\n" +
 	"\fstaleness_ms\x18\x03 \x01(\x04R\vstalenessMs\x12%\n" +
 	"\x0emissing_shards\x18\x04 \x03(\rR\rmissingShards\x12\x1f\n" +
 	"\vexpiry_held\x18\x05 \x01(\bR\n" +
-	"expiryHeld\"?\n" +
+	"expiryHeld\x12,\n" +
+	"\x12expiry_held_reason\x187 \x01(\tR\x10expiryHeldReason\"?\n" +
 	"\x11SaveCursorRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"'\n" +
@@ -2496,7 +2536,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\tR\breplicas\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x85\x04\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xb3\x04\n" +
 	"\vNodeSummary\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x14\n" +
@@ -2514,7 +2554,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\rsubscriptions\x18\f \x01(\x04R\rsubscriptions\x12\x1a\n" +
 	"\bsessions\x18\r \x01(\x04R\bsessions\x12B\n" +
 	"\bcounters\x18\x0e \x03(\v2&.tideline.v1.NodeSummary.CountersEntryR\bcounters\x12!\n" +
-	"\fcommit_waits\x18\x0f \x03(\x04R\vcommitWaits\x1a;\n" +
+	"\fcommit_waits\x18\x0f \x03(\x04R\vcommitWaits\x12,\n" +
+	"\x12expiry_held_reason\x187 \x01(\tR\x10expiryHeldReason\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x0f\n" +

@@ -30,9 +30,10 @@ type Listing struct {
 	// Staleness bounds its age: it reflects every write that was acknowledged more
 	// than this long before the call.
 	Staleness time.Duration
-	// ExpiryHeld warns that it may list the dead. Most of a node's leases fell silent
-	// together, so the node suspects a fault of its own and expires none for now.
-	ExpiryHeld bool
+	// ExpiryHeld warns that it may list the dead. A writer has doubted that holders can
+	// reach it, for ExpiryHeldReason, and keeps their leases beyond the TTL.
+	ExpiryHeld       bool
+	ExpiryHeldReason api.HoldReason
 	// Shards says which state of each shard it shows.
 	Shards []ShardState
 	// Missing names the shards that did not answer. If there are any, it is partial.
@@ -132,6 +133,7 @@ func (c *Client) list(filter *api.Filter, results []session.Result, o DiscoverOp
 		l.Shards = append(l.Shards, ShardState{result.Shard, r.Next, staleness})
 		l.Staleness = max(l.Staleness, staleness)
 		l.ExpiryHeld = l.ExpiryHeld || r.ExpiryHeld
+		l.ExpiryHeldReason = cmp.Or(l.ExpiryHeldReason, api.HoldReason(r.ExpiryHeldReason))
 	}
 	switch {
 	case failure == nil || (o.AllowPartial && len(l.Shards) > 0):

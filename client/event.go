@@ -66,6 +66,10 @@ type Event struct {
 	// AsOf is the same bound as a time, which stays true however long the event is
 	// kept: it reflects every write that was acknowledged before then.
 	AsOf time.Time
+	// ExpiryHeld and ExpiryHeldReason are as in a Listing. They are set in a Snapshot,
+	// Resync or Progress, unless the watch is of a stream.
+	ExpiryHeld       bool
+	ExpiryHeldReason api.HoldReason
 
 	cluster uint64
 	source  source

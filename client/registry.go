@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"hash/fnv"
 	"maps"
 	"time"
 
@@ -61,6 +62,19 @@ func (in Instance) encode() (*api.Instance, error) {
 // renew it; most should use Register, which does.
 func (c *Client) RegisterOnce(ctx context.Context, in Instance, ifAbsent bool) (Ack, error) {
 	return c.registryAck(c.register(ctx, in, ifAbsent), in.Service)
+}
+
+// RegisterFor is RegisterOnce for a proxy, which registers for many others. holder is any
+// name that tells them apart, such as the caller's address. The cluster holds expiry when
+// many holders fall silent together, and would otherwise take them all for one.
+func (c *Client) RegisterFor(ctx context.Context, holder string, in Instance, ifAbsent bool) (Ack, error) {
+	hash := fnv.New64a()
+	hash.Write([]byte(holder))
+	in.Incarnation = 0
+	return c.ack(c.change(ctx, in, func(w *api.Write, in *api.Instance) {
+		in.Holder = hash.Sum64()
+		w.Register, w.IfAbsent = in, ifAbsent
+	}), 1)
 }
 
 func (c *Client) register(ctx context.Context, in Instance, ifAbsent bool) session.Result {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/harborline/tideline/api"
 )
 
 // A View is a list of a service's instances that keeps itself current. While the
@@ -19,6 +21,7 @@ type View struct {
 	shard     uint32
 	next      uint64
 	asOf      time.Time
+	held      api.HoldReason
 	changed   chan struct{}
 	err       error
 }
@@ -53,6 +56,7 @@ func (v *View) step() error {
 	v.shard, v.next = e.Shard, e.next()
 	if e.Type >= Snapshot {
 		v.asOf = e.AsOf
+		v.held = e.ExpiryHeldReason
 	}
 	switch e.Type {
 	case Snapshot, Resync:
@@ -80,6 +84,7 @@ func (v *View) Listing() Listing {
 	staleness := time.Since(v.asOf)
 	l := Listing{
 		Instances: slices.Collect(maps.Values(v.instances)), Staleness: staleness,
+		ExpiryHeld: v.held != "", ExpiryHeldReason: v.held,
 		Shards: []ShardState{{v.shard, v.next, staleness}}, cluster: v.watcher.place.cluster, source: v.watcher.place.source,
 	}
 	sortInstances(l.Instances)

@@ -280,6 +280,7 @@ func signal(c chan struct{}) {
 func (w *Watcher) decodeNotice(d session.Delivery) (e Event, err error) {
 	r := d.Response
 	e = Event{Type: Progress, Shard: w.shard, Offset: r.Next, cluster: w.place.cluster, source: w.place.source}
+	e.ExpiryHeld, e.ExpiryHeldReason = r.ExpiryHeld, api.HoldReason(r.ExpiryHeldReason)
 	if r.Restart != api.Restart_RESTART_NONE {
 		e.Type = Resync
 		if r.Restart == api.Restart_RESTART_FIRST {

@@ -72,7 +72,8 @@ groups:
           summary: Shards keep changing writers. Look for an overloaded node or a bad link, or raise --suspicion.
 
       - alert: TidelineExpiryHeld
-        expr: tideline_expiry_held == 1
+        expr: tideline_expiry_held_reason == 1
+        for: 15s
         labels: {severity: warning}
         annotations:
-          summary: "Most leases at {{ $labels.instance }} fell silent together. Check that clients can reach it."
+          summary: "{{ $labels.instance }} holds expiry ({{ $labels.reason }}), so dead instances may stay listed. `tideline status` says what to do."

@@ -73,7 +73,8 @@ type line struct {
 	Binary                                                    []byte  `json:"data_base64"`
 	Staleness                                                 *uint64 `json:"staleness_ms"`
 	Horizon                                                   uint64
-	StartMayBeTrimmed                                         bool `json:"start_may_be_trimmed"`
+	StartMayBeTrimmed                                         bool   `json:"start_may_be_trimmed"`
+	HeldFor                                                   string `json:"expiry_held_reason"`
 	Meta                                                      map[string]string
 	Instances                                                 []line
 	Problems                                                  []string

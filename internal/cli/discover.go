@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/feed"
 )
@@ -64,13 +65,13 @@ func printListingJSON(out *output, l client.Listing) error {
 		instances[i] = toJSON(instance)
 	}
 	return out.object(struct {
-		Instances  []instanceJSON `json:"instances"`
-		Staleness  uint64         `json:"staleness_ms"`
-		Cursor     client.Cursor  `json:"cursor"`
-		Partial    bool           `json:"partial,omitempty"`
-		Missing    []uint32       `json:"missing_shards,omitempty"`
-		ExpiryHeld bool           `json:"expiry_held,omitempty"`
-	}{instances, feed.Millis(l.Staleness), l.Cursor(), len(l.Missing) > 0, l.Missing, l.ExpiryHeld})
+		Instances []instanceJSON `json:"instances"`
+		Staleness uint64         `json:"staleness_ms"`
+		Cursor    client.Cursor  `json:"cursor"`
+		Partial   bool           `json:"partial,omitempty"`
+		Missing   []uint32       `json:"missing_shards,omitempty"`
+		holdJSON
+	}{instances, feed.Millis(l.Staleness), l.Cursor(), len(l.Missing) > 0, l.Missing, toHoldJSON(l.ExpiryHeldReason)})
 }
 
 func printListing(out *output, l client.Listing) error {
@@ -90,7 +91,19 @@ func printListing(out *output, l client.Listing) error {
 		out.note("The list is partial: shards %v did not answer.", l.Missing)
 	}
 	if l.ExpiryHeld {
-		out.note("Expiry is on hold, because many leases fell silent together: some of these may be dead.")
+		noteHold(out, l.ExpiryHeldReason)
 	}
 	return nil
+}
+
+// holdJSON is the part of a line that warns that instances may be dead.
+type holdJSON struct {
+	ExpiryHeld bool           `json:"expiry_held,omitempty"`
+	Reason     api.HoldReason `json:"expiry_held_reason,omitempty"`
+}
+
+func toHoldJSON(reason api.HoldReason) holdJSON { return holdJSON{reason != "", reason} }
+
+func noteHold(out *output, reason api.HoldReason) {
+	out.note("Expiry is on hold, because %s: some instances may be dead.", reason.Explain())
 }

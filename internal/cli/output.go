@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/feed"
 )
@@ -154,18 +155,19 @@ type progressJSON struct {
 	Type      string        `json:"type"`
 	Cursor    client.Cursor `json:"cursor"`
 	Staleness uint64        `json:"staleness_ms"`
+	holdJSON
 }
 
-func toProgressJSON(cursor client.Cursor, staleness time.Duration) progressJSON {
-	return progressJSON{"progress", cursor, feed.Millis(staleness)}
+func toProgressJSON(cursor client.Cursor, staleness time.Duration, held api.HoldReason) progressJSON {
+	return progressJSON{"progress", cursor, feed.Millis(staleness), toHoldJSON(held)}
 }
 
 // progress prints, only as JSON, how far a watch has got.
-func (o *output) progress(cursor client.Cursor, staleness time.Duration) error {
+func (o *output) progress(cursor client.Cursor, staleness time.Duration, held api.HoldReason) error {
 	if !o.json {
 		return nil
 	}
-	return o.object(toProgressJSON(cursor, staleness))
+	return o.object(toProgressJSON(cursor, staleness, held))
 }
 
 // resync prints that a shard's records below offset are gone. A staleness comes

@@ -86,7 +86,7 @@ func printReadEnd(out *output, last client.Page) error {
 			progressJSON
 			Horizon           uint64 `json:"horizon"`
 			StartMayBeTrimmed bool   `json:"start_may_be_trimmed"`
-		}{toProgressJSON(last.Cursor(), last.Staleness), last.Horizon, last.StartMayBeTrimmed})
+		}{toProgressJSON(last.Cursor(), last.Staleness, ""), last.Horizon, last.StartMayBeTrimmed})
 	}
 	if last.StartMayBeTrimmed {
 		out.note("(earlier events may be missing: retained history begins at offset %d of shard %d)", last.Horizon, last.Shard)

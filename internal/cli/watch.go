@@ -20,6 +20,8 @@ type watchCommand struct {
 	shard                   uint32
 	after, name             string
 	verbose                 bool
+	// warned is set from a note that expiry is on hold until a progress mark says that it isn't.
+	warned bool
 }
 
 func newWatchCommand() *cobra.Command {
@@ -99,9 +101,14 @@ func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 
 // print prints e, which moved the watch from one cursor to the next.
 func (w *watchCommand) print(out *output, e client.Event, before, after client.Cursor) error {
+	if e.ExpiryHeld && !w.warned && !out.json {
+		noteHold(out, e.ExpiryHeldReason)
+		w.warned = true
+	}
 	switch e.Type {
 	case client.Progress:
-		return out.progress(after, e.Staleness)
+		w.warned = e.ExpiryHeld
+		return out.progress(after, e.Staleness, e.ExpiryHeldReason)
 	case client.Snapshot, client.Resync:
 		return printSnapshot(out, e, before, after)
 	default:
@@ -132,7 +139,8 @@ func printSnapshot(out *output, e client.Event, before, after client.Cursor) err
 			Cursor    client.Cursor `json:"cursor"`
 			Snapshot  bool          `json:"snapshot"`
 			Staleness uint64        `json:"staleness_ms"`
-		}{client.Registered.String(), toJSON(instance), e.Shard, cursor(len(e.Instances) - 1 - i), true, staleness}
+			holdJSON
+		}{client.Registered.String(), toJSON(instance), e.Shard, cursor(len(e.Instances) - 1 - i), true, staleness, toHoldJSON(e.ExpiryHeldReason)}
 		if err := out.result(line, "registered %s", describe(instance)); err != nil {
 			return err
 		}

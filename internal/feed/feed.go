@@ -35,6 +35,8 @@ type Feed struct {
 	// markedAllShards whether every shard had answered by then.
 	lastMark        time.Time
 	markedAllShards bool
+	// held has, for each shard heard from, why it last held expiry, if it did.
+	held map[uint32]api.HoldReason
 }
 
 // Open starts a watch. ctx covers only the start.
@@ -43,7 +45,7 @@ func Open(ctx context.Context, c *client.Client, s Source, after client.Cursor) 
 	if err != nil {
 		return nil, err
 	}
-	f := &Feed{shards: 1, asOf: make(map[uint32]time.Time), lastMark: time.Now()}
+	f := &Feed{shards: 1, asOf: make(map[uint32]time.Time), held: make(map[uint32]api.HoldReason), lastMark: time.Now()}
 	options := client.WatchOptions{After: after}
 	switch {
 	case s.Stream != nil:
@@ -74,6 +76,9 @@ func (f *Feed) Next(ctx context.Context) (client.Event, error) {
 		if !e.AsOf.IsZero() {
 			f.asOf[e.Shard] = e.AsOf
 		}
+		if e.Type == client.Snapshot || e.Type == client.Resync || e.Type == client.Progress {
+			f.held[e.Shard] = e.ExpiryHeldReason
+		}
 		if e.Type != client.Progress {
 			return e, nil
 		}
@@ -102,7 +107,12 @@ func (f *Feed) mark() client.Event {
 		oldest := slices.MinFunc(slices.Collect(maps.Values(f.asOf)), time.Time.Compare)
 		staleness = min(now.Sub(oldest), client.UnknownStaleness)
 	}
-	return client.Event{Type: client.Progress, Staleness: staleness, AsOf: now.Add(-staleness)}
+	e := client.Event{Type: client.Progress, Staleness: staleness, AsOf: now.Add(-staleness)}
+	for _, reason := range f.held {
+		e.ExpiryHeldReason = max(e.ExpiryHeldReason, reason) // Any will do, if it is always the same.
+	}
+	e.ExpiryHeld = e.ExpiryHeldReason != ""
+	return e
 }
 
 // Millis rounds a staleness up to milliseconds, so that it stays an upper bound.

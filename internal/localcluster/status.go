@@ -182,7 +182,7 @@ func checkRepaired(statuses []*api.NodeStatus) error {
 			continue
 		case status.RepairBacklog > 0:
 			return fmt.Errorf("node %d has %d records left to copy", i, status.RepairBacklog)
-		// A hold on expiry is one of the problems, but it is the clients' doing.
+		// A hold on expiry is one of the problems, but it needs no repair.
 		case len(status.Problems) > 1 || len(status.Problems) == 1 && !status.ExpiryHeld:
 			return fmt.Errorf("node %d says: %s", i, strings.Join(status.Problems, "; "))
 		case version != 0 && status.MapVersion != version:

@@ -110,6 +110,7 @@ func summarizeNodes(s client.Status) []*api.NodeSummary {
 		n.Up, n.RepairBacklog, n.DiskBytes = true, answer.RepairBacklog, answer.DiskBytes
 		n.Leases, n.Subscriptions, n.Sessions = answer.Leases, answer.Subscriptions, answer.Sessions
 		n.Counters, n.CommitWaits = answer.Counters, answer.CommitWaits
+		n.ExpiryHeldReason = answer.ExpiryHeldReason
 	}
 	for _, shard := range newest.Shards {
 		for i, addr := range OpenSegment(shard).GetReplicas() {

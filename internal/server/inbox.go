@@ -1,10 +1,13 @@
 package server
 
 import (
+	"math"
 	"sync"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/registry"
 )
 
 // A class is one of the inbox's queues. Each turn of the loop serves them in this
@@ -67,6 +70,9 @@ type inbox struct {
 	mu     sync.Mutex
 	queues [classes][]input
 	queued [classes]int64
+	// renewalsSince is when the queue of renewals was last empty, and refusedAt is when
+	// it was last too full to take one, or 0.
+	renewalsSince, refusedAt time.Duration
 }
 
 func newInbox(paced func() bool) *inbox { return &inbox{ready: make(chan struct{}, 1), paced: paced} }
@@ -89,11 +95,31 @@ func (b *inbox) offer(c class, in input, size int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.queued[c]+in.weight > limits[c].queued {
+		if c == renewals {
+			b.refusedAt = now()
+		}
 		return false
+	}
+	if c == renewals && len(b.queues[c]) == 0 {
+		b.renewalsSince = now()
 	}
 	b.queues[c] = append(b.queues[c], in)
 	b.queued[c] += in.weight
 	return true
+}
+
+// renewalLag returns how long a renewal may have been waiting by the given time. One that
+// was turned away lately may be at the back of any queue, so its wait has no bound.
+func (b *inbox) renewalLag(at time.Duration) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch {
+	case b.refusedAt != 0 && at-b.refusedAt < registry.LongestLag:
+		return math.MaxInt64
+	case len(b.queues[renewals]) > 0:
+		return at - b.renewalsSince
+	}
+	return 0
 }
 
 // wake sees to it that a turn comes soon.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"testing"
+	"time"
 
 	"github.com/harborline/tideline/api"
 )
@@ -58,5 +59,30 @@ func TestABacklogDrainsInOrderAndFreesItsRoom(t *testing.T) {
 	}
 	if !b.offer(appends, input{}, 1<<30) {
 		t.Error("an empty inbox must take an input of any size")
+	}
+}
+
+func TestRenewalsThatWaitOrAreTurnedAwayCountAsLag(t *testing.T) {
+	b := newInbox(unpaced)
+	fill(t, b)
+	if lag := b.renewalLag(now() + time.Minute); lag != 0 {
+		t.Errorf("a backlog of appends, which renewals overtake, is a lag of %v", lag)
+	}
+
+	b.offer(renewals, input{}, 10)
+	if lag := b.renewalLag(now() + time.Minute); lag < time.Minute {
+		t.Errorf("a renewal that has waited for a minute is a lag of %v", lag)
+	}
+
+	began := now()
+	for b.offer(renewals, input{}, 1<<20) {
+	}
+	for len(b.take(nil)) > 0 {
+	}
+	if lag := b.renewalLag(began); lag < time.Hour {
+		t.Errorf("a renewal that was turned away is a lag of %v", lag)
+	}
+	if lag := b.renewalLag(now() + time.Minute); lag != 0 {
+		t.Errorf("a minute after the backlog, the lag is %v", lag)
 	}
 }

@@ -122,6 +122,9 @@ func (l *loop) step() {
 	}
 }
 
+// clientLag implements node.World. A renewal waits first in its socket, and then in the inbox.
+func (l *loop) clientLag() time.Duration { return max(l.poller.Lag(), l.inbox.renewalLag(now())) }
+
 func (l *loop) leave() {
 	l.log.Info("handing over before stopping")
 	l.leaveBy = now() + handoverLimit

@@ -171,6 +171,8 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		Disk:   store,
 		Tokens: l.guard.Update,
 		Log:    c.Log,
+
+		ClientLag: l.clientLag,
 	})
 	port, err := openPort(c, listener, l, peers, store)
 	if err != nil {

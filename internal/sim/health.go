@@ -119,7 +119,7 @@ func (c *Cluster) patrol() {
 	faulty := len(c.cuts) > 0 || len(c.unplugged) > 0 || len(c.rules) > 0 || w.Lost > 0 || w.Late > 0 || w.Slow > 0
 	down := 0
 	for _, n := range c.Nodes {
-		faulty = faulty || n.Paused() || n.diskStalled || n.diskDelay > 0
+		faulty = faulty || n.Paused() || n.Overloaded() || n.diskStalled || n.diskDelay > 0
 		if !n.Running() && c.newest != nil && c.newest.Has(n.ID()) {
 			faulty, down = faulty || !n.stoppedCleanly, down+1
 		}

@@ -152,6 +152,9 @@ func (c *Cluster) pumpLinks() {
 func (l *link) pump() {
 	for _, p := range []*pipe{&l.down, &l.up} {
 		for l.passable() && len(*p) > 0 && (*p)[0].due <= l.cluster.Now() {
+			if p == &l.up && l.far().machine.Overloaded() {
+				break
+			}
 			next := (*p)[0]
 			*p = (*p)[1:]
 			next.deliver()

@@ -174,6 +174,28 @@ func (n *Node) Resume() {
 	}
 }
 
+// Overload makes the process fall behind on reading its clients: their requests wait
+// until CatchUp. It still hears other nodes, whose links a real node reads first.
+func (n *Node) Overload() {
+	if n.Running() && !n.Overloaded() {
+		n.cluster.Tracef("%v stops reading its clients", n)
+		n.cluster.disturb()
+		n.process.overloadedAt = n.cluster.Now()
+	}
+}
+
+// Overloaded reports whether the node has a process that is behind on reading its clients.
+func (n *Node) Overloaded() bool { return n.Running() && n.process.overloadedAt != 0 }
+
+// CatchUp ends an Overload.
+func (n *Node) CatchUp() {
+	if n.Overloaded() {
+		n.cluster.Tracef("%v reads its clients again", n)
+		n.process.overloadedAt = 0
+		n.cluster.pumpLinks()
+	}
+}
+
 // StallDisk makes every disk operation wait for ResumeDisk, in later boots too.
 func (n *Node) StallDisk() {
 	n.cluster.Tracef("%v's disk stalls", n)

@@ -25,6 +25,8 @@ type process struct {
 	leaving bool
 	paused  bool
 	waiting []func() // Inputs that came during a pause.
+	// overloadedAt is when it stopped reading its clients, or 0.
+	overloadedAt time.Duration
 
 	flushAt time.Duration // When the next Flush is due, in true time.
 	alarmAt time.Duration // When alarm will next be called, no later than flushAt.
@@ -52,12 +54,21 @@ func newProcess(n *Node) *process {
 		Disk:  p.disk,
 		Log:   c.logger(n),
 		Count: func(branch string) { c.reach(n, branch) },
+
+		ClientLag: p.clientLag,
 	})
 	p.flushBy(c.Now())
 	return p
 }
 
 func (p *process) alive() bool { return p.machine.process == p }
+
+func (p *process) clientLag() time.Duration {
+	if p.overloadedAt == 0 {
+		return 0
+	}
+	return p.cluster.Now() - p.overloadedAt
+}
 
 // input runs f in a turn of the node. Inputs that come close together share a Flush.
 func (p *process) input(f func()) {

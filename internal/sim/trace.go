@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"log/slog"
 	"reflect"
-	"slices"
 	"strings"
 
 	"go.etcd.io/raft/v3"
@@ -94,11 +92,6 @@ func describePart(part any) string {
 	case []peer.Proposal:
 		text, _ := json.Marshal(part) // It is plain data.
 		return string(text)
-	case []peer.Timers:
-		for _, t := range part {
-			t.Leases = slices.SortedFunc(slices.Values(t.Leases), func(a, b peer.Timer) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
-			items = append(items, strings.ReplaceAll(fmt.Sprintf("%+v", t), "_:{} ", ""))
-		}
 	case [][]byte:
 		for _, encoded := range part {
 			if m := new(raftpb.Message); proto.Unmarshal(encoded, m) == nil {

@@ -39,28 +39,9 @@ func (d *Detector) Down(id shardmap.NodeID) bool {
 	})
 }
 
-// Outnumbered reports whether half of the members or more are out of reach, or half
-// of the near ones, whose silence shows sooner. Those that are away don't count.
-func (d *Detector) Outnumbered() bool {
-	var lead, nearLead int // of the reachable over the rest
-	for _, member := range d.host.Map.Members {
-		if member.State == shardmap.Away {
-			continue
-		}
-		vote := -1
-		if d.Reachable(member.ID) && !d.missedBeats(member.ID) {
-			vote = 1
-		}
-		if lead += vote; member.ID == d.host.ID() || d.Near(member.ID) {
-			nearLead += vote
-		}
-	}
-	return lead <= 0 || nearLead <= 0
-}
-
-// missedBeats is quicker than suspicion, since it has no patience, and allows a far
+// HeartbeatsOverdue is quicker than suspicion, since it has no patience, and allows a far
 // node no more lateness than a near one. A short lease can't wait for either.
-func (d *Detector) missedBeats(id shardmap.NodeID) bool {
+func (d *Detector) HeartbeatsOverdue(id shardmap.NodeID) bool {
 	allowed := d.suspicion
 	if !d.settled(d.state(id)) {
 		allowed += (farSlowdown - 1) * d.period()

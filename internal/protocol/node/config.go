@@ -52,7 +52,8 @@ type Tuning struct {
 	// Suspicion is how long a node may be silent before it is suspected, unless the
 	// cluster is punctual enough for less.
 	Suspicion time.Duration
-	// AwayAfter is how long a node may be down before others take over its history.
+	// AwayAfter is how long a node may be down before others take over its history. It
+	// also limits how long a writer that doubts that holders can reach it keeps their leases.
 	AwayAfter time.Duration
 	// RaftEntries is how many entries the epoch store keeps behind its snapshot.
 	RaftEntries int
@@ -90,6 +91,9 @@ type World struct {
 	Send func(addr string, lane peer.Lane, e *peer.Envelope)
 	Disk disk.Disk
 	Log  *slog.Logger
+	// ClientLag returns how long a renewal that has reached this machine may have been
+	// waiting for the node to be given it. One that was turned away waits for ever.
+	ClientLag func() time.Duration
 	// Count, if set, is told the name of each tally.Branch reached.
 	Count func(name string)
 	// Tokens, if set, is told the cluster's tokens when they are first known, and when they change.

@@ -7,12 +7,8 @@ import (
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
-	"github.com/harborline/tideline/internal/protocol/shardlog"
 	"github.com/harborline/tideline/internal/protocol/tally"
 )
-
-// quorumWithin is how lately a follower must have confirmed the epoch for leases to run down.
-const quorumWithin = 3 * shardlog.SweepEvery
 
 // renew resets the timer at once, and answers once the epoch is known to have
 // been open since. Any later writer then starts the lease's TTL later still.
@@ -24,49 +20,42 @@ func (s *shard) renew(session *Session, r *api.Request) {
 		if !ok {
 			code = api.Code_RETRY
 		}
-		session.Send(&api.Response{Id: r.Id, Code: code, ExpiryHeld: s.node.hold.Held()})
+		answer := &api.Response{Id: r.Id, Code: code}
+		answer.SetExpiryHeld(s.ExpiryHeld())
+		session.Send(answer)
 	})
 }
 
-// sweepLeases runs the lease clocks, and appends the expiries that are due.
+// sweepLeases accounts for the time since the last sweep, and appends the expiries that are due.
 func (n *Node) sweepLeases(now time.Duration) {
-	var all []*registry.Leases
-	var due []*shard
-	// Two replicas that are cut off together keep their quorum, and lose their holders.
-	outnumbered := n.detector.Outnumbered()
+	n.doubts.reason = n.findDoubt(now)
 	for _, s := range n.shards {
-		if s.leases == nil {
-			continue
-		}
-		all = append(all, s.leases)
-		if !s.leases.Advance(now, s.Serving() && s.Staleness() < quorumWithin && !outnumbered) {
-			n.host.Count(tally.ClockStopped)
-		} else if s.leases.Due() {
-			due = append(due, s)
+		if s.leases != nil {
+			s.sweepLeases(now)
 		}
 	}
-	if was := n.hold.Held(); was || len(due) > 0 {
-		if n.hold.Review(all); n.hold.Held() && !was {
-			n.host.Log.Warn("holding expiry: most of this node's leases fell silent together")
-		}
+	n.logHold()
+}
+
+func (s *shard) sweepLeases(now time.Duration) {
+	reason := s.doubt()
+	if !s.Serving() {
+		reason = api.HoldNoQuorum // The epoch is sealed, and the next has yet to open.
 	}
-	if n.hold.Held() {
-		n.host.Count(tally.MassSilence)
+	if reason != "" {
+		s.node.host.Count(tally.ClockStopped)
 	}
-	for _, s := range due {
-		s.leases.Expire(s.Next(), n.hold.Held(), func(service string, c registry.Change) {
-			n.served.expiries++
-			s.Append([]record.Record{record.New(c.Kind, service, record.Origin{}, false, c.Data)}, nil)
-		})
+	for _, e := range s.leases.Sweep(now, reason, s.Next()) {
+		s.node.served.expiries++
+		s.Append([]record.Record{record.New(e.Kind, e.Service, record.Origin{}, false, e.Data)}, nil)
 	}
+	s.announceHold()
 }
 
 // handOverLeases passes the timers of a closed epoch to the writer of the next,
 // which may be this node. Every renewal acknowledged in that epoch is in them.
 func (s *shard) handOverLeases() {
-	s.leases.Advance(s.node.host.Now(), s.Staleness() < quorumWithin)
-	timers := s.leases.Timers()
-	timers.Held = s.node.hold.Held()
+	timers := s.leases.HandOver(s.node.host.Now(), s.doubt())
 	timers.At, s.leases = peer.At{Shard: s.ID, Epoch: s.leasesEpoch}, nil
 	if s.Epoch() == s.leasesEpoch+1 && len(timers.Leases) > 0 {
 		e := s.node.host.ToNode(s.Info().Open().Writer().Node, peer.Control)
@@ -75,7 +64,7 @@ func (s *shard) handOverLeases() {
 }
 
 func (s *shard) takeUpLeases() {
-	s.leases, s.leasesEpoch = registry.NewLeases(s.table, s.node.host.Now()), s.Epoch()
+	s.leases, s.leasesEpoch = registry.NewLeases(s.table, s.node.host.Now(), s.node.config.Tuning.AwayAfter), s.Epoch()
 	s.onTimers(s.handed)
 }
 

@@ -27,7 +27,6 @@ import (
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
@@ -61,7 +60,7 @@ type Node struct {
 	log     *shardlog.Log
 	shards  []*shard
 	watches *watch.Watches
-	hold    registry.Hold
+	doubts  doubts
 
 	sessions []*Session
 	// marked is the session that had progress marks last, and marksOwed how many are due.
@@ -98,6 +97,7 @@ func New(given Config, w World) *Node {
 			w.Count(string(b))
 		}
 	}}
+	n.doubts.clientLag = w.ClientLag
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
 	n.detector = detector.New(n.host, c.Tuning.Suspicion)
@@ -150,6 +150,11 @@ func (n *Node) Receive(e *peer.Envelope) {
 	for _, timers := range e.Timers {
 		if n.host.Map.HasShard(timers.At.Shard) {
 			n.shards[timers.At.Shard].onTimers(timers)
+		}
+	}
+	for _, hold := range e.Holds {
+		if n.host.Map.HasShard(hold.At.Shard) {
+			n.shards[hold.At.Shard].onHold(hold)
 		}
 	}
 }

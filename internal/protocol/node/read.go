@@ -41,7 +41,8 @@ func (s *shard) whenFresh(session *Session, r *api.Request, maxStalenessUs uint6
 func (s *shard) lookup(session *Session, r *api.Request) {
 	s.node.served.lookups++
 	s.whenFreshAndUncongested(session, r, r.Lookup.MaxStalenessUs, func() {
-		answer := &api.Response{Id: r.Id, Next: uint64(s.Applied()), StalenessUs: api.Micros(s.Staleness()), ExpiryHeld: s.node.hold.Held()}
+		answer := &api.Response{Id: r.Id, Next: uint64(s.Applied()), StalenessUs: api.Micros(s.Staleness())}
+		answer.SetExpiryHeld(s.ExpiryHeld())
 		switch f := r.Lookup.Filter; f.Kind {
 		case api.Filter_CURSOR:
 			answer.Cursor = s.table.Cursor(f.Name)

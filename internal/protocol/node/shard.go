@@ -22,6 +22,8 @@ type shard struct {
 	heads       map[string]*head
 	// handed is the latest timers from an earlier writer.
 	handed peer.Timers
+	// writersHold is kept while this node is a follower.
+	writersHold writersHold
 
 	// parked has the requests that wait for an epoch change to finish, oldest first.
 	parked []parkedRequest

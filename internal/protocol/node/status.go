@@ -27,7 +27,7 @@ func (n *Node) Status() *api.NodeStatus {
 	usage := n.host.Disk.Usage()
 	status := &api.NodeStatus{
 		Address: n.config.Addr, Problems: n.problems(), DiskBytes: usage.Bytes, Ready: n.store.Problem() == "",
-		Sessions: uint64(len(n.sessions)), Subscriptions: uint64(n.watches.Len()), ExpiryHeld: n.hold.Held(),
+		Sessions: uint64(len(n.sessions)), Subscriptions: uint64(n.watches.Len()),
 		DiskFull: usage.Full, CommitWaits: slices.Clone(n.waited.buckets[:]), CommitWaitUs: uint64(n.waited.total.Microseconds()),
 		Counters: map[string]uint64{
 			"events": n.served.events, "renewals": n.served.renewals, "expiries": n.served.expiries,
@@ -53,11 +53,9 @@ func (n *Node) Status() *api.NodeStatus {
 	if n.detector.Health(n.host.ID()).Stuck {
 		status.Problems = append(status.Problems, "the disk is taking over a second to sync, so work is moving to other nodes")
 	}
-	if n.hold.Held() {
-		status.Problems = append(status.Problems, "expiry is on hold, because most leases fell silent together: check that clients can reach this node")
-	}
-	if n.detector.Outnumbered() {
-		status.Problems = append(status.Problems, "half of the nodes or more are out of reach, so leases don't run down here: bring them back, or remove them")
+	if reason := n.expiryHeld(); reason != "" {
+		status.ExpiryHeld, status.ExpiryHeldReason = true, string(reason)
+		status.Problems = append(status.Problems, holdProblem(reason))
 	}
 	status.Cluster, status.MapVersion, status.Leader = m.Cluster, m.Version, m.Addr(n.store.Leader())
 	status.RetentionMs, status.RepairBacklog = uint64(m.Settings.Retention.Milliseconds()), n.log.RepairBacklog()

@@ -78,6 +78,7 @@ type Envelope struct {
 	Probes     []Probe     `cbor:"-"`
 	Confirms   []Confirm   `cbor:"-"`
 	Deposed    []At        `cbor:"12,keyasint,omitempty"`
+	Holds      []Hold      `cbor:"55,keyasint,omitempty"`
 
 	// Changing the epoch.
 	Seals  []At     `cbor:"13,keyasint,omitempty"`

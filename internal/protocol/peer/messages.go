@@ -178,10 +178,25 @@ type Fetched struct {
 type Timers struct {
 	At     At      `cbor:"1,keyasint"`
 	Leases []Timer `cbor:"2,keyasint"`
-	// Grace is how much longer nothing may expire, after trouble on the writer's side.
-	Grace time.Duration `cbor:"3,keyasint,omitempty"`
-	// Held says that the sender was holding expiry, which the receiver may not be.
-	Held bool `cbor:"4,keyasint,omitempty"`
+	// Silences has one element for each of Leases.
+	Silences []Silence `cbor:"55,keyasint,omitempty"`
+	// DelayedBy is the api.HoldReason for which these leases last didn't run down, if any.
+	DelayedBy string `cbor:"56,keyasint,omitempty"`
+}
+
+// A Silence is the time since a lease was last renewed, and how much of that it was
+// allowed as doubt and as grace. The next writer goes on from these, so a handover
+// doesn't start the limits on them afresh.
+type Silence struct {
+	_                       struct{} `cbor:",toarray"`
+	Length, Excused, Graced time.Duration
+	NeverRenewed            bool
+}
+
+// A Hold tells a follower that the writer holds back expiry, and for which api.HoldReason.
+type Hold struct {
+	At     At     `cbor:"1,keyasint"`
+	Reason string `cbor:"2,keyasint"`
 }
 
 // A Timer is what is left of one lease.

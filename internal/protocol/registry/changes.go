@@ -48,7 +48,8 @@ func (l *Leases) Register(in *api.Instance, ifAbsent bool, token uint64, offset 
 	if ifAbsent && l.current(Key{in.Service, in.Instance}) != nil {
 		return Change{Refusal: api.Code_CONFLICT}
 	}
-	return l.set(record.Registered, in, uint64(offset)+1, time.Duration(in.TtlMs)*time.Millisecond, token, offset)
+	reg := Registration{Incarnation: uint64(offset) + 1, TTL: time.Duration(in.TtlMs) * time.Millisecond, OnBehalfOf: in.Holder}
+	return l.set(record.Registered, in, reg, token, offset)
 }
 
 // Update changes what an incarnation says of itself, but not its lease.
@@ -57,7 +58,7 @@ func (l *Leases) Update(in *api.Instance, token uint64, offset record.Offset) Ch
 	if code := Check(reg, in.Incarnation); code != api.Code_OK {
 		return Change{Refusal: code}
 	}
-	return l.set(record.Updated, in, reg.Incarnation, reg.TTL, token, offset)
+	return l.set(record.Updated, in, *reg, token, offset)
 }
 
 // Deregister ends an incarnation.
@@ -80,10 +81,11 @@ func Check(live *Registration, incarnation uint64) api.Code {
 	return api.Code_OK
 }
 
-func (l *Leases) set(kind record.Kind, in *api.Instance, incarnation uint64, ttl time.Duration, token uint64, offset record.Offset) Change {
+// set proposes what in says of itself, with the incarnation, TTL and holder of base.
+func (l *Leases) set(kind record.Kind, in *api.Instance, base Registration, token uint64, offset record.Offset) Change {
 	stored := api.Instance{
-		Service: in.Service, Instance: in.Instance, Incarnation: incarnation,
-		Endpoint: in.Endpoint, Meta: in.Meta, Draining: in.Draining, TtlMs: uint32(ttl / time.Millisecond),
+		Service: in.Service, Instance: in.Instance, Incarnation: base.Incarnation, Holder: base.OnBehalfOf,
+		Endpoint: in.Endpoint, Meta: in.Meta, Draining: in.Draining, TtlMs: uint32(base.TTL / time.Millisecond),
 	}
 	data, _ := stored.MarshalVT()   // It can't fail.
 	reg, _ := parse(data, 0, token) // Nor can this, on what was just encoded.

@@ -2,11 +2,10 @@ package registry
 
 import (
 	"cmp"
-	"container/heap"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -21,56 +20,64 @@ type Leases struct {
 	// projected is the room that the table will use. See room.go.
 	projected projection
 
-	clock leaseClock
-	byKey map[Key]*lease
-	queue leaseQueue
-	// renewedAt is the last renewal of any lease, and heldUntil the end of a hold
-	// that came with a handover. Both are on the lease clock.
-	renewedAt, heldUntil time.Duration
+	// leases is in no particular order, and index finds a key's place in it. Every sweep
+	// visits them all, so they lie side by side in memory.
+	leases []lease
+	index  map[Key]int
+
+	doubt doubt
+	// delayedBy is the latest reason for doubt, and anyLate is whether a lease that
+	// had outlived its term was still listed at the last sweep.
+	delayedBy api.HoldReason
+	anyLate   bool
 }
 
 type lease struct {
 	*Registration
-	// deadline is on the lease clock. wake orders the queue, and is not moved by
-	// a renewal, which therefore costs one assignment.
-	deadline, wake time.Duration
-	index          int
-	// guessed means that deadline is a full TTL given for want of knowing better.
-	guessed bool
+	timer
+	basis basis
 }
+
+// A basis says what a lease's timer was started by.
+type basis uint8
+
+const (
+	registered basis = iota
+	renewed
+	// guessed means that this writer doesn't know when the lease was last renewed.
+	guessed
+)
 
 // NewLeases starts the timers of a writer that begins to serve. It can't know
 // when each lease was last renewed, so each gets its own full term, and at least
-// the grace, until Adopt knows better.
-func NewLeases(table *Table, now time.Duration) *Leases {
-	l := &Leases{table: table, proposed: map[Key]proposal{}, byKey: map[Key]*lease{}, clock: leaseClock{lastRead: now}}
-	for reg := range table.all {
-		t := l.start(reg, now)
-		t.deadline, t.guessed = max(t.deadline, grace), true
+// the grace, until Adopt knows better. doubtLimit is the limit of doubt.go.
+func NewLeases(table *Table, now, doubtLimit time.Duration) *Leases {
+	l := &Leases{table: table, proposed: map[Key]proposal{}, index: map[Key]int{}, doubt: doubt{limit: doubtLimit, judged: now}}
+	// The order of expiries must not depend on the order of Go's maps.
+	byIncarnation := func(a, b *Registration) int { return cmp.Compare(a.Incarnation, b.Incarnation) }
+	for _, reg := range slices.SortedFunc(table.all, byIncarnation) {
+		t := startTimer(reg.TTL, now)
+		t.deadline = max(t.deadline, now+grace)
+		l.add(lease{reg, t, guessed})
 	}
 	return l
 }
 
-// after returns a deadline that is at least d away. The lease clock was last
-// advanced a little while ago, and may yet count that while.
-func (l *Leases) after(d, now time.Duration) time.Duration {
-	return l.clock.now + min(now-l.clock.lastRead, longestStep) + d
+func (l *Leases) add(t lease) {
+	l.index[t.Key] = len(l.leases)
+	l.leases = append(l.leases, t)
 }
 
-// term returns how long a renewal keeps a lease. A holder that can't reach the
-// writer needs about a second to go round by another node, which a short TTL
-// doesn't leave it. Such leases get a little more.
-func term(ttl time.Duration) time.Duration {
-	const extra, short = 700 * time.Millisecond, 2500 * time.Millisecond
-	return host.Padded(max(ttl, min(ttl+extra, short)))
-}
-
-func (l *Leases) start(reg *Registration, now time.Duration) *lease {
-	t := &lease{Registration: reg, deadline: l.after(term(reg.TTL), now)}
-	t.wake = t.deadline
-	l.byKey[reg.Key] = t
-	heap.Push(&l.queue, t)
-	return t
+func (l *Leases) remove(key Key) {
+	i, ok := l.index[key]
+	if !ok {
+		return
+	}
+	last := len(l.leases) - 1
+	l.leases[i] = l.leases[last]
+	l.index[l.leases[i].Key] = i
+	l.leases = slices.Delete(l.leases, last, last+1)
+	delete(l.index, key)
 }
 
 // Applied follows a record about reg that the table has just applied.
@@ -81,12 +88,9 @@ func (l *Leases) Applied(e record.Entry, reg *Registration, now time.Duration) {
 	if e.Record.Kind() == record.Updated {
 		return
 	}
-	if old := l.byKey[reg.Key]; old != nil {
-		heap.Remove(&l.queue, old.index)
-		delete(l.byKey, reg.Key)
-	}
+	l.remove(reg.Key)
 	if e.Record.Kind() == record.Registered {
-		l.start(reg, now)
+		l.add(lease{reg, startTimer(reg.TTL, now), registered})
 	}
 }
 
@@ -99,51 +103,75 @@ func (l *Leases) Renew(key Key, incarnation uint64, now time.Duration) api.Code 
 	if code != api.Code_OK {
 		return code
 	}
-	t := l.byKey[key]
-	t.deadline, t.guessed = l.after(term(t.TTL), now), false
-	l.renewedAt = l.clock.now
+	t := &l.leases[l.index[key]]
+	t.timer, t.basis = startTimer(t.ttl, now), renewed
 	if Check(l.current(key), incarnation) != api.Code_OK {
 		return api.Code_RETRY
 	}
 	return api.Code_OK
 }
 
-// Advance moves the lease clock, and reports whether it was running. inTouch
-// says that the writer is where holders can reach it, and has its quorum.
-func (l *Leases) Advance(now time.Duration, inTouch bool) bool { return l.clock.advance(now, inTouch) }
-
-// Due reports whether Expire has anything to look at.
-func (l *Leases) Due() bool {
-	return len(l.queue) > 0 && l.queue[0].wake <= l.clock.now && l.clock.calmAt <= l.clock.now
-}
-
-// Expire passes propose the record for each lease that has run out, to be
-// appended at offset and those after it. With hold, leases get holdTTLs more.
-func (l *Leases) Expire(offset record.Offset, hold bool, propose func(service string, c Change)) {
-	now := l.clock.now
-	hold = hold || now < l.heldUntil
-	for end := offset + expiriesPerSweep; l.Due() && offset < end; {
-		t := l.queue[0]
-		switch reg := l.current(t.Key); {
-		case t.deadline > now:
-			t.wake = t.deadline
-		case hold && now < t.deadline+holdTTLs*t.TTL, Check(reg, t.Incarnation) != api.Code_OK:
-			t.wake = now + recheckAfter
-		default:
-			propose(t.Service, l.end(record.Expired, reg, offset))
-			offset, t.wake = offset+1, now+recheckAfter
+// Sweep accounts for the time since the last sweep, given the writer's reason to doubt
+// that holders can reach it, if it has one. It returns the expiry of each lease that has
+// run out, which the caller must append at offset and the offsets after it.
+func (l *Leases) Sweep(now time.Duration, reason api.HoldReason, offset record.Offset) (expiries []Expiry) {
+	v := l.judge(now, reason)
+	l.anyLate = false
+	for i := range l.leases {
+		t := &l.leases[i]
+		if !v.apply(&t.timer) || len(expiries) == expiriesPerSweep {
+			l.anyLate = l.anyLate || t.late(now)
+			continue
 		}
-		heap.Fix(&l.queue, 0)
+		// A record that ends or replaces the lease may be on its way already.
+		if reg := l.current(t.Key); Check(reg, t.Incarnation) == api.Code_OK {
+			expiries = append(expiries, Expiry{t.Service, l.end(record.Expired, reg, offset)})
+			offset++
+		}
 	}
+	return expiries
 }
 
-// Timers returns what is left of each lease and of the grace, for the next
-// epoch's writer. No renewal may be acknowledged afterwards.
-func (l *Leases) Timers() peer.Timers {
-	timers := peer.Timers{Leases: make([]peer.Timer, 0, len(l.queue)), Grace: l.clock.calmAt - l.clock.now}
-	for _, t := range l.queue {
-		// An overdue lease has less than nothing left, or each handover would start its hold afresh.
-		timers.Leases = append(timers.Leases, peer.Timer{Incarnation: t.Incarnation, Left: t.deadline - l.clock.now})
+// An Expiry is the record that ends a lease of a service.
+type Expiry struct {
+	Service string
+	Change
+}
+
+func (l *Leases) judge(now time.Duration, reason api.HoldReason) verdict {
+	v := l.doubt.judge(now, reason)
+	l.delayedBy = cmp.Or(v.reason, l.delayedBy)
+	return v
+}
+
+// Held says why the shard may list instances that are dead, or is empty. That is so
+// during a doubt, and afterwards until every lease that it kept is renewed or expired.
+func (l *Leases) Held(now time.Duration) api.HoldReason {
+	switch {
+	case len(l.leases) == 0:
+		return ""
+	case now-l.doubt.judged > LongestGap:
+		return api.HoldPaused // The next sweep will find that out.
+	case l.doubt.lasted > LongestGap || l.anyLate:
+		return l.delayedBy
+	}
+	return ""
+}
+
+// HandOver returns the timers for the next epoch's writer, given the reason for doubt as
+// in Sweep. No renewal may be acknowledged afterwards.
+func (l *Leases) HandOver(now time.Duration, reason api.HoldReason) peer.Timers {
+	// Any doubt ends here, with its grace, since the next writer may not share it.
+	untilNow, ending := l.judge(now, reason), l.judge(now, "")
+	timers := peer.Timers{DelayedBy: string(l.delayedBy)}
+	for i := range l.leases {
+		t := &l.leases[i]
+		untilNow.apply(&t.timer)
+		ending.apply(&t.timer)
+		timers.Leases = append(timers.Leases, peer.Timer{Incarnation: t.Incarnation, Left: t.deadline - now})
+		timers.Silences = append(timers.Silences, peer.Silence{
+			Length: now - t.heard, Excused: t.excused, Graced: t.graced, NeverRenewed: t.basis == registered,
+		})
 	}
 	return timers
 }
@@ -152,48 +180,28 @@ func (l *Leases) Timers() peer.Timers {
 // that deploys and rebalancing don't keep the dead alive. They are not padded
 // again: the TTL's padding covers any series of clocks.
 func (l *Leases) Adopt(timers peer.Timers, now time.Duration) {
-	l.clock.calmAt = max(l.clock.calmAt, l.clock.now+timers.Grace)
-	if timers.Held {
-		l.heldUntil = l.clock.now + grace
+	l.delayedBy = cmp.Or(api.HoldReason(timers.DelayedBy), l.delayedBy)
+	handed := make(map[uint64]int, len(timers.Leases))
+	for i, t := range timers.Leases {
+		handed[t.Incarnation] = i
 	}
-	left := make(map[uint64]time.Duration, len(timers.Leases))
-	for _, t := range timers.Leases {
-		left[t.Incarnation] = t.Left
-	}
-	for _, t := range l.queue {
-		if d, ok := left[t.Incarnation]; ok && t.guessed {
-			t.deadline, t.guessed = min(t.deadline, l.after(d, now)), false
-			t.wake = t.deadline
+	for i := range l.leases {
+		t := &l.leases[i]
+		at, ok := handed[t.Incarnation]
+		if !ok || t.basis != guessed {
+			continue
 		}
+		t.deadline, t.basis = min(t.deadline, now+timers.Leases[at].Left), renewed
+		if at < len(timers.Silences) {
+			silence := timers.Silences[at]
+			t.heard, t.excused, t.graced = now-silence.Length, silence.Excused, silence.Graced
+			if silence.NeverRenewed {
+				t.basis = registered
+			}
+		}
+		l.anyLate = l.anyLate || t.late(now)
 	}
-	heap.Init(&l.queue)
 }
 
 // Len returns the number of leases.
-func (l *Leases) Len() int { return len(l.queue) }
-
-// leaseQueue is a heap.Interface, the next lease to wake first.
-type leaseQueue []*lease
-
-func (q leaseQueue) Len() int { return len(q) }
-
-func (q leaseQueue) Less(i, j int) bool {
-	return cmp.Or(cmp.Compare(q[i].wake, q[j].wake), cmp.Compare(q[i].Incarnation, q[j].Incarnation)) < 0
-}
-
-func (q leaseQueue) Swap(i, j int) {
-	q[i], q[j] = q[j], q[i]
-	q[i].index, q[j].index = i, j
-}
-
-func (q *leaseQueue) Push(x any) {
-	x.(*lease).index = len(*q)
-	*q = append(*q, x.(*lease))
-}
-
-func (q *leaseQueue) Pop() any {
-	last := len(*q) - 1
-	t := (*q)[last]
-	(*q)[last], *q = nil, (*q)[:last]
-	return t
-}
+func (l *Leases) Len() int { return len(l.leases) }

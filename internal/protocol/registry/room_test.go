@@ -20,7 +20,7 @@ type pipeline struct {
 	pending []record.Entry
 }
 
-func newPipeline() *pipeline { return &pipeline{Leases: NewLeases(NewTable(), time.Hour)} }
+func newPipeline() *pipeline { return &pipeline{Leases: NewLeases(NewTable(), time.Hour, time.Hour)} }
 
 // propose reports whether the change was taken.
 func (p *pipeline) propose(name string, token uint64, c Change) bool {

@@ -28,8 +28,8 @@ type Registration struct {
 	Key
 	Incarnation uint64
 	TTL         time.Duration
-	// Holder is the producer that registered it.
-	Holder uint64
+	// Holder is the producer that registered it, and OnBehalfOf is api.Instance.Holder.
+	Holder, OnBehalfOf uint64
 	// Data is the encoded api.Instance.
 	Data []byte
 
@@ -63,7 +63,7 @@ func parse(data []byte, holder, token uint64) (*Registration, error) {
 	}
 	return &Registration{
 		Key: Key{in.Service, in.Instance}, Incarnation: in.Incarnation, TTL: time.Duration(in.TtlMs) * time.Millisecond,
-		Holder: holder, Data: data, token: token, size: size,
+		Holder: holder, OnBehalfOf: in.Holder, Data: data, token: token, size: size,
 	}, nil
 }
 

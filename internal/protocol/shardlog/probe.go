@@ -28,6 +28,8 @@ const (
 type freshness struct {
 	// at is a time by which every write acknowledged anywhere is applied here, or 0.
 	at time.Duration
+	// movedAt is when at last moved.
+	movedAt time.Duration
 	// claim is what at will be once the state has come far enough.
 	claim   claim
 	waiters []waiter
@@ -50,6 +52,15 @@ func (s *Shard) Staleness() time.Duration {
 		return math.MaxInt64
 	}
 	return host.Padded(s.log.Now() - s.freshness.at)
+}
+
+// SinceConfirmation returns how long ago another replica's confirmation of the epoch last
+// arrived. Unlike Staleness, it doesn't grow with the time that probes spend on their way.
+func (s *Shard) SinceConfirmation() time.Duration {
+	if s.freshness.at == 0 {
+		return math.MaxInt64
+	}
+	return s.log.Now() - s.freshness.movedAt
 }
 
 // Confirm calls done(true) once the state has everything that was acknowledged
@@ -131,7 +142,7 @@ func (s *Shard) onConfirm(from peer.Sender, c peer.Confirm) {
 func (s *Shard) settleFreshness() {
 	fresh := &s.freshness
 	if fresh.claim.at > fresh.at && s.state.loaded && s.state.applied >= fresh.claim.applied {
-		fresh.at = fresh.claim.at
+		fresh.at, fresh.movedAt = fresh.claim.at, s.log.Now()
 		s.release(fresh.at, true)
 	}
 }

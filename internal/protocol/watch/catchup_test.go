@@ -23,6 +23,8 @@ var event = record.New(record.Event, "orders", record.Origin{}, false, make([]by
 func (l *slowLog) Applied() record.Offset   { return l.length }
 func (l *slowLog) Staleness() time.Duration { return 0 }
 
+func (l *slowLog) ExpiryHeld() api.HoldReason { return "" }
+
 func (l *slowLog) Read(q record.Query, done func(record.Page, error)) {
 	page := record.Page{Next: q.Start()}
 	for ; page.Next < l.length && !page.Full(q); page.Next++ {

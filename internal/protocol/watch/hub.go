@@ -28,6 +28,8 @@ type Log interface {
 	Diverged(cursor record.Offset) bool
 	// Snapshot returns the registry at Applied.
 	Snapshot(record.Filter) [][]byte
+	// ExpiryHeld says why that may list instances that are dead, or is empty.
+	ExpiryHeld() api.HoldReason
 }
 
 // A Hub has the subscriptions of one shard.

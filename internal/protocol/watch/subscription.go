@@ -121,7 +121,11 @@ func (s *Subscription) position() *api.Response {
 	if !s.live {
 		return &api.Response{Id: s.id, Next: uint64(s.next), StalenessUs: api.UnknownStaleness}
 	}
-	return &api.Response{Id: s.id, Next: uint64(s.hub.next), StalenessUs: api.Micros(s.hub.log.Staleness())}
+	answer := &api.Response{Id: s.id, Next: uint64(s.hub.next), StalenessUs: api.Micros(s.hub.log.Staleness())}
+	if s.filter.Class != record.Stream {
+		answer.SetExpiryHeld(s.hub.log.ExpiryHeld())
+	}
+	return answer
 }
 
 // restart tells the subscriber that its history begins again: with the present

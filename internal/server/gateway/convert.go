@@ -67,6 +67,7 @@ func fromEvent(e client.Event, cursor client.Cursor) *api.Event {
 	event := &api.Event{
 		Type: eventTypes[e.Type], Cursor: string(cursor), Shard: e.Shard, Epoch: e.Epoch, Offset: e.Offset,
 		Instances: fromInstances(e.Instances), StalenessMs: feed.Millis(e.Staleness),
+		ExpiryHeld: e.ExpiryHeld, ExpiryHeldReason: string(e.ExpiryHeldReason),
 	}
 	if e.Type == client.Appended {
 		event.Stream, event.Data = e.Name, e.Data
@@ -104,6 +105,6 @@ func fromListing(l client.Listing, err error) (*api.DiscoverResponse, error) {
 	}
 	return &api.DiscoverResponse{
 		Instances: fromInstances(l.Instances), Cursor: string(l.Cursor()), StalenessMs: feed.Millis(l.Staleness),
-		MissingShards: l.Missing, ExpiryHeld: l.ExpiryHeld,
+		MissingShards: l.Missing, ExpiryHeld: l.ExpiryHeld, ExpiryHeldReason: string(l.ExpiryHeldReason),
 	}, nil
 }

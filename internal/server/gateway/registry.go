@@ -3,6 +3,9 @@ package gateway
 import (
 	"context"
 
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 )
@@ -11,12 +14,24 @@ import (
 // a lease must say that its holder is alive, not that a node is.
 func (g *Gateway) Register(ctx context.Context, r *api.RegisterRequest) (*api.RegisterResponse, error) {
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.RegisterResponse, error) {
-		ack, err := c.RegisterOnce(ctx, toInstance(r.Registration), r.IfAbsent)
+		ack, err := c.RegisterFor(ctx, holderOf(ctx), toInstance(r.Registration), r.IfAbsent)
 		if err != nil {
 			return nil, err
 		}
 		return &api.RegisterResponse{Incarnation: ack.Incarnation(), Write: fromAck(ack)}, nil
 	})
+}
+
+// holderOf names the connection that a call came on, which is the nearest thing to a
+// client that a gateway can see. Calls over HTTP share one, and so name their own.
+func holderOf(ctx context.Context) string {
+	if named := metadata.ValueFromIncomingContext(ctx, api.HolderKey); len(named) > 0 {
+		return named[0]
+	}
+	if caller, ok := peer.FromContext(ctx); ok {
+		return caller.Addr.String()
+	}
+	return ""
 }
 
 // Renew implements api.TidelineServer.

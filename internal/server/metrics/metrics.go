@@ -92,7 +92,11 @@ func (s scrape) health(status *api.NodeStatus) {
 	s.gauge("members_unreachable", "Members that this node can't hear.", unreachable)
 	s.gauge("epoch_store_leader", "Whether this node leads the epoch store.", oneIf(status.Leader == status.Address))
 	s.gauge("map_version", "The version of this node's map.", float64(status.MapVersion))
-	s.gauge("expiry_held", "Whether expiry is on hold, because most leases fell silent together.", oneIf(status.ExpiryHeld))
+	s.gauge("expiry_held", "Whether a shard that this node writes may list dead instances, because expiry is on hold.", oneIf(status.ExpiryHeld))
+	why := describe("expiry_held_reason", "Whether expiry is on hold for this reason.", "reason")
+	for _, reason := range api.HoldReasons {
+		s <- prometheus.MustNewConstMetric(why, prometheus.GaugeValue, oneIf(status.ExpiryHeldReason == string(reason)), string(reason))
+	}
 }
 
 func (s scrape) shards(status *api.NodeStatus) {

@@ -47,6 +47,8 @@ const (
 	readsPerLook = 8
 	// idleWait is how long a round waits before it checks for Close.
 	idleWait = 100 * time.Millisecond
+	// maxEvents is how many ready connections are listed at a time. One may stand for all urgent ones.
+	maxEvents = 512
 	// maxRounds is how many rounds may overlap, given the threads.
 	maxRounds = 3
 )
@@ -77,6 +79,10 @@ type Poller struct {
 	closed  atomic.Bool
 	// gap is the time between rounds, or 0 while they are not paced.
 	gap atomic.Int64
+	// caughtUpAt is when a round last found nothing that it would leave unread. It is
+	// counted from born.
+	caughtUpAt atomic.Int64
+	born       time.Time
 	// sent belongs to the caller of Send and Sent.
 	sent *Batch
 
@@ -86,7 +92,11 @@ type Poller struct {
 		ordinary, urgent []event
 		// waiting is the end of ordinary, which no round has had time for yet.
 		waiting []event
-		buffer  [64 << 10]byte
+		// listedAt is when ordinary was listed. leftOver is set if it lacks some connections
+		// that were ready then, or one of them had more to read than its allowance.
+		listedAt time.Duration
+		leftOver bool
+		buffer   [64 << 10]byte
 		// frames have come since windowAt.
 		windowAt time.Time
 		frames   int
@@ -106,7 +116,7 @@ func New(turn func()) (*Poller, error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting the poller: %w", err)
 	}
-	p := &Poller{turn: turn, ready: ready, sent: new(Batch)}
+	p := &Poller{turn: turn, ready: ready, sent: new(Batch), born: time.Now()}
 	for range threads(maxRounds) {
 		p.running.Go(p.run)
 	}
@@ -118,6 +128,10 @@ func threads(most int) int { return min(max(runtime.GOMAXPROCS(0)/2, 1), most) }
 
 // Paced reports whether a turn is coming within about a round, even if nothing arrives.
 func (p *Poller) Paced() bool { return p.gap.Load() > 0 }
+
+// Lag returns how long bytes may have been waiting unread in the socket of an ordinary
+// connection. On a poller that keeps up, that is at most about idleWait.
+func (p *Poller) Lag() time.Duration { return time.Since(p.born) - time.Duration(p.caughtUpAt.Load()) }
 
 // Adopt takes over a connection, which is a *Socket or leads to one through
 // NetConn methods. From then on only the poller may close it.
@@ -181,12 +195,18 @@ func (p *Poller) read() bool {
 		}
 		r.ordinary = p.resolve(p.ready.wait(r.ordinary[:0], limit))
 		r.waiting = r.ordinary
+		r.listedAt, r.leftOver = time.Since(p.born), len(r.ordinary) >= maxEvents-1
 	}
 	due := wasPaced || len(r.waiting) > 0
 	for began := time.Now(); len(r.waiting) > 0 && time.Since(began) < longestRead; {
 		n := min(len(r.waiting), readsPerLook)
-		p.readEach(r.waiting[:n])
+		if more := p.readEach(r.waiting[:n]); more {
+			r.leftOver = true
+		}
 		r.waiting = r.waiting[n:]
+	}
+	if len(r.waiting) == 0 && !r.leftOver {
+		p.caughtUpAt.Store(int64(r.listedAt))
 	}
 	// These come last, so that what they say is fresh in the turn.
 	r.urgent = p.resolve(p.ready.urgent(r.urgent[:0]))
@@ -211,12 +231,15 @@ func (p *Poller) resolve(events []event) []event {
 	return events
 }
 
-func (p *Poller) readEach(events []event) {
+// readEach reports whether any of the connections may have more to read.
+func (p *Poller) readEach(events []event) (more bool) {
 	for _, e := range events {
 		if e.conn != nil {
 			e.conn.onReady(e, p.reading.buffer[:])
+			more = more || e.conn.socket.mayHaveMore
 		}
 	}
+	return more
 }
 
 // gapFor returns the time between rounds, given the frames in a countWindow.

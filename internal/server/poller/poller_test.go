@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -140,4 +141,39 @@ func TestABadFrameClosesTheConnection(t *testing.T) {
 	_, err := io.WriteString(client, "these bytes are not a frame")
 	check(t, err)
 	<-e.closed
+}
+
+// A stuck handler doesn't return from a frame until it is released.
+type stuck struct{ entered, release chan struct{} }
+
+func (s stuck) Frame([]byte) error {
+	close(s.entered)
+	<-s.release
+	return nil
+}
+
+func (stuck) Receiving() {}
+
+func (stuck) Closed(error) {}
+
+func TestTheLagGrowsUntilTheSocketsAreRead(t *testing.T) {
+	const delay = 3 * idleWait
+	p := start(t)
+	client, accepted := socketPair(t)
+	s := stuck{make(chan struct{}), make(chan struct{})}
+	adopt(t, p, accepted, Options{MaxFrame: 1 << 10}, s)
+	_, err := client.Write(frame.Append(nil, message("renew").Encode))
+	check(t, err)
+
+	<-s.entered
+	time.Sleep(delay)
+	if lag := p.Lag(); lag < delay {
+		t.Errorf("after %v without a read, the lag is %v", delay, lag)
+	}
+	close(s.release)
+	for end := time.Now().Add(time.Minute); p.Lag() >= delay; time.Sleep(time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatalf("an idle poller has a lag of %v", p.Lag())
+		}
+	}
 }

@@ -11,7 +11,7 @@ import (
 // to the end each time.
 type readiness struct {
 	all, inner int
-	events     [512]unix.EpollEvent
+	events     [maxEvents]unix.EpollEvent
 }
 
 func newReadiness() (r *readiness, err error) {

@@ -24,6 +24,8 @@ type Socket struct {
 	fd       int
 	// allowance is what may still be read in this round.
 	allowance int
+	// mayHaveMore is set if the last read filled its buffer.
+	mayHaveMore bool
 	// unwritten is what the socket had no room for.
 	unwritten []byte
 }
@@ -95,6 +97,7 @@ func (s *Socket) Read(p []byte) (int, error) {
 		return 0, errLater
 	}
 	n, err := socketio.Read(uintptr(s.fd), p)
+	s.mayHaveMore = n == len(p)
 	switch {
 	case n == 0:
 		return 0, cmp.Or(err, errLater)

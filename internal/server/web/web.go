@@ -83,6 +83,9 @@ func jsonRoutes(service api.TidelineClient) http.Handler {
 		runtime.WithErrorHandler(onCallError),
 		runtime.WithRoutingErrorHandler(onNoRoute),
 		runtime.WithOutgoingHeaderMatcher(func(string) (string, bool) { return "", false }),
+		runtime.WithMetadata(func(_ context.Context, r *http.Request) metadata.MD {
+			return metadata.Pairs(api.HolderKey, r.RemoteAddr)
+		}),
 		runtime.WithDisablePathLengthFallback(),
 	)
 	_ = routes.RegisterTidelineHandlerClient(context.Background(), mux, service) // It never fails.

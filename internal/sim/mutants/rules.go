@@ -77,16 +77,20 @@ var All = []Mutant{
 		{"protocol/registry/leases.go", "if Check(l.current(key), incarnation) != api.Code_OK {", "if false {"},
 	}},
 	{"14a", "a new writer gives unknown leases half their TTL", []Edit{
-		{"protocol/registry/leases.go", "max(t.deadline, grace), true", "t.deadline/2, true; t.wake = t.deadline; heap.Init(&l.queue)"},
+		{"protocol/registry/leases.go", "max(t.deadline, now+grace)", "now + reg.TTL/2"},
 	}},
 	{"14b", "timers are not passed on in a handover", []Edit{
 		{"protocol/node/leases.go", "s.leases.Adopt(timers, s.node.host.Now())", ""},
 	}},
-	{"15a", "the lease clock runs on in a minority of the nodes", []Edit{
-		{"protocol/node/leases.go", "outnumbered := n.detector.Outnumbered()", "outnumbered := false"},
+	{"15a", "leases run down in a minority of the nodes", []Edit{
+		{"protocol/node/doubt.go", "case inMinority:", "case inMinority && false:"},
 	}},
-	{"15b", "the lease clock runs on through pauses and without a quorum", []Edit{
-		{"protocol/registry/clock.go", "!inTouch || step > longestStep", "false"},
+	{"15b", "leases run down through pauses and without a quorum", []Edit{
+		{"protocol/registry/doubt.go", "t.deadline += silence\n\t\treturn false", "return false"},
+		{"protocol/registry/doubt.go", "v.grace, v.longGrace = d.lasted > LongestGap, d.massSilence", ""},
+	}},
+	{"15c", "leases run down while their renewals wait unread", []Edit{
+		{"protocol/node/doubt.go", "n.doubts.clientLag() > registry.LongestLag", "false"},
 	}},
 	{"17a", "staleness runs from when a probe was answered, not sent", []Edit{
 		{"protocol/shardlog/probe.go", "claim{c.Probe.Stamp, c.Applied}", "claim{s.log.Now(), c.Applied}"},

@@ -25,6 +25,7 @@ func (s *story) scheduleFaults() {
 		{churn, s.blackout},
 		{1, s.split},
 		{2, s.unplug},
+		{1, onTarget(s.overload)},
 		{2, onTarget(s.maroon)},
 		{6, s.ambush},
 		{3 * churn, s.corner},
@@ -128,6 +129,15 @@ func (s *story) rollingRestart() {
 func (s *story) pause(n *sim.Node) {
 	n.Pause()
 	s.forAWhile(n.Resume)
+}
+
+// overload leaves out clusters with a short AwayAfter, since one that lasts longer may cost leases.
+func (s *story) overload(n *sim.Node) {
+	if s.config.Tuning.AwayAfter != 0 {
+		return
+	}
+	n.Overload()
+	s.forAWhile(n.CatchUp)
 }
 
 // cut cuts each of side from each of rest, both ways or only one.

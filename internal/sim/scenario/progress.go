@@ -24,6 +24,7 @@ func (s *story) calmDown() {
 	for _, n := range s.Nodes {
 		n.ResumeDisk()
 		n.Resume()
+		n.CatchUp()
 	}
 	for _, u := range s.users {
 		u.Mend()

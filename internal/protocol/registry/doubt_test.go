@@ -1,0 +1,81 @@
+package registry
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+const (
+	sweep = 100 * time.Millisecond
+	sec   = time.Second
+)
+
+// A spell is a stretch of time with one reason for doubt, or none.
+type spell struct {
+	reason api.HoldReason
+	length time.Duration
+}
+
+// lifetime returns how long a silent lease lives if the spells repeat.
+func lifetime(ttl, limit time.Duration, spells []spell) (now time.Duration) {
+	d, t := doubt{limit: limit}, startTimer(ttl, 0)
+	for {
+		for _, s := range spells {
+			step, reason := sweep, s.reason
+			if reason == api.HoldPaused {
+				step, reason = s.length, "" // A writer learns of a pause only from the gap.
+			}
+			for end := now + s.length; now < end; {
+				now += step
+				runOut := d.judge(now, reason).apply(&t)
+				if runOut {
+					return now
+				}
+			}
+		}
+	}
+}
+
+func TestHowLongASilentLeaseLives(t *testing.T) {
+	const ttl, limit = 10 * sec, 60 * sec
+	calm := spell{"", time.Hour}
+	for name, c := range map[string]struct {
+		ttl    time.Duration
+		spells []spell
+		want   time.Duration
+	}{
+		"no doubt":                          {ttl, []spell{calm}, ttl},
+		"a short TTL is lengthened":         {sec, []spell{calm}, sec + shortTTLExtra},
+		"time in doubt doesn't count":       {ttl, []spell{{api.HoldMinority, 20 * sec}, calm}, 20*sec + ttl},
+		"a doubt ends in a grace":           {ttl, []spell{{"", 9 * sec}, {api.HoldOverloaded, sec}, calm}, 10*sec + grace},
+		"a moment's doubt earns none":       {ttl, []spell{{"", 9 * sec}, {api.HoldNoQuorum, sweep}, calm}, ttl + sweep},
+		"a mass silence ends in a TTL":      {ttl, []spell{{"", 5 * sec}, {api.HoldMassSilence, 3 * sec}, calm}, 8*sec + ttl},
+		"that grace is limited too":         {90 * sec, []spell{{"", 80 * sec}, {api.HoldMassSilence, sec}, calm}, 81*sec + limit},
+		"doubt is limited":                  {ttl, []spell{{api.HoldOverloaded, time.Hour}}, ttl + limit},
+		"a change of reason doesn't matter": {ttl, []spell{{api.HoldOverloaded, sec}, {api.HoldMinority, sec}}, ttl + limit},
+		"nor do breaks":                     {ttl, []spell{{api.HoldMinority, 20 * sec}, {"", sweep}}, ttl + limit},
+		"no quorum never counts":            {ttl, []spell{{api.HoldNoQuorum, 10 * limit}, calm}, ttl + 10*limit},
+		"nor does a pause":                  {ttl, []spell{{api.HoldPaused, 10 * limit}, calm}, ttl + 10*limit},
+		"six stalls earn one grace":         {ttl, []spell{{"", 2 * sec}, {api.HoldPaused, sec}}, ttl + 6*sec + grace},
+		"the rest of a grace is kept": {
+			ttl, []spell{{"", 8 * sec}, {api.HoldPaused, sec}, {"", 2 * sec}, {api.HoldMinority, sec}, calm}, 12*sec + grace,
+		},
+	} {
+		got := lifetime(c.ttl, limit, c.spells)
+		if got < c.want || got > c.want+2*sweep {
+			t.Errorf("%s: it lived %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+// After a pause, a node may read a renewal before it sweeps.
+func TestAPauseBeforeARenewalIsNotExcused(t *testing.T) {
+	const ttl, woke = 10 * sec, time.Hour
+	d, renewed := doubt{limit: time.Minute}, startTimer(ttl, woke)
+	d.judge(woke, "").apply(&renewed)
+	if left := renewed.deadline - woke; left != term(ttl) {
+		t.Errorf("it has %v left", left)
+	}
+}

@@ -1,0 +1,309 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/sim"
+)
+
+// These stories are about both sides of rules 15 and 16: a writer that doubts that
+// holders can reach it keeps the living, and no doubt keeps the dead for long.
+
+// abandonLeases registers a lease in each shard, which nobody renews.
+func (s *story) abandonLeases(ttl time.Duration) {
+	for shard := range s.Map().Shards {
+		s.client.Register(s.NameIn(record.ShardID(shard)), "dead", ttl).Must()
+	}
+}
+
+// listings returns the answers that list an instance, of a linearizable look-up in
+// each shard. Shards that are down are left out.
+func (s *story) listings() (listings []*api.Response) {
+	s.client.Timeout = time.Second
+	var lookups []*sim.Op
+	for shard := range record.ShardID(len(s.Map().Shards)) {
+		lookups = append(lookups, s.client.Lookup(shard, sim.Service(s.NameIn(shard)), 0))
+	}
+	for _, op := range lookups {
+		if op.Wait().Err == nil && len(op.Response.Snapshot) > 0 {
+			listings = append(listings, op.Response)
+		}
+	}
+	return listings
+}
+
+func (s *story) expectNoneListed() {
+	s.t.Helper()
+	listings := s.listings()
+	s.expect(len(listings) == 0, "%d shards still list a dead instance", len(listings))
+}
+
+func (s *story) countExpiries() (count int) {
+	for shard := range s.Map().Shards {
+		for _, e := range s.Log(record.ShardID(shard)) {
+			if e.Record.Kind() == record.Expired {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func TestDrainedNodesThatAreStoppedDoNotDelayExpiry(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 3})
+	old := slices.Clone(s.Nodes)
+	for range 3 {
+		s.AddNode()
+	}
+	s.Settle()
+	for _, n := range old {
+		s.insist(&api.Admin{Drain: n.Addr}, func() bool { return s.state(n) == shardmap.Draining })
+	}
+	s.until(func() bool { return len(s.Others(slices.Concat(old, s.Voters())...)) == 0 && len(s.Voters()) == 3 })
+	s.Settle()
+	for _, n := range old {
+		n.Stop()
+	}
+	s.abandonLeases(ttl)
+	s.Run(ttl + time.Second)
+	s.expectNoneListed()
+}
+
+func TestSlowLinksDoNotDelayExpiry(t *testing.T) {
+	const roundTrip = 400 * time.Millisecond
+	s := begin(t, sim.Config{Tuning: node.Tuning{Suspicion: 2 * time.Second}})
+	s.Drop(func(m sim.Message) bool {
+		s.After(roundTrip/2, func() { s.Deliver(m) })
+		return true
+	})
+	s.Run(time.Second)
+	s.abandonLeases(ttl)
+	s.Run(ttl + time.Second)
+	s.expectNoneListed()
+}
+
+func TestAWriterThatKeepsStallingGivesOneGrace(t *testing.T) {
+	const stall, stalls = 310 * time.Millisecond, 4
+	s := begin(t, sim.Config{Tuning: node.Tuning{Suspicion: 500 * time.Millisecond}})
+	writer := s.Writer(0)
+	s.abandonLeases(ttl)
+	for range stalls {
+		s.Run(2 * time.Second)
+		writer.Pause()
+		s.Run(stall)
+		writer.Resume()
+	}
+	s.expect(s.Writer(0) == writer, "the writer has changed")
+	s.expectNoneListed()
+}
+
+// With this seed, half of the nodes that one survivor watches closely are in the zone that dies.
+func TestLosingOneZoneOfThreeDoesNotStopExpiry(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, sim.Config{Nodes: 15, Zones: 3, Shards: 30, Seed: 6})
+	s.abandonLeases(ttl)
+	zone := slices.Index(s.Nodes, s.Leader()) % 3
+	for i, n := range s.Nodes {
+		if i%3 == zone {
+			n.Crash()
+		}
+	}
+	s.Run(3 * ttl)
+	s.expectNoneListed()
+}
+
+// With two voters among the dead, nobody can mark them as away.
+func TestNodesThatAreGoneForGoodDelayExpiryOnlyForAwayAfter(t *testing.T) {
+	const awayAfter = 15 * time.Second
+	s := begin(t, sim.Config{Nodes: 4, Shards: 12, Tuning: node.Tuning{AwayAfter: awayAfter}})
+	s.abandonLeases(ttl)
+	for _, n := range s.Voters()[:2] {
+		n.Crash()
+	}
+	s.Run(2 * ttl)
+	listings := s.listings()
+	s.expect(len(listings) > 0, "no shard serves")
+	for _, listing := range listings {
+		s.expect(listing.ExpiryHeld, "a look-up lists the dead without a warning")
+	}
+
+	s.Run(awayAfter - ttl)
+	s.expectNoneListed()
+}
+
+// The rack has the epoch store too, so it can change epochs while no holder reaches it.
+func TestHandoversInAMinorityCostALeaseNoTime(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 12})
+	s.client.Keep(s.client.Register(billing, "live", time.Second).Must())
+	rack := s.Replicas(0)
+	for _, n := range s.Voters() {
+		if !slices.Contains(rack, n) {
+			rack = append(rack, n)
+		}
+	}
+	s.Unplug(rack...)
+	s.Run(time.Second)
+	timers := s.overhear(func(m sim.Message) bool { return len(m.Timers) > 0 })
+	for range 6 {
+		writer := s.Writer(0)
+		writer.Stop()
+		writer.Start()
+		s.Run(4 * time.Second)
+	}
+	left := func(m sim.Message) time.Duration { return m.Timers[0].Leases[0].Left }
+	first, last := left((*timers)[0]), left((*timers)[len(*timers)-1])
+	s.expect(len(*timers) >= 6 && last >= first, "%d handovers ran the lease down from %v to %v", len(*timers), first, last)
+
+	s.Heal()
+	s.Run(ttl)
+	s.expectList(s.client.Discover(billing), "live")
+}
+
+// crowd starts 16 machines, which each keep a lease of each TTL in every shard.
+func (s *story) crowd(ttls ...time.Duration) (machines []*sim.Client) {
+	for range 16 {
+		machine := s.NewClient()
+		machines = append(machines, machine)
+		var registrations []*sim.Op
+		for shard := range s.Map().Shards {
+			for _, ttl := range ttls {
+				registrations = append(registrations, machine.Register(s.NameIn(record.ShardID(shard)), machine.Unique(), ttl))
+			}
+		}
+		for _, op := range registrations {
+			machine.Keep(op.Must())
+		}
+	}
+	s.Run(slices.Max(ttls) / 2)
+	return machines
+}
+
+// The clients are left with two nodes of five, both voters. Each of the other three
+// has shards that serve, and shards that are sealed and can't get a new epoch.
+func TestClientsThatAreCutOffWithAMinorityKeepTheirLeases(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5, Shards: 15})
+	machines := s.crowd(3*time.Second, 10*time.Second, 10*time.Second, 10*time.Second)
+	minority := s.Voters()[:2]
+	s.Isolate(minority...)
+	for _, machine := range machines {
+		machine.Cut(s.Others(minority...)...)
+	}
+	s.Run(8 * time.Second)
+	s.Heal()
+	for _, machine := range machines {
+		machine.Mend()
+	}
+	s.Run(5 * time.Second)
+	s.expect(s.countExpiries() == 0, "%d leases expired", s.countExpiries())
+}
+
+// TCP doubles its wait, so a connection that sat through a cut of 8 s resends at 12.6 s.
+// The clients that dial afresh are back sooner, and that ends the doubt.
+func TestHoldersThatReturnLateAfterAMassSilenceKeepTheirLeases(t *testing.T) {
+	s := begin(t, sim.Config{})
+	machines := s.crowd(10 * time.Second)
+	for i, machine := range machines {
+		machine.Cut(s.Nodes...)
+		if i < 4 {
+			s.After(13*time.Second, machine.Mend)
+		} else {
+			s.After(8*time.Second, machine.Mend)
+		}
+	}
+	s.Run(20 * time.Second)
+	s.expect(s.countExpiries() == 0, "%d leases expired", s.countExpiries())
+}
+
+// The holder needs about a second to go round by another node. That is more than
+// is left of the shortest TTL, if the cut comes just before a renewal.
+func TestTheShortestLeaseSurvivesACutBetweenItsHolderAndTheWriter(t *testing.T) {
+	s := begin(t, sim.Config{})
+	lease := s.client.Keep(s.client.Register(billing, "a", api.MinTTL).Must())
+	s.Run(time.Second)
+	renewed := lease.Status.Renewed
+	s.until(func() bool { return lease.Status.Renewed > renewed })
+	s.client.Cut(s.Writer(0))
+	s.Run(5 * time.Second)
+	s.expectList(s.client.Discover(billing), "a")
+}
+
+// A drained node that still runs is one more sign that the holders are on the other side.
+func TestARackThatIsCutOffFromADrainedNodeAndOneMoreEvictsNobody(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4})
+	drained := s.Others(s.Voters()...)[0]
+	s.insist(&api.Admin{Drain: drained.Addr}, func() bool { return s.state(drained) == shardmap.Draining })
+	s.Settle()
+	s.client.Keep(s.client.Register(billing, "live", time.Second).Must())
+	s.unplug(s.Replicas(0)[:2]...)
+	s.expectList(s.client.Discover(billing), "live")
+}
+
+func TestAWriterThatIsBehindOnItsClientsEvictsNobody(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.client.Keep(s.client.Register(billing, "live", time.Second).Must())
+	s.client.Register(billing, "dead", time.Second).Must()
+	writer := s.Writer(0)
+	writer.Overload()
+	s.Run(3 * ttl)
+	s.expect(writer.Status().ExpiryHeldReason == string(api.HoldOverloaded), "the status doesn't give the reason")
+
+	writer.CatchUp()
+	s.Run(ttl)
+	s.expectList(s.client.Discover(billing), "live")
+}
+
+func TestEveryReplicaSaysThatExpiryIsHeldUntilTheDeadAreGone(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 6})
+	s.client.Register(billing, "dead", ttl).Must()
+	expectReason := func(want api.HoldReason) {
+		t.Helper()
+		for _, n := range s.Replicas(0) {
+			for _, r := range []*api.Request{
+				{Lookup: &api.Lookup{Filter: sim.Service(billing), MaxStalenessUs: api.Micros(time.Minute)}},
+				{Subscribe: &api.Subscribe{Filter: sim.Service(billing), Credit: 1 << 20}},
+			} {
+				answer := s.Dial(n).Send(r).Wait()
+				s.expect(answer.ExpiryHeld == (want != "") && answer.ExpiryHeldReason == string(want), "%v answers %v, want %q", n, answer, want)
+			}
+		}
+	}
+	expectReason("")
+
+	s.Isolate(s.Replicas(0)...)
+	s.Run(2 * ttl)
+	expectReason(api.HoldMinority)
+
+	// The doubt is over, but the lease that it kept is still listed.
+	s.Heal()
+	s.Run(ttl / 2)
+	expectReason(api.HoldMinority)
+
+	s.untilGone(billing)
+	s.Run(time.Second / 2)
+	expectReason("")
+}
+
+// No one writer doubts for as long as the limit.
+func TestHandoversDoNotRenewTheLimitsOnDoubtAndGrace(t *testing.T) {
+	const awayAfter, grace = 6 * time.Second, 3 * time.Second
+	s := begin(t, sim.Config{Tuning: node.Tuning{AwayAfter: awayAfter}})
+	s.client.Register(billing, "dead", ttl).Must()
+	for began := s.Now(); s.countExpiries() == 0; {
+		s.expect(s.Now()-began < ttl+awayAfter+grace+time.Second, "the lease outlives its bound")
+		for _, n := range s.Nodes {
+			n.Overload()
+		}
+		s.Run(3 * time.Second)
+		writer := s.Writer(0)
+		writer.Stop()
+		writer.Start()
+	}
+	s.expectReached(tally.TimersAdopted)
+}

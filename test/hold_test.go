@@ -1,0 +1,83 @@
+package test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+// Twelve holders use one node's gateway, half of them over HTTP, and fall silent together.
+// Neither half is enough for a hold. Every way in must then warn of it.
+func TestAHoldCoversTheGatewayAndShowsEverywhere(t *testing.T) {
+	t.Parallel()
+	const service, reason = "fleet", string(api.HoldMassSilence)
+	c := startCluster(t, localcluster.Config{})
+	fetch := func(via *http.Client, n *localcluster.Node, route, body string) string {
+		method, path, _ := strings.Cut(route, " ")
+		request, err := http.NewRequestWithContext(deadline(t), method, "http://"+n.Addr+path, strings.NewReader(body))
+		check(t, err)
+		response, err := via.Do(request)
+		check(t, err)
+		defer response.Body.Close()
+		text, err := io.ReadAll(response.Body)
+		check(t, err)
+		return string(text)
+	}
+	for i := range 6 {
+		registration := &api.Registration{Service: service, Instance: fmt.Sprint("grpc-", i), TtlMs: 6000}
+		_, err := api.NewTidelineClient(dialGRPC(t, c.Node(0))).Register(deadline(t), &api.RegisterRequest{Registration: registration})
+		check(t, err)
+		own := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+		fetch(own, c.Node(0), "POST /v1/register", fmt.Sprintf(`{"registration": {"service": %q, "instance": "http-%d", "ttl_ms": 6000}}`, service, i))
+	}
+	gateway := api.NewTidelineClient(dialGRPC(t, c.Node(1)))
+	discover := func() *api.DiscoverResponse {
+		listing, err := gateway.Discover(deadline(t), &api.DiscoverRequest{Source: &api.DiscoverRequest_Service{Service: service}})
+		check(t, err)
+		return listing
+	}
+	for _, in := range discover().Instances {
+		_, err := gateway.Renew(deadline(t), &api.LeaseRequest{Service: service, Instance: in.Instance, Incarnation: in.Incarnation})
+		check(t, err)
+	}
+
+	goClient, err := client.New(client.Config{Addrs: c.Addrs()})
+	check(t, err)
+	defer goClient.Close()
+	view, err := goClient.View(deadline(t), service)
+	check(t, err)
+	watch, err := gateway.Watch(deadline(t), &api.WatchRequest{Source: &api.WatchRequest_Prefix{}})
+	check(t, err)
+
+	for way, warns := range map[string]func() bool{
+		"a Go view":      func() bool { return view.Listing().ExpiryHeldReason == api.HoldMassSilence },
+		"a gRPC look-up": func() bool { return discover().ExpiryHeldReason == reason },
+		"a gRPC watch": func() bool {
+			e, err := watch.Recv()
+			check(t, err)
+			return e.ExpiryHeld && e.ExpiryHeldReason == reason
+		},
+		"an HTTP look-up": func() bool {
+			return strings.Contains(fetch(http.DefaultClient, c.Node(2), "GET /v1/discover?service="+service, ""), reason)
+		},
+		"tideline discover": func() bool { return c.run("discover", service)[0].HeldFor == reason },
+		"tideline watch":    func() bool { return c.start("watch", "--service", service).next("registered").HeldFor == reason },
+		"tideline status": func() bool {
+			return strings.Contains(strings.Join(c.start("status").finish(0)[0].Problems, " "), api.HoldMassSilence.Explain())
+		},
+		"a metric": func() bool {
+			return slices.ContainsFunc(c.Nodes(), func(n *localcluster.Node) bool {
+				return strings.Contains(fetch(http.DefaultClient, n, "GET /metrics", ""), `tideline_expiry_held_reason{reason="mass_silence"} 1`)
+			})
+		},
+	} {
+		eventually(t, way+" warns of the hold", warns)
+	}
+}
