@@ -2,6 +2,7 @@ package access
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -53,5 +54,30 @@ func TestANameDoesNotNarrowAFilterThatIgnoresIt(t *testing.T) {
 		if rights.Request(&api.Request{Scan: &api.Scan{Filter: &api.Filter{Kind: kind, Name: "app/s"}}}) == nil {
 			t.Errorf("a filter of kind %v was allowed", kind)
 		}
+	}
+}
+
+func TestAdminsOfPrefixesLeaveRoomForOtherTokens(t *testing.T) {
+	var tokens Tokens
+	create := func(sponsor uint64) error {
+		serial := tokens.Issued + 1
+		next := Token{Serial: serial, Name: fmt.Sprint(serial), Hash: Hash(""), Rights: Rights{Read: []string{"a/"}}, Sponsor: sponsor}
+		err := tokens.CheckNext(next)
+		if err == nil {
+			tokens = tokens.Apply(Change{Create: &next})
+		}
+		return err
+	}
+	for create(1) == nil {
+	}
+	if err := create(2); err != nil {
+		t.Errorf("one tenant left no room for another: %v", err)
+	}
+	for sponsor := range uint64(20) {
+		for create(sponsor+1) == nil {
+		}
+	}
+	if err := create(0); err != nil {
+		t.Errorf("the tenants left no room for the cluster's admin: %v", err)
 	}
 }

@@ -46,6 +46,9 @@ type Rights struct {
 // All is every right over every name.
 func All() Rights { return Rights{Admin: []string{""}} }
 
+// RunsCluster reports whether r has the admin right over every name.
+func (r *Rights) RunsCluster() bool { return slices.Contains(r.Admin, "") }
+
 // Check says what is wrong with the rights for a new token.
 func (r *Rights) Check() error {
 	prefixes := slices.Concat(r.Read, r.Write, r.Admin)

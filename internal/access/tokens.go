@@ -13,8 +13,14 @@ import (
 	"github.com/harborline/tideline/api"
 )
 
-// maxTokens keeps the map small: every node holds all of it.
-const maxTokens = 1024
+const (
+	// maxTokens keeps the map small: every node holds all of it.
+	maxTokens = 1024
+	// Admins of a prefix may make maxSponsored tokens between them, and one family
+	// maxFamily of those, so that the cluster's admins always have room for theirs.
+	maxSponsored = 768
+	maxFamily    = 128
+)
 
 // Why a token is not accepted.
 var (
@@ -34,7 +40,14 @@ type Token struct {
 	Name   string `cbor:"2,keyasint"`
 	Hash   []byte `cbor:"3,keyasint"`
 	Rights Rights `cbor:"4,keyasint"`
+	// Sponsor is the Family of the prefix's admin that made the token, or 0 if one of
+	// the cluster's admins did. It stays the same when the maker is revoked.
+	Sponsor uint64 `cbor:"40,keyasint,omitempty"`
 }
+
+// Family identifies the tokens that share one budget: a token that an admin of the
+// cluster made, and all that descend from it. So making tokens gains a tenant no room.
+func (t Token) Family() uint64 { return cmp.Or(t.Sponsor, t.Serial) }
 
 // Text returns a token as its holder presents it.
 func Text(cluster, serial uint64, secret string) string {
@@ -100,11 +113,24 @@ func (t Tokens) Find(serial uint64) *Token {
 // CheckNext says what is wrong with a token that has the next serial. It needn't
 // be checked again when applied: any other creation would take that serial.
 func (t Tokens) CheckNext(next Token) error {
+	sponsored, siblings := 0, 0
+	for _, live := range t.Live {
+		if live.Sponsor != 0 {
+			sponsored++
+		}
+		if live.Sponsor == next.Sponsor {
+			siblings++
+		}
+	}
 	switch {
 	case len(next.Hash) != sha256.Size:
 		return errors.New("a token's hash must be SHA-256")
 	case len(t.Live) >= maxTokens:
 		return fmt.Errorf("the cluster has %d tokens, which is the limit: revoke one", maxTokens)
+	case next.Sponsor != 0 && siblings >= maxFamily:
+		return fmt.Errorf("this admin and those that share its budget have made %d tokens, which is the limit: revoke one", maxFamily)
+	case next.Sponsor != 0 && sponsored >= maxSponsored:
+		return fmt.Errorf("admins of prefixes have made %d tokens, which is the limit: revoke one, or ask an admin of the cluster", maxSponsored)
 	case slices.ContainsFunc(t.Live, func(live Token) bool { return live.Name == next.Name }):
 		return fmt.Errorf("there is a token named %q: revoke it, or choose another name", next.Name)
 	}
