@@ -35,6 +35,9 @@ const (
 	MaxTTL            = 24 * time.Hour
 )
 
+// MaxReadLastBytes bounds the payloads in an answer of the public service's ReadLast.
+const MaxReadLastBytes = 16 << 20
+
 // MaxShards is the most that a cluster can have. It also bounds what a node's
 // routes can make a client allocate.
 const MaxShards = 1 << 16

@@ -394,7 +394,8 @@ func (*ReadRequest_Shard) isReadRequest_Source() {}
 type ReadLastRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	// 1 to 1000.
+	// 1 to 1000. If their payloads have more than 16 MiB, the call is refused with
+	// INVALID_ARGUMENT, which says how many would fit.
 	Count          uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
 	MaxStalenessMs uint32 `protobuf:"varint,3,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields

@@ -22,6 +22,9 @@ type Config struct {
 	// MaxPendingBytes bounds the memory of appends that have not been answered. At
 	// the bound, callers wait. The default is 32 MiB.
 	MaxPendingBytes int
+	// MaxReadLastBytes bounds the payloads that one ReadLast gathers. Beyond it, the
+	// call fails with ErrInvalid. The default is no bound.
+	MaxReadLastBytes int
 	// Cluster is the ID of the cluster to expect. By default the client keeps to
 	// the first that it meets.
 	Cluster uint64

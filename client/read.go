@@ -88,6 +88,7 @@ func (c *Client) ReadLast(ctx context.Context, stream string, n int, maxStalenes
 	}
 	shard, filter := c.cluster.ShardOf(stream), &api.Filter{Kind: api.Filter_STREAM, Name: stream}
 	var last Page
+	bytes := 0
 	for to := (*uint64)(nil); ; {
 		page, err := c.scan(ctx, deadline, shard, &api.Scan{
 			Filter: filter, To: to, Backward: true, Limit: limit(n - len(last.Events)), MaxStalenessUs: micros(maxStaleness),
@@ -99,6 +100,13 @@ func (c *Client) ReadLast(ctx context.Context, stream string, n int, maxStalenes
 			last = page
 		default:
 			last.Events, last.Horizon = append(last.Events, page.Events...), page.Horizon
+		}
+		for i, e := range page.Events {
+			bytes += len(e.Data)
+			if most := c.config.MaxReadLastBytes; most > 0 && bytes > most {
+				fit := len(last.Events) - len(page.Events) + i
+				return Page{}, invalid("the last %d events have more than %d bytes: ask for %d, or read them in pages", n, most, fit)
+			}
 		}
 		if len(last.Events) >= n || page.Next <= page.Horizon {
 			slices.Reverse(last.Events)
