@@ -52,6 +52,8 @@ type Conn struct {
 	socket  *Socket
 	stream  net.Conn
 	writing []outgoing
+	// unread is the sum of what Options.Unread has been told.
+	unread int
 	// blocked is set while the connection waits for room in the socket.
 	blocked, closed bool
 }
@@ -135,10 +137,23 @@ func (c *Conn) write(buffer *[]byte) {
 	c.mu.Unlock()
 	if err == nil {
 		err = c.writeOut(buffer)
+		c.reportUnread()
 	}
 	c.io.Unlock()
 	if err != nil {
 		c.Close(err)
+	}
+}
+
+// reportUnread needs c.io. It costs nothing while the other end keeps up.
+func (c *Conn) reportUnread() {
+	unread := 0
+	if c.socket.full() {
+		unread = int(c.unsent.Load()) + len(c.socket.unwritten)
+	}
+	if unread != c.unread && c.options.Unread != nil {
+		c.options.Unread(unread - c.unread)
+		c.unread = unread
 	}
 }
 
@@ -200,18 +215,23 @@ func (c *Conn) onReady(e event, buffer []byte) {
 	if c.options.Urgent {
 		allowance = urgentReadBytes
 	}
-	for fresh := true; ; fresh = false {
+	for fresh, late := true, false; ; fresh = false {
 		c.io.Lock()
 		n, err := 0, net.ErrClosed
 		if !c.closed {
 			if fresh {
 				c.socket.allowance = allowance
 			}
+			if late {
+				// The loop goes on, because TLS may have buffered bytes that no event would announce.
+				c.socket.allowance = 0
+			}
 			n, err = c.read(buffer)
 		}
 		c.io.Unlock()
 		if n > 0 {
 			err = cmp.Or(c.cutFrames(buffer[:n]), err)
+			late = !c.options.Urgent && c.poller.countRead(n)
 		}
 		if err != nil {
 			if !errors.Is(err, errLater) {
@@ -226,6 +246,9 @@ func (c *Conn) onReady(e event, buffer []byte) {
 func (c *Conn) read(buffer []byte) (int, error) {
 	before := len(c.socket.unwritten)
 	n, err := c.stream.Read(buffer)
+	if len(c.socket.unwritten) > before {
+		c.reportUnread()
+	}
 	if len(c.socket.unwritten) > max(before, abandonBytes) {
 		return 0, errAbandoned
 	}
@@ -256,7 +279,8 @@ func (c *Conn) Close(why error) {
 	c.io.Lock()
 	already := c.closed
 	if !already {
-		c.closed, c.writing = true, nil
+		// The bytes are dropped now, since queues may point to a closed Conn for a while.
+		c.closed, c.writing, c.socket.unwritten = true, nil, nil
 		p := c.poller
 		p.mu.Lock()
 		if p.conns != nil {

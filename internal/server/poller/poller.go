@@ -42,9 +42,11 @@ const (
 	shortGap    = 500 * time.Microsecond
 	longGap     = time.Millisecond
 	// A round reads ordinary connections for about longestRead, and looks at the
-	// clock after each readsPerLook. A flood of clients mustn't make a peer seem silent.
+	// clock after each readsPerLook, or sooner if they brought bytesPerLook. A flood of
+	// clients mustn't make a peer seem silent.
 	longestRead  = 2 * time.Millisecond
 	readsPerLook = 8
+	bytesPerLook = 16 << 10
 	// idleWait is how long a round waits before it checks for Close.
 	idleWait = 100 * time.Millisecond
 	// maxEvents is how many ready connections are listed at a time. One may stand for all urgent ones.
@@ -69,6 +71,9 @@ type Options struct {
 	// Urgent connections are read in every round, however many others are ready,
 	// and are written first.
 	Urgent bool
+	// Unread, if set, is told whenever there is a change in how many bytes the socket
+	// had no room for. It must not block, nor call the Conn.
+	Unread func(change int)
 }
 
 // A Poller serves the connections that it has adopted.
@@ -97,6 +102,11 @@ type Poller struct {
 		listedAt time.Duration
 		leftOver bool
 		buffer   [64 << 10]byte
+		// began is when this round began to read. It has read bytes since it last looked
+		// at the clock, and late is set once it has read for long enough.
+		began time.Time
+		bytes int
+		late  bool
 		// frames have come since windowAt.
 		windowAt time.Time
 		frames   int
@@ -193,17 +203,21 @@ func (p *Poller) read() bool {
 		if wasPaced || p.closed.Load() {
 			limit = 0
 		}
+		clear(r.ordinary) // Or it could keep closed connections, and their partial frames, in memory.
 		r.ordinary = p.resolve(p.ready.wait(r.ordinary[:0], limit))
 		r.waiting = r.ordinary
 		r.listedAt, r.leftOver = time.Since(p.born), len(r.ordinary) >= maxEvents-1
 	}
 	due := wasPaced || len(r.waiting) > 0
-	for began := time.Now(); len(r.waiting) > 0 && time.Since(began) < longestRead; {
-		n := min(len(r.waiting), readsPerLook)
-		if more := p.readEach(r.waiting[:n]); more {
+	r.began, r.bytes, r.late = time.Now(), 0, false
+	for reads := 1; len(r.waiting) > 0 && !r.late; reads++ {
+		if more := p.readEach(r.waiting[:1]); more {
 			r.leftOver = true
 		}
-		r.waiting = r.waiting[n:]
+		r.waiting = r.waiting[1:]
+		if reads%readsPerLook == 0 {
+			p.lookAtClock()
+		}
 	}
 	if len(r.waiting) == 0 && !r.leftOver {
 		p.caughtUpAt.Store(int64(r.listedAt))
@@ -217,6 +231,22 @@ func (p *Poller) read() bool {
 		r.windowAt, r.frames = time.Now(), 0
 	}
 	return due || len(r.urgent) > 0
+}
+
+// countRead notes bytes that the round has read and handled, and reports whether its
+// time for ordinary connections is over. Tiny frames can make a few reads take long.
+func (p *Poller) countRead(bytes int) (late bool) {
+	r := &p.reading
+	r.bytes += bytes
+	if r.bytes >= bytesPerLook {
+		p.lookAtClock()
+	}
+	return r.late
+}
+
+func (p *Poller) lookAtClock() {
+	r := &p.reading
+	r.bytes, r.late = 0, time.Since(r.began) >= longestRead
 }
 
 // resolve finds the events' connections.

@@ -73,6 +73,7 @@ func (p *Poller) runCourier() {
 	for {
 		p.mu.Lock()
 		n := copy(taken[:], p.unwritten)
+		clear(p.unwritten[:n])
 		if p.unwritten = p.unwritten[n:]; n == 0 {
 			p.couriers--
 		}
