@@ -77,7 +77,15 @@ func (s *shard) withinLog(session *Session, r *api.Request, offset uint64) bool 
 	return ok
 }
 
+// LimitScans makes each scan take one of q while it reads the log. Call it before Handle.
+// A read goes on when its session closes, and so it stays charged until it is done.
+func (s *Session) LimitScans(q Quota) { s.scans = q }
+
 func (s *shard) readPage(session *Session, r *api.Request) {
+	if session.scans != nil && !session.scans.Take(1) {
+		session.fail(r, api.Code_BUSY, "the token has too many reads under way or unread on this node")
+		return
+	}
 	m, now := r.Scan, s.node.host.Now
 	began, staleness, horizon := now(), s.Staleness(), s.Horizon()
 	q := record.Query{
@@ -92,6 +100,9 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 		q.Range.To = record.Offset(*m.To)
 	}
 	s.Read(q, func(page record.Page, err error) {
+		if session.scans != nil {
+			session.scans.Give(1)
+		}
 		if err != nil || m.Backward {
 			horizon = s.Horizon() // Otherwise it must be the one that the page began at.
 		}

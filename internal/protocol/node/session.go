@@ -24,6 +24,7 @@ type Session struct {
 	// subscriptions has nil for one that has been asked for and has not started.
 	subscriptions map[uint64]*watch.Subscription
 	quota         Quota // may be nil
+	scans         Quota // may be nil
 	// token is the serial of the session's token, or 0. See caller.go.
 	token        uint64
 	lastProducer producerID
