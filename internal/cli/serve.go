@@ -73,6 +73,7 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.StringVar(&c.Advertise, "advertise", "", "the `HOST:PORT` at which others reach this node (default: --listen)")
 	f.StringVar(&c.Certs, "certs", "", "use TLS and require tokens, with this node's `DIR` from 'tideline certs'")
 	f.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback without --certs: whoever can connect can do anything")
+	f.StringSliceVar(&c.HTTPHosts, "http-host", nil, "without --certs, also answer HTTP requests for the host `NAME,...`")
 	f.StringVar(&c.Node.Zone, "zone", "", "the node's failure zone; a shard's copies go to different ones")
 	f.IntVar(&c.Node.Shards, "shards", node.DefaultShards, "how many shards a new cluster has, for good")
 	f.DurationVar(&c.Node.Retention, "retention", node.DefaultRetention, "how long a new cluster keeps events")
@@ -82,9 +83,9 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.DurationVar(&c.Node.Tuning.AwayAfter, "away-after", 0, "how long a node may be gone before its history is copied elsewhere, and the longest that expiry is held (default 5m)")
 	f.Var(&s.repairRate, "repair-rate", "the most that repair copies to this node each second, like 100MiB")
 	f.BoolVar(&c.Node.TrustDisk, "trust-disk", false, "vouch that this disk is not an old copy, so the node doesn't wait for absent ones; if you are wrong, acknowledged writes can be lost")
-	f.IntVar(&c.Limits.Connections, "max-connections", guard.DefaultLimits.Connections, "the most connections from one address, and connections and calls of one token")
+	f.IntVar(&c.Limits.Connections, "max-connections", guard.DefaultLimits.Connections, "the most connections of one token, and the most calls over gRPC and HTTP")
 	f.IntVar(&c.Limits.Streams, "max-streams", guard.DefaultLimits.Streams, "the most watches of one token over gRPC and HTTP")
-	f.IntVar(&c.Limits.Subscriptions, "max-subscriptions", guard.DefaultLimits.Subscriptions, "the most watches of one token's Go clients, counting one for each shard watched")
+	f.IntVar(&c.Limits.Subscriptions, "max-subscriptions", guard.DefaultLimits.Subscriptions, "the most watches of one token's Go clients, and its prefix watches, counting one for each shard watched")
 	f.StringVar(&c.DNS.Listen, "dns-listen", "", "answer DNS queries for live instances on `HOST:PORT` (default: off)")
 	f.StringSliceVar(&c.DNS.Prefixes, "dns-prefix", nil, "publish in DNS the services whose names start with `PREFIX,...`")
 	f.StringVar(&c.DNS.Domain, "dns-domain", "tideline.", "the `DOMAIN` under which DNS has the services")
@@ -111,6 +112,8 @@ func (s *serveCommand) build(logTo io.Writer) (c server.Config, err error) {
 		return c, usagef("--data must name a directory")
 	case c.Certs != "" && c.Insecure:
 		return c, usagef("give --certs or --insecure, not both")
+	case c.Certs != "" && len(c.HTTPHosts) > 0:
+		return c, usagef("--http-host is for a node without --certs: with them, the certificate says which names it has")
 	case min(c.Limits.Connections, c.Limits.Streams, c.Limits.Subscriptions) < 1:
 		return c, usagef("--max-connections, --max-streams and --max-subscriptions must be positive")
 	case c.Node.Shards < 1 || c.Node.Shards > api.MaxShards:

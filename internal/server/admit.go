@@ -22,10 +22,7 @@ const maxGreetingBytes = 4 << 10
 var ErrExposed = errors.New("without TLS and tokens a node listens only on loopback: " +
 	"give --certs DIR (see `tideline certs --help`), or --insecure if you trust everyone on the network")
 
-var (
-	errNoHello            = errors.New("the session has not begun with a Hello")
-	errTooManyConnections = errors.New("the token has too many connections to this node")
-)
+var errNoHello = errors.New("the session has not begun with a Hello")
 
 // identity loads the node's certificates. It is nil if the node may do without.
 func (c Config) identity() (*certs.Identity, error) {
@@ -46,59 +43,80 @@ func (c Config) identity() (*certs.Identity, error) {
 	return id, nil
 }
 
-// admit returns a caller's pass, with one of its Connections taken.
-func (l *loop) admit(conn *transport.Conn, token string) (pass *guard.Pass, err error) {
+// admit returns a caller's pass, and charges the connection to it as so many sockets.
+// See guard.Conn.Claim for evict.
+func (l *loop) admit(conn *transport.Conn, token string, sockets int, evict func()) (pass *guard.Pass, err error) {
 	if conn.Trusted {
 		pass = l.guard.AdmitNode()
 	} else if pass, err = l.guard.Admit(token); err != nil {
 		return nil, err
 	}
-	if !pass.Connections.Take(1) {
-		return nil, errTooManyConnections
+	if err := guard.ConnUnder(conn).Claim(pass.Account, sockets, evict); err != nil {
+		return nil, err
 	}
 	return pass, nil
 }
 
-// admitToRelay is transport.Relay's Admit.
+// admitToRelay is transport.Relay's Admit. A relay has a socket at each end.
 func (l *loop) admitToRelay(conn *transport.Conn, token string) (done func()) {
-	pass, err := l.admit(conn, token)
+	ctx, end := context.WithCancel(context.Background())
+	pass, err := l.admit(conn, token, 2, end)
 	if err != nil {
+		end()
 		return nil
 	}
-	life, end := pass.Begin(context.Background())
-	context.AfterFunc(life, func() {
-		conn.Close()
-		pass.Connections.Give(1)
-	})
+	closeOnEnd(ctx, pass, func() { conn.Close() })
 	return end
+}
+
+// closeOnEnd calls closeConn, on a goroutine of its own, once ctx ends or the pass is revoked.
+func closeOnEnd(ctx context.Context, pass *guard.Pass, closeConn func()) {
+	life, release := pass.Begin(ctx)
+	context.AfterFunc(life, func() {
+		closeConn()
+		release()
+	})
+}
+
+// admitPeers wraps the handler of links, so that another node's isn't charged to strangers.
+func (l *loop) admitPeers(serve func(context.Context, *transport.Conn)) func(context.Context, *transport.Conn) {
+	return func(ctx context.Context, conn *transport.Conn) {
+		if conn.Trusted && l.guard.AdmitPeer(guard.ConnUnder(conn)) != nil {
+			return
+		}
+		serve(ctx, conn)
+	}
 }
 
 // greet answers a new session until it shows a good token, and leaves that Hello
 // unread for the node. It returns nil if the session is to be closed.
-func (l *loop) greet(conn *transport.Conn) *guard.Pass {
+func (l *loop) greet(conn *transport.Conn, evict func()) *guard.Pass {
 	conn.SetDeadline(time.Now().Add(transport.OpeningTimeout))
 	defer conn.SetDeadline(time.Time{})
 	if _, err := io.ReadFull(conn, make([]byte, len(api.SessionPreamble))); err != nil {
 		return nil
 	}
+	refusal := errNoHello
 	if conn.Trusted {
-		pass, _ := l.admit(conn, "")
-		return pass
+		var pass *guard.Pass
+		if pass, refusal = l.admit(conn, "", 1, evict); refusal == nil {
+			return pass
+		}
 	}
-	for refusal := errNoHello; ; {
+	for {
 		r := new(api.Request)
 		if payload, err := frame.Read(conn, maxGreetingBytes); err != nil || r.UnmarshalVT(payload) != nil {
 			return nil
 		}
 		if r.Hello != nil {
 			var pass *guard.Pass
-			if pass, refusal = l.admit(conn, r.Hello.Token); refusal == nil {
+			if pass, refusal = l.admit(conn, r.Hello.Token, 1, evict); refusal == nil {
 				conn.Unread(frame.AppendMessage(nil, r))
 				return pass
 			}
 		}
 		answer := &api.Response{Id: r.Id, Code: api.Code_DENIED, Message: refusal.Error()}
-		if guard.Passing(refusal) || refusal == errTooManyConnections {
+		if guard.Passing(refusal) || refusal == guard.ErrTooManyConnections {
 			answer.Code = api.Code_RETRY
 		}
 		if _, err := conn.Write(frame.AppendMessage(nil, answer)); err != nil || answer.Code == api.Code_DENIED {

@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/registry"
+	"github.com/harborline/tideline/internal/server/guard"
 )
 
 // A class is one of the inbox's queues. Each turn of the loop serves them in this
@@ -33,15 +34,16 @@ const (
 )
 
 // limits has, for each class, the bytes at which it is full, and the bytes
-// after which a turn moves on to the next class.
+// after which a turn moves on to the next class. One caller can fill at most half
+// of a class: see offer.
 var limits = [classes]struct{ queued, turn int64 }{
 	local:       {0, 1}, // Its inputs weigh nothing, so a turn takes all.
 	control:     {16 << 20, 16 << 20},
-	renewals:    {4 << 20, 512 << 10},
+	renewals:    {8 << 20, 512 << 10},
 	replication: {32 << 20, 2 << 20},
-	reads:       {16 << 20, 128 << 10},
-	changes:     {8 << 20, 128 << 10},
-	appends:     {8 << 20, 768 << 10},
+	reads:       {32 << 20, 128 << 10},
+	changes:     {16 << 20, 128 << 10},
+	appends:     {16 << 20, 768 << 10},
 	bulk:        {16 << 20, 1 << 20},
 }
 
@@ -56,7 +58,15 @@ type input struct {
 	envelope *peer.Envelope
 	session  *session
 	request  *api.Request
-	weight   int64
+	// share is that of the request's caller. Peers have none.
+	share  *share
+	weight int64
+}
+
+// A share is what one caller has queued in each class. The inbox's lock guards it.
+type share struct {
+	queued   [classes]int64
+	sessions int
 }
 
 // The inbox is the only way into the node's turns.
@@ -70,12 +80,35 @@ type inbox struct {
 	mu     sync.Mutex
 	queues [classes][]input
 	queued [classes]int64
+	shares map[*guard.Account]*share
 	// renewalsSince is when the queue of renewals was last empty, and refusedAt is when
 	// it was last too full to take one, or 0.
 	renewalsSince, refusedAt time.Duration
 }
 
-func newInbox(paced func() bool) *inbox { return &inbox{ready: make(chan struct{}, 1), paced: paced} }
+func newInbox(paced func() bool) *inbox {
+	return &inbox{ready: make(chan struct{}, 1), paced: paced, shares: map[*guard.Account]*share{}}
+}
+
+// join returns a caller's share for a new session, which must call leave when it ends.
+func (b *inbox) join(caller *guard.Account) *share {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.shares[caller] == nil {
+		b.shares[caller] = new(share)
+	}
+	b.shares[caller].sessions++
+	return b.shares[caller]
+}
+
+func (b *inbox) leave(caller *guard.Account) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.shares[caller].sessions--
+	if b.shares[caller].sessions == 0 {
+		delete(b.shares, caller)
+	}
+}
 
 // post queues a call. It never blocks.
 func (b *inbox) post(call func()) { b.push(local, input{call: call}) }
@@ -90,11 +123,15 @@ func (b *inbox) push(c class, in input) {
 
 // offer queues in if the class has room for size bytes. It wakes nobody, since it
 // is called in a round, whose turn follows.
+//
+// A caller is refused once it has as much queued as the class has free. So those who
+// flood the node are refused first, and leave room for those who send little.
 func (b *inbox) offer(c class, in input, size int) bool {
 	in.weight = min(int64(size)+inputOverhead, limits[c].queued/2)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.queued[c]+in.weight > limits[c].queued {
+	free := limits[c].queued - b.queued[c] - in.weight
+	if free < 0 || (in.share != nil && in.share.queued[c] > free) {
 		if c == renewals {
 			b.refusedAt = now()
 		}
@@ -102,6 +139,9 @@ func (b *inbox) offer(c class, in input, size int) bool {
 	}
 	if c == renewals && len(b.queues[c]) == 0 {
 		b.renewalsSince = now()
+	}
+	if in.share != nil {
+		in.share.queued[c] += in.weight
 	}
 	b.queues[c] = append(b.queues[c], in)
 	b.queued[c] += in.weight
@@ -137,6 +177,9 @@ func (b *inbox) take(batch []input) []input {
 		n, taken := 0, int64(0)
 		for ; n < len(queue) && taken < limits[c].turn; n++ {
 			taken += queue[n].weight
+			if share := queue[n].share; share != nil {
+				share.queued[c] -= queue[n].weight
+			}
 		}
 		batch, b.queued[c] = append(batch, queue[:n]...), b.queued[c]-taken
 		clear(queue[:n])

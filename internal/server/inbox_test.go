@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/server/guard"
 )
 
 func unpaced() bool { return false }
@@ -84,5 +85,40 @@ func TestRenewalsThatWaitOrAreTurnedAwayCountAsLag(t *testing.T) {
 	}
 	if lag := b.renewalLag(now() + time.Minute); lag != 0 {
 		t.Errorf("a minute after the backlog, the lag is %v", lag)
+	}
+}
+
+func TestFloodsOfPingsLeaveRoomForAnotherCallersRenewals(t *testing.T) {
+	b := newInbox(unpaced)
+	ping, renewal := &api.Request{Ping: true}, &api.Request{Renew: &api.Renew{}}
+	flooders := []*share{b.join(new(guard.Account)), b.join(new(guard.Account)), b.join(new(guard.Account))}
+	holder := b.join(new(guard.Account))
+	for range 20 {
+		for _, flooder := range flooders {
+			for b.offer(classOf(ping), input{request: ping, share: flooder}, 4) {
+			}
+		}
+		for range 100 {
+			if !b.offer(classOf(renewal), input{request: renewal, share: holder}, 40) {
+				t.Fatal("a renewal was refused")
+			}
+		}
+		b.take(nil)
+	}
+	for len(b.take(nil)) > 0 {
+	}
+	if flooders[0].queued != [classes]int64{} {
+		t.Errorf("with the inbox empty, a caller is still charged %v", flooders[0].queued)
+	}
+}
+
+func TestATurnTakesOnlyAFewListsOfTokens(t *testing.T) {
+	b := newInbox(unpaced)
+	r := &api.Request{Tokens: &api.Tokens{}}
+	for range 100 {
+		b.offer(classOf(r), input{request: r}, weightOf(r, r.SizeVT()))
+	}
+	if taken := len(b.take(nil)); taken > 4 {
+		t.Errorf("one turn took %d", taken)
 	}
 }

@@ -150,7 +150,7 @@ func (l *loop) end(err error) {
 }
 
 // status asks the node for its status. Any goroutine may call it.
-func (l *loop) status(ctx context.Context) (*api.NodeStatus, error) {
+func (l *loop) status() (*api.NodeStatus, error) {
 	answer := make(chan *api.NodeStatus, 1)
 	l.inbox.post(func() { answer <- l.node.Status() })
 	select {
@@ -158,7 +158,5 @@ func (l *loop) status(ctx context.Context) (*api.NodeStatus, error) {
 		return status, nil
 	case <-l.stopped:
 		return nil, errStopped
-	case <-ctx.Done():
-		return nil, ctx.Err()
 	}
 }

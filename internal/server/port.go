@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/server/gateway"
+	"github.com/harborline/tideline/internal/server/guard"
 	"github.com/harborline/tideline/internal/server/metrics"
 	"github.com/harborline/tideline/internal/server/poller"
 	"github.com/harborline/tideline/internal/server/storage"
@@ -25,34 +27,40 @@ const flushLimit = 500 * time.Millisecond
 type port struct {
 	peers   *transport.Peers
 	gateway *gateway.Gateway
-	grpc    *grpc.Server
-	others  *translators
-	stopMux context.CancelFunc
-	serving sync.WaitGroup
+	// grpc serves the port, and innerGRPC the translators.
+	grpc, innerGRPC *grpc.Server
+	others          *translators
+	stopMux         context.CancelFunc
+	serving         sync.WaitGroup
 }
 
 func openPort(c Config, listener net.Listener, l *loop, peers *transport.Peers, store *storage.Store) (*port, error) {
-	status := &statusCache{loop: l}
-	others, err := newTranslators(c, l.guard, metrics.Source{Status: status.get, Disk: store.Stats})
+	status := &statusCache{build: l.status}
+	others, err := newTranslators(c, l.guard, metrics.Source{Status: status.get, Disk: store.Stats, LimitHits: l.guard.Hits})
 	if err != nil {
 		listener.Close()
 		peers.Close(0)
 		return nil, err
 	}
 	p := &port{
-		peers:   peers,
-		gateway: gateway.New(c.Node.Addr, c.dialer(), c.clientTLS),
-		grpc:    newGRPCServer(l.guard),
-		others:  others,
+		peers:     peers,
+		gateway:   gateway.New(c.Node.Addr, c.dialer(), c.clientTLS),
+		grpc:      newGRPCServer(l.guard),
+		innerGRPC: newInnerGRPCServer(l.guard),
+		others:    others,
 	}
 	api.RegisterTidelineServer(p.grpc, p.gateway)
+	api.RegisterTidelineServer(p.innerGRPC, p.gateway)
 	healthpb.RegisterHealthServer(p.grpc, health{status: status})
 	reflection.Register(p.grpc)
 
 	relay := &transport.Relay{Dialer: c.dialer(), Admit: l.admitToRelay, IsMember: status.isMember}
-	mux := transport.NewMux(poller.Listener{Listener: listener}, c.Log)
-	mux.TLS, mux.MaxPerHost = c.serverTLS, l.guard.Limits().Connections
-	mux.Handle(transport.PeerPreamble, peers.Serve)
+	if room := l.guard.FitDescriptors(); room < cmp.Or(c.Limits.Connections, guard.DefaultLimits.Connections) {
+		c.Log.Warn("the limit on open files leaves room for fewer clients than --max-connections: raise it with ulimit -n", "connections", room)
+	}
+	mux := transport.NewMux(l.guard.Listen(poller.Listener{Listener: listener}), c.Log)
+	mux.TLS = c.serverTLS
+	mux.Handle(transport.PeerPreamble, l.admitPeers(peers.Serve))
 	mux.Handle(api.SessionPreamble, l.serveSession)
 	mux.Handle(api.RelayPreamble, relay.Serve)
 	grpcListener := mux.Listen(transport.HTTP2Preamble)
@@ -63,16 +71,18 @@ func openPort(c Config, listener net.Listener, l *loop, peers *transport.Peers, 
 	p.serving.Go(func() { mux.Serve(ctx) })
 	// These listeners fail only by being closed.
 	p.serving.Go(func() { _ = p.grpc.Serve(grpcListener) })
-	p.serving.Go(func() { _ = p.grpc.Serve(others.inner) })
+	p.serving.Go(func() { _ = p.innerGRPC.Serve(others.inner) })
 	p.serving.Go(func() { _ = others.http.Serve(httpListener) })
 	return p, nil
 }
 
 // close lets out what the stopped node had still to say, and closes the port.
 func (p *port) close() {
-	defer time.AfterFunc(flushLimit, p.grpc.Stop).Stop()
 	p.gateway.EndWatches()
-	p.serving.Go(p.grpc.GracefulStop)
+	for _, server := range []*grpc.Server{p.grpc, p.innerGRPC} {
+		defer time.AfterFunc(flushLimit, server.Stop).Stop()
+		p.serving.Go(server.GracefulStop)
+	}
 	// Peers take a closed port for a dead node, so their messages go first.
 	p.peers.Close(flushLimit)
 	p.stopMux()

@@ -51,7 +51,9 @@ type Config struct {
 	// and clients need tokens. Without, Listen must be loopback unless Insecure is set.
 	Certs    string
 	Insecure bool
-	// Limits are for each token. Connections is also the limit for each address.
+	// HTTPHosts are more names by which HTTP callers may reach a node that has no Certs.
+	HTTPHosts []string
+	// Limits are for each token.
 	Limits guard.Limits
 	// Profiling serves /debug/pprof/ on the port.
 	Profiling bool

@@ -10,11 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/encoding/proto"
-	"google.golang.org/grpc/mem"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/protocol/node"
 )
@@ -77,23 +73,4 @@ func TestAFailedSyncStopsItsNodeAndNotTheCluster(t *testing.T) {
 		t.Errorf("the node stopped with %v", err)
 	}
 	write()
-}
-
-func FuzzRequestCodec(f *testing.F) {
-	seed, _ := (&api.Request{Id: 1, Write: &api.Write{Name: "s", Events: [][]byte{make([]byte, 2000)}}}).MarshalVT()
-	f.Add(seed)
-	c := codec{encoding.GetCodecV2(proto.Name)}
-	f.Fuzz(func(t *testing.T, wire []byte) {
-		var request, again api.Request
-		if c.Unmarshal(mem.BufferSlice{mem.SliceBuffer(wire)}, &request) != nil {
-			return
-		}
-		encoded, err := c.Marshal(&request)
-		if err == nil {
-			err = c.Unmarshal(encoded, &again)
-		}
-		if err != nil || again.SizeVT() != request.SizeVT() {
-			t.Errorf("%v came back as %v, %v", &request, &again, err)
-		}
-	})
 }

@@ -14,7 +14,16 @@ import (
 	"github.com/harborline/tideline/internal/server/transport"
 )
 
-const reassureEvery = 200 * time.Millisecond
+const (
+	reassureEvery = 200 * time.Millisecond
+	// An admin of the cluster may send maxAdminFields, to accept a loss in every shard.
+	maxAdminFields = 16 * api.MaxShards
+	// costlyBytes is the least that a request weighs in the inbox if its answer walks
+	// every token or shard. A turn then takes only a few of them.
+	costlyBytes = 64 << 10
+	// helloBytes is the same for a Hello, whose answer has all the routes.
+	helloBytes = 1 << 10
+)
 
 var errFlooding = errors.New("the client sends more than the node can queue")
 
@@ -24,12 +33,15 @@ type session struct {
 	*poller.Conn
 	loop *loop
 	pass *guard.Pass
-	// end gives back what the connection holds. Revoking its token does so too.
+	// end closes the connection and gives back what it holds, without blocking.
+	// Revoking its token does so too.
 	end context.CancelFunc
 	// open is used only in the node's turns, and is nil until the first request.
 	open *node.Session
-	// partial is its share of the token's PartialBytes.
-	partial *guard.Share
+	// queued is what all the sessions of its caller have in the inbox.
+	queued *share
+	// partial and subscriptions are its holds on its caller's quotas.
+	partial, subscriptions *guard.Hold
 	// reassuredAt and receiving belong to the poller.
 	reassuredAt time.Duration
 	receiving   bool
@@ -37,24 +49,29 @@ type session struct {
 
 // serveSession gives a connection to the poller, and so needs no goroutine afterwards.
 func (l *loop) serveSession(_ context.Context, conn *transport.Conn) {
-	pass := l.greet(conn)
+	ctx, end := context.WithCancel(context.Background())
+	pass := l.greet(conn, end)
 	if pass == nil {
+		end()
 		return
 	}
-	life, end := pass.Begin(context.Background())
-	s := &session{loop: l, pass: pass, end: end, partial: pass.PartialBytes.Share()}
-	if err := l.poller.Adopt(conn, poller.Options{MaxFrame: api.MaxRequestBytes}, func(c *poller.Conn) poller.Handler { s.Conn = c; return s }); err != nil {
+	s := &session{
+		loop: l, pass: pass, end: end, queued: l.inbox.join(pass.Account),
+		partial: pass.PartialBytes.NewHold(end), subscriptions: pass.Subscriptions.NewHold(end),
+	}
+	options := poller.Options{MaxFrame: api.MaxRequestBytes, Unread: guard.ConnUnder(conn).AddUnread}
+	if err := l.poller.Adopt(conn, options, func(c *poller.Conn) poller.Handler { s.Conn = c; return s }); err != nil {
 		l.log.Warn("can't take a client's connection", "error", err)
 		end()
-		pass.Connections.Give(1)
+		l.inbox.leave(pass.Account)
 		return
 	}
-	release := conn.Keep()
-	context.AfterFunc(life, func() {
-		s.Close(life.Err())
-		release()
+	conn.Keep()
+	closeOnEnd(ctx, pass, func() {
+		s.Close(context.Canceled)
+		conn.Close()
 		s.partial.Close()
-		pass.Connections.Give(1)
+		l.inbox.leave(pass.Account)
 	})
 }
 
@@ -66,21 +83,52 @@ func (s *session) Frame(payload []byte) error {
 		s.partial.Resize(0)
 	}
 	r := new(api.Request)
-	if err := r.UnmarshalVT(payload); err != nil {
-		return err
+	if err := s.decode(payload, r); err != nil {
+		id := api.RequestID(payload)
+		if id == 0 || !errors.Is(err, api.ErrTooManyFields) {
+			return err
+		}
+		s.sendNow(&api.Response{Id: id, Code: api.Code_INVALID, Message: err.Error()})
+		return nil
 	}
 	switch denial := s.pass.Request(r); {
 	case s.pass.Revoked():
 		return access.ErrWrong
 	case denial != nil:
 		s.sendNow(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: denial.Error()})
-	case s.loop.inbox.offer(classOf(r), input{session: s, request: r}, len(payload)):
+	case s.loop.inbox.offer(classOf(r), input{session: s, request: r, share: s.queued}, weightOf(r, len(payload))):
 	case r.Credit > 0 || r.Cancel:
 		return errFlooding // These have no answer, so they can't be refused.
 	default:
 		s.sendNow(&api.Response{Id: r.Id, Code: api.Code_BUSY, Message: "the node has too many requests"})
 	}
 	return nil
+}
+
+// decode counts a large request's fields first. It runs under the lock with which the
+// poller also reads peers, so one slow frame could make them seem dead.
+func (s *session) decode(payload []byte, r *api.Request) error {
+	if len(payload) > api.MaxRequestFields {
+		limit := api.MaxRequestFields
+		if s.pass.RunsCluster() {
+			limit = maxAdminFields
+		}
+		if err := api.CheckFields(payload, r, limit); err != nil {
+			return err
+		}
+	}
+	return r.UnmarshalVT(payload)
+}
+
+// weightOf returns what a request of size bytes counts for in the inbox.
+func weightOf(r *api.Request, size int) int {
+	switch {
+	case r.Tokens != nil || r.Admin != nil:
+		return max(size, costlyBytes)
+	case r.Hello != nil:
+		return max(size, helloBytes)
+	}
+	return size
 }
 
 // classOf lets a request overtake those that it doesn't depend on. One client's
@@ -113,7 +161,10 @@ func (s *session) Receiving() {
 // Closed implements poller.Handler.
 func (s *session) Closed(error) {
 	s.end()
-	s.loop.inbox.post(func() { s.opened().Close() })
+	s.loop.inbox.post(func() {
+		s.opened().Close()
+		s.subscriptions.Close()
+	})
 }
 
 // Send implements node.Conn.
@@ -143,7 +194,17 @@ func (s *session) opened() *node.Session {
 	if s.open == nil {
 		s.open = s.loop.node.Open(s)
 		s.open.SetToken(s.pass.Serial)
-		s.open.LimitSubscriptions(&s.pass.Subscriptions)
+		s.open.LimitSubscriptions(s.subscriptions)
+		s.open.LimitScans(scanQuota{s.pass.Scans(), s.Conn})
 	}
 	return s.open
 }
+
+// scanQuota also refuses while the connection has much to send, since more pages would
+// only wait in memory behind those that the client has yet to read.
+type scanQuota struct {
+	*guard.Hold
+	conn *poller.Conn
+}
+
+func (q scanQuota) Take(n int) bool { return !q.conn.Congested() && q.Hold.Take(n) }

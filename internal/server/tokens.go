@@ -21,6 +21,12 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 	var change access.Change
 	if create := r.Tokens.Create; create.GetSerial() == tokens.Issued+1 {
 		change.Create = new(access.FromWire(create))
+		if !s.pass.RunsCluster() {
+			change.Create.Sponsor = s.pass.Family
+		}
+		if err := change.Create.Rights.Check(); err != nil { // First, since this bounds the work of Manage.
+			return refuse(api.Code_INVALID, err)
+		}
 		if err := s.pass.Manage(change.Create.Rights); err != nil {
 			return refuse(api.Code_DENIED, err)
 		}

@@ -23,8 +23,14 @@ import (
 	"github.com/harborline/tideline/internal/server/web"
 )
 
-// innerBufferBytes is the size of the in-memory connection, each way.
-const innerBufferBytes = 64 << 10
+const (
+	// innerBufferBytes is the size of the in-memory connection, each way, and the
+	// most that it buffers for a watch whose caller isn't reading.
+	innerBufferBytes = 64 << 10
+	// maxHeaderBytes bounds what is read of an HTTP request before its token is checked.
+	// It has room for the cursor of a prefix watch, which HTTP carries in a header.
+	maxHeaderBytes = 256 << 10
+)
 
 // translators are the ways in that aren't gRPC. They call the node's own gRPC
 // server over a connection in memory, so whatever that checks, it checks for them.
@@ -41,25 +47,41 @@ func newTranslators(c Config, g *guard.Guard, node metrics.Source) (t *translato
 	t.conn, err = grpc.NewClient("passthrough:///"+c.Node.Addr,
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return t.inner.DialContext(ctx) }),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithStaticStreamWindowSize(innerBufferBytes),
+		grpc.WithStaticConnWindowSize(4<<20),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 	if err != nil {
 		return nil, err
 	}
 	service := api.NewTidelineClient(t.conn)
 	t.http = &http.Server{
-		Handler:           web.Handler(web.Config{Service: service, Guard: g, Status: node.Status, Metrics: metrics.Handler(node), Profiling: c.Profiling}),
+		Handler: web.Handler(web.Config{
+			Service: service, Guard: g, Status: node.Status, Metrics: metrics.Handler(node),
+			Profiling: c.Profiling, Hosts: c.httpHosts(),
+		}),
+		ConnContext:       web.ConnContext,
 		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       guard.RequestTimeout,
+		WriteTimeout:      web.AnswerTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		IdleTimeout:       time.Minute,
+		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(c.Log.Handler(), slog.LevelWarn),
 	}
 	if c.DNS.Listen != "" {
 		published := bearerConn{t.conn, g.Issue(access.Rights{Read: c.DNS.Prefixes})}
-		if t.dns, err = nameserver.Start(c.DNS, api.NewTidelineClient(published)); err != nil {
+		if t.dns, err = nameserver.Start(c.DNS, api.NewTidelineClient(published), g.Listen); err != nil {
 			return nil, errors.Join(fmt.Errorf("serving DNS: %w", err), t.conn.Close())
 		}
 	}
 	return t, nil
+}
+
+// httpHosts is web.Config.Hosts. With TLS, a browser checks the name against the certificate.
+func (c Config) httpHosts() []string {
+	if c.Certs != "" {
+		return nil
+	}
+	return append([]string{c.Listen, c.Node.Addr}, c.HTTPHosts...)
 }
 
 // A bearerConn adds a token to unary calls.

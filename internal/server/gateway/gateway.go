@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/overview"
+	"github.com/harborline/tideline/internal/server/guard"
 )
 
 // answerMargin is the most that is taken off a caller's deadline, so that it
@@ -46,6 +47,8 @@ func New(addr string, dialer net.Dialer, asNode func() *tls.Config) *Gateway {
 		Addrs: []string{addr},
 		TLS:   asNode,
 		Dial:  func(ctx context.Context, addr string) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", addr) },
+
+		MaxReadLastBytes: api.MaxReadLastBytes,
 	}}
 	g.watching, g.endWatches = context.WithCancel(context.Background())
 	return g
@@ -92,6 +95,22 @@ func call[Response any](ctx context.Context, g *Gateway, work func(context.Conte
 		return nil, toStatus(ctx, err)
 	}
 	return response, nil
+}
+
+// chargePrefixWatch counts the subscription that a prefix watch has to each shard against
+// its caller. The writers can't, since they see only the gateway. The error has a gRPC code.
+func (g *Gateway) chargePrefixWatch(ctx context.Context, r *api.WatchRequest) error {
+	if toSource(r).Prefix == nil {
+		return nil
+	}
+	cluster, err := call(ctx, g, func(ctx context.Context, c *client.Client) (*client.Cluster, error) {
+		cluster, err := c.Cluster(ctx)
+		return &cluster, err
+	})
+	if err != nil {
+		return err
+	}
+	return guard.HoldSubscriptions(ctx, cluster.Shards)
 }
 
 // write is call for work that ends in one acknowledgement.

@@ -52,6 +52,9 @@ func (g *Gateway) Watch(r *api.WatchRequest, stream api.Tideline_WatchServer) er
 	defer cancel()
 	defer context.AfterFunc(g.watching, cancel)()
 
+	if err := g.chargePrefixWatch(ctx, r); err != nil {
+		return err
+	}
 	err := g.watch(ctx, r, stream.Send)
 	if g.watching.Err() != nil {
 		err = errStopping

@@ -2,32 +2,53 @@ package guard
 
 import (
 	"context"
+	"net"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
 	"github.com/harborline/tideline/internal/access"
 )
 
-var (
-	errRevoked = status.Error(codes.Unauthenticated, access.ErrWrong.Error())
-	errTooMany = status.Error(codes.ResourceExhausted, "the token holds too much open on this node: end some of it, or call another node")
-)
+// stalledAfter is how long a stream's message may wait for its reader before the
+// stream counts as stalled.
+const stalledAfter = time.Second
 
-// passKey finds a call's pass in its context. Only health checks have none.
-type passKey struct{}
+var errRevoked = status.Error(codes.Unauthenticated, access.ErrWrong.Error())
 
 // ServerOptions make a gRPC server check the "authorization" metadata of every
-// call but the health check. A method that package access doesn't know is for admins.
+// call but the health check, and charge each call to its caller. A method that
+// package access doesn't know is for admins.
 func (g *Guard) ServerOptions() []grpc.ServerOption {
-	if g.open {
-		return nil
+	return []grpc.ServerOption{
+		grpc.Creds(connFinder{insecure.NewCredentials()}),
+		grpc.ForceServerCodecV2(newCodec()),
+		grpc.InTapHandle(g.admitCall),
+		grpc.UnaryInterceptor(checkUnary),
+		grpc.StreamInterceptor(checkStream),
 	}
-	return []grpc.ServerOption{grpc.InTapHandle(g.admitCall), grpc.UnaryInterceptor(checkUnary), grpc.StreamInterceptor(checkStream)}
+}
+
+// connFinder tells each call which Conn it came on. Any TLS has been set up before
+// gRPC gets the connection.
+type connFinder struct {
+	credentials.TransportCredentials
+}
+
+type connInfo struct{ conn *Conn }
+
+func (connInfo) AuthType() string { return "guard" }
+
+func (connFinder) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return conn, connInfo{ConnUnder(conn)}, nil
 }
 
 // Bearer is Admit for the value of an Authorization header. Its errors have gRPC codes.
@@ -48,17 +69,64 @@ func (g *Guard) Bearer(header string) (*Pass, error) {
 	}
 }
 
-// admitCall runs on a call's headers, so a stranger's request is never even read.
+// A call is what the guard knows of one gRPC call. It is in the call's context.
+type call struct {
+	// pass is nil for a health check, and conn for a call that the node makes itself.
+	pass *Pass
+	conn *Conn
+	// hold counts the call among its account's Calls.
+	hold   *Hold
+	cancel context.CancelCauseFunc
+	// timeout ends the call unless its request arrives. stopMetering is nil if conn is.
+	timeout      *time.Timer
+	stopMetering func() int
+}
+
+type callKey struct{}
+
+func (c *call) evict() { c.cancel(errEvicted) }
+
+// arrived is called once the whole request has been read.
+func (c *call) arrived() {
+	c.timeout.Stop()
+	if c.conn != nil {
+		c.stopMetering()
+	}
+}
+
+// admitCall runs on a call's headers, so a call is counted before any of its request is
+// read, and a stranger's is never read at all, unless it is a health check.
 func (g *Guard) admitCall(ctx context.Context, info *tap.Info) (context.Context, error) {
-	if info.FullMethodName == healthpb.Health_Check_FullMethodName {
-		return ctx, nil
+	remote, _ := peer.FromContext(ctx)
+	c := &call{conn: remote.AuthInfo.(connInfo).conn}
+	account, timeout := g.strangers, healthCheckTimeout
+	if info.FullMethodName != healthpb.Health_Check_FullMethodName {
+		var header string
+		if values := info.Header.Get("authorization"); len(values) > 0 {
+			header = values[0]
+		}
+		pass, err := g.Enter(c.conn, header)
+		if err != nil {
+			return ctx, err
+		}
+		c.pass, account, timeout = pass, pass.Account, RequestTimeout
 	}
-	var header string
-	if values := info.Header.Get("authorization"); len(values) > 0 {
-		header = values[0]
+
+	ctx, c.cancel = context.WithCancelCause(ctx)
+	c.hold = account.Calls.Acquire(1, c.evict)
+	if c.hold == nil {
+		c.cancel(errTooManyCalls)
+		return ctx, errTooManyCalls
 	}
-	pass, err := g.Bearer(header)
-	return context.WithValue(ctx, passKey{}, pass), err
+	c.timeout = time.AfterFunc(timeout, func() { c.cancel(context.DeadlineExceeded) })
+	if c.conn != nil {
+		c.stopMetering = c.conn.ExpectRequest()
+	}
+	context.AfterFunc(ctx, func() {
+		c.arrived()
+		c.hold.Close()
+	})
+	return context.WithValue(ctx, callKey{}, c), nil
 }
 
 // Allow is Rights.Call with a gRPC code.
@@ -72,35 +140,74 @@ func (p *Pass) Allow(request any) error {
 	return nil
 }
 
-func checkUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	if info.FullMethod == healthpb.Health_Check_FullMethodName {
-		return handle(ctx, request)
-	}
-	pass := ctx.Value(passKey{}).(*Pass)
-	if err := pass.Allow(request); err != nil {
+// admitRequest checks a request's rights, and charges its memory.
+func (c *call) admitRequest(request any) (release func(), err error) {
+	if err := checkDecoded(request); err != nil {
 		return nil, err
 	}
-	if !pass.Connections.Take(1) {
-		return nil, errTooMany
+	if err := c.pass.Allow(request); err != nil {
+		return nil, err
 	}
-	defer pass.Connections.Give(1)
-	return handle(access.WithCaller(ctx, pass.Serial), request)
+	bytes := 0
+	if m, ok := request.(generatedMessage); ok {
+		bytes = m.SizeVT()
+	}
+	return c.pass.HoldRequest(bytes, c.evict)
+}
+
+func checkUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	c := ctx.Value(callKey{}).(*call)
+	c.arrived()
+	defer c.hold.Close() // Before the answer leaves, so that the caller's next call finds the room.
+	if c.pass != nil {
+		releaseRequest, err := c.admitRequest(request)
+		if err != nil {
+			return nil, err
+		}
+		defer releaseRequest()
+		ctx = access.WithCaller(ctx, c.pass.Serial)
+	}
+	// A translator waits for room itself, because it still holds the answer after the call.
+	if c.pass != nil && c.conn != nil {
+		releaseRead, err := c.pass.AwaitRead(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		defer releaseRead()
+	}
+	response, err := handle(ctx, request)
+	if err != nil || c.conn == nil {
+		return response, err
+	}
+	return meteredAnswer{message: response, conn: c.conn}, nil
 }
 
 func checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	pass := stream.Context().Value(passKey{}).(*Pass)
-	if !pass.Streams.Take(1) {
-		return errTooMany
+	c := stream.Context().Value(callKey{}).(*call)
+	hold := c.pass.Streams.Acquire(1, c.evict)
+	if hold == nil {
+		return errTooManyStreams
 	}
-	defer pass.Streams.Give(1)
-	ctx, cancel := pass.Begin(stream.Context())
+	defer hold.Close()
+	c.hold.Close()
+	ctx, cancel := c.pass.Begin(stream.Context())
 	defer cancel()
 
-	// Reflection tells no more than the .proto file does, so any token will do.
-	public := strings.HasPrefix(info.FullMethod, "/grpc.reflection.")
-	err := handle(service, &checkedStream{stream, ctx, pass, public})
-	if err != nil && pass.Revoked() {
+	s := &checkedStream{ServerStream: stream, ctx: ctx, call: c, stalled: c.pass.StalledStreams.NewHold(c.evict)}
+	defer s.stalled.Close()
+	// Reflection tells no more than the .proto file does, so any token will do. Its
+	// requests keep coming, so they have no timeout, and stay charged as partial.
+	s.public = strings.HasPrefix(info.FullMethod, "/grpc.reflection.")
+	if s.public {
+		c.timeout.Stop()
+	}
+
+	err := handle(service, s)
+	switch {
+	case err != nil && c.pass.Revoked():
 		return errRevoked
+	case context.Cause(ctx) == errEvicted:
+		return errStreamEvicted
 	}
 	return err
 }
@@ -108,8 +215,10 @@ func checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerI
 type checkedStream struct {
 	grpc.ServerStream
 	ctx    context.Context
-	pass   *Pass
+	call   *call
 	public bool
+	// stalled holds one of the account's StalledStreams while a message can't be sent.
+	stalled *Hold
 }
 
 func (s *checkedStream) Context() context.Context { return s.ctx }
@@ -118,13 +227,33 @@ func (s *checkedStream) RecvMsg(request any) error {
 	if err := s.ServerStream.RecvMsg(request); err != nil || s.public {
 		return err
 	}
-	return s.pass.Allow(request)
+	s.call.arrived()
+	release, err := s.call.admitRequest(request)
+	if err == nil {
+		context.AfterFunc(s.ctx, release)
+	}
+	return err
 }
 
 // SendMsg doesn't rely on the context, which ends a moment after the token does.
 func (s *checkedStream) SendMsg(response any) error {
-	if s.pass.Revoked() {
+	if s.call.pass.Revoked() {
 		return errRevoked
 	}
-	return s.ServerStream.SendMsg(response)
+	if s.call.conn != nil {
+		response = meteredAnswer{message: response, conn: s.call.conn, streamed: true}
+	}
+	counted := make(chan struct{})
+	stall := time.AfterFunc(stalledAfter, func() {
+		defer close(counted)
+		if !s.stalled.Take(1) {
+			s.call.evict()
+		}
+	})
+	err := s.ServerStream.SendMsg(response)
+	if !stall.Stop() {
+		<-counted
+		s.stalled.Resize(0)
+	}
+	return err
 }

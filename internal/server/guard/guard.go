@@ -5,6 +5,9 @@
 // against the pass alone, with no lock and no hash. Revoking the token ends the
 // pass's context, and with it whatever the pass let in.
 //
+// Whatever a caller makes the node hold is charged to its [Account] first: account.go
+// has the table of budgets, and quota.go the one rule that they all follow.
+//
 // The guard runs beside the node, not inside it, so a stranger never costs it a
 // turn. The node only hands it the map's tokens as they change.
 package guard
@@ -14,8 +17,8 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/harborline/tideline/internal/access"
 )
@@ -24,62 +27,56 @@ import (
 // that have been revoked since.
 var ErrBehind = errors.New("this node can't check tokens until it has caught up with the cluster")
 
-// Limits bound what one token holds open on one node. Zero fields take defaults.
-type Limits struct {
-	// Connections counts sessions, relays and unary calls in flight.
-	Connections int
-	// Streams counts watches and backups over gRPC and HTTP.
-	Streams int
-	// Subscriptions counts those of all its sessions. A prefix watch has one for each shard.
-	Subscriptions int
-}
-
-// DefaultLimits leave room for one token to be shared by a few thousand machines.
-var DefaultLimits = Limits{Connections: 8192, Streams: 1024, Subscriptions: 1 << 18}
-
-// MaxPartialBytes bounds the frames that one token's sessions have begun and not finished.
-const MaxPartialBytes = 256 << 20
-
 // A Guard is safe for concurrent use.
 type Guard struct {
-	open   bool
-	limits Limits
+	resources []*resource
+	scanHits  atomic.Uint64
+	strangers *Account
+	// anyone is the pass of every caller if the guard is open, and nil otherwise.
+	anyone *Pass
 
-	mu      sync.RWMutex // guards the rest
-	cluster uint64       // 0 until the first Update
-	tokens  access.Tokens
-	passes  map[uint64]*Pass // by serial
-	own     map[string]*Pass // by hash
+	mu       sync.RWMutex // guards the rest
+	cluster  uint64       // 0 until the first Update
+	tokens   access.Tokens
+	passes   map[uint64]*Pass    // by serial
+	accounts map[uint64]*Account // by access.Token.Family
+	own      map[string]*Pass    // by hash
 }
 
 // New returns a guard. An open one gives every right to anyone.
 func New(open bool, l Limits) *Guard {
-	l.Connections = cmp.Or(l.Connections, DefaultLimits.Connections)
-	l.Streams = cmp.Or(l.Streams, DefaultLimits.Streams)
-	l.Subscriptions = cmp.Or(l.Subscriptions, DefaultLimits.Subscriptions)
-	return &Guard{open: open, limits: l, own: map[string]*Pass{}}
+	g := &Guard{resources: newResources(l), own: map[string]*Pass{}}
+	g.strangers = g.strangerAccount()
+	if open {
+		g.anyone = newPass(access.All(), g.openAccount())
+	}
+	return g
 }
-
-// Limits returns the limits in force.
-func (g *Guard) Limits() Limits { return g.limits }
 
 // Update takes the cluster's tokens, and ends the passes of those that are gone.
 func (g *Guard) Update(cluster uint64, tokens access.Tokens) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	passes := make(map[uint64]*Pass, len(tokens.Live))
+	passes, accounts := make(map[uint64]*Pass, len(tokens.Live)), map[uint64]*Account{}
 	for _, token := range tokens.Live {
-		if passes[token.Serial] = g.passes[token.Serial]; passes[token.Serial] == nil {
-			passes[token.Serial] = g.newPass(token.Rights)
-			passes[token.Serial].Serial = token.Serial
+		family := token.Family()
+		account := cmp.Or(accounts[family], g.accounts[family])
+		if account == nil {
+			account = g.tokenAccount()
 		}
+		pass := g.passes[token.Serial]
+		if pass == nil {
+			pass = newPass(token.Rights, account)
+			pass.Serial, pass.Family = token.Serial, family
+		}
+		passes[token.Serial], accounts[family] = pass, account
 	}
 	for serial, pass := range g.passes {
 		if passes[serial] == nil {
 			pass.revoke()
 		}
 	}
-	g.cluster, g.tokens, g.passes = cluster, tokens, passes
+	g.cluster, g.tokens, g.passes, g.accounts = cluster, tokens, passes, accounts
 }
 
 // Tokens returns what Update was last given.
@@ -94,8 +91,8 @@ func (g *Guard) Tokens() (access.Tokens, error) {
 
 // Admit returns the pass that all holders of a token share.
 func (g *Guard) Admit(text string) (*Pass, error) {
-	if g.open {
-		return g.AdmitNode(), nil
+	if g.anyone != nil {
+		return g.anyone, nil
 	}
 	g.mu.RLock()
 	defer g.mu.RUnlock()
@@ -112,24 +109,26 @@ func (g *Guard) Admit(text string) (*Pass, error) {
 	return nil, err
 }
 
-// AdmitNode returns a pass with every right. Withholding
-// any from the holder of a node's key would be pointless: it could join and vote.
+// AdmitNode returns a pass with every right. Withholding any from the holder of a
+// node's key would be pointless: it could join and vote. An open guard can't tell a
+// node's session from a client's, so it treats them alike.
 func (g *Guard) AdmitNode() *Pass {
-	p := g.newPass(access.All())
-	if !g.open {
-		// A gateway watches for all its callers, each of which has its own limit. One
-		// more here would let a few of them shut out the rest.
-		p.Subscriptions.limit = math.MaxInt64
+	if g.anyone != nil {
+		return g.anyone
 	}
-	return p
+	return newPass(access.All(), g.nodeAccount())
 }
+
+// AdmitPeer takes another node's link out of the strangers' account. Links use the
+// descriptors that are kept from callers, so no crowd of clients can cut a node off.
+func (g *Guard) AdmitPeer(conn *Conn) error { return conn.Claim(g.nodeAccount(), 1, conn.hangUp) }
 
 // Issue returns a token that only this guard knows, for a part of the node itself.
 func (g *Guard) Issue(rights access.Rights) string {
 	text := rand.Text()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.own[string(access.Hash(text))] = g.newPass(rights)
+	g.own[string(access.Hash(text))] = newPass(rights, g.tokenAccount())
 	return text
 }
 
@@ -139,20 +138,19 @@ func Passing(err error) bool { return errors.Is(err, ErrBehind) || errors.Is(err
 // A Pass is a token's standing with one node.
 type Pass struct {
 	access.Rights
+	*Account
 	// Serial is the token's, or 0 for a pass that the node has given itself.
 	Serial uint64
-
-	Connections, Streams, Subscriptions, PartialBytes Quota
+	// Family is that of its token, or 0 if it has none. See access.Token.Family.
+	Family uint64
 
 	life   context.Context
 	revoke context.CancelFunc
 }
 
-func (g *Guard) newPass(rights access.Rights) *Pass {
-	p := &Pass{Rights: rights}
+func newPass(rights access.Rights, account *Account) *Pass {
+	p := &Pass{Rights: rights, Account: account}
 	p.life, p.revoke = context.WithCancel(context.Background())
-	p.Connections.limit, p.Streams.limit = int64(g.limits.Connections), int64(g.limits.Streams)
-	p.Subscriptions.limit, p.PartialBytes.limit = int64(g.limits.Subscriptions), MaxPartialBytes
 	return p
 }
 

@@ -20,7 +20,7 @@ func TestANodesOwnTokenHasOnlyItsRights(t *testing.T) {
 
 // BenchmarkRequest is all that tokens add to a session's request.
 func BenchmarkRequest(b *testing.B) {
-	pass := New(false, Limits{}).newPass(access.Rights{Write: []string{"billing/", "jobs/", "orders/"}})
+	pass := newPass(access.Rights{Write: []string{"billing/", "jobs/", "orders/"}}, nil)
 	r := &api.Request{Write: &api.Write{Name: "orders/eu/17"}}
 	for b.Loop() {
 		if pass.Request(r) != nil || pass.Revoked() {

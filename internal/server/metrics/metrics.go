@@ -28,6 +28,8 @@ const statusTimeout = 5 * time.Second
 type Source struct {
 	Status func(context.Context) (*api.NodeStatus, error)
 	Disk   func() storage.Stats
+	// LimitHits is guard.Guard.Hits.
+	LimitHits func() map[string]uint64
 }
 
 // Handler serves the node's metrics, with those of its process and of Go.
@@ -58,6 +60,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.work(status)
 	s.commitWaits(status)
 	s.disk(status, c.Disk())
+	s.limits(c.LimitHits())
 }
 
 type scrape chan<- prometheus.Metric
@@ -96,6 +99,13 @@ func (s scrape) health(status *api.NodeStatus) {
 	why := describe("expiry_held_reason", "Whether expiry is on hold for this reason.", "reason")
 	for _, reason := range api.HoldReasons {
 		s <- prometheus.MustNewConstMetric(why, prometheus.GaugeValue, oneIf(status.ExpiryHeldReason == string(reason)), string(reason))
+	}
+}
+
+func (s scrape) limits(hits map[string]uint64) {
+	desc := describe("limit_hits_total", "Times that a caller was refused or evicted because a budget was used up.", "resource")
+	for resource, count := range hits {
+		s <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, float64(count), resource)
 	}
 }
 

@@ -42,8 +42,9 @@ type Server struct {
 	serving sync.WaitGroup
 }
 
-// Start begins to answer queries from what registry says.
-func Start(c Config, registry api.TidelineClient) (*Server, error) {
+// Start begins to answer queries from what registry says. It accepts TCP connections
+// through limit, which must bound their number.
+func Start(c Config, registry api.TidelineClient, limit func(net.Listener) net.Listener) (*Server, error) {
 	domain := dns.CanonicalName(c.Domain)
 	if _, ok := dns.IsDomainName(domain); !ok || domain == "." {
 		return nil, fmt.Errorf("%q is not a domain: use one like tideline.internal", c.Domain)
@@ -62,7 +63,7 @@ func Start(c Config, registry api.TidelineClient) (*Server, error) {
 
 	ctx, cancel := context.WithCancel(context.Background())
 	z := &zone{domain: domain, prefixes: c.Prefixes, registry: registry, lookups: semaphore.NewWeighted(maxLookups)}
-	s := &Server{servers: []*dns.Server{{Listener: tcp}, {PacketConn: udp}}, cancel: cancel}
+	s := &Server{servers: []*dns.Server{{Listener: limit(tcp)}, {PacketConn: udp}}, cancel: cancel}
 	for _, server := range s.servers {
 		server.Handler = dns.HandlerFunc(func(w dns.ResponseWriter, query *dns.Msg) {
 			// If the answer is lost, the resolver asks again.

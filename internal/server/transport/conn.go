@@ -12,10 +12,9 @@ type Conn struct {
 	// TLS, and so no way to tell.
 	Trusted bool
 
-	socket  net.Conn
-	unread  []byte
-	release func()
-	kept    bool
+	socket net.Conn
+	unread []byte
+	kept   bool
 }
 
 // Unread puts bytes back, to be read next.
@@ -31,19 +30,13 @@ func (c *Conn) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// Keep stops the Mux from closing the connection when its handler returns. Whoever
-// closes the socket then calls release.
-func (c *Conn) Keep() (release func()) {
-	c.kept = true
-	return c.release
-}
+// Keep stops the Mux from closing the connection when its handler returns. The
+// handler must see to it that Close is called later.
+func (c *Conn) Keep() { c.kept = true }
 
 // Close implements net.Conn. It skips TLS's goodbye, which could wait for room, and
 // which no protocol here needs.
-func (c *Conn) Close() error {
-	defer c.release()
-	return c.socket.Close()
-}
+func (c *Conn) Close() error { return c.socket.Close() }
 
 // NetConn returns the connection underneath, as a tls.Conn does.
 func (c *Conn) NetConn() net.Conn { return c.Conn }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"net/netip"
 	"strings"
 	"sync"
 	"time"
@@ -28,10 +27,7 @@ type Mux struct {
 	// TLS, if set, is asked for each connection's configuration, and the first bytes
 	// that count are those inside.
 	TLS func() *tls.Config
-	// MaxPerHost limits the connections from one address. 0 is no limit.
-	MaxPerHost int
 
-	hosts    hosts
 	listener net.Listener
 	log      *slog.Logger
 	routes   []route
@@ -44,7 +40,7 @@ type route struct {
 
 // NewMux returns a Mux that owns listener.
 func NewMux(listener net.Listener, log *slog.Logger) *Mux {
-	return &Mux{listener: listener, log: log, hosts: hosts{open: map[netip.Addr]int{}}}
+	return &Mux{listener: listener, log: log}
 }
 
 // Handle gives handle the connections that begin with preamble, each on its own
@@ -90,12 +86,7 @@ func (m *Mux) Serve(ctx context.Context) {
 }
 
 func (m *Mux) dispatch(ctx context.Context, socket net.Conn) {
-	release := m.hosts.enter(socket, m.MaxPerHost)
-	if release == nil {
-		socket.Close()
-		return
-	}
-	conn := &Conn{Conn: socket, Trusted: m.TLS == nil, socket: socket, release: release}
+	conn := &Conn{Conn: socket, Trusted: m.TLS == nil, socket: socket}
 	stop := context.AfterFunc(ctx, func() { socket.Close() })
 	socket.SetDeadline(time.Now().Add(OpeningTimeout))
 	var r *route

@@ -18,7 +18,8 @@ import (
 // member sees the client's credentials, and never this node's.
 type Relay struct {
 	Dialer net.Dialer
-	// Admit keeps strangers out. Unless it returns nil, done is called at the end.
+	// Admit keeps strangers out, and charges the relay to its caller. Unless it returns
+	// nil, done is called at the end.
 	Admit func(client *Conn, token string) (done func())
 	// IsMember keeps the node from being a proxy to anywhere else.
 	IsMember func(ctx context.Context, addr string) bool

@@ -1,19 +1,68 @@
 package web
 
 import (
+	"net"
 	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/harborline/tideline/api"
 )
 
-// forTokens turns a stranger away before its body is read. The service checks the rights.
-func (c Config) forTokens(next http.Handler) http.Handler {
+// forKnownHosts stops DNS rebinding. A web site can point its own name at 127.0.0.1, and
+// its scripts then count as the same origin as a node there. Only the Host header tells.
+func (c Config) forKnownHosts(next http.Handler) http.Handler {
+	if c.Hosts == nil {
+		return next
+	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if _, err := c.Guard.Bearer(r.Header.Get("Authorization")); err != nil {
-			failureOf(err).write(w)
+		if name := hostName(r.Host); !c.knowsHost(name) {
+			failureOf(status.Errorf(codes.PermissionDenied,
+				"this node has no TLS, and doesn't answer to the name %.255q: use its address, or start it with --http-host", name)).write(w)
 			return
 		}
 		next.ServeHTTP(w, r)
+	})
+}
+
+// knowsHost also takes an address, and a name that nobody can register in public DNS.
+func (c Config) knowsHost(name string) bool {
+	if _, err := netip.ParseAddr(name); err == nil || !strings.Contains(name, ".") || strings.HasSuffix(name, ".localhost") {
+		return true
+	}
+	return slices.ContainsFunc(c.Hosts, func(host string) bool { return hostName(host) == name })
+}
+
+// hostName returns the host of HOST or HOST:PORT, in a form that can be compared.
+func hostName(hostPort string) string {
+	host, _, err := net.SplitHostPort(hostPort)
+	if err != nil {
+		host = strings.Trim(hostPort, "[]")
+	}
+	return strings.ToLower(strings.TrimSuffix(host, "."))
+}
+
+// forTokens turns a stranger away before its body is read, and charges the request to
+// its token before it is decoded. The service checks the rights.
+func (c Config) forTokens(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		conn := connOf(r)
+		pass, err := c.Guard.Enter(conn.Conn, r.Header.Get("Authorization"))
+		if err != nil {
+			failureOf(err).write(w)
+			return
+		}
+		charged, release, err := conn.readRequest(w, r, pass)
+		if err != nil {
+			failureOf(err).write(w)
+			return
+		}
+		defer release()
+		next.ServeHTTP(w, charged)
 	})
 }
 
@@ -29,7 +78,7 @@ func (c Config) forAdmins(next http.HandlerFunc) http.Handler {
 
 // checkAdmin fails unless the caller may see the cluster's status.
 func (c Config) checkAdmin(r *http.Request) error {
-	pass, err := c.Guard.Bearer(r.Header.Get("Authorization"))
+	pass, err := c.Guard.Enter(connOf(r).Conn, r.Header.Get("Authorization"))
 	if err != nil {
 		return err
 	}

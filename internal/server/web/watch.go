@@ -9,33 +9,18 @@ import (
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/utilities"
-	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborline/tideline/api"
 )
 
-const (
-	// maxWatches is half of the streams that one gRPC connection may have, so that
-	// watches can't crowd out the other requests that share it.
-	maxWatches = 2048
-	// sendTimeout ends the watch of a caller that has stopped reading. It can resume.
-	sendTimeout = time.Minute
-)
+// sendTimeout ends the watch of a caller that has stopped reading. It can resume.
+const sendTimeout = time.Minute
 
 // watches serves Watch as server-sent events. Each event's id is its cursor, which
 // a browser sends back as Last-Event-ID when it reconnects: it resumes exactly,
 // with no code of its own.
-type watches struct {
-	service api.TidelineClient
-	open    *semaphore.Weighted
-}
-
-func newWatches(service api.TidelineClient) watches {
-	return watches{service, semaphore.NewWeighted(maxWatches)}
-}
+type watches struct{ service api.TidelineClient }
 
 func (h watches) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	request := new(api.WatchRequest)
@@ -46,11 +31,7 @@ func (h watches) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// A browser reconnects to the same URL, so the header is the newer of the two.
 	request.After = cmp.Or(r.Header.Get("Last-Event-ID"), request.After)
 
-	if !h.open.TryAcquire(1) {
-		failureOf(status.Error(codes.ResourceExhausted, "this node has too many watches over HTTP: call another")).write(w)
-		return
-	}
-	defer h.open.Release(1)
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // The first event may be long in coming.
 
 	// The headers wait for the first event, so that a bad request gets its own status.
 	var event *api.Event

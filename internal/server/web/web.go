@@ -30,8 +30,9 @@ import (
 const (
 	// maxBodyBytes has room for the largest batch in base64.
 	maxBodyBytes = 2 * api.MaxBatchBytes
-	// bodyTimeout is how long a caller may take to send its request.
-	bodyTimeout = time.Minute
+	// AnswerTimeout is how long a caller has to read an answer, counted from its
+	// request's headers. A watch has sendTimeout for each event instead.
+	AnswerTimeout = 3 * time.Minute
 	// probeTimeout is how long the node gets to answer a health check.
 	probeTimeout = 2 * time.Second
 )
@@ -53,14 +54,18 @@ type Config struct {
 	Metrics http.Handler
 	// Profiling serves /debug/pprof/.
 	Profiling bool
+	// Hosts, unless it is nil, has the host names that requests may be for, besides
+	// those that no web site can have. Ports are ignored.
+	Hosts []string
 }
 
 // Handler returns the handler of every route.
 func Handler(c Config) http.Handler {
+	c.Service = pacedReads{c.Service}
 	mux := http.NewServeMux()
 	mux.Handle("/v1/", c.forTokens(jsonRoutes(c.Service)))
-	mux.Handle("GET /v1/watch", newWatches(c.Service))
-	mux.Handle("GET /v1/prometheus", prometheusTargets{c.Service})
+	mux.Handle("GET /v1/watch", c.forTokens(watches{c.Service}))
+	mux.Handle("GET /v1/prometheus", c.forTokens(prometheusTargets{c.Service}))
 	mux.Handle("GET /metrics", c.forAdmins(c.Metrics.ServeHTTP))
 	mux.HandleFunc("GET /healthz", c.healthz)
 	mux.HandleFunc("GET /readyz", c.readyz)
@@ -73,7 +78,7 @@ func Handler(c Config) http.Handler {
 		mux.Handle("/debug/pprof/trace", c.forAdmins(pprof.Trace))
 	}
 	// Otherwise any site that a developer visits could post to their local cluster.
-	return http.NewCrossOriginProtection().Handler(mux)
+	return metered(c.forKnownHosts(http.NewCrossOriginProtection().Handler(mux)))
 }
 
 func jsonRoutes(service api.TidelineClient) http.Handler {
@@ -82,6 +87,8 @@ func jsonRoutes(service api.TidelineClient) http.Handler {
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{MarshalOptions: toJSON}),
 		runtime.WithErrorHandler(onCallError),
 		runtime.WithRoutingErrorHandler(onNoRoute),
+		// The Authorization header is passed on regardless. Cookies might not fit in gRPC's metadata.
+		runtime.WithIncomingHeaderMatcher(func(string) (string, bool) { return "", false }),
 		runtime.WithOutgoingHeaderMatcher(func(string) (string, bool) { return "", false }),
 		runtime.WithMetadata(func(_ context.Context, r *http.Request) metadata.MD {
 			return metadata.Pairs(api.HolderKey, r.RemoteAddr)
@@ -89,13 +96,7 @@ func jsonRoutes(service api.TidelineClient) http.Handler {
 		runtime.WithDisablePathLengthFallback(),
 	)
 	_ = routes.RegisterTidelineHandlerClient(context.Background(), mux, service) // It never fails.
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPost {
-			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
-		}
-		r.Body = http.MaxBytesReader(w, r.Body, maxBodyBytes)
-		mux.ServeHTTP(w, r)
-	})
+	return mux
 }
 
 // asCaller returns the context for a gRPC call that is made on a request's behalf.

@@ -1,0 +1,148 @@
+package web
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"net/http"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/server/guard"
+)
+
+// This file charges a caller for the memory of its HTTP requests and answers. The gRPC
+// call that a request turns into is charged too, like any other.
+
+const (
+	// A request or an answer is held as JSON, as a message, and as protobuf.
+	copies = 3
+	// elementBytes is about what decoding takes for each element of a JSON list, however short.
+	elementBytes = 64
+)
+
+// A conn is one HTTP connection. Its requests come one at a time, so it needs no lock.
+type conn struct {
+	// Conn is nil if the connection didn't come through a guard.
+	*guard.Conn
+	// arrived stops charging the request that is being read as partial, and returns its size.
+	arrived func() int
+	// pass is that of the request that is being served.
+	pass *guard.Pass
+	// releaseRead, unless it is nil, gives back the room that the request took for its answer.
+	releaseRead func()
+}
+
+func (c *conn) endRead() {
+	if c.releaseRead != nil {
+		c.releaseRead()
+		c.releaseRead = nil
+	}
+}
+
+type connKey struct{}
+
+// ConnContext is for the http.Server that serves Handler.
+func ConnContext(ctx context.Context, accepted net.Conn) context.Context {
+	c := &conn{Conn: guard.ConnUnder(accepted)}
+	if c.Conn == nil {
+		return ctx
+	}
+	c.arrived = c.ExpectRequest()
+	return context.WithValue(ctx, connKey{}, c)
+}
+
+func connOf(r *http.Request) *conn {
+	if c, ok := r.Context().Value(connKey{}).(*conn); ok {
+		return c
+	}
+	return &conn{arrived: func() int { return 0 }}
+}
+
+// metered charges answers while they are being written, and then starts to meter the next request.
+func metered(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c := connOf(r)
+		if c.Conn == nil {
+			next.ServeHTTP(w, r)
+			return
+		}
+		defer c.endRead()
+		next.ServeHTTP(meteredWriter{w, c}, r)
+		c.arrived()
+		c.arrived = c.ExpectRequest()
+	})
+}
+
+type meteredWriter struct {
+	http.ResponseWriter
+	conn *conn
+}
+
+func (w meteredWriter) Write(p []byte) (int, error) {
+	w.conn.AddUnread(copies * len(p))
+	defer w.conn.AddUnread(-copies * len(p))
+	w.conn.endRead()
+	return w.ResponseWriter.Write(p)
+}
+
+// Unwrap is for http.ResponseController.
+func (w meteredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// readRequest reads r's body, and charges what decoding and serving it will take until
+// release is called. It returns the request to serve, or an error with a gRPC code.
+func (c *conn) readRequest(w http.ResponseWriter, r *http.Request, pass *guard.Pass) (charged *http.Request, release func(), err error) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+	if err != nil {
+		return nil, nil, status.Errorf(codes.InvalidArgument, "reading the request: %v", err)
+	}
+	ctx, cancel := context.WithCancel(r.Context())
+	releaseBytes, err := pass.HoldRequest(copies*c.arrived()+elementBytes*bytes.Count(body, []byte(",")), cancel)
+	if err != nil {
+		cancel()
+		return nil, nil, err
+	}
+	c.pass = pass
+	charged = r.WithContext(ctx)
+	charged.Body = io.NopCloser(bytes.NewReader(body))
+	return charged, func() {
+		releaseBytes()
+		cancel()
+	}, nil
+}
+
+// pacedReads makes the calls with large answers wait for room in their caller's budget.
+// They keep that room until the answer has been encoded, and is charged as unread.
+type pacedReads struct{ api.TidelineClient }
+
+func (p pacedReads) Read(ctx context.Context, r *api.ReadRequest, options ...grpc.CallOption) (*api.ReadResponse, error) {
+	if err := awaitRead(ctx, r); err != nil {
+		return nil, err
+	}
+	return p.TidelineClient.Read(ctx, r, options...)
+}
+
+func (p pacedReads) ReadLast(ctx context.Context, r *api.ReadLastRequest, options ...grpc.CallOption) (*api.ReadResponse, error) {
+	if err := awaitRead(ctx, r); err != nil {
+		return nil, err
+	}
+	return p.TidelineClient.ReadLast(ctx, r, options...)
+}
+
+func (p pacedReads) Discover(ctx context.Context, r *api.DiscoverRequest, options ...grpc.CallOption) (*api.DiscoverResponse, error) {
+	if err := awaitRead(ctx, r); err != nil {
+		return nil, err
+	}
+	return p.TidelineClient.Discover(ctx, r, options...)
+}
+
+func awaitRead(ctx context.Context, request any) (err error) {
+	if c, ok := ctx.Value(connKey{}).(*conn); ok {
+		c.releaseRead, err = c.pass.AwaitRead(ctx, request)
+	}
+	return err
+}

@@ -1,0 +1,78 @@
+package web
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/server/guard"
+)
+
+// listen serves h as a node does, on connections that a guard meters.
+func listen(t *testing.T, h http.Handler) *httptest.Server {
+	server := httptest.NewUnstartedServer(h)
+	server.Listener = guard.New(true, guard.Limits{}).Listen(server.Listener)
+	server.Config.ConnContext = ConnContext
+	server.Start()
+	t.Cleanup(server.Close)
+	return server
+}
+
+func TestAListIsChargedForItsElementsBeforeItIsDecoded(t *testing.T) {
+	server := listen(t, serve(t, nil, func(grpc.ServerStream) error { return nil }))
+	// These commas are refused as JSON, unless they are refused for their cost first.
+	body := strings.Repeat(",", maxBodyBytes)
+	response, err := server.Client().Post(server.URL+"/v1/append", "application/json", strings.NewReader(body))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusTooManyRequests {
+		t.Errorf("it got %s", response.Status)
+	}
+}
+
+func TestAReadWaitsForRoomAndGivesItBack(t *testing.T) {
+	g := guard.New(true, guard.Limits{})
+	pass, _ := g.Admit("")
+	// Take all the room.
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	var releaseLast func()
+	for {
+		release, err := pass.AwaitRead(ended, &api.ReadLastRequest{})
+		if err != nil {
+			break
+		}
+		releaseLast = release
+	}
+	server := listen(t, Handler(Config{Service: emptyStreams{}, Guard: g, Metrics: http.NotFoundHandler()}))
+	expect := func(want int) {
+		t.Helper()
+		request, _ := http.NewRequest(http.MethodGet, server.URL+"/v1/read-last", nil)
+		request.Header.Set("Grpc-Timeout", "10m") // Milliseconds. It ends the wait for room.
+		response, err := server.Client().Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		if response.StatusCode != want {
+			t.Errorf("got %s, want %d", response.Status, want)
+		}
+	}
+	expect(http.StatusTooManyRequests)
+	releaseLast()
+	expect(http.StatusOK)
+	expect(http.StatusOK)
+}
+
+type emptyStreams struct{ api.TidelineClient }
+
+func (emptyStreams) ReadLast(context.Context, *api.ReadLastRequest, ...grpc.CallOption) (*api.ReadResponse, error) {
+	return &api.ReadResponse{}, nil
+}
