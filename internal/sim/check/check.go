@@ -107,7 +107,8 @@ func (c *Checker) Trimmed(shard record.ShardID, horizon record.Offset) {
 	c.watches.trimmed(shard, horizon)
 }
 
-// Log returns the records of a shard that are known to be committed, from offset 0.
+// Log returns the records of a shard that are known to be committed, from offset 0
+// unless Forget has been called.
 func (c *Checker) Log(shard record.ShardID) []record.Entry {
 	log := make([]record.Entry, len(c.ledger.shards[shard].log))
 	for i, e := range c.ledger.shards[shard].log {
@@ -116,7 +117,7 @@ func (c *Checker) Log(shard record.ShardID) []record.Entry {
 	return log
 }
 
-// Next returns the length of Log.
+// Next returns the offset after the last record of Log.
 func (c *Checker) Next(shard record.ShardID) record.Offset { return c.ledger.next(shard) }
 
 // An Exchange is one request on the wire, and the answers to it.

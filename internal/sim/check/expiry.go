@@ -38,6 +38,9 @@ func (c *Checker) Kept(shard record.ShardID, number uint64, kept bool) {
 		return
 	}
 	l := c.leases.all[incarnation{shard, number}]
+	if l == nil {
+		return // It ended long ago, and is forgotten.
+	}
 	if l.kept = 0; kept {
 		l.kept = c.ledger.Now()
 	}

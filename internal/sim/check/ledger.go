@@ -23,8 +23,9 @@ type ledger struct {
 }
 
 type shardLedger struct {
-	log     []*entry // Committed, indexed by offset.
-	keyed   []*entry // The part of log that changes keys.
+	base    record.Offset // Where log begins: 0, unless Forget has moved it.
+	log     []*entry      // Committed.
+	keyed   []*entry      // The part of log that changes keys.
 	epochs  []epochStart
 	horizon record.Offset
 }
@@ -51,6 +52,7 @@ type entry struct {
 	proposed time.Duration // When a disk first saw it.
 	safe     time.Duration // When the second machine synced it.
 	known    time.Duration // When a node first treated it as committed.
+	trimmed  time.Duration // When a map's horizon first passed it.
 }
 
 func (e *entry) String() string {
@@ -66,6 +68,9 @@ func newLedger(w World) *ledger {
 func (l *ledger) synced(machine int, run record.Run) {
 	for offset := run.First; offset < run.End(); offset++ {
 		e := l.numbered[position{run.Shard, run.Epoch, offset}]
+		if e == nil {
+			continue // Forgotten since it was queued.
+		}
 		if e.copies() < 2 {
 			e.safe = l.Now()
 		}
@@ -74,7 +79,24 @@ func (l *ledger) synced(machine int, run record.Run) {
 }
 
 func (l *ledger) next(shard record.ShardID) record.Offset {
-	return record.Offset(len(l.shards[shard].log))
+	return l.shards[shard].base + record.Offset(len(l.shards[shard].log))
+}
+
+// from returns a shard's committed records from an offset on.
+func (l *ledger) from(shard record.ShardID, offset record.Offset) []*entry {
+	l.requireKnown(shard, offset)
+	return l.shards[shard].log[offset-l.shards[shard].base:]
+}
+
+// at returns a committed record.
+func (l *ledger) at(shard record.ShardID, offset record.Offset) *entry {
+	return l.from(shard, offset)[0]
+}
+
+func (l *ledger) requireKnown(shard record.ShardID, offset record.Offset) {
+	if base := l.shards[shard].base; offset < base {
+		l.failf("P4", "an answer goes back to offset %d of shard %d, though all below %d was trimmed long ago", offset, shard, base)
+	}
 }
 
 // commit extends a shard's log to next.

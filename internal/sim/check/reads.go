@@ -17,8 +17,11 @@ type reads struct{ *ledger }
 
 // fresh checks that next covers all that any node treated as committed before asOf.
 func (c *reads) fresh(shard record.ShardID, next uint64, asOf time.Duration) {
-	if log := c.shards[shard].log; next < uint64(len(log)) && log[next].known < asOf {
-		c.failf("P4", "an answer claims to be current as of %v, but lacks %v, committed by %v", asOf, log[next], log[next].known)
+	if record.Offset(next) >= c.next(shard) {
+		return
+	}
+	if e := c.at(shard, record.Offset(next)); e.known < asOf {
+		c.failf("P4", "an answer claims to be current as of %v, but lacks %v, committed by %v", asOf, e, e.known)
 	}
 }
 
@@ -59,6 +62,7 @@ type listed struct {
 
 // snapshot checks that r lists exactly the instances that were live at r.Next.
 func (c *reads) snapshot(promise string, shard record.ShardID, f *api.Filter, r *api.Response) {
+	c.requireKnown(shard, record.Offset(r.Next))
 	want, got := map[instanceName]listed{}, map[instanceName]listed{}
 	for _, e := range c.shards[shard].keyed {
 		if uint64(e.Offset) >= r.Next || !e.matches(f) {
@@ -115,7 +119,7 @@ func (c *reads) scan(shard record.ShardID, s *api.Scan, r *api.Response, asOf ti
 func (c *reads) exact(promise string, shard record.ShardID, f *api.Filter, from, to uint64, shown []*api.Entry) {
 	for offset := from; offset < to; offset++ {
 		c.commit(shard, record.Offset(to))
-		e := c.shards[shard].log[offset]
+		e := c.at(shard, record.Offset(offset))
 		if !e.matches(f) {
 			continue
 		}

@@ -2,6 +2,9 @@ package check
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -12,14 +15,25 @@ import (
 // refused never commits; and conditions are decided on the true log.
 type saved struct {
 	*ledger
-	attempts  map[origin]*api.Write
+	attempts  map[origin]attempt
 	written   map[origin]*entry // The first record of each committed write.
 	lastEvent map[string]record.Offset
-	// allowed is how many more times each content may commit: once for each call
-	// that carried it and wasn't refused.
-	allowed map[content]int
-	acked   map[line][]*Call
-	calls   int
+	allowed   map[content]allowance
+	acked     map[line][]*Call // In the order in which they were made.
+	calls     int
+}
+
+// An attempt is the last sending of a write.
+type attempt struct {
+	write *api.Write
+	sent  time.Duration
+}
+
+// An allowance is how many more times a content may commit: once for each call
+// that carried it and wasn't refused.
+type allowance struct {
+	left     int
+	lastCall time.Duration
 }
 
 // An origin names a write across the client's attempts at it.
@@ -42,8 +56,8 @@ type line struct {
 
 func newSaved(l *ledger) *saved {
 	return &saved{
-		ledger: l, attempts: map[origin]*api.Write{}, written: map[origin]*entry{},
-		lastEvent: map[string]record.Offset{}, allowed: map[content]int{}, acked: map[line][]*Call{},
+		ledger: l, attempts: map[origin]attempt{}, written: map[origin]*entry{},
+		lastEvent: map[string]record.Offset{}, allowed: map[content]allowance{}, acked: map[line][]*Call{},
 	}
 }
 
@@ -79,7 +93,7 @@ func (e *entry) content() content {
 }
 
 func (c *saved) attempted(shard record.ShardID, w *api.Write) {
-	c.attempts[origin{shard, w.Producer, w.Sequence}] = w
+	c.attempts[origin{shard, w.Producer, w.Sequence}] = attempt{w, c.Now()}
 }
 
 func (c *saved) committed(e *entry) {
@@ -92,7 +106,7 @@ func (c *saved) committed(e *entry) {
 			c.failf("P1", "one write was committed twice, as %v and %v", first, e)
 		}
 		c.written[key] = e
-		if w := c.attempts[key]; w != nil && w.IfNext != nil {
+		if w := c.attempts[key].write; w != nil && w.IfNext != nil {
 			c.decided(w, e)
 		}
 	}
@@ -106,7 +120,10 @@ func (c *saved) committed(e *entry) {
 }
 
 func (c *saved) spend(what content) {
-	if c.allowed[what]--; c.allowed[what] < 0 {
+	a := c.allowed[what]
+	a.left--
+	c.allowed[what] = a
+	if a.left < 0 {
 		c.failf("P1", "%q is in %q more often than it was sent and not refused", what.data, what.name)
 	}
 }
@@ -148,7 +165,7 @@ func (c *saved) acknowledged(shard record.ShardID, w *api.Write, r *api.Response
 	contents := contentsOf(w)
 	c.commit(shard, record.Offset(max(r.Next, r.Offset+uint64(len(contents)))))
 	for i, want := range contents {
-		e := c.shards[shard].log[r.Offset+uint64(i)]
+		e := c.at(shard, record.Offset(r.Offset)+record.Offset(i))
 		if uint64(e.Epoch) != r.Epoch || e.content() != want {
 			c.failf("P1", "%q was acknowledged in epoch %d at the offset of %v", want.data, r.Epoch, e)
 		}
@@ -162,6 +179,7 @@ type Call struct {
 	line   line
 	shard  record.ShardID
 	number int
+	began  time.Duration
 	floor  record.Offset // All that was committed when the call began lies below it.
 	offset uint64
 }
@@ -170,10 +188,10 @@ type Call struct {
 func (c *Checker) Called(client int, w *api.Write) *Call {
 	s, shard := c.saved, record.ShardID(api.ShardOf(w.Name, c.ledger.Shards))
 	for _, what := range contentsOf(w) {
-		s.allowed[what]++
+		s.allowed[what] = allowance{left: s.allowed[what].left + 1, lastCall: s.Now()}
 	}
 	s.calls++
-	return &Call{saved: s, write: w, line: line{client, w.Name}, shard: shard, number: s.calls, floor: s.next(shard)}
+	return &Call{saved: s, write: w, line: line{client, w.Name}, shard: shard, number: s.calls, began: s.Now(), floor: s.next(shard)}
 }
 
 // Acknowledged checks the answer with which the call succeeded.
@@ -186,12 +204,15 @@ func (call *Call) Acknowledged(r *api.Response) {
 		call.failf("P1", "a write to shard %d got offset %d, though %d records were committed before it began",
 			call.shard, r.Offset, call.floor)
 	}
-	for _, other := range call.acked[call.line] {
+	// The others are in order among themselves, so the two neighbours stand for them all.
+	acked := call.acked[call.line]
+	i, _ := slices.BinarySearchFunc(acked, call.number, func(other *Call, number int) int { return cmp.Compare(other.number, number) })
+	for _, other := range acked[max(i-1, 0):min(i+1, len(acked))] {
 		if other.offset == call.offset || (other.number < call.number) != (other.offset < call.offset) {
 			call.failf("P1", "one client's writes to %q are out of order, at %d and %d", call.write.Name, other.offset, call.offset)
 		}
 	}
-	call.acked[call.line] = append(call.acked[call.line], call)
+	call.acked[call.line] = slices.Insert(acked, i, call)
 }
 
 // Refused notes that the caller was told that the write never takes effect.

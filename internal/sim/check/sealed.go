@@ -2,6 +2,7 @@ package check
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,7 +39,8 @@ func (c *sealed) queued(run record.Run) {
 
 func (c *sealed) opened(shard record.ShardID, epoch record.Epoch, start record.Offset) {
 	s := &c.shards[shard]
-	if i := slices.IndexFunc(s.epochs, func(e epochStart) bool { return e.epoch == epoch }); i >= 0 {
+	i, known := slices.BinarySearchFunc(s.epochs, epoch, func(e epochStart, epoch record.Epoch) int { return cmp.Compare(e.epoch, epoch) })
+	if known {
 		if s.epochs[i].start != start {
 			c.failf("P2", "epoch %d of shard %d starts at %d in one map and at %d in another", epoch, shard, s.epochs[i].start, start)
 		}
@@ -51,19 +53,23 @@ func (c *sealed) opened(shard record.ShardID, epoch record.Epoch, start record.O
 		return // It came and went between two looks at the map.
 	}
 	if start < c.next(shard) {
-		c.failf("P2", "epoch %d of shard %d starts at %d, which drops the committed %v", epoch, shard, start, s.log[start])
+		c.failf("P2", "epoch %d of shard %d starts at %d, which drops the committed %v", epoch, shard, start, c.at(shard, start))
 	}
 	s.epochs = append(s.epochs, epochStart{epoch, start, c.Now()})
-	if c.commit(shard, start); start > 0 && s.log[start-1].Record.More() {
-		c.failf("P1", "an epoch was closed in the middle of a batch, after %v", s.log[start-1])
+	c.commit(shard, start)
+	if start > s.base && c.at(shard, start-1).Record.More() {
+		c.failf("P1", "an epoch was closed in the middle of a batch, after %v", c.at(shard, start-1))
 	}
 }
 
 // renewed checks that a deposed writer acknowledged no renewal. Waiting for the
 // early expiry that this may lead to would take a far rarer run.
 func (c *sealed) renewed(shard record.ShardID, epoch record.Epoch, sent time.Duration) {
-	for _, later := range c.shards[shard].epochs {
-		if later.epoch > epoch && later.opened < sent {
+	for _, later := range slices.Backward(c.shards[shard].epochs) {
+		if later.epoch <= epoch {
+			return
+		}
+		if later.opened < sent {
 			c.failf("P2", "epoch %d of shard %d acknowledged a renewal sent after epoch %d had opened", epoch, shard, later.epoch)
 		}
 	}

@@ -21,7 +21,8 @@ func (c *watches) trimmed(shard record.ShardID, horizon record.Offset) {
 		return
 	}
 	c.commit(shard, horizon)
-	for _, e := range s.log[s.horizon:horizon] {
+	for _, e := range c.from(shard, s.horizon)[:horizon-s.horizon] {
+		e.trimmed = c.Now()
 		if age := c.Now() - e.safe; age < c.Retention {
 			c.failf("L3", "%v was trimmed at the age of %v, and the retention is %v", e, age, c.Retention)
 		}
@@ -85,5 +86,5 @@ func (w *Watch) Delivered(r *api.Response, asOf time.Duration) {
 
 // Current reports whether nothing that the watcher wants is committed past its cursor.
 func (w *Watch) Current() bool {
-	return !slices.ContainsFunc(w.shards[w.shard].log[w.cursor:], func(e *entry) bool { return e.matches(w.filter) })
+	return !slices.ContainsFunc(w.from(w.shard, record.Offset(w.cursor)), func(e *entry) bool { return e.matches(w.filter) })
 }
