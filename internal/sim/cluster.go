@@ -48,8 +48,10 @@ type Config struct {
 	Zones     int           // Nodes are dealt round the zones. 0 is none.
 	Retention time.Duration // An hour by default.
 	Tuning    node.Tuning
-	// MaxBytes is each node's limit on retained bytes, or 0. With one, records may be trimmed at any age.
+	// MaxBytes is each node's limit on retained bytes, or 0.
 	MaxBytes uint64
+	// Capacity is the size of each node's volume. The default is AmpleCapacity.
+	Capacity uint64
 	// Drift is the most by which a clock runs fast or slow, in parts per million.
 	Drift int
 	// Unfounded makes New return before any node has started.
@@ -73,6 +75,9 @@ type Weather struct {
 	// Torn lets a crash keep a random part of the unsynced writes, instead of none.
 	Torn bool
 }
+
+// AmpleCapacity is more than any run can fill.
+const AmpleCapacity = 1 << 40
 
 // Patience is how long the calls that wait do so before they fail the test.
 const Patience = 30 * time.Second
@@ -106,16 +111,13 @@ func New(t T, config Config) *Cluster {
 	t.Helper()
 	config.Nodes, config.Shards = cmp.Or(config.Nodes, 3), cmp.Or(config.Shards, 1)
 	config.Retention = cmp.Or(config.Retention, time.Hour)
+	config.Capacity = cmp.Or(config.Capacity, AmpleCapacity)
 	c := &Cluster{
 		Rand: rand.New(rand.NewPCG(config.Seed, 0)), Reached: map[string]int{},
 		t: t, config: config, cuts: map[[2]*Node]bool{},
 	}
-	promised := config.Retention
-	if config.MaxBytes > 0 {
-		promised = 0
-	}
 	c.checker = check.New(check.World{
-		Shards: config.Shards, Retention: promised, Now: c.Now,
+		Shards: config.Shards, Retention: config.Retention, MaxBytes: config.MaxBytes, Now: c.Now,
 		Fail: func(v check.Violation) { c.Failf("%v", v) },
 	})
 	c.Every(250*time.Millisecond, c.patrol)
@@ -294,8 +296,8 @@ func (c *Cluster) observe(p *process) {
 		return
 	}
 	if m != p.seen {
+		c.observeMap(p.machine, p.seen, m)
 		p.seen = m
-		c.observeMap(p.machine, m)
 	}
 	if c.checker.Waived() {
 		return
@@ -305,7 +307,7 @@ func (c *Cluster) observe(p *process) {
 	}
 }
 
-func (c *Cluster) observeMap(n *Node, m *shardmap.Map) {
+func (c *Cluster) observeMap(n *Node, previous, m *shardmap.Map) {
 	if c.newest != nil && m.Cluster != c.newest.Cluster {
 		if c.checker.Waived() {
 			return
@@ -328,6 +330,9 @@ func (c *Cluster) observeMap(n *Node, m *shardmap.Map) {
 		return
 	}
 	for id, s := range m.Shards {
+		if previous != nil && previous.Shards[id] == s {
+			continue // Maps share the shards that a change has left alone.
+		}
 		for _, segment := range s.Segments {
 			c.checker.Opened(record.ShardID(id), segment.Epoch, segment.Start)
 		}

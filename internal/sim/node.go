@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -19,6 +20,10 @@ type Node struct {
 	// Disk may be damaged at any time, and swapped while the node is down: for
 	// an earlier Disk.Clone(), or for new(memdisk.Image), which is empty.
 	Disk *memdisk.Image
+	// Volume is the room that Disk has. It may be changed at any time.
+	Volume memdisk.Volume
+	// RanOut counts the times that a write had to wait for room.
+	RanOut int
 	// TrustDisk and Join are flags for the next Start.
 	TrustDisk bool
 	Join      []string
@@ -37,13 +42,13 @@ type Node struct {
 	lastArrival [maxNodes][peer.Lanes]time.Duration // Of what it has sent to each node.
 
 	diskStalled bool
-	diskFull    bool
 	diskDelay   time.Duration
 }
 
 func (c *Cluster) newNode() *Node {
 	address := func(index int) string { return fmt.Sprintf("n%d:7400", index+1) }
 	n := &Node{Addr: address(len(c.Nodes)), Disk: new(memdisk.Image), cluster: c, index: len(c.Nodes)}
+	n.Volume = memdisk.Volume{Capacity: c.config.Capacity, MaxBytes: c.config.MaxBytes}
 	for i := range c.config.Nodes {
 		n.Join = append(n.Join, address(i))
 	}
@@ -81,7 +86,9 @@ func (n *Node) Start() {
 	}
 	n.powered, n.stoppedCleanly, n.Err = true, false, nil
 	n.process = newProcess(n)
-	n.identities = append(n.identities, n.ID())
+	if !slices.Contains(n.identities, n.ID()) {
+		n.identities = append(n.identities, n.ID())
+	}
 	n.cluster.Tracef("%v starts with disk %x", n, n.ID())
 	n.cluster.pumpLinks()
 }
@@ -209,22 +216,22 @@ func (n *Node) SlowDisk(d time.Duration) {
 	n.diskDelay = d
 }
 
-// FillDisk makes the disk say that it is full.
-func (n *Node) FillDisk() {
-	n.cluster.Tracef("%v's disk fills", n)
+// FillDisk has another program take the disk's free room, and half of its reserve.
+func (n *Node) FillDisk() { n.TakeRoom(n.Volume.Reserve() / 2) }
+
+// TakeRoom has another program take all but so many bytes of the disk's free room.
+func (n *Node) TakeRoom(leave uint64) {
+	n.cluster.Tracef("%v's disk fills, but for %d bytes", n, leave)
 	n.cluster.disturb()
-	n.diskFull = true
-	if n.Running() {
-		n.process.disk.Full = true
-	}
+	free := n.Volume.Free(n.Disk)
+	n.Volume.Foreign += free - min(free, leave)
 }
 
-// ResumeDisk ends StallDisk, SlowDisk and FillDisk.
+// ResumeDisk ends StallDisk, SlowDisk, FillDisk and TakeRoom.
 func (n *Node) ResumeDisk() {
 	n.cluster.Tracef("%v's disk is well", n)
-	n.diskStalled, n.diskFull, n.diskDelay = false, false, 0
+	n.diskStalled, n.diskDelay, n.Volume.Foreign = false, 0, 0
 	if p := n.process; p != nil {
-		p.disk.Full = false
 		p.unstall()
 	}
 }

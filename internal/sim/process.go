@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/node"
@@ -34,7 +35,18 @@ type process struct {
 
 	diskFree [memdisk.Queues]time.Duration // When each queue's last operation finishes.
 	stalled  []func()
+	// ready has each queue's operations whose time has come. They stay in it only
+	// while the first finds no room.
+	ready [memdisk.Queues][]operation
 }
+
+type operation struct {
+	work func() bool
+	done func()
+}
+
+// retryForRoom is how often a write that found no room is tried again.
+const retryForRoom = 100 * time.Millisecond
 
 const never = time.Duration(1<<63 - 1)
 
@@ -42,8 +54,7 @@ func newProcess(n *Node) *process {
 	c := n.cluster
 	p := &process{cluster: c, machine: n, clock: c.newClock(), flushAt: never, alarmAt: never}
 	p.alarm = p.ring
-	p.disk = memdisk.Open(n.Disk, p, c.Rand)
-	p.disk.Full, p.disk.MaxBytes = n.diskFull, c.config.MaxBytes
+	p.disk = memdisk.Open(n.Disk, &n.Volume, p, c.Rand)
 	p.node = node.New(node.Config{
 		Addr: n.Addr, Zone: n.zone, Join: n.Join, TrustDisk: n.TrustDisk,
 		Shards: c.config.Shards, Retention: c.config.Retention, Tuning: c.config.Tuning,
@@ -137,7 +148,7 @@ func (p *process) resume() {
 }
 
 // Perform implements memdisk.Driver.
-func (p *process) Perform(q memdisk.Queue, work, done func()) {
+func (p *process) Perform(q memdisk.Queue, work func() bool, done func()) {
 	c := p.cluster
 	took := c.Between(100*time.Microsecond, time.Millisecond+p.machine.diskDelay)
 	if c.Chance(c.Weather.Slow) {
@@ -145,9 +156,9 @@ func (p *process) Perform(q memdisk.Queue, work, done func()) {
 	}
 	p.diskFree[q] = max(p.diskFree[q], c.Now()+took)
 	finish := func() {
-		if p.alive() {
-			work()
-			p.input(done)
+		p.ready[q] = append(p.ready[q], operation{work, done})
+		if len(p.ready[q]) == 1 {
+			p.finishReady(q)
 		}
 	}
 	c.time.At(p.diskFree[q], func() {
@@ -159,6 +170,21 @@ func (p *process) Perform(q memdisk.Queue, work, done func()) {
 	})
 }
 
+func (p *process) finishReady(q memdisk.Queue) {
+	for p.alive() && len(p.ready[q]) > 0 {
+		op := p.ready[q][0]
+		if !op.work() {
+			p.cluster.Tracef("%v's disk has no room for a write", p.machine)
+			p.machine.RanOut++
+			p.cluster.disturb()
+			p.cluster.After(retryForRoom, func() { p.finishReady(q) })
+			return
+		}
+		p.ready[q] = slices.Delete(p.ready[q], 0, 1)
+		p.input(op.done)
+	}
+}
+
 func (p *process) unstall() {
 	stalled := p.stalled
 	p.stalled = nil
@@ -167,13 +193,23 @@ func (p *process) unstall() {
 	}
 }
 
+// Now implements memdisk.Driver.
+func (p *process) Now() time.Duration { return p.cluster.Now() }
+
 // Queued implements memdisk.Driver.
 func (p *process) Queued(run record.Run) { p.cluster.checker.Queued(run) }
 
 // Synced implements memdisk.Driver.
-func (p *process) Synced(run record.Run) {
+func (p *process) Synced(run record.Run, backfilled bool) {
 	if c := p.cluster; c.tracing() {
 		c.Tracef("%v syncs %s", p.machine, describeRun(run))
 	}
 	p.cluster.checker.Synced(p.machine.index, run)
+	p.cluster.checker.Stored(p.machine.Disk.Serial(), run, backfilled)
+}
+
+// Dropped implements memdisk.Driver.
+func (p *process) Dropped(run record.Run) {
+	p.cluster.observe(p) // The horizon may have moved in this very turn.
+	p.cluster.checker.Dropped(run)
 }

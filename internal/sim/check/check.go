@@ -8,6 +8,7 @@
 //	P1      saved.go    an acknowledged write is saved, once, at one position
 //	P2      sealed.go   a sealed epoch stays sealed
 //	P3, L3  watches.go  a watch is exact or says resync, and only with cause
+//	L3      history.go  no record goes before the retention or a limit on bytes says so
 //	P4      reads.go    a read is right for its position, and no staler than it says
 //	P5      leases.go   no lease ends early
 //	L1, L2  expiry.go   silent leases end, and renewed ones don't
@@ -38,6 +39,8 @@ func (v Violation) Error() string { return v.Promise + ": " + v.Detail }
 type World struct {
 	Shards    int
 	Retention time.Duration
+	// MaxBytes is each disk's limit on retained bytes, or 0.
+	MaxBytes uint64
 	// Now is the true time.
 	Now func() time.Duration
 	// Fail reports a violation, and doesn't return.
@@ -54,6 +57,7 @@ type Checker struct {
 	saved   *saved
 	sealed  *sealed
 	watches *watches
+	history *history
 	reads   *reads
 	leases  *leases
 	expiry  *expiry
@@ -64,6 +68,7 @@ func New(w World) *Checker {
 	l := newLedger(w)
 	c := &Checker{ledger: l, saved: newSaved(l), sealed: newSealed(l), reads: &reads{l}, leases: newLeases(l)}
 	c.watches = &watches{l, c.reads}
+	c.history = &history{l, map[uint64][]storedRun{}}
 	c.expiry = &expiry{leases: c.leases}
 	l.onCommit = func(e *entry) {
 		c.saved.committed(e)
@@ -104,7 +109,7 @@ func (c *Checker) Applied(shard record.ShardID, next record.Offset) { c.ledger.c
 
 // Trimmed notes that some node's map has this horizon.
 func (c *Checker) Trimmed(shard record.ShardID, horizon record.Offset) {
-	c.watches.trimmed(shard, horizon)
+	c.history.trimmed(shard, horizon)
 }
 
 // Log returns the records of a shard that are known to be committed, from offset 0

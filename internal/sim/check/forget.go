@@ -30,6 +30,7 @@ func (c *Checker) Forget(memory time.Duration) {
 		}
 	}
 	c.saved.forgetCalls(cutoff)
+	c.history.forgetRuns(cutoff - c.ledger.Retention)
 	if !moved {
 		return
 	}
@@ -106,4 +107,11 @@ func (c *saved) forgetCalls(cutoff time.Duration) {
 		c.acked[line] = slices.DeleteFunc(calls, func(call *Call) bool { return call.began < cutoff })
 	}
 	maps.DeleteFunc(c.acked, func(_ line, calls []*Call) bool { return len(calls) == 0 })
+}
+
+func (c *history) forgetRuns(cutoff time.Duration) {
+	for serial, runs := range c.stored {
+		c.stored[serial] = slices.DeleteFunc(runs, func(run storedRun) bool { return run.written < cutoff })
+	}
+	maps.DeleteFunc(c.stored, func(_ uint64, runs []storedRun) bool { return len(runs) == 0 })
 }

@@ -50,6 +50,7 @@ type entry struct {
 	machines uint64        // A bit for each machine that has ever synced it.
 
 	proposed time.Duration // When a disk first saw it.
+	appended time.Duration // When a disk last synced it as a new record. See history.
 	safe     time.Duration // When the second machine synced it.
 	known    time.Duration // When a node first treated it as committed.
 	trimmed  time.Duration // When a map's horizon first passed it.

@@ -15,21 +15,6 @@ type watches struct {
 	reads *reads
 }
 
-func (c *watches) trimmed(shard record.ShardID, horizon record.Offset) {
-	s := &c.shards[shard]
-	if horizon <= s.horizon {
-		return
-	}
-	c.commit(shard, horizon)
-	for _, e := range c.from(shard, s.horizon)[:horizon-s.horizon] {
-		e.trimmed = c.Now()
-		if age := c.Now() - e.safe; age < c.Retention {
-			c.failf("L3", "%v was trimmed at the age of %v, and the retention is %v", e, age, c.Retention)
-		}
-	}
-	s.horizon = horizon
-}
-
 // A Watch follows one watcher of one shard.
 type Watch struct {
 	*watches

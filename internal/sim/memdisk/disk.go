@@ -1,6 +1,7 @@
 package memdisk
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -13,10 +14,11 @@ import (
 type Queue int
 
 const (
-	Log   Queue = iota // Sync.
-	Reads              // Read and LoadCheckpoint.
-	Small              // SaveCheckpoint and SaveCluster.
-	Raft               // SaveRaft.
+	Log       Queue = iota // Sync.
+	Reads                  // Read and LoadCheckpoint.
+	Small                  // SaveCheckpoint and SaveCluster.
+	Raft                   // SaveRaft.
+	Backfills              // Backfill.
 	Queues
 )
 
@@ -24,20 +26,20 @@ const (
 type Driver interface {
 	// Perform calls work when the operation's time has come, and then done in a
 	// turn of the node. It keeps each queue in order, and calls neither after a crash.
-	Perform(q Queue, work, done func())
-	// Queued and Synced are told of each run as it gets that far.
+	// If work returns false it found no room, and is called again later.
+	Perform(q Queue, work func() bool, done func())
+	// Now is the true time, which stands in for the dates of real files.
+	Now() time.Duration
+	// Queued, Synced and Dropped are told of each run as it gets that far.
 	Queued(record.Run)
-	Synced(record.Run)
+	Synced(run record.Run, backfilled bool)
+	Dropped(record.Run)
 }
 
 // A Disk implements disk.Disk on an Image, for one boot.
 type Disk struct {
-	// Full is what Usage reports.
-	Full bool
-	// MaxBytes is the limit on retained bytes, or 0.
-	MaxBytes uint64
-
 	image   *Image
+	volume  *Volume
 	driver  Driver
 	drew    bool // This boot drew the identity.
 	raftLog [][]byte
@@ -45,17 +47,24 @@ type Disk struct {
 	unsynced []record.Run
 	synced   int     // How many runs have left unsynced.
 	saves    []*save // Under way: a crash may or may not complete each.
+
+	usage    disk.Usage    // As last reported.
+	measured time.Duration // When usage.Excess was worked out.
 }
 
-type save struct{ apply func() }
+type save struct {
+	size  uint64
+	apply func()
+}
 
 var _ disk.Disk = (*Disk)(nil)
 
 // Open starts a boot on image. An image without an identity draws one from random.
-func Open(image *Image, driver Driver, random *rand.Rand) *Disk {
-	d := &Disk{image: image, driver: driver, raftLog: slices.Clone(image.raft)}
+func Open(image *Image, volume *Volume, driver Driver, random *rand.Rand) *Disk {
+	d := &Disk{image: image, volume: volume, driver: driver, raftLog: slices.Clone(image.raft)}
 	if image.identity.Node == 0 {
 		image.identity.Node, d.drew = random.Uint64()|1, true
+		image.serial = cmp.Or(image.serial, image.identity.Node)
 	}
 	return d
 }
@@ -65,7 +74,7 @@ func Open(image *Image, driver Driver, random *rand.Rand) *Disk {
 func (d *Disk) Tear(random *rand.Rand) {
 	d.syncThrough(d.synced + random.IntN(len(d.unsynced)+1))
 	for _, s := range d.saves {
-		if random.IntN(2) == 0 {
+		if random.IntN(2) == 0 && d.hasRoom(s.size) {
 			s.apply()
 		}
 	}
@@ -78,7 +87,7 @@ func (d *Disk) Identity() disk.Identity {
 }
 
 func (d *Disk) SaveCluster(cluster uint64, done func()) {
-	d.save(Small, func() { d.image.identity.Cluster = cluster }, done)
+	d.save(Small, 0, func() { d.image.identity.Cluster = cluster }, done)
 }
 
 func (d *Disk) Append(run record.Run) {
@@ -88,23 +97,39 @@ func (d *Disk) Append(run record.Run) {
 
 func (d *Disk) Sync(done func()) {
 	queued := d.synced + len(d.unsynced)
-	d.driver.Perform(Log, func() { d.syncThrough(queued) }, done)
+	d.driver.Perform(Log, func() bool { return d.syncThrough(queued) }, done)
 }
 
-func (d *Disk) Backfill(run record.Run, _ time.Duration, done func()) {
-	d.Append(run)
-	d.Sync(done)
-}
-
-func (d *Disk) Age(record.ShardID, record.Epoch, record.Offset) time.Duration { return 0 }
-
-func (d *Disk) syncThrough(count int) {
+// syncThrough syncs runs until count have been, and reports whether they all had room.
+func (d *Disk) syncThrough(count int) bool {
 	for ; d.synced < count; d.synced++ {
 		run := d.unsynced[0]
+		if !d.hasRoom(sizeOf(run)) {
+			return false
+		}
 		d.unsynced = d.unsynced[1:]
-		d.image.store(run)
-		d.driver.Synced(run)
+		d.image.store(run, d.driver.Now())
+		d.driver.Synced(run, false)
 	}
+	return true
+}
+
+func (d *Disk) Backfill(run record.Run, age time.Duration, done func()) {
+	written := d.driver.Now() - age
+	d.driver.Queued(run)
+	d.save(Backfills, sizeOf(run), func() {
+		d.image.store(run, written)
+		d.driver.Synced(run, true)
+	}, done)
+}
+
+func (d *Disk) Age(shard record.ShardID, epoch record.Epoch, offset record.Offset) time.Duration {
+	for _, run := range d.image.find(shard, epoch).runs {
+		if run.First <= offset && offset < run.End() {
+			return d.driver.Now() - run.written
+		}
+	}
+	return 0
 }
 
 func (d *Disk) Held(shard record.ShardID, epoch record.Epoch) record.Ranges {
@@ -113,29 +138,31 @@ func (d *Disk) Held(shard record.ShardID, epoch record.Epoch) record.Ranges {
 
 func (d *Disk) Read(q record.Query, done func(record.Page)) {
 	var page record.Page
-	d.driver.Perform(Reads, func() { page = d.image.read(q) }, func() { done(page) })
+	d.driver.Perform(Reads, func() bool {
+		page = d.image.read(q)
+		return true
+	}, func() { done(page) })
 }
 
 // Drop deletes all that it may, at once.
 func (d *Disk) Drop(floors []disk.Floor) {
-	for _, e := range d.image.epochs {
-		if int(e.shard) < len(floors) {
-			e.remove(func(run storedRun) bool { return floors[e.shard].Above(e.epoch, run.End()) })
-		}
+	for _, run := range d.image.drop(floors) {
+		d.driver.Dropped(run)
 	}
 }
 
 func (d *Disk) SaveCheckpoint(shard record.ShardID, next record.Offset, data []byte, done func()) {
-	d.save(Small, func() { d.image.saveCheckpoint(shard, checkpoint{next: next, data: data}) }, done)
+	d.save(Small, uint64(len(data)), func() { d.image.saveCheckpoint(shard, checkpoint{next: next, data: data}) }, done)
 }
 
 func (d *Disk) LoadCheckpoint(shard record.ShardID, done func(data []byte)) {
 	var data []byte
-	d.driver.Perform(Reads, func() {
+	d.driver.Perform(Reads, func() bool {
 		if d.image.checkpoints[shard].damaged {
-			delete(d.image.checkpoints, shard)
+			d.image.saveCheckpoint(shard, checkpoint{})
 		}
 		data = d.image.checkpoints[shard].data
+		return true
 	}, func() { done(data) })
 }
 
@@ -146,39 +173,26 @@ func (d *Disk) Checkpointed(shard record.ShardID) record.Offset {
 func (d *Disk) RaftLog() [][]byte { return d.raftLog }
 
 func (d *Disk) SaveRaft(item []byte, replace bool, done func()) {
-	d.save(Raft, func() {
+	d.save(Raft, uint64(len(item)), func() {
 		if replace {
-			d.image.raft = nil
+			d.image.keepRaft(0)
 		}
 		d.image.raft = append(d.image.raft, item)
+		d.image.raftBytes += uint64(len(item))
 	}, done)
 }
 
-// Usage counts the newest epochs first, so that the excess is in the oldest.
-func (d *Disk) Usage() disk.Usage {
-	usage := disk.Usage{Full: d.Full, Low: d.Full}
-	for _, e := range slices.Backward(d.image.epochs) {
-		for _, run := range slices.Backward(e.runs) {
-			for _, r := range run.Records {
-				usage.Bytes += uint64(len(r))
-			}
-			if d.MaxBytes == 0 || usage.Bytes <= d.MaxBytes {
-				continue
-			}
-			if usage.Excess == nil {
-				usage.Excess = map[record.ShardID]record.Offset{}
-			}
-			usage.Excess[e.shard] = max(usage.Excess[e.shard], run.End())
-		}
-	}
-	return usage
-}
-
-func (d *Disk) save(q Queue, apply, done func()) {
-	s := &save{apply}
+// save starts a write that needs size bytes of room. One that replaces a file needs
+// them while the old file is still there.
+func (d *Disk) save(q Queue, size uint64, apply, done func()) {
+	s := &save{size, apply}
 	d.saves = append(d.saves, s)
-	d.driver.Perform(q, func() {
+	d.driver.Perform(q, func() bool {
+		if !d.hasRoom(size) {
+			return false
+		}
 		apply()
 		d.saves = slices.DeleteFunc(d.saves, func(other *save) bool { return other == s })
+		return true
 	}, done)
 }

@@ -6,12 +6,16 @@
 // caller to say how long each operation takes. Tear keeps an arbitrary part of
 // those writes. An Image can be cloned, to come back later as an old disk, and
 // damaged, which a Disk notices only when it reads the damaged part.
+//
+// An Image lies on a Volume, which has only so much room. A write that finds none
+// waits until there is some, and holds up the writes behind it, as on the real disk.
 package memdisk
 
 import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -20,21 +24,30 @@ import (
 // An Image is the synced contents of a disk. The zero Image is an empty disk.
 type Image struct {
 	identity    disk.Identity
-	epochs      []*storedEpoch
+	serial      uint64
+	epochs      []*storedEpoch // In the order of their first runs.
+	index       map[epochKey]*storedEpoch
 	checkpoints map[record.ShardID]checkpoint
 	raft        [][]byte
+
+	logBytes, checkpointBytes, raftBytes uint64
+}
+
+type epochKey struct {
+	shard record.ShardID
+	epoch record.Epoch
 }
 
 // storedEpoch is the runs of one epoch, in the order in which they were synced.
 type storedEpoch struct {
-	shard record.ShardID
-	epoch record.Epoch
-	runs  []storedRun
-	held  record.Ranges // The union of runs.
+	epochKey
+	runs []storedRun
+	held record.Ranges // The union of runs.
 }
 
 type storedRun struct {
 	record.Run
+	written time.Duration // When its records were first written, at the latest.
 	damaged bool
 }
 
@@ -47,17 +60,28 @@ type checkpoint struct {
 // Identity returns who the image belongs to. Node is 0 if it was never opened.
 func (im *Image) Identity() disk.Identity { return im.identity }
 
+// Serial tells images apart once they have been opened. Clone and RenewIdentity keep it.
+func (im *Image) Serial() uint64 { return im.serial }
+
+// Size returns the room that the image takes.
+func (im *Image) Size() uint64 { return im.logBytes + im.checkpointBytes + im.raftBytes }
+
 // Clone returns a copy that later writes don't affect.
 func (im *Image) Clone() *Image {
-	clone := &Image{identity: im.identity, checkpoints: maps.Clone(im.checkpoints), raft: slices.Clone(im.raft)}
+	clone := *im
+	clone.checkpoints, clone.raft = maps.Clone(im.checkpoints), slices.Clone(im.raft)
+	clone.epochs, clone.index = nil, nil
 	for _, e := range im.epochs {
-		clone.epochs = append(clone.epochs, &storedEpoch{e.shard, e.epoch, slices.Clone(e.runs), slices.Clone(e.held)})
+		clone.addEpoch(&storedEpoch{e.epochKey, slices.Clone(e.runs), slices.Clone(e.held)})
 	}
-	return clone
+	return &clone
 }
 
 // RenewIdentity makes the next Open draw a new identity. Records and checkpoints stay.
-func (im *Image) RenewIdentity() { im.identity.Node, im.raft = 0, nil }
+func (im *Image) RenewIdentity() {
+	im.identity.Node = 0
+	im.keepRaft(0)
+}
 
 // Intact returns the offsets of an epoch that can really be read back. Unlike
 // Disk.Held, it knows of damage that no read has met yet.
@@ -119,56 +143,104 @@ func (im *Image) GarbleCheckpoint(shard record.ShardID) {
 }
 
 // DamageRaftLog loses the last n items of the Raft log, or all if it has fewer.
-func (im *Image) DamageRaftLog(n int) { im.raft = slices.Clone(im.raft[:max(0, len(im.raft)-n)]) }
+func (im *Image) DamageRaftLog(n int) { im.keepRaft(max(0, len(im.raft)-n)) }
 
 // Scrub forgets whatever is damaged, as if it had all been read.
 func (im *Image) Scrub() {
 	for _, e := range im.epochs {
-		e.remove(func(run storedRun) bool { return run.damaged })
+		im.remove(e, func(run storedRun) bool { return run.damaged })
 	}
-	maps.DeleteFunc(im.checkpoints, func(_ record.ShardID, c checkpoint) bool { return c.damaged })
+	for shard, c := range im.checkpoints {
+		if c.damaged {
+			im.saveCheckpoint(shard, checkpoint{})
+		}
+	}
 }
 
 var noRuns storedEpoch
 
 func (im *Image) find(shard record.ShardID, epoch record.Epoch) *storedEpoch {
-	for _, e := range slices.Backward(im.epochs) {
-		if e.shard == shard && e.epoch == epoch {
-			return e
-		}
+	if e := im.index[epochKey{shard, epoch}]; e != nil {
+		return e
 	}
 	return &noRuns
 }
 
-func (im *Image) store(run record.Run) {
+func (im *Image) addEpoch(e *storedEpoch) {
+	if im.index == nil {
+		im.index = map[epochKey]*storedEpoch{}
+	}
+	im.epochs, im.index[e.epochKey] = append(im.epochs, e), e
+}
+
+func (im *Image) store(run record.Run, written time.Duration) {
 	e := im.find(run.Shard, run.Epoch)
 	if e == &noRuns {
-		e = &storedEpoch{shard: run.Shard, epoch: run.Epoch}
-		im.epochs = append(im.epochs, e)
+		e = &storedEpoch{epochKey: epochKey{run.Shard, run.Epoch}}
+		im.addEpoch(e)
 	}
-	e.runs = append(e.runs, storedRun{Run: run})
+	im.logBytes += sizeOf(run)
+	e.runs = append(e.runs, storedRun{Run: run, written: written})
 	e.held = e.held.Add(record.Range{From: run.First, To: run.End()})
 }
 
+// saveCheckpoint replaces a shard's checkpoint. The zero checkpoint deletes it.
 func (im *Image) saveCheckpoint(shard record.ShardID, c checkpoint) {
 	if im.checkpoints == nil {
 		im.checkpoints = map[record.ShardID]checkpoint{}
 	}
+	im.checkpointBytes += uint64(len(c.data)) - uint64(len(im.checkpoints[shard].data))
 	im.checkpoints[shard] = c
 }
 
-func (e *storedEpoch) remove(gone func(storedRun) bool) {
-	if !slices.ContainsFunc(e.runs, gone) {
-		return
+// keepRaft shortens the Raft log to its first count items.
+func (im *Image) keepRaft(count int) {
+	for _, item := range im.raft[count:] {
+		im.raftBytes -= uint64(len(item))
+	}
+	im.raft = slices.Clone(im.raft[:count])
+}
+
+// drop deletes the runs that lie below their shards' floors, and returns them.
+func (im *Image) drop(floors []disk.Floor) (dropped []record.Run) {
+	for _, e := range im.epochs {
+		if int(e.shard) >= len(floors) || len(e.held) == 0 {
+			continue
+		}
+		// Testing the first record alone saves a long run from looking at every retained one.
+		if floor := floors[e.shard]; floor.Above(e.epoch, e.held[0].From+1) {
+			dropped = append(dropped, im.remove(e, func(run storedRun) bool { return floor.Above(e.epoch, run.End()) })...)
+		}
+	}
+	im.epochs = slices.DeleteFunc(im.epochs, func(e *storedEpoch) bool {
+		if len(e.runs) == 0 {
+			delete(im.index, e.epochKey)
+		}
+		return len(e.runs) == 0
+	})
+	return dropped
+}
+
+// remove deletes some of an epoch's runs, and returns them.
+func (im *Image) remove(e *storedEpoch, gone func(storedRun) bool) (removed []record.Run) {
+	for _, run := range e.runs {
+		if gone(run) {
+			removed = append(removed, run.Run)
+			im.logBytes -= sizeOf(run.Run)
+		}
+	}
+	if len(removed) == 0 {
+		return nil
 	}
 	e.runs, e.held = slices.DeleteFunc(e.runs, gone), nil
 	for _, run := range e.runs {
 		e.held = e.held.Add(record.Range{From: run.First, To: run.End()})
 	}
+	return removed
 }
 
 // runAt returns a good run that holds offset. Damaged ones that it meets are removed.
-func (e *storedEpoch) runAt(offset record.Offset) (record.Run, bool) {
+func (im *Image) runAt(e *storedEpoch, offset record.Offset) (record.Run, bool) {
 	holds := func(run storedRun) bool { return run.First <= offset && offset < run.End() }
 	for _, run := range slices.Backward(e.runs) {
 		if !holds(run) {
@@ -177,8 +249,8 @@ func (e *storedEpoch) runAt(offset record.Offset) (record.Run, bool) {
 		if !run.damaged {
 			return run.Run, true
 		}
-		e.remove(func(run storedRun) bool { return run.damaged && holds(run) })
-		return e.runAt(offset)
+		im.remove(e, func(run storedRun) bool { return run.damaged && holds(run) })
+		return im.runAt(e, offset)
 	}
 	return record.Run{}, false
 }
@@ -197,7 +269,7 @@ func (im *Image) read(q record.Query) record.Page {
 		}
 		if offset < run.First || offset >= run.End() {
 			var ok bool
-			if run, ok = e.runAt(offset); !ok {
+			if run, ok = im.runAt(e, offset); !ok {
 				break
 			}
 		}

@@ -202,8 +202,15 @@ func (s *story) holdLane(n *sim.Node) {
 }
 
 func (s *story) hinderDisk(n *sim.Node) {
-	pick(s.Rand, n.StallDisk, n.StallDisk, n.FillDisk, func() { n.SlowDisk(s.spread(5*time.Millisecond, time.Second)) })()
+	pick(s.Rand, n.StallDisk, n.StallDisk, func() { s.takeRoom(n) }, func() { n.SlowDisk(s.spread(5*time.Millisecond, time.Second)) })()
 	s.forAWhile(n.ResumeDisk)
+}
+
+// takeRoom has another program leave a disk with nothing, with part of its reserve, or
+// with just so much that the node's own writes and repair soon use it up.
+func (s *story) takeRoom(n *sim.Node) {
+	reserve := n.Volume.Reserve()
+	n.TakeRoom(pick(s.Rand, 0, s.Rand.Uint64N(500), reserve/2, reserve+s.Rand.Uint64N(2000), reserve*3/2+s.Rand.Uint64N(2000)))
 }
 
 // steps are moments in the protocol that last a millisecond, which a fault at a

@@ -22,6 +22,7 @@ func (s *story) calmDown() {
 	s.over, s.Weather = true, sim.Weather{}
 	s.Heal()
 	for _, n := range s.Nodes {
+		n.Volume.Capacity = sim.AmpleCapacity // The operator gives a disk that is too small more room.
 		n.ResumeDisk()
 		n.Resume()
 		n.CatchUp()

@@ -85,6 +85,8 @@ func chooseConfig(random *rand.Rand) sim.Config {
 	if random.IntN(32) == 0 {
 		config.Nodes, config.Shards = pick(random, 7, 8, 10, 12), pick(random, 2, 8, 16)
 	}
+	// A busy story fills the smaller of these within seconds.
+	config.Capacity = pick[uint64](random, 0, 0, 0, 0, 16<<10, 64<<10)
 	return config
 }
 

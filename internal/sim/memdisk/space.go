@@ -1,0 +1,90 @@
+package memdisk
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+const (
+	// maxReserve is the most that is kept for the map and the registry, as in package storage.
+	maxReserve = 1 << 30
+	// measureEvery is how often Excess is worked out. The real disk's is a little old too.
+	measureEvery = 100 * time.Millisecond
+)
+
+// A Volume is the file system that an Image lies on. It belongs to the machine, so
+// it outlasts boots and images. Its fields may be changed at any time.
+//
+// The real disk's ballast file has no counterpart: it only decides how much another
+// program can take, and here the script decides that.
+type Volume struct {
+	// Capacity is shared by the log, the checkpoints, the Raft log and Foreign.
+	Capacity uint64
+	// Foreign is what other programs have taken.
+	Foreign uint64
+	// MaxBytes is the node's limit on retained bytes, or 0.
+	MaxBytes uint64
+}
+
+// Reserve returns the free room below which the disk is full.
+func (v *Volume) Reserve() uint64 { return min(v.Capacity/8, maxReserve) }
+
+// Free returns the room that is left beside an image.
+func (v *Volume) Free(image *Image) uint64 {
+	return v.Capacity - min(v.Capacity, v.Foreign+image.Size())
+}
+
+// hasRoom reports whether a write of this size can be made now.
+func (d *Disk) hasRoom(size uint64) bool { return size <= d.volume.Free(d.image) }
+
+// Usage implements disk.Disk, with the levels of package storage.
+func (d *Disk) Usage() disk.Usage {
+	u := &d.usage
+	free, reserve, limit := d.volume.Free(d.image), d.volume.Reserve(), d.volume.MaxBytes
+	// The margin keeps a disk at the edge from taking and refusing by turns.
+	below := func(level uint64, was bool) bool { return free < level || (was && free < level+reserve/4) }
+
+	u.Bytes = d.image.logBytes
+	u.Full = below(reserve, u.Full)
+	u.Low = u.Full || below(reserve+max(reserve/2, u.Bytes/10), u.Low)
+	u.NearLimit = limit > 0 && d.image.logBytes > limit-limit/8
+
+	now := d.driver.Now()
+	if limit == 0 || d.image.logBytes <= limit {
+		u.Excess = nil
+	} else if u.Excess == nil || now-d.measured >= measureEvery {
+		u.Excess, d.measured = d.image.excess(limit), now
+	}
+	return *u
+}
+
+// excess returns the floors that would drop the oldest runs, until the log is within limit.
+func (im *Image) excess(limit uint64) map[record.ShardID]record.Offset {
+	var runs []*storedRun
+	for _, e := range im.epochs {
+		for i := range e.runs {
+			runs = append(runs, &e.runs[i])
+		}
+	}
+	slices.SortStableFunc(runs, func(a, b *storedRun) int {
+		return cmp.Or(cmp.Compare(a.written, b.written), cmp.Compare(a.First, b.First))
+	})
+	floors, size := map[record.ShardID]record.Offset{}, im.logBytes
+	for ; size > limit; runs = runs[1:] {
+		oldest := runs[0]
+		floors[oldest.Shard] = max(floors[oldest.Shard], oldest.End())
+		size -= sizeOf(oldest.Run)
+	}
+	return floors
+}
+
+func sizeOf(run record.Run) (size uint64) {
+	for _, r := range run.Records {
+		size += uint64(len(r))
+	}
+	return size
+}

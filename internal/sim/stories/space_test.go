@@ -1,0 +1,100 @@
+package stories
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/sim"
+)
+
+// appendToEachShard saves one event of about 500 bytes in every shard.
+func (s *story) appendToEachShard() {
+	s.t.Helper()
+	for shard := range s.Map().Shards {
+		s.client.Append(s.NameIn(record.ShardID(shard)), s.client.Unique()+strings.Repeat(".", 480)).Must()
+	}
+}
+
+func (s *story) countRetained() (events int) {
+	s.t.Helper()
+	for shard := range s.Map().Shards {
+		events += len(s.client.ReadAll(record.ShardID(shard), &api.Filter{Kind: api.Filter_SHARD}))
+	}
+	return events
+}
+
+// A dead node's shards get other homes, which can't hold all of that history.
+func TestRepairAfterADeathLeavesTheOtherDisksRoomForEvents(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 6, Zones: 3, Shards: 12, Tuning: node.Tuning{AwayAfter: 2 * time.Second, PageRecords: 4}})
+	for range 100 {
+		s.appendToEachShard()
+	}
+	for _, n := range s.Nodes {
+		n.Volume.Capacity = n.Disk.Size() * 100 / 70
+	}
+	dead := s.Nodes[0]
+	dead.Crash()
+	s.Run(15 * time.Second)
+
+	for _, n := range s.Others(dead) {
+		s.expect(n.RanOut == 0 && !n.Status().DiskFull, "repair has filled %v, which has %d bytes left", n, n.Volume.Free(n.Disk))
+	}
+	waiting := s.untilSaid("repair is waiting for room")
+	s.appendToEachShard()
+
+	// A node that is short of room can restart, and given room it finishes.
+	waiting.Stop()
+	waiting.Start()
+	s.appendToEachShard()
+	for _, n := range s.Nodes {
+		n.Volume.Capacity *= 3
+	}
+	s.until(func() bool { return waiting.Status().RepairBacklog == 0 })
+	dead.Start()
+	s.Settle()
+	s.expect(s.countRetained() == 102*12, "events are missing")
+}
+
+// The new disk gets live records first and old ones afterwards. If it took the first
+// for the oldest, its limit would move every horizon up to the moment when it joined.
+func TestRefillingADiskAtTheLimitOnRetainedBytesCostsNoHistory(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 4, MaxBytes: 200_000, Tuning: node.Tuning{RepairBytesPerSecond: 40_000, PageRecords: 8}})
+	write := func(rounds int) {
+		for range rounds {
+			s.appendToEachShard()
+			s.Run(300 * time.Millisecond)
+		}
+	}
+	write(120)
+	before := s.countRetained()
+	s.expect(before < 120*4, "the limit has not been reached")
+
+	s.Nodes[0].Wipe()
+	s.Nodes[0].Start()
+	for range 10 {
+		write(5)
+		retained := s.countRetained()
+		s.expect(retained >= before*9/10, "%d events are retained, and %d were before the disk was replaced", retained, before)
+	}
+	s.Settle()
+}
+
+func TestANodeWithNoRoomAtAllIsLeftBehindAndComesBack(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4})
+	writer := s.Writer(0)
+	s.save("before")
+	s.client.Keep(s.client.Register(billing, "old", 2*time.Second).Must())
+
+	writer.TakeRoom(0)
+	s.client.Register(billing, "new", time.Hour).Must()
+	s.until(func() bool { return s.Writer(0) != writer })
+	s.Run(5 * time.Second)
+	s.save("meanwhile")
+	s.expect(writer.RanOut > 0 && writer.Running(), "no write has waited for room")
+	s.expectList(s.client.Discover(billing), "new", "old")
+	s.end("before", "meanwhile")
+}
