@@ -1,9 +1,10 @@
 // Command tideline-sim plays random scenarios on the simulator. It is for
-// developers: see "make sim" and "make sim-mutants".
+// developers: see "make sim", "make sim-long", "make sim-flap" and "make sim-mutants".
 package main
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -26,11 +27,17 @@ func main() {
 	first := flag.Uint64("first", 1+rand.Uint64N(1e12), "the first of the seeds; random by default")
 	failures := flag.Int("failures", 10, "stop after this many failures")
 	mutants := flag.String("mutants", "", "hunt the mutants whose names match this pattern")
+	long := flag.Duration("long", 0, "play steady load for this long, from -seed or -first, and want nothing to grow")
+	flap := flag.Duration("flap", 0, "have a node flap for this long, from -seed or -first, and want the map to stay small")
 	flag.Parse()
 	debug.SetGCPercent(800) // A run's heap is tiny, and most of it soon garbage.
 
 	var err error
 	switch {
+	case *long != 0:
+		err = playLong(cmp.Or(*seed, *first), *long)
+	case *flap != 0:
+		playFlaps(cmp.Or(*seed, *first), *flap)
 	case *seed != 0:
 		err = replay(*seed)
 	case *mutants != "":

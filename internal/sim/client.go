@@ -123,6 +123,12 @@ func (cl *Client) Disconnect() {
 	}
 }
 
+// Close ends the session and its connections. Its leases and watches must have been ended.
+func (cl *Client) Close() {
+	cl.cluster.Tracef("%v leaves", cl)
+	cl.session.Close()
+}
+
 func (cl *Client) trouble() {
 	cl.troubled = true
 	for _, l := range cl.leases {

@@ -21,6 +21,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -143,6 +144,15 @@ func (c *Cluster) AddNode() *Node {
 // WaivePromises stops the checkers, before a script destroys more than the
 // promises allow for. From then on the script must say what it expects.
 func (c *Cluster) WaivePromises() { c.checker.Waive() }
+
+// Forget lets the checkers drop what has been over for longer than memory. A run of
+// hours must call it now and then, and have no fault that lasts that long.
+func (c *Cluster) Forget(memory time.Duration) {
+	c.checker.Forget(memory)
+	for _, l := range c.links {
+		maps.DeleteFunc(l.exchanges, func(_ uint64, x *check.Exchange) bool { return x.Idle() > memory })
+	}
+}
 
 // Losses returns what any node lists in its status.
 func (c *Cluster) Losses() (losses []*api.Loss) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -38,6 +39,7 @@ func (cl *Client) Keep(registration *Op) *Lease {
 func (l *Lease) Abandon() {
 	l.protect(false)
 	l.lease.Stop()
+	l.client.leases = slices.DeleteFunc(l.client.leases, func(other *Lease) bool { return other == l })
 	l.client.rearm()
 }
 

@@ -127,11 +127,12 @@ func (c *Checker) Next(shard record.ShardID) record.Offset { return c.ledger.nex
 
 // An Exchange is one request on the wire, and the answers to it.
 type Exchange struct {
-	checker *Checker
-	request *api.Request
-	shard   record.ShardID
-	sent    time.Duration
-	watch   *Watch
+	checker  *Checker
+	request  *api.Request
+	shard    record.ShardID
+	sent     time.Duration
+	answered time.Duration // When it last was.
+	watch    *Watch
 }
 
 // Sent notes that a client has sent a request.
@@ -153,6 +154,9 @@ func (x *Exchange) Arrived() {
 	}
 }
 
+// Idle returns how long ago the request was sent or last answered.
+func (x *Exchange) Idle() time.Duration { return x.checker.ledger.Now() - max(x.sent, x.answered) }
+
 // A Speaker is what the node that answers can know.
 type Speaker struct {
 	Map *shardmap.Map
@@ -163,6 +167,7 @@ type Speaker struct {
 // Answered checks a response as it is sent.
 func (x *Exchange) Answered(r *api.Response, by Speaker) {
 	c, request := x.checker, x.request
+	x.answered = c.ledger.Now()
 	if c.Waived() {
 		return
 	}
