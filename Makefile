@@ -3,7 +3,7 @@ TOOL := go tool -modfile=tools/go.mod
 # Tests run the code that ships, and share its build. With cgo, Pebble brings in C.
 export CGO_ENABLED := 0
 
-.PHONY: audit build test test-tools demo chaos measure nosync sim sim-mutants lint generate
+.PHONY: audit build test test-tools demo chaos measure nosync race fuzz sim sim-long sim-flap sim-mutants lint generate
 
 build:
 	go build -o bin/tideline ./cmd/tideline
@@ -15,10 +15,33 @@ test:
 test-tools:
 	go test -tags tools -count=1 -timeout 20m ./test/tools
 
+# race runs the tests of PACKAGES, and the nodes that they start, under the race
+# detector, which needs a C compiler. By default that is every package but two. The
+# simulator has one goroutine. The bench's tests hold it to a schedule, which a
+# process that is several times slower can't keep.
+PACKAGES ?= $(shell go list ./... | grep -Ev '/internal/(sim(/.*)?|bench)$$')
+race:
+	@test/race.sh -timeout 30m $(PACKAGES)
+
+# fuzz runs every fuzzer whose name matches FUZZERS, FOR a while each.
+FUZZERS ?= .
+fuzz: FOR = 10s
+fuzz:
+	test/fuzz.sh $(FOR) '$(FUZZERS)'
+
 # sim plays SEEDS new random scenarios, or replays one SEED with a trace.
 SEEDS ?= 10000
 sim:
 	go run ./cmd/tideline-sim $(if $(SEED),-seed $(SEED),-seeds $(SEEDS))
+
+# sim-long plays HOURS of steady load with occasional faults, and wants nothing to
+# grow. sim-flap has one node fail every ten seconds, and wants the map to stay small.
+HOURS ?= 4
+sim-long:
+	go run ./cmd/tideline-sim -long $(HOURS)h $(if $(SEED),-seed $(SEED))
+
+sim-flap:
+	go run ./cmd/tideline-sim -flap $(HOURS)h $(if $(SEED),-seed $(SEED))
 
 # sim-mutants breaks each rule of the protocol in turn, and wants a seed to fail.
 RULES ?= .*
