@@ -111,7 +111,7 @@ func (c *saved) forgetCalls(cutoff time.Duration) {
 
 func (c *history) forgetRuns(cutoff time.Duration) {
 	for serial, runs := range c.stored {
-		c.stored[serial] = slices.DeleteFunc(runs, func(run storedRun) bool { return run.written < cutoff })
+		c.stored[serial] = slices.DeleteFunc(runs, func(run storedRun) bool { return run.synced < cutoff })
 	}
 	maps.DeleteFunc(c.stored, func(_ uint64, runs []storedRun) bool { return len(runs) == 0 })
 }

@@ -20,8 +20,11 @@ type history struct {
 }
 
 type storedRun struct {
-	written time.Duration // The latest time that a disk may take for the run's own.
+	shard record.ShardID
 	bytes   uint64
+	synced time.Duration
+	// written is when its newest record was. That is before synced only for a backfill.
+	written time.Duration
 }
 
 // Stored notes that a run takes room on the disk with this serial number. A backfilled
@@ -31,7 +34,7 @@ func (c *Checker) Stored(serial uint64, run record.Run, backfilled bool) {
 	if h.waived || h.MaxBytes == 0 {
 		return
 	}
-	var stored storedRun
+	stored := storedRun{shard: run.Shard, synced: h.Now()}
 	for i, r := range run.Records {
 		stored.bytes += uint64(len(r))
 		e := h.numbered[position{run.Shard, run.Epoch, run.First + record.Offset(i)}]
@@ -88,13 +91,22 @@ func (c *history) trimmed(shard record.ShardID, horizon record.Offset) {
 	}
 }
 
+// mostStoredSince returns the most bytes that one disk has of records written since a time.
+// Repair dates a page by the record that follows it, so each shard may have one page of
+// older records that passes for new.
 func (c *history) mostStoredSince(since time.Duration) (most uint64) {
 	for _, runs := range c.stored {
 		var bytes uint64
+		misdated := make([]uint64, c.Shards)
 		for _, run := range runs {
 			if run.written >= since {
 				bytes += run.bytes
+			} else if run.synced >= since {
+				misdated[run.shard] = max(misdated[run.shard], run.bytes)
 			}
+		}
+		for _, page := range misdated {
+			bytes += page
 		}
 		most = max(most, bytes)
 	}
