@@ -32,7 +32,7 @@ type Usage struct {
 	// Excess is set while the log is over its limit on retained bytes. It has,
 	// for each shard, the floor that Drop needs to get back under the limit, by
 	// giving up the records that are oldest by Age.
-	Excess map[record.ShardID]record.Offset
+	Excess map[record.ShardID]Floor
 }
 
 // A Floor is the position of the first record of a shard that is still needed.
@@ -45,6 +45,14 @@ type Floor struct {
 // epoch's may: any at or above Offset lie past its closed end.
 func (f Floor) Above(epoch record.Epoch, end record.Offset) bool {
 	return epoch < f.Epoch || end <= f.Offset
+}
+
+// Raise returns the lowest floor, from f up, that is above an epoch's records below end.
+func (f Floor) Raise(epoch record.Epoch, end record.Offset) Floor {
+	if epoch > f.Epoch || (epoch == f.Epoch && end > f.Offset) {
+		return Floor{epoch, end}
+	}
+	return f
 }
 
 // A Disk is used only in the node's turns, and no method blocks. Each done

@@ -37,7 +37,7 @@ func (l *Log) moveHorizons(now time.Duration) {
 	for _, s := range l.shards {
 		saved := l.Disk.Checkpointed(s.ID)
 		floors[s.ID] = s.floor()
-		report := shardmap.Progress{Shard: s.ID, Excess: min(excess[s.ID], s.commit)}
+		report := shardmap.Progress{Shard: s.ID, Excess: s.committedBelow(excess[s.ID])}
 		if s.Serving() {
 			report.Commit = s.commit
 			for _, f := range s.writer.followers {
@@ -53,6 +53,22 @@ func (l *Log) moveHorizons(now time.Duration) {
 	if len(reports) > 0 {
 		l.store.Propose(shardmap.Command{Progress: reports})
 	}
+}
+
+// committedBelow returns where the committed records end that lie below a floor. A disk
+// may hold records past their epoch's closed end. A later epoch has given those offsets
+// to newer records, which must not be trimmed in their stead.
+func (s *Shard) committedBelow(floor disk.Floor) record.Offset {
+	end := min(floor.Offset, s.commit)
+	if end == 0 {
+		return 0
+	}
+	for _, segment := range s.Info().Segments {
+		if segment.Epoch > floor.Epoch {
+			return min(end, segment.Start)
+		}
+	}
+	return end
 }
 
 // logExcess warns that reports give up records which retention would have kept.

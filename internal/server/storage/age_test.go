@@ -44,7 +44,7 @@ func TestTheExcessOfARefilledDiskIsItsOldestRecords(t *testing.T) {
 			m := newMachine(t, func(m *machine) { m.maxBytes = 220 << 10 })
 			refill(m, ageOf)
 			m.restart()
-			if usage := m.store.Usage(); usage.Excess[0] == 0 || usage.Excess[0] > 50 || !usage.NearLimit {
+			if usage := m.store.Usage(); usage.Excess[0].Offset == 0 || usage.Excess[0].Offset > 50 || !usage.NearLimit {
 				t.Fatalf("with about 30 records too many, the usage is %+v", usage)
 			}
 		})
@@ -79,7 +79,7 @@ func TestAPeersWrongClockCostsNoHistory(t *testing.T) {
 	}
 	m.backfill(kilobyteAt(3, 110), 365*24*time.Hour)
 	m.restart()
-	if excess := m.store.Usage().Excess[0]; excess == 0 || excess > 40 {
+	if excess := m.store.Usage().Excess[0].Offset; excess == 0 || excess > 40 {
 		t.Fatalf("with about 15 records too many, the excess ends at %d", excess)
 	}
 }

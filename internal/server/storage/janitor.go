@@ -137,17 +137,17 @@ func (l *recordLog) shrinkAndClose(f vfs.File) {
 
 // measure returns the log's size and, if that is over a limit other than 0, the
 // floors that would let enough of the files with its oldest records go.
-func (l *recordLog) measure(limit uint64) (size uint64, excess map[record.ShardID]record.Offset) {
+func (l *recordLog) measure(limit uint64) (size uint64, excess map[record.ShardID]disk.Floor) {
 	for _, f := range slices.Backward(l.catalog.list()) {
 		l.catalog.inspect(f, func(c contents) {
 			if size += uint64(c.size); limit == 0 || size <= limit {
 				return
 			}
 			if excess == nil {
-				excess = make(map[record.ShardID]record.Offset)
+				excess = make(map[record.ShardID]disk.Floor)
 			}
 			for _, s := range c.spans {
-				excess[s.Shard] = max(excess[s.Shard], s.To)
+				excess[s.Shard] = excess[s.Shard].Raise(s.Epoch, s.To)
 			}
 		})
 	}

@@ -73,7 +73,7 @@ func TestExcess(t *testing.T) {
 	m.restart()
 	floors := floorsAt(0)
 	for shard, floor := range m.store.Usage().Excess {
-		floors[shard].Offset = floor
+		floors[shard] = floor
 	}
 	m.store.Drop(floors)
 	m.eventually("there is no excess", func() bool { return m.store.Usage().Excess == nil })

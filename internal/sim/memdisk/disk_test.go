@@ -126,7 +126,7 @@ func TestExcessIsWhatIsOldestAndNotWhatCameFirst(t *testing.T) {
 	disktest.Await(t, m, m.disk.Sync)
 	m.now += time.Second
 	disktest.Await(t, m, func(done func()) { m.disk.Backfill(event(0, 6), time.Minute, done) })
-	if excess := m.disk.Usage().Excess; excess[0] != 7 {
+	if excess := m.disk.Usage().Excess; excess[0].Offset != 7 {
 		t.Fatalf("the excess is %v", excess)
 	}
 }

@@ -63,7 +63,7 @@ func (d *Disk) Usage() disk.Usage {
 }
 
 // excess returns the floors that would drop the oldest runs, until the log is within limit.
-func (im *Image) excess(limit uint64) map[record.ShardID]record.Offset {
+func (im *Image) excess(limit uint64) map[record.ShardID]disk.Floor {
 	var runs []*storedRun
 	for _, e := range im.epochs {
 		for i := range e.runs {
@@ -73,10 +73,10 @@ func (im *Image) excess(limit uint64) map[record.ShardID]record.Offset {
 	slices.SortStableFunc(runs, func(a, b *storedRun) int {
 		return cmp.Or(cmp.Compare(a.written, b.written), cmp.Compare(a.First, b.First))
 	})
-	floors, size := map[record.ShardID]record.Offset{}, im.logBytes
+	floors, size := map[record.ShardID]disk.Floor{}, im.logBytes
 	for ; size > limit; runs = runs[1:] {
 		oldest := runs[0]
-		floors[oldest.Shard] = max(floors[oldest.Shard], oldest.End())
+		floors[oldest.Shard] = floors[oldest.Shard].Raise(oldest.Epoch, oldest.End())
 		size -= sizeOf(oldest.Run)
 	}
 	return floors

@@ -98,3 +98,32 @@ func TestANodeWithNoRoomAtAllIsLeftBehindAndComesBack(t *testing.T) {
 	s.expectList(s.client.Discover(billing), "new", "old")
 	s.end("before", "meanwhile")
 }
+
+// The deposed writer's oldest record has an offset that the next epoch gave out again, much later.
+func TestRecordsPastAClosedEndCostNoNewerHistory(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 2, MaxBytes: 10_000})
+	quiet, busy := s.NameIn(0), s.NameIn(1)
+	writer, epoch := s.Writer(0), s.Epoch(0)
+	s.client.Append(quiet, "old").Must()
+	s.Isolate(writer)
+	stranded := write(1, "stranded")
+	stranded.Write.Name = quiet
+	s.Dial(writer).Send(stranded)
+	s.untilClosed(epoch)
+	s.Heal()
+	s.Settle()
+	s.expect(s.tail(writer, epoch) == 2, "the writer has no record past the end")
+
+	fill := func() {
+		for range 12 {
+			s.client.Append(busy, s.client.Unique()+strings.Repeat(".", 480)).Must()
+		}
+		s.Run(3 * time.Second)
+	}
+	fill()
+	s.client.Append(quiet, "new").Must()
+	fill()
+	s.Run(40 * time.Second) // Until the quiet shard has its next checkpoint.
+	s.expectList(s.client.Read(quiet), "new")
+	s.expect(s.tail(writer, epoch) == 0, "the record past the end still takes room")
+}
