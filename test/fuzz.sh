@@ -18,7 +18,8 @@ fi
 failed=()
 for fuzzer in $fuzzers; do
   echo "=== $fuzzer"
-  go test -run '^$' -fuzz "^${fuzzer#*:}\$" -fuzztime "$duration" "${fuzzer%:*}" || failed+=("$fuzzer")
+  # By default Go spends up to a minute shrinking each new input, which leaves a short run no time to fuzz.
+  go test -run '^$' -fuzz "^${fuzzer#*:}\$" -fuzztime "$duration" -fuzzminimizetime 200x "${fuzzer%:*}" || failed+=("$fuzzer")
 done
 if ((${#failed[@]})); then
   printf 'FAIL: %s\n' "${failed[@]}" >&2
