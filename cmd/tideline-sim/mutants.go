@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/harborline/tideline/internal/sim/mutants"
 	"github.com/harborline/tideline/internal/sim/scenario"
@@ -14,7 +15,7 @@ import (
 var failureLine = regexp.MustCompile(`FAIL SEED=([0-9]+) (.*)`)
 
 // hunt builds this command once for each mutant whose name matches pattern, and
-// has it play seeds from 1 until one fails. It runs in the module's root.
+// has it play seeds from 1 until one fails, or a long run for a leak. It runs in the module's root.
 func hunt(pattern string, count uint64) error {
 	wanted, err := regexp.Compile("^(" + pattern + ")$")
 	if err != nil {
@@ -50,8 +51,39 @@ func hunt(pattern string, count uint64) error {
 		}
 		fmt.Printf("         caught by seed %d %.130s\n", seed, failure[2])
 	}
+	for _, m := range mutants.Leaks {
+		if !wanted.MatchString(m.Name) {
+			continue
+		}
+		caught, err := huntLeak(m, dir)
+		if err != nil {
+			return err
+		}
+		if !caught {
+			survivors = append(survivors, m.Name)
+		}
+	}
 	if len(survivors) > 0 {
 		return fmt.Errorf("the simulator missed the mutants %v", survivors)
 	}
 	return nil
+}
+
+// leakHunt is how long a run is given to notice a leak.
+const leakHunt = "20m"
+
+func huntLeak(m mutants.Mutant, dir string) (caught bool, err error) {
+	program, err := m.Build(".", "./cmd/tideline-sim", dir)
+	if err != nil {
+		return false, err
+	}
+	fmt.Printf("leak %-8s %s\n", m.Name, m.Fault)
+	output, _ := exec.Command(program, "-seed=1", "-long="+leakHunt).Output() // The output says how it went.
+	failure := failureLine.FindStringSubmatch(string(output))
+	if failure == nil || !strings.Contains(failure[2], "keep growing") {
+		fmt.Printf("         SURVIVED %s\n%s", leakHunt, output)
+		return false, nil
+	}
+	fmt.Printf("         caught %.200s\n", failure[2])
+	return true, nil
 }

@@ -20,8 +20,8 @@ type history struct {
 }
 
 type storedRun struct {
-	shard record.ShardID
-	bytes   uint64
+	shard  record.ShardID
+	bytes  uint64
 	synced time.Duration
 	// written is when its newest record was. That is before synced only for a backfill.
 	written time.Duration

@@ -1,7 +1,7 @@
 package mutants
 
-// All breaks the rules of ARCHITECTURE.md, in their order. Rules 10, 11 and 16
-// are about files, disk space and policy, and have tests of their own.
+// All breaks the rules of ARCHITECTURE.md, in their order. Rules 10 and 16
+// are about files and policy, and have tests of their own.
 var All = []Mutant{
 	{"1a", "one synced copy commits a record", []Edit{
 		{"protocol/shardlog/commit.go", "tails[len(tails)-2]", "tails[len(tails)-1]"},
@@ -66,6 +66,15 @@ var All = []Mutant{
 	}},
 	{"9b", "an empty disk founds a cluster although others are in one", []Edit{
 		{"protocol/epochstore/join.go", " || a.from.Cluster != 0 || a.LastIndex != 0", ""},
+	}},
+	{"11a", "the horizon moves before the retention is over", []Edit{
+		{"protocol/shardmap/retention.go", "m.Settings.Retention - cursorSlack", "m.Settings.Retention/2"},
+	}},
+	{"11b", "a node that is over its limit on retained bytes gives up all that is committed", []Edit{
+		{"protocol/shardlog/retention.go", "end := min(floor.Offset, s.commit)", "end := s.commit * min(floor.Offset, 1)"},
+	}},
+	{"11c", "a disk drops the records below its checkpoint, though they are retained", []Edit{
+		{"protocol/shardlog/retention.go", "min(floor.Offset, s.log.Disk.Checkpointed(s.ID))", "s.log.Disk.Checkpointed(s.ID)"},
 	}},
 	{"12a", "a renewal is acknowledged without a second replica", []Edit{
 		{"protocol/node/leases.go", "s.Confirm(func(ok bool) {", "func(answer func(bool)) { answer(true) }(func(ok bool) {"},

@@ -47,7 +47,7 @@ type Config struct {
 func Steady(t sim.T, config Config, limited bool) {
 	t.Helper()
 	world := sim.Config{
-		Seed: config.Seed, Nodes: 5, Shards: 4, Drift: 400, Retention: 10 * time.Second, Capacity: 1 << 20,
+		Seed: config.Seed, Nodes: 5, Shards: 4, Drift: 400, Retention: 10 * time.Second,
 		// Bounded tables must reach their bounds early, or they would look like leaks.
 		Tuning: node.Tuning{AwayAfter: 10 * time.Second, RaftEntries: 16, RememberedWrites: 16},
 	}

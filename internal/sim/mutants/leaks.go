@@ -1,0 +1,21 @@
+package mutants
+
+// Leaks each make one thing grow for ever. No seed is long enough to notice, and a
+// steady run of package soak must.
+var Leaks = []Mutant{
+	{"memory", "a node keeps its sessions once they are closed", []Edit{
+		{"protocol/node/session.go", "nil, sessions[:last]", "nil, sessions[:last]; s.node.closed = append(s.node.closed, s)"},
+		{"protocol/node/node.go", "type Node struct {", "type Node struct { closed []*Session"},
+	}},
+	{"callback", "a node keeps its writes in a chain of callbacks, which only the heap shows", []Edit{
+		{"protocol/node/write.go", "w := r.Write\n", "w := r.Write; last := s.node.chain; s.node.chain = func() { _, _ = last, r }\n"},
+		{"protocol/node/node.go", "type Node struct {", "type Node struct { chain func()"},
+	}},
+	{"map", "the map keeps the marks that have grown old", []Edit{
+		{"protocol/shardmap/retention.go", "s.Aged, s.Marks = max(", "s.Old = append(slices.Clip(s.Old), s.Marks[0]); s.Aged, s.Marks = max("},
+		{"protocol/shardmap/shard.go", "type Shard struct {", "type Shard struct { Old []Mark `cbor:\"99,keyasint,omitempty\"`"},
+	}},
+	{"disk", "a node drops the records of every shard but the first", []Edit{
+		{"protocol/shardlog/retention.go", "l.Disk.Drop(floors)", "floors[0] = disk.Floor{}; l.Disk.Drop(floors)"},
+	}},
+}
