@@ -8,12 +8,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/bench/faults"
+	"github.com/harborline/tideline/internal/bench/report"
 	"github.com/harborline/tideline/internal/bench/workload"
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/test/linear"
@@ -66,32 +68,44 @@ func runBench(ctx context.Context, binary, dir string, w *workload.Workload) (su
 		return "", fmt.Errorf("bench: %w", err)
 	}
 
-	var report struct {
-		Due        int `json:"appends_due"`
-		Acked      int `json:"appends_acked"`
-		LeasesLost int `json:"live_leases_lost"`
-		Verified   int `json:"records_verified"`
-		Events     []struct {
-			LongestWait float64 `json:"longest_append_wait_ms"`
-		} `json:"events"`
-	}
+	var r report.Report
 	if text, err = os.ReadFile(reportFile); err != nil {
 		return "", err
 	}
-	if err := json.Unmarshal(text, &report); err != nil {
+	if err := json.Unmarshal(text, &r); err != nil {
 		return "", err
 	}
+	return judge(w, &r)
+}
+
+// judge checks what the bench leaves to its caller. No episode outlasts a client's
+// patience, so every append must succeed, unless a full disk may have refused it.
+func judge(w *workload.Workload, r *report.Report) (summary string, err error) {
 	var longestWait float64
-	for _, e := range report.Events {
-		longestWait = max(longestWait, e.LongestWait)
+	var excused int64
+	for _, second := range r.Seconds {
+		switch {
+		case second.LongestAppendWait < report.NeverMs:
+			longestWait = max(longestWait, second.LongestAppendWait)
+		case mayBeFull(w, time.Duration(second.At)*time.Second):
+			excused += int64(second.AppendsDue)
+		default:
+			err = fmt.Errorf("an append that was due at %d s failed", second.At)
+		}
 	}
 	summary = fmt.Sprintf("%d of %d appends acked, within %.0f ms; %d live leases lost; %d records in three copies",
-		report.Acked, report.Due, longestWait, report.LeasesLost, report.Verified)
-	// No episode outlasts a client's patience, so nothing may fail for want of a quorum.
-	if report.Acked < report.Due || report.LeasesLost > 0 {
-		return "", fmt.Errorf("bench: %s", summary)
+		r.AppendsAcked, r.AppendsDue, longestWait, r.LiveLeasesLost, r.RecordsVerified)
+	if err != nil || r.AppendsAcked+excused < r.AppendsDue || r.LiveLeasesLost > 0 {
+		return "", errors.Join(fmt.Errorf("bench: %s", summary), err)
 	}
 	return summary, nil
+}
+
+// mayBeFull reports whether an append that is due in the second from this time may meet a full disk.
+func mayBeFull(w *workload.Workload, second time.Duration) bool {
+	return slices.ContainsFunc(w.Events, func(e workload.Event) bool {
+		return e.Do == workload.FillDisk && e.At.D()-settleTime < second+time.Second && second < e.End()+staysFull
+	})
 }
 
 // runRace does w's events to a cluster of its own, under package linear's clients.

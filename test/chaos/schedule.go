@@ -14,6 +14,12 @@ const (
 	// repairTime is left free of faults after a disk is lost. A second loss before
 	// the first is repaired would be beyond what Tideline promises.
 	repairTime = 10 * time.Second
+	// settleTime is left free of faults before a disk fills. An append that an earlier
+	// fault still held up would be refused too.
+	settleTime = time.Second
+	// staysFull is how long a disk may refuse events once it has room again: a node
+	// waits 5 s after a write has failed, and then has to measure and tell its peers.
+	staysFull = 7 * time.Second
 	// calmEnd is left after the last episode begins, which is longer than any lasts.
 	calmEnd = 15 * time.Second
 )
@@ -55,7 +61,8 @@ func newWorkload(seed uint64, duration time.Duration) *workload.Workload {
 		{Kind: workload.WatchShard, Count: w.Shards},
 	}
 	for s.now < duration-calmEnd {
-		pick(random, s.single, s.single, s.overlap, s.overlap, s.everyNode, s.flap, s.loseDisk, s.loseDisk, s.resize)()
+		pick(random, s.single, s.single, s.overlap, s.overlap, s.everyNode, s.flap, s.loseDisk, s.loseDisk, s.resize,
+			s.cutRack, s.cutRack, s.fillDisks)()
 		for _, e := range s.events {
 			s.now = max(s.now, e.End())
 		}
@@ -114,6 +121,7 @@ func (s *schedule) mishap(node workload.Node) workload.Event {
 		workload.Event{Do: workload.Isolate, From: pick(s.random, workload.FromAll, workload.FromPeers, workload.FromClients)},
 		workload.Event{Do: workload.CutLink, Peer: peer, OneWay: pick(s.random, false, true)},
 		workload.Event{Do: workload.SlowDisk, Delay: workload.Duration(s.between(20*time.Millisecond, 3*time.Second))},
+		workload.Event{Do: workload.Throttle, Share: pick(s.random, 0.05, 0.2, 0.5), Period: workload.Duration(s.between(20*time.Millisecond, 400*time.Millisecond))},
 	)
 	e.Node = node
 	return e
@@ -135,6 +143,46 @@ func (s *schedule) flap() {
 	e, period := s.mishap(s.member()), s.between(200*time.Millisecond, 1500*time.Millisecond)
 	for i := range 3 + s.random.IntN(4) {
 		s.add(e, time.Duration(i)*period, s.between(period/4, period*3/4))
+	}
+}
+
+// someMembers returns count members, drawn at random, and the rest.
+func (s *schedule) someMembers(count int) (some, rest []int) {
+	members := slices.Clone(s.members)
+	s.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	return members[:count], members[count:]
+}
+
+// cutRack cuts several nodes from the others, and perhaps from the clients, while they
+// still reach each other. Two of them can be a shard's quorum, and hear no renewals.
+func (s *schedule) cutRack() {
+	rack, rest := s.someMembers(max(2, len(s.members)/2))
+	// Clients that lose a majority of the nodes look like holders that have died, and
+	// may lose their leases.
+	withClients := len(rack) <= len(rest) && s.random.IntN(3) > 0
+	lasts := s.between(500*time.Millisecond, 6*time.Second)
+	for _, inside := range rack {
+		for _, outside := range rest {
+			s.add(workload.Event{Do: workload.CutLink, Node: workload.NodeAt(inside), Peer: workload.NodeAt(outside)}, 0, lasts)
+		}
+		if withClients {
+			s.add(workload.Event{Do: workload.Isolate, Node: workload.NodeAt(inside), From: workload.FromClients}, 0, lasts)
+		}
+	}
+}
+
+// fillDisks has another program take all the room on some disks, or on every one.
+// Half of the time a node has other trouble meanwhile, such as a restart on its full disk.
+func (s *schedule) fillDisks() {
+	s.now += settleTime
+	full, _ := s.someMembers(pick(s.random, 1, 1, 2, len(s.members)))
+	lasts := s.between(time.Second, 6*time.Second)
+	for _, node := range full {
+		s.add(workload.Event{Do: workload.FillDisk, Node: workload.NodeAt(node)}, 0, lasts)
+	}
+	if s.random.IntN(2) == 0 {
+		node := pick(s.random, workload.NodeAt(full[0]), s.member())
+		s.add(s.mishap(node), s.between(0, lasts/2), s.between(50*time.Millisecond, lasts/2))
 	}
 }
 

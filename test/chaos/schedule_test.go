@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/bench/report"
 	"github.com/harborline/tideline/internal/bench/workload"
 )
 
@@ -30,7 +31,20 @@ func TestSchedulesAreValidAndLoseOneDiskAtATime(t *testing.T) {
 			}
 		}
 	}
-	if len(drawn) != 8 {
-		t.Errorf("want all eight actions on nodes, got %v", drawn)
+	if len(drawn) != 10 {
+		t.Errorf("want all ten actions on nodes, got %v", drawn)
+	}
+}
+
+func TestOnlyAFullDiskExcusesAFailedAppend(t *testing.T) {
+	w := &workload.Workload{Events: []workload.Event{
+		{Do: workload.FillDisk, At: workload.Duration(10 * time.Second), For: workload.Duration(2 * time.Second)},
+	}}
+	for at, excused := range map[int]bool{8: false, 10: true, 18: true, 19: false} {
+		r := &report.Report{AppendsDue: 100, AppendsAcked: 99}
+		r.Seconds = []report.Second{{At: at, AppendsDue: 100, LongestAppendWait: report.NeverMs}}
+		if _, err := judge(w, r); (err == nil) != excused {
+			t.Errorf("an append failed at %d s, and the verdict is %v", at, err)
+		}
 	}
 }
