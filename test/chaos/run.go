@@ -136,7 +136,8 @@ func runRace(ctx context.Context, binary, dir string, w *workload.Workload) (cou
 	racing, stop := context.WithTimeout(ctx, w.Warmup.D()+w.Duration.D())
 	defer stop()
 	recorded := make(chan *linear.History)
-	go func() { recorded <- linear.Record(racing, clients) }()
+	disksFill := slices.ContainsFunc(w.Events, func(e workload.Event) bool { return e.Do == workload.FillDisk })
+	go func() { recorded <- linear.Record(racing, clients, disksFill) }()
 	time.Sleep(w.Warmup.D())
 	err = errors.Join(in.Snapshot(), injectAll(ctx, in, w.Events))
 	history := <-recorded

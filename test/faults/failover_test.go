@@ -110,7 +110,7 @@ func TestConditionalWritesAreLinearizable(t *testing.T) {
 	ctx, stop := context.WithCancel(c.ctx)
 	defer stop()
 	recorded := make(chan *linear.History, 1)
-	go func() { recorded <- linear.Record(ctx, clients) }()
+	go func() { recorded <- linear.Record(ctx, clients, false) }()
 
 	for _, e := range []workload.Event{
 		{Do: workload.Isolate, Node: workload.Busiest, From: workload.FromPeers},

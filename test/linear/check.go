@@ -12,7 +12,7 @@ import (
 )
 
 // Counts says what a history was made of.
-type Counts struct{ Swapped, Conflicts, Reads, Unknown int }
+type Counts struct{ Swapped, Conflicts, Reads, Unknown, NoRoom int }
 
 // Check reads the log of a cluster whose faults have healed, and searches for a
 // legal order of the history. If there is none, it draws why in the HTML file picture.
@@ -21,7 +21,7 @@ func (h *History) Check(ctx context.Context, c *client.Client, picture string) (
 	for _, op := range h.ops {
 		n[op.Input.(step).result]++
 	}
-	counts := Counts{n[swapped], n[conflict], n[observed], n[unknown]}
+	counts := Counts{n[swapped], n[conflict], n[observed], n[unknown], len(h.noRoom)}
 	if h.err != nil {
 		return counts, h.err
 	}
@@ -36,6 +36,11 @@ func (h *History) Check(ctx context.Context, c *client.Client, picture string) (
 	for _, op := range h.ops {
 		if s := op.Input.(step); s.result == swapped && !logged[s.effect()] {
 			return counts, fmt.Errorf("acknowledged, and not in the log: %s", model.DescribeOperation(s, nil))
+		}
+	}
+	for _, s := range h.noRoom {
+		if logged[s.effect()] {
+			return counts, fmt.Errorf("refused by a full disk, and in the log: %s", model.DescribeOperation(s, nil))
 		}
 	}
 	verdict, info := porcupine.CheckOperationsVerbose(model, settle(h.ops, logged, h.now()), time.Minute)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,16 +24,20 @@ const (
 // A History is the calls of several clients that race for a few registers. The
 // cluster must retain all of them.
 type History struct {
-	began time.Time
+	began     time.Time
+	disksFill bool
 
 	mu  sync.Mutex
 	ops []porcupine.Operation
-	err error
+	// noRoom has the appends that a full disk refused. None may be in the log.
+	noRoom []step
+	err    error
 }
 
-// Record races the clients until ctx ends.
-func Record(ctx context.Context, clients []*client.Client) *History {
-	h := &History{began: time.Now()}
+// Record races the clients until ctx ends. If disksFill, an append may be refused for
+// want of room. Otherwise that is an error, as it always is for the registry.
+func Record(ctx context.Context, clients []*client.Client, disksFill bool) *History {
+	h := &History{began: time.Now(), disksFill: disksFill}
 	var wg sync.WaitGroup
 	for id, c := range clients {
 		for i := range registers {
@@ -88,6 +93,9 @@ func (r *racer) call(ctx context.Context, do func(context.Context) (step, error)
 		s.result = unknown
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return // A read, or a write that was refused.
+	case errors.Is(err, client.ErrFull) && h.disksFill && strings.HasPrefix(r.register, "stream/"):
+		h.noRoom = append(h.noRoom, s)
+		return
 	case err != nil:
 		h.err = fmt.Errorf("%s: %w", r.register, err)
 		return
