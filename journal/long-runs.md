@@ -13,6 +13,8 @@ The first 2,000 seeds had one failure of that check, and it was a fault that the
 
 The check was also too strict for the new repair, which dates a page by the record after it. In seed 32 that cost one record at the edge of a page. Real disks know ages only to within a file, so we let one page of each shard pass for new. Then 5,000 seeds passed.
 
+A later sweep of 10,000 seeds had one failure, which no disk took part in. In a rolling restart a close waited 325 ms just after a node had exited, the lease clock stopped meanwhile, and a silent 2 s lease was still live after 3.2 s.
+
 ## Growth
 
 We measure memory in two ways, because each misses something. Walking a node's objects by reflection names the field that grows, and needs no list of counters, but can't see into closures. The live heap sees everything, the checkers included, but names nothing, and a tenth of it is 500 KB.
