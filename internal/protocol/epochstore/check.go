@@ -2,6 +2,7 @@ package epochstore
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -32,9 +33,35 @@ func (s *Store) check() {
 	s.startRaft(term + 1)
 }
 
+// possibleVoters returns the map's voters, and any member that may have become one
+// without their knowledge. With three voters or more there is no need to look: a
+// quorum of one more still includes a second of the map's voters, whom the check asks.
+// But of two voters, this one may have gone on with a newly promoted third alone.
+func (s *Store) possibleVoters() []shardmap.Member {
+	m := s.host.Map
+	voters := m.VoterList()
+	if len(voters) >= shardmap.Voters {
+		return voters
+	}
+	for _, voter := range m.VoterList() {
+		for _, id := range s.answers[voter.Addr].Promoting {
+			member, known := m.Member(id)
+			if _, removed := m.Tombstone(id); !known && !removed {
+				// The voter has yet to apply this member's joining, so its address is
+				// unknown. It counts as silent until a later answer brings the map.
+				member = shardmap.Member{ID: id, Addr: "a member that is joining"}
+			}
+			if member.ID != 0 && !slices.Contains(voters, member) {
+				voters = append(voters, member)
+			}
+		}
+	}
+	return voters
+}
+
 // witnesses returns the answers of the other voters.
 func (s *Store) witnesses() (answers []answer) {
-	for _, member := range s.host.Map.VoterList() {
+	for _, member := range s.possibleVoters() {
 		if a := s.answers[member.Addr]; a.from.Node == member.ID && member.ID != s.host.ID() {
 			answers = append(answers, a)
 		}
@@ -44,7 +71,7 @@ func (s *Store) witnesses() (answers []answer) {
 
 // awaited returns the addresses of the voters that the check still needs.
 func (s *Store) awaited() (addrs []string) {
-	voters, checked := s.host.Map.VoterList(), 0
+	voters, checked := s.possibleVoters(), 0
 	for _, voter := range voters {
 		a, ok := s.answers[voter.Addr]
 		switch {

@@ -114,6 +114,21 @@ func (l *raftLog) last() (term, index uint64) {
 	return must(l.Term(index)), index
 }
 
+// pendingMemberChanges returns the changes of Raft's members that are in the log
+// but not yet applied. Other nodes may already know them to be committed.
+func (l *raftLog) pendingMemberChanges() (changes []shardmap.MemberChange) {
+	_, last := l.last()
+	if l.applied == nil || last <= l.applied.Version {
+		return nil
+	}
+	for _, entry := range must(l.Entries(l.applied.Version+1, last+1, math.MaxUint64)) {
+		if isConfChange(entry) {
+			changes = append(changes, *commandOf(entry).Member)
+		}
+	}
+	return changes
+}
+
 // InitialState implements raft.Storage.
 func (l *raftLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return l.hardState, confStateOf(l.applied), nil

@@ -71,6 +71,9 @@ type Standing struct {
 	Map []byte `cbor:"9,keyasint,omitempty"`
 	// Asked is the Ask's Addr.
 	Asked string `cbor:"10,keyasint,omitempty"`
+	// Promoting has the members that the sender's log makes voters, in entries
+	// that the sender doesn't know to be committed.
+	Promoting []shardmap.NodeID `cbor:"65,keyasint,omitempty"`
 }
 
 // Join asks a member to add the sender. It quotes that member's boot and Stamp,

@@ -275,3 +275,47 @@ func TestAnotherNodesDirectoryIsRefused(t *testing.T) {
 	s.until(func() bool { return !n.Running() })
 	s.expect(strings.Contains(n.Err.Error(), "belongs to the node at "+s.Nodes[2].Addr), "it stopped with %v", n.Err)
 }
+
+// Two voters promote a third. One of them has the entry, but never hears that it is
+// committed, and the other goes on with the new voter. After a rollback that other one
+// believes in two voters again, and the only one that it would ask knows nothing.
+func TestARolledBackVoterHearsFromOneThatMayHaveBeenPromoted(t *testing.T) {
+	s := begin(t, sim.Config{})
+	leader := s.Leader()
+	stale, promoted := s.Others(leader)[0], s.Others(leader)[1]
+	old, lost := leader.Disk.Clone(), promoted.ID()
+	offers := s.overhear(all(from(leader), to(stale), promotions))
+	promoted.Wipe()
+	s.until(func() bool { return len(s.Replicas(0)) == 2 })
+	promoted.Start()
+	s.until(func() bool { return !s.Map().Has(lost) && len(*offers) > 0 })
+	s.CutOneWay(leader, stale)
+	s.deliver(*offers, anything)
+	s.Run(10 * time.Millisecond)
+	s.Isolate(stale)
+	s.until(func() bool { return !slices.Contains(s.Replicas(0), stale) })
+	s.save("without the stale voter")
+	s.expect(len(s.Voters()) == 3 && len(stale.Map().VoterList()) == 2, "the stale voter knows of the promotion")
+
+	promoted.Crash()
+	leader.Crash()
+	leader.Disk = old
+	leader.Start()
+	s.Heal()
+	s.Run(5 * time.Second)
+	s.expect(s.Leader() == nil, "two voters that lack a commit have gone on")
+	s.untilSaid("waiting to hear from " + promoted.Addr)
+	s.end("without the stale voter")
+}
+
+func promotions(m sim.Message) bool {
+	promotes := func(entry *raftpb.Entry) bool {
+		change := new(raftpb.ConfChange)
+		return entry.GetType() == raftpb.EntryConfChange && proto.Unmarshal(entry.Data, change) == nil &&
+			change.GetType() == raftpb.ConfChangeAddNode
+	}
+	return slices.ContainsFunc(m.Raft, func(encoded []byte) bool {
+		decoded := new(raftpb.Message)
+		return proto.Unmarshal(encoded, decoded) == nil && slices.ContainsFunc(decoded.Entries, promotes)
+	})
+}
