@@ -1060,8 +1060,11 @@ type Admin struct {
 	// If accept_loss rebuilds the epoch store, every token is revoked unless this is set.
 	KeepTokens bool `protobuf:"varint,5,opt,name=keep_tokens,json=keepTokens,proto3" json:"keep_tokens,omitempty"`
 	// The operator's clock, which orders that rebuild after any that was forgotten.
-	UnixSeconds   int64   `protobuf:"varint,6,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
-	Losses        []*Loss `protobuf:"bytes,7,rep,name=losses,proto3" json:"losses,omitempty"`
+	UnixSeconds int64   `protobuf:"varint,6,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	Losses      []*Loss `protobuf:"bytes,7,rep,name=losses,proto3" json:"losses,omitempty"`
+	// Vouches that the disk of the node that is asked is not an old copy. It is the
+	// boot in that node's status, and the answer is CONFLICT if it has restarted since.
+	VouchForBoot  uint64 `protobuf:"fixed64,65,opt,name=vouch_for_boot,json=vouchForBoot,proto3" json:"vouch_for_boot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1143,6 +1146,13 @@ func (x *Admin) GetLosses() []*Loss {
 		return x.Losses
 	}
 	return nil
+}
+
+func (x *Admin) GetVouchForBoot() uint64 {
+	if x != nil {
+		return x.VouchForBoot
+	}
+	return 0
 }
 
 // Tokens is answered with the node's tokens. Any node takes it. A change is only
@@ -1972,7 +1982,14 @@ type NodeStatus struct {
 	CommitWaits  []uint64 `protobuf:"varint,18,rep,packed,name=commit_waits,json=commitWaits,proto3" json:"commit_waits,omitempty"`
 	CommitWaitUs uint64   `protobuf:"varint,19,opt,name=commit_wait_us,json=commitWaitUs,proto3" json:"commit_wait_us,omitempty"`
 	// Whether the disk is so full that events are refused.
-	DiskFull      bool `protobuf:"varint,20,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	DiskFull bool `protobuf:"varint,20,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// Names this run of the node's process.
+	Boot uint64 `protobuf:"fixed64,65,opt,name=boot,proto3" json:"boot,omitempty"`
+	// The addresses of absent nodes that this node waits for, and would go on
+	// without if an operator vouched for the disks of those that are running.
+	VouchableWait []string `protobuf:"bytes,66,rep,name=vouchable_wait,json=vouchableWait,proto3" json:"vouchable_wait,omitempty"`
+	// Whether this boot has found that its disk has lost data. It can't be vouched for.
+	DiskDamaged   bool `protobuf:"varint,67,opt,name=disk_damaged,json=diskDamaged,proto3" json:"disk_damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2150,6 +2167,27 @@ func (x *NodeStatus) GetCommitWaitUs() uint64 {
 func (x *NodeStatus) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *NodeStatus) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetVouchableWait() []string {
+	if x != nil {
+		return x.VouchableWait
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetDiskDamaged() bool {
+	if x != nil {
+		return x.DiskDamaged
 	}
 	return false
 }
@@ -2558,7 +2596,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\rR\x06creditB\a\n" +
-	"\x05_from\"\xdd\x01\n" +
+	"\x05_from\"\x83\x02\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
@@ -2568,7 +2606,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\vkeep_tokens\x18\x05 \x01(\bR\n" +
 	"keepTokens\x12!\n" +
 	"\funix_seconds\x18\x06 \x01(\x03R\vunixSeconds\x12)\n" +
-	"\x06losses\x18\a \x03(\v2\x11.tideline.v1.LossR\x06losses\"L\n" +
+	"\x06losses\x18\a \x03(\v2\x11.tideline.v1.LossR\x06losses\x12$\n" +
+	"\x0evouch_for_boot\x18A \x01(\x06R\fvouchForBoot\"L\n" +
 	"\x06Tokens\x12*\n" +
 	"\x06create\x18\x01 \x01(\v2\x12.tideline.v1.TokenR\x06create\x12\x16\n" +
 	"\x06revoke\x18\x02 \x01(\x04R\x06revoke\"O\n" +
@@ -2649,7 +2688,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\x04R\x05start\"\xb5\x06\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\"\x93\a\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -2676,7 +2715,10 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05ready\x18\x11 \x01(\bR\x05ready\x12!\n" +
 	"\fcommit_waits\x18\x12 \x03(\x04R\vcommitWaits\x12$\n" +
 	"\x0ecommit_wait_us\x18\x13 \x01(\x04R\fcommitWaitUs\x12\x1b\n" +
-	"\tdisk_full\x18\x14 \x01(\bR\bdiskFull\x1a;\n" +
+	"\tdisk_full\x18\x14 \x01(\bR\bdiskFull\x12\x12\n" +
+	"\x04boot\x18A \x01(\x06R\x04boot\x12%\n" +
+	"\x0evouchable_wait\x18B \x03(\tR\rvouchableWait\x12!\n" +
+	"\fdisk_damaged\x18C \x01(\bR\vdiskDamaged\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x96\x01\n" +

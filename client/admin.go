@@ -137,6 +137,20 @@ func (c *Client) AcceptLoss(ctx context.Context, losses []*api.Loss, options Los
 	return &session.Error{Outcome: ErrOutcomeUnknown, Cause: ctx.Err(), Detail: "the cluster has not agreed to every loss; see its status"}
 }
 
+// Vouch tells a node, as Status described it, that its disk is not an old copy, so that
+// the cluster stops waiting for absent nodes to confirm that. It needs no quorum, and
+// holds until that node restarts. It also says that those absent nodes are stopped, and
+// not just cut off. If either is untrue, acknowledged writes can be lost without a word.
+//
+// It fails with ErrConflict if the node has restarted since that status, and with
+// ErrInvalid if the node has found damage on its disk.
+func (c *Client) Vouch(ctx context.Context, node *api.NodeStatus) error {
+	if node.GetBoot() == 0 {
+		return invalid("the status of %q names no boot: the node may run an older release", node.GetAddress())
+	}
+	return c.askOne(ctx, c.deadline(ctx), node.Address, &api.Admin{VouchForBoot: node.Boot}).Err
+}
+
 // propose asks one node after another for a change to the member at addr, until
 // made reports it. made gets nil if there is no such member.
 func (c *Client) propose(ctx context.Context, addr string, change *api.Admin, made func(*api.MemberStatus) bool) error {

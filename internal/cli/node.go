@@ -44,7 +44,7 @@ it and makes new copies of what it held. If it still works, drain it first.`,
 	return cmd
 }
 
-// nodeLine is a step of a drain or removal, in JSON.
+// nodeLine is a step of a drain, a removal or a vouching, in JSON.
 type nodeLine struct {
 	Type      string `json:"type"`
 	Node      string `json:"node"`

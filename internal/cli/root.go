@@ -73,7 +73,7 @@ as TIDELINE_MAX_BYTES, and so on.`,
 	}
 	group("Events", newAppendCommand(), newReadCommand(), newWatchCommand())
 	group("Registry", newRegisterCommand(), newDiscoverCommand())
-	group("Cluster", newDevCommand(), newServeCommand(), newStatusCommand(), newNodeCommand(), newAcceptLossCommand(), newBenchCommand())
+	group("Cluster", newDevCommand(), newServeCommand(), newStatusCommand(), newNodeCommand(), newVouchCommand(), newAcceptLossCommand(), newBenchCommand())
 	group("Security", newCertsCommand(), newTokenCommand())
 	group("Backups", newBackupCommand(), newRestoreCommand())
 	root.AddCommand(newVersionCommand(), newBenchNodeCommand(), newBenchThrottleCommand(), newBenchWorkerCommand(), newSuperviseCommand())

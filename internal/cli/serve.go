@@ -82,7 +82,6 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.DurationVar(&c.Node.Tuning.Suspicion, "suspicion", 0, "the silence after which a node's shards move; three fifths of it will do while nothing is late (default 250ms)")
 	f.DurationVar(&c.Node.Tuning.AwayAfter, "away-after", 0, "how long a node may be gone before its history is copied elsewhere, and the longest that expiry is held (default 5m)")
 	f.Var(&s.repairRate, "repair-rate", "the most that repair copies to this node each second, like 100MiB")
-	f.BoolVar(&c.Node.TrustDisk, "trust-disk", false, "vouch that this disk is not an old copy, so the node doesn't wait for absent ones; if you are wrong, acknowledged writes can be lost")
 	f.IntVar(&c.Limits.Connections, "max-connections", guard.DefaultLimits.Connections, "the most connections of one token, and the most calls over gRPC and HTTP")
 	f.IntVar(&c.Limits.Streams, "max-streams", guard.DefaultLimits.Streams, "the most watches of one token over gRPC and HTTP")
 	f.IntVar(&c.Limits.Subscriptions, "max-subscriptions", guard.DefaultLimits.Subscriptions, "the most watches of one token's Go clients, and its prefix watches, counting one for each shard watched")

@@ -131,11 +131,9 @@ func summarizeNodes(s client.Status) []*api.NodeSummary {
 }
 
 func problems(s client.Status, summary *api.StatusResponse) []string {
-	var found []string
+	found := absences(s, summary)
 	for _, n := range summary.Nodes {
-		if !n.Up {
-			found = append(found, fmt.Sprintf("%s doesn't answer: start it again or, if it is gone for good, run `tideline node remove %[1]s`", n.Address))
-		} else if n.RepairBacklog > 0 {
+		if n.Up && n.RepairBacklog > 0 {
 			found = append(found, fmt.Sprintf("%s has %d records left to copy: don't wipe or remove another node until it is done", n.Address, n.RepairBacklog))
 		}
 	}

@@ -14,9 +14,6 @@ import (
 	"github.com/harborline/tideline/internal/server/poller"
 )
 
-// handoverLimit is how long a node that was told to stop tries to hand over.
-const handoverLimit = 3 * time.Second
-
 var (
 	errStopped = errors.New("the node has stopped")
 	started    = time.Now()
@@ -127,7 +124,7 @@ func (l *loop) clientLag() time.Duration { return max(l.poller.Lag(), l.inbox.re
 
 func (l *loop) leave() {
 	l.log.Info("handing over before stopping")
-	l.leaveBy = now() + handoverLimit
+	l.leaveBy = now() + node.LeaveLimit
 	l.node.Leave()
 }
 

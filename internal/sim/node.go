@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/sim/memdisk"
@@ -24,9 +25,8 @@ type Node struct {
 	Volume memdisk.Volume
 	// RanOut counts the times that a write had to wait for room.
 	RanOut int
-	// TrustDisk and Join are flags for the next Start.
-	TrustDisk bool
-	Join      []string
+	// Join is the flag for the next Start.
+	Join []string
 	// Err is why the last process stopped by itself, if it did.
 	Err error
 
@@ -73,6 +73,9 @@ func (n *Node) Paused() bool { return n.process != nil && n.process.paused }
 // Status returns what a running node would tell an operator.
 func (n *Node) Status() *api.NodeStatus { return n.process.node.Status() }
 
+// Vouching returns what `tideline vouch` would send to a running node now.
+func (n *Node) Vouching() *api.Admin { return &api.Admin{VouchForBoot: n.Status().Boot} }
+
 // Map returns a running node's map, or nil if it has none.
 func (n *Node) Map() *shardmap.Map { return n.process.node.Map() }
 
@@ -118,9 +121,6 @@ func (n *Node) Wipe() {
 	n.Disk = new(memdisk.Image)
 }
 
-// leaveLimit is how long a process that is told to stop tries to hand over.
-const leaveLimit = 5 * time.Second
-
 // Terminate is SIGTERM: the node hands over and then exits. It doesn't wait.
 func (n *Node) Terminate() {
 	p := n.process
@@ -132,7 +132,7 @@ func (n *Node) Terminate() {
 		p.leaving = true
 		p.node.Leave()
 	})
-	n.cluster.After(leaveLimit, func() {
+	n.cluster.After(node.LeaveLimit, func() {
 		if n.process == p {
 			n.Kill()
 		}

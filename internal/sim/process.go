@@ -56,7 +56,7 @@ func newProcess(n *Node) *process {
 	p.alarm = p.ring
 	p.disk = memdisk.Open(n.Disk, &n.Volume, p, c.Rand)
 	p.node = node.New(node.Config{
-		Addr: n.Addr, Zone: n.zone, Join: n.Join, TrustDisk: n.TrustDisk,
+		Addr: n.Addr, Zone: n.zone, Join: n.Join,
 		Shards: c.config.Shards, Retention: c.config.Retention, Tuning: c.config.Tuning,
 	}, node.World{
 		Now:   func() time.Duration { return p.clock.read(c.Now()) },

@@ -109,4 +109,7 @@ type Disk interface {
 	SaveRaft(item []byte, replace bool, done func())
 
 	Usage() Usage
+	// Damaged reports whether any damage has been found since the disk began to
+	// open. What a crash leaves half written is not damage.
+	Damaged() bool
 }

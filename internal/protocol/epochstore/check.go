@@ -3,7 +3,6 @@ package epochstore
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
@@ -15,17 +14,26 @@ import (
 //   - moves to a later term than any of theirs, in which it can't have voted,
 //     and whose leader holds no stale belief about its log; and
 //   - supports no candidate, itself included, whose log is older than theirs.
+//
+// Two things can stand in for voters that are absent: the farewell that the node left
+// when it was stopped in good order (farewell.go), and an operator's word for its disk.
 
 // check starts Raft if enough voters have answered.
 func (s *Store) check() {
+	if s.Retiring() {
+		return
+	}
 	if s.host.Disk.Identity().New {
 		s.startRaft(s.log.hardState.GetTerm())
 		return
 	}
-	if !s.TrustDisk && len(s.awaited()) > 0 {
+	if len(s.awaited()) > 0 && s.farewell == nil && !s.host.DiskTrusted() {
 		return
 	}
 	term := s.log.hardState.GetTerm()
+	if s.farewell != nil {
+		term = max(term, s.farewell.Term)
+	}
 	for _, a := range s.witnesses() {
 		term = max(term, a.Term)
 	}
@@ -102,24 +110,68 @@ func (s *Store) mayElect(lastTerm, lastIndex uint64) bool {
 	return !s.behind || len(s.newerThan(lastTerm, lastIndex)) == 0
 }
 
-// newerThan returns the addresses of the witnesses whose logs are newer than one that ends here.
+// newerThan returns the addresses of the voters whose logs are, or may be, newer than
+// one that ends here in a way that this node may have forgotten.
 func (s *Store) newerThan(lastTerm, lastIndex uint64) (addrs []string) {
 	for _, a := range s.witnesses() {
-		if cmp.Or(cmp.Compare(lastTerm, a.LastTerm), cmp.Compare(lastIndex, a.LastIndex)) < 0 {
+		// A disk that is vouched for has forgotten nothing, but heeding a voter that is
+		// running costs no wait, and helps if the operator was wrong.
+		excused := s.host.DiskTrusted() && !s.isRecent(a)
+		if older(lastTerm, lastIndex, a.LastTerm, a.LastIndex) && !excused {
 			addrs = append(addrs, a.from.Addr)
 		}
+	}
+	if f := s.farewell; f != nil && older(lastTerm, lastIndex, f.LastTerm, f.LastIndex) {
+		addrs = append(addrs, s.awaited()...)
 	}
 	return addrs
 }
 
-// ahead returns the witnesses whose logs are newer than this node's.
+// older reports whether the first of two logs, each given by its last entry, is the older.
+func older(term, index, otherTerm, otherIndex uint64) bool {
+	return cmp.Or(cmp.Compare(term, otherTerm), cmp.Compare(index, otherIndex)) < 0
+}
+
+func (s *Store) isRecent(a answer) bool { return a.at != 0 && s.host.Now()-a.at <= recently }
+
+// ahead returns the voters whose logs this node must catch up with before it votes.
 func (s *Store) ahead() []string { return s.newerThan(s.log.last()) }
 
-const waitAdvice = ": start that node if it is down (with an empty disk if its own is gone)," +
-	" or, if this node's disk is certainly not an old copy, restart this one with --trust-disk"
+// VouchableWait returns the absent voters that this node waits for, if an operator
+// could end that wait by vouching for the disks of the nodes that are running.
+func (s *Store) VouchableWait() (absent []string) {
+	if s.host.Map == nil || s.Retiring() || s.host.DiskDamaged() {
+		return nil
+	}
+	if s.raft == nil {
+		absent = s.awaited()
+	} else if s.behind {
+		absent = slices.DeleteFunc(s.ahead(), func(addr string) bool { return s.isRecent(s.answers[addr]) })
+	}
+	voters, usable := s.host.Map.VoterList(), 0
+	for _, voter := range voters {
+		a := s.answers[voter.Addr]
+		running := a.from.Node == voter.ID && s.isRecent(a)
+		if voter.ID == s.host.ID() || (running && (a.Checked || !a.Damaged)) {
+			usable++
+		}
+	}
+	if 2*usable <= len(voters) {
+		return nil // There would still be no quorum.
+	}
+	return absent
+}
 
-func (s *Store) checkProblem() string {
-	return "restarted, and waiting to hear from " + strings.Join(s.awaited(), ", ") + " before it takes part in the epoch store" + waitAdvice
+// waitAdvice tells an operator how to end the restart check.
+func (s *Store) waitAdvice() string {
+	const start = "start that node if it is down, with an empty disk if its own is gone"
+	switch {
+	case len(s.VouchableWait()) > 0:
+		return ": " + start + ", or go on without it by `tideline vouch`"
+	case s.host.DiskDamaged():
+		return ": this node's disk has lost data, so nobody can vouch for it: " + start
+	}
+	return ": " + start
 }
 
 // isVoter reports whether this node votes according to m.

@@ -8,8 +8,29 @@ import (
 	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
-// voterPatience is how long a voter may be silent before another takes its vote.
-const voterPatience = 10 * time.Second
+// voterPatience is how long a voter may be silent before another takes its vote. Until
+// then, a second voter's crash stops the store. Any value is safe, and this one keeps
+// the change out of the way of the failover that the same silence sets off.
+const voterPatience = 2 * time.Second
+
+// NeededToReplaceVoter reports whether the store would lose its quorum if this node
+// stopped now, but would not once an absent voter has been replaced.
+func (s *Store) NeededToReplaceVoter() bool {
+	m := s.host.Map
+	voters, others := m.VoterList(), 0
+	for _, voter := range voters {
+		if voter.ID != s.host.ID() && s.detector.Reachable(voter.ID) {
+			others++
+		}
+	}
+	replaceable := len(voters) > shardmap.Voters || m.NextVoter(s.couldVote) != 0
+	return s.isVoter(m) && 2*others <= len(voters) && 2*(others+1) > len(voters) && replaceable
+}
+
+// couldVote reports whether a member is in a state to be given a vote.
+func (s *Store) couldVote(n shardmap.Member) bool {
+	return s.detector.Fit(n.ID) && s.detector.Health(n.ID).Term != 0
+}
 
 // nextMemberChange returns the most pressing change that the members need.
 func (s *Store) nextMemberChange() (shardmap.MemberChange, bool) {
@@ -36,7 +57,6 @@ func (s *Store) nextVoterChange() (shardmap.MemberChange, bool) {
 	sharesZone := func(n shardmap.Member) bool {
 		return slices.ContainsFunc(voters, func(v shardmap.Member) bool { return v.Zone == n.Zone && v.ID != n.ID })
 	}
-	usable := func(n shardmap.Member) bool { return s.detector.Fit(n.ID) && s.detector.Health(n.ID).Term != 0 }
 	failing := slices.IndexFunc(voters, func(v shardmap.Member) bool {
 		return v.State != shardmap.Active || s.detector.Silence(v.ID) > voterPatience && s.detector.Down(v.ID)
 	})
@@ -55,9 +75,9 @@ func (s *Store) nextVoterChange() (shardmap.MemberChange, bool) {
 		s.host.Count(tally.VoterReplaced)
 		return shardmap.MemberChange{Op: shardmap.Demote, ID: voters[extra].ID}, true
 	case len(voters) < shardmap.Voters || failing >= 0:
-		next = m.NextVoter(usable)
+		next = m.NextVoter(s.couldVote)
 	case crowded >= 0:
-		next = m.NextVoter(func(n shardmap.Member) bool { return usable(n) && s.detector.Steady(n.ID) && !sharesZone(n) })
+		next = m.NextVoter(func(n shardmap.Member) bool { return s.couldVote(n) && s.detector.Steady(n.ID) && !sharesZone(n) })
 	}
 	return shardmap.MemberChange{Op: shardmap.Promote, ID: next}, next != 0
 }

@@ -63,6 +63,9 @@ func (s *Store) route(p peer.Proposal) {
 		e.Proposals = append(e.Proposals, p)
 		return
 	}
+	if s.raft == nil {
+		return // This node led until it retired a moment ago.
+	}
 	// An error means that Raft dropped the proposal, as the network might have.
 	data := codec.Append(nil, p.Command)
 	if change, ok := confChange(p.Command); ok {
@@ -112,6 +115,9 @@ func (s *Store) Flush() {
 		state := s.log.hardState
 		if !raft.IsEmptyHardState(ready.HardState) {
 			state = ready.HardState
+		}
+		if slices.ContainsFunc(ready.Entries, isConfChange) {
+			clear(s.visits) // Under other voters, a restart check may pass without asking this node.
 		}
 		if !raft.IsEmptySnap(ready.Snapshot) {
 			s.host.Count(tally.RaftSnapshot)

@@ -78,7 +78,7 @@ func (s *Store) Lost() bool {
 // on the disk. It reports false if that does not fall to this node, or not yet.
 func (s *Store) Rebuild(order shardmap.Order, done func()) bool {
 	c := s.census()
-	if !s.Lost() || len(c.silent) > 0 || c.rebuilder != s.host.ID() || s.log.savingSince != 0 {
+	if !s.Lost() || len(c.silent) > 0 || c.rebuilder != s.host.ID() || s.log.savingSince != 0 || s.Retiring() {
 		return false
 	}
 	s.host.Log.Warn("rebuilding the epoch store", "map", s.host.Map.Version, "lost", addresses(c.lost))

@@ -46,12 +46,16 @@ func (s *Store) ask() {
 		s.newer.version = 0
 	}
 	for _, addr := range addrs {
-		ask := &peer.Ask{Addr: addr}
-		if m != nil {
-			ask.MapVersion = m.Version
-		}
-		s.host.To(addr, peer.Control).Ask = ask
+		s.askAt(addr)
 	}
+}
+
+func (s *Store) askAt(addr string) {
+	ask := &peer.Ask{Addr: addr, Farewell: s.farewellFor(addr)}
+	if m := s.host.Map; m != nil {
+		ask.MapVersion = m.Version
+	}
+	s.host.To(addr, peer.Control).Ask = ask
 }
 
 func (s *Store) onHeartbeat(from peer.Sender, beat peer.Heartbeat) {
@@ -69,7 +73,7 @@ func (s *Store) onHeartbeat(from peer.Sender, beat peer.Heartbeat) {
 func (s *Store) onAsk(from peer.Sender, ask peer.Ask) {
 	standing := &peer.Standing{
 		Asker: from.Boot, Asked: ask.Addr, Stamp: s.host.Now(), Zone: s.Zone, Founders: s.Join,
-		Term: s.log.hardState.GetTerm(), Checked: s.raft != nil,
+		Term: s.log.hardState.GetTerm(), Checked: s.raft != nil, Damaged: s.host.DiskDamaged(),
 	}
 	standing.LastTerm, standing.LastIndex = s.log.last()
 	for _, change := range s.log.pendingMemberChanges() {
@@ -77,6 +81,7 @@ func (s *Store) onAsk(from peer.Sender, ask peer.Ask) {
 			standing.Promoting = append(standing.Promoting, change.ID)
 		}
 	}
+	s.keepFarewell(from, ask, standing)
 	if m := s.host.Map; m != nil && m.Version > ask.MapVersion && !s.foreign(from) {
 		standing.Map = m.Encode()
 	}
@@ -90,6 +95,12 @@ func (s *Store) onStanding(from peer.Sender, standing peer.Standing) {
 	if s.foreign(from) {
 		s.checkCluster()
 		return
+	}
+	if standing.Farewell != nil && s.farewell == nil {
+		s.inherit(standing.Farewell)
+	}
+	if standing.Asked == s.retirement.keeper && s.retirement.keeper != "" {
+		s.onKeepersAnswer(standing)
 	}
 	m, err := shardmap.Decode(encoded)
 	switch {

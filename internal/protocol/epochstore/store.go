@@ -8,6 +8,7 @@
 //	taking part in Raft   (raft.go), and perhaps leading it (lead.go, members.go)
 //
 // In the first two it goes by what other nodes say of themselves (standing.go).
+// A voter that stops in good order can shorten its next check (farewell.go).
 // If most voters' disks are lost, an operator can start it afresh (rebuild.go).
 //
 // Raft's own election timers are never run. The failure detector starts
@@ -41,8 +42,6 @@ type Config struct {
 	// Shards and Settings are used only to found a cluster.
 	Shards   int
 	Settings shardmap.Settings
-	// TrustDisk skips the restart check.
-	TrustDisk bool
 	// AwayAfter is how long a member may be down before it stops being a home.
 	AwayAfter time.Duration
 	// CompactAfter is how many Raft entries are kept.
@@ -58,7 +57,7 @@ type Store struct {
 	err      error
 
 	log *raftLog
-	// raft is nil until the restart check has passed.
+	// raft is nil until the restart check has passed, and again once the node has retired.
 	raft *raft.RawNode
 	// answers has the latest Standing from each address asked in this boot.
 	answers map[string]answer
@@ -68,6 +67,12 @@ type Store struct {
 	behind bool
 	// caughtUp is set once the map is known to be no older than this boot.
 	caughtUp bool
+
+	// farewell is what this node's previous boot left with another voter, or nil.
+	farewell   *peer.Farewell
+	retirement retirement
+	// visits has the farewells that this node keeps for the other voters.
+	visits map[shardmap.NodeID]*visit
 
 	// newer is a peer that has had a newer map since a while ago.
 	newer struct {
@@ -95,13 +100,18 @@ type Store struct {
 // Nothing happens until Start.
 func New(c Config, h *host.Host, d *detector.Detector, onMap func()) *Store {
 	c.Join = slices.Compact(slices.Sorted(slices.Values(c.Join)))
-	return &Store{Config: c, host: h, detector: d, onMap: onMap, answers: map[string]answer{}, log: openLog(h)}
+	return &Store{
+		Config: c, host: h, detector: d, onMap: onMap, log: openLog(h),
+		answers: map[string]answer{}, visits: map[shardmap.NodeID]*visit{},
+	}
 }
 
 // Start takes up the map that is on the disk, if there is one.
 func (s *Store) Start() {
 	if m := s.log.applied; m != nil {
 		s.enter(m)
+	} else if identity := s.host.Disk.Identity(); identity.Cluster != 0 && !identity.New {
+		s.host.DiskLacksData = true // A member's Raft log is never empty.
 	}
 }
 
@@ -131,6 +141,7 @@ func (s *Store) Receive(e *peer.Envelope) {
 		return
 	}
 	if e.Heartbeat != nil {
+		s.noteVisit(e.From)
 		s.onHeartbeat(e.From, *e.Heartbeat)
 	}
 	for _, m := range e.Raft {
@@ -212,13 +223,15 @@ func (s *Store) Problem() string {
 		return s.joinProblem()
 	case s.Lost():
 		return s.lostProblem()
+	case s.retirement.keeper != "":
+		return "stopping"
 	case s.raft == nil:
-		return s.checkProblem()
+		return "restarted, and waiting to hear from " + strings.Join(s.awaited(), ", ") + " before it takes part in the epoch store" + s.waitAdvice()
 	case s.behind && len(s.ahead()) > 0:
-		return "restarted, and can't vote until it has the epoch store's entries from " + strings.Join(s.ahead(), " or ") + waitAdvice
+		return "restarted, and can't vote until it has the epoch store's entries from " + strings.Join(s.ahead(), " or ") + s.waitAdvice()
 	case !s.Available():
-		return "the epoch store has no leader that this node can reach: shards with a working writer go on, but none can fail over until two of its voters (" +
-			addresses(s.host.Map.VoterList()) + ") are back: start them, with empty disks if their own are gone"
+		return "the epoch store has no leader that this node can reach: shards with a working writer go on, but none can fail over until most of its voters (" +
+			addresses(s.host.Map.VoterList()) + ") take part: start any that is down, with an empty disk if its own is gone"
 	}
 	return ""
 }

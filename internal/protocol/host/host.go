@@ -18,6 +18,10 @@ type Host struct {
 	peer.Outbox
 	// Map is the newest map that the node knows, or nil until it is a member.
 	Map *shardmap.Map
+	// Vouched is set once an operator has said that this boot's disk is not an old copy.
+	Vouched bool
+	// DiskLacksData is set once the protocol has proof that the disk has lost something.
+	DiskLacksData bool
 
 	Now   func() time.Duration
 	Rand  *rand.Rand
@@ -31,6 +35,13 @@ func (h *Host) ID() shardmap.NodeID { return h.From.Node }
 
 // Self returns the name that a segment would have for this node.
 func (h *Host) Self() shardmap.Replica { return h.From.Replica() }
+
+// DiskDamaged reports whether this boot has found that its disk has lost something.
+func (h *Host) DiskDamaged() bool { return h.DiskLacksData || h.Disk.Damaged() }
+
+// DiskTrusted reports whether what the disk lacks may be taken as never written. An
+// operator can't know of damage beforehand, so damage overrules the operator's word.
+func (h *Host) DiskTrusted() bool { return h.Vouched && !h.DiskDamaged() }
 
 // ToNode returns the envelope to put messages for a member in, this node included.
 func (h *Host) ToNode(id shardmap.NodeID, lane peer.Lane) *peer.Envelope {

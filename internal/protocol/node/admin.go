@@ -12,6 +12,8 @@ func (s *Session) admin(r *api.Request) {
 	switch m := r.Admin; {
 	case m.Status:
 		s.Send(&api.Response{Id: r.Id, Status: n.Status()})
+	case m.VouchForBoot != 0:
+		s.vouch(r)
 	case m.AcceptLoss && n.log != nil:
 		s.acceptLoss(r)
 	case n.log == nil || !n.store.Available():
@@ -20,6 +22,24 @@ func (s *Session) admin(r *api.Request) {
 		s.changeMember(r, m.Drain, shardmap.Drain, fmt.Sprintf("fewer than %d nodes would be left: add one first", shardmap.Copies))
 	default:
 		s.changeMember(r, m.Remove, shardmap.Remove, "the epoch store would be left on one disk: add a node first")
+	}
+}
+
+// vouch takes an operator's word that this node's disk is not an old copy. The request
+// names a boot, so that one which is delayed or repeated can't speak for a later disk.
+func (s *Session) vouch(r *api.Request) {
+	h := s.node.host
+	switch {
+	case shardmap.Boot(r.Admin.VouchForBoot) != h.From.Boot:
+		s.fail(r, api.Code_CONFLICT, "the node has restarted since its status was read, perhaps on another disk")
+	case h.DiskDamaged():
+		s.fail(r, api.Code_INVALID, "the node has found that its disk has lost data, so nobody can vouch for it")
+	default:
+		if !h.Vouched {
+			h.Log.Warn("an operator has vouched for this node's disk, until the node next restarts")
+		}
+		h.Vouched = true
+		s.Send(&api.Response{Id: r.Id})
 	}
 }
 

@@ -42,9 +42,7 @@ type Config struct {
 	Retention     time.Duration
 	MaxEventBytes int
 
-	// TrustDisk says that an operator knows the disk not to be an old copy.
-	TrustDisk bool
-	Tuning    Tuning
+	Tuning Tuning
 }
 
 // Tuning trades time and memory, and never changes an answer.

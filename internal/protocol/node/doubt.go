@@ -145,7 +145,7 @@ func (n *Node) logHold() {
 var holdAdvice = map[api.HoldReason]string{
 	api.HoldPaused:      "check the machine's load",
 	api.HoldNoQuorum:    "check those nodes, and the network to them",
-	api.HoldMinority:    "bring them back, or remove them",
+	api.HoldMinority:    "bring them back",
 	api.HoldOverloaded:  "lower the load, or add a node",
 	api.HoldMassSilence: "check that clients can reach this node",
 }

@@ -17,7 +17,6 @@ package node
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/access"
@@ -83,7 +82,9 @@ type Node struct {
 	served   served
 	waited   commitWaits
 
-	leaving                             bool
+	// toldToStop is when Leave was called, or 0.
+	toldToStop time.Duration
+
 	stuckUntil                          time.Duration
 	lastTick, lastSweep, lastComplained time.Duration
 }
@@ -103,7 +104,7 @@ func New(given Config, w World) *Node {
 	n.detector = detector.New(n.host, c.Tuning.Suspicion)
 	n.watches = watch.New(n.host.Count)
 	n.store = epochstore.New(epochstore.Config{
-		Zone: c.Zone, Join: c.Join, Shards: c.Shards, TrustDisk: c.TrustDisk,
+		Zone: c.Zone, Join: c.Join, Shards: c.Shards,
 		Settings:  shardmap.Settings{Retention: c.Retention, MaxEventBytes: c.MaxEventBytes},
 		AwayAfter: c.Tuning.AwayAfter, CompactAfter: c.Tuning.RaftEntries,
 	}, n.host, n.detector, n.onMap)
@@ -114,7 +115,7 @@ func New(given Config, w World) *Node {
 func (n *Node) onMap() {
 	if t := n.config.Tuning; n.log == nil {
 		n.log = shardlog.New(shardlog.Config{
-			TrustDisk: n.config.TrustDisk, PendingBytes: t.PendingBytes, RememberedWrites: t.RememberedWrites,
+			PendingBytes: t.PendingBytes, RememberedWrites: t.RememberedWrites,
 			CheckpointBytes: t.CheckpointBytes, PageRecords: t.PageRecords, RepairBytesPerSecond: t.RepairBytesPerSecond,
 		}, n.host, n.detector, n.store, n.newShard)
 		for _, problem := range ignoredFlags(n.given, n.host.Map, n.host.ID()) {
@@ -222,6 +223,7 @@ func (n *Node) tick(now time.Duration) {
 	}
 	n.detector.Tick()
 	n.store.Tick()
+	n.continueLeaving(now)
 	n.detector.Beat(n.health(now))
 	n.log.Tick()
 	n.shareTokens()
@@ -244,24 +246,7 @@ func (n *Node) health(now time.Duration) peer.Health {
 			n.stuckUntil = now + stuckFor
 		}
 	}
-	h := peer.Health{Stuck: now < n.stuckUntil, Full: n.host.Disk.Usage().Full, Leaving: n.leaving}
+	h := peer.Health{Stuck: now < n.stuckUntil, Full: n.host.Disk.Usage().Full, Leaving: n.leaving(now)}
 	n.store.Describe(&h)
 	return h
-}
-
-// Leave begins handing this node's work to others, so that it can stop unnoticed.
-func (n *Node) Leave() { n.leaving = true }
-
-// Left reports whether a leaving node has nothing more that it can hand over.
-func (n *Node) Left() bool {
-	if n.log == nil {
-		return true
-	}
-	heirs := 0
-	for _, member := range n.host.Map.Members {
-		if member.ID != n.host.ID() && n.detector.Fit(member.ID) {
-			heirs++
-		}
-	}
-	return heirs < 2 || !slices.ContainsFunc(n.shards, func(s *shard) bool { return s.IsReplica() })
 }

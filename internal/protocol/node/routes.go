@@ -83,7 +83,7 @@ func (n *Node) pushRoutes(now time.Duration) {
 	r.misled = nil
 	switch {
 	case !r.moved:
-	case n.leaving && n.Left():
+	case n.store.Retiring():
 		r.pushBy(now)
 	case r.pushAt == 0 && slices.ContainsFunc(n.host.Map.Members, func(m shardmap.Member) bool { return !n.detector.Reachable(m.ID) }):
 		r.pushBy(now + othersWait) // A writer that handed over in good health may have failed since.

@@ -29,6 +29,7 @@ func (n *Node) Status() *api.NodeStatus {
 		Address: n.config.Addr, Problems: n.problems(), DiskBytes: usage.Bytes, Ready: n.store.Problem() == "",
 		Sessions: uint64(len(n.sessions)), Subscriptions: uint64(n.watches.Len()),
 		DiskFull: usage.Full, CommitWaits: slices.Clone(n.waited.buckets[:]), CommitWaitUs: uint64(n.waited.total.Microseconds()),
+		Boot: uint64(n.host.From.Boot), DiskDamaged: n.host.DiskDamaged(),
 		Counters: map[string]uint64{
 			"events": n.served.events, "renewals": n.served.renewals, "expiries": n.served.expiries,
 			"lookups": n.served.lookups, "scans": n.served.scans,
@@ -39,11 +40,14 @@ func (n *Node) Status() *api.NodeStatus {
 	if m == nil {
 		return status
 	}
-	status.Problems = append(status.Problems, ignoredFlags(n.given, m, n.host.ID())...)
+	status.VouchableWait = slices.Concat(n.store.VouchableWait(), n.log.VouchableWait())
 	if n.log.Rejoining() {
 		status.Ready = false
-		status.Problems = append(status.Problems, "restarted, and still rejoining its shards: don't stop another node yet")
+		if len(status.Problems) == 0 { // Any other problem says better why the node isn't ready.
+			status.Problems = append(status.Problems, "restarted, and still rejoining its shards: don't stop another node yet")
+		}
 	}
+	status.Problems = append(status.Problems, ignoredFlags(n.given, m, n.host.ID())...)
 	if n.log.HasUnusableCheckpoint() {
 		status.Ready = false
 	}

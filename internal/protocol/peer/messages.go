@@ -50,6 +50,18 @@ type Ask struct {
 	MapVersion uint64 `cbor:"1,keyasint"`
 	// Addr is where the question was sent, which may be another name for the node.
 	Addr string `cbor:"2,keyasint"`
+	// Farewell is set by a voter that is stopping, for the receiver to keep.
+	Farewell *Farewell `cbor:"65,keyasint,omitempty"`
+}
+
+// A Farewell is a voter's Raft term and last entry at the moment when it left Raft
+// to stop. Another voter keeps it for the next boot: see epochstore/farewell.go.
+type Farewell struct {
+	// Ticket quotes the keeper's Standing.
+	Ticket    uint64 `cbor:"1,keyasint,omitempty"`
+	Term      uint64 `cbor:"2,keyasint"`
+	LastTerm  uint64 `cbor:"3,keyasint"`
+	LastIndex uint64 `cbor:"4,keyasint"`
 }
 
 // Standing is a node's place in the epoch store.
@@ -74,6 +86,15 @@ type Standing struct {
 	// Promoting has the members that the sender's log makes voters, in entries
 	// that the sender doesn't know to be committed.
 	Promoting []shardmap.NodeID `cbor:"65,keyasint,omitempty"`
+	// Farewell is what the asker's previous boot left with the sender, if anything.
+	Farewell *Farewell `cbor:"66,keyasint,omitempty"`
+	// Ticket and HoldsFarewell answer an Ask that had a farewell. The sender takes
+	// only one that quotes Ticket, and none at all if that is 0.
+	Ticket        uint64 `cbor:"67,keyasint,omitempty"`
+	HoldsFarewell bool   `cbor:"68,keyasint,omitempty"`
+	// Damaged means that the sender knows its disk to have lost something, so
+	// that an operator can't vouch for it.
+	Damaged bool `cbor:"69,keyasint,omitempty"`
 }
 
 // Join asks a member to add the sender. It quotes that member's boot and Stamp,
@@ -145,6 +166,8 @@ type Sealed struct {
 	Ready bool `cbor:"5,keyasint,omitempty"`
 	// Trusted means that an operator has vouched for the sender's disk.
 	Trusted bool `cbor:"6,keyasint,omitempty"`
+	// Damaged is as in Standing.
+	Damaged bool `cbor:"65,keyasint,omitempty"`
 }
 
 // A Copy asks a node to get and sync a range of a sealed epoch. It comes back

@@ -61,8 +61,6 @@ type EpochStore interface {
 
 // Config holds the log's limits.
 type Config struct {
-	// TrustDisk says that an operator has vouched for this node's disk.
-	TrustDisk bool
 	// PendingBytes bounds what this node has numbered and not yet committed.
 	PendingBytes int
 	// RememberedWrites bounds each shard's table of past writes.

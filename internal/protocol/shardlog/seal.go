@@ -8,9 +8,11 @@ import (
 // A recovery's first step is to seal the replicas and learn their tails. A Seal may
 // be repeated, and may come from several nodes at once.
 
+// sendSeals asks the replicas that have not replied. It also asks again those that
+// replied after a restart, since an operator may vouch for their disks at any time.
 func (s *Shard) sendSeals() {
 	for _, replica := range s.segment.Replicas {
-		if replyOf(s.recovery.answers, replica.Node) == nil {
+		if reply := replyOf(s.recovery.answers, replica.Node); reply == nil || reply.From != replica {
 			e := s.log.ToNode(replica.Node, peer.Control)
 			e.Seals = append(e.Seals, s.at())
 		}
@@ -30,7 +32,8 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 			Held:    s.log.Disk.Held(s.ID, at.Epoch),
 			Commit:  s.log.Disk.Checkpointed(s.ID),
 			Ready:   s.Ready(),
-			Trusted: s.log.TrustDisk,
+			Trusted: s.log.DiskTrusted(),
+			Damaged: s.log.DiskDamaged(),
 		}
 		if s.isReplica && at == s.at() {
 			answer.Tail, answer.Commit = s.tail, max(answer.Commit, s.commit)
@@ -42,10 +45,18 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 
 func (s *Shard) onSealed(from peer.Sender, m peer.Sealed) {
 	r := s.recovery
-	if _, replica := s.segment.On(from.Node); !replica || r == nil || m.At != s.at() || replyOf(r.answers, from.Node) != nil {
+	replica, named := s.segment.On(from.Node)
+	if !named || r == nil || m.At != s.at() {
 		return
 	}
-	r.answers = append(r.answers, Reply{from.Replica(), m})
+	switch earlier := replyOf(r.answers, from.Node); {
+	case earlier == nil:
+		r.answers = append(r.answers, Reply{from.Replica(), m})
+	case earlier.From != replica && r.decidedAt == 0:
+		*earlier = Reply{from.Replica(), m}
+	default:
+		return
+	}
 	if r.decidedAt != 0 {
 		if len(m.Held.Gaps(r.tail)) == 0 {
 			s.addHolder(from.Node)

@@ -92,19 +92,61 @@ func (l *Log) Rejoining() bool {
 	})
 }
 
-// Problems says which shards are down, for whom they wait, and what to do.
-func (l *Log) Problems() (problems []string) {
-	var waiting int
-	var awaited []string
+// SharesEpochWithAbsentNode reports whether some open epoch has three replicas, of
+// which this node is one and another is out of reach. If this node restarted now, the
+// third could not end that epoch without the absent one.
+func (l *Log) SharesEpochWithAbsentNode() bool {
+	absent := func(r shardmap.Replica) bool { return !l.detector.Reachable(r.Node) }
+	return slices.ContainsFunc(l.shards, func(s *Shard) bool {
+		return s.isReplica && len(s.segment.Replicas) == shardmap.Copies && slices.ContainsFunc(s.segment.Replicas, absent)
+	})
+}
+
+// waiting returns the shards that have been down for a while for want of a replica's reply.
+func (l *Log) waiting() (shards []*Shard) {
 	for _, s := range l.recovering {
 		if s.stalled() && len(s.awaited()) > 0 && l.Now()-s.troubleSince > time.Second {
-			waiting, awaited = waiting+1, append(awaited, s.awaited()...)
+			shards = append(shards, s)
 		}
 	}
-	if slices.Sort(awaited); waiting > 0 {
-		problems = append(problems, fmt.Sprintf("%d shards are down, waiting for %s, which may hold acknowledged records:"+
-			" start it (with an empty disk if its own is gone), or restart the replicas that did come back with --trust-disk if their disks are certainly not old copies",
-			waiting, strings.Join(slices.Compact(awaited), " or ")))
+	return shards
+}
+
+// awaitedBy returns the addresses of the replicas that any of the shards waits for.
+func awaitedBy(shards []*Shard) (addrs []string) {
+	for _, s := range shards {
+		addrs = append(addrs, s.awaited()...)
+	}
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
+}
+
+// vouchingHelps reports whether a stalled recovery could choose an end if an operator
+// vouched for the disks of the replicas that have replied.
+func (s *Shard) vouchingHelps() bool {
+	replies := slices.Clone(s.recovery.answers)
+	for i := range replies {
+		replies[i].Trusted = !replies[i].Damaged
+	}
+	_, evidence := ChooseEnd(s.segment, s.Info().Committed(), replies, s.log.Map.Has)
+	return evidence.Sufficient()
+}
+
+// VouchableWait returns the absent nodes that shards wait for, if an operator could
+// end that wait by vouching for the disks of the nodes that are running.
+func (l *Log) VouchableWait() []string {
+	return awaitedBy(slices.DeleteFunc(l.waiting(), func(s *Shard) bool { return !s.vouchingHelps() }))
+}
+
+// Problems says which shards are down, for whom they wait, and what to do.
+func (l *Log) Problems() (problems []string) {
+	if waiting := l.waiting(); len(waiting) > 0 {
+		problem := fmt.Sprintf("%d shards are down, waiting for %s, which may hold acknowledged records: start it, with an empty disk if its own is gone",
+			len(waiting), strings.Join(awaitedBy(waiting), " or "))
+		if slices.ContainsFunc(waiting, (*Shard).vouchingHelps) {
+			problem += ", or go on without it by `tideline vouch`"
+		}
+		problems = append(problems, problem)
 	}
 	if problem := l.catchUpProblem(); problem != "" {
 		problems = append(problems, problem)
@@ -169,6 +211,6 @@ func (l *Log) catchUpProblem() string {
 	if waiting == 0 || len(absent) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%d shards are down, waiting for %s, since no other node has their history: start it, or remove it if its disk is gone for good",
+	return fmt.Sprintf("%d shards are down, waiting for %s, since no other node has their history: start it, with an empty disk if its own is gone",
 		waiting, strings.Join(absent, " or "))
 }

@@ -57,6 +57,9 @@ var (
 	MapFromPeer   = branch("map_from_peer")
 	RaftSnapshot  = branch("raft_snapshot_restored")
 	VoterReplaced = branch("voter_replaced")
+
+	FarewellInherited     = branch("farewell_inherited")
+	FarewellShowedOldDisk = branch("farewell_showed_old_disk")
 )
 
 // Leases and watches.

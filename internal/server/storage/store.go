@@ -294,6 +294,9 @@ func (s *Store) SaveRaft(item []byte, replace bool, done func()) {
 // Usage implements disk.Disk. It is up to a tick out of date.
 func (s *Store) Usage() disk.Usage { return s.space.usage() }
 
+// Damaged implements disk.Disk.
+func (s *Store) Damaged() bool { return s.damage.Load() > 0 }
+
 // write runs op on p, and posts done if it succeeds.
 func (s *Store) write(p *pool, done func(), op func() error) {
 	p.submit(func() {

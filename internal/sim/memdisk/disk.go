@@ -43,6 +43,8 @@ type Disk struct {
 	driver  Driver
 	drew    bool // This boot drew the identity.
 	raftLog [][]byte
+	// foundBefore is how much damage had been found on the image when this boot began.
+	foundBefore int
 
 	unsynced []record.Run
 	synced   int     // How many runs have left unsynced.
@@ -61,7 +63,7 @@ var _ disk.Disk = (*Disk)(nil)
 
 // Open starts a boot on image. An image without an identity draws one from random.
 func Open(image *Image, volume *Volume, driver Driver, random *rand.Rand) *Disk {
-	d := &Disk{image: image, volume: volume, driver: driver, raftLog: slices.Clone(image.raft)}
+	d := &Disk{image: image, volume: volume, driver: driver, raftLog: slices.Clone(image.raft), foundBefore: image.damageFound}
 	if image.identity.Node == 0 {
 		image.identity.Node, d.drew = random.Uint64()|1, true
 		image.serial = cmp.Or(image.serial, image.identity.Node)
@@ -160,6 +162,7 @@ func (d *Disk) LoadCheckpoint(shard record.ShardID, done func(data []byte)) {
 	d.driver.Perform(Reads, func() bool {
 		if d.image.checkpoints[shard].damaged {
 			d.image.saveCheckpoint(shard, checkpoint{})
+			d.image.damageFound++
 		}
 		data = d.image.checkpoints[shard].data
 		return true
@@ -181,6 +184,8 @@ func (d *Disk) SaveRaft(item []byte, replace bool, done func()) {
 		d.image.raftBytes += uint64(len(item))
 	}, done)
 }
+
+func (d *Disk) Damaged() bool { return d.image.damageFound > d.foundBefore }
 
 // save starts a write that needs size bytes of room. One that replaces a file needs
 // them while the old file is still there.

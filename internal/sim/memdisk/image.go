@@ -29,6 +29,8 @@ type Image struct {
 	index       map[epochKey]*storedEpoch
 	checkpoints map[record.ShardID]checkpoint
 	raft        [][]byte
+	// damageFound counts the times that a read or a scrub has met damage.
+	damageFound int
 
 	logBytes, checkpointBytes, raftBytes uint64
 }
@@ -148,11 +150,14 @@ func (im *Image) DamageRaftLog(n int) { im.keepRaft(max(0, len(im.raft)-n)) }
 // Scrub forgets whatever is damaged, as if it had all been read.
 func (im *Image) Scrub() {
 	for _, e := range im.epochs {
+		before := len(e.runs)
 		im.remove(e, func(run storedRun) bool { return run.damaged })
+		im.damageFound += before - len(e.runs)
 	}
 	for shard, c := range im.checkpoints {
 		if c.damaged {
 			im.saveCheckpoint(shard, checkpoint{})
+			im.damageFound++
 		}
 	}
 }
@@ -257,7 +262,7 @@ func (im *Image) runAt(e *storedEpoch, offset record.Offset) (record.Run, bool) 
 
 func (im *Image) read(q record.Query) record.Page {
 	e := im.find(q.Shard, q.Epoch)
-	page := record.Page{Next: q.Start()}
+	page, runs := record.Page{Next: q.Start()}, len(e.runs)
 	var run record.Run
 	for !page.Full(q) {
 		offset, next := page.Next, page.Next+1
@@ -278,5 +283,6 @@ func (im *Image) read(q record.Query) record.Page {
 		}
 		page.Next = next
 	}
+	im.damageFound += runs - len(e.runs)
 	return page
 }

@@ -56,7 +56,7 @@ var All = []Mutant{
 		{"protocol/shardlog/end.go", "case reply.Trusted && !damaged:", "default:"},
 	}},
 	{"8b", "a restarted voter votes at once", []Edit{
-		{"protocol/epochstore/check.go", "!s.TrustDisk && len(s.awaited()) > 0", "false"},
+		{"protocol/epochstore/check.go", "len(s.awaited()) > 0 && s.farewell == nil && !s.host.DiskTrusted()", "false"},
 	}},
 	{"8c", "a restarted voter votes for a log older than the other voters'", []Edit{
 		{"protocol/epochstore/check.go", "s.behind = true", ""},

@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborline/tideline/internal/overview"
+)
+
+const vouchRisk = `By vouching, you say that:
+  - no running node's disk was restored from a snapshot or a copy since the cluster was
+    last healthy (stop any node whose disk was), and
+  - the absent nodes are stopped, and not just cut off from the others.
+If you are wrong, acknowledged writes can vanish, and nothing will report it.`
+
+func newVouchCommand() *cobra.Command {
+	var yes bool
+	cmd := clientCommand(&cobra.Command{
+		Use:   "vouch",
+		Short: "Go on without an absent node, by vouching for the running nodes' disks",
+		Long: `A node that has restarted can't tell whether its disk is an old copy. So after a
+power cut from which one machine doesn't return, the others wait for that machine,
+which might hold the only copy of some writes. Starting it is the safe way out.
+This command is the other: it needs no leader and restarts nothing.
+
+` + vouchRisk + `
+
+Your word holds for each node until it next restarts, and a node that has found damage
+on its disk refuses it. The absent nodes stay members, and may come back at any time.
+
+Without --yes it only lists the nodes that would be vouched for.`,
+		Example: `  tideline vouch
+  tideline vouch --yes`,
+		Args: arguments(0, 0),
+	}, func(ctx context.Context, in invocation) error { return vouch(ctx, in, yes) })
+	cmd.Flags().BoolVar(&yes, "yes", false, "really vouch for them")
+	withoutEnv(cmd, "yes")
+	return cmd
+}
+
+func vouch(ctx context.Context, in invocation, yes bool) error {
+	status, err := in.client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	absent, cutOff := overview.VouchableWait(status), overview.CutOff(status)
+	if len(cutOff) > 0 {
+		return fmt.Errorf("nothing was changed: some running nodes can't reach each other (%s): mend the network, or stop those that are cut off", strings.Join(cutOff, ", "))
+	}
+	if len(absent) == 0 {
+		in.out.note("No node is in a wait that vouching would end. `tideline status` says what else may be wrong.")
+		return nil
+	}
+
+	var failures []error
+	for _, node := range status.Nodes {
+		line, text := nodeLine{Type: "listed", Node: node.Address}, "would be vouched for"
+		if node.DiskDamaged {
+			line.Type, text = "damaged", "has found damage on its disk, and is left out"
+		} else if yes {
+			if err := in.client.Vouch(ctx, node); err != nil {
+				failures = append(failures, fmt.Errorf("vouch for %s: %w", node.Address, err))
+				continue
+			}
+			line.Type, text = "vouched", "is vouched for"
+		}
+		if err := in.out.result(line, "%s %s", node.Address, text); err != nil {
+			return err
+		}
+	}
+	if !yes {
+		return fmt.Errorf("nothing was changed: add --yes to go on without %s.\n%s", strings.Join(absent, " and "), vouchRisk)
+	}
+	if len(failures) == 0 {
+		in.out.note("The cluster goes on without %s. If that is gone for good, use `tideline node remove` next.", strings.Join(absent, " and "))
+	}
+	return errors.Join(failures...)
+}

@@ -1,0 +1,70 @@
+package overview
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+// VouchableWait returns the absent nodes that others wait for, and would go on
+// without if an operator vouched for their disks.
+func VouchableWait(s client.Status) (absent []string) {
+	for _, n := range s.Nodes {
+		absent = append(absent, n.VouchableWait...)
+	}
+	slices.Sort(absent)
+	return slices.DeleteFunc(slices.Compact(absent), func(addr string) bool { return isRunningMember(s, addr) })
+}
+
+// CutOff returns the members that answered, but that some other member can't reach.
+// Nobody should vouch then, since a node that is cut off wouldn't learn that the rest go on.
+func CutOff(s client.Status) (addrs []string) {
+	for _, n := range s.Nodes {
+		for _, m := range n.Members {
+			if !m.Reachable && isRunningMember(s, m.Address) {
+				addrs = append(addrs, m.Address)
+			}
+		}
+	}
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
+}
+
+func isRunningMember(s client.Status, addr string) bool {
+	return slices.ContainsFunc(s.Nodes, func(n *api.NodeStatus) bool { return n.Address == addr && len(n.Members) > 0 })
+}
+
+// HasLeader reports whether any node knows a leader of the epoch store. Without one,
+// no member can be removed.
+func HasLeader(s client.Status) bool {
+	return slices.ContainsFunc(s.Nodes, func(n *api.NodeStatus) bool { return n.Leader != "" })
+}
+
+// absences advises on the members that don't answer, with what ends an outage first.
+func absences(s client.Status, summary *api.StatusResponse) (found []string) {
+	if awaited := VouchableWait(s); len(awaited) > 0 && len(CutOff(s)) == 0 {
+		found = append(found, fmt.Sprintf("the cluster is waiting for %s, because nodes that have restarted can't prove that their disks are up to date:"+
+			" if it can't be started soon, run `tideline vouch`, which says what that risks", strings.Join(awaited, " and ")))
+	}
+	var votersUp, votersDown []string
+	for _, n := range summary.Nodes {
+		if n.Voter && n.Up {
+			votersUp = append(votersUp, n.Address)
+		} else if n.Voter {
+			votersDown = append(votersDown, n.Address)
+		}
+		if !n.Up && HasLeader(s) {
+			found = append(found, fmt.Sprintf("%s doesn't answer: start it again or, if it is gone for good, run `tideline node remove %[1]s`", n.Address))
+		} else if !n.Up {
+			found = append(found, fmt.Sprintf("%s doesn't answer: start it again, with an empty disk if its own is gone", n.Address))
+		}
+	}
+	if len(votersDown) > 0 && HasLeader(s) {
+		found = append(found, fmt.Sprintf("the epoch store has no voter to spare: if %s crashes, the cluster will wait for %s or an operator."+
+			" To restart one of them, use SIGTERM, and leave the other running", strings.Join(votersUp, " or "), strings.Join(votersDown, " and ")))
+	}
+	return found
+}
