@@ -25,7 +25,7 @@ func (s *story) catastrophe() {
 		if i < 2 {
 			n.Wipe()
 			// The founders may all be gone now, so the operator lists a survivor too.
-			n.TrustDisk, n.Join = false, append(slices.Clip(n.Join), nodes[2].Addr)
+			n.Join = append(slices.Clip(n.Join), nodes[2].Addr)
 		} else if s.Chance(0.3) {
 			n.Crash()
 		}

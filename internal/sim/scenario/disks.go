@@ -85,6 +85,15 @@ func (s *story) scrubSoon(n *sim.Node) {
 	s.After(s.spread(time.Millisecond, 4*time.Second), n.Disk.Scrub)
 }
 
+func (s *story) vouchForRunningNodes() {
+	s.Tracef("the operator vouches for every running node")
+	for _, n := range s.Others(s.retired...) {
+		if n.Running() {
+			s.users[0].Admin(n, n.Vouching())
+		}
+	}
+}
+
 // changeMembers adds, drains or removes a node, as an operator would.
 func (s *story) changeMembers() {
 	spare := len(s.Nodes)-len(s.retired) > shardmap.Copies && len(s.retired) < 2 && !s.harmed

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -53,16 +52,17 @@ func (s *story) vouch() {
 		return !slices.ContainsFunc(s.retired, func(n *sim.Node) bool { return s.Map().Has(n.ID()) })
 	}
 	asks := func(n *sim.Node) bool {
-		return n.Running() && strings.Contains(strings.Join(n.Status().Problems, " "), "--trust-disk")
+		return n.Running() && len(n.Status().VouchableWait) > 0
 	}
-	if s.Try(3*time.Second, removed) || !slices.ContainsFunc(s.Others(s.retired...), asks) {
+	if s.Try(3*time.Second, removed) {
 		return
 	}
-	s.Tracef("the operator vouches for every disk")
-	for _, n := range s.Others(s.retired...) {
-		n.TrustDisk = true
-		n.Restart()
-	}
+	// A node that was still stopping comes back later, and needs the operator's word too.
+	s.Every(500*time.Millisecond, func() {
+		if !removed() && slices.ContainsFunc(s.Others(s.retired...), asks) {
+			s.vouchForRunningNodes()
+		}
+	})
 }
 
 // requireProgress checks L4, and reads every shard back for P1.

@@ -66,7 +66,9 @@ func TestARestartedReplicaAndAStaleOneWaitForTheThird(t *testing.T) {
 			a.Start()
 			s.Run(10 * time.Second)
 			s.expect(s.Epoch(0) == epoch, "the epoch was closed without the writer")
-			s.untilSaid("1 shards are down, waiting for "+writer.Addr, "--trust-disk")
+			waiting := s.untilSaid("1 shards are down, waiting for " + writer.Addr)
+			// An empty disk is a new member, so vouching for it would change nothing.
+			s.expect(advisesVouching(waiting) == (name != "an empty disk"), "the advice is wrong")
 
 			s.end("acknowledged")
 		})
@@ -82,10 +84,9 @@ func TestAnOperatorVouchesForADiskAndTheShardGoesOn(t *testing.T) {
 	a.Crash()
 	lag.Release()
 	a.Start()
-	s.untilSaid("waiting for "+writer.Addr, "--trust-disk")
+	s.untilSaid("waiting for "+writer.Addr, "tideline vouch")
 
-	a.TrustDisk = true
-	a.Restart()
+	s.vouch(a)
 	s.save("after")
 	s.end("before", "after")
 }

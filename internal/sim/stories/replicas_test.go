@@ -171,8 +171,8 @@ func TestALateAckSaysNothingOfALaterEpoch(t *testing.T) {
 	a.Crash()
 	writer.Crash()
 	writer.ResumeDisk()
-	writer.TrustDisk = true
 	writer.Start()
+	s.vouch(writer)
 	s.untilClosed(epoch)
 	ack.Discard()
 	lag.Discard()

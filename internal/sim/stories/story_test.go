@@ -158,6 +158,18 @@ func (s *story) untilSaid(words ...string) (by *sim.Node) {
 	return by
 }
 
+// vouch sends these nodes what `tideline vouch` does, and wants each to agree.
+func (s *story) vouch(nodes ...*sim.Node) {
+	s.t.Helper()
+	for _, n := range nodes {
+		s.expectCode(s.Dial(n).Send(&api.Request{Admin: n.Vouching()}), api.Code_OK)
+	}
+}
+
+func advisesVouching(n *sim.Node) bool {
+	return strings.Contains(strings.Join(n.Status().Problems, " "), "tideline vouch")
+}
+
 func (s *story) expect(ok bool, format string, args ...any) {
 	s.t.Helper()
 	if !ok {

@@ -137,10 +137,9 @@ func TestAnOperatorVouchesForAVoter(t *testing.T) {
 	absent.Crash()
 	s.save("on two")
 	restarted.Restart()
-	s.expect(s.untilSaid("waiting to hear from "+absent.Addr, "--trust-disk") == restarted, "another node complains")
+	s.expect(s.untilSaid("waiting to hear from "+absent.Addr, "tideline vouch") == restarted, "another node complains")
 
-	restarted.TrustDisk = true
-	restarted.Restart()
+	s.vouch(restarted)
 	s.save("after")
 	s.end("before", "on two", "after")
 }
@@ -255,12 +254,17 @@ func TestAnotherClustersDirectoryIsRefused(t *testing.T) {
 			n := s.Nodes[1]
 			n.Crash()
 			own := n.Disk
-			n.Disk, n.TrustDisk = other.Nodes[1].Disk, trusted
+			n.Disk = other.Nodes[1].Disk
+			answers := s.Hold(all(to(n), standings))
 			n.Start()
+			if trusted {
+				s.vouch(n)
+			}
+			answers.Release()
 			s.until(func() bool { return !n.Running() })
 			s.expect(strings.Contains(n.Err.Error(), "belongs to cluster"), "it stopped with %v", n.Err)
 
-			n.Disk, n.TrustDisk = own, false
+			n.Disk = own
 			s.end("ours")
 		})
 	}
