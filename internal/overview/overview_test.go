@@ -56,3 +56,46 @@ func TestADeposedWriterDoesNotCountAsServing(t *testing.T) {
 		t.Errorf("a shard between writers is summed up as %v", summary)
 	}
 }
+
+func TestAdviceOnAnAbsentNodeIsWhatCanWork(t *testing.T) {
+	for name, c := range map[string]struct {
+		change      func(survivor *api.NodeStatus)
+		first, none string
+	}{
+		"a leader can remove it": {
+			func(n *api.NodeStatus) { n.Leader = "a" }, "node remove d", "vouch"},
+		"without a leader it can only be started": {
+			func(*api.NodeStatus) {}, "start it", "node remove"},
+		"vouching would end the wait": {
+			func(n *api.NodeStatus) { n.VouchableWait = []string{"d"} }, "tideline vouch", "node remove"},
+		"the awaited node is running": {
+			func(n *api.NodeStatus) { n.VouchableWait = []string{"c"} }, "start it", "vouch"},
+		"a running node is cut off": {
+			func(n *api.NodeStatus) { n.VouchableWait, n.Members[2].Reachable = []string{"d"}, false }, "start it", "vouch"},
+	} {
+		s := cluster()
+		s.Nodes = s.Nodes[:3]
+		for _, n := range s.Nodes {
+			for _, m := range n.Members {
+				m.Reachable = m.Address != "d"
+			}
+		}
+		c.change(s.Nodes[0])
+		problems := Summarize(s).Problems
+		if !strings.Contains(problems[0], c.first) || strings.Contains(strings.Join(problems, " "), c.none) {
+			t.Errorf("%s: got %q, want %q first and no %q", name, problems, c.first, c.none)
+		}
+	}
+}
+
+func TestStatusWarnsWhenNoVoterCanBeSpared(t *testing.T) {
+	s := cluster()
+	s.Nodes = s.Nodes[1:]
+	s.Nodes[0].Leader = "b"
+	for _, m := range s.Nodes[0].Members[:3] {
+		m.Voter = true
+	}
+	if problems := strings.Join(Summarize(s).Problems, " "); !strings.Contains(problems, "if b or c crashes, the cluster will wait for a") {
+		t.Errorf("got %q", problems)
+	}
+}

@@ -30,7 +30,7 @@ import (
 // keeper runs but is cut off. That is why vouching requires absent nodes to be stopped.
 
 // farewellPatience bounds how long a stopping node waits for its disk and its keeper.
-const farewellPatience = 500 * time.Millisecond
+const farewellPatience = time.Second
 
 // A retirement is this node's own way out of Raft.
 type retirement struct {
@@ -39,7 +39,9 @@ type retirement struct {
 	// keeper is the address that the farewell goes to. It is set when the node
 	// leaves Raft, and this boot never takes part again.
 	keeper string
-	done   bool
+	// ticketed is set once the keeper has sent a ticket.
+	ticketed bool
+	done     bool
 }
 
 // A visit is what a keeper remembers of the boot of another voter that it heard last.
@@ -110,12 +112,15 @@ func (s *Store) farewellFor(addr string) *peer.Farewell {
 }
 
 // onKeepersAnswer ends the retirement once the keeper holds the farewell, or
-// won't take it. Otherwise the answer has brought the ticket to send it with.
+// won't take it. Otherwise the answer has brought the ticket to send it with. That is
+// done at once only the first time, so that the two can't keep each other busy.
 func (s *Store) onKeepersAnswer(standing peer.Standing) {
+	r := &s.retirement
 	if standing.HoldsFarewell || standing.Ticket == 0 {
-		s.retirement.done = true
-	} else {
-		s.askAt(s.retirement.keeper)
+		r.done = true
+	} else if !r.ticketed {
+		r.ticketed = true
+		s.askAt(r.keeper)
 	}
 }
 

@@ -13,7 +13,7 @@ const (
 	// LeaveLimit is how long a driver should wait for Left before it stops the node anyway.
 	LeaveLimit = 5 * time.Second
 	// helpLimit is how much of that may go to helping, which leaves time for the rest.
-	helpLimit = LeaveLimit - time.Second
+	helpLimit = 3500 * time.Millisecond
 )
 
 // Leave begins handing this node's work to others, so that it can stop unnoticed.

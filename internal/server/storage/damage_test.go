@@ -291,3 +291,19 @@ func TestRaftLogIsRebuiltWhileRunning(t *testing.T) {
 		t.Fatalf("the log is %q, want %q", m.store.RaftLog(), want)
 	}
 }
+
+// A node that says its disk is damaged can't be vouched for, so a crash alone must not make it.
+func TestADiskIsDamagedOnceOpenFindsHarmButNotAfterAPowerCut(t *testing.T) {
+	m := newMachine(t)
+	runs := fillPlaced(m, 50)
+	m.PowerCut()
+	if m.store.Damaged() {
+		t.Fatal("a power cut counts as damage")
+	}
+	m.stop()
+	harms["cut short"](m, runs[25])
+	m.start()
+	if !m.store.Damaged() {
+		t.Fatal("a file that was cut short does not count as damage")
+	}
+}

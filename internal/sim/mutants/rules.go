@@ -61,6 +61,20 @@ var All = []Mutant{
 	{"8c", "a restarted voter votes for a log older than the other voters'", []Edit{
 		{"protocol/epochstore/check.go", "s.behind = true", ""},
 	}},
+	{"8d", "a keeper hands a farewell to every later boot", []Edit{
+		{"protocol/epochstore/farewell.go", "next.inherited = last.left", "next.inherited, next.left = last.left, last.left"},
+	}},
+	{"8e", "a keeper takes a farewell however late it arrives", []Edit{
+		{"protocol/epochstore/farewell.go", "ask.Farewell.Ticket == v.ticket", "true"},
+	}},
+	{"8f", "a voter votes for a log older than its own farewell", []Edit{
+		{"protocol/epochstore/check.go", "f != nil && older(", "false && older("},
+	}},
+	{"8g", "a voter leaves its farewell with both others", []Edit{
+		{"protocol/epochstore/farewell.go", " || addr != s.retirement.keeper", ""},
+		{"protocol/epochstore/farewell.go", "s.askAt(r.keeper)", "s.ask()"},
+		{"protocol/epochstore/farewell.go", "s.askAt(keeper)", "s.ask()"},
+	}},
 	{"9a", "a lost disk counts as a replica that has nothing", []Edit{
 		{"protocol/shardlog/end.go", "lost++", "certain++"},
 	}},

@@ -52,12 +52,10 @@ func (s *story) harmDisk(n *sim.Node) {
 		return
 	}
 	s.harmed = true
-	switch backups := s.backups[n]; {
-	case len(backups) > 0 && s.Chance(0.5):
+	switch {
+	case len(s.backups[n]) > 0 && s.Chance(0.5):
 		s.crash(n)
-		s.Tracef("%v gets an old disk", n)
-		n.Disk = pick(s.Rand, backups[len(backups)-1], pick(s.Rand, backups...)).Clone()
-		s.scrubSoon(n)
+		s.restore(n)
 	case s.Chance(0.5):
 		s.crash(n)
 		s.Tracef("%v gets an empty disk", n)
@@ -65,6 +63,21 @@ func (s *story) harmDisk(n *sim.Node) {
 	default:
 		s.damage(n)
 	}
+}
+
+// rollBack gives a stopped node that has been backed up an old disk, unless another is bad.
+func (s *story) rollBack(n *sim.Node) {
+	if !s.harmed && !slices.Contains(s.retired, n) {
+		s.harmed = true
+		s.restore(n)
+	}
+}
+
+func (s *story) restore(n *sim.Node) {
+	s.Tracef("%v gets an old disk", n)
+	backups := s.backups[n]
+	n.Disk = pick(s.Rand, backups[len(backups)-1], pick(s.Rand, backups...)).Clone()
+	s.scrubSoon(n)
 }
 
 func (s *story) damage(n *sim.Node) {

@@ -29,6 +29,9 @@ func (s *story) scheduleFaults() {
 		{2, onTarget(s.maroon)},
 		{6, s.ambush},
 		{3 * churn, s.corner},
+		{churn, s.stopBesideAbsent},
+		{churn, s.outliveFarewell},
+		{2, s.vouchTruthfully},
 		{2 * churn, s.changeMembers},
 		{3, s.troubleClient},
 	})

@@ -116,7 +116,8 @@ func TestAFarewellKeepsAnOldDiskFromElectingAStaleKeeper(t *testing.T) {
 	third.Crash()
 	s.Heal()
 	s.Drop(func(m sim.Message) bool {
-		if m.Raft = nil; m.Standing != nil {
+		m.Raft = nil
+		if m.Standing != nil {
 			m.Standing.Map = nil
 		}
 		return false
@@ -129,6 +130,10 @@ func TestAFarewellKeepsAnOldDiskFromElectingAStaleKeeper(t *testing.T) {
 	// The node has proof that its disk is old, so it won't take an operator's word either.
 	s.untilSaid("entries from "+third.Addr, "nobody can vouch")
 	s.expectCode(s.Dial(stopped).Send(&api.Request{Admin: stopped.Vouching()}), api.Code_INVALID)
+
+	// Nor does it leave a new farewell, which would tell only of what the old disk has.
+	stopped.Stop()
+	s.expectWaitAfterRollback(stopped, old, third)
 	s.end("without the keeper")
 }
 
@@ -222,13 +227,77 @@ func TestAHeartbeatFromALaterBootVoidsAFarewell(t *testing.T) {
 	s.end("without the keeper")
 }
 
+// The old disk and the keeper both missed some terms, in which the voter may have voted.
+func TestAVoterResumesInALaterTermThanItsFarewells(t *testing.T) {
+	s := begin(t, sim.Config{})
+	third, stopped, keeper := s.castVoters()
+	old, term := stopped.Disk.Clone(), s.Map().Term
+	s.Drop(func(m sim.Message) bool {
+		if m.To == keeper {
+			m.Raft = nil // The heartbeat or farewell in the same envelope must arrive.
+		}
+		return false
+	})
+	for range 3 {
+		third.Restart() // Each restart check begins a new term.
+		s.Run(time.Second)
+	}
+	third.Crash()
+	s.Run(time.Second)
+	sent := s.overhear(farewells)
+	stopped.Stop()
+	last := (*sent)[0].Ask.Farewell.Term
+	s.expect(last >= term+3, "the terms have not moved on")
+
+	beats := s.overhear(all(from(stopped), func(m sim.Message) bool { return m.Heartbeat != nil && m.Heartbeat.Health.Term != 0 }))
+	stopped.Disk = old
+	stopped.Start()
+	s.until(func() bool { return len(*beats) > 0 })
+	s.expect((*beats)[0].Heartbeat.Health.Term > last, "it is back in a term that it has voted in")
+}
+
+func TestAVoterSendsNoRaftMessageAfterItsFarewell(t *testing.T) {
+	s := begin(t, sim.Config{})
+	n := s.Leader()
+	unanswered := s.Drop(farewells)
+	n.Terminate()
+	unanswered.Wait()
+	sent := s.overhear(all(from(n), raft))
+	s.until(func() bool { return !n.Running() })
+	s.expect(len(*sent) == 0, "it sent %d", len(*sent))
+}
+
+// The entry would be missing after a restart, and the disk be taken for an old one.
+func TestAVoterLeavesNoFarewellWhileAnEntryIsUnsynced(t *testing.T) {
+	s := begin(t, sim.Config{})
+	_, stopped, _ := s.castVoters()
+	sent := s.overhear(farewells)
+	stopped.StallDisk()
+	stopped.Stop()
+	s.expect(len(*sent) == 0, "it left a farewell")
+}
+
+func TestAVoterLeavesNoFarewellWhileTheVotersAreChanging(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	leader, stopped, drained := s.castVoters()
+	offers := s.overhear(all(to(stopped), promotions))
+	s.client.Admin(leader, &api.Admin{Drain: drained.Addr})
+	s.until(func() bool { return len(*offers) > 0 })
+	s.Drop(all(to(leader), raft))
+	s.Run(100 * time.Millisecond)
+
+	sent := s.overhear(farewells)
+	stopped.Stop()
+	s.expect(len(*sent) == 0, "it left a farewell")
+}
+
 func TestAVoterStopsThoughItsKeeperNeverAnswers(t *testing.T) {
 	s := begin(t, sim.Config{})
 	unanswered := s.Drop(farewells)
 	n := s.Nodes[0]
 	n.Terminate()
 	unanswered.Wait()
-	s.RunUntil(time.Second, func() bool { return !n.Running() })
+	s.RunUntil(2*time.Second, func() bool { return !n.Running() })
 }
 
 func TestAStoppingVoterWaitsUntilADeadOneIsReplaced(t *testing.T) {

@@ -1,0 +1,99 @@
+package test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+// appendToEveryShard appends an event to a stream in each shard, and returns those streams.
+func (s shell) appendToEveryShard(event string) (streams []string) {
+	s.t.Helper()
+	for i := 0; len(streams) < shards; i++ {
+		if stream := fmt.Sprint("stream-", i); api.ShardOf(stream, shards) == uint32(len(streams)) {
+			s.run("append", stream, event)
+			streams = append(streams, stream)
+		}
+	}
+	return streams
+}
+
+// busyMember returns a voter or a non-voter that is a replica of some shard.
+func (c cluster) busyMember(voter bool) *localcluster.Node {
+	c.t.Helper()
+	status, err := c.Node(0).Status(deadline(c.t))
+	check(c.t, err)
+	for _, member := range status.Members {
+		isReplica := slices.ContainsFunc(status.Shards, func(shard *api.ShardStatus) bool {
+			return slices.Contains(shard.Segments[len(shard.Segments)-1].Replicas, member.Address)
+		})
+		if member.Voter == voter && isReplica {
+			return c.Node(slices.Index(c.Addrs(), member.Address))
+		}
+	}
+	c.t.Fatalf("no member of that kind is a replica: %v", status)
+	return nil
+}
+
+func TestOneCommandEndsTheWaitAfterAPowerCut(t *testing.T) {
+	for name, test := range map[string]struct {
+		nodes int
+		voter bool
+	}{
+		"one of three":        {3, true},
+		"a voter of five":     {5, true},
+		"a non-voter of five": {5, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, localcluster.Config{Nodes: test.nodes})
+			check(t, c.WaitRepaired(deadline(t)))
+			c.appendToEveryShard("before")
+			dead := c.busyMember(test.voter)
+			localcluster.Kill(c.Nodes()...)
+			for _, n := range c.Nodes() {
+				if n != dead {
+					check(t, n.Start())
+				}
+			}
+
+			// A node that is still starting is listed as silent too, and would miss the command.
+			var problems []string
+			eventually(t, "status advises vouching, with one node silent", func() bool {
+				problems = c.run("status")[0].Problems
+				return strings.Count(strings.Join(problems, " "), "doesn't answer") == 1 &&
+					strings.Contains(problems[0], dead.Addr) && strings.Contains(problems[0], "tideline vouch")
+			})
+			if all := strings.Join(problems, " "); test.voter && strings.Contains(all, "node remove") {
+				t.Errorf("status advises a removal without a leader: %s", all)
+			}
+			c.start("vouch").fails("acknowledged writes can vanish")
+			if lines := c.run("vouch", "--yes"); len(lines) != test.nodes-1 || lines[0].Type != "vouched" {
+				t.Errorf("vouch printed %+v", lines)
+			}
+			for _, stream := range c.appendToEveryShard("after") {
+				c.expect("before after", stream)
+			}
+			c.run("node", "remove", dead.Addr)
+		})
+	}
+}
+
+func TestACleanRestartBesideADeadNodeNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	check(t, c.WaitRepaired(deadline(t)))
+	c.appendToEveryShard("before")
+	c.Node(0).Kill()
+	c.appendToEveryShard("on-two")
+
+	check(t, c.Node(1).Stop(deadline(t)))
+	check(t, c.Node(1).Start())
+	for _, stream := range c.appendToEveryShard("after") {
+		c.expect("before on-two after", stream)
+	}
+}
