@@ -35,7 +35,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is down or not ready. Start it, or run `tideline node remove`."
+          summary: "{{ $labels.instance }} is down or not ready. `tideline status` says what to do."
 
       - alert: TidelineShortOfReplicas
         expr: max by (job) (tideline_shards_short_of_replicas) > 0

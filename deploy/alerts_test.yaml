@@ -14,7 +14,7 @@ tests:
         alertname: TidelineNodeDown
         exp_alerts:
           - exp_labels: {severity: warning, job: tideline, instance: b}
-            exp_annotations: {summary: "b is down or not ready. Start it, or run `tideline node remove`."}
+            exp_annotations: {summary: "b is down or not ready. `tideline status` says what to do."}
       - eval_time: 8m
         alertname: TidelineShardsDown
         exp_alerts:
