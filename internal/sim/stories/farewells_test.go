@@ -57,6 +57,17 @@ func (s *story) commitWithout(stale *sim.Node, event string) {
 	s.expect(stale.Map().Version < s.Map().Version, "the isolated voter has the newest map")
 }
 
+// keepStale lets a node hear everything but Raft's messages and newer maps.
+func (s *story) keepStale(n *sim.Node) {
+	s.Drop(all(to(n), func(m sim.Message) bool {
+		m.Raft = nil
+		if m.Standing != nil {
+			m.Standing.Map = nil
+		}
+		return false
+	}))
+}
+
 // expectWaitAfterRollback leaves a stale keeper with a voter that has an old disk.
 // Between them they lack a commit, so they must wait for the third voter.
 func (s *story) expectWaitAfterRollback(n *sim.Node, old *memdisk.Image, third *sim.Node) {
@@ -115,13 +126,7 @@ func TestAFarewellKeepsAnOldDiskFromElectingAStaleKeeper(t *testing.T) {
 	// The keeper gets the farewell, and none of the entries or maps that it lacks.
 	third.Crash()
 	s.Heal()
-	s.Drop(func(m sim.Message) bool {
-		m.Raft = nil
-		if m.Standing != nil {
-			m.Standing.Map = nil
-		}
-		return false
-	})
+	s.keepStale(keeper)
 	s.Run(time.Second)
 	stopped.Stop()
 	s.expectWaitAfterRollback(stopped, old, third)
@@ -232,12 +237,7 @@ func TestAVoterResumesInALaterTermThanItsFarewells(t *testing.T) {
 	s := begin(t, sim.Config{})
 	third, stopped, keeper := s.castVoters()
 	old, term := stopped.Disk.Clone(), s.Map().Term
-	s.Drop(func(m sim.Message) bool {
-		if m.To == keeper {
-			m.Raft = nil // The heartbeat or farewell in the same envelope must arrive.
-		}
-		return false
-	})
+	s.keepStale(keeper)
 	for range 3 {
 		third.Restart() // Each restart check begins a new term.
 		s.Run(time.Second)
