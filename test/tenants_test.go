@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -92,4 +93,56 @@ func TestTenantsOfOneShardDoNotHarmEachOther(t *testing.T) {
 		t.Errorf("the other tenant got %d", got)
 	}
 	check(t, overGo("0")) // It replaces one of the same size.
+}
+
+func TestTokensOfOneFamilyHaveOneShareButTheirOwnProducers(t *testing.T) {
+	c, ctx := startSecure(t, localcluster.Config{}), deadline(t)
+	const name = "red/s"
+	lead := c.connect(c.token("lead", client.Rights{Admin: []string{"red/"}}))
+	var tokens [2]string
+	for i := range tokens {
+		var err error
+		tokens[i], err = lead.CreateToken(ctx, fmt.Sprint("made-", i), client.Rights{Write: []string{"red/"}})
+		check(t, err)
+	}
+
+	t.Log("both use the same producer id")
+	cluster, err := c.admin.Cluster(ctx)
+	check(t, err)
+	for _, token := range tokens {
+		w := &api.Write{Producer: 1, Sequence: 1, Floor: 1, Name: name, Events: [][]byte{{1}}}
+		request := &api.Request{Id: 2, Shard: api.ShardOf(name, cluster.Shards), Write: w}
+		eventually(t, "the writer takes the append", func() bool {
+			return slices.ContainsFunc(c.addrs, func(addr string) bool {
+				conn, err := dialTLS(t, addr, c.trust())
+				if err != nil || !greet(conn, token) {
+					return false
+				}
+				answer := ask(conn, request)
+				return answer != nil && answer.Code == api.Code_OK
+			})
+		})
+	}
+	if page, err := c.admin.Read(ctx, name, client.ReadOptions{}); err != nil || len(page.Events) != len(tokens) {
+		t.Errorf("the stream has %d events, want one from each token: %v", len(page.Events), err)
+	}
+
+	t.Log("the first registers all that it can, which leaves nothing for the second")
+	endpoint := strings.Repeat("x", api.MaxInstanceBytes-100)
+	register := func(holder *client.Client, instance string) error {
+		return errOf(holder.RegisterOnce(ctx, client.Instance{Service: name, Name: instance, Endpoint: endpoint, TTL: time.Hour}, false))
+	}
+	first := c.connect(tokens[0])
+	for i := 0; register(first, fmt.Sprint(i)) == nil; i++ {
+		if i*len(endpoint) > api.MaxShardStateBytes/2 {
+			t.Fatal("one token took over half of the shard")
+		}
+	}
+	if err := register(c.connect(tokens[1]), "over-go"); !errors.Is(err, client.ErrStateFull) {
+		t.Errorf("the Go client got %v", err)
+	}
+	body := fmt.Sprintf(`{"registration": {"service": %q, "instance": "over-http", "endpoint": %q}}`, name, endpoint)
+	if got := c.https(0, tokens[1], "/v1/register", body).StatusCode; got != http.StatusTooManyRequests {
+		t.Errorf("HTTP got %d", got)
+	}
 }

@@ -4,14 +4,14 @@ import "context"
 
 type callerKey struct{}
 
-// WithCaller marks a context as serving the token with this serial. A node's gateway
+// WithCaller marks a context as serving a token of this family. A node's gateway
 // writes with the node's own rights, and this has those writes charged to its caller.
-func WithCaller(ctx context.Context, serial uint64) context.Context {
-	return context.WithValue(ctx, callerKey{}, serial)
+func WithCaller(ctx context.Context, family uint64) context.Context {
+	return context.WithValue(ctx, callerKey{}, family)
 }
 
-// Caller returns the serial that WithCaller was given, or 0.
+// Caller returns the family that WithCaller was given, or 0.
 func Caller(ctx context.Context) uint64 {
-	serial, _ := ctx.Value(callerKey{}).(uint64)
-	return serial
+	family, _ := ctx.Value(callerKey{}).(uint64)
+	return family
 }

@@ -193,7 +193,7 @@ func (s *session) handle(r *api.Request) {
 func (s *session) opened() *node.Session {
 	if s.open == nil {
 		s.open = s.loop.node.Open(s)
-		s.open.SetToken(s.pass.Serial)
+		s.open.SetToken(s.pass.Serial, s.pass.Family)
 		s.open.LimitSubscriptions(s.subscriptions)
 		s.open.LimitScans(scanQuota{s.pass.Scans(), s.Conn})
 	}

@@ -1,6 +1,9 @@
 // Package fairshare divides a limited amount, such as a shard's room for
 // registrations, among the tokens that use it.
 //
+// Tokens that an admin of a prefix makes are charged as that admin: the serial that
+// callers give here is that of access.Token.Family.
+//
 // There is one rule: a token may hold no more than it leaves free. So one token
 // gets at most half, a second at most half of the rest, and so on. Unlike fixed
 // quotas, this needs no settings and no count of the tokens, and a token that

@@ -8,16 +8,19 @@ import (
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 )
 
-// SetToken gives the serial of the session's token. Call it before Handle. The
-// sessions of nodes, and all those of a cluster without tokens, have none.
-func (s *Session) SetToken(serial uint64) { s.token = serial }
+// SetToken gives the serial and the family of the session's token. Call it before
+// Handle. The sessions of nodes, and all those of a cluster without tokens, have none.
+//
+// Producers are private to the token. Shares of limits are charged to the family, or
+// an admin of a prefix could multiply its share by making tokens.
+func (s *Session) SetToken(serial, family uint64) { s.token, s.family = serial, family }
 
-// payer returns the token that a write is charged to.
+// payer returns the family that a write is charged to.
 func (s *Session) payer(w *api.Write) uint64 {
 	if s.token == fairshare.NoToken {
 		return w.OnBehalfOf
 	}
-	return s.token
+	return s.family
 }
 
 // A producerID is the id that a client chose, and the one that the log knows it by.

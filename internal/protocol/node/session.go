@@ -25,9 +25,9 @@ type Session struct {
 	subscriptions map[uint64]*watch.Subscription
 	quota         Quota // may be nil
 	scans         Quota // may be nil
-	// token is the serial of the session's token, or 0. See caller.go.
-	token        uint64
-	lastProducer producerID
+	// token and family are those of the session's token, or 0. See caller.go.
+	token, family uint64
+	lastProducer  producerID
 	// waiting has the reads that wait for room in the connection, oldest first.
 	// listedAsCongested is set while the session is in node.congested.
 	waiting           []waitingRead
