@@ -61,7 +61,7 @@ func runBench(ctx context.Context, binary, dir string, w *workload.Workload) (su
 	defer output.Close()
 
 	cmd := exec.CommandContext(ctx, binary, "bench", file, "--report", reportFile, "--data", filepath.Join(dir, "bench"),
-		"--verify-copies", "--node-flags", strings.Join(nodeFlags(*w.Seed), " "))
+		"--verify-copies", "--node-flags", strings.Join(nodeFlags(w), " "))
 	cmd.Stdout, cmd.Stderr = output, output
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(os.Interrupt) }, 10*time.Second
 	if err := cmd.Run(); err != nil {
@@ -111,7 +111,7 @@ func mayBeFull(w *workload.Workload, second time.Duration) bool {
 // runRace does w's events to a cluster of its own, under package linear's clients.
 func runRace(ctx context.Context, binary, dir string, w *workload.Workload) (counts linear.Counts, err error) {
 	in, err := faults.Start(ctx, faults.Config{
-		Cluster:      localcluster.Config{Binary: binary, Args: nodeFlags(*w.Seed), Dir: filepath.Join(dir, "race"), Nodes: w.Nodes, Shards: 4},
+		Cluster:      localcluster.Config{Binary: binary, Args: nodeFlags(w), Dir: filepath.Join(dir, "race"), Nodes: w.Nodes, Shards: 4},
 		Events:       w.Events,
 		Seed:         *w.Seed,
 		BusiestShard: func() uint32 { return 0 },

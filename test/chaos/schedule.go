@@ -75,12 +75,31 @@ func newWorkload(seed uint64, duration time.Duration) *workload.Workload {
 
 // nodeFlags tunes some seeds' nodes to reach, within a minute, what is otherwise
 // rare: homes and voters that are replaced, and suspicions that are wrong.
-func nodeFlags(seed uint64) []string {
-	random := rand.New(rand.NewPCG(seed, 1))
+func nodeFlags(w *workload.Workload) []string {
+	random := rand.New(rand.NewPCG(*w.Seed, 1))
+	awayAfter := pick(random, "5m", "1s")
+	if cutsRack(w.Events) {
+		awayAfter = "5m" // The default. A rack that is cut off for longer than this may lose leases.
+	}
 	return []string{
-		"--away-after=" + pick(random, "5m", "1s"),
+		"--away-after=" + awayAfter,
 		"--suspicion=" + pick(random, "250ms", "250ms", "50ms"),
 	}
+}
+
+// cutsRack reports whether several links are cut at the same moment, as in cutRack.
+func cutsRack(events []workload.Event) bool {
+	cutAt := map[workload.Duration]bool{}
+	for _, e := range events {
+		if e.Do != workload.CutLink {
+			continue
+		}
+		if cutAt[e.At] {
+			return true
+		}
+		cutAt[e.At] = true
+	}
+	return false
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
