@@ -44,7 +44,8 @@ func (s *Store) check() {
 // possibleVoters returns the map's voters, and any member that may have become one
 // without their knowledge. With three voters or more there is no need to look: a
 // quorum of one more still includes a second of the map's voters, whom the check asks.
-// But of two voters, this one may have gone on with a newly promoted third alone.
+// But of two voters, this one may have gone on with a newly promoted third alone. If it
+// did, the third's answer brings a map in which it votes: see awaitsPromotion.
 func (s *Store) possibleVoters() []shardmap.Member {
 	m := s.host.Map
 	voters := m.VoterList()
@@ -52,19 +53,24 @@ func (s *Store) possibleVoters() []shardmap.Member {
 		return voters
 	}
 	for _, voter := range m.VoterList() {
+		if voter.ID == s.host.ID() {
+			continue // A promotion is committed only once the other voter has it too.
+		}
 		for _, id := range s.answers[voter.Addr].Promoting {
-			member, known := m.Member(id)
-			if _, removed := m.Tombstone(id); !known && !removed {
-				// The voter has yet to apply this member's joining, so its address is
-				// unknown. It counts as silent until a later answer brings the map.
-				member = shardmap.Member{ID: id, Addr: "a member that is joining"}
-			}
-			if member.ID != 0 && !slices.Contains(voters, member) {
+			if member, ok := m.Member(id); ok && !slices.Contains(voters, member) {
 				voters = append(voters, member)
 			}
 		}
 	}
 	return voters
+}
+
+// awaitsPromotion reports whether a leader of fewer than three voters has a promotion
+// under way, and so must append nothing. The new voter then can't hold a later entry
+// without knowing that it votes. Otherwise it might be the only one with a committed
+// entry after a rollback, and yet be unable to stand for election.
+func (s *Store) awaitsPromotion() bool {
+	return len(s.log.applied.VoterList()) < shardmap.Voters && (s.promotionProposed || len(s.log.pendingPromotions()) > 0)
 }
 
 // witnesses returns the answers of the other voters.
@@ -117,7 +123,8 @@ func (s *Store) newerThan(lastTerm, lastIndex uint64) (addrs []string) {
 		// A disk that is vouched for has forgotten nothing, but heeding a voter that is
 		// running costs no wait, and helps if the operator was wrong.
 		excused := s.host.DiskTrusted() && !s.isRecent(a)
-		if older(lastTerm, lastIndex, a.LastTerm, a.LastIndex) && !excused {
+		member, _ := s.host.Map.Member(a.from.Node)
+		if member.Voter && older(lastTerm, lastIndex, a.LastTerm, a.LastIndex) && !excused {
 			addrs = append(addrs, a.from.Addr)
 		}
 	}

@@ -3,6 +3,7 @@ package epochstore
 import (
 	"io"
 	"log"
+	"math"
 	"slices"
 	"time"
 
@@ -42,7 +43,10 @@ func (s *Store) startRaft(term uint64) {
 		MaxSizePerMsg:             1 << 20,
 		MaxInflightMsgs:           64,
 		MaxUncommittedEntriesSize: 4 << 20,
-		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		// The restart check relies on a node's map showing every commit that it knew
+		// of when it last acknowledged an entry, so those are all applied at once.
+		MaxCommittedSizePerReady: math.MaxUint64,
+		Logger:                   &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	}))
 }
 
@@ -66,11 +70,15 @@ func (s *Store) route(p peer.Proposal) {
 	if s.raft == nil {
 		return // This node led until it retired a moment ago.
 	}
+	if s.awaitsPromotion() {
+		return
+	}
 	// An error means that Raft dropped the proposal, as the network might have.
 	data := codec.Append(nil, p.Command)
 	if change, ok := confChange(p.Command); ok {
 		change.Context = data
-		_ = s.raft.ProposeConfChange(change)
+		err := s.raft.ProposeConfChange(change)
+		s.promotionProposed = s.promotionProposed || (err == nil && p.Command.Member.Op == shardmap.Promote)
 	} else {
 		_ = s.raft.Propose(data)
 	}
@@ -112,6 +120,7 @@ func (s *Store) learnCommit() {
 func (s *Store) Flush() {
 	for s.raft != nil && s.log.savingSince == 0 && s.raft.HasReady() {
 		ready := s.raft.Ready()
+		s.promotionProposed = false
 		state := s.log.hardState
 		if !raft.IsEmptyHardState(ready.HardState) {
 			state = ready.HardState

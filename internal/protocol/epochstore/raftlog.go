@@ -129,6 +129,16 @@ func (l *raftLog) pendingMemberChanges() (changes []shardmap.MemberChange) {
 	return changes
 }
 
+// pendingPromotions returns the members that pendingMemberChanges would make voters.
+func (l *raftLog) pendingPromotions() (ids []shardmap.NodeID) {
+	for _, change := range l.pendingMemberChanges() {
+		if change.Op == shardmap.Promote {
+			ids = append(ids, change.ID)
+		}
+	}
+	return ids
+}
+
 // InitialState implements raft.Storage.
 func (l *raftLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return l.hardState, confStateOf(l.applied), nil

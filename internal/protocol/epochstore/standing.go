@@ -76,11 +76,7 @@ func (s *Store) onAsk(from peer.Sender, ask peer.Ask) {
 		Term: s.log.hardState.GetTerm(), Checked: s.raft != nil, Damaged: s.host.DiskDamaged(),
 	}
 	standing.LastTerm, standing.LastIndex = s.log.last()
-	for _, change := range s.log.pendingMemberChanges() {
-		if change.Op == shardmap.Promote {
-			standing.Promoting = append(standing.Promoting, change.ID)
-		}
-	}
+	standing.Promoting = s.log.pendingPromotions()
 	s.keepFarewell(from, ask, standing)
 	if m := s.host.Map; m != nil && m.Version > ask.MapVersion && !s.foreign(from) {
 		standing.Map = m.Encode()

@@ -65,6 +65,8 @@ type Store struct {
 	callers []string
 	// behind is set while some voter's log may hold what this one forgot.
 	behind bool
+	// promotionProposed is set while Raft holds a promotion that is not yet in log.
+	promotionProposed bool
 	// caughtUp is set once the map is known to be no older than this boot.
 	caughtUp bool
 

@@ -323,3 +323,32 @@ func promotions(m sim.Message) bool {
 		return proto.Unmarshal(encoded, decoded) == nil && slices.ContainsFunc(decoded.Entries, promotes)
 	})
 }
+
+// If the learner had acknowledged a later entry, the leader would commit that as soon as
+// the promotion took effect, with neither of the others knowing that the learner votes.
+func TestTwoVotersCommitNothingBehindAPromotion(t *testing.T) {
+	s := begin(t, sim.Config{})
+	leader := s.Leader()
+	stale, promoted := s.Others(leader)[0], s.Others(leader)[1]
+	old, lost := leader.Disk.Clone(), promoted.ID()
+	promoted.Wipe()
+	s.until(func() bool { return len(s.Replicas(0)) == 2 })
+	offers := s.Drop(all(to(stale), promotions))
+	promoted.Start()
+	s.until(func() bool { return !s.Map().Has(lost) && len(offers.Caught) > 0 })
+	held := s.Drop(all(to(stale), raft))
+	s.Run(500 * time.Millisecond) // The writer wants a third replica, and proposes that.
+
+	// Only the promotion reaches the other voter, and nobody hears of its commit.
+	s.CutOneWay(leader, stale)
+	s.CutOneWay(leader, promoted)
+	s.Deliver(offers.Caught[0])
+	s.until(func() bool { return len(s.Voters()) == 3 })
+	s.Run(10 * time.Millisecond)
+	offers.Discard()
+	held.Discard()
+	leader.Crash()
+	leader.Disk = old
+	leader.Start()
+	s.end()
+}
