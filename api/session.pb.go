@@ -2199,8 +2199,13 @@ type MemberStatus struct {
 	Id      uint64                 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
 	Voter   bool                   `protobuf:"varint,4,opt,name=voter,proto3" json:"voter,omitempty"`
 	// "active", "away" or "draining".
-	State         string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
-	Reachable     bool   `protobuf:"varint,6,opt,name=reachable,proto3" json:"reachable,omitempty"`
+	State     string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	Reachable bool   `protobuf:"varint,6,opt,name=reachable,proto3" json:"reachable,omitempty"`
+	// As in NodeSummary, by this node's own verdict.
+	Fault         string `protobuf:"bytes,7,opt,name=fault,proto3" json:"fault,omitempty"`
+	FaultMs       uint64 `protobuf:"varint,8,opt,name=fault_ms,json=faultMs,proto3" json:"fault_ms,omitempty"`
+	Relieved      bool   `protobuf:"varint,9,opt,name=relieved,proto3" json:"relieved,omitempty"`
+	ProbationMs   uint64 `protobuf:"varint,10,opt,name=probation_ms,json=probationMs,proto3" json:"probation_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2277,11 +2282,39 @@ func (x *MemberStatus) GetReachable() bool {
 	return false
 }
 
+func (x *MemberStatus) GetFault() string {
+	if x != nil {
+		return x.Fault
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetFaultMs() uint64 {
+	if x != nil {
+		return x.FaultMs
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetRelieved() bool {
+	if x != nil {
+		return x.Relieved
+	}
+	return false
+}
+
+func (x *MemberStatus) GetProbationMs() uint64 {
+	if x != nil {
+		return x.ProbationMs
+	}
+	return 0
+}
+
 type ShardStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Homes []string               `protobuf:"bytes,2,rep,name=homes,proto3" json:"homes,omitempty"`
-	// The retained epochs, oldest first. The last is open.
+	// The newest 128 of the retained epochs, oldest first. The last is open.
 	Segments []*SegmentStatus `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty"`
 	Horizon  uint64           `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// How far this node has applied the shard, if it is a replica.
@@ -2721,14 +2754,19 @@ const file_api_session_proto_rawDesc = "" +
 	"\fdisk_damaged\x18C \x01(\bR\vdiskDamaged\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x96\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x86\x02\n" +
 	"\fMemberStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05voter\x18\x04 \x01(\bR\x05voter\x12\x14\n" +
 	"\x05state\x18\x05 \x01(\tR\x05state\x12\x1c\n" +
-	"\treachable\x18\x06 \x01(\bR\treachable\"\xbf\x01\n" +
+	"\treachable\x18\x06 \x01(\bR\treachable\x12\x14\n" +
+	"\x05fault\x18\a \x01(\tR\x05fault\x12\x19\n" +
+	"\bfault_ms\x18\b \x01(\x04R\afaultMs\x12\x1a\n" +
+	"\brelieved\x18\t \x01(\bR\brelieved\x12!\n" +
+	"\fprobation_ms\x18\n" +
+	" \x01(\x04R\vprobationMs\"\xbf\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05homes\x18\x02 \x03(\tR\x05homes\x126\n" +

@@ -1857,8 +1857,17 @@ type NodeSummary struct {
 	CommitWaits []uint64 `protobuf:"varint,15,rep,packed,name=commit_waits,json=commitWaits,proto3" json:"commit_waits,omitempty"`
 	// Why a shard that it writes holds expiry, as in DiscoverResponse, or empty.
 	ExpiryHeldReason string `protobuf:"bytes,55,opt,name=expiry_held_reason,json=expiryHeldReason,proto3" json:"expiry_held_reason,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// What the other nodes find wrong with it, or empty: "silent", "stuck disk", "full disk",
+	// "slow disk", "short of CPU", "slow network" or just "slow". Others may be added.
+	Fault string `protobuf:"bytes,16,opt,name=fault,proto3" json:"fault,omitempty"`
+	// How long something has been wrong.
+	FaultMs uint64 `protobuf:"varint,17,opt,name=fault_ms,json=faultMs,proto3" json:"fault_ms,omitempty"`
+	// Whether other nodes have taken its work for that fault.
+	Relieved bool `protobuf:"varint,18,opt,name=relieved,proto3" json:"relieved,omitempty"`
+	// After a fault, how much longer it must be well to get its work back.
+	ProbationMs   uint64 `protobuf:"varint,19,opt,name=probation_ms,json=probationMs,proto3" json:"probation_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeSummary) Reset() {
@@ -2001,6 +2010,34 @@ func (x *NodeSummary) GetExpiryHeldReason() string {
 		return x.ExpiryHeldReason
 	}
 	return ""
+}
+
+func (x *NodeSummary) GetFault() string {
+	if x != nil {
+		return x.Fault
+	}
+	return ""
+}
+
+func (x *NodeSummary) GetFaultMs() uint64 {
+	if x != nil {
+		return x.FaultMs
+	}
+	return 0
+}
+
+func (x *NodeSummary) GetRelieved() bool {
+	if x != nil {
+		return x.Relieved
+	}
+	return false
+}
+
+func (x *NodeSummary) GetProbationMs() uint64 {
+	if x != nil {
+		return x.ProbationMs
+	}
+	return 0
 }
 
 type BackupRequest struct {
@@ -2537,7 +2574,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\tR\breplicas\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xb3\x04\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xa3\x05\n" +
 	"\vNodeSummary\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x14\n" +
@@ -2556,7 +2593,11 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\bsessions\x18\r \x01(\x04R\bsessions\x12B\n" +
 	"\bcounters\x18\x0e \x03(\v2&.tideline.v1.NodeSummary.CountersEntryR\bcounters\x12!\n" +
 	"\fcommit_waits\x18\x0f \x03(\x04R\vcommitWaits\x12,\n" +
-	"\x12expiry_held_reason\x187 \x01(\tR\x10expiryHeldReason\x1a;\n" +
+	"\x12expiry_held_reason\x187 \x01(\tR\x10expiryHeldReason\x12\x14\n" +
+	"\x05fault\x18\x10 \x01(\tR\x05fault\x12\x19\n" +
+	"\bfault_ms\x18\x11 \x01(\x04R\afaultMs\x12\x1a\n" +
+	"\brelieved\x18\x12 \x01(\bR\brelieved\x12!\n" +
+	"\fprobation_ms\x18\x13 \x01(\x04R\vprobationMs\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x0f\n" +

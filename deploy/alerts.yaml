@@ -71,6 +71,12 @@ groups:
         annotations:
           summary: Shards keep changing writers. Look for an overloaded node or a bad link, or raise --suspicion.
 
+      - alert: TidelineNodeLimping
+        expr: max by (member, fault) (tideline_member_fault_seconds{fault!="silent"}) > 60
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} has a fault ({{ $labels.fault }}). Other nodes take its shards if they can."
+
       - alert: TidelineExpiryHeld
         expr: tideline_expiry_held_reason == 1
         for: 15s

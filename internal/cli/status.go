@@ -90,6 +90,7 @@ func statusJSON(s *api.StatusResponse, shards []shardLine) map[string]any {
 			"address": n.Address, "zone": n.Zone, "state": n.State, "up": n.Up, "voter": n.Voter,
 			"writes": n.Writes, "replicas": n.Replicas, "homes": n.Homes, "repair_backlog": n.RepairBacklog,
 			"disk_bytes": n.DiskBytes, "leases": n.Leases, "subscriptions": n.Subscriptions, "sessions": n.Sessions,
+			"fault": n.Fault, "fault_ms": n.FaultMs, "relieved": n.Relieved, "probation_ms": n.ProbationMs,
 		}
 	}
 	object := map[string]any{
@@ -133,7 +134,7 @@ func printStatus(out *output, s *api.StatusResponse, shards []shardLine) error {
 }
 
 func nodeRows(s *api.StatusResponse) [][]any {
-	rows := [][]any{{"NODE", "ZONE", "STATE", "EPOCH STORE", "WRITES", "REPLICAS", "HOMES", "TO COPY", "DISK", "LEASES", "WATCHES"}}
+	rows := [][]any{{"NODE", "ZONE", "STATE", "HEALTH", "EPOCH STORE", "WRITES", "REPLICAS", "HOMES", "TO COPY", "DISK", "LEASES", "WATCHES"}}
 	for _, n := range s.Nodes {
 		role := ""
 		if n.Address == s.Leader {
@@ -142,10 +143,10 @@ func nodeRows(s *api.StatusResponse) [][]any {
 			role = "voter"
 		}
 		if n.Up {
-			rows = append(rows, []any{n.Address, n.Zone, n.State, role, n.Writes, n.Replicas, n.Homes,
+			rows = append(rows, []any{n.Address, n.Zone, n.State, overview.Health(n), role, n.Writes, n.Replicas, n.Homes,
 				n.RepairBacklog, humanize.IBytes(n.DiskBytes), n.Leases, n.Subscriptions})
 		} else {
-			rows = append(rows, []any{n.Address, n.Zone, n.State + " (no answer)", role, n.Writes, n.Replicas, n.Homes, "", "", "", ""})
+			rows = append(rows, []any{n.Address, n.Zone, n.State + " (no answer)", overview.Health(n), role, n.Writes, n.Replicas, n.Homes, "", "", "", ""})
 		}
 	}
 	return rows

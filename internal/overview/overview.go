@@ -111,6 +111,12 @@ func summarizeNodes(s client.Status) []*api.NodeSummary {
 		n.Leases, n.Subscriptions, n.Sessions = answer.Leases, answer.Subscriptions, answer.Sessions
 		n.Counters, n.CommitWaits = answer.Counters, answer.CommitWaits
 		n.ExpiryHeldReason = answer.ExpiryHeldReason
+		for _, m := range answer.Members {
+			// A node with no leader may be cut off, and then finds all the others silent.
+			if other := nodes[m.Address]; other != nil && answer.Leader != "" && m.Address != answer.Address {
+				noteVerdict(other, m)
+			}
+		}
 	}
 	for _, shard := range newest.Shards {
 		for i, addr := range OpenSegment(shard).GetReplicas() {
@@ -133,6 +139,9 @@ func summarizeNodes(s client.Status) []*api.NodeSummary {
 func problems(s client.Status, summary *api.StatusResponse) []string {
 	found := absences(s, summary)
 	for _, n := range summary.Nodes {
+		if n.Up && n.Fault != "" {
+			found = append(found, faultProblem(n))
+		}
 		if n.Up && n.RepairBacklog > 0 {
 			found = append(found, fmt.Sprintf("%s has %d records left to copy: don't wipe or remove another node until it is done", n.Address, n.RepairBacklog))
 		}

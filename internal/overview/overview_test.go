@@ -1,6 +1,7 @@
 package overview
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -97,5 +98,21 @@ func TestStatusWarnsWhenNoVoterCanBeSpared(t *testing.T) {
 	}
 	if problems := strings.Join(Summarize(s).Problems, " "); !strings.Contains(problems, "if b or c crashes, the cluster will wait for a") {
 		t.Errorf("got %q", problems)
+	}
+}
+
+func TestAFaultIsNamedByTheOtherNodes(t *testing.T) {
+	verdict := func(by, leader string, onA *api.MemberStatus) *api.NodeStatus {
+		onA.Address = "a"
+		return &api.NodeStatus{Address: by, Leader: leader, MapVersion: 1, Members: []*api.MemberStatus{onA, {Address: "b"}, {Address: "c"}}}
+	}
+	summary := Summarize(client.Status{Nodes: []*api.NodeStatus{
+		verdict("a", "b", &api.MemberStatus{Fault: "slow", FaultMs: 20_000}),
+		verdict("b", "b", &api.MemberStatus{Fault: "slow disk", FaultMs: 11_500, Relieved: true}),
+		verdict("c", "", &api.MemberStatus{Fault: "silent", FaultMs: 30_000}),
+	}})
+	want := "a has a fault (slow disk for 12s): other nodes take its shards until it is well again"
+	if !slices.Contains(summary.Problems, want) {
+		t.Errorf("the problems are %q", summary.Problems)
 	}
 }

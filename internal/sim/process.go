@@ -150,7 +150,11 @@ func (p *process) resume() {
 // Perform implements memdisk.Driver.
 func (p *process) Perform(q memdisk.Queue, work func() bool, done func()) {
 	c := p.cluster
-	took := c.Between(100*time.Microsecond, time.Millisecond+p.machine.diskDelay)
+	longest := time.Millisecond
+	if !p.disk.SyncIsEmpty() {
+		longest += p.machine.diskDelay
+	}
+	took := c.Between(100*time.Microsecond, longest)
 	if c.Chance(c.Weather.Slow) {
 		took += c.Between(0, c.Weather.Slowness)
 	}

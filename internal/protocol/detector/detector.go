@@ -1,9 +1,10 @@
-// Package detector guesses which nodes are working. It is eager, since
-// detection is most of an outage and a wrong guess costs only an epoch change:
-// nothing that it says is needed for safety.
+// Package detector watches the other nodes, and keeps a verdict on each. Package health
+// has the arithmetic. Nothing that it says is needed for safety.
 //
-// Each heartbeat lists whom its sender suspects (heartbeats.go), so every node knows
-// every link. That tells a dead node from a broken link between two live ones (verdicts.go).
+// It observes two things for itself: whether a node is heard at all, and how long the
+// node takes over work (pings.go). Each heartbeat lists whom its sender finds silent
+// or slow (heartbeats.go), so every node knows every link. That tells a bad node from a
+// bad link between two good ones (verdicts.go).
 //
 // Only near nodes, whose failure this one must act on, are watched closely: its
 // partners, the epoch store's leader, and a voter's fellow voters. The rest are
@@ -15,116 +16,123 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-const (
-	beatsPerSuspicion = 5
-	// farSlowdown multiplies a far node's time between heartbeats, and its timeout.
-	farSlowdown = 20
-	// longestTick is the most that one tick counts for. A node that was paused
-	// or starved didn't hear the others through no fault of theirs.
-	longestTick = 30 * time.Millisecond
-	// A node that is heard again within falseAlarm of being suspected was only
-	// slow. It is given more time, up to maxPatience, which forgiveAfter halves.
-	falseAlarm   = 2 * time.Second
-	maxPatience  = 2 * time.Second
-	forgiveAfter = 30 * time.Second
-	// steadyAfter is how long a node must be fit before work moves back to it.
-	steadyAfter = 2 * time.Second
-)
+// Config is how the node was started.
+type Config struct {
+	// Suspicion is the shortest silence after which a node is suspected.
+	Suspicion        time.Duration
+	LongestProbation time.Duration
+}
 
 // A Detector's times are on its own clock, which stops while the node doesn't run.
 type Detector struct {
-	host      *host.Host
-	suspicion time.Duration
-	peers     map[shardmap.NodeID]*state
-	own       peer.Heartbeat
-	// partners are this node's in the map partnersIn.
-	partners   map[shardmap.NodeID]bool
+	Config
+	host  *host.Host
+	peers map[shardmap.NodeID]*state
+	own   peer.Heartbeat
+	// partners has those of each node that has been asked about, in the map partnersIn.
+	partners   map[shardmap.NodeID]map[shardmap.NodeID]bool
 	partnersIn *shardmap.Map
 
 	clock, lastBeat time.Duration
 	// lastTick and awakeSince are on the host's clock.
 	lastTick, awakeSince time.Duration
-	// jitter is the worst recent delay. See timeout.go.
-	jitter time.Duration
+	// timeout is how long a near node may be silent, as of the last tick.
+	timeout time.Duration
+	pings   pings
 	// news is set when the others should hear from us at once.
 	news    bool
 	changed bool
 }
 
+// state is what is known of one member. This node has one too.
 type state struct {
 	boot shardmap.Boot
 	// echoed is the latest of this node's heartbeats that boot has echoed.
 	echoed uint64
-	beat   peer.Heartbeat
-	heard  time.Duration
-	// heardAt is heard on the host's clock.
-	heardAt   time.Duration
+	// beat is its last heartbeat, which came at beatAt, or at heardAt on the host's clock.
+	beat            peer.Heartbeat
+	beatAt, heardAt time.Duration
+	// heard is when anything last came from it.
+	heard     time.Duration
+	jitter    health.Jitter
 	suspected bool
 	// far is as of the last tick, and farAt is when it was last true.
 	far   bool
 	farAt time.Duration
 	// owed is set if the node should get the next heartbeat, even though it is far.
 	owed bool
-	// unfitAt is when the node was last seen unfit.
-	unfitAt time.Duration
-	// patience is added to the suspicion timeout, and was last changed at patienceAt.
-	patience, patienceAt time.Duration
+
+	work work
+	health.Node
+	// faultAt is when its Fault began, on the host's clock, and cause describes it.
+	faultAt time.Duration
+	cause   string
 }
 
-// New returns a detector that suspects a node after it has been silent for suspicion,
-// or for as little as three fifths of that once it has seen that nothing is late.
-func New(h *host.Host, suspicion time.Duration) *Detector {
-	return &Detector{host: h, suspicion: suspicion, jitter: suspicion / 3, peers: map[shardmap.NodeID]*state{}, lastTick: h.Now()}
+// New returns a detector that has heard no one yet.
+func New(c Config, h *host.Host) *Detector {
+	d := &Detector{Config: c, host: h, peers: map[shardmap.NodeID]*state{}, lastTick: h.Now(), timeout: health.OneLate * c.Suspicion}
+	// A node that has just started knows nothing of the cluster's delays, so it assumes some.
+	d.state(h.ID()).jitter.Note(d.timeout / 2)
+	return d
 }
 
 func (d *Detector) state(id shardmap.NodeID) *state {
 	s := d.peers[id]
 	if s == nil {
-		s = &state{heard: d.clock, heardAt: d.host.Now(), unfitAt: d.clock, owed: true}
+		s = &state{beatAt: d.clock, heard: d.clock, heardAt: d.host.Now(), owed: true}
+		s.Record.Longest = d.LongestProbation
 		d.peers[id] = s
 	}
 	return s
 }
 
-// Tick looks for nodes that have fallen silent.
+// Tick looks for nodes that have fallen silent or become slow, and judges them all.
 func (d *Detector) Tick() {
 	now := d.host.Now()
-	if now-d.lastTick > d.suspicion {
+	elapsed := now - d.lastTick
+	if elapsed > health.OneLate*d.Suspicion {
 		d.awakeSince = now
 	}
-	step := min(now-d.lastTick, longestTick)
-	d.clock += step
-	d.forgetDelays(step)
-	d.noteDelay(now - d.lastTick - step)
-	d.lastTick = now
-	if m := d.host.Map; m != d.partnersIn {
-		d.partners, d.partnersIn = m.Partners(d.host.ID()), m
-	}
+	step := min(elapsed, timing.LongestTick)
+	d.clock, d.lastTick = d.clock+step, now
+	d.noteLate(d.state(d.host.ID()), elapsed-timing.Tick)
+
+	var jitters []health.Jitter
 	for _, member := range d.host.Map.Members {
 		s := d.state(member.ID)
-		if s.far = !d.needs(member); s.far {
+		s.jitter.Fade(step)
+		s.far = !d.needs(member)
+		if s.far {
 			s.farAt = d.clock
-		}
-		if member.ID != d.host.ID() && d.overdue(s) {
-			d.suspect(member, "silent")
-		}
-		if d.clock-s.patienceAt > forgiveAfter {
-			s.patience, s.patienceAt = s.patience/2, d.clock
-		}
-		if !d.Fit(member.ID) {
-			s.unfitAt = d.clock
+		} else {
+			jitters = append(jitters, s.jitter)
 		}
 	}
+	d.timeout = health.Timeout(d.Suspicion, jitters)
+	for _, member := range d.host.Map.Members {
+		if member.ID != d.host.ID() && d.overdue(member.ID) {
+			d.suspect(member, "silent")
+		}
+	}
+	d.compareWork(now, step)
+	d.judge(now, step)
 }
+
+// noteLate takes how late a node was. It counts for no more than the present timeout,
+// so that one outage doesn't slow the detection of the next by seconds.
+func (d *Detector) noteLate(s *state, late time.Duration) { s.jitter.Note(min(late, d.timeout)) }
 
 // needs reports whether a member should be near.
 func (d *Detector) needs(member shardmap.Member) bool {
-	if d.Partner(member.ID) || d.own.Health.Leads || d.Health(member.ID).Leads {
+	if member.ID == d.host.ID() || d.Partner(member.ID) || d.own.Health.Leads || d.Health(member.ID).Leads {
 		return true
 	}
 	return member.Voter && slices.ContainsFunc(d.host.Map.Members, func(self shardmap.Member) bool {
@@ -132,20 +140,38 @@ func (d *Detector) needs(member shardmap.Member) bool {
 	})
 }
 
-// overdue reports whether a node has been silent for too long.
-func (d *Detector) overdue(s *state) bool {
-	silence, timeout := d.clock-s.heard, d.timeout()+s.patience
-	return silence > timeout && d.settled(s) || silence > farSlowdown*d.suspicion+s.patience
+// overdue reports whether a node has been silent for too long. Any message shows that
+// it runs, but its heartbeats must come too, since seals and votes share their lane.
+func (d *Detector) overdue(id shardmap.NodeID) bool {
+	s := d.state(id)
+	if !d.beatsFast(s) {
+		return d.clock-s.beatAt > farBeatsMissed*farSlowdown*d.period()
+	}
+	silence := d.clock - s.heard
+	if silence > d.Suspicion && d.accusers(id, unheard) >= 2 {
+		return true // Those two are taking over already. This node's shards need not wait for a longer timeout.
+	}
+	return silence > d.timeout || d.clock-s.beatAt > health.OneLate*d.timeout
 }
 
-// settled reports whether a node has been near for long enough to have learnt that
-// it should beat faster.
-func (d *Detector) settled(s *state) bool {
-	return s.farAt == 0 || d.clock-s.farAt > 2*(d.suspicion+s.patience)
+// beatsFast reports whether a node has been near for long enough to have learnt that
+// it should send heartbeats at the full rate.
+func (d *Detector) beatsFast(s *state) bool {
+	return s.farAt == 0 || d.clock-s.farAt > 2*max(d.timeout, health.OneLate*d.Suspicion)
 }
 
 // Partner reports whether a node has shards in common with this one.
-func (d *Detector) Partner(id shardmap.NodeID) bool { return d.partners[id] }
+func (d *Detector) Partner(id shardmap.NodeID) bool { return d.partnersOf(d.host.ID())[id] }
+
+func (d *Detector) partnersOf(id shardmap.NodeID) map[shardmap.NodeID]bool {
+	if d.partnersIn != d.host.Map {
+		d.partners, d.partnersIn = map[shardmap.NodeID]map[shardmap.NodeID]bool{}, d.host.Map
+	}
+	if d.partners[id] == nil {
+		d.partners[id] = d.host.Map.Partners(id)
+	}
+	return d.partners[id]
+}
 
 // Near reports whether a node is watched closely.
 func (d *Detector) Near(id shardmap.NodeID) bool { return !d.state(id).far }
@@ -163,7 +189,7 @@ func (d *Detector) Disconnected(addr string) {
 func (d *Detector) suspect(member shardmap.Member, why string) {
 	if s := d.state(member.ID); !s.suspected {
 		s.suspected, d.news, d.changed = true, true, true
-		d.host.Log.Warn("suspecting a node", "peer", member.Addr, "why", why, "silence", d.clock-s.heard)
+		d.host.Log.Warn("suspecting a node", "peer", member.Addr, "why", why, "silence", d.clock-s.heard, "timeout", d.timeout)
 	}
 }
 
@@ -186,12 +212,7 @@ func (d *Detector) Boot(id shardmap.NodeID) shardmap.Boot {
 }
 
 // Health returns what a node last said of itself.
-func (d *Detector) Health(id shardmap.NodeID) peer.Health {
-	if id == d.host.ID() {
-		return d.own.Health
-	}
-	return d.state(id).beat.Health
-}
+func (d *Detector) Health(id shardmap.NodeID) peer.Health { return d.lastWord(id).Health }
 
 // HeardAt returns when a node was last heard, or first listened for, on the host's clock.
 func (d *Detector) HeardAt(id shardmap.NodeID) time.Duration { return d.state(id).heardAt }

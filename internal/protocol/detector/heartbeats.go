@@ -2,9 +2,19 @@ package detector
 
 import (
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/internal/protocol/peer"
 )
+
+const (
+	beatsPerSuspicion = 3
+	// A far node gets one heartbeat in farSlowdown, and is suspected after missing farBeatsMissed.
+	farSlowdown    = 50
+	farBeatsMissed = 5
+)
+
+func (d *Detector) period() time.Duration { return d.Suspicion / beatsPerSuspicion }
 
 // Beat sends heartbeats if they are due, or if there is news.
 func (d *Detector) Beat(health peer.Health) {
@@ -16,54 +26,85 @@ func (d *Detector) Beat(health peer.Health) {
 	}
 	d.news, d.lastBeat = false, d.clock
 	beat := peer.Heartbeat{Sequence: d.own.Sequence + 1, MapVersion: d.host.Map.Version, Health: health}
+	beat.Syncing, beat.Paused = d.pings.syncTime(d.host.Now()), time.Duration(d.state(d.host.ID()).jitter)
 	for _, member := range d.host.Map.Members {
-		if member.ID != d.host.ID() && d.state(member.ID).suspected {
+		s := d.state(member.ID)
+		if s.suspected {
 			beat.Unheard = append(beat.Unheard, member.ID)
 		}
+		if s.work.lag.Slow() {
+			beat.Slow = append(beat.Slow, member.ID)
+		}
 	}
+	// A slow node is judged by all of its partners, some of which may be far from each other.
+	toAll := beat.Sequence%farSlowdown == 0 || !slices.Equal(beat.Slow, d.own.Slow)
 	d.own = beat
 	for _, member := range d.host.Map.Members {
 		s := d.state(member.ID)
 		// Two nodes' maps may differ, so it takes both of them to slow down.
-		if member.ID == d.host.ID() || s.far && s.beat.Far && !s.owed && beat.Sequence%farSlowdown != 0 {
+		if member.ID == d.host.ID() || (s.far && s.beat.Far && !s.owed && !toAll) {
 			continue
 		}
 		personal := beat
-		personal.Echo, personal.Far, s.owed = peer.Echo{Boot: s.boot, Sequence: s.beat.Sequence}, s.far, false
+		personal.Echo, personal.Far = peer.Echo{Boot: s.boot, Sequence: s.beat.Sequence}, s.far
+		if d.Partner(member.ID) {
+			personal.Ping = d.ping(s)
+		}
+		s.owed = false
 		d.host.To(member.Addr, peer.Control).Heartbeat = &personal
 	}
 }
 
-// Heard takes a member's heartbeat.
-func (d *Detector) Heard(from peer.Sender, beat peer.Heartbeat) {
-	s := d.state(from.Node)
-	sameBoot := from.Boot == s.boot
+// Receive takes any envelope from a member.
+func (d *Detector) Receive(e *peer.Envelope) {
+	s := d.state(e.From.Node)
+	if e.Heartbeat != nil {
+		d.onHeartbeat(s, e.From, *e.Heartbeat)
+	}
+	if e.From.Boot != s.boot {
+		return
+	}
+	if !s.suspected {
+		s.heard = d.clock
+	}
+	if e.Pong != nil {
+		d.onPong(s, *e.Pong)
+	}
+}
+
+func (d *Detector) onHeartbeat(s *state, from peer.Sender, beat peer.Heartbeat) {
+	restarted := from.Boot != s.boot
 	var echoed uint64
 	if beat.Echo.Boot == d.host.From.Boot {
 		echoed = beat.Echo.Sequence
 	}
-	if sameBoot && beat.Sequence <= s.beat.Sequence || !sameBoot && !s.yieldsTo(echoed) {
-		s.owed = s.owed || !sameBoot // If it lives, it needs something to echo.
+	if restarted && !s.yieldsTo(echoed) {
+		s.owed = true // If it lives, it needs something to echo.
 		return
 	}
-	if s.echoed = echoed; !sameBoot {
-		s.boot, s.unfitAt = from.Boot, d.clock
+	if !restarted && beat.Sequence <= s.beat.Sequence {
+		return
 	}
-	silence := d.clock - s.heard
-	onlySlow := sameBoot && silence < d.suspicion+s.patience+falseAlarm
-	if onlySlow && d.settled(s) {
-		d.noteDelay(silence - d.period())
+	s.echoed = echoed
+	if restarted {
+		s.boot, s.work = from.Boot, work{}
+		s.Record.Absent()
+	} else if d.beatsFast(s) {
+		d.noteLate(s, d.clock-s.beatAt-d.period())
 	}
 	if s.suspected {
-		d.host.Log.Info("heard a suspected node", "peer", from.Addr, "restarted", !sameBoot)
-		if onlySlow {
-			s.patience, s.patienceAt = min(2*s.patience+d.suspicion/2, maxPatience), d.clock
-		}
+		d.host.Log.Info("heard a suspected node", "peer", from.Addr, "restarted", restarted, "silence", d.clock-s.heard)
 	}
-	s.owed = s.owed || s.suspected || !sameBoot
-	d.news = d.news || s.suspected || !sameBoot
-	d.changed = d.changed || d.news || beat.Health != s.beat.Health || !slices.Equal(beat.Unheard, s.beat.Unheard)
-	s.beat, s.suspected, s.heard, s.heardAt = beat, false, d.clock, d.host.Now()
+	if s.suspected || restarted {
+		s.owed, d.news, d.changed = true, true, true
+	}
+	if beat.Health != s.beat.Health || !slices.Equal(beat.Unheard, s.beat.Unheard) || !slices.Equal(beat.Slow, s.beat.Slow) {
+		d.changed = true
+	}
+	s.beat, s.beatAt, s.heardAt, s.suspected = beat, d.clock, d.host.Now(), false
+	if beat.Ping != nil {
+		d.pings.take(from.Node, *beat.Ping)
+	}
 }
 
 // yieldsTo reports whether another boot, which has echoed this much, takes the

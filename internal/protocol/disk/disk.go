@@ -82,6 +82,9 @@ type Disk interface {
 	// tell. Ages only decide what is copied and what is Excess first, so a clock
 	// that jumps can do no more than disturb that order.
 	Age(shard record.ShardID, epoch record.Epoch, offset record.Offset) time.Duration
+	// TestSync is Sync, but writes and syncs something even if no run is queued, and so
+	// takes as long as the disk would over a run.
+	TestSync(done func())
 	// Held returns the offsets of an epoch that are synced and not known to be
 	// damaged. The caller may keep the result.
 	Held(shard record.ShardID, epoch record.Epoch) record.Ranges

@@ -23,7 +23,7 @@ const (
 func (s *Store) campaign(now time.Duration) {
 	voters := s.log.applied.VoterList()
 	// While another voter follows a leader, the trouble is this node's own link.
-	if !s.isVoter(s.log.applied) || s.behind || s.givesWay(s.detector.Health(s.host.ID()).Stuck) ||
+	if !s.isVoter(s.log.applied) || s.behind || s.givesWay(s.host.ID()) ||
 		s.Leader() != 0 || slices.ContainsFunc(voters, s.isLed) {
 		s.campaignAt = 0
 		return
@@ -32,7 +32,7 @@ func (s *Store) campaign(now time.Duration) {
 	if s.campaignAt == 0 {
 		s.campaignAt, s.electionTerm, s.electionTime, s.patientUntil = now, term, campaignRetry, 0
 		for _, voter := range voters {
-			if voter.ID < s.host.ID() && s.detector.Reachable(voter.ID) {
+			if voter.ID < s.host.ID() && s.detector.Reachable(voter.ID) && !s.givesWay(voter.ID) {
 				s.campaignAt += campaignGap
 			}
 		}

@@ -21,18 +21,20 @@ func (s *Store) Describe(h *peer.Health) {
 	if s.raft != nil {
 		status := s.raft.BasicStatus()
 		h.Term = status.GetTerm()
-		h.Leads = status.RaftState == raft.StateLeader && !s.givesWay(h.Stuck) && s.hasQuorum(h.Term)
+		h.Leads = status.RaftState == raft.StateLeader && !s.givesWay(s.host.ID()) && s.hasQuorum(h.Term)
 	}
 	leader := s.Leader()
 	h.Led = h.Leads || leader != 0 && leader != s.host.ID()
 	h.Voting = !h.Led && s.log.savingSince != 0 && s.host.Now()-s.log.savingSince > slowSync
 }
 
-// givesWay reports whether this node, with a disk that is stuck or not, should
-// leave the lead to others. It does only if they could do better without it.
-func (s *Store) givesWay(stuck bool) bool {
-	return stuck && s.CanSpare(s.host.ID()) && slices.ContainsFunc(s.host.Map.VoterList(), func(voter shardmap.Member) bool {
-		return voter.ID != s.host.ID() && s.detector.Reachable(voter.ID) && !s.detector.Health(voter.ID).Stuck
+// givesWay reports whether a voter should leave the lead to others. One that is limping
+// or stopping does, but only if they could do better without it. A stopping leader gives
+// way at once, so that the election is over before any shard is sealed to wait for it.
+func (s *Store) givesWay(id shardmap.NodeID) bool {
+	unwilling := func(id shardmap.NodeID) bool { return s.detector.Limping(id) || s.detector.Health(id).Leaving }
+	return unwilling(id) && s.CanSpare(id) && slices.ContainsFunc(s.host.Map.VoterList(), func(voter shardmap.Member) bool {
+		return s.detector.Reachable(voter.ID) && !unwilling(voter.ID)
 	})
 }
 
@@ -68,7 +70,7 @@ func (s *Store) CanSpare(id shardmap.NodeID) bool {
 func (s *Store) Leader() (leader shardmap.NodeID) {
 	var term uint64
 	for _, member := range s.host.Map.Members {
-		if h := s.detector.Health(member.ID); h.Leads && h.Term > term && s.detector.Reachable(member.ID) {
+		if h := s.detector.Health(member.ID); h.Leads && h.Term > term && s.detector.Reachable(member.ID) && !s.givesWay(member.ID) {
 			leader, term = member.ID, h.Term
 		}
 	}

@@ -29,7 +29,7 @@ func (s *Store) NeededToReplaceVoter() bool {
 
 // couldVote reports whether a member is in a state to be given a vote.
 func (s *Store) couldVote(n shardmap.Member) bool {
-	return s.detector.Fit(n.ID) && s.detector.Health(n.ID).Term != 0
+	return s.detector.Fit(n.ID) && !s.detector.Limping(n.ID) && s.detector.Health(n.ID).Term != 0
 }
 
 // nextMemberChange returns the most pressing change that the members need.
@@ -58,7 +58,10 @@ func (s *Store) nextVoterChange() (shardmap.MemberChange, bool) {
 		return slices.ContainsFunc(voters, func(v shardmap.Member) bool { return v.Zone == n.Zone && v.ID != n.ID })
 	}
 	failing := slices.IndexFunc(voters, func(v shardmap.Member) bool {
-		return v.State != shardmap.Active || s.detector.Silence(v.ID) > voterPatience && s.detector.Down(v.ID)
+		// With one voter limping, every close would wait for it if a second failed.
+		limping := s.detector.Limping(v.ID) && s.detector.Condition(v.ID).For > voterPatience && v.ID != s.host.ID()
+		silent := s.detector.Silence(v.ID) > voterPatience && s.detector.Down(v.ID)
+		return v.State != shardmap.Active || limping || silent
 	})
 	crowded := slices.IndexFunc(voters, func(v shardmap.Member) bool { return v.ID != s.host.ID() && sharesZone(v) })
 

@@ -79,9 +79,17 @@ func (s *Store) onAsk(from peer.Sender, ask peer.Ask) {
 	standing.Promoting = s.log.pendingPromotions()
 	s.keepFarewell(from, ask, standing)
 	if m := s.host.Map; m != nil && m.Version > ask.MapVersion && !s.foreign(from) {
-		standing.Map = m.Encode()
+		standing.Map = s.encodedMap()
 	}
 	s.host.To(from.Addr, peer.Control).Standing = standing
+}
+
+// encodedMap encodes each version once, however many nodes keep asking for it.
+func (s *Store) encodedMap() []byte {
+	if s.encoded.of != s.host.Map {
+		s.encoded.of, s.encoded.bytes = s.host.Map, s.host.Map.Encode()
+	}
+	return s.encoded.bytes
 }
 
 func (s *Store) onStanding(from peer.Sender, standing peer.Standing) {

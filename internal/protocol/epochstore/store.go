@@ -76,6 +76,11 @@ type Store struct {
 	// visits has the farewells that this node keeps for the other voters.
 	visits map[shardmap.NodeID]*visit
 
+	encoded struct {
+		of    *shardmap.Map
+		bytes []byte
+	}
+
 	// newer is a peer that has had a newer map since a while ago.
 	newer struct {
 		addr    string

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // Defaults for a new cluster.
@@ -47,9 +48,11 @@ type Config struct {
 
 // Tuning trades time and memory, and never changes an answer.
 type Tuning struct {
-	// Suspicion is how long a node may be silent before it is suspected, unless the
-	// cluster is punctual enough for less.
+	// Suspicion is the shortest silence after which a node is suspected. The timeout
+	// grows from there while nodes are late.
 	Suspicion time.Duration
+	// LongestProbation bounds how long a node that keeps failing must be well to get work.
+	LongestProbation time.Duration
 	// AwayAfter is how long a node may be down before others take over its history. It
 	// also limits how long a writer that doubts that holders can reach it keeps their leases.
 	AwayAfter time.Duration
@@ -69,7 +72,8 @@ func (c Config) withDefaults() Config {
 	c.Retention = cmp.Or(c.Retention, DefaultRetention)
 	c.MaxEventBytes = cmp.Or(c.MaxEventBytes, api.DefaultMaxEventBytes)
 	t := &c.Tuning
-	t.Suspicion = cmp.Or(t.Suspicion, 250*time.Millisecond)
+	t.Suspicion = cmp.Or(t.Suspicion, timing.Suspicion)
+	t.LongestProbation = cmp.Or(t.LongestProbation, timing.LongestProbation)
 	t.AwayAfter = cmp.Or(t.AwayAfter, 5*time.Minute)
 	t.RaftEntries = cmp.Or(t.RaftEntries, 256)
 	t.RepairBytesPerSecond = cmp.Or(t.RepairBytesPerSecond, 64<<20)

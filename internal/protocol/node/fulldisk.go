@@ -23,6 +23,15 @@ func (n *Node) hasFullDisk(id shardmap.NodeID) bool {
 	return n.detector.Health(id).Full && n.detector.Reachable(id)
 }
 
+// awaitsRoomierReplicas reports whether a replica's disk is full, and an epoch without
+// it is on its way. Events then wait for that epoch, instead of being refused.
+func (s *shard) awaitsRoomierReplicas() bool {
+	n := s.node
+	return slices.ContainsFunc(s.Info().Open().Replicas, func(r shardmap.Replica) bool {
+		return n.hasFullDisk(r.Node) && n.detector.Replaceable(r.Node) && n.store.Available()
+	})
+}
+
 // takeDiskRoom reports whether the disks of the shard's replicas have room for a
 // write. If one is nearly full, the write is charged to the allowance.
 func (s *shard) takeDiskRoom(w *api.Write, token uint64) bool {

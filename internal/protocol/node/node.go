@@ -29,6 +29,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/shardlog"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
 
@@ -36,15 +37,8 @@ import (
 // The node can start again with a new identity and the same records.
 var ErrReplaced = epochstore.ErrReplaced
 
-const (
-	tickEvery = 10 * time.Millisecond
-	// stuckAfter is how long a sync may take before the disk counts as stuck,
-	// and stuckFor how long it still counts so afterwards.
-	stuckAfter = time.Second
-	stuckFor   = 3 * time.Second
-	// complainEvery paces the log's reminders of what the node is waiting for.
-	complainEvery = 5 * time.Second
-)
+// complainEvery paces the log's reminders of what the node is waiting for.
+const complainEvery = 5 * time.Second
 
 // A Node is one boot of one member.
 type Node struct {
@@ -81,11 +75,11 @@ type Node struct {
 	counters map[string]uint64
 	served   served
 	waited   commitWaits
+	loads    loads
 
 	// toldToStop is when Leave was called, or 0.
 	toldToStop time.Duration
 
-	stuckUntil                          time.Duration
 	lastTick, lastSweep, lastComplained time.Duration
 }
 
@@ -101,7 +95,7 @@ func New(given Config, w World) *Node {
 	n.doubts.clientLag = w.ClientLag
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
-	n.detector = detector.New(n.host, c.Tuning.Suspicion)
+	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, LongestProbation: c.Tuning.LongestProbation}, n.host)
 	n.watches = watch.New(n.host.Count)
 	n.store = epochstore.New(epochstore.Config{
 		Zone: c.Zone, Join: c.Join, Shards: c.Shards,
@@ -144,8 +138,11 @@ func (n *Node) Receive(e *peer.Envelope) {
 	if n.log == nil || e.From.Cluster != n.host.From.Cluster {
 		return
 	}
-	if e.Heartbeat != nil && n.host.Map.Has(e.From.Node) {
-		n.detector.Heard(e.From, *e.Heartbeat)
+	if n.host.Map.Has(e.From.Node) {
+		n.detector.Receive(e)
+	}
+	if e.Loads != nil {
+		n.loads.balancer.Add(*e.Loads)
 	}
 	n.log.Receive(e)
 	for _, timers := range e.Timers {
@@ -172,16 +169,20 @@ func (n *Node) Disconnected(addr string) {
 func (n *Node) Flush() (next time.Duration) {
 	now := n.host.Now()
 	// A failover is several steps of news, and none should wait for the next tick.
-	if since := now - n.lastTick; since >= tickEvery || n.log != nil && n.detector.Pending() && since >= tickEvery/10 {
+	if since := now - n.lastTick; since >= timing.Tick || (n.log != nil && n.detector.Pending() && since >= timing.NewsTick) {
 		n.tick(now)
 		n.lastTick = now
 	}
 	n.answerWaitingReads(now)
-	next = n.lastTick + tickEvery
+	next = n.lastTick + timing.Tick
+	if n.log != nil && n.detector.Pending() {
+		next = n.lastTick + timing.NewsTick
+	}
 	next = min(next, cmp.Or(n.watches.Flush(now, n.waited.lately), next))
 	for {
 		if n.log != nil {
 			next = min(next, cmp.Or(n.log.Flush(), next))
+			n.detector.AnswerPings()
 		}
 		n.store.Flush()
 		n.host.Flush(n.dispatch)
@@ -228,11 +229,12 @@ func (n *Node) tick(now time.Duration) {
 	n.log.Tick()
 	n.shareTokens()
 	n.markProgress(now - n.lastTick)
-	if now-n.lastSweep >= shardlog.SweepEvery {
+	if now-n.lastSweep >= timing.Sweep {
 		n.lastSweep = now
 		n.watches.Sweep()
 		n.renewFullDiskAllowance()
 		n.sweepLeases(now)
+		n.balance(now)
 		for _, s := range n.shards {
 			s.expireParked(now)
 		}
@@ -240,13 +242,13 @@ func (n *Node) tick(now time.Duration) {
 }
 
 func (n *Node) health(now time.Duration) peer.Health {
+	h := peer.Health{Full: n.host.Disk.Usage().Full, Leaving: n.leaving(now)}
 	for _, since := range [...]time.Duration{n.log.SyncingSince(), n.store.SavingSince()} {
 		// After a pause of the whole node, a finished sync is just waiting to be noticed.
-		if since != 0 && now-max(since, n.detector.AwakeSince()) > stuckAfter {
-			n.stuckUntil = now + stuckFor
+		if since != 0 && now-max(since, n.detector.AwakeSince()) > timing.StuckAfter {
+			h.Stuck = true
 		}
 	}
-	h := peer.Health{Stuck: now < n.stuckUntil, Full: n.host.Disk.Usage().Full, Leaving: n.leaving(now)}
 	n.store.Describe(&h)
 	return h
 }

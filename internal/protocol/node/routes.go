@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/protocol/shardlog"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
@@ -63,7 +62,7 @@ func (n *Node) noteRoutes() {
 			continue
 		}
 		switch r.moved = true; {
-		case shardlog.IsHandover(is) && is.Epoch == was.Epoch+1:
+		case is.Reason.IsHandover() && is.Epoch == was.Epoch+1:
 		case is.Writer() == n.host.Self():
 			r.pushBy(r.pushedAt + pushGap)
 		default:

@@ -25,6 +25,9 @@ type shard struct {
 	// writersHold is kept while this node is a follower.
 	writersHold writersHold
 
+	// requests counts those that the shard has served since the last report of load.
+	requests uint64
+
 	// parked has the requests that wait for an epoch change to finish, oldest first.
 	parked []parkedRequest
 }
@@ -85,8 +88,11 @@ func (s *shard) Snapshot(f record.Filter) [][]byte { return s.table.Snapshot(f) 
 
 // handle answers a request that has been checked, or parks it.
 func (s *shard) handle(session *Session, r *api.Request) {
+	if !s.canAnswer(session, r, r.Write != nil || r.Renew != nil) {
+		return
+	}
+	s.requests += uint64(max(len(r.Write.GetEvents()), 1))
 	switch {
-	case !s.canAnswer(session, r, r.Write != nil || r.Renew != nil):
 	case r.Write != nil:
 		s.write(session, r)
 	case r.Renew != nil:

@@ -52,7 +52,7 @@ func (n *Node) Status() *api.NodeStatus {
 		status.Ready = false
 	}
 	if usage.Full {
-		status.Problems = append(status.Problems, "the disk is nearly full, so events are refused: free some space, or add a node")
+		status.Problems = append(status.Problems, "the disk is nearly full, so its shards move to other nodes, or refuse events if too few have room: free some space, or add a node")
 	}
 	if n.detector.Health(n.host.ID()).Stuck {
 		status.Problems = append(status.Problems, "the disk is taking over a second to sync, so work is moving to other nodes")
@@ -64,9 +64,12 @@ func (n *Node) Status() *api.NodeStatus {
 	status.Cluster, status.MapVersion, status.Leader = m.Cluster, m.Version, m.Addr(n.store.Leader())
 	status.RetentionMs, status.RepairBacklog = uint64(m.Settings.Retention.Milliseconds()), n.log.RepairBacklog()
 	for _, member := range m.Members {
+		condition := n.detector.Condition(member.ID)
 		status.Members = append(status.Members, &api.MemberStatus{
 			Address: member.Addr, Zone: member.Zone, Id: uint64(member.ID), Voter: member.Voter,
 			State: member.State.String(), Reachable: n.detector.Reachable(member.ID),
+			Fault: condition.Fault, FaultMs: uint64(condition.For.Milliseconds()),
+			Relieved: condition.Relieved, ProbationMs: uint64(condition.Probation.Milliseconds()),
 		})
 	}
 	for _, s := range n.shards {
@@ -79,13 +82,17 @@ func (n *Node) Status() *api.NodeStatus {
 	return status
 }
 
+// listedSegments bounds the epochs that a status lists for each shard.
+const listedSegments = 128
+
 func (s *shard) status(m *shardmap.Map) *api.ShardStatus {
 	status := &api.ShardStatus{Shard: uint32(s.ID), Horizon: uint64(s.Horizon()), Applied: uint64(s.Applied()), Serving: s.Serving()}
 	for _, home := range s.Info().Homes {
 		status.Homes = append(status.Homes, m.Addr(home))
 	}
-	for _, segment := range s.Info().Segments {
-		described := &api.SegmentStatus{Epoch: uint64(segment.Epoch), Start: uint64(segment.Start), Reason: segment.Reason}
+	segments := s.Info().Segments
+	for _, segment := range segments[max(len(segments)-listedSegments, 0):] {
+		described := &api.SegmentStatus{Epoch: uint64(segment.Epoch), Start: uint64(segment.Start), Reason: segment.Reason.String()}
 		for i, r := range segment.Replicas {
 			if i == 0 {
 				described.Replicas = append(described.Replicas, segment.WriterAddr)

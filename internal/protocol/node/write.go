@@ -76,7 +76,7 @@ func (s *shard) appendEvents(w *api.Write, origin record.Origin, answer func(sha
 }
 
 var pushBackReasons = map[api.Code]string{
-	api.Code_RETRY: "the shard's writer can reach neither of its followers",
+	api.Code_RETRY: "the shard needs other replicas before it can take the write",
 	api.Code_BUSY:  "the node has too many uncommitted writes",
 	api.Code_FULL:  "a disk of this shard is nearly full: free some space, shorten what is retained with --max-bytes, or add a node",
 }
@@ -92,6 +92,9 @@ func (s *shard) pushBack(w *api.Write, token uint64) api.Code {
 			return api.Code_RETRY // BUSY would make the client hold back its writes to the node's other shards.
 		}
 		return api.Code_BUSY
+	}
+	if events && s.awaitsRoomierReplicas() {
+		return api.Code_RETRY
 	}
 	if !s.takeDiskRoom(w, token) {
 		return api.Code_FULL

@@ -63,7 +63,9 @@ func (s Sender) Replica() shardmap.Replica { return shardmap.Replica{Node: s.Nod
 type Envelope struct {
 	From Sender `cbor:"-"`
 
-	Heartbeat *Heartbeat `cbor:"2,keyasint,omitempty"`
+	Heartbeat *Heartbeat  `cbor:"2,keyasint,omitempty"`
+	Pong      *Pong       `cbor:"20,keyasint,omitempty"`
+	Loads     *LoadReport `cbor:"21,keyasint,omitempty"`
 
 	// The epoch store.
 	Ask       *Ask       `cbor:"3,keyasint,omitempty"`

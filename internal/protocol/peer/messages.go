@@ -18,6 +18,43 @@ type Heartbeat struct {
 	Echo    Echo              `cbor:"5,keyasint"`
 	// Far means that the sender can do with few heartbeats from the receiver.
 	Far bool `cbor:"6,keyasint,omitempty"`
+	// Slow is the partners whose work the sender finds slow.
+	Slow []shardmap.NodeID `cbor:"7,keyasint,omitempty"`
+	Ping *Ping             `cbor:"8,keyasint,omitempty"`
+	// Syncing is how long the sender's disk is taking, and Paused the longest that it has
+	// lately gone without running. They tell an operator why a node is slow.
+	Syncing time.Duration `cbor:"9,keyasint,omitempty"`
+	Paused  time.Duration `cbor:"10,keyasint,omitempty"`
+}
+
+// A Ping wants a Pong once the receiver has synced all that it has taken.
+type Ping struct {
+	_ struct{} `cbor:",toarray"`
+	// Stamp is the sender's clock, in this boot.
+	Boot  shardmap.Boot
+	Stamp time.Duration
+	// TestDisk wants a real sync, even if there is nothing to sync.
+	TestDisk bool
+}
+
+// A Pong answers the Ping with this Boot and Stamp.
+type Pong struct {
+	_     struct{} `cbor:",toarray"`
+	Boot  shardmap.Boot
+	Stamp time.Duration
+}
+
+// A LoadReport tells the epoch store's leader what a writer's shards have served in some time.
+type LoadReport struct {
+	Over   time.Duration `cbor:"1,keyasint"`
+	Shards []ShardLoad   `cbor:"2,keyasint"`
+}
+
+// A ShardLoad counts one shard's requests.
+type ShardLoad struct {
+	_        struct{} `cbor:",toarray"`
+	Shard    record.ShardID
+	Requests uint64
 }
 
 // An Echo names the last heartbeat that the sender has had from the receiver. It

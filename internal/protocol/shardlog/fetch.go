@@ -124,9 +124,10 @@ func (s *Shard) sources(epoch record.Epoch) (nodes []shardmap.NodeID) {
 	for _, member := range s.log.Map.Members {
 		add(member.ID)
 	}
-	stuck := func(node shardmap.NodeID) bool { return s.log.detector.Health(node).Stuck }
-	slices.SortStableFunc(nodes, func(a, b shardmap.NodeID) int { return prefer(!stuck(a), !stuck(b)) })
-	return nodes
+	// A node that is limping may take long to answer, so it is asked last.
+	limping := s.log.detector.Limping
+	well := slices.DeleteFunc(slices.Clone(nodes), limping)
+	return append(well, slices.DeleteFunc(nodes, func(node shardmap.NodeID) bool { return !limping(node) })...)
 }
 
 func (l *Log) askNext(c *peerFetch) {

@@ -15,7 +15,7 @@
 //	seal.go       stop the replicas and learn their tails
 //	end.go        choose the end
 //	copy.go       get the tail onto two disks
-//	close.go      fix the end in the map, with the replicas that successors.go chose
+//	close.go      fix the end in the map, with the replicas that package placement chose
 //	shard.go      take up the new epoch
 //	catchup.go    load a checkpoint (checkpoint.go), replay the rest, serve
 //
@@ -34,12 +34,11 @@ import (
 	"github.com/harborline/tideline/internal/protocol/detector"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/placement"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
-
-// SweepEvery is how often each shard's slow timers run.
-const SweepEvery = 100 * time.Millisecond
 
 // An App is the state that a shard's records fold into.
 type App interface {
@@ -56,6 +55,7 @@ type App interface {
 // An EpochStore takes proposals for the map.
 type EpochStore interface {
 	Available() bool
+	Leader() shardmap.NodeID
 	Propose(shardmap.Command)
 }
 
@@ -83,8 +83,13 @@ type Log struct {
 	// dirty has the shards with records to store or send, untold those whose
 	// followers haven't heard the latest commit, and asking those that need a probe.
 	dirty, untold, asking worklist
+	// cluster is as of the last review or map.
+	cluster placement.Cluster
 	// recovering has the shards whose epoch this node is changing.
 	recovering []*Shard
+	ended      []endedEpochs
+	// leader is the epoch store's, as of the last tick.
+	leader shardmap.NodeID
 	// closes have been waiting to be proposed since closesSince.
 	closes      []shardmap.Close
 	closesSince time.Duration
@@ -124,11 +129,13 @@ func New(c Config, h *host.Host, d *detector.Detector, store EpochStore, newApp 
 
 // MapChanged follows the host's map.
 func (l *Log) MapChanged() {
+	l.viewCluster()
 	for _, s := range l.shards {
 		if open := s.Info().Open(); open.Epoch != s.segment.Epoch {
 			s.enter(open)
 		}
 	}
+	l.logEnded()
 }
 
 // Receive handles an envelope's messages for the log.
@@ -174,10 +181,10 @@ func (l *Log) with(id record.ShardID, handle func(*Shard)) {
 	}
 }
 
-// Tick runs the log's timers. It is called many times in each SweepEvery.
+// Tick runs the log's timers. It is called many times in each timing.Sweep.
 func (l *Log) Tick() {
 	now := l.Now()
-	sweep := now-l.lastSweep >= SweepEvery
+	sweep := now-l.lastSweep >= timing.Sweep
 	if sweep {
 		l.lastSweep = now
 		l.sweep(now)

@@ -4,54 +4,40 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/placement"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// This file decides when an epoch should end, and which node ends it. It can
-// only cost time: any choice made here is safe.
+// This file shows package placement what this node knows, and starts the epoch changes
+// that it asks for. It can only cost time: any choice made here is safe.
 
-const (
-	// stagger separates the replicas that could take over, so that they seldom compete.
-	stagger = 150 * time.Millisecond
-	// finishAfter is how long a sealed replica leaves the change to whoever sealed it.
-	finishAfter = 300 * time.Millisecond
-	// replaceAfter delays replacing a follower. Commits go on meanwhile, so the
-	// shards that have lost their writer go first.
-	replaceAfter = 500 * time.Millisecond
-	// homecoming lets clients hear of a follower, and connect to it, before it becomes the writer.
-	homecoming = 2500 * time.Millisecond
-	// Changes that no append is waiting for are spread over about movingSweeps,
-	// for a node's share of the shards. All at once, they would delay each other.
-	movingSweeps = 16
-	fewestMoves  = 3
-)
+// fewestMoves is how many paced changes may begin in a sweep, however few shards there are.
+const fewestMoves = 3
 
-const (
-	writerMovingHome = "writer moving home"
-	writerStopping   = "writer stopping"
-)
-
-// IsHandover reports whether a segment began with its predecessor's writer in
-// good health, and so able to tell clients where to go.
-func IsHandover(s shardmap.Segment) bool {
-	return s.Reason == writerMovingHome || s.Reason == writerStopping
+var branches = map[shardmap.Reason]tally.Branch{
+	shardmap.WriterLost:         tally.Takeover,
+	shardmap.WriterUnreachable:  tally.Takeover,
+	shardmap.WriterRestarted:    tally.Takeover,
+	shardmap.WriterDiskStuck:    tally.Takeover,
+	shardmap.WriterDiskFull:     tally.Takeover,
+	shardmap.WriterSlow:         tally.Takeover,
+	shardmap.LeftSealed:         tally.SealedByRival,
+	shardmap.WriterStopping:     tally.Handover,
+	shardmap.WriterMovingHome:   tally.Handover,
+	shardmap.FollowerLeftBehind: tally.FollowerLeft,
 }
 
-// A verdict is a reason to end the open epoch, once it has stood for wait.
-type verdict struct {
-	reason string
-	wait   time.Duration
-	heir   shardmap.NodeID
-	// Of the changes that are paced, only a few begin in each sweep.
-	paced  bool
-	branch tally.Branch
-}
-
-// review starts the epoch changes that are this node's to make.
+// review starts the epoch changes that are this node's to make. Paced ones begin only in a sweep.
 func (l *Log) review(now time.Duration, sweep bool) {
+	l.viewCluster()
 	// A sealed shard is down until it is closed, so don't seal what can't be.
-	available, moves := l.store.Available(), max(len(l.shards)/len(l.Map.Members)/movingSweeps, fewestMoves)
+	available := l.store.Available()
+	var moves int
+	if sweep {
+		moves = max(len(l.shards)/len(l.Map.Members)/int(timing.MovesTake/timing.Sweep), fewestMoves)
+	}
 	for _, s := range l.shards {
 		if s.writer != nil {
 			s.noteFollowers()
@@ -59,126 +45,70 @@ func (l *Log) review(now time.Duration, sweep bool) {
 		if s.recovery != nil {
 			continue
 		}
-		v := s.judge()
-		if v.reason == "" {
+		change := l.cluster.Review(s.view())
+		if change.Reason == shardmap.NoReason {
 			s.troubleSince = 0
 			continue
 		}
 		if s.troubleSince == 0 {
 			s.troubleSince = now
 		}
-		if !available || now-s.troubleSince < v.wait || v.paced && (!sweep || moves == 0) {
+		if !available || now-s.troubleSince < change.Wait || (change.Paced && moves == 0) {
 			continue
 		}
-		if v.paced {
+		if change.Paced {
 			moves--
 		}
-		if v.branch != "" {
-			l.Count(v.branch)
+		if branch, counted := branches[change.Reason]; counted {
+			l.Count(branch)
 		}
-		l.Log.Debug("ending an epoch", "shard", s.ID, "epoch", s.segment.Epoch, "reason", v.reason)
-		s.startRecovery(v.reason, v.heir)
+		s.startRecovery(change.Reason, change.Writer)
 	}
 }
 
-func (s *Shard) judge() verdict {
-	_, replica := s.segment.On(s.log.ID())
-	switch {
-	case s.writer != nil && s.open():
-		return s.judgeAsWriter()
-	case replica:
-		return s.judgeAsReplica()
+// viewCluster brings l.cluster up to date.
+func (l *Log) viewCluster() {
+	d := l.detector
+	l.cluster = placement.Cluster{Self: l.ID(), Linked: d.Linked, Nodes: l.cluster.Nodes[:0]}
+	for _, member := range l.Map.Members {
+		n := placement.Node{
+			Member: member, Boot: d.Boot(member.ID), Partner: d.Partner(member.ID),
+			Stopping: d.Reachable(member.ID) && d.Health(member.ID).Leaving,
+		}
+		n.Verdict, n.Fault = d.Verdict(member.ID)
+		if !d.Fit(member.ID) {
+			n.Excluded, n.Relieved = true, true // The verdict is as of the last tick.
+		}
+		l.cluster.Nodes = append(l.cluster.Nodes, n)
 	}
-	// With no replica left to do it, as in epoch 0, it falls to the homes.
-	i := slices.Index(s.Info().Homes, s.log.ID())
-	if i < 0 || slices.ContainsFunc(s.segment.Replicas, func(r shardmap.Replica) bool { return s.log.Map.Has(r.Node) }) {
-		return verdict{}
-	}
-	v := verdict{reason: "no replicas", wait: time.Duration(i) * time.Second}
-	if slices.ContainsFunc(s.Info().Homes, func(n shardmap.NodeID) bool { return !s.log.detector.Fit(n) }) {
-		v.wait += time.Second // The other founders are probably just starting.
-	}
-	return v
 }
 
-// judgeAsReplica looks for an epoch whose writer can't go on.
-func (s *Shard) judgeAsReplica() verdict {
-	d, writer := s.log.detector, s.segment.Writer()
-	v := verdict{branch: tally.Takeover}
-	switch {
-	case !s.log.Map.Has(writer.Node):
-		v.reason = "writer lost"
-	case d.Down(writer.Node):
-		v.reason = "writer unreachable"
-	case s.restarted(writer):
-		v.reason = "writer restarted"
-	case d.Shunned(writer.Node) && d.Fit(s.log.ID()):
-		v.reason = "writer's disk stuck"
-	case s.sealed >= s.segment.Epoch:
-		v = verdict{reason: "left sealed", wait: finishAfter, branch: tally.SealedByRival}
-	default:
-		return verdict{}
-	}
-	// Replicas try one after another: first those that still have the shard's state.
-	place := func(i int) int {
-		if r := s.segment.Replicas[i]; !d.Fit(r.Node) || s.restarted(r) {
-			return i + shardmap.Copies
-		}
-		return i
-	}
-	own := place(slices.IndexFunc(s.segment.Replicas, func(r shardmap.Replica) bool { return r.Node == s.log.ID() }))
-	for i, r := range s.segment.Replicas {
-		if place(i) < own && d.Fit(r.Node) {
-			v.wait += stagger
+func (s *Shard) view() placement.Shard {
+	view := placement.Shard{ID: s.ID, Shard: s.Info(), Sealed: s.sealed >= s.segment.Epoch, Writing: s.writer != nil && s.open()}
+	if view.Writing {
+		for i, f := range s.writer.followers {
+			view.Followers[i] = placement.Follower{Ready: f.ready, LeftBehind: f.leftBehind}
 		}
 	}
-	return v
+	return view
 }
 
-func (s *Shard) restarted(r shardmap.Replica) bool {
-	boot := s.log.detector.Boot(r.Node)
-	return boot != 0 && boot != r.Boot
-}
-
-// judgeAsWriter looks for better replicas, and then for a better writer.
-func (s *Shard) judgeAsWriter() verdict {
-	d, self := s.log.detector, s.log.ID()
-	if d.Health(self).Leaving {
-		if heir := s.heir(d.Fit); heir != 0 {
-			return verdict{reason: writerStopping, heir: heir, paced: true, branch: tally.Handover}
-		}
-		return verdict{}
+// successors returns the next epoch's replicas. Its writer is the one that the recovery
+// began with, or else a replica that has nothing to catch up on, this node if possible.
+func (s *Shard) successors() []shardmap.Replica {
+	r, self := s.recovery, s.log.ID()
+	candidates := []shardmap.NodeID{r.writer}
+	if s.Ready() {
+		candidates = append(candidates, self)
 	}
-	want := s.replicasFor(self)
-	if !d.Fit(self) || len(want) < 2 {
-		return verdict{}
-	}
-	if s.Info().IsAbandoned() {
-		// Now, while it can show that the epoch is open, the end needn't be a guess.
-		return verdict{reason: "epoch store rebuilt", heir: self}
-	}
-	v := verdict{heir: self, wait: replaceAfter, paced: true}
-	for _, f := range s.writer.followers {
-		switch {
-		case d.Health(f.Node).Leaving && d.Reachable(f.Node):
-			return verdict{reason: "follower stopping", heir: self, paced: true}
-		case f.leftBehind:
-			v.reason, v.branch = "follower left behind", tally.FollowerLeft
-		case d.Fit(f.Node) && s.restarted(f.Replica):
-			// Until it is replaced, no one else could close this epoch without the writer.
-			return verdict{reason: "follower restarted", heir: self}
-		case !d.Fit(f.Node):
-			v.reason = "follower failed"
+	for _, reply := range r.answers {
+		if reply.Ready {
+			candidates = append(candidates, reply.From.Node)
 		}
 	}
-	switch {
-	case v.reason != "":
-		return v
-	case slices.ContainsFunc(want, func(r shardmap.Replica) bool { return !slices.Contains(s.segment.Replicas, r) }):
-		return verdict{reason: "replica moving home", heir: self, paced: true}
+	candidates = slices.Concat(candidates, []shardmap.NodeID{self}, s.Info().Homes)
+	for _, member := range s.log.Map.Members {
+		candidates = append(candidates, member.ID)
 	}
-	if heir := s.heir(d.Steady); heir != 0 && s.homeRank(heir) < s.homeRank(self) {
-		return verdict{reason: writerMovingHome, wait: homecoming, heir: heir, paced: true, branch: tally.Handover}
-	}
-	return verdict{}
+	return s.log.cluster.Successors(s.view(), candidates)
 }

@@ -21,9 +21,9 @@ const (
 // tail copied (copy.go) and proposes the close (close.go). Any node may run one, twice
 // or against a rival, and the map's compare-and-set picks the end that counts.
 type recovery struct {
-	reason string
-	// heir is the writer wanted for the next epoch, or 0 for any that is ready.
-	heir shardmap.NodeID
+	reason shardmap.Reason
+	// writer is the one wanted for the next epoch, or 0 for any that is ready.
+	writer shardmap.NodeID
 	// confirmed means that the epoch was known to be open just before the
 	// recovery began, which rules out a close that a rebuilt map lacks.
 	confirmed      bool
@@ -38,9 +38,9 @@ type recovery struct {
 	evidence  Evidence
 }
 
-func (s *Shard) startRecovery(reason string, heir shardmap.NodeID) {
+func (s *Shard) startRecovery(reason shardmap.Reason, writer shardmap.NodeID) {
 	confirmed := s.Info().IsAbandoned() && s.Staleness() < shardmap.RebuildDelay
-	s.recovery = &recovery{reason: reason, heir: heir, confirmed: confirmed, began: s.log.Now()}
+	s.recovery = &recovery{reason: reason, writer: writer, confirmed: confirmed, began: s.log.Now()}
 	if !slices.Contains(s.log.recovering, s) {
 		s.log.recovering = append(s.log.recovering, s)
 	}
@@ -51,13 +51,49 @@ func (s *Shard) endRecovery(next shardmap.Segment) {
 	if r := s.recovery; r != nil && r.decidedAt != 0 && next.Epoch == s.segment.Epoch+1 && next.Start != r.tail.To {
 		s.log.Count(tally.RivalClosed)
 	}
+	if s.recovery != nil {
+		s.log.noteEnded(s)
+	}
 	s.recovery = nil
+}
+
+// endedEpochs sums up, for the log, the recoveries of one kind that a new map has ended.
+type endedEpochs struct {
+	reason   shardmap.Reason
+	writer   string
+	evidence Evidence
+	shards   []record.ShardID
+	// longest is the most time that any took, from its seal.
+	longest time.Duration
+}
+
+func (l *Log) noteEnded(s *Shard) {
+	r := s.recovery
+	i := slices.IndexFunc(l.ended, func(e endedEpochs) bool {
+		return e.reason == r.reason && e.writer == s.segment.WriterAddr && e.evidence == r.evidence
+	})
+	if i < 0 {
+		i, l.ended = len(l.ended), append(l.ended, endedEpochs{reason: r.reason, writer: s.segment.WriterAddr, evidence: r.evidence})
+	}
+	e := &l.ended[i]
+	e.shards, e.longest = append(e.shards, s.ID), max(e.longest, l.Now()-r.began)
+}
+
+func (l *Log) logEnded() {
+	for _, e := range l.ended {
+		l.Log.Info("ended epochs", "reason", e.reason.String(), "writer", e.writer, "evidence", e.evidence.String(), "took", e.longest, "shards", e.shards)
+	}
+	l.ended = nil
 }
 
 func (l *Log) pressRecoveries(now time.Duration) {
 	l.recovering = slices.DeleteFunc(l.recovering, func(s *Shard) bool { return s.recovery == nil })
+	// A close that was proposed to the last leader is probably lost.
+	leader := l.store.Leader()
+	newLeader := leader != l.leader && leader != 0
+	l.leader = leader
 	for _, s := range l.recovering {
-		if now-s.recovery.pressed >= pressEvery {
+		if newLeader || now-s.recovery.pressed >= pressEvery {
 			s.press(now)
 		}
 	}
@@ -68,7 +104,7 @@ func (s *Shard) press(now time.Duration) {
 	r := s.recovery
 	if r.decidedAt != 0 && !r.safe() && now-r.decidedAt > copyPatience {
 		s.log.Count(tally.RecoveryRepeated)
-		*r = recovery{reason: r.reason, heir: r.heir, confirmed: r.confirmed}
+		*r = recovery{reason: r.reason, writer: r.writer, confirmed: r.confirmed, began: r.began}
 	}
 	r.pressed = now
 	if r.decidedAt == 0 && s.decide(now) && !r.safe() {

@@ -137,7 +137,7 @@ func (l *Log) repairProblem() string {
 // continueRepair starts to copy the next page, if it is time for one.
 func (l *Log) continueRepair(now time.Duration) {
 	r := &l.repair
-	if len(r.plan) == 0 && !r.copying && now-r.plannedAt >= planEvery {
+	if !r.copying && now-r.plannedAt >= planEvery {
 		l.planRepair(now)
 	}
 	// Ticks are coarse, so a little unused time may be made up.
@@ -160,11 +160,16 @@ func (l *Log) continueRepair(now time.Duration) {
 	}
 }
 
+// planRepair adds to the plan the shards that have come to lack something. They must not
+// wait for the others to finish, or their newest records would arrive after the others' oldest.
 func (l *Log) planRepair(now time.Duration) {
 	l.repair.plannedAt = now
-	usage := l.Disk.Usage()
+	usage, planned := l.Disk.Usage(), map[*Shard]bool{}
+	for _, r := range l.repair.plan {
+		planned[r.shard] = true
+	}
 	for _, s := range l.shards {
-		if !s.hasRoomToRepair(usage) {
+		if planned[s] || !s.hasRoomToRepair(usage) {
 			continue
 		}
 		if gaps := s.gaps(); len(gaps) > 0 {

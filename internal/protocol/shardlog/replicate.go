@@ -58,9 +58,7 @@ func (l *Log) storeAndSend() {
 			return
 		}
 		if s.tail < s.window.end() {
-			records, bytes := s.window.records(s.tail, s.window.end(), math.MaxInt)
-			l.Disk.Append(record.Run{Shard: s.ID, Epoch: s.segment.Epoch, First: s.tail, Records: records})
-			s.tail = s.window.end()
+			bytes := s.store()
 			batch, batchBytes = append(batch, stored{s, s.segment.Epoch, s.tail}), batchBytes+bytes
 		}
 		if s.writer != nil {
@@ -78,6 +76,16 @@ func (l *Log) storeAndSend() {
 			b.shard.onSynced(b.epoch, b.tail)
 		}
 	})
+}
+
+// store gives the disk the records of the window that it has not been given, and returns their size.
+func (s *Shard) store() (bytes int) {
+	records, bytes := s.window.records(s.tail, s.window.end(), math.MaxInt)
+	if len(records) > 0 {
+		s.log.Disk.Append(record.Run{Shard: s.ID, Epoch: s.segment.Epoch, First: s.tail, Records: records})
+		s.tail = s.window.end()
+	}
+	return bytes
 }
 
 // replicate sends each follower what it has not been sent.

@@ -11,9 +11,14 @@ import (
 // sendSeals asks the replicas that have not replied. It also asks again those that
 // replied after a restart, since an operator may vouch for their disks at any time.
 func (s *Shard) sendSeals() {
+	lane := peer.Control
+	if s.writer != nil {
+		// Behind the writer's records. A follower that was sealed first would have to fetch them.
+		lane = peer.Replication
+	}
 	for _, replica := range s.segment.Replicas {
 		if reply := replyOf(s.recovery.answers, replica.Node); reply == nil || reply.From != replica {
-			e := s.log.ToNode(replica.Node, peer.Control)
+			e := s.log.ToNode(replica.Node, lane)
 			e.Seals = append(e.Seals, s.at())
 		}
 	}
@@ -25,9 +30,13 @@ func (s *Shard) seal(epoch record.Epoch) { s.sealed = max(s.sealed, epoch) }
 // onSeal answers with what this node has, once that is all synced. This is the
 // only place where a tail is read, so a tail is never read before it is final.
 func (s *Shard) onSeal(from peer.Sender, at peer.At) {
+	current := s.isReplica && at == s.at()
+	if current && s.open() && s.writer == nil {
+		s.store() // The records that came with the seal.
+	}
 	s.seal(at.Epoch)
-	s.log.sync(func() {
-		answer := peer.Sealed{
+	answer := func() {
+		sealed := peer.Sealed{
 			At:      at,
 			Held:    s.log.Disk.Held(s.ID, at.Epoch),
 			Commit:  s.log.Disk.Checkpointed(s.ID),
@@ -36,11 +45,16 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 			Damaged: s.log.DiskDamaged(),
 		}
 		if s.isReplica && at == s.at() {
-			answer.Tail, answer.Commit = s.tail, max(answer.Commit, s.commit)
+			sealed.Tail, sealed.Commit = s.tail, max(sealed.Commit, s.commit)
 		}
 		e := s.log.To(from.Addr, peer.Control)
-		e.Sealed = append(e.Sealed, answer)
-	})
+		e.Sealed = append(e.Sealed, sealed)
+	}
+	if current && s.synced == s.tail {
+		answer()
+	} else {
+		s.log.sync(answer)
+	}
 }
 
 func (s *Shard) onSealed(from peer.Sender, m peer.Sealed) {

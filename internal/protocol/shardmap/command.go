@@ -16,6 +16,13 @@ type Command struct {
 	Advance  *Advance       `cbor:"4,keyasint,omitempty"`
 	Losses   []Loss         `cbor:"5,keyasint,omitempty"`
 	Tokens   *access.Change `cbor:"6,keyasint,omitempty"`
+	Reorders []Reorder      `cbor:"7,keyasint,omitempty"`
+}
+
+// A Reorder puts a shard's homes in another order, if they are still these nodes.
+type Reorder struct {
+	Shard record.ShardID `cbor:"1,keyasint"`
+	Homes []NodeID       `cbor:"2,keyasint"`
 }
 
 // Close is the compare-and-set that fixes an epoch's end and opens the next.
@@ -24,7 +31,7 @@ type Close struct {
 	Epoch    record.Epoch   `cbor:"2,keyasint"`
 	End      record.Offset  `cbor:"3,keyasint"`
 	Replicas []Replica      `cbor:"4,keyasint"`
-	Reason   string         `cbor:"5,keyasint"`
+	Reason   Reason         `cbor:"7,keyasint"`
 	// Confirmed says that an abandoned epoch was found to be open after all. Without
 	// it, the End of such an epoch is a guess: more records may have followed.
 	Confirmed bool `cbor:"6,keyasint,omitempty"`
@@ -65,6 +72,9 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	for _, loss := range c.Losses {
 		next.accept(loss)
 	}
+	for _, r := range c.Reorders {
+		next.reorder(r)
+	}
 	if c.Tokens != nil {
 		next.Tokens = m.Tokens.Apply(*c.Tokens)
 	}
@@ -93,6 +103,13 @@ func (m *Map) close(c Close) {
 		Epoch: c.Epoch + 1, Start: c.End, Replicas: c.Replicas, WriterAddr: m.Addr(c.Replicas[0].Node), Reason: c.Reason,
 	})
 	s.prune()
+}
+
+func (m *Map) reorder(r Reorder) {
+	sorted := func(homes []NodeID) []NodeID { return slices.Sorted(slices.Values(homes)) }
+	if m.HasShard(r.Shard) && slices.Equal(sorted(r.Homes), sorted(m.Shards[r.Shard].Homes)) {
+		m.edit(r.Shard).Homes = r.Homes
+	}
 }
 
 // Accepted reports whether the map has given l up.

@@ -21,8 +21,7 @@ type Segment struct {
 	Replicas []Replica `cbor:"3,keyasint"`
 	// WriterAddr outlives the writer's membership, for the answers to retries.
 	WriterAddr string `cbor:"4,keyasint"`
-	// Reason tells an operator why the epoch began.
-	Reason string `cbor:"5,keyasint"`
+	Reason     Reason `cbor:"6,keyasint,omitempty"`
 }
 
 // Writer returns the segment's writer, or zero in epoch 0.
@@ -117,11 +116,19 @@ const recentSegments = 4
 
 // prune drops the segments that hold no retained record.
 func (s *Shard) prune() {
-	var kept []Segment
-	for i, seg := range s.Segments {
+	needed := func(i int) bool {
 		span := s.Span(i)
-		if span.To > max(span.From, s.Horizon) || i >= len(s.Segments)-recentSegments {
-			kept = append(kept, seg)
+		return span.To > max(span.From, s.Horizon) || i >= len(s.Segments)-recentSegments
+	}
+	first := 0
+	for first < len(s.Segments) && needed(first) {
+		first++
+	}
+	// Most calls drop nothing, and so copy nothing.
+	kept := slices.Clip(s.Segments[:first])
+	for i := first; i < len(s.Segments); i++ {
+		if needed(i) {
+			kept = append(kept, s.Segments[i])
 		}
 	}
 	s.Segments = kept

@@ -13,6 +13,12 @@ func branch(name string) Branch {
 	return Branch(name)
 }
 
+// Judging nodes, and placing their work.
+var (
+	FoundSlow = branch("node_found_slow")
+	Balanced  = branch("homes_reordered")
+)
+
 // Changing the epoch.
 var (
 	Takeover         = branch("takeover")

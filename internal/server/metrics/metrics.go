@@ -56,6 +56,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	s := scrape(out)
 	s.health(status)
+	s.faults(status)
 	s.shards(status)
 	s.work(status)
 	s.commitWaits(status)
@@ -99,6 +100,20 @@ func (s scrape) health(status *api.NodeStatus) {
 	why := describe("expiry_held_reason", "Whether expiry is on hold for this reason.", "reason")
 	for _, reason := range api.HoldReasons {
 		s <- prometheus.MustNewConstMetric(why, prometheus.GaugeValue, oneIf(status.ExpiryHeldReason == string(reason)), string(reason))
+	}
+}
+
+// faults has series only for the members that have a fault, or have had one lately.
+func (s scrape) faults(status *api.NodeStatus) {
+	fault := describe("member_fault_seconds", "How long this node has found a member at fault, and what is wrong now.", "member", "fault")
+	probation := describe("member_probation_seconds", "How much longer a member must be well to get its work back.", "member")
+	for _, m := range status.Members {
+		if m.Fault != "" {
+			s <- prometheus.MustNewConstMetric(fault, prometheus.GaugeValue, float64(m.FaultMs)/1000, m.Address, m.Fault)
+		}
+		if m.ProbationMs > 0 {
+			s <- prometheus.MustNewConstMetric(probation, prometheus.GaugeValue, float64(m.ProbationMs)/1000, m.Address)
+		}
 	}
 }
 

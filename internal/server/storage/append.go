@@ -38,6 +38,8 @@ type appender struct {
 	runs    []record.Run
 	queued  uint64
 	waiters []waiter
+	// testWanted is set if the next commit must reach the disk even if it has no runs.
+	testWanted bool
 }
 
 // A waiter is a call of Sync, made when after runs had been queued.
@@ -71,6 +73,14 @@ func (a *appender) sync(done func()) {
 	a.wake.notify()
 }
 
+func (a *appender) testSync(done func()) {
+	a.mu.Lock()
+	a.testWanted = true
+	a.waiters = append(a.waiters, waiter{a.queued, done})
+	a.mu.Unlock()
+	a.wake.notify()
+}
+
 // wait returns once the Store is closing and what was queued has been written.
 func (a *appender) wait() { <-a.stopped }
 
@@ -88,8 +98,13 @@ func (a *appender) run() {
 		}
 		a.mu.Lock()
 		runs, a.runs = a.runs, runs[:0]
+		test := a.testWanted
+		a.testWanted = false
 		a.mu.Unlock()
 
+		if test && len(runs) == 0 {
+			a.writeTestBlock()
+		}
 		began := time.Now()
 		a.commit(runs)
 		clear(runs)
@@ -111,6 +126,26 @@ func (a *appender) commit(runs []record.Run) {
 		if a.log.closeIfFull(&a.log.live) {
 			a.janitor.notify()
 		}
+	}
+}
+
+// testName is a file of one block that holds nothing, and is written only to time the disk.
+const testName = "sync-test"
+
+// writeTestBlock takes as long as the disk would over a small batch. Errors are left for
+// the next real write to find: a node must not stop for a file that it doesn't need.
+func (a *appender) writeTestBlock() {
+	dir := a.log.env.dir
+	if a.log.space.isFull() {
+		return
+	}
+	f, err := dir.fs.OpenReadWrite(dir.join(testName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	if _, err := f.WriteAt(make([]byte, 4096), 0); err == nil {
+		_ = f.SyncData()
 	}
 }
 

@@ -3,6 +3,7 @@
 // A data directory holds:
 //
 //	tideline.lock           held while a Store is open
+//	sync-test               a block that is written only to time an idle disk
 //	identity.0, identity.1  format version, node id and cluster id, twice
 //	log/N-SALT.log          records of all shards; N orders the files by their records' age
 //	log/N-SALT.idx          the sidecar: the index of a closed log file
@@ -224,6 +225,9 @@ func (s *Store) Append(run record.Run) { s.appender.append(run) }
 
 // Sync implements disk.Disk.
 func (s *Store) Sync(done func()) { s.appender.sync(done) }
+
+// TestSync implements disk.Disk.
+func (s *Store) TestSync(done func()) { s.appender.testSync(done) }
 
 // Backfill implements disk.Disk.
 func (s *Store) Backfill(run record.Run, age time.Duration, done func()) {

@@ -46,9 +46,10 @@ type Disk struct {
 	// foundBefore is how much damage had been found on the image when this boot began.
 	foundBefore int
 
-	unsynced []record.Run
-	synced   int     // How many runs have left unsynced.
-	saves    []*save // Under way: a crash may or may not complete each.
+	unsynced    []record.Run
+	syncIsEmpty bool
+	synced      int     // How many runs have left unsynced.
+	saves       []*save // Under way: a crash may or may not complete each.
 
 	usage    disk.Usage    // As last reported.
 	measured time.Duration // When usage.Excess was worked out.
@@ -98,9 +99,19 @@ func (d *Disk) Append(run record.Run) {
 }
 
 func (d *Disk) Sync(done func()) {
+	d.syncIsEmpty = len(d.unsynced) == 0
+	d.TestSync(done)
+	d.syncIsEmpty = false
+}
+
+func (d *Disk) TestSync(done func()) {
 	queued := d.synced + len(d.unsynced)
 	d.driver.Perform(Log, func() bool { return d.syncThrough(queued) }, done)
 }
+
+// SyncIsEmpty tells a Driver, during Perform, that the operation is a Sync with nothing
+// to write. A real one doesn't reach the device, however slow that is.
+func (d *Disk) SyncIsEmpty() bool { return d.syncIsEmpty }
 
 // syncThrough syncs runs until count have been, and reports whether they all had room.
 func (d *Disk) syncThrough(count int) bool {

@@ -16,9 +16,16 @@ function repair(node) {
   return [bar, `${count(left)} to copy`];
 }
 
+function state(node) {
+  const seconds = ms => Math.ceil(Number(ms) / 1000);
+  if (!node.up) return ["bad", "no answer"];
+  if (node.fault) return ["bad", `${node.fault} for ${seconds(node.fault_ms)} s`];
+  if (Number(node.probation_ms)) return ["warn", `on probation, ${seconds(node.probation_ms)} s left`];
+  return [node.state === "active" ? "good" : "warn", node.state];
+}
+
 function row(node, leader) {
   const known = text => (node.up ? text : "–");
-  const tone = !node.up ? "bad" : node.state === "active" ? "good" : "warn";
   const figures = [
     node.writes, node.replicas, node.homes,
     known(count(node.leases)), known(count(node.subscriptions)), known(bytes(Number(node.disk_bytes))),
@@ -26,7 +33,7 @@ function row(node, leader) {
   return el("tr", "",
     el("td", "", dot(node.address), node.address),
     el("td", "", node.zone || "–"),
-    el("td", tone, node.up ? node.state : "no answer"),
+    el("td", ...state(node)),
     el("td", "", node.address === leader ? "leader" : node.voter ? "voter" : "learner"),
     ...figures.map(figure => el("td", "n", figure)),
     el("td", "", ...(node.up ? repair(node) : ["–"])));

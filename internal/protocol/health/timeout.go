@@ -1,0 +1,42 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+const (
+	// A node may be silent for this many times the jitter of the latest node, or of the median one.
+	ofWorstJitter  = 2
+	ofMedianJitter = 4
+	// One late node can stretch the timeout to OneLate times its least, and a
+	// cluster in which most are late to allLate times.
+	OneLate = 4
+	allLate = 50
+)
+
+// Jitter is the worst recent lateness of one node's heartbeats. It fades with time.
+type Jitter time.Duration
+
+// Note takes how late a heartbeat was.
+func (j *Jitter) Note(late time.Duration) { *j = max(*j, Jitter(late)) }
+
+// Fade lets time pass.
+func (j *Jitter) Fade(step time.Duration) {
+	*j -= Jitter(float64(*j) * float64(step) / float64(timing.JitterMemory))
+}
+
+// Timeout returns how long a node may be silent before it is suspected, given the
+// jitter of each node that is watched, this one included. It sorts jitters.
+//
+// Detection is most of a failover, so the timeout is short while everything is on
+// time. Any late node lengthens it a little, since nodes tend to share what delays
+// them. Only when most are late does it grow to seconds: the cause is then overload or
+// the network, and a failover would add to the trouble.
+func Timeout(least time.Duration, jitters []Jitter) time.Duration {
+	slices.Sort(jitters)
+	worst, median := time.Duration(jitters[len(jitters)-1]), time.Duration(jitters[(len(jitters)-1)/2])
+	return max(least, min(ofWorstJitter*worst, OneLate*least), min(ofMedianJitter*median, allLate*least))
+}

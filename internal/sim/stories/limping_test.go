@@ -1,0 +1,204 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/sim"
+)
+
+var five = sim.Config{Nodes: 5, Shards: 20}
+
+// trickle appends to every shard ten times a second, and fails the story if an append
+// does. It returns a function that gives the longest wait since it was last called.
+func (s *story) trickle() (longestWait func() time.Duration) {
+	var longest time.Duration
+	for shard := range s.Map().Shards {
+		stream := s.NameIn(record.ShardID(shard))
+		s.Every(100*time.Millisecond+time.Duration(shard)*time.Millisecond, func() {
+			sent := s.Now()
+			s.client.Append(stream, s.client.Unique()).Then = func(op *sim.Op) {
+				s.expect(op.Err == nil, "an append failed: %v", op.Err)
+				longest = max(longest, s.Now()-sent)
+			}
+		})
+	}
+	return func() time.Duration {
+		defer func() { longest = 0 }()
+		return longest
+	}
+}
+
+// roles counts the shards that a node writes, and those that it is a replica of.
+func (s *story) roles(n *sim.Node) (writes, replicates int) {
+	for shard := range s.Map().Shards {
+		switch slices.Index(s.Replicas(record.ShardID(shard)), n) {
+		case 0:
+			writes, replicates = writes+1, replicates+1
+		case 1, 2:
+			replicates++
+		}
+	}
+	return writes, replicates
+}
+
+// epochs sums all shards' epochs, and so rises by one with each change.
+func (s *story) epochs() (sum record.Epoch) {
+	for _, shard := range s.Map().Shards {
+		sum += shard.Open().Epoch
+	}
+	return sum
+}
+
+// throttle lets a node run for only the end of each period, until lift is called.
+func (s *story) throttle(n *sim.Node, stopped, period time.Duration) (lift func()) {
+	var lifted bool
+	s.Every(period, func() {
+		if !lifted {
+			n.Pause()
+			s.After(stopped, n.Resume)
+		}
+	})
+	return func() { lifted = true }
+}
+
+func TestALimpingNodeIsRelievedAndEarnsItsWorkBack(t *testing.T) {
+	faults := map[string]func(*story, *sim.Node) (heal func()){
+		"short of CPU": func(s *story, n *sim.Node) func() { return s.throttle(n, 90*time.Millisecond, 100*time.Millisecond) },
+		"slow disk":    func(_ *story, n *sim.Node) func() { n.SlowDisk(160 * time.Millisecond); return n.ResumeDisk },
+		"stuck disk":   func(_ *story, n *sim.Node) func() { n.StallDisk(); return n.ResumeDisk },
+		"full disk":    func(_ *story, n *sim.Node) func() { n.FillDisk(); return n.ResumeDisk },
+	}
+	for name, strike := range faults {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, five)
+			longestWait := s.trickle()
+			s.Run(15 * time.Second) // Until the load is balanced.
+			n := s.Leader()
+			heal := strike(s, n)
+			s.Run(3 * time.Second)
+			_, replicates := s.roles(n)
+			s.expect(replicates == 0, "%v still serves %d shards", n, replicates)
+			s.expect(longestWait() < time.Second, "an append waited for a second")
+
+			epochs := s.epochs()
+			s.Run(20 * time.Second)
+			s.expect(s.epochs() == epochs, "work went back to a node that was not well")
+			s.expect(longestWait() < 10*time.Millisecond, "appends still wait for it")
+			s.expect(!slices.Contains(s.Voters(), n), "it still votes")
+			for _, member := range s.Leader().Status().Members {
+				want := map[bool]string{true: name}[member.Address == n.Addr]
+				s.expect(member.Fault == want && member.Relieved == (want != ""), "the status says %v", member)
+			}
+
+			heal()
+			s.until(func() bool { _, replicates = s.roles(n); return replicates > 0 })
+			s.Run(500 * time.Millisecond)
+			writes, replicates := s.roles(n)
+			s.expect(writes == 0 && replicates < 8, "at first it got %d of 12 shards, and writes %d", replicates, writes)
+			s.Settle()
+		})
+	}
+}
+
+func TestOfThreeNodesASlowOneStaysAFollowerAndAFullOneDoesNot(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 6})
+	s.trickle()
+	n := s.Nodes[0]
+	n.SlowDisk(100 * time.Millisecond)
+	s.Run(5 * time.Second)
+	writes, replicates := s.roles(n)
+	s.expect(writes == 0 && replicates == 6, "slow, it writes %d shards and serves %d", writes, replicates)
+
+	n.FillDisk()
+	s.Run(time.Second)
+	_, replicates = s.roles(n)
+	s.expect(replicates == 0, "full, it serves %d shards", replicates)
+	n.ResumeDisk()
+	s.Settle()
+}
+
+func TestAFlappingNodeSoonGetsNoMoreWork(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		t.Run(map[int]string{3: "three nodes", 5: "five nodes"}[nodes], func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: nodes, Shards: 10})
+			s.trickle()
+			lift := s.throttle(s.Leader(), 1200*time.Millisecond, 8*time.Second)
+			s.Run(30 * time.Second)
+			epochs := s.epochs()
+			s.Run(40 * time.Second)
+			s.expect(s.epochs() == epochs, "%d more epochs ended", s.epochs()-epochs)
+			lift()
+			s.Settle()
+		})
+	}
+}
+
+func TestWhenEveryNodeIsSlowNothingMoves(t *testing.T) {
+	troubles := map[string]func(*story){
+		"disks": func(s *story) {
+			for _, n := range s.Nodes {
+				n.SlowDisk(100 * time.Millisecond)
+			}
+		},
+		"a lossy network": func(s *story) { s.Weather = sim.Weather{Lost: 0.05, Late: 0.05, Lateness: 400 * time.Millisecond} },
+		"growing overload": func(s *story) {
+			began := s.Now()
+			var starve func(n *sim.Node)
+			starve = func(n *sim.Node) {
+				n.Pause()
+				s.After(s.Between(0, min((s.Now()-began)/10, 500*time.Millisecond)), func() {
+					n.Resume()
+					s.After(s.Between(time.Millisecond, 20*time.Millisecond), func() { starve(n) })
+				})
+			}
+			for _, n := range s.Nodes {
+				starve(n)
+			}
+		},
+	}
+	for name, start := range troubles {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, five)
+			s.trickle()
+			s.Run(10 * time.Second)
+			epochs := s.epochs()
+			start(s)
+			s.Run(20 * time.Second)
+			s.expect(s.epochs() == epochs, "%d epochs ended", s.epochs()-epochs)
+		})
+	}
+}
+
+func TestWritersArePlacedByLoad(t *testing.T) {
+	s := begin(t, five)
+	crowded := s.Writer(0)
+	var hot []record.ShardID
+	for shard := range record.ShardID(five.Shards) {
+		if s.Writer(shard) == crowded {
+			hot = append(hot, shard)
+			stream := s.NameIn(shard)
+			s.Every(100*time.Millisecond, func() {
+				var events []string
+				for range 20 {
+					events = append(events, s.client.Unique())
+				}
+				s.client.Append(stream, events...)
+			})
+		}
+	}
+	s.Run(40 * time.Second)
+	s.expectReached(tally.Balanced)
+	writers := map[*sim.Node]bool{}
+	for _, shard := range hot {
+		writers[s.Writer(shard)] = true
+	}
+	s.expect(len(writers) >= len(hot)-1, "%d hot shards have %d writers", len(hot), len(writers))
+
+	epochs := s.epochs()
+	s.Run(45 * time.Second)
+	s.expect(s.epochs() == epochs, "writers went on moving")
+}
