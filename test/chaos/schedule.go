@@ -83,7 +83,7 @@ func nodeFlags(w *workload.Workload) []string {
 	}
 	return []string{
 		"--away-after=" + awayAfter,
-		"--suspicion=" + pick(random, "250ms", "250ms", "50ms"),
+		"--suspicion=" + pick(random, "60ms", "60ms", "30ms"),
 	}
 }
 

@@ -59,9 +59,10 @@ func TestAFullShardRefusesGrowthAndNothingElse(t *testing.T) {
 
 func TestTheRegistryTakesOnlySoMuchOfAFullDisk(t *testing.T) {
 	s := begin(t, sim.Config{})
-	_, follower, _ := s.cast()
+	_, a, b := s.cast()
 	instance := s.client.Register(billing, "a", time.Hour).Must()
-	follower.FillDisk()
+	a.FillDisk()
+	b.FillDisk() // One alone would be left out of the epoch.
 	s.untilSaid("nearly full")
 	s.Run(100 * time.Millisecond)
 
@@ -78,9 +79,11 @@ func TestTheRegistryTakesOnlySoMuchOfAFullDisk(t *testing.T) {
 	s.saveCursor("reader", []byte{}).Must()
 	s.expectError(s.saveCursor("reader", []byte{}), session.ErrRefused, session.ErrFull) // It removes nothing.
 
-	follower.ResumeDisk()
+	a.ResumeDisk()
+	b.ResumeDisk()
 	s.Run(time.Second)
-	follower.FillDisk()
+	a.FillDisk()
+	b.FillDisk()
 	s.Run(time.Second)
 	s.saveCursor("reader", largestCursor).Must() // Each time that a disk fills, the allowance is new.
 }

@@ -8,11 +8,11 @@ import (
 )
 
 // hiccup freezes the writer for longer than the shortest timeout, though not for
-// the whole --suspicion, and reports whether that cost it the shard.
+// twice that, and reports whether that cost it the shard.
 func (s *story) hiccup() (deposed bool) {
 	writer, epoch := s.Writer(0), s.Epoch(0)
 	writer.Pause()
-	s.Run(180 * time.Millisecond)
+	s.Run(85 * time.Millisecond)
 	writer.Resume()
 	s.Run(time.Second)
 	return s.Epoch(0) != epoch

@@ -176,13 +176,15 @@ func TestAStuckDiskCostsItsNodeTheShard(t *testing.T) {
 	s.end("on the followers", "on the stand-in")
 }
 
+// One full disk is left out of the epoch. With two of three, there is nowhere to go.
 func TestAFullDiskRefusesEventsAndNothingElse(t *testing.T) {
 	s := begin(t, sim.Config{})
-	writer, a, _ := s.cast()
+	writer, a, b := s.cast()
 	s.save("fits")
 	s.client.Keep(s.client.Register(billing, "old", 2*time.Second).Must())
 
 	a.FillDisk()
+	b.FillDisk()
 	s.untilSaid("nearly full")
 	s.Run(100 * time.Millisecond)
 	s.expectError(s.client.Append(orders, "doesn't fit"), session.ErrRefused, session.ErrFull)
@@ -194,6 +196,7 @@ func TestAFullDiskRefusesEventsAndNothingElse(t *testing.T) {
 	s.expectList(s.client.Read(orders), "fits")
 
 	a.ResumeDisk()
+	b.ResumeDisk()
 	s.Run(100 * time.Millisecond)
 	s.save("fits again")
 	s.end("fits", "fits again")
