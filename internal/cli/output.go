@@ -1,14 +1,17 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -63,13 +66,25 @@ func (o *output) table(rows [][]any) error {
 	for _, row := range rows {
 		cells := make([]string, len(row))
 		for i, cell := range row {
-			if cells[i] = fmt.Sprint(cell); cells[i] == "" {
-				cells[i] = "-"
-			}
+			cells[i] = cmp.Or(printable(fmt.Sprint(cell)), "-")
 		}
 		fmt.Fprintln(w, strings.Join(cells, "\t"))
 	}
 	return w.Flush()
+}
+
+// printable escapes the characters that a terminal would act on. Tenants choose endpoints
+// and metadata, and could otherwise forge lines of an operator's output.
+func printable(text string) string {
+	var b strings.Builder
+	for _, r := range text {
+		if unicode.IsGraphic(r) {
+			b.WriteRune(r)
+		} else {
+			b.WriteString(strings.Trim(strconv.QuoteRune(r), "'"))
+		}
+	}
+	return b.String()
 }
 
 // position is where a record is, in JSON.
@@ -110,7 +125,7 @@ func describe(in client.Instance) string {
 	if text = strings.TrimSpace(text); in.Draining {
 		text += " (draining)"
 	}
-	return text
+	return printable(text)
 }
 
 // record prints an event or a registry change. As text, an event is its bare
