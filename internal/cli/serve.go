@@ -80,7 +80,6 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.Var(&s.maxEventBytes, "max-event-bytes", "the largest event that a new cluster takes")
 	f.Var(&s.maxBytes, "max-bytes", "shorten retention to keep this node's log under a size, like 500GiB (default: no limit)")
 	f.DurationVar(&c.Node.Tuning.Suspicion, "suspicion", 0, "the shortest silence after which a node's shards move; it grows by itself while nodes are late (default 60ms)")
-	f.BoolVar(&c.Node.Tuning.HeartbeatsOnly, "heartbeats-only", false, "judge other nodes by their heartbeats alone, and not by their work")
 	f.DurationVar(&c.Node.Tuning.AwayAfter, "away-after", 0, "how long a node may be gone before its history is copied elsewhere, and the longest that expiry is held (default 5m)")
 	f.Var(&s.repairRate, "repair-rate", "the most that repair copies to this node each second, like 100MiB")
 	f.IntVar(&c.Limits.Connections, "max-connections", guard.DefaultLimits.Connections, "the most connections of one token, and the most calls over gRPC and HTTP")

@@ -28,8 +28,6 @@ type Config struct {
 	// Suspicion is the shortest silence after which a node is suspected.
 	Suspicion        time.Duration
 	LongestProbation time.Duration
-	// HeartbeatsOnly judges a node by its heartbeats and its own word, and not by its work.
-	HeartbeatsOnly bool
 }
 
 // A Detector's times are on its own clock, which stops while the node doesn't run.

@@ -47,7 +47,7 @@ func (d *Detector) Beat(health peer.Health) {
 		}
 		personal := beat
 		personal.Echo, personal.Far = peer.Echo{Boot: s.boot, Sequence: s.beat.Sequence}, s.far
-		if d.Partner(member.ID) && !d.HeartbeatsOnly {
+		if d.Partner(member.ID) {
 			personal.Ping = d.ping(s)
 		}
 		s.owed = false
@@ -64,7 +64,7 @@ func (d *Detector) Receive(e *peer.Envelope) {
 	if e.From.Boot != s.boot {
 		return
 	}
-	if !s.suspected && (e.Heartbeat != nil || !d.HeartbeatsOnly) {
+	if !s.suspected {
 		s.heard = d.clock
 	}
 	if e.Pong != nil {

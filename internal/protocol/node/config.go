@@ -53,8 +53,6 @@ type Tuning struct {
 	Suspicion time.Duration
 	// LongestProbation bounds how long a node that keeps failing must be well to get work.
 	LongestProbation time.Duration
-	// HeartbeatsOnly is as in detector.Config.
-	HeartbeatsOnly bool
 	// AwayAfter is how long a node may be down before others take over its history. It
 	// also limits how long a writer that doubts that holders can reach it keeps their leases.
 	AwayAfter time.Duration
