@@ -117,13 +117,34 @@ func (d *Detector) Tick() {
 		}
 	}
 	d.timeout = health.Timeout(d.Suspicion, jitters)
+	allowed := d.timeout
+	if d.deaf() {
+		allowed = max(allowed, health.OneLate*d.Suspicion)
+	}
 	for _, member := range d.host.Map.Members {
-		if member.ID != d.host.ID() && d.overdue(member.ID) {
+		if member.ID != d.host.ID() && d.overdue(member.ID, allowed) {
 			d.suspect(member, "silent")
 		}
 	}
 	d.compareWork(now, step)
 	d.judge(now, step)
+}
+
+// deaf reports whether most of the near nodes have fallen silent together. The likelier
+// cause is then this node's own reading, which may have stalled only for a moment.
+func (d *Detector) deaf() bool {
+	var expected, silent int
+	for _, member := range d.host.Map.Members {
+		s := d.state(member.ID)
+		if member.ID == d.host.ID() || s.suspected || !d.beatsFast(s) {
+			continue
+		}
+		expected++
+		if d.clock-s.heard > d.timeout/2 {
+			silent++
+		}
+	}
+	return 2*silent > expected
 }
 
 // noteLate takes how late a node was. It counts for no more than the present timeout,
@@ -140,9 +161,9 @@ func (d *Detector) needs(member shardmap.Member) bool {
 	})
 }
 
-// overdue reports whether a node has been silent for too long. Any message shows that
+// overdue reports whether a node has been silent for longer than allowed. Any message shows that
 // it runs, but its heartbeats must come too, since seals and votes share their lane.
-func (d *Detector) overdue(id shardmap.NodeID) bool {
+func (d *Detector) overdue(id shardmap.NodeID, allowed time.Duration) bool {
 	s := d.state(id)
 	if !d.beatsFast(s) {
 		return d.clock-s.beatAt > farBeatsMissed*farSlowdown*d.period()
@@ -151,7 +172,7 @@ func (d *Detector) overdue(id shardmap.NodeID) bool {
 	if silence > d.Suspicion && d.accusers(id, unheard) >= 2 {
 		return true // Those two are taking over already. This node's shards need not wait for a longer timeout.
 	}
-	return silence > d.timeout || d.clock-s.beatAt > health.OneLate*d.timeout
+	return silence > allowed || d.clock-s.beatAt > health.OneLate*d.timeout
 }
 
 // beatsFast reports whether a node has been near for long enough to have learnt that

@@ -91,7 +91,8 @@ func (d *Detector) lastWord(id shardmap.NodeID) *peer.Heartbeat {
 
 // fault returns the worst that is wrong with a node, and says it for people.
 func (d *Detector) fault(id shardmap.NodeID) (health.Fault, string) {
-	switch said, heard := d.Health(id), d.Reachable(id); {
+	s, said, heard := d.state(id), d.Health(id), d.Reachable(id)
+	switch {
 	case d.Down(id):
 		return health.Silent, "silent"
 	case heard && said.Stuck:
@@ -100,8 +101,10 @@ func (d *Detector) fault(id shardmap.NodeID) (health.Fault, string) {
 		return health.Full, "full disk"
 	case !d.slow(id):
 		return health.None, ""
-	case d.state(id).work.lag.Slow():
-		return health.Slow, d.state(id).slowness()
+	case s.Fault == health.Slow && s.work.took < s.work.lag.Mean()/2:
+		return health.Slow, s.cause // It is recovering, so its latest work shows no cause.
+	case s.work.lag.Slow():
+		return health.Slow, s.slowness()
 	}
 	return health.Slow, "slow"
 }

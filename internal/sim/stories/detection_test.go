@@ -37,3 +37,14 @@ func TestOneLateNodeMakesTheClusterPatientForAWhile(t *testing.T) {
 	s.Run(time.Minute)
 	s.expect(s.hiccup(), "the delays were never forgotten")
 }
+
+// A node whose reading stalls still sends heartbeats, which would say that it hears no one.
+func TestANodeThatIsDeafForAMomentKeepsItsShards(t *testing.T) {
+	s := begin(t, five)
+	s.Run(30 * time.Second)
+	epochs, unread := s.epochs(), s.Hold(to(s.Writer(0)))
+	s.Run(100 * time.Millisecond)
+	unread.Release()
+	s.Run(time.Second)
+	s.expect(s.epochs() == epochs, "%d epochs ended", s.epochs()-epochs)
+}
