@@ -73,7 +73,7 @@ func (d *Detector) compareWork(now, step time.Duration) {
 
 // slowness says what a slow node's time seems to go on. A pause delays its syncs too.
 func (s *state) slowness() string {
-	switch third := s.work.lag.Mean() / 3; {
+	switch third := min(s.work.lag.Delay(), s.work.lag.Mean()) / 3; {
 	case s.beat.Paused > third && s.beat.Paused > s.beat.Syncing/3:
 		return "short of CPU"
 	case s.beat.Syncing > third:

@@ -101,7 +101,7 @@ func (d *Detector) fault(id shardmap.NodeID) (health.Fault, string) {
 		return health.Full, "full disk"
 	case !d.slow(id):
 		return health.None, ""
-	case s.Fault == health.Slow && s.work.took < s.work.lag.Mean()/2:
+	case s.Fault == health.Slow && s.work.lag.Delay() < s.work.lag.Mean()/2:
 		return health.Slow, s.cause // It is recovering, so its latest work shows no cause.
 	case s.work.lag.Slow():
 		return health.Slow, s.slowness()
@@ -153,7 +153,7 @@ func (d *Detector) report(member shardmap.Member, was health.Node, now time.Dura
 		if s.Fault == health.Slow {
 			d.host.Count(tally.FoundSlow)
 		}
-		log.Warn("a node has a fault", "peer", member.Addr, "fault", s.cause, "relieved", s.Verdict.Relieved, "delay", s.work.took)
+		log.Warn("a node has a fault", "peer", member.Addr, "fault", s.cause, "relieved", s.Verdict.Relieved, "delay", s.work.lag.Delay())
 	case s.Fault == health.None && was.Fault != health.None:
 		log.Info("a node is well again", "peer", member.Addr, "after", now-s.faultAt, "probation", s.Record.Left())
 	case was.Record.OnProbation() && !s.Record.OnProbation():

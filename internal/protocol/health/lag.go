@@ -30,8 +30,9 @@ func (l *Lag) Slow() bool { return l.slow }
 // Behind reports whether the node has been late, and not yet made up for it.
 func (l *Lag) Behind() bool { return l.debt > 0 }
 
-// Mean returns how long the node's work has taken lately.
-func (l *Lag) Mean() time.Duration { return l.mean }
+// Delay returns how long the node's work takes now, and Mean how long it has taken lately.
+func (l *Lag) Delay() time.Duration { return l.delay }
+func (l *Lag) Mean() time.Duration  { return l.mean }
 
 // Measure notes that the node's work has taken delay for the last step of time.
 func (l *Lag) Measure(step, delay time.Duration) {
