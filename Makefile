@@ -3,7 +3,7 @@ TOOL := go tool -modfile=tools/go.mod
 # Tests run the code that ships, and share its build. With cgo, Pebble brings in C.
 export CGO_ENABLED := 0
 
-.PHONY: audit build test test-tools demo chaos measure nosync race fuzz sim sim-long sim-flap sim-mutants lint generate
+.PHONY: audit build test test-tools demo chaos measure nosync race fuzz sim sim-long sim-flap sim-mutants heuristics lint generate
 
 build:
 	go build -o bin/tideline ./cmd/tideline
@@ -47,6 +47,11 @@ sim-flap:
 RULES ?= .*
 sim-mutants:
 	go run ./cmd/tideline-sim -mutants '$(RULES)' -seeds $(SEEDS)
+
+# heuristics switches off each heuristic whose name matches NAMES, and wants its test to fail.
+NAMES ?= .*
+heuristics:
+	go run ./cmd/tideline-sim -heuristics '$(NAMES)'
 
 # demo freezes a writer of a real cluster under a small load, and checks every promise.
 demo: build

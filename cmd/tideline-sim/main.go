@@ -1,5 +1,6 @@
 // Command tideline-sim plays random scenarios on the simulator. It is for
-// developers: see "make sim", "make sim-long", "make sim-flap" and "make sim-mutants".
+// developers: see "make sim", "make sim-long", "make sim-flap", "make sim-mutants"
+// and "make heuristics".
 package main
 
 import (
@@ -27,6 +28,7 @@ func main() {
 	first := flag.Uint64("first", 1+rand.Uint64N(1e12), "the first of the seeds; random by default")
 	failures := flag.Int("failures", 10, "stop after this many failures")
 	mutants := flag.String("mutants", "", "hunt the mutants whose names match this pattern")
+	heuristics := flag.String("heuristics", "", "switch off the heuristics whose names match this pattern, and want their tests to fail")
 	long := flag.Duration("long", 0, "play steady load for this long, from -seed or -first, and want nothing to grow")
 	flap := flag.Duration("flap", 0, "have a node flap for this long, from -seed or -first, and want the map to stay small")
 	flag.Parse()
@@ -42,6 +44,8 @@ func main() {
 		err = replay(*seed)
 	case *mutants != "":
 		err = hunt(*mutants, *count)
+	case *heuristics != "":
+		err = switchOff(*heuristics)
 	default:
 		err = sweep(*first, *count, *failures)
 	}

@@ -2,6 +2,7 @@
 // protocol's rules by a small edit of the source, and the simulator must then
 // find a seed that fails. The edits reach the compiler as an overlay, so the
 // production code has no switches and the working tree is never touched.
+// Heuristics uses the same means to show that each heuristic has a test that needs it.
 package mutants
 
 import (
@@ -48,9 +49,8 @@ func (m Mutant) Sources(root string) (map[string]string, error) {
 	return sources, nil
 }
 
-// Build compiles a command of the module at root with the mutant's edits. It
-// keeps its files in dir, and returns the path of the program.
-func (m Mutant) Build(root, command, dir string) (string, error) {
+// overlay writes the edited files to dir, and returns the value for the go command's -overlay flag.
+func (m Mutant) overlay(root, dir string) (string, error) {
 	sources, err := m.Sources(root)
 	if err != nil {
 		return "", err
@@ -62,11 +62,19 @@ func (m Mutant) Build(root, command, dir string) (string, error) {
 			return "", err
 		}
 	}
-	overlay, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "mutant")
+	overlay := filepath.Join(dir, "overlay.json")
 	encoded, _ := json.Marshal(map[string]any{"Replace": replace}) // Strings always encode.
-	if err := os.WriteFile(overlay, encoded, 0o644); err != nil {
+	return overlay, os.WriteFile(overlay, encoded, 0o644)
+}
+
+// Build compiles a command of the module at root with the mutant's edits. It
+// keeps its files in dir, and returns the path of the program.
+func (m Mutant) Build(root, command, dir string) (string, error) {
+	overlay, err := m.overlay(root, dir)
+	if err != nil {
 		return "", err
 	}
+	program := filepath.Join(dir, "mutant")
 	build := exec.Command("go", "build", "-overlay", overlay, "-o", program, command)
 	build.Dir = root
 	if output, err := build.CombinedOutput(); err != nil {

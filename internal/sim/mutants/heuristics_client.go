@@ -1,0 +1,4 @@
+package mutants
+
+// clientHeuristics are those of package session.
+var clientHeuristics = []Heuristic{}
