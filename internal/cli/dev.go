@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 const (
@@ -46,7 +47,7 @@ Kill or freeze one of them to see a failover.`,
 	cmd.Flags().StringVar(&config.Dir, "data", "", "keep data and logs in `DIR` (default: a temporary one, removed at the end)")
 	cmd.Flags().IntVar(&config.Port, "port", 7400, "the first node's port; the others count up from it")
 	cmd.Flags().IntVar(&config.Shards, "shards", node.DefaultShards, "how many shards a new cluster has")
-	cmd.Flags().DurationVar(&config.Retention, "retention", node.DefaultRetention, "how long a new cluster keeps events")
+	cmd.Flags().DurationVar(&config.Retention, "retention", timing.Retention, "how long a new cluster keeps events")
 	return cmd
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/server"
 	"github.com/harborline/tideline/internal/server/guard"
 )
@@ -76,7 +77,7 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.StringSliceVar(&c.HTTPHosts, "http-host", nil, "without --certs, also answer HTTP requests for the host `NAME,...`")
 	f.StringVar(&c.Node.Zone, "zone", "", "the node's failure zone; a shard's copies go to different ones")
 	f.IntVar(&c.Node.Shards, "shards", node.DefaultShards, "how many shards a new cluster has, for good")
-	f.DurationVar(&c.Node.Retention, "retention", node.DefaultRetention, "how long a new cluster keeps events")
+	f.DurationVar(&c.Node.Retention, "retention", timing.Retention, "how long a new cluster keeps events")
 	f.Var(&s.maxEventBytes, "max-event-bytes", "the largest event that a new cluster takes")
 	f.Var(&s.maxBytes, "max-bytes", "shorten retention to keep this node's log under a size, like 500GiB (default: no limit)")
 	f.DurationVar(&c.Node.Tuning.Suspicion, "suspicion", 0, "the shortest silence after which a node's shards move; it grows by itself while nodes are late (default 60ms)")

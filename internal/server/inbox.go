@@ -7,7 +7,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/peer"
-	"github.com/harborline/tideline/internal/protocol/registry"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
@@ -154,7 +154,7 @@ func (b *inbox) renewalLag(at time.Duration) time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	switch {
-	case b.refusedAt != 0 && at-b.refusedAt < registry.LongestLag:
+	case b.refusedAt != 0 && at-b.refusedAt < timing.LongestLag:
 		return math.MaxInt64
 	case len(b.queues[renewals]) > 0:
 		return at - b.renewalsSince

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/server/guard"
 	"github.com/harborline/tideline/internal/server/poller"
 )
@@ -124,7 +125,7 @@ func (l *loop) clientLag() time.Duration { return max(l.poller.Lag(), l.inbox.re
 
 func (l *loop) leave() {
 	l.log.Info("handing over before stopping")
-	l.leaveBy = now() + node.LeaveLimit
+	l.leaveBy = now() + timing.LeaveLimit
 	l.node.Leave()
 }
 

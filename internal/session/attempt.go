@@ -6,16 +6,8 @@ import (
 	"github.com/harborline/tideline/api"
 )
 
-// How long work rests after a node turns it away. The rest grows by a step with
-// each try, and a new route cuts it short.
-const (
-	retryStep = 2 * time.Millisecond
-	retryMax  = 100 * time.Millisecond
-	busyStep  = 10 * time.Millisecond
-	busyMax   = 250 * time.Millisecond
-	// After this many tries, the session suspects that its routes are old.
-	triesBeforeWidening = 10
-)
+// triesBeforeWidening is how often work is turned away before the session suspects that its routes are old.
+const triesBeforeWidening = 10
 
 // An attempt is one request in flight. It is embedded in the work that sent it,
 // and used again for that work's next request.

@@ -23,33 +23,8 @@ const (
 	rivalled
 )
 
-const (
-	pingAfter  = 500 * time.Millisecond
-	rivalAfter = 500 * time.Millisecond  // counted from the ping
-	dropAfter  = 1500 * time.Millisecond // counted from the rival
-	// A tunnel has more ways to fail, and is given only as long as relays need to answer.
-	tunnelRivalAfter = 150 * time.Millisecond
-	// A node that has proved only slow is given slowRivalAfter instead, for slowFor.
-	slowRivalAfter = 2 * time.Second
-	slowFor        = 10 * time.Second
-	// longestSilence ends even a link that is needed, which bounds what queues on it.
-	longestSilence = time.Minute
-
-	// A link is also probed when no request sent in this long has been answered.
-	// That finds a dead link before work needs it, and keeps proven fresh.
-	probeIdle       = 3 * time.Second
-	probeSeldom     = 30 * time.Second // for an idle link that is not an informant
-	probeSubscribed = time.Second
-	probeUnjoined   = 100 * time.Millisecond
-
-	// directAfter is how often a tunnel's node is tried directly again.
-	directAfter = 5 * time.Second
-
-	// A check that runs this late shows that we were paused or starved ourselves,
-	// and the answer may be waiting unread. It is put off, but only so many times.
-	lateCheck  = 100 * time.Millisecond
-	maxExcuses = 4
-)
+// maxExcuses is how many times in a row a check that runs late (see lateCheck) is put off.
+const maxExcuses = 4
 
 var errSilent = errors.New("no answer")
 

@@ -11,9 +11,6 @@ import (
 // clock may run faster than ours.
 const clockSlack = 100
 
-// minRenewalWait is the least time that a renewal gets before a new one replaces it.
-const minRenewalWait = time.Second
-
 // LeaseState is what a holder can know about its lease.
 type LeaseState uint8
 

@@ -10,22 +10,13 @@ import (
 )
 
 const (
-	// A dial that has not been answered is given up after dialTimeout, which grows
-	// with each failure in case the network or the client is only slow.
-	dialTimeout    = time.Second
-	dialTimeoutMax = 3 * time.Second
-	// The rest between dials of one node grows fast from redialMin: every client
-	// of a dead node dials it, just when the others are taking over.
-	redialMin = 20 * time.Millisecond
-	redialMax = 500 * time.Millisecond
 	// A refused connection almost always means a dead process, which a tunnel won't
 	// reach either. Every client trying one would only burden the nodes that are
 	// taking over, so that waits until the refusals have outlasted a failover.
 	refusalsBeforeTunnel = 4
 	// minLinks is how many nodes the session stays in touch with, so that when one
 	// goes silent another pushes the new routes.
-	minLinks      = 2
-	widenInterval = 500 * time.Millisecond
+	minLinks = 2
 	// informants is how many links hear of new routes unasked. If all did, in a large
 	// cluster each change would be sent from every node to every client.
 	informants = 7

@@ -15,10 +15,8 @@ import (
 // A node that answers BUSY is spared in the same way. If each shard only backed off
 // by itself, their retries together could be many times the load that it refused.
 const (
-	// slowAnswer is a round trip that shows a queue.
-	slowAnswer = 250 * time.Millisecond
-	minLimit   = 4
-	maxLimit   = 1 << 20 // In effect no limit.
+	minLimit = 4
+	maxLimit = 1 << 20 // In effect no limit.
 )
 
 // A nodePace is how fast a node is sent writes. It outlasts the node's links.

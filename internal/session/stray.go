@@ -7,9 +7,6 @@ import (
 	"github.com/harborline/tideline/api"
 )
 
-// strayPatience is how long a write that depends on a stray's answer waits for it.
-const strayPatience = time.Second
-
 // A stray is an attempt at a write that was still in flight to the old writer when
 // the route changed. The write goes on without it, and must assume that it was
 // numbered. But an old writer in good health soon answers that it wasn't.

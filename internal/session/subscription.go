@@ -9,8 +9,6 @@ import (
 const (
 	defaultWindow = 128 << 10
 	maxWindow     = 1 << 30
-	// resubscribeSpread spreads out the watchers that lost a connection together.
-	resubscribeSpread = 200 * time.Millisecond
 	// A subscription moves after this many progress intervals without an answer, or
 	// when its node admits to being that far behind.
 	missedMarks = 3

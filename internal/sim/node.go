@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim/memdisk"
 )
 
@@ -132,7 +132,7 @@ func (n *Node) Terminate() {
 		p.leaving = true
 		p.node.Leave()
 	})
-	n.cluster.After(node.LeaveLimit, func() {
+	n.cluster.After(timing.LeaveLimit, func() {
 		if n.process == p {
 			n.Kill()
 		}

@@ -6,17 +6,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
-)
-
-const (
-	// Voters stand for election campaignGap apart, and again after campaignRetry or so.
-	campaignGap   = 30 * time.Millisecond
-	campaignRetry = 150 * time.Millisecond
-	// longestElection bounds the time that a vote under way is given, which doubles.
-	longestElection = 10 * time.Second
-	// briskElection is time enough for a vote that waits for no slowSync.
-	briskElection = 400 * time.Millisecond
-	slowSync      = 50 * time.Millisecond
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // campaign stands for election when it is this voter's turn and there is no leader.
@@ -30,16 +20,16 @@ func (s *Store) campaign(now time.Duration) {
 	}
 	term := s.raft.BasicStatus().GetTerm()
 	if s.campaignAt == 0 {
-		s.campaignAt, s.electionTerm, s.electionTime, s.patientUntil = now, term, campaignRetry, 0
+		s.campaignAt, s.electionTerm, s.electionTime, s.patientUntil = now, term, timing.CampaignRetry, 0
 		for _, voter := range voters {
 			if voter.ID < s.host.ID() && s.detector.Reachable(voter.ID) && !s.givesWay(voter.ID) {
-				s.campaignAt += campaignGap
+				s.campaignAt += timing.CampaignStagger
 			}
 		}
 	}
 	s.leaveTimeToVote(now, term, voters)
 	if now >= s.campaignAt {
-		s.campaignAt = now + s.jittered(campaignRetry)
+		s.campaignAt = now + s.jittered(timing.CampaignRetry)
 		s.host.Count(tally.Campaigned)
 		_ = s.raft.Campaign() // It never fails.
 	}
@@ -51,17 +41,17 @@ func (s *Store) campaign(now time.Duration) {
 // for those. So each term gets longer, but only while some voter is in fact syncing.
 func (s *Store) leaveTimeToVote(now time.Duration, term uint64, voters []shardmap.Member) {
 	if term != s.electionTerm {
-		s.campaignAt, s.patientUntil = now+s.jittered(min(s.electionTime, briskElection)), now+s.jittered(s.electionTime)
-		s.electionTerm, s.electionTime = term, min(2*s.electionTime, longestElection)
+		s.campaignAt, s.patientUntil = now+s.jittered(min(s.electionTime, timing.BriskElection)), now+s.jittered(s.electionTime)
+		s.electionTerm, s.electionTime = term, min(2*s.electionTime, timing.LongestElection)
 	}
 	if since := s.log.savingSince; since != 0 {
-		s.patientUntil = max(s.patientUntil, now+min(2*(now-since), longestElection))
+		s.patientUntil = max(s.patientUntil, now+min(2*(now-since), timing.LongestElection))
 	}
 	syncing := func(voter shardmap.Member) bool {
 		return s.detector.Reachable(voter.ID) && s.detector.Health(voter.ID).Voting
 	}
-	if now < s.patientUntil && s.campaignAt < now+campaignRetry && slices.ContainsFunc(voters, syncing) {
-		s.campaignAt = now + s.jittered(campaignRetry)
+	if now < s.patientUntil && s.campaignAt < now+timing.CampaignRetry && slices.ContainsFunc(voters, syncing) {
+		s.campaignAt = now + s.jittered(timing.CampaignRetry)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // The restart check. A restarted node can't tell whether its disk is an old
@@ -139,7 +140,9 @@ func older(term, index, otherTerm, otherIndex uint64) bool {
 	return cmp.Or(cmp.Compare(term, otherTerm), cmp.Compare(index, otherIndex)) < 0
 }
 
-func (s *Store) isRecent(a answer) bool { return a.at != 0 && s.host.Now()-a.at <= recently }
+func (s *Store) isRecent(a answer) bool {
+	return a.at != 0 && s.host.Now()-a.at <= timing.StandingMemory
+}
 
 // ahead returns the voters whose logs this node must catch up with before it votes.
 func (s *Store) ahead() []string { return s.newerThan(s.log.last()) }

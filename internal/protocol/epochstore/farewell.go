@@ -6,6 +6,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // A voter that is stopped in good order need not wait for every other voter when it
@@ -28,9 +29,6 @@ import (
 //
 // Only an operator can let a boot take part unseen, by vouching for its disk while the
 // keeper runs but is cut off. That is why vouching requires absent nodes to be stopped.
-
-// farewellPatience bounds how long a stopping node waits for its disk and its keeper.
-const farewellPatience = time.Second
 
 // A retirement is this node's own way out of Raft.
 type retirement struct {
@@ -61,7 +59,7 @@ func (s *Store) Retire() {
 	if r.began == 0 {
 		r.began = now
 	}
-	if now-r.began > farewellPatience {
+	if now-r.began > timing.FarewellTimeout {
 		r.done = true
 	}
 	// A farewell that told of an unsynced entry would make a good disk look old.

@@ -2,18 +2,13 @@ package epochstore
 
 import (
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-)
-
-const (
-	raftTick  = 50 * time.Millisecond
-	dutyEvery = 100 * time.Millisecond
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // Describe fills in the epoch store's part of the node's health.
@@ -25,7 +20,7 @@ func (s *Store) Describe(h *peer.Health) {
 	}
 	leader := s.Leader()
 	h.Led = h.Leads || leader != 0 && leader != s.host.ID()
-	h.Voting = !h.Led && s.log.savingSince != 0 && s.host.Now()-s.log.savingSince > slowSync
+	h.Voting = !h.Led && s.log.savingSince != 0 && s.host.Now()-s.log.savingSince > timing.SlowSync
 }
 
 // givesWay reports whether a voter should leave the lead to others. One that is limping
@@ -110,11 +105,11 @@ func (s *Store) lead() {
 		return
 	}
 	s.campaignAt = 0
-	if now-s.lastTick >= raftTick {
+	if now-s.lastTick >= timing.RaftTick {
 		s.lastTick = now
 		s.raft.Tick()
 	}
-	if now-s.lastDuty < dutyEvery || s.Leader() != s.host.ID() {
+	if now-s.lastDuty < timing.LeaderDutyGap || s.Leader() != s.host.ID() {
 		return
 	}
 	s.lastDuty = now

@@ -2,16 +2,11 @@ package epochstore
 
 import (
 	"slices"
-	"time"
 
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
-
-// voterPatience is how long a voter may be silent before another takes its vote. Until
-// then, a second voter's crash stops the store. Any value is safe, and this one keeps
-// the change out of the way of the failover that the same silence sets off.
-const voterPatience = 2 * time.Second
 
 // NeededToReplaceVoter reports whether the store would lose its quorum if this node
 // stopped now, but would not once an absent voter has been replaced.
@@ -59,8 +54,8 @@ func (s *Store) nextVoterChange() (shardmap.MemberChange, bool) {
 	}
 	failing := slices.IndexFunc(voters, func(v shardmap.Member) bool {
 		// With one voter limping, every close would wait for it if a second failed.
-		limping := s.detector.Limping(v.ID) && s.detector.Condition(v.ID).For > voterPatience && v.ID != s.host.ID()
-		silent := s.detector.Silence(v.ID) > voterPatience && s.detector.Down(v.ID)
+		limping := s.detector.Limping(v.ID) && s.detector.Condition(v.ID).For > timing.ReplaceVoterAfter && v.ID != s.host.ID()
+		silent := s.detector.Silence(v.ID) > timing.ReplaceVoterAfter && s.detector.Down(v.ID)
 		return v.State != shardmap.Active || limping || silent
 	})
 	crowded := slices.IndexFunc(voters, func(v shardmap.Member) bool { return v.ID != s.host.ID() && sharesZone(v) })

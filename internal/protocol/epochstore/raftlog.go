@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // raftLog is Raft's storage: in memory, and behind that on the disk as a list
@@ -103,7 +104,7 @@ func (l *raftLog) save(state *raftpb.HardState, snapshot *raftpb.Snapshot, entri
 // saveCommit syncs a commit index that no later entry has carried to the disk.
 // Raft doesn't need it, but a rebuild gives up whatever the surviving maps lack.
 func (l *raftLog) saveCommit(keep int) {
-	if l.savingSince == 0 && l.hardState.GetCommit() > l.savedCommit && l.host.Now()-l.savedAt > time.Second {
+	if l.savingSince == 0 && l.hardState.GetCommit() > l.savedCommit && l.host.Now()-l.savedAt > timing.SaveCommitAfter {
 		l.save(l.hardState, nil, nil, keep, func() {})
 	}
 }

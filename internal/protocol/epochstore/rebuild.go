@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // Once most voters' disks are lost, Raft never has a quorum again. An operator
@@ -18,10 +19,6 @@ import (
 //   - a voter is lost only if an empty disk answers at its address;
 //   - every other member must answer too, since one may have a newer map; and
 //   - of those, only the one with the lowest id rebuilds.
-
-// recently is how long an answer stands for who is at an address, and how long
-// the store may be unavailable before the node asks every member why.
-const recently = time.Second
 
 // A census sorts the members by who has lately answered at their addresses.
 type census struct {
@@ -39,7 +36,7 @@ func (s *Store) census() census {
 	for _, member := range s.host.Map.Members {
 		switch a, ok := s.answers[member.Addr]; {
 		case member.ID == s.host.ID():
-		case !ok || s.host.Now()-a.at > recently:
+		case !ok || s.host.Now()-a.at > timing.StandingMemory:
 			c.silent = append(c.silent, member)
 		case a.from.Node == member.ID:
 			if a.LastIndex != 0 {
@@ -71,7 +68,7 @@ func (s *Store) watchQuorum(now time.Duration) {
 
 // Lost reports whether the store will never have a quorum again unless it is rebuilt.
 func (s *Store) Lost() bool {
-	return s.host.Map != nil && s.host.Now()-s.possibleAt > host.Padded(shardmap.RebuildDelay) && s.census().noQuorum
+	return s.host.Map != nil && s.host.Now()-s.possibleAt > host.Padded(timing.RebuildDelay) && s.census().noQuorum
 }
 
 // Rebuild starts a new store in the place of a lost one, and calls done when that is

@@ -7,13 +7,11 @@ import (
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // Outside Raft, nodes ask each other for their standing: a term, a last entry and
 // any newer map. Founding, joining and the restart check all go by the answers.
-
-// askEvery paces questions to other nodes.
-const askEvery = 100 * time.Millisecond
 
 type answer struct {
 	from peer.Sender
@@ -25,7 +23,7 @@ type answer struct {
 func (s *Store) ask() {
 	var addrs []string
 	m := s.host.Map
-	adrift := s.raft == nil || s.host.Now()-s.availableAt > recently
+	adrift := s.raft == nil || s.host.Now()-s.availableAt > timing.StandingMemory
 	if adrift {
 		addrs = s.Join
 	}
@@ -41,7 +39,7 @@ func (s *Store) ask() {
 		addrs = slices.Concat(addrs, m.Vacancies())
 	}
 	// Raft normally brings the map. This is for a node that is cut off from the leader.
-	if m != nil && s.newer.version > m.Version && s.host.Now()-s.newer.since >= askEvery/2 {
+	if m != nil && s.newer.version > m.Version && s.host.Now()-s.newer.since >= timing.AskGap/2 {
 		addrs = append(slices.Clip(addrs), s.newer.addr)
 		s.newer.version = 0
 	}

@@ -29,6 +29,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // ErrReplaced means that another disk has held this node's address since it
@@ -166,7 +167,7 @@ func (s *Store) foreign(from peer.Sender) bool {
 
 // Tick runs the store's timers.
 func (s *Store) Tick() {
-	if now := s.host.Now(); now-s.lastAsk >= askEvery {
+	if now := s.host.Now(); now-s.lastAsk >= timing.AskGap {
 		s.lastAsk = now
 		if s.host.Map != nil {
 			s.watchQuorum(now)

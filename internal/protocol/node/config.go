@@ -14,11 +14,8 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// Defaults for a new cluster.
-const (
-	DefaultShards    = 256
-	DefaultRetention = 24 * time.Hour
-)
+// DefaultShards is how many shards a new cluster has.
+const DefaultShards = 256
 
 const defaultRememberedWrites = 8 * api.MaxWritesInFlight
 
@@ -69,12 +66,12 @@ type Tuning struct {
 
 func (c Config) withDefaults() Config {
 	c.Shards = cmp.Or(c.Shards, DefaultShards)
-	c.Retention = cmp.Or(c.Retention, DefaultRetention)
+	c.Retention = cmp.Or(c.Retention, timing.Retention)
 	c.MaxEventBytes = cmp.Or(c.MaxEventBytes, api.DefaultMaxEventBytes)
 	t := &c.Tuning
 	t.Suspicion = cmp.Or(t.Suspicion, timing.Suspicion)
 	t.LongestProbation = cmp.Or(t.LongestProbation, timing.LongestProbation)
-	t.AwayAfter = cmp.Or(t.AwayAfter, 5*time.Minute)
+	t.AwayAfter = cmp.Or(t.AwayAfter, timing.AwayAfter)
 	t.RaftEntries = cmp.Or(t.RaftEntries, 256)
 	t.RepairBytesPerSecond = cmp.Or(t.RepairBytesPerSecond, 64<<20)
 	t.RememberedWrites = cmp.Or(t.RememberedWrites, defaultRememberedWrites)

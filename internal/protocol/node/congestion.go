@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // A small request can have a large answer, and a connection with too much unsent is
@@ -17,8 +18,6 @@ const (
 	maxWaitingReads     = 1024
 	maxWaitingReadBytes = 64 << 20
 	waitingReadOverhead = 512
-	// congestionCheckEvery is how often a congested connection is looked at again.
-	congestionCheckEvery = 2 * time.Millisecond
 )
 
 type waitingRead struct {
@@ -75,7 +74,7 @@ func (n *Node) answerWaitingReads(now time.Duration) {
 	if len(n.congested) == 0 || now < n.congestionCheckAt {
 		return
 	}
-	n.congestionCheckAt = now + congestionCheckEvery
+	n.congestionCheckAt = now + timing.CongestionCheck
 	for _, s := range n.congested {
 		for len(s.waiting) > 0 && !s.Congested() {
 			s.nextWaiting().answer()

@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // This file finds the node's reasons to doubt that holders can reach it, and tells
@@ -37,7 +38,7 @@ func (n *Node) findDoubt(now time.Duration) api.HoldReason {
 	switch {
 	case inMinority:
 		return api.HoldMinority
-	case n.doubts.clientLag() > registry.LongestLag:
+	case n.doubts.clientLag() > timing.LongestLag:
 		return api.HoldOverloaded
 	case registry.MassSilence(written, now):
 		n.host.Count(tally.MassSilence)
@@ -75,7 +76,7 @@ func drained(m *shardmap.Map, member shardmap.Member) bool {
 // doubt returns the shard's own reason for doubt, or else the node's. A quorum shows in
 // confirmations that keep arriving, however long each took on its way.
 func (s *shard) doubt() api.HoldReason {
-	if s.SinceConfirmation() > registry.LongestGap {
+	if s.SinceConfirmation() > timing.LongestGap {
 		return api.HoldNoQuorum
 	}
 	return s.node.doubts.reason
@@ -115,7 +116,7 @@ func (s *shard) announceHold() {
 
 func (s *shard) onHold(hold peer.Hold) {
 	if hold.At.Epoch == s.Epoch() {
-		s.writersHold = writersHold{api.HoldReason(hold.Reason), s.node.host.Now() + registry.LongestGap}
+		s.writersHold = writersHold{api.HoldReason(hold.Reason), s.node.host.Now() + timing.LongestGap}
 	}
 }
 

@@ -3,18 +3,13 @@ package node
 import (
 	"slices"
 	"time"
+
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // A node that is told to stop hands over its shards, and then retires from the epoch
 // store. If another node is down at that time, it first helps the cluster to stop
 // depending on that one, since after a restart it could no longer speak for its disk.
-
-const (
-	// LeaveLimit is how long a driver should wait for Left before it stops the node anyway.
-	LeaveLimit = 5 * time.Second
-	// helpLimit is how much of that may go to helping, which leaves time for the rest.
-	helpLimit = 3500 * time.Millisecond
-)
 
 // Leave begins handing this node's work to others, so that it can stop unnoticed.
 func (n *Node) Leave() {
@@ -36,7 +31,7 @@ func (n *Node) continueLeaving(now time.Duration) {
 		return
 	}
 	handedOver := n.heirs() < 2 || !slices.ContainsFunc(n.shards, func(s *shard) bool { return s.IsReplica() })
-	neededAsVoter := now-n.toldToStop < helpLimit && n.store.NeededToReplaceVoter()
+	neededAsVoter := now-n.toldToStop < timing.HelpLimit && n.store.NeededToReplaceVoter()
 	if n.store.Retiring() || (handedOver && !neededAsVoter) {
 		n.store.Retire()
 	}
@@ -46,7 +41,7 @@ func (n *Node) continueLeaving(now time.Duration) {
 // shards run on itself and the one other node that is left. That node alone can end an
 // epoch of two replicas, so this one's restart then costs no wait for the absent third.
 func (n *Node) neededToDropAbsentReplica(now time.Duration) bool {
-	return now-n.toldToStop < helpLimit && n.heirs() == 1 && n.log.SharesEpochWithAbsentNode()
+	return now-n.toldToStop < timing.HelpLimit && n.heirs() == 1 && n.log.SharesEpochWithAbsentNode()
 }
 
 // heirs counts the other members that could take work. An epoch needs two.

@@ -37,9 +37,6 @@ import (
 // The node can start again with a new identity and the same records.
 var ErrReplaced = epochstore.ErrReplaced
 
-// complainEvery paces the log's reminders of what the node is waiting for.
-const complainEvery = 5 * time.Second
-
 // A Node is one boot of one member.
 type Node struct {
 	config Config
@@ -197,7 +194,7 @@ func (n *Node) Flush() (next time.Duration) {
 	}
 	n.pushRoutes(now)
 	if len(n.congested) > 0 {
-		next = min(next, now+congestionCheckEvery)
+		next = min(next, now+timing.CongestionCheck)
 	}
 	return next
 }
@@ -212,7 +209,7 @@ func (n *Node) dispatch(addr string, lane peer.Lane, e *peer.Envelope) {
 
 func (n *Node) tick(now time.Duration) {
 	n.waited.due = true
-	if now-n.lastComplained >= complainEvery {
+	if now-n.lastComplained >= timing.ProblemLogGap {
 		n.lastComplained = now
 		for _, problem := range n.problems() {
 			n.host.Log.Warn(problem)

@@ -6,13 +6,11 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // A client can hear of a new epoch before this node is ready in it. Its requests
 // are parked meanwhile, which is quicker than having it try again.
-
-// longestParking is how long a request waits for its shard before the client is told to retry.
-const longestParking = 500 * time.Millisecond
 
 type parkedRequest struct {
 	session *Session
@@ -58,7 +56,7 @@ func (s *shard) expireParked(now time.Duration) {
 		return
 	}
 	n := 0
-	for n < len(s.parked) && now-s.parked[n].since > longestParking {
+	for n < len(s.parked) && now-s.parked[n].since > timing.LongestParking {
 		n++
 	}
 	for _, p := range s.unpark(n) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // Telling every session at once costs as much as many thousand appends, on both
@@ -16,12 +17,9 @@ import (
 // node that took over, and a little later by the others, for the clients that
 // aren't connected to that one. A client with many links hears of them on only a
 // few, and its other sessions are quiet.
-const (
-	pushGap    = 20 * time.Millisecond
-	othersWait = 100 * time.Millisecond
-	// maxUpdates bounds the messages that are kept, since clients choose the versions.
-	maxUpdates = 256
-)
+
+// maxUpdates bounds the messages that are kept, since clients choose the versions.
+const maxUpdates = 256
 
 type routes struct {
 	// noted is the map that noteRoutes last saw.
@@ -64,9 +62,9 @@ func (n *Node) noteRoutes() {
 		switch r.moved = true; {
 		case is.Reason.IsHandover() && is.Epoch == was.Epoch+1:
 		case is.Writer() == n.host.Self():
-			r.pushBy(r.pushedAt + pushGap)
+			r.pushBy(r.pushedAt + timing.RoutePushGap)
 		default:
-			r.pushBy(n.host.Now() + othersWait)
+			r.pushBy(n.host.Now() + timing.OthersPushAfter)
 		}
 	}
 }
@@ -85,7 +83,7 @@ func (n *Node) pushRoutes(now time.Duration) {
 	case n.store.Retiring():
 		r.pushBy(now)
 	case r.pushAt == 0 && slices.ContainsFunc(n.host.Map.Members, func(m shardmap.Member) bool { return !n.detector.Reachable(m.ID) }):
-		r.pushBy(now + othersWait) // A writer that handed over in good health may have failed since.
+		r.pushBy(now + timing.OthersPushAfter) // A writer that handed over in good health may have failed since.
 	}
 	if r.pushAt == 0 || now < r.pushAt {
 		return

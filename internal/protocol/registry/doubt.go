@@ -5,6 +5,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // A lease that is silent has a dead holder, or a holder that can't reach the writer.
@@ -22,35 +23,9 @@ import (
 // that comes and goes nor a series of writers can keep a dead lease alive.
 // evidence.go has the grounds for doubt.
 
-// The durations of leases. They must keep these relations, where a sweep is the time
-// between two calls of Leases.Sweep, and a detour is the time that the Go client needs to
-// give up a silent connection and reach the writer through another node:
-//
-//	2 * sweep < LongestGap             or a healthy writer would doubt itself
-//	poller's idle wait < LongestLag    or an idle node would seem overloaded
-//	MinTTL/3 + detour < MinTTL + shortTTLExtra
-//	detour < grace
-//	shortTTLExtra + lateAfter < 2 s    the delay that docs/guarantees.md allows without a warning
-const (
-	// LongestGap is the longest that a healthy writer goes without a sweep, or without
-	// a confirmation from a follower. A doubt that is no longer than this, such as the
-	// moment that a planned handover takes, earns no grace and is not reported.
-	LongestGap = 300 * time.Millisecond
-	// LongestLag is how far a healthy node may be behind on reading its clients.
-	LongestLag = 500 * time.Millisecond
-	// grace is the time that a lease has left, at least, when a doubt ends.
-	grace = 3 * time.Second
-	// A TTL is lengthened by shortTTLExtra, but not beyond shortTTL. A writer can't see
-	// that one holder's path to it has failed, so that holder must find another in time.
-	shortTTLExtra = 700 * time.Millisecond
-	shortTTL      = 2500 * time.Millisecond
-	// lateAfter is how long a lease may outlive its term before answers warn of it.
-	lateAfter = time.Second
-)
-
 // term returns how long a renewal keeps a lease while there is no doubt.
 func term(ttl time.Duration) time.Duration {
-	return host.Padded(max(ttl, min(ttl+shortTTLExtra, shortTTL)))
+	return host.Padded(max(ttl, min(ttl+timing.ShortTTLExtra, timing.ShortTTL)))
 }
 
 // A timer is the time that one lease has left. Its times are on the node's clock.
@@ -67,7 +42,7 @@ func startTimer(ttl, now time.Duration) timer {
 }
 
 // late reports whether the lease would be well gone by now, had there been no doubt.
-func (t *timer) late(now time.Duration) bool { return now > t.heard+term(t.ttl)+lateAfter }
+func (t *timer) late(now time.Duration) bool { return now > t.heard+term(t.ttl)+timing.LateAfter }
 
 // A doubt follows whether the writer of one shard doubts that holders can reach it.
 type doubt struct {
@@ -96,13 +71,13 @@ type verdict struct {
 // time since the last call. If that call is long ago, the writer was paused.
 func (d *doubt) judge(now time.Duration, reason api.HoldReason) verdict {
 	elapsed := now - d.judged
-	if elapsed > LongestGap {
+	if elapsed > timing.LongestGap {
 		reason = api.HoldPaused
 	}
 	v := verdict{now: now, elapsed: elapsed, limit: d.limit, reason: reason}
 	d.judged, d.reason = now, reason
 	if reason == "" {
-		v.grace, v.longGrace = d.lasted > LongestGap, d.massSilence
+		v.grace, v.longGrace = d.lasted > timing.LongestGap, d.massSilence
 		d.lasted, d.massSilence = 0, false
 	} else {
 		d.lasted += elapsed
@@ -130,9 +105,9 @@ func (v verdict) apply(t *timer) (runOut bool) {
 		t.excused += silence
 		return false
 	case v.grace:
-		full := grace
+		full := timing.Grace
 		if v.longGrace {
-			full = max(grace, min(t.ttl, v.limit))
+			full = max(timing.Grace, min(t.ttl, v.limit))
 		}
 		// The lease is topped up, so one that needs little now keeps the rest for later.
 		topUp := max(min(v.now+full-t.deadline, full-t.graced), 0)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 const (
@@ -47,9 +48,9 @@ func TestHowLongASilentLeaseLives(t *testing.T) {
 		want   time.Duration
 	}{
 		"no doubt":                          {ttl, []spell{calm}, ttl},
-		"a short TTL is lengthened":         {sec, []spell{calm}, sec + shortTTLExtra},
+		"a short TTL is lengthened":         {sec, []spell{calm}, sec + timing.ShortTTLExtra},
 		"time in doubt doesn't count":       {ttl, []spell{{api.HoldMinority, 20 * sec}, calm}, 20*sec + ttl},
-		"a doubt ends in a grace":           {ttl, []spell{{"", 9 * sec}, {api.HoldOverloaded, sec}, calm}, 10*sec + grace},
+		"a doubt ends in a grace":           {ttl, []spell{{"", 9 * sec}, {api.HoldOverloaded, sec}, calm}, 10*sec + timing.Grace},
 		"a moment's doubt earns none":       {ttl, []spell{{"", 9 * sec}, {api.HoldNoQuorum, sweep}, calm}, ttl + sweep},
 		"a mass silence ends in a TTL":      {ttl, []spell{{"", 5 * sec}, {api.HoldMassSilence, 3 * sec}, calm}, 8*sec + ttl},
 		"that grace is limited too":         {90 * sec, []spell{{"", 80 * sec}, {api.HoldMassSilence, sec}, calm}, 81*sec + limit},
@@ -58,9 +59,9 @@ func TestHowLongASilentLeaseLives(t *testing.T) {
 		"nor do breaks":                     {ttl, []spell{{api.HoldMinority, 20 * sec}, {"", sweep}}, ttl + limit},
 		"no quorum never counts":            {ttl, []spell{{api.HoldNoQuorum, 10 * limit}, calm}, ttl + 10*limit},
 		"nor does a pause":                  {ttl, []spell{{api.HoldPaused, 10 * limit}, calm}, ttl + 10*limit},
-		"six stalls earn one grace":         {ttl, []spell{{"", 2 * sec}, {api.HoldPaused, sec}}, ttl + 6*sec + grace},
+		"six stalls earn one grace":         {ttl, []spell{{"", 2 * sec}, {api.HoldPaused, sec}}, ttl + 6*sec + timing.Grace},
 		"the rest of a grace is kept": {
-			ttl, []spell{{"", 8 * sec}, {api.HoldPaused, sec}, {"", 2 * sec}, {api.HoldMinority, sec}, calm}, 12*sec + grace,
+			ttl, []spell{{"", 8 * sec}, {api.HoldPaused, sec}, {"", 2 * sec}, {api.HoldMinority, sec}, calm}, 12*sec + timing.Grace,
 		},
 	} {
 		got := lifetime(c.ttl, limit, c.spells)

@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // expiriesPerSweep bounds what one shard appends at a time.
@@ -57,7 +58,7 @@ func NewLeases(table *Table, now, doubtLimit time.Duration) *Leases {
 	byIncarnation := func(a, b *Registration) int { return cmp.Compare(a.Incarnation, b.Incarnation) }
 	for _, reg := range slices.SortedFunc(table.all, byIncarnation) {
 		t := startTimer(reg.TTL, now)
-		t.deadline = max(t.deadline, now+grace)
+		t.deadline = max(t.deadline, now+timing.Grace)
 		l.add(lease{reg, t, guessed})
 	}
 	return l
@@ -150,9 +151,9 @@ func (l *Leases) Held(now time.Duration) api.HoldReason {
 	switch {
 	case len(l.leases) == 0:
 		return ""
-	case now-l.doubt.judged > LongestGap:
+	case now-l.doubt.judged > timing.LongestGap:
 		return api.HoldPaused // The next sweep will find that out.
-	case l.doubt.lasted > LongestGap || l.anyLate:
+	case l.doubt.lasted > timing.LongestGap || l.anyLate:
 		return l.delayedBy
 	}
 	return ""

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 func tableOf(leases int, ttl time.Duration) *Table {
@@ -27,8 +28,8 @@ func TestADoubtThatEndsInAHandoverEarnsTheOneGrace(t *testing.T) {
 			if len(writer.Sweep(now, "", 1)) == 0 {
 				continue
 			}
-			if counted < ttl+grace || counted > ttl+grace+2*sweep {
-				t.Errorf("it expired after %v without doubt, want %v", counted, ttl+grace)
+			if counted < ttl+timing.Grace || counted > ttl+timing.Grace+2*sweep {
+				t.Errorf("it expired after %v without doubt, want %v", counted, ttl+timing.Grace)
 			}
 			return
 		}

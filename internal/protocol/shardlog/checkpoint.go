@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 const (
@@ -19,8 +20,6 @@ const (
 	// A checkpoint is due once checkpointRatio times its own size has been
 	// applied, which bounds both its share of the disk's work and a restart's replay.
 	checkpointRatio = 16
-	// It is also due after a while, so that a quiet shard's horizon can move.
-	longestUnsaved = 30 * time.Second
 )
 
 // A checkpoint is a shard's state at an offset.
@@ -51,7 +50,7 @@ func (s *Shard) saveIfDue(now time.Duration) bool {
 		return false
 	}
 	big := st.unsavedBytes >= max(s.log.CheckpointBytes, checkpointRatio*st.savedBytes)
-	old := st.savedAt == 0 || now-st.savedAt >= min(longestUnsaved, s.log.Map.Settings.Retention/4)
+	old := st.savedAt == 0 || now-st.savedAt >= min(timing.CheckpointAfter, s.log.Map.Settings.Retention/4)
 	// The horizon can't pass a checkpoint, so one that holds it back is due too.
 	if !big && !old && !replace && saved >= s.Info().Aged {
 		return false

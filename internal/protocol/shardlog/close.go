@@ -2,17 +2,14 @@ package shardlog
 
 import (
 	"slices"
-	"time"
 
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // A recovery's last step is to propose the close. It is repeated until the map has
 // a next epoch, whoever's close that was.
-
-// gatherCloses is how long a close may wait for those of other recoveries.
-const gatherCloses = 20 * time.Millisecond
 
 // proposeClose queues the close for the next flush, if the next epoch has two replicas.
 func (s *Shard) proposeClose() {
@@ -46,9 +43,9 @@ func (l *Log) proposeCloses() {
 	now := l.Now()
 	nearlyDone := func(s *Shard) bool {
 		r := s.recovery
-		return r != nil && now-r.began < 2*gatherCloses && (r.decidedAt == 0 || !r.safe())
+		return r != nil && now-r.began < 2*timing.GatherCloses && (r.decidedAt == 0 || !r.safe())
 	}
-	if now-l.closesSince >= gatherCloses || !slices.ContainsFunc(l.recovering, nearlyDone) {
+	if now-l.closesSince >= timing.GatherCloses || !slices.ContainsFunc(l.recovering, nearlyDone) {
 		l.store.Propose(shardmap.Command{Closes: l.closes})
 		l.closes = nil
 	}

@@ -9,17 +9,14 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // The map doesn't say who holds what: a disk can lose records without telling
 // anyone. So a fetch asks the likeliest nodes first, and then all the others.
 
-const (
-	// pageBytes is about the most that is read or copied at a time.
-	pageBytes = 256 << 10
-	// fetchPatience is how long a reachable peer has to answer.
-	fetchPatience = time.Second
-)
+// pageBytes is about the most that is read or copied at a time.
+const pageBytes = 256 << 10
 
 // ErrUnavailable means that no reachable node has the records, but another may.
 var ErrUnavailable = errors.New("no reachable node has the records")
@@ -151,7 +148,7 @@ func (l *Log) askNext(c *peerFetch) {
 func (l *Log) expireFetches(now time.Duration) {
 	var late []*peerFetch
 	l.fetches = slices.DeleteFunc(l.fetches, func(c *peerFetch) bool {
-		expired := now-c.askedAt > fetchPatience || !l.detector.Reachable(c.sources[0])
+		expired := now-c.askedAt > timing.FetchTimeout || !l.detector.Reachable(c.sources[0])
 		if expired {
 			late = append(late, c)
 		}
@@ -164,7 +161,7 @@ func (l *Log) expireFetches(now time.Duration) {
 }
 
 // answeredBy reports whether m is an answer to the fetch. A large checkpoint can take
-// longer than fetchPatience to arrive, every time. So a checkpoint from any earlier
+// longer than timing.FetchTimeout to arrive, every time. So a checkpoint from any earlier
 // request for the same shard is taken too, or the shard would never get one.
 func (c *peerFetch) answeredBy(from peer.Sender, m peer.Fetched) bool {
 	if m.Checkpoint != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // A writer can be deposed without knowing. To answer a renewal or a read it
@@ -16,14 +17,8 @@ import (
 // sent. A follower gets the same assurance by probing the writer. Nothing is
 // written to disk, and one envelope carries the probes of every shard.
 
-const (
-	// probeGap lets renewals that come close together share a probe.
-	probeGap = 2 * time.Millisecond
-	// followerProbeSweeps is how often a follower that nobody reads from probes.
-	followerProbeSweeps = 10
-	// longestWait is how long anyone waits for a probe.
-	longestWait = time.Second
-)
+// followerProbeSweeps is the number of sweeps between the probes of a follower that nobody reads from.
+const followerProbeSweeps = int(timing.FollowerProbeGap / timing.Sweep)
 
 type freshness struct {
 	// at is a time by which every write acknowledged anywhere is applied here, or 0.
@@ -77,8 +72,8 @@ func (l *Log) sendProbes() time.Duration {
 		return 0
 	}
 	now := l.Now()
-	if now < l.lastProbe+probeGap {
-		return l.lastProbe + probeGap
+	if now < l.lastProbe+timing.ProbeGap {
+		return l.lastProbe + timing.ProbeGap
 	}
 	l.lastProbe = now
 	l.asking.drain(func(s *Shard) {
@@ -98,7 +93,7 @@ func (l *Log) sendProbes() time.Duration {
 }
 
 func (s *Shard) sweepProbes(now time.Duration) {
-	s.failWaiters(now - longestWait)
+	s.failWaiters(now - timing.ProbeTimeout)
 	if s.writer != nil || len(s.freshness.waiters) > 0 || s.log.sweeps%followerProbeSweeps == 0 {
 		s.log.asking.add(s)
 	}

@@ -7,14 +7,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
-)
-
-const (
-	// pressEvery is how often a recovery repeats its present step.
-	pressEvery = 40 * time.Millisecond
-	// copyPatience is how long it waits for copies before it starts again, in
-	// case the only node with the tail that it chose has died.
-	copyPatience = 2 * time.Second
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // A recovery ends one epoch: it seals (seal.go), chooses an end (end.go), has the
@@ -39,7 +32,7 @@ type recovery struct {
 }
 
 func (s *Shard) startRecovery(reason shardmap.Reason, writer shardmap.NodeID) {
-	confirmed := s.Info().IsAbandoned() && s.Staleness() < shardmap.RebuildDelay
+	confirmed := s.Info().IsAbandoned() && s.Staleness() < timing.RebuildDelay
 	s.recovery = &recovery{reason: reason, writer: writer, confirmed: confirmed, began: s.log.Now()}
 	if !slices.Contains(s.log.recovering, s) {
 		s.log.recovering = append(s.log.recovering, s)
@@ -93,7 +86,7 @@ func (l *Log) pressRecoveries(now time.Duration) {
 	newLeader := leader != l.leader && leader != 0
 	l.leader = leader
 	for _, s := range l.recovering {
-		if newLeader || now-s.recovery.pressed >= pressEvery {
+		if newLeader || now-s.recovery.pressed >= timing.RecoveryRetry {
 			s.press(now)
 		}
 	}
@@ -102,7 +95,7 @@ func (l *Log) pressRecoveries(now time.Duration) {
 // press sends whatever the recovery is waiting on an answer to.
 func (s *Shard) press(now time.Duration) {
 	r := s.recovery
-	if r.decidedAt != 0 && !r.safe() && now-r.decidedAt > copyPatience {
+	if r.decidedAt != 0 && !r.safe() && now-r.decidedAt > timing.CopyTimeout {
 		s.log.Count(tally.RecoveryRepeated)
 		*r = recovery{reason: r.reason, writer: r.writer, confirmed: r.confirmed, began: r.began}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // Repair compares what a home should hold with what its disk does hold, and
@@ -24,8 +25,6 @@ import (
 // peers, and the files that it gave up for a limit on retained bytes would take
 // recent history with them, on every node. Going backwards also tells the age of a
 // page before it is fetched, for it is no newer than the page before.
-
-const planEvery = 500 * time.Millisecond
 
 type repair struct {
 	plan      repairPlan
@@ -137,11 +136,11 @@ func (l *Log) repairProblem() string {
 // continueRepair starts to copy the next page, if it is time for one.
 func (l *Log) continueRepair(now time.Duration) {
 	r := &l.repair
-	if !r.copying && now-r.plannedAt >= planEvery {
+	if !r.copying && now-r.plannedAt >= timing.RepairPlanGap {
 		l.planRepair(now)
 	}
 	// Ticks are coarse, so a little unused time may be made up.
-	r.readyAt = max(r.readyAt, now-20*time.Millisecond)
+	r.readyAt = max(r.readyAt, now-timing.RepairBurst)
 	if len(r.plan) == 0 || r.copying || now < r.readyAt {
 		return
 	}

@@ -7,14 +7,8 @@ import (
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
-
-// longestReportGap keeps a node that is over its limit on retained bytes from waiting long.
-const longestReportGap = time.Second
-
-// excessLogEvery paces the warning of a node that is over its limit on retained
-// bytes. One that lives at its limit goes over it every few seconds.
-const excessLogEvery = time.Minute
 
 // excessLog is what a node has yet to log of the history that its limit has cost.
 type excessLog struct {
@@ -27,7 +21,7 @@ type excessLog struct {
 // moveHorizons tells the map how far this node's shards have got, and lets the
 // disk drop what lies below their horizons. shardmap/retention.go has the rest.
 func (l *Log) moveHorizons(now time.Duration) {
-	if now-l.lastReport < min(l.Map.AgeStep(), longestReportGap) {
+	if now-l.lastReport < min(l.Map.AgeStep(), timing.LongestMarkGap) {
 		return
 	}
 	l.lastReport = now
@@ -85,7 +79,7 @@ func (l *Log) logExcess(reports []shardmap.Progress, now time.Duration) {
 	if e.records > 0 && now >= e.nextAt {
 		l.Log.Warn("--max-bytes is shortening retention: this node's log is over the limit, so its shards' oldest records are dropped early on every node",
 			"records", e.records, "disk_bytes", l.Disk.Usage().Bytes, "retention", l.Map.Settings.Retention)
-		e.records, e.nextAt = 0, now+excessLogEvery
+		e.records, e.nextAt = 0, now+timing.ExcessLogGap
 	}
 }
 

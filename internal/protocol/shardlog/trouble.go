@@ -10,12 +10,10 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // This file is what the log tells an operator.
-
-// lossMemory is how long a loss stays listed without being seen again.
-const lossMemory = 5 * time.Second
 
 type seenLoss struct {
 	shardmap.Loss
@@ -44,7 +42,7 @@ func (l *Log) boots() (boots []shardmap.Boot) {
 
 func (l *Log) forgetLosses() {
 	l.losses = slices.DeleteFunc(l.losses, func(s seenLoss) bool {
-		return l.Now()-s.at > lossMemory || l.Map.Accepted(s.Loss) || !slices.Equal(s.boots, l.boots())
+		return l.Now()-s.at > timing.LossMemory || l.Map.Accepted(s.Loss) || !slices.Equal(s.boots, l.boots())
 	})
 }
 
@@ -105,7 +103,7 @@ func (l *Log) SharesEpochWithAbsentNode() bool {
 // waiting returns the shards that have been down for a while for want of a replica's reply.
 func (l *Log) waiting() (shards []*Shard) {
 	for _, s := range l.recovering {
-		if s.stalled() && len(s.awaited()) > 0 && l.Now()-s.troubleSince > time.Second {
+		if s.stalled() && len(s.awaited()) > 0 && l.Now()-s.troubleSince > timing.ReportWaitAfter {
 			shards = append(shards, s)
 		}
 	}

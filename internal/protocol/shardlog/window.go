@@ -1,9 +1,12 @@
 package shardlog
 
-import "github.com/harborline/tideline/internal/protocol/record"
+import (
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
 
 // windowSweeps is the least time, in sweeps, that a committed record stays in memory.
-const windowSweeps = 4
+const windowSweeps = int(timing.KeepInMemory / timing.Sweep)
 
 // A window is a replica's newest records, in memory: those not yet committed or
 // synced, and enough before them to resend from and for watchers to resume in.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 func cluster(nodes, zones, shards int) *Map {
@@ -208,7 +209,7 @@ func TestTheHorizonWaitsForAgeAndForCheckpoints(t *testing.T) {
 		advance := Command{Advance: &Advance{From: m.Age}}
 		m = apply(apply(m, advance), advance) // A repeat must not count.
 	}
-	if m.Age < m.Settings.Retention+cursorSlack || m.Age > 2*m.Settings.Retention || m.Shards[0].Horizon != 0 {
+	if m.Age < m.Settings.Retention+timing.CursorSlack || m.Age > 2*m.Settings.Retention || m.Shards[0].Horizon != 0 {
 		t.Fatalf("at age %v, with no checkpoint, the horizon is %d", m.Age, m.Shards[0].Horizon)
 	}
 	for saved, want := range map[record.Offset]record.Offset{40: 40, 150: 100} {

@@ -3,15 +3,9 @@ package shardmap
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/harborline/tideline/internal/protocol/record"
 )
-
-// RebuildDelay is the least time from the loss of the epoch store's quorum to a
-// rebuild. So an epoch that was confirmed open less than this long before a
-// rebuilt map arrived was not closed by the lost voters.
-const RebuildDelay = time.Second
 
 // These put a rebuilt map after every entry, term and token of the lost store.
 const (

@@ -5,16 +5,13 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // Retention runs on the map's Age, not on wall clocks, which jump. The epoch
 // store's leader adds one AgeStep each time that much has passed on its own
 // monotonic clock, so Age can run slow but never fast. Writers leave marks of
 // how far their shards had got at each age, and the horizon follows the marks.
-
-// cursorSlack is kept beyond the retention, because the cursor of a watcher
-// that is current is only as new as its last progress mark.
-const cursorSlack = 5 * time.Second
 
 // marksPerRetention trades the map's size against records kept too long.
 const marksPerRetention = 16
@@ -41,7 +38,7 @@ type Advance struct {
 
 // AgeStep is how much the map's age grows at a time.
 func (m *Map) AgeStep() time.Duration {
-	return min(max(m.Settings.Retention/marksPerRetention, 250*time.Millisecond), 30*time.Second)
+	return min(max(m.Settings.Retention/marksPerRetention, timing.ShortestAgeStep), timing.LongestAgeStep)
 }
 
 // Aging reports whether any mark is waiting to grow old.
@@ -81,7 +78,7 @@ func (m *Map) advance(a Advance) {
 	}
 	m.Age += m.AgeStep()
 	// A mark may have been left just before a step, so one step doesn't count.
-	old := m.Age - m.AgeStep() - m.Settings.Retention - cursorSlack
+	old := m.Age - m.AgeStep() - m.Settings.Retention - timing.CursorSlack
 	for id := range m.Shards {
 		for len(m.Shards[id].Marks) > 0 && m.Shards[id].Marks[0].Age <= old {
 			s := m.edit(record.ShardID(id))

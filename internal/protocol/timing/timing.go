@@ -1,6 +1,7 @@
 // Package timing holds the protocol's durations, so that they can be read side by
-// side. timing_test.go checks the relations between them. None is needed for safety:
-// a wrong one costs time, and never an answer.
+// side. timing_test.go checks the relations between them, and session/timing_test.go
+// those with the client's. A wrong one costs time or a lease, and never a record. Only
+// RebuildDelay is part of an argument for safety, and all nodes must agree on it.
 package timing
 
 import "time"
@@ -61,6 +62,27 @@ const (
 	MovesTake = 1600 * time.Millisecond
 )
 
+// Recovering a shard: sealing its epoch, copying the tail, and proposing the close.
+const (
+	// RecoveryRetry is how often a recovery repeats its present step, whose messages may be lost.
+	RecoveryRetry = 40 * time.Millisecond
+	// CopyTimeout is how long a recovery waits for copies before it starts again, in
+	// case the only node with the tail that it chose has died.
+	CopyTimeout = 2 * time.Second
+	// GatherCloses is how long a close may wait for those of other recoveries, to share one proposal.
+	GatherCloses = 20 * time.Millisecond
+)
+
+// Telling clients of a new epoch. See node/routes.go.
+const (
+	// RoutePushGap is the least time between two pushes of routes by a node that has taken over shards.
+	RoutePushGap = 20 * time.Millisecond
+	// OthersPushAfter is how long the other nodes wait before they push the same routes.
+	OthersPushAfter = 100 * time.Millisecond
+	// LongestParking is how long a request waits for its shard's new epoch before the client is told to retry.
+	LongestParking = 500 * time.Millisecond
+)
+
 // Placing writers by load.
 const (
 	// LoadReport is how often a writer tells the epoch store's leader what its shards served.
@@ -68,4 +90,140 @@ const (
 	// The leader judges loads over a window, which doubles after each that led to a move.
 	ShortestLoadWindow = 10 * time.Second
 	LongestLoadWindow  = 64 * ShortestLoadWindow
+)
+
+// Confirming that an epoch is open, for renewals and reads. See shardlog/probe.go.
+const (
+	// ProbeGap is the least time between a node's probes, so that renewals which come close together share one.
+	ProbeGap = 2 * time.Millisecond
+	// FollowerProbeGap is how often a follower that nobody reads from probes its writer.
+	FollowerProbeGap = 10 * Sweep
+	// ProbeTimeout is how long a renewal or a read waits for a confirmation.
+	ProbeTimeout = time.Second
+)
+
+// Leases. See registry/doubt.go.
+const (
+	// LongestGap is the longest that a healthy writer goes without a sweep, or without
+	// a confirmation from a follower. A doubt that is no longer than this, such as the
+	// moment that a planned handover takes, earns no grace and is not reported.
+	LongestGap = 300 * time.Millisecond
+	// LongestLag is how far a healthy node may be behind on reading its clients.
+	LongestLag = 500 * time.Millisecond
+	// Grace is the time that a lease has left, at least, when a doubt ends.
+	Grace = 3 * time.Second
+	// A TTL is lengthened by ShortTTLExtra, but not beyond ShortTTL. A writer can't see
+	// that one holder's path to it has failed, so that holder must find another in time.
+	ShortTTLExtra = 700 * time.Millisecond
+	ShortTTL      = 2500 * time.Millisecond
+	// LateAfter is how long a lease may outlive its term before answers warn of it.
+	LateAfter = time.Second
+)
+
+// Watches and reads. See package watch.
+const (
+	// A busy subscription's batches are as far apart as a commit takes, within these limits.
+	ShortestBatchGap = 3 * time.Millisecond
+	LongestBatchGap  = 20 * time.Millisecond
+	// CatchUpStep is how often the rate of reads for watchers that are behind is adjusted.
+	// A step that begins over CatchUpTolerance late shows a busy node, and lowers the rate.
+	CatchUpStep      = time.Millisecond
+	CatchUpTolerance = 2 * time.Millisecond
+	// CatchUpBurst is the most time whose unused rate can be saved up.
+	CatchUpBurst = 8 * CatchUpStep
+	// KeepInMemory is the least time that a committed record stays in memory, to be
+	// resent to a follower or read by a watcher that resumes.
+	KeepInMemory = 4 * Sweep
+	// CongestionCheck is how often a node looks whether a congested connection has room for its waiting reads.
+	CongestionCheck = 2 * time.Millisecond
+)
+
+// Electing the epoch store's leader. See epochstore/campaign.go.
+const (
+	// CampaignStagger separates the voters' first campaigns, so that they seldom split the vote.
+	CampaignStagger = 30 * time.Millisecond
+	// CampaignRetry is the least time after which a voter stands again.
+	CampaignRetry = 150 * time.Millisecond
+	// The time that an election is given doubles with each term. It stops at BriskElection,
+	// or at LongestElection while some voter's sync has taken longer than SlowSync.
+	BriskElection   = 400 * time.Millisecond
+	LongestElection = 10 * time.Second
+	SlowSync        = 50 * time.Millisecond
+)
+
+// Running the epoch store.
+const (
+	// RaftTick is how often the leader advances Raft's clock, which sends its heartbeats.
+	RaftTick = 50 * time.Millisecond
+	// LeaderDutyGap is how often the leader looks whether the members or the map's age need a change.
+	LeaderDutyGap = 100 * time.Millisecond
+	// AskGap is how often a node that needs other nodes' standing asks for it.
+	AskGap = 100 * time.Millisecond
+	// StandingMemory is how long an answer stands for who is at an address, and how long
+	// the store may be unavailable before a node asks every member why.
+	StandingMemory = time.Second
+	// SaveCommitAfter is how long a commit index may wait for a later entry to carry it to the disk.
+	SaveCommitAfter = time.Second
+	// ReplaceVoterAfter is how long a voter may be silent or limping before another takes its
+	// vote. Until then, a second voter's crash stops the store. The wait keeps the change
+	// out of the way of the failover that the same silence sets off.
+	ReplaceVoterAfter = 2 * time.Second
+	// AwayAfter is the default for how long a node may be silent before its history is copied elsewhere.
+	AwayAfter = 5 * time.Minute
+	// RebuildDelay is the least time from the loss of the epoch store's quorum to a
+	// rebuild. So an epoch that was confirmed open less than this long before a
+	// rebuilt map arrived was not closed by the lost voters.
+	RebuildDelay = time.Second
+)
+
+// Stopping a node. See node/leave.go.
+const (
+	// LeaveLimit is how long a driver lets a node hand over its work before it stops the node anyway.
+	LeaveLimit = 5 * time.Second
+	// HelpLimit is how much of that may go to helping the cluster do without another node that is down.
+	HelpLimit = 3500 * time.Millisecond
+	// FarewellTimeout is how long a stopping voter waits for its disk, and for the keeper of its farewell.
+	FarewellTimeout = time.Second
+)
+
+// Copying history between nodes.
+const (
+	// FetchTimeout is how long a reachable peer has to answer a request for records or a checkpoint.
+	FetchTimeout = time.Second
+	// RepairPlanGap is how often a node looks for history that it should have and lacks.
+	RepairPlanGap = 500 * time.Millisecond
+	// RepairBurst is how much unused time repair may make up. Without it, the
+	// coarseness of ticks would keep repair below its rate.
+	RepairBurst = 20 * time.Millisecond
+)
+
+// Retention. See shardmap/retention.go.
+const (
+	// Retention is the default for how long a new cluster keeps events.
+	Retention = 24 * time.Hour
+	// CursorSlack is kept beyond the retention, because the cursor of a watcher
+	// that is current is only as new as its last progress mark.
+	CursorSlack = 5 * time.Second
+	// The map's age grows in steps of a fraction of the retention, within these limits.
+	ShortestAgeStep = 250 * time.Millisecond
+	LongestAgeStep  = 30 * time.Second
+	// LongestMarkGap is the most time between a node's looks at whether horizons can move.
+	// It keeps a node that is over its limit on retained bytes from waiting long.
+	LongestMarkGap = time.Second
+	// CheckpointAfter is how long a shard's changes may go without a checkpoint, so
+	// that a quiet shard's horizon can move.
+	CheckpointAfter = 30 * time.Second
+)
+
+// Telling the operator.
+const (
+	// ProblemLogGap is how often the log repeats what a node is waiting for.
+	ProblemLogGap = 5 * time.Second
+	// ExcessLogGap is the same for a node that is over its limit on retained bytes.
+	// One that lives at its limit goes over it every few seconds.
+	ExcessLogGap = time.Minute
+	// ReportWaitAfter is how long a shard is down for want of a replica's reply before the status says so.
+	ReportWaitAfter = time.Second
+	// LossMemory is how long a loss stays in the status without being seen again.
+	LossMemory = 5 * time.Second
 )

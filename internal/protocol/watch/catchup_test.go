@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // A slowLog has one stream, and answers each read when it is told to.
@@ -70,7 +71,7 @@ func TestAHerdSharesItsPages(t *testing.T) {
 		s := &subscriber{t: t, next: rng.Uint64N(200), window: 64 << (10 + i%5)}
 		s.sub, herd[i] = hub.Subscribe(s, 1, record.Filter{Class: record.Stream, Name: "orders"}, new(s.next), s.window), s
 	}
-	for now := time.Hour; now < time.Hour+time.Second; now += step {
+	for now := time.Hour; now < time.Hour+time.Second; now += timing.CatchUpStep {
 		w.Flush(now, 0)
 		for _, answer := range log.pending {
 			answer()

@@ -1,22 +1,21 @@
 package watch
 
-import "time"
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
 
 // Catching up can use any amount of CPU, here and at the clients, and it matters
 // less than an acknowledgement or a renewal. So it has a rate. That grows while the
 // node's turns come on time, and shrinks when they are late: the node then has too
 // much to do or is waiting for a core, and every append waits with it.
 const (
-	// The rate is looked at once a step. tolerance is how late that may happen.
-	step      = time.Millisecond
-	tolerance = 2 * time.Millisecond
-	// Rates are in bytes a step. The least costs a node about a third of a core. It
+	// Rates are in bytes a timing.CatchUpStep. The least costs a node about a third of a core. It
 	// is that high because watchers that gain on nothing would cost as much for ever.
 	minRate = 96 << 10
 	maxRate = 1 << 20
 	growth  = 4 << 10
-	// burst is the most time whose bytes can be saved up.
-	burst = 8 * step
 
 	// A subscription's pages start small and double while they come back full. So
 	// the many that missed little can be read for together, and are soon done.
@@ -45,23 +44,23 @@ type pace struct {
 }
 
 // due returns when the next step should begin.
-func (p *pace) due() time.Duration { return p.stepped + step }
+func (p *pace) due() time.Duration { return p.stepped + timing.CatchUpStep }
 
 // advance begins a step, if one is due.
 func (p *pace) advance(now time.Duration) (began bool) {
 	elapsed := now - p.stepped
-	if elapsed < step {
+	if elapsed < timing.CatchUpStep {
 		return false
 	}
 	switch {
 	case !p.waiting:
-	case elapsed > step+tolerance:
+	case elapsed > timing.CatchUpStep+timing.CatchUpTolerance:
 		p.extra = p.extra * 3 / 4
 	case p.refused: // A rate that isn't used says nothing about a higher one.
 		p.extra = min(p.extra+growth, maxRate-minRate)
 	}
-	bytesIn := func(d time.Duration) int { return int(int64(minRate+p.extra) * int64(d) / int64(step)) }
-	p.balance = min(p.balance+bytesIn(min(elapsed, burst)), bytesIn(burst))
+	bytesIn := func(d time.Duration) int { return int(int64(minRate+p.extra) * int64(d) / int64(timing.CatchUpStep)) }
+	p.balance = min(p.balance+bytesIn(min(elapsed, timing.CatchUpBurst)), bytesIn(timing.CatchUpBurst))
 	p.stepped, p.waiting, p.refused = now, true, false
 	return true
 }

@@ -3,6 +3,8 @@ package watch
 import (
 	"testing"
 	"time"
+
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // readFor plays a node with endless reading to do, whose turns are gap apart. It
@@ -15,7 +17,7 @@ func readFor(p *pace, now, length, gap time.Duration) (time.Duration, int) {
 			p.end(maxPageBytes, minPageBytes)
 		}
 	}
-	return now, bytes / int(length/step)
+	return now, bytes / int(length/timing.CatchUpStep)
 }
 
 func TestTheRateFollowsLateness(t *testing.T) {
@@ -25,10 +27,10 @@ func TestTheRateFollowsLateness(t *testing.T) {
 		gap  time.Duration
 		want int
 	}{
-		{step, maxRate},
-		{burst, minRate},
-		{step / 4, maxRate},
-		{4 * burst, minRate / 4}, // A starved node doesn't make up for lost time.
+		{timing.CatchUpStep, maxRate},
+		{timing.CatchUpBurst, minRate},
+		{timing.CatchUpStep / 4, maxRate},
+		{4 * timing.CatchUpBurst, minRate / 4}, // A starved node doesn't make up for lost time.
 	} {
 		now, _ = readFor(&p, now, time.Second, phase.gap)
 		var rate int

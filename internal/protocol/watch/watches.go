@@ -4,16 +4,13 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // A record for a quiet subscription leaves at once. One with many gets a batch after
 // each gap, since messages are what cost both ends. The gap is as long as a commit
 // takes: a machine that is short of CPU then sends fewer, and no delivery waits
 // more than about twice as long as it must.
-const (
-	shortestGap = 3 * time.Millisecond
-	longestGap  = 20 * time.Millisecond
-)
 
 // Watches is what the hubs of one node share.
 type Watches struct {
@@ -42,7 +39,7 @@ func (w *Watches) Len() int { return w.count }
 // Flush sends the live subscriptions their batches, and reads for those behind.
 // It returns when it has more to do, or 0.
 func (w *Watches) Flush(now, commitWait time.Duration) (next time.Duration) {
-	gap := min(max(commitWait, shortestGap), longestGap)
+	gap := min(max(commitWait, timing.ShortestBatchGap), timing.LongestBatchGap)
 	if now >= w.heldUntil {
 		w.offered, w.held, w.heldUntil = append(w.offered, w.held...), w.held[:0], now+gap/4
 	}

@@ -82,7 +82,7 @@ var All = []Mutant{
 		{"protocol/epochstore/join.go", " || a.from.Cluster != 0 || a.LastIndex != 0", ""},
 	}},
 	{"11a", "the horizon moves before the retention is over", []Edit{
-		{"protocol/shardmap/retention.go", "m.Settings.Retention - cursorSlack", "m.Settings.Retention/2"},
+		{"protocol/shardmap/retention.go", "m.Settings.Retention - timing.CursorSlack", "m.Settings.Retention/2"},
 	}},
 	{"11b", "a node that is over its limit on retained bytes gives up all that is committed", []Edit{
 		{"protocol/shardlog/retention.go", "end := min(floor.Offset, s.commit)", "end := s.commit * min(floor.Offset, 1)"},
@@ -100,7 +100,7 @@ var All = []Mutant{
 		{"protocol/registry/leases.go", "if Check(l.current(key), incarnation) != api.Code_OK {", "if false {"},
 	}},
 	{"14a", "a new writer gives unknown leases half their TTL", []Edit{
-		{"protocol/registry/leases.go", "max(t.deadline, now+grace)", "now + reg.TTL/2"},
+		{"protocol/registry/leases.go", "max(t.deadline, now+timing.Grace)", "now + reg.TTL/2"},
 	}},
 	{"14b", "timers are not passed on in a handover", []Edit{
 		{"protocol/node/leases.go", "s.leases.Adopt(timers, s.node.host.Now())", ""},
@@ -110,10 +110,10 @@ var All = []Mutant{
 	}},
 	{"15b", "leases run down through pauses and without a quorum", []Edit{
 		{"protocol/registry/doubt.go", "t.deadline += silence\n\t\treturn false", "return false"},
-		{"protocol/registry/doubt.go", "v.grace, v.longGrace = d.lasted > LongestGap, d.massSilence", ""},
+		{"protocol/registry/doubt.go", "v.grace, v.longGrace = d.lasted > timing.LongestGap, d.massSilence", ""},
 	}},
 	{"15c", "leases run down while their renewals wait unread", []Edit{
-		{"protocol/node/doubt.go", "n.doubts.clientLag() > registry.LongestLag", "false"},
+		{"protocol/node/doubt.go", "n.doubts.clientLag() > timing.LongestLag", "false"},
 	}},
 	{"17a", "staleness runs from when a probe was answered, not sent", []Edit{
 		{"protocol/shardlog/probe.go", "claim{c.Probe.Stamp, c.Applied}", "claim{s.log.Now(), c.Applied}"},

@@ -1,0 +1,73 @@
+package timing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+// Two more tests relate these durations to others: TestTheDurationsFitTheNodes in
+// package session, and TestAnIdlePollerDoesNotLookOverloaded in package poller.
+func TestTheDurationsFitTogether(t *testing.T) {
+	// promisedExpiry is how long docs/guarantees.md lets a silent lease outlive its TTL without a warning.
+	const promisedExpiry = 2 * time.Second
+
+	for _, r := range []struct {
+		shorter, longer time.Duration
+		otherwise       string
+	}{
+		{NewsTick, Tick, "news from the detector would be acted on no sooner than a timer"},
+		{Tick, LongestTick, "an ordinary tick would count as a pause"},
+		{LongestTick, Suspicion, "a node that wakes from a pause would suspect all the others"},
+		{Suspicion, SlowAfter, "a dead node would be called slow before it is called silent"},
+		{SlowAfter, Probation, "a node that is still slow could finish its probation before that shows"},
+		{StuckAfter, Probation, "a node could finish its probation during one stuck sync"},
+		{MovesTake, Ramp, "the pace of moves, and not the ramp, would decide how fast a node gets its work back"},
+		{2 * LoadReport, ShortestLoadWindow, "a writer's load would be judged by a single report"},
+
+		{GatherCloses, RecoveryRetry, "a close that waits for others would be queued twice"},
+		{RecoveryRetry + GatherCloses + Tick, Stagger, "one lost message would make a second replica compete with a recovery"},
+		{RecoveryRetry + GatherCloses + Tick, FinishAfter, "one lost message would make a sealed follower take over from a healthy writer"},
+		{2 * Stagger, ReplaceAfter, "followers would be replaced while shards still wait for a writer"},
+		{FetchTimeout, CopyTimeout, "a recovery would start again before a copy could try a second source"},
+		{Sweep, MovesTake, "moves would be spread over no sweeps"},
+		{api.ProgressInterval, HandoverAfter, "a follower would become the writer before every client had heard of it"},
+		{RoutePushGap, OthersPushAfter, "other nodes would push routes before the new writer does"},
+		{CampaignRetry + 2*CampaignStagger, LongestParking, "parked requests would be turned away during one election"},
+
+		{2 * Sweep, LongestGap, "a healthy writer would doubt itself, and its leases would never run down"},
+		{ProbeGap, Sweep, "a writer would skip the probes of some sweeps"},
+		{LongestGap, ProbeTimeout, "renewals would fail for want of a quorum while their leases still ran down"},
+		{api.MinTTL + ShortTTLExtra, ShortTTL, "the shortest lease would not get all of the extra time"},
+		{ShortTTLExtra + LateAfter + Sweep, promisedExpiry, "a lease could go later than promised, with no warning"},
+
+		{ShortestBatchGap, LongestBatchGap, "the gap between batches could not follow the time that commits take"},
+		{LongestBatchGap, KeepInMemory, "records would leave memory faster than a current watcher is sent them"},
+		{CatchUpStep + CatchUpTolerance, CatchUpBurst, "a step that counts as on time would lose some of its rate"},
+		{FollowerProbeGap, api.ProgressInterval, "a follower's progress marks would repeat one old confirmation"},
+		{2 * api.ProgressInterval, CursorSlack, "a watcher that missed one progress mark could be trimmed within the retention"},
+
+		{2 * CampaignStagger, CampaignRetry, "the first voter would stand again before the third had stood once"},
+		{2 * SlowSync, CampaignRetry, "an election would be cut short by two syncs that don't count as slow"},
+		{CampaignRetry, BriskElection, "a second election would get no more time than the first"},
+		{BriskElection, LongestElection, "an election on slow disks would get no more time than on fast ones"},
+		{2 * AskGap, StandingMemory, "one lost answer would make a member seem absent"},
+		{FinishAfter + 2*Stagger, ReplaceVoterAfter, "a voter would be replaced in the middle of the failover that its silence set off"},
+		{ReplaceVoterAfter, AwayAfter, "a node's history would be copied before its vote was moved"},
+		{Sweep, RebuildDelay, "a writer's last confirmation would be too old to show that its epoch was open"},
+
+		{ReplaceVoterAfter + LeaderDutyGap, HelpLimit, "a stopping voter would give up before a dead one could be replaced"},
+		{ReplaceAfter + MovesTake, HelpLimit, "a stopping node would give up before its shards could drop a dead replica"},
+		{ReplaceVoterAfter + MovesTake, LeaveLimit, "a node that stops beside a dead voter would be cut off in its handovers"},
+		{HelpLimit + FarewellTimeout, LeaveLimit, "a node that has helped would be stopped before its farewell"},
+
+		{Tick, RepairBurst, "repair would run below its rate"},
+		{RepairPlanGap + FetchTimeout, LossMemory, "a loss would drop out of the status between two attempts at repair"},
+		{Sweep, ShortestAgeStep, "writers would miss steps of the map's age"},
+	} {
+		if r.shorter >= r.longer {
+			t.Errorf("%v is not less than %v, so %s", r.shorter, r.longer, r.otherwise)
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package session
+
+import "time"
+
+// This file holds the client's durations, so that they can be read side by side.
+// timing_test.go checks the relations between them, and with the nodes' in protocol/timing.
+
+// Dialling a node. See links.go.
+const (
+	// A dial that has not been answered is given up after dialTimeout, which grows
+	// with each failure in case the network or the client is only slow.
+	dialTimeout    = time.Second
+	dialTimeoutMax = 3 * time.Second
+	// The rest between dials of one node grows fast from redialMin: every client
+	// of a dead node dials it, just when the others are taking over.
+	redialMin = 20 * time.Millisecond
+	redialMax = 500 * time.Millisecond
+	// widenInterval is the least time between dials of extra members for work that is stuck.
+	widenInterval = 500 * time.Millisecond
+	// directAfter is how often a node that is reached through a tunnel is tried directly again.
+	directAfter = 5 * time.Second
+)
+
+// Giving up on a link that owes an answer and stays silent. See the stages in health.go.
+const (
+	// pingAfter is the silence after which the link is pinged.
+	pingAfter = 500 * time.Millisecond
+	// rivalAfter is the time from that ping until another way to the node is dialled.
+	rivalAfter = 500 * time.Millisecond
+	// A tunnel has more ways to fail, so it gets tunnelRivalAfter, which is only as long as relays need to answer.
+	tunnelRivalAfter = 150 * time.Millisecond
+	// A node that has proved only slow is given slowRivalAfter instead, for slowFor.
+	slowRivalAfter = 2 * time.Second
+	slowFor        = 10 * time.Second
+	// dropAfter is the time from that dial until the link is closed, unless work waits on it.
+	dropAfter = 1500 * time.Millisecond
+	// longestSilence ends even a link that work waits on, which bounds what queues on it.
+	longestSilence = time.Minute
+	// A check that runs lateCheck late shows that the client was itself paused or starved,
+	// and the answer may be waiting unread. That check is put off.
+	lateCheck = 100 * time.Millisecond
+)
+
+// Probing a link on which no request sent in this long has been answered. That finds a
+// dead link before work needs it, and keeps the bound on a watch's staleness low.
+const (
+	probeUnjoined   = 100 * time.Millisecond // until its node has accepted the hello
+	probeSubscribed = time.Second            // while it carries subscriptions
+	probeIdle       = 3 * time.Second        // if routes are pushed on it
+	probeSeldom     = 30 * time.Second       // otherwise
+)
+
+// Trying again after a node has turned work away, with RETRY or with BUSY. The rest
+// grows by a step with each try, and a new route cuts it short. See attempt.go.
+const (
+	retryStep = 2 * time.Millisecond
+	retryMax  = 100 * time.Millisecond
+	busyStep  = 10 * time.Millisecond
+	busyMax   = 250 * time.Millisecond
+)
+
+// Writes, leases and watches.
+const (
+	// slowAnswer is a round trip that shows a queue at the node, which is then sent fewer writes at a time.
+	slowAnswer = 250 * time.Millisecond
+	// strayPatience is how long a write waits for an old writer's answer to an earlier attempt. See stray.go.
+	strayPatience = time.Second
+	// minRenewalWait is the least time that a renewal gets before a new one replaces it.
+	minRenewalWait = time.Second
+	// resubscribeSpread spreads out the watchers that lost a connection together.
+	resubscribeSpread = 200 * time.Millisecond
+)
