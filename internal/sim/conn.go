@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"github.com/harborline/tideline/api"
 )
 
@@ -9,6 +11,8 @@ import (
 type Conn struct {
 	// Broken is set once the connection has been reset.
 	Broken bool
+	// Pushed has the true time at which each update of the routes arrived unasked.
+	Pushed []time.Duration
 
 	link  *link
 	calls map[uint64]*Call
@@ -31,6 +35,8 @@ func (c *Cluster) Dial(n *Node) *Conn {
 		receive: func(r *api.Response) {
 			if call := conn.calls[r.Id]; call != nil {
 				call.Answers = append(call.Answers, r)
+			} else if r.Routes != nil {
+				conn.Pushed = append(conn.Pushed, c.Now())
 			}
 		},
 	}, n)

@@ -210,8 +210,8 @@ const (
 	// LongestMarkGap is the most time between a node's looks at whether horizons can move.
 	// It keeps a node that is over its limit on retained bytes from waiting long.
 	LongestMarkGap = time.Second
-	// CheckpointAfter is how long a shard's changes may go without a checkpoint, so
-	// that a quiet shard's horizon can move.
+	// CheckpointAfter is how long a shard's changes may go without a checkpoint. A restart
+	// then need not search the log for the scattered records of a quiet shard.
 	CheckpointAfter = 30 * time.Second
 )
 

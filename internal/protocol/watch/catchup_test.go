@@ -93,3 +93,40 @@ func TestAHerdSharesItsPages(t *testing.T) {
 		t.Errorf("read %d records for a log of %d", log.read, log.length)
 	}
 }
+
+// catchUpAlone plays one second of a lone watcher that starts 10,000 events behind. It returns
+// the reads that this cost, and the steps after which the node wanted to be woken for more.
+func catchUpAlone(t *testing.T, reading bool) (reads, wakeUps int) {
+	log, w := &slowLog{length: 10_000}, New(func(tally.Branch) {})
+	s := &subscriber{t: t, window: 1 << 30}
+	s.sub = w.NewHub(log).Subscribe(s, 1, record.Filter{Class: record.Stream, Name: "orders"}, new(s.next), s.window)
+	for now := time.Hour; now < time.Hour+time.Second; now += timing.CatchUpStep {
+		if w.Flush(now, 0) != 0 {
+			wakeUps++
+		}
+		for _, answer := range log.pending {
+			answer()
+			reads++
+		}
+		log.pending = nil
+		if reading {
+			s.unread = 0
+		}
+	}
+	if reading && s.next != uint64(log.length) {
+		t.Fatalf("the watcher got only to %d", s.next)
+	}
+	return reads, wakeUps
+}
+
+func TestAWatcherThatIsFarBehindGetsLargePages(t *testing.T) {
+	if reads, _ := catchUpAlone(t, true); reads > 40 {
+		t.Errorf("4 MB of events took %d reads", reads)
+	}
+}
+
+func TestAWatcherThatStopsReadingSoonStopsWakingItsNode(t *testing.T) {
+	if _, wakeUps := catchUpAlone(t, false); wakeUps > 2*patience {
+		t.Errorf("the node was woken %d times for it", wakeUps)
+	}
+}

@@ -13,6 +13,7 @@
 //	members_test.go   an operator changes the cluster
 //	losses_test.go    more is lost than the promises allow for
 //	rebuild_test.go   the epoch store is lost too
+//	heuristics_*      what each heuristic saves, in messages or in simulated time
 //
 // docs/testing.md lists the known ways to lose data, each with its story. To
 // follow one message by message, run it with -tell.
