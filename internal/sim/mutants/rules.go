@@ -27,7 +27,7 @@ var All = []Mutant{
 		{"protocol/shardlog/admit.go", " || a.Known < past.since", ""},
 	}},
 	{"3b", "checkpoints leave out the table of past writes", []Edit{
-		{"protocol/shardlog/checkpoint.go", "true, producers", "true, newProducers(0); _ = producers"},
+		{"protocol/shardlog/checkpoint.go", "true, producers", "true, newProducers(0, s.log.producerSeed); _ = producers"},
 	}},
 	{"3c", "the client calls a write refused after a connection broke under it", []Edit{
 		{"session/write.go", "w.uncertain = true", ""},
