@@ -38,8 +38,9 @@ type appender struct {
 	runs    []record.Run
 	queued  uint64
 	waiters []waiter
-	// testWanted is set if the next commit must reach the disk even if it has no runs.
-	testWanted bool
+	// tests are the calls of TestSync that the next commit must reach the disk for, even if
+	// it has no runs. They become waiters only then, or the commit under way would answer them.
+	tests []func()
 }
 
 // A waiter is a call of Sync, made when after runs had been queued.
@@ -75,8 +76,7 @@ func (a *appender) sync(done func()) {
 
 func (a *appender) testSync(done func()) {
 	a.mu.Lock()
-	a.testWanted = true
-	a.waiters = append(a.waiters, waiter{a.queued, done})
+	a.tests = append(a.tests, done)
 	a.mu.Unlock()
 	a.wake.notify()
 }
@@ -98,8 +98,11 @@ func (a *appender) run() {
 		}
 		a.mu.Lock()
 		runs, a.runs = a.runs, runs[:0]
-		test := a.testWanted
-		a.testWanted = false
+		test := len(a.tests) > 0
+		for _, done := range a.tests {
+			a.waiters = append(a.waiters, waiter{a.queued, done})
+		}
+		a.tests = nil
 		a.mu.Unlock()
 
 		if test && len(runs) == 0 {
