@@ -3,6 +3,7 @@ package epochstore
 import (
 	"slices"
 
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -25,6 +26,20 @@ func (s *Store) NeededToReplaceVoter() bool {
 // couldVote reports whether a member is in a state to be given a vote.
 func (s *Store) couldVote(n shardmap.Member) bool {
 	return s.detector.Fit(n.ID) && !s.detector.Limping(n.ID) && s.detector.Health(n.ID).Term != 0
+}
+
+// keepsVoteForZone reports whether a voter is only slow, and the voters would cover fewer
+// zones without it. A zone that is far away is slow for good, and if it lost its vote,
+// the loss of another zone would stop the store.
+func (s *Store) keepsVoteForZone(voter shardmap.Member) bool {
+	zones := map[string]bool{}
+	for _, member := range s.host.Map.Members {
+		if member.State == shardmap.Active && s.couldVote(member) {
+			zones[member.Zone] = true
+		}
+	}
+	_, fault := s.detector.Verdict(voter.ID)
+	return fault == health.Slow && !zones[voter.Zone] && len(zones) < shardmap.Voters
 }
 
 // nextMemberChange returns the most pressing change that the members need.
@@ -56,7 +71,7 @@ func (s *Store) nextVoterChange() (shardmap.MemberChange, bool) {
 		// With one voter limping, every close would wait for it if a second failed.
 		limping := s.detector.Limping(v.ID) && s.detector.Condition(v.ID).For > timing.ReplaceVoterAfter && v.ID != s.host.ID()
 		silent := s.detector.Silence(v.ID) > timing.ReplaceVoterAfter && s.detector.Down(v.ID)
-		return v.State != shardmap.Active || limping || silent
+		return v.State != shardmap.Active || (limping && !s.keepsVoteForZone(v)) || silent
 	})
 	crowded := slices.IndexFunc(voters, func(v shardmap.Member) bool { return v.ID != s.host.ID() && sharesZone(v) })
 

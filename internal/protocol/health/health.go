@@ -59,6 +59,8 @@ type Verdict struct {
 	// Flapping nodes have failed again after a probation. Until they have served the next
 	// one, they are given only the shards that couldn't go on without them.
 	Flapping bool
+	// Resting is set from when a node is relieved for being slow until it has served its probation.
+	Resting bool
 }
 
 // Judge sets the verdict on each member of a cluster.
@@ -66,7 +68,7 @@ type Verdict struct {
 // A node that can't work is excluded whenever two others can. Other nodes are kept from
 // work only while the rest can be expected to carry it: otherwise the trouble would just
 // move on to them. Slow nodes have the first claim on that allowance, and nodes on
-// probation the next.
+// probation for another fault the next.
 func Judge(nodes []*Node) {
 	var members, able int
 	for _, n := range nodes {
@@ -93,6 +95,7 @@ func Judge(nodes []*Node) {
 		case n.Fault == Slow || n.Record.Left() > 0:
 			if allowance > 0 {
 				v.Relieved = n.Fault == Slow
+				v.Resting = v.Relieved || n.Verdict.Resting
 			} else {
 				probation = timing.Probation
 			}
@@ -107,12 +110,13 @@ func Judge(nodes []*Node) {
 // able reports whether the node could work at all, however slowly.
 func (n *Node) able() bool { return n.Present && (n.Fault == None || n.Fault == Slow) }
 
-// claim ranks nodes for the allowance. One that is relieved already stays first, or
-// the work would move again whenever another node became slow.
+// claim ranks nodes for the allowance. One that was relieved for being slow stays first
+// until its probation is over. Otherwise work that slows whichever node has it, such as
+// one very busy shard, would be passed round the cluster every second.
 func (n *Node) claim() int {
 	const aboveAnyStrikes = 1 << 10
 	switch {
-	case n.Fault == Slow && n.Verdict.Relieved:
+	case n.Verdict.Resting:
 		return aboveAnyStrikes + 1
 	case n.Fault == Slow:
 		return aboveAnyStrikes

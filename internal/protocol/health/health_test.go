@@ -139,7 +139,8 @@ func TestJudge(t *testing.T) {
 		'a': {Fault: Silent, Record: live("Wf"), Away: true},
 		'f': {Present: true, Fault: Full, Record: live("Wf")},
 		's': {Present: true, Fault: Slow, Record: live("Wf")},
-		'S': {Present: true, Fault: Slow, Record: live("Wf"), Verdict: Verdict{Relieved: true}},
+		'S': {Present: true, Fault: Slow, Record: live("Wf"), Verdict: Verdict{Relieved: true, Resting: true}},
+		'h': {Present: true, Record: live("Wfwww"), Verdict: Verdict{Resting: true}},
 		'p': {Present: true, Record: live("Wfwww")},
 		'P': {Present: true, Record: live("WfWfwww")},
 		'r': {Present: true, Record: live("Wfwwwww")},
@@ -159,6 +160,7 @@ func TestJudge(t *testing.T) {
 		{"probation", "pP...", "kK..."},
 		{"work comes back a little at first", "r....", "+...."},
 		{"probation gives way to a slow node, the shorter first", "pPs..", "+KR.."},
+		{"but not that of a node that was slow itself", "shh..", "kkk.."},
 	} {
 		var nodes []*Node
 		for _, kind := range test.nodes {

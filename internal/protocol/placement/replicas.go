@@ -38,8 +38,12 @@ func (c *Cluster) replicas(s Shard, writer *Node) []shardmap.Replica {
 	sharesZone := func(n *Node) bool {
 		return slices.ContainsFunc(chosen, func(r shardmap.Replica) bool { return c.node(r.Node).Zone == n.Zone })
 	}
+	// Commits don't wait for the third replica, so even a slow one is better than losing a zone.
+	// Otherwise a zone that is merely far away would lose its copies for good.
+	addsZone := func(n *Node) bool { return len(chosen) == 2 && n.State == shardmap.Active && !sharesZone(n) }
 	better := func(a, b *Node) bool {
 		return cmp.Or(
+			prefer(addsZone(a), addsZone(b)),
 			prefer(!a.Relieved, !b.Relieved),
 			prefer(a.State == shardmap.Active, b.State == shardmap.Active),
 			prefer(welcome(a), welcome(b)),

@@ -58,6 +58,9 @@ var writerFaults = map[health.Fault]shardmap.Reason{
 // reviewAsReplica looks for an epoch whose writer can't go on, or shouldn't.
 func (c *Cluster) reviewAsReplica(s Shard) Change {
 	self, writer := c.node(c.Self), c.node(s.Open().Writer().Node)
+	// Of two slow nodes, each may think that only the other is relieved. They would then
+	// take the shard from each other for ever.
+	bothSlow := writer.Fault == health.Slow && self.Fault == health.Slow
 	var change Change
 	switch {
 	case writer == formerMember:
@@ -66,7 +69,7 @@ func (c *Cluster) reviewAsReplica(s Shard) Change {
 		change.Reason = shardmap.WriterUnreachable
 	case c.restarted(s.Open().Writer()):
 		change.Reason = shardmap.WriterRestarted
-	case writer.Relieved && writer.Fault != health.None && !self.Relieved:
+	case writer.Relieved && writer.Fault != health.None && !self.Relieved && !bothSlow:
 		change.Reason = writerFaults[writer.Fault]
 	case s.Sealed:
 		change = Change{Reason: shardmap.LeftSealed, Wait: timing.FinishAfter}
@@ -116,10 +119,18 @@ func (c *Cluster) reviewAsWriter(s Shard) Change {
 		return Change{Reason: shardmap.ReplicaMovingHome, Writer: c.Self, Paced: true}
 	}
 	next := c.nextWriter(s, func(n *Node) bool { return n.earned(s) })
-	if next != 0 && s.homeRank(next) < s.homeRank(c.Self) {
+	if next != 0 && s.homeRank(next) < s.homeRank(c.Self) && !c.keepsFromSlowHome(s, next) {
 		return Change{Reason: shardmap.WriterMovingHome, Wait: timing.HandoverAfter, Writer: next, Paced: true}
 	}
 	return Change{}
+}
+
+// keepsFromSlowHome reports whether this node took the shard from a home that it still finds
+// slow, and that comes before next. Behind a broken link, next may find that home well. It
+// would pass the shard on to it, and this node would take it away again, for ever.
+func (c *Cluster) keepsFromSlowHome(s Shard, next shardmap.NodeID) bool {
+	slow := func(id shardmap.NodeID) bool { return c.node(id).Fault == health.Slow }
+	return s.Open().Reason == shardmap.WriterSlow && slices.ContainsFunc(s.Homes[:slices.Index(s.Homes, next)], slow)
 }
 
 // reviewFollowers looks for a follower that needs a new epoch, in which want would be the replicas.
@@ -142,7 +153,7 @@ func (c *Cluster) reviewFollowers(s Shard, want []shardmap.Replica) Change {
 			return Change{Reason: shardmap.FollowerRestarted, Writer: c.Self}
 		case n.Relieved && !slices.Contains(want, r):
 			later = shardmap.FollowerSlow
-		case s.Followers[i].LeftBehind && !n.Relieved:
+		case s.Followers[i].LeftBehind && n.Fault != health.Slow:
 			// A slow one that nobody can replace would only fall behind again.
 			later = shardmap.FollowerLeftBehind
 		}

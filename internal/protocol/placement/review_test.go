@@ -19,6 +19,7 @@ var (
 		'f': {Verdict: excluded, Fault: health.Full},                       // Full.
 		'q': {Verdict: excluded, Stopping: true},                           // Quitting.
 		's': {Verdict: health.Verdict{Relieved: true}, Fault: health.Slow}, // Slow.
+		'k': {Fault: health.Slow},                                          // Slow, but it can't be spared.
 		'p': {},                                                            // On probation.
 		'P': {Verdict: health.Verdict{Flapping: true}},                     // On probation again.
 	}
@@ -66,6 +67,7 @@ func TestReview(t *testing.T) {
 		{name: "one broken link is no failure", self: 2, nodes: "u...", replicas: "123"},
 		{name: "a slow writer", self: 2, nodes: "s...", replicas: "123", want: Change{Reason: shardmap.WriterSlow}},
 		{name: "is not replaced by another", self: 2, nodes: "ss..", replicas: "123"},
+		{name: "even one that is not relieved", self: 2, nodes: "sk..", replicas: "123"},
 		{name: "a full writer", self: 2, nodes: "f...", replicas: "123", want: Change{Reason: shardmap.WriterDiskFull}},
 		{name: "whose followers are full too", self: 1, nodes: "fff..", replicas: "123", want: Change{Reason: shardmap.WriterDiskFull, Wait: timing.ReplaceAfter}},
 		{name: "a writer on probation keeps its shard", self: 2, nodes: "p...", replicas: "123"},
@@ -77,6 +79,7 @@ func TestReview(t *testing.T) {
 		{name: "a slow one", self: 1, nodes: "..s.", replicas: "123", want: later(shardmap.FollowerSlow, 1)},
 		{name: "stays if there is no other", self: 1, nodes: "..s", replicas: "123"},
 		{name: "even when it falls behind", self: 1, nodes: "..s", replicas: "123", leftBehind: true},
+		{name: "and so does one that can't be spared", self: 1, nodes: "..kd", replicas: "123", leftBehind: true},
 		{name: "a healthy one that fell behind", self: 1, nodes: "...", replicas: "123", leftBehind: true, want: later(shardmap.FollowerLeftBehind, 1)},
 		{name: "a home on probation waits", self: 1, nodes: "..p.", replicas: "124"},
 		{name: "unless the shard is short of replicas", self: 1, nodes: "..p", replicas: "12", want: Change{Reason: shardmap.ReplicaMovingHome, Writer: 1, Paced: true}},

@@ -1,0 +1,109 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/sim"
+)
+
+// failoverTakes crashes the writer of shard 0, and returns how long it is until the next epoch.
+func (s *story) failoverTakes() time.Duration {
+	began, epoch := s.Now(), s.Epoch(0)
+	s.Writer(0).Crash()
+	s.untilClosed(epoch)
+	return s.Now() - began
+}
+
+func TestNodesThatAllStallInTurnAreWaitedFor(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5, Shards: 5})
+	before := s.epochs()
+	for stall := 40 * time.Millisecond; stall < 350*time.Millisecond; stall += stall / 4 {
+		for _, n := range s.Nodes {
+			n.Pause()
+			s.Run(stall)
+			n.Resume()
+			s.Run(30 * time.Millisecond)
+		}
+	}
+	s.expect(s.epochs() == before, "%d epochs ended", s.epochs()-before)
+}
+
+func TestOneLongOutageDoesNotSlowTheNextFailover(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	s.Run(20 * time.Second)
+	outage := s.Drop(anything)
+	s.Run(5 * time.Second)
+	outage.Release()
+	s.Run(3 * time.Second)
+	took := s.failoverTakes()
+	s.expect(took < 280*time.Millisecond, "the failover took %v", took)
+}
+
+func TestNodesThatHaveJustStartedArePatient(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	for _, n := range s.Nodes {
+		n.Restart()
+	}
+	s.Settle()
+	s.expect(!s.hiccup(), "the writer was deposed by nodes that knew nothing yet of its delays")
+}
+
+func TestAWriterWhoseHeartbeatsAreHeldUpIsAliveWhileItsRecordsCome(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	s.Run(20 * time.Second)
+	s.Every(10*time.Millisecond, func() { s.client.Append(orders, s.client.Unique()) })
+	held := s.Hold(all(from(s.Writer(0)), on(peer.Control)))
+	s.After(150*time.Millisecond, held.Release)
+	s.expect(s.epochsIn(time.Second) == 0, "it was deposed")
+}
+
+func TestAWriterThatHearsNobodyForAMomentKeepsItsShard(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	s.Run(20 * time.Second)
+	held := s.Hold(to(s.Writer(0)))
+	s.After(150*time.Millisecond, held.Release)
+	s.expect(s.epochsIn(time.Second) == 0, "it accused all the others, and was deposed")
+}
+
+func TestAWriterWhoseControlLaneIsDeadIsReplaced(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	s.Run(20 * time.Second)
+	s.Every(10*time.Millisecond, func() { s.client.Append(orders, s.client.Unique()) })
+	writer := s.Writer(0)
+	s.Drop(all(from(writer), on(peer.Control)))
+	s.Run(time.Second)
+	s.expect(s.Writer(0) != writer, "it still writes, though it could answer no seal and propose no close")
+}
+
+func TestAPatientFollowerTakesTheWordOfTwoOthers(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	s.Run(20 * time.Second)
+	next := s.NodeOf(s.Map().Shards[0].Homes[1])
+	next.Stop()
+	next.Start() // It begins with a long timeout.
+	s.Run(3 * time.Second)
+	took := s.failoverTakes()
+	s.expect(took < 100*time.Millisecond, "the failover took %v", took)
+}
+
+func TestACloseThatDiedWithTheLeaderIsProposedToTheNextAtOnce(t *testing.T) {
+	// Proposals are also repeated by a timer, so the leader dies at several points of its period.
+	for wait := time.Duration(0); wait < 40*time.Millisecond; wait += 10 * time.Millisecond {
+		t.Run(wait.String(), func(t *testing.T) {
+			s := beginApart(t, sim.Config{})
+			writer, leader, epoch := s.Writer(0), s.Leader(), s.Epoch(0)
+			next := s.NodeOf(s.Map().Shards[0].Homes[1])
+			lost := s.Drop(all(to(leader), proposals))
+			writer.Kill()
+			lost.Wait()
+			s.Run(wait)
+			leader.Kill()
+			s.until(func() bool { known := next.Status().Leader; return known != "" && known != leader.Addr })
+			elected := s.Now()
+			s.untilClosed(epoch)
+			s.expect(s.Now()-elected < 10*time.Millisecond, "the close came %v after the election", s.Now()-elected)
+		})
+	}
+}
