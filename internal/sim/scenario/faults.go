@@ -16,6 +16,7 @@ func (s *story) scheduleFaults() {
 	strike := s.menu([]choice{
 		{3, onTarget(s.crash)},
 		{3, onTarget(s.pause)},
+		{2, onTarget(s.throttle)},
 		{3, onTarget(s.isolate)},
 		{3, onTarget(s.cutLink)},
 		{2, onTarget(s.holdLane)},
@@ -132,6 +133,23 @@ func (s *story) rollingRestart() {
 func (s *story) pause(n *sim.Node) {
 	n.Pause()
 	s.forAWhile(n.Resume)
+}
+
+// throttle lets a node run for only part of each period, as a CPU quota does.
+func (s *story) throttle(n *sim.Node) {
+	period := s.spread(20*time.Millisecond, 200*time.Millisecond)
+	stopped := s.Between(period/2, period*19/20)
+	var lifted bool
+	var stop func()
+	stop = func() {
+		if !lifted {
+			n.Pause()
+			s.later(stopped, n.Resume)
+			s.later(period, stop)
+		}
+	}
+	stop()
+	s.forAWhile(func() { lifted = true })
 }
 
 // overload leaves out clusters with a short AwayAfter, since one that lasts longer may cost leases.
