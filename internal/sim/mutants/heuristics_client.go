@@ -1,4 +1,31 @@
 package mutants
 
+func sessionTest(run string) Test { return Test{"session", run} }
+
 // clientHeuristics are those of package session.
-var clientHeuristics = []Heuristic{}
+var clientHeuristics = []Heuristic{
+	{"widen-when-refused", "work that a cut-off node keeps turning away never finds the new writer",
+		sessionTest("TestStuckWorkLooksBeyondTheNodesThatItHearsFrom"), []Edit{
+			{"session/attempt.go", "s.widen()", ""},
+		}},
+	{"widen-when-silent", "work for a silent writer waits for routes from nodes that are cut off with it",
+		sessionTest("TestStuckWorkLooksBeyondTheNodesThatItHearsFrom"), []Edit{
+			{"session/health.go", "s.widen()", ""},
+		}},
+	{"dial-followers", "every client connects to a returning node at the moment of the handover",
+		sessionTest("TestANodeThatIsBackAsAFollowerIsDialledBeforeItWrites"), []Edit{
+			{"session/routes.go", "if n.wanted && !slices.Contains(known, n) {", "if false && !slices.Contains(known, n) {"},
+		}},
+	{"forget-outage", "a node that was away gets its shards back with only a few writes allowed in flight",
+		sessionTest("TestANodeThatWasAwayIsNotPacedAsIfItWereOverloaded"), []Edit{
+			{"session/pacing.go", "if n.writerOf == 0 {", "if false {"},
+		}},
+	{"refusals-before-tunnel", "every client asks the survivors to relay to a dead process during the failover",
+		sessionTest("TestADeadProcessIsNotTunnelledToDuringAFailover"), []Edit{
+			{"session/links.go", " && n.failures >= refusalsBeforeTunnel", ""},
+		}},
+	{"revive-after-cut-off", "after the client's network heals, work waits for a dial that is deep in its back-off",
+		sessionTest("TestTheFirstAnswerAfterACutOffHasEveryNodeDialledAfresh"), []Edit{
+			{"session/links.go", "if wasCutOff {", "if false && wasCutOff {"},
+		}},
+}
