@@ -26,8 +26,7 @@ import (
 // Config is how the node was started.
 type Config struct {
 	// Suspicion is the shortest silence after which a node is suspected.
-	Suspicion        time.Duration
-	LongestProbation time.Duration
+	Suspicion time.Duration
 }
 
 // A Detector's times are on its own clock, which stops while the node doesn't run.
@@ -88,7 +87,6 @@ func (d *Detector) state(id shardmap.NodeID) *state {
 	s := d.peers[id]
 	if s == nil {
 		s = &state{beatAt: d.clock, heard: d.clock, heardAt: d.host.Now(), owed: true}
-		s.Record.Longest = d.LongestProbation
 		d.peers[id] = s
 	}
 	return s

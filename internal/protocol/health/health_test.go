@@ -87,14 +87,16 @@ func TestWhoIsSlow(t *testing.T) {
 	}
 }
 
-// live plays a history on a new record: w is a second of being well, W a minute, f a
-// fault, s a stop in good order, and a an absence.
+// live plays a history on a new record: w is a second of being well, W a minute, L the
+// longest probation, f a fault, s a stop in good order, and a an absence.
 func live(history string) Record {
-	r := Record{Longest: 64 * time.Second}
+	var r Record
 	for _, event := range strings.ReplaceAll(history, "W", strings.Repeat("w", 60)) {
 		switch event {
 		case 'w':
 			r.Well(time.Second)
+		case 'L':
+			r.Well(timing.LongestProbation)
 		case 'f':
 			r.Failed()
 		case 's':
@@ -118,11 +120,11 @@ func TestProbation(t *testing.T) {
 		{"a fault on probation starts it again", "Wfwwwf", 4},
 		{"a fault after probation doubles it", "Wfwwwwf", 8},
 		{"a flapper ends with no work", "W" + strings.Repeat("fwwwwww", 50) + "f", 8},
-		{"it has a limit", strings.Repeat("Wwwwwf", 20), 64},
-		{"strikes are forgiven", "WfWfWWWWf", 4},
+		{"it has a limit", strings.Repeat("Lf", 20), 1024},
+		{"strikes are forgiven", "WfWfLLLLf", 4},
 		{"a broken link is no strike", "Wa", 2},
 		{"nor is a deploy", "Wsss", 2},
-		{"nor one much later", "WsWWs", 2},
+		{"nor one much later", "WsLWs", 2},
 		{"but restarts in a loop are", "Wswwswwwws", 8},
 	} {
 		r := live(test.history)

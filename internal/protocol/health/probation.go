@@ -13,15 +13,12 @@ import (
 // keeps failing while it has no work waits no longer for that, and one that fails
 // at any fixed interval ends with a probation longer than the interval.
 type Record struct {
-	// Longest bounds the probation. A strike is forgiven after that long without another.
-	Longest time.Duration
-
 	strikes int
 	// well is how long the node has been well, and clean how long since its strikes changed.
 	well, clean time.Duration
 	// served is set from the end of a probation until the next strike.
 	served bool
-	// stopped is set from a stop in good order until the node has been well for Longest.
+	// stopped is set from a stop in good order until the node has been well for the longest probation.
 	stopped bool
 }
 
@@ -29,11 +26,11 @@ type Record struct {
 func (r *Record) Well(step time.Duration) {
 	r.well += step
 	r.clean += step
-	if r.strikes > 0 && r.clean > r.Longest+r.length() {
+	if r.strikes > 0 && r.clean > timing.LongestProbation+r.length() {
 		r.strikes, r.clean = r.strikes-1, 0
 	}
 	r.served = r.served || r.Left() == 0
-	r.stopped = r.stopped && r.well < r.Longest
+	r.stopped = r.stopped && r.well < timing.LongestProbation
 }
 
 // Absent notes that the node can't work now, for no fault that is known to be its own.
@@ -50,13 +47,15 @@ func (r *Record) Stopping() {
 
 // Failed notes that the node has a fault now.
 func (r *Record) Failed() {
-	if r.served && r.length() < r.Longest {
+	if r.served && r.length() < timing.LongestProbation {
 		r.strikes++
 	}
 	r.well, r.clean, r.served = 0, 0, false
 }
 
-func (r *Record) length() time.Duration { return min(timing.Probation<<r.strikes, r.Longest) }
+func (r *Record) length() time.Duration {
+	return min(timing.Probation<<r.strikes, timing.LongestProbation)
+}
 
 // Left returns how much longer the node must be well before it is given work.
 func (r *Record) Left() time.Duration { return max(r.length()-r.well, 0) }

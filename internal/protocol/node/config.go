@@ -48,8 +48,6 @@ type Tuning struct {
 	// Suspicion is the shortest silence after which a node is suspected. The timeout
 	// grows from there while nodes are late.
 	Suspicion time.Duration
-	// LongestProbation bounds how long a node that keeps failing must be well to get work.
-	LongestProbation time.Duration
 	// AwayAfter is how long a node may be down before others take over its history. It
 	// also limits how long a writer that doubts that holders can reach it keeps their leases.
 	AwayAfter time.Duration
@@ -70,7 +68,6 @@ func (c Config) withDefaults() Config {
 	c.MaxEventBytes = cmp.Or(c.MaxEventBytes, api.DefaultMaxEventBytes)
 	t := &c.Tuning
 	t.Suspicion = cmp.Or(t.Suspicion, timing.Suspicion)
-	t.LongestProbation = cmp.Or(t.LongestProbation, timing.LongestProbation)
 	t.AwayAfter = cmp.Or(t.AwayAfter, timing.AwayAfter)
 	t.RaftEntries = cmp.Or(t.RaftEntries, 256)
 	t.RepairBytesPerSecond = cmp.Or(t.RepairBytesPerSecond, 64<<20)

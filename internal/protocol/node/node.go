@@ -92,7 +92,7 @@ func New(given Config, w World) *Node {
 	n.doubts.clientLag = w.ClientLag
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
-	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, LongestProbation: c.Tuning.LongestProbation}, n.host)
+	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion}, n.host)
 	n.watches = watch.New(n.host.Count)
 	n.store = epochstore.New(epochstore.Config{
 		Zone: c.Zone, Join: c.Join, Shards: c.Shards,

@@ -37,7 +37,7 @@ const (
 // Giving work back to a node.
 const (
 	// Probation is how long a node with a clean record must be well before it is given
-	// work. Each fault doubles it, by default up to LongestProbation.
+	// work. Each fault doubles it, up to LongestProbation. A fault is forgiven after that long without another.
 	Probation        = 2 * time.Second
 	LongestProbation = 512 * Probation
 	// Ramp is the time over which a node gets its shards back after a fault.
