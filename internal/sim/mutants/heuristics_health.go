@@ -141,7 +141,7 @@ var healthHeuristics = []Heuristic{
 			{"protocol/shardlog/seal.go", "lane = peer.Replication", ""},
 		}},
 	{"limping-source-last", "repair and catching up wait for a slow disk, though others have the records",
-		story("TestRepairDoesNotWaitForALimpingSource"), []Edit{
+		story("TestAStandInDoesNotWaitForALimpingSource"), []Edit{
 			{"protocol/shardlog/fetch.go", "limping := s.log.detector.Limping", "limping := func(shardmap.NodeID) bool { return false }"},
 		}},
 

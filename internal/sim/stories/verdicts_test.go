@@ -99,16 +99,15 @@ func TestANodeThatReturnsWithASlowDiskIsGivenNoWork(t *testing.T) {
 	s.expect(s.epochsIn(10*time.Second) == 0, "its idle disk passed for a fast one")
 }
 
-func TestRepairDoesNotWaitForALimpingSource(t *testing.T) {
+func TestAStandInDoesNotWaitForALimpingSource(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 5})
 	s.trickle()
 	writer, follower, _ := s.cast()
 	writer.SlowDisk(500 * time.Millisecond)
 	s.Run(3 * time.Second)
 	asked := s.overhear(all(to(writer), fetches))
-	follower.Wipe()
-	follower.Start()
-	s.Run(5 * time.Second)
+	follower.Crash()
+	s.Run(3 * time.Second)
 	s.expect(len(*asked) == 0, "the slow node was asked %d times for what others had", len(*asked))
 }
 
