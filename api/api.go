@@ -35,6 +35,15 @@ const (
 	MaxTTL            = 24 * time.Hour
 )
 
+// Limits on idempotency keys.
+const (
+	MaxKeyBytes = 255
+	// KeyLifetime is the least time for which a key is kept after its write is committed.
+	KeyLifetime = 2 * time.Minute
+	// MaxShardKeys bounds the keys that one shard keeps. One token gets at most half.
+	MaxShardKeys = 1_600_000
+)
+
 // MaxReadLastBytes bounds the payloads in an answer of the public service's ReadLast.
 const MaxReadLastBytes = 16 << 20
 

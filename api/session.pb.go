@@ -64,8 +64,14 @@ const (
 	// The shard has no room for more registrations or saved cursors, or the token
 	// has used its share of that room. See MaxShardStateBytes.
 	Code_STATE_FULL Code = 45
-	Code_INVALID    Code = 9
-	Code_DENIED     Code = 10
+	// The idempotency key belongs to a write with other contents.
+	Code_KEY_REUSED Code = 70
+	// The shard has no room for a new idempotency key, or the token has used its share.
+	// This is final for this producer and sequence, but another write with the same key
+	// may find room later.
+	Code_KEYS_FULL Code = 71
+	Code_INVALID   Code = 9
+	Code_DENIED    Code = 10
 	// A disk is nearly full, so events are refused. So are other writes, once they
 	// have used the allowance that they have on a full disk.
 	Code_FULL Code = 11
@@ -89,6 +95,8 @@ var (
 		7:  "NO_LEASE",
 		8:  "REPLACED",
 		45: "STATE_FULL",
+		70: "KEY_REUSED",
+		71: "KEYS_FULL",
 		9:  "INVALID",
 		10: "DENIED",
 		11: "FULL",
@@ -106,6 +114,8 @@ var (
 		"NO_LEASE":    7,
 		"REPLACED":    8,
 		"STATE_FULL":  45,
+		"KEY_REUSED":  70,
+		"KEYS_FULL":   71,
 		"INVALID":     9,
 		"DENIED":      10,
 		"FULL":        11,
@@ -582,7 +592,13 @@ type Write struct {
 	Cursor []byte `protobuf:"bytes,13,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
 	// The serial of the token that this write is charged to, if a node's gateway sends
 	// it for a caller. It is ignored on a session that has a token of its own.
-	OnBehalfOf    uint64 `protobuf:"varint,45,opt,name=on_behalf_of,json=onBehalfOf,proto3" json:"on_behalf_of,omitempty"`
+	OnBehalfOf uint64 `protobuf:"varint,45,opt,name=on_behalf_of,json=onBehalfOf,proto3" json:"on_behalf_of,omitempty"`
+	// With events or register: all writes with this key, token and name are one write,
+	// whatever their producer, and get the first one's answer. See KeyLifetime.
+	IdempotencyKey []byte `protobuf:"bytes,70,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// The serial of the token that the key belongs to, if a node's gateway sends the
+	// write for a caller. It is ignored on a session that has a token of its own.
+	KeyOwner      uint64 `protobuf:"varint,71,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +727,20 @@ func (x *Write) GetCursor() []byte {
 func (x *Write) GetOnBehalfOf() uint64 {
 	if x != nil {
 		return x.OnBehalfOf
+	}
+	return 0
+}
+
+func (x *Write) GetIdempotencyKey() []byte {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return nil
+}
+
+func (x *Write) GetKeyOwner() uint64 {
+	if x != nil {
+		return x.KeyOwner
 	}
 	return 0
 }
@@ -2573,7 +2603,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"\xd7\x03\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\x9d\x04\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -2592,7 +2622,9 @@ const file_api_session_proto_rawDesc = "" +
 	"deregister\x12\x1b\n" +
 	"\x06cursor\x18\r \x01(\fH\x01R\x06cursor\x88\x01\x01\x12 \n" +
 	"\fon_behalf_of\x18- \x01(\x04R\n" +
-	"onBehalfOfB\n" +
+	"onBehalfOf\x12'\n" +
+	"\x0fidempotency_key\x18F \x01(\fR\x0eidempotencyKey\x12\x1b\n" +
+	"\tkey_owner\x18G \x01(\x04R\bkeyOwnerB\n" +
 	"\n" +
 	"\b_if_nextB\t\n" +
 	"\a_cursor\"_\n" +
@@ -2785,7 +2817,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x1f\n" +
 	"\vepoch_store\x18\x04 \x01(\bR\n" +
 	"epochStore\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\xc2\x01\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\xe1\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\t\n" +
 	"\x05MOVED\x10\x01\x12\t\n" +
@@ -2797,7 +2829,10 @@ const file_api_session_proto_rawDesc = "" +
 	"\bNO_LEASE\x10\a\x12\f\n" +
 	"\bREPLACED\x10\b\x12\x0e\n" +
 	"\n" +
-	"STATE_FULL\x10-\x12\v\n" +
+	"STATE_FULL\x10-\x12\x0e\n" +
+	"\n" +
+	"KEY_REUSED\x10F\x12\r\n" +
+	"\tKEYS_FULL\x10G\x12\v\n" +
 	"\aINVALID\x10\t\x12\n" +
 	"\n" +
 	"\x06DENIED\x10\n" +

@@ -29,7 +29,18 @@
 //
 // After any other code, DEADLINE_EXCEEDED and UNAVAILABLE among them, the outcome
 // is unknown: the write takes effect at most once, perhaps later. Calling again
-// is a new write. To repeat an append without risk of a duplicate, use if_last.
+// is a new write, unless both calls have the same idempotency key.
+//
+// IDEMPOTENCY KEYS. Give an append or a registration a key of up to 255 bytes, such
+// as a UUID, and repeat the call with the same key, on any node, until it has an
+// answer. The write takes effect once, and every call gets the first answer, also if
+// that was a refusal. The same key with another request is INVALID_ARGUMENT. A key
+// belongs to your token and to the stream or service, and is kept for at least two
+// minutes, through any failover. A call that arrives after that is a new write.
+//
+// A shard that has no room for a new key answers UNAVAILABLE. RESOURCE_EXHAUSTED,
+// UNAUTHENTICATED and PERMISSION_DENIED can come before the key is looked at, so
+// they say nothing about your other calls with that key.
 //
 // Reads are always safe to repeat, and have two codes for missing events:
 //
@@ -145,9 +156,11 @@ type AppendRequest struct {
 	// Append only if this is the cursor of the stream's last retained event or,
 	// when set to "", if the stream has none. If retention has removed that event
 	// and the stream has no later one left, the code is OUT_OF_RANGE.
-	IfLast        *string `protobuf:"bytes,3,opt,name=if_last,json=ifLast,proto3,oneof" json:"if_last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IfLast *string `protobuf:"bytes,3,opt,name=if_last,json=ifLast,proto3,oneof" json:"if_last,omitempty"`
+	// Makes the call safe to repeat, on any node. See IDEMPOTENCY KEYS above.
+	IdempotencyKey string `protobuf:"bytes,70,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -197,6 +210,13 @@ func (x *AppendRequest) GetEvents() [][]byte {
 func (x *AppendRequest) GetIfLast() string {
 	if x != nil && x.IfLast != nil {
 		return *x.IfLast
+	}
+	return ""
+}
+
+func (x *AppendRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
 	}
 	return ""
 }
@@ -926,9 +946,13 @@ type RegisterRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Registration *Registration          `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
 	// Refuse if the instance is live. This makes its name a lock.
-	IfAbsent      bool `protobuf:"varint,2,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IfAbsent bool `protobuf:"varint,2,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	// Makes the call safe to repeat, on any node. See IDEMPOTENCY KEYS above. A repeat
+	// gets the first incarnation, even if that has since ended, and does not renew it:
+	// count the TTL from when you sent the first call.
+	IdempotencyKey string `protobuf:"bytes,70,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegisterRequest) Reset() {
@@ -973,6 +997,13 @@ func (x *RegisterRequest) GetIfAbsent() bool {
 		return x.IfAbsent
 	}
 	return false
+}
+
+func (x *RegisterRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
 }
 
 type RegisterResponse struct {
@@ -2434,11 +2465,12 @@ var File_api_tideline_proto protoreflect.FileDescriptor
 
 const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/tideline.proto\x12\vtideline.v1\"i\n" +
+	"\x12api/tideline.proto\x12\vtideline.v1\"\x92\x01\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\fR\x06events\x12\x1c\n" +
-	"\aif_last\x18\x03 \x01(\tH\x00R\x06ifLast\x88\x01\x01B\n" +
+	"\aif_last\x18\x03 \x01(\tH\x00R\x06ifLast\x88\x01\x01\x12'\n" +
+	"\x0fidempotency_key\x18F \x01(\tR\x0eidempotencyKeyB\n" +
 	"\n" +
 	"\b_if_last\"\x83\x01\n" +
 	"\rWriteResponse\x12\x14\n" +
@@ -2510,10 +2542,11 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\a \x01(\rR\x05ttlMs\x1a7\n" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"m\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x96\x01\n" +
 	"\x0fRegisterRequest\x12=\n" +
 	"\fregistration\x18\x01 \x01(\v2\x19.tideline.v1.RegistrationR\fregistration\x12\x1b\n" +
-	"\tif_absent\x18\x02 \x01(\bR\bifAbsent\"f\n" +
+	"\tif_absent\x18\x02 \x01(\bR\bifAbsent\x12'\n" +
+	"\x0fidempotency_key\x18F \x01(\tR\x0eidempotencyKey\"f\n" +
 	"\x10RegisterResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x120\n" +
 	"\x05write\x18\x02 \x01(\v2\x1a.tideline.v1.WriteResponseR\x05write\"f\n" +

@@ -29,7 +29,18 @@
 //
 // After any other code, DEADLINE_EXCEEDED and UNAVAILABLE among them, the outcome
 // is unknown: the write takes effect at most once, perhaps later. Calling again
-// is a new write. To repeat an append without risk of a duplicate, use if_last.
+// is a new write, unless both calls have the same idempotency key.
+//
+// IDEMPOTENCY KEYS. Give an append or a registration a key of up to 255 bytes, such
+// as a UUID, and repeat the call with the same key, on any node, until it has an
+// answer. The write takes effect once, and every call gets the first answer, also if
+// that was a refusal. The same key with another request is INVALID_ARGUMENT. A key
+// belongs to your token and to the stream or service, and is kept for at least two
+// minutes, through any failover. A call that arrives after that is a new write.
+//
+// A shard that has no room for a new key answers UNAVAILABLE. RESOURCE_EXHAUSTED,
+// UNAUTHENTICATED and PERMISSION_DENIED can come before the key is looked at, so
+// they say nothing about your other calls with that key.
 //
 // Reads are always safe to repeat, and have two codes for missing events:
 //

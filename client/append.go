@@ -37,7 +37,7 @@ func (a Ack) Incarnation() uint64 { return a.Offset + 1 }
 // Append adds events to a stream, all or none, and waits until they are stored.
 // The caller may reuse the events once it returns.
 func (c *Client) Append(ctx context.Context, stream string, events ...[]byte) (Ack, error) {
-	return c.append(ctx, stream, nil, events)
+	return c.AppendWith(ctx, stream, AppendOptions{}, events...)
 }
 
 // AppendIf is Append, provided that last is the cursor of the stream's last event,
@@ -47,13 +47,28 @@ func (c *Client) Append(ctx context.Context, stream string, events ...[]byte) (A
 // If retention has removed that event, and the stream has no later one left, the
 // cluster can't tell whether it was the last. The refusal is then ErrTrimmed.
 func (c *Client) AppendIf(ctx context.Context, stream string, last Cursor, events ...[]byte) (Ack, error) {
-	return c.append(ctx, stream, &last, events)
+	return c.AppendWith(ctx, stream, AppendOptions{IfLast: &last}, events...)
 }
 
-func (c *Client) append(ctx context.Context, stream string, last *Cursor, events [][]byte) (Ack, error) {
-	a, err := c.admit(ctx, stream, last, events)
+// AppendOptions adjusts an append. The zero value gives a plain one.
+type AppendOptions struct {
+	// IfLast, unless it is nil, is the condition that AppendIf describes.
+	IfLast *Cursor
+	// IdempotencyKey makes the call safe to repeat, also from another client or process.
+	// Calls with the same key, token and stream store the events once, and all get the
+	// first answer, for at least api.KeyLifetime. With other events or another condition,
+	// the call is refused with ErrKeyReused. It has at most api.MaxKeyBytes.
+	//
+	// The client's own retries need no key. With one, a failure is ErrRefused only if it
+	// holds for every call with that key, so most are ErrOutcomeUnknown: call again.
+	IdempotencyKey string
+}
+
+// AppendWith is Append with options.
+func (c *Client) AppendWith(ctx context.Context, stream string, o AppendOptions, events ...[]byte) (Ack, error) {
+	a, err := c.admit(ctx, stream, o, events)
 	if err != nil {
-		return Ack{}, refused(err)
+		return Ack{}, unsent(o.IdempotencyKey, err)
 	}
 	defer c.pending.Release(a.weight)
 	return c.ack(c.write(ctx, &a.write, a.deadline), len(events))
@@ -67,15 +82,22 @@ func (c *Client) append(ctx context.Context, stream string, last *Cursor, events
 // If it returns an error, the append is refused. Otherwise done is called exactly
 // once, by ctx's deadline; cancelling ctx no longer has any effect.
 func (c *Client) AppendAsync(ctx context.Context, stream string, done func(Ack, error), events ...[]byte) error {
-	a, err := c.admit(ctx, stream, nil, events)
+	return c.AppendAsyncWith(ctx, stream, AppendOptions{}, done, events...)
+}
+
+// AppendAsyncWith is AppendAsync with options. If it returns an error, this call
+// stores nothing. A repeat of an earlier call keeps that call's place in the order.
+func (c *Client) AppendAsyncWith(ctx context.Context, stream string, o AppendOptions, done func(Ack, error), events ...[]byte) error {
+	a, err := c.admit(ctx, stream, o, events)
 	if err != nil {
-		return refused(err)
+		return unsent(o.IdempotencyKey, err)
 	}
 	a.done = done
 	if err := c.lock(); err != nil {
 		c.pending.Release(a.weight)
-		return refused(err)
+		return unsent(o.IdempotencyKey, err)
 	}
+	setCaller(ctx, &a.write)
 	c.session.Write(&a.write, a.deadline, a.finish)
 	c.unlock()
 	return nil
@@ -105,8 +127,11 @@ func (a *admitted) run() {
 
 // admit validates an append, waits until there is room for it, and copies it: a
 // link may still be sending an attempt after the call has ended.
-func (c *Client) admit(ctx context.Context, stream string, last *Cursor, events [][]byte) (*admitted, error) {
+func (c *Client) admit(ctx context.Context, stream string, o AppendOptions, events [][]byte) (*admitted, error) {
 	if err := checkName("stream", stream); err != nil {
+		return nil, err
+	}
+	if err := checkKey(o.IdempotencyKey); err != nil {
 		return nil, err
 	}
 	deadline, err := c.begin(ctx)
@@ -117,7 +142,7 @@ func (c *Client) admit(ctx context.Context, stream string, last *Cursor, events 
 		return nil, err
 	}
 	a := &admitted{client: c, deadline: deadline, weight: int64(min(weigh(events), c.config.MaxPendingBytes))}
-	if last != nil {
+	if last := o.IfLast; last != nil {
 		a.write.IfNext = new(uint64)
 		if *last != "" {
 			if *a.write.IfNext, err = c.cluster.offset(*last, c.cluster.ShardOf(stream)); err != nil {
@@ -133,6 +158,9 @@ func (c *Client) admit(ctx context.Context, stream string, last *Cursor, events 
 		}
 	}
 	a.write.Name, a.write.Events = stream, a.single[:0]
+	if o.IdempotencyKey != "" {
+		a.write.IdempotencyKey = []byte(o.IdempotencyKey)
+	}
 	for _, e := range events {
 		a.write.Events = append(a.write.Events, bytes.Clone(e))
 	}
@@ -150,8 +178,20 @@ func weigh(events [][]byte) int {
 }
 
 func (c *Client) write(ctx context.Context, w *api.Write, deadline time.Duration) session.Result {
-	w.OnBehalfOf = access.Caller(ctx)
-	return c.await(ctx, func(done func(session.Result)) session.Op { return c.session.Write(w, deadline, done) })
+	setCaller(ctx, w)
+	if err := c.lock(); err != nil {
+		return session.Result{Err: unsent(string(w.IdempotencyKey), err)}
+	}
+	return c.unlockAndAwait(ctx, func(done func(session.Result)) session.Op { return c.session.Write(w, deadline, done) })
+}
+
+// setCaller says whose write w is, if this client is a node's gateway.
+func setCaller(ctx context.Context, w *api.Write) {
+	caller := access.CallerOf(ctx)
+	w.OnBehalfOf = caller.Family
+	if len(w.IdempotencyKey) > 0 {
+		w.KeyOwner = caller.Serial
+	}
 }
 
 func (c *Client) ack(r session.Result, count int) (Ack, error) {

@@ -61,10 +61,15 @@ func (c *Client) lock() error {
 
 // await starts one operation and waits for its result.
 func (c *Client) await(ctx context.Context, start func(done func(session.Result)) session.Op) session.Result {
-	result := make(chan session.Result, 1)
 	if err := c.lock(); err != nil {
 		return session.Result{Err: refused(err)}
 	}
+	return c.unlockAndAwait(ctx, start)
+}
+
+// unlockAndAwait is await for a caller that holds the lock.
+func (c *Client) unlockAndAwait(ctx context.Context, start func(done func(session.Result)) session.Op) session.Result {
+	result := make(chan session.Result, 1)
 	op := start(func(r session.Result) { result <- r })
 	c.unlock()
 	select {

@@ -49,3 +49,10 @@ func (c *Client) checkEvents(events [][]byte) error {
 	}
 	return nil
 }
+
+func checkKey(key string) error {
+	if len(key) > api.MaxKeyBytes {
+		return invalid("an idempotency key of %d bytes is over the limit of %d", len(key), api.MaxKeyBytes)
+	}
+	return nil
+}

@@ -12,7 +12,8 @@ var (
 	// ErrRefused means that it did not take effect and never will.
 	ErrRefused = session.ErrRefused
 	// ErrOutcomeUnknown means that it may have taken effect, or may still, but at
-	// most once. Calling again makes a new write, so it could store a second copy.
+	// most once. Calling again makes a new write, so it could store a second copy,
+	// unless both calls have the same idempotency key.
 	ErrOutcomeUnknown = session.ErrOutcomeUnknown
 )
 
@@ -36,6 +37,12 @@ var (
 	// this token's share of the shard, over the limit. Deregister instances or delete
 	// saved cursors. Writes that add nothing are never refused for this reason.
 	ErrStateFull = session.ErrStateFull
+	// ErrKeyReused means that the idempotency key belongs to a write with other contents.
+	ErrKeyReused = session.ErrKeyReused
+	// ErrKeysFull means that the shard, or this token's share of it, has no room for a
+	// new idempotency key until older ones expire. This call stored nothing, but it comes
+	// with ErrOutcomeUnknown, because another call with the key may find room.
+	ErrKeysFull = session.ErrKeysFull
 	// ErrTrimmed means that retention has overtaken a cursor. See GapError and AppendIf.
 	ErrTrimmed = session.ErrTrimmed
 	// ErrLost means that every copy of some records is gone. See GapError.
@@ -67,6 +74,15 @@ func (e *GapError) Unwrap() error { return e.cause }
 
 // refused is the error of a write that was never sent.
 func refused(cause error) error { return &session.Error{Outcome: ErrRefused, Cause: cause} }
+
+// unsent is the error of a write that was never sent, and may have an idempotency key.
+// Another call with that key may still take effect, unless the write itself is wrong.
+func unsent(key string, cause error) error {
+	if key == "" || errors.Is(cause, ErrInvalid) || errors.Is(cause, ErrBadCursor) {
+		return refused(cause)
+	}
+	return &session.Error{Outcome: ErrOutcomeUnknown, Cause: cause}
+}
 
 func invalid(format string, args ...any) error {
 	return &session.Error{Cause: ErrInvalid, Detail: fmt.Sprintf(format, args...)}

@@ -69,7 +69,7 @@ func (c *Client) Register(ctx context.Context, in Instance, o LeaseOptions) (*Le
 	if o.RenewEvery < 0 || (o.RenewEvery > 0 && o.RenewEvery >= in.TTL) {
 		return nil, refused(invalid("renewing every %v: use less than the TTL of %v", o.RenewEvery, in.TTL))
 	}
-	result := c.register(ctx, in, o.IfAbsent)
+	result := c.register(ctx, in, RegisterOptions{IfAbsent: o.IfAbsent})
 	ack, err := c.registryAck(result, in.Service)
 	if err != nil {
 		return nil, err

@@ -61,51 +61,66 @@ func (in Instance) encode() (*api.Instance, error) {
 // With ifAbsent it is refused with ErrConflict if there is one. The caller must
 // renew it; most should use Register, which does.
 func (c *Client) RegisterOnce(ctx context.Context, in Instance, ifAbsent bool) (Ack, error) {
-	return c.registryAck(c.register(ctx, in, ifAbsent), in.Service)
+	return c.RegisterWith(ctx, in, RegisterOptions{IfAbsent: ifAbsent})
 }
 
-// RegisterFor is RegisterOnce for a proxy, which registers for many others. holder is any
-// name that tells them apart, such as the caller's address. The cluster holds expiry when
-// many holders fall silent together, and would otherwise take them all for one.
-func (c *Client) RegisterFor(ctx context.Context, holder string, in Instance, ifAbsent bool) (Ack, error) {
-	hash := fnv.New64a()
-	hash.Write([]byte(holder))
-	in.Incarnation = 0
-	return c.ack(c.change(ctx, in, func(w *api.Write, in *api.Instance) {
-		in.Holder = hash.Sum64()
-		w.Register, w.IfAbsent = in, ifAbsent
-	}), 1)
+// RegisterOptions adjusts RegisterWith. The zero value is fine.
+type RegisterOptions struct {
+	// IfAbsent refuses with ErrConflict if the instance is live, instead of replacing it.
+	IfAbsent bool
+	// Holder is for a proxy, which registers for many others. It is any name that tells
+	// them apart, such as the caller's address. The cluster holds expiry when many
+	// holders fall silent together, and would otherwise take them all for one.
+	Holder string
+	// IdempotencyKey is as in AppendOptions. A repeat gets the first incarnation, even if
+	// that has since ended, and does not renew it: count the TTL from the first call.
+	IdempotencyKey string
 }
 
-func (c *Client) register(ctx context.Context, in Instance, ifAbsent bool) session.Result {
+// RegisterWith is RegisterOnce with options.
+func (c *Client) RegisterWith(ctx context.Context, in Instance, o RegisterOptions) (Ack, error) {
+	return c.registryAck(c.register(ctx, in, o), in.Service)
+}
+
+func (c *Client) register(ctx context.Context, in Instance, o RegisterOptions) session.Result {
+	if err := checkKey(o.IdempotencyKey); err != nil {
+		return session.Result{Err: refused(err)}
+	}
 	in.Incarnation = 0
-	return c.change(ctx, in, func(w *api.Write, in *api.Instance) { w.Register, w.IfAbsent = in, ifAbsent })
+	return c.change(ctx, in, o.IdempotencyKey, func(w *api.Write, in *api.Instance) {
+		if o.Holder != "" {
+			hash := fnv.New64a()
+			hash.Write([]byte(o.Holder))
+			in.Holder = hash.Sum64()
+		}
+		w.Register, w.IfAbsent = in, o.IfAbsent
+	})
 }
 
 // Update replaces the Endpoint, Meta and Draining of the incarnation that in names.
 // If that has ended, it is refused with ErrNoLease or ErrReplaced.
 func (c *Client) Update(ctx context.Context, in Instance) (Ack, error) {
-	return c.registryAck(c.change(ctx, in, func(w *api.Write, in *api.Instance) { w.Update = in }), in.Service)
+	return c.registryAck(c.change(ctx, in, "", func(w *api.Write, in *api.Instance) { w.Update = in }), in.Service)
 }
 
 // Deregister ends an incarnation. If that has ended already, it is refused with
 // ErrNoLease or ErrReplaced: it never removes a newer one.
 func (c *Client) Deregister(ctx context.Context, service, instance string, incarnation uint64) (Ack, error) {
 	in := Instance{Service: service, Name: instance, Incarnation: incarnation}
-	return c.registryAck(c.change(ctx, in, func(w *api.Write, in *api.Instance) { w.Deregister = in }), in.Service)
+	return c.registryAck(c.change(ctx, in, "", func(w *api.Write, in *api.Instance) { w.Deregister = in }), in.Service)
 }
 
 // change makes one write to the registry. operation says which.
-func (c *Client) change(ctx context.Context, in Instance, operation func(*api.Write, *api.Instance)) session.Result {
+func (c *Client) change(ctx context.Context, in Instance, key string, operation func(*api.Write, *api.Instance)) session.Result {
 	encoded, err := in.encode()
 	if err != nil {
 		return session.Result{Err: refused(err)}
 	}
 	deadline, err := c.begin(ctx)
 	if err != nil {
-		return session.Result{Err: refused(err)}
+		return session.Result{Err: unsent(key, err)}
 	}
-	w := &api.Write{Name: in.Service}
+	w := &api.Write{Name: in.Service, IdempotencyKey: []byte(key)}
 	operation(w, encoded)
 	return c.write(ctx, w, deadline)
 }

@@ -2,16 +2,20 @@ package access
 
 import "context"
 
+// A Caller is the token that a node's gateway works for. Limits are charged to its
+// family, and idempotency keys belong to its serial.
+type Caller struct{ Serial, Family uint64 }
+
 type callerKey struct{}
 
-// WithCaller marks a context as serving a token of this family. A node's gateway
-// writes with the node's own rights, and this has those writes charged to its caller.
-func WithCaller(ctx context.Context, family uint64) context.Context {
-	return context.WithValue(ctx, callerKey{}, family)
+// WithCaller marks a context as serving a caller. A node's gateway writes with the
+// node's own rights, and this has those writes count as the caller's.
+func WithCaller(ctx context.Context, caller Caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, caller)
 }
 
-// Caller returns the family that WithCaller was given, or 0.
-func Caller(ctx context.Context) uint64 {
-	family, _ := ctx.Value(callerKey{}).(uint64)
-	return family
+// CallerOf returns what WithCaller was given, or the zero Caller.
+func CallerOf(ctx context.Context) Caller {
+	caller, _ := ctx.Value(callerKey{}).(Caller)
+	return caller
 }

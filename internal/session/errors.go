@@ -29,6 +29,8 @@ var (
 	ErrTimeout  = context.DeadlineExceeded
 
 	ErrStateFull = errors.New("the shard has no room for more registrations or saved cursors")
+	ErrKeyReused = errors.New("the idempotency key was used for a different request")
+	ErrKeysFull  = errors.New("the shard has no room for more idempotency keys")
 
 	errForgotten = errors.New("the shard no longer remembers whether an earlier attempt took effect")
 )
@@ -45,6 +47,8 @@ var causes = map[api.Code]error{
 	api.Code_LOST:      ErrLost,
 
 	api.Code_STATE_FULL: ErrStateFull,
+	api.Code_KEY_REUSED: ErrKeyReused,
+	api.Code_KEYS_FULL:  ErrKeysFull,
 }
 
 // An Error is why work failed. It matches both its outcome and its cause.
@@ -93,7 +97,7 @@ func outcome(uncertain bool) error {
 // final reports whether code proves that no attempt ever takes effect.
 func final(code api.Code) bool {
 	switch code {
-	case api.Code_CONFLICT, api.Code_NO_LEASE, api.Code_REPLACED, api.Code_STATE_FULL, api.Code_TRIMMED:
+	case api.Code_CONFLICT, api.Code_NO_LEASE, api.Code_REPLACED, api.Code_STATE_FULL, api.Code_TRIMMED, api.Code_KEY_REUSED:
 		return true
 	}
 	return false

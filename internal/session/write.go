@@ -136,6 +136,7 @@ func (w *write) transmit(l *link, floor uint64) {
 			Producer: b.Producer, Sequence: b.Sequence, Known: b.Known, Name: b.Name,
 			Events: b.Events, IfNext: b.IfNext, Register: b.Register, IfAbsent: b.IfAbsent,
 			Update: b.Update, Deregister: b.Deregister, Cursor: b.Cursor, OnBehalfOf: b.OnBehalfOf,
+			IdempotencyKey: b.IdempotencyKey, KeyOwner: b.KeyOwner,
 		}
 		w.body = b
 	}
@@ -154,6 +155,10 @@ func (w *write) transmit(l *link, floor uint64) {
 		w.tried, w.firstSent = true, w.sent
 	}
 }
+
+// keyed reports whether w has an idempotency key. Other sessions may then have attempts
+// at the same write, so it is refused only by an answer that binds them all.
+func (w *write) keyed() bool { return len(w.body.IdempotencyKey) > 0 }
 
 func (w *write) release() {
 	if w.link != nil {
@@ -176,7 +181,8 @@ func (w *write) onAnswer(r *api.Response) {
 		q.stall(w, l, r)
 	default:
 		err := answerError(r)
-		err.Outcome = outcome(w.doubtful() && !final(r.Code))
+		othersMayTakeEffect := w.keyed() && r.Code != api.Code_INVALID
+		err.Outcome = outcome((w.doubtful() || othersMayTakeEffect) && !final(r.Code))
 		w.finish(r, err)
 	}
 }
@@ -237,7 +243,7 @@ func (w *write) Cancel(cause error) {
 		return
 	}
 	err := giveUp(cause, w.queue.shard.writer(), w.queue.last)
-	err.Outcome = outcome(w.doubtful() || w.link != nil)
+	err.Outcome = outcome(w.doubtful() || w.link != nil || w.keyed())
 	w.finish(nil, err)
 }
 

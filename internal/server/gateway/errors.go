@@ -14,14 +14,16 @@ import (
 	"github.com/harborline/tideline/internal/feed"
 )
 
-// errorCodes is searched in order. An unknown outcome comes first, because it has a
-// cause too, and no cause may make it look like a refusal. Nor may a refusal use
+// errorCodes is searched in order. Unknown outcomes come first, because they have a
+// cause too, and no cause may make one look like a refusal. Nor may a refusal use
 // a code that gRPC gives to a broken call, which is why a timeout is Aborted.
 var errorCodes = []struct {
 	err  error
 	code codes.Code
 }{
+	{client.ErrKeysFull, codes.Unavailable},
 	{client.ErrOutcomeUnknown, codes.Unknown},
+	{client.ErrKeyReused, codes.InvalidArgument},
 	{client.ErrInvalid, codes.InvalidArgument},
 	{client.ErrBadCursor, codes.InvalidArgument},
 	{feed.ErrNoSource, codes.InvalidArgument},

@@ -15,11 +15,12 @@ const maxReadLast = 1000
 // Append implements api.TidelineServer.
 func (g *Gateway) Append(ctx context.Context, r *api.AppendRequest) (*api.WriteResponse, error) {
 	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
-		if r.IfLast != nil {
-			return c.AppendIf(ctx, r.Stream, client.Cursor(*r.IfLast), r.Events...)
-		}
-		return c.Append(ctx, r.Stream, r.Events...)
+		return c.AppendWith(ctx, r.Stream, appendOptions(r), r.Events...)
 	})
+}
+
+func appendOptions(r *api.AppendRequest) client.AppendOptions {
+	return client.AppendOptions{IfLast: (*client.Cursor)(r.IfLast), IdempotencyKey: r.IdempotencyKey}
 }
 
 // Read implements api.TidelineServer.

@@ -14,7 +14,8 @@ import (
 // a lease must say that its holder is alive, not that a node is.
 func (g *Gateway) Register(ctx context.Context, r *api.RegisterRequest) (*api.RegisterResponse, error) {
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.RegisterResponse, error) {
-		ack, err := c.RegisterFor(ctx, holderOf(ctx), toInstance(r.Registration), r.IfAbsent)
+		options := client.RegisterOptions{IfAbsent: r.IfAbsent, Holder: holderOf(ctx), IdempotencyKey: r.IdempotencyKey}
+		ack, err := c.RegisterWith(ctx, toInstance(r.Registration), options)
 		if err != nil {
 			return nil, err
 		}
