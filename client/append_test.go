@@ -207,3 +207,22 @@ func BenchmarkAppendAsync(b *testing.B) {
 	}
 	pending.Wait()
 }
+
+func TestAnUnsentWriteWithAKeyIsRefusedOnlyIfItIsInvalid(t *testing.T) {
+	c, err := client.New(client.Config{Addrs: []string{"127.0.0.1:1"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Close()
+	options := client.AppendOptions{IdempotencyKey: "k"}
+	if _, err := c.AppendWith(t.Context(), "orders", options, []byte("x")); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Errorf("an append on a closed client: %v", err)
+	}
+	in := client.Instance{Service: "web", Name: "1"}
+	if _, err := c.RegisterWith(t.Context(), in, client.RegisterOptions{IdempotencyKey: "k"}); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Errorf("a registration on a closed client: %v", err)
+	}
+	if _, err := c.AppendWith(t.Context(), "no spaces", options, []byte("x")); !errors.Is(err, client.ErrRefused) {
+		t.Errorf("an append with a bad name: %v", err)
+	}
+}

@@ -19,7 +19,7 @@ const pipelinedLines = 1024
 
 type appendCommand struct {
 	batch, ifEmpty bool
-	ifLast         string
+	ifLast, key    string
 }
 
 func newAppendCommand() *cobra.Command {
@@ -29,7 +29,8 @@ func newAppendCommand() *cobra.Command {
 		Short: "Append events to a stream",
 		Long: `Append an event to a stream or, without PAYLOAD, one event for each line of
 standard input, in order. Each is reported once two nodes have synced it to disk.
-Retries through a failover are automatic, and never make a second copy.`,
+Retries through a failover are automatic, and never make a second copy. To make
+it safe to run the command itself again, give it an --idempotency-key.`,
 		Example: `  tideline append orders '{"id": 17}'
   tail -f access.log | tideline append logs/web
 
@@ -40,8 +41,10 @@ Retries through a failover are automatic, and never make a second copy.`,
 	cmd.Flags().BoolVar(&a.batch, "batch", false, "append all of standard input as one atomic batch")
 	cmd.Flags().StringVar(&a.ifLast, "if-last", "", "append only if `CURSOR` is that of the stream's last event (implies --batch)")
 	cmd.Flags().BoolVar(&a.ifEmpty, "if-empty", false, "append only if the stream has no retained event (implies --batch)")
+	cmd.Flags().StringVar(&a.key, "idempotency-key", "",
+		fmt.Sprintf("append once, however often this is run with the same `KEY` within %v (implies --batch)", api.KeyLifetime))
 	cmd.MarkFlagsMutuallyExclusive("if-last", "if-empty")
-	withoutEnv(cmd, "batch", "if-last", "if-empty")
+	withoutEnv(cmd, "batch", "if-last", "if-empty", "idempotency-key")
 	return cmd
 }
 
@@ -50,13 +53,19 @@ func (a *appendCommand) run(ctx context.Context, in invocation) (err error) {
 	if err := api.CheckName("stream", stream); err != nil {
 		return err
 	}
-	conditional := a.ifEmpty || in.Flags().Changed("if-last")
+	if a.key == "" && in.Flags().Changed("idempotency-key") {
+		return errors.New("--idempotency-key is empty")
+	}
+	options := client.AppendOptions{IdempotencyKey: a.key}
+	if a.ifEmpty || in.Flags().Changed("if-last") {
+		options.IfLast = new(client.Cursor(a.ifLast))
+	}
 
 	var events [][]byte
 	switch {
 	case len(in.args) == 2:
 		events = [][]byte{[]byte(in.args[1])}
-	case a.batch || conditional:
+	case a.batch || options != client.AppendOptions{}:
 		if events, err = readBatch(in.InOrStdin()); err != nil {
 			return err
 		}
@@ -64,12 +73,7 @@ func (a *appendCommand) run(ctx context.Context, in invocation) (err error) {
 		return appendLines(ctx, in, stream)
 	}
 
-	var ack client.Ack
-	if conditional {
-		ack, err = in.client.AppendIf(ctx, stream, client.Cursor(a.ifLast), events...)
-	} else {
-		ack, err = in.client.Append(ctx, stream, events...)
-	}
+	ack, err := in.client.AppendWith(ctx, stream, options, events...)
 	if errors.Is(err, client.ErrConflict) {
 		return fmt.Errorf("%w: `tideline read %s --last 1 --json` gives the stream's last event and its cursor", err, stream)
 	}

@@ -121,7 +121,8 @@ func New(t T, config Config) *Cluster {
 	}
 	c.checker = check.New(check.World{
 		Shards: config.Shards, Retention: config.Retention, MaxBytes: config.MaxBytes, Now: c.Now,
-		Fail: func(v check.Violation) { c.Failf("%v", v) },
+		KeyLifetime: cmp.Or(config.Tuning.KeyLifetime, api.KeyLifetime),
+		Fail:        func(v check.Violation) { c.Failf("%v", v) },
 	})
 	c.Every(250*time.Millisecond, c.patrol)
 	for range config.Nodes {

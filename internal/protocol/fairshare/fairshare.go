@@ -38,10 +38,15 @@ func (a *Account) Add(token uint64, n int) {
 	}
 }
 
+// Fits reports whether a token could hold n more within its share of limit.
+func (a *Account) Fits(token uint64, n, limit int) bool {
+	free := limit - a.total - n
+	return free >= 0 && (token == NoToken || a.byToken[token]+n <= free)
+}
+
 // Take charges n to a token, unless the token would then hold more than its share of limit.
 func (a *Account) Take(token uint64, n, limit int) bool {
-	free := limit - a.total - n
-	if free < 0 || (token != NoToken && a.byToken[token]+n > free) {
+	if !a.Fits(token, n, limit) {
 		return false
 	}
 	a.Add(token, n)

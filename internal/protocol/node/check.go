@@ -84,6 +84,10 @@ func (c checker) write(w *api.Write) error {
 		return errors.New("the write's producer, sequence, floor and after don't fit together")
 	case count(len(w.Events) > 0, w.Register != nil, w.Update != nil, w.Deregister != nil, w.Cursor != nil) != 1:
 		return errors.New("a write must do exactly one thing")
+	case len(w.IdempotencyKey) > api.MaxKeyBytes:
+		return fmt.Errorf("the idempotency key has %d bytes: the limit is %d", len(w.IdempotencyKey), api.MaxKeyBytes)
+	case len(w.IdempotencyKey) > 0 && len(w.Events) == 0 && w.Register == nil:
+		return errors.New("only an append or a registration can have an idempotency key")
 	case len(w.Events) > 0:
 		return cmp.Or(c.name("stream", w.Name), c.events(w.Events))
 	case w.Cursor != nil && len(w.Cursor) > api.MaxInstanceBytes:

@@ -19,10 +19,11 @@ const DefaultShards = 256
 
 const defaultRememberedWrites = 8 * api.MaxWritesInFlight
 
-// largestCheckpoint bounds a shard's checkpoint: its registry, its remembered writes
-// and a few numbers. A replica with a new disk can get the state in no other way, so
-// the declaration below fails to compile unless a peer can send that much.
-const largestCheckpoint = api.MaxShardStateBytes + defaultRememberedWrites*shardlog.MaxRememberedWriteBytes + 1<<10
+// largestCheckpoint bounds a shard's checkpoint: its registry, its remembered writes,
+// its idempotency keys and a few numbers. A replica with a new disk can get the state in no
+// other way, so the declaration below fails to compile unless a peer can send that much.
+const largestCheckpoint = api.MaxShardStateBytes + defaultRememberedWrites*shardlog.MaxRememberedWriteBytes +
+	api.MaxShardKeys*shardlog.MaxSavedKeyBytes + 1<<10
 
 const _ = uint(peer.MaxCheckpointBytes - largestCheckpoint)
 
@@ -57,6 +58,8 @@ type Tuning struct {
 	// See shardlog.Config.
 	RepairBytesPerSecond int
 	RememberedWrites     int
+	MaxKeys              int
+	KeyLifetime          time.Duration
 	CheckpointBytes      int
 	PendingBytes         int
 	PageRecords          int
@@ -72,6 +75,8 @@ func (c Config) withDefaults() Config {
 	t.RaftEntries = cmp.Or(t.RaftEntries, 256)
 	t.RepairBytesPerSecond = cmp.Or(t.RepairBytesPerSecond, 64<<20)
 	t.RememberedWrites = cmp.Or(t.RememberedWrites, defaultRememberedWrites)
+	t.MaxKeys = cmp.Or(t.MaxKeys, api.MaxShardKeys)
+	t.KeyLifetime = cmp.Or(t.KeyLifetime, api.KeyLifetime)
 	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 4<<20)
 	t.PendingBytes = cmp.Or(t.PendingBytes, 16<<20)
 	t.PageRecords = cmp.Or(t.PageRecords, 2048)

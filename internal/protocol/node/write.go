@@ -22,13 +22,24 @@ func (s *shard) write(session *Session, r *api.Request) {
 	origin := record.Origin{Producer: session.producer(w.Producer), Sequence: w.Sequence, Floor: w.Floor}
 	id := r.Id
 	answer := func(o shardlog.Outcome) { session.Send(s.answer(id, o)) }
+	var key *record.Key
+	if len(w.IdempotencyKey) > 0 {
+		key = session.key(w)
+		answer = s.answerRepeats(key, answer)
+	}
 	if !s.Admit(shardlog.Attempt{Origin: origin, After: w.After, Known: record.Offset(w.Known)}, answer) {
 		return
 	}
 	token := session.payer(w)
+	if key != nil {
+		if status := s.CheckKey(*key, token); status != shardlog.KeyNew {
+			s.refuseByKey(session, r, origin, status, answer)
+			return
+		}
+		origin.Token = token // The key counts against this family's share.
+	}
 	if code := s.pushBack(w, token); code != api.Code_OK {
-		s.node.host.Count(tally.PushedBack)
-		session.fail(r, code, pushBackReasons[code])
+		s.turnAway(session, r, code)
 		return
 	}
 
@@ -51,22 +62,22 @@ func (s *shard) write(session *Session, r *api.Request) {
 	case w.IfNext != nil && !s.heads[w.Name].is(record.Offset(*w.IfNext), s.Horizon()):
 		change.Refusal = s.heads[w.Name].refusal(record.Offset(*w.IfNext), s.Horizon())
 	default:
-		s.appendEvents(w, origin, answer)
+		s.appendEvents(w, origin, key, answer)
 		return
 	}
 	if change.Refusal != api.Code_OK {
 		change.Kind, change.Data = record.Refused, []byte{byte(change.Refusal)}
 	}
 	origin.Token = token
-	s.Append([]record.Record{record.New(change.Kind, w.Name, origin, false, change.Data)}, answer)
+	s.Append([]record.Record{record.NewKeyed(change.Kind, w.Name, origin, key, false, change.Data)}, answer)
 }
 
-func (s *shard) appendEvents(w *api.Write, origin record.Origin, answer func(shardlog.Outcome)) {
+func (s *shard) appendEvents(w *api.Write, origin record.Origin, key *record.Key, answer func(shardlog.Outcome)) {
 	var one [1]record.Record // Most writes have one event, which then needs no slice on the heap.
 	records := one[:0]
 	for i, event := range w.Events {
-		records = append(records, record.New(record.Event, w.Name, origin, i < len(w.Events)-1, event))
-		origin = record.Origin{}
+		records = append(records, record.NewKeyed(record.Event, w.Name, origin, key, i < len(w.Events)-1, event))
+		origin, key = record.Origin{}, nil
 	}
 	s.Append(records, answer)
 	s.node.served.events += uint64(len(records))
@@ -79,6 +90,12 @@ var pushBackReasons = map[api.Code]string{
 	api.Code_RETRY: "the shard needs other replicas before it can take the write",
 	api.Code_BUSY:  "the node has too many uncommitted writes",
 	api.Code_FULL:  "a disk of this shard is nearly full: free some space, shorten what is retained with --max-bytes, or add a node",
+}
+
+// turnAway answers with a code from pushBack.
+func (s *shard) turnAway(session *Session, r *api.Request, code api.Code) {
+	s.node.host.Count(tally.PushedBack)
+	session.fail(r, code, pushBackReasons[code])
 }
 
 var stateFullReason = fmt.Sprintf("a shard holds %d MiB of them, and a token no more than it leaves free:"+
@@ -109,8 +126,11 @@ func (s *shard) answer(id uint64, o shardlog.Outcome) *api.Response {
 		segment, _, _ := s.Info().Segment(o.Epoch)
 		answer.Code, answer.Offset, answer.Epoch = api.Code(o.Refusal), uint64(o.Offset), uint64(o.Epoch)
 		answer.Writer, answer.WriterBoot = segment.WriterAddr, uint64(segment.Writer().Boot)
-		if answer.Code == api.Code_STATE_FULL {
+		switch answer.Code {
+		case api.Code_STATE_FULL:
 			answer.Message = stateFullReason
+		case api.Code_KEYS_FULL:
+			answer.Message = keysFullReason
 		}
 	case shardlog.OutOfTurn:
 		answer.Code = api.Code_RETRY

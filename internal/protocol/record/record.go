@@ -5,6 +5,7 @@
 //
 //	kind | flags   1 byte
 //	name           1 byte of length, then the bytes
+//	key            if flagged, and only before an origin: a Key (16 bytes)
 //	origin         if flagged: producer (8 bytes), sequence and sequence-floor (uvarints)
 //	token          if flagged, and only after an origin: a serial (uvarint)
 //	data           the rest
@@ -38,6 +39,8 @@ const (
 	// Refused stands in for a write whose condition failed, so that every other
 	// attempt at that write fails too. Its data is one byte, the reason.
 	Refused
+	// KeyTick marks the passing of time, by which idempotency keys expire.
+	KeyTick
 	kinds
 )
 
@@ -48,6 +51,7 @@ const (
 	kindMask   = 0x0f
 	flagOrigin = 0x10
 	flagMore   = 0x20
+	flagKey    = 0x40
 	flagToken  = 0x80
 )
 
@@ -59,22 +63,49 @@ type Origin struct {
 	// Floor is the lowest sequence that the producer may still ask about.
 	Floor uint64
 	// Token is the serial of the token that the write is charged to. It is 0 for
-	// events, and in a cluster without tokens.
+	// events without a key, and in a cluster without tokens.
 	Token uint64
 }
+
+// KeyBytes is the size of a Key.
+const KeyBytes = 16
+
+// A Key is an idempotency key as the log keeps it: a KeyID, and then a hash of the
+// write's contents.
+type Key [KeyBytes]byte
+
+// A KeyID is a hash of an idempotency key and of whom it belongs to.
+type KeyID [KeyBytes - 4]byte
+
+// NewKey joins the two parts of a Key.
+func NewKey(id KeyID, contents uint32) Key {
+	return Key(binary.LittleEndian.AppendUint32(id[:], contents))
+}
+
+// ID returns the part that writes with the same key share, whatever their contents.
+func (k Key) ID() KeyID { return KeyID(k[:]) }
 
 // A Record is immutable. Its methods assume that it came from New or passed Check.
 type Record []byte
 
 // New encodes a record. more says that the next record is part of the same write.
 func New(kind Kind, name string, origin Origin, more bool, data []byte) Record {
-	var scratch [8 + 3*binary.MaxVarintLen64]byte
+	return NewKeyed(kind, name, origin, nil, more, data)
+}
+
+// NewKeyed is New for the first record of a write that may have an idempotency key.
+func NewKeyed(kind Kind, name string, origin Origin, key *Key, more bool, data []byte) Record {
+	var scratch [KeyBytes + 8 + 3*binary.MaxVarintLen64]byte
 	head, from := byte(kind), scratch[:0]
 	if more {
 		head |= flagMore
 	}
 	if origin.Producer != 0 {
 		head |= flagOrigin
+		if key != nil {
+			head |= flagKey
+			from = append(from, key[:]...)
+		}
 		from = binary.LittleEndian.AppendUint64(from, origin.Producer)
 		from = binary.AppendUvarint(from, origin.Sequence)
 		from = binary.AppendUvarint(from, origin.Sequence-origin.Floor)
@@ -121,6 +152,12 @@ func (r Record) Origin() Origin {
 	return origin
 }
 
+// HasKey reports whether the record has an idempotency key.
+func (r Record) HasKey() bool { return r[0]&flagKey != 0 }
+
+// Key returns the idempotency key of a record that has one.
+func (r Record) Key() Key { return Key(r[2+int(r[1]):]) }
+
 // Data returns the record's payload.
 func (r Record) Data() []byte {
 	_, data, _ := r.split()
@@ -130,7 +167,10 @@ func (r Record) Data() []byte {
 func (r Record) split() (origin Origin, data []byte, ok bool) {
 	rest := r[2+int(r[1]):]
 	if r[0]&flagOrigin == 0 {
-		return origin, rest, true
+		return origin, rest, !r.HasKey()
+	}
+	if r.HasKey() {
+		rest = rest[min(KeyBytes, len(rest)):]
 	}
 	if len(rest) < 8 {
 		return origin, nil, false

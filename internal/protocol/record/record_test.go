@@ -11,13 +11,20 @@ func FuzzCheck(f *testing.F) {
 	f.Add([]byte(New(Expired, "billing", Origin{}, false, nil)))
 	f.Add([]byte(New(Refused, "", Origin{Producer: 1}, false, []byte{1})))
 	f.Add([]byte(New(CursorSaved, "reader", Origin{Producer: 7, Sequence: 1, Token: 300}, false, []byte("data"))))
+	f.Add([]byte(NewKeyed(Event, "orders", Origin{Producer: 7, Sequence: 1, Token: 3}, &Key{1, 2, 3}, false, []byte("data"))))
 	f.Add([]byte{flagOrigin, 200})
+	f.Add([]byte{flagKey, 0})
+	f.Add([]byte{flagKey | flagOrigin, 0, 1, 2, 3, 4, 5, 6, 7, 8, 1, 0})
 	f.Fuzz(func(t *testing.T, b []byte) {
 		r := Record(b)
 		if r.Check() != nil {
 			return
 		}
-		again := New(r.Kind(), string(r.Name()), r.Origin(), r.More(), r.Data())
+		var key *Key
+		if r.HasKey() {
+			key = new(r.Key())
+		}
+		again := NewKeyed(r.Kind(), string(r.Name()), r.Origin(), key, r.More(), r.Data())
 		if again.Check() != nil || again.Kind() != r.Kind() || again.More() != r.More() ||
 			!bytes.Equal(again.Name(), r.Name()) || !bytes.Equal(again.Data(), r.Data()) ||
 			r.Origin().Producer != 0 && again.Origin() != r.Origin() {

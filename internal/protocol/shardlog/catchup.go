@@ -113,6 +113,8 @@ func (s *Shard) givenUp(offset record.Offset) bool { return s.Info().Lost.Reach(
 
 // skipLoss goes on past records that were given up. Only the writer does, and
 // its followers take its checkpoint, so that they all agree on what is left.
+// Idempotency keys from before the loss stay true, so they are kept. Those of the lost
+// records are gone with them, and a retry stores such a write anew.
 func (s *Shard) skipLoss() {
 	s.state.askedPeers = false
 	if s.writer != nil {

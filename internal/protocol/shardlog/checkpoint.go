@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -11,8 +12,10 @@ import (
 
 const (
 	// checkpointFormat is what is written. Formats back to oldestCheckpointFormat can be read.
-	checkpointFormat       = 3
+	checkpointFormat       = 4
 	oldestCheckpointFormat = 2
+	// checkpointFraming is ample for what a checkpoint has beside its tables.
+	checkpointFraming = 512
 	// Checkpoints are encoded in the node's turns, so a sweep makes only about
 	// checkpointBytesPerSweep of them. Each counts for a file's cost too.
 	checkpointBytesPerSweep = 128 << 10
@@ -32,13 +35,20 @@ type checkpoint struct {
 	Producers []byte        `cbor:"4,keyasint"`
 	App       []byte        `cbor:"6,keyasint"`
 	Forked    record.Offset `cbor:"7,keyasint,omitempty"`
+	Keys      []savedKeys   `cbor:"70,keyasint,omitempty"`
 }
 
 func (s *Shard) checkpoint() []byte {
-	return codec.Append(nil, checkpoint{
+	c := checkpoint{
 		Format: checkpointFormat, Next: s.state.applied, Epoch: s.segment.Epoch, Forked: s.state.forked,
-		Producers: s.state.producers.encode(), App: s.app.Checkpoint(),
-	})
+		Producers: s.state.producers.encode(), App: s.app.Checkpoint(), Keys: s.state.keys.save(),
+	}
+	// A buffer that had to grow would copy tens of megabytes several times.
+	size := len(c.Producers) + len(c.App) + checkpointFraming
+	for _, g := range c.Keys {
+		size += len(g.Entries) + len(g.Families)*binary.MaxVarintLen64
+	}
+	return codec.Append(make([]byte, 0, size), c)
 }
 
 // saveIfDue reports whether it has started saving a checkpoint.
@@ -81,12 +91,17 @@ func (s *Shard) restore(data []byte) (restored bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	keys, err := restoreKeys(c.Keys)
+	if err != nil {
+		return false, err
+	}
 	if err := s.app.Restore(c.App); err != nil {
 		return false, err
 	}
 	s.state.applied = c.Next
 	s.commit, s.state.forked = max(s.commit, c.Next), c.Forked
 	s.state.loaded, s.state.producers = true, producers
+	s.state.keys, s.state.keysTickedAt = keys, s.log.Now()
 	s.state.savedAt, s.state.savedBytes, s.state.unsavedBytes = s.log.Now(), len(data), 0
 	return true, nil
 }

@@ -3,6 +3,7 @@
 // An append goes through these files:
 //
 //	admit.go      tell a new write from a retry, which producers.go remembers
+//	keys.go       the same for one with an idempotency key, which keytable.go remembers
 //	writer.go     number it, in the window of newest records (window.go)
 //	replicate.go  give it to the disk and to the followers
 //	follower.go   take it from the writer, and acknowledge it once it is synced
@@ -65,6 +66,9 @@ type Config struct {
 	PendingBytes int
 	// RememberedWrites bounds each shard's table of past writes.
 	RememberedWrites int
+	// MaxKeys bounds each shard's idempotency keys, which are kept for at least KeyLifetime.
+	MaxKeys     int
+	KeyLifetime time.Duration
 	// CheckpointBytes is the least that a busy shard applies between checkpoints.
 	CheckpointBytes int
 	// PageRecords bounds one read from a disk or a peer.
@@ -105,7 +109,7 @@ type Log struct {
 	losses    []seenLoss
 
 	checkpointSender checkpointSender
-	// producerSeed keys the hash of every shard's producerTable.
+	// producerSeed keys the hash of every shard's producerTable and keyTable.
 	producerSeed uint64
 
 	lastSweep, lastProbe, lastReport time.Duration
@@ -213,6 +217,7 @@ func (l *Log) sweep(now time.Duration) {
 		s.sweepProbes(now)
 		s.trimWindow()
 		s.catchUp()
+		s.tickKeysIfDue(now)
 		if budget > 0 && s.saveIfDue(now) {
 			budget -= s.state.savedBytes + checkpointFileCost
 		}

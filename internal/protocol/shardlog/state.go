@@ -6,11 +6,14 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
-// state is a replica's fold of the log: the App's part, and the producers.
+// state is a replica's fold of the log: the App's part, the producers, and the idempotency keys.
 type state struct {
 	loaded    bool
 	applied   record.Offset
 	producers producers
+	keys      keyTable
+	// keysTickedAt is a time, on this node's clock, by which the last tick in keys was committed.
+	keysTickedAt time.Duration
 
 	// suspended is set while the state waits for a checkpoint or a page of records.
 	// generation makes the answer void if the state was dropped meanwhile.
@@ -48,6 +51,11 @@ func (s *Shard) apply(e record.Entry) {
 	s.state.applied = e.Offset + 1
 	s.state.unsavedBytes += len(e.Record) + recordOverhead
 	s.state.producers.apply(e, s.log.RememberedWrites)
+	if e.Record.HasKey() {
+		s.applyKey(e)
+	} else if e.Record.Kind() == record.KeyTick {
+		s.applyKeyTick()
+	}
 	s.app.Apply(e)
 	if s.writer != nil {
 		s.writer.settle(s.log, e)

@@ -22,6 +22,10 @@ type writer struct {
 	pendingBytes int
 	// numbered has the last sequence of each producer with a pending write.
 	numbered map[uint64]uint64
+	// pendingKeys has the idempotency keys of pending writes, and tickPending says
+	// that a record.KeyTick is pending.
+	pendingKeys map[record.KeyID]record.Key
+	tickPending bool
 }
 
 type pendingWrite struct {
@@ -32,7 +36,7 @@ type pendingWrite struct {
 }
 
 func newWriter(segment shardmap.Segment) *writer {
-	w := &writer{hasFollower: true, numbered: map[uint64]uint64{}}
+	w := &writer{hasFollower: true, numbered: map[uint64]uint64{}, pendingKeys: map[record.KeyID]record.Key{}}
 	for _, r := range segment.Replicas[1:] {
 		w.followers = append(w.followers, follower{Replica: r, sent: segment.Start, synced: segment.Start})
 	}
@@ -78,6 +82,10 @@ func (s *Shard) Append(records []record.Record, done func(Outcome)) {
 	}
 	if p.origin.Producer != 0 {
 		w.numbered[p.origin.Producer] = p.origin.Sequence
+	}
+	if records[0].HasKey() {
+		key := records[0].Key()
+		w.pendingKeys[key.ID()] = key
 	}
 	w.pending = append(w.pending, p)
 	w.pendingBytes += p.bytes

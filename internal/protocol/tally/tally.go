@@ -54,6 +54,11 @@ var (
 	RetryForgotten  = branch("retry_forgotten")
 	OutOfTurn       = branch("write_out_of_turn")
 	PushedBack      = branch("write_pushed_back")
+
+	KeyRepeated = branch("key_repeated")
+	KeyReused   = branch("key_reused")
+	KeysFull    = branch("keys_full")
+	KeysTicked  = branch("keys_ticked")
 )
 
 // The epoch store.

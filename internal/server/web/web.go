@@ -63,7 +63,7 @@ type Config struct {
 func Handler(c Config) http.Handler {
 	c.Service = pacedReads{c.Service}
 	mux := http.NewServeMux()
-	mux.Handle("/v1/", c.forTokens(jsonRoutes(c.Service)))
+	mux.Handle("/v1/", c.forTokens(withKeyHeader(jsonRoutes(keyedWrites{c.Service}))))
 	mux.Handle("GET /v1/watch", c.forTokens(watches{c.Service}))
 	mux.Handle("GET /v1/prometheus", c.forTokens(prometheusTargets{c.Service}))
 	mux.Handle("GET /metrics", c.forAdmins(c.Metrics.ServeHTTP))

@@ -6,6 +6,7 @@
 // true log, and one checker for each property compares what is said against it:
 //
 //	P1      saved.go    an acknowledged write is saved, once, at one position
+//	P1      keys.go     so are all the writes with one idempotency key
 //	P2      sealed.go   a sealed epoch stays sealed
 //	P3, L3  watches.go  a watch is exact or says resync, and only with cause
 //	L3      history.go  no record goes before the retention or a limit on bytes says so
@@ -39,6 +40,8 @@ func (v Violation) Error() string { return v.Promise + ": " + v.Detail }
 type World struct {
 	Shards    int
 	Retention time.Duration
+	// KeyLifetime is how long an idempotency key must be kept.
+	KeyLifetime time.Duration
 	// MaxBytes is each disk's limit on retained bytes, or 0.
 	MaxBytes uint64
 	// Now is the true time.

@@ -30,6 +30,7 @@ func (c *Checker) Forget(memory time.Duration) {
 		}
 	}
 	c.saved.forgetCalls(cutoff)
+	c.saved.keys.forget(cutoff)
 	c.history.forgetRuns(cutoff - c.ledger.Retention)
 	if !moved {
 		return

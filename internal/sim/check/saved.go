@@ -21,6 +21,7 @@ type saved struct {
 	allowed   map[content]allowance
 	acked     map[line][]*Call // In the order in which they were made.
 	calls     int
+	keys      *keys
 }
 
 // An attempt is the last sending of a write.
@@ -58,6 +59,7 @@ func newSaved(l *ledger) *saved {
 	return &saved{
 		ledger: l, attempts: map[origin]attempt{}, written: map[origin]*entry{},
 		lastEvent: map[string]record.Offset{}, allowed: map[content]allowance{}, acked: map[line][]*Call{},
+		keys: &keys{l, map[keyName][]decision{}},
 	}
 }
 
@@ -106,7 +108,13 @@ func (c *saved) committed(e *entry) {
 			c.failf("P1", "one write was committed twice, as %v and %v", first, e)
 		}
 		c.written[key] = e
-		if w := c.attempts[key].write; w != nil && w.IfNext != nil {
+		w := c.attempts[key].write
+		decides := true
+		if hasKey(w) {
+			c.keys.committed(w, e)
+			_, decides = decisionCode(e)
+		}
+		if w != nil && w.IfNext != nil && decides {
 			c.decided(w, e)
 		}
 	}
@@ -114,7 +122,7 @@ func (c *saved) committed(e *entry) {
 	if kind == record.Event {
 		c.lastEvent[string(e.Record.Name())] = e.Offset
 	}
-	if kind != record.Expired && kind != record.Refused {
+	if kind != record.Expired && kind != record.Refused && kind != record.KeyTick {
 		c.spend(e.content())
 	}
 }
@@ -147,18 +155,28 @@ func (c *saved) decided(w *api.Write, e *entry) {
 }
 
 func (c *saved) answered(shard record.ShardID, w *api.Write, r *api.Response) {
+	if hasKey(w) {
+		c.keys.answered(shard, w, r)
+	}
 	e := c.written[origin{shard, w.Producer, w.Sequence}]
 	switch r.Code {
 	case api.Code_OK:
 		c.acknowledged(shard, w, r)
-		if e = c.written[origin{shard, w.Producer, w.Sequence}]; e == nil || uint64(e.Offset) != r.Offset {
+		e = c.written[origin{shard, w.Producer, w.Sequence}]
+		if e == nil || (uint64(e.Offset) != r.Offset && !c.repeats(shard, w)) {
 			c.failf("P1", "a write was acknowledged at offset %d of shard %d, which another write made", r.Offset, shard)
 		}
-	case api.Code_CONFLICT, api.Code_NO_LEASE, api.Code_REPLACED, api.Code_STATE_FULL, api.Code_TRIMMED:
+	case api.Code_CONFLICT, api.Code_NO_LEASE, api.Code_REPLACED, api.Code_STATE_FULL, api.Code_TRIMMED, api.Code_KEY_REUSED, api.Code_KEYS_FULL:
 		if e != nil && e.Record.Kind() != record.Refused {
 			c.failf("P1", "a write was answered %v, but is committed as %v", r.Code, e)
 		}
 	}
+}
+
+// repeats reports whether an acknowledged write stored nothing itself, because another had its key.
+func (c *saved) repeats(shard record.ShardID, w *api.Write) bool {
+	e := c.written[origin{shard, w.Producer, w.Sequence}]
+	return hasKey(w) && e != nil && e.Record.Kind() == record.Refused
 }
 
 func (c *saved) acknowledged(shard record.ShardID, w *api.Write, r *api.Response) {
@@ -200,6 +218,9 @@ func (call *Call) Acknowledged(r *api.Response) {
 		return
 	}
 	call.acknowledged(call.shard, call.write, r)
+	if call.repeats(call.shard, call.write) {
+		return // Its position, and so its place in the order, is that of an earlier call.
+	}
 	if call.offset = r.Offset; record.Offset(r.Offset) < call.floor {
 		call.failf("P1", "a write to shard %d got offset %d, though %d records were committed before it began",
 			call.shard, r.Offset, call.floor)
@@ -217,6 +238,9 @@ func (call *Call) Acknowledged(r *api.Response) {
 
 // Refused notes that the caller was told that the write never takes effect.
 func (call *Call) Refused() {
+	if hasKey(call.write) && !call.waived {
+		call.keys.refused(call.write)
+	}
 	for _, what := range contentsOf(call.write) {
 		call.spend(what)
 	}

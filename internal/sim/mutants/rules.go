@@ -32,6 +32,18 @@ var All = []Mutant{
 	{"3c", "the client calls a write refused after a connection broke under it", []Edit{
 		{"session/write.go", "w.uncertain = true", ""},
 	}},
+	{"3d", "a writer overlooks the idempotency keys of pending writes", []Edit{
+		{"protocol/shardlog/writer.go", "w.pendingKeys[key.ID()] = key", "_ = key"},
+	}},
+	{"3e", "checkpoints leave out the idempotency keys", []Edit{
+		{"protocol/shardlog/checkpoint.go", ", Keys: s.state.keys.save()", ""},
+	}},
+	{"3f", "idempotency keys expire one tick early", []Edit{
+		{"protocol/shardlog/keytable.go", "len(t.generations) > keyTicks }", "len(t.generations) >= keyTicks }"},
+	}},
+	{"3g", "the client calls a write with a key refused when only its own attempts did nothing", []Edit{
+		{"session/write.go", "(w.doubtful() || othersMayTakeEffect)", "(w.doubtful() || (false && othersMayTakeEffect))"},
+	}},
 	{"4a", "a tail is read without sealing", []Edit{
 		{"protocol/shardlog/seal.go", "s.seal(at.Epoch)", ""},
 	}},

@@ -16,6 +16,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/sim"
 )
@@ -87,6 +88,8 @@ func chooseConfig(random *rand.Rand) sim.Config {
 	}
 	// A busy story fills the smaller of these within seconds.
 	config.Capacity = pick[uint64](random, 0, 0, 0, 0, 16<<10, 64<<10)
+	config.Tuning.MaxKeys = pick(random, 0, 0, 6)
+	config.Tuning.KeyLifetime = pick(random, 0, 800*time.Millisecond, 4*time.Second)
 	return config
 }
 
@@ -94,6 +97,8 @@ type story struct {
 	*sim.Cluster
 	config sim.Config
 	users  []*user
+	// keyed has the latest writes with an idempotency key, which any user may repeat.
+	keyed []*api.Write
 	// over is set once no more faults or operations may begin.
 	over bool
 	// longestFault is short in some stories, so that repair finishes and more disks can be lost.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/session"
@@ -17,7 +19,7 @@ var (
 	services = []string{"port/cranes", "port/gates", "billing"}
 )
 
-const maxLeases, maxWatches = 4, 3
+const maxLeases, maxWatches, maxKeyed = 4, 3, 12
 
 // A user is a client that does random things.
 type user struct {
@@ -46,6 +48,7 @@ func (u *user) work() {
 		{8, u.appendOne},
 		{2, u.appendMany},
 		{2, u.appendIf},
+		{3, u.writeWithKey},
 		{3, u.scan},
 		{3, u.register},
 		{3, u.touchRegistration},
@@ -103,6 +106,41 @@ func (u *user) appendIf() {
 			u.streamNext[stream] = op.Response.Entries[0].Offset + 1
 		}
 	}
+}
+
+// writeWithKey makes a new write with an idempotency key, or takes up a recent one. Often
+// another user sends it too, as when a caller gives up on one gateway and tries the next.
+func (u *user) writeWithKey() {
+	s := u.s
+	if len(s.keyed) == 0 || s.Chance(0.6) {
+		s.keyed = append(s.keyed[max(0, len(s.keyed)+1-maxKeyed):], u.newKeyedWrite())
+	}
+	w := proto.CloneOf(pick(s.Rand, s.keyed[len(s.keyed)-1], pick(s.Rand, s.keyed...)))
+	if w.Register == nil && s.Chance(0.1) {
+		w.Events = append(w.Events, []byte(u.Unique())) // The same key with other contents.
+	}
+	again := proto.CloneOf(w)
+	u.Write(w)
+	if s.Chance(0.6) {
+		s.later(s.spread(100*time.Microsecond, 2*time.Second), func() { pick(s.Rand, s.users...).Write(again) })
+	}
+}
+
+func (u *user) newKeyedWrite() *api.Write {
+	s, w := u.s, &api.Write{IdempotencyKey: []byte(u.Unique())}
+	if s.Chance(0.3) {
+		w.Name, w.IfAbsent = pick(s.Rand, services...), s.Chance(0.5)
+		w.Register = &api.Instance{Service: w.Name, Instance: "keyed", Endpoint: u.Unique(), TtlMs: 1000}
+		return w
+	}
+	w.Name = pick(s.Rand, streams...)
+	for _, event := range u.events() {
+		w.Events = append(w.Events, []byte(event))
+	}
+	if s.Chance(0.3) {
+		w.IfNext = new(u.streamNext[w.Name])
+	}
+	return w
 }
 
 func (u *user) staleness() time.Duration {

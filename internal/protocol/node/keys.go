@@ -1,0 +1,108 @@
+package node
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/fairshare"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardlog"
+)
+
+// This file turns a write's idempotency key into the form that the log keeps. Every
+// node must compute the same hashes for ever: otherwise a retry after a failover would
+// be stored twice, or refused.
+
+// key returns the key of a write that has one.
+//
+// It is private to the token and to the stream or service. The hash is cryptographic,
+// so that no one can work out a key that meets another token's.
+func (s *Session) key(w *api.Write) *record.Key {
+	owner := s.token
+	if owner == fairshare.NoToken {
+		owner = w.KeyOwner
+	}
+	var scratch [16 + api.MaxNameBytes + api.MaxKeyBytes]byte
+	scope := binary.LittleEndian.AppendUint64(scratch[:0], owner)
+	scope = append(scope, byte(count(w.Register != nil)), byte(len(w.Name)))
+	scope = append(append(scope, w.Name...), w.IdempotencyKey...)
+	sum := sha256.Sum256(scope)
+	return new(record.NewKey(record.KeyID(sum[:]), hashContents(w)))
+}
+
+// hashContents covers what the caller asked for. It leaves out an instance's holder,
+// which names the connection and so differs when a call is repeated on another node.
+func hashContents(w *api.Write) uint32 {
+	var h contentsHash
+	h.Reset()
+	if in := w.Register; in != nil {
+		h.number(uint64(count(w.IfAbsent)))
+		h.number(uint64(count(in.Draining)))
+		h.number(uint64(in.TtlMs))
+		h.text(in.Instance)
+		h.text(in.Endpoint)
+		for _, name := range slices.Sorted(maps.Keys(in.Meta)) {
+			h.text(name)
+			h.text(in.Meta[name])
+		}
+		return uint32(h.Sum64())
+	}
+	h.number(uint64(count(w.IfNext != nil)))
+	h.number(w.GetIfNext())
+	for _, event := range w.Events {
+		h.number(uint64(len(event)))
+		_, _ = h.Write(event)
+	}
+	return uint32(h.Sum64())
+}
+
+// A contentsHash never fails to write.
+type contentsHash struct{ xxhash.Digest }
+
+func (h *contentsHash) number(n uint64) {
+	var b [8]byte
+	binary.LittleEndian.PutUint64(b[:], n)
+	_, _ = h.Write(b[:])
+}
+
+func (h *contentsHash) text(s string) {
+	h.number(uint64(len(s)))
+	_, _ = h.WriteString(s)
+}
+
+// answerRepeats returns answer for a write with a key: a repeat gets the first outcome.
+func (s *shard) answerRepeats(key *record.Key, answer func(shardlog.Outcome)) func(shardlog.Outcome) {
+	return func(o shardlog.Outcome) {
+		if o.Refusal == shardlog.Repeated {
+			o = s.FirstOutcome(*key)
+		}
+		answer(o)
+	}
+}
+
+// keyRefusals has the refusal that is numbered instead of a write whose key is not new.
+var keyRefusals = map[shardlog.KeyStatus]byte{
+	shardlog.KeyRepeated:    shardlog.Repeated,
+	shardlog.KeyReused:      byte(api.Code_KEY_REUSED),
+	shardlog.KeyWithoutRoom: byte(api.Code_KEYS_FULL),
+}
+
+// refuseByKey numbers a refusal in place of a write. It holds no events, so a retry
+// gets its first answer even while events are pushed back, as on a full disk.
+func (s *shard) refuseByKey(session *Session, r *api.Request, origin record.Origin, status shardlog.KeyStatus, answer func(shardlog.Outcome)) {
+	name := r.Write.Name
+	if code := s.pushBack(&api.Write{Name: name}, session.payer(r.Write)); code != api.Code_OK {
+		s.turnAway(session, r, code)
+		return
+	}
+	s.Append([]record.Record{record.New(record.Refused, name, origin, false, []byte{keyRefusals[status]})}, answer)
+}
+
+var keysFullReason = fmt.Sprintf("a shard keeps %d of them for about %v, and a token no more than it leaves free:"+
+	" try again with the same key, and put more events in each append", api.MaxShardKeys, api.KeyLifetime)

@@ -1,0 +1,103 @@
+package shardlog
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/tally"
+)
+
+// Idempotency keys make the writes of different producers one write. The first to be
+// numbered carries the key in its record, and the key table remembers its outcome.
+// Each later one is numbered as a refusal. It therefore commits after the first or not
+// at all, so it needs no special care while the first is pending or its epoch is ending.
+//
+// Keys expire by the log, not by each replica's clock. While a shard has keys, its
+// writer appends a tick each time an interval has passed since it applied the previous
+// one. A tick is applied only after it is committed, so ticks are at least an interval
+// apart whoever writes them, and a failover can delay expiry but never hasten it.
+
+// Repeated is the refusal of a write whose key an earlier write with the same contents
+// has. Clients never see it: they get FirstOutcome instead.
+const Repeated byte = 0xff
+
+// A KeyStatus is what a writer knows of an idempotency key.
+type KeyStatus uint8
+
+const (
+	// KeyNew: no write has the key, and there is room for it.
+	KeyNew KeyStatus = iota
+	// KeyRepeated: a pending or committed write has the key, and the same contents.
+	KeyRepeated
+	// KeyReused: a pending or committed write has the key, and other contents.
+	KeyReused
+	// KeyWithoutRoom: no write has the key, and the family can't have any more.
+	KeyWithoutRoom
+)
+
+// CheckKey looks a key up for a write of a token family that Admit has accepted.
+func (s *Shard) CheckKey(key record.Key, family uint64) KeyStatus {
+	w, table := s.writer, &s.state.keys
+	first, found := w.pendingKeys[key.ID()]
+	if !found {
+		// A pending tick is applied before this write, so what it drops is already gone.
+		first, _, found = table.find(key, w.tickPending, s.log.producerSeed)
+	}
+	switch {
+	case found && first == key:
+		s.log.Count(tally.KeyRepeated)
+		return KeyRepeated
+	case found:
+		s.log.Count(tally.KeyReused)
+		return KeyReused
+	case !table.held.Fits(family, len(w.pendingKeys)+1, s.log.MaxKeys):
+		// Counting every pending key as this family's errs on the safe side, and briefly.
+		s.log.Count(tally.KeysFull)
+		return KeyWithoutRoom
+	}
+	return KeyNew
+}
+
+// FirstOutcome returns the outcome of the committed write that has this key and these
+// contents. It is Forgotten if the key has expired.
+func (s *Shard) FirstOutcome(key record.Key) Outcome {
+	first, outcome, found := s.state.keys.find(key, false, s.log.producerSeed)
+	if !found || first != key {
+		return Outcome{Status: Forgotten}
+	}
+	return outcome
+}
+
+// applyKey remembers the key that e carries.
+func (s *Shard) applyKey(e record.Entry) {
+	st, key := &s.state, e.Record.Key()
+	if st.keys.held.Total() == 0 {
+		st.keysTickedAt = s.log.Now()
+	}
+	st.keys.add(key, e.Record.Origin().Token, pastWriteOf(e, 0).outcome())
+	if s.writer != nil {
+		delete(s.writer.pendingKeys, key.ID())
+	}
+}
+
+func (s *Shard) applyKeyTick() {
+	s.state.keys.tick()
+	s.state.keysTickedAt = s.log.Now()
+	if s.writer != nil {
+		s.writer.tickPending = false
+	}
+}
+
+// tickKeysIfDue appends a tick, if this node is the writer and one is due.
+func (s *Shard) tickKeysIfDue(now time.Duration) {
+	if s.state.keys.held.Total() == 0 || !s.Serving() || s.writer.tickPending {
+		return
+	}
+	if now-s.state.keysTickedAt < host.Padded(s.log.KeyLifetime/keyTicks) {
+		return
+	}
+	s.log.Count(tally.KeysTicked)
+	s.writer.tickPending = true
+	s.Append([]record.Record{record.New(record.KeyTick, "", record.Origin{}, false, nil)}, nil)
+}

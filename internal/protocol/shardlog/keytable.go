@@ -1,0 +1,193 @@
+package shardlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"github.com/harborline/tideline/internal/protocol/fairshare"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+const (
+	// keyTicks is how many whole intervals between ticks a key is kept for.
+	keyTicks = 8
+
+	// keyEntryBytes is what a key takes, in memory and in a checkpoint alike:
+	//
+	//	key      16 bytes, a record.Key
+	//	epoch     4 bytes
+	//	offset    7 bytes
+	//	refusal   1 byte, or 0 if the write took effect
+	keyEntryBytes = record.KeyBytes + 12
+	// MaxSavedKeyBytes is the most that a key adds to a checkpoint, if no other has its family.
+	MaxSavedKeyBytes = keyEntryBytes + 2*binary.MaxVarintLen64
+)
+
+// A keyTable has the outcome of each recent write that had an idempotency key. It is
+// part of the shard's state: built from the records alone, and kept in checkpoints.
+//
+// A busy shard has hundreds of thousands of keys. So they are packed into a few byte
+// slices, which the collector needn't scan, a checkpoint only copies, and a tick drops whole.
+type keyTable struct {
+	// generations has the keys that arrived between one tick and the next, oldest
+	// first. New keys go into the last. It is nil while there are no keys.
+	generations []keyGeneration
+	// held counts the keys of each token family.
+	held fairshare.Account
+}
+
+type keyGeneration struct {
+	entries  []byte
+	byFamily map[uint64]int
+
+	// index is a hash table with linear probing, at most half full. A slot has the
+	// number of an entry plus one, or 0. It covers the first indexed entries. Only
+	// look-ups extend it, so a replica that has never been the writer has none.
+	index   []uint32
+	indexed int
+}
+
+func (t *keyTable) add(key record.Key, family uint64, o Outcome) {
+	if t.generations == nil {
+		t.generations = make([]keyGeneration, 1, keyTicks+1)
+	}
+	g := &t.generations[len(t.generations)-1]
+	g.entries = append(g.entries, key[:]...)
+	g.entries = binary.LittleEndian.AppendUint32(g.entries, uint32(o.Epoch))
+	g.entries = binary.LittleEndian.AppendUint64(g.entries, uint64(o.Offset)|uint64(o.Refusal)<<56)
+	if g.byFamily == nil {
+		g.byFamily = map[uint64]int{}
+	}
+	g.byFamily[family]++
+	t.held.Add(family, 1)
+}
+
+// oldestIsDue reports whether the next tick drops a generation.
+func (t *keyTable) oldestIsDue() bool { return len(t.generations) > keyTicks }
+
+// tick starts a new generation, and drops the one that ended keyTicks ticks ago.
+func (t *keyTable) tick() {
+	if t.oldestIsDue() {
+		for family, count := range t.generations[0].byFamily {
+			t.held.Add(family, -count)
+		}
+		t.generations = slices.Delete(t.generations, 0, 1)
+	}
+	if t.held.Total() == 0 {
+		*t = keyTable{}
+		return
+	}
+	t.generations = append(t.generations, keyGeneration{})
+}
+
+// find returns the entry that has the same ID as key, and whose contents may differ.
+// afterTick leaves out what the next tick drops. The seed must always be the same.
+func (t *keyTable) find(key record.Key, afterTick bool, seed uint64) (record.Key, Outcome, bool) {
+	generations := t.generations
+	if afterTick && t.oldestIsDue() {
+		generations = generations[1:]
+	}
+	for i := range slices.Backward(generations) {
+		entry := generations[i].find(key.ID(), seed)
+		if entry == nil {
+			continue
+		}
+		position := binary.LittleEndian.Uint64(entry[record.KeyBytes+4:])
+		return record.Key(entry), Outcome{
+			Status:  Committed,
+			Epoch:   record.Epoch(binary.LittleEndian.Uint32(entry[record.KeyBytes:])),
+			Offset:  record.Offset(position &^ (0xff << 56)),
+			Refusal: byte(position >> 56),
+		}, true
+	}
+	return record.Key{}, Outcome{}, false
+}
+
+func (g *keyGeneration) entry(i int) []byte { return g.entries[i*keyEntryBytes:][:keyEntryBytes] }
+
+// firstSlot mixes in a random seed, because callers choose their keys and could
+// otherwise search for many that share a slot.
+func (g *keyGeneration) firstSlot(id []byte, seed uint64) int {
+	slot, _ := bits.Mul64(binary.LittleEndian.Uint64(id)*(seed|1), uint64(len(g.index)))
+	return int(slot)
+}
+
+func (g *keyGeneration) nextSlot(slot int) int { return (slot + 1) & (len(g.index) - 1) }
+
+func (g *keyGeneration) find(id record.KeyID, seed uint64) []byte {
+	if len(g.entries) == 0 {
+		return nil
+	}
+	g.extendIndex(seed)
+	for slot := g.firstSlot(id[:], seed); g.index[slot] != 0; slot = g.nextSlot(slot) {
+		if entry := g.entry(int(g.index[slot] - 1)); record.KeyID(entry) == id {
+			return entry
+		}
+	}
+	return nil
+}
+
+func (g *keyGeneration) extendIndex(seed uint64) {
+	count := len(g.entries) / keyEntryBytes
+	if 2*count > len(g.index) {
+		g.index, g.indexed = make([]uint32, 1<<bits.Len(uint(2*count))), 0
+	}
+	for ; g.indexed < count; g.indexed++ {
+		slot := g.firstSlot(g.entry(g.indexed), seed)
+		for g.index[slot] != 0 {
+			slot = g.nextSlot(slot)
+		}
+		g.index[slot] = uint32(g.indexed + 1)
+	}
+}
+
+// savedKeys is one generation in a checkpoint.
+type savedKeys struct {
+	Entries []byte `cbor:"1,keyasint"`
+	// Families has a family and its count of keys by turns, in order of family, so
+	// that replicas with the same state write the same bytes.
+	Families []uint64 `cbor:"2,keyasint"`
+}
+
+// save shares its memory with the table, so encode the result before the next record.
+func (t *keyTable) save() (saved []savedKeys) {
+	for _, g := range t.generations {
+		s := savedKeys{Entries: g.entries}
+		for _, family := range slices.Sorted(maps.Keys(g.byFamily)) {
+			s.Families = append(s.Families, family, uint64(g.byFamily[family]))
+		}
+		saved = append(saved, s)
+	}
+	return saved
+}
+
+var errMalformedKeys = errors.New("malformed table of idempotency keys")
+
+func restoreKeys(saved []savedKeys) (t keyTable, err error) {
+	if len(saved) > keyTicks+1 {
+		return keyTable{}, errMalformedKeys
+	}
+	for _, s := range saved {
+		if len(s.Entries)%keyEntryBytes != 0 || len(s.Families)%2 != 0 {
+			return keyTable{}, errMalformedKeys
+		}
+		g, uncounted := keyGeneration{entries: s.Entries, byFamily: map[uint64]int{}}, uint64(len(s.Entries)/keyEntryBytes)
+		for pair := range slices.Chunk(s.Families, 2) {
+			family, count := pair[0], pair[1]
+			if count > uncounted {
+				return keyTable{}, errMalformedKeys
+			}
+			uncounted -= count
+			g.byFamily[family] += int(count)
+			t.held.Add(family, int(count))
+		}
+		if uncounted > 0 {
+			return keyTable{}, errMalformedKeys
+		}
+		t.generations = append(t.generations, g)
+	}
+	return t, nil
+}

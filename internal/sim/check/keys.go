@@ -1,0 +1,96 @@
+package check
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// keys checks P1 for writes with an idempotency key. Within its lifetime a key is
+// decided once: one record stores the write, or refuses it for its condition. Every
+// other write with that key gets that answer, or is told that its contents differ.
+type keys struct {
+	*ledger
+	decisions map[keyName][]decision // Oldest first.
+}
+
+type keyName struct {
+	owner        uint64
+	registration bool
+	name, key    string
+}
+
+type decision struct {
+	*entry
+	write *api.Write
+	code  api.Code
+}
+
+func keyNameOf(w *api.Write) keyName {
+	return keyName{w.KeyOwner, w.Register != nil, w.Name, string(w.IdempotencyKey)}
+}
+
+func hasKey(w *api.Write) bool { return len(w.GetIdempotencyKey()) > 0 }
+
+func sameRequest(a, b *api.Write) bool {
+	return slices.Equal(contentsOf(a), contentsOf(b)) && a.IfAbsent == b.IfAbsent &&
+		(a.IfNext == nil) == (b.IfNext == nil) && a.GetIfNext() == b.GetIfNext()
+}
+
+// decisionCode returns the answer that e stands for, unless e leaves its key as it was.
+func decisionCode(e *entry) (code api.Code, decides bool) {
+	if e.Record.Kind() != record.Refused {
+		return api.Code_OK, true
+	}
+	code = api.Code(e.Record.Data()[0])
+	return code, code == api.Code_CONFLICT || code == api.Code_TRIMMED || code == api.Code_STATE_FULL
+}
+
+func (c *keys) committed(w *api.Write, e *entry) {
+	code, decides := decisionCode(e)
+	if !decides {
+		return
+	}
+	earlier := c.decisions[keyNameOf(w)]
+	if len(earlier) > 0 {
+		last := earlier[len(earlier)-1]
+		if age := e.proposed - last.safe; age < c.KeyLifetime {
+			c.failf("P1", "key %q was decided by %v, and again by %v only %v later", w.IdempotencyKey, last.entry, e, age)
+		}
+	}
+	c.decisions[keyNameOf(w)] = append(earlier, decision{e, w, code})
+}
+
+func (c *keys) answered(shard record.ShardID, w *api.Write, r *api.Response) {
+	var explains func(decision) bool
+	switch r.Code {
+	case api.Code_OK, api.Code_CONFLICT, api.Code_TRIMMED, api.Code_STATE_FULL:
+		explains = func(d decision) bool {
+			return sameRequest(d.write, w) && d.code == r.Code && uint64(d.Offset) == r.Offset && uint64(d.Epoch) == r.Epoch
+		}
+	case api.Code_KEY_REUSED:
+		explains = func(d decision) bool { return !sameRequest(d.write, w) }
+	default:
+		return
+	}
+	c.commit(shard, record.Offset(r.Next))
+	if !slices.ContainsFunc(c.decisions[keyNameOf(w)], explains) {
+		c.failf("P1", "key %q was answered %v at offset %d, and no committed write with that key explains it", w.IdempotencyKey, r.Code, r.Offset)
+	}
+}
+
+// refused checks that a caller is told "refused" only if the log keeps every other call
+// with that key and those contents from taking effect.
+func (c *keys) refused(w *api.Write) {
+	binds := func(d decision) bool { return d.code != api.Code_OK || !sameRequest(d.write, w) }
+	if !slices.ContainsFunc(c.decisions[keyNameOf(w)], binds) {
+		c.failf("P1", "a write with key %q was called refused, though another call with that key can take effect", w.IdempotencyKey)
+	}
+}
+
+func (c *keys) forget(cutoff time.Duration) {
+	maps.DeleteFunc(c.decisions, func(_ keyName, all []decision) bool { return all[len(all)-1].known+c.KeyLifetime < cutoff })
+}

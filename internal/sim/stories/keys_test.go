@@ -1,0 +1,161 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/sim"
+)
+
+// In these stories each client stands for the gateway of another node.
+
+func keyedAppend(key, event string) *api.Write {
+	return &api.Write{Name: orders, IdempotencyKey: []byte(key), Events: [][]byte{[]byte(event)}}
+}
+
+func keyedRegistration(key string, ifAbsent bool) *api.Write {
+	return &api.Write{
+		Name: billing, IdempotencyKey: []byte(key), IfAbsent: ifAbsent,
+		Register: &api.Instance{Service: billing, Instance: "leader", Endpoint: key, TtlMs: 60_000},
+	}
+}
+
+func (s *story) expectSamePosition(first, again *sim.Op) {
+	s.t.Helper()
+	a, b := first.Must().Response, again.Must().Response
+	s.expect(a.Offset == b.Offset && a.Epoch == b.Epoch && a.Writer == b.Writer, "answered %v, then %v", a, b)
+}
+
+func TestAKeyIsStoredOnceThoughBothAttemptsArePending(t *testing.T) {
+	s := begin(t, sim.Config{})
+	other := s.NewClient()
+	other.Append("warm-up", "x").Must()
+	held := s.Hold(acks)
+	first, again := s.client.Write(keyedAppend("k", "once")), other.Write(keyedAppend("k", "once"))
+	s.until(func() bool { return s.Reached[string(tally.KeyRepeated)] > 0 })
+	s.expect(!first.Done && !again.Done, "a write was answered before it was committed")
+	held.Release()
+	s.expectSamePosition(first, again)
+	s.end("once")
+}
+
+func TestARepeatOfAPendingWriteThatIsDroppedTakesItsPlace(t *testing.T) {
+	s := begin(t, sim.Config{})
+	writer := s.Writer(0)
+	s.Drop(all(from(writer), records))
+	stranded := keyedAppend("k", "once")
+	stranded.Producer, stranded.Sequence, stranded.Floor = 7, 1, 1
+	s.Dial(writer).Send(&api.Request{Write: stranded})
+	s.Run(5 * time.Millisecond)
+	again := s.client.Write(keyedAppend("k", "once"))
+	s.until(func() bool { return s.Reached[string(tally.KeyRepeated)] > 0 })
+	writer.Crash()
+	again.Must()
+	s.end("once")
+}
+
+func TestAKeyOutlivesItsRecordAndEveryProcess(t *testing.T) {
+	s := begin(t, sim.Config{Retention: time.Second})
+	first := s.client.Write(keyedAppend("k", "once")).Must().Response
+	s.untilTrimmed()
+	for _, n := range s.Nodes {
+		n.Crash()
+	}
+	s.end()
+	again := s.NewClient().Write(keyedAppend("k", "once")).Must().Response
+	s.expect(again.Offset == first.Offset && again.Epoch == first.Epoch, "answered %v, then %v", first, again)
+	s.expectReached(tally.CheckpointLoaded, tally.KeyRepeated)
+	s.end()
+}
+
+func TestAKeyWithOtherContentsIsRefused(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.client.Write(keyedAppend("k", "first")).Must()
+	s.expectError(s.client.Write(keyedAppend("k", "second")), session.ErrRefused, session.ErrKeyReused)
+
+	elsewhere := keyedAppend("k", "second")
+	elsewhere.Name = "parcels" // Another stream of the same shard has keys of its own.
+	s.client.Write(elsewhere).Must()
+	s.end("first")
+}
+
+func TestASlowAttemptCannotSucceedAfterItsKeyWasRefused(t *testing.T) {
+	s := begin(t, sim.Config{})
+	holder := s.client.Register(billing, "leader", time.Minute).Must()
+	s.expectError(s.client.Write(keyedRegistration("k", true)), session.ErrRefused, session.ErrConflict)
+
+	// The name is free, and the writer is another, when the slow attempt arrives.
+	s.client.Deregister(holder).Must()
+	s.Writer(0).Crash()
+	s.expectError(s.NewClient().Write(keyedRegistration("k", true)), session.ErrRefused, session.ErrConflict)
+	s.expectList(s.client.Discover(billing))
+}
+
+func TestARepeatedRegistrationNeitherReplacesNorRevivesItself(t *testing.T) {
+	s := begin(t, sim.Config{})
+	first := s.client.Write(keyedRegistration("k", false)).Must()
+	s.expectSamePosition(first, s.NewClient().Write(keyedRegistration("k", false)))
+	s.client.Renew(first).Must()
+
+	successor := s.client.Register(billing, "leader", time.Minute).Must()
+	s.expectSamePosition(first, s.NewClient().Write(keyedRegistration("k", false)))
+	s.expectError(s.client.Renew(first), session.ErrReplaced)
+	s.client.Renew(successor).Must()
+}
+
+func TestAFullTableRefusesNewKeysUntilOldOnesExpire(t *testing.T) {
+	const lifetime = 8 * time.Second
+	s := begin(t, sim.Config{Tuning: node.Tuning{MaxKeys: 1, KeyLifetime: lifetime}})
+	first := s.client.Write(keyedAppend("a", "first")).Must()
+	began := s.Now()
+	s.expectError(s.client.Write(keyedAppend("b", "second")), session.ErrKeysFull, session.ErrOutcomeUnknown)
+	s.save("no key")
+
+	// Writers that last far less than the lifetime neither drop the key nor keep it for ever.
+	for s.Now() < began+lifetime-3*time.Second {
+		writer := s.Writer(0)
+		writer.Stop()
+		writer.Start()
+		s.Run(2 * time.Second)
+	}
+	s.Run(began + lifetime - 100*time.Millisecond - s.Now())
+	s.expectSamePosition(first, s.client.Write(keyedAppend("a", "first")))
+	s.Run(lifetime / 2)
+	s.client.Write(keyedAppend("b", "second")).Must()
+
+	// Once the last key has gone, the shard writes nothing more.
+	s.Run(2 * lifetime)
+	end := len(s.Log(0))
+	s.Run(lifetime)
+	s.expect(len(s.Log(0)) == end, "the log grew from %d to %d records", end, len(s.Log(0)))
+	s.end("first", "no key", "second")
+}
+
+func TestKeysArePrivateToATokenAndSharedFairlyByFamily(t *testing.T) {
+	s := begin(t, sim.Config{Tuning: node.Tuning{MaxKeys: 4}})
+	as := func(token, family uint64, key, event string) *sim.Op {
+		w := keyedAppend(key, event)
+		w.KeyOwner, w.OnBehalfOf = token, family
+		return s.client.Write(w)
+	}
+	as(1, 1, "k", "parent").Must()
+	as(2, 1, "k", "child").Must()
+	s.expectError(as(3, 1, "k", "sibling"), session.ErrKeysFull)
+	as(4, 4, "k", "stranger").Must()
+	s.end("parent", "child", "stranger")
+}
+
+func TestARepeatIsAnsweredWhileTheDisksAreFull(t *testing.T) {
+	s := begin(t, sim.Config{})
+	first := s.client.Write(keyedAppend("a", "first")).Must()
+	for _, n := range s.Nodes {
+		n.FillDisk()
+	}
+	s.Run(2 * time.Second)
+	s.expectError(s.client.Write(keyedAppend("b", "second")), session.ErrFull, session.ErrOutcomeUnknown)
+	s.expectSamePosition(first, s.client.Write(keyedAppend("a", "first")))
+}
