@@ -41,7 +41,10 @@ var All = []Mutant{
 	{"3f", "idempotency keys expire one tick early", []Edit{
 		{"protocol/shardlog/keytable.go", "len(t.generations) > keyTicks }", "len(t.generations) >= keyTicks }"},
 	}},
-	{"3g", "the client calls a write with a key refused when only its own attempts did nothing", []Edit{
+	{"3g", "a tick of the idempotency keys does not wait for the previous one's interval", []Edit{
+		{"protocol/shardlog/keys.go", "s.state.keys.tick()\n\ts.state.keysTickedAt = s.log.Now()", "s.state.keys.tick()"},
+	}},
+	{"3h", "the client calls a write with a key refused when only its own attempts did nothing", []Edit{
 		{"session/write.go", "(w.doubtful() || othersMayTakeEffect)", "(w.doubtful() || (false && othersMayTakeEffect))"},
 	}},
 	{"4a", "a tail is read without sealing", []Edit{

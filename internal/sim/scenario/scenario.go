@@ -89,7 +89,9 @@ func chooseConfig(random *rand.Rand) sim.Config {
 	// A busy story fills the smaller of these within seconds.
 	config.Capacity = pick[uint64](random, 0, 0, 0, 0, 16<<10, 64<<10)
 	config.Tuning.MaxKeys = pick(random, 0, 0, 6)
-	config.Tuning.KeyLifetime = pick(random, 0, 800*time.Millisecond, 4*time.Second)
+	// An eighth of these is just under a whole number of sweeps. Otherwise keys would be
+	// kept so much longer than promised that an early expiry could go unnoticed.
+	config.Tuning.KeyLifetime = pick(random, 0, 760*time.Millisecond, 3960*time.Millisecond)
 	return config
 }
 

@@ -122,7 +122,11 @@ func (u *user) writeWithKey() {
 	again := proto.CloneOf(w)
 	u.Write(w)
 	if s.Chance(0.6) {
-		s.later(s.spread(100*time.Microsecond, 2*time.Second), func() { pick(s.Rand, s.users...).Write(again) })
+		delay := s.spread(100*time.Microsecond, 2*time.Second)
+		if lifetime := s.config.Tuning.KeyLifetime; lifetime > 0 && s.Chance(0.3) {
+			delay = s.Between(lifetime*7/8, lifetime*9/8) // About when the key expires.
+		}
+		s.later(delay, func() { pick(s.Rand, s.users...).Write(again) })
 	}
 }
 

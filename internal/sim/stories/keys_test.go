@@ -159,3 +159,32 @@ func TestARepeatIsAnsweredWhileTheDisksAreFull(t *testing.T) {
 	s.expectError(s.client.Write(keyedAppend("b", "second")), session.ErrFull, session.ErrOutcomeUnknown)
 	s.expectSamePosition(first, s.client.Write(keyedAppend("a", "first")))
 }
+
+func TestAnAcceptedLossTakesOnlyTheKeysOfTheLostWrites(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.WaivePromises()
+	var stored []*sim.Op
+	for _, key := range []string{"before", "lost", "after"} {
+		stored = append(stored, s.client.Write(keyedAppend(key, key)).Must())
+		s.Run(time.Second)
+	}
+	epoch := s.Epoch(0)
+	for _, n := range s.Nodes {
+		n.Crash()
+		n.Disk.DamageRun(0, epoch, 1)
+	}
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	s.untilSaid("every copy of offsets 1 to 1 is gone")
+	s.acceptLoss()
+	s.Settle()
+
+	s.Writer(0).Crash() // The followers must have come to the same keys.
+	client := s.NewClient()
+	s.expectSamePosition(stored[0], client.Write(keyedAppend("before", "before")))
+	s.expectSamePosition(stored[2], client.Write(keyedAppend("after", "after")))
+	client.Write(keyedAppend("lost", "lost")).Must()
+	entries, _ := s.surviving(orders)
+	s.expectList(payloads(entries), "before", "after", "lost")
+}
