@@ -54,6 +54,16 @@ const MaxShards = 1 << 16
 // ProgressInterval is how often a subscription gets a progress mark.
 const ProgressInterval = 2 * time.Second
 
+// The public service's pipelines.
+const (
+	// MaxManyRequests bounds the appends or renewals in one message.
+	MaxManyRequests = 1000
+	// PulseInterval is the longest that a pipeline goes without a message from the node.
+	PulseInterval = 100 * time.Millisecond
+	// PulseTimeout is the silence after which a caller should move to another node.
+	PulseTimeout = 4 * PulseInterval
+)
+
 // ShardOf returns the shard of a stream, service or saved cursor.
 func ShardOf(name string, shards int) uint32 {
 	return uint32(xxhash.Sum64String(name) % uint64(shards))

@@ -11,6 +11,7 @@ http:
     - {selector: tideline.v1.Tideline.ReadLast, get: /v1/read-last}
     - {selector: tideline.v1.Tideline.Register, post: /v1/register, body: "*"}
     - {selector: tideline.v1.Tideline.Renew, post: /v1/renew, body: "*"}
+    - {selector: tideline.v1.Tideline.RenewMany, post: /v1/renew-many, body: "*"}
     - {selector: tideline.v1.Tideline.Update, post: /v1/update, body: "*"}
     - {selector: tideline.v1.Tideline.Deregister, post: /v1/deregister, body: "*"}
     - {selector: tideline.v1.Tideline.Discover, get: /v1/discover}

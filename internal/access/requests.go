@@ -47,6 +47,10 @@ func (r *Rights) Call(request any) error {
 	switch q := request.(type) {
 	case *api.AppendRequest:
 		return r.Need(Write, q.Stream)
+	case *api.AppendManyRequest:
+		return callEach(r, q.Appends)
+	case *api.RenewManyRequest:
+		return callEach(r, q.Leases)
 	case *api.RegisterRequest:
 		return r.Need(Write, q.Registration.GetService())
 	case *api.UpdateRequest:
@@ -67,4 +71,13 @@ func (r *Rights) Call(request any) error {
 		return r.Need(Read, q.GetStream()+q.GetService()+q.GetPrefix())
 	}
 	return r.Need(Admin, "")
+}
+
+func callEach[Request any](r *Rights, requests []Request) error {
+	for _, request := range requests {
+		if err := r.Call(request); err != nil {
+			return err
+		}
+	}
+	return nil
 }

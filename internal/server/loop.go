@@ -15,6 +15,10 @@ import (
 	"github.com/harborline/tideline/internal/server/poller"
 )
 
+// outOfTouchAfter is long enough that one slow turn doesn't send gRPC callers to other
+// nodes. With the suspicion timeout and a pulse's interval, it stays below api.PulseTimeout.
+const outOfTouchAfter = 150 * time.Millisecond
+
 var (
 	errStopped = errors.New("the node has stopped")
 	started    = time.Now()
@@ -39,6 +43,8 @@ type loop struct {
 	ending atomic.Bool
 	// stopped is closed when run returns.
 	stopped chan struct{}
+	// inTouchAt is when a turn last found the node in touch with the cluster.
+	inTouchAt atomic.Int64
 
 	turn    sync.Mutex // is held for a turn, and guards the rest
 	node    *node.Node
@@ -107,6 +113,9 @@ func (l *loop) step() {
 	if next := l.node.Flush(); !l.poller.Paced() {
 		l.timer.Reset(next - now())
 	}
+	if at := now(); at-time.Duration(l.inTouchAt.Load()) >= timing.Tick && l.node.InTouch() {
+		l.inTouchAt.Store(int64(at))
+	}
 
 	switch {
 	case l.node.Err() != nil:
@@ -119,6 +128,10 @@ func (l *loop) step() {
 		l.end(nil)
 	}
 }
+
+// inTouch reports whether the node has lately taken a turn in which it heard most of the
+// cluster. Any goroutine may call it.
+func (l *loop) inTouch() bool { return now()-time.Duration(l.inTouchAt.Load()) < outOfTouchAfter }
 
 // clientLag implements node.World. A renewal waits first in its socket, and then in the inbox.
 func (l *loop) clientLag() time.Duration { return max(l.poller.Lag(), l.inbox.renewalLag(now())) }

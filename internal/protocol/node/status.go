@@ -22,6 +22,27 @@ func (n *Node) problems() (problems []string) {
 	return problems
 }
 
+// InTouch reports whether the node and the near members that it can reach are a majority
+// of those that should be there. If not, a client is probably better off at another node.
+func (n *Node) InTouch() bool {
+	if n.host.Map == nil {
+		return false
+	}
+	expected, reached := 1, 1
+	for _, member := range n.host.Map.Members {
+		if member.ID == n.host.ID() || !n.detector.Near(member.ID) {
+			continue
+		}
+		if n.detector.Reachable(member.ID) {
+			expected++
+			reached++
+		} else if member.State == shardmap.Active {
+			expected++
+		}
+	}
+	return 2*reached > expected
+}
+
 // Status describes the node, and the cluster as it sees it.
 func (n *Node) Status() *api.NodeStatus {
 	usage := n.host.Disk.Usage()

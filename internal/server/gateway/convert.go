@@ -60,7 +60,7 @@ func fromInstances(instances []client.Instance) []*api.Registration {
 }
 
 func fromAck(a client.Ack) *api.WriteResponse {
-	return &api.WriteResponse{Shard: a.Shard, Epoch: a.Epoch, Offset: a.Offset, Cursor: string(a.Cursor()), Writer: a.Writer}
+	return &api.WriteResponse{Shard: a.Shard, Epoch: a.Epoch, Offset: a.Offset, Cursor: string(a.Cursor()), Writer: a.Writer, WriterBoot: a.WriterBoot}
 }
 
 func fromEvent(e client.Event, cursor client.Cursor) *api.Event {

@@ -40,8 +40,11 @@ var errorCodes = []struct {
 	{context.Canceled, codes.Canceled},
 }
 
-// toStatus gives err the code that tideline.proto promises.
+// toStatus gives err the code that tideline.proto promises, unless it has one.
 func toStatus(ctx context.Context, err error) error {
+	if _, ok := status.FromError(err); ok {
+		return err
+	}
 	if gap, ok := errors.AsType[*client.GapError](err); ok {
 		_ = grpc.SetTrailer(ctx, metadata.Pairs(api.ResumeTrailer, string(gap.Resume))) // Fails only if the call is over.
 	}

@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -31,6 +32,9 @@ type Gateway struct {
 	api.UnimplementedTidelineServer
 	config client.Config
 
+	// inTouch reports whether the node runs, and hears most of the cluster.
+	inTouch func() bool
+
 	watching   context.Context
 	endWatches context.CancelFunc
 
@@ -42,19 +46,22 @@ type Gateway struct {
 
 // New returns a Gateway that finds the cluster through the node at addr. Its client
 // has the node's certificate, and so every right: package guard checks the callers'.
-func New(addr string, dialer net.Dialer, asNode func() *tls.Config) *Gateway {
-	g := &Gateway{config: client.Config{
+func New(addr string, dialer net.Dialer, asNode func() *tls.Config, inTouch func() bool) *Gateway {
+	g := &Gateway{inTouch: inTouch, config: client.Config{
 		Addrs: []string{addr},
 		TLS:   asNode,
 		Dial:  func(ctx context.Context, addr string) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", addr) },
 
 		MaxReadLastBytes: api.MaxReadLastBytes,
+		// The guard bounds each caller's appends. A bound on all of them together would
+		// let those that wait for one dead shard block the rest.
+		MaxPendingBytes: math.MaxInt,
 	}}
 	g.watching, g.endWatches = context.WithCancel(context.Background())
 	return g
 }
 
-// EndWatches sends watchers to another node. Other calls may still finish.
+// EndWatches sends watchers and pipelines to another node. Other calls may still finish.
 func (g *Gateway) EndWatches() { g.endWatches() }
 
 // Close fails the calls that remain.

@@ -184,12 +184,17 @@ func checkUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handl
 
 func checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 	c := stream.Context().Value(callKey{}).(*call)
-	hold := c.pass.Streams.Acquire(1, c.evict)
-	if hold == nil {
-		return errTooManyStreams
+	public := strings.HasPrefix(info.FullMethod, "/grpc.reflection.")
+	// A pipeline stays among the account's Calls, so that watches can't shut out renewals.
+	pipeline := info.IsClientStream && !public
+	if !pipeline {
+		hold := c.pass.Streams.Acquire(1, c.evict)
+		if hold == nil {
+			return errTooManyStreams
+		}
+		defer hold.Close()
+		c.hold.Close()
 	}
-	defer hold.Close()
-	c.hold.Close()
 	ctx, cancel := c.pass.Begin(stream.Context())
 	defer cancel()
 
@@ -197,12 +202,17 @@ func checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerI
 	defer s.stalled.Close()
 	// Reflection tells no more than the .proto file does, so any token will do. Its
 	// requests keep coming, so they have no timeout, and stay charged as partial.
-	s.public = strings.HasPrefix(info.FullMethod, "/grpc.reflection.")
+	s.public = public
 	if s.public {
 		c.timeout.Stop()
 	}
 
-	err := handle(service, s)
+	var checked grpc.ServerStream = s
+	if pipeline {
+		checked = newPipelineStream(s)
+	}
+
+	err := handle(service, checked)
 	switch {
 	case err != nil && c.pass.Revoked():
 		return errRevoked

@@ -1,0 +1,291 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/server/guard"
+)
+
+// This file serves the calls that carry many appends or renewals. A pipeline has two
+// goroutines, however many requests are in flight:
+//
+//	caller --> receive --> the client --> finish --> results --> send --> caller
+//	              ^                                                |
+//	              +------------------- room -----------------------+
+
+const (
+	// A pipeline reads no further message while this much is waiting for its outcome
+	// to be sent. gRPC's flow control then makes the caller wait.
+	windowRequests = 4096
+	windowBytes    = 16 << 20
+	// requestOverhead and eventOverhead are about what the node holds besides the payloads.
+	requestOverhead = 1 << 10
+	eventOverhead   = 64
+	// longestTimeout also bounds how long requests can outlast their call.
+	longestTimeout = 30 * time.Second
+)
+
+var errTooManyRequests = status.Errorf(codes.InvalidArgument, "a message may have %d appends or renewals", api.MaxManyRequests)
+
+// AppendPipeline implements api.TidelineServer.
+func (g *Gateway) AppendPipeline(stream api.Tideline_AppendPipelineServer) error {
+	return g.servePipeline(stream.Context(), stream.Send, func(p *pipeline) error {
+		r, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		return startAll(p, r.Appends, r.TimeoutMs, p.startAppend)
+	})
+}
+
+// RenewPipeline implements api.TidelineServer.
+func (g *Gateway) RenewPipeline(stream api.Tideline_RenewPipelineServer) error {
+	return g.servePipeline(stream.Context(), stream.Send, func(p *pipeline) error {
+		r, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		return startAll(p, r.Leases, r.TimeoutMs, p.startRenewal)
+	})
+}
+
+// RenewMany implements api.TidelineServer. It is a pipeline of one message each way.
+func (g *Gateway) RenewMany(ctx context.Context, r *api.RenewManyRequest) (*api.Outcomes, error) {
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.Outcomes, error) {
+		p := newPipeline(ctx, g, c)
+		if err := startAll(p, r.Leases, r.TimeoutMs, p.startRenewal); err != nil {
+			return nil, err
+		}
+		all := &api.Outcomes{Outcomes: make([]*api.Outcome, len(r.Leases))}
+		for missing := len(r.Leases); missing > 0; {
+			<-p.finished // Every renewal ends by its deadline.
+			for _, result := range p.takeResults() {
+				all.Outcomes[result.index] = result.outcome(ctx)
+				missing--
+			}
+		}
+		all.CutOff = !g.inTouch()
+		return all, nil
+	})
+}
+
+// A pipeline is the requests of one call.
+type pipeline struct {
+	ctx     context.Context
+	gateway *Gateway
+	client  *client.Client
+	budget  guard.InFlight
+	// finished signals new results, and room that the window has shrunk.
+	finished, room chan struct{}
+
+	mu      sync.Mutex // guards the rest
+	started uint64
+	// requests and bytes count what has been started, and has had no outcome sent.
+	requests, bytes int
+	results         []result
+}
+
+// A result is a request, and in the end its outcome. Only an append has an ack.
+type result struct {
+	index uint64
+	bytes int
+	ack   *client.Ack
+	err   error
+}
+
+func newPipeline(ctx context.Context, g *Gateway, c *client.Client) *pipeline {
+	return &pipeline{
+		ctx: ctx, gateway: g, client: c, budget: guard.NewInFlight(ctx),
+		finished: make(chan struct{}, 1), room: make(chan struct{}, 1),
+	}
+}
+
+// servePipeline sends outcomes and pulses, while another goroutine calls receive for
+// each message. Once that fails, the call ends as soon as every request has its outcome.
+func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) error, receive func(*pipeline) error) error {
+	c, err := g.connect()
+	if err != nil {
+		return toStatus(ctx, err)
+	}
+	p := newPipeline(ctx, g, c)
+	received := make(chan error, 1)
+	go func() { received <- p.receiveAll(receive) }()
+
+	pulse := time.NewTimer(0)
+	defer pulse.Stop()
+	var receiveErr error
+	for receiveErr == nil || !p.idle() {
+		pulseDue := false
+		select {
+		case <-p.finished:
+		case <-pulse.C:
+			pulseDue = true
+		case receiveErr = <-received:
+		case <-g.watching.Done():
+			return toStatus(ctx, errStopping)
+		case <-ctx.Done():
+			return toStatus(ctx, ctx.Err())
+		}
+		results := p.takeResults()
+		if len(results) == 0 && !pulseDue {
+			continue
+		}
+		if err := p.send(results, send); err != nil {
+			return err
+		}
+		pulse.Reset(api.PulseInterval)
+	}
+	if errors.Is(receiveErr, io.EOF) {
+		return nil
+	}
+	return receiveErr
+}
+
+// receiveAll returns the first error, which is io.EOF if the caller has sent all it has.
+func (p *pipeline) receiveAll(receive func(*pipeline) error) error {
+	// Until the client has its routes it would block on a message that nobody is charged for.
+	if _, err := p.client.Cluster(p.ctx); err != nil {
+		return toStatus(p.ctx, err)
+	}
+	for {
+		for p.full() {
+			select {
+			case <-p.room:
+			case <-p.ctx.Done():
+				return toStatus(p.ctx, p.ctx.Err())
+			}
+		}
+		if err := receive(p); err != nil {
+			return err
+		}
+	}
+}
+
+// startAll starts one message's requests in order, and waits for none of them.
+func startAll[Request any](p *pipeline, requests []Request, timeoutMs uint32, start func(context.Context, Request)) error {
+	if len(requests) > api.MaxManyRequests {
+		return errTooManyRequests
+	}
+	timeout := longestTimeout
+	if timeoutMs > 0 {
+		timeout = min(duration(timeoutMs), longestTimeout)
+	}
+	ctx, cancel := context.WithTimeout(p.ctx, timeout)
+	defer cancel() // A request that has started keeps only the deadline.
+	for _, r := range requests {
+		start(ctx, r)
+	}
+	return nil
+}
+
+func (p *pipeline) startAppend(ctx context.Context, r *api.AppendRequest) {
+	p.start(r.SizeVT()+eventOverhead*len(r.Events), func(finish func(*client.Ack, error)) error {
+		done := func(ack client.Ack, err error) { finish(&ack, err) }
+		return p.client.AppendAsyncWith(ctx, r.Stream, appendOptions(r), done, r.Events...)
+	})
+}
+
+func (p *pipeline) startRenewal(ctx context.Context, r *api.LeaseRequest) {
+	p.start(r.SizeVT(), func(finish func(*client.Ack, error)) error {
+		return p.client.RenewAsync(ctx, r.Service, r.Instance, r.Incarnation, func(err error) { finish(nil, err) })
+	})
+}
+
+// start numbers a request and charges for it. submit must either fail or have finish called.
+func (p *pipeline) start(size int, submit func(finish func(*client.Ack, error)) error) {
+	p.mu.Lock()
+	r := result{index: p.started, bytes: size + requestOverhead}
+	p.started++
+	p.requests++
+	p.bytes += r.bytes
+	p.mu.Unlock()
+
+	if err := p.budget.Take(r.bytes); err != nil {
+		p.finish(r, nil, err)
+		return
+	}
+	finish := func(ack *client.Ack, err error) {
+		p.budget.Give(r.bytes)
+		p.finish(r, ack, err)
+	}
+	if err := submit(finish); err != nil {
+		finish(nil, err)
+	}
+}
+
+// finish runs among the client's callbacks, which all callers share, so it never waits.
+func (p *pipeline) finish(r result, ack *client.Ack, err error) {
+	r.ack, r.err = ack, err
+	p.mu.Lock()
+	p.results = append(p.results, r)
+	p.mu.Unlock()
+	signal(p.finished)
+}
+
+func (p *pipeline) takeResults() []result {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	results := p.results
+	p.results = nil
+	return results
+}
+
+// send sends results in one message, and only then makes room for more requests. So a
+// caller that doesn't read can't make outcomes pile up.
+func (p *pipeline) send(results []result, send func(*api.Outcomes) error) error {
+	message := &api.Outcomes{Outcomes: make([]*api.Outcome, len(results)), CutOff: !p.gateway.inTouch()}
+	bytes := 0
+	for i, r := range results {
+		message.Outcomes[i] = r.outcome(p.ctx)
+		bytes += r.bytes
+	}
+	if err := send(message); err != nil {
+		return err
+	}
+	p.mu.Lock()
+	p.requests -= len(results)
+	p.bytes -= bytes
+	p.mu.Unlock()
+	signal(p.room)
+	return nil
+}
+
+func (p *pipeline) full() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.requests >= windowRequests || p.bytes >= windowBytes
+}
+
+func (p *pipeline) idle() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.requests == 0
+}
+
+func (r result) outcome(ctx context.Context) *api.Outcome {
+	outcome := &api.Outcome{Index: r.index}
+	if r.err != nil {
+		failure := status.Convert(toStatus(ctx, r.err))
+		outcome.Code, outcome.Message = uint32(failure.Code()), failure.Message()
+	} else if r.ack != nil {
+		outcome.Write = fromAck(*r.ack)
+	}
+	return outcome
+}
+
+// signal leaves a token in a channel with room for one, without waiting.
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
