@@ -145,6 +145,21 @@ func (c Cluster) Locate(cursor Cursor) (shard uint32, next uint64, err error) {
 	return p.first, next, err
 }
 
+// LocateAll returns where a cursor goes on in each of its shards. It leaves out those
+// for which a watch would begin with a Snapshot.
+func (c Cluster) LocateAll(cursor Cursor) (shards []ShardState, err error) {
+	p, err := c.locate(cursor)
+	if err != nil {
+		return nil, err
+	}
+	for i, next := range p.next {
+		if next != notBegun {
+			shards = append(shards, ShardState{Shard: p.first + uint32(i), Next: next})
+		}
+	}
+	return shards, nil
+}
+
 // offsets returns where a cursor goes on in each of count shards, from first,
 // for a read or a watch of the given source.
 func (c Cluster) offsets(cursor Cursor, want source, first uint32, count int) ([]uint64, error) {

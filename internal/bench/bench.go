@@ -49,7 +49,8 @@ type Config struct {
 	Workers int
 	// ProfileDir gets a CPU profile of each worker, from the end of warm-up.
 	ProfileDir string
-	// Followers and MaxStaleness are as in load.Plan.
+	// GRPC, Followers and MaxStaleness are as in load.Plan.
+	GRPC         bool
 	Followers    bool
 	MaxStaleness time.Duration
 
@@ -137,7 +138,7 @@ func newRun(config Config) (*run, error) {
 		nonce = uint64(r.Part.Start.UnixMilli())
 		r.header.Share, r.header.Skew = r.Part.Share, r.Part.Skew
 	}
-	r.plan = &load.Plan{Workload: r.Workload.Scaled(r.Scale), Seed: nonce, Followers: r.Followers, MaxStaleness: r.MaxStaleness}
+	r.plan = &load.Plan{Workload: r.Workload.Scaled(r.Scale), Seed: nonce, GRPC: r.GRPC, Followers: r.Followers, MaxStaleness: r.MaxStaleness}
 	if r.Workload.Seed != nil {
 		r.plan.Seed = *r.Workload.Seed
 	}

@@ -45,7 +45,7 @@ func (r *run) connect(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	w.Shards = cluster.Shards
+	w.Shards, r.plan.Cluster = cluster.Shards, cluster.ID
 	if r.injector == nil {
 		w.Nodes, r.members = len(cluster.Nodes), slices.Sorted(slices.Values(cluster.Nodes))
 	}
@@ -64,6 +64,15 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	var args []string
 	if w.Appends.Size.Max > api.DefaultMaxEventBytes {
 		args = []string{"--max-event-bytes", strconv.Itoa(w.Appends.Size.Max)}
+	}
+	if r.GRPC {
+		// All machines share one token, and any node may end up with all their watches,
+		// twice over while it has yet to learn that the old calls have ended.
+		watches := w.Shards
+		for _, set := range w.Watchers {
+			watches += set.Count
+		}
+		args = append(args, "--max-streams", strconv.Itoa(2*watches))
 	}
 	cpus, err := r.divideCores()
 	if err != nil {

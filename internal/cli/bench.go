@@ -20,7 +20,7 @@ import (
 
 type benchCommand struct {
 	config               bench.Config
-	addr, nodeFlags      string
+	addr, nodeFlags, api string
 	part, start, records string
 	skew                 time.Duration
 	credentials          credentialFlags
@@ -32,8 +32,8 @@ func newBenchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bench WORKLOAD.json",
 		Short: "Run a workload, with its faults, and check every promise",
-		Long: `Run a workload through the Go client, and check the five promises on all that the
-clients sent and got. Without --addr, the bench starts a cluster of its own, injects
+		Long: `Run a workload through the Go client or gRPC, and check the five promises on all that
+the clients sent and got. Without --addr, the bench starts a cluster of its own, injects
 the workload's faults and cleans up. It exits with 1 if a promise was broken.
 
 workloads/README.md describes the files and the report.`,
@@ -50,6 +50,7 @@ workloads/README.md describes the files and the report.`,
 	f.SortFlags = false
 	f.Float64Var(&c.Scale, "scale", 1, "multiply the rates, registrations, watchers and machines")
 	b.verdict.add(cmd)
+	f.StringVar(&b.api, "api", "go", "how the clients reach the cluster: go for the Go client, or grpc for the public gRPC service")
 	f.StringVar(&b.addr, "addr", "", "use the running cluster at `HOST:PORT,...`")
 	b.credentials.add(cmd)
 	f.BoolVar(&c.Secure, "secure", false, "turn on TLS and tokens in the bench's own cluster")
@@ -76,6 +77,13 @@ func (b *benchCommand) run(cmd *cobra.Command, args []string) (err error) {
 	c.Progress, c.NodeArgs = cmd.ErrOrStderr(), strings.Fields(b.nodeFlags)
 	if !(c.Scale > 0) || c.Workers < 0 {
 		return usagef("--scale and --workers must be positive")
+	}
+	if b.api != "go" && b.api != "grpc" {
+		return usagef("--api %q: use go or grpc", b.api)
+	}
+	c.GRPC = b.api == "grpc"
+	if c.GRPC && c.Followers {
+		return usagef("--followers needs --api go: a gRPC watch can't choose its replica")
 	}
 	if c.Workload, err = workload.Load(args[0]); err != nil {
 		return usagef("%w", err)

@@ -96,7 +96,7 @@ func (p *pacer) tendLeases(now time.Duration) {
 			p.schedule(l, cut.to)
 		case l.instance.Incarnation == 0:
 			if l.due < p.Plan.End() {
-				p.call(l.machine, func(c *client.Client) { p.register(l, c) })
+				p.call(l.machine, func(c *machineClient) { p.register(l, c) })
 			}
 		case l.ends <= now:
 			p.end(l, now)
@@ -107,7 +107,7 @@ func (p *pacer) tendLeases(now time.Duration) {
 }
 
 // register runs in a goroutine of its own, which has l to itself.
-func (p *pacer) register(l *lease, c *client.Client) {
+func (p *pacer) register(l *lease, c *machineClient) {
 	r := history.Record{
 		Op: history.Write, Kind: history.Registered, Topic: l.topic, Shard: l.shard,
 		Hash: hashInstance(&l.instance), TTL: l.instance.TTL, Due: l.due, Sent: p.Clock.Now(),
@@ -196,7 +196,7 @@ func (p *pacer) end(l *lease, now time.Duration) {
 	if p.extra.Float64() < p.workload.Registrations[group].Abandon {
 		return
 	}
-	p.call(l.machine, func(c *client.Client) {
+	p.call(l.machine, func(c *machineClient) {
 		in := &l.instance
 		r := history.Record{
 			Op: history.Write, Kind: history.Deregistered, Topic: l.topic, Shard: l.shard,

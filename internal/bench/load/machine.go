@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/bench/history"
 )
 
@@ -17,7 +16,7 @@ type machine struct {
 
 	// client is replaced while the machine is silent, so that it returns with
 	// new connections. connected is the same client once it has its routes.
-	client, connected atomic.Pointer[client.Client]
+	client, connected atomic.Pointer[machineClient]
 	// requests counts those that fell due and have no outcome, except renewals.
 	requests     atomic.Int64
 	pendingBytes atomic.Int64
@@ -29,7 +28,7 @@ type machine struct {
 }
 
 func (g *generator) startMachine(ctx context.Context, number int, cuts []period) (*machine, error) {
-	c, err := g.newClient()
+	c, err := g.newMachineClient()
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +64,7 @@ func (g *generator) keepConnected(ctx context.Context, m *machine) {
 		m.client.Store(nil)
 		c.Close()
 		g.Clock.SleepUntil(ctx, cuts[0].to)
-		c, _ = g.newClient() // The same settings worked before.
+		c, _ = g.newMachineClient() // The same settings worked before.
 		m.client.Store(c)
 	}
 }
@@ -74,7 +73,7 @@ func (g *generator) keepConnected(ctx context.Context, m *machine) {
 const reconnectMargin = 100 * time.Millisecond
 
 // awaitClient returns the machine's client, or nil if ctx ends first.
-func (m *machine) awaitClient(ctx context.Context) *client.Client {
+func (m *machine) awaitClient(ctx context.Context) *machineClient {
 	for ctx.Err() == nil {
 		if c := m.client.Load(); c != nil {
 			return c

@@ -109,13 +109,13 @@ func (p *pacer) sendDue(now time.Duration) {
 	for ; p.nextLookup <= now; p.nextLookup = p.after(p.nextLookup, w.Discovery.Rate) {
 		due, service := p.nextLookup, p.discoverable[p.lookups.Draw(p.rand)]
 		if m := p.drawMachine(due); m != nil {
-			p.call(m, func(c *client.Client) { p.lookUp(p.ctx, m, c, service, due) })
+			p.call(m, func(c *machineClient) { p.lookUp(p.ctx, m, c, service, due) })
 		}
 	}
 	for ; p.nextReplay <= now; p.nextReplay = p.after(p.nextReplay, w.Replays.Rate) {
 		due, stream := p.nextReplay, history.Stream(p.phases[0].ranks.stream(p.replays.Draw(p.rand)))
 		if m := p.drawMachine(due); m != nil {
-			p.call(m, func(c *client.Client) { p.replay(p.ctx, m, c, stream, due) })
+			p.call(m, func(c *machineClient) { p.replay(p.ctx, m, c, stream, due) })
 		}
 	}
 }
@@ -210,7 +210,7 @@ func (p *pacer) send(m *machine, j job) bool {
 }
 
 // call makes a request for which the client has only a blocking method.
-func (p *pacer) call(m *machine, request func(*client.Client)) {
+func (p *pacer) call(m *machine, request func(*machineClient)) {
 	m.requests.Add(1)
 	p.tasks.Go(func() {
 		defer m.requests.Add(-1)

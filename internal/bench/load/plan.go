@@ -32,6 +32,10 @@ type Plan struct {
 	Seed     uint64
 	// Namespace starts every name, so that runs can share a cluster.
 	Namespace string
+	// GRPC makes the machines use the public gRPC service instead of the Go client.
+	// Cluster is the cluster's ID, with which they decode cursors for the checker.
+	GRPC    bool
+	Cluster uint64
 	// Followers makes watchers prefer a replica that is not the writer.
 	Followers bool
 	// MaxStaleness is what look-ups and replays accept.

@@ -22,7 +22,7 @@ const (
 
 const readBackShardsAtOnce = 16
 
-func (g *generator) lookUp(ctx context.Context, m *machine, c *client.Client, service history.Topic, due time.Duration) {
+func (g *generator) lookUp(ctx context.Context, m *machine, c *machineClient, service history.Topic, due time.Duration) {
 	r := history.Record{Op: history.Lookup, Topic: service, Due: due, Sent: g.Clock.Now()}
 	listing, err := c.Discover(ctx, g.names.of(service), client.DiscoverOptions{MaxStaleness: g.Plan.MaxStaleness})
 	r.Got, r.Outcome = g.Clock.Now(), outcomeOf(err)
@@ -35,7 +35,7 @@ func (g *generator) lookUp(ctx context.Context, m *machine, c *client.Client, se
 	m.record(&r)
 }
 
-func (g *generator) replay(ctx context.Context, m *machine, c *client.Client, stream history.Topic, due time.Duration) {
+func (g *generator) replay(ctx context.Context, m *machine, c *machineClient, stream history.Topic, due time.Duration) {
 	limit := g.workload.Replays.Limit
 	r := history.Record{Op: history.Replay, Topic: stream, Due: due, Sent: g.Clock.Now()}
 	page, err := c.ReadLast(ctx, g.names.of(stream), limit, g.Plan.MaxStaleness)

@@ -180,22 +180,13 @@ func (w *watcher) follow(run context.Context, during period, returning bool) boo
 	return true
 }
 
-func (w *watcher) open(ctx context.Context) (watch *client.Watcher, err error) {
-	options := client.WatchOptions{After: w.cursor, Follower: w.Plan.Followers}
+func (w *watcher) open(ctx context.Context) (watch, error) {
 	for {
 		c := w.machine.awaitClient(ctx)
-		switch {
-		case c == nil:
+		if c == nil {
 			return nil, ctx.Err()
-		case w.topic.IsStream():
-			watch, err = c.WatchStream(ctx, w.names.of(w.topic), options)
-		case w.topic.IsService():
-			watch, err = c.WatchService(ctx, w.names.of(w.topic), options)
-		case w.topic.IsGroup():
-			watch, err = c.WatchPrefix(ctx, w.names.of(w.topic), options)
-		default:
-			watch, err = c.WatchShard(ctx, w.shard, options)
 		}
+		watch, err := c.watch(ctx, w)
 		if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
 			return watch, err
 		}
@@ -204,7 +195,7 @@ func (w *watcher) open(ctx context.Context) (watch *client.Watcher, err error) {
 
 // read records what the watcher gets. It returns nil once the run is over and
 // the watcher has had everything.
-func (w *watcher) read(ctx context.Context, watch *client.Watcher, asked, until time.Duration) error {
+func (w *watcher) read(ctx context.Context, watch watch, asked, until time.Duration) error {
 	for asked < until {
 		e, err := watch.Next(ctx)
 		if err != nil {

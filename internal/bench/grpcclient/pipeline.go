@@ -1,0 +1,208 @@
+package grpcclient
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+const (
+	// appendTry and renewalTry are how long a node gets for one try.
+	appendTry  = 5 * time.Second
+	renewalTry = 2 * time.Second
+	// batchBytes is the size at which a message takes no more requests.
+	batchBytes = 256 << 10
+)
+
+// AppendAsync sends an append, and calls done with its outcome.
+func (c *Client) AppendAsync(_ context.Context, stream string, done func(client.Ack, error), events ...[]byte) error {
+	body := &api.AppendRequest{Stream: stream, IdempotencyKey: c.newKey()}
+	for _, event := range events {
+		body.Events = append(body.Events, bytes.Clone(event))
+	}
+	c.appends.add(&request[*api.AppendRequest]{
+		body: body, deadline: time.Now().Add(c.config.Timeout),
+		done: func(w *api.WriteResponse, err error, doubtful bool) {
+			if err != nil {
+				done(client.Ack{}, failure(err, doubtful))
+				return
+			}
+			done(toAck(w), nil)
+		},
+	})
+	return nil
+}
+
+// RenewAsync sends a renewal, and calls done with its outcome.
+func (c *Client) RenewAsync(_ context.Context, service, instance string, incarnation uint64, done func(error)) error {
+	c.renewals.add(&request[*api.LeaseRequest]{
+		body:     &api.LeaseRequest{Service: service, Instance: instance, Incarnation: incarnation},
+		deadline: time.Now().Add(c.config.Timeout),
+		done: func(_ *api.WriteResponse, err error, doubtful bool) {
+			if err != nil {
+				// That the lease has ended is final, whatever became of earlier tries.
+				err = failure(err, doubtful && worthRepeating(status.Code(err)))
+			}
+			done(err)
+		},
+	})
+	return nil
+}
+
+type sized interface{ SizeVT() int }
+
+type request[Body sized] struct {
+	body     Body
+	deadline time.Time
+	// doubtful is set once a try has had an unknown outcome.
+	doubtful bool
+	done     func(w *api.WriteResponse, err error, doubtful bool)
+}
+
+// A pipeline holds requests from when they are made until they have an outcome, through
+// any number of calls to different nodes.
+type pipeline[Body sized] struct {
+	try  time.Duration
+	wake chan struct{}
+
+	mu     sync.Mutex // guards the rest
+	closed bool
+	unsent []*request[Body]
+	// sent has those of the present call that have no outcome, by their index in it.
+	sent map[uint64]*request[Body]
+	next uint64
+}
+
+func newPipeline[Body sized](try time.Duration) *pipeline[Body] {
+	return &pipeline[Body]{try: try, wake: make(chan struct{}, 1), sent: map[uint64]*request[Body]{}}
+}
+
+func (p *pipeline[Body]) add(r *request[Body]) {
+	p.mu.Lock()
+	closed := p.closed
+	if !closed {
+		p.unsent = append(p.unsent, r)
+	}
+	p.mu.Unlock()
+	if closed {
+		r.done(nil, client.ErrClosed, r.doubtful)
+		return
+	}
+	select {
+	case p.wake <- struct{}{}:
+	default:
+	}
+}
+
+// run uses one call until it fails, which it must once ctx ends. It shows every message to heard.
+func (p *pipeline[Body]) run(ctx context.Context, receive func() (*api.Outcomes, error), heard func(*api.Outcomes), send func([]Body, uint32) error) error {
+	ctx, stopSending := context.WithCancel(ctx)
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	defer stopSending()
+	sending.Go(func() { p.sendAll(ctx, send) })
+	for {
+		message, err := receive()
+		if err != nil {
+			return err
+		}
+		heard(message)
+		for _, outcome := range message.Outcomes {
+			p.settle(outcome)
+		}
+	}
+}
+
+// sendAll sends whatever has gathered while it sent the last message, and never waits for more.
+func (p *pipeline[Body]) sendAll(ctx context.Context, send func([]Body, uint32) error) {
+	for ctx.Err() == nil {
+		batch, timeout := p.takeBatch()
+		if len(batch) == 0 {
+			select {
+			case <-p.wake:
+			case <-ctx.Done():
+			}
+		} else if send(batch, uint32(max(timeout.Milliseconds(), 1))) != nil {
+			return // The receiver learns why.
+		}
+	}
+}
+
+// takeBatch returns the next message's requests, and a timeout that is within all their deadlines.
+func (p *pipeline[Body]) takeBatch() (batch []Body, timeout time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	timeout = p.try
+	for size := 0; len(p.unsent) > 0 && len(batch) < api.MaxManyRequests && size < batchBytes; p.next++ {
+		r := p.unsent[0]
+		p.unsent[0], p.unsent = nil, p.unsent[1:]
+		p.sent[p.next] = r
+		batch = append(batch, r.body)
+		size += r.body.SizeVT()
+		timeout = min(timeout, time.Until(r.deadline))
+	}
+	return batch, timeout
+}
+
+func (p *pipeline[Body]) settle(outcome *api.Outcome) {
+	p.mu.Lock()
+	r := p.sent[outcome.Index]
+	delete(p.sent, outcome.Index)
+	p.mu.Unlock()
+	if r == nil {
+		panic(fmt.Sprintf("the node sent an outcome for request %d, which is not waiting for one", outcome.Index))
+	}
+	code := codes.Code(outcome.Code)
+	if code == codes.OK {
+		r.done(outcome.Write, nil, false)
+		return
+	}
+	r.doubtful = r.doubtful || !isRefusal(code)
+	if worthRepeating(code) && time.Until(r.deadline) > retryPause {
+		time.AfterFunc(retryPause, func() { p.add(r) })
+		return
+	}
+	r.done(nil, status.Error(code, outcome.Message), r.doubtful)
+}
+
+// takeBack follows the end of a call. What was sent on it goes first on the next, in the
+// same order, and whatever has run out of time fails with cause.
+func (p *pipeline[Body]) takeBack(cause error) {
+	p.mu.Lock()
+	var again, failed []*request[Body]
+	for _, index := range slices.Sorted(maps.Keys(p.sent)) {
+		p.sent[index].doubtful = true
+		again = append(again, p.sent[index])
+	}
+	clear(p.sent)
+	p.next = 0
+	now := time.Now()
+	p.unsent = slices.DeleteFunc(append(again, p.unsent...), func(r *request[Body]) bool {
+		over := p.closed || now.After(r.deadline)
+		if over {
+			failed = append(failed, r)
+		}
+		return over
+	})
+	p.mu.Unlock()
+	for _, r := range failed {
+		r.done(nil, cause, r.doubtful)
+	}
+}
+
+func (p *pipeline[Body]) close() {
+	p.mu.Lock()
+	p.closed = true
+	p.mu.Unlock()
+	p.takeBack(client.ErrClosed)
+}
