@@ -122,3 +122,16 @@ func TestANodeThatIsCutOffWhileFrozenHasOneOutage(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+// The frozen node serves what was sent to it once it wakes, after the machines have sent
+// it again elsewhere. Only the idempotency keys keep that from making duplicates.
+func TestARunOverGRPC(t *testing.T) {
+	t.Parallel()
+	w := smallWorkload(t, `
+		{"at": "200ms", "do": "pause", "node": "busiest", "for": "2500ms"},
+		{"at": "500ms", "do": "cut_watchers", "share": 0.5, "for": "1s"},
+		{"at": "1s", "do": "cut_machines", "share": 0.25, "for": "1s"}`)
+	w.Machines = 12
+	r, err := Run(t.Context(), Config{Binary: clustertest.Binary(t), GRPC: true, Secure: true, Progress: t.Output(), Workload: w})
+	requirePass(t, r, err)
+}
