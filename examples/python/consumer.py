@@ -18,8 +18,13 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
+import uuid
 
 TTL_SECONDS = 6
+# A renewal is due when two thirds of the TTL are left, so this leaves time for several nodes.
+CALL_SECONDS = TTL_SECONDS / 6
+# A watch hears something every 2 seconds, so a longer silence means a dead node.
+WATCH_SECONDS = 5
 
 
 class Refused(Exception):
@@ -31,14 +36,13 @@ class Tideline:
         self.addrs = itertools.cycle(addrs)
         self.addr = next(self.addrs)
 
-    def open(self, path, body=None, **query):
+    def open(self, path, body=None, timeout=CALL_SECONDS, **query):
         """Tries node after node, so use it only for requests that are safe to repeat."""
         data = None if body is None else json.dumps(body).encode()
         while True:
             url = f"http://{self.addr}/v1/{path}?{urllib.parse.urlencode(query)}"
             try:
-                # A watch hears something every 2 seconds, so silence means a dead node.
-                return urllib.request.urlopen(url, data, timeout=5)
+                return urllib.request.urlopen(url, data, timeout)
             except urllib.error.HTTPError as error:
                 failure = json.load(error)
                 if error.code < 500 and failure["code"] != "ABORTED":
@@ -56,7 +60,7 @@ class Tideline:
         """Yields each event once and in order, whichever nodes fail."""
         while True:
             try:
-                with self.open("watch", after=after, **source) as response:
+                with self.open("watch", timeout=WATCH_SECONDS, after=after, **source) as response:
                     for line in response:
                         if line.startswith(b"event: failure") or not line.endswith(b"\n"):
                             break
@@ -65,13 +69,15 @@ class Tideline:
                             after = event["cursor"]
                             yield event
             except (OSError, http.client.HTTPException):
-                pass
+                self.addr = next(self.addrs)
 
 
 def stay_registered(tideline, service, instance):
     name = {"service": service, "instance": instance}
     while True:
-        lease = tideline.call("register", {"registration": {**name, "ttl_ms": TTL_SECONDS * 1000}})
+        # Without the key, a try that a frozen node serves late would replace this registration.
+        registration = {**name, "ttl_ms": TTL_SECONDS * 1000}
+        lease = tideline.call("register", {"registration": registration, "idempotency_key": str(uuid.uuid4())})
         try:
             while True:
                 time.sleep(TTL_SECONDS / 3)
@@ -85,9 +91,11 @@ def main():
     parser.add_argument("--addr", default="127.0.0.1:7400", help="any nodes, as HOST:PORT,...")
     parser.add_argument("stream")
     args = parser.parse_args()
-    tideline = Tideline(args.addr.split(","))
+    addrs = args.addr.split(",")
+    tideline = Tideline(addrs)
     name = f"consumers/{args.stream}"
-    threading.Thread(target=stay_registered, args=(tideline, name, f"pid-{os.getpid()}"), daemon=True).start()
+    # The thread moves between nodes by itself, or both threads would move on for one failure.
+    threading.Thread(target=stay_registered, args=(Tideline(addrs), name, f"pid-{os.getpid()}"), daemon=True).start()
 
     def handle(event):
         # A crash between these two lines handles the event again: at least once.

@@ -3,11 +3,16 @@
 package tools
 
 import (
+	"context"
 	"net"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
+	"time"
+
+	"github.com/harborline/tideline/client"
 )
 
 func TestGoExampleOutlivesAWorker(t *testing.T) {
@@ -59,4 +64,31 @@ func TestPythonExampleGoesOnWhereItStopped(t *testing.T) {
 	if output := await(t, consume().output, "order 3\n"); regexp.MustCompile(`order [12]`).MatchString(output) {
 		t.Errorf("the second run handled old events:\n%s", output)
 	}
+}
+
+func TestPythonExampleKeepsItsLeaseWhenItsNodeFreezes(t *testing.T) {
+	c := startCluster(t)
+	// Freezing the writer would give the lease a new TTL, so the example gets a follower first.
+	const service = "consumers/orders"
+	_, replicas := c.client.Route(c.append(service, "").Shard)
+	slices.Reverse(replicas)
+	watcher, err := c.client.WatchService(t.Context(), service, client.WatchOptions{})
+	check(t, err)
+	consumer := start(t, "python3", "examples/python/consumer.py", "--addr", strings.Join(replicas, ","), "orders")
+	await(t, func() string { return attempt(t, "curl", "-sS", c.addr+"/v1/discover?service="+service) }, "pid-")
+	for _, n := range c.Nodes() {
+		if n.Addr == replicas[0] {
+			n.Pause()
+		}
+	}
+
+	twoTTLs, cancel := context.WithTimeout(t.Context(), 12*time.Second)
+	defer cancel()
+	for twoTTLs.Err() == nil {
+		if e, _ := watcher.Next(twoTTLs); e.Type == client.Expired {
+			t.Fatal("the lease expired")
+		}
+	}
+	c.append("orders", "order 1")
+	await(t, consumer.output, "order 1\n")
 }
