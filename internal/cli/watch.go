@@ -73,7 +73,7 @@ func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 			return fmt.Errorf("loading the cursor %q: %w", w.name, err)
 		}
 	}
-	f, err := feed.Open(ctx, in.client, source, printed)
+	f, err := feed.Open(ctx, in.client, source, client.WatchOptions{After: printed})
 	if err != nil {
 		return err
 	}

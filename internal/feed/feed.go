@@ -40,13 +40,12 @@ type Feed struct {
 }
 
 // Open starts a watch. ctx covers only the start.
-func Open(ctx context.Context, c *client.Client, s Source, after client.Cursor) (*Feed, error) {
+func Open(ctx context.Context, c *client.Client, s Source, options client.WatchOptions) (*Feed, error) {
 	cluster, err := c.Cluster(ctx)
 	if err != nil {
 		return nil, err
 	}
 	f := &Feed{shards: 1, asOf: make(map[uint32]time.Time), held: make(map[uint32]api.HoldReason), lastMark: time.Now()}
-	options := client.WatchOptions{After: after}
 	switch {
 	case s.Stream != nil:
 		f.Watcher, err = c.WatchStream(ctx, *s.Stream, options)

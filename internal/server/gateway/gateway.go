@@ -13,6 +13,7 @@ import (
 	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -34,6 +35,8 @@ type Gateway struct {
 
 	// inTouch reports whether the node runs, and hears most of the cluster.
 	inTouch func() bool
+	// circuits is nil until a call has found the cluster.
+	circuits atomic.Pointer[breaker]
 
 	watching   context.Context
 	endWatches context.CancelFunc
@@ -120,9 +123,9 @@ func (g *Gateway) chargePrefixWatch(ctx context.Context, r *api.WatchRequest) er
 	return guard.HoldSubscriptions(ctx, cluster.Shards)
 }
 
-// write is call for work that ends in one acknowledgement.
-func (g *Gateway) write(ctx context.Context, work func(context.Context, *client.Client) (client.Ack, error)) (*api.WriteResponse, error) {
-	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.WriteResponse, error) {
+// write is callWrite for work that ends in one acknowledgement.
+func (g *Gateway) write(ctx context.Context, name string, r sizedRequest, work func(context.Context, *client.Client) (client.Ack, error)) (*api.WriteResponse, error) {
+	return callWrite(ctx, g, name, r, func(ctx context.Context, c *client.Client) (*api.WriteResponse, error) {
 		ack, err := work(ctx, c)
 		if err != nil {
 			return nil, err

@@ -62,6 +62,9 @@ func (g *Gateway) RenewPipeline(stream api.Tideline_RenewPipelineServer) error {
 func (g *Gateway) RenewMany(ctx context.Context, r *api.RenewManyRequest) (*api.Outcomes, error) {
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.Outcomes, error) {
 		p := newPipeline(ctx, g, c)
+		if err := p.connect(); err != nil {
+			return nil, err
+		}
 		if err := startAll(p, r.Leases, r.TimeoutMs, p.startRenewal); err != nil {
 			return nil, err
 		}
@@ -84,6 +87,8 @@ type pipeline struct {
 	gateway *Gateway
 	client  *client.Client
 	budget  guard.InFlight
+	// breaker is set by connect, before the first request.
+	breaker *breaker
 	// finished signals new results, and room that the window has shrunk.
 	finished, room chan struct{}
 
@@ -150,10 +155,15 @@ func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) er
 	return receiveErr
 }
 
+func (p *pipeline) connect() (err error) {
+	p.breaker, err = p.gateway.breaker(p.ctx, p.client)
+	return err
+}
+
 // receiveAll returns the first error, which is io.EOF if the caller has sent all it has.
 func (p *pipeline) receiveAll(receive func(*pipeline) error) error {
 	// Until the client has its routes it would block on a message that nobody is charged for.
-	if _, err := p.client.Cluster(p.ctx); err != nil {
+	if err := p.connect(); err != nil {
 		return toStatus(p.ctx, err)
 	}
 	for {
@@ -188,20 +198,20 @@ func startAll[Request any](p *pipeline, requests []Request, timeoutMs uint32, st
 }
 
 func (p *pipeline) startAppend(ctx context.Context, r *api.AppendRequest) {
-	p.start(r.SizeVT()+eventOverhead*len(r.Events), func(finish func(*client.Ack, error)) error {
+	p.start(r.Stream, r.IdempotencyKey, r.SizeVT()+eventOverhead*len(r.Events), func(finish func(*client.Ack, error)) error {
 		done := func(ack client.Ack, err error) { finish(&ack, err) }
 		return p.client.AppendAsyncWith(ctx, r.Stream, appendOptions(r), done, r.Events...)
 	})
 }
 
 func (p *pipeline) startRenewal(ctx context.Context, r *api.LeaseRequest) {
-	p.start(r.SizeVT(), func(finish func(*client.Ack, error)) error {
+	p.start(r.Service, "", r.SizeVT(), func(finish func(*client.Ack, error)) error {
 		return p.client.RenewAsync(ctx, r.Service, r.Instance, r.Incarnation, func(err error) { finish(nil, err) })
 	})
 }
 
 // start numbers a request and charges for it. submit must either fail or have finish called.
-func (p *pipeline) start(size int, submit func(finish func(*client.Ack, error)) error) {
+func (p *pipeline) start(name, idempotencyKey string, size int, submit func(finish func(*client.Ack, error)) error) {
 	p.mu.Lock()
 	r := result{index: p.started, bytes: size + requestOverhead}
 	p.started++
@@ -213,7 +223,14 @@ func (p *pipeline) start(size int, submit func(finish func(*client.Ack, error)) 
 		p.finish(r, nil, err)
 		return
 	}
+	ticket, err := p.breaker.admitWrite(name, idempotencyKey, size)
+	if err != nil {
+		p.budget.Give(r.bytes)
+		p.finish(r, nil, err)
+		return
+	}
 	finish := func(ack *client.Ack, err error) {
+		ticket.finish(err)
 		p.budget.Give(r.bytes)
 		p.finish(r, ack, err)
 	}

@@ -13,7 +13,7 @@ import (
 // Register implements api.TidelineServer. The gateway never renews for a caller:
 // a lease must say that its holder is alive, not that a node is.
 func (g *Gateway) Register(ctx context.Context, r *api.RegisterRequest) (*api.RegisterResponse, error) {
-	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.RegisterResponse, error) {
+	return callWrite(ctx, g, r.Registration.GetService(), r, func(ctx context.Context, c *client.Client) (*api.RegisterResponse, error) {
 		options := client.RegisterOptions{IfAbsent: r.IfAbsent, Holder: holderOf(ctx), IdempotencyKey: r.IdempotencyKey}
 		ack, err := c.RegisterWith(ctx, toInstance(r.Registration), options)
 		if err != nil {
@@ -37,21 +37,21 @@ func holderOf(ctx context.Context) string {
 
 // Renew implements api.TidelineServer.
 func (g *Gateway) Renew(ctx context.Context, r *api.LeaseRequest) (*api.RenewResponse, error) {
-	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.RenewResponse, error) {
+	return callWrite(ctx, g, r.Service, r, func(ctx context.Context, c *client.Client) (*api.RenewResponse, error) {
 		return &api.RenewResponse{}, c.Renew(ctx, r.Service, r.Instance, r.Incarnation)
 	})
 }
 
 // Update implements api.TidelineServer.
 func (g *Gateway) Update(ctx context.Context, r *api.UpdateRequest) (*api.WriteResponse, error) {
-	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
+	return g.write(ctx, r.Registration.GetService(), r, func(ctx context.Context, c *client.Client) (client.Ack, error) {
 		return c.Update(ctx, toInstance(r.Registration))
 	})
 }
 
 // Deregister implements api.TidelineServer.
 func (g *Gateway) Deregister(ctx context.Context, r *api.LeaseRequest) (*api.WriteResponse, error) {
-	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
+	return g.write(ctx, r.Service, r, func(ctx context.Context, c *client.Client) (client.Ack, error) {
 		return c.Deregister(ctx, r.Service, r.Instance, r.Incarnation)
 	})
 }
@@ -59,7 +59,7 @@ func (g *Gateway) Deregister(ctx context.Context, r *api.LeaseRequest) (*api.Wri
 // Discover implements api.TidelineServer.
 func (g *Gateway) Discover(ctx context.Context, r *api.DiscoverRequest) (*api.DiscoverResponse, error) {
 	options := client.DiscoverOptions{MaxStaleness: duration(r.MaxStalenessMs), Meta: r.Meta, AllowPartial: r.AllowPartial}
-	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.DiscoverResponse, error) {
+	return callRead(ctx, g, r, func(ctx context.Context, c *client.Client) (*api.DiscoverResponse, error) {
 		switch source := r.Source.(type) {
 		case *api.DiscoverRequest_Service:
 			return fromListing(c.Discover(ctx, source.Service, options))

@@ -35,7 +35,7 @@ const (
 	// MaxScans bounds its reads of the log that wait for a disk.
 	MaxScans = 128
 	// maxStalledStreams bounds the streams that it has stopped reading. The gateway
-	// buffers about 4 MiB for each.
+	// buffers up to about 1 MiB for each.
 	maxStalledStreams = 64
 	// readSlots is shared out among its gRPC and HTTP reads: see Account.readCost.
 	readSlots = 256

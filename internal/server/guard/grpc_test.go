@@ -3,6 +3,7 @@ package guard
 import (
 	"context"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -141,5 +142,34 @@ func TestReadsOfPagesWaitForRoomAndLookupsDoNotWaitForThem(t *testing.T) {
 	}
 	if _, err := a.AwaitRead(ended, &api.DiscoverRequest{}); err != nil {
 		t.Errorf("a look-up got %v", err)
+	}
+}
+
+// RenewPipeline charges a kilobyte for each lease, and never gives it back.
+func (generous) RenewPipeline(stream api.Tideline_RenewPipelineServer) error {
+	budget := NewInFlight(stream.Context())
+	for {
+		r, err := stream.Recv()
+		if err == nil {
+			err = budget.Take(len(r.Leases) << 10)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func TestAPipelinesMessagesAndRequestsAreCharged(t *testing.T) {
+	g := New(true, Limits{})
+	g.anyone.PartialBytes.limit, g.anyone.RequestBytes.limit = megabyte, 2<<10
+	conn := serve(t, g)()
+	for name, leases := range map[string][]*api.LeaseRequest{
+		"a large message": {{Service: strings.Repeat("x", 2*megabyte)}},
+		"many requests":   {{}, {}, {}},
+	} {
+		call := send(t, conn, api.Tideline_RenewPipeline_FullMethodName, &api.RenewManyRequest{Leases: leases})
+		if err := call.RecvMsg(new(api.Outcomes)); status.Code(err) != codes.ResourceExhausted {
+			t.Errorf("%s got %v", name, err)
+		}
 	}
 }

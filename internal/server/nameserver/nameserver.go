@@ -23,8 +23,12 @@ import (
 	"github.com/harborline/tideline/api"
 )
 
-// maxLookups bounds the queries that wait for the registry. The rest get SERVFAIL.
-const maxLookups = 256
+const (
+	// maxLookups bounds the queries that wait for the registry, and so their answers' memory.
+	maxLookups = 256
+	// maxQueries bounds those and the ones that wait their turn. The rest get SERVFAIL.
+	maxQueries = 4096
+)
 
 // Config says what to publish, and where.
 type Config struct {
