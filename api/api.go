@@ -62,6 +62,8 @@ const (
 	PulseInterval = 100 * time.Millisecond
 	// PulseTimeout is the silence after which a caller should move to another node.
 	PulseTimeout = 4 * PulseInterval
+	// PipelineLapse is the silence after which the node itself ends a pipeline.
+	PipelineLapse = 5 * time.Second
 )
 
 // ShardOf returns the shard of a stream, service or saved cursor.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -162,6 +163,18 @@ func TestPipelines(t *testing.T) {
 		c.Node(1).Resume()
 		c.Node(2).Resume()
 		awaitPulse(t, call, false)
+	})
+
+	t.Run("a node that was frozen for long serves nothing that waited for it", func(t *testing.T) {
+		call, err := service.AppendPipeline(deadline(t))
+		check(t, err)
+		awaitPulse(t, call, false)
+		c.Node(0).Pause()
+		time.Sleep(api.PipelineLapse)
+		check(t, call.Send(appendsTo("late", "x")))
+		c.Node(0).Resume()
+		expectCode(t, endOf(t, call), codes.Unavailable)
+		c.shell.in(t).expect("", "late")
 	})
 }
 

@@ -34,7 +34,10 @@ const (
 	longestTimeout = 30 * time.Second
 )
 
-var errTooManyRequests = status.Errorf(codes.InvalidArgument, "a message may have %d appends or renewals", api.MaxManyRequests)
+var (
+	errTooManyRequests = status.Errorf(codes.InvalidArgument, "a message may have %d appends or renewals", api.MaxManyRequests)
+	errLapsed          = status.Errorf(codes.Unavailable, "the node has sent nothing on this call for %v: make a new one", api.PipelineLapse)
+)
 
 // AppendPipeline implements api.TidelineServer.
 func (g *Gateway) AppendPipeline(stream api.Tideline_AppendPipelineServer) error {
@@ -42,6 +45,9 @@ func (g *Gateway) AppendPipeline(stream api.Tideline_AppendPipelineServer) error
 		r, err := stream.Recv()
 		if err != nil {
 			return err
+		}
+		if p.lapsed() {
+			return errLapsed
 		}
 		return startAll(p, r.Appends, r.TimeoutMs, p.startAppend)
 	})
@@ -53,6 +59,9 @@ func (g *Gateway) RenewPipeline(stream api.Tideline_RenewPipelineServer) error {
 		r, err := stream.Recv()
 		if err != nil {
 			return err
+		}
+		if p.lapsed() {
+			return errLapsed
 		}
 		return startAll(p, r.Leases, r.TimeoutMs, p.startRenewal)
 	})
@@ -94,6 +103,8 @@ type pipeline struct {
 
 	mu      sync.Mutex // guards the rest
 	started uint64
+	// lastPulse is when the last message was about to be sent, or the call began.
+	lastPulse time.Time
 	// requests and bytes count what has been started, and has had no outcome sent.
 	requests, bytes int
 	results         []result
@@ -109,7 +120,7 @@ type result struct {
 
 func newPipeline(ctx context.Context, g *Gateway, c *client.Client) *pipeline {
 	return &pipeline{
-		ctx: ctx, gateway: g, client: c, budget: guard.NewInFlight(ctx),
+		ctx: ctx, gateway: g, client: c, budget: guard.NewInFlight(ctx), lastPulse: time.Now(),
 		finished: make(chan struct{}, 1), room: make(chan struct{}, 1),
 	}
 }
@@ -259,6 +270,14 @@ func (p *pipeline) takeResults() []result {
 // send sends results in one message, and only then makes room for more requests. So a
 // caller that doesn't read can't make outcomes pile up.
 func (p *pipeline) send(results []result, send func(*api.Outcomes) error) error {
+	now := time.Now()
+	if p.lapsed() {
+		return errLapsed
+	}
+	p.mu.Lock()
+	p.lastPulse = now
+	p.mu.Unlock()
+
 	message := &api.Outcomes{Outcomes: make([]*api.Outcome, len(results)), CutOff: !p.gateway.inTouch()}
 	bytes := 0
 	for i, r := range results {
@@ -274,6 +293,15 @@ func (p *pipeline) send(results []result, send func(*api.Outcomes) error) error 
 	p.mu.Unlock()
 	signal(p.room)
 	return nil
+}
+
+// lapsed reports whether the pulse has stopped for so long that the caller must have left.
+// What it sent before leaving is then not served. A node that was frozen for longer than
+// idempotency keys are kept would otherwise store those appends a second time.
+func (p *pipeline) lapsed() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.lastPulse) >= api.PipelineLapse
 }
 
 func (p *pipeline) full() bool {
