@@ -33,7 +33,8 @@ func (n *Node) InTouch() bool {
 		if member.ID == n.host.ID() || !n.detector.Near(member.ID) {
 			continue
 		}
-		if n.detector.Reachable(member.ID) {
+		// Suspicion alone is too slow on a busy machine, where its timeout grows.
+		if n.detector.Reachable(member.ID) && !n.detector.HeartbeatsOverdue(member.ID) {
 			expected++
 			reached++
 		} else if member.State == shardmap.Active {
