@@ -66,7 +66,7 @@ func TestEveryRoutePassesTheCredentialOn(t *testing.T) {
 	reached := map[string]bool{}
 	for route, method := range map[string]string{
 		"POST /v1/append": "Append", "GET /v1/read": "Read", "GET /v1/read-last": "ReadLast", "GET /v1/watch": "Watch",
-		"POST /v1/register": "Register", "POST /v1/renew": "Renew", "POST /v1/update": "Update",
+		"POST /v1/register": "Register", "POST /v1/renew": "Renew", "POST /v1/renew-many": "RenewMany", "POST /v1/update": "Update",
 		"POST /v1/deregister": "Deregister", "GET /v1/discover": "Discover", "GET /v1/prometheus": "Discover",
 		"POST /v1/save-cursor": "SaveCursor", "GET /v1/load-cursor": "LoadCursor", "GET /v1/status": "Status",
 	} {
