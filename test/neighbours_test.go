@@ -67,14 +67,14 @@ func TestCallsToADeadShardLeaveRoomForTheOthers(t *testing.T) {
 	abandon(34, api.Tideline_Append_FullMethodName, &api.AppendRequest{Stream: dead, Events: large})
 	abandon(1030, api.Tideline_Discover_FullMethodName, discover(dead))
 	abandon(60, api.Tideline_ReadLast_FullMethodName, &api.ReadLastRequest{Stream: dead, Count: 1})
-	if _, err := service.Append(ctx, &api.AppendRequest{Stream: healthy, Events: large}); err != nil {
-		t.Errorf("an append to a healthy shard: %v", err)
-	}
 	if _, err := service.Discover(ctx, discover(healthy)); err != nil {
 		t.Errorf("a look-up in a healthy shard: %v", err)
 	}
 	if _, err := service.ReadLast(ctx, &api.ReadLastRequest{Stream: healthy, Count: 1}); err != nil {
 		t.Fatalf("a read of a healthy shard: %v", err)
+	}
+	if _, err := service.Append(ctx, &api.AppendRequest{Stream: healthy, Events: large}); err != nil {
+		t.Errorf("an append to a healthy shard: %v", err)
 	}
 
 	// More writes than a pipeline's window holds. Most are refused, and some wait.
