@@ -18,10 +18,10 @@ const (
 	// keyEntryBytes is what a key takes, in memory and in a checkpoint alike:
 	//
 	//	key      16 bytes, a record.Key
-	//	epoch     4 bytes
+	//	epoch     8 bytes
 	//	offset    7 bytes
 	//	refusal   1 byte, or 0 if the write took effect
-	keyEntryBytes = record.KeyBytes + 12
+	keyEntryBytes = record.KeyBytes + 16
 	// MaxSavedKeyBytes is the most that a key adds to a checkpoint, if no other has its family.
 	MaxSavedKeyBytes = keyEntryBytes + 2*binary.MaxVarintLen64
 )
@@ -56,7 +56,7 @@ func (t *keyTable) add(key record.Key, family uint64, o Outcome) {
 	}
 	g := &t.generations[len(t.generations)-1]
 	g.entries = append(g.entries, key[:]...)
-	g.entries = binary.LittleEndian.AppendUint32(g.entries, uint32(o.Epoch))
+	g.entries = binary.LittleEndian.AppendUint64(g.entries, uint64(o.Epoch))
 	g.entries = binary.LittleEndian.AppendUint64(g.entries, uint64(o.Offset)|uint64(o.Refusal)<<56)
 	if g.byFamily == nil {
 		g.byFamily = map[uint64]int{}
@@ -95,10 +95,10 @@ func (t *keyTable) find(key record.Key, afterTick bool, seed uint64) (record.Key
 		if entry == nil {
 			continue
 		}
-		position := binary.LittleEndian.Uint64(entry[record.KeyBytes+4:])
+		position := binary.LittleEndian.Uint64(entry[record.KeyBytes+8:])
 		return record.Key(entry), Outcome{
 			Status:  Committed,
-			Epoch:   record.Epoch(binary.LittleEndian.Uint32(entry[record.KeyBytes:])),
+			Epoch:   record.Epoch(binary.LittleEndian.Uint64(entry[record.KeyBytes:])),
 			Offset:  record.Offset(position &^ (0xff << 56)),
 			Refusal: byte(position >> 56),
 		}, true

@@ -34,7 +34,7 @@ func TestTheKeyTableAgreesWithAList(t *testing.T) {
 	)
 	for round := range 60 {
 		for range random.IntN(200) * (round / 15 % 2) { // Every other stretch lets the table run empty.
-			a := added{randomKey(random), Outcome{Committed, byte(random.IntN(256)), record.Epoch(random.Uint32()), record.Offset(random.Uint64() >> 8)}, ticks}
+			a := added{randomKey(random), Outcome{Committed, byte(random.IntN(256)), record.Epoch(random.Uint64()), record.Offset(random.Uint64() >> 8)}, ticks}
 			family := random.Uint64N(3)
 			table.add(a.key, family, a.outcome)
 			twin.add(a.key, family, a.outcome)
