@@ -103,7 +103,7 @@ func (l *Log) SharesEpochWithAbsentNode() bool {
 // waiting returns the shards that have been down for a while for want of a replica's reply.
 func (l *Log) waiting() (shards []*Shard) {
 	for _, s := range l.recovering {
-		if s.stalled() && len(s.awaited()) > 0 && l.Now()-s.troubleSince > timing.ReportWaitAfter {
+		if s.stalled() && len(s.awaited()) > 0 && l.Now()-s.recovery.began > timing.ReportWaitAfter {
 			shards = append(shards, s)
 		}
 	}
