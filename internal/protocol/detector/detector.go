@@ -170,7 +170,7 @@ func (d *Detector) overdue(id shardmap.NodeID, allowed time.Duration) bool {
 	if silence > d.Suspicion && d.accusers(id, unheard) >= 2 {
 		return true // Those two are taking over already. This node's shards need not wait for a longer timeout.
 	}
-	return silence > allowed || d.clock-s.beatAt > health.OneLate*d.timeout
+	return silence > allowed || d.clock-s.beatAt > allowed+timing.SilentLane
 }
 
 // beatsFast reports whether a node has been near for long enough to have learnt that
@@ -194,6 +194,9 @@ func (d *Detector) partnersOf(id shardmap.NodeID) map[shardmap.NodeID]bool {
 
 // Near reports whether a node is watched closely.
 func (d *Detector) Near(id shardmap.NodeID) bool { return !d.state(id).far }
+
+// Timeout returns how long a near node may now be silent. It grows with the cluster's delays.
+func (d *Detector) Timeout() time.Duration { return d.timeout }
 
 // AwakeSince returns when this node's last long pause ended.
 func (d *Detector) AwakeSince() time.Duration { return d.awakeSince }

@@ -57,18 +57,27 @@ func (d *Detector) compareWork(now, step time.Duration) {
 		if s.work.awaited != 0 {
 			delay = max(delay, now-s.work.awaited)
 		}
-		s.work.lag.Measure(step, delay)
+		s.work.lag.Measure(step, delay, d.margin(s, delay))
 		lags = append(lags, &s.work.lag)
 		// An idle disk answers at once, however slow it is. That would clear a node that has
 		// been relieved, and blame one that has all the work.
 		d.pings.testDisks = d.pings.testDisks || s.work.lag.Behind() || s.Record.OnProbation()
 	}
-	health.Compare(lags, step, d.Suspicion/marginsPerSuspicion)
+	health.Compare(lags, step)
 	for _, member := range d.host.Map.Members {
 		if d.state(member.ID).work.lag.Slow() != slices.Contains(d.own.Slow, member.ID) {
 			d.news, d.changed = true, true
 		}
 	}
+}
+
+// margin returns how much later than the others a node may be. When every connection stalls now
+// and then, a few of one node's will do so together by chance. So it is excused as much as the
+// timeout has grown for that reason, but not for the pauses and syncs that it reports itself.
+func (d *Detector) margin(s *state, delay time.Duration) time.Duration {
+	general := d.timeout - health.OneLate*d.Suspicion
+	inNetwork := delay - 2*max(s.beat.Paused, s.beat.Syncing)
+	return d.Suspicion/marginsPerSuspicion + max(min(general, inNetwork), 0)
 }
 
 // slowness says what a slow node's time seems to go on. A pause delays its syncs too.
@@ -88,7 +97,7 @@ type pings struct {
 	testDisks bool
 	// waiting has the latest ping of each partner that is yet to be answered.
 	waiting []waitingPing
-	// syncingSince is when the sync for some others began, or 0. The one before took lastSync.
+	// syncingSince is when the sync for some others began, or 0. Those before took about lastSync.
 	syncingSince, lastSync time.Duration
 }
 
@@ -125,6 +134,7 @@ func (d *Detector) AnswerPings() {
 		for _, w := range answered {
 			d.host.ToNode(w.from, peer.Replication).Pong = &peer.Pong{Boot: w.Boot, Stamp: w.Stamp}
 		}
-		p.syncingSince, p.lastSync = 0, d.host.Now()-p.syncingSince
+		// A disk that limits its operations is quick and slow in turn, so a slow sync fades.
+		p.syncingSince, p.lastSync = 0, max(d.host.Now()-p.syncingSince, p.lastSync-p.lastSync/8)
 	})
 }

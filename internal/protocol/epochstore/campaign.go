@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
+	"go.etcd.io/raft/v3"
 )
 
 // campaign stands for election when it is this voter's turn and there is no leader.
@@ -28,7 +29,12 @@ func (s *Store) campaign(now time.Duration) {
 		}
 	}
 	s.leaveTimeToVote(now, term, voters)
-	if now >= s.campaignAt {
+	rival := func(voter shardmap.Member) bool {
+		return voter.ID != s.host.ID() && s.detector.Reachable(voter.ID) && !s.givesWay(voter.ID)
+	}
+	// The voter that began this term has since given way, so there is no election to wait for.
+	abandoned := s.raft.BasicStatus().RaftState == raft.StateFollower && !slices.ContainsFunc(voters, rival)
+	if abandoned || now >= s.campaignAt {
 		s.campaignAt = now + s.jittered(timing.CampaignRetry)
 		s.host.Count(tally.Campaigned)
 		_ = s.raft.Campaign() // It never fails.

@@ -72,9 +72,9 @@ func TestWhoIsSlow(t *testing.T) {
 		got := []byte(strings.Repeat(".", len(lags)))
 		for at := time.Duration(0); at < 10*time.Second; at += timing.Tick {
 			for i, l := range lags {
-				l.Measure(timing.Tick, test.delays[i](at))
+				l.Measure(timing.Tick, test.delays[i](at), 10*ms)
 			}
-			Compare(lags, timing.Tick, 10*ms)
+			Compare(lags, timing.Tick)
 			for i, l := range lags {
 				if l.Slow() && at >= 4*time.Second {
 					got[i] = 'S'

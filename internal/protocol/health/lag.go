@@ -19,6 +19,8 @@ const (
 type Lag struct {
 	// delay is how long its work takes now, and mean how long it has taken lately.
 	delay, mean time.Duration
+	// margin is how much later than the others it may be now.
+	margin time.Duration
 	// debt is the time that it has been late, less what it has made up for.
 	debt time.Duration
 	slow bool
@@ -35,14 +37,14 @@ func (l *Lag) Delay() time.Duration { return l.delay }
 func (l *Lag) Mean() time.Duration  { return l.mean }
 
 // Measure notes that the node's work has taken delay for the last step of time.
-func (l *Lag) Measure(step, delay time.Duration) {
-	l.delay = delay
+func (l *Lag) Measure(step, delay, margin time.Duration) {
+	l.delay, l.margin = delay, margin
 	l.mean += time.Duration(float64(delay-l.mean) * float64(step) / float64(timing.TypicalMemory))
 }
 
 // Compare judges each node against the median of the others, for the last step of
 // time. When most nodes are slow the median is too, so none of them is blamed.
-func Compare(lags []*Lag, step, margin time.Duration) {
+func Compare(lags []*Lag, step time.Duration) {
 	others := make([]time.Duration, 0, 8)
 	for _, l := range lags {
 		others = others[:0]
@@ -52,7 +54,7 @@ func Compare(lags []*Lag, step, margin time.Duration) {
 			}
 		}
 		slices.Sort(others)
-		if len(others) > 0 && l.delay > lateFactor*others[len(others)/2]+margin {
+		if len(others) > 0 && l.delay > lateFactor*others[len(others)/2]+l.margin {
 			l.debt = min(l.debt+step, timing.SlowAfter)
 		} else {
 			l.debt = max(l.debt-step/promptPerLate, 0)

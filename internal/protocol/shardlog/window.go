@@ -1,9 +1,16 @@
 package shardlog
 
 import (
+	"slices"
+	"time"
+
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
+
+// timeoutsForFollower is for how many of the detector's timeouts a writer puts off
+// dropping records that a follower has yet to sync.
+const timeoutsForFollower = 4
 
 // windowSweeps is the least time, in sweeps, that a committed record stays in memory.
 const windowSweeps = int(timing.KeepInMemory / timing.Sweep)
@@ -15,6 +22,8 @@ type window struct {
 	entries []record.Entry
 	// settled is what was committed and synced at the last trim.
 	settled record.Offset
+	// postponed counts the trims in a row that have waited for a follower.
+	postponed int
 }
 
 func (w *window) end() record.Offset { return w.start + record.Offset(len(w.entries)) }
@@ -72,6 +81,12 @@ func (s *Shard) trimWindow() {
 		return
 	}
 	w := &s.window
+	patience := timeoutsForFollower * s.log.detector.Timeout()
+	if time.Duration(w.postponed)*timing.KeepInMemory < patience && s.followerNeedsWindow() {
+		w.postponed++
+		return
+	}
+	w.postponed = 0
 	if drop := min(w.settled, w.end()); drop > w.start {
 		clear(w.entries[:drop-w.start])
 		w.start, w.entries = drop, w.entries[drop-w.start:]
@@ -80,4 +95,20 @@ func (s *Shard) trimWindow() {
 		w.entries = nil
 	}
 	w.settled = min(s.commit, s.synced)
+}
+
+// followerNeedsWindow reports whether the next trim would leave a follower behind, and the
+// window is small enough to keep instead. A few lost packets can stall a healthy follower
+// for longer than records are kept, and leaving it behind would cost an epoch change.
+func (s *Shard) followerNeedsWindow() bool {
+	w := &s.window
+	needs := func(f follower) bool { return !f.leftBehind && f.synced < w.settled }
+	if s.writer == nil || !slices.ContainsFunc(s.writer.followers, needs) {
+		return false
+	}
+	var bytes int
+	for _, e := range w.entries {
+		bytes += len(e.Record)
+	}
+	return bytes < s.log.PendingBytes/2
 }

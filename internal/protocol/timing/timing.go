@@ -30,6 +30,9 @@ const (
 	TypicalMemory = time.Second
 	// SlowAfter is how long a node's work must be late before the node counts as slow.
 	SlowAfter = 300 * time.Millisecond
+	// SilentLane is how far beyond the timeout a node that is heard may send no heartbeat. It
+	// outlasts two of TCP's retransmission timeouts, and the new connection that follows them.
+	SilentLane = 900 * time.Millisecond
 	// StuckAfter is how long one sync may take before a node says that its disk is stuck.
 	StuckAfter = time.Second
 )

@@ -28,7 +28,19 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"heartbeat-lane-bound", "a writer whose control lane is dead is never replaced",
 		story("TestAWriterWhoseControlLaneIsDeadIsReplaced"), []Edit{
-			{"protocol/detector/detector.go", " || d.clock-s.beatAt > health.OneLate*d.timeout", ""},
+			{"protocol/detector/detector.go", " || d.clock-s.beatAt > allowed+timing.SilentLane", ""},
+		}},
+	{"margin-for-general-delay", "packet loss everywhere is blamed on one node after another",
+		story("TestPacketLossEverywhereMovesNothingOnceItIsKnown"), []Edit{
+			{"protocol/detector/pings.go", "min(general, inNetwork)", "min(0*general, inNetwork)"},
+		}},
+	{"keep-for-follower", "packet loss leaves followers behind, which costs an epoch each time",
+		story("TestPacketLossEverywhereMovesNothingOnceItIsKnown"), []Edit{
+			{"protocol/shardlog/window.go", "&& s.followerNeedsWindow()", "&& false"},
+		}},
+	{"abandoned-election", "a voter waits for a candidate that has given way",
+		story("TestAnElectionIsNotLeftToAVoterThatGivesWay"), []Edit{
+			{"protocol/epochstore/campaign.go", "if abandoned ||", "if abandoned && false ||"},
 		}},
 	{"deaf-doubts-itself", "a node whose reading stalls for a moment accuses all the others, and is deposed",
 		story("TestAWriterThatHearsNobodyForAMomentKeepsItsShard"), []Edit{
@@ -50,7 +62,7 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"lag-margin", "a node is relieved for a few milliseconds",
 		healthTest("TestWhoIsSlow"), []Edit{
-			{"protocol/health/lag.go", "]+margin", "]"},
+			{"protocol/health/lag.go", "]+l.margin", "]"},
 		}},
 	{"lag-debt", "a node that runs for a tenth of each period is never found slow",
 		healthTest("TestWhoIsSlow"), []Edit{

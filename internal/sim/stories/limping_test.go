@@ -1,10 +1,12 @@
 package stories
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/sim"
@@ -201,4 +203,45 @@ func TestWritersArePlacedByLoad(t *testing.T) {
 	epochs := s.epochs()
 	s.Run(45 * time.Second)
 	s.expect(s.epochs() == epochs, "writers went on moving")
+}
+
+// TCP turns packet loss into stalls of one connection at a time, for one retransmission
+// timeout or two. After two the connection is replaced, and what it held is lost.
+func TestPacketLossEverywhereMovesNothingOnceItIsKnown(t *testing.T) {
+	s := begin(t, five)
+	s.trickle()
+	s.Run(15 * time.Second)
+	s.Every(20*time.Millisecond, func() {
+		sender := s.Nodes[s.Rand.IntN(len(s.Nodes))]
+		receiver := s.Others(sender)[s.Rand.IntN(len(s.Nodes)-1)]
+		lane := []peer.Lane{peer.Control, peer.Replication}[s.Rand.IntN(2)]
+		connection := all(from(sender), to(receiver), func(m sim.Message) bool { return m.Lane == lane })
+		if s.Chance(0.05) {
+			s.After(s.Between(500*time.Millisecond, 800*time.Millisecond), s.Hold(connection).Discard)
+		} else {
+			s.After(200*time.Millisecond, s.Hold(connection).Release)
+		}
+	})
+	s.Run(20 * time.Second) // Its start may be taken for one node's failure.
+	epochs := s.epochs()
+	s.Run(40 * time.Second)
+	s.expect(s.epochs() == epochs, "%d epochs ended", s.epochs()-epochs)
+}
+
+// The leader's disk fills, and so does that of the first voter to stand, in the midst of its election.
+func TestAnElectionIsNotLeftToAVoterThatGivesWay(t *testing.T) {
+	for delay := time.Duration(0); delay < 10*time.Millisecond; delay += 2 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 5})
+			leader := s.Leader()
+			others := slices.DeleteFunc(s.Voters(), func(n *sim.Node) bool { return n == leader })
+			first := slices.MinFunc(others, func(a, b *sim.Node) int { return cmp.Compare(a.ID(), b.ID()) })
+			leader.FillDisk()
+			s.After(delay, first.FillDisk)
+			s.RunUntil(100*time.Millisecond, func() bool {
+				now := s.Leader()
+				return now != nil && now != leader && now != first
+			})
+		})
+	}
 }
