@@ -10,6 +10,12 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [renewals.md](renewals.md): renewals confirmed in memory, against renewals written to the log.
 - [who-serves-watches.md](who-serves-watches.md): the writer, against its followers.
 - [suspicion-timeout.md](suspicion-timeout.md): 100, 250 and 500 ms, on bad networks and starved machines, and a timeout that follows the jitter.
+- [limping.md](limping.md): slow, full and flapping machines: heartbeats alone, against overdue work.
+- [placing-writers-by-load.md](placing-writers-by-load.md): the order of a shard's homes.
+- [shortening-rule-8.md](shortening-rule-8.md): a clean stop's farewell, and an operator who vouches.
+- [doubt.md](doubt.md): one rule for when expiry waits.
+- [bounding-a-shards-state.md](bounding-a-shards-state.md): a limit that every checkpoint fits.
+- [idempotency-keys.md](idempotency-keys.md): retries that cross nodes, for callers without the Go client.
 - [pushing-routes.md](pushing-routes.md): who tells clients of a new writer, and why a node's return hurt.
 - [rebuilding-the-epoch-store.md](rebuilding-the-epoch-store.md): going on after two voters' disks are lost.
 - In bugs.md, three designs that their failures shaped: [lease timers](bugs.md#lease-timers-handovers-and-the-hold),
@@ -18,11 +24,15 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 ## Disks, connections and clients
 
 - [storage.md](storage.md): one log, an index beside each file, and one cure for damage.
+- [repair-and-room.md](repair-and-room.md): files in order of age, and a disk that runs out.
 - [sessions-over-framed-tcp.md](sessions-over-framed-tcp.md): why the Go client left gRPC.
 - [links-after-a-partition.md](links-after-a-partition.md): not waiting for TCP's back-off.
 - [renewals-behind-appends.md](renewals-behind-appends.md): leases lost to a queue in front of the node's priorities.
 - [pacing-writes.md](pacing-writes.md): the same trouble, from the client's side.
 - [ways-in.md](ways-in.md): one service behind gRPC, HTTP, DNS and Prometheus.
+- [pipelines.md](pipelines.md): many requests in one gRPC call, and a pulse.
+- [budgets.md](budgets.md): what a caller can make a node hold.
+- [stopping-a-locks-command.md](stopping-a-locks-command.md): ending a command before its lease ends.
 - [tokens.md](tokens.md): where they live, and who checks them.
 - [backup.md](backup.md): copying the events, and not the disks.
 
@@ -40,6 +50,9 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 ## Testing, and what it found
 
 - [bugs.md](bugs.md): the bugs, by subject, and what found each.
+- [findings.md](findings.md): what an independent review found, each with its cause, fix and test.
+- [heuristics.md](heuristics.md): a test that fails without each heuristic.
+- [long-runs.md](long-runs.md): simulated disks that fill, and runs that last.
 - [watch-that-hung-after-a-failover.md](watch-that-hung-after-a-failover.md): a bug that a scripted node couldn't show.
 - [simulator.md](simulator.md): checking against the truth, choosing faults, and breaking the rules on purpose.
 - [checking-every-record.md](checking-every-record.md): the bench's checker, at full load and in bounded memory.

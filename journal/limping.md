@@ -1,0 +1,63 @@
+# Half-failed machines
+
+## The problem
+
+A machine that died cleanly cost 0.27 s. An independent review on separate machines showed that lesser faults cost far more. A node that was short of CPU caused waits of 5.4 s. One full disk refused 60% of all appends until someone acted. A slow disk made 1,454 epoch changes a minute, and overload set off failovers that fed it.
+
+Two rules were wrong. Only heartbeats were judged, and a limping node still sends them. And a node got all of its work back as soon as it was heard again, however often it had failed.
+
+## The design
+
+- **Work is measured.** Each heartbeat to a partner carries a ping. It is answered as a record is: after a turn, after a sync, and on the replication lane.
+- **Nodes are compared.** A node is late when it takes three times as long as the median of the others, and 10 ms more. It is slow after 300 ms of that, if most of its partners agree. When all are slow the median is too, so nobody is blamed.
+- **There is one response.** A silent, stuck, full or slow node is relieved of its shards. Slow nodes are relieved only while two thirds of the nodes, rounded down, are left.
+- **Work is earned back.** The node must be well for a probation, which is 4 s after a first fault and doubles with each. Its shards then return over 4 s.
+- **So detection can be eager.** A false alarm costs one move there and one back. The least timeout fell from 150 to 60 ms. It still grows with the jitter, and to 3 s when most nodes are late.
+
+## Heartbeats alone, against overdue work
+
+We built both. At 4d29667, `--heartbeats-only` ignores the pings and keeps all the rest, probation included. The next commit removes it.
+We ran Harborline at scale 0.5 on one machine, which had other work, with each design in turn, three times each.
+
+| fault | figure | heartbeats alone | overdue work |
+| --- | --- | --- | --- |
+| a node runs 10 ms in every 100 | longest append wait | 292, 259, 267 ms | 112, 103, 88 ms |
+| | it got its shards back during the fault | in every run | in none |
+| a node runs 15 ms in every 50 | p99 from 2 s on, against calm | 0.83, 5.82, 5.87 times | 1.00, 1.01, 0.90 times |
+| two disks take 30 ms to sync | p99 from 2 s on, against calm | 9.99, 7.35, 8.27 times | 1.20, 1.12, 1.11 times |
+| | longest append wait | 94, 71, 144 ms | 261, 163, 174 ms |
+| none | server cores | 5.6 to 6.0 | 5.5 to 5.8 |
+
+Heartbeats alone notice only a node that stalls for longer than the timeout. They then learn to put up with it, since the timeout grows with its jitter. They never notice a disk.
+Overdue work costs a longer single wait with two slow disks, because the epoch changes must use those disks. We kept it, because that cost is paid once and the other lasts as long as the fault.
+
+## What went wrong on the way
+
+- **An idle disk answers at once,** however slow it is. A relieved node has no work, so it looked well, and the nodes that had its work looked slow. Pings now ask for a real sync while any partner is behind or on probation.
+- **A node that stopped reading for 66 ms accused all the others,** and was deposed for it. That was a needless failover 82 s into a calm run on separate machines. A node that misses most of the others at once now waits longer.
+- **A zone that was only far away counted as slow for ever,** and a shard that slowed its writer was passed round the cluster. [heuristics.md](heuristics.md#faults-that-writing-these-tests-found) has these and four more.
+- **We expected the median to cover packet loss, and it didn't.** TCP turns loss into long stalls of one connection at a time, so at any moment most nodes are prompt and one is very late. With 5% loss everywhere, five machines made 543 epoch changes in 45 s. A story that models such stalls made 95 to 134.
+  Three limits now follow the timeout, which does grow under general loss: the margin for slowness, the wait for a silent control lane, and how long a writer keeps records for a follower.
+  Our first fix widened the margin for every delay. Nodes then disagreed about a writer that really stalled, and passed its shards round: 45 to 136 epochs in a story that allows 40. The wider margin now excuses only the delay that a node's own pauses and syncs don't explain. The story of loss makes no epoch change on 20 seeds.
+- **We guessed that pushing routes from the leader alone would shorten a failover.** It gave 120 and 154 ms against 153 and 160, which is within the noise, so we dropped it. Detection takes about 63 ms and recovery 10 to 50. The rest is the clients, which all resend at once.
+- **Seals waited behind nothing, and that made them slower.** On the control lane they overtook the records that they should follow, so followers had to fetch those. Sending them on the replication lane cut a planned change from about 25 ms to 15.
+
+## On separate machines
+
+Five 2-core virtual machines took 3,600 appends a second and 3,000 leases, with default settings. Each fault lasted 40 to 45 s and ran once, at 99e1385. Every append was acknowledged, no promise broke and no lease was lost.
+The bench doesn't know of faults from outside, so the p99 is the median of each second's p99.
+
+| fault | longest wait | p99, and calm | epoch changes | named as |
+| --- | --- | --- | --- | --- |
+| a full disk | 51 ms | 18, 17 ms | 154 | full disk |
+| a disk at 20 IOPS | 45 ms | 16, 18 ms | 153 | slow disk |
+| two disks at 100 IOPS | 450 ms | 20, 19 ms | 267 | slow disk and slow network in turn, which we then mended |
+| a CPU quota of 10 ms in 100 | 96 ms | 19, 21 ms | 352 | short of CPU |
+| the busiest node cut off | 124 ms | 19, 19 ms | 153 | silent |
+| **5% loss on one node** | **863 ms** | **32, 18 ms** | 17 | **not named, and not relieved** |
+| **5% loss everywhere**, before the fix above | **1,071 ms** | **282, 18 ms** | **543** | |
+
+In the first five, the node had its share back 11 to 13 s after it healed.
+After a power cut from which one machine didn't return, `tideline vouch --yes` took 70 ms (a voter) and 100 ms (another node), and the backlog was through in about a second.
+
+The node with packet loss is a miss that we haven't mended. We think that most of its answers are prompt, so that it is late for less than the quarter of the time that makes a node slow.
