@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -79,7 +78,7 @@ func runBench(ctx context.Context, binary, dir string, w *workload.Workload) (su
 }
 
 // judge checks what the bench leaves to its caller. No episode outlasts a client's
-// patience, so every append must succeed, unless a full disk may have refused it.
+// patience, so every append must succeed, unless full disks may have refused it.
 func judge(w *workload.Workload, r *report.Report) (summary string, err error) {
 	var longestWait float64
 	var excused int64
@@ -87,7 +86,7 @@ func judge(w *workload.Workload, r *report.Report) (summary string, err error) {
 		switch {
 		case second.LongestAppendWait < report.NeverMs:
 			longestWait = max(longestWait, second.LongestAppendWait)
-		case mayBeFull(w, time.Duration(second.At)*time.Second):
+		case mayBeRefused(w, time.Duration(second.At)*time.Second):
 			excused += int64(second.AppendsDue)
 		default:
 			err = fmt.Errorf("an append that was due at %d s failed", second.At)
@@ -101,11 +100,32 @@ func judge(w *workload.Workload, r *report.Report) (summary string, err error) {
 	return summary, nil
 }
 
-// mayBeFull reports whether an append that is due in the second from this time may meet a full disk.
-func mayBeFull(w *workload.Workload, second time.Duration) bool {
-	return slices.ContainsFunc(w.Events, func(e workload.Event) bool {
-		return e.Do == workload.FillDisk && e.At.D()-settleTime < second+time.Second && second < e.End()+staysFull
-	})
+// mayBeRefused reports whether an append that is due in the second from this time may be
+// refused for want of room. One full disk is no excuse, since its shards move. It takes
+// a second fault before that disk has room again, which may leave them nowhere to go.
+func mayBeRefused(w *workload.Workload, second time.Duration) bool {
+	for i, fill := range w.Events {
+		if fill.Do != workload.FillDisk || second >= fill.End()+staysFull {
+			continue
+		}
+		for j, other := range w.Events {
+			overlaps := i != j && other.End() > fill.At.D()-settleTime && other.At.D() < fill.End()+staysFull
+			if overlaps && max(fill.At, other.At).D()-settleTime < second+time.Second {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayEverRefuse reports whether mayBeRefused holds at any time in the run.
+func mayEverRefuse(w *workload.Workload) bool {
+	for second := time.Duration(0); second < w.Duration.D(); second += time.Second {
+		if mayBeRefused(w, second) {
+			return true
+		}
+	}
+	return false
 }
 
 // runRace does w's events to a cluster of its own, under package linear's clients.
@@ -136,8 +156,7 @@ func runRace(ctx context.Context, binary, dir string, w *workload.Workload) (cou
 	racing, stop := context.WithTimeout(ctx, w.Warmup.D()+w.Duration.D())
 	defer stop()
 	recorded := make(chan *linear.History)
-	disksFill := slices.ContainsFunc(w.Events, func(e workload.Event) bool { return e.Do == workload.FillDisk })
-	go func() { recorded <- linear.Record(racing, clients, disksFill) }()
+	go func() { recorded <- linear.Record(racing, clients, mayEverRefuse(w)) }()
 	time.Sleep(w.Warmup.D())
 	err = errors.Join(in.Snapshot(), injectAll(ctx, in, w.Events))
 	history := <-recorded

@@ -36,15 +36,33 @@ func TestSchedulesAreValidAndLoseOneDiskAtATime(t *testing.T) {
 	}
 }
 
-func TestOnlyAFullDiskExcusesAFailedAppend(t *testing.T) {
-	w := &workload.Workload{Events: []workload.Event{
-		{Do: workload.FillDisk, At: workload.Duration(10 * time.Second), For: workload.Duration(2 * time.Second)},
-	}}
-	for at, excused := range map[int]bool{8: false, 10: true, 18: true, 19: false} {
-		r := &report.Report{AppendsDue: 100, AppendsAcked: 99}
-		r.Seconds = []report.Second{{At: at, AppendsDue: 100, LongestAppendWait: report.NeverMs}}
-		if _, err := judge(w, r); (err == nil) != excused {
-			t.Errorf("an append failed at %d s, and the verdict is %v", at, err)
+func TestOnlyAFullDiskWithASecondFaultExcusesAFailedAppend(t *testing.T) {
+	event := func(do workload.Action, at time.Duration) workload.Event {
+		return workload.Event{Do: do, At: workload.Duration(at * time.Second), For: workload.Duration(2 * time.Second)}
+	}
+	fill := event(workload.FillDisk, 10)
+	for name, c := range map[string]struct {
+		events      []workload.Event
+		first, last int // The seconds that are excused. None, if both are 0.
+	}{
+		"one full disk":         {events: []workload.Event{fill}},
+		"two other faults":      {events: []workload.Event{event(workload.Kill, 10), event(workload.Pause, 10)}},
+		"a crash that is over":  {events: []workload.Event{event(workload.Kill, 7), fill}},
+		"a crash long after":    {events: []workload.Event{fill, event(workload.Kill, 19)}},
+		"two full disks":        {[]workload.Event{fill, fill}, 9, 18},
+		"a crash shortly after": {[]workload.Event{fill, event(workload.Kill, 14)}, 13, 18},
+	} {
+		w := &workload.Workload{Events: c.events, Duration: workload.Duration(30 * time.Second)}
+		for at := 1; at < 30; at++ {
+			r := &report.Report{AppendsDue: 100, AppendsAcked: 99}
+			r.Seconds = []report.Second{{At: at, AppendsDue: 100, LongestAppendWait: report.NeverMs}}
+			_, err := judge(w, r)
+			if excused := c.first <= at && at <= c.last; (err == nil) != excused {
+				t.Errorf("%s: an append failed at %d s, and the verdict is %v", name, at, err)
+			}
+		}
+		if got, want := mayEverRefuse(w), c.last > 0; got != want {
+			t.Errorf("%s: whether the racing clients may be refused is %t", name, got)
 		}
 	}
 }
