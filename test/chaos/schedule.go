@@ -77,9 +77,12 @@ func newWorkload(seed uint64, duration time.Duration) *workload.Workload {
 // rare: homes and voters that are replaced, and suspicions that are wrong.
 func nodeFlags(w *workload.Workload) []string {
 	random := rand.New(rand.NewPCG(*w.Seed, 1))
-	awayAfter := pick(random, "5m", "1s")
+	random.IntN(2) // This draw once chose --away-after. It stays so that each seed keeps its --suspicion.
+	// A rack that is cut off for longer than --away-after may lose leases, so a schedule with
+	// a rack cut gets the default. Most have one, so all the others get the short time.
+	awayAfter := "1s"
 	if cutsRack(w.Events) {
-		awayAfter = "5m" // The default. A rack that is cut off for longer than this may lose leases.
+		awayAfter = "5m"
 	}
 	return []string{
 		"--away-after=" + awayAfter,
