@@ -67,7 +67,7 @@ func TestRepairUnderMaxBytesKeepsTheHistory(t *testing.T) {
 		return err == nil && status.RepairBacklog == 0
 	})
 	write(limit / 2)
-	if after := settle(); after < before*3/4 {
+	if after := settle(); after < before*85/100 {
 		t.Fatalf("replacing a disk took a shard's history from %d events to %d", before, after)
 	}
 
@@ -75,7 +75,7 @@ func TestRepairUnderMaxBytesKeepsTheHistory(t *testing.T) {
 	eventually(t, "repair waits for room", func() bool {
 		return strings.Contains(fmt.Sprint(c.run("status")[0].Problems), "near --max-bytes")
 	})
-	if after := settle(); after < before*3/4 {
+	if after := settle(); after < before*85/100 {
 		t.Fatalf("a node's absence took a shard's history from %d events to %d", before, after)
 	}
 
