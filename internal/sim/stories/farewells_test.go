@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim"
 	"github.com/harborline/tideline/internal/sim/memdisk"
 )
@@ -297,7 +298,7 @@ func TestAVoterStopsThoughItsKeeperNeverAnswers(t *testing.T) {
 	n := s.Nodes[0]
 	n.Terminate()
 	unanswered.Wait()
-	s.RunUntil(2*time.Second, func() bool { return !n.Running() })
+	s.RunUntil(timing.FarewellTimeout+500*time.Millisecond, func() bool { return !n.Running() })
 }
 
 func TestAStoppingVoterWaitsUntilADeadOneIsReplaced(t *testing.T) {
