@@ -137,7 +137,7 @@ var protocolHeuristics = []Heuristic{
 			{"protocol/shardlog/log.go", "l.tellCommits()", ""},
 		}},
 	{"keep-in-memory", "a follower that missed a few records needs a new epoch",
-		story("TestAFollowerThatMissesAQuarterOfASecondKeepsItsEpoch"), []Edit{
+		story("TestAFollowerThatMissesAThirdOfASecondKeepsItsEpoch"), []Edit{
 			{"protocol/shardlog/window.go", "int(timing.KeepInMemory / timing.Sweep)", "int(timing.Sweep / timing.Sweep)"},
 		}},
 	{"repair-burst", "repair runs well below its rate",

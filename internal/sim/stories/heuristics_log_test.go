@@ -161,13 +161,13 @@ func TestCheckpointsThatFallDueTogetherAreMadeAFewAtATime(t *testing.T) {
 	atMost(s, "checkpoints in one sweep", most, shards/3)
 }
 
-func TestAFollowerThatMissesAQuarterOfASecondKeepsItsEpoch(t *testing.T) {
+func TestAFollowerThatMissesAThirdOfASecondKeepsItsEpoch(t *testing.T) {
 	s := begin(t, sim.Config{})
 	_, follower, _ := s.cast()
 	epoch := s.Epoch(0)
 	lost := s.Drop(all(to(follower), records))
 	s.save("missed")
-	s.Run(250 * time.Millisecond)
+	s.Run(350 * time.Millisecond)
 	lost.Discard()
 	s.Run(2 * time.Second)
 	s.expect(s.Epoch(0) == epoch && s.tail(follower, epoch) == 1, "the writer could not send the record again")
