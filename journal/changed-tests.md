@@ -128,3 +128,46 @@ Each was read by someone who hadn't written it. None was broken on purpose again
 | 440afc2: for L1, a skipped epoch may have had another writer | **Looser, and it had to be.** A client can't see who wrote an epoch that no probe met, so the old check could fail a correct system. In the case reported, the probe stalled for 377 ms, 2.7 s into an epoch, which is when writers move home. That fits a handover to a node that had just been cut off. It was not staged. Two changes by one writer during a fault are now excused too, though they pass their timers on. |
 | 75c712d: the lie about a resync is told of the first | As strict. No check changed. The old lie could land on a resync that had no gap to cross, where it was no lie. |
 | 04b11a7 and 3c16457, the tightenings above | They only add to what is asked. |
+
+## Full disks, doubt, keys and the new detector
+
+The changes to existing tests, checkers, mutants and scenarios between f6971e2 and 9eccf4a were read by someone who wrote none of them. A verdict that names no run is from reading only.
+
+These were too loose, and have been tightened:
+
+| change | verdict |
+| --- | --- |
+| e0f5011, ccc33c9: `make chaos` excuses failed appends from 1 s before a disk fills until 7 s after it has room, and `linear` accepts `ErrFull` in such a run | Right when written, and **too loose since adad12a,** which promises that one full disk refuses nothing. Both now need a second fault at that time. Four schedules with one full disk of three pass. With the wait for roomier replicas taken out, the one that was played lost 22 appends and failed, in a second that used to be excused. Beside a second fault, any failure is still excused and not only a refusal, since the report doesn't give the cause. `linear` then accepts `ErrFull` for the whole run, but checks that no refused append is in the log. |
+| 791e1af: a schedule with a rack cut keeps the default `--away-after` | The old test was wrong: guarantees.md lets a longer cut cost leases. But **most schedules have a rack cut,** so only 263 of 2,000 seeds still had the short time, instead of about half. Now all those without one have it: 539 of 2,000. No seed's events changed. |
+| 74df3f3: `TestRepairUnderMaxBytesKeepsTheHistory` wants 75% of the history instead of 85% | The load is harder, and each shard is now judged by itself, but **the limit didn't need lowering.** Three runs kept 96 to 97%. It is 85% again, and passed twice. |
+| 3f51dff: a voter whose keeper never answers has 2 s to stop instead of 1 | The node's own wait rose by only 500 ms, so **the slack had doubled.** It is that wait and 500 ms again, and passes 30 seeds. |
+| 9eccf4a: a writer keeps records longer for a follower that lacks them | No test changed, but **one stopped noticing** when `KeepInMemory` was switched off, and `make heuristics` failed. Its follower now misses 350 ms instead of 250. It passes 50 seeds, and fails all 50 without the heuristic. |
+
+One change left a promise with no story of its own:
+
+| change | verdict |
+| --- | --- |
+| 99e1385: two stories fill two disks instead of one | The behaviour changed on purpose, and they assert the same. But **every story passed with the wait for roomier replicas taken out.** A story that appends every half millisecond while one disk fills does notice, on 47 of 50 seeds. It also **fails on 3 of 200 seeds with nothing taken out,** each time where the full disk is that of the epoch store's leader. In the one that was traced, the epoch store counted as unavailable during the election that followed, so an append was refused instead of held. That is a fault of the node, which this check did not fix. |
+
+These are sound:
+
+| change | verdict |
+| --- | --- |
+| 0b0ca76: `TestBallastMakesRoom` expects a write without room to wait | The promise changed on purpose. It still wants the write unconfirmed and the cause reported, and now also reads the records back once there is room. |
+| e2e6109, ec3608b: the check of trims forgives one misdated page of each shard | Stricter than before e2e6109, when a limit on bytes excused any trim. The allowance is a shard's largest backfilled page, whether or not that one was misdated. Mutants 11a, 11b and 11c are caught, by seeds 2, 9 and 2. |
+| 02f8f4d, 073301d: the long runs ignore growth under 8 KiB, and have ample disks | The 512 bytes were never committed, so we couldn't compare the two. All four planted leaks are caught in 20 simulated minutes. |
+| 30108a5: L1 learns of a mass silence from a counter | The same bounds. The status flag now covers every doubt, and would have excused more. |
+| Mutants 3b, 8b, 14a, 15a and 15b follow the new code | They break the same rules, and are caught by seeds 28, 6, 2, 975 and 125. |
+| The scenario's overload leaves out clusters with a short `AwayAfter` | A new fault, and the exception is the one in guarantees.md. Mutant 15c is caught, but only by seed 1,812, so a short sweep says little about that rule. |
+| Other changes to the scenarios: throttling, farewells, keyed writes, disks with a capacity | They add faults and load. Capacity is made ample when the faults stop, as other faults are lifted. A write that finds no room counts as a fault for L1, as a stalled disk does. Old seeds play differently. |
+| 4a6b98a: stories and scenarios vouch by the command | As strict, and one story also checks the advice. The scenario's operator now looks every 500 ms instead of once, but still acts only when a status asks, and no longer restarts the nodes. |
+| 99e1385: a hiccup lasts 85 ms instead of 180, and chaos uses a `--suspicion` of 60 or 30 ms | They follow the shorter timeout. Both stories pass 30 seeds, and the patient one fails without its heuristic. Chaos's shortest timeout is 30 ms as before, and its usual one is harsher. |
+| adad12a: a slow simulated disk doesn't delay a sync with nothing to write | The real one doesn't touch the device then. The delay would have made a slow idle disk easier to find than it is. |
+| 4b73d8b, c0e312b: rows of `TestProbation`, and the fixture of `TestJudge` | The same histories against the real limit, and a new field with one more row. Both tests fail without their heuristics. |
+| 83cf081: a stand-in, instead of a wiped node, must not ask a limping source | It fails without the heuristic, and passes 30 seeds. It is narrower: no story says how often a wiped node asks one. |
+| 1d429ed: P1 exempts the repeat of an idempotency key from the checks of position and order | Only a keyed write that stored nothing is exempt. Its answer must match a committed write with that key and those contents, which was itself checked. Mutants 3d to 3h are all caught within the first 41 seeds. |
+| f26ceaf: the checkers forget old records, and compare a write only with its neighbours | An answer that reaches into what was forgotten fails the run. The other writes are already in order, so two neighbours are enough. |
+| 572befb: limits in the new stories of heuristics | Two were reported as raised before they were committed, so we couldn't compare them. Every heuristic was switched off in turn, and 91 of 92 failed their tests. The other is above. |
+| 0d1bc25: the test of a dead shard appends to the healthy one last | It asserts the same, and each order passed 8 runs of 8. |
+| 3dca09c: two stories keep newer maps from a stale keeper | The keeper is as stale or staler, and they assert the same. |
+| 293af29: the list of routes gains `/v1/renew-many`; `FuzzRequestCodec` moves to package `guard`; other tests follow new signatures | They assert the same or more. |
