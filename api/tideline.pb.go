@@ -245,7 +245,7 @@ type WriteResponse struct {
 	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// After the last record.
 	Cursor string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// The address of that epoch's writer.
+	// The address of that epoch's writer. A repeat lacks it once the epoch has been trimmed.
 	Writer string `protobuf:"bytes,5,opt,name=writer,proto3" json:"writer,omitempty"`
 	// Tells that node's restarts apart.
 	WriterBoot    uint64 `protobuf:"fixed64,75,opt,name=writer_boot,json=writerBoot,proto3" json:"writer_boot,omitempty"`
@@ -384,7 +384,7 @@ type Outcomes struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// The pulse has stopped: the node has lost touch with most of the cluster, or is
-	// stuck. Move to another. It still serves what it can, in case none is better.
+	// stuck or slow. Move to another. It still serves what it can, in case none is better.
 	CutOff        bool `protobuf:"varint,2,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -147,7 +147,7 @@ One change left a promise with no story of its own:
 
 | change | verdict |
 | --- | --- |
-| 99e1385: two stories fill two disks instead of one | The behaviour changed on purpose, and they assert the same. But **every story passed with the wait for roomier replicas taken out.** A story that appends every half millisecond while one disk fills does notice, on 47 of 50 seeds. It also **fails on 3 of 200 seeds with nothing taken out,** each time where the full disk is that of the epoch store's leader. In the one that was traced, the epoch store counted as unavailable during the election that followed, so an append was refused instead of held. That is a fault of the node, which this check did not fix. |
+| 99e1385: two stories fill two disks instead of one | The behaviour changed on purpose, and they assert the same. But **every story passed with the wait for roomier replicas taken out.** A story that appends every half millisecond while one disk fills does notice, on 47 of 50 seeds. It also **fails on 3 of 200 seeds with nothing taken out,** each time where the full disk is that of the epoch store's leader. In the one that was traced, the epoch store counted as unavailable during the election that followed, so an append was refused instead of held. That was a fault of the node. Appends now wait through that election, and `TestOneFullDiskRefusesNothing` passes all 200. |
 
 These are sound:
 

@@ -73,6 +73,9 @@ func (n *Node) Paused() bool { return n.process != nil && n.process.paused }
 // Status returns what a running node would tell an operator.
 func (n *Node) Status() *api.NodeStatus { return n.process.node.Status() }
 
+// InTouch reports whether the node's pipelines would keep their callers.
+func (n *Node) InTouch() bool { return n.process.node.InTouch() }
+
 // Vouching returns what `tideline vouch` would send to a running node now.
 func (n *Node) Vouching() *api.Admin { return &api.Admin{VouchForBoot: n.Status().Boot} }
 

@@ -28,7 +28,11 @@ func (n *Node) hasFullDisk(id shardmap.NodeID) bool {
 func (s *shard) awaitsRoomierReplicas() bool {
 	n := s.node
 	return slices.ContainsFunc(s.Info().Open().Replicas, func(r shardmap.Replica) bool {
-		return n.hasFullDisk(r.Node) && n.detector.Replaceable(r.Node) && n.store.Available()
+		if !n.hasFullDisk(r.Node) || !n.detector.Replaceable(r.Node) {
+			return false
+		}
+		// A leader with a full disk gives way, so there may be none for a moment.
+		return n.store.Available() || n.store.CanSpare(r.Node)
 	})
 }
 

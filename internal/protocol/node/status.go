@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
@@ -23,9 +24,13 @@ func (n *Node) problems() (problems []string) {
 }
 
 // InTouch reports whether the node and the near members that it can reach are a majority
-// of those that should be there. If not, a client is probably better off at another node.
+// of those that should be there, and it has not been relieved for being slow. If not, a
+// client is probably better off at another node.
 func (n *Node) InTouch() bool {
 	if n.host.Map == nil {
+		return false
+	}
+	if verdict, fault := n.detector.Verdict(n.host.ID()); verdict.Relieved && fault == health.Slow {
 		return false
 	}
 	expected, reached := 1, 1

@@ -176,6 +176,31 @@ func TestAStuckDiskCostsItsNodeTheShard(t *testing.T) {
 	s.end("on the followers", "on the stand-in")
 }
 
+// Appends come so often that some arrive between the news of the full disk and the
+// epoch that does without it. They must wait for that epoch.
+func TestOneFullDiskRefusesNothing(t *testing.T) {
+	for name, whose := range map[string]func(*story) *sim.Node{
+		"the writer's": func(s *story) *sim.Node { return s.Writer(0) },
+		"a follower's": func(s *story) *sim.Node { return s.Replicas(0)[1] },
+		"the leader's": func(s *story) *sim.Node { return s.Leader() }, // It gives way, so there is an election too.
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			full := whose(s)
+			full.FillDisk()
+			var appends []*sim.Op
+			for range 1000 {
+				appends = append(appends, s.client.Append(orders, s.client.Unique()))
+				s.Run(500 * time.Microsecond)
+			}
+			for _, op := range appends {
+				op.Must()
+			}
+			s.expect(!slices.Contains(s.Replicas(0), full), "the full disk is still a replica")
+		})
+	}
+}
+
 // One full disk is left out of the epoch. With two of three, there is nowhere to go.
 func TestAFullDiskRefusesEventsAndNothingElse(t *testing.T) {
 	s := begin(t, sim.Config{})

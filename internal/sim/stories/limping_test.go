@@ -245,3 +245,18 @@ func TestAnElectionIsNotLeftToAVoterThatGivesWay(t *testing.T) {
 		})
 	}
 }
+
+// Callers without the Go client pass every request through one node, whoever writes the shard.
+func TestASlowNodeSendsItsCallersElsewhere(t *testing.T) {
+	s := begin(t, five)
+	s.trickle()
+	slow := s.Nodes[0]
+	lift := s.throttle(slow, 40*time.Millisecond, 50*time.Millisecond)
+	s.Run(3 * time.Second)
+	for _, n := range s.Nodes {
+		s.expect(n.InTouch() == (n != slow), "%v is in touch: %t", n, n.InTouch())
+	}
+	lift()
+	s.Settle()
+	s.expect(slow.InTouch(), "it still sends its callers away")
+}
