@@ -57,3 +57,11 @@ We first left drained nodes out of the minority test altogether. One seed in 3,0
 - A rack that is cut off for longer than `--away-after` expires the leases of holders on the other side.
 - A client that can keep a node behind on reading can keep its dead instances listed for `--away-after`. Answers and status say so.
 - A change of writer that wasn't planned still adds up to a TTL without a warning.
+
+## A handover excused the time since the last sweep
+
+Seed 3956 failed L1 at 9eccf4a. Its disks kept filling, its shard changed epoch some twenty times in 2 s, and a dead lease of 1 s was still listed after 2.04 s.
+A writer that handed over asked whether its shard had a quorum only after it had taken up the new epoch, which nobody had confirmed yet. So it excused up to 100 ms each time.
+
+We first blamed sweeps that fall into an epoch change, and made it take two in a row to stop the clock. That cured the seed, but no story could tell the difference, so we took it out.
+A handover now goes by the last sweep's finding. Eleven handovers gave a lease 455 to 604 ms before, and 0 to 126 ms now (`TestBriefEpochChangesDoNotStopTheLeaseClock`, six seeds).

@@ -55,7 +55,8 @@ func (s *shard) sweepLeases(now time.Duration) {
 // handOverLeases passes the timers of a closed epoch to the writer of the next,
 // which may be this node. Every renewal acknowledged in that epoch is in them.
 func (s *shard) handOverLeases() {
-	timers := s.leases.HandOver(s.node.host.Now(), s.doubt())
+	// The shard's own doubt is by now that of the new epoch, which nobody has confirmed yet.
+	timers := s.leases.HandOver(s.node.host.Now(), s.node.doubts.reason)
 	timers.At, s.leases = peer.At{Shard: s.ID, Epoch: s.leasesEpoch}, nil
 	if s.Epoch() == s.leasesEpoch+1 && len(timers.Leases) > 0 {
 		e := s.node.host.ToNode(s.Info().Open().Writer().Node, peer.Control)

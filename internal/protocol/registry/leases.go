@@ -159,9 +159,12 @@ func (l *Leases) Held(now time.Duration) api.HoldReason {
 	return ""
 }
 
-// HandOver returns the timers for the next epoch's writer, given the reason for doubt as
-// in Sweep. No renewal may be acknowledged afterwards.
+// HandOver returns the timers for the next epoch's writer, given the node's reason for doubt.
+// A quorum that the last sweep missed is still missing. No renewal may be acknowledged afterwards.
 func (l *Leases) HandOver(now time.Duration, reason api.HoldReason) peer.Timers {
+	if l.doubt.reason == api.HoldNoQuorum {
+		reason = api.HoldNoQuorum
+	}
 	// Any doubt ends here, with its grace, since the next writer may not share it.
 	untilNow, ending := l.judge(now, reason), l.judge(now, "")
 	timers := peer.Timers{DelayedBy: string(l.delayedBy)}

@@ -307,3 +307,20 @@ func TestHandoversDoNotRenewTheLimitsOnDoubtAndGrace(t *testing.T) {
 	}
 	s.expectReached(tally.TimersAdopted)
 }
+
+// A full disk makes a writer hand over at once, between two sweeps. Only a sweep that
+// falls into one of those changes may excuse the time since the last.
+func TestBriefEpochChangesDoNotStopTheLeaseClock(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 15})
+	s.client.Register(billing, "dead", time.Hour).Must()
+	for range 10 {
+		s.Writer(0).FillDisk()
+		s.Run(time.Second + s.Between(0, 100*time.Millisecond))
+	}
+	timers := s.overhear(func(m sim.Message) bool { return len(m.Timers) > 0 })
+	s.Writer(0).Stop()
+	s.Run(time.Second)
+	handed := (*timers)[len(*timers)-1].Timers[0]
+	gained := handed.Leases[0].Left + handed.Silences[0].Length - (time.Hour + time.Hour/1000)
+	s.expect(gained < 250*time.Millisecond, "%d epochs gave the lease %v", s.epochs(), gained)
+}
