@@ -56,8 +56,51 @@ The bench doesn't know of faults from outside, so the p99 is the median of each 
 | the busiest node cut off | 124 ms | 19, 19 ms | 153 | silent |
 | **5% loss on one node** | **863 ms** | **32, 18 ms** | 17 | **not named, and not relieved** |
 | **5% loss everywhere**, before the fix above | **1,071 ms** | **282, 18 ms** | **543** | |
+| **the same after it,** on other machines | **1,201 ms** | **about 290, 22 ms** | **57** | one node as short of CPU |
 
 In the first five, the node had its share back 11 to 13 s after it healed.
+After the fix, the start of general loss was still taken for one node's fault. All 57 changes came in its first 12 s, and none in the other 33.
 After a power cut from which one machine didn't return, `tideline vouch --yes` took 70 ms (a voter) and 100 ms (another node), and the backlog was through in about a second.
 
 The node with packet loss is a miss that we haven't mended. We think that most of its answers are prompt, so that it is late for less than the quarter of the time that makes a node slow.
+
+### An hour without faults
+
+`workloads/soak.json` ran once at 99e1385 on five virtual machines, at scale 0.5, since the generator's network could carry no more. All 53,998,690 appends were acknowledged, and the longest wait was 416 ms.
+It **missed its aim of no epoch change, with 866.** 642 came in 23 s in which the host withheld much of the CPU. The other 224 came from three times that a node heard two or three of its four peers 60 ms late, and was deposed for accusing them.
+The rule for a node that hears nobody came later, and covers three of four but not two. We haven't run the hour again. A node's memory rose from 200 MB to between 270 and 320, in steps after the failovers.
+
+This is the price of a 60 ms timeout. Each such alarm costs one move there and one back, and a wait of a little over 100 ms.
+
+## On one machine, at full scale
+
+Five nodes and the generator shared a 32-thread virtual machine (AMD EPYC), with default settings. Each figure is from three runs. Every append was acknowledged, no promise broke, and no live lease was lost.
+
+`workloads/limping.json`, at 08d1ce9. The host withheld 8% of the CPU in the first run.
+
+| event | longest wait (aim 500 ms) | p99 from 2 s on, against calm (aim 1.5) | share back after |
+| --- | --- | --- | --- |
+| short of CPU | 162, 139, 164 ms | 1.15, 0.93, 0.91 | 10 s |
+| slow disk | 137, 120, 118 ms | 1.07, 1.45, 0.88 | not before the next event |
+| full disk | 332, 183, 185 ms | 0.74, 1.04, 0.83 | 21 s |
+| flapping | 203, 195, 186 ms | 0.95, 1.19, 0.98 | 9 to 10 s |
+
+The first three events hit the same node, so its probation doubled each time, and it wrote little or nothing when its disk slowed. The table from separate machines has those faults on a node with a clean record. The report counted no return of the flapping node's shards.
+
+`workloads/failover.json`, with the old code (f6971e2) and the new (a3b9c75) in turn. The host withheld more CPU from the first two old runs than from the others.
+
+| longest wait | old | new | aim |
+| --- | --- | --- | --- |
+| busiest node silent | 307, 239, 223 ms | 152, **191**, 152 ms | 180 ms |
+| leader frozen | 394, 260, 304 ms | 176, 170, 154 ms | 200 ms |
+| SIGKILL | 178, 240, 146 ms | **129, 141, 169 ms** | 100 ms |
+| SIGTERM | 183, 104, 89 ms | 60, **76, 70 ms** | 60 ms |
+
+The 191 ms came when the node was heard again, and not in its failover. On this machine the longest wait of a calm second is 25 to 110 ms, because the nodes and the generator queue for its CPUs. The clients' rush after a kill queues there too, so the last two aims wait for a cheaper append. Calm p99 (24 to 30 ms) and server cores (10.5) didn't change.
+
+`workloads/squeezed.json --scale 0.6`, at 08d1ce9: the burst made no epoch change, and held 98 to 99% of the best second. But it built no backlog on this machine, so it didn't test the recovery from one.
+
+`workloads/limits/overload.json` with five nodes on two cores, at 08d1ce9, is a real overload. It made no failover, and no epoch change in the burst that overloads it, where it had made 607. It held 90 to 96% of its best second, with waits of up to 4.6 s. Waits were calm 0.1, 0.8 and **2.9 s** after the backlog.
+Before that, in the smaller burst, the first balancing by load moved **3 to 7** writers, so the run as a whole is not free of epoch changes.
+
+`make sim-flap HOURS=8` ended with 67 epoch changes in 32 shards, and a map of 12 KB.
