@@ -85,7 +85,7 @@ Five nodes and the generator shared a 32-thread virtual machine (AMD EPYC), with
 | full disk | 332, 183, 185 ms | 0.74, 1.04, 0.83 | 21 s |
 | flapping | 203, 195, 186 ms | 0.95, 1.19, 0.98 | 9 to 10 s |
 
-The first three events hit the same node, so its probation doubled each time, and it wrote little or nothing when its disk slowed. The table from separate machines has those faults on a node with a clean record. The report counted no return of the flapping node's shards.
+The first three events hit the same node, so its probation doubled each time. After the slow disk, its shards were still returning when the disk filled, 15 s later. The report counted no return of the flapping node's shards.
 
 `workloads/failover.json`, with the old code (f6971e2) and the new (a3b9c75) in turn. The host withheld more CPU from the first two old runs than from the others.
 
@@ -101,6 +101,6 @@ The 191 ms came when the node was heard again, and not in its failover. On this 
 `workloads/squeezed.json --scale 0.6`, at 08d1ce9: the burst made no epoch change, and held 98 to 99% of the best second. But it built no backlog on this machine, so it didn't test the recovery from one.
 
 `workloads/limits/overload.json` with five nodes on two cores, at 08d1ce9, is a real overload. It made no failover, and no epoch change in the burst that overloads it, where it had made 607. It held 90 to 96% of its best second, with waits of up to 4.6 s. Waits were calm 0.1, 0.8 and **2.9 s** after the backlog.
-Before that, in the smaller burst, the first balancing by load moved **3 to 7** writers, so the run as a whole is not free of epoch changes.
+Before that, in the smaller burst, the first balancing by load made **3 to 7** epoch changes, so the run as a whole is not free of epoch changes.
 
 `make sim-flap HOURS=8` ended with 67 epoch changes in 32 shards, and a map of 12 KB.
