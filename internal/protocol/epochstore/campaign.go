@@ -14,8 +14,15 @@ import (
 func (s *Store) campaign(now time.Duration) {
 	voters := s.log.applied.VoterList()
 	// While another voter follows a leader, the trouble is this node's own link.
-	if !s.isVoter(s.log.applied) || s.behind || s.givesWay(s.host.ID()) ||
-		s.Leader() != 0 || slices.ContainsFunc(voters, s.isLed) {
+	if !s.isVoter(s.log.applied) || s.behind || s.Leader() != 0 || slices.ContainsFunc(voters, s.isLed) {
+		s.campaignAt, s.leaderlessAt = 0, 0
+		return
+	}
+	if s.leaderlessAt == 0 {
+		s.leaderlessAt = now
+	}
+	// A voter gives way only for a while, since the one that is well may have too old a log to win.
+	if s.givesWay(s.host.ID()) && now-s.leaderlessAt < timing.GiveWayFor {
 		s.campaignAt = 0
 		return
 	}

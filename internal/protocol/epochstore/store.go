@@ -91,6 +91,8 @@ type Store struct {
 	lastAsk, lastTick, lastDuty time.Duration
 	// campaignAt is when to stand for election, or 0 while there is a leader.
 	campaignAt time.Duration
+	// leaderlessAt is when this voter found that there is no leader, or 0.
+	leaderlessAt time.Duration
 	// electionTerm is the last term seen since then. A slow vote in it is left
 	// alone until patientUntil, and one in the next will be for electionTime.
 	electionTerm               uint64

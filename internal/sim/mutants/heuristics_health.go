@@ -38,6 +38,10 @@ var healthHeuristics = []Heuristic{
 		story("TestPacketLossEverywhereMovesNothingOnceItIsKnown"), []Edit{
 			{"protocol/shardlog/window.go", "&& s.followerNeedsWindow()", "&& false"},
 		}},
+	{"give-way-for", "two full disks leave the epoch store without a leader",
+		story("TestVotersThatGiveWayStandIfNobodyElseCanWin"), []Edit{
+			{"protocol/epochstore/campaign.go", " && now-s.leaderlessAt < timing.GiveWayFor", ""},
+		}},
 	{"abandoned-election", "a voter waits for a candidate that has given way",
 		story("TestAnElectionIsNotLeftToAVoterThatGivesWay"), []Edit{
 			{"protocol/epochstore/campaign.go", "if abandoned ||", "if abandoned && false ||"},

@@ -260,3 +260,22 @@ func TestASlowNodeSendsItsCallersElsewhere(t *testing.T) {
 	s.Settle()
 	s.expect(slow.InTouch(), "it still sends its callers away")
 }
+
+// The only voter that is well has just restarted, which ends the leader's term, and its log is too old to win.
+func TestVotersThatGiveWayStandIfNobodyElseCanWin(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5, Shards: 10})
+	leader := s.Leader()
+	others := slices.DeleteFunc(s.Voters(), func(n *sim.Node) bool { return n == leader })
+	well := others[0]
+	well.Crash()
+	s.Run(700 * time.Millisecond)
+	// The closes for the full disks stay uncommitted, so no map brings them to the restarted voter.
+	acknowledgements := s.Drop(all(from(others[1]), to(leader), func(m sim.Message) bool { return len(m.Raft) > 0 }))
+	leader.FillDisk()
+	others[1].FillDisk()
+	s.Run(100 * time.Millisecond)
+	well.Start()
+	s.Run(20 * time.Millisecond)
+	acknowledgements.Release()
+	s.RunUntil(time.Second, func() bool { return s.Leader() == well })
+}
