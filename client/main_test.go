@@ -80,9 +80,10 @@ func (c cluster) stopAll() {
 	stopping.Wait()
 }
 
+// freeAddrs avoids 127.0.0.1, where any outgoing connection could take a port before its node does.
 func freeAddrs(n int) (addrs []string) {
 	for range n {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
+		l, err := net.Listen("tcp", "127.1.0.1:0")
 		if err != nil {
 			log.Fatal(err)
 		}
