@@ -182,7 +182,7 @@ func (d *Detector) Replaceable(id shardmap.NodeID) bool {
 	var able int
 	for _, member := range d.host.Map.Members {
 		said := d.Health(member.ID)
-		if member.ID != id && member.State != shardmap.Away && d.Reachable(member.ID) && !said.Leaving && !said.Stuck && !said.Full {
+		if member.ID != id && d.Reachable(member.ID) && !said.Leaving && !said.Stuck && !said.Full {
 			able++
 		}
 	}

@@ -70,8 +70,12 @@ type Verdict struct {
 // move on to them. Slow nodes have the first claim on that allowance, and nodes on
 // probation for another fault the next.
 func Judge(nodes []*Node) {
-	var members, able int
+	// usable also counts nodes that are back, but still marked as away.
+	var members, able, usable int
 	for _, n := range nodes {
+		if n.able() {
+			usable++
+		}
 		if !n.Away {
 			members++
 			if n.able() {
@@ -88,7 +92,7 @@ func Judge(nodes []*Node) {
 		var v Verdict
 		switch {
 		case !n.able():
-			v.Excluded = !n.Present || able >= 2
+			v.Excluded = !n.Present || usable >= 2
 			v.Relieved = v.Excluded
 		case n.Away:
 			v.Relieved = n.Fault == Slow

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/tally"
@@ -278,4 +279,17 @@ func TestVotersThatGiveWayStandIfNobodyElseCanWin(t *testing.T) {
 	s.Run(20 * time.Millisecond)
 	acknowledgements.Release()
 	s.RunUntil(time.Second, func() bool { return s.Leader() == well })
+}
+
+// A node that returns is marked as away until it has served its probation.
+func TestANodeThatHasJustReturnedCanTakeAFullOnesWork(t *testing.T) {
+	s := begin(t, sim.Config{Tuning: node.Tuning{AwayAfter: time.Second}})
+	writer, returning, _ := s.cast()
+	returning.Crash()
+	s.Run(3 * time.Second)
+	returning.Start()
+	s.Run(500 * time.Millisecond)
+	writer.FillDisk()
+	s.Run(50 * time.Millisecond)
+	s.save("on the other two")
 }
