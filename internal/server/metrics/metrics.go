@@ -6,6 +6,7 @@
 package metrics
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -103,14 +104,12 @@ func (s scrape) health(status *api.NodeStatus) {
 	}
 }
 
-// faults has series only for the members that have a fault, or have had one lately.
+// faults gives a member that is well the fault "none", so that a missing series means a broken scrape.
 func (s scrape) faults(status *api.NodeStatus) {
 	fault := describe("member_fault_seconds", "How long this node has found a member at fault, and what is wrong now.", "member", "fault")
 	probation := describe("member_probation_seconds", "How much longer a member must be well to get its work back.", "member")
 	for _, m := range status.Members {
-		if m.Fault != "" {
-			s <- prometheus.MustNewConstMetric(fault, prometheus.GaugeValue, float64(m.FaultMs)/1000, m.Address, m.Fault)
-		}
+		s <- prometheus.MustNewConstMetric(fault, prometheus.GaugeValue, float64(m.FaultMs)/1000, m.Address, cmp.Or(m.Fault, "none"))
 		if m.ProbationMs > 0 {
 			s <- prometheus.MustNewConstMetric(probation, prometheus.GaugeValue, float64(m.ProbationMs)/1000, m.Address)
 		}
