@@ -38,6 +38,7 @@ Overdue work costs a longer single wait with two slow disks, because the epoch c
 - **A zone that was only far away counted as slow for ever,** and a shard that slowed its writer was passed round the cluster. [heuristics.md](heuristics.md#faults-that-writing-these-tests-found) has these and four more.
 - **Giving way could leave no leader.** A limping voter left every election to a voter that was well. In seed 5120, two voters' disks were full and the third had just restarted with an older log, so nobody could win. A limping voter now stands too, after 200 ms.
 - **One full disk could still refuse appends,** in two ways: during the election that follows when it is the leader's, and while another node was back but still marked as away. Both came to light only when an independent review stopped `make chaos` and the stories from excusing it.
+- **Probation hid a backlog.** A node that returns stays marked as away until it has served its probation, and meanwhile it reported nothing left to copy. Chaos seed 495274444 then found 606 records with two copies in a cluster that had said it was repaired. Such a node now reports a backlog.
 - **We expected the median to cover packet loss, and it didn't.** TCP turns loss into long stalls of one connection at a time, so at any moment most nodes are prompt and one is very late. With 5% loss everywhere, five machines made 543 epoch changes in 45 s. A story that models such stalls made 95 to 134.
   Three limits now follow the timeout, which does grow under general loss: the margin for slowness, the wait for a silent control lane, and how long a writer keeps records for a follower.
   Our first fix widened the margin for every delay. Nodes then disagreed about a writer that really stalled, and passed its shards round: 45 to 136 epochs in a story that allows 40. The wider margin now excuses only the delay that a node's own pauses and syncs don't explain. The story of loss makes no epoch change on 20 seeds.

@@ -85,3 +85,5 @@ append nothing behind a promotion, so a member that has a later entry knows. 30,
 | Warn on three nodes. | Done, whenever the store has no voter to spare. |
 | `node remove` without a leader. | `vouch` does it without giving up the absent disk, and a removal works afterwards. |
 | Five voters on five nodes. | Not done. A power cut would still leave half of the shards waiting for the same command. Each close would wait for three syncs, not two. Two voters would share a zone, which breaks the promise about a zone's disks. And a check could pass without the keeper. |
+
+After the scenarios gained throttling and keyed writes, mutant 8f survived 10,000 seeds again. So `make sim-mutants` fails on it, and only its story guards that rule.

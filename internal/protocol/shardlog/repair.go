@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -96,6 +97,11 @@ func (s *Shard) gaps() (gaps []gap) {
 
 // RepairBacklog counts the records and checkpoints that this node has yet to get.
 func (l *Log) RepairBacklog() (backlog uint64) {
+	// A node that is back stays marked as away during its probation. It is no shard's
+	// home until then, but must still copy all that it has missed.
+	if self, _ := l.Map.Member(l.ID()); self.State == shardmap.Away {
+		backlog++
+	}
 	for _, s := range l.shards {
 		for _, g := range s.gaps() {
 			backlog += uint64(g.To - g.From)

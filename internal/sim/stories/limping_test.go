@@ -293,3 +293,16 @@ func TestANodeThatHasJustReturnedCanTakeAFullOnesWork(t *testing.T) {
 	s.Run(50 * time.Millisecond)
 	s.save("on the other two")
 }
+
+// An operator who sees no backlog may replace the next disk.
+func TestANodeThatIsStillMarkedAwayHasABacklog(t *testing.T) {
+	s := begin(t, sim.Config{Tuning: node.Tuning{AwayAfter: time.Second}})
+	_, returning, _ := s.cast()
+	returning.Crash()
+	s.Run(3 * time.Second)
+	s.save("on two disks")
+	returning.Start()
+	s.Run(time.Second)
+	s.expect(returning.Status().RepairBacklog > 0, "it lacks a record, and has nothing to copy")
+	s.Settle()
+}
