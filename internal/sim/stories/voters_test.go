@@ -312,18 +312,6 @@ func TestARolledBackVoterHearsFromOneThatMayHaveBeenPromoted(t *testing.T) {
 	s.end("without the stale voter")
 }
 
-func promotions(m sim.Message) bool {
-	promotes := func(entry *raftpb.Entry) bool {
-		change := new(raftpb.ConfChange)
-		return entry.GetType() == raftpb.EntryConfChange && proto.Unmarshal(entry.Data, change) == nil &&
-			change.GetType() == raftpb.ConfChangeAddNode
-	}
-	return slices.ContainsFunc(m.Raft, func(encoded []byte) bool {
-		decoded := new(raftpb.Message)
-		return proto.Unmarshal(encoded, decoded) == nil && slices.ContainsFunc(decoded.Entries, promotes)
-	})
-}
-
 // If the learner had acknowledged a later entry, the leader would commit that as soon as
 // the promotion took effect, with neither of the others knowing that the learner votes.
 func TestTwoVotersCommitNothingBehindAPromotion(t *testing.T) {
