@@ -26,6 +26,9 @@ type Usage struct {
 	// Low is set well before Full, and whenever Full is. Repair waits meanwhile, so
 	// that copies of old records never take the room that new ones need.
 	Low bool
+	// Tight is set well before Low, and whenever Low is. Copies for a node that is away
+	// wait meanwhile, so that they never take the room that this node's own repair needs.
+	Tight bool
 	// NearLimit is set while the log is within an eighth of its limit on retained
 	// bytes, or over it.
 	NearLimit bool

@@ -71,18 +71,50 @@ func (s *Shard) saveIfDue(now time.Duration) bool {
 	return true
 }
 
+// lacksCheckpoint reports whether this node is a home whose checkpoint the horizon has passed.
+func (s *Shard) lacksCheckpoint() bool {
+	return s.isHome() && s.log.Disk.Checkpointed(s.ID) < s.Horizon()
+}
+
+// copyCheckpointIfDue gets a peer's checkpoint for a home that is no replica, and so makes
+// none of its own. A home keeps every record after its checkpoint, so without a new one it
+// would never free any room.
+func (s *Shard) copyCheckpointIfDue() {
+	if s.copyingCheckpoint || s.state.saving || !s.lacksCheckpoint() {
+		return
+	}
+	s.copyingCheckpoint = true
+	s.log.fetchCheckpoint(s, func(data []byte, _ error) {
+		s.copyingCheckpoint = false
+		// After any failure, the next sweep tries again.
+		c, err := decodeCheckpoint(data)
+		if err != nil || s.isReplica || s.state.saving || c.Epoch > s.segment.Epoch || c.Next <= s.log.Disk.Checkpointed(s.ID) {
+			return
+		}
+		s.state.saving = true
+		s.log.Disk.SaveCheckpoint(s.ID, c.Next, data, func() { s.state.saving = false })
+	})
+}
+
+func decodeCheckpoint(data []byte) (c checkpoint, err error) {
+	if err := codec.Decode(data, &c); err != nil {
+		return c, fmt.Errorf("decode checkpoint: %w", err)
+	}
+	if c.Format < oldestCheckpointFormat || c.Format > checkpointFormat {
+		return c, fmt.Errorf("it has format %d, and this release reads %d to %d", c.Format, oldestCheckpointFormat, checkpointFormat)
+	}
+	return c, nil
+}
+
 // restore takes up a checkpoint if there is one, and it is ahead of the state. It
 // returns an error for one that can't be decoded.
 func (s *Shard) restore(data []byte) (restored bool, err error) {
 	if data == nil {
 		return false, nil
 	}
-	var c checkpoint
-	if err := codec.Decode(data, &c); err != nil {
-		return false, fmt.Errorf("decode checkpoint: %w", err)
-	}
-	if c.Format < oldestCheckpointFormat || c.Format > checkpointFormat {
-		return false, fmt.Errorf("it has format %d, and this release reads %d to %d", c.Format, oldestCheckpointFormat, checkpointFormat)
+	c, err := decodeCheckpoint(data)
+	if err != nil {
+		return false, err
 	}
 	if c.Epoch > s.segment.Epoch || c.Next <= s.state.applied {
 		return false, nil

@@ -30,7 +30,9 @@ func (s *Shard) onAck(from peer.Sender, ack peer.Ack) {
 	if f == nil || !s.open() || ack.Synced > s.tail {
 		return
 	}
-	f.synced = max(f.synced, ack.Synced)
+	if ack.Synced > f.synced {
+		f.synced, f.stalledSweeps = ack.Synced, 0
+	}
 	if ack.Gap && !f.rewound && f.synced <= ack.Tail && ack.Tail < f.sent {
 		s.log.Count(tally.Rewound)
 		f.sent, f.rewound = ack.Tail, true

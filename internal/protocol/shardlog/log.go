@@ -99,6 +99,8 @@ type Log struct {
 	closesSince time.Duration
 
 	pendingBytes, unsyncedBytes int
+	// stuckBytes is how much of pendingBytes is in shards that can't commit, as of the last review.
+	stuckBytes int
 	// syncs has the start of each sync under way, oldest first.
 	syncs []time.Duration
 
@@ -210,6 +212,7 @@ func (l *Log) sweep(now time.Duration) {
 		// Starting somewhere new each time shares the checkpoints fairly.
 		s := l.shards[(i+l.sweeps)%len(l.shards)]
 		if !s.isReplica {
+			s.copyCheckpointIfDue()
 			continue
 		}
 		s.checkInvariants()

@@ -32,6 +32,7 @@ var branches = map[shardmap.Reason]tally.Branch{
 // review starts the epoch changes that are this node's to make. Paced ones begin only in a sweep.
 func (l *Log) review(now time.Duration, sweep bool) {
 	l.viewCluster()
+	l.noteFollowers()
 	// A sealed shard is down until it is closed, so don't seal what can't be.
 	available := l.store.Available()
 	var moves int
@@ -39,9 +40,6 @@ func (l *Log) review(now time.Duration, sweep bool) {
 		moves = max(len(l.shards)/len(l.Map.Members)/int(timing.MovesTake/timing.Sweep), fewestMoves)
 	}
 	for _, s := range l.shards {
-		if s.writer != nil {
-			s.noteFollowers()
-		}
 		if s.recovery != nil {
 			continue
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // This file gets new records to the disk and to the followers. Nothing here waits
@@ -20,6 +21,8 @@ type follower struct {
 	sent, synced, told record.Offset
 	// polled is sent as of the last sweep.
 	polled record.Offset
+	// stalledSweeps counts the sweeps in a row in which it had records to acknowledge, and didn't.
+	stalledSweeps int
 	// rewound allows one rewind a sweep, however many gaps are reported.
 	rewound bool
 	// leftBehind means that it lacks records which have left the window. It
@@ -28,6 +31,15 @@ type follower struct {
 	// ready and saved are from its last Confirm.
 	ready bool
 	saved record.Offset
+}
+
+// stuckSweeps is how many sweeps a follower may stall for, and still count as taking records.
+const stuckSweeps = int(timing.StuckAfter / timing.Sweep)
+
+// isTaking reports whether a follower can be expected to acknowledge the next record.
+func (s *Shard) isTaking(f follower) bool {
+	d := s.log.detector
+	return d.Reachable(f.Node) && d.Boot(f.Node) == f.Boot && !d.Health(f.Node).Stuck && !f.leftBehind && f.stalledSweeps < stuckSweeps
 }
 
 // follower returns the follower that sent a message about at, if this node is that epoch's writer.
@@ -118,6 +130,7 @@ func (s *Shard) pollFollowers() {
 	for i := range s.writer.followers {
 		f := &s.writer.followers[i]
 		if f.synced < f.polled {
+			f.stalledSweeps++
 			s.send(f, true)
 		}
 		f.polled, f.rewound = f.sent, false

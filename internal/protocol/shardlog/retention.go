@@ -1,7 +1,6 @@
 package shardlog
 
 import (
-	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
@@ -87,7 +86,7 @@ func (l *Log) logExcess(reports []shardmap.Progress, now time.Duration) {
 func (s *Shard) floor() disk.Floor {
 	floor := disk.Floor{Offset: s.Horizon()}
 	// A node that may have to rebuild the state needs the records after its own checkpoint.
-	if s.isReplica || slices.Contains(s.Info().Homes, s.log.ID()) {
+	if s.isReplica || s.isHome() {
 		floor.Offset = min(floor.Offset, s.log.Disk.Checkpointed(s.ID))
 	}
 	// On an idle shard, the offset alone would never pass records that a close has dropped.

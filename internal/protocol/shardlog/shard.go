@@ -43,6 +43,8 @@ type Shard struct {
 	// troubleSince is when this node first saw a reason to end the open epoch, or 0.
 	troubleSince time.Duration
 	copying      bool
+	// copyingCheckpoint is set while a home that is no replica waits for a peer's checkpoint.
+	copyingCheckpoint bool
 }
 
 // Info returns the map's entry for the shard.
@@ -65,6 +67,9 @@ func (s *Shard) Diverged(cursor record.Offset) bool {
 
 // IsReplica reports whether this node is one of the open epoch's replicas.
 func (s *Shard) IsReplica() bool { return s.isReplica }
+
+// isHome reports whether this node keeps the shard's history.
+func (s *Shard) isHome() bool { return slices.Contains(s.Info().Homes, s.log.ID()) }
 
 // IsWriter reports whether the open epoch names this node as its writer.
 func (s *Shard) IsWriter() bool { return s.writer != nil }

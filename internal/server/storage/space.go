@@ -27,6 +27,7 @@ const (
 
 // space decides what a disk that is filling up may still be used for:
 //
+//	tight  Temporary homes copy nothing more, which leaves room for the node's own repair.
 //	low    Repair waits. New records still have room, a tenth of the Store's size.
 //	full   Events are refused, which keeps a reserve for the map and the registry.
 //	none   Writes wait for room, the log's first (room.go).
@@ -37,9 +38,9 @@ type space struct {
 	dir    directory
 	logger *slog.Logger
 	// pause waits a little, and reports whether a write should go on waiting for room.
-	pause     func() bool
-	measured  atomic.Pointer[disk.Usage]
-	low, full atomic.Bool
+	pause            func() bool
+	measured         atomic.Pointer[disk.Usage]
+	tight, low, full atomic.Bool
 
 	mu sync.Mutex
 	// ballast is the size of the ballast file, if this Store has made one.
@@ -61,6 +62,7 @@ func (s *space) usage() disk.Usage {
 	u := *s.measured.Load()
 	u.Full = s.full.Load()
 	u.Low = u.Full || s.low.Load()
+	u.Tight = u.Low || s.tight.Load()
 	return u
 }
 
@@ -106,6 +108,7 @@ func (s *space) poll() {
 	}
 
 	low := reserve + max(reserve/2, size/10)
+	s.tight.Store(free.AvailBytes < low+low/2)
 	if free.AvailBytes < low {
 		s.low.Store(true)
 	} else if free.AvailBytes >= low+margin {

@@ -50,7 +50,9 @@ func (d *Disk) Usage() disk.Usage {
 
 	u.Bytes = d.image.logBytes
 	u.Full = below(reserve, u.Full)
-	u.Low = u.Full || below(reserve+max(reserve/2, u.Bytes/10), u.Low)
+	low := reserve + max(reserve/2, u.Bytes/10)
+	u.Low = u.Full || below(low, u.Low)
+	u.Tight = u.Low || free < low+low/2
 	u.NearLimit = limit > 0 && d.image.logBytes > limit-limit/8
 
 	now := d.driver.Now()

@@ -242,7 +242,17 @@ func TestADeadBootIsNotTakenForASuspectedFollower(t *testing.T) {
 
 // The writes of a shard that can't commit stay in its writer's memory until the epoch ends.
 func TestStuckShardsLeaveRoomForTheOthers(t *testing.T) {
-	for name, stick := range map[string]func(*sim.Node){"dead followers": (*sim.Node).Crash, "stalled disks": (*sim.Node).StallDisk} {
+	for name, stick := range map[string]func(s *story, a, b *sim.Node){
+		"dead followers": func(_ *story, a, b *sim.Node) { a.Crash(); b.Crash() },
+		"stalled disks":  func(_ *story, a, b *sim.Node) { a.StallDisk(); b.StallDisk() },
+		// The one that is back can be reached, but takes nothing of an epoch that names its earlier boot.
+		"a restarted follower": func(s *story, a, b *sim.Node) {
+			a.Crash()
+			b.Crash()
+			s.Run(time.Second)
+			b.Start()
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
 			const shards = 120
 			s := begin(t, sim.Config{Nodes: 5, Shards: shards, Tuning: node.Tuning{PendingBytes: 256 << 10}})
@@ -257,8 +267,7 @@ func TestStuckShardsLeaveRoomForTheOthers(t *testing.T) {
 				}
 			}
 			s.expect(len(stuck) > 6, "only %d shards are stuck", len(stuck))
-			stick(lost[0])
-			stick(lost[1])
+			stick(s, lost[0], lost[1])
 			s.Run(time.Second)
 
 			flood := s.NewClient()
@@ -270,6 +279,8 @@ func TestStuckShardsLeaveRoomForTheOthers(t *testing.T) {
 			s.Run(time.Second)
 			for _, shard := range sound {
 				s.client.Append(s.NameIn(shard), s.client.Unique()).Must()
+				// This one is too large for the shard's own reserve.
+				s.client.Append(s.NameIn(shard), s.client.Unique()+strings.Repeat(".", 2000)).Must()
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -126,4 +127,42 @@ func TestRecordsPastAClosedEndCostNoNewerHistory(t *testing.T) {
 	s.Run(40 * time.Second) // Until the quiet shard has its next checkpoint.
 	s.expectList(s.client.Read(quiet), "new")
 	s.expect(s.tail(writer, epoch) == 0, "the record past the end still takes room")
+}
+
+// A home that is no replica copies each epoch that closes, but makes no checkpoints.
+func TestAHomeThatIsNoReplicaDropsWhatRetentionHasRemoved(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4, Retention: 2 * time.Second})
+	writer, home, _ := s.cast()
+	s.Cut(writer, home)
+	s.until(func() bool { return !slices.Contains(s.Replicas(0), home) })
+	s.saveMany(20)
+	epoch, follower := s.Epoch(0), s.Replicas(0)[1]
+	follower.Stop()
+	follower.Start()
+	s.until(func() bool { return s.tail(home, epoch) > 0 })
+	s.untilTrimmed()
+	s.expect(!slices.Contains(s.Replicas(0), home), "the home is a replica again")
+	s.expect(s.tail(home, epoch) == 0, "the home keeps records from below the horizon")
+	s.expect(home.Status().RepairBacklog == 0, "the home reports a backlog that nothing works on")
+}
+
+// The copies that a node makes for a zone-mate stay on its disk after that one is back.
+func TestCopiesForAnAbsentNodeLeaveRoomForOwnRepair(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 6, Zones: 3, Shards: 12, Tuning: node.Tuning{AwayAfter: 2 * time.Second, PageRecords: 4}})
+	for range 100 {
+		s.appendToEachShard()
+	}
+	for _, n := range s.Nodes {
+		n.Volume.Capacity = n.Disk.Size() * 100 / 55
+	}
+	s.Nodes[0].Crash()
+	mate := s.untilSaid("repair is waiting for room")
+	s.Nodes[0].Start()
+	s.Run(15 * time.Second)
+
+	mate.Stop()
+	s.appendToEachShard()
+	mate.Start()
+	s.Run(15 * time.Second)
+	s.expect(mate.Status().RepairBacklog == 0, "%v has not repaired what it missed", mate)
 }
