@@ -39,3 +39,12 @@ Medians of 30 simulated runs on three nodes:
 | the first close after a power cut of all | 18 ms | 118 ms | 185 ms |
 
 The middle column is from the review's own runs. We didn't trace the power cut's extra time. It is about one repeated campaign, and small beside a machine's boot.
+
+## What the models and a review found next
+
+An independent review, with the code and the models open, found no hole in the fence. It found two beside it, both older.
+
+- **Empty disks could pass a check with no witness.** An old disk named two voters that had since been retired, and new machines stood at both addresses. Each counted as a lost disk, so the node asked nobody, and then helped to elect a stale voter. The model found this first, in 11 steps. A lost disk now excuses a voter only while the others are a majority.
+- **A retired voter's disk is a lost disk until every member has heard of it.** If a voter is cut off while a second is retired, and the third is then rolled back, the first and third can run a second store. To them it looks exactly like one wiped disk, so no rule of theirs can help. The guarantees now count a removal as the one bad disk until status lists no problem.
+
+The model of a shard found a recovery that took a rival's half-finished copy for damage, and asked for `accept-loss` though nothing was lost. It had kept each replica's first reply. It now asks all of them again until it can decide.

@@ -77,10 +77,10 @@ func (s *Shard) lacksCheckpoint() bool {
 }
 
 // copyCheckpointIfDue gets a peer's checkpoint for a home that is no replica, and so makes
-// none of its own. A home keeps every record after its checkpoint, so without a new one it
-// would never free any room.
+// none of its own. The records below the horizon are gone, so without one it would not
+// have a whole copy of the shard.
 func (s *Shard) copyCheckpointIfDue() {
-	if s.copyingCheckpoint || s.state.saving || !s.lacksCheckpoint() {
+	if s.copyingCheckpoint || s.state.saving || !s.lacksCheckpoint() || !s.hasRoomToRepair(s.log.Disk.Usage()) {
 		return
 	}
 	s.copyingCheckpoint = true

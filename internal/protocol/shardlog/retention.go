@@ -85,8 +85,8 @@ func (l *Log) logExcess(reports []shardmap.Progress, now time.Duration) {
 // floor returns where the records begin that this node must keep.
 func (s *Shard) floor() disk.Floor {
 	floor := disk.Floor{Offset: s.Horizon()}
-	// A node that may have to rebuild the state needs the records after its own checkpoint.
-	if s.isReplica || s.isHome() {
+	// A replica needs the records after its own checkpoint. Any other node would begin from a peer's.
+	if s.isReplica {
 		floor.Offset = min(floor.Offset, s.log.Disk.Checkpointed(s.ID))
 	}
 	// On an idle shard, the offset alone would never pass records that a close has dropped.

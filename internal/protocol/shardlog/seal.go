@@ -8,8 +8,8 @@ import (
 // A recovery's first step is to seal the replicas and learn their tails. A Seal may
 // be repeated, and may come from several nodes at once.
 
-// sendSeals asks the replicas that have not replied. It also asks again those that
-// replied after a restart, since an operator may vouch for their disks at any time.
+// sendSeals asks every replica, even one that has replied. An operator may since have
+// vouched for its disk, or a rival's copy may have filled what looked like damage.
 func (s *Shard) sendSeals() {
 	lane := peer.Control
 	if s.writer != nil {
@@ -17,10 +17,8 @@ func (s *Shard) sendSeals() {
 		lane = peer.Replication
 	}
 	for _, replica := range s.segment.Replicas {
-		if reply := replyOf(s.recovery.answers, replica.Node); reply == nil || reply.From != replica {
-			e := s.log.ToNode(replica.Node, lane)
-			e.Seals = append(e.Seals, s.at())
-		}
+		e := s.log.ToNode(replica.Node, lane)
+		e.Seals = append(e.Seals, s.at())
 	}
 }
 
@@ -66,7 +64,7 @@ func (s *Shard) onSealed(from peer.Sender, m peer.Sealed) {
 	switch earlier := replyOf(r.answers, from.Node); {
 	case earlier == nil:
 		r.answers = append(r.answers, Reply{from.Replica(), m})
-	case earlier.From != replica && r.decidedAt == 0:
+	case r.decidedAt == 0 && (earlier.From != replica || from.Replica() == replica):
 		*earlier = Reply{from.Replica(), m}
 	default:
 		return

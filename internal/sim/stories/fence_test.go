@@ -202,6 +202,87 @@ func TestARolledBackVoterOutlivesADemotedOneThatStands(t *testing.T) {
 	}
 }
 
+// d commits a close with the acknowledgement of x's earlier boot, between the two rounds of x's
+// check. Only b's second answer shows the close, and its first then arrives once more.
+func TestALateAnswerToTheFirstRoundHidesNoCommit(t *testing.T) {
+	s, a, x, b, d, e, old := demoteUnawares(t)
+
+	// x and b elect d, whose entries don't reach b yet.
+	epoch := s.Epoch(0)
+	rivals := s.Drop(all(from(x, b), raftOfType(raftpb.MsgPreVote)))
+	lossy := s.Drop(all(to(b), func(m sim.Message) bool { return raftOfType(raftpb.MsgApp)(m) || raftOfType(raftpb.MsgSnap)(m) }))
+	s.Drop(all(from(d, e), to(a, x, b), maps))
+	for _, n := range []*sim.Node{x, b, e} {
+		s.Mend(d, n)
+	}
+	early := s.Drop(raftOfType(raftpb.MsgPreVote))
+	s.Run(8 * time.Second) // Until d is trusted with work again.
+	early.Discard()
+	s.Run(1500 * time.Millisecond)
+
+	// x starts on an old disk, and completes the first round.
+	x.Crash()
+	x.Disk = old
+	s.Isolate(x)
+	s.Mend(x, a)
+	s.Mend(x, b)
+	firstAnswers := s.overhear(all(from(b), to(x), standings))
+	secondRound, quiet := s.Drop(fences), s.Drop(all(from(x, a), raft))
+	x.Start()
+	secondRound.Wait()
+
+	// d's entries reach b, and d commits them. b doesn't hear of that.
+	lossy.Discard()
+	taken := s.overhear(all(from(b), to(d), acknowledges))
+	s.Drop(all(from(d, e), to(b), func(sim.Message) bool { return len(*taken) > 0 }))
+	s.untilClosed(epoch)
+	s.Isolate(d, e)
+
+	secondRound.Discard()
+	s.Run(300 * time.Millisecond)
+	s.Isolate(b)
+	s.Run(10 * time.Millisecond)
+	s.Deliver((*firstAnswers)[0])
+	quiet.Discard()
+	rivals.Discard()
+	s.Run(2 * time.Second)
+	s.expect(a.Map().Term <= d.Map().Term, "%v and %v have elected a leader that lacks a committed close", a, x)
+}
+
+// The check's fence is above every forgotten vote only if no candidate gets two terms ahead of its
+// quorum. Here the other voter hears one request for a pre-vote, and its answer is repeated.
+func TestARepeatedPreVoteCountsForOneTermOnly(t *testing.T) {
+	s := begin(t, sim.Config{})
+	leader, candidate, voter := s.castVoters()
+	s.Drop(all(from(voter), raftOfType(raftpb.MsgPreVote)))
+	grants := s.overhear(all(from(voter), raftOfType(raftpb.MsgPreVoteResp)))
+	requests := s.Drop(raftOfType(raftpb.MsgVote))
+	leader.Crash()
+	requests.Wait()
+	s.Drop(all(to(voter), raft))
+	s.Run(10 * time.Millisecond)
+
+	stood := len(requests.Caught)
+	retries := s.overhear(all(from(candidate), raftOfType(raftpb.MsgPreVote)))
+	s.until(func() bool { return len(*retries) > 0 })
+	s.deliver(*grants, anything)
+	s.Run(100 * time.Millisecond)
+	s.expect(len(requests.Caught) == stood, "%v stands two terms ahead of %v", candidate, voter)
+}
+
+// A term that is only in memory is no promise, since a power cut would undo it.
+func TestAFenceCountsOnlyOnceItIsSynced(t *testing.T) {
+	s := begin(t, sim.Config{})
+	_, restarted, stalled := s.castVoters()
+	stalled.StallDisk()
+	restarted.Restart()
+	sent := s.overhear(all(from(restarted), raft))
+	s.Run(2 * time.Second)
+	s.expect(len(*sent) == 0, "%v takes part in Raft, though %v has not synced the fence", restarted, stalled)
+	stalled.ResumeDisk()
+	s.until(func() bool { return len(*sent) > 0 })
+}
+
 // expectOneWriter offers an append to each side of a partition, in an epoch of shard 0
 // after the given one, and wants them not to be acknowledged at one offset.
 func (s *story) expectOneWriter(after record.Epoch, side, otherSide []*sim.Node) {
@@ -233,6 +314,8 @@ func (s *story) appendAtAny(after record.Epoch, nodes []*sim.Node) *api.Response
 }
 
 func maps(m sim.Message) bool { return m.Standing != nil && m.Standing.Map != nil }
+
+func fences(m sim.Message) bool { return m.Ask != nil && m.Ask.Fence != 0 }
 
 func anyRaft(m sim.Message, ok func(*raftpb.Message) bool) bool {
 	return slices.ContainsFunc(m.Raft, func(encoded []byte) bool {

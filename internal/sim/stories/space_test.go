@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -165,4 +166,21 @@ func TestCopiesForAnAbsentNodeLeaveRoomForOwnRepair(t *testing.T) {
 	mate.Start()
 	s.Run(15 * time.Second)
 	s.expect(mate.Status().RepairBacklog == 0, "%v has not repaired what it missed", mate)
+}
+
+// A temporary home has no checkpoints yet, so each one that it copies takes more of
+// the reserve that is kept for the map and the registry.
+func TestATemporaryHomeCopiesNoCheckpointToAFullDisk(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 6, Zones: 3, Shards: 12, Retention: 2 * time.Second, Tuning: node.Tuning{AwayAfter: 2 * time.Second}})
+	for i := range 200 {
+		s.client.Register(fmt.Sprint("service", i), strings.Repeat("i", 100), time.Hour).Must()
+	}
+	absent, mate := s.Nodes[0], s.Nodes[3]
+	mate.Volume.Capacity = 1 << 20
+	mate.FillDisk()
+	s.Run(5 * time.Second)
+	mate.TakeRoom(12 << 10)
+	absent.Crash()
+	s.Run(10 * time.Second)
+	s.expect(mate.RanOut == 0, "%v has run out of room by copying for a node that is away", mate)
 }
