@@ -33,10 +33,11 @@ func (l *Leases) current(key Key) *Registration {
 }
 
 // SaveCursor saves a cursor with the record at offset, or deletes it if data is
-// empty. Here and below, token is the serial of the token that is charged.
+// empty. Here and below, token is the serial of the token that writes.
 func (l *Leases) SaveCursor(name string, data []byte, token uint64, offset record.Offset) Change {
-	saved := cursor{data, token}.charge(name)
-	if !l.reserve(l.currentCursor(name), saved) {
+	replaced, saved := l.currentCursor(name), cursor{data, token}.charge(name)
+	saved.token = payer(replaced, saved)
+	if !l.reserve(replaced, saved) {
 		return Change{Refusal: api.Code_STATE_FULL}
 	}
 	l.projected.cursors[name] = proposedCursor{offset, saved}
@@ -89,7 +90,9 @@ func (l *Leases) set(kind record.Kind, in *api.Instance, base Registration, toke
 	}
 	data, _ := stored.MarshalVT()   // It can't fail.
 	reg, _ := parse(data, 0, token) // Nor can this, on what was just encoded.
-	if !l.reserve(l.current(reg.Key).charge(), reg.charge()) {
+	replaced := l.current(reg.Key).charge()
+	reg.token = payer(replaced, reg.charge())
+	if !l.reserve(replaced, reg.charge()) {
 		return Change{Refusal: api.Code_STATE_FULL}
 	}
 	l.proposed[reg.Key] = proposal{offset, reg}

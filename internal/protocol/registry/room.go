@@ -7,8 +7,8 @@ import (
 )
 
 // This file keeps a shard's state within api.MaxShardStateBytes. Each registration
-// and saved cursor is charged to the token that last wrote it, and package
-// fairshare decides how much one token may have.
+// and saved cursor is charged to the token that created it or last made it larger, and
+// package fairshare decides how much one token may have.
 
 // smallCursorBytes is the least that a cursor's data counts for. A cursor gets longer
 // as its offset grows, and a consumer in a full shard must still be able to save it.
@@ -32,6 +32,16 @@ func (c cursor) charge(name string) charge {
 		return charge{}
 	}
 	return charge{c.token, api.StateEntryBytes + len(name) + max(len(c.data), smallCursorBytes)}
+}
+
+// payer returns the token that is charged when one entry replaces another. A replacement
+// that is no larger is never refused, so it must not move the charge: two tokens could
+// otherwise fill the shard, one adding entries and the other taking them over.
+func payer(from, to charge) uint64 {
+	if to.bytes <= from.bytes {
+		return from.token
+	}
+	return to.token
 }
 
 func exchange(used *fairshare.Account, from, to charge) {

@@ -104,6 +104,25 @@ func TestOneTokenHasRoomForALargeServiceAndCanAlwaysReplaceIt(t *testing.T) {
 	}
 }
 
+// Both may write the same names, as while one token replaces another.
+func TestTwoTokensCannotFillAShardByTakingOverEachOthersEntries(t *testing.T) {
+	const adder, taker, stranger = 1, 2, 3
+	endpoint := strings.Repeat("x", 60_000)
+	for kind, write := range map[string]func(p *pipeline, name string, token uint64) bool{
+		"registrations": func(p *pipeline, name string, token uint64) bool {
+			return p.register(&api.Instance{Service: "billing", Instance: name, Endpoint: endpoint}, token)
+		},
+		"cursors": func(p *pipeline, name string, token uint64) bool { return p.saveCursor(name, len(endpoint), token) },
+	} {
+		p := newPipeline()
+		p.fill(func(p *pipeline, name string) bool { return write(p, name, adder) && write(p, name, taker) })
+		p.commit(len(p.pending))
+		if used := p.table.used.Total(); used > api.MaxShardStateBytes/2 || !write(p, "other", stranger) {
+			t.Errorf("%s: two tokens took %d bytes", kind, used)
+		}
+	}
+}
+
 // However the writer's changes overlap, its projection ends up as what the
 // table has, and a checkpoint keeps who is charged for what.
 func TestTheProjectedRoomIsWhatTheTableComesToUse(t *testing.T) {

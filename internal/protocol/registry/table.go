@@ -144,7 +144,9 @@ func (t *Table) Apply(r record.Record) *Registration {
 
 // setCursor saves a cursor, or deletes the name if it is empty.
 func (t *Table) setCursor(name string, c cursor) {
-	exchange(&t.used, t.cursors[name].charge(name), c.charge(name))
+	replaced := t.cursors[name].charge(name)
+	c.token = payer(replaced, c.charge(name))
+	exchange(&t.used, replaced, c.charge(name))
 	if len(c.data) == 0 {
 		delete(t.cursors, name)
 	} else {
@@ -153,7 +155,9 @@ func (t *Table) setCursor(name string, c cursor) {
 }
 
 func (t *Table) put(reg *Registration) {
-	exchange(&t.used, t.Get(reg.Key).charge(), reg.charge())
+	replaced := t.Get(reg.Key).charge()
+	reg.token = payer(replaced, reg.charge())
+	exchange(&t.used, replaced, reg.charge())
 	s := t.services[reg.Service]
 	if s == nil {
 		s = new(service)
