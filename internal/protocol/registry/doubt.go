@@ -35,6 +35,8 @@ type timer struct {
 	heard, deadline time.Duration
 	// excused and graced are how much limited doubt and how much grace the silence has had.
 	excused, graced time.Duration
+	// cutOff is how much of the silence the writer spent without a quorum or in a minority.
+	cutOff time.Duration
 }
 
 func startTimer(ttl, now time.Duration) timer {
@@ -95,6 +97,9 @@ func withoutQuorum(reason api.HoldReason) bool {
 // the lease has run out.
 func (v verdict) apply(t *timer) (runOut bool) {
 	silence := min(v.elapsed, v.now-t.heard)
+	if withoutQuorum(v.reason) || v.reason == api.HoldMinority {
+		t.cutOff += silence
+	}
 	switch {
 	case withoutQuorum(v.reason):
 		t.deadline += silence

@@ -122,7 +122,11 @@ func MassSilence(shards []*Leases, now time.Duration) bool {
 
 // latelySilent reports whether a lease has missed a renewal, and not long ago. One that
 // was never renewed is left out, since its holder may never have meant to renew it.
+//
+// Time in which the writer was cut off doesn't age this evidence. Otherwise a long outage
+// would use it up, and holders that came back a little after the nodes would all expire.
 func (t *lease) latelySilent(now, limit time.Duration) bool {
 	silence := now - t.heard
-	return t.basis != registered && silence > t.ttl/2 && silence < min(forgottenAfterTTLs*t.ttl, t.ttl/2+limit)
+	age := silence - t.cutOff
+	return t.basis != registered && silence > t.ttl/2 && age < min(forgottenAfterTTLs*t.ttl, t.ttl/2+limit)
 }

@@ -65,6 +65,7 @@ func TestMassSilence(t *testing.T) {
 	oneHolder := func(l *lease) { l.Holder = 1 }
 	oneProxy := func(l *lease) { l.Holder, l.OnBehalfOf = 1, l.Holder }
 	neverRenewed := func(l *lease) { l.basis = registered }
+	cutOffAMinute := func(l *lease) { l.cutOff = time.Minute }
 	takenOver := func(l *lease) { l.basis = guessed }
 
 	for name, c := range map[string]struct {
@@ -83,6 +84,8 @@ func TestMassSilence(t *testing.T) {
 		"nor does a new shard":         {[][]lease{fleet(20, 10*sec, 6*sec), fleet(100, 10*sec, 0, takenOver)}, true},
 		"a third die, one with 1s TTL": {[][]lease{fleet(1, sec, sec), fleet(100, 10*sec, 6*sec), fleet(200, 10*sec, 0)}, false},
 		"silent for three TTLs":        {[][]lease{fleet(100, 10*sec, 30*sec)}, false},
+		"silent through an outage":     {[][]lease{fleet(100, 10*sec, 70*sec, cutOffAMinute)}, true},
+		"and for three TTLs more":      {[][]lease{fleet(100, 10*sec, 90*sec, cutOffAMinute)}, false},
 		"silent beyond the limit":      {[][]lease{fleet(100, time.Hour, 40*time.Minute)}, false},
 	} {
 		shard := &Leases{leases: slices.Concat(c.fleets...), doubt: doubt{limit: limit}}
@@ -91,5 +94,21 @@ func TestMassSilence(t *testing.T) {
 		if got := MassSilence([]*Leases{shard, down}, now); got != c.want {
 			t.Errorf("%s: got %t, want %t", name, got, c.want)
 		}
+	}
+}
+
+func TestAHandoverDoesNotAgeTheEvidenceOfAMassSilence(t *testing.T) {
+	const ttl, outage = 10 * sec, 60 * sec
+	p := newPipeline()
+	now := p.doubt.judged
+	p.register(&api.Instance{Service: "billing", Instance: "a", TtlMs: uint32(ttl.Milliseconds())}, 0)
+	p.commit(1)
+	p.Renew(Key{"billing", "a"}, 1, now)
+
+	now += outage
+	next := NewLeases(p.table, now, time.Hour)
+	next.Adopt(p.HandOver(now, api.HoldNoQuorum), now)
+	if !next.leases[0].latelySilent(now, time.Hour) {
+		t.Error("the next writer counts the outage against the lease")
 	}
 }

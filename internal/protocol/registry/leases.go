@@ -174,7 +174,7 @@ func (l *Leases) HandOver(now time.Duration, reason api.HoldReason) peer.Timers 
 		ending.apply(&t.timer)
 		timers.Leases = append(timers.Leases, peer.Timer{Incarnation: t.Incarnation, Left: t.deadline - now})
 		timers.Silences = append(timers.Silences, peer.Silence{
-			Length: now - t.heard, Excused: t.excused, Graced: t.graced, NeverRenewed: t.basis == registered,
+			Length: now - t.heard, Excused: t.excused, Graced: t.graced, CutOff: t.cutOff, NeverRenewed: t.basis == registered,
 		})
 	}
 	return timers
@@ -198,7 +198,7 @@ func (l *Leases) Adopt(timers peer.Timers, now time.Duration) {
 		t.deadline, t.basis = min(t.deadline, now+timers.Leases[at].Left), renewed
 		if at < len(timers.Silences) {
 			silence := timers.Silences[at]
-			t.heard, t.excused, t.graced = now-silence.Length, silence.Excused, silence.Graced
+			t.heard, t.excused, t.graced, t.cutOff = now-silence.Length, silence.Excused, silence.Graced, silence.CutOff
 			if silence.NeverRenewed {
 				t.basis = registered
 			}

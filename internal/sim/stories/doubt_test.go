@@ -221,6 +221,36 @@ func TestHoldersThatReturnLateAfterAMassSilenceKeepTheirLeases(t *testing.T) {
 	s.expect(s.countExpiries() == 0, "%d leases expired", s.countExpiries())
 }
 
+// The nodes find each other 12 s before the clients get through, as they would behind a
+// load balancer's health check. Before that, the outage has lasted for over three TTLs.
+func TestHoldersThatReturnLateAfterALongOutageKeepTheirLeases(t *testing.T) {
+	for name, cutOff := range map[string]func(s *story){
+		"no quorum": func(s *story) {
+			for _, n := range s.Nodes {
+				s.Isolate(n)
+			}
+		},
+		"minority": func(s *story) { s.Isolate(s.Replicas(0)...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 6})
+			machines := s.crowd(10 * time.Second)
+			for _, machine := range machines {
+				machine.Cut(s.Nodes...)
+			}
+			cutOff(s)
+			s.Run(35 * time.Second)
+			s.Heal()
+			s.Run(12 * time.Second)
+			for _, machine := range machines {
+				machine.Mend()
+			}
+			s.Run(10 * time.Second)
+			s.expect(s.countExpiries() == 0, "%d leases expired", s.countExpiries())
+		})
+	}
+}
+
 // The holder needs about a second to go round by another node. That is more than
 // is left of the shortest TTL, if the cut comes just before a renewal.
 func TestTheShortestLeaseSurvivesACutBetweenItsHolderAndTheWriter(t *testing.T) {
