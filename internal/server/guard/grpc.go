@@ -61,7 +61,8 @@ func (g *Guard) Bearer(header string) (*Pass, error) {
 	case err == nil:
 		return pass, nil
 	case Passing(err):
-		return nil, status.Error(codes.Aborted, err.Error()) // The code for "not done: safe to repeat".
+		// Aborted would tell the repeat of a stored write that it will never take effect.
+		return nil, status.Error(codes.Unavailable, err.Error())
 	case text == "":
 		return nil, status.Errorf(codes.Unauthenticated, `%v, in the header "Authorization: Bearer TOKEN"`, err)
 	default:

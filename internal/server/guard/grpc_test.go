@@ -173,3 +173,11 @@ func TestAPipelinesMessagesAndRequestsAreCharged(t *testing.T) {
 		}
 	}
 }
+
+// The call may repeat one that is stored, so it must not get the code of a refusal.
+func TestANodeThatCannotCheckTokensYetIsUnavailable(t *testing.T) {
+	_, err := New(false, Limits{}).Bearer("Bearer any")
+	if status.Code(err) != codes.Unavailable {
+		t.Errorf("got %v", err)
+	}
+}

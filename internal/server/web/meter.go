@@ -3,6 +3,7 @@ package web
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -97,8 +98,12 @@ func (w meteredWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 // release is called. It returns the request to serve, or an error with a gRPC code.
 func (c *conn) readRequest(w http.ResponseWriter, r *http.Request, pass *guard.Pass) (charged *http.Request, release func(), err error) {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBodyBytes))
-	if err != nil {
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return nil, nil, status.Errorf(codes.InvalidArgument, "reading the request: %v", err)
+	}
+	if err != nil {
+		// The request may be sound, and an earlier call with its idempotency key may be stored.
+		return nil, nil, status.Errorf(codes.Unavailable, "reading the request: %v", err)
 	}
 	ctx, cancel := context.WithCancel(r.Context())
 	releaseBytes, err := pass.HoldRequest(copies*c.arrived()+elementBytes*bytes.Count(body, []byte(",")), cancel)

@@ -4,8 +4,10 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"google.golang.org/grpc"
 
@@ -34,6 +36,16 @@ func TestAListIsChargedForItsElementsBeforeItIsDecoded(t *testing.T) {
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusTooManyRequests {
 		t.Errorf("it got %s", response.Status)
+	}
+}
+
+// It may repeat a call that is stored, so it must not get the code of a refusal.
+func TestARequestThatArrivesInPartIsNotCalledInvalid(t *testing.T) {
+	h := serve(t, nil, func(grpc.ServerStream) error { return nil })
+	answer := httptest.NewRecorder()
+	h.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/v1/append", iotest.ErrReader(os.ErrDeadlineExceeded)))
+	if answer.Code != http.StatusServiceUnavailable {
+		t.Errorf("it got %d %s", answer.Code, answer.Body)
 	}
 }
 
