@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"math"
 	"strconv"
 	"sync"
 	"time"
@@ -19,6 +20,7 @@ import (
 // its deadline, and hold a part of its caller's budget all that time. A steady trickle of
 // them would soon hold all of it, and the caller's calls to healthy shards would fail.
 // So calls to silent shards share a small allowance, and those beyond it fail early.
+// A renewal is always sent: a writer that never hears of it would expire a live lease.
 
 const (
 	// probeAfter is how long calls may wait for a shard before it is asked whether it is
@@ -89,14 +91,16 @@ func (b *breaker) silent(shard uint32) bool {
 	return c.probing && time.Since(c.since) >= silentAfter
 }
 
-// probe makes the cheapest request that needs the shard's quorum, until it is answered.
+// probe renews a lease that doesn't exist, until that is answered. This needs the shard's
+// quorum and, unlike a read, doesn't wait behind the look-ups of a congested connection.
 func (b *breaker) probe(shard uint32) {
 	name := "0"
 	for i := 1; b.shardOf(name) != shard; i++ {
 		name = strconv.Itoa(i)
 	}
 	for {
-		if _, err := b.client.LoadCursor(context.Background(), name); !errors.Is(err, context.DeadlineExceeded) {
+		err := b.client.Renew(context.Background(), name, "probe", math.MaxUint64)
+		if !errors.Is(err, context.DeadlineExceeded) {
 			break
 		}
 	}
@@ -133,7 +137,7 @@ type writeTicket struct {
 	weight int64
 }
 
-// admitWrite lets in a write or a renewal, unless its shard is silent and the allowance is
+// admitWrite lets in a write, unless its shard is silent and the allowance is
 // used up. One that is let in is never ended early, which would make its outcome unknown.
 func (b *breaker) admitWrite(name, idempotencyKey string, bytes int) (writeTicket, error) {
 	t := writeTicket{breaker: b, shard: b.shardOf(name)}
@@ -155,6 +159,18 @@ func (t writeTicket) finish(err error) {
 	if t.weight > 0 {
 		t.breaker.allowance.Release(t.weight)
 	}
+}
+
+// admitRenewal lets in every renewal. Where a write would be refused, it is sent with a short
+// deadline, so that renewals for a dead shard can't fill a pipeline or their caller's budget.
+// The caller must renew with the returned context, and then call finish.
+func (b *breaker) admitRenewal(ctx context.Context, service string) (_ context.Context, finish func(error)) {
+	ticket, err := b.admitWrite(service, "", 0)
+	if err == nil {
+		return ctx, ticket.finish
+	}
+	ctx, cancel := context.WithTimeout(ctx, silentAfter)
+	return ctx, func(error) { cancel() }
 }
 
 // watchRead ends a read that waits for a silent shard and finds no room in the allowance.
@@ -210,7 +226,7 @@ func (b *breaker) anySilent(first, count uint32) (silent bool) {
 // A sizedRequest is any request of the public service.
 type sizedRequest interface{ SizeVT() int }
 
-// callWrite is call for a write or a renewal in the shard of name.
+// callWrite is call for a write in the shard of name.
 func callWrite[Response any](ctx context.Context, g *Gateway, name string, r sizedRequest, work func(context.Context, *client.Client) (*Response, error)) (*Response, error) {
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*Response, error) {
 		b, err := g.breaker(ctx, c)

@@ -209,20 +209,38 @@ func startAll[Request any](p *pipeline, requests []Request, timeoutMs uint32, st
 }
 
 func (p *pipeline) startAppend(ctx context.Context, r *api.AppendRequest) {
-	p.start(r.Stream, r.IdempotencyKey, r.SizeVT()+eventOverhead*len(r.Events), func(finish func(*client.Ack, error)) error {
-		done := func(ack client.Ack, err error) { finish(&ack, err) }
-		return p.client.AppendAsyncWith(ctx, r.Stream, appendOptions(r), done, r.Events...)
+	size := r.SizeVT() + eventOverhead*len(r.Events)
+	p.start(size, func(finish func(*client.Ack, error)) {
+		ticket, err := p.breaker.admitWrite(r.Stream, r.IdempotencyKey, size)
+		if err != nil {
+			finish(nil, err)
+			return
+		}
+		done := func(ack client.Ack, err error) {
+			ticket.finish(err)
+			finish(&ack, err)
+		}
+		if err := p.client.AppendAsyncWith(ctx, r.Stream, appendOptions(r), done, r.Events...); err != nil {
+			done(client.Ack{}, err)
+		}
 	})
 }
 
 func (p *pipeline) startRenewal(ctx context.Context, r *api.LeaseRequest) {
-	p.start(r.Service, "", r.SizeVT(), func(finish func(*client.Ack, error)) error {
-		return p.client.RenewAsync(ctx, r.Service, r.Instance, r.Incarnation, func(err error) { finish(nil, err) })
+	p.start(r.SizeVT(), func(finish func(*client.Ack, error)) {
+		ctx, leaveBreaker := p.breaker.admitRenewal(ctx, r.Service)
+		done := func(err error) {
+			leaveBreaker(err)
+			finish(nil, err)
+		}
+		if err := p.client.RenewAsync(ctx, r.Service, r.Instance, r.Incarnation, done); err != nil {
+			done(err)
+		}
 	})
 }
 
-// start numbers a request and charges for it. submit must either fail or have finish called.
-func (p *pipeline) start(name, idempotencyKey string, size int, submit func(finish func(*client.Ack, error)) error) {
+// start numbers a request and charges for it. submit must have finish called once.
+func (p *pipeline) start(size int, submit func(finish func(*client.Ack, error))) {
 	p.mu.Lock()
 	r := result{index: p.started, bytes: size + requestOverhead}
 	p.started++
@@ -234,20 +252,10 @@ func (p *pipeline) start(name, idempotencyKey string, size int, submit func(fini
 		p.finish(r, nil, err)
 		return
 	}
-	ticket, err := p.breaker.admitWrite(name, idempotencyKey, size)
-	if err != nil {
-		p.budget.Give(r.bytes)
-		p.finish(r, nil, err)
-		return
-	}
-	finish := func(ack *client.Ack, err error) {
-		ticket.finish(err)
+	submit(func(ack *client.Ack, err error) {
 		p.budget.Give(r.bytes)
 		p.finish(r, ack, err)
-	}
-	if err := submit(finish); err != nil {
-		finish(nil, err)
-	}
+	})
 }
 
 // finish runs among the client's callbacks, which all callers share, so it never waits.

@@ -37,8 +37,15 @@ func holderOf(ctx context.Context) string {
 
 // Renew implements api.TidelineServer.
 func (g *Gateway) Renew(ctx context.Context, r *api.LeaseRequest) (*api.RenewResponse, error) {
-	return callWrite(ctx, g, r.Service, r, func(ctx context.Context, c *client.Client) (*api.RenewResponse, error) {
-		return &api.RenewResponse{}, c.Renew(ctx, r.Service, r.Instance, r.Incarnation)
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.RenewResponse, error) {
+		b, err := g.breaker(ctx, c)
+		if err != nil {
+			return nil, err
+		}
+		ctx, finish := b.admitRenewal(ctx, r.Service)
+		err = c.Renew(ctx, r.Service, r.Instance, r.Incarnation)
+		finish(err)
+		return &api.RenewResponse{}, err
 	})
 }
 
