@@ -14,8 +14,9 @@ type Conn struct {
 	// Pushed has the true time at which each update of the routes arrived unasked.
 	Pushed []time.Duration
 
-	link  *link
-	calls map[uint64]*Call
+	link    *link
+	calls   map[uint64]*Call
+	stalled bool
 }
 
 // A Call is a request on a Conn, and the answers to it so far.
@@ -30,7 +31,7 @@ func (c *Cluster) Dial(n *Node) *Conn {
 	conn := &Conn{calls: map[uint64]*Call{}}
 	conn.link = c.connect(&link{
 		name:    "conn",
-		blocked: func(*Node) bool { return false },
+		blocked: func(*Node) bool { return conn.stalled },
 		broken:  func() { conn.Broken = true },
 		receive: func(r *api.Response) {
 			if call := conn.calls[r.Id]; call != nil {
@@ -54,6 +55,15 @@ func (conn *Conn) Send(r *api.Request) *Call {
 	}
 	conn.link.request(r)
 	return conn.calls[r.Id]
+}
+
+// Stall holds up what is sent on the connection, in both directions, until Resume.
+func (conn *Conn) Stall() { conn.stalled = true }
+
+// Resume undoes Stall.
+func (conn *Conn) Resume() {
+	conn.stalled = false
+	conn.link.cluster.pumpLinks()
 }
 
 // Snapshots counts the answers with a snapshot that the node has sent on the

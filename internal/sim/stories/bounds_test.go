@@ -263,3 +263,25 @@ func TestLookUpsAndSnapshotsWaitForACongestedConnection(t *testing.T) {
 		})
 	}
 }
+
+func TestALookUpThatWaitsIsNotAnsweredByANodeThatHasLostTheShard(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4})
+	s.client.Register(billing, "a", time.Hour).Must()
+	writer := s.Writer(0)
+	conn := s.Dial(writer)
+	var calls []*sim.Call
+	for range 500 {
+		calls = append(calls, conn.Send(&api.Request{Lookup: &api.Lookup{Filter: sim.Service(billing)}}))
+	}
+	s.until(func() bool { return conn.Snapshots() > 0 })
+	conn.Stall()
+	s.insist(&api.Admin{Drain: writer.Addr}, func() bool { return !slices.Contains(s.Replicas(0), writer) })
+	s.Run(time.Second)
+
+	conn.Resume()
+	for _, call := range calls {
+		answer := call.Wait()
+		s.expect(answer.Code == api.Code_MOVED || len(answer.Snapshot) == 1, "a look-up was answered %v", answer)
+	}
+	s.expectCode(calls[len(calls)-1], api.Code_MOVED)
+}
