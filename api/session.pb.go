@@ -49,7 +49,8 @@ const (
 	Code_RETRY Code = 2
 	// Back-pressure: try again, more slowly.
 	Code_BUSY Code = 3
-	// This attempt was numbered, and then its epoch ended. Send it again.
+	// This attempt was numbered, and then its epoch ended, or it repeats a registration
+	// whose renewal could not be confirmed. Send it again.
 	Code_INTERRUPTED Code = 4
 	// This attempt did nothing, and the shard can't tell whether an earlier one
 	// did. If none can have, send it again with known = next. Otherwise the
@@ -62,7 +63,8 @@ const (
 	// A newer incarnation holds the instance's name.
 	Code_REPLACED Code = 8
 	// The shard has no room for more registrations or saved cursors, or the token
-	// has used its share of that room. See MaxShardStateBytes.
+	// has used its share of that room. See MaxShardStateBytes. Another write with the
+	// same idempotency key may find room later.
 	Code_STATE_FULL Code = 45
 	// The idempotency key belongs to a write with other contents.
 	Code_KEY_REUSED Code = 70
@@ -580,7 +582,8 @@ type Write struct {
 	// if_next - 1, or, for 0, if it has none. Otherwise CONFLICT, or TRIMMED if
 	// that offset is below the horizon and the stream has no retained event.
 	IfNext *uint64 `protobuf:"varint,8,opt,name=if_next,json=ifNext,proto3,oneof" json:"if_next,omitempty"`
-	// Starts a new incarnation, numbered offset + 1, which replaces any other.
+	// Starts a new incarnation, numbered offset + 1, which replaces any other. Count its
+	// TTL from the first attempt with this producer and sequence.
 	Register *Instance `protobuf:"bytes,9,opt,name=register,proto3" json:"register,omitempty"`
 	// With register: CONFLICT if the instance is live.
 	IfAbsent bool `protobuf:"varint,10,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
@@ -594,7 +597,8 @@ type Write struct {
 	// it for a caller. It is ignored on a session that has a token of its own.
 	OnBehalfOf uint64 `protobuf:"varint,45,opt,name=on_behalf_of,json=onBehalfOf,proto3" json:"on_behalf_of,omitempty"`
 	// With events or register: all writes with this key, token and name are one write,
-	// whatever their producer, and get the first one's answer. See KeyLifetime.
+	// whatever their producer, and get the first one's answer. See KeyLifetime. The repeat
+	// of a stored registration renews it, and is NO_LEASE or REPLACED if it has ended.
 	IdempotencyKey []byte `protobuf:"bytes,70,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The serial of the token that the key belongs to, if a node's gateway sends the
 	// write for a caller. It is ignored on a session that has a token of its own.

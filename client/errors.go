@@ -35,7 +35,8 @@ var (
 	ErrFull = session.ErrFull
 	// ErrStateFull means that a registration or saved cursor would take its shard, or
 	// this token's share of the shard, over the limit. Deregister instances or delete
-	// saved cursors. Writes that add nothing are never refused for this reason.
+	// saved cursors. Writes that add nothing are never refused for this reason. With an
+	// idempotency key it comes with ErrOutcomeUnknown, as ErrKeysFull does.
 	ErrStateFull = session.ErrStateFull
 	// ErrKeyReused means that the idempotency key belongs to a write with other contents.
 	ErrKeyReused = session.ErrKeyReused

@@ -72,8 +72,9 @@ type RegisterOptions struct {
 	// them apart, such as the caller's address. The cluster holds expiry when many
 	// holders fall silent together, and would otherwise take them all for one.
 	Holder string
-	// IdempotencyKey is as in AppendOptions. A repeat gets the first incarnation, even if
-	// that has since ended, and does not renew it: count the TTL from the first call.
+	// IdempotencyKey is as in AppendOptions. A repeat is a Renew of the first call's
+	// incarnation, and returns that call's Ack. If it is refused with ErrNoLease or
+	// ErrReplaced, the first call took effect and its lease has ended: use a new key.
 	IdempotencyKey string
 }
 

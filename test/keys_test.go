@@ -92,6 +92,13 @@ func TestARetryOnAnotherNodeWhileTheFirstIsFrozen(t *testing.T) {
 	_, err = otherGRPC.Renew(ctx, &api.LeaseRequest{Service: "web", Instance: "1", Incarnation: lease.Incarnation})
 	check(t, err)
 
+	t.Log("a repeat is a renewal, so it fails once the lease has ended")
+	_, err = otherGRPC.Deregister(ctx, &api.LeaseRequest{Service: "web", Instance: "1", Incarnation: lease.Incarnation})
+	check(t, err)
+	if _, text := post(t, other, writes[1].path, "k", writes[1].body)(); !strings.Contains(text, "NOT_FOUND") {
+		t.Errorf("it was answered %s", text)
+	}
+
 	t.Log("the command line has the same keys")
 	if again := c.start("append", "grpc", "--idempotency-key", "k").feed("hi\n").finish(0); again[0].Cursor != ack.Cursor {
 		t.Errorf("it answered %+v, and gRPC %v", again, ack)

@@ -93,6 +93,20 @@ func TestTenantsOfOneShardDoNotHarmEachOther(t *testing.T) {
 		t.Errorf("the other tenant got %d", got)
 	}
 	check(t, overGo("0")) // It replaces one of the same size.
+
+	t.Log("a lack of room is no final answer to a call with a key")
+	keyed := fmt.Sprintf(`{"registration": {"service": %q, "instance": "keyed", "endpoint": %q}, "idempotency_key": "k"}`, names["red"], endpoint)
+	if got := c.https(0, tokens["red"], "/v1/register", keyed).StatusCode; got != http.StatusServiceUnavailable {
+		t.Errorf("in a full shard, HTTP got %d", got)
+	}
+	listing, err := c.admin.Discover(ctx, names["red"], client.DiscoverOptions{})
+	check(t, err)
+	for _, in := range listing.Instances[:2] {
+		check(t, errOf(red.Deregister(ctx, in.Service, in.Name, in.Incarnation)))
+	}
+	if got := c.https(0, tokens["red"], "/v1/register", keyed).StatusCode; got != http.StatusOK {
+		t.Errorf("once there was room, HTTP got %d", got)
+	}
 }
 
 func TestTokensOfOneFamilyHaveOneShareButTheirOwnProducers(t *testing.T) {

@@ -77,13 +77,14 @@ def stay_registered(tideline, service, instance):
     while True:
         # Without the key, a try that a frozen node serves late would replace this registration.
         registration = {**name, "ttl_ms": TTL_SECONDS * 1000}
-        lease = tideline.call("register", {"registration": registration, "idempotency_key": str(uuid.uuid4())})
         try:
+            lease = tideline.call("register", {"registration": registration, "idempotency_key": str(uuid.uuid4())})
             while True:
                 time.sleep(TTL_SECONDS / 3)
                 tideline.call("renew", {**name, "incarnation": lease["incarnation"]})
         except Refused as why:
             print("registering again:", why, flush=True)
+            time.sleep(0.2)
 
 
 def main():

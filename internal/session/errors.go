@@ -103,6 +103,12 @@ func final(code api.Code) bool {
 	return false
 }
 
+// finalForKey reports whether code is the answer to every other call with the same
+// idempotency key and contents too. A lack of room is not, since it may pass.
+func finalForKey(code api.Code) bool {
+	return code == api.Code_INVALID || (final(code) && code != api.Code_STATE_FULL)
+}
+
 // giveUp makes the error for work that was ended from outside, saying what it was
 // waiting for: n is the node that it needs, and last the last answer that it got.
 func giveUp(cause error, n *node, last *api.Response) *Error {

@@ -181,8 +181,9 @@ func (w *write) onAnswer(r *api.Response) {
 		q.stall(w, l, r)
 	default:
 		err := answerError(r)
-		othersMayTakeEffect := w.keyed() && r.Code != api.Code_INVALID
-		err.Outcome = outcome((w.doubtful() || othersMayTakeEffect) && !final(r.Code))
+		ownMayTakeEffect := w.doubtful() && !final(r.Code)
+		othersMayTakeEffect := w.keyed() && !finalForKey(r.Code)
+		err.Outcome = outcome(ownMayTakeEffect || othersMayTakeEffect)
 		w.finish(r, err)
 	}
 }

@@ -80,7 +80,7 @@ func (cl *Client) Write(w *api.Write) *Op {
 		case refused == errors.Is(r.Err, session.ErrOutcomeUnknown):
 			c.Failf("P1: %q must be either refused or of unknown outcome", r.Err)
 		case refused:
-			call.Refused()
+			call.Refused(r.Response)
 		}
 	})
 	op.write = w

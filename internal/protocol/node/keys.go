@@ -77,13 +77,35 @@ func (h *contentsHash) text(s string) {
 }
 
 // answerRepeats returns answer for a write with a key: a repeat gets the first outcome.
-func (s *shard) answerRepeats(key *record.Key, answer func(shardlog.Outcome)) func(shardlog.Outcome) {
+// in is the instance that the write registers, or nil.
+func (s *shard) answerRepeats(key *record.Key, in *api.Instance, answer func(shardlog.Outcome)) func(shardlog.Outcome) {
 	return func(o shardlog.Outcome) {
-		if o.Refusal == shardlog.Repeated {
-			o = s.FirstOutcome(*key)
+		if o.Refusal != shardlog.Repeated {
+			answer(o)
+			return
 		}
-		answer(o)
+		first := s.FirstOutcome(*key)
+		if in != nil && first.Status == shardlog.Committed && api.Code(first.Refusal) == api.Code_OK {
+			s.renewRepeat(in, first, answer)
+		} else {
+			answer(first)
+		}
 	}
+}
+
+// renewRepeat answers a repeated registration as a renewal of the incarnation that the
+// first one began. Its caller counts the TTL from the repeat, and may not know that it is one.
+func (s *shard) renewRepeat(in *api.Instance, first shardlog.Outcome, answer func(shardlog.Outcome)) {
+	renewal := &api.Renew{Service: in.Service, Instance: in.Instance, Incarnation: uint64(first.Offset) + 1}
+	s.renewAndConfirm(renewal, func(code api.Code) {
+		if code == api.Code_RETRY {
+			// To a write, RETRY says that it was not numbered, and the repeat was.
+			answer(shardlog.Outcome{Status: shardlog.Interrupted})
+			return
+		}
+		first.Refusal = byte(code)
+		answer(first)
+	})
 }
 
 // keyRefusals has the refusal that is numbered instead of a write whose key is not new.

@@ -10,19 +10,24 @@ import (
 	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
-// renew resets the timer at once, and answers once the epoch is known to have
-// been open since. Any later writer then starts the lease's TTL later still.
 func (s *shard) renew(session *Session, r *api.Request) {
-	m := r.Renew
+	s.renewAndConfirm(r.Renew, func(code api.Code) {
+		answer := &api.Response{Id: r.Id, Code: code}
+		answer.SetExpiryHeld(s.ExpiryHeld())
+		session.Send(answer)
+	})
+}
+
+// renewAndConfirm resets the timer at once, and calls done once the epoch is known to
+// have been open since. Any later writer then starts the lease's TTL later still.
+func (s *shard) renewAndConfirm(m *api.Renew, done func(api.Code)) {
 	code := s.leases.Renew(registry.Key{Service: m.Service, Instance: m.Instance}, m.Incarnation, s.node.host.Now())
 	s.node.served.renewals++
 	s.Confirm(func(ok bool) {
 		if !ok {
 			code = api.Code_RETRY
 		}
-		answer := &api.Response{Id: r.Id, Code: code}
-		answer.SetExpiryHeld(s.ExpiryHeld())
-		session.Send(answer)
+		done(code)
 	})
 }
 

@@ -25,7 +25,7 @@ func (s *shard) write(session *Session, r *api.Request) {
 	var key *record.Key
 	if len(w.IdempotencyKey) > 0 {
 		key = session.key(w)
-		answer = s.answerRepeats(key, answer)
+		answer = s.answerRepeats(key, w.Register, answer)
 	}
 	if !s.Admit(shardlog.Attempt{Origin: origin, After: w.After, Known: record.Offset(w.Known)}, answer) {
 		return
@@ -67,6 +67,9 @@ func (s *shard) write(session *Session, r *api.Request) {
 	}
 	if change.Refusal != api.Code_OK {
 		change.Kind, change.Data = record.Refused, []byte{byte(change.Refusal)}
+	}
+	if change.Refusal == api.Code_STATE_FULL {
+		key = nil // The key stays free, so that a repeat succeeds once there is room.
 	}
 	origin.Token = token
 	s.Append([]record.Record{record.NewKeyed(change.Kind, w.Name, origin, key, false, change.Data)}, answer)

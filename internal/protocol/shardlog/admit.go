@@ -26,7 +26,7 @@ const (
 	OutOfTurn
 	// Forgotten: the shard can't tell whether an earlier attempt was committed.
 	Forgotten
-	// Interrupted: the write was numbered, and the epoch ended.
+	// Interrupted: the write was numbered, and has no answer yet, as when the epoch ended.
 	Interrupted
 )
 

@@ -48,6 +48,9 @@ func toStatus(ctx context.Context, err error) error {
 	if gap, ok := errors.AsType[*client.GapError](err); ok {
 		_ = grpc.SetTrailer(ctx, metadata.Pairs(api.ResumeTrailer, string(gap.Resume))) // Fails only if the call is over.
 	}
+	if errors.Is(err, client.ErrStateFull) && errors.Is(err, client.ErrOutcomeUnknown) {
+		return status.Error(codes.Unavailable, err.Error()) // Another call with its key may find room.
+	}
 	for _, c := range errorCodes {
 		if errors.Is(err, c.err) {
 			return status.Error(c.code, err.Error())

@@ -155,6 +155,9 @@ func (x *Exchange) Arrived() {
 	if renew := x.request.Renew; renew != nil {
 		x.checker.expiry.heard(x.shard, renew.Incarnation)
 	}
+	if w := x.request.Write; hasKey(w) {
+		x.checker.expiry.heard(x.shard, x.checker.saved.keys.incarnationOf(w))
+	}
 }
 
 // Idle returns how long ago the request was sent or last answered.
@@ -189,17 +192,25 @@ func (x *Exchange) Answered(r *api.Response, by Speaker) {
 	case request.Write != nil:
 		c.saved.answered(x.shard, request.Write, r)
 		c.sealed.answered(x.shard, r)
-	case request.Renew != nil:
-		c.leases.answered(x.shard, request.Renew, x.sent, r.Code)
-		if r.Code == api.Code_OK {
-			c.sealed.renewed(x.shard, by.Map.Shards[x.shard].Open().Epoch, x.sent)
+		if in := request.Write.Register; in != nil && c.saved.repeats(x.shard, request.Write) {
+			x.renewalAnswered(&api.Renew{Service: in.Service, Instance: in.Instance, Incarnation: r.Offset + 1}, r.Code, by)
 		}
+	case request.Renew != nil:
+		x.renewalAnswered(request.Renew, r.Code, by)
 	case request.Lookup != nil:
 		c.reads.lookup(x.shard, request.Lookup, r, asOf)
 	case request.Scan != nil:
 		c.reads.scan(x.shard, request.Scan, r, asOf)
 	case request.Subscribe != nil && r.Code == api.Code_OK:
 		x.watch.Delivered(r, asOf)
+	}
+}
+
+// renewalAnswered checks the answer to a renewal, or to a registration that repeats another's key.
+func (x *Exchange) renewalAnswered(renewal *api.Renew, code api.Code, by Speaker) {
+	x.checker.leases.answered(x.shard, renewal, x.sent, code)
+	if code == api.Code_OK {
+		x.checker.sealed.renewed(x.shard, by.Map.Shards[x.shard].Open().Epoch, x.sent)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 // keys checks P1 for writes with an idempotency key. Within its lifetime a key is
 // decided once: one record stores the write, or refuses it for its condition. Every
 // other write with that key gets that answer, or is told that its contents differ.
+// A repeat of a stored registration is also a renewal, which leases.go checks.
 type keys struct {
 	*ledger
 	decisions map[keyName][]decision // Oldest first.
@@ -46,7 +47,7 @@ func decisionCode(e *entry) (code api.Code, decides bool) {
 		return api.Code_OK, true
 	}
 	code = api.Code(e.Record.Data()[0])
-	return code, code == api.Code_CONFLICT || code == api.Code_TRIMMED || code == api.Code_STATE_FULL
+	return code, code == api.Code_CONFLICT || code == api.Code_TRIMMED
 }
 
 func (c *keys) committed(w *api.Write, e *entry) {
@@ -66,10 +67,14 @@ func (c *keys) committed(w *api.Write, e *entry) {
 
 func (c *keys) answered(shard record.ShardID, w *api.Write, r *api.Response) {
 	var explains func(decision) bool
-	switch r.Code {
-	case api.Code_OK, api.Code_CONFLICT, api.Code_TRIMMED, api.Code_STATE_FULL:
+	code := r.Code
+	if w.Register != nil && saysEnded(code) {
+		code = api.Code_OK // Only a registration that was stored can have ended.
+	}
+	switch code {
+	case api.Code_OK, api.Code_CONFLICT, api.Code_TRIMMED:
 		explains = func(d decision) bool {
-			return sameRequest(d.write, w) && d.code == r.Code && uint64(d.Offset) == r.Offset && uint64(d.Epoch) == r.Epoch
+			return sameRequest(d.write, w) && d.code == code && uint64(d.Offset) == r.Offset && uint64(d.Epoch) == r.Epoch
 		}
 	case api.Code_KEY_REUSED:
 		explains = func(d decision) bool { return !sameRequest(d.write, w) }
@@ -80,6 +85,21 @@ func (c *keys) answered(shard record.ShardID, w *api.Write, r *api.Response) {
 	if !slices.ContainsFunc(c.decisions[keyNameOf(w)], explains) {
 		c.failf("P1", "key %q was answered %v at offset %d, and no committed write with that key explains it", w.IdempotencyKey, r.Code, r.Offset)
 	}
+}
+
+func saysEnded(code api.Code) bool { return code == api.Code_NO_LEASE || code == api.Code_REPLACED }
+
+// incarnationOf returns the incarnation that w's key began, or 0.
+func (c *keys) incarnationOf(w *api.Write) uint64 {
+	all := c.decisions[keyNameOf(w)]
+	if len(all) == 0 {
+		return 0
+	}
+	last := all[len(all)-1]
+	if last.Record.Kind() != record.Registered || !sameRequest(last.write, w) {
+		return 0
+	}
+	return uint64(last.Offset) + 1
 }
 
 // refused checks that a caller is told "refused" only if the log keeps every other call

@@ -236,9 +236,10 @@ func (call *Call) Acknowledged(r *api.Response) {
 	call.acked[call.line] = slices.Insert(acked, i, call)
 }
 
-// Refused notes that the caller was told that the write never takes effect.
-func (call *Call) Refused() {
-	if hasKey(call.write) && !call.waived {
+// Refused notes that the caller was told that the write never takes effect. r is the
+// answer that said so, or nil. One that says that a lease has ended is checked on the wire.
+func (call *Call) Refused(r *api.Response) {
+	if hasKey(call.write) && !call.waived && !saysEnded(r.GetCode()) {
 		call.keys.refused(call.write)
 	}
 	for _, what := range contentsOf(call.write) {

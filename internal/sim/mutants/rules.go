@@ -45,7 +45,7 @@ var All = []Mutant{
 		{"protocol/shardlog/keys.go", "s.state.keys.tick()\n\ts.state.keysTickedAt = s.log.Now()", "s.state.keys.tick()"},
 	}},
 	{"3h", "the client calls a write with a key refused when only its own attempts did nothing", []Edit{
-		{"session/write.go", "(w.doubtful() || othersMayTakeEffect)", "(w.doubtful() || (false && othersMayTakeEffect))"},
+		{"session/write.go", "(ownMayTakeEffect || othersMayTakeEffect)", "(ownMayTakeEffect || (false && othersMayTakeEffect))"},
 	}},
 	{"4a", "a tail is read without sealing", []Edit{
 		{"protocol/shardlog/seal.go", "s.seal(at.Epoch)", ""},
@@ -110,6 +110,9 @@ var All = []Mutant{
 	}},
 	{"12b", "a writer answers linearizable reads without a second replica", []Edit{
 		{"protocol/node/read.go", "staleness <= maxStalenessUs &&", "s.Serving() || staleness <= maxStalenessUs &&"},
+	}},
+	{"12c", "a repeated registration is acknowledged without renewing its lease", []Edit{
+		{"protocol/node/keys.go", "s.renewRepeat(in, first, answer)", "answer(first)"},
 	}},
 	{"13", "a lease is renewed while its expiry is on its way", []Edit{
 		{"protocol/registry/leases.go", "if Check(l.current(key), incarnation) != api.Code_OK {", "if false {"},

@@ -1,6 +1,8 @@
 package stories
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,7 +80,7 @@ func TestAKeyWithOtherContentsIsRefused(t *testing.T) {
 	s.expectError(s.client.Write(keyedAppend("k", "second")), session.ErrRefused, session.ErrKeyReused)
 
 	elsewhere := keyedAppend("k", "second")
-	elsewhere.Name = "parcels" // Another stream of the same shard has keys of its own.
+	elsewhere.Name = "parcel" // Another stream has keys of its own, though its name is as long.
 	s.client.Write(elsewhere).Must()
 	s.end("first")
 }
@@ -102,9 +104,73 @@ func TestARepeatedRegistrationNeitherReplacesNorRevivesItself(t *testing.T) {
 	s.client.Renew(first).Must()
 
 	successor := s.client.Register(billing, "leader", time.Minute).Must()
-	s.expectSamePosition(first, s.NewClient().Write(keyedRegistration("k", false)))
+	s.expectError(s.NewClient().Write(keyedRegistration("k", false)), session.ErrRefused, session.ErrReplaced)
 	s.expectError(s.client.Renew(first), session.ErrReplaced)
 	s.client.Renew(successor).Must()
+}
+
+func TestARepeatedRegistrationIsARenewal(t *testing.T) {
+	const ttl = time.Minute
+	s := begin(t, sim.Config{Tuning: node.Tuning{KeyLifetime: time.Hour}})
+	first := s.client.Write(keyedRegistration("k", true)).Must()
+	s.Run(ttl - time.Second)
+	s.expectSamePosition(first, s.client.Write(keyedRegistration("k", true)))
+	s.Run(ttl - time.Second)
+	s.expectList(s.client.Discover(billing), "leader")
+
+	s.untilGone(billing)
+	s.expectError(s.client.Write(keyedRegistration("k", true)), session.ErrRefused, session.ErrNoLease)
+	s.expectList(s.client.Discover(billing))
+}
+
+// The writer remembers this producer's repeat, so it could answer again without a follower.
+func TestADeposedWriterDoesNotAcknowledgeARepeatedRegistration(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.client.Write(keyedRegistration("k", false)).Must()
+	writer := s.Writer(0)
+	conn := s.Dial(writer)
+	repeat := func() *sim.Call {
+		w := keyedRegistration("k", false)
+		w.Producer, w.Sequence, w.Floor = 7, 1, 1
+		return conn.Send(&api.Request{Write: w})
+	}
+	s.expectCode(repeat(), api.Code_OK)
+	s.Isolate(writer)
+	s.expectCode(repeat(), api.Code_INTERRUPTED)
+}
+
+// A client's own retry is part of one call, so it gets the first answer and renews nothing.
+func TestAClientCountsARetriedRegistrationFromItsFirstAttempt(t *testing.T) {
+	s := begin(t, sim.Config{})
+	registration := s.client.Register(billing, "a", ttl)
+	s.until(func() bool { return s.Writer(0).Disk.Intact(0, s.Epoch(0)).End() > 0 })
+	s.client.Cut(s.Nodes...)
+	s.client.Disconnect()
+	s.until(func() bool { return s.countExpiries() == 1 })
+	s.client.Mend()
+
+	registration.Must()
+	s.expectReached(tally.RetryRemembered)
+	lease := s.client.Keep(registration)
+	s.until(func() bool { return lease.Status.State == session.Ended })
+	s.expect(lease.Status.Renewed == registration.Sent && lease.Status.Err == session.ErrNoLease, "the lease is %+v", lease.Status)
+}
+
+func TestAKeyedRegistrationSucceedsOnceThereIsRoom(t *testing.T) {
+	s := begin(t, sim.Config{})
+	for size := len(largestCursor); size > 0; size /= 16 {
+		for i := 0; s.saveCursor(fmt.Sprint(size, "-", i), largestCursor[:size]).Wait().Err == nil; i++ {
+			s.expect(i < 1000, "the shard never ran out of room")
+		}
+	}
+	register := func() *sim.Op {
+		w := keyedRegistration("k", false)
+		w.Register.Meta = map[string]string{"padding": strings.Repeat("x", 1000)}
+		return s.client.Write(w)
+	}
+	s.expectError(register(), session.ErrOutcomeUnknown, session.ErrStateFull)
+	s.saveCursor(fmt.Sprint(len(largestCursor), "-0"), []byte{}).Must()
+	s.expectSamePosition(register().Must(), register())
 }
 
 func TestAFullTableRefusesNewKeysUntilOldOnesExpire(t *testing.T) {
