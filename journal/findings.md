@@ -120,6 +120,20 @@ See [idempotency-keys.md](idempotency-keys.md) and [pipelines.md](pipelines.md).
 | leases 10: a stalled gateway watcher holds megabytes | The gateway read 4 MiB ahead for each. | It reads 256 KiB ahead: 274 KiB each, from 5,183. | `TestAStalledWatcherHoldsLittleOfANodesMemory` |
 | A gRPC caller waits 11 s at a silent node | Nothing told it a silent node from a slow one. | Pipelines for appends and renewals, with a pulse. | `TestPipelines`, `TestAPipelineIsHeldToItsToken`, `TestAPipelinesMessagesAndRequestsAreCharged`, `TestARunOverGRPC` |
 
+## Wrong answers and lost leases
+
+A later independent review looked at keys, pipelines, doubt and budgets.
+
+| finding | cause | fix | test |
+| --- | --- | --- | --- |
+| One tenant's look-ups cost another its leases | The breaker's probe was a look-up, which waited behind the others, so a healthy shard seemed silent. The breaker then refused renewals, and the writer never heard of them. | The probe is a renewal of a lease that doesn't exist. A renewal is always sent. Beyond the allowance it waits only 500 ms, so that a dead shard's can't fill a pipeline. | `TestAProbeDoesNotWaitBehindLookUps`, `TestTheBreakerNeverRefusesARenewal` |
+| After an outage of 35 s, holders that came back 12 s after the nodes lost every lease | A silent lease was evidence of a mass silence for 3 TTLs, and the outage used those up. | Time without a quorum or in a minority doesn't age the evidence, through handovers too. | `TestHoldersThatReturnLateAfterALongOutageKeepTheirLeases`, `TestAHandoverDoesNotAgeTheEvidenceOfAMassSilence` |
+| A repeated registration was acknowledged for a lease that it didn't renew, or that had ended | It got the first answer, and the simulator held it to no more. | [It is a renewal](idempotency-keys.md#a-repeated-registration-is-a-renewal), and the simulator checks it as one. | `TestARepeatedRegistrationIsARenewal`, `TestADeposedWriterDoesNotAcknowledgeARepeatedRegistration`, mutant 12c |
+| Two tokens could fill a shard | A replacement that was no larger moved the charge to its writer, unchecked. | It leaves the charge where it was. | `TestTwoTokensCannotFillAShardByTakingOverEachOthersEntries` |
+| The repeat of a stored write was told `ABORTED` | A restarted node gave that code while it couldn't check tokens. We then found that an HTTP body that didn't arrive whole got `INVALID_ARGUMENT`, which is as final. | Both are `UNAVAILABLE`. | `TestANodeThatCannotCheckTokensYetIsUnavailable`, `TestARequestThatArrivesInPartIsNotCalledInvalid` |
+| A full shard's refusal stuck to the idempotency key | It was stored under the key, as a failed condition is. | The key stays free, and the outcome is unknown, or `UNAVAILABLE`. | `TestAKeyedRegistrationSucceedsOnceThereIsRoom` |
+| Three guards could be removed with no test failing: the name in a key's scope, the epoch of a look-up that waits, and the breaker's code for a keyed write | The first test used names of different lengths, and the length is hashed too. The others had none. | Tests only. | `TestAKeyWithOtherContentsIsRefused`, `TestALookUpThatWaitsIsNotAnsweredByANodeThatHasLostTheShard`, `TestTheBreakerCallsOnlyAWriteWithoutAKeyRefused` |
+
 ## What let them hide
 
 See [long-runs.md](long-runs.md) and [heuristics.md](heuristics.md).

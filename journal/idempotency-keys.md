@@ -14,9 +14,16 @@ Keys therefore have their own table, which never drops one early and refuses new
 We considered answering a repeat straight from the table, and did not build it. It needs a list of waiters for a first write that is still pending, the gateway's next write would wait for a sequence that was never numbered, and a refusal that is not in the log can't stop a slower attempt.
 Instead a repeat is numbered as a small refusal, as a failed condition already was. It commits after the first write or not at all, and is then answered from the table.
 
-A failed condition is stored under its key, so it binds every other call. A full table, a full disk or a timeout can't be stored under the key, and another gateway's attempt may still succeed. With a key these are reported as unknown, never as refused.
+A failed condition is stored under its key, so it binds every other call. A full table, a full shard, a full disk or a timeout is not stored under the key, and another gateway's attempt may still succeed. With a key these are reported as unknown, never as refused.
 
 A key belongs to its stream or service as well as to its token. A shard can't see another shard's keys, so with a wider scope the reuse of a key on a second stream would be an error for one pair of streams in 256, and fine for the rest.
+
+## A repeated registration is a renewal
+
+At first a repeat got the first answer and touched no timer, and the documents told callers to count the TTL from their first call. A caller behind a proxy that retries can't know which call that was: an independent review saw a lease of 3 s end 632 ms after an acknowledged call was sent.
+Now the writer renews the first incarnation once the repeat is committed, and answers as it does a renewal, after a follower has confirmed the epoch. The commit alone would not do, since a writer also answers a resent repeat from memory.
+
+A client's own retries, by producer and sequence, renew nothing. They are attempts within one call, whose TTL the client counts from the first attempt. Refusing one whose lease has ended would also tell the only caller that a stored write was refused.
 
 ## Expiry
 
