@@ -71,7 +71,7 @@ func TestAnOldDiskDoesNotBringATokenBack(t *testing.T) {
 	c.Node(2).Pause()
 	check(t, old.Start())
 	eventually(t, "the node is up", func() bool { return errOf(old.Status(deadline(t))) == nil })
-	if r := c.https(0, token, "/metrics", ""); r.StatusCode != http.StatusConflict {
+	if r := c.https(0, token, "/metrics", ""); r.StatusCode != http.StatusServiceUnavailable {
 		t.Errorf("a node that is behind answered a revoked token with %s", r.Status)
 	}
 
