@@ -25,7 +25,7 @@ func (d *Detector) Beat(health peer.Health) {
 		return
 	}
 	d.news, d.lastBeat = false, d.clock
-	beat := peer.Heartbeat{Sequence: d.own.Sequence + 1, MapVersion: d.host.Map.Version, Health: health}
+	beat := peer.Heartbeat{Sequence: d.own.Sequence + 1, MapVersion: d.host.Map.Version, Health: health, DiskClock: d.host.Disk.Clock()}
 	beat.Syncing, beat.Paused = d.pings.syncTime(d.host.Now()), time.Duration(d.state(d.host.ID()).jitter)
 	for _, member := range d.host.Map.Members {
 		s := d.state(member.ID)

@@ -34,7 +34,8 @@ type Usage struct {
 	NearLimit bool
 	// Excess is set while the log is over its limit on retained bytes. It has,
 	// for each shard, the floor that Drop needs to get back under the limit, by
-	// giving up the records that are oldest by Age.
+	// giving up the records that are oldest by Age. However wrong the ages are, these
+	// floors leave three quarters of the limit, even if the log then stays over it.
 	Excess map[record.ShardID]Floor
 }
 
@@ -81,10 +82,15 @@ type Disk interface {
 	// Backfills are not ordered with appends, and one is under way at most.
 	Backfill(run record.Run, age time.Duration, done func())
 	// Age returns how long ago, at least, a held record was first written: here if
-	// it was appended, or on a peer if it was backfilled. It is 0 if the disk can't
-	// tell. Ages only decide what is copied and what is Excess first, so a clock
-	// that jumps can do no more than disturb that order.
+	// it was appended, or on a peer if it was backfilled. It is measured by Clock, and
+	// is 0 if the disk can't tell. Ages only decide what is copied and what is Excess first.
 	Age(shard record.ShardID, epoch record.Epoch, offset record.Offset) time.Duration
+	// Clock returns the time by which the disk dates its records. It is no wall clock, and
+	// may stand still while the disk is closed, but stays ahead of the dates that it gave.
+	Clock() time.Duration
+	// AdvanceClock moves Clock on to a peer's, if it is behind. All disks thereby agree on
+	// a record's age, however long each was closed.
+	AdvanceClock(to time.Duration)
 	// TestSync is Sync, but writes and syncs something even if no run is queued, and so
 	// takes as long as the disk would over a run.
 	TestSync(done func())

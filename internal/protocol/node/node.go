@@ -138,6 +138,9 @@ func (n *Node) Receive(e *peer.Envelope) {
 	if n.host.Map.Has(e.From.Node) {
 		n.detector.Receive(e)
 	}
+	if e.Heartbeat != nil {
+		n.host.Disk.AdvanceClock(e.Heartbeat.DiskClock)
+	}
 	if e.Loads != nil {
 		n.loads.balancer.Add(*e.Loads)
 	}

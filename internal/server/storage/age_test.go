@@ -84,15 +84,38 @@ func TestAPeersWrongClockCostsNoHistory(t *testing.T) {
 	}
 }
 
-func TestSmallRepairsShareAFileUnlessTheirAgesDiffer(t *testing.T) {
+func TestSmallRepairsShareAFileUnlessAnotherLiesBetweenThem(t *testing.T) {
 	m := newMachine(t)
-	for i, step := range []struct {
-		age   time.Duration
-		files int
-	}{{24 * time.Hour, 1}, {time.Hour, 2}, {55 * time.Minute, 2}, {50 * time.Minute, 2}, {0, 3}} {
-		m.backfill(kilobyteAt(1, i), step.age)
-		if files := len(m.files(logDir, logSuffix)); files != step.files {
-			t.Fatalf("after a run of age %v there are %d files, want %d", step.age, files, step.files)
+	expectFiles := func(want int) {
+		t.Helper()
+		if files := len(m.files(logDir, logSuffix)); files != want {
+			t.Fatalf("there are %d files, want %d", files, want)
 		}
+	}
+	for i, age := range []time.Duration{24 * time.Hour, time.Hour, 55 * time.Minute} {
+		m.backfill(kilobyteAt(1, i), age)
+	}
+	expectFiles(1)
+	m.appendSynced(kilobyteAt(2, 10))
+	m.store.AdvanceClock(m.store.Clock() + time.Minute)
+	m.backfill(kilobyteAt(1, 3), 50*time.Minute)
+	expectFiles(2)
+	for i := range 5 {
+		m.backfill(kilobyteAt(3, 11+i), 0)
+	}
+	expectFiles(3)
+}
+
+// Had the files been numbered by the wall clock, this is how a step of it would look.
+func TestTheTimeOfDayAddsNothingToAnAge(t *testing.T) {
+	m := newMachine(t)
+	for offset := range 40 {
+		m.appendSynced(kilobyteAt(1, offset))
+	}
+	m.stop()
+	m.shiftFiles(-time.Hour)
+	m.start()
+	if age := m.store.Age(0, 1, 0); age > 30*time.Minute {
+		t.Fatalf("a new record has age %v", age)
 	}
 }

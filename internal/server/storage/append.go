@@ -230,7 +230,7 @@ func (l *recordLog) writeBatch(h *head, runs []record.Run, number uint64) error 
 
 func (l *recordLog) startFile(h *head, number uint64) (err error) {
 	f := newFile(fileID{number, rand.Uint64()})
-	f.created, f.index = time.Now(), new(logfile.Index)
+	f.created, f.backfilled, f.index = time.Now(), h == &l.backfill, new(logfile.Index)
 	if h.output, err = l.patientFS.Create(l.dir.join(f.logName), vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}

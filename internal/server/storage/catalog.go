@@ -5,6 +5,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
@@ -43,8 +44,8 @@ type span struct {
 type contents struct {
 	logfile.Extent
 	spans []*span
-	// size counts the file and its sidecar.
-	size int64
+	// size counts the file and its sidecar, and recordBytes only the records.
+	size, recordBytes int64
 }
 
 func (c *catalog) held(shard record.ShardID, epoch record.Epoch) record.Ranges {
@@ -84,6 +85,32 @@ func (c *catalog) fileBefore(run record.Run) *file {
 		}
 	}
 	return nil
+}
+
+// between calls visit, under the lock, with each span that has some of a shard's records
+// from one floor up to another, and with the room that those take. Those that the floors
+// show to lie past a closed end don't count. It reports whether visit always returned
+// true, and stops when it doesn't.
+func (c *catalog) between(shard record.ShardID, from, to disk.Floor, visit func(s *span, bytes float64) bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	first, _ := slices.BinarySearch(c.epochs[shard], from.Epoch)
+	through, _ := slices.BinarySearch(c.epochs[shard], to.Epoch+1)
+	for _, epoch := range c.epochs[shard][first:through] {
+		seg := c.segments[logfile.Segment{Shard: shard, Epoch: epoch}]
+		for _, s := range seg.spans[max(seg.after(from.Offset)-1, 0):seg.after(max(from.Offset, to.Offset))] {
+			low, high := max(s.From, from.Offset), min(s.To, to.Offset)
+			if low < high && !visit(s, s.room()*float64(high-low)/float64(s.To-s.From)) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// room returns the span's share of its file's size. The caller holds the catalog's lock.
+func (s *span) room() float64 {
+	return float64(s.file.contents.size) * float64(s.Bytes) / float64(max(s.file.contents.recordBytes, 1))
 }
 
 // after returns the place of the first span that begins after offset.
@@ -152,9 +179,11 @@ func (c *catalog) publish(f *file, index *logfile.Index, grown []int) {
 	for _, i := range grown {
 		if i == len(f.contents.spans) {
 			f.contents.spans = append(f.contents.spans, c.insert(f, index.Spans[i]))
+			f.contents.recordBytes += int64(index.Spans[i].Bytes)
 			continue
 		}
 		s := f.contents.spans[i]
+		f.contents.recordBytes += int64(index.Spans[i].Bytes - s.Bytes)
 		s.Span = index.Spans[i]
 		s.segment.held = s.segment.held.Add(s.Range)
 	}
@@ -168,6 +197,7 @@ func (c *catalog) replace(f *file, sum logfile.Summary, logBytes int64) {
 		c.mu.Lock()
 		fresh.spans = append(fresh.spans, c.insert(f, s))
 		c.mu.Unlock()
+		fresh.recordBytes += int64(s.Bytes)
 	}
 	c.mu.Lock()
 	old := f.contents.spans

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
-	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // The first gentleFiles that are dropped together go shrinkBytes at a time. Any
@@ -133,23 +132,4 @@ func (l *recordLog) shrinkAndClose(f vfs.File) {
 	for size := info.Size - shrinkBytes; size > 0 && !l.isClosing() && unix.Ftruncate(int(f.Fd()), size) == nil; size -= shrinkBytes {
 		time.Sleep(shrinkEvery)
 	}
-}
-
-// measure returns the log's size and, if that is over a limit other than 0, the
-// floors that would let enough of the files with its oldest records go.
-func (l *recordLog) measure(limit uint64) (size uint64, excess map[record.ShardID]disk.Floor) {
-	for _, f := range slices.Backward(l.catalog.list()) {
-		l.catalog.inspect(f, func(c contents) {
-			if size += uint64(c.size); limit == 0 || size <= limit {
-				return
-			}
-			if excess == nil {
-				excess = make(map[record.ShardID]disk.Floor)
-			}
-			for _, s := range c.spans {
-				excess[s.Shard] = excess[s.Shard].Raise(s.Epoch, s.To)
-			}
-		})
-	}
-	return size, excess
 }

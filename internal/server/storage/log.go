@@ -45,6 +45,8 @@ type file struct {
 	logName, sidecarName string
 	// created is zero if the file is from an earlier boot.
 	created time.Time
+	// backfilled is set if this boot began the file for repair.
+	backfilled bool
 	// contents belongs to the catalog's lock.
 	contents contents
 
@@ -91,8 +93,6 @@ type recordLog struct {
 	// A file goes only when all of its records may, so the two never share one.
 	live, backfill head
 	clock          clock
-	// lastBackfill is the number of the last file that backfill began. It belongs to the backfiller.
-	lastBackfill uint64
 }
 
 func (l *recordLog) heads() [2]*head { return [...]*head{&l.live, &l.backfill} }
@@ -123,7 +123,7 @@ func openLog(e *env) (*recordLog, error) {
 			}
 		}
 	}
-	l.clock = startClock(l.catalog.newest())
+	l.clock.start(l.catalog.newest())
 	return l, inParallel(l.catalog.list(), l.load)
 }
 

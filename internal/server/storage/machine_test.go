@@ -47,6 +47,7 @@ func newMachine(t testing.TB, configure ...func(*machine)) *machine {
 		f(m)
 	}
 	m.start()
+	m.store.AdvanceClock(48 * time.Hour) // The cluster must be older than the records that tests backfill.
 	t.Cleanup(func() {
 		if m.store != nil {
 			m.store.Close()

@@ -16,8 +16,9 @@
 // Another writes the old records that repair copies, to files of their own (age.go).
 // A pool of readers finds records in the catalog (read.go), and copies them out of a
 // mapping if the file is in demand (mapping.go). A janitor saves sidecars, deletes
-// files and watches free space (janitor.go, space.go). Checkpoints and Raft items have
-// goroutines of their own, so neither waits for the log. Package logfile has the formats.
+// files and watches free space (janitor.go, excess.go, space.go). Checkpoints and Raft
+// items have goroutines of their own, so neither waits for the log. Package logfile has
+// the formats.
 //
 // Damage to the log has one cure, whether Open, a read or the scrub finds it:
 // scan the file again, and let the batches that still check out be its index
@@ -249,6 +250,12 @@ func (s *Store) Backfill(run record.Run, age time.Duration, done func()) {
 func (s *Store) Age(shard record.ShardID, epoch record.Epoch, offset record.Offset) time.Duration {
 	return s.records.age(logfile.Segment{Shard: shard, Epoch: epoch}, offset)
 }
+
+// Clock implements disk.Disk.
+func (s *Store) Clock() time.Duration { return time.Duration(s.records.clock.now()) * time.Microsecond }
+
+// AdvanceClock implements disk.Disk.
+func (s *Store) AdvanceClock(to time.Duration) { s.records.clock.advance(micros(to)) }
 
 // Held implements disk.Disk.
 func (s *Store) Held(shard record.ShardID, epoch record.Epoch) record.Ranges {

@@ -121,14 +121,14 @@ func (d *Disk) syncThrough(count int) bool {
 			return false
 		}
 		d.unsynced = d.unsynced[1:]
-		d.image.store(run, d.driver.Now())
+		d.image.store(run, d.Clock())
 		d.driver.Synced(run, false)
 	}
 	return true
 }
 
 func (d *Disk) Backfill(run record.Run, age time.Duration, done func()) {
-	written := d.driver.Now() - age
+	written := d.Clock() - age
 	d.driver.Queued(run)
 	d.save(Backfills, sizeOf(run), func() {
 		d.image.store(run, written)
@@ -139,11 +139,15 @@ func (d *Disk) Backfill(run record.Run, age time.Duration, done func()) {
 func (d *Disk) Age(shard record.ShardID, epoch record.Epoch, offset record.Offset) time.Duration {
 	for _, run := range d.image.find(shard, epoch).runs {
 		if run.First <= offset && offset < run.End() {
-			return d.driver.Now() - run.written
+			return d.Clock() - run.written
 		}
 	}
 	return 0
 }
+
+func (d *Disk) Clock() time.Duration { return d.driver.Now() + d.image.ClockAhead }
+
+func (d *Disk) AdvanceClock(to time.Duration) { d.image.ClockAhead += max(to-d.Clock(), 0) }
 
 func (d *Disk) Held(shard record.ShardID, epoch record.Epoch) record.Ranges {
 	return slices.Clone(d.image.find(shard, epoch).held)

@@ -23,6 +23,9 @@ import (
 
 // An Image is the synced contents of a disk. The zero Image is an empty disk.
 type Image struct {
+	// ClockAhead is how far Disk.Clock is ahead of the true time.
+	ClockAhead time.Duration
+
 	identity    disk.Identity
 	serial      uint64
 	epochs      []*storedEpoch // In the order of their first runs.

@@ -59,3 +59,16 @@ func TestRepairCopiesWholeWritesNewestFirstFromEveryShardInTurn(t *testing.T) {
 		return slices.Max(lacking) == 0
 	})
 }
+
+// Repair takes each shard's ages from any peer, so peers that disagreed would have a
+// refilled disk give up some shards' history before the others'.
+func TestAllDisksDateTheirRecordsByOneClock(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.Nodes[0].Crash()
+	s.Nodes[0].Disk.ClockAhead = time.Hour
+	s.Nodes[0].Start()
+	s.Run(time.Second)
+	for _, n := range s.Nodes {
+		s.expect(n.Disk.ClockAhead.Round(time.Second) == time.Hour, "the clock of %v's disk is %v ahead", n, n.Disk.ClockAhead)
+	}
+}

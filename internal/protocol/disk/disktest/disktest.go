@@ -37,6 +37,7 @@ func Run(t *testing.T, newMachine func(*testing.T) Machine) {
 		{"PowerCutLosesSuffix", testPowerCutLosesSuffix},
 		{"DropKeepsTheRest", testDropKeepsTheRest},
 		{"Backfill", testBackfill},
+		{"Clock", testClock},
 		{"Checkpoints", testCheckpoints},
 		{"RaftLog", testRaftLog},
 	} {
@@ -173,6 +174,18 @@ func testBackfill(t *testing.T, m Machine) {
 	Await(t, m, m.Disk().Sync)
 	m.PowerCut()
 	log.Check(t, m, log.Runs)
+}
+
+func testClock(t *testing.T, m Machine) {
+	later := m.Disk().Clock() + time.Hour
+	m.Disk().AdvanceClock(later)
+	m.Disk().AdvanceClock(later - time.Minute)
+	m.Disk().Append(NewLog(1).Next())
+	Await(t, m, m.Disk().Sync)
+	m.PowerCut()
+	if now := m.Disk().Clock(); now < later || now > later+30*time.Minute {
+		t.Fatalf("the clock was advanced to %v, and after a restart it reads %v", later, now)
+	}
 }
 
 func testCheckpoints(t *testing.T, m Machine) {

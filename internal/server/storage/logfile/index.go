@@ -23,12 +23,14 @@ type Segment struct {
 type Span struct {
 	Segment
 	record.Range
+	// Bytes is the size of the records.
+	Bytes uint32
 
 	// slots has one slot for each record, until the span is saved in a sidecar.
 	// From then on, tables and seed say how to read them from there.
-	slots  []slot
-	tables int64
 	seed   uint32
+	tables int64
+	slots  []slot
 }
 
 // Saved reports whether reading the span needs the file's sidecar.
@@ -93,6 +95,7 @@ func (x *Index) Add(b Batch, grown []int) []int {
 		at := location{uint32(pos), uint32(len(e.Record)), crc32.Checksum(e.Record, castagnoli)}
 		s.slots = append(s.slots, slot{at, keyOf(e.Record)})
 		s.To++
+		s.Bytes += at.size
 	})
 	if !ok {
 		panic("logfile: a malformed record was appended")

@@ -11,7 +11,7 @@ import (
 // for each span:
 //
 //	summary    span count (4) | end (8) | intact (8) | spans | checksum (4)
-//	span       shard (4) | epoch (8) | first offset (8) | record count (4)
+//	span       shard (4) | epoch (8) | first offset (8) | record count (4) | record bytes (4)
 //	locations  position (4) | size (4) | record checksum (4), in offset order
 //	names      key << 32 | the record's place in its span (8), sorted
 //
@@ -20,7 +20,7 @@ import (
 // seeded with the summary's: it passes only with the summary it was written for.
 const (
 	summaryBytes  = 20
-	spanBytes     = 24
+	spanBytes     = 28
 	locationBytes = 12
 	nameBytes     = 8
 	blockRows     = 128
@@ -38,7 +38,7 @@ type Summary struct {
 func summarize(extent Extent, spans []Span, seed uint32) Summary {
 	sum := Summary{extent, make([]Span, len(spans)), summarySize(int64(len(spans)))}
 	for i, s := range spans {
-		sum.Spans[i] = Span{Segment: s.Segment, Range: s.Range, tables: sum.Size, seed: seed}
+		sum.Spans[i] = Span{Segment: s.Segment, Range: s.Range, Bytes: s.Bytes, tables: sum.Size, seed: seed}
 		sum.Size = sum.Spans[i].names(nil).end()
 	}
 	return sum
@@ -56,6 +56,7 @@ func (x *Index) Sidecar(salt uint64) ([]byte, Summary) {
 		b = le.AppendUint64(b, uint64(s.Epoch))
 		b = le.AppendUint64(b, uint64(s.From))
 		b = le.AppendUint32(b, uint32(s.count()))
+		b = le.AppendUint32(b, s.Bytes)
 	}
 	b = Seal(b, 0, seedAt(salt, 0))
 	seed := Sum(b)
@@ -111,7 +112,7 @@ func ReadSummary(r io.ReaderAt, size int64, salt uint64) (Summary, error) {
 	var spans []Span
 	for row := range slices.Chunk(b[summaryBytes:], spanBytes) {
 		s := Span{Segment: Segment{record.ShardID(le.Uint32(row)), record.Epoch(le.Uint64(row[4:]))}}
-		s.From = record.Offset(le.Uint64(row[12:]))
+		s.From, s.Bytes = record.Offset(le.Uint64(row[12:])), le.Uint32(row[24:])
 		if s.To = s.From + record.Offset(le.Uint32(row[20:])); s.To <= s.From {
 			return Summary{}, ErrDamaged
 		}

@@ -1,0 +1,121 @@
+package storage
+
+import (
+	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// To give up a file is to give up all earlier records of its shards, in whatever files
+// they lie. That may be most of the log: a file can have records from before and after
+// a long absence, or a peer can have been wrong about an age. So the files' numbers only
+// say which to try first. What a file costs is worked out from offsets, which can't be
+// wrong, and one that costs too much waits until the records before its own have gone.
+
+const (
+	// leastKept is the share of the limit that an Excess always leaves.
+	leastKept = 0.75
+	// firstReach is how many files, itself included, a file may cost records from, as long
+	// as any such file is left. That keeps a small shard from losing all of its history.
+	firstReach = 3
+)
+
+// measure returns the log's size and, if that is over a limit other than 0, the
+// floors that would let enough of the files with its oldest records go.
+func (l *recordLog) measure(limit uint64) (size uint64, excess map[record.ShardID]disk.Floor) {
+	files := l.catalog.list()
+	for _, f := range files {
+		l.catalog.inspect(f, func(c contents) { size += uint64(c.size) })
+	}
+	if limit == 0 || size <= limit {
+		return size, nil
+	}
+	t := l.newTrim(size, limit)
+	for reach := firstReach; t.over > 0; reach *= 2 {
+		lastTry := reach >= len(files)
+		if files = t.giveUp(files, reach); lastTry {
+			break
+		}
+	}
+	return size, t.excess
+}
+
+// A trim is a choice of files to give up, while it is being made.
+type trim struct {
+	catalog *catalog
+	// excess is the floors that the chosen files need. floors also has those that Drop was given.
+	excess, floors map[record.ShardID]disk.Floor
+	// over is the size of the files that have yet to be chosen.
+	over int64
+	// spare is how many more bytes of history may be lost.
+	spare float64
+}
+
+func (l *recordLog) newTrim(size, limit uint64) *trim {
+	t := &trim{
+		catalog: &l.catalog, over: int64(size - limit), spare: float64(size) - leastKept*float64(limit),
+		excess: make(map[record.ShardID]disk.Floor), floors: make(map[record.ShardID]disk.Floor),
+	}
+	// Records below the floors may still take room, but they are no longer history.
+	if dropped := l.floors.Load(); dropped != nil {
+		for shard, floor := range *dropped {
+			t.floors[record.ShardID(shard)] = floor
+			l.catalog.between(record.ShardID(shard), disk.Floor{}, floor, func(_ *span, bytes float64) bool {
+				t.spare -= bytes
+				return true
+			})
+		}
+	}
+	return t
+}
+
+// giveUp chooses, in order, files that cost records from at most reach files, until the
+// log fits. It returns the files that are left.
+func (t *trim) giveUp(files []*file, reach int) (left []*file) {
+	for i, f := range files {
+		if t.over <= 0 {
+			return append(left, files[i:]...)
+		}
+		size, needs := t.needs(f)
+		cost, affordable := t.cost(needs, reach)
+		if !affordable {
+			left = append(left, f)
+			continue
+		}
+		t.over, t.spare = t.over-size, t.spare-cost
+		for shard, floor := range needs {
+			t.excess[shard] = t.excess[shard].Raise(floor.Epoch, floor.Offset)
+			t.floors[shard] = t.floors[shard].Raise(floor.Epoch, floor.Offset)
+		}
+	}
+	return left
+}
+
+// needs returns a file's size, and the floors that would let it go.
+func (t *trim) needs(f *file) (size int64, floors map[record.ShardID]disk.Floor) {
+	floors = make(map[record.ShardID]disk.Floor)
+	t.catalog.inspect(f, func(c contents) {
+		size = c.size
+		for _, s := range c.spans {
+			floors[s.Shard] = floors[s.Shard].Raise(s.Epoch, s.To)
+		}
+	})
+	return size, floors
+}
+
+// cost returns how much more history the floors would take, if that can be spared and
+// lies in at most reach files.
+func (t *trim) cost(floors map[record.ShardID]disk.Floor, reach int) (cost float64, affordable bool) {
+	reached := make(map[*file]bool)
+	count := func(s *span, bytes float64) bool {
+		cost += bytes
+		reached[s.file] = true
+		return cost <= t.spare && len(reached) <= reach
+	}
+	for shard, floor := range floors {
+		from := t.floors[shard]
+		if !t.catalog.between(shard, from, from.Raise(floor.Epoch, floor.Offset), count) {
+			return 0, false
+		}
+	}
+	return cost, true
+}

@@ -1,0 +1,180 @@
+package storage
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+const (
+	historyShards = 4
+	historyLimit  = 512 << 10
+)
+
+// A history plays the rest of a cluster around one Store that has a limit on retained
+// bytes: it writes events, repairs those that the Store missed, and obeys its Excess.
+type history struct {
+	*machine
+	// events is in order of writing. The shards take turns, so an event's place gives its position.
+	events   []event
+	horizons [historyShards]disk.Floor
+	epoch    record.Epoch
+	// now is the peers' clock.
+	now time.Duration
+	// wrongClocks lets repair give any age, and the files' numbers shift.
+	wrongClocks bool
+}
+
+type event struct {
+	record.Run
+	written time.Duration
+	held    bool
+}
+
+func (h *history) retains(e event) bool { return e.First >= h.horizons[e.Shard].Offset }
+
+// write writes up to n events. Each shard's have a different size.
+func (h *history) write(n int, held bool) {
+	for range h.rng.IntN(n) + 1 {
+		shard, offset := len(h.events)%historyShards, len(h.events)/historyShards
+		r := record.New(record.Event, "s", record.Origin{}, false, make([]byte, 400+400*shard))
+		run := record.Run{Shard: record.ShardID(shard), Epoch: h.epoch, First: record.Offset(offset), Records: []record.Record{r}}
+		h.events = append(h.events, event{run, h.now, held})
+		if held {
+			h.appendSynced(run)
+			h.trim()
+		}
+		h.pass(time.Second)
+	}
+}
+
+func (h *history) pass(d time.Duration) {
+	h.now = max(h.now+d, h.store.Clock())
+	h.store.AdvanceClock(h.now)
+}
+
+// repair copies up to n of the events that the Store lacks, newest first.
+func (h *history) repair(n int) {
+	for i, e := range slices.Backward(h.events) {
+		if e.held || !h.retains(e) || n == 0 {
+			continue
+		}
+		age := h.now - e.written
+		if h.wrongClocks {
+			age = []time.Duration{0, age, age + time.Hour, time.Duration(h.rng.Int64N(int64(h.now)))}[h.rng.IntN(4)]
+		}
+		h.backfill(e.Run, age)
+		h.events[i].held, n = true, n-1
+		h.trim()
+	}
+}
+
+// shiftFiles adds d to the number of each of a stopped machine's log files.
+func (m *machine) shiftFiles(d time.Duration) {
+	for _, suffix := range []string{logSuffix, sidecarSuffix} {
+		for _, path := range m.files(logDir, suffix) {
+			id, _ := parseFileName(strings.TrimPrefix(path, logDir+"/"), suffix)
+			id.number = uint64(max(int64(id.number)+d.Microseconds(), 0))
+			m.must(m.fs.Rename(m.root().join(path), m.root().sub(logDir).join(id.stem()+suffix)))
+		}
+	}
+}
+
+func (h *history) restart() {
+	h.stop()
+	if h.wrongClocks {
+		h.shiftFiles(time.Duration(h.rng.IntN(49)-24) * time.Hour)
+	}
+	h.start()
+	h.epoch++
+	h.pass(time.Duration(h.rng.IntN(3)) * time.Hour)
+	h.drop()
+}
+
+func (h *history) replaceDisk() {
+	h.stop()
+	h.fs = vfs.NewCrashableMem()
+	h.start()
+	for i := range h.events {
+		h.events[i].held = false
+	}
+	h.restart()
+}
+
+// drop does at once what the janitor would do with the horizons.
+func (h *history) drop() {
+	floors := slices.Clone(h.horizons[:])
+	h.store.records.floors.Store(&floors)
+	h.store.records.drop(floors)
+}
+
+// trim moves the horizons as far as the Store asks, and checks what is left.
+func (h *history) trim() {
+	before := h.horizons
+	size, excess := h.store.records.measure(historyLimit)
+	if files := len(h.store.records.catalog.list()); size > historyLimit*5/4 || files > 100 {
+		h.t.Fatalf("the log has %d%% of its limit, in %d files", 100*size/historyLimit, files)
+	}
+	for shard, floor := range excess {
+		h.horizons[shard] = h.horizons[shard].Raise(floor.Epoch, floor.Offset)
+	}
+	if h.horizons == before {
+		return
+	}
+	h.drop()
+	var bytes int
+	var counts [historyShards]int
+	for _, e := range h.events {
+		if h.retains(e) {
+			counts[e.Shard]++
+			if e.held {
+				bytes += len(e.Records[0])
+			}
+		}
+	}
+	// The limit also counts the framing and the index, which are a twentieth here.
+	if bytes < historyLimit*7/10 {
+		h.t.Fatalf("the records that are left fill %d%% of the limit", 100*bytes/historyLimit)
+	}
+	if fair := historyLimit / 1000 / historyShards; !h.wrongClocks && slices.Min(counts[:]) < fair*7/10 {
+		h.t.Fatalf("the shards have %v events left, and the limit has room for %d each", counts, fair)
+	}
+}
+
+// With true ages, each shard keeps its share of the limit. With any ages, they keep it between them.
+func TestTheLimitLeavesMostOfItselfWhateverHappens(t *testing.T) {
+	for seed := range uint64(30) {
+		wrongClocks := seed%2 == 1
+		t.Run(fmt.Sprintf("seed %d, wrong clocks %t", seed, wrongClocks), func(t *testing.T) {
+			m := newMachine(t, func(m *machine) {
+				m.rng, m.tuning.fileBytes, m.tuning.tick = rand.New(rand.NewPCG(seed, 0)), historyLimit/16, time.Hour
+			})
+			h := &history{machine: m, epoch: 1, wrongClocks: wrongClocks}
+			steps := []func(){
+				func() { h.write(20, true) },
+				func() { h.write(300, true) },
+				func() { h.write(300, true) },
+				func() { h.write(8, false); h.repair(8) },
+				func() { h.write(400, false); h.epoch++ },
+				func() { h.repair(h.rng.IntN(100)) },
+				func() { h.repair(len(h.events)) },
+				func() { h.pass(time.Duration(h.rng.IntN(48)) * time.Hour) },
+				h.restart,
+			}
+			for range 60 {
+				if h.rng.IntN(30) == 0 {
+					h.replaceDisk()
+				}
+				steps[h.rng.IntN(len(steps))]()
+			}
+		})
+	}
+}
