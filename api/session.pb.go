@@ -2022,7 +2022,7 @@ type NodeStatus struct {
 	// The addresses of absent nodes that this node waits for, and would go on
 	// without if an operator vouched for the disks of those that are running.
 	VouchableWait []string `protobuf:"bytes,66,rep,name=vouchable_wait,json=vouchableWait,proto3" json:"vouchable_wait,omitempty"`
-	// Whether this boot has found that its disk has lost data. It can't be vouched for.
+	// Whether the disk is known to have lost data that is not yet repaired. It can't be vouched for.
 	DiskDamaged   bool `protobuf:"varint,67,opt,name=disk_damaged,json=diskDamaged,proto3" json:"disk_damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -137,13 +137,13 @@ func (c *Client) AcceptLoss(ctx context.Context, losses []*api.Loss, options Los
 	return &session.Error{Outcome: ErrOutcomeUnknown, Cause: ctx.Err(), Detail: "the cluster has not agreed to every loss; see its status"}
 }
 
-// Vouch tells a node, as Status described it, that its disk is not an old copy, so that
-// the cluster stops waiting for absent nodes to confirm that. It needs no quorum, and
-// holds until that node restarts. It also says that those absent nodes are stopped, and
-// not just cut off. If either is untrue, acknowledged writes can be lost without a word.
+// Vouch tells a node, as Status described it, that its disk is not an old copy and has lost
+// no data, so that the cluster stops waiting for absent nodes to confirm that. It needs no
+// quorum, and holds until that node restarts. It also says that those absent nodes are stopped,
+// and not just cut off. If any of this is untrue, acknowledged writes can be lost without a word.
 //
 // It fails with ErrConflict if the node has restarted since that status, and with
-// ErrInvalid if the node has found damage on its disk.
+// ErrInvalid if the node has found damage on its disk that is not yet repaired.
 func (c *Client) Vouch(ctx context.Context, node *api.NodeStatus) error {
 	if node.GetBoot() == 0 {
 		return invalid("the status of %q names no boot: the node may run an older release", node.GetAddress())

@@ -33,6 +33,24 @@ The review's reproductions, on real processes:
 
 Our own first test of this passed on the old code, twice over. It counted the events of all shards together, and its writes ended before the new disk had become a replica. It now takes the poorest shard and writes throughout the refill, and the old code goes from 224 events to 125.
 
+## The second time: order is a hint, and cost is counted
+
+A second review broke it again. Two small repairs could share a file if they were within a 64th of the time that the log covered. After a quiet day that was 22 minutes, and giving up the file took the history from 14,424 events to 3,200. And a peer whose wall clock had stepped an hour gave ages that put half of the shards first.
+
+This time we began with a property test on the real Store: random appends, absences, repairs, quiet times, restarts and new disks, with true ages or with random ones and shifted file numbers. It wants the records that are left to fill 70% of the limit, which is three quarters less the framing.
+
+| | seeds that fail, of 30 | least history left |
+| --- | --- | --- |
+| the old choice of files | 21 | 0% |
+| the review's fix: repairs share a file only within 100 ms | 18 | 0% |
+| **count what a file costs** | 0, and 0 of 600 | 70% or more |
+
+So the slack was not the wrong rule. That was to take a file's number for what it costs. No number can be right for a live file with records from before and after an absence: all that repair fetches for the gap lies between its ends. `excess.go` now tries the files in order, but adds up from offsets what each would take with it. It passes over one that reaches into more than three files while any other will do, and never leaves less than three quarters of the limit. Sidecars have each span's bytes for this. The price is that the log may stay over its limit while records below the horizon share files with newer ones. The test allows a quarter.
+
+Offsets say nothing about the order between shards, so that still needs ages on which peers agree. The log no longer reads the wall clock. We rejected two clocks by reasoning. One that only goes on from the newest file loses each node's own time down, so peers differ as they did after a step. One that counts bytes differs between nodes with different loads. The clock that we built goes on from the newest file, and catches up with any peer's that is ahead, from heartbeats.
+
+Repairs now share a file unless another file lies between their ages, which bounds the small files by the number of others. We guessed that counting costs made the rule for equal ages needless, and removed it: its test then gave up 72 records where 30 were too many. It is back, and goes by offsets.
+
 ## Room
 
 Repair checks for room before each page, and the Store polls the free space after each. It leaves the reserve plus a tenth of the node's own log. We did not use a share of the whole disk, because a small cluster on a laptop that is 92% full would then never repair.

@@ -63,7 +63,19 @@ asking its keeper. If the keeper is running but cut off, never hears from that b
 while the third voter is down, it hands over a stale farewell. Nothing that those two know tells this from the harmless case. So the
 operator also says that the absent nodes are stopped, and the command refuses while it sees running nodes that can't reach each other.
 
-Damage is remembered only for the boot that found it, so a second restart makes such a node fit to be vouched for again.
+At first, damage was remembered only for the boot that found it, and we noted that in a parenthesis. An independent review showed what it costs:
+restart a damaged node twice, vouch truthfully, and an acknowledged offset is given out again. The first boot had rewritten the sidecar, so the second found nothing.
+
+Now the data directory has an empty file, `sound`, which is removed before any evidence is. We first thought of a marker that is written on finding damage.
+But a node must start on a full disk, where it can remove a file and may be unable to make one. A lost file also errs on the safe side this way.
+
+The node puts the file back when a vouched boot could no longer mislead anyone:
+
+- It has passed the restart check, and synced all that the epoch store's leader has. That makes up for lost votes and entries.
+- No open epoch names an earlier boot of it, and it holds all that this boot has synced of the others. "Ready, with no repair backlog", which the review suggested, is not enough: a restarted replica of an epoch that can't close is both.
+- It has no repair backlog. By our reading safety doesn't need this, since a closed epoch's end is in the map. We kept it so that "damaged" ends when the fault model says that a bad disk does. The price is that such a node can't be vouched for during its repair.
+
+Damage to a file's last batch, after a crash, looks like a torn write and can never be found. So the operator now also says that no disk has lost data.
 
 ## A hole in the old check
 

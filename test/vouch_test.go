@@ -2,11 +2,14 @@ package test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
 )
 
@@ -96,4 +99,46 @@ func TestACleanRestartBesideADeadNodeNeedsNoOperator(t *testing.T) {
 	for _, stream := range c.appendToEveryShard("after") {
 		c.expect("before on-two after", stream)
 	}
+}
+
+// The first start rewrites the index of the file that was cut short, so the second finds nothing wrong.
+func TestANodeThatHasFoundDamageIsNotVouchedForAfterAnotherRestart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	check(t, c.WaitRepaired(deadline(t)))
+	absent, damaged, stale := c.Node(0), c.Node(1), c.Node(2)
+	stale.Kill()
+	c.run("append", "orders", "acknowledged")
+	absent.Kill()
+	check(t, damaged.Stop(deadline(t)))
+	files, err := filepath.Glob(filepath.Join(damaged.Dir, "log", "*.log"))
+	check(t, err)
+	for _, file := range files {
+		check(t, os.Truncate(file, 5))
+	}
+
+	check(t, stale.Start())
+	var status *api.NodeStatus
+	for range 2 {
+		damaged.Kill()
+		check(t, damaged.Start())
+		eventually(t, "the node answers", func() bool {
+			status, err = damaged.Status(deadline(t))
+			return err == nil
+		})
+	}
+	cl, err := client.New(client.Config{Addrs: []string{damaged.Addr}, Timeout: patience})
+	check(t, err)
+	defer cl.Close()
+	if err := cl.Vouch(deadline(t), status); err == nil || !strings.Contains(err.Error(), "has lost data") {
+		t.Fatalf("vouching for the damaged node gave %v", err)
+	}
+
+	check(t, absent.Start())
+	c.run("append", "orders", "later")
+	c.expect("acknowledged later", "orders")
+	eventually(t, "the damage is mended", func() bool {
+		status, err := damaged.Status(deadline(t))
+		return err == nil && !status.DiskDamaged
+	})
 }

@@ -13,7 +13,8 @@ import (
 
 const vouchRisk = `By vouching, you say that:
   - no running node's disk was restored from a snapshot or a copy since the cluster was
-    last healthy (stop any node whose disk was), and
+    last healthy (stop any node whose disk was),
+  - no disk has lost data: a node can't tell damage to its last write from a power cut, and
   - the absent nodes are stopped, and not just cut off from the others.
 If you are wrong, acknowledged writes can vanish, and nothing will report it.`
 
@@ -30,7 +31,8 @@ This command is the other: it needs no leader and restarts nothing.
 ` + vouchRisk + `
 
 Your word holds for each node until it next restarts, and a node that has found damage
-on its disk refuses it. The absent nodes stay members, and may come back at any time.
+on its disk refuses it until that is repaired. The absent nodes stay members, and may
+come back at any time.
 
 Without --yes it only lists the nodes that would be vouched for.`,
 		Example: `  tideline vouch

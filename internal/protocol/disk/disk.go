@@ -121,7 +121,14 @@ type Disk interface {
 	SaveRaft(item []byte, replace bool, done func())
 
 	Usage() Usage
-	// Damaged reports whether any damage has been found since the disk began to
-	// open. What a crash leaves half written is not damage.
-	Damaged() bool
+
+	// Damage is 0 unless the disk has lost data, in this boot or an earlier one, since
+	// ClearDamage. Each finding gives it a new value. What a crash leaves half written
+	// is not damage.
+	Damage() uint64
+	// MarkDamaged is a finding by the protocol. It is synced before any later SaveRaft is.
+	MarkDamaged()
+	// ClearDamage makes Damage 0, if it still has the given value and there is room to
+	// sync that. Either way it calls done.
+	ClearDamage(finding uint64, done func())
 }

@@ -171,6 +171,6 @@ func (s *Store) inherit(farewell *peer.Farewell) {
 	if term, index := s.log.last(); older(term, index, farewell.LastTerm, farewell.LastIndex) {
 		s.host.Count(tally.FarewellShowedOldDisk)
 		s.host.Log.Warn("this disk lacks entries of the epoch store that it had when the node stopped: it is an old copy, or damaged")
-		s.host.DiskLacksData = true
+		s.host.Disk.MarkDamaged()
 	}
 }

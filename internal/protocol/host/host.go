@@ -20,8 +20,6 @@ type Host struct {
 	Map *shardmap.Map
 	// Vouched is set once an operator has said that this boot's disk is not an old copy.
 	Vouched bool
-	// DiskLacksData is set once the protocol has proof that the disk has lost something.
-	DiskLacksData bool
 
 	Now   func() time.Duration
 	Rand  *rand.Rand
@@ -36,8 +34,8 @@ func (h *Host) ID() shardmap.NodeID { return h.From.Node }
 // Self returns the name that a segment would have for this node.
 func (h *Host) Self() shardmap.Replica { return h.From.Replica() }
 
-// DiskDamaged reports whether this boot has found that its disk has lost something.
-func (h *Host) DiskDamaged() bool { return h.DiskLacksData || h.Disk.Damaged() }
+// DiskDamaged reports whether the disk is known to have lost something, and is not yet mended.
+func (h *Host) DiskDamaged() bool { return h.Disk.Damage() != 0 }
 
 // DiskTrusted reports whether what the disk lacks may be taken as never written. An
 // operator can't know of damage beforehand, so damage overrules the operator's word.

@@ -74,6 +74,8 @@ type Node struct {
 	waited   commitWaits
 	loads    loads
 
+	// clearingDamage is set while the disk has a ClearDamage under way.
+	clearingDamage bool
 	// toldToStop is when Leave was called, or 0.
 	toldToStop time.Duration
 
@@ -233,6 +235,7 @@ func (n *Node) tick(now time.Duration) {
 		n.lastSweep = now
 		n.watches.Sweep()
 		n.renewFullDiskAllowance()
+		n.clearMendedDamage()
 		n.sweepLeases(now)
 		n.balance(now)
 		for _, s := range n.shards {

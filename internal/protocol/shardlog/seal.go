@@ -55,6 +55,23 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 	}
 }
 
+// HoldsItsOpenEpochs reports whether the disk has all that this node has synced of the
+// open epochs, so that its answer to a seal would hide nothing. That can't be known of
+// an epoch whose replica was an earlier boot.
+func (l *Log) HoldsItsOpenEpochs() bool {
+	for _, s := range l.shards {
+		open := s.Info().Open()
+		if _, named := open.On(l.ID()); !named {
+			continue
+		}
+		synced := record.Range{From: max(open.Start, s.Horizon()), To: s.synced}
+		if !s.isReplica || len(l.Disk.Held(s.ID, open.Epoch).Gaps(synced)) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
 func (s *Shard) onSealed(from peer.Sender, m peer.Sealed) {
 	r := s.recovery
 	replica, named := s.segment.On(from.Node)

@@ -73,8 +73,7 @@ func openCheckpoints(e *env) (*checkpoints, error) {
 		}
 		next, data, err := readCheckpoint(c.dir, shard)
 		if isDamage(err) {
-			c.reportDamage(c.dir.join(name), err)
-			return nil
+			return c.reportDamage(c.dir.join(name), err)
 		} else if err == nil {
 			c.remember(shard, next, data)
 		}
@@ -110,10 +109,13 @@ func (c *checkpoints) load(shard record.ShardID) []byte {
 		err = fmt.Errorf("checkpoint is at %d, not %d", next, want.next)
 	}
 	if err != nil {
-		c.reportDamage(c.dir.join(checkpointName(shard)), err)
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		delete(c.good, shard)
+		forget := func() error {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			delete(c.good, shard)
+			return nil
+		}
+		c.attempt(func() error { return c.cureDamage(c.dir.join(checkpointName(shard)), err, forget) })
 		return nil
 	}
 	return data

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -119,6 +120,9 @@ func testHarm(t *testing.T, harm func(*machine, placedRun) func(placedRun) bool,
 	m.PowerCut()
 	if !disktest.Holds(m, kept) {
 		t.Fatal("a restart changed what is held")
+	}
+	if m.store.Damage() == 0 {
+		t.Fatal("a restart hid the damage")
 	}
 
 	for _, run := range lost {
@@ -297,13 +301,61 @@ func TestADiskIsDamagedOnceOpenFindsHarmButNotAfterAPowerCut(t *testing.T) {
 	m := newMachine(t)
 	runs := fillPlaced(m, 50)
 	m.PowerCut()
-	if m.store.Damaged() {
+	if m.store.Damage() != 0 {
 		t.Fatal("a power cut counts as damage")
 	}
 	m.stop()
 	harms["cut short"](m, runs[25])
 	m.start()
-	if !m.store.Damaged() {
+	if m.store.Damage() == 0 {
 		t.Fatal("a file that was cut short does not count as damage")
+	}
+}
+
+// The power fails at each step of the boot that finds the damage, and the next boot may find no evidence.
+func TestDamageIsRememberedBeforeItsEvidenceIsErased(t *testing.T) {
+	for name, harm := range map[string]func(*machine, placedRun){
+		"a log file is cut short": func(m *machine, v placedRun) { harms["cut short"](m, v) },
+		"a log file is missing":   func(m *machine, v placedRun) { harms["missing"](m, v) },
+		"an identity":             func(m *machine, _ placedRun) { m.flip(identityNames[0], 15) },
+		"a checkpoint":            func(m *machine, _ placedRun) { m.flip(m.files(checkpointsDir, "")[0], 9) },
+		"the Raft log":            func(m *machine, _ placedRun) { m.flip(m.files(raftDir, ".sst")[0], 5) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			saveCheckpoint := func(done func()) { m.store.SaveCheckpoint(3, 10, []byte("state"), done) }
+			m.await(saveCheckpoint)
+			m.await(func(done func()) { m.store.SaveRaft([]byte("item"), false, done) })
+			runs := fillPlaced(m, 30)
+			m.restart() // Moves the item into a table.
+			m.stop()
+			harm(m, runs[5])
+			m.must(m.root().sub(logDir).sync()) // Or a power cut would undo the harm.
+
+			var mu sync.Mutex
+			var images []vfs.FS
+			mem := m.fs.(*vfs.MemFS)
+			snapshot := func(op errorfs.Op) error {
+				if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+					mu.Lock()
+					defer mu.Unlock()
+					images = append(images, mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: m.rng}))
+				}
+				return nil
+			}
+			injecting(snapshot)(m)
+			m.start()
+			m.await(saveCheckpoint)
+			m.stop()
+
+			m.wrap = nil
+			for i, image := range append(images, mem) {
+				m.fs = image
+				if m.start(); m.store.Damage() == 0 {
+					t.Fatalf("a power cut at step %d of %d hid the damage", i, len(images))
+				}
+				m.stop()
+			}
+		})
 	}
 }

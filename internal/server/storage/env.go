@@ -23,6 +23,8 @@ type env struct {
 	// running is unset inside Open and RenewIdentity, while the node isn't running.
 	running atomic.Bool
 
+	sound soundness
+
 	failedMu sync.Mutex
 	failed   error
 
@@ -68,11 +70,6 @@ func (e *env) failure() error {
 	e.failedMu.Lock()
 	defer e.failedMu.Unlock()
 	return e.failed
-}
-
-func (e *env) reportDamage(path string, why error) {
-	e.damage.Add(1)
-	e.logger.Warn("found damage on the disk", "file", path, "error", why)
 }
 
 // deliver posts a callback, unless the Store is closing.

@@ -81,7 +81,9 @@ func openIdentity(e *env) (*identity, error) {
 		case errors.Is(err, ErrVersion):
 			return nil, err
 		case errors.Is(err, logfile.ErrDamaged):
-			e.reportDamage(e.dir.join(name), err)
+			if err := e.reportDamage(e.dir.join(name), err); err != nil {
+				return nil, err
+			}
 		case !errors.Is(err, fs.ErrNotExist):
 			unreadable = err
 		}
@@ -94,6 +96,10 @@ func openIdentity(e *env) (*identity, error) {
 		}
 		id := newIdentity(0)
 		if err := setAsideOrphans(e, orphanSuffix(id)); err != nil {
+			return nil, err
+		}
+		// A new member has been given nothing that it could have lost.
+		if err := e.clearDamage(e.sound.finding.Load()); err != nil {
 			return nil, err
 		}
 		return i, i.set(id)
@@ -151,8 +157,7 @@ func (i *identity) scrub() {
 	defer i.writing.Unlock()
 	for _, name := range identityNames {
 		if _, err := readIdentity(i.dir, name); isDamage(err) && i.failure() == nil {
-			i.reportDamage(i.dir.join(name), err)
-			err := i.dir.replace(name, encodeIdentity(i.get()))
+			err := i.cureDamage(i.dir.join(name), err, func() error { return i.dir.replace(name, encodeIdentity(i.get())) })
 			if err != nil && !isNoRoom(err) { // Without room, it waits for the next scrub.
 				i.fail(err)
 			}

@@ -80,7 +80,7 @@ type head struct {
 }
 
 // recordLog is the files of the log. Its locks are taken in this order:
-// file.work, head.writing, env.failedMu, catalog.mu.
+// file.work, soundness.changing, head.writing, env.failedMu, catalog.mu.
 type recordLog struct {
 	*env
 	dir     directory
@@ -117,8 +117,7 @@ func openLog(e *env) (*recordLog, error) {
 		if id, ok := parseFileName(name, logSuffix); ok {
 			l.catalog.addFile(newFile(id))
 		} else if isOrphanSidecar(name, names) {
-			l.reportDamage(l.dir.join(name), errLogMissing)
-			if err := l.dir.remove(name); err != nil {
+			if err := l.cureDamage(l.dir.join(name), errLogMissing, func() error { return l.dir.remove(name) }); err != nil {
 				return nil, err
 			}
 		}
@@ -155,13 +154,14 @@ func (l *recordLog) load(f *file) error {
 	if scanErr != nil {
 		return scanErr
 	}
+	save := func() error { return l.saveSidecar(f, index, size) }
 	// After a crash, a missing sidecar and a torn last batch are to be expected.
 	if !errors.Is(err, fs.ErrNotExist) {
-		l.reportDamage(l.dir.join(f.logName), err)
+		return l.cureDamage(l.dir.join(f.logName), err, save)
 	} else if index.Intact < index.End {
-		l.reportDamage(l.dir.join(f.logName), logfile.ErrDamaged)
+		return l.cureDamage(l.dir.join(f.logName), logfile.ErrDamaged, save)
 	}
-	return l.saveSidecar(f, index, size)
+	return save()
 }
 
 func (l *recordLog) readSummary(f *file) (logfile.Summary, error) {
@@ -241,9 +241,10 @@ func (l *recordLog) reindex(f *file, generation int, why error) {
 		l.logger.Warn("cannot check a log file", "error", err)
 		return
 	}
-	l.reportDamage(l.dir.join(f.logName), why)
 	f.generation++
-	l.attempt(func() error { return l.saveSidecar(f, index, size) })
+	l.attempt(func() error {
+		return l.cureDamage(l.dir.join(f.logName), why, func() error { return l.saveSidecar(f, index, size) })
+	})
 }
 
 // isDamage reports whether an error from reading a file is about the file, and

@@ -50,8 +50,7 @@ func (r *raftLog) open(readOnly bool) error {
 	case readOnly:
 		return nil // The database is missing or damaged, which the first save will find again.
 	}
-	r.reportDamage(r.dir.join(raftDir), err)
-	if err := r.startAgain(); err != nil {
+	if err := r.startAgain(err); err != nil {
 		return errors.Join(err, r.close())
 	}
 	return nil
@@ -99,10 +98,13 @@ func (r *raftLog) load(readOnly bool) error {
 	return r.dir.sync()
 }
 
-// startAgain sets the database aside and opens an empty one.
-func (r *raftLog) startAgain() error {
+// startAgain sets a damaged database aside and opens an empty one.
+func (r *raftLog) startAgain(why error) error {
 	_ = r.close() // It is damaged, so it may well complain.
 	path := r.dir.join(raftDir)
+	if err := r.reportDamage(path, why); err != nil {
+		return err
+	}
 	if err := r.dir.fs.RemoveAll(path + ".damaged"); err != nil {
 		return err
 	}
@@ -127,11 +129,10 @@ func (r *raftLog) save(items [][]byte, replace bool) error {
 		}
 	}
 	if r.db.damaged.Load() {
-		r.reportDamage(r.dir.join(raftDir), pebble.ErrCorruption)
 		if !replace {
 			items = slices.Concat(r.items, items)
 		}
-		if err := r.startAgain(); err != nil {
+		if err := r.startAgain(pebble.ErrCorruption); err != nil {
 			return err
 		}
 	}

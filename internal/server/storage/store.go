@@ -5,6 +5,7 @@
 //	tideline.lock           held while a Store is open
 //	sync-test               a block that is written only to time an idle disk
 //	identity.0, identity.1  format version, node id and cluster id, twice
+//	sound                   absent while the disk has damage that is not mended
 //	log/N-SALT.log          records of all shards; N orders the files by their records' age
 //	log/N-SALT.idx          the sidecar: the index of a closed log file
 //	checkpoints/SHARD.ckpt  each shard's checkpoint
@@ -24,7 +25,8 @@
 // scan the file again, and let the batches that still check out be its index
 // (reindex, in log.go). What is lost thereby leaves Held, and the node copies it
 // from a peer like anything else that it lacks. Nothing is mended in place, and
-// a restart never appends to an old file.
+// a restart never appends to an old file. That there was damage is remembered
+// until the node has made up for it (damage.go).
 //
 // A write or sync that fails stops the Store for good. The kernel may have
 // dropped the dirty pages, so a second sync that succeeded would prove nothing.
@@ -156,6 +158,9 @@ func open(o Options, t tuning) (*Store, error) {
 }
 
 func (s *Store) load() (err error) {
+	if err := s.loadSoundness(); err != nil {
+		return err
+	}
 	if s.identity, err = openIdentity(s.env); err != nil {
 		return err
 	}
@@ -305,8 +310,19 @@ func (s *Store) SaveRaft(item []byte, replace bool, done func()) {
 // Usage implements disk.Disk. It is up to a tick out of date.
 func (s *Store) Usage() disk.Usage { return s.space.usage() }
 
-// Damaged implements disk.Disk.
-func (s *Store) Damaged() bool { return s.damage.Load() > 0 }
+// Damage implements disk.Disk.
+func (s *Store) Damage() uint64 { return s.sound.finding.Load() }
+
+// MarkDamaged implements disk.Disk.
+func (s *Store) MarkDamaged() {
+	s.sound.note()
+	s.metadata.submit(func() { s.attempt(s.removeSoundFile) })
+}
+
+// ClearDamage implements disk.Disk.
+func (s *Store) ClearDamage(finding uint64, done func()) {
+	s.write(s.metadata, done, func() error { return s.clearDamage(finding) })
+}
 
 // write runs op on p, and posts done if it succeeds.
 func (s *Store) write(p *pool, done func(), op func() error) {

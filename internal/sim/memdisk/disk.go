@@ -16,7 +16,7 @@ type Queue int
 const (
 	Log       Queue = iota // Sync.
 	Reads                  // Read and LoadCheckpoint.
-	Small                  // SaveCheckpoint and SaveCluster.
+	Small                  // SaveCheckpoint, SaveCluster and ClearDamage.
 	Raft                   // SaveRaft.
 	Backfills              // Backfill.
 	Queues
@@ -43,8 +43,8 @@ type Disk struct {
 	driver  Driver
 	drew    bool // This boot drew the identity.
 	raftLog [][]byte
-	// foundBefore is how much damage had been found on the image when this boot began.
-	foundBefore int
+	// marks counts the calls of MarkDamaged that the image has yet to get.
+	marks int
 
 	unsynced    []record.Run
 	syncIsEmpty bool
@@ -64,7 +64,7 @@ var _ disk.Disk = (*Disk)(nil)
 
 // Open starts a boot on image. An image without an identity draws one from random.
 func Open(image *Image, volume *Volume, driver Driver, random *rand.Rand) *Disk {
-	d := &Disk{image: image, volume: volume, driver: driver, raftLog: slices.Clone(image.raft), foundBefore: image.damageFound}
+	d := &Disk{image: image, volume: volume, driver: driver, raftLog: slices.Clone(image.raft)}
 	if image.identity.Node == 0 {
 		image.identity.Node, d.drew = random.Uint64()|1, true
 		image.serial = cmp.Or(image.serial, image.identity.Node)
@@ -192,6 +192,7 @@ func (d *Disk) RaftLog() [][]byte { return d.raftLog }
 
 func (d *Disk) SaveRaft(item []byte, replace bool, done func()) {
 	d.save(Raft, uint64(len(item)), func() {
+		d.syncMarks()
 		if replace {
 			d.image.keepRaft(0)
 		}
@@ -200,7 +201,26 @@ func (d *Disk) SaveRaft(item []byte, replace bool, done func()) {
 	}, done)
 }
 
-func (d *Disk) Damaged() bool { return d.image.damageFound > d.foundBefore }
+func (d *Disk) Damage() uint64 {
+	if found := d.image.damageFound + d.marks; found > d.image.damageCleared {
+		return uint64(found)
+	}
+	return 0
+}
+
+// MarkDamaged puts off the sync for as long as it may.
+func (d *Disk) MarkDamaged() { d.marks++ }
+
+func (d *Disk) syncMarks() { d.image.damageFound, d.marks = d.image.damageFound+d.marks, 0 }
+
+func (d *Disk) ClearDamage(finding uint64, done func()) {
+	d.save(Small, 0, func() {
+		if d.Damage() == finding {
+			d.syncMarks()
+			d.image.damageCleared = d.image.damageFound
+		}
+	}, done)
+}
 
 // save starts a write that needs size bytes of room. One that replaces a file needs
 // them while the old file is still there.

@@ -32,8 +32,9 @@ type Image struct {
 	index       map[epochKey]*storedEpoch
 	checkpoints map[record.ShardID]checkpoint
 	raft        [][]byte
-	// damageFound counts the times that a read or a scrub has met damage.
-	damageFound int
+	// damageFound counts the times that a read or a scrub has met damage, or the node has
+	// marked some. damageCleared is what it was at the last ClearDamage.
+	damageFound, damageCleared int
 
 	logBytes, checkpointBytes, raftBytes uint64
 }

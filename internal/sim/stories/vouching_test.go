@@ -91,6 +91,49 @@ func TestANodeThatFindsDamageIsNotVouchedFor(t *testing.T) {
 	}
 }
 
+func TestDamageIsRememberedUntilItIsMended(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	writer, damaged, stale := s.cast()
+	epoch := s.Epoch(0)
+	lag := s.Drop(all(to(stale), records))
+	s.save("acknowledged")
+	writer.Crash()
+	damaged.Crash()
+	damaged.Disk.DamageRun(0, epoch, 0)
+	damaged.Disk.Scrub()
+	lag.Discard()
+
+	// The node catches up with the epoch store each time, and sees nothing to repair in an epoch that is still open.
+	for range 2 {
+		damaged.Restart()
+		s.Run(3 * time.Second)
+		s.expectCode(s.Dial(damaged).Send(&api.Request{Admin: damaged.Vouching()}), api.Code_INVALID)
+	}
+	writer.Start()
+	s.until(func() bool { return !damaged.Status().DiskDamaged })
+	s.expect(damaged.Status().RepairBacklog == 0, "the damage was forgotten before it was repaired")
+	damaged.Restart()
+	s.vouch(damaged)
+	s.end("acknowledged")
+}
+
+// Nothing on the disk shows the loss once the node has saved a Raft item.
+func TestALostRaftLogIsRememberedUntilItIsMended(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	_, damaged, _ := s.castVoters()
+	damaged.Crash()
+	damaged.Disk.DamageRaftLog(1 << 20)
+	damaged.Start()
+	s.until(func() bool { return damaged.Status().MapVersion > 0 })
+	s.Run(20 * time.Millisecond)
+	s.cutPower(s.Others(damaged)...)
+	s.expect(damaged.Status().DiskDamaged, "a restart has hidden the damage")
+	for _, n := range s.Others(damaged) {
+		n.Start()
+	}
+	s.until(func() bool { return !damaged.Status().DiskDamaged })
+}
+
 func TestVouchingIsNotAdvisedWhereItWouldLeaveNoQuorum(t *testing.T) {
 	t.Run("two voters are absent", func(t *testing.T) {
 		s := begin(t, sim.Config{Nodes: 5})

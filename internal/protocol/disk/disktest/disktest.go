@@ -40,6 +40,7 @@ func Run(t *testing.T, newMachine func(*testing.T) Machine) {
 		{"Clock", testClock},
 		{"Checkpoints", testCheckpoints},
 		{"RaftLog", testRaftLog},
+		{"DamageOutlivesABoot", testDamageOutlivesABoot},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(t, newMachine(t)) })
 	}
@@ -225,4 +226,30 @@ func testRaftLog(t *testing.T, m Machine) {
 			}
 		}
 	}
+}
+
+func testDamageOutlivesABoot(t *testing.T, m Machine) {
+	expect := func(damaged bool, when string) {
+		t.Helper()
+		if finding := m.Disk().Damage(); (finding != 0) != damaged {
+			t.Fatalf("%s, Damage is %d", when, finding)
+		}
+	}
+	m.PowerCut()
+	expect(false, "on a new disk")
+	m.Disk().MarkDamaged()
+	expect(true, "once it is marked")
+	Await(t, m, func(done func()) { m.Disk().SaveRaft([]byte("item"), false, done) })
+	m.PowerCut()
+	m.PowerCut()
+	expect(true, "two boots later")
+
+	earlier := m.Disk().Damage()
+	m.Disk().MarkDamaged()
+	Await(t, m, func(done func()) { m.Disk().ClearDamage(earlier, done) })
+	expect(true, "after an earlier finding is cleared")
+	Await(t, m, func(done func()) { m.Disk().ClearDamage(m.Disk().Damage(), done) })
+	expect(false, "after the last finding is cleared")
+	m.PowerCut()
+	expect(false, "a boot later")
 }

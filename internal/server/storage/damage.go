@@ -1,0 +1,79 @@
+package storage
+
+import (
+	"errors"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+)
+
+// Curing damage erases the evidence of it, and a later boot would take what the disk
+// lacks as never written. So the directory has an empty file that says that it is sound,
+// and loses that file before any cure. It is this way round because a full disk can
+// still remove a file.
+const soundName = "sound"
+
+// soundness is what a Store knows of damage, from this boot and earlier ones.
+type soundness struct {
+	// finding is 0 while the disk is sound, and otherwise the latest value of findings.
+	finding, findings atomic.Uint64
+	// changing keeps clearDamage apart from a cure.
+	changing sync.Mutex
+}
+
+func (s *soundness) note() { s.finding.Store(s.findings.Add(1)) }
+
+// loadSoundness takes up what earlier boots knew.
+func (e *env) loadSoundness() error {
+	_, err := e.dir.fs.Stat(e.dir.join(soundName))
+	if errors.Is(err, fs.ErrNotExist) {
+		e.sound.note()
+		return nil
+	}
+	return err
+}
+
+// reportDamage records damage for this boot and later ones. Unless it returns nil, the
+// evidence must be left as it is.
+func (e *env) reportDamage(path string, why error) error {
+	return e.cureDamage(path, why, func() error { return nil })
+}
+
+// cureDamage reports damage, and then runs cure, which must not wait for room.
+func (e *env) cureDamage(path string, why error, cure func() error) error {
+	e.damage.Add(1)
+	e.logger.Warn("found damage on the disk", "file", path, "error", why)
+	e.sound.changing.Lock()
+	defer e.sound.changing.Unlock()
+	e.sound.note()
+	// Until the cure has shown what is lost, the node may think that nothing is, and ask
+	// for the damage to be cleared. A second finding makes that request out of date.
+	defer e.sound.note()
+	if err := e.removeSoundFile(); err != nil {
+		return err
+	}
+	return cure()
+}
+
+func (e *env) removeSoundFile() error {
+	if err := e.dir.remove(soundName); err != nil {
+		return err
+	}
+	return e.dir.sync()
+}
+
+// clearDamage makes the disk sound, unless there has been a finding since the given one.
+func (e *env) clearDamage(finding uint64) error {
+	e.sound.changing.Lock()
+	defer e.sound.changing.Unlock()
+	if e.sound.finding.Load() != finding {
+		return nil
+	}
+	err := e.dir.replace(soundName, nil)
+	if isNoRoom(err) {
+		return nil // The node will ask again.
+	} else if err == nil {
+		e.sound.finding.CompareAndSwap(finding, 0)
+	}
+	return err
+}
