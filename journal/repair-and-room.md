@@ -45,7 +45,7 @@ This time we began with a property test on the real Store: random appends, absen
 | the review's fix: repairs share a file only within 100 ms | 18 | 0% |
 | **count what a file costs** | 0, and 0 of 600 | 70% or more |
 
-So the slack was not the wrong rule. That was to take a file's number for what it costs. No number can be right for a live file with records from before and after an absence: all that repair fetches for the gap lies between its ends. `excess.go` now tries the files in order, but adds up from offsets what each would take with it. It passes over one that reaches into more than three files while any other will do, and never leaves less than three quarters of the limit. Sidecars have each span's bytes for this. The price is that the log may stay over its limit while records below the horizon share files with newer ones. The test allows a quarter.
+So the slack was not the wrong rule. That was to take a file's number for what it costs. No number can be right for a live file with records from before and after an absence: all that repair fetches for the gap lies between its ends. `excess.go` now tries the files in order, but adds up from offsets what each would take with it. It passes over one that reaches into more than three files while any other will do, and never leaves less than three quarters of the limit. Sidecars have each span's bytes for this. The price is that the log may stay over its limit while records below the horizon share files with newer ones. The test allows a quarter. With 10,000 files of 256 spans, choosing one takes 3 ms and choosing half takes 0.5 s, on the janitor's goroutine.
 
 Offsets say nothing about the order between shards, so that still needs ages on which peers agree. The log no longer reads the wall clock. We rejected two clocks by reasoning. One that only goes on from the newest file loses each node's own time down, so peers differ as they did after a step. One that counts bytes differs between nodes with different loads. The clock that we built goes on from the newest file, and catches up with any peer's that is ahead, from heartbeats.
 

@@ -178,3 +178,16 @@ func TestTheLimitLeavesMostOfItselfWhateverHappens(t *testing.T) {
 		})
 	}
 }
+
+// The first file has records from before and after an absence, and the repaired ones between them make up the rest.
+func TestTheLogStaysOverItsLimitRatherThanLoseMostOfItsHistory(t *testing.T) {
+	m := newMachine(t, func(m *machine) { m.maxBytes = 64 << 10 })
+	m.appendSynced(kilobyteAt(1, 0))
+	m.appendSynced(kilobyteAt(3, 101))
+	gap := record.Run{Epoch: 2, First: 1, Records: slices.Repeat(kilobyteAt(2, 1).Records, 100)}
+	m.backfill(gap, 0)
+	m.restart()
+	if excess := m.store.Usage().Excess; len(excess) > 0 {
+		t.Fatalf("no file can go without nearly all the records, but the excess is %v", excess)
+	}
+}

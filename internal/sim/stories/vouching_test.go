@@ -111,10 +111,26 @@ func TestDamageIsRememberedUntilItIsMended(t *testing.T) {
 	}
 	writer.Start()
 	s.until(func() bool { return !damaged.Status().DiskDamaged })
-	s.expect(damaged.Status().RepairBacklog == 0, "the damage was forgotten before it was repaired")
 	damaged.Restart()
 	s.vouch(damaged)
 	s.end("acknowledged")
+}
+
+func TestDamageToAClosedEpochIsRememberedUntilItIsRepaired(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	writer, damaged, _ := s.cast()
+	epoch := s.Epoch(0)
+	s.save("old")
+	writer.Restart()
+	s.save("new")
+	s.Run(3 * time.Second)
+	repair := s.Drop(func(m sim.Message) bool { return m.To == damaged && len(m.Fetched) > 0 })
+	damaged.Disk.DamageRun(0, epoch, 0)
+	damaged.Disk.Scrub()
+	s.Run(time.Second)
+	s.expect(damaged.Status().DiskDamaged, "the damage was forgotten before it was repaired")
+	repair.Discard()
+	s.until(func() bool { return !damaged.Status().DiskDamaged })
 }
 
 // Nothing on the disk shows the loss once the node has saved a Raft item.
