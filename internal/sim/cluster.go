@@ -98,8 +98,6 @@ type Cluster struct {
 	time    timeline.Timeline
 	checker *check.Checker
 	newest  *shardmap.Map
-	// mapTerms has the Raft term of each version of the map that a node has had.
-	mapTerms map[uint64]uint64
 	digest   uint64
 
 	cuts      map[[2]*Node]bool
@@ -117,7 +115,7 @@ func New(t T, config Config) *Cluster {
 	config.Capacity = cmp.Or(config.Capacity, AmpleCapacity)
 	c := &Cluster{
 		Rand: rand.New(rand.NewPCG(config.Seed, 0)), Reached: map[string]int{},
-		t: t, config: config, cuts: map[[2]*Node]bool{}, mapTerms: map[uint64]uint64{},
+		t: t, config: config, cuts: map[[2]*Node]bool{},
 	}
 	c.checker = check.New(check.World{
 		Shards: config.Shards, Retention: config.Retention, MaxBytes: config.MaxBytes, Now: c.Now,
@@ -342,10 +340,7 @@ func (c *Cluster) observeMap(n *Node, previous, m *shardmap.Map) {
 	if c.checker.Waived() {
 		return
 	}
-	if term, seen := c.mapTerms[m.Version]; seen && term != m.Term {
-		c.Failf("P2: entry %d of the epoch store was committed in term %d, and again in term %d", m.Version, term, m.Term)
-	}
-	c.mapTerms[m.Version] = m.Term
+	c.checker.StorePublished(m.Version, m.Term)
 	for id, s := range m.Shards {
 		if previous != nil && previous.Shards[id] == s {
 			continue // Maps share the shards that a change has left alone.

@@ -67,6 +67,7 @@ func newProcess(n *Node) *process {
 		Count: func(branch string) { c.reach(n, branch) },
 
 		ClientLag: p.clientLag,
+		Applied:   c.checker.StoreApplied,
 	})
 	p.flushBy(c.Now())
 	return p

@@ -97,6 +97,8 @@ type World struct {
 	ClientLag func() time.Duration
 	// Count, if set, is told the name of each tally.Branch reached.
 	Count func(name string)
+	// Applied, if set, is told of each Raft entry that the epoch store applies.
+	Applied func(index, term uint64, data []byte)
 	// Tokens, if set, is told the cluster's tokens when they are first known, and when they change.
 	Tokens func(cluster uint64, tokens access.Tokens)
 }

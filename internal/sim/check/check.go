@@ -1,13 +1,14 @@
 // Package check holds a simulated cluster to Tideline's promises.
 //
-// It sees more than any client could: every run that reaches a disk, every map
-// that a node applies, and every response at the moment when a node sends it,
+// It sees more than any client could: every run that reaches a disk, every Raft entry
+// and map that a node applies, and every response at the moment when a node sends it,
 // even one that never arrives. From these the ledger works out each shard's one
 // true log, and one checker for each property compares what is said against it:
 //
 //	P1      saved.go    an acknowledged write is saved, once, at one position
 //	P1      keys.go     so are all the writes with one idempotency key
 //	P2      sealed.go   a sealed epoch stays sealed
+//	P2      store.go    all nodes apply the same Raft entries
 //	P3, L3  watches.go  a watch is exact or says resync, and only with cause
 //	L3      history.go  no record goes before the retention or a limit on bytes says so
 //	P4      reads.go    a read is right for its position, and no staler than it says
@@ -59,6 +60,7 @@ type Checker struct {
 	ledger  *ledger
 	saved   *saved
 	sealed  *sealed
+	store   *store
 	watches *watches
 	history *history
 	reads   *reads
@@ -70,6 +72,7 @@ type Checker struct {
 func New(w World) *Checker {
 	l := newLedger(w)
 	c := &Checker{ledger: l, saved: newSaved(l), sealed: newSealed(l), reads: &reads{l}, leases: newLeases(l)}
+	c.store = &store{l, map[uint64]storeEntry{}}
 	c.watches = &watches{l, c.reads}
 	c.history = &history{l, map[uint64][]storedRun{}}
 	c.expiry = &expiry{leases: c.leases}
