@@ -326,11 +326,8 @@ func (c *Cluster) observeMap(n *Node, previous, m *shardmap.Map) {
 		c.Failf("%v has founded a second cluster", n)
 	}
 	if c.newest == nil || m.Version > c.newest.Version {
-		// A writer that is removed without a drain stops at once, as in a crash.
-		for _, s := range m.Shards {
-			if w := s.Open().Writer().Node; c.newest != nil && c.newest.Has(w) && !m.Has(w) {
-				c.disturb()
-			}
+		if c.newest != nil {
+			c.noteUnplannedChanges(m)
 		}
 		c.newest = m
 		if c.tracing() {
@@ -349,5 +346,23 @@ func (c *Cluster) observeMap(n *Node, previous, m *shardmap.Map) {
 			c.checker.Opened(record.ShardID(id), segment.Epoch, segment.Start)
 		}
 		c.checker.Trimmed(record.ShardID(id), s.Horizon)
+	}
+}
+
+// noteUnplannedChanges tells the checkers of the writers that lose their shards in
+// the map that follows the newest, though no script has struck them.
+func (c *Cluster) noteUnplannedChanges(m *shardmap.Map) {
+	for id, s := range m.Shards {
+		was, open := c.newest.Shards[id].Open(), s.Open()
+		// A writer that is removed without a drain stops at once, as in a crash.
+		if w := open.Writer().Node; c.newest.Has(w) && !m.Has(w) {
+			c.disturb()
+		}
+		if open.Epoch == was.Epoch || open.Writer().Node == was.Writer().Node || open.Reason != shardmap.WriterDiskFull {
+			continue
+		}
+		if former := c.NodeOf(was.Writer().Node); former != nil && former.Running() && former.process.disk.ReportedFull() {
+			c.checker.TakenFromFullDisk(record.ShardID(id), open.Epoch)
+		}
 	}
 }

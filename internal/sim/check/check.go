@@ -75,7 +75,7 @@ func New(w World) *Checker {
 	c.store = &store{l, map[uint64]storeEntry{}}
 	c.watches = &watches{l, c.reads}
 	c.history = &history{l, map[uint64][]storedRun{}}
-	c.expiry = &expiry{leases: c.leases}
+	c.expiry = &expiry{leases: c.leases, takeovers: make([]epochStart, w.Shards)}
 	l.onCommit = func(e *entry) {
 		c.saved.committed(e)
 		c.leases.committed(e)

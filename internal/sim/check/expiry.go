@@ -21,11 +21,20 @@ type expiry struct {
 	*leases
 	calm time.Duration // From when the cluster is known to be free of faults.
 	held time.Duration // When a node last saw a mass silence.
+	// takeovers has, for each shard, the latest epoch that took it from a writer with a full disk.
+	takeovers []epochStart
 }
 
 // Disturbed notes that faults may hold up expiry until the given time. Every
 // lease may live for a full TTL after that.
 func (c *Checker) Disturbed(until time.Duration) { c.expiry.calm = max(c.expiry.calm, until) }
+
+// TakenFromFullDisk notes that an epoch has just taken a shard from a writer whose disk is
+// full. A calm cluster can fill a disk by itself, but that change of writer isn't planned, so
+// the shard's earlier leases may start their TTL afresh, and have at least the grace.
+func (c *Checker) TakenFromFullDisk(shard record.ShardID, epoch record.Epoch) {
+	c.expiry.takeovers[shard] = epochStart{epoch: epoch, opened: c.ledger.Now()}
+}
 
 // MassSilence notes that a node holds expiry because most of its leases are silent. That
 // is the only doubt that a calm cluster may have.
@@ -56,7 +65,9 @@ func (c *Checker) Tick() {
 		if c.expiry.held > 0 && c.expiry.held+grace > heard {
 			allowed += holdTTLs*l.ttl + grace
 		}
-		if silent := c.ledger.Now() - max(heard, c.expiry.calm); l.ended == nil && silent > allowed {
+		takeover := c.expiry.takeovers[l.registered.shard]
+		restarted := l.registered.Epoch < takeover.epoch && c.ledger.Now()-takeover.opened <= max(allowed, grace+lateness)
+		if silent := c.ledger.Now() - max(heard, c.expiry.calm); l.ended == nil && silent > allowed && !restarted {
 			c.ledger.failf("L1", "%v is live after %v of silence in a calm cluster", l, silent)
 		}
 	}

@@ -64,6 +64,9 @@ func (d *Disk) Usage() disk.Usage {
 	return *u
 }
 
+// ReportedFull reports whether Usage last called the disk full. Unlike Usage, it changes nothing.
+func (d *Disk) ReportedFull() bool { return d.usage.Full }
+
 // excess returns the floors that would drop the oldest runs, until the log is within limit.
 func (im *Image) excess(limit uint64) map[record.ShardID]disk.Floor {
 	var runs []*storedRun
