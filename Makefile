@@ -43,7 +43,7 @@ sim-long:
 sim-flap:
 	go run ./cmd/tideline-sim -flap $(HOURS)h $(if $(SEED),-seed $(SEED))
 
-# sim-mutants breaks each rule of the protocol in turn, and wants a seed to fail.
+# sim-mutants breaks each rule of the protocol in turn, and wants a seed or a story to fail.
 RULES ?= .*
 sim-mutants:
 	go run ./cmd/tideline-sim -mutants '$(RULES)' -seeds $(SEEDS)

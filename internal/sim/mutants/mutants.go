@@ -1,7 +1,8 @@
 // Package mutants shows that the simulator bites. Each mutant breaks one of the
 // protocol's rules by a small edit of the source, and the simulator must then
-// find a seed that fails. The edits reach the compiler as an overlay, so the
-// production code has no switches and the working tree is never touched.
+// find a seed that fails, or fail the story that Stories names. The edits reach the
+// compiler as an overlay, so the production code has no switches and the working tree
+// is never touched.
 // Heuristics uses the same means to show that each heuristic has a test that needs it.
 package mutants
 

@@ -17,6 +17,17 @@ func TestEveryMutantStillApplies(t *testing.T) {
 	}
 }
 
+func TestEveryStoryExistsAndHasItsMutant(t *testing.T) {
+	for name, story := range Stories {
+		if !slices.ContainsFunc(All, func(m Mutant) bool { return m.Name == name }) {
+			t.Errorf("no mutant is named %s", name)
+		}
+		if !slices.Contains(testsOf(t, story.Package), story.Run) {
+			t.Errorf("mutant %s: there is no story %s", name, story.Run)
+		}
+	}
+}
+
 // Only "make heuristics" runs the tests without the heuristics.
 func TestEveryHeuristicStillAppliesAndHasItsTest(t *testing.T) {
 	seen := map[string]bool{}

@@ -90,6 +90,25 @@ var All = []Mutant{
 		{"protocol/epochstore/farewell.go", "s.askAt(r.keeper)", "s.ask()"},
 		{"protocol/epochstore/farewell.go", "s.askAt(keeper)", "s.ask()"},
 	}},
+	{"8h", "the restart check has no second round", []Edit{
+		{"protocol/epochstore/check.go", "s.fence = s.highestTerm() + 1", "s.behind = true; s.startRaft(s.highestTerm() + 1)"},
+		{"protocol/epochstore/check.go", "s.needsFence() && ", "s.raft == nil && s.log.savingSince == 0 && "},
+	}},
+	{"8i", "answers from before the fence count for the second round", []Edit{
+		{"protocol/epochstore/check.go", "return s.unheardFrom(s.fence)", "return s.unheardFrom(0)"},
+	}},
+	{"8j", "a node answers a pre-vote without moving to the candidate's term", []Edit{
+		{"protocol/epochstore/raft.go", "s.followCandidate(m)", ""},
+	}},
+	{"8k", "one of two voters doesn't wait for a third that may have been promoted", []Edit{
+		{"protocol/epochstore/check.go", "len(voters) >= shardmap.Voters", "true"},
+	}},
+	{"8l", "a candidate counts a pre-vote for the term before", []Edit{
+		{"protocol/epochstore/raft.go", "s.isStalePreVote(m)", "false"},
+	}},
+	{"8m", "a late answer to the first round replaces one to the second", []Edit{
+		{"protocol/epochstore/standing.go", "standing.Term < s.fence && s.fence <= last.Term", "false"},
+	}},
 	{"9a", "a lost disk counts as a replica that has nothing", []Edit{
 		{"protocol/shardlog/end.go", "lost++", "certain++"},
 	}},

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 )
 
-// Sweep plays count seeds from first on, on every core, and yields their
-// outcomes as they finish.
+// Sweep plays count seeds from first on, on every core. It yields their outcomes in
+// the order of the seeds, so that the first failure is the same on any machine.
 func Sweep(first, count uint64) iter.Seq[Outcome] {
 	return func(yield func(Outcome) bool) {
 		var taken atomic.Uint64
@@ -25,9 +25,18 @@ func Sweep(first, count uint64) iter.Seq[Outcome] {
 			workers.Wait()
 			close(outcomes)
 		}()
-		wanted := true
+		finished, next, wanted := map[uint64]Outcome{}, first, true
 		for outcome := range outcomes {
-			if wanted = wanted && yield(outcome); !wanted {
+			finished[outcome.Seed] = outcome
+			for wanted {
+				due, ok := finished[next]
+				if !ok {
+					break
+				}
+				delete(finished, next)
+				wanted, next = yield(due), next+1
+			}
+			if !wanted {
 				taken.Store(count)
 			}
 		}

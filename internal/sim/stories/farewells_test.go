@@ -166,6 +166,24 @@ func TestAFarewellIsGoodForOneBootOnly(t *testing.T) {
 	}
 }
 
+// The next boot goes on with the keeper, unseen by the third voter. A copy of the farewell there would be stale.
+func TestAFarewellHasOneKeeper(t *testing.T) {
+	s := begin(t, sim.Config{})
+	_, stopped, _ := s.castVoters()
+	kept := s.overhear(func(m sim.Message) bool { return standings(m) && m.Standing.HoldsFarewell })
+	stopped.Stop()
+	s.expect(len(*kept) > 0, "nobody holds a farewell")
+	keeper, old := (*kept)[0].From, stopped.Disk.Clone()
+	third := s.Others(stopped, keeper)[0]
+
+	s.Isolate(third)
+	stopped.Start()
+	s.until(func() bool { return slices.Contains(s.Replicas(0), stopped) && !slices.Contains(s.Replicas(0), third) })
+	s.save("without the third")
+	s.expectWaitAfterRollback(stopped, old, keeper)
+	s.end("without the third")
+}
+
 // If this boot could go on with the third voter, the keeper's farewell would be stale.
 func TestABootThatTheKeeperNeverSawTakesNoPart(t *testing.T) {
 	s := begin(t, sim.Config{})

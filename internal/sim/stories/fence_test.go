@@ -29,7 +29,6 @@ func TestARolledBackVoterHearsFromAFourthThatMayLead(t *testing.T) {
 			break
 		}
 	}
-	s.WaivePromises() // To show what a client sees.
 	s.save("before")
 	x, a := s.Leader(), s.Writer(0)
 	b := slices.DeleteFunc(s.Voters(), func(n *sim.Node) bool { return n == x || n == a })[0]
@@ -94,7 +93,6 @@ func demoteUnawares(t *testing.T) (s *story, a, x, b, d, e *sim.Node, old *memdi
 			break
 		}
 	}
-	s.WaivePromises() // To show what a client sees.
 	s.save("before")
 	a = s.Leader()
 	others := slices.DeleteFunc(s.Voters(), func(n *sim.Node) bool { return n == a })
@@ -186,6 +184,7 @@ func TestARolledBackVoterOutlivesADemotedOneThatStands(t *testing.T) {
 	s.Mend(x, a)
 	s.Mend(x, b)
 	s.Drop(all(from(x, a), to(b), raft))
+	s.Drop(all(to(b), maps)) // With a newer map, b would refuse d's older log.
 	x.Start()
 	s.Run(150 * time.Millisecond)
 	s.Cut(x, b)

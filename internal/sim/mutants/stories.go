@@ -1,0 +1,62 @@
+package mutants
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+// Stories names a story for each mutant that random seeds catch seldom or never. Any
+// change of the protocol's timing plays every seed differently, and might lose the few
+// that reach such a rule. A story goes there on purpose.
+var Stories = map[string]Test{
+	"8d":  story("TestAFarewellIsGoodForOneBootOnly"),
+	"8f":  story("TestAFarewellKeepsAnOldDiskFromElectingAStaleKeeper"),
+	"8g":  story("TestAFarewellHasOneKeeper"),
+	"8h":  story("TestARolledBackVoterOutlivesADemotedOneThatLeads"),
+	"8i":  story("TestAFenceCountsOnlyOnceItIsSynced"),
+	"8j":  story("TestARolledBackVoterOutlivesADemotedOneThatStands"),
+	"8k":  story("TestARolledBackVoterHearsFromOneThatMayHaveBeenPromoted"),
+	"8l":  story("TestARepeatedPreVoteCountsForOneTermOnly"),
+	"8m":  story("TestALateAnswerToTheFirstRoundHidesNoCommit"),
+	"12a": story("TestADeposedWriterAcknowledgesNoRenewal"),
+	"13":  story("TestALeaseWhoseExpiryIsOnItsWayIsNotRenewed"),
+	"15a": story("TestAWriterThatIsCutOffWithAFollowerEvictsNobody"),
+	"15c": story("TestAWriterThatIsBehindOnItsClientsEvictsNobody"),
+}
+
+// storySeeds is how many timings of a story a mutant must survive. A race
+// that a story sets up doesn't end in a wrong answer under each of them.
+const storySeeds = 30
+
+var firstPanic = regexp.MustCompile(`(?m)^(panic: .*)`)
+
+// Tell plays a story with the mutant's edits in the module at root, keeping its files in dir.
+// It returns the first seed with which the story fails only because of them, and how it fails.
+func (m Mutant) Tell(story Test, root, dir string) (seed int, failure string, err error) {
+	overlay, err := m.overlay(root, dir)
+	if err != nil {
+		return 0, "", err
+	}
+	for seed := range storySeeds {
+		seedFlag := fmt.Sprint("-seed=", seed)
+		broken, err := story.run(root, "-overlay", overlay, seedFlag)
+		if err == nil {
+			continue
+		}
+		if !strings.Contains(broken, "--- FAIL") {
+			return 0, "", fmt.Errorf("the story doesn't run:\n%s", broken)
+		}
+		if sound, err := story.run(root, seedFlag); err != nil {
+			return 0, "", fmt.Errorf("the story fails without the mutant too:\n%s", sound)
+		}
+		for _, pattern := range []*regexp.Regexp{firstComplaint, firstPanic} {
+			if match := pattern.FindStringSubmatch(broken); match != nil {
+				return seed, match[1], nil
+			}
+		}
+		return seed, "", nil
+	}
+	return 0, "", errors.New("the story passes with the mutant")
+}
