@@ -11,7 +11,8 @@ We weighed three rules on paper, and built the last.
 
 - **A reserve for the admin and the peers.** Two ordinary tokens can still shut out a third.
 - **A caller may hold no more than it leaves free.** That needs no eviction. But for things that are held for long, callers that come one after another take a half, a quarter and so on, and a dozen leave nothing.
-  We use it only in the inbox, where everything drains within a few turns.
+  For a node's connections and buffers we use it only in the inbox, where everything drains within a few turns.
+  But a shard's registrations, saved cursors and idempotency keys follow it too (package `fairshare`), and those are held longest of all. They can't be evicted without breaking a promise, so there a dozen greedy tokens can leave next to nothing for the rest.
 - **Take room back from whoever holds most.** Every caller can get an equal share, the admin too, with no special case. The price is that everything that is charged must say how to end it.
 
 Things that only wait for the caller, such as half-sent requests and unread answers, evict the caller's own oldest instead of refusing.

@@ -1,7 +1,7 @@
 # Tests that were changed after they failed
 
-When a fault test fails, we fix the system. If the test was wrong, its replacement must be as strict, and someone who didn't
-write the change checks it. These are the verdicts of that check. Those that give no count come from reading the change.
+When a fault test fails, we fix the system. If the test was wrong, its replacement must be as strict, and an independent
+review checks the change. These are the verdicts of that check. Those that give no count come from reading the change.
 
 ## Too loose, and tightened
 
@@ -46,7 +46,7 @@ removed node writes a shard.
 
 ## The check of a check
 
-8a70d01 tightened the simulator's last appends (`requireWrites`), and then widened them after 5 of 300 seeds failed. So it needed a verdict from someone else.
+8a70d01 tightened the simulator's last appends (`requireWrites`), and then widened them after 5 of 300 seeds failed. So it needed an independent review.
 
 **The widening is sound, and stricter than what 8a70d01 replaced.** A shard that has forgotten whether an earlier attempt was stored can neither acknowledge the retry, nor refuse it, nor store it again, so "outcome unknown" is the only right answer. The excuse buys no time: every shard must still acknowledge an append within the same 10 s, and the excused append is still held to P1. A third of the seeds have the real table, and get no such excuse.
 
@@ -63,7 +63,7 @@ ends. The checker is unchanged. The change also raised the limit on a stop from 
 
 ## The rewrite of the hot path
 
-Every test and checker that changed between efe5c02 and 51517f0 was read by someone who wrote none of those changes.
+Every test and checker that changed between efe5c02 and 51517f0 was read in an independent review.
 
 | change | verdict |
 | --- | --- |
@@ -75,7 +75,7 @@ Every test and checker that changed between efe5c02 and 51517f0 was read by some
 | the inbox refuses an input, where it used to make it wait | As strict about the new rule: the same number fit, one more doesn't, and the order holds. |
 | the poller's and transport's tests, the tables of producers and attempts, `accept-loss` | They follow new interfaces, and assert the same. The poller's echo and the sample envelope check a little more. |
 
-Two later changes were checked by someone else again.
+Two later changes had an independent review of their own.
 
 | change | verdict |
 | --- | --- |
@@ -93,7 +93,7 @@ That account is inferred from the times, and was then staged. Four cuts that eac
 The injector now reports when a frozen node put up its end, and that node's links count as cut only from then. Its pause still counts until it wakes, and every other link from the start. So P4d
 is checked on both sides of the wake, and no longer for a request that spans it. The schedule and the checker's rule are unchanged. The staged cuts then passed 3 runs of 3.
 
-Someone else then checked the change, 091f70f. **The test was wrong, but its replacement was too loose in one case, and has been tightened.**
+An independent review then checked the change, 091f70f. **The test was wrong, but its replacement was too loose in one case, and has been tightened.**
 
 - **No breach is hidden.** Node 1's records could reach a second replica, so P4d didn't apply, and a correct system could fail. The five staged violations that the log details were all sent in the cut's first 63 ms,
   and node 0 had about 130 ms left to sleep. The original seed was not played again, so its account remains an inference.
@@ -108,7 +108,7 @@ Seed 30660261 later failed in the same way at f71e767, under the old rule: node 
 
 ## After the shorter timeout
 
-Four changes were checked by someone who wrote none of them. Each rule was broken on purpose, to see whether its test noticed.
+An independent review checked four changes. Each rule was broken on purpose, to see whether its test noticed.
 
 | change | verdict |
 | --- | --- |
@@ -121,7 +121,7 @@ The audit still excuses more than it need in two ways, since a client can't see 
 
 ## Four last changes to the audit and the stories
 
-Each was read by someone who hadn't written it. None was broken on purpose again.
+An independent review read each. None was broken on purpose again.
 
 | change | verdict |
 | --- | --- |
@@ -131,7 +131,7 @@ Each was read by someone who hadn't written it. None was broken on purpose again
 
 ## Full disks, doubt, keys and the new detector
 
-The changes to existing tests, checkers, mutants and scenarios between f6971e2 and 9eccf4a were read by someone who wrote none of them. A verdict that names no run is from reading only.
+The changes to existing tests, checkers, mutants and scenarios between f6971e2 and 9eccf4a were read in an independent review. A verdict that names no run is from reading only.
 
 These were too loose, and have been tightened:
 

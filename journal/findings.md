@@ -1,7 +1,9 @@
 # What an independent review found
 
-After the first release, reviews from outside ran the cluster as an operator, a tenant and an attacker would. They broke none of the five promises inside the fault model, and found much else: our tests had asked only what we had thought of.
-Each row names a finding by its review (log, leases, machines, hostile, using it, code) and its number there. The half-failed machines are in [limping.md](limping.md).
+Once the first version worked, independent reviews ran the cluster as an operator, a tenant and an attacker would. They broke none of the five promises inside the fault model, and found much else: our tests had asked only what we had thought of.
+Each row begins with the review's subject (log, leases, machines, hostile, using it, code) and the finding's number. The reviews themselves are not in the repository, so the numbers only show which rows belong together. The half-failed machines are in [limping.md](limping.md).
+
+Two findings are **not mended**: with [a day of history](limits.md#a-day-of-history), a node's memory and its restart grow with its files, and a conditional append to a new stream takes seconds.
 
 ## History and disks
 

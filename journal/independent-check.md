@@ -37,7 +37,7 @@ The checker caught all 29 falsified records, on four different runs. It was not 
 
 ## The repeat after the last fixes
 
-A second person listed the promises afresh, and ran the audit on 24333c0, and again as more fixes landed: on 58c015a and, on loopback only, on 39a0db1. Of the implementation, they read only what [their verdicts on changed tests](changed-tests.md#the-check-of-a-check) needed. Saved cursors were promised and not checked, so the load now has them (D6), and there is a 30th lie. The README's list of what isn't checked grew by five rows.
+An independent review listed the promises afresh, and ran the audit on 24333c0, and again as more fixes landed: on 58c015a and, on loopback only, on 39a0db1. Of the implementation, it read only what [its verdicts on changed tests](changed-tests.md#the-check-of-a-check) needed. Saved cursors were promised and not checked, so the load now has them (D6), and there is a 30th lie. The README's list of what isn't checked grew by five rows.
 
 **Every promise was kept in every run, and every lie was caught in each of the eight runs that told them.** These are all the runs that were made. The loopback machine had a load average of about 100.
 
@@ -65,7 +65,7 @@ The virtual machines were of the same sizes as before, under the same load. Each
 
 ## The third check
 
-A third person listed the promises again after the hot path was rewritten, and read none of the implementation. The audit gained tokens (D7), two lost disks and `accept-loss` (D8), a wiped zone, a short retention, and nine lies. No check was loosened. The first run of `-loss` was abandoned: the script took the exit status of a dry `accept-loss` for a failure.
+An independent review listed the promises again after the hot path was rewritten, and read none of the implementation. The audit gained tokens (D7), two lost disks and `accept-loss` (D8), a wiped zone, a short retention, and nine lies. No check was loosened. The first run of `-loss` was abandoned: the script took the exit status of a dry `accept-loss` for a failure.
 
 **P1 to P5 held in every run. L2 broke in two, before it was fixed.**
 
@@ -98,7 +98,7 @@ On separate virtual machines, of the same sizes and under the same load as befor
 
 ## The fourth check
 
-A fourth person listed the promises again, and read none of the implementation. The audit now judges [how late a silent lease goes](../audit/README.md#when-a-silent-lease-is-due) (L1). The load gained updates by old holders, partial listings and watches that start at a listing, and there are two more lies. guarantees.md was too vague to judge L1 by, and was rewritten.
+An independent review listed the promises again, and read none of the implementation. The audit now judges [how late a silent lease goes](../audit/README.md#when-a-silent-lease-is-due) (L1). The load gained updates by old holders, partial listings and watches that start at a listing, and there are two more lies. guarantees.md was too vague to judge L1 by, and was rewritten.
 
 **P1 to P5 held in every run. L2 broke in two runs and L1 in one, before they were fixed.** These are all the runs, with 3 to 9 nodes and new seeds on loopback, at load averages of 70 to 190:
 
@@ -123,14 +123,14 @@ On separate virtual machines, as before, but with a client of 8 cores from 718fa
 
 - **Finding 5: unplugging a rack evicted live leases**, of 1, 3 and 10 s, whose holders reached three healthy nodes. A shard with two replicas in the rack kept its quorum there, heard no renewals, and expired them all. a3bceac stops lease time for a writer in a minority.
 - **Finding 6: a silent lease went 7.2 s late.** By its timing, a renewal went into a connection that had just been cut, and the kernel delivered it 13 s later, after the client had given that connection up. a3bceac resets such connections.
-- **Finding 7: after a rack had flapped, cutting it still evicted two leases of 1 s.** False alarms had made the writer slow to notice. A reviewer found this in the simulator first, and the machines confirmed it. 2b6b67e fixes it.
+- **Finding 7: after a rack had flapped, cutting it still evicted two leases of 1 s.** False alarms had made the writer slow to notice. An independent review found this in the simulator first, and the machines confirmed it. 2b6b67e fixes it.
 - **Finding 8: after `accept-loss`, a watcher that resumes from the cursor of its resync is told to resync again**, in 11 of 11 such resumptions, all of registry watches. It is told, and gets a snapshot, so no answer is wrong. It is by design, since a watcher that had seen the lost changes can have the same cursor, and guarantees.md now says so.
 - **Silent leases go on time.** At 78627e4 none was known later than 0.85 s after it was due, and that includes the 700 ms of a short TTL. With the documented delays, the latest went 40 s after its TTL.
 - **2% packet loss causes needless failovers**, and broke no promise. On the 104 shards that the load writes, its minute brought 167 epoch changes at 718faf1 and 28 at 78627e4, of which 75 and 10 changed the writer. Writes waited about 170 ms at p99, and 754 ms at most. That is one run each.
 
 The checker was changed three times after it failed, and each time the same record was checked again:
 
-1. At b78d4f0 it also reported three leases that waited 3 s after a heal, since `audit record` didn't know when faults ended. 8514e35 gives it the times. [A second person](changed-tests.md) found that too loose, and tightened it.
+1. At b78d4f0 it also reported three leases that waited 3 s after a heal, since `audit record` didn't know when faults ended. 8514e35 gives it the times. [An independent review](changed-tests.md) found that too loose, and tightened it.
 2. The L1 report at 78627e4 was a 10 s lease that went 4.1 s late, 10.09 s after its shard had skipped an epoch and kept its writer. The timing fits a handover to a node that had just been cut off, and a failover back, which may add a TTL. The record can't prove that. 440afc2 lets a skipped epoch count as a change of writer.
 3. The missed lie had landed on one of finding 8's second resyncs, where it crosses no loss. It is now told about the first resync.
 

@@ -118,6 +118,17 @@ In an 8 s profile of one of the fifty, idle, 29% went to receiving from peers, 1
 thread. That fits the heartbeats: each node sent one to every other, 20 times a second, so its cost grew with the cluster.
 That has since changed, and [scaling-out.md](scaling-out.md) has the newer figures.
 
+## A day of history
+
+The history below is under a hundredth of a day at Harborline's load, and hides what grows with the number of log files. An independent review gave a node 50,000 of them, as that load leaves at the default retention, at bbc4ec4. None of this is mended.
+
+| | |
+| --- | --- |
+| an idle node's memory | **1.96 GB,** of which the catalog of the files is 942 MB |
+| its restart | **17 s** |
+| a conditional append to a new stream, which must search the whole history for the stream's last event | **1.6 to 2.1 s** |
+| the same, at 20 a second | **181 of 200 fail,** and a read of three recent events then times out |
+
 ## A long history
 
 `make measure WHAT=history GB=13`. Three copies of 20 GB didn't fit on the disk, so each of three nodes held 13.2 GB. Nearly all of it was

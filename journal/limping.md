@@ -9,7 +9,7 @@ Two rules were wrong. Only heartbeats were judged, and a limping node still send
 ## The design
 
 - **Work is measured.** Each heartbeat to a partner carries a ping. It is answered as a record is: after a turn, after a sync, and on the replication lane.
-- **Nodes are compared.** A node is late when it takes three times as long as the median of the others, and 10 ms more. It is slow after 300 ms of that, if most of its partners agree. When all are slow the median is too, so nobody is blamed.
+- **Nodes are compared.** A node is late when it takes three times as long as the median of the others, and 10 ms more. It is slow after 300 ms of that, if most of its partners agree. When all are equally slow the median is too, so nobody is blamed. That [is not enough for a busy cluster](#a-busy-cluster-collapses).
 - **There is one response.** A silent, stuck, full or slow node is relieved of its shards. Slow nodes are relieved only while two thirds of the nodes, rounded down, are left.
 - **Work is earned back.** The node must be well for a probation, which is 4 s after a first fault and doubles with each. Its shards then return over 4 s.
 - **So detection can be eager.** A false alarm costs one move there and one back. The least timeout fell from 150 to 60 ms. It still grows with the jitter, and to 3 s when most nodes are late.
@@ -89,6 +89,7 @@ Five nodes and the generator shared a 32-thread virtual machine (AMD EPYC), with
 | flapping | 203, 195, 186 ms | 0.95, 1.19, 0.98 | 9 to 10 s |
 
 The first three events hit the same node, so its probation doubled each time. After the slow disk, its shards were still returning when the disk filled, 15 s later. The report counted no return of the flapping node's shards.
+The README's figures for the calm between these faults (a p99 of 20 to 38 ms for appends and 24 to 47 ms for deliveries, and 10.1 to 10.3 server cores) were never entered here, and no report was committed. So they can't be traced to a run.
 
 `workloads/failover.json`, with the old code (f6971e2) and the new (a3b9c75) in turn. The host withheld more CPU from the first two old runs than from the others.
 
@@ -107,3 +108,23 @@ The 191 ms came when the node was heard again, and not in its failover. On this 
 Before that, in the smaller burst, the first balancing by load made **3 to 7** epoch changes, so the run as a whole is not free of epoch changes.
 
 `make sim-flap HOURS=8` ended with 67 epoch changes in 32 shards, and a map of 12 KB.
+
+## A busy cluster collapses
+
+An independent review ran Harborline at bbc4ec4 on five 4-core virtual machines, which at scale 1 were about three quarters busy, tunnels included. No promise broke and no lease was lost, but **relieving slow nodes made the cluster much worse than it had been.**
+
+| scale, and fault | build | longest append wait in each run | epoch changes |
+| --- | --- | --- | --- |
+| 0.75, none | bbc4ec4 | 162 ms | 3 |
+| 0.75, the busiest node frozen for 15 s | bbc4ec4 | **5.4 s, 5.7 s** | 1,617, 1,281 |
+| | the same, never calling a node slow | 447 ms | 360 |
+| 1, none | bbc4ec4 | **25.7 s,** 1.6 s, **22.3 s, 60 appends failed** | 1,023, 264, 2,466, 2,201 |
+| | the same, with `--suspicion 250ms` | **15.1 s,** 411 ms | 2,082, 3 |
+| | the same, never calling a node slow | 1.9 s, 258 ms | 127, 2 |
+| | 05fef47, before nodes were relieved | 414 ms, 2.2 s | 0, 0 |
+| 1, the busiest node frozen for 15 s | bbc4ec4, which collapsed before the freeze | **over 30 s, 10 appends failed** | 1,940 |
+| | 05fef47 | 826 ms | 359 |
+
+The cause, by reading, fits the logs. An ordinary queue makes a healthy node late for 300 ms, and it loses all of its shards. The others then have a quarter more work, and a second goes.
+The limit on relieved nodes counts nodes, and never asks whether the rest can carry the load. Idle nodes also lower the median, so every node that has work looks slow.
+It did not show on one machine, with two cores for each node at scale 0.9.

@@ -98,4 +98,4 @@ append nothing behind a promotion, so a member that has a later entry knows. 30,
 | `node remove` without a leader. | `vouch` does it without giving up the absent disk, and a removal works afterwards. |
 | Five voters on five nodes. | Not done. A power cut would still leave half of the shards waiting for the same command. Each close would wait for three syncs, not two. Two voters would share a zone, which breaks the promise about a zone's disks. And a check could pass without the keeper. |
 
-After the scenarios gained throttling and keyed writes, mutant 8f survived 10,000 seeds again. So `make sim-mutants` fails on it, and only its story guards that rule.
+After the scenarios gained throttling and keyed writes, mutant 8f survived 10,000 seeds again. So `make sim-mutants` failed on it, and CI didn't run that target. [Both are mended](simulator.md#keeping-the-mutants-caught).

@@ -36,7 +36,8 @@ Interrupting the command ends only the wait: run it again to see the progress.`,
 			Use:   "remove HOST:PORT",
 			Short: "Declare a node gone for good",
 			Long: `Declare a node and its disk gone for good, so that the cluster stops waiting for
-it and makes new copies of what it held. If it still works, drain it first.`,
+it and makes new copies of what it held. If it still works, drain it first.
+It must be stopped, and not merely cut off.`,
 			Example: "  tideline node remove 10.0.0.4:7400",
 			Args:    arguments(1, 1),
 		}, removeNode),

@@ -44,7 +44,9 @@ type Config struct {
 	Tuning Tuning
 }
 
-// Tuning trades time and memory, and never changes an answer.
+// Tuning holds a node's timeouts and limits. Most only trade time and memory, but some
+// change answers: AwayAfter decides when leases expire in a doubt, RememberedWrites and
+// KeyLifetime which retries are recognized, and MaxKeys and PendingBytes which writes are refused.
 type Tuning struct {
 	// Suspicion is the shortest silence after which a node is suspected. The timeout
 	// grows from there while nodes are late.
