@@ -47,6 +47,31 @@ Each of these failed a run, and the fault was the test's.
 - Two nodes stopped together, for 7 ms, so the second had no heir. L1 already exempted that, but looked only every 250 ms. It now looks at each exit too.
 - A node that was still handing over counted as present, so the fault that never ends struck a second voter, and rule 8 rightly waited.
 - A backup of a damaged disk was restored, and nothing ever scrubbed it. That one passed for a caught mutant, so the hunt now replays each seed without the mutant too.
+- L1 failed seed 69256049313: a lease of 1 s was live after 2.08 s in a calm cluster. Two small disks had filled by themselves, 13 ms apart. A follower took the shard from the second before that writer had served its new epoch, so no timers were passed on, and the lease got the 3 s of any failover. Its expiry was appended 3.07 s after the takeover.
+  The checker knew only of disks that a script had filled. Counting any full disk as a fault would have switched L1 off for the rest of such a run. Instead it allows that one fresh term, to that shard's earlier leases, and only if the former writer's simulated disk was full.
+
+## Comparing Raft's entries
+
+The simulator compared the versions of the map that nodes published, and a batch of entries skips versions. So in the story of [a fourth voter](fencing-the-restart-check.md), without the fence, it missed the fork of the log and saw only two records at one position, 100 ms later.
+It now compares the term and contents of every entry that a node applies. It names the forked entry in all 16 of the 20 timings that go wrong. The contents matter too: mutant 8g gives two leaders in one term.
+
+## Keeping the mutants caught
+
+Mutant 8f survived 10,000 seeds, and nothing ran the hunt. An independent review counted why: the scenario ran in 1,478 of 6,768 seeds, and the rule decided anything in 3. A keeper that is only deaf seldom misses a commit, and it caught up before any election.
+We cut it off both ways, and for longer. That is not enough to rely on, because any change of timing deals the seeds afresh. These are the first seeds to catch each mutant, with a draft of the fence and then with the final one:
+
+| mutant | draft | final |
+| --- | --- | --- |
+| 8f | 239 | none of 1,000, and 560 a few unrelated commits later |
+| 15a | 1,847 | 72 |
+| 15b | 158 | 1,227 |
+| 15c | 1,812 | none of 1,000 |
+
+Keeping a known seed for each would break at the same changes, and more seeds cost minutes for each mutant. So a mutant that seeds seldom catch now names a story, which decides. All but one of those caught their mutant under at least 18 of 20 timings, and 8g's under 10, so the hunt tries 30.
+The whole hunt took 36 minutes of CPU, and CI runs it.
+
+Breaking the fence's rules showed that its first three stories guarded only the second round. Nothing failed when unfenced answers counted, when a late answer replaced a fenced one, or when a stale pre-vote counted. Each has a story now.
+And the story for the rule on pre-votes passed without that rule in 6 timings of 8, because a newer map reached the last voter and made it refuse the candidate.
 
 ## Speed
 

@@ -98,7 +98,7 @@ type Cluster struct {
 	time    timeline.Timeline
 	checker *check.Checker
 	newest  *shardmap.Map
-	digest   uint64
+	digest  uint64
 
 	cuts      map[[2]*Node]bool
 	unplugged []*Node

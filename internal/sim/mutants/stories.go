@@ -23,6 +23,7 @@ var Stories = map[string]Test{
 	"12a": story("TestADeposedWriterAcknowledgesNoRenewal"),
 	"13":  story("TestALeaseWhoseExpiryIsOnItsWayIsNotRenewed"),
 	"15a": story("TestAWriterThatIsCutOffWithAFollowerEvictsNobody"),
+	"15b": story("TestHoldersThatReturnLateAfterAMassSilenceKeepTheirLeases"),
 	"15c": story("TestAWriterThatIsBehindOnItsClientsEvictsNobody"),
 }
 
