@@ -3,7 +3,7 @@ TOOL := go tool -modfile=tools/go.mod
 # Tests run the code that ships, and share its build. With cgo, Pebble brings in C.
 export CGO_ENABLED := 0
 
-.PHONY: audit build test test-tools demo chaos measure nosync race fuzz sim sim-long sim-flap sim-mutants heuristics lint generate
+.PHONY: audit build test test-tools demo chaos measure nosync race fuzz sim sim-long sim-flap sim-mutants heuristics model lint generate
 
 build:
 	go build -o bin/tideline ./cmd/tideline
@@ -52,6 +52,11 @@ sim-mutants:
 NAMES ?= .*
 heuristics:
 	go run ./cmd/tideline-sim -heuristics '$(NAMES)'
+
+# model visits every state of small models of the protocol, in each search whose name matches SEARCHES.
+SEARCHES ?= .*
+model:
+	go run ./cmd/tideline-model '$(SEARCHES)'
 
 # demo freezes a writer of a real cluster under a small load, and checks every promise.
 demo: build
