@@ -13,9 +13,10 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/model"
+	"github.com/harborline/tideline/internal/model/restart"
 )
 
-var searches = slices.Concat[[]model.Search]()
+var searches = slices.Concat(restart.Searches)
 
 func main() {
 	list := flag.Bool("list", false, "print the names of the searches, and run none")

@@ -1,0 +1,75 @@
+package restart
+
+// The fault model: any nodes may restart at any time, but only one disk is bad at a time.
+
+type diskAge bool
+
+const ownDisk, oldDisk diskAge = false, true
+
+func (d diskAge) String() string {
+	if d == oldDisk {
+		return "an OLD COPY of its disk"
+	}
+	return "its own disk"
+}
+
+// restart crashes a node and starts it again. It may be in a check already, and so may others.
+func (m *stepper) restart(n id) {
+	// A disk that has yet to catch up is still an old one, so starting on it is a rollback.
+	if m.from.restarts > 0 && !m.from.nodes[n].old {
+		m.restartOn(n, ownDisk)
+	}
+	if m.from.rollbacks > 0 && m.mayGoBad(n) {
+		m.restartOn(n, oldDisk)
+	}
+}
+
+func (m *stepper) restartOn(n id, disk diskAge) {
+	next := *m.from
+	next.forgetFarewells(n)
+	p := &next.nodes[n]
+	if disk == oldDisk {
+		next.rollbacks--
+		// Until it passes, it is taken to hold nothing, which tells other nodes' checks the least.
+		p.term, p.last, p.applied = 1, newLogEnd(1, 0), 0
+		p.old, p.forgetful = true, true
+	} else {
+		next.restarts--
+	}
+	p.role, p.voted, p.match = follower, true, [maxNodes]index{}
+	p.stage, p.check = checking, check{view: p.applied}
+	m.add(&next, "%v restarts on %v", n, disk)
+	m.leaveFarewell(n, &next, disk)
+}
+
+func (m *stepper) loseDisk(n id) {
+	if m.from.losses == 0 || !m.mayGoBad(n) {
+		return
+	}
+	next := *m.from
+	next.losses--
+	next.forgetFarewells(n)
+	next.nodes[n] = goneNode
+	next.nodes[n].candidacy = m.from.nodes[n].candidacy
+	m.add(&next, "%v LOSES its disk", n)
+}
+
+// mayGoBad reports whether every other bad disk has been repaired. An old one has been once
+// its node has caught up, and a lost one once no other node takes it for a voter.
+func (m *stepper) mayGoBad(n id) bool {
+	if m.has(badDisksOverlap) {
+		return true
+	}
+	var lost, believedVoters set
+	for v := range id(m.nodes) {
+		switch p := &m.from.nodes[v]; {
+		case p.stage == gone:
+			lost = lost.with(v)
+		case p.old && v != n:
+			return false
+		case !p.old && m.members().has(v):
+			believedVoters |= m.from.votersOf(v) | m.from.pendingVotersOf(v)
+		}
+	}
+	return lost&believedVoters == 0
+}
