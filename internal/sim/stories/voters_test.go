@@ -340,3 +340,37 @@ func TestTwoVotersCommitNothingBehindAPromotion(t *testing.T) {
 	leader.Start()
 	s.end()
 }
+
+// An old disk names two voters that have since been removed, and empty disks answer at both of
+// their addresses. That proves nothing about the present voters, so the check must go on.
+func TestEmptyDisksAtFormerVotersAddressesDoNotEndTheCheck(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	forgetful, first, second := s.castVoters()
+	old := forgetful.Disk.Clone()
+	for _, former := range []*sim.Node{first, second} {
+		former.Crash()
+		s.remove(former)
+		s.Run(5 * time.Second)
+		s.Await("the repair", s.Exposed)
+	}
+	others := s.Others(forgetful, first, second)
+	stale, absent := others[0], others[1]
+	if !slices.Contains(s.Replicas(0), stale) {
+		stale, absent = absent, stale
+	}
+	s.commitWithout(stale, "without the stale voter")
+
+	absent.Crash()
+	forgetful.Crash()
+	forgetful.Disk = old
+	for _, former := range []*sim.Node{first, second} {
+		former.Wipe()
+		former.Start()
+	}
+	forgetful.Start()
+	s.Run(time.Second)
+	s.Mend(forgetful, stale)
+	s.Run(5 * time.Second)
+	s.expect(s.Leader() == nil, "two voters that lack a commit have gone on")
+	s.end("without the stale voter")
+}
