@@ -71,5 +71,9 @@ func (m *stepper) mayGoBad(n id) bool {
 			believedVoters |= m.from.votersOf(v) | m.from.pendingVotersOf(v)
 		}
 	}
+	if m.has(repairSkipsStaleNodes) {
+		l, length := m.from.committed()
+		believedVoters = l.votersAt(length)
+	}
 	return lost&believedVoters == 0
 }

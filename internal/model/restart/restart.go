@@ -91,6 +91,8 @@ const (
 	vouchesPastRunningNodes
 	// badDisksOverlap lets a disk go bad before the last has been repaired.
 	badDisksOverlap
+	// repairSkipsStaleNodes takes a lost disk for repaired while some node still takes it for a voter.
+	repairSkipsStaleNodes
 )
 
 func (w *world) has(f flaw) bool { return w.flaws&f != 0 }
