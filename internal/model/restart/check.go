@@ -138,7 +138,7 @@ func (m *stepper) hearAnswer(n id) {
 		m.handOverFarewell(&next, v, n)
 		m.add(&next, "%v answers %v from term %d, with %v and the voters %v", v, n, sender.term, sender.last, next.votersOf(v))
 
-		if next.lateAnswers > 0 && previous.kind != noAnswer && previous != c.answers[v] {
+		if next.lateAnswers > 0 && previous.kind != noAnswer && previous.last != c.answers[v].last {
 			next.lateAnswers--
 			c.overtaken, c.overtakenFrom = previous, set(0).with(v)
 			m.add(&next, "%v answers %v from term %d, with %v, while a copy of its last answer is on its way", v, n, sender.term, sender.last)
@@ -147,7 +147,12 @@ func (m *stepper) hearAnswer(n id) {
 }
 
 func (m *stepper) answerOf(s *state, sender, asker id) answer {
-	a, p := answer{kind: secondRound, last: s.nodes[sender].last}, &s.nodes[asker]
+	a, p := answer{kind: secondRound}, &s.nodes[asker]
+	// A real node can't tell that its disk is good, and holds back all the same. Letting
+	// it elect any log allows more than the code does, and leaves far fewer states.
+	if p.old {
+		a.last = s.nodes[sender].last
+	}
 	if p.check.fence == 0 {
 		a.kind = firstRound
 		if p.stage == checking || p.check.inherited.exists() {

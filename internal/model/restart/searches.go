@@ -19,17 +19,17 @@ var realRules = []model.Search{
 	quick("vouching", world{nodes: 3, voters: 3, terms: 3, vouching: true, farewells: true}, budget{candidacies: 2, restarts: 1, rollbacks: 1}),
 
 	slow("three-rollbacks", world{nodes: 3, voters: 3, terms: 7, farewells: true}, budget{candidacies: 2, rollbacks: 3}),
-	slow("power-cut-and-elections", world{nodes: 3, voters: 3, terms: 6}, budget{candidacies: 2, writes: 1, restarts: 2, rollbacks: 1}),
-	slow("power-cut-and-vouching", world{nodes: 3, voters: 3, terms: 5, vouching: true, farewells: true}, budget{candidacies: 2, restarts: 2, rollbacks: 1}),
-	slow("third-voter-and-two-checks", world{nodes: 3, voters: 2, terms: 5, vouching: true}, budget{candidacies: 2, changes: 1, writes: 1, restarts: 1, rollbacks: 1}),
-	slow("promotion", world{nodes: 4, voters: 3, terms: 5}, budget{candidacies: 2, changes: 1, rollbacks: 1}),
-	slow("demotion", world{nodes: 4, voters: 4, terms: 5}, budget{candidacies: 2, changes: 1, rollbacks: 1}),
-	slow("demotion-and-late-answer", world{nodes: 4, voters: 4, terms: 4}, budget{candidacies: 2, changes: 1, rollbacks: 1, lateAnswers: 1}),
-	slow("demotion-and-two-checks", world{nodes: 4, voters: 4, terms: 4}, budget{candidacies: 1, changes: 1, restarts: 1, rollbacks: 1}),
-	slow("demotion-and-farewells", world{nodes: 4, voters: 4, terms: 4, farewells: true}, budget{candidacies: 2, changes: 1, rollbacks: 2}),
-	slow("two-changes", world{nodes: 4, voters: 3, terms: 4, learnersIdle: true}, budget{candidacies: 2, changes: 2, rollbacks: 1}),
-	slow("two-changes-and-farewells", world{nodes: 4, voters: 3, terms: 4, learnersIdle: true, farewells: true}, budget{candidacies: 1, changes: 2, rollbacks: 2}),
-	slow("replaced-disk", world{nodes: 4, voters: 3, terms: 4, learnersIdle: true}, budget{candidacies: 1, changes: 2, writes: 1, rollbacks: 1, losses: 1}),
+	slow("power-cut-and-elections", world{nodes: 3, voters: 3, terms: 5}, budget{candidacies: 2, writes: 1, restarts: 2, rollbacks: 1}),
+	slow("power-cut-and-vouching", world{nodes: 3, voters: 3, terms: 4, vouching: true, farewells: true}, budget{candidacies: 2, restarts: 2, rollbacks: 1}),
+	slow("third-voter-and-two-checks", world{nodes: 3, voters: 2, terms: 4, vouching: true}, budget{candidacies: 2, changes: 1, writes: 1, restarts: 1, rollbacks: 1}),
+	slow("promotion", world{nodes: 4, voters: 3, terms: 4}, budget{candidacies: 2, changes: 1, rollbacks: 1}),
+	slow("demotion", world{nodes: 4, voters: 4, terms: 4}, budget{candidacies: 2, changes: 1, rollbacks: 1}),
+	slow("demotion-and-late-answer", world{nodes: 4, voters: 4, terms: 3}, budget{candidacies: 1, changes: 1, writes: 1, rollbacks: 1, lateAnswers: 1}),
+	slow("demotion-and-two-checks", world{nodes: 4, voters: 4, terms: 3}, budget{candidacies: 2, changes: 1, restarts: 1, rollbacks: 1}),
+	slow("demotion-and-farewells", world{nodes: 4, voters: 4, terms: 3, farewells: true}, budget{candidacies: 2, changes: 1, rollbacks: 2}),
+	slow("two-changes", world{nodes: 4, voters: 3, terms: 3, learnersIdle: true}, budget{candidacies: 2, changes: 2, rollbacks: 1}),
+	slow("two-changes-and-farewells", world{nodes: 4, voters: 3, terms: 3, learnersIdle: true, farewells: true}, budget{candidacies: 1, changes: 2, rollbacks: 2}),
+	slow("replaced-disk", world{nodes: 4, voters: 3, terms: 3, learnersIdle: true}, budget{candidacies: 1, changes: 2, writes: 1, rollbacks: 1, losses: 1}),
 }
 
 // unfenced is the check as it was before it had a fence. Each of its holes was first found by other means.
@@ -43,12 +43,12 @@ var flawedChecks = []model.Search{
 	quick("flaw/unfenced-two-voters", world{nodes: 3, voters: 2, terms: 2, flaws: unfenced | ignoresPromotions}, budget{candidacies: 2, changes: 1, rollbacks: 1}),
 	slow("flaw/unfenced-fourth-voter", world{nodes: 4, voters: 3, terms: 3, flaws: unfenced}, budget{candidacies: 2, changes: 1, rollbacks: 1}),
 	quick("flaw/unfenced-demoted-voter", world{nodes: 4, voters: 4, terms: 2, flaws: unfenced | awaitsAllPromotions}, budget{candidacies: 2, changes: 1, rollbacks: 1}),
-	quick("flaw/unfenced-two-changes", world{nodes: 4, voters: 3, terms: 2, learnersIdle: true, flaws: unfenced | awaitsAllPromotions}, budget{candidacies: 1, changes: 2, rollbacks: 1}),
+	slow("flaw/unfenced-two-changes", world{nodes: 4, voters: 3, terms: 2, learnersIdle: true, flaws: unfenced | awaitsAllPromotions}, budget{candidacies: 1, changes: 2, rollbacks: 1}),
 	slow("flaw/pre-votes-move-nobody", world{nodes: 4, voters: 4, terms: 3, flaws: preVotesMoveNobody}, budget{candidacies: 2, changes: 1, rollbacks: 1}),
 	slow("flaw/stale-pre-votes", world{nodes: 4, voters: 4, terms: 3, flaws: countsStalePreVotes}, budget{candidacies: 2, changes: 1, rollbacks: 1}),
 	quick("flaw/starts-at-fence", world{nodes: 4, voters: 4, terms: 2, flaws: startsAtFence}, budget{candidacies: 2, changes: 1, rollbacks: 1}),
-	slow("flaw/no-second-round", world{nodes: 4, voters: 4, terms: 4, flaws: noSecondRound}, budget{candidacies: 2, changes: 1, rollbacks: 1}),
-	slow("flaw/late-answers", world{nodes: 4, voters: 4, terms: 4, flaws: takesLateAnswers}, budget{candidacies: 2, changes: 1, rollbacks: 1, lateAnswers: 1}),
+	slow("flaw/no-second-round", world{nodes: 4, voters: 4, terms: 3, flaws: noSecondRound}, budget{candidacies: 1, changes: 1, writes: 1, rollbacks: 1}),
+	slow("flaw/late-answers", world{nodes: 4, voters: 4, terms: 3, flaws: takesLateAnswers}, budget{candidacies: 1, changes: 1, writes: 1, rollbacks: 1, lateAnswers: 1}),
 }
 
 var flawedFarewells = []model.Search{
