@@ -12,7 +12,7 @@ type Search struct {
 	// Unsafe is set if the model has a rule broken on purpose, and so must have a violation.
 	// Such a search shows that the model can see what the rule prevents.
 	Unsafe bool
-	// Quick is set if the search takes about a second on two cores, so that tests can run it.
+	// Quick is set if the search takes at most about a second on two cores, so that tests can run it.
 	Quick bool
 	// Explore is the method of a Model.
 	Explore func() Result

@@ -24,7 +24,7 @@ type check struct {
 
 type answer struct {
 	kind answerKind
-	// term is kept only until the fence is set, so that fewer states differ.
+	// term is kept only while it can decide the fence, so that fewer states differ.
 	term term
 	last logEnd
 	// promoting has any node whose promotion is in the sender's log, but not yet applied.
@@ -78,7 +78,9 @@ func (m *stepper) awaited(s *state, n id, round answerKind) set {
 		}
 	}
 	if heard.isQuorumOf(voters) {
-		return 0 // A majority without this node has seen all that was decided.
+		// A majority without this node has seen all that was decided. The code
+		// also wants that majority to have passed its own checks.
+		return 0
 	}
 	if !(voters &^ replaced).isQuorumOf(voters) && !m.has(passesAlone) {
 		replaced = 0 // The map may be an old one, whose voters have all left since.

@@ -74,14 +74,8 @@ func (m *stepper) handOverFarewell(s *state, keeper, n id) {
 	}
 }
 
-// forgetFarewellsOnChange is for a keeper that gets an entry which changes the voters.
+// forgetFarewells is for a keeper that restarts, or gets an entry which changes the voters.
 // Among other voters, a check might pass without asking it.
-func (m *stepper) forgetFarewellsOnChange(s *state, keeper id) {
-	if !m.has(keepsFarewellThroughChanges) {
-		s.forgetFarewells(keeper)
-	}
-}
-
 func (s *state) forgetFarewells(keeper id) {
 	for n := range s.nodes {
 		s.nodes[n].left.dropKeeper(keeper)

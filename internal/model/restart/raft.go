@@ -96,20 +96,20 @@ func (m *stepper) win(n id) {
 		r.commit, r.inherited = p.applied, p.applied
 		next.nodes[n].follow(p.term)
 		next.nodes[n].role = leader
-		m.append(&next, n, 0)
+		next.appendEntry(n, 0)
 	}
 	m.add(&next, "%v wins term %d among %v", n, p.term, voters)
 }
 
-// append adds an entry to a leader's log. It changes the voters unless they are 0.
-func (m *stepper) append(s *state, n id, voters set) {
+// appendEntry adds an entry to a leader's log. It changes the voters unless they are 0.
+func (s *state) appendEntry(n id, voters set) {
 	p := &s.nodes[n]
 	r := &s.reigns[p.term]
 	r.length = p.last.index() + 1
 	r.log[r.length] = newEntry(p.term, voters)
 	p.last = r.log.endAt(r.length)
 	if voters != 0 {
-		m.forgetFarewellsOnChange(s, n)
+		s.forgetFarewells(n)
 	}
 }
 
@@ -123,7 +123,7 @@ func (m *stepper) propose(n id) {
 	if m.from.writes > 0 && !(changing && voters.size() < 3) {
 		next := *m.from
 		next.writes--
-		m.append(&next, n, 0)
+		next.appendEntry(n, 0)
 		m.add(&next, "%v appends entry %d", n, i)
 	}
 	if m.from.changes == 0 || changing {
@@ -133,7 +133,7 @@ func (m *stepper) propose(n id) {
 		if changed, ok := m.from.changeFor(v, voters); ok {
 			next := *m.from
 			next.changes--
-			m.append(&next, n, changed)
+			next.appendEntry(n, changed)
 			m.add(&next, "%v appends entry %d: the voters shall be %v", n, i, changed)
 		}
 	}
@@ -202,7 +202,7 @@ func (m *stepper) acknowledge(n id) {
 			next.nodes[n].voted = true
 			next.take(n, r.log.endAt(length), applied)
 			if !next.contains(p.last, r.log.endAt(r.log.lastChange(length))) {
-				m.forgetFarewellsOnChange(&next, n)
+				next.forgetFarewells(n)
 			}
 			for v := range next.nodes {
 				if q := &next.nodes[v]; q.role == leader && q.term == t && length > r.commit {

@@ -83,8 +83,6 @@ const (
 	ignoresFarewellLog
 	// twoKeepers has a voter leave its farewell with both others.
 	twoKeepers
-	// keepsFarewellThroughChanges has a keeper hold a farewell although the voters change.
-	keepsFarewellThroughChanges
 
 	// vouchesForOldDisks and vouchesPastRunningNodes are an operator's mistakes.
 	vouchesForOldDisks

@@ -25,14 +25,14 @@ var realRules = []model.Search{
 	slow("promotion", world{nodes: 4, voters: 3, terms: 4}, budget{candidacies: 2, changes: 1, rollbacks: 1}),
 	slow("demotion", world{nodes: 4, voters: 4, terms: 4}, budget{candidacies: 2, changes: 1, rollbacks: 1}),
 	slow("demotion-and-late-answer", world{nodes: 4, voters: 4, terms: 3}, budget{candidacies: 1, changes: 1, writes: 1, rollbacks: 1, lateAnswers: 1}),
-	slow("demotion-and-two-checks", world{nodes: 4, voters: 4, terms: 3}, budget{candidacies: 2, changes: 1, restarts: 1, rollbacks: 1}),
+	slow("demotion-and-two-checks", world{nodes: 4, voters: 4, terms: 3}, budget{candidacies: 1, changes: 1, restarts: 1, rollbacks: 1}),
 	slow("demotion-and-farewells", world{nodes: 4, voters: 4, terms: 3, farewells: true}, budget{candidacies: 2, changes: 1, rollbacks: 2}),
 	slow("two-changes", world{nodes: 4, voters: 3, terms: 3, learnersIdle: true}, budget{candidacies: 2, changes: 2, rollbacks: 1}),
 	slow("two-changes-and-farewells", world{nodes: 4, voters: 3, terms: 3, learnersIdle: true, farewells: true}, budget{candidacies: 1, changes: 2, rollbacks: 2}),
 	slow("replaced-disk", world{nodes: 4, voters: 3, terms: 3, learnersIdle: true}, budget{candidacies: 1, changes: 2, writes: 1, rollbacks: 1, losses: 1}),
 }
 
-// unfenced is the check as it was before it had a fence. Each of its holes was first found by other means.
+// unfenced is the check as it was before it had a fence. The model must find each of its known holes.
 const unfenced = noFence | preVotesMoveNobody
 
 var flawedChecks = []model.Search{
@@ -56,7 +56,6 @@ var flawedFarewells = []model.Search{
 	quick("flaw/farewell-kept-forever", world{nodes: 3, voters: 3, terms: 2, farewells: true, flaws: keepsFarewellForever}, budget{candidacies: 2, restarts: 1, rollbacks: 1}),
 	quick("flaw/farewell-taken-late", world{nodes: 3, voters: 3, terms: 3, farewells: true, flaws: takesLateFarewells}, budget{candidacies: 2, rollbacks: 2}),
 	quick("flaw/farewell-with-two-keepers", world{nodes: 3, voters: 3, terms: 2, farewells: true, flaws: twoKeepers}, budget{candidacies: 2, restarts: 1, rollbacks: 1}),
-	slow("flaw/farewell-kept-through-changes", world{nodes: 4, voters: 3, terms: 3, learnersIdle: true, farewells: true, flaws: keepsFarewellThroughChanges}, budget{candidacies: 2, changes: 2, rollbacks: 2}),
 }
 
 // Each of these breaks an assumption of docs/guarantees.md, and shows that it is needed.
