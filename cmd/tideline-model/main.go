@@ -13,10 +13,11 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/model"
+	"github.com/harborline/tideline/internal/model/recovery"
 	"github.com/harborline/tideline/internal/model/restart"
 )
 
-var searches = slices.Concat(restart.Searches)
+var searches = slices.Concat(restart.Searches, recovery.Searches())
 
 func main() {
 	list := flag.Bool("list", false, "print the names of the searches, and run none")

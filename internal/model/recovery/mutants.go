@@ -1,0 +1,73 @@
+package recovery
+
+// A mutant is one rule or assumption, broken on purpose.
+type mutant uint8
+
+const (
+	none mutant = iota
+
+	oneCopyCommits
+	ackBeforeSync
+	followerDeliversEarly
+	closeOnOneCopy
+	sealedWriterGoesOn
+	restartedWriterResumes
+	tailWithoutSeal
+	oneReplyIsEnough
+	sealedFollowerGoesOn
+	closeWithoutCompare
+	endFinalBeforeClose
+	restartedFollowerResumes
+	restartedIsCertain
+	lostDiskHasNothing
+
+	replyBeforeSync
+	readIgnoresEpoch
+	// firstReplyKept is a recovery that never asks a running replica again.
+	firstReplyKept
+
+	// vouchForBadDisk is an operator who is wrong, or a node that forgets its damage in a restart.
+	vouchForBadDisk
+	// damageForgottenEarly is a running replica that takes its disk for repaired, since
+	// it lacks no record that it knows to be committed.
+	damageForgottenEarly
+	twoBadDisksAtOnce
+	repairedInOpenEpoch
+)
+
+// mutantNames start with the simulator's number for the same mutant, if it has one.
+var mutantNames = [...]string{
+	oneCopyCommits:           "1a-one-copy-commits",
+	ackBeforeSync:            "1b-ack-before-sync",
+	followerDeliversEarly:    "1c-follower-delivers-early",
+	closeOnOneCopy:           "1d-close-on-one-copy",
+	sealedWriterGoesOn:       "2a-sealed-writer-goes-on",
+	restartedWriterResumes:   "2b-restarted-writer-resumes",
+	tailWithoutSeal:          "4a-tail-without-seal",
+	oneReplyIsEnough:         "4b-one-reply-is-enough",
+	sealedFollowerGoesOn:     "5-sealed-follower-goes-on",
+	closeWithoutCompare:      "6a-close-without-compare",
+	endFinalBeforeClose:      "6b-end-final-before-close",
+	restartedFollowerResumes: "7-restarted-follower-resumes",
+	restartedIsCertain:       "8a-restarted-is-certain",
+	lostDiskHasNothing:       "9a-lost-disk-has-nothing",
+
+	replyBeforeSync:  "reply-before-sync",
+	readIgnoresEpoch: "read-ignores-epoch",
+	firstReplyKept:   "first-reply-kept",
+
+	vouchForBadDisk:      "vouch-for-bad-disk",
+	damageForgottenEarly: "damage-forgotten-early",
+	twoBadDisksAtOnce:    "two-bad-disks-at-once",
+	repairedInOpenEpoch:  "repaired-in-open-epoch",
+}
+
+// resumes reports whether a replica goes on in its epoch after a restart.
+func (m *shard) resumes(r replica) bool {
+	return (r.role == writer && m.mutant == restartedWriterResumes) || (r.role == follower && m.mutant == restartedFollowerResumes)
+}
+
+// ignoresSeal reports whether a replica goes on in an epoch that it has sealed.
+func (m *shard) ignoresSeal(r replica) bool {
+	return (r.role == writer && m.mutant == sealedWriterGoesOn) || (r.role == follower && m.mutant == sealedFollowerGoesOn)
+}

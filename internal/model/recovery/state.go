@@ -1,0 +1,163 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"math/bits"
+	"slices"
+)
+
+// No config may exceed these, which set the size of a state.
+const (
+	maxNodes   = 5
+	maxEpochs  = 4
+	maxOffsets = 3
+)
+
+type (
+	nodeID uint8
+	// Epochs count from 1.
+	epoch  uint8
+	offset uint8
+)
+
+func (n nodeID) String() string { return string(rune('a' + n)) }
+
+// A state is the whole system at one moment.
+type state struct {
+	nodes [maxNodes]node
+
+	// open is the map's open epoch, and start has each epoch's first offset. The
+	// epoch after a config's last has no replicas, and only fixes the last one's end.
+	open  epoch
+	start [maxEpochs + 2]offset
+
+	// written has every record that a writer has numbered and sent. Each may yet
+	// reach a follower, or arrive as the answer to a fetch.
+	written records
+	// promised has, for each offset, the epoch of the record that a client may have
+	// been told of, by an acknowledgement or a delivery. It is 0 if there is none.
+	promised [maxOffsets]epoch
+
+	// badDisks counts those so far, and spoiledIn is the epoch that was open when
+	// the last went bad or was removed, until it is repaired.
+	badDisks  uint8
+	spoiledIn epoch
+
+	// broken is set by a step that is itself a violation.
+	broken violation
+}
+
+// A node holds all that concerns one member, the map's entries and its messages
+// included. So nodes can be renamed by reordering them.
+type node struct {
+	// replies has every answer that the node has given to a seal of the open epoch.
+	replies replies
+	// disk has the synced records, and queued those that a restart would lose.
+	disk, queued records
+	// bad is set from a disk's fault until its repair, and any of its records may then
+	// be gone. suspect means that this is known, so that nobody can vouch for it.
+	bad, suspect bool
+	// removed means that the map has struck the node off, and its disk no longer counts.
+	removed  bool
+	replicas [maxEpochs]replica
+}
+
+// in returns the node's part in an epoch.
+func (n *node) in(e epoch) *replica { return &n.replicas[e-1] }
+
+// A replica is one node's part in one epoch.
+type replica struct {
+	role role
+	// restarted means that the epoch names an earlier boot.
+	restarted, sealed bool
+	// tail is the first offset that this boot has not taken.
+	tail offset
+	// acked is the most that a follower has acknowledged, in any boot.
+	acked offset
+}
+
+type role uint8
+
+const (
+	outsider role = iota
+	follower
+	writer
+)
+
+// A position stands for the record that is there. That is sound because a step
+// which writes to a position twice is a violation.
+type position struct {
+	epoch  epoch
+	offset offset
+}
+
+func (p position) String() string { return fmt.Sprintf("record %d of epoch %d", p.offset, p.epoch) }
+
+// records is a set of positions, with maxOffsets bits for each epoch.
+type records uint16
+
+func only(p position) records { return 1 << (int(p.epoch-1)*maxOffsets + int(p.offset)) }
+
+// span returns an epoch's positions from one offset up to another.
+func span(e epoch, from, to offset) (set records) {
+	for o := from; o < to; o++ {
+		set |= only(position{e, o})
+	}
+	return set
+}
+
+func (set records) has(p position) bool { return set&only(p) != 0 }
+
+func (set records) count() int { return bits.OnesCount16(uint16(set)) }
+
+func (set records) of(e epoch) records { return set & span(e, 0, maxOffsets) }
+
+// first returns the oldest position of a set that is not empty.
+func (set records) first() position {
+	i := bits.TrailingZeros16(uint16(set))
+	return position{epoch(i/maxOffsets + 1), offset(i % maxOffsets)}
+}
+
+func (set records) all() iter.Seq[position] {
+	return func(yield func(position) bool) {
+		for set != 0 && yield(set.first()) {
+			set &^= only(set.first())
+		}
+	}
+}
+
+// locate returns the epoch that the map gives an offset.
+func (s *state) locate(o offset) epoch {
+	e := s.open
+	for s.start[e] > o {
+		e--
+	}
+	return e
+}
+
+// canonical sorts the nodes, since no rule tells one from another by its name.
+func canonical(s state) state {
+	slices.SortFunc(s.nodes[:], func(a, b node) int {
+		for e := range a.replicas {
+			if a.replicas[e] != b.replicas[e] {
+				return cmp.Compare(a.replicas[e].rank(), b.replicas[e].rank())
+			}
+		}
+		return cmp.Or(cmp.Compare(a.disk, b.disk), cmp.Compare(a.queued, b.queued), cmp.Compare(a.replies, b.replies),
+			cmp.Compare(bit(a.bad), bit(b.bad)), cmp.Compare(bit(a.removed), bit(b.removed)))
+	})
+	return s
+}
+
+func (r replica) rank() int {
+	return int(r.role)<<10 | int(r.tail)<<6 | int(r.acked)<<2 | bit(r.restarted)<<1 | bit(r.sealed)
+}
+
+func bit(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
