@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/sim"
@@ -318,4 +319,44 @@ func TestAnOpenSegmentIsReadOnlyAsFarAsItIsCommitted(t *testing.T) {
 		page := s.Dial(n).Send(&api.Request{Scan: &api.Scan{Filter: sim.Stream(orders)}}).Wait()
 		s.expectList(payloads(page.Entries), "committed")
 	}
+}
+
+// The model of recovery found this: recovery/mutant/first-reply-kept.
+func TestACopyThatWasCutShortIsNotTakenForDamage(t *testing.T) {
+	s := beginApart(t, sim.Config{Tuning: node.Tuning{PageRecords: 1}})
+	writer, a, b := s.cast()
+	epoch := s.Epoch(0)
+	s.Drop(records)
+	s.strand("first")
+	s.strand("second")
+	s.Drop(proposals)
+
+	// The followers' recoveries hear that a has nothing, and wait for the writer.
+	s.Drop(all(from(writer), sealAnswers))
+	copies := s.Hold(copyOrders)
+	answered := s.overhear(all(from(a), to(b), sealAnswers))
+	writer.Restart()
+	b.Restart()
+	s.until(func() bool { return len(*answered) > 0 && len(copies.Caught) > 0 })
+
+	// The writer's own recovery gets only the first record to a. It starts again,
+	// and since two disks now have that one, it gets only the second to b.
+	s.Drop(func(m sim.Message) bool {
+		return m.From == a && len(m.Fetches) > 0 && m.Fetches[0].Query.Range.From == 1
+	})
+	s.deliver(copies.Caught, to(a))
+	ofSecond := all(to(b), func(m sim.Message) bool { return m.Copies[0].Range.From == 1 })
+	s.until(func() bool { return slices.ContainsFunc(copies.Caught, ofSecond) })
+	s.deliver(copies.Caught, ofSecond)
+	s.until(func() bool { return s.tail(b, epoch) == 2 })
+	s.expect(s.tail(a, epoch) == 1 && b.Disk.Intact(0, epoch)[0].From == 1, "the followers don't have one record each")
+
+	// With a's first answer, b's record would seem to follow a gap, as on a second bad disk.
+	writer.Wipe()
+	copies.Discard()
+	s.Heal()
+	writer.Start()
+	s.untilClosed(epoch)
+	s.Settle()
+	s.expectList(s.client.Read(orders), "first", "second")
 }
