@@ -13,6 +13,8 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [limping.md](limping.md): slow, full and flapping machines: heartbeats alone, against overdue work.
 - [placing-writers-by-load.md](placing-writers-by-load.md): the order of a shard's homes.
 - [shortening-rule-8.md](shortening-rule-8.md): a clean stop's farewell, and an operator who vouches.
+- [fencing-the-restart-check.md](fencing-the-restart-check.md): two writers in one epoch, and making an answer a promise.
+- [modelling-the-restart-check.md](modelling-the-restart-check.md) and [modelling-recovery.md](modelling-recovery.md): two exhaustive models, and what they leave out.
 - [doubt.md](doubt.md): one rule for when expiry waits.
 - [bounding-a-shards-state.md](bounding-a-shards-state.md): a limit that every checkpoint fits.
 - [idempotency-keys.md](idempotency-keys.md): retries that cross nodes, for callers without the Go client.
