@@ -2023,7 +2023,11 @@ type NodeStatus struct {
 	// without if an operator vouched for the disks of those that are running.
 	VouchableWait []string `protobuf:"bytes,66,rep,name=vouchable_wait,json=vouchableWait,proto3" json:"vouchable_wait,omitempty"`
 	// Whether the disk is known to have lost data that is not yet repaired. It can't be vouched for.
-	DiskDamaged   bool `protobuf:"varint,67,opt,name=disk_damaged,json=diskDamaged,proto3" json:"disk_damaged,omitempty"`
+	DiskDamaged bool `protobuf:"varint,67,opt,name=disk_damaged,json=diskDamaged,proto3" json:"disk_damaged,omitempty"`
+	// Whether most of the nodes that this one works with are short of CPU or disk time.
+	Overloaded bool `protobuf:"varint,68,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	// How many shards this node lacks something of. repair_backlog counts only records.
+	RepairShards  uint32 `protobuf:"varint,69,opt,name=repair_shards,json=repairShards,proto3" json:"repair_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2226,6 +2230,20 @@ func (x *NodeStatus) GetDiskDamaged() bool {
 	return false
 }
 
+func (x *NodeStatus) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
+}
+
+func (x *NodeStatus) GetRepairShards() uint32 {
+	if x != nil {
+		return x.RepairShards
+	}
+	return 0
+}
+
 type MemberStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -2353,8 +2371,12 @@ type ShardStatus struct {
 	Horizon  uint64           `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// How far this node has applied the shard, if it is a replica.
 	Applied uint64 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
-	// Whether this node is the shard's writer and takes writes.
-	Serving       bool `protobuf:"varint,6,opt,name=serving,proto3" json:"serving,omitempty"`
+	// Whether this node is the shard's writer, takes writes, and has a follower to commit them with.
+	Serving bool `protobuf:"varint,6,opt,name=serving,proto3" json:"serving,omitempty"`
+	// Set by the writer alone: itself, and the followers that are taking its records.
+	InSync []string `protobuf:"bytes,7,rep,name=in_sync,json=inSync,proto3" json:"in_sync,omitempty"`
+	// Whether this node has just begun a planned change of epoch, or is taking up the shard after one.
+	Moving        bool `protobuf:"varint,8,opt,name=moving,proto3" json:"moving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2427,6 +2449,20 @@ func (x *ShardStatus) GetApplied() uint64 {
 func (x *ShardStatus) GetServing() bool {
 	if x != nil {
 		return x.Serving
+	}
+	return false
+}
+
+func (x *ShardStatus) GetInSync() []string {
+	if x != nil {
+		return x.InSync
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetMoving() bool {
+	if x != nil {
+		return x.Moving
 	}
 	return false
 }
@@ -2757,7 +2793,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\x04R\x05start\"\x93\a\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\"\xd8\a\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -2787,7 +2823,11 @@ const file_api_session_proto_rawDesc = "" +
 	"\tdisk_full\x18\x14 \x01(\bR\bdiskFull\x12\x12\n" +
 	"\x04boot\x18A \x01(\x06R\x04boot\x12%\n" +
 	"\x0evouchable_wait\x18B \x03(\tR\rvouchableWait\x12!\n" +
-	"\fdisk_damaged\x18C \x01(\bR\vdiskDamaged\x1a;\n" +
+	"\fdisk_damaged\x18C \x01(\bR\vdiskDamaged\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18D \x01(\bR\n" +
+	"overloaded\x12#\n" +
+	"\rrepair_shards\x18E \x01(\rR\frepairShards\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x86\x02\n" +
@@ -2802,14 +2842,16 @@ const file_api_session_proto_rawDesc = "" +
 	"\bfault_ms\x18\b \x01(\x04R\afaultMs\x12\x1a\n" +
 	"\brelieved\x18\t \x01(\bR\brelieved\x12!\n" +
 	"\fprobation_ms\x18\n" +
-	" \x01(\x04R\vprobationMs\"\xbf\x01\n" +
+	" \x01(\x04R\vprobationMs\"\xf0\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05homes\x18\x02 \x03(\tR\x05homes\x126\n" +
 	"\bsegments\x18\x03 \x03(\v2\x1a.tideline.v1.SegmentStatusR\bsegments\x12\x18\n" +
 	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12\x18\n" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x18\n" +
-	"\aserving\x18\x06 \x01(\bR\aserving\"o\n" +
+	"\aserving\x18\x06 \x01(\bR\aserving\x12\x17\n" +
+	"\ain_sync\x18\a \x03(\tR\x06inSync\x12\x16\n" +
+	"\x06moving\x18\b \x01(\bR\x06moving\"o\n" +
 	"\rSegmentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1a\n" +
