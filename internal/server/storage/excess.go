@@ -10,9 +10,14 @@ import (
 // a long absence, or a peer can have been wrong about an age. So the files' numbers only
 // say which to try first. What a file costs is worked out from offsets, which can't be
 // wrong, and one that costs too much waits until the records before its own have gone.
+//
+// A file that frees more than it costs, by a margin, may always go. Other nodes move
+// horizons too, so a quiet shard could otherwise keep any number of files whose other
+// records are trimmed.
 
 const (
-	// leastKept is the share of the limit that an Excess always leaves.
+	// leastKept is the share of the limit that an Excess leaves. To leave less, a file
+	// must cost no more than this share of its own size.
 	leastKept = 0.75
 	// firstReach is how many files, itself included, a file may cost records from, as long
 	// as any such file is left. That keeps a small shard from losing all of its history.
@@ -76,7 +81,7 @@ func (t *trim) giveUp(files []*file, reach int) (left []*file) {
 			return append(left, files[i:]...)
 		}
 		size, needs := t.needs(f)
-		cost, affordable := t.cost(needs, reach)
+		cost, affordable := t.cost(needs, reach, max(t.spare, leastKept*float64(size)))
 		if !affordable {
 			left = append(left, f)
 			continue
@@ -102,14 +107,14 @@ func (t *trim) needs(f *file) (size int64, floors map[record.ShardID]disk.Floor)
 	return size, floors
 }
 
-// cost returns how much more history the floors would take, if that can be spared and
-// lies in at most reach files.
-func (t *trim) cost(floors map[record.ShardID]disk.Floor, reach int) (cost float64, affordable bool) {
+// cost returns how much more history the floors would take, if that is at most budget
+// and lies in at most reach files.
+func (t *trim) cost(floors map[record.ShardID]disk.Floor, reach int, budget float64) (cost float64, affordable bool) {
 	reached := make(map[*file]bool)
 	count := func(s *span, bytes float64) bool {
 		cost += bytes
 		reached[s.file] = true
-		return cost <= t.spare && len(reached) <= reach
+		return cost <= budget && len(reached) <= reach
 	}
 	for shard, floor := range floors {
 		from := t.floors[shard]

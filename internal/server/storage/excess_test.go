@@ -191,3 +191,31 @@ func TestTheLogStaysOverItsLimitRatherThanLoseMostOfItsHistory(t *testing.T) {
 		t.Fatalf("no file can go without nearly all the records, but the excess is %v", excess)
 	}
 }
+
+// A busier node keeps moving the horizon of the shard that the two share. That frees
+// nothing here, since each file also has a record of a quiet shard.
+func TestAQuietShardDoesNotKeepTheLogOverItsLimit(t *testing.T) {
+	const limit = 256 << 10
+	m := newMachine(t, func(m *machine) { m.tuning.fileBytes, m.tuning.tick = limit/16, time.Hour })
+	h := &history{machine: m}
+	for offset := range 1000 {
+		m.appendSynced(kilobyteAt(1, offset))
+		if offset%10 == 0 {
+			quiet := kilobyteAt(1, offset/10)
+			quiet.Shard = 1
+			m.appendSynced(quiet)
+		}
+		h.horizons[0] = h.horizons[0].Raise(1, record.Offset(max(offset-50, 0)))
+		size, excess := m.store.records.measure(limit)
+		if size > limit*5/4 {
+			t.Fatalf("the log has %d%% of its limit, and the excess is %v", 100*size/limit, excess)
+		}
+		for shard, floor := range excess {
+			h.horizons[shard] = h.horizons[shard].Raise(floor.Epoch, floor.Offset)
+		}
+		h.drop()
+	}
+	if lost := h.horizons[1].Offset; lost > 82 {
+		t.Fatalf("the quiet shard has lost %d records of 100, and the limit has room for about 21", lost)
+	}
+}
