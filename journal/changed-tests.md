@@ -171,3 +171,27 @@ These are sound:
 | 0d1bc25: the test of a dead shard appends to the healthy one last | It asserts the same, and each order passed 8 runs of 8. |
 | 3dca09c: two stories keep newer maps from a stale keeper | The keeper is as stale or staler, and they assert the same. |
 | 293af29: the list of routes gains `/v1/renew-many`; `FuzzRequestCodec` moves to package `guard`; other tests follow new signatures | They assert the same or more. |
+
+## Repeated registrations, the disks' clock and full disks in a calm run
+
+The changes to existing tests, checkers and scenarios after bbc4ec4 were read by someone who wrote none of them. A verdict that names no run is from reading only.
+
+These were too loose, and have been tightened. With both, seeds 1 to 1,500 pass, and mutants 3h and 12c are caught by seeds 6 and 1.
+
+| change | verdict |
+| --- | --- |
+| 803ba4b: L1 counts a keyed registration as heard | Right for a repeat, which is now a renewal. But **it also counted a client's retry of the first write,** which renews nothing. That no longer counts. |
+| 803ba4b: a keyed refusal that says the lease has ended is checked on the wire | The old check would have failed a true answer. But **the exemption covered appends too,** for which the wire checks nothing, and the lease was looked at only if the repeat's own record was known to be committed. Now only registrations are exempt, and every such answer must name a lease that has ended. |
+
+These are sound:
+
+| change | verdict |
+| --- | --- |
+| 1b4761e: L1 allows a fresh TTL when a shard is taken from a full disk | The test was wrong: that change of writer isn't planned. Seed 69256049313 fails at bbc4ec4 and passes with only this change, and its trace shows shard 0 leaving a full disk at 2.5 s. The allowance is narrower than that for a scripted fault: one shard, its earlier leases, one TTL or the grace, and only if the simulated disk said that it was full. |
+| 82a830f: the stop beside an absent voter keeps the keeper behind | No check changed, and the fault lasts longer. The third voter is now cut off both ways and for at least 250 ms, so this scenario no longer has short or one-way cuts. Others have them. Mutants 8a, 8b, 8c and 8e are caught by seeds 26, 19, 221 and 823, and 8d, 8f and 8g by their stories. |
+| 803ba4b: `STATE_FULL` no longer decides a key | The promise changed on purpose. Calling such a write refused now fails a run, and a key may still be decided only once. |
+| 803ba4b: `TestARepeatedRegistrationNeitherReplacesNorRevivesItself` wants `ErrReplaced` | The old answer acknowledged a lease that had ended. The wire check still wants the first write's position, and the successor must still be live. |
+| 3353a94: `TestAnOldDiskDoesNotBringATokenBack` wants 503 instead of 409 | Still one exact status, and a 200 at any time still fails it. |
+| 2118f10: `TestSmallRepairsShareAFileUnlessAnotherLiesBetweenThem` | The rule changed on purpose, and the counts are still exact. The old counts protected history, which the new property test checks directly. It passes 600 seeds. |
+| 2118f10: storage tests begin with the disk's clock at 48 hours | The clock now starts at 0, where every age would be cut to nothing. No limit changed. |
+| be31652: `TestStuckShardsLeaveRoomForTheOthers` | Stricter: the same two cases, a third, and an append that is too large for the shard's own reserve. |

@@ -195,7 +195,7 @@ func (x *Exchange) Answered(r *api.Response, by Speaker) {
 	case request.Write != nil:
 		c.saved.answered(x.shard, request.Write, r)
 		c.sealed.answered(x.shard, r)
-		if in := request.Write.Register; in != nil && c.saved.repeats(x.shard, request.Write) {
+		if in := request.Write.Register; in != nil && (saysEnded(r.Code) || c.saved.repeats(x.shard, request.Write)) {
 			x.renewalAnswered(&api.Renew{Service: in.Service, Instance: in.Instance, Incarnation: r.Offset + 1}, r.Code, by)
 		}
 	case request.Renew != nil:

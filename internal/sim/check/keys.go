@@ -89,14 +89,16 @@ func (c *keys) answered(shard record.ShardID, w *api.Write, r *api.Response) {
 
 func saysEnded(code api.Code) bool { return code == api.Code_NO_LEASE || code == api.Code_REPLACED }
 
-// incarnationOf returns the incarnation that w's key began, or 0.
+// incarnationOf returns the incarnation that w renews, or 0. A retry of the very write
+// that began it renews nothing.
 func (c *keys) incarnationOf(w *api.Write) uint64 {
 	all := c.decisions[keyNameOf(w)]
 	if len(all) == 0 {
 		return 0
 	}
 	last := all[len(all)-1]
-	if last.Record.Kind() != record.Registered || !sameRequest(last.write, w) {
+	isRetry := last.write.Producer == w.Producer && last.write.Sequence == w.Sequence
+	if isRetry || last.Record.Kind() != record.Registered || !sameRequest(last.write, w) {
 		return 0
 	}
 	return uint64(last.Offset) + 1

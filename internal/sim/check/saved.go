@@ -239,7 +239,8 @@ func (call *Call) Acknowledged(r *api.Response) {
 // Refused notes that the caller was told that the write never takes effect. r is the
 // answer that said so, or nil. One that says that a lease has ended is checked on the wire.
 func (call *Call) Refused(r *api.Response) {
-	if hasKey(call.write) && !call.waived && !saysEnded(r.GetCode()) {
+	leaseEnded := call.write.Register != nil && saysEnded(r.GetCode())
+	if hasKey(call.write) && !call.waived && !leaseEnded {
 		call.keys.refused(call.write)
 	}
 	for _, what := range contentsOf(call.write) {
