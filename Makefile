@@ -3,7 +3,7 @@ TOOL := go tool -modfile=tools/go.mod
 # Tests run the code that ships, and share its build. With cgo, Pebble brings in C.
 export CGO_ENABLED := 0
 
-.PHONY: audit build test test-tools demo chaos measure nosync race fuzz sim sim-long sim-flap sim-mutants heuristics model lint generate
+.PHONY: audit build test test-tools demo chaos measure nosync race fuzz sim sim-long sim-flap sim-noisy sweep sim-mutants heuristics model lint generate
 
 build:
 	go build -o bin/tideline ./cmd/tideline
@@ -42,6 +42,17 @@ sim-long:
 
 sim-flap:
 	go run ./cmd/tideline-sim -flap $(HOURS)h $(if $(SEED),-seed $(SEED))
+
+# sim-noisy has every node stall now and then for HOURS, and wants the shards to keep
+# their replicas and zones, the map to stay small, and a real crash to be cheap afterwards.
+sim-noisy:
+	go run ./cmd/tideline-sim -noisy $(HOURS)h $(if $(SEED),-seed $(SEED))
+
+# sweep plays each cell whose name matches CELLS with the default settings and with a
+# control that reacts only to a second of silence, and wants the default to be no worse.
+CELLS ?= .
+sweep:
+	go run ./cmd/tideline-sim -sweep '$(CELLS)' $(if $(SEED),-seed $(SEED))
 
 # sim-mutants breaks each rule of the protocol in turn, and wants a seed or a story to fail.
 RULES ?= .*

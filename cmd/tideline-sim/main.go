@@ -1,6 +1,6 @@
 // Command tideline-sim plays random scenarios on the simulator. It is for
-// developers: see "make sim", "make sim-long", "make sim-flap", "make sim-mutants"
-// and "make heuristics".
+// developers: see "make sim", "make sim-long", "make sim-flap", "make sim-noisy",
+// "make sweep", "make sim-mutants" and "make heuristics".
 package main
 
 import (
@@ -17,6 +17,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/sim/scenario"
+	"github.com/harborline/tideline/internal/sim/sweep"
 )
 
 // enoughSeeds is the fewest seeds that are expected to reach every rare branch.
@@ -31,6 +32,8 @@ func main() {
 	heuristics := flag.String("heuristics", "", "switch off the heuristics whose names match this pattern, and want their tests to fail")
 	long := flag.Duration("long", 0, "play steady load for this long, from -seed or -first, and want nothing to grow")
 	flap := flag.Duration("flap", 0, "have a node flap for this long, from -seed or -first, and want the map to stay small")
+	noisy := flag.Duration("noisy", 0, "have every node stall now and then for this long, from -seed or 1, and want little harm")
+	cells := flag.String("sweep", "", "play the cells whose names match this pattern, from -seed or 1, and want none worse than its control")
 	flag.Parse()
 	debug.SetGCPercent(800) // A run's heap is tiny, and most of it soon garbage.
 
@@ -40,6 +43,10 @@ func main() {
 		err = playLong(cmp.Or(*seed, *first), *long)
 	case *flap != 0:
 		playFlaps(cmp.Or(*seed, *first), *flap)
+	case *noisy != 0:
+		err = sweep.Noisy(os.Stdout, cmp.Or(*seed, 1), *noisy)
+	case *cells != "":
+		err = sweep.Compare(os.Stdout, cmp.Or(*seed, 1), *cells)
 	case *seed != 0:
 		err = replay(*seed)
 	case *mutants != "":
@@ -47,7 +54,7 @@ func main() {
 	case *heuristics != "":
 		err = switchOff(*heuristics)
 	default:
-		err = sweep(*first, *count, *failures)
+		err = playSeeds(*first, *count, *failures)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "tideline-sim:", err)
@@ -60,7 +67,7 @@ func replay(seed uint64) error {
 	return errors.Join(scenario.Run(seed, trace).Err, trace.Flush())
 }
 
-func sweep(first, count uint64, maxFailures int) error {
+func playSeeds(first, count uint64, maxFailures int) error {
 	fmt.Printf("playing %d seeds from %d\n", count, first)
 	began, played, failed := time.Now(), 0, 0
 	times, seeds := map[string]int{}, map[string]int{}

@@ -28,6 +28,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/sim/check"
@@ -55,6 +56,10 @@ type Config struct {
 	Capacity uint64
 	// Drift is the most by which a clock runs fast or slow, in parts per million.
 	Drift int
+	// FiniteCPU makes a node's work take time, so that load makes it late: see cpu.go.
+	FiniteCPU bool
+	// Tamper, if set, returns the envelope that travels in place of the one that a node sent.
+	Tamper func(*peer.Envelope) *peer.Envelope
 	// Unfounded makes New return before any node has started.
 	Unfounded bool
 	// Trace, if set, gets a line for all that happens. In a test, use t.Output().
@@ -258,6 +263,17 @@ func (c *Cluster) Replicas(shard record.ShardID) []*Node {
 	var nodes []*Node
 	for _, r := range c.newest.Shards[shard].Open().Replicas {
 		nodes = append(nodes, c.NodeOf(r.Node))
+	}
+	return nodes
+}
+
+// RunningReplicas is Replicas without those whose boot has ended.
+func (c *Cluster) RunningReplicas(shard record.ShardID) []*Node {
+	var nodes []*Node
+	for _, r := range c.newest.Shards[shard].Open().Replicas {
+		if n := c.NodeOf(r.Node); n.Running() && n.process.node.Self() == r {
+			nodes = append(nodes, n)
+		}
 	}
 	return nodes
 }

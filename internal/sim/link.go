@@ -63,7 +63,7 @@ func (l *link) request(r *api.Request) {
 		x = c.checker.Sent(r)
 	}
 	l.push(&l.up, func() {
-		l.far().process.input(func() {
+		l.far().process.request(requestCost(r), func() {
 			if c.tracing() && !r.Ping {
 				c.Tracef("%v gets from %s: %v", l.far().machine, l.name, r)
 			}
@@ -81,6 +81,9 @@ func (l *link) Send(r *api.Response) {
 	c := l.cluster
 	if c.tracing() {
 		c.Tracef("%v answers %s: %s", l.far().machine, l.name, describeResponse(r))
+	}
+	if cpu := l.far().process.cpu; cpu != nil {
+		cpu.owed += responseCost(r)
 	}
 	if x := l.exchanges[r.Id]; x != nil {
 		p := l.far().process
@@ -127,7 +130,7 @@ func (l *link) end() {
 	if i := slices.Index(c.links, l); i >= 0 {
 		c.links = slices.Delete(slices.Clone(c.links), i, i+1)
 		if l.session != nil {
-			l.far().process.input(l.session.Close)
+			l.far().process.request(0, l.session.Close)
 		}
 	}
 }

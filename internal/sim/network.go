@@ -127,6 +127,9 @@ func (r *Rule) Discard() {
 func (c *Cluster) Deliver(m Message) { c.After(0, func() { c.arrive(m) }) }
 
 func (c *Cluster) send(from *Node, addr string, lane peer.Lane, e *peer.Envelope) {
+	if c.config.Tamper != nil {
+		e = c.config.Tamper(e)
+	}
 	m, w := Message{from, c.nodeAt(addr), lane, e}, c.Weather
 	if m.To == nil {
 		return
@@ -172,7 +175,7 @@ func (c *Cluster) arrive(m Message) {
 		if len(m.Confirms) > 0 {
 			p.confirmed = c.Now()
 		}
-		p.input(func() { p.node.Receive(m.Envelope) })
+		p.receive(m)
 	} else if m.To.powered && m.Lane == peer.Control {
 		c.refuse(m.To, m.From)
 	}

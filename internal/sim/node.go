@@ -23,6 +23,10 @@ type Node struct {
 	Disk *memdisk.Image
 	// Volume is the room that Disk has. It may be changed at any time.
 	Volume memdisk.Volume
+	// SyncTime is added to every operation of the disk that has something to sync.
+	SyncTime time.Duration
+	// Busy is the time that its processes have spent working, if its CPU is finite.
+	Busy time.Duration
 	// RanOut counts the times that a write had to wait for room.
 	RanOut int
 	// Join is the flag for the next Start.
@@ -33,6 +37,7 @@ type Node struct {
 	cluster    *Cluster
 	index      int
 	zone       string
+	speed      float64 // Of a finite CPU, where 1 is the average.
 	process    *process
 	identities []shardmap.NodeID
 	// powered machines refuse connections while no process runs. Others are silent.
@@ -55,11 +60,17 @@ func (c *Cluster) newNode() *Node {
 	if c.config.Zones > 0 {
 		n.zone = fmt.Sprint("zone", n.index%c.config.Zones)
 	}
+	if c.config.FiniteCPU {
+		n.varySpeed()
+	}
 	c.Nodes = append(c.Nodes, n)
 	return n
 }
 
 func (n *Node) String() string { return fmt.Sprint("n", n.index+1) }
+
+// Zone returns the node's zone, or "".
+func (n *Node) Zone() string { return n.zone }
 
 // ID returns the identity on the node's disk, or 0.
 func (n *Node) ID() shardmap.NodeID { return shardmap.NodeID(n.Disk.Identity().Node) }
@@ -171,7 +182,7 @@ func (n *Node) Pause() {
 	if n.Running() {
 		n.cluster.Tracef("%v is paused", n)
 		n.cluster.disturb()
-		n.process.paused = true
+		n.process.pause()
 	}
 }
 

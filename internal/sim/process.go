@@ -20,6 +20,7 @@ type process struct {
 	node      *node.Node
 	disk      *memdisk.Disk
 	clock     clock
+	cpu       *cpu          // nil if work takes no time.
 	seen      *shardmap.Map // The last map shown to the checkers.
 	confirmed time.Duration // When it last got a Confirm.
 
@@ -54,6 +55,9 @@ func newProcess(n *Node) *process {
 	c := n.cluster
 	p := &process{cluster: c, machine: n, clock: c.newClock(), flushAt: never, alarmAt: never}
 	p.alarm = p.ring
+	if c.config.FiniteCPU {
+		p.cpu = &cpu{process: p}
+	}
 	p.disk = memdisk.Open(n.Disk, &n.Volume, p, c.Rand)
 	p.node = node.New(node.Config{
 		Addr: n.Addr, Zone: n.zone, Join: n.Join,
@@ -61,7 +65,7 @@ func newProcess(n *Node) *process {
 	}, node.World{
 		Now:   func() time.Duration { return p.clock.read(c.Now()) },
 		Rand:  rand.New(rand.NewPCG(c.Rand.Uint64(), 0)),
-		Send:  func(addr string, lane peer.Lane, e *peer.Envelope) { c.send(n, addr, lane, e) },
+		Send:  p.send,
 		Disk:  p.disk,
 		Log:   c.logger(n),
 		Count: func(branch string) { c.reach(n, branch) },
@@ -76,16 +80,47 @@ func newProcess(n *Node) *process {
 func (p *process) alive() bool { return p.machine.process == p }
 
 func (p *process) clientLag() time.Duration {
-	if p.overloadedAt == 0 {
-		return 0
+	switch {
+	case p.overloadedAt != 0:
+		return p.cluster.Now() - p.overloadedAt
+	case p.cpu != nil:
+		return p.cpu.clientLag()
 	}
-	return p.cluster.Now() - p.overloadedAt
+	return 0
+}
+
+func (p *process) send(addr string, lane peer.Lane, e *peer.Envelope) {
+	if p.cpu != nil {
+		p.cpu.owed += sendCost(e)
+	}
+	p.cluster.send(p.machine, addr, lane, e)
+}
+
+// receive is input for another node's envelope.
+func (p *process) receive(m Message) {
+	handle := func() { p.node.Receive(m.Envelope) }
+	if p.cpu != nil {
+		p.cpu.enqueue(classOfLane[m.Lane], receiveCost(m.Envelope), handle)
+	} else {
+		p.input(handle)
+	}
+}
+
+// request is input for what a client has sent.
+func (p *process) request(cost time.Duration, handle func()) {
+	if p.cpu != nil {
+		p.cpu.enqueue(clients, cost, handle)
+	} else {
+		p.input(handle)
+	}
 }
 
 // input runs f in a turn of the node. Inputs that come close together share a Flush.
 func (p *process) input(f func()) {
 	switch {
 	case !p.alive():
+	case p.cpu != nil:
+		p.cpu.enqueue(local, 0, f)
 	case p.paused:
 		p.waiting = append(p.waiting, f)
 	default:
@@ -107,7 +142,11 @@ func (p *process) ring() {
 	if p.cluster.Now() < p.alarmAt || !p.alive() {
 		return // An earlier alarm took this one's place.
 	}
-	if p.alarmAt = never; !p.paused {
+	p.alarmAt = never
+	switch {
+	case p.cpu != nil:
+		p.cpu.wake()
+	case !p.paused:
 		p.flush()
 	}
 }
@@ -134,7 +173,19 @@ func (p *process) flush() {
 	}
 }
 
+func (p *process) pause() {
+	if p.cpu != nil && !p.paused {
+		p.cpu.pausedAt = p.cluster.Now()
+	}
+	p.paused = true
+}
+
 func (p *process) resume() {
+	if p.cpu != nil {
+		p.paused = false
+		p.cpu.resume()
+		return
+	}
 	waiting := p.waiting
 	p.paused, p.waiting = false, nil
 	// A real process may see its timer or its sockets first.
@@ -151,11 +202,12 @@ func (p *process) resume() {
 // Perform implements memdisk.Driver.
 func (p *process) Perform(q memdisk.Queue, work func() bool, done func()) {
 	c := p.cluster
-	longest := time.Millisecond
+	longest, took := time.Millisecond, time.Duration(0)
 	if !p.disk.SyncIsEmpty() {
 		longest += p.machine.diskDelay
+		took = p.machine.SyncTime
 	}
-	took := c.Between(100*time.Microsecond, longest)
+	took += c.Between(100*time.Microsecond, longest)
 	if c.Chance(c.Weather.Slow) {
 		took += c.Between(0, c.Weather.Slowness)
 	}
