@@ -45,6 +45,7 @@ sim-flap:
 
 # sim-noisy has every node stall now and then for HOURS, and wants the shards to keep
 # their replicas and zones, the map to stay small, and a real crash to be cheap afterwards.
+sim-noisy: HOURS = 1
 sim-noisy:
 	go run ./cmd/tideline-sim -noisy $(HOURS)h $(if $(SEED),-seed $(SEED))
 

@@ -35,7 +35,9 @@ func main() {
 	noisy := flag.Duration("noisy", 0, "have every node stall now and then for this long, from -seed or 1, and want little harm")
 	cells := flag.String("sweep", "", "play the cells whose names match this pattern, from -seed or 1, and want none worse than its control")
 	flag.Parse()
-	debug.SetGCPercent(800) // A run's heap is tiny, and most of it soon garbage.
+	if *noisy == 0 && *cells == "" {
+		debug.SetGCPercent(800) // The other runs' heaps are tiny, and most of each is soon garbage.
+	}
 
 	var err error
 	switch {

@@ -36,7 +36,7 @@ type aftermath struct {
 	mapBytes float64
 	// crashWaits has the longest wait at each crash.
 	crashWaits []time.Duration
-	// stopped counts the shards that didn't serve without a zone.
+	// stopped is the most shards that didn't serve without some zone.
 	stopped int
 }
 
@@ -59,8 +59,8 @@ func (s shape) play(seed uint64, length time.Duration, crashes int) (a aftermath
 		n.Start()
 		w.Run(crashGap)
 	}
-	if s.zones > 0 {
-		a.stopped = w.loseZone(w.Nodes[seed%uint64(s.nodes)].Zone())
+	for _, n := range w.Nodes[:s.zones] {
+		a.stopped = max(a.stopped, w.loseZone(n.Zone()))
 	}
 	w.drain()
 	return a
@@ -75,7 +75,7 @@ func (w *world) appendToEveryShard() *figures {
 	return f
 }
 
-// loseZone crashes a zone's nodes, and returns how many shards then don't serve.
+// loseZone crashes a zone's nodes for a while, and returns how many shards didn't serve meanwhile.
 func (w *world) loseZone(zone string) int {
 	for _, n := range w.Nodes {
 		if n.Zone() == zone {
@@ -84,11 +84,16 @@ func (w *world) loseZone(zone string) int {
 	}
 	probes := w.appendToEveryShard()
 	w.Run(zoneLossWait)
-	return shards - len(probes.waits) + probes.failed
+	stopped := shards - len(probes.waits) + probes.failed
+	for _, n := range w.Nodes {
+		n.Start()
+	}
+	w.Run(crashGap)
+	return stopped
 }
 
 // Noisy has every node of several clusters stall about once a minute for length, under
-// light load. Then it crashes nodes, and a zone. It fails if any cluster misses a target.
+// light load. Then it crashes nodes, and zones, in turn. It fails if any cluster misses a target.
 func Noisy(report io.Writer, seed uint64, length time.Duration) error {
 	results := make([]aftermath, len(shapes))
 	var runs []func()
