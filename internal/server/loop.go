@@ -50,6 +50,7 @@ type loop struct {
 	node    *node.Node
 	running bool // False until run has begun.
 	batch   []input
+	inTurns time.Duration // The total time that they have taken.
 	leaveBy time.Duration // 0 until the node is told to leave.
 }
 
@@ -104,6 +105,7 @@ func (l *loop) takeTurn() {
 
 // step is the turn itself.
 func (l *loop) step() {
+	began := now()
 	l.batch = l.inbox.take(l.batch[:0])
 	for i := range l.batch {
 		l.handle(&l.batch[i])
@@ -113,7 +115,9 @@ func (l *loop) step() {
 	if next := l.node.Flush(); !l.poller.Paced() {
 		l.timer.Reset(next - now())
 	}
-	if at := now(); at-time.Duration(l.inTouchAt.Load()) >= timing.Tick && l.node.InTouch() {
+	at := now()
+	l.inTurns += at - began
+	if at-time.Duration(l.inTouchAt.Load()) >= timing.Tick && l.node.InTouch() {
 		l.inTouchAt.Store(int64(at))
 	}
 
@@ -135,6 +139,9 @@ func (l *loop) inTouch() bool { return now()-time.Duration(l.inTouchAt.Load()) <
 
 // clientLag implements node.World. A renewal waits first in its socket, and then in the inbox.
 func (l *loop) clientLag() time.Duration { return max(l.poller.Lag(), l.inbox.renewalLag(now())) }
+
+// timeInTurns implements node.World.
+func (l *loop) timeInTurns() time.Duration { return l.inTurns }
 
 func (l *loop) leave() {
 	l.log.Info("handing over before stopping")

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // A Message is an envelope on its way between two nodes.
@@ -125,6 +126,14 @@ func (r *Rule) Discard() {
 // Deliver hands a message to whichever process its receiver runs now, past every
 // cut and rule.
 func (c *Cluster) Deliver(m Message) { c.After(0, func() { c.arrive(m) }) }
+
+// Seal has a shard's writer seal its open epoch, as any node may at any time. The
+// replicas then close that epoch, though nothing is wrong with it.
+func (c *Cluster) Seal(shard record.ShardID) {
+	writer, open := c.Writer(shard), c.newest.Shards[shard].Open()
+	sender := peer.Sender{Cluster: c.newest.Cluster, Node: open.Writer().Node, Boot: open.Writer().Boot, Addr: writer.Addr}
+	c.Deliver(Message{writer, writer, peer.Control, &peer.Envelope{From: sender, Seals: []peer.At{{Shard: shard, Epoch: open.Epoch}}}})
+}
 
 func (c *Cluster) send(from *Node, addr string, lane peer.Lane, e *peer.Envelope) {
 	if c.config.Tamper != nil {

@@ -71,6 +71,7 @@ func newProcess(n *Node) *process {
 		Count: func(branch string) { c.reach(n, branch) },
 
 		ClientLag: p.clientLag,
+		InTurns:   func() time.Duration { return n.Busy },
 		Applied:   c.checker.StoreApplied,
 	})
 	p.flushBy(c.Now())

@@ -153,7 +153,7 @@ func (c *Cluster) Describe() string {
 		}
 		s := n.Status()
 		fmt.Fprintf(&b, "%v: paused %t, ready %t, map %d, leader %q, backlog %d, problems %q\n",
-			n, n.Paused(), s.Ready, s.MapVersion, s.Leader, s.RepairBacklog, s.Problems)
+			n, n.Paused(), s.Ready, s.MapVersion, s.Leader, s.RepairShards, s.Problems)
 	}
 	return b.String()
 }

@@ -1,10 +1,10 @@
-// Package detector watches the other nodes, and keeps a verdict on each. Package health
-// has the arithmetic. Nothing that it says is needed for safety.
+// Package detector watches the other nodes, and publishes what it sees as a health.View.
+// Package health has the arithmetic. Nothing that it says is needed for safety.
 //
 // It observes two things for itself: whether a node is heard at all, and how long the
 // node takes over work (pings.go). Each heartbeat lists whom its sender finds silent
 // or slow (heartbeats.go), so every node knows every link. That tells a bad node from a
-// bad link between two good ones (verdicts.go).
+// bad link between two good ones. view.go puts it all together.
 //
 // Only near nodes, whose failure this one must act on, are watched closely: its
 // partners, the epoch store's leader, and a voter's fellow voters. The rest are
@@ -27,6 +27,10 @@ import (
 type Config struct {
 	// Suspicion is the shortest silence after which a node is suspected.
 	Suspicion time.Duration
+	// ClientLag returns how long clients' requests are waiting to be read.
+	ClientLag func() time.Duration
+	// InTurns returns the total time that the node's turns have taken.
+	InTurns func() time.Duration
 }
 
 // A Detector's times are on its own clock, which stops while the node doesn't run.
@@ -44,10 +48,21 @@ type Detector struct {
 	lastTick, awakeSince time.Duration
 	// timeout is how long a near node may be silent, as of the last tick.
 	timeout time.Duration
-	pings   pings
+	load    health.Load
+	// inTurns is what InTurns returned at the last tick.
+	inTurns time.Duration
+	// testingDisk is set while a sync that only measures the disk is under way, and syncedAt
+	// is when the last sync of any kind ended, on the host's clock.
+	testingDisk bool
+	syncedAt    time.Duration
 	// news is set when the others should hear from us at once.
 	news    bool
 	changed bool
+
+	// view was made from the map viewOf, and outdated is set if anything else has changed since.
+	view     *health.View
+	viewOf   *shardmap.Map
+	outdated bool
 }
 
 // state is what is known of one member. This node has one too.
@@ -61,6 +76,7 @@ type state struct {
 	// heard is when anything last came from it.
 	heard     time.Duration
 	jitter    health.Jitter
+	patience  health.Patience
 	suspected bool
 	// far is as of the last tick, and farAt is when it was last true.
 	far   bool
@@ -69,15 +85,15 @@ type state struct {
 	owed bool
 
 	work work
-	health.Node
-	// faultAt is when its Fault began, on the host's clock, and cause describes it.
-	faultAt time.Duration
-	cause   string
+	// These are as in the view of the last tick.
+	fault             health.Fault
+	relieved          bool
+	wellFor, faultFor time.Duration
 }
 
 // New returns a detector that has heard no one yet.
 func New(c Config, h *host.Host) *Detector {
-	d := &Detector{Config: c, host: h, peers: map[shardmap.NodeID]*state{}, lastTick: h.Now(), timeout: health.OneLate * c.Suspicion}
+	d := &Detector{Config: c, host: h, peers: map[shardmap.NodeID]*state{}, lastTick: h.Now(), inTurns: c.InTurns(), view: new(health.View), timeout: health.OneLate * c.Suspicion}
 	// A node that has just started knows nothing of the cluster's delays, so it assumes some.
 	d.state(h.ID()).jitter.Note(d.timeout / 2)
 	return d
@@ -102,11 +118,14 @@ func (d *Detector) Tick() {
 	step := min(elapsed, timing.LongestTick)
 	d.clock, d.lastTick = d.clock+step, now
 	d.noteLate(d.state(d.host.ID()), elapsed-timing.Tick)
+	d.measureLoad(elapsed)
+	d.testDisk(now)
 
 	var jitters []health.Jitter
 	for _, member := range d.host.Map.Members {
 		s := d.state(member.ID)
 		s.jitter.Fade(step)
+		s.patience.Fade(step)
 		s.far = !d.needs(member)
 		if s.far {
 			s.farAt = d.clock
@@ -116,6 +135,11 @@ func (d *Detector) Tick() {
 	}
 	d.timeout = health.Timeout(d.Suspicion, jitters)
 	allowed := d.timeout
+	// Where there is no room for a node's shards, a false alarm costs more than any stall.
+	// Then what one node has done is expected of all.
+	if patience := d.longestPatience(); patience > allowed && !d.View().HasRoom() {
+		allowed = patience
+	}
 	if d.deaf() {
 		allowed = max(allowed, health.OneLate*d.Suspicion)
 	}
@@ -124,8 +148,49 @@ func (d *Detector) Tick() {
 			d.suspect(member, "silent")
 		}
 	}
+	d.outdated = true
 	d.compareWork(now, step)
-	d.judge(now, step)
+	d.record(step)
+}
+
+// measureLoad accounts for the time since the last tick.
+func (d *Detector) measureLoad(elapsed time.Duration) {
+	inTurns := d.InTurns()
+	// What came while this tick was late has waited for half of that, on average.
+	d.load.Measure(elapsed, inTurns-d.inTurns, max((elapsed-timing.Tick)/2, d.ClientLag()))
+	d.inTurns = inTurns
+}
+
+// NoteSync takes when a sync began that has just ended. Of those that overlap only one
+// counts, or a single stall would seem to be many slow syncs.
+func (d *Detector) NoteSync(began time.Duration) {
+	if began >= d.syncedAt {
+		d.syncedAt = d.host.Now()
+		d.load.NoteSync(d.syncedAt - began)
+	}
+}
+
+// testDisk measures an idle disk while any node's is slow. Otherwise one that has lost its
+// work would seem slow for ever, and one that never had any would seem fast.
+func (d *Detector) testDisk(now time.Duration) {
+	if d.testingDisk || now-d.syncedAt < timing.Sweep {
+		return
+	}
+	if !d.View().Any(func(m *health.Member) bool { return m.Fault == health.SlowDisk }) {
+		return
+	}
+	d.testingDisk = true
+	d.host.Disk.TestSync(func() {
+		d.testingDisk = false
+		d.NoteSync(now)
+	})
+}
+
+func (d *Detector) longestPatience() (longest time.Duration) {
+	for _, member := range d.host.Map.Members {
+		longest = max(longest, time.Duration(d.state(member.ID).patience))
+	}
+	return longest
 }
 
 // deaf reports whether most of the near nodes have fallen silent together. The likelier
@@ -151,7 +216,7 @@ func (d *Detector) noteLate(s *state, late time.Duration) { s.jitter.Note(min(la
 
 // needs reports whether a member should be near.
 func (d *Detector) needs(member shardmap.Member) bool {
-	if member.ID == d.host.ID() || d.Partner(member.ID) || d.own.Health.Leads || d.Health(member.ID).Leads {
+	if member.ID == d.host.ID() || d.isPartner(member.ID) || d.own.Health.Leads || d.state(member.ID).beat.Health.Leads {
 		return true
 	}
 	return member.Voter && slices.ContainsFunc(d.host.Map.Members, func(self shardmap.Member) bool {
@@ -167,10 +232,16 @@ func (d *Detector) overdue(id shardmap.NodeID, allowed time.Duration) bool {
 		return d.clock-s.beatAt > farBeatsMissed*farSlowdown*d.period()
 	}
 	silence := d.clock - s.heard
-	if silence > d.Suspicion && d.accusers(id, unheard) >= 2 {
+	if silence > d.Suspicion && d.accusers(id) >= 2 {
 		return true // Those two are taking over already. This node's shards need not wait for a longer timeout.
 	}
+	allowed = max(allowed, time.Duration(s.patience))
 	return silence > allowed || d.clock-s.beatAt > allowed+timing.SilentLane
+}
+
+// accusers counts the nodes in reach that suspect another.
+func (d *Detector) accusers(id shardmap.NodeID) int {
+	return d.View().Count(func(m *health.Member) bool { return m.Reachable && slices.Contains(m.Unheard, id) })
 }
 
 // beatsFast reports whether a node has been near for long enough to have learnt that
@@ -179,8 +250,8 @@ func (d *Detector) beatsFast(s *state) bool {
 	return s.farAt == 0 || d.clock-s.farAt > 2*max(d.timeout, health.OneLate*d.Suspicion)
 }
 
-// Partner reports whether a node has shards in common with this one.
-func (d *Detector) Partner(id shardmap.NodeID) bool { return d.partnersOf(d.host.ID())[id] }
+// isPartner reports whether a node has shards in common with this one.
+func (d *Detector) isPartner(id shardmap.NodeID) bool { return d.partnersOf(d.host.ID())[id] }
 
 func (d *Detector) partnersOf(id shardmap.NodeID) map[shardmap.NodeID]bool {
 	if d.partnersIn != d.host.Map {
@@ -191,9 +262,6 @@ func (d *Detector) partnersOf(id shardmap.NodeID) map[shardmap.NodeID]bool {
 	}
 	return d.partners[id]
 }
-
-// Near reports whether a node is watched closely.
-func (d *Detector) Near(id shardmap.NodeID) bool { return !d.state(id).far }
 
 // Timeout returns how long a near node may now be silent. It grows with the cluster's delays.
 func (d *Detector) Timeout() time.Duration { return d.timeout }
@@ -210,39 +278,21 @@ func (d *Detector) Disconnected(addr string) {
 
 func (d *Detector) suspect(member shardmap.Member, why string) {
 	if s := d.state(member.ID); !s.suspected {
-		s.suspected, d.news, d.changed = true, true, true
+		s.suspected, d.news = true, true
+		d.noteChange()
 		d.host.Log.Warn("suspecting a node", "peer", member.Addr, "why", why, "silence", d.clock-s.heard, "timeout", d.timeout)
 	}
 }
 
+// noteChange has a new view made, and acted on at once.
+func (d *Detector) noteChange() { d.outdated, d.changed = true, true }
+
 // Pending reports whether Changed would be true.
 func (d *Detector) Pending() bool { return d.changed }
 
-// Changed reports whether any answer may have changed since it was last called.
+// Changed reports whether the view has had news since it was last called.
 func (d *Detector) Changed() bool {
 	changed := d.changed
 	d.changed = false
 	return changed
-}
-
-// Boot returns the boot that a node was last heard under, or 0.
-func (d *Detector) Boot(id shardmap.NodeID) shardmap.Boot {
-	if id == d.host.ID() {
-		return d.host.From.Boot
-	}
-	return d.state(id).boot
-}
-
-// Health returns what a node last said of itself.
-func (d *Detector) Health(id shardmap.NodeID) peer.Health { return d.lastWord(id).Health }
-
-// HeardAt returns when a node was last heard, or first listened for, on the host's clock.
-func (d *Detector) HeardAt(id shardmap.NodeID) time.Duration { return d.state(id).heardAt }
-
-// Silence returns how long this node has run without hearing another.
-func (d *Detector) Silence(id shardmap.NodeID) time.Duration {
-	if id == d.host.ID() {
-		return 0
-	}
-	return d.clock - d.state(id).heard
 }

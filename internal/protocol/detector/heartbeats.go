@@ -18,26 +18,21 @@ func (d *Detector) period() time.Duration { return d.Suspicion / beatsPerSuspici
 
 // Beat sends heartbeats if they are due, or if there is news.
 func (d *Detector) Beat(health peer.Health) {
+	health.Busy, health.Overloaded = d.load.Busy(), d.load.Overloaded()
 	if health != d.own.Health {
-		d.news, d.changed = true, true
+		d.news = true
+		d.noteChange()
 	}
 	if !d.news && d.clock-d.lastBeat < d.period() {
 		return
 	}
 	d.news, d.lastBeat = false, d.clock
 	beat := peer.Heartbeat{Sequence: d.own.Sequence + 1, MapVersion: d.host.Map.Version, Health: health, DiskClock: d.host.Disk.Clock()}
-	beat.Syncing, beat.Paused = d.pings.syncTime(d.host.Now()), time.Duration(d.state(d.host.ID()).jitter)
-	for _, member := range d.host.Map.Members {
-		s := d.state(member.ID)
-		if s.suspected {
-			beat.Unheard = append(beat.Unheard, member.ID)
-		}
-		if s.work.lag.Slow() {
-			beat.Slow = append(beat.Slow, member.ID)
-		}
-	}
+	beat.Syncing, beat.Paused = d.load.Syncing(), time.Duration(d.state(d.host.ID()).jitter)
+	beat.Use = float32(d.load.Use())
+	beat.Unheard, beat.Slow = d.suspects(), d.latePartners()
 	// A slow node is judged by all of its partners, some of which may be far from each other.
-	toAll := beat.Sequence%farSlowdown == 0 || !slices.Equal(beat.Slow, d.own.Slow)
+	toAll := beat.Sequence%farSlowdown == 0 || !sameNodes(beat.Slow, d.own.Slow)
 	d.own = beat
 	for _, member := range d.host.Map.Members {
 		s := d.state(member.ID)
@@ -47,7 +42,7 @@ func (d *Detector) Beat(health peer.Health) {
 		}
 		personal := beat
 		personal.Echo, personal.Far = peer.Echo{Boot: s.boot, Sequence: s.beat.Sequence}, s.far
-		if d.Partner(member.ID) {
+		if d.isPartner(member.ID) {
 			personal.Ping = d.ping(s)
 		}
 		s.owed = false
@@ -65,11 +60,23 @@ func (d *Detector) Receive(e *peer.Envelope) {
 		return
 	}
 	if !s.suspected {
-		s.heard = d.clock
+		d.hear(s)
 	}
 	if e.Pong != nil {
 		d.onPong(s, *e.Pong)
 	}
+}
+
+// hear ends a node's silence.
+func (d *Detector) hear(s *state) {
+	if d.beatsFast(s) {
+		s.patience.Learn(d.clock-s.heard, d.Suspicion)
+	}
+	s.heard = d.clock
+}
+
+func sameNodes(a, b []peer.Lateness) bool {
+	return slices.EqualFunc(a, b, func(a, b peer.Lateness) bool { return a.Node == b.Node })
 }
 
 func (d *Detector) onHeartbeat(s *state, from peer.Sender, beat peer.Heartbeat) {
@@ -87,23 +94,26 @@ func (d *Detector) onHeartbeat(s *state, from peer.Sender, beat peer.Heartbeat) 
 	}
 	s.echoed = echoed
 	if restarted {
-		s.boot, s.work = from.Boot, work{}
-		s.Record.Absent()
+		s.boot, s.work, s.wellFor = from.Boot, work{}, 0
 	} else if d.beatsFast(s) {
 		d.noteLate(s, d.clock-s.beatAt-d.period())
 	}
 	if s.suspected {
 		d.host.Log.Info("heard a suspected node", "peer", from.Addr, "restarted", restarted, "silence", d.clock-s.heard)
 	}
-	if s.suspected || restarted {
-		s.owed, d.news, d.changed = true, true, true
+	if restarted {
+		s.heard = d.clock // The time that it was down for was no stall.
 	}
-	if beat.Health != s.beat.Health || !slices.Equal(beat.Unheard, s.beat.Unheard) || !slices.Equal(beat.Slow, s.beat.Slow) {
-		d.changed = true
+	if s.suspected || restarted {
+		s.owed, d.news = true, true
+		d.noteChange()
+	}
+	if beat.Health != s.beat.Health || !slices.Equal(beat.Unheard, s.beat.Unheard) || !sameNodes(beat.Slow, s.beat.Slow) {
+		d.noteChange()
 	}
 	s.beat, s.beatAt, s.heardAt, s.suspected = beat, d.clock, d.host.Now(), false
 	if beat.Ping != nil {
-		d.pings.take(from.Node, *beat.Ping)
+		d.host.To(from.Addr, peer.Replication).Pong = beat.Ping
 	}
 }
 

@@ -35,7 +35,8 @@ type Usage struct {
 	// Excess is set while the log is over its limit on retained bytes. It has,
 	// for each shard, the floor that Drop needs to get back under the limit, by
 	// giving up the records that are oldest by Age. However wrong the ages are, these
-	// floors leave three quarters of the limit, even if the log then stays over it.
+	// floors leave three quarters of the limit, even if the log then stays over it,
+	// except to free files of which a quarter is already trimmed.
 	Excess map[record.ShardID]Floor
 }
 

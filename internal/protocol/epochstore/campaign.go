@@ -30,14 +30,14 @@ func (s *Store) campaign(now time.Duration) {
 	if s.campaignAt == 0 {
 		s.campaignAt, s.electionTerm, s.electionTime, s.patientUntil = now, term, timing.CampaignRetry, 0
 		for _, voter := range voters {
-			if voter.ID < s.host.ID() && s.detector.Reachable(voter.ID) && !s.givesWay(voter.ID) {
+			if voter.ID < s.host.ID() && s.view().Reachable(voter.ID) && !s.givesWay(voter.ID) {
 				s.campaignAt += timing.CampaignStagger
 			}
 		}
 	}
 	s.leaveTimeToVote(now, term, voters)
 	rival := func(voter shardmap.Member) bool {
-		return voter.ID != s.host.ID() && s.detector.Reachable(voter.ID) && !s.givesWay(voter.ID)
+		return voter.ID != s.host.ID() && s.view().Reachable(voter.ID) && !s.givesWay(voter.ID)
 	}
 	// The voter that began this term has since given way, so there is no election to wait for.
 	abandoned := s.raft.BasicStatus().RaftState == raft.StateFollower && !slices.ContainsFunc(voters, rival)
@@ -61,7 +61,7 @@ func (s *Store) leaveTimeToVote(now time.Duration, term uint64, voters []shardma
 		s.patientUntil = max(s.patientUntil, now+min(2*(now-since), timing.LongestElection))
 	}
 	syncing := func(voter shardmap.Member) bool {
-		return s.detector.Reachable(voter.ID) && s.detector.Health(voter.ID).Voting
+		return s.view().Reachable(voter.ID) && s.view().Member(voter.ID).Said.Voting
 	}
 	if now < s.patientUntil && s.campaignAt < now+timing.CampaignRetry && slices.ContainsFunc(voters, syncing) {
 		s.campaignAt = now + s.jittered(timing.CampaignRetry)

@@ -84,8 +84,8 @@ func (s *Store) Retired() bool { return s.retirement.done }
 // chooseKeeper returns the address of another voter that is likely to keep running, or "".
 func (s *Store) chooseKeeper() string {
 	for _, voter := range s.log.applied.VoterList() {
-		health := s.detector.Health(voter.ID)
-		if voter.ID != s.host.ID() && s.detector.Reachable(voter.ID) && health.Term != 0 && !health.Leaving {
+		health := s.view().Member(voter.ID).Said
+		if voter.ID != s.host.ID() && s.view().Reachable(voter.ID) && health.Term != 0 && !health.Leaving {
 			return voter.Addr
 		}
 	}

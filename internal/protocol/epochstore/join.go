@@ -79,7 +79,7 @@ func (s *Store) onJoin(from peer.Sender, join peer.Join) {
 	change := shardmap.MemberChange{Op: shardmap.Join, ID: from.Node, Addr: from.Addr, Zone: join.Zone}
 	if old, taken := s.host.Map.MemberAt(from.Addr); taken {
 		_, gone := s.host.Map.Tombstone(from.Node)
-		if gone || old.ID == from.Node || s.detector.Linked(s.host.ID(), old.ID) || s.detector.HeardAt(old.ID) >= join.Stamp {
+		if gone || old.ID == from.Node || s.view().Linked(s.host.ID(), old.ID) || s.view().Member(old.ID).HeardAt >= join.Stamp {
 			return
 		}
 		change = shardmap.MemberChange{Op: shardmap.Replace, ID: old.ID}

@@ -1,10 +1,9 @@
 package epochstore
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3"
 
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -23,50 +22,49 @@ func (s *Store) Describe(h *peer.Health) {
 	h.Voting = !h.Led && s.log.savingSince != 0 && s.host.Now()-s.log.savingSince > timing.SlowSync
 }
 
-// givesWay reports whether a voter should leave the lead to others. One that is limping
+// givesWay reports whether a voter should leave the lead to others. One that is relieved, slow to sync
 // or stopping does, but only if they could do better without it. A stopping leader gives
 // way at once, so that the election is over before any shard is sealed to wait for it.
 func (s *Store) givesWay(id shardmap.NodeID) bool {
-	unwilling := func(id shardmap.NodeID) bool { return s.detector.Limping(id) || s.detector.Health(id).Leaving }
-	return unwilling(id) && s.CanSpare(id) && slices.ContainsFunc(s.host.Map.VoterList(), func(voter shardmap.Member) bool {
-		return s.detector.Reachable(voter.ID) && !unwilling(voter.ID)
-	})
+	view := s.view()
+	if !isUnwilling(view.Member(id)) {
+		return false
+	}
+	return s.CanSpare(id) && view.Any(func(m *health.Member) bool { return m.Voter && m.Reachable && !isUnwilling(m) })
 }
 
+func isUnwilling(m *health.Member) bool {
+	return (m.Reachable && (m.Relieved || isSlowToSync(m))) || m.Said.Leaving
+}
+
+// isSlowToSync reports whether a member's disk has been slow for long enough to move the lead or a vote.
+func isSlowToSync(m *health.Member) bool {
+	return m.Fault == health.SlowDisk && m.FaultFor > timing.ReplaceVoterAfter
+}
+
+func votes(m *health.Member) bool { return m.Voter }
+
+func (s *Store) view() *health.View { return s.detector.View() }
+
 func (s *Store) hasQuorum(term uint64) bool {
-	voters, with := 0, 0
-	for _, member := range s.host.Map.Members {
-		if !member.Voter {
-			continue
-		}
-		voters++
-		if theirs := s.detector.Health(member.ID).Term; member.ID == s.host.ID() || s.detector.Reachable(member.ID) && theirs != 0 && theirs <= term {
-			with++
-		}
-	}
-	return 2*with > voters
+	return s.view().Majority(votes, func(m *health.Member) bool {
+		return m.ID == s.host.ID() || (m.Reachable && m.Said.Term != 0 && m.Said.Term <= term)
+	})
 }
 
 // CanSpare reports whether the reachable voters would be a quorum without a member.
 func (s *Store) CanSpare(id shardmap.NodeID) bool {
-	var voters, with int
-	for _, voter := range s.host.Map.VoterList() {
-		if voter.ID == id {
-			continue
-		}
-		if voters++; s.detector.Reachable(voter.ID) {
-			with++
-		}
-	}
-	return 2*with > voters
+	others := func(m *health.Member) bool { return m.Voter && m.ID != id }
+	return s.view().Majority(others, func(m *health.Member) bool { return m.Reachable })
 }
 
 // Leader returns the reachable node that leads with a quorum, or 0.
 func (s *Store) Leader() (leader shardmap.NodeID) {
 	var term uint64
-	for _, member := range s.host.Map.Members {
-		if h := s.detector.Health(member.ID); h.Leads && h.Term > term && s.detector.Reachable(member.ID) && !s.givesWay(member.ID) {
-			leader, term = member.ID, h.Term
+	members := s.view().Members
+	for i := range members {
+		if m := &members[i]; m.Said.Leads && m.Said.Term > term && m.Reachable && !s.givesWay(m.ID) {
+			leader, term = m.ID, m.Said.Term
 		}
 	}
 	return leader
@@ -84,8 +82,8 @@ func (s *Store) relay() shardmap.NodeID {
 
 // isLed takes the word only of a near member, since a far one may be seconds dead.
 func (s *Store) isLed(member shardmap.Member) bool {
-	d := s.detector
-	return member.ID != s.host.ID() && d.Near(member.ID) && d.Health(member.ID).Led && d.Reachable(member.ID)
+	m := s.view().Member(member.ID)
+	return m.ID != s.host.ID() && m.Near && m.Said.Led && m.Reachable
 }
 
 // Available reports whether the epoch store had a quorum a heartbeat ago, and

@@ -12,34 +12,49 @@ import (
 // NeededToReplaceVoter reports whether the store would lose its quorum if this node
 // stopped now, but would not once an absent voter has been replaced.
 func (s *Store) NeededToReplaceVoter() bool {
-	m := s.host.Map
-	voters, others := m.VoterList(), 0
-	for _, voter := range voters {
-		if voter.ID != s.host.ID() && s.detector.Reachable(voter.ID) {
-			others++
-		}
-	}
-	replaceable := len(voters) > shardmap.Voters || m.NextVoter(s.couldVote) != 0
-	return s.isVoter(m) && 2*others <= len(voters) && 2*(others+1) > len(voters) && replaceable
+	m, view := s.host.Map, s.view()
+	quorumWith := view.Majority(votes, func(v *health.Member) bool { return v.Reachable })
+	quorumWithout := view.Majority(votes, func(v *health.Member) bool { return v.Reachable && v.ID != s.host.ID() })
+	replaceable := len(m.VoterList()) > shardmap.Voters || m.NextVoter(s.couldVote) != 0
+	return quorumWith && !quorumWithout && replaceable
 }
 
-// couldVote reports whether a member is in a state to be given a vote.
+// couldVote reports whether a member is in a state to be given a vote, however slow it is.
 func (s *Store) couldVote(n shardmap.Member) bool {
-	return s.detector.Fit(n.ID) && !s.detector.Limping(n.ID) && s.detector.Health(n.ID).Term != 0
+	m := s.view().Member(n.ID)
+	return m.Usable && m.Said.Term != 0
+}
+
+// couldVotePromptly reports whether a member could vote, and has no fault.
+func (s *Store) couldVotePromptly(n shardmap.Member) bool {
+	return s.couldVote(n) && s.view().Member(n.ID).Fault == health.None
 }
 
 // keepsVoteForZone reports whether a voter is only slow, and the voters would cover fewer
 // zones without it. A zone that is far away is slow for good, and if it lost its vote,
 // the loss of another zone would stop the store.
-func (s *Store) keepsVoteForZone(voter shardmap.Member) bool {
+func (s *Store) keepsVoteForZone(voter *health.Member) bool {
 	zones := map[string]bool{}
 	for _, member := range s.host.Map.Members {
-		if member.State == shardmap.Active && s.couldVote(member) {
+		if member.State == shardmap.Active && s.couldVotePromptly(member) {
 			zones[member.Zone] = true
 		}
 	}
-	_, fault := s.detector.Verdict(voter.ID)
-	return fault == health.Slow && !zones[voter.Zone] && len(zones) < shardmap.Voters
+	return voter.IsSlow() && !zones[voter.Zone] && len(zones) < shardmap.Voters
+}
+
+// isFailing reports whether a voter should lose its vote. With one that is limping, every
+// close would wait for it if a second failed.
+func (s *Store) isFailing(n shardmap.Member) bool {
+	voter := s.view().Member(n.ID)
+	switch {
+	case voter.State != shardmap.Active:
+		return true
+	case voter.Fault == health.Silent:
+		return voter.Silence > timing.ReplaceVoterAfter
+	}
+	limping := isSlowToSync(voter) || (voter.Relieved && voter.FaultFor > timing.ReplaceVoterAfter)
+	return limping && voter.ID != s.host.ID() && !s.keepsVoteForZone(voter)
 }
 
 // nextMemberChange returns the most pressing change that the members need.
@@ -47,12 +62,12 @@ func (s *Store) nextMemberChange() (shardmap.MemberChange, bool) {
 	if change, ok := s.nextVoterChange(); ok {
 		return change, true
 	}
-	for _, n := range s.host.Map.Members {
+	for _, m := range s.view().Members {
 		switch {
-		case n.State == shardmap.Active && s.detector.Silence(n.ID) > s.AwayAfter && s.detector.Down(n.ID):
-			return shardmap.MemberChange{Op: shardmap.MarkAway, ID: n.ID}, true
-		case n.State == shardmap.Away && s.detector.Steady(n.ID):
-			return shardmap.MemberChange{Op: shardmap.MarkBack, ID: n.ID}, true
+		case m.State == shardmap.Active && m.Fault == health.Silent && m.Silence > s.AwayAfter:
+			return shardmap.MemberChange{Op: shardmap.MarkAway, ID: m.ID}, true
+		case m.State == shardmap.Away && m.Usable:
+			return shardmap.MemberChange{Op: shardmap.MarkBack, ID: m.ID}, true
 		}
 	}
 	return shardmap.MemberChange{}, false
@@ -67,12 +82,7 @@ func (s *Store) nextVoterChange() (shardmap.MemberChange, bool) {
 	sharesZone := func(n shardmap.Member) bool {
 		return slices.ContainsFunc(voters, func(v shardmap.Member) bool { return v.Zone == n.Zone && v.ID != n.ID })
 	}
-	failing := slices.IndexFunc(voters, func(v shardmap.Member) bool {
-		// With one voter limping, every close would wait for it if a second failed.
-		limping := s.detector.Limping(v.ID) && s.detector.Condition(v.ID).For > timing.ReplaceVoterAfter && v.ID != s.host.ID()
-		silent := s.detector.Silence(v.ID) > timing.ReplaceVoterAfter && s.detector.Down(v.ID)
-		return v.State != shardmap.Active || (limping && !s.keepsVoteForZone(v)) || silent
-	})
+	failing := slices.IndexFunc(voters, s.isFailing)
 	crowded := slices.IndexFunc(voters, func(v shardmap.Member) bool { return v.ID != s.host.ID() && sharesZone(v) })
 
 	var next shardmap.NodeID
@@ -88,9 +98,13 @@ func (s *Store) nextVoterChange() (shardmap.MemberChange, bool) {
 		s.host.Count(tally.VoterReplaced)
 		return shardmap.MemberChange{Op: shardmap.Demote, ID: voters[extra].ID}, true
 	case len(voters) < shardmap.Voters || failing >= 0:
-		next = m.NextVoter(s.couldVote)
+		next = m.NextVoter(s.couldVotePromptly)
+		// A slow voter is better than none, but no better than another that is slow.
+		if next == 0 && (failing < 0 || !s.view().Member(voters[failing].ID).IsSlow()) {
+			next = m.NextVoter(s.couldVote)
+		}
 	case crowded >= 0:
-		next = m.NextVoter(func(n shardmap.Member) bool { return s.couldVote(n) && s.detector.Steady(n.ID) && !sharesZone(n) })
+		next = m.NextVoter(func(n shardmap.Member) bool { return s.couldVote(n) && !sharesZone(n) })
 	}
 	return shardmap.MemberChange{Op: shardmap.Promote, ID: next}, next != 0
 }

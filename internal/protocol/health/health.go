@@ -1,15 +1,16 @@
-// Package health turns what is observed of each node into one verdict on it. It is
-// arithmetic only: package detector makes the observations, and package placement acts.
+// Package health turns what one node observes of the others into a View: the one answer
+// to "who is well" that placement, the epoch store, leases and status all read. It is
+// arithmetic only. Package detector makes the observations, and package placement acts.
 //
-// Silent, stuck, full and slow are degrees of one fault, with one response. The node
-// is relieved of its work, like a greylisted node in LogDevice, and earns it back by
-// being well for a probation. An epoch change is cheap and probation doubles, so a false
-// alarm costs one move, and detection can be eager.
+// Faults come in two kinds. A node that is silent, stuck or full can't work, so it loses
+// its shards wherever two others can take them. A node that is slow can, and idling it
+// adds to the others' load. So that has a budget, like outlier ejection in a load balancer.
 //
-//	timeout.go     how long a node may be silent
-//	lag.go         whether it does its peers' work more slowly than the others do
-//	probation.go   how long it must be well
-//	health.go      which nodes the cluster can do without
+//	view.go      the View, and the questions that it answers
+//	health.go    how a View is made: each member's fault, and who is relieved
+//	timeout.go   how long a node may be silent
+//	lag.go       whether it does its peers' work more slowly than the others do
+//	load.go      whether this node has room for more work
 //
 // Nothing here is needed for safety.
 package health
@@ -17,7 +18,9 @@ package health
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -33,101 +36,134 @@ const (
 	Full
 	// Slow nodes are late with the work of most of their partners.
 	Slow
+	// SlowDisk nodes take much longer to sync than the others. They keep their shards,
+	// because two other replicas can commit without them, even where they are the writer.
+	SlowDisk
 )
 
-// A Node is what is known of one member.
-type Node struct {
-	Fault Fault
-	// Present is false if it is out of reach from here, or is stopping.
-	Present bool
-	// Away is set if the others have taken its place for good.
-	Away   bool
-	Record Record
-	// Verdict is set by Judge, which also reads the previous one.
-	Verdict Verdict
-}
-
-// A Verdict says what work a node may have.
-type Verdict struct {
-	// Excluded nodes may be no shard's replica.
-	Excluded bool
-	// Relieved nodes lose all work that another node can take. Excluded ones are relieved too.
-	Relieved bool
-	// Share is how much of its usual work it may be given, from 0 to 1. At 0 it keeps
-	// what it has, and gets more only where a shard would be short of replicas.
-	Share float64
-	// Flapping nodes have failed again after a probation. Until they have served the next
-	// one, they are given only the shards that couldn't go on without them.
-	Flapping bool
-	// Resting is set from when a node is relieved for being slow until it has served its probation.
-	Resting bool
-}
-
-// Judge sets the verdict on each member of a cluster.
-//
-// A node that can't work is excluded whenever two others can. Other nodes are kept from
-// work only while the rest can be expected to carry it: otherwise the trouble would just
-// move on to them. Slow nodes have the first claim on that allowance, and nodes on
-// probation for another fault the next.
-func Judge(nodes []*Node) {
-	// usable also counts nodes that are back, but still marked as away.
-	var members, able, usable int
-	for _, n := range nodes {
-		if n.able() {
-			usable++
-		}
-		if !n.Away {
-			members++
-			if n.able() {
-				able++
-			}
+// Judge completes members, of which only the Observations are set, and returns the view
+// that they make. partners returns the nodes that share a shard with one. last is the
+// view before, which may be empty.
+func Judge(self shardmap.NodeID, members []Member, partners func(shardmap.NodeID) map[shardmap.NodeID]bool, last *View) *View {
+	v := &View{Self: self, Members: members}
+	own := v.Member(self)
+	for i := range members {
+		m := &members[i]
+		m.Reachable = m.Boot != 0 && linked(own, m)
+	}
+	for i := range members {
+		members[i].Fault = v.faultOf(&members[i], partners, last)
+	}
+	for i := range members {
+		m := &members[i]
+		disabled := m.Fault == Stuck || m.Fault == Full
+		m.Relieved = m.Fault == Silent || (disabled && v.Spare(m.ID))
+		m.Usable = m.Reachable && !m.Said.Leaving && !m.Relieved
+	}
+	v.relieveSlowest(last)
+	for i := range members {
+		if m := &members[i]; !m.able() || m.Relieved {
+			m.WellFor = 0
 		}
 	}
-	allowance := mayRest(members) - (members - able)
-
-	ranked := slices.Clone(nodes)
-	slices.SortStableFunc(ranked, func(a, b *Node) int { return cmp.Compare(b.claim(), a.claim()) })
-	for _, n := range ranked {
-		probation := n.Record.length()
-		var v Verdict
-		switch {
-		case !n.able():
-			v.Excluded = !n.Present || usable >= 2
-			v.Relieved = v.Excluded
-		case n.Away:
-			v.Relieved = n.Fault == Slow
-		case n.Fault == Slow || n.Record.Left() > 0:
-			if allowance > 0 {
-				v.Relieved = n.Fault == Slow
-				v.Resting = v.Relieved || n.Verdict.Resting
-			} else {
-				probation = timing.Probation
-			}
-			allowance--
-		}
-		v.Share = n.Record.share(probation)
-		v.Flapping = v.Share == 0 && n.Record.strikes > 1
-		n.Verdict = v
-	}
+	return v
 }
 
-// able reports whether the node could work at all, however slowly.
-func (n *Node) able() bool { return n.Present && (n.Fault == None || n.Fault == Slow) }
-
-// claim ranks nodes for the allowance. One that was relieved for being slow stays first
-// until its probation is over. Otherwise work that slows whichever node has it, such as
-// one very busy shard, would be passed round the cluster every second.
-func (n *Node) claim() int {
-	const aboveAnyStrikes = 1 << 10
+// faultOf returns the worst that is wrong with a member.
+func (v *View) faultOf(m *Member, partners func(shardmap.NodeID) map[shardmap.NodeID]bool, last *View) Fault {
 	switch {
-	case n.Verdict.Resting:
-		return aboveAnyStrikes + 1
-	case n.Fault == Slow:
-		return aboveAnyStrikes
+	case v.isSilent(m):
+		return Silent
+	case m.Reachable && m.Said.Stuck:
+		return Stuck
+	case m.Reachable && m.Said.Full:
+		return Full
 	}
-	return n.Record.strikes
+	if v.isSlow(m, partners) {
+		return Slow
+	}
+	if m.Reachable && v.hasSlowDisk(m, last.Member(m.ID).Fault == SlowDisk) {
+		return SlowDisk
+	}
+	return None
 }
 
-// mayRest returns how many of a cluster's members may be without work: a third, rounded
-// up, as long as three are left. Of three, one may be a follower only.
-func mayRest(members int) int { return max(min((members+2)/3, members-3), 1) }
+// isSlow reports whether most of a member's partners, and at least two, find it slow.
+func (v *View) isSlow(m *Member, partners func(shardmap.NodeID) map[shardmap.NodeID]bool) bool {
+	accusers, _ := v.lateness(m.ID)
+	if accusers < 2 {
+		return false
+	}
+	shared := partners(m.ID)
+	return 2*accusers > v.Count(func(w *Member) bool { return w != m && shared[w.ID] && !v.isSilent(w) })
+}
+
+// hasSlowDisk reports whether a member's syncs take far longer than most others' do.
+func (v *View) hasSlowDisk(m *Member, had bool) bool {
+	others := func(other *Member) bool { return other != m && other.Reachable }
+	faster := func(other *Member) bool {
+		return isOver(m.Syncing, lateFactor*other.Syncing+timing.SlowDiskMargin, had)
+	}
+	return isOver(m.Syncing, timing.SlowDiskMargin, had) && v.Majority(others, faster)
+}
+
+// isSilent reports whether neither this node nor some second one is linked to a member.
+// One node's word shows only a broken link.
+func (v *View) isSilent(m *Member) bool {
+	own := v.Member(v.Self)
+	if linked(own, m) {
+		return false
+	}
+	return slices.ContainsFunc(v.Members, func(second Member) bool {
+		// What the member said of its own links counts only while it is still heard.
+		broken := second.suspects(m.ID) || (!own.suspects(m.ID) && m.suspects(second.ID))
+		return second.ID != v.Self && second.Reachable && broken
+	})
+}
+
+// lateness returns how many nodes in reach find a member slow, and the longest delay that they see.
+func (v *View) lateness(id shardmap.NodeID) (accusers int, delay time.Duration) {
+	for i := range v.Members {
+		for _, late := range v.Members[i].Slow {
+			if late.Node == id && v.Members[i].Reachable {
+				accusers, delay = accusers+1, max(delay, late.Delay)
+			}
+		}
+	}
+	return accusers, delay
+}
+
+// relieveSlowest gives the places that are left in the budget to the slowest members.
+//
+// On a busy cluster some node is always late for a moment. Relieving it would make the
+// others later still, so a member gets a place only while the others have room.
+func (v *View) relieveSlowest(last *View) {
+	type candidate struct {
+		*Member
+		delay time.Duration
+	}
+	var candidates []candidate
+	for i := range v.Members {
+		m := &v.Members[i]
+		if m.Fault != Slow || !m.able() || m.State != shardmap.Active {
+			continue
+		}
+		_, delay := v.lateness(m.ID)
+		if last.Member(m.ID).IsRelievedAs(Slow) {
+			// Of two nodes that are about as slow, the first keeps its place.
+			candidates = append(candidates, candidate{m, 2 * delay})
+		} else if v.HasRoom() {
+			candidates = append(candidates, candidate{m, delay})
+		}
+	}
+	if len(candidates) == 0 {
+		return
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.delay, a.delay) })
+	out := v.Count(func(m *Member) bool {
+		return m.State == shardmap.Draining || (m.State == shardmap.Active && m.isDown())
+	})
+	for _, c := range candidates[:min(max(v.Budget()-out, 0), len(candidates))] {
+		c.Relieved = true
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -52,7 +54,7 @@ func TestWhoIsSlow(t *testing.T) {
 		want   string // An S for each node that is found slow at any time after the first 4 s.
 	}{
 		{"all well", []delay{well, well, well, well}, "...."},
-		{"a slow disk", []delay{well, well, well, always(80 * ms)}, "...S"},
+		{"a distant node", []delay{well, well, well, always(80 * ms)}, "...S"},
 		{"one of two", []delay{well, always(80 * ms)}, ".S"},
 		{"no one to compare with", []delay{always(time.Second)}, "."},
 		{"a little slower than the rest", []delay{always(ms), always(ms), always(12 * ms)}, "..."},
@@ -87,110 +89,104 @@ func TestWhoIsSlow(t *testing.T) {
 	}
 }
 
-// live plays a history on a new record: w is a second of being well, W a minute, L the
-// longest probation, f a fault, s a stop in good order, and a an absence.
-func live(history string) Record {
-	var r Record
-	for _, event := range strings.ReplaceAll(history, "W", strings.Repeat("w", 60)) {
-		switch event {
-		case 'w':
-			r.Well(time.Second)
-		case 'L':
-			r.Well(timing.LongestProbation)
-		case 'f':
-			r.Failed()
-		case 's':
-			r.Stopping()
-		case 'a':
-			r.Absent()
+func TestPatience(t *testing.T) {
+	for silence, want := range map[time.Duration]time.Duration{40 * ms: 0, 100 * ms: 125 * ms, 320 * ms: 360 * ms, time.Second: 0} {
+		var p Patience
+		p.Learn(silence, 60*ms)
+		if time.Duration(p) != want {
+			t.Errorf("a silence of %v teaches %v, want %v", silence, time.Duration(p), want)
 		}
 	}
-	return r
 }
 
-func TestProbation(t *testing.T) {
-	for _, test := range []struct {
-		name, history string
-		left          time.Duration
-	}{
-		{"a new node", "", 2},
-		{"one that is slow to start", "fff", 2},
-		{"a first fault", "Wf", 4},
-		{"a long one counts once", "Wfff", 4},
-		{"a fault on probation starts it again", "Wfwwwf", 4},
-		{"a fault after probation doubles it", "Wfwwwwf", 8},
-		{"a flapper ends with no work", "W" + strings.Repeat("fwwwwww", 50) + "f", 8},
-		{"it has a limit", strings.Repeat("Lf", 20), 1024},
-		{"strikes are forgiven", "WfWfLLLLf", 4},
-		{"a broken link is no strike", "Wa", 2},
-		{"nor is a deploy", "Wsss", 2},
-		{"nor one much later", "WsLWs", 2},
-		{"but restarts in a loop are", "Wswwswwwws", 8},
-	} {
-		r := live(test.history)
-		if got := r.Left(); got != test.left*time.Second {
-			t.Errorf("%s: %v is left, want %d s", test.name, got, test.left)
+func TestOneStallIsNeitherLoadNorASlowDisk(t *testing.T) {
+	var l Load
+	l.Measure(time.Second, time.Second, time.Second/2)
+	l.NoteSync(time.Second)
+	if l.Busy() || l.Overloaded() || l.Syncing() > timing.SlowDiskMargin {
+		t.Errorf("the load is %+v", l)
+	}
+}
+
+// judge returns the first node's view of a cluster with one member for each letter:
+//
+//	. well   b well and busy   d dead    a dead, and away   q stopping   f full
+//	s slow   S three times as slow       r slow, and relieved already    k slow to sync
+func judge(cluster string) *View {
+	var dead []shardmap.NodeID
+	var slow []peer.Lateness
+	members, last, everyone := make([]Member, len(cluster)), new(View), map[shardmap.NodeID]bool{}
+	for i, kind := range cluster {
+		m := &members[i]
+		m.ID, m.Boot, m.Partner, m.WellFor = shardmap.NodeID(i+1), 1, true, time.Hour
+		m.Said = peer.Health{Busy: kind == 'b', Leaving: kind == 'q', Full: kind == 'f'}
+		everyone[m.ID] = true
+		switch kind {
+		case 'a':
+			m.State, dead = shardmap.Away, append(dead, m.ID)
+		case 'd':
+			dead = append(dead, m.ID)
+		case 's':
+			slow = append(slow, peer.Lateness{Node: m.ID, Delay: 50 * ms})
+		case 'S':
+			slow = append(slow, peer.Lateness{Node: m.ID, Delay: 150 * ms})
+		case 'r':
+			slow = append(slow, peer.Lateness{Node: m.ID, Delay: 40 * ms})
+			last.Members = append(last.Members, Member{Member: m.Member, Fault: Slow, Relieved: true})
+		case 'k':
+			m.Syncing = 80 * ms
 		}
 	}
+	for i := range members {
+		members[i].Unheard, members[i].Slow = dead, slow
+	}
+	return Judge(1, members, func(shardmap.NodeID) map[shardmap.NodeID]bool { return everyone }, last)
 }
 
 func TestJudge(t *testing.T) {
-	kinds := map[rune]Node{
-		'.': {Present: true, Record: live("W")},
-		'd': {Fault: Silent, Record: live("Wf")},
-		'a': {Fault: Silent, Record: live("Wf"), Away: true},
-		'f': {Present: true, Fault: Full, Record: live("Wf")},
-		's': {Present: true, Fault: Slow, Record: live("Wf")},
-		'S': {Present: true, Fault: Slow, Record: live("Wf"), Verdict: Verdict{Relieved: true, Resting: true}},
-		'h': {Present: true, Record: live("Wfwww"), Verdict: Verdict{Resting: true}},
-		'p': {Present: true, Record: live("Wfwww")},
-		'P': {Present: true, Record: live("WfWfwww")},
-		'r': {Present: true, Record: live("Wfwwwww")},
-	}
-	// X is excluded, R relieved, k keeps what it has, K the same as a flapper, + gets some work, and . all.
-	for _, test := range []struct{ name, nodes, want string }{
+	// X may be no replica, R is relieved of its writers only, and . may do anything.
+	for _, test := range []struct{ name, cluster, want string }{
 		{"all well", ".....", "....."},
-		{"one fault of each kind", "dfs......", "XXR......"},
-		{"two slow of five", "ss...", "RR..."},
-		{"a third would leave too few", "sss..", "RRk.."},
-		{"those relieved already stay so", "sSS..", "kRR.."},
-		{"the dead count against the allowance", "dds..", "XXk.."},
-		{"but not once they are replaced", "aas....", "XXR...."},
-		{"one of three can be relieved", "s..", "R.."},
-		{"two full of three can't", "ff.", "kk."},
-		{"three full of five can", "fff..", "XXX.."},
-		{"probation", "pP...", "kK..."},
-		{"work comes back a little at first", "r....", "+...."},
-		{"probation gives way to a slow node, the shorter first", "pPs..", "+KR.."},
-		{"but not that of a node that was slow itself", "shh..", "kkk.."},
+		{"a slow node loses only its writers", "....s", "....R"},
+		{"one of three too", "..s", "..R"},
+		{"a slow disk costs nothing", "....k", "....."},
+		{"of two slow nodes, the slowest", "...sS", "....R"},
+		{"the first keeps its place", "...rs", "...R."},
+		{"unless another is far slower", "...rS", "....R"},
+		{"a dead node takes the place", "...ds", "...X."},
+		{"and so does one that is stopping", "...qs", "...X."},
+		{"but not one that is away", "...as", "...XR"},
+		{"a large cluster has a tenth", ".................dsS", ".................X.R"},
+		{"nobody is relieved where there is no room", "bbb.s", "....."},
+		{"but one that is relieved stays so", "bbbbr", "....R"},
+		{"escapes have no budget", "..dff", "..XXX"},
+		{"but two full nodes of three are needed", ".ff", "..."},
 	} {
-		var nodes []*Node
-		for _, kind := range test.nodes {
-			nodes = append(nodes, new(kinds[kind]))
-		}
-		Judge(nodes)
 		var got strings.Builder
-		for _, n := range nodes {
-			got.WriteString(letterFor(n.Verdict))
+		for _, m := range judge(test.cluster).Members {
+			switch {
+			case !m.Usable:
+				got.WriteByte('X')
+			case m.Relieved:
+				got.WriteByte('R')
+			default:
+				got.WriteByte('.')
+			}
 		}
 		if got.String() != test.want {
-			t.Errorf("%s: %s is judged %s, want %s", test.name, test.nodes, &got, test.want)
+			t.Errorf("%s: %s is judged %s, want %s", test.name, test.cluster, &got, test.want)
 		}
 	}
 }
 
-func letterFor(v Verdict) string {
-	switch {
-	case v.Excluded:
-		return "X"
-	case v.Relieved:
-		return "R"
-	case v.Flapping:
-		return "K"
-	case v.Share == 0:
-		return "k"
-	case v.Share < 1:
-		return "+"
+func TestRoomDependsOnHowManyWouldShareTheWork(t *testing.T) {
+	for cluster, want := range map[string]bool{"...": false, ".....": true} {
+		v := judge(cluster)
+		for i := range v.Members {
+			v.Members[i].Use = 0.6
+		}
+		if v.HasRoom() != want {
+			t.Errorf("%d nodes that are 60%% busy: HasRoom is %t", len(cluster), !want)
+		}
 	}
-	return "."
 }

@@ -32,14 +32,13 @@ func (l *Lag) Slow() bool { return l.slow }
 // Behind reports whether the node has been late, and not yet made up for it.
 func (l *Lag) Behind() bool { return l.debt > 0 }
 
-// Delay returns how long the node's work takes now, and Mean how long it has taken lately.
-func (l *Lag) Delay() time.Duration { return l.delay }
-func (l *Lag) Mean() time.Duration  { return l.mean }
+// Mean returns how long the node's work has taken lately.
+func (l *Lag) Mean() time.Duration { return l.mean }
 
 // Measure notes that the node's work has taken delay for the last step of time.
 func (l *Lag) Measure(step, delay, margin time.Duration) {
 	l.delay, l.margin = delay, margin
-	l.mean += time.Duration(float64(delay-l.mean) * float64(step) / float64(timing.TypicalMemory))
+	l.mean = follow(l.mean, delay, step)
 }
 
 // Compare judges each node against the median of the others, for the last step of

@@ -40,3 +40,23 @@ func Timeout(least time.Duration, jitters []Jitter) time.Duration {
 	worst, median := time.Duration(jitters[len(jitters)-1]), time.Duration(jitters[(len(jitters)-1)/2])
 	return max(least, min(ofWorstJitter*worst, OneLate*least), min(ofMedianJitter*median, allLate*least))
 }
+
+// longestStall is the longest silence, in multiples of the least timeout, that counts as
+// a stall. Any longer one is an outage, which no timeout should wait for.
+const longestStall = 6
+
+// Patience is how long one node may be silent because it has stalled before. A node that
+// has never done so keeps the least timeout.
+type Patience time.Duration
+
+// Learn takes a silence after which the node was heard again, under the same boot.
+func (p *Patience) Learn(silence, least time.Duration) {
+	if silence > least && silence <= longestStall*least {
+		*p = max(*p, Patience(min(silence+silence/4, longestStall*least)))
+	}
+}
+
+// Fade lets time pass.
+func (p *Patience) Fade(step time.Duration) {
+	*p -= Patience(float64(*p) * float64(step) / float64(timing.StallMemory))
+}

@@ -51,3 +51,6 @@ func (h *Host) ToNode(id shardmap.NodeID, lane peer.Lane) *peer.Envelope {
 // Padded lengthens d by as much as two nodes' clocks may differ in rate, a
 // thousandth. Waiting that long on one clock covers d on any other.
 func Padded(d time.Duration) time.Duration { return d + d/1000 + 1 }
+
+// StartAdvice tells an operator what to do about nodes that are absent.
+const StartAdvice = "start any that is down. One whose disk is gone may start with an empty one, but a second empty disk can lose data"

@@ -39,7 +39,7 @@ func (n *Node) balance(now time.Duration) {
 
 	if leader != n.host.ID() {
 		l.balancer = placement.Balancer{}
-	} else if plan := l.balancer.Plan(now, n.host.Map, n.detector.Overloaded()); len(plan) > 0 {
+	} else if plan := l.balancer.Plan(now, n.host.Map, n.detector.View().Overloaded()); len(plan) > 0 {
 		n.host.Count(tally.Balanced)
 		n.host.Log.Info("reordering homes to even out the load", "shards", len(plan))
 		n.store.Propose(shardmap.Command{Reorders: plan})

@@ -97,6 +97,8 @@ type World struct {
 	// ClientLag returns how long a renewal that has reached this machine may have been
 	// waiting for the node to be given it. One that was turned away waits for ever.
 	ClientLag func() time.Duration
+	// InTurns returns the total time that the node's turns have taken.
+	InTurns func() time.Duration
 	// Count, if set, is told the name of each tally.Branch reached.
 	Count func(name string)
 	// Applied, if set, is told of each Raft entry that the epoch store applies.

@@ -11,7 +11,10 @@ func (n *Node) clearMendedDamage() {
 	}
 	// The restart check makes up for lost votes, and catching up for lost entries.
 	storeMended := n.store.Problem() == "" && n.store.CaughtUp() && n.store.Synced()
-	if storeMended && n.log.HoldsItsOpenEpochs() && n.log.RepairBacklog() == 0 {
+	if !storeMended || !n.log.HoldsItsOpenEpochs() {
+		return
+	}
+	if _, shards := n.log.RepairBacklog(); shards == 0 {
 		n.clearingDamage = true
 		n.host.Disk.ClearDamage(finding, func() { n.clearingDamage = false })
 	}

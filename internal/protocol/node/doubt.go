@@ -22,8 +22,9 @@ type doubts struct {
 	minority  registry.MinorityTest
 	// reason is the last sweep's reason for doubt in all of the node's shards, if any.
 	reason api.HoldReason
-	// logged is what the log last said expiry was held for.
+	// logged is what the log last said expiry was held for, and heldAt when it last was held.
 	logged api.HoldReason
+	heldAt time.Duration
 }
 
 // findDoubt returns the reason for doubt that all of the node's shards share, if any.
@@ -34,7 +35,7 @@ func (n *Node) findDoubt(now time.Duration) api.HoldReason {
 			written = append(written, s.leases)
 		}
 	}
-	inMinority := n.doubts.minority.InMinority(n.presentMembers(now), now, n.config.Tuning.AwayAfter)
+	inMinority := n.doubts.minority.InMinority(n.presentMembers(), now, n.config.Tuning.AwayAfter)
 	switch {
 	case inMinority:
 		return api.HoldMinority
@@ -48,17 +49,11 @@ func (n *Node) findDoubt(now time.Duration) api.HoldReason {
 }
 
 // presentMembers describes the members that are not marked as away.
-func (n *Node) presentMembers(now time.Duration) (members []registry.Member) {
-	d := n.detector
-	for _, member := range n.host.Map.Members {
-		id := member.ID
-		switch {
-		case id == n.host.ID():
-			members = append(members, registry.Member{InReach: true, Near: true, HeardAt: now})
-		case member.State != shardmap.Away:
+func (n *Node) presentMembers() (members []registry.Member) {
+	for _, m := range n.detector.View().Members {
+		if m.State != shardmap.Away || m.ID == n.host.ID() {
 			members = append(members, registry.Member{
-				InReach: d.Reachable(id) && !d.HeartbeatsOverdue(id), Near: d.Near(id), Drained: drained(n.host.Map, member),
-				HeardAt: d.HeardAt(id), Silence: d.Silence(id),
+				InReach: m.Punctual(), Near: m.Near, Drained: drained(n.host.Map, m.Member), HeardAt: m.HeardAt, Silence: m.Silence,
 			})
 		}
 	}
@@ -130,9 +125,13 @@ func (n *Node) expiryHeld() (reason api.HoldReason) {
 	return reason
 }
 
-func (n *Node) logHold() {
+// logHold logs when a hold begins and ends. One that comes and goes is logged as one.
+func (n *Node) logHold(now time.Duration) {
 	reason := n.expiryHeld()
-	if reason == n.doubts.logged {
+	if reason != "" {
+		n.doubts.heldAt = now
+	}
+	if reason == n.doubts.logged || (reason == "" && now-n.doubts.heldAt < timing.ProblemLogGap) {
 		return
 	}
 	n.doubts.logged = reason

@@ -20,7 +20,8 @@ const (
 )
 
 func (n *Node) hasFullDisk(id shardmap.NodeID) bool {
-	return n.detector.Health(id).Full && n.detector.Reachable(id)
+	m := n.detector.View().Member(id)
+	return m.Said.Full && m.Reachable
 }
 
 // awaitsRoomierReplicas reports whether a replica's disk is full, and an epoch without
@@ -28,7 +29,7 @@ func (n *Node) hasFullDisk(id shardmap.NodeID) bool {
 func (s *shard) awaitsRoomierReplicas() bool {
 	n := s.node
 	return slices.ContainsFunc(s.Info().Open().Replicas, func(r shardmap.Replica) bool {
-		if !n.hasFullDisk(r.Node) || !n.detector.Replaceable(r.Node) {
+		if !n.hasFullDisk(r.Node) || !n.detector.View().Spare(r.Node) {
 			return false
 		}
 		// A leader with a full disk gives way, so there may be none for a moment.

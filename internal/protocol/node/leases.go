@@ -39,7 +39,7 @@ func (n *Node) sweepLeases(now time.Duration) {
 			s.sweepLeases(now)
 		}
 	}
-	n.logHold()
+	n.logHold(now)
 }
 
 func (s *shard) sweepLeases(now time.Duration) {
@@ -57,9 +57,14 @@ func (s *shard) sweepLeases(now time.Duration) {
 	s.announceHold()
 }
 
-// handOverLeases passes the timers of a closed epoch to the writer of the next,
-// which may be this node. Every renewal acknowledged in that epoch is in them.
-func (s *shard) handOverLeases() {
+// passOnLeases passes the timers of a closed epoch to the writer of the next. Every
+// renewal acknowledged in that epoch is in them. If that is this node, it just keeps them.
+func (s *shard) passOnLeases() {
+	if s.IsWriter() && s.Epoch() == s.leasesEpoch+1 && s.Applied() == s.Info().Open().Start {
+		s.leasesEpoch = s.Epoch()
+		s.leases.ForgetProposals()
+		return
+	}
 	// The shard's own doubt is by now that of the new epoch, which nobody has confirmed yet.
 	timers := s.leases.HandOver(s.node.host.Now(), s.node.doubts.reason)
 	timers.At, s.leases = peer.At{Shard: s.ID, Epoch: s.leasesEpoch}, nil
@@ -71,13 +76,14 @@ func (s *shard) handOverLeases() {
 
 func (s *shard) takeUpLeases() {
 	s.leases, s.leasesEpoch = registry.NewLeases(s.table, s.node.host.Now(), s.node.config.Tuning.AwayAfter), s.Epoch()
+	s.writingSince = s.Epoch()
 	s.onTimers(s.handed)
 }
 
-// onTimers adopts timers only from the epoch just before: a writer in between
+// onTimers adopts timers only from the epoch just before this node began to write: a writer in between
 // could have acknowledged renewals that they lack.
 func (s *shard) onTimers(timers peer.Timers) {
-	if s.leases != nil && timers.At.Epoch+1 == s.leasesEpoch && len(timers.Leases) > 0 {
+	if s.leases != nil && timers.At.Epoch+1 == s.writingSince && len(timers.Leases) > 0 {
 		s.node.host.Count(tally.TimersAdopted)
 		s.leases.Adopt(timers, s.node.host.Now())
 		s.handed = peer.Timers{}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -21,18 +22,14 @@ func (n *Node) Leave() {
 // Left reports whether a leaving node has nothing more that it can hand over.
 func (n *Node) Left() bool { return n.log == nil || n.store.Retired() }
 
-// leaving reports whether the other nodes should take this one's work away now.
-func (n *Node) leaving(now time.Duration) bool {
-	return n.toldToStop != 0 && (n.store.Retiring() || !n.neededToDropAbsentReplica(now))
-}
-
 func (n *Node) continueLeaving(now time.Duration) {
-	if !n.leaving(now) {
+	if n.toldToStop == 0 {
 		return
 	}
-	handedOver := n.heirs() < 2 || !slices.ContainsFunc(n.shards, func(s *shard) bool { return s.IsReplica() })
-	neededAsVoter := now-n.toldToStop < timing.HelpLimit && n.store.NeededToReplaceVoter()
-	if n.store.Retiring() || (handedOver && !neededAsVoter) {
+	replaceable := n.detector.View().Spare(n.host.ID())
+	handedOver := !replaceable || !slices.ContainsFunc(n.shards, func(s *shard) bool { return s.IsReplica() })
+	needed := now-n.toldToStop < timing.HelpLimit && (n.store.NeededToReplaceVoter() || n.neededToDropAbsentReplica())
+	if n.store.Retiring() || (handedOver && !needed) {
 		n.store.Retire()
 	}
 }
@@ -40,16 +37,7 @@ func (n *Node) continueLeaving(now time.Duration) {
 // neededToDropAbsentReplica reports whether this node should go on working until its
 // shards run on itself and the one other node that is left. That node alone can end an
 // epoch of two replicas, so this one's restart then costs no wait for the absent third.
-func (n *Node) neededToDropAbsentReplica(now time.Duration) bool {
-	return now-n.toldToStop < timing.HelpLimit && n.heirs() == 1 && n.log.SharesEpochWithAbsentNode()
-}
-
-// heirs counts the other members that could take work. An epoch needs two.
-func (n *Node) heirs() (count int) {
-	for _, member := range n.host.Map.Members {
-		if member.ID != n.host.ID() && n.detector.Fit(member.ID) {
-			count++
-		}
-	}
-	return count
+func (n *Node) neededToDropAbsentReplica() bool {
+	others := n.detector.View().Count(func(m *health.Member) bool { return m.Usable && m.ID != n.host.ID() })
+	return others == 1 && n.log.SharesEpochWithAbsentNode()
 }

@@ -94,7 +94,7 @@ func New(given Config, w World) *Node {
 	n.doubts.clientLag = w.ClientLag
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
-	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion}, n.host)
+	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, ClientLag: w.ClientLag, InTurns: w.InTurns}, n.host)
 	n.watches = watch.New(n.host.Count)
 	n.store = epochstore.New(epochstore.Config{
 		Zone: c.Zone, Join: c.Join, Shards: c.Shards,
@@ -184,7 +184,6 @@ func (n *Node) Flush() (next time.Duration) {
 	for {
 		if n.log != nil {
 			next = min(next, cmp.Or(n.log.Flush(), next))
-			n.detector.AnswerPings()
 		}
 		n.store.Flush()
 		n.host.Flush(n.dispatch)
@@ -224,6 +223,10 @@ func (n *Node) tick(now time.Duration) {
 		n.store.Tick()
 		return
 	}
+	sweep := now-n.lastSweep >= timing.Sweep
+	if sweep {
+		n.clearMendedDamage() // First, since the leader's tick leaves Raft with work that is not synced.
+	}
 	n.detector.Tick()
 	n.store.Tick()
 	n.continueLeaving(now)
@@ -231,11 +234,10 @@ func (n *Node) tick(now time.Duration) {
 	n.log.Tick()
 	n.shareTokens()
 	n.markProgress(now - n.lastTick)
-	if now-n.lastSweep >= timing.Sweep {
+	if sweep {
 		n.lastSweep = now
 		n.watches.Sweep()
 		n.renewFullDiskAllowance()
-		n.clearMendedDamage()
 		n.sweepLeases(now)
 		n.balance(now)
 		for _, s := range n.shards {
@@ -245,7 +247,7 @@ func (n *Node) tick(now time.Duration) {
 }
 
 func (n *Node) health(now time.Duration) peer.Health {
-	h := peer.Health{Full: n.host.Disk.Usage().Full, Leaving: n.leaving(now)}
+	h := peer.Health{Full: n.host.Disk.Usage().Full, Leaving: n.toldToStop != 0}
 	for _, since := range [...]time.Duration{n.log.SyncingSince(), n.store.SavingSince()} {
 		// After a pause of the whole node, a finished sync is just waiting to be noticed.
 		if since != 0 && now-max(since, n.detector.AwakeSince()) > timing.StuckAfter {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -82,7 +83,7 @@ func (n *Node) pushRoutes(now time.Duration) {
 	case !r.moved:
 	case n.store.Retiring():
 		r.pushBy(now)
-	case r.pushAt == 0 && slices.ContainsFunc(n.host.Map.Members, func(m shardmap.Member) bool { return !n.detector.Reachable(m.ID) }):
+	case r.pushAt == 0 && n.detector.View().Any(func(m *health.Member) bool { return !m.Reachable }):
 		r.pushBy(now + timing.OthersPushAfter) // A writer that handed over in good health may have failed since.
 	}
 	if r.pushAt == 0 || now < r.pushAt {

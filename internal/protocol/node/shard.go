@@ -19,7 +19,9 @@ type shard struct {
 	// leases and heads exist while this node serves as the writer of leasesEpoch.
 	leases      *registry.Leases
 	leasesEpoch record.Epoch
-	heads       map[string]*head
+	// writingSince is the first of the epochs in a row that it has kept these leases through.
+	writingSince record.Epoch
+	heads        map[string]*head
 	// handed is the latest timers from an earlier writer.
 	handed peer.Timers
 	// writersHold is kept while this node is a follower.
@@ -68,12 +70,15 @@ func (s *shard) Restore(data []byte) error {
 // Changed implements shardlog.App.
 func (s *shard) Changed() {
 	if s.leases != nil && s.leasesEpoch != s.Epoch() {
-		s.handOverLeases()
-		s.heads = nil
+		s.passOnLeases()
+		s.heads = map[string]*head{}
 	}
 	if s.leases == nil && s.Serving() {
 		s.takeUpLeases()
 		s.heads = map[string]*head{}
+	}
+	if s.leases == nil {
+		s.heads = nil
 	}
 	if !s.IsReplica() {
 		s.hub.EndAll(api.Code_MOVED)

@@ -30,23 +30,12 @@ func (n *Node) InTouch() bool {
 	if n.host.Map == nil {
 		return false
 	}
-	if verdict, fault := n.detector.Verdict(n.host.ID()); verdict.Relieved && fault == health.Slow {
+	view := n.detector.View()
+	if view.Member(view.Self).IsRelievedAs(health.Slow) {
 		return false
 	}
-	expected, reached := 1, 1
-	for _, member := range n.host.Map.Members {
-		if member.ID == n.host.ID() || !n.detector.Near(member.ID) {
-			continue
-		}
-		// Suspicion alone is too slow on a busy machine, where its timeout grows.
-		if n.detector.Reachable(member.ID) && !n.detector.HeartbeatsOverdue(member.ID) {
-			expected++
-			reached++
-		} else if member.State == shardmap.Active {
-			expected++
-		}
-	}
-	return 2*reached > expected
+	expected := func(m *health.Member) bool { return m.Near && (m.State == shardmap.Active || m.Punctual()) }
+	return view.Majority(expected, (*health.Member).Punctual)
 }
 
 // Status describes the node, and the cluster as it sees it.
@@ -81,7 +70,8 @@ func (n *Node) Status() *api.NodeStatus {
 	if usage.Full {
 		status.Problems = append(status.Problems, "the disk is nearly full, so its shards move to other nodes, or refuse events if too few have room: free some space, or add a node")
 	}
-	if n.detector.Health(n.host.ID()).Stuck {
+	view := n.detector.View()
+	if view.Member(view.Self).Said.Stuck {
 		status.Problems = append(status.Problems, "the disk is taking over a second to sync, so work is moving to other nodes")
 	}
 	if reason := n.expiryHeld(); reason != "" {
@@ -89,15 +79,11 @@ func (n *Node) Status() *api.NodeStatus {
 		status.Problems = append(status.Problems, holdProblem(reason))
 	}
 	status.Cluster, status.MapVersion, status.Leader = m.Cluster, m.Version, m.Addr(n.store.Leader())
-	status.RetentionMs, status.RepairBacklog = uint64(m.Settings.Retention.Milliseconds()), n.log.RepairBacklog()
-	for _, member := range m.Members {
-		condition := n.detector.Condition(member.ID)
-		status.Members = append(status.Members, &api.MemberStatus{
-			Address: member.Addr, Zone: member.Zone, Id: uint64(member.ID), Voter: member.Voter,
-			State: member.State.String(), Reachable: n.detector.Reachable(member.ID),
-			Fault: condition.Fault, FaultMs: uint64(condition.For.Milliseconds()),
-			Relieved: condition.Relieved, ProbationMs: uint64(condition.Probation.Milliseconds()),
-		})
+	records, shards := n.log.RepairBacklog()
+	status.RepairBacklog, status.RepairShards = records, uint32(shards)
+	status.RetentionMs, status.Overloaded = uint64(m.Settings.Retention.Milliseconds()), view.Overloaded()
+	for i := range view.Members {
+		status.Members = append(status.Members, n.memberStatus(&view.Members[i]))
 	}
 	for _, s := range n.shards {
 		status.Shards = append(status.Shards, s.status(m))
@@ -109,11 +95,34 @@ func (n *Node) Status() *api.NodeStatus {
 	return status
 }
 
+func (n *Node) memberStatus(m *health.Member) *api.MemberStatus {
+	status := &api.MemberStatus{
+		Address: m.Addr, Zone: m.Zone, Id: uint64(m.ID), Voter: m.Voter, State: m.State.String(), Reachable: m.Reachable,
+	}
+	if m.Fault != health.None {
+		status.Fault, status.Relieved = m.Cause(), m.Relieved
+		status.FaultMs = uint64(m.FaultFor.Milliseconds())
+		if m.Fault == health.Silent && m.Boot != 0 {
+			// The fault's own length starts again whenever this node loses its second witness.
+			status.FaultMs = max(status.FaultMs, uint64(m.Silence.Milliseconds()))
+		}
+	} else if m.Usable {
+		status.ProbationMs = uint64(n.log.ProbationLeft(m).Milliseconds())
+	}
+	return status
+}
+
 // listedSegments bounds the epochs that a status lists for each shard.
 const listedSegments = 128
 
 func (s *shard) status(m *shardmap.Map) *api.ShardStatus {
-	status := &api.ShardStatus{Shard: uint32(s.ID), Horizon: uint64(s.Horizon()), Applied: uint64(s.Applied()), Serving: s.Serving()}
+	status := &api.ShardStatus{Shard: uint32(s.ID), Horizon: uint64(s.Horizon()), Applied: uint64(s.Applied()), Moving: s.Moving()}
+	if s.Serving() {
+		status.Serving = s.HasFollower()
+		for _, id := range s.InSync() {
+			status.InSync = append(status.InSync, m.Addr(id))
+		}
+	}
 	for _, home := range s.Info().Homes {
 		status.Homes = append(status.Homes, m.Addr(home))
 	}

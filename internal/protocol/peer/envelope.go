@@ -64,7 +64,7 @@ type Envelope struct {
 	From Sender `cbor:"-"`
 
 	Heartbeat *Heartbeat  `cbor:"2,keyasint,omitempty"`
-	Pong      *Pong       `cbor:"20,keyasint,omitempty"`
+	Pong      *Ping       `cbor:"20,keyasint,omitempty"`
 	Loads     *LoadReport `cbor:"21,keyasint,omitempty"`
 
 	// The epoch store.

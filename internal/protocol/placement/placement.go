@@ -1,86 +1,75 @@
 // Package placement decides which nodes serve each shard. It is arithmetic only, on a
 // snapshot of what one node knows, and any choice made here is safe: it can only cost time.
 //
+// Moving a writer is cheap, and dropping a copy is not. So there are three rules:
+//
+//   - A change that appends wait for is never delayed.
+//   - Health moves writers. A follower that stops taking records keeps its place for a
+//     while, and for as long as nobody can replace it. No probation costs a copy or a zone.
+//   - Every other move is damped.
+//
+// The files:
+//
 //	review.go     when an epoch should end, and which node ends it
 //	replicas.go   who is in the next one
+//	backoff.go    how long a shard waits before it moves back
 //	balance.go    which of a shard's homes should write it, by measured load
 package placement
 
 import (
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
-// A Cluster is one node's view of the members.
+// A Cluster is one node's view of the members, and the time on its clock.
 type Cluster struct {
-	Self  shardmap.NodeID
-	Nodes []Node
-	// Linked reports whether two members hear each other.
-	Linked func(a, b shardmap.NodeID) bool
-}
-
-// A Node is a member, and how it is doing.
-type Node struct {
-	shardmap.Member
-	health.Verdict
-	Fault health.Fault
-	// Boot is the one that it was last heard under, or 0.
-	Boot shardmap.Boot
-	// Stopping is set while it is heard, and hands over its work in order to stop.
-	Stopping bool
-	// Partner is set if it has shards in common with Self.
-	Partner bool
+	*health.View
+	Now time.Duration
 }
 
 // A Shard is one node's view of a shard.
 type Shard struct {
 	ID record.ShardID
 	*shardmap.Shard
+	Backoff Backoff
+	// Age is how long this node has known of the open epoch.
+	Age time.Duration
 	// Sealed is set if this node has sealed the open epoch.
 	Sealed bool
-	// Writing is set if this node is the open epoch's writer, and unsealed. Followers is then
-	// what it knows of each, in the segment's order.
-	Writing   bool
+	// Followers is what the open epoch's writer knows of each, in the segment's order. On
+	// other nodes it is zero.
 	Followers [shardmap.Copies - 1]Follower
+	// Writing is set if this node is that writer, and unsealed.
+	Writing bool
 }
 
 // A Follower is what a writer knows of one.
 type Follower struct {
 	// Ready is set if it could take over without catching up.
 	Ready bool
+	// Stalled is set if it has acknowledged nothing for long, though it was sent records.
+	Stalled bool
 	// LeftBehind is set if it lacks records that the writer no longer has in memory.
 	LeftBehind bool
+	// Idle is set if it is not taking records, for any reason, and IdleFor is since how long.
+	Idle    bool
+	IdleFor time.Duration
 }
 
-var formerMember = &Node{Verdict: health.Verdict{Excluded: true, Relieved: true}}
-
-// node returns a member, or formerMember.
-func (c *Cluster) node(id shardmap.NodeID) *Node {
-	for i := range c.Nodes {
-		if c.Nodes[i].ID == id {
-			return &c.Nodes[i]
-		}
+// follower returns what this node knows of a member as a follower in the open epoch.
+func (s Shard) follower(m *health.Member) Follower {
+	if i := slices.Index(s.Open().Replicas, m.Replica()); i > 0 {
+		return s.Followers[i-1]
 	}
-	return formerMember
+	return Follower{}
 }
 
-func (n *Node) replica() shardmap.Replica { return shardmap.Replica{Node: n.ID, Boot: n.Boot} }
-
-// restarted reports whether a replica's node is known to run under another boot now.
-func (c *Cluster) restarted(r shardmap.Replica) bool {
-	boot := c.node(r.Node).Boot
-	return boot != 0 && boot != r.Boot
-}
-
-// earned reports whether a node may be given this shard. As its share grows, it earns its
-// shards in an order that every node agrees on.
-func (n *Node) earned(s Shard) bool {
-	const steps = 1024
-	return float64(shardmap.Affinity(s.ID, n.ID)%steps) < n.Share*steps
-}
+// has reports whether a member is a replica of the open epoch, under its present boot.
+func (s Shard) has(m *health.Member) bool { return slices.Contains(s.Open().Replicas, m.Replica()) }
 
 // homeRank is a node's place among the shard's homes, or after them all.
 func (s Shard) homeRank(node shardmap.NodeID) int {
@@ -89,6 +78,15 @@ func (s Shard) homeRank(node shardmap.NodeID) int {
 	}
 	return shardmap.Copies
 }
+
+// restarted reports whether a replica's node is known to run under another boot now.
+func (c *Cluster) restarted(r shardmap.Replica) bool {
+	boot := c.Member(r.Node).Boot
+	return boot != 0 && boot != r.Boot
+}
+
+// mayWrite reports whether a member can work, and is not relieved.
+func mayWrite(m *health.Member) bool { return m.Usable && !m.Relieved }
 
 // prefer orders true before false.
 func prefer(a, b bool) int {

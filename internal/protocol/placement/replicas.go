@@ -3,89 +3,169 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // Successors returns the replicas of a shard's next epoch, the writer first, or nil.
 // The writer is the first of the candidates that is not relieved, or else the first
 // that can serve at all.
 func (c *Cluster) Successors(s Shard, candidates []shardmap.NodeID) []shardmap.Replica {
-	i := slices.IndexFunc(candidates, func(id shardmap.NodeID) bool { return !c.node(id).Relieved })
+	i := slices.IndexFunc(candidates, func(id shardmap.NodeID) bool { return mayWrite(c.Member(id)) })
 	if i < 0 {
-		i = slices.IndexFunc(candidates, func(id shardmap.NodeID) bool { return !c.node(id).Excluded })
+		i = slices.IndexFunc(candidates, func(id shardmap.NodeID) bool { return c.Member(id).Usable })
 	}
 	if i < 0 {
 		return nil
 	}
-	return c.replicas(s, c.node(candidates[i]))
+	return c.replicas(s, c.Member(candidates[i]))
 }
 
-// replicas returns the best replicas for an epoch with this writer: its homes if they
-// are well, and stand-ins for those that aren't.
-func (c *Cluster) replicas(s Shard, writer *Node) []shardmap.Replica {
-	open := s.Open().Replicas
-	present := func(n *Node) bool { return slices.Contains(open, n.replica()) }
-	welcome := func(n *Node) bool { return !n.Relieved && (present(n) || n.earned(s)) }
-
-	chosen := append(make([]shardmap.Replica, 0, shardmap.Copies), writer.replica())
-	usable := func(n *Node) bool {
-		if n.Flapping && !present(n) && len(chosen) >= 2 {
-			return false // Each of its faults would cost every shard two epochs, which the map must keep.
-		}
-		return !n.Excluded && c.Linked(writer.ID, n.ID) && !slices.Contains(chosen, n.replica())
-	}
-	sharesZone := func(n *Node) bool {
-		return slices.ContainsFunc(chosen, func(r shardmap.Replica) bool { return c.node(r.Node).Zone == n.Zone })
-	}
-	// Commits don't wait for the third replica, so even a slow one is better than losing a zone.
-	// Otherwise a zone that is merely far away would lose its copies for good.
-	addsZone := func(n *Node) bool { return len(chosen) == 2 && n.State == shardmap.Active && !sharesZone(n) }
-	better := func(a, b *Node) bool {
-		return cmp.Or(
-			prefer(addsZone(a), addsZone(b)),
-			prefer(!a.Relieved, !b.Relieved),
-			prefer(a.State == shardmap.Active, b.State == shardmap.Active),
-			prefer(welcome(a), welcome(b)),
-			cmp.Compare(s.homeRank(a.ID), s.homeRank(b.ID)),
-			prefer(present(a), present(b)),
-			prefer(!sharesZone(a), !sharesZone(b)),
-			prefer(a.Partner, b.Partner),
-			cmp.Compare(shardmap.Affinity(s.ID, a.ID), shardmap.Affinity(s.ID, b.ID)),
-		) < 0
-	}
-
-	for _, id := range s.Homes {
-		if home := c.node(id); len(chosen) < shardmap.Copies && usable(home) && welcome(home) {
-			chosen = append(chosen, home.replica())
-		}
-	}
+// replicas returns the best replicas for an epoch with this writer.
+func (c *Cluster) replicas(s Shard, writer *health.Member) []shardmap.Replica {
+	chosen := append(make([]shardmap.Replica, 0, shardmap.Copies), writer.Replica())
 	for len(chosen) < shardmap.Copies {
-		var best *Node
-		for i := range c.Nodes {
-			if n := &c.Nodes[i]; usable(n) && (best == nil || better(n, best)) {
-				best = n
+		var best candidate
+		for i := range c.Members {
+			next := c.weigh(s, &c.Members[i], chosen)
+			if next.fitness != unfit && (best.fitness == unfit || c.compareFollowers(s, next, best) < 0) {
+				best = next
 			}
 		}
-		if best == nil {
+		if best.fitness == unfit {
 			break
 		}
-		chosen = append(chosen, best.replica())
+		chosen = append(chosen, best.Replica())
 	}
 	return chosen
 }
 
+// fitness says whether a member may have a place among a shard's followers.
+type fitness uint8
+
+const (
+	unfit fitness = iota
+	// A lastResort has the place only if no member is fit for it.
+	lastResort
+	fit
+)
+
+// A candidate is a member that is weighed for the next place among the followers.
+type candidate struct {
+	*health.Member
+	fitness fitness
+	// addsZone is set if no replica that has been chosen is in its zone.
+	addsZone bool
+}
+
+// weigh judges a member for the place after those that are chosen.
+func (c *Cluster) weigh(s Shard, m *health.Member, chosen []shardmap.Replica) candidate {
+	if slices.Contains(chosen, m.Replica()) {
+		return candidate{}
+	}
+	sharesZone := slices.ContainsFunc(chosen, func(r shardmap.Replica) bool { return c.Member(r.Node).Zone == m.Zone })
+	result := candidate{Member: m, addsZone: m.State == shardmap.Active && !sharesZone}
+	linked := m.Reachable && c.Linked(chosen[0].Node, m.ID)
+	if len(chosen) == 1 {
+		result.fitness = fitnessToCommit(s, m, linked)
+	} else {
+		result.fitness = c.fitnessAsThird(s, m, linked)
+	}
+	return result
+}
+
+// fitnessToCommit judges a member as the first follower, without which nothing is committed.
+func fitnessToCommit(s Shard, m *health.Member, linked bool) fitness {
+	switch {
+	case !linked:
+		return unfit
+	case m.Usable && !s.follower(m).Stalled:
+		return fit
+	case m.Usable || (m.Said.Leaving && s.has(m)):
+		return lastResort
+	}
+	return unfit
+}
+
+// fitnessAsThird judges a member as the second follower. Commits don't wait for that one,
+// and most absences are short, so a replica that is out of reach or stuck keeps its place.
+func (c *Cluster) fitnessAsThird(s Shard, m *health.Member, linked bool) fitness {
+	if linked && m.Usable && !s.follower(m).Stalled {
+		return fit
+	}
+	// A restart leaves only one replica that can speak for its disk. That one can end an
+	// epoch of two by itself, but would have to wait for an absent third.
+	someoneStops := slices.ContainsFunc(s.Open().Replicas, func(r shardmap.Replica) bool { return c.Member(r.Node).Said.Leaving })
+	switch {
+	case !s.has(m) || m.State == shardmap.Away || m.Fault == health.Full || someoneStops:
+		return unfit
+	case s.follower(m).IdleFor < c.replaceAfter():
+		return fit
+	}
+	return lastResort
+}
+
+// replaceAfter returns how long a follower may take no records before another takes its place.
+// A stand-in has to be sent the shard's state, so a cluster without room waits for longer.
+func (c *Cluster) replaceAfter() time.Duration {
+	if c.HasRoom() {
+		return timing.ReplaceAfter
+	}
+	return timing.LatestReplacement
+}
+
+// compareFollowers orders two candidates, the better first. Zones come before any matter
+// of health, so slowness and probation only ever choose among the nodes of a zone.
+func (c *Cluster) compareFollowers(s Shard, a, b candidate) int {
+	order := cmp.Or(
+		cmp.Compare(b.fitness, a.fitness),
+		prefer(a.addsZone, b.addsZone),
+		prefer(!c.isTooSlow(s, a.Member), !c.isTooSlow(s, b.Member)),
+		prefer(a.State == shardmap.Active, b.State == shardmap.Active))
+	if order != 0 {
+		return order
+	}
+	welcome := func(m *health.Member) bool {
+		fellBehindAgain := m.Usable && s.follower(m).LeftBehind && s.Open().Reason == shardmap.FollowerLeftBehind
+		return (s.has(m) && !fellBehindAgain) || c.hasServed(s, m)
+	}
+	return cmp.Or(
+		prefer(welcome(a.Member), welcome(b.Member)),
+		cmp.Compare(s.homeRank(a.ID), s.homeRank(b.ID)),
+		prefer(s.has(a.Member), s.has(b.Member)),
+		prefer(a.Partner, b.Partner),
+		cmp.Compare(shardmap.Affinity(s.ID, a.ID), shardmap.Affinity(s.ID, b.ID)))
+}
+
+// isTooSlow reports whether a member should be a follower only for want of another. One
+// that is a replica already costs nothing, unless a second is slow too and commits wait.
+func (c *Cluster) isTooSlow(s Shard, m *health.Member) bool {
+	if !m.IsSlow() || !s.has(m) {
+		return m.IsSlow()
+	}
+	var lastinglySlow int
+	for _, r := range s.Open().Replicas {
+		if replica := c.Member(r.Node); replica.IsSlow() && replica.FaultFor > timing.ReplaceAfter {
+			lastinglySlow++
+		}
+	}
+	return lastinglySlow >= 2 && c.HasRoom()
+}
+
 // nextWriter returns the follower that would best take over from this node, among
 // those that are acceptable, or 0.
-func (c *Cluster) nextWriter(s Shard, acceptable func(*Node) bool) shardmap.NodeID {
-	var best *Node
+func (c *Cluster) nextWriter(s Shard, acceptable func(*health.Member) bool) shardmap.NodeID {
+	var best *health.Member
 	for i, r := range s.Open().Replicas[1:] {
-		n := c.node(r.Node)
-		if !s.Followers[i].Ready || !acceptable(n) || c.restarted(r) || len(c.replicas(s, n)) < 2 {
+		m, f := c.Member(r.Node), s.Followers[i]
+		if !f.Ready || f.Idle || !m.Usable || !acceptable(m) || len(c.replicas(s, m)) < 2 {
 			continue
 		}
-		if best == nil || compareWriters(s, n, best) < 0 {
-			best = n
+		if best == nil || compareWriters(s, m, best) < 0 {
+			best = m
 		}
 	}
 	if best == nil {
@@ -94,12 +174,12 @@ func (c *Cluster) nextWriter(s Shard, acceptable func(*Node) bool) shardmap.Node
 	return best.ID
 }
 
-// compareWriters orders two nodes that could write a shard. Among those that are well,
+// compareWriters orders two members that could write a shard. Among those that are well,
 // the order of the homes decides, which balance.go has chosen to spread the load.
-func compareWriters(s Shard, a, b *Node) int {
+func compareWriters(s Shard, a, b *health.Member) int {
 	return cmp.Or(
-		prefer(!a.Relieved, !b.Relieved),
-		prefer(a.Share > 0, b.Share > 0),
+		prefer(mayWrite(a), mayWrite(b)),
+		prefer(a.Fault != health.Slow, b.Fault != health.Slow),
 		cmp.Compare(s.homeRank(a.ID), s.homeRank(b.ID)),
 		cmp.Compare(shardmap.Affinity(s.ID, a.ID), shardmap.Affinity(s.ID, b.ID)))
 }

@@ -36,14 +36,14 @@ func (c *Cluster) Review(s Shard) Change {
 // reviewAsHome looks for an epoch with no replica left to end it, such as epoch 0.
 func (c *Cluster) reviewAsHome(s Shard) Change {
 	rank := slices.Index(s.Homes, c.Self)
-	if rank < 0 || slices.ContainsFunc(s.Open().Replicas, func(r shardmap.Replica) bool { return c.node(r.Node) != formerMember }) {
+	if rank < 0 || slices.ContainsFunc(s.Open().Replicas, func(r shardmap.Replica) bool { return !c.Member(r.Node).IsFormer() }) {
 		return Change{}
 	}
 	change := Change{Reason: shardmap.ReplicasLost, Wait: time.Duration(rank) * timing.NextHomeAfter}
 	if s.Open().Epoch == 0 {
 		change.Reason = shardmap.FirstEpoch
 	}
-	if slices.ContainsFunc(s.Homes, func(id shardmap.NodeID) bool { return c.node(id).Excluded }) {
+	if slices.ContainsFunc(s.Homes, func(id shardmap.NodeID) bool { return !c.Member(id).Usable }) {
 		change.Wait += timing.NextHomeAfter // The other founders are probably just starting.
 	}
 	return change
@@ -57,22 +57,22 @@ var writerFaults = map[health.Fault]shardmap.Reason{
 
 // reviewAsReplica looks for an epoch whose writer can't go on, or shouldn't.
 func (c *Cluster) reviewAsReplica(s Shard) Change {
-	self, writer := c.node(c.Self), c.node(s.Open().Writer().Node)
-	// Of two slow nodes, each may think that only the other is relieved. They would then
-	// take the shard from each other for ever.
-	bothSlow := writer.Fault == health.Slow && self.Fault == health.Slow
+	self, writer := c.Member(c.Self), c.Member(s.Open().Writer().Node)
 	var change Change
 	switch {
-	case writer == formerMember:
+	case writer.IsFormer():
 		change.Reason = shardmap.WriterLost
 	case writer.Fault == health.Silent:
 		change.Reason = shardmap.WriterUnreachable
 	case c.restarted(s.Open().Writer()):
 		change.Reason = shardmap.WriterRestarted
-	case writer.Relieved && writer.Fault != health.None && !self.Relieved && !bothSlow:
+	case c.shouldRelieve(s, writer, self):
 		change.Reason = writerFaults[writer.Fault]
-	case s.Sealed:
+	case s.Sealed && self == writer:
 		change = Change{Reason: shardmap.LeftSealed, Wait: timing.FinishAfter}
+	case s.Sealed:
+		// The writer is well, so it is making this change itself, or soon will.
+		change = Change{Reason: shardmap.LeftSealed, Wait: timing.FinishForWriterAfter}
 	default:
 		return Change{}
 	}
@@ -81,28 +81,33 @@ func (c *Cluster) reviewAsReplica(s Shard) Change {
 	// Those that still have the shard's state go first.
 	own, _ := s.Open().On(c.Self)
 	for _, r := range s.Open().Replicas {
-		n := c.node(r.Node)
-		order := cmp.Or(prefer(!c.restarted(r), !c.restarted(own)), compareWriters(s, n, self))
-		if !n.Relieved && order < 0 {
+		m := c.Member(r.Node)
+		order := cmp.Or(prefer(!c.restarted(r), !c.restarted(own)), compareWriters(s, m, self))
+		if mayWrite(m) && order < 0 {
 			change.Wait += timing.Stagger
 		}
 	}
 	return change
 }
 
+// shouldRelieve reports whether this node should take a shard from a writer that is still
+// heard. Slowness may follow a shard wherever it goes, so that move is damped.
+func (c *Cluster) shouldRelieve(s Shard, writer, self *health.Member) bool {
+	if writer.IsRelievedAs(health.Slow) {
+		return self.Usable && self.Fault != health.Slow && s.Backoff.over(c.Now)
+	}
+	return writer.Relieved && self.Usable
+}
+
 // reviewAsWriter looks for better followers, and then for a better writer.
 func (c *Cluster) reviewAsWriter(s Shard) Change {
-	self := c.node(c.Self)
-	if self.Stopping {
-		next := c.nextWriter(s, func(n *Node) bool { return !n.Excluded })
-		if next == 0 {
-			return Change{}
-		}
-		return Change{Reason: shardmap.WriterStopping, Writer: next, Paced: true}
+	self := c.Member(c.Self)
+	if self.Said.Leaving {
+		return c.reviewAsStopping(s)
 	}
-	if self.Excluded {
-		// A follower takes over, if one can. This is for when both are excluded too.
-		return Change{Reason: writerFaults[self.Fault], Wait: timing.ReplaceAfter}
+	if !self.Usable {
+		// A follower takes over, if one can. This is for when neither does.
+		return Change{Reason: writerFaults[self.Fault], Wait: shardmap.Copies * timing.Stagger}
 	}
 	want := c.replicas(s, self)
 	if len(want) < 2 {
@@ -112,54 +117,77 @@ func (c *Cluster) reviewAsWriter(s Shard) Change {
 		// Now, while the writer can show that the epoch is open, the end needn't be a guess.
 		return Change{Reason: shardmap.StoreRebuilt, Writer: c.Self}
 	}
-	if change := c.reviewFollowers(s, want); change.Reason != shardmap.NoReason {
-		return change
+	if reason := c.reviewFollowers(s, want); reason != shardmap.NoReason {
+		// Events are held back while a follower is full. While one has restarted or is lost,
+		// no other node could end the epoch without the writer.
+		urgent := !s.canCommit() || reason == shardmap.FollowerDiskFull || reason == shardmap.FollowerRestarted || reason == shardmap.FollowerLost
+		return Change{Reason: reason, Writer: c.Self, Paced: !urgent}
 	}
-	if slices.ContainsFunc(want, func(r shardmap.Replica) bool { return !slices.Contains(s.Open().Replicas, r) }) {
-		return Change{Reason: shardmap.ReplicaMovingHome, Writer: c.Self, Paced: true}
+	next := c.nextWriter(s, func(m *health.Member) bool {
+		hasRoom := m.Fault != health.Slow || !m.Said.Busy
+		return s.homeRank(m.ID) < s.homeRank(c.Self) && hasRoom && c.hasServed(s, m)
+	})
+	if next == 0 {
+		return Change{}
 	}
-	next := c.nextWriter(s, func(n *Node) bool { return n.earned(s) })
-	if next != 0 && s.homeRank(next) < s.homeRank(c.Self) && !c.keepsFromSlowHome(s, next) {
-		return Change{Reason: shardmap.WriterMovingHome, Wait: timing.HandoverAfter, Writer: next, Paced: true}
+	change := Change{Reason: shardmap.WriterMovingHome, Writer: next, Paced: true}
+	// Clients need time to connect to a node that has been away. Only a cluster that is
+	// short of CPU meanwhile, and is just undoing a takeover, does without that.
+	if !c.Busy() || s.Open().Reason != shardmap.WriterUnreachable {
+		change.Wait = timing.HandoverAfter
+	}
+	return change
+}
+
+// reviewAsStopping hands the shard to a follower. If none is taking records, it first finds one that does.
+func (c *Cluster) reviewAsStopping(s Shard) Change {
+	if next := c.nextWriter(s, func(*health.Member) bool { return true }); next != 0 {
+		return Change{Reason: shardmap.WriterStopping, Writer: next, Paced: true}
+	}
+	if !s.canCommit() && c.Any(func(m *health.Member) bool { return m.Usable }) {
+		return Change{Reason: shardmap.WriterStopping}
 	}
 	return Change{}
 }
 
-// keepsFromSlowHome reports whether this node took the shard from a home that it still finds
-// slow, and that comes before next. Behind a broken link, next may find that home well. It
-// would pass the shard on to it, and this node would take it away again, for ever.
-func (c *Cluster) keepsFromSlowHome(s Shard, next shardmap.NodeID) bool {
-	slow := func(id shardmap.NodeID) bool { return c.node(id).Fault == health.Slow }
-	return s.Open().Reason == shardmap.WriterSlow && slices.ContainsFunc(s.Homes[:slices.Index(s.Homes, next)], slow)
+// canCommit reports whether some follower is taking the writer's records.
+func (s Shard) canCommit() bool {
+	return slices.ContainsFunc(s.Followers[:len(s.Open().Replicas)-1], func(f Follower) bool { return !f.Idle })
 }
 
-// reviewFollowers looks for a follower that needs a new epoch, in which want would be the replicas.
-func (c *Cluster) reviewFollowers(s Shard, want []shardmap.Replica) Change {
-	var later shardmap.Reason
-	for i, r := range s.Open().Replicas[1:] {
-		n := c.node(r.Node)
-		switch {
-		case n == formerMember:
-			return Change{Reason: shardmap.FollowerFailed, Writer: c.Self, Paced: true}
-		case n.Stopping:
-			return Change{Reason: shardmap.FollowerStopping, Writer: c.Self, Paced: true}
-		case n.Excluded && n.Fault == health.Full:
-			// Events are held back until it is replaced.
-			return Change{Reason: shardmap.FollowerDiskFull, Writer: c.Self}
-		case n.Excluded:
-			later = shardmap.FollowerFailed
-		case c.restarted(r):
-			// Until it is replaced, no one else could close this epoch without the writer.
-			return Change{Reason: shardmap.FollowerRestarted, Writer: c.Self}
-		case n.Relieved && !slices.Contains(want, r):
-			later = shardmap.FollowerSlow
-		case s.Followers[i].LeftBehind && n.Fault != health.Slow:
-			// A slow one that nobody can replace would only fall behind again.
-			later = shardmap.FollowerLeftBehind
+// reviewFollowers says why the shard needs a new epoch in which want are the replicas, if it does.
+func (c *Cluster) reviewFollowers(s Shard, want []shardmap.Replica) (reason shardmap.Reason) {
+	open := s.Open()
+	if slices.ContainsFunc(want, func(r shardmap.Replica) bool { return !slices.Contains(open.Replicas, r) }) {
+		reason = shardmap.ReplicaMovingHome
+		if !s.canCommit() {
+			reason = shardmap.FollowerFailed
 		}
 	}
-	if later == shardmap.NoReason {
-		return Change{}
+	for i, r := range open.Replicas[1:] {
+		m, f := c.Member(r.Node), s.Followers[i]
+		if slices.Contains(want, r) {
+			// A follower that is too slow to keep up would soon need yet another epoch.
+			due := open.Reason != shardmap.FollowerLeftBehind || s.Age >= timing.ReseatGap || !s.canCommit()
+			if f.LeftBehind && m.Usable && due {
+				reason = shardmap.FollowerLeftBehind
+			}
+			continue
+		}
+		switch {
+		case m.IsFormer():
+			return shardmap.FollowerLost
+		case c.restarted(r):
+			return shardmap.FollowerRestarted
+		case m.Fault == health.Full:
+			return shardmap.FollowerDiskFull
+		case m.Said.Leaving:
+			reason = shardmap.FollowerStopping
+		case f.Idle:
+			reason = shardmap.FollowerFailed
+		case m.IsSlow():
+			reason = shardmap.FollowerSlow
+		}
 	}
-	return Change{Reason: later, Wait: timing.ReplaceAfter, Writer: c.Self, Paced: true}
+	return reason
 }

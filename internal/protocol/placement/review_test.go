@@ -3,118 +3,197 @@ package placement
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/harborline/tideline/internal/protocol/health"
+	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-var (
-	excluded = health.Verdict{Excluded: true, Relieved: true}
-	kinds    = map[rune]Node{
-		'.': {Verdict: health.Verdict{Share: 1}},
-		'b': {Verdict: health.Verdict{}, Boot: 2},                          // It has restarted.
-		'd': {Verdict: excluded, Fault: health.Silent},                     // Dead.
-		'u': {Verdict: excluded},                                           // Unreachable, but only from here.
-		'f': {Verdict: excluded, Fault: health.Full},                       // Full.
-		'q': {Verdict: excluded, Stopping: true},                           // Quitting.
-		's': {Verdict: health.Verdict{Relieved: true}, Fault: health.Slow}, // Slow.
-		'k': {Fault: health.Slow},                                          // Slow, but it can't be spared.
-		'p': {},                                                            // On probation.
-		'P': {Verdict: health.Verdict{Flapping: true}},                     // On probation again.
-	}
-)
+const now = 24 * time.Hour
 
-// cluster returns self's view of nodes numbered from 1, one for each letter.
-func cluster(self shardmap.NodeID, nodes string) *Cluster {
-	c := &Cluster{Self: self, Linked: func(_, _ shardmap.NodeID) bool { return true }}
-	for i, kind := range nodes {
-		n := kinds[kind]
-		n.ID, n.Boot = shardmap.NodeID(i+1), max(n.Boot, 1)
-		c.Nodes = append(c.Nodes, n)
+// member returns one of these:
+//
+//	. well        b restarted a moment ago    p well for a second    B well, and busy
+//	d dead        u out of reach from here    f full                 q stopping
+//	s slow, and relieved                      k slow to sync
+func member(kind rune) (m health.Member) {
+	m.Boot, m.Reachable, m.Usable, m.Partner, m.FaultFor = 1, true, true, true, time.Minute
+	m.Said = peer.Health{Busy: kind == 'B', Leaving: kind == 'q'}
+	switch kind {
+	case '.', 'B':
+		m.WellFor = time.Hour
+	case 'b':
+		m.Boot = 2
+	case 'p':
+		m.WellFor = time.Second
+	case 'd':
+		m.Reachable, m.Usable, m.Fault, m.Relieved = false, false, health.Silent, true
+	case 'u':
+		m.Reachable, m.Usable = false, false
+	case 'f':
+		m.Usable, m.Fault, m.Relieved = false, health.Full, true
+	case 'q':
+		m.Usable = false
+	case 's':
+		m.Fault, m.Relieved = health.Slow, true
+	case 'k':
+		m.Fault, m.WellFor = health.SlowDisk, time.Hour
 	}
-	return c
+	return m
 }
 
-// shard returns self's view of a shard whose homes are 1, 2 and 3, with these replicas.
-func shard(self shardmap.NodeID, replicas string) Shard {
-	open := shardmap.Segment{Epoch: 1}
-	for _, digit := range replicas {
+// A situation is one node's view of a shard whose homes are 1, 2 and 3.
+type situation struct {
+	self shardmap.NodeID
+	// nodes has a letter for each member, numbered from 1, and zones its zone, if it has one.
+	nodes, zones string
+	// replicas has those of the open epoch, the writer first.
+	replicas string
+	// idleFor is how long the followers that take no records have not.
+	idleFor time.Duration
+	// leftBehind is said of the last follower, and struck of a shard that had to leave a moment ago.
+	leftBehind, struck bool
+	began              shardmap.Reason
+}
+
+func (s situation) build() (*Cluster, Shard) {
+	c := &Cluster{View: &health.View{Self: s.self}, Now: now}
+	for i, kind := range s.nodes {
+		m := member(kind)
+		m.ID = shardmap.NodeID(i + 1)
+		if s.zones != "" {
+			m.Zone = s.zones[i : i+1]
+		}
+		c.Members = append(c.Members, m)
+	}
+	open := shardmap.Segment{Epoch: 1, Reason: s.began}
+	for _, digit := range s.replicas {
 		open.Replicas = append(open.Replicas, shardmap.Replica{Node: shardmap.NodeID(digit - '0'), Boot: 1})
 	}
-	return Shard{
-		Shard:   &shardmap.Shard{Homes: []shardmap.NodeID{1, 2, 3}, Segments: []shardmap.Segment{open}},
-		Writing: open.Writer().Node == self, Followers: [2]Follower{{Ready: true}, {Ready: true}},
+	shard := Shard{Shard: &shardmap.Shard{Homes: []shardmap.NodeID{1, 2, 3}, Segments: []shardmap.Segment{open}}}
+	if s.struck {
+		shard.Backoff.Note(shardmap.WriterUnreachable, now)
 	}
+	shard.Writing = open.Writer().Node == s.self
+	for i, r := range open.Replicas[1:] {
+		m, f := c.Member(r.Node), Follower{Ready: true, LeftBehind: s.leftBehind && i == 1}
+		if !m.Reachable || m.Boot != r.Boot || f.LeftBehind {
+			f.Idle, f.IdleFor = true, s.idleFor
+		}
+		if shard.Writing {
+			shard.Followers[i] = f
+		}
+	}
+	return c, shard
 }
 
 func TestReview(t *testing.T) {
-	later := func(reason shardmap.Reason, writer shardmap.NodeID) Change {
-		return Change{Reason: reason, Writer: writer, Wait: timing.ReplaceAfter, Paced: true}
-	}
+	const long = timing.ReplaceAfter
+	atOnce := func(reason shardmap.Reason) Change { return Change{Reason: reason, Writer: 1} }
+	paced := func(reason shardmap.Reason) Change { return Change{Reason: reason, Writer: 1, Paced: true} }
+	handover := Change{Reason: shardmap.WriterMovingHome, Writer: 1, Wait: timing.HandoverAfter, Paced: true}
 	for _, test := range []struct {
-		name            string
-		self            shardmap.NodeID
-		nodes, replicas string
-		leftBehind      bool
-		want            Change
+		name string
+		situation
+		want Change
 	}{
-		{name: "all well", self: 1, nodes: "....", replicas: "123"},
-		{name: "a dead writer, to the second home", self: 2, nodes: "d...", replicas: "132", want: Change{Reason: shardmap.WriterUnreachable}},
-		{name: "and to the third", self: 3, nodes: "d...", replicas: "132", want: Change{Reason: shardmap.WriterUnreachable, Wait: timing.Stagger}},
-		{name: "the third goes first if the second is on probation", self: 3, nodes: "dp..", replicas: "123", want: Change{Reason: shardmap.WriterUnreachable}},
-		{name: "or has restarted", self: 3, nodes: "db..", replicas: "123", want: Change{Reason: shardmap.WriterUnreachable}},
-		{name: "one broken link is no failure", self: 2, nodes: "u...", replicas: "123"},
-		{name: "a slow writer", self: 2, nodes: "s...", replicas: "123", want: Change{Reason: shardmap.WriterSlow}},
-		{name: "is not replaced by another", self: 2, nodes: "ss..", replicas: "123"},
-		{name: "even one that is not relieved", self: 2, nodes: "sk..", replicas: "123"},
-		{name: "a full writer", self: 2, nodes: "f...", replicas: "123", want: Change{Reason: shardmap.WriterDiskFull}},
-		{name: "whose followers are full too", self: 1, nodes: "fff..", replicas: "123", want: Change{Reason: shardmap.WriterDiskFull, Wait: timing.ReplaceAfter}},
-		{name: "a writer on probation keeps its shard", self: 2, nodes: "p...", replicas: "123"},
-		{name: "a stopping writer hands over", self: 1, nodes: "q...", replicas: "123", want: Change{Reason: shardmap.WriterStopping, Writer: 2, Paced: true}},
-		{name: "a dead follower", self: 1, nodes: "..d.", replicas: "123", want: later(shardmap.FollowerFailed, 1)},
-		{name: "one whose disk is gone for good", self: 1, nodes: "...", replicas: "127", want: Change{Reason: shardmap.FollowerFailed, Writer: 1, Paced: true}},
-		{name: "a full one can't wait", self: 1, nodes: "..f.", replicas: "123", want: Change{Reason: shardmap.FollowerDiskFull, Writer: 1}},
-		{name: "nor can one that restarted", self: 1, nodes: "..b.", replicas: "123", want: Change{Reason: shardmap.FollowerRestarted, Writer: 1}},
-		{name: "a slow one", self: 1, nodes: "..s.", replicas: "123", want: later(shardmap.FollowerSlow, 1)},
-		{name: "stays if there is no other", self: 1, nodes: "..s", replicas: "123"},
-		{name: "even when it falls behind", self: 1, nodes: "..s", replicas: "123", leftBehind: true},
-		{name: "and so does one that can't be spared", self: 1, nodes: "..kd", replicas: "123", leftBehind: true},
-		{name: "a healthy one that fell behind", self: 1, nodes: "...", replicas: "123", leftBehind: true, want: later(shardmap.FollowerLeftBehind, 1)},
-		{name: "a home on probation waits", self: 1, nodes: "..p.", replicas: "124"},
-		{name: "unless the shard is short of replicas", self: 1, nodes: "..p", replicas: "12", want: Change{Reason: shardmap.ReplicaMovingHome, Writer: 1, Paced: true}},
-		{name: "a flapping one waits even then", self: 1, nodes: "..P", replicas: "12"},
-		{name: "unless the shard can't go on", self: 1, nodes: ".dP", replicas: "12", want: later(shardmap.FollowerFailed, 1)},
-		{name: "a home returns as a follower", self: 2, nodes: "....", replicas: "234", want: Change{Reason: shardmap.ReplicaMovingHome, Writer: 2, Paced: true}},
-		{name: "and then as the writer", self: 2, nodes: "....", replicas: "213", want: Change{Reason: shardmap.WriterMovingHome, Writer: 1, Wait: timing.HandoverAfter, Paced: true}},
-		{name: "but not on probation", self: 2, nodes: "p..", replicas: "213"},
-		{name: "no replica is left", self: 2, nodes: "...", replicas: "78", want: Change{Reason: shardmap.ReplicasLost, Wait: timing.NextHomeAfter}},
+		{"all well", situation{self: 1, nodes: "....", replicas: "123"}, Change{}},
+		{"no replica is left", situation{self: 2, nodes: "...", replicas: "78"}, Change{Reason: shardmap.ReplicasLost, Wait: timing.NextHomeAfter}},
+
+		{"a dead writer, to the second home", situation{self: 2, nodes: "d...", replicas: "132"}, Change{Reason: shardmap.WriterUnreachable}},
+		{"and to the third", situation{self: 3, nodes: "d...", replicas: "132"}, Change{Reason: shardmap.WriterUnreachable, Wait: timing.Stagger}},
+		{"the third goes first if the second is slow", situation{self: 3, nodes: "ds..", replicas: "123"}, Change{Reason: shardmap.WriterUnreachable}},
+		{"or has restarted", situation{self: 3, nodes: "db..", replicas: "123"}, Change{Reason: shardmap.WriterUnreachable}},
+		{"an escape is never damped", situation{self: 2, nodes: "d...", replicas: "123", struck: true}, Change{Reason: shardmap.WriterUnreachable}},
+		{"one broken link is no failure", situation{self: 2, nodes: "u...", replicas: "123"}, Change{}},
+		{"a slow writer", situation{self: 2, nodes: "s...", replicas: "123"}, Change{Reason: shardmap.WriterSlow}},
+		{"is not replaced by another", situation{self: 2, nodes: "ss..", replicas: "123"}, Change{}},
+		{"nor in a shard that has just moved", situation{self: 2, nodes: "s...", replicas: "123", struck: true}, Change{}},
+		{"a writer with a slow disk stays", situation{self: 2, nodes: "k...", replicas: "123"}, Change{}},
+		{"a full writer", situation{self: 2, nodes: "f...", replicas: "123"}, Change{Reason: shardmap.WriterDiskFull}},
+		{"whose followers are full too", situation{self: 1, nodes: "fff..", replicas: "123"}, Change{Reason: shardmap.WriterDiskFull, Wait: 3 * timing.Stagger}},
+		{"a stopping writer hands over", situation{self: 1, nodes: "q...", replicas: "123"}, Change{Reason: shardmap.WriterStopping, Writer: 2, Paced: true}},
+
+		{"a dead follower stays for a while", situation{self: 1, nodes: "..d.", replicas: "123"}, Change{}},
+		{"and is then replaced", situation{self: 1, nodes: "..d.", replicas: "123", idleFor: long}, paced(shardmap.FollowerFailed)},
+		{"later if there is no room", situation{self: 1, nodes: "BBdB", replicas: "123", idleFor: long}, Change{}},
+		{"and never if nobody can replace it", situation{self: 1, nodes: "..d", replicas: "123", idleFor: time.Hour}, Change{}},
+		{"unless a replica is stopping", situation{self: 1, nodes: ".qd", replicas: "123"}, paced(shardmap.FollowerFailed)},
+		{"of two dead followers, one goes at once", situation{self: 1, nodes: ".dd.", replicas: "123"}, atOnce(shardmap.FollowerFailed)},
+		{"so does an only one", situation{self: 1, nodes: ".dp", replicas: "12", struck: true}, atOnce(shardmap.FollowerFailed)},
+		{"and one whose disk is gone", situation{self: 1, nodes: "...", replicas: "127"}, atOnce(shardmap.FollowerLost)},
+		{"or full", situation{self: 1, nodes: "..f.", replicas: "123"}, atOnce(shardmap.FollowerDiskFull)},
+		{"or that has restarted", situation{self: 1, nodes: "..b.", replicas: "123"}, atOnce(shardmap.FollowerRestarted)},
+		{"a slow one stays", situation{self: 1, nodes: "..s.", replicas: "123"}, Change{}},
+		{"unless commits wait for it", situation{self: 1, nodes: "k.k.", replicas: "123"}, paced(shardmap.FollowerSlow)},
+		{"and even then if it has the only copy in its zone", situation{self: 1, nodes: "k.k.", zones: "abca", replicas: "123"}, Change{}},
+		{"one that fell behind starts again", situation{self: 1, nodes: "...", replicas: "123", leftBehind: true}, paced(shardmap.FollowerLeftBehind)},
+		{"but not again and again", situation{self: 1, nodes: "...", replicas: "123", leftBehind: true, began: shardmap.FollowerLeftBehind}, Change{}},
+
+		{"a home returns as a follower", situation{self: 1, nodes: "....", replicas: "124"}, paced(shardmap.ReplicaMovingHome)},
+		{"but not on probation", situation{self: 1, nodes: "..p.", replicas: "124", struck: true}, Change{}},
+		{"unless the shard is short of a replica", situation{self: 1, nodes: "..p", replicas: "12", struck: true}, paced(shardmap.ReplicaMovingHome)},
+		{"or of a zone", situation{self: 1, nodes: "..s.", zones: "abca", replicas: "124", struck: true}, paced(shardmap.ReplicaMovingHome)},
+		{"the first home returns as the writer", situation{self: 2, nodes: "....", replicas: "213"}, handover},
+		{"but not on probation", situation{self: 2, nodes: "p...", replicas: "213", struck: true}, Change{}},
+		{"unless another node needs its place", situation{self: 2, nodes: "p..d", replicas: "213", struck: true}, handover},
+		{"or the others need its help", situation{self: 2, nodes: "pBBB", replicas: "213", struck: true}, handover},
 	} {
-		s := shard(test.self, test.replicas)
-		s.Followers[1].LeftBehind = test.leftBehind
-		if got := cluster(test.self, test.nodes).Review(s); got != test.want {
+		c, s := test.build()
+		if got := c.Review(s); got != test.want {
 			t.Errorf("%s: got %+v, want %+v", test.name, got, test.want)
 		}
 	}
 }
 
 func TestSuccessors(t *testing.T) {
-	for _, test := range []struct{ name, nodes, replicas, want string }{
-		{"the homes", ".....", "145", "123"},
-		{"a stand-in for a dead writer", "d...", "123", "234"},
-		{"and for a slow one", "s...", "123", "234"},
-		{"a slow node is better than none", "s..", "123", "231"},
-		{"a full one is not", "f..", "123", "23"},
-		{"a stand-in stays", "..d..", "125", "125"},
-		{"a slow writer is better than none", "ssd", "123", "12"},
-		{"nobody", "ddd", "123", ""},
+	for _, test := range []struct{ name, nodes, zones, replicas, want string }{
+		{"the homes", ".....", "", "145", "123"},
+		{"a silent writer becomes a follower", "d...", "", "123", "231"},
+		{"and so does a slow one", "s...", "", "123", "213"},
+		{"a full one does not", "f...", "", "123", "234"},
+		{"even if nobody can replace it", "f..", "", "123", "23"},
+		{"a stand-in comes from the same zone", "f.....", "abcbca", "123", "236"},
+		{"a stand-in stays", "..d..", "", "125", "125"},
+		{"a slow writer is better than none", "ssd", "", "123", "123"},
+		{"nobody", "ddd", "", "123", ""},
 	} {
+		c, s := situation{self: 2, nodes: test.nodes, zones: test.zones, replicas: test.replicas}.build()
 		var got string
-		for _, r := range cluster(2, test.nodes).Successors(shard(2, test.replicas), []shardmap.NodeID{1, 2, 3}) {
+		for _, r := range c.Successors(s, []shardmap.NodeID{1, 2, 3}) {
 			got += fmt.Sprint(r.Node)
 		}
 		if got != test.want {
 			t.Errorf("%s: got %q, want %q", test.name, got, test.want)
+		}
+	}
+}
+
+func TestBackoff(t *testing.T) {
+	// In a history, l is leaving, s leaving a slow writer and b moving back. A dot is a minute, and _ an hour.
+	reasons := map[rune]shardmap.Reason{'l': shardmap.WriterUnreachable, 's': shardmap.WriterSlow, 'b': shardmap.WriterMovingHome}
+	waits := map[rune]time.Duration{'.': time.Minute, '_': time.Hour}
+	for _, test := range []struct {
+		name, history string
+		want          time.Duration
+	}{
+		{"a first fault", "l", timing.Probation},
+		{"one that takes two changes", "l.l", timing.Probation},
+		{"a second fault", "l.bl", 2 * timing.Probation},
+		{"a return that was cut short", "lbl", timing.Probation},
+		{"slowness that follows the shard", "s.s.s", 4 * timing.Probation},
+		{"strikes are forgiven", "l.bl.bl.b_l", timing.Probation},
+	} {
+		var b Backoff
+		at := now
+		for _, event := range test.history {
+			at += waits[event]
+			b.Note(reasons[event], at)
+		}
+		if b.probation() != test.want {
+			t.Errorf("%s: the probation is %v, want %v", test.name, b.probation(), test.want)
 		}
 	}
 }

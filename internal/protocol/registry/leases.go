@@ -14,7 +14,7 @@ import (
 // expiriesPerSweep bounds what one shard appends at a time.
 const expiriesPerSweep = 512
 
-// Leases are a shard's timers, which its writer keeps for one epoch.
+// Leases are a shard's timers, which its writer keeps for as long as it stays the writer.
 type Leases struct {
 	table    *Table
 	proposed map[Key]proposal
@@ -93,6 +93,12 @@ func (l *Leases) Applied(e record.Entry, reg *Registration, now time.Duration) {
 	if e.Record.Kind() == record.Registered {
 		l.add(lease{reg, startTimer(reg.TTL, now), registered})
 	}
+}
+
+// ForgetProposals forgets the records that were not committed when an epoch was closed.
+func (l *Leases) ForgetProposals() {
+	clear(l.proposed)
+	l.projected = projection{}
 }
 
 // Renew resets a lease's timer. Whatever it returns may be told to the holder

@@ -20,7 +20,7 @@ func (s *Shard) sendCopies(now time.Duration) {
 	r := s.recovery
 	var targets []shardmap.NodeID
 	for _, replica := range s.segment.Replicas {
-		if s.log.detector.Reachable(replica.Node) {
+		if s.log.detector.View().Reachable(replica.Node) {
 			targets = append(targets, replica.Node)
 		}
 	}

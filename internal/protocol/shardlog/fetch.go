@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -121,14 +122,14 @@ func (s *Shard) sources(epoch record.Epoch) (nodes []shardmap.NodeID) {
 	for _, member := range s.log.Map.Members {
 		add(member.ID)
 	}
-	// A node that is limping may take long to answer, so it is asked last.
-	limping := s.log.detector.Limping
+	// A node with a fault may take long to answer, so it is asked last.
+	limping := func(node shardmap.NodeID) bool { return s.log.detector.View().Member(node).Fault != health.None }
 	well := slices.DeleteFunc(slices.Clone(nodes), limping)
 	return append(well, slices.DeleteFunc(nodes, func(node shardmap.NodeID) bool { return !limping(node) })...)
 }
 
 func (l *Log) askNext(c *peerFetch) {
-	for len(c.sources) > 0 && !l.detector.Reachable(c.sources[0]) {
+	for len(c.sources) > 0 && !l.detector.View().Reachable(c.sources[0]) {
 		c.sources, c.unsure = c.sources[1:], true
 	}
 	switch {
@@ -148,7 +149,7 @@ func (l *Log) askNext(c *peerFetch) {
 func (l *Log) expireFetches(now time.Duration) {
 	var late []*peerFetch
 	l.fetches = slices.DeleteFunc(l.fetches, func(c *peerFetch) bool {
-		expired := now-c.askedAt > timing.FetchTimeout || !l.detector.Reachable(c.sources[0])
+		expired := now-c.askedAt > timing.FetchTimeout || !l.detector.View().Reachable(c.sources[0])
 		if expired {
 			late = append(late, c)
 		}

@@ -35,7 +35,6 @@ import (
 	"github.com/harborline/tideline/internal/protocol/detector"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
-	"github.com/harborline/tideline/internal/protocol/placement"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -87,8 +86,6 @@ type Log struct {
 	// dirty has the shards with records to store or send, untold those whose
 	// followers haven't heard the latest commit, and asking those that need a probe.
 	dirty, untold, asking worklist
-	// cluster is as of the last review or map.
-	cluster placement.Cluster
 	// recovering has the shards whose epoch this node is changing.
 	recovering []*Shard
 	ended      []endedEpochs
@@ -99,6 +96,8 @@ type Log struct {
 	closesSince time.Duration
 
 	pendingBytes, unsyncedBytes int
+	// keptBytes is how much the windows hold on to for followers that are behind.
+	keptBytes int
 	// stuckBytes is how much of pendingBytes is in shards that can't commit, as of the last review.
 	stuckBytes int
 	// syncs has the start of each sync under way, oldest first.
@@ -135,7 +134,6 @@ func New(c Config, h *host.Host, d *detector.Detector, store EpochStore, newApp 
 
 // MapChanged follows the host's map.
 func (l *Log) MapChanged() {
-	l.viewCluster()
 	for _, s := range l.shards {
 		if open := s.Info().Open(); open.Epoch != s.segment.Epoch {
 			s.enter(open)

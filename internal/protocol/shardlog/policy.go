@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/placement"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
@@ -31,8 +32,8 @@ var branches = map[shardmap.Reason]tally.Branch{
 
 // review starts the epoch changes that are this node's to make. Paced ones begin only in a sweep.
 func (l *Log) review(now time.Duration, sweep bool) {
-	l.viewCluster()
-	l.noteFollowers()
+	l.noteFollowers(now)
+	cluster := l.cluster()
 	// A sealed shard is down until it is closed, so don't seal what can't be.
 	available := l.store.Available()
 	var moves int
@@ -43,7 +44,7 @@ func (l *Log) review(now time.Duration, sweep bool) {
 		if s.recovery != nil {
 			continue
 		}
-		change := l.cluster.Review(s.view())
+		change := cluster.Review(s.view(now))
 		if change.Reason == shardmap.NoReason {
 			s.troubleSince = 0
 			continue
@@ -64,31 +65,48 @@ func (l *Log) review(now time.Duration, sweep bool) {
 	}
 }
 
-// viewCluster brings l.cluster up to date.
-func (l *Log) viewCluster() {
-	d := l.detector
-	l.cluster = placement.Cluster{Self: l.ID(), Linked: d.Linked, Nodes: l.cluster.Nodes[:0]}
-	for _, member := range l.Map.Members {
-		n := placement.Node{
-			Member: member, Boot: d.Boot(member.ID), Partner: d.Partner(member.ID),
-			Stopping: d.Reachable(member.ID) && d.Health(member.ID).Leaving,
-		}
-		n.Verdict, n.Fault = d.Verdict(member.ID)
-		if !d.Fit(member.ID) {
-			n.Excluded, n.Relieved = true, true // The verdict is as of the last tick.
-		}
-		l.cluster.Nodes = append(l.cluster.Nodes, n)
-	}
+func (l *Log) cluster() *placement.Cluster {
+	return &placement.Cluster{View: l.detector.View(), Now: l.Now()}
 }
 
-func (s *Shard) view() placement.Shard {
-	view := placement.Shard{ID: s.ID, Shard: s.Info(), Sealed: s.sealed >= s.segment.Epoch, Writing: s.writer != nil && s.open()}
-	if view.Writing {
-		for i, f := range s.writer.followers {
-			view.Followers[i] = placement.Follower{Ready: f.ready, LeftBehind: f.leftBehind}
+func (s *Shard) view(now time.Duration) placement.Shard {
+	view := placement.Shard{
+		ID: s.ID, Shard: s.Info(), Backoff: s.backoff, Age: now - s.enteredAt,
+		Sealed: s.sealed >= s.segment.Epoch, Writing: s.writer != nil && s.open(),
+	}
+	if s.writer == nil {
+		return view
+	}
+	for i, f := range s.writer.followers {
+		view.Followers[i] = placement.Follower{Ready: f.ready, Stalled: s.isStalled(f), LeftBehind: f.leftBehind}
+		if f.idleSince != 0 {
+			view.Followers[i].Idle, view.Followers[i].IdleFor = true, now-f.idleSince
 		}
 	}
 	return view
+}
+
+// ProbationLeft returns how much longer a member must be well to get back all of its roles.
+func (l *Log) ProbationLeft(m *health.Member) (left time.Duration) {
+	cluster := l.cluster()
+	for _, s := range l.shards {
+		rank := slices.Index(s.Info().Homes, m.ID)
+		place := slices.Index(s.segment.Replicas, m.Replica())
+		if (rank >= 0 && place < 0) || (rank == 0 && place > 0) {
+			left = max(left, cluster.ProbationLeft(s.view(cluster.Now), m))
+		}
+	}
+	return left
+}
+
+// Moving reports whether this node has just begun a planned change of the shard's epoch, or
+// is taking up the epoch that one has opened.
+func (s *Shard) Moving() bool {
+	now := s.log.Now()
+	if r := s.recovery; r != nil {
+		return r.reason.IsPlanned() && now-r.began < timing.ReportWaitAfter
+	}
+	return s.isReplica && s.segment.Reason.IsPlanned() && now-s.enteredAt < timing.ReportWaitAfter
 }
 
 // successors returns the next epoch's replicas. Its writer is the one that the recovery
@@ -108,5 +126,6 @@ func (s *Shard) successors() []shardmap.Replica {
 	for _, member := range s.log.Map.Members {
 		candidates = append(candidates, member.ID)
 	}
-	return s.log.cluster.Successors(s.view(), candidates)
+	cluster := s.log.cluster()
+	return cluster.Successors(s.view(cluster.Now), candidates)
 }

@@ -2,6 +2,7 @@ package shardlog
 
 import (
 	"math"
+	"time"
 
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -23,6 +24,8 @@ type follower struct {
 	polled record.Offset
 	// stalledSweeps counts the sweeps in a row in which it had records to acknowledge, and didn't.
 	stalledSweeps int
+	// idleSince is when a review first found that it is not taking records, or 0 if it is.
+	idleSince time.Duration
 	// rewound allows one rewind a sweep, however many gaps are reported.
 	rewound bool
 	// leftBehind means that it lacks records which have left the window. It
@@ -33,13 +36,30 @@ type follower struct {
 	saved record.Offset
 }
 
-// stuckSweeps is how many sweeps a follower may stall for, and still count as taking records.
-const stuckSweeps = int(timing.StuckAfter / timing.Sweep)
+// leaveBehind gives up on the follower for this epoch. It is sent nothing more, so it can't stall.
+func (f *follower) leaveBehind() { f.leftBehind, f.stalledSweeps = true, 0 }
+
+// isStalled reports whether a follower has acknowledged nothing for long, though it was sent
+// records. On an overloaded cluster, long is as long as the detector's timeout says.
+func (s *Shard) isStalled(f follower) bool {
+	return time.Duration(f.stalledSweeps)*timing.Sweep >= max(timing.StuckAfter, 2*s.log.detector.Timeout())
+}
 
 // isTaking reports whether a follower can be expected to acknowledge the next record.
 func (s *Shard) isTaking(f follower) bool {
-	d := s.log.detector
-	return d.Reachable(f.Node) && d.Boot(f.Node) == f.Boot && !d.Health(f.Node).Stuck && !f.leftBehind && f.stalledSweeps < stuckSweeps
+	m := s.log.detector.View().Member(f.Node)
+	return m.Reachable && m.Boot == f.Boot && !m.Said.Stuck && !f.leftBehind && !s.isStalled(f)
+}
+
+// InSync returns this writer, and the followers that are taking its records.
+func (s *Shard) InSync() []shardmap.NodeID {
+	nodes := []shardmap.NodeID{s.log.ID()}
+	for _, f := range s.writer.followers {
+		if f.idleSince == 0 {
+			nodes = append(nodes, f.Node)
+		}
+	}
+	return nodes
 }
 
 // follower returns the follower that sent a message about at, if this node is that epoch's writer.
@@ -82,7 +102,9 @@ func (l *Log) storeAndSend() {
 		return
 	}
 	l.unsyncedBytes += batchBytes
+	began := l.Now()
 	l.sync(func() {
+		l.detector.NoteSync(began)
 		l.unsyncedBytes -= batchBytes
 		for _, b := range batch {
 			b.shard.onSynced(b.epoch, b.tail)
@@ -110,7 +132,8 @@ func (s *Shard) replicate() {
 }
 
 func (s *Shard) send(f *follower, poll bool) {
-	if f.leftBehind = f.leftBehind || f.sent < s.window.start; f.leftBehind {
+	if f.leftBehind || f.sent < s.window.start {
+		f.leaveBehind()
 		return
 	}
 	run := record.Run{Shard: s.ID, Epoch: s.segment.Epoch, First: f.sent}
@@ -129,7 +152,7 @@ func (s *Shard) pollFollowers() {
 	}
 	for i := range s.writer.followers {
 		f := &s.writer.followers[i]
-		if f.synced < f.polled {
+		if f.synced < f.polled && !f.leftBehind {
 			f.stalledSweeps++
 			s.send(f, true)
 		}

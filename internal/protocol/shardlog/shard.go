@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/placement"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
@@ -40,6 +41,9 @@ type Shard struct {
 	writer *writer
 
 	recovery *recovery
+	// enteredAt is when this node took up the open epoch.
+	enteredAt time.Duration
+	backoff   placement.Backoff
 	// troubleSince is when this node first saw a reason to end the open epoch, or 0.
 	troubleSince time.Duration
 	copying      bool
@@ -96,6 +100,14 @@ func (s *Shard) enter(next shardmap.Segment) {
 	s.freshness.claim = claim{}
 	s.keepClosedRecords()
 	deposed := s.writer
+	if s.writer != nil {
+		s.log.keptBytes -= s.writer.keptBytes
+	}
+	// The epoch that a node finds when it starts may have begun long ago.
+	if s.enteredAt != 0 {
+		s.backoff.Note(next.Reason, s.log.Now())
+	}
+	s.enteredAt = s.log.Now()
 
 	s.segment, s.writer, s.caughtUp, s.troubleSince = next, nil, false, 0
 	s.isReplica = slices.Contains(next.Replicas, s.log.Self())

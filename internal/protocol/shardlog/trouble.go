@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -35,7 +36,7 @@ func (l *Log) noteLoss(shard record.ShardID, r record.Range) {
 
 func (l *Log) boots() (boots []shardmap.Boot) {
 	for _, member := range l.Map.Members {
-		boots = append(boots, l.detector.Boot(member.ID))
+		boots = append(boots, l.detector.View().Member(member.ID).Boot)
 	}
 	return boots
 }
@@ -94,7 +95,7 @@ func (l *Log) Rejoining() bool {
 // which this node is one and another is out of reach. If this node restarted now, the
 // third could not end that epoch without the absent one.
 func (l *Log) SharesEpochWithAbsentNode() bool {
-	absent := func(r shardmap.Replica) bool { return !l.detector.Reachable(r.Node) }
+	absent := func(r shardmap.Replica) bool { return !l.detector.View().Reachable(r.Node) }
 	return slices.ContainsFunc(l.shards, func(s *Shard) bool {
 		return s.isReplica && len(s.segment.Replicas) == shardmap.Copies && slices.ContainsFunc(s.segment.Replicas, absent)
 	})
@@ -139,10 +140,10 @@ func (l *Log) VouchableWait() []string {
 // Problems says which shards are down, for whom they wait, and what to do.
 func (l *Log) Problems() (problems []string) {
 	if waiting := l.waiting(); len(waiting) > 0 {
-		problem := fmt.Sprintf("%d shards are down, waiting for %s, which may hold acknowledged records: start it, with an empty disk if its own is gone",
-			len(waiting), strings.Join(awaitedBy(waiting), " or "))
+		problem := fmt.Sprintf("%d shards are down, waiting for %s, which may hold acknowledged records: %s",
+			len(waiting), strings.Join(awaitedBy(waiting), " or "), host.StartAdvice)
 		if slices.ContainsFunc(waiting, (*Shard).vouchingHelps) {
-			problem += ", or go on without it by `tideline vouch`"
+			problem += ". Or go on without it by `tideline vouch`"
 		}
 		problems = append(problems, problem)
 	}
@@ -202,13 +203,13 @@ func (l *Log) catchUpProblem() string {
 	}
 	var absent []string
 	for _, member := range l.Map.Members {
-		if !l.detector.Reachable(member.ID) {
+		if !l.detector.View().Reachable(member.ID) {
 			absent = append(absent, member.Addr)
 		}
 	}
 	if waiting == 0 || len(absent) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%d shards are down, waiting for %s, since no other node has their history: start it, with an empty disk if its own is gone",
-		waiting, strings.Join(absent, " or "))
+	return fmt.Sprintf("%d shards are down, waiting for %s, since no other node has their history: %s",
+		waiting, strings.Join(absent, " or "), host.StartAdvice)
 }

@@ -8,10 +8,6 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// timeoutsForFollower is for how many of the detector's timeouts a writer puts off
-// dropping records that a follower has yet to sync.
-const timeoutsForFollower = 4
-
 // windowSweeps is the least time, in sweeps, that a committed record stays in memory.
 const windowSweeps = int(timing.KeepInMemory / timing.Sweep)
 
@@ -81,8 +77,7 @@ func (s *Shard) trimWindow() {
 		return
 	}
 	w := &s.window
-	patience := timeoutsForFollower * s.log.detector.Timeout()
-	if time.Duration(w.postponed)*timing.KeepInMemory < patience && s.followerNeedsWindow() {
+	if s.writer != nil && s.keepForFollower() {
 		w.postponed++
 		return
 	}
@@ -95,20 +90,37 @@ func (s *Shard) trimWindow() {
 		w.entries = nil
 	}
 	w.settled = min(s.commit, s.synced)
+	if s.writer != nil {
+		s.giveUpOnIdleFollowers()
+	}
 }
 
-// followerNeedsWindow reports whether the next trim would leave a follower behind, and the
-// window is small enough to keep instead. A few lost packets can stall a healthy follower
-// for longer than records are kept, and leaving it behind would cost an epoch change.
-func (s *Shard) followerNeedsWindow() bool {
-	w := &s.window
+// keepForFollower puts off a trim that would leave a follower behind, if the node has the
+// memory, and reports whether it did. A stall or a few lost packets then cost no epoch change.
+func (s *Shard) keepForFollower() bool {
+	w, l := &s.window, s.log
+	l.keptBytes -= s.writer.keptBytes
+	s.writer.keptBytes = 0
 	needs := func(f follower) bool { return !f.leftBehind && f.synced < w.settled }
-	if s.writer == nil || !slices.ContainsFunc(s.writer.followers, needs) {
+	if !slices.ContainsFunc(s.writer.followers, needs) || time.Duration(w.postponed)*timing.KeepInMemory > timing.ReplaceAfter {
 		return false
 	}
 	var bytes int
 	for _, e := range w.entries {
 		bytes += len(e.Record)
 	}
-	return bytes < s.log.PendingBytes/2
+	if l.keptBytes+bytes > l.PendingBytes {
+		return false
+	}
+	l.keptBytes, s.writer.keptBytes = l.keptBytes+bytes, bytes
+	return true
+}
+
+// giveUpOnIdleFollowers stops sending to those that take nothing, once the records that they lack have left the window.
+func (s *Shard) giveUpOnIdleFollowers() {
+	for i := range s.writer.followers {
+		if f := &s.writer.followers[i]; f.idleSince != 0 && f.synced < s.window.start {
+			f.leaveBehind()
+		}
+	}
 }

@@ -24,6 +24,7 @@ const (
 	FollowerSlow
 	FollowerStopping
 	ReplicaMovingHome
+	FollowerLost
 )
 
 var reasons = map[Reason]string{
@@ -39,6 +40,7 @@ var reasons = map[Reason]string{
 	WriterSlow:         "writer slow",
 	WriterStopping:     "writer stopping",
 	WriterMovingHome:   "writer moving home",
+	FollowerLost:       "follower lost",
 	FollowerFailed:     "follower failed",
 	FollowerRestarted:  "follower restarted",
 	FollowerLeftBehind: "follower left behind",
@@ -52,3 +54,8 @@ func (r Reason) String() string { return reasons[r] }
 
 // IsHandover reports whether the previous writer was well, and so able to tell clients where to go.
 func (r Reason) IsHandover() bool { return r == WriterMovingHome || r == WriterStopping }
+
+// IsPlanned reports whether nothing had failed when the epoch began.
+func (r Reason) IsPlanned() bool {
+	return r.IsHandover() || r == ReplicaMovingHome || r == FollowerStopping
+}

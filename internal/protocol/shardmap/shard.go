@@ -81,6 +81,11 @@ func (s *Shard) IsTemporaryHome(node NodeID) bool {
 	return slices.Contains(s.Homes, node) && !slices.Contains(s.usualHomes(), node)
 }
 
+// AwaitsReturnOf reports whether node will be a home again once it is no longer away.
+func (s *Shard) AwaitsReturnOf(node NodeID) bool {
+	return slices.Contains(s.Usual, node) && !slices.Contains(s.Homes, node)
+}
+
 // IsAbandoned reports whether an operator lets the open epoch end on a guess.
 func (s *Shard) IsAbandoned() bool { return s.Abandoned != 0 && s.Abandoned == s.Open().Epoch }
 

@@ -26,6 +26,8 @@ const (
 	Suspicion = 60 * time.Millisecond
 	// JitterMemory is how long a delay takes to fade to about a third.
 	JitterMemory = 10 * time.Second
+	// StallMemory is the same for a stall that was long enough to raise a false alarm.
+	StallMemory = time.Hour
 	// TypicalMemory is the same for the mean delay of a node's work.
 	TypicalMemory = time.Second
 	// SlowAfter is how long a node's work must be late before the node counts as slow.
@@ -35,27 +37,39 @@ const (
 	SilentLane = 900 * time.Millisecond
 	// StuckAfter is how long one sync may take before a node says that its disk is stuck.
 	StuckAfter = time.Second
+	// SlowDiskMargin is how much longer than the others' a node's syncs may always take.
+	SlowDiskMargin = 10 * time.Millisecond
+	// BusyWait is the mean wait for a turn above which a node has no CPU to spare.
+	BusyWait = 4 * time.Millisecond
+	// OverloadWait is the mean wait for a turn and a sync above which it is overloaded.
+	OverloadWait = 30 * time.Millisecond
 )
 
-// Giving work back to a node.
+// Moving a shard back. See placement/backoff.go.
 const (
-	// Probation is how long a node with a clean record must be well before it is given
-	// work. Each fault doubles it, up to LongestProbation. A fault is forgiven after that long without another.
-	Probation        = 2 * time.Second
-	LongestProbation = 512 * Probation
-	// Ramp is the time over which a node gets its shards back after a fault.
-	Ramp = 4 * time.Second
+	// Probation is how long a node must be well before a shard that had to leave it moves back. It doubles,
+	// up to LongestProbation, each time that the shard has to leave again.
+	Probation        = 4 * time.Second
+	LongestProbation = 256 * Probation
+	// ShortestProbation is what is left of it for a node that the cluster can't do without.
+	ShortestProbation = 500 * time.Millisecond
 )
 
 // Changing an epoch. See package placement.
 const (
 	// Stagger separates the replicas that could take over, so that they seldom compete.
 	Stagger = 150 * time.Millisecond
-	// FinishAfter is how long a sealed replica leaves the change to whoever sealed it.
-	FinishAfter = 300 * time.Millisecond
-	// ReplaceAfter delays replacing a follower. Commits go on meanwhile, so the shards
-	// that have lost their writer go first.
-	ReplaceAfter = 500 * time.Millisecond
+	// FinishAfter is how long a sealed writer leaves the change to whoever sealed it, and
+	// FinishForWriterAfter how long a sealed follower does while the writer is well.
+	FinishAfter          = 300 * time.Millisecond
+	FinishForWriterAfter = 2 * time.Second
+	// ReplaceAfter is how long a follower may take no records before another takes its place,
+	// if commits go on without it. Most stalls and broken links are over sooner.
+	ReplaceAfter = 3 * time.Second
+	// LatestReplacement is the same in a cluster that has no room for more work.
+	LatestReplacement = 20 * time.Second
+	// ReseatGap is the least time between two epochs that begin because a follower was left behind.
+	ReseatGap = 20 * time.Second
 	// HandoverAfter lets clients hear of a follower, and connect to it, before it becomes the writer.
 	HandoverAfter = 2500 * time.Millisecond
 	// NextHomeAfter separates the homes that could open an epoch for a shard with no replicas.

@@ -12,6 +12,8 @@ import (
 func TestTheDurationsFitTogether(t *testing.T) {
 	// promisedExpiry is how long docs/guarantees.md lets a silent lease outlive its TTL without a warning.
 	const promisedExpiry = 2 * time.Second
+	// promisedReplacement is how long docs/failures.md lets a follower go without taking records.
+	const promisedReplacement = 30 * time.Second
 
 	for _, r := range []struct {
 		shorter, longer time.Duration
@@ -21,15 +23,19 @@ func TestTheDurationsFitTogether(t *testing.T) {
 		{Tick, LongestTick, "an ordinary tick would count as a pause"},
 		{LongestTick, Suspicion, "a node that wakes from a pause would suspect all the others"},
 		{Suspicion, SlowAfter, "a dead node would be called slow before it is called silent"},
-		{SlowAfter, Probation, "a node that is still slow could finish its probation before that shows"},
+		{SlowAfter, ShortestProbation, "a node that is still slow could get its shards back before that shows"},
+		{ShortestProbation, Probation, "a node that is needed would wait for longer than one that isn't"},
 		{StuckAfter, Probation, "a node could finish its probation during one stuck sync"},
-		{MovesTake, Ramp, "the pace of moves, and not the ramp, would decide how fast a node gets its work back"},
+		{BusyWait, OverloadWait, "a node could be overloaded, and still be given more"},
 		{2 * LoadReport, ShortestLoadWindow, "a writer's load would be judged by a single report"},
 
 		{GatherCloses, RecoveryRetry, "a close that waits for others would be queued twice"},
 		{RecoveryRetry + GatherCloses + Tick, Stagger, "one lost message would make a second replica compete with a recovery"},
 		{RecoveryRetry + GatherCloses + Tick, FinishAfter, "one lost message would make a sealed follower take over from a healthy writer"},
 		{2 * Stagger, ReplaceAfter, "followers would be replaced while shards still wait for a writer"},
+		{FinishAfter + 2*Stagger, FinishForWriterAfter, "a sealed follower would compete with its sealed writer"},
+		{ReplaceAfter, LatestReplacement, "a busy cluster would replace a follower sooner than an idle one"},
+		{max(LatestReplacement, ReseatGap) + 2*MovesTake, promisedReplacement, "a shard would be short of a replica for longer than promised"},
 		{FetchTimeout, CopyTimeout, "a recovery would start again before a copy could try a second source"},
 		{Sweep, MovesTake, "moves would be spread over no sweeps"},
 		{api.ProgressInterval, HandoverAfter, "a follower would become the writer before every client had heard of it"},
@@ -58,7 +64,7 @@ func TestTheDurationsFitTogether(t *testing.T) {
 		{Sweep, RebuildDelay, "a writer's last confirmation would be too old to show that its epoch was open"},
 
 		{ReplaceVoterAfter + LeaderDutyGap, HelpLimit, "a stopping voter would give up before a dead one could be replaced"},
-		{ReplaceAfter + MovesTake, HelpLimit, "a stopping node would give up before its shards could drop a dead replica"},
+		{MovesTake, HelpLimit, "a stopping node would give up before its shards could drop a dead replica"},
 		{ReplaceVoterAfter + MovesTake, LeaveLimit, "a node that stops beside a dead voter would be cut off in its handovers"},
 		{HelpLimit + FarewellTimeout, LeaveLimit, "a node that has helped would be stopped before its farewell"},
 

@@ -40,8 +40,8 @@ func (s *story) catastrophe() {
 			if !n.Running() {
 				return fmt.Errorf("%v is down", n)
 			}
-			if status := n.Status(); !status.Ready || status.RepairBacklog > 0 || len(status.Problems) > 0 {
-				return fmt.Errorf("%v has %d to repair, and says %q", n, status.RepairBacklog, status.Problems)
+			if status := n.Status(); !status.Ready || status.RepairShards > 0 || len(status.Problems) > 0 {
+				return fmt.Errorf("%v has %d to repair, and says %q", n, status.RepairShards, status.Problems)
 			}
 		}
 		return nil

@@ -35,7 +35,25 @@ func TestOneLateNodeMakesTheClusterPatientForAWhile(t *testing.T) {
 	s.expect(!s.hiccup(), "the writer was deposed, in a cluster that had just been late")
 
 	s.Run(time.Minute)
-	s.expect(s.hiccup(), "the delays were never forgotten")
+	took := s.failoverTakes()
+	s.expect(took < 130*time.Millisecond, "the delays were never forgotten: a failover took %v", took)
+}
+
+func TestAFalseAlarmLengthensThatNodesTimeoutOnly(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	noisy := s.Writer(0)
+	s.Run(30 * time.Second)
+	s.stall(250*time.Millisecond, time.Minute, noisy)
+	epoch := s.Epoch(0)
+	s.expect(epoch > 1 && s.Writer(0) == noisy, "the shard did not leave and return")
+	s.stall(250*time.Millisecond, time.Minute, noisy)
+	s.expect(s.Epoch(0) == epoch, "the same stall raised a second alarm")
+
+	took := s.failoverTakes()
+	s.expect(took < 400*time.Millisecond, "its crash took %v", took)
+	s.Run(10 * time.Second)
+	took = s.failoverTakes()
+	s.expect(took < 100*time.Millisecond, "the crash of a node that never stalled took %v", took)
 }
 
 // A node whose reading stalls still sends heartbeats, which would say that it hears no one.

@@ -52,8 +52,7 @@ func (s *story) stopWithKeeper(stopped, keeper, third *sim.Node) *memdisk.Image 
 func (s *story) commitWithout(stale *sim.Node, event string) {
 	s.t.Helper()
 	s.until(func() bool { return s.Leader() != nil })
-	s.Isolate(stale)
-	s.until(func() bool { return !slices.Contains(s.Replicas(0), stale) })
+	s.closeWithout(stale)
 	s.save(event)
 	s.expect(stale.Map().Version < s.Map().Version, "the isolated voter has the newest map")
 }

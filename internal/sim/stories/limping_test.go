@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -68,40 +69,47 @@ func (s *story) throttle(n *sim.Node, stopped, period time.Duration) (lift func(
 	return func() { lifted = true }
 }
 
-func TestALimpingNodeIsRelievedAndEarnsItsWorkBack(t *testing.T) {
-	faults := map[string]func(*story, *sim.Node) (heal func()){
-		"short of CPU": func(s *story, n *sim.Node) func() { return s.throttle(n, 90*time.Millisecond, 100*time.Millisecond) },
-		"slow disk":    func(_ *story, n *sim.Node) func() { n.SlowDisk(160 * time.Millisecond); return n.ResumeDisk },
-		"stuck disk":   func(_ *story, n *sim.Node) func() { n.StallDisk(); return n.ResumeDisk },
-		"full disk":    func(_ *story, n *sim.Node) func() { n.FillDisk(); return n.ResumeDisk },
-	}
-	for name, strike := range faults {
+func TestALimpingNodeLosesOnlyWhatItMust(t *testing.T) {
+	for name, fault := range map[string]struct {
+		strike                 func(*story, *sim.Node) (heal func())
+		keepsWriters, keepsAll bool
+	}{
+		"short of CPU": {
+			strike:   func(s *story, n *sim.Node) func() { return s.throttle(n, 90*time.Millisecond, 100*time.Millisecond) },
+			keepsAll: true,
+		},
+		"slow disk": {
+			strike:       func(_ *story, n *sim.Node) func() { n.SlowDisk(160 * time.Millisecond); return n.ResumeDisk },
+			keepsWriters: true, keepsAll: true,
+		},
+		"stuck disk": {strike: func(_ *story, n *sim.Node) func() { n.StallDisk(); return n.ResumeDisk }},
+		"full disk":  {strike: func(_ *story, n *sim.Node) func() { n.FillDisk(); return n.ResumeDisk }},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, five)
 			longestWait := s.trickle()
 			s.Run(15 * time.Second) // Until the load is balanced.
 			n := s.Leader()
-			heal := strike(s, n)
+			wrote, served := s.roles(n)
+			heal := fault.strike(s, n)
 			s.Run(3 * time.Second)
-			_, replicates := s.roles(n)
-			s.expect(replicates == 0, "%v still serves %d shards", n, replicates)
+			writes, _ := s.roles(n)
+			s.expect(writes == map[bool]int{true: wrote}[fault.keepsWriters], "%v writes %d shards", n, writes)
 			s.expect(longestWait() < time.Second, "an append waited for a second")
+			s.Run(timing.ReplaceAfter)
+			_, serves := s.roles(n)
+			s.expect(serves == map[bool]int{true: served}[fault.keepsAll], "%v serves %d shards", n, serves)
 
-			epochs := s.epochs()
-			s.Run(20 * time.Second)
-			s.expect(s.epochs() == epochs, "work went back to a node that was not well")
+			s.expect(s.epochsIn(20*time.Second) == 0, "work went back to a node that was not well")
 			s.expect(longestWait() < 10*time.Millisecond, "appends still wait for it")
 			s.expect(!slices.Contains(s.Voters(), n), "it still votes")
 			for _, member := range s.Leader().Status().Members {
 				want := map[bool]string{true: name}[member.Address == n.Addr]
-				s.expect(member.Fault == want && member.Relieved == (want != ""), "the status says %v", member)
+				s.expect(member.Fault == want && member.Relieved == (want != "" && !fault.keepsWriters), "the status says %v", member)
 			}
 
 			heal()
-			s.until(func() bool { _, replicates = s.roles(n); return replicates > 0 })
-			s.Run(500 * time.Millisecond)
-			writes, replicates := s.roles(n)
-			s.expect(writes == 0 && replicates < 8, "at first it got %d of 12 shards, and writes %d", replicates, writes)
+			s.expect(s.epochsIn(timing.Probation-time.Second) == 0, "work went back before the probation was over")
 			s.Settle()
 		})
 	}
@@ -111,7 +119,7 @@ func TestOfThreeNodesASlowOneStaysAFollowerAndAFullOneDoesNot(t *testing.T) {
 	s := begin(t, sim.Config{Shards: 6})
 	s.trickle()
 	n := s.Nodes[0]
-	n.SlowDisk(100 * time.Millisecond)
+	lift := s.throttle(n, 40*time.Millisecond, 50*time.Millisecond)
 	s.Run(5 * time.Second)
 	writes, replicates := s.roles(n)
 	s.expect(writes == 0 && replicates == 6, "slow, it writes %d shards and serves %d", writes, replicates)
@@ -121,7 +129,46 @@ func TestOfThreeNodesASlowOneStaysAFollowerAndAFullOneDoesNot(t *testing.T) {
 	_, replicates = s.roles(n)
 	s.expect(replicates == 0, "full, it serves %d shards", replicates)
 	n.ResumeDisk()
+	lift()
 	s.Settle()
+}
+
+// With one slow disk, the other two replicas commit. With two, every commit waits for one of them.
+func TestNoShardKeepsTwoSlowDisks(t *testing.T) {
+	s := begin(t, five)
+	longestWait := s.trickle()
+	s.Nodes[0].SlowDisk(160 * time.Millisecond)
+	s.Nodes[1].SlowDisk(160 * time.Millisecond)
+	s.Run(10 * time.Second)
+	longestWait()
+	s.Run(2 * time.Second)
+	s.expect(longestWait() < 10*time.Millisecond, "appends still wait for a slow disk")
+}
+
+func TestOnlyTheSlowestOfTwoSlowNodesIsRelieved(t *testing.T) {
+	s := begin(t, five)
+	s.trickle()
+	slow, slowest := s.Nodes[0], s.Nodes[1]
+	s.delay(20*time.Millisecond, from(slow))
+	s.untilRelieved(slow)
+	s.delay(55*time.Millisecond, from(slowest))
+	s.Run(15 * time.Second)
+	s.expect(len(s.writtenBy(slowest)) == 0, "the slowest node still writes")
+	s.expect(len(s.writtenBy(slow)) > 0, "two nodes are without writers")
+}
+
+func TestAProbationEndsWhenAnotherNodeFails(t *testing.T) {
+	s := begin(t, five)
+	flapper, dead := s.Nodes[0], s.Nodes[1]
+	lift := s.throttle(flapper, 1200*time.Millisecond, 20*time.Second)
+	s.Run(90 * time.Second)
+	lift()
+	s.expect(len(s.writtenBy(flapper)) == 0, "it is not on probation")
+	dead.Crash()
+	s.Run(5 * time.Second)
+	for id, shard := range s.Map().Shards {
+		s.expect(shard.Homes[0] != flapper.ID() || s.Writer(record.ShardID(id)) == flapper, "shard %d is not back", id)
+	}
 }
 
 func TestAFlappingNodeSoonGetsNoMoreWork(t *testing.T) {
@@ -281,7 +328,6 @@ func TestVotersThatGiveWayStandIfNobodyElseCanWin(t *testing.T) {
 	s.RunUntil(time.Second, func() bool { return s.Leader() == well })
 }
 
-// A node that returns is marked as away until it has served its probation.
 func TestANodeThatHasJustReturnedCanTakeAFullOnesWork(t *testing.T) {
 	s := begin(t, sim.Config{Tuning: node.Tuning{AwayAfter: time.Second}})
 	writer, returning, _ := s.cast()
@@ -301,8 +347,11 @@ func TestANodeThatIsStillMarkedAwayHasABacklog(t *testing.T) {
 	returning.Crash()
 	s.Run(3 * time.Second)
 	s.save("on two disks")
+	unheard := s.Drop(all(from(returning), heartbeats))
 	returning.Start()
 	s.Run(time.Second)
-	s.expect(returning.Status().RepairBacklog > 0, "it lacks a record, and has nothing to copy")
+	s.expect(returning.Map().Version == s.Map().Version, "it doesn't know that it is away")
+	s.expect(returning.Status().RepairShards > 0, "it lacks a record, and has nothing to copy")
+	unheard.Discard()
 	s.Settle()
 }

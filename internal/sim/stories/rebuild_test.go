@@ -18,11 +18,9 @@ import (
 // has the epoch open that they closed. Then both lose their disks.
 func (s *story) loseTheQuorum() (last *api.Response, disks map[*sim.Node]*memdisk.Image) {
 	writer, a, stale := s.cast()
-	epoch := s.Epoch(0)
 	s.save("everywhere")
 	s.Run(50 * time.Millisecond)
-	s.Isolate(stale)
-	s.untilClosed(epoch)
+	s.closeWithout(stale)
 	last = s.client.Append(orders, "lost").Must().Response
 
 	s.WaivePromises()

@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -200,7 +201,7 @@ func TestAFollowerThatMissesRecordsIsSentThemAgain(t *testing.T) {
 	// After too long the writer no longer has them at hand, and repair takes over.
 	s.Drop(all(to(a), records))
 	s.save("missed for long")
-	s.Run(2 * time.Second)
+	s.Run(timing.ReplaceAfter + 2*time.Second)
 	s.end("missed", "seen", "missed for long")
 	s.expectReached(tally.FollowerLeft, tally.Repaired)
 }

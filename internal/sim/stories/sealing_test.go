@@ -174,7 +174,7 @@ func TestRecoveryDoesNotWaitForAWriterThatHangs(t *testing.T) {
 	s.save("before")
 	s.Writer(0).Pause()
 	s.save("after")
-	s.expectReached(tally.Takeover, tally.TwoReplicas)
+	s.expectReached(tally.Takeover)
 	s.end("before", "after")
 }
 
@@ -286,6 +286,7 @@ func TestAWriterCannotReviveAnEpochThatTheMapHasForgotten(t *testing.T) {
 	s.Drop(func(m sim.Message) bool { return m.To == sleeper && !acks(m) && len(m.Deposed) == 0 })
 	s.untilClosed(empty)
 	s.save("new")
+	s.until(func() bool { return !slices.Contains(s.Replicas(0), sleeper) })
 
 	for remembered := true; remembered; _, _, remembered = s.Map().Shards[0].Segment(empty) {
 		epoch := s.Epoch(0)

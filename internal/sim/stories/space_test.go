@@ -55,7 +55,7 @@ func TestRepairAfterADeathLeavesTheOtherDisksRoomForEvents(t *testing.T) {
 	for _, n := range s.Nodes {
 		n.Volume.Capacity *= 3
 	}
-	s.until(func() bool { return waiting.Status().RepairBacklog == 0 })
+	s.until(func() bool { return waiting.Status().RepairShards == 0 })
 	dead.Start()
 	s.Settle()
 	s.expect(s.countRetained() == 102*12, "events are missing")
@@ -144,7 +144,7 @@ func TestAHomeThatIsNoReplicaDropsWhatRetentionHasRemoved(t *testing.T) {
 	s.untilTrimmed()
 	s.expect(!slices.Contains(s.Replicas(0), home), "the home is a replica again")
 	s.expect(s.tail(home, epoch) == 0, "the home keeps records from below the horizon")
-	s.expect(home.Status().RepairBacklog == 0, "the home reports a backlog that nothing works on")
+	s.expect(home.Status().RepairShards == 0, "the home reports a backlog that nothing works on")
 }
 
 // The copies that a node makes for a zone-mate stay on its disk after that one is back.
@@ -165,7 +165,7 @@ func TestCopiesForAnAbsentNodeLeaveRoomForOwnRepair(t *testing.T) {
 	s.appendToEachShard()
 	mate.Start()
 	s.Run(15 * time.Second)
-	s.expect(mate.Status().RepairBacklog == 0, "%v has not repaired what it missed", mate)
+	s.expect(mate.Status().RepairShards == 0, "%v has not repaired what it missed", mate)
 }
 
 // A temporary home has no checkpoints yet, so each one that it copies takes more of

@@ -134,6 +134,15 @@ func (s *story) untilClosed(epoch record.Epoch) {
 	s.until(func() bool { return s.Epoch(0) > epoch })
 }
 
+// closeWithout isolates a node, and has the others close the open epoch of shard 0.
+func (s *story) closeWithout(stale *sim.Node) {
+	s.t.Helper()
+	epoch := s.Epoch(0)
+	s.Isolate(stale)
+	s.Seal(0)
+	s.untilClosed(epoch)
+}
+
 // untilTrimmed waits until the records of shard 0 so far are gone from every node's log.
 func (s *story) untilTrimmed() {
 	s.t.Helper()
@@ -275,6 +284,7 @@ func sealAnswers(m sim.Message) bool { return len(m.Sealed) > 0 }
 func copyOrders(m sim.Message) bool  { return len(m.Copies) > 0 }
 func fetched(m sim.Message) bool     { return len(m.Fetched) > 0 }
 func raft(m sim.Message) bool        { return len(m.Raft) > 0 }
+func heartbeats(m sim.Message) bool  { return m.Heartbeat != nil }
 func standings(m sim.Message) bool   { return m.Standing != nil }
 func proposals(m sim.Message) bool   { return len(m.Proposals) > 0 }
 func anything(sim.Message) bool      { return true }

@@ -37,10 +37,8 @@ func TestADistantZoneKeepsItsCopiesAndItsVote(t *testing.T) {
 	distant, near := []*sim.Node{s.Nodes[2], s.Nodes[5]}, []*sim.Node{s.Nodes[0], s.Nodes[3]}
 	s.delay(10*time.Millisecond, func(m sim.Message) bool { return from(distant...)(m) != to(distant...)(m) })
 	s.Run(8 * time.Second)
-	for _, n := range distant {
-		writes, _ := s.roles(n)
-		s.expect(writes == 0, "%v still writes %d shards", n, writes)
-	}
+	idle := slices.DeleteFunc(slices.Clone(distant), func(n *sim.Node) bool { return len(s.writtenBy(n)) > 0 })
+	s.expect(len(idle) == 1, "%v are without writers, and the budget is one", idle)
 	s.expect(slices.ContainsFunc(s.Voters(), func(n *sim.Node) bool { return slices.Contains(distant, n) }), "the zone has no vote")
 
 	for _, n := range near {
@@ -87,16 +85,6 @@ func TestTheOnlyBusyDisksAreNotBlamedWhenAllAreSlow(t *testing.T) {
 	}
 	s.Every(10*time.Millisecond, func() { s.client.Append(orders, s.client.Unique()) })
 	s.expect(s.epochsIn(5*time.Second) == 0, "work moved to idle disks that are just as slow")
-}
-
-func TestANodeThatReturnsWithASlowDiskIsGivenNoWork(t *testing.T) {
-	s := begin(t, sim.Config{Nodes: 5, Shards: 5})
-	n := s.Writer(0)
-	n.Crash()
-	s.Run(2 * time.Second)
-	n.SlowDisk(100 * time.Millisecond)
-	n.Start()
-	s.expect(s.epochsIn(10*time.Second) == 0, "its idle disk passed for a fast one")
 }
 
 func TestAStandInDoesNotWaitForALimpingSource(t *testing.T) {

@@ -19,8 +19,7 @@ import (
 func (s *story) forgetACommit(forget func(*sim.Node)) (absent, forgetful, stale *sim.Node) {
 	absent, forgetful, stale = s.cast()
 	epoch := s.Epoch(0)
-	s.Isolate(stale)
-	s.untilClosed(epoch)
+	s.closeWithout(stale)
 	s.save("in the new epoch")
 
 	absent.Crash()
@@ -290,14 +289,13 @@ func TestARolledBackVoterHearsFromOneThatMayHaveBeenPromoted(t *testing.T) {
 	old, lost := leader.Disk.Clone(), promoted.ID()
 	offers := s.overhear(all(from(leader), to(stale), promotions))
 	promoted.Wipe()
-	s.until(func() bool { return len(s.Replicas(0)) == 2 })
+	s.Run(time.Second)
 	promoted.Start()
 	s.until(func() bool { return !s.Map().Has(lost) && len(*offers) > 0 })
 	s.CutOneWay(leader, stale)
 	s.deliver(*offers, anything)
 	s.Run(10 * time.Millisecond)
-	s.Isolate(stale)
-	s.until(func() bool { return !slices.Contains(s.Replicas(0), stale) })
+	s.closeWithout(stale)
 	s.save("without the stale voter")
 	s.expect(len(s.Voters()) == 3 && len(stale.Map().VoterList()) == 2, "the stale voter knows of the promotion")
 
@@ -320,7 +318,7 @@ func TestTwoVotersCommitNothingBehindAPromotion(t *testing.T) {
 	stale, promoted := s.Others(leader)[0], s.Others(leader)[1]
 	old, lost := leader.Disk.Clone(), promoted.ID()
 	promoted.Wipe()
-	s.until(func() bool { return len(s.Replicas(0)) == 2 })
+	s.Run(time.Second)
 	offers := s.Drop(all(to(stale), promotions))
 	promoted.Start()
 	s.until(func() bool { return !s.Map().Has(lost) && len(offers.Caught) > 0 })

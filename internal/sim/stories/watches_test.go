@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/session"
 	"github.com/harborline/tideline/internal/sim"
 )
@@ -140,7 +141,7 @@ func TestATrimInTheMiddleOfCatchingUpIsNotAGap(t *testing.T) {
 	// A stand-in serves the watch from its peers' disks, and their answers are slow.
 	_, _, b := s.cast()
 	b.Crash()
-	s.Run(2 * time.Second)
+	s.Run(timing.ReplaceAfter + 2*time.Second)
 	standIn := s.Replicas(0)[slices.IndexFunc(s.Replicas(0), func(n *sim.Node) bool { return slices.Contains(s.Voters(), n) })]
 	pages := s.Hold(fetched)
 	call := s.Dial(standIn).Send(subscribe(sim.Stream(orders), 0, 1<<20))
@@ -203,7 +204,7 @@ func TestAWatcherSeesEveryChangeThoughItsNodeSkipsToCheckpoints(t *testing.T) {
 		for range 3 {
 			s.client.Deregister(s.client.Register(billing, "brief", time.Hour).Must()).Must()
 		}
-		s.Run(2 * time.Second)
+		s.Run(timing.ReplaceAfter + 2*time.Second)
 		lag.Release()
 		s.untilClosed(epoch)
 	}

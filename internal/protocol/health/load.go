@@ -1,0 +1,65 @@
+package health
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// fullUse is the share of its time that a node can spend in turns before work queues up.
+const fullUse = 0.8
+
+// A Load follows how hard this node is working. The machine's use of CPU would mislead,
+// since a node can't see how much of that it may have. So it measures its own turns: how
+// much of the time they take, and how long work waits for them.
+type Load struct {
+	// use is the mean share of the time that turns take.
+	use float64
+	// queueing is the mean wait for a turn, and syncing the mean time that a sync takes.
+	queueing, syncing time.Duration
+	busy, overloaded  bool
+}
+
+// Measure notes how much of the time that has elapsed went on turns, and how long work waited for them.
+func (l *Load) Measure(elapsed, inTurns, queueing time.Duration) {
+	if elapsed <= 0 {
+		return
+	}
+	// One long pause says little about load, so it counts for no more than a short one.
+	step := min(elapsed, timing.LongestTick)
+	l.use = follow(l.use, inTurns.Seconds()/elapsed.Seconds(), step)
+	l.queueing = follow(l.queueing, min(queueing, 2*timing.OverloadWait), step)
+	l.busy = l.use > fullUse || isOver(l.queueing, timing.BusyWait, l.busy)
+	l.overloaded = isOver(l.queueing+l.syncing, timing.OverloadWait, l.overloaded)
+}
+
+// Use returns the share of the time that turns take.
+func (l *Load) Use() float64 { return l.use }
+
+// NoteSync takes how long a sync took. One that was much slower than those before counts
+// for less, since a stall of the whole node looks the same.
+func (l *Load) NoteSync(took time.Duration) {
+	const weight = 16
+	took = max(took-2*l.queueing, 0) // It waited for a turn at each end.
+	l.syncing += (min(took, 2*l.syncing+timing.SlowDiskMargin) - l.syncing) / weight
+}
+
+// Syncing returns the mean time that a sync takes.
+func (l *Load) Syncing() time.Duration { return l.syncing }
+
+// Busy reports whether the node has no CPU to spare.
+func (l *Load) Busy() bool { return l.busy }
+
+// Overloaded reports whether the node is well behind, for want of CPU or of disk time.
+func (l *Load) Overloaded() bool { return l.overloaded }
+
+// follow moves a mean towards the value that has held for a step of time.
+func follow[T time.Duration | float64](mean, value T, step time.Duration) T {
+	return mean + T(float64(value-mean)*float64(step)/float64(timing.TypicalMemory))
+}
+
+// isOver compares a wait with a limit. One that was over must fall well below, so that
+// a wait near the limit doesn't change the answer at every tick.
+func isOver(wait, limit time.Duration, wasOver bool) bool {
+	return wait > limit || (wasOver && wait > limit/2)
+}

@@ -1,0 +1,77 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/health"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// A Backoff damps the moves that a shard can do without: those back to a home, and those
+// away from a slow writer. Each time that the shard has to leave again after it came back,
+// its probation doubles. So it comes to rest whatever keeps driving it out: a node, a
+// link, a disk, or its own load.
+//
+// Every node keeps one for each shard, from the maps that it sees. They needn't agree.
+type Backoff struct {
+	strikes int
+	// struckAt is when the last strike was, and away is set until the shard has moved back.
+	struckAt time.Duration
+	away     bool
+}
+
+// Note takes the reason for which an epoch has just begun.
+func (b *Backoff) Note(reason shardmap.Reason, now time.Duration) {
+	switch reason {
+	case shardmap.NoReason, shardmap.FirstEpoch:
+	case shardmap.WriterMovingHome, shardmap.ReplicaMovingHome:
+		b.away = false
+	default:
+		// One fault can take several changes, but slowness can drive a shard on and on.
+		if (!b.away || reason == shardmap.WriterSlow) && b.over(now) {
+			b.strike(now)
+		}
+		// A follower that was left behind often keeps its place, so that is a return too.
+		b.away = reason != shardmap.FollowerLeftBehind
+	}
+}
+
+// strike doubles the probation. One earlier strike is forgiven for each LongestProbation since the last.
+func (b *Backoff) strike(now time.Duration) {
+	forgiven := int(max(now-b.struckAt-b.probation(), 0) / timing.LongestProbation)
+	b.strikes, b.struckAt = max(b.strikes-forgiven, 0), now
+	if b.probation() < timing.LongestProbation {
+		b.strikes++
+	}
+}
+
+func (b Backoff) probation() time.Duration { return timing.Probation << max(b.strikes-1, 0) }
+
+// over reports whether a whole probation has passed since the last strike.
+func (b Backoff) over(now time.Duration) bool {
+	return b.strikes == 0 || now-b.struckAt >= b.probation()
+}
+
+// ProbationLeft returns how much longer a member must be well before it may be given a
+// role in the shard that another node is filling.
+//
+// A member on probation is idle, so it needs a place in the budget. It loses that to any
+// member that has had trouble since, and when the others have no CPU to spare without it.
+func (c *Cluster) ProbationLeft(s Shard, m *health.Member) time.Duration {
+	probation := s.Backoff.probation()
+	left := max(probation-m.WellFor, s.Backoff.struckAt+probation-c.Now)
+	if s.Backoff.strikes == 0 || left <= 0 {
+		return 0
+	}
+	needier := c.Count(func(other *health.Member) bool {
+		troubled := other.State == shardmap.Active && other.WellFor < min(m.WellFor, probation)
+		return other != m && (troubled || other.State == shardmap.Draining)
+	})
+	if needier >= c.Budget() || c.Busy() {
+		return max(timing.ShortestProbation-m.WellFor, 0)
+	}
+	return left
+}
+
+func (c *Cluster) hasServed(s Shard, m *health.Member) bool { return c.ProbationLeft(s, m) == 0 }
