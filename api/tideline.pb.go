@@ -1861,9 +1861,11 @@ type StatusResponse struct {
 	MapVersion  uint64 `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	RetentionMs uint64 `protobuf:"varint,4,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	Shards      uint32 `protobuf:"varint,5,opt,name=shards,proto3" json:"shards,omitempty"`
-	// The shards whose writer answered, and takes writes.
-	ShardsServing uint32         `protobuf:"varint,6,opt,name=shards_serving,json=shardsServing,proto3" json:"shards_serving,omitempty"`
-	Nodes         []*NodeSummary `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The shards whose writer answered, takes writes, and has a follower to commit them with.
+	ShardsServing uint32 `protobuf:"varint,6,opt,name=shards_serving,json=shardsServing,proto3" json:"shards_serving,omitempty"`
+	// The shards that aren't serving just now because they are moving. That is no problem.
+	ShardsMoving uint32         `protobuf:"varint,10,opt,name=shards_moving,json=shardsMoving,proto3" json:"shards_moving,omitempty"`
+	Nodes        []*NodeSummary `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// What is wrong, and what an operator can do about it. Empty when all is well.
 	Problems []string `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
 	// Empty unless the request asked for it.
@@ -1944,6 +1946,13 @@ func (x *StatusResponse) GetShardsServing() uint32 {
 	return 0
 }
 
+func (x *StatusResponse) GetShardsMoving() uint32 {
+	if x != nil {
+		return x.ShardsMoving
+	}
+	return 0
+}
+
 func (x *StatusResponse) GetNodes() []*NodeSummary {
 	if x != nil {
 		return x.Nodes
@@ -1968,8 +1977,12 @@ func (x *StatusResponse) GetShardList() []*ShardSummary {
 type ShardSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Whether its writer answered, and takes writes.
+	// Whether its writer answered, takes writes, and has a follower to commit them with.
 	Serving bool `protobuf:"varint,2,opt,name=serving,proto3" json:"serving,omitempty"`
+	// Whether it is in the middle of a planned change of epoch.
+	Moving bool `protobuf:"varint,7,opt,name=moving,proto3" json:"moving,omitempty"`
+	// The addresses of its writer, and of the followers that are taking its records.
+	InSync []string `protobuf:"bytes,8,rep,name=in_sync,json=inSync,proto3" json:"in_sync,omitempty"`
 	// The addresses of the nodes that keep its whole history.
 	Homes []string `protobuf:"bytes,3,rep,name=homes,proto3" json:"homes,omitempty"`
 	// The retained log is from horizon up to next.
@@ -2023,6 +2036,20 @@ func (x *ShardSummary) GetServing() bool {
 		return x.Serving
 	}
 	return false
+}
+
+func (x *ShardSummary) GetMoving() bool {
+	if x != nil {
+		return x.Moving
+	}
+	return false
+}
+
+func (x *ShardSummary) GetInSync() []string {
+	if x != nil {
+		return x.InSync
+	}
+	return nil
 }
 
 func (x *ShardSummary) GetHomes() []string {
@@ -2138,8 +2165,10 @@ type NodeSummary struct {
 	Writes   uint32 `protobuf:"varint,6,opt,name=writes,proto3" json:"writes,omitempty"`
 	Replicas uint32 `protobuf:"varint,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	Homes    uint32 `protobuf:"varint,8,opt,name=homes,proto3" json:"homes,omitempty"`
-	// Records and checkpoints that it has yet to copy.
+	// The records that it has yet to copy, and the shards that it lacks something of.
+	// Repair is done when both are 0.
 	RepairBacklog uint64 `protobuf:"varint,9,opt,name=repair_backlog,json=repairBacklog,proto3" json:"repair_backlog,omitempty"`
+	RepairShards  uint32 `protobuf:"varint,20,opt,name=repair_shards,json=repairShards,proto3" json:"repair_shards,omitempty"`
 	DiskBytes     uint64 `protobuf:"varint,10,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	Leases        uint64 `protobuf:"varint,11,opt,name=leases,proto3" json:"leases,omitempty"`
 	Subscriptions uint64 `protobuf:"varint,12,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
@@ -2153,14 +2182,14 @@ type NodeSummary struct {
 	CommitWaits []uint64 `protobuf:"varint,15,rep,packed,name=commit_waits,json=commitWaits,proto3" json:"commit_waits,omitempty"`
 	// Why a shard that it writes holds expiry, as in DiscoverResponse, or empty.
 	ExpiryHeldReason string `protobuf:"bytes,55,opt,name=expiry_held_reason,json=expiryHeldReason,proto3" json:"expiry_held_reason,omitempty"`
-	// What the other nodes find wrong with it, or empty: "silent", "stuck disk", "full disk",
+	// What the epoch store's leader finds wrong with it, or empty: "silent", "stuck disk", "full disk",
 	// "slow disk", "short of CPU", "slow network" or just "slow". Others may be added.
 	Fault string `protobuf:"bytes,16,opt,name=fault,proto3" json:"fault,omitempty"`
 	// How long something has been wrong.
 	FaultMs uint64 `protobuf:"varint,17,opt,name=fault_ms,json=faultMs,proto3" json:"fault_ms,omitempty"`
-	// Whether other nodes have taken its work for that fault.
+	// Whether other nodes write its shards because of that fault.
 	Relieved bool `protobuf:"varint,18,opt,name=relieved,proto3" json:"relieved,omitempty"`
-	// After a fault, how much longer it must be well to get its work back.
+	// After a fault, how much longer it must be well to write its shards again.
 	ProbationMs   uint64 `protobuf:"varint,19,opt,name=probation_ms,json=probationMs,proto3" json:"probation_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2255,6 +2284,13 @@ func (x *NodeSummary) GetHomes() uint32 {
 func (x *NodeSummary) GetRepairBacklog() uint64 {
 	if x != nil {
 		return x.RepairBacklog
+	}
+	return 0
+}
+
+func (x *NodeSummary) GetRepairShards() uint32 {
+	if x != nil {
+		return x.RepairShards
 	}
 	return 0
 }
@@ -2866,7 +2902,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x12LoadCursorResponse\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xcb\x02\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xf0\x02\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1f\n" +
@@ -2874,14 +2910,18 @@ const file_api_tideline_proto_rawDesc = "" +
 	"mapVersion\x12!\n" +
 	"\fretention_ms\x18\x04 \x01(\x04R\vretentionMs\x12\x16\n" +
 	"\x06shards\x18\x05 \x01(\rR\x06shards\x12%\n" +
-	"\x0eshards_serving\x18\x06 \x01(\rR\rshardsServing\x12.\n" +
+	"\x0eshards_serving\x18\x06 \x01(\rR\rshardsServing\x12#\n" +
+	"\rshards_moving\x18\n" +
+	" \x01(\rR\fshardsMoving\x12.\n" +
 	"\x05nodes\x18\a \x03(\v2\x18.tideline.v1.NodeSummaryR\x05nodes\x12\x1a\n" +
 	"\bproblems\x18\b \x03(\tR\bproblems\x128\n" +
 	"\n" +
-	"shard_list\x18\t \x03(\v2\x19.tideline.v1.ShardSummaryR\tshardList\"\xb5\x01\n" +
+	"shard_list\x18\t \x03(\v2\x19.tideline.v1.ShardSummaryR\tshardList\"\xe6\x01\n" +
 	"\fShardSummary\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\aserving\x18\x02 \x01(\bR\aserving\x12\x14\n" +
+	"\aserving\x18\x02 \x01(\bR\aserving\x12\x16\n" +
+	"\x06moving\x18\a \x01(\bR\x06moving\x12\x17\n" +
+	"\ain_sync\x18\b \x03(\tR\x06inSync\x12\x14\n" +
 	"\x05homes\x18\x03 \x03(\tR\x05homes\x12\x18\n" +
 	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12\x12\n" +
 	"\x04next\x18\x05 \x01(\x04R\x04next\x121\n" +
@@ -2890,7 +2930,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\tR\breplicas\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xa3\x05\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xc8\x05\n" +
 	"\vNodeSummary\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x14\n" +
@@ -2900,7 +2940,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06writes\x18\x06 \x01(\rR\x06writes\x12\x1a\n" +
 	"\breplicas\x18\a \x01(\rR\breplicas\x12\x14\n" +
 	"\x05homes\x18\b \x01(\rR\x05homes\x12%\n" +
-	"\x0erepair_backlog\x18\t \x01(\x04R\rrepairBacklog\x12\x1d\n" +
+	"\x0erepair_backlog\x18\t \x01(\x04R\rrepairBacklog\x12#\n" +
+	"\rrepair_shards\x18\x14 \x01(\rR\frepairShards\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\n" +
 	" \x01(\x04R\tdiskBytes\x12\x16\n" +

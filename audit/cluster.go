@@ -143,6 +143,7 @@ func (c *cluster) status(ctx context.Context) error {
 			Up      bool
 			State   string
 			Backlog json.Number `json:"repair_backlog"`
+			Behind  json.Number `json:"repair_shards"`
 		}
 	}
 	if err := json.Unmarshal(output, &status); err != nil {
@@ -150,7 +151,7 @@ func (c *cluster) status(ctx context.Context) error {
 	}
 	whole := 0
 	for _, n := range status.Nodes {
-		if n.Up && n.State == "active" && n.Backlog == "0" {
+		if n.Up && n.State == "active" && n.Backlog == "0" && n.Behind == "0" {
 			whole++
 		}
 	}

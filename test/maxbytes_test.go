@@ -64,7 +64,7 @@ func TestRepairUnderMaxBytesKeepsTheHistory(t *testing.T) {
 	eventually(t, "the disk is refilled", func() bool {
 		write(eventBytes * shards)
 		status, err := replaced.Status(deadline(t))
-		return err == nil && status.RepairBacklog == 0
+		return err == nil && status.RepairShards == 0 && status.RepairBacklog == 0
 	})
 	write(limit / 2)
 	if after := settle(); after < before*85/100 {

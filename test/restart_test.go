@@ -2,6 +2,7 @@ package test
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -181,4 +182,24 @@ func TestANodeIsAddedAndAnotherRetired(t *testing.T) {
 		return len(status.Nodes) == 3 && len(status.Problems) == 0
 	})
 	l.verify()
+}
+
+func TestRemovingANodeWarnsWhileAnotherIsAbsent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Nodes: 5})
+	check(t, c.WaitRepaired(deadline(t)))
+	status, err := c.Node(0).Status(deadline(t))
+	check(t, err)
+	var dead []string
+	for _, member := range status.Members {
+		if !member.Voter {
+			c.Node(slices.Index(c.Addrs(), member.Address)).Kill()
+			dead = append(dead, member.Address)
+		}
+	}
+	removal := c.start("node", "remove", dead[0])
+	removal.finish(0)
+	if warning := removal.stderr.String(); !strings.Contains(warning, "don't answer ("+dead[1]+")") {
+		t.Errorf("with %s absent too, the command said %q", dead[1], warning)
+	}
 }

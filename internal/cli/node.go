@@ -3,14 +3,23 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/overview"
 )
 
 const drainPollInterval = 250 * time.Millisecond
+
+// removalWarning takes the other members that are absent, and the node that is removed.
+const removalWarning = `Warning: other members don't answer (%s), and won't hear of this removal.
+Until they are back and "tideline status" lists no problem:
+  - start no node at %s, or they may take it for the old one, and go on apart from the rest;
+  - don't remove or wipe them if you can avoid it: two lost disks can lose acknowledged writes.`
 
 func newNodeCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -37,7 +46,10 @@ Interrupting the command ends only the wait: run it again to see the progress.`,
 			Short: "Declare a node gone for good",
 			Long: `Declare a node and its disk gone for good, so that the cluster stops waiting for
 it and makes new copies of what it held. If it still works, drain it first.
-It must be stopped, and not merely cut off.`,
+It must be stopped, and not merely cut off.
+
+Remove a node only while all the others answer. The command warns if one doesn't,
+and says what to avoid until that one is back.`,
 			Example: "  tideline node remove 10.0.0.4:7400",
 			Args:    arguments(1, 1),
 		}, removeNode),
@@ -52,13 +64,14 @@ type nodeLine struct {
 	Remaining string `json:"remaining,omitempty"`
 }
 
-// checkMember keeps a mistyped address from looking like a node that has left.
-func checkMember(ctx context.Context, in invocation, addr string) error {
+// statusWithMember returns the cluster's status, or an error if addr is not a member.
+// That keeps a mistyped address from looking like a node that has left.
+func statusWithMember(ctx context.Context, in invocation, addr string) (client.Status, error) {
 	status, err := in.client.Status(ctx)
 	if err == nil && !overview.IsMember(overview.Newest(status), addr) {
-		return fmt.Errorf("%s is not a member: give an address as `tideline status` shows it", addr)
+		err = fmt.Errorf("%s is not a member: give an address as `tideline status` shows it", addr)
 	}
-	return err
+	return status, err
 }
 
 func drainNode(ctx context.Context, in invocation) error {
@@ -68,7 +81,7 @@ func drainNode(ctx context.Context, in invocation) error {
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	if err := checkMember(ctx, in, addr); err != nil {
+	if _, err := statusWithMember(ctx, in, addr); err != nil {
 		return err
 	}
 	if err := in.client.Drain(ctx, addr); err != nil {
@@ -100,8 +113,12 @@ func drainNode(ctx context.Context, in invocation) error {
 
 func removeNode(ctx context.Context, in invocation) error {
 	addr := in.args[0]
-	if err := checkMember(ctx, in, addr); err != nil {
+	status, err := statusWithMember(ctx, in, addr)
+	if err != nil {
 		return err
+	}
+	if others := slices.DeleteFunc(overview.Absent(status), func(a string) bool { return a == addr }); len(others) > 0 {
+		in.out.note(removalWarning, strings.Join(others, ", "), addr)
 	}
 	if err := in.client.Remove(ctx, addr); err != nil {
 		return err

@@ -26,9 +26,12 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show the nodes, the shards, and anything wrong",
 		Long: `Ask every node how it is. WRITES, REPLICAS and HOMES count the shards for which a
 node is the writer, takes new records, and keeps the whole history. TO COPY is
-what repair has yet to bring it.
+what repair has yet to bring it. HEALTH is the opinion of the epoch store's leader.
 
-status succeeds if any node answers. With --check it fails if anything is wrong.`,
+A shard is serving if its writer can commit. One that is moving, in a planned change
+of writer or follower, is no problem.
+
+status succeeds if any node answers. With --check it fails if it lists a problem.`,
 		Example: `  tideline status
   tideline status --shards
   tideline status --json | jq .problems`,
@@ -65,20 +68,37 @@ type shardLine struct {
 	Shard    uint32   `json:"shard"`
 	Epoch    uint64   `json:"epoch"`
 	Serving  bool     `json:"serving"`
+	Moving   bool     `json:"moving"`
 	Replicas []string `json:"replicas"` // The writer first.
+	InSync   []string `json:"in_sync"`
 	Homes    []string `json:"homes"`
 	Horizon  uint64   `json:"horizon"`
 	Reason   string   `json:"reason"`
 }
 
 func shardLines(status client.Status) []shardLine {
-	serving := overview.Serving(status)
 	var lines []shardLine
-	for _, s := range overview.Newest(status).Shards {
-		open := overview.OpenSegment(s)
-		lines = append(lines, shardLine{s.Shard, open.GetEpoch(), serving[s.Shard], open.GetReplicas(), s.Homes, s.Horizon, open.GetReason()})
+	for _, s := range overview.Shards(status) {
+		line := shardLine{
+			Shard: s.Shard, Serving: s.Serving, Moving: s.Moving, InSync: append([]string{}, s.InSync...), Homes: s.Homes, Horizon: s.Horizon,
+		}
+		if len(s.Epochs) > 0 {
+			open := s.Epochs[len(s.Epochs)-1]
+			line.Epoch, line.Replicas, line.Reason = open.Epoch, open.Replicas, open.Reason
+		}
+		lines = append(lines, line)
 	}
 	return lines
+}
+
+func (s shardLine) state() string {
+	switch {
+	case s.Serving:
+		return "serving"
+	case s.Moving:
+		return "moving"
+	}
+	return "down"
 }
 
 // statusJSON spells the summary out, because protobuf's JSON leaves out zeros
@@ -88,14 +108,15 @@ func statusJSON(s *api.StatusResponse, shards []shardLine) map[string]any {
 	for i, n := range s.Nodes {
 		nodes[i] = map[string]any{
 			"address": n.Address, "zone": n.Zone, "state": n.State, "up": n.Up, "voter": n.Voter,
-			"writes": n.Writes, "replicas": n.Replicas, "homes": n.Homes, "repair_backlog": n.RepairBacklog,
+			"writes": n.Writes, "replicas": n.Replicas, "homes": n.Homes, "repair_backlog": n.RepairBacklog, "repair_shards": n.RepairShards,
 			"disk_bytes": n.DiskBytes, "leases": n.Leases, "subscriptions": n.Subscriptions, "sessions": n.Sessions,
 			"fault": n.Fault, "fault_ms": n.FaultMs, "relieved": n.Relieved, "probation_ms": n.ProbationMs,
 		}
 	}
 	object := map[string]any{
 		"cluster": s.Cluster, "leader": s.Leader, "map_version": s.MapVersion, "retention_ms": s.RetentionMs,
-		"shards": s.Shards, "shards_serving": s.ShardsServing, "nodes": nodes, "problems": append([]string{}, s.Problems...),
+		"shards": s.Shards, "shards_serving": s.ShardsServing, "shards_moving": s.ShardsMoving,
+		"nodes": nodes, "problems": append([]string{}, s.Problems...),
 	}
 	if shards != nil {
 		object["shard_list"] = shards
@@ -107,17 +128,21 @@ func printStatus(out *output, s *api.StatusResponse, shards []shardLine) error {
 	if s.Cluster == "" {
 		fmt.Fprint(out.stdout, "No cluster has formed yet.\n\n")
 	} else {
-		fmt.Fprintf(out.stdout, "Cluster %s: %d of %d shards serving, retention %v, map version %d\n\n",
-			s.Cluster, s.ShardsServing, s.Shards, time.Duration(s.RetentionMs)*time.Millisecond, s.MapVersion)
+		serving := fmt.Sprintf("%d of %d shards serving", s.ShardsServing, s.Shards)
+		if s.ShardsMoving > 0 {
+			serving += fmt.Sprintf(" and %d moving", s.ShardsMoving)
+		}
+		fmt.Fprintf(out.stdout, "Cluster %s: %s, retention %v, map version %d\n\n",
+			s.Cluster, serving, time.Duration(s.RetentionMs)*time.Millisecond, s.MapVersion)
 	}
 	if err := out.table(nodeRows(s)); err != nil {
 		return err
 	}
 
 	if shards != nil {
-		rows := [][]any{{"SHARD", "EPOCH", "SERVING", "REPLICAS (WRITER FIRST)", "HOMES", "HORIZON", "EPOCH BEGAN BY"}}
+		rows := [][]any{{"SHARD", "EPOCH", "STATE", "REPLICAS (WRITER FIRST)", "IN SYNC", "HOMES", "HORIZON", "EPOCH BEGAN BY"}}
 		for _, s := range shards {
-			rows = append(rows, []any{s.Shard, s.Epoch, s.Serving, strings.Join(s.Replicas, ","), strings.Join(s.Homes, ","), s.Horizon, s.Reason})
+			rows = append(rows, []any{s.Shard, s.Epoch, s.state(), strings.Join(s.Replicas, ","), len(s.InSync), strings.Join(s.Homes, ","), s.Horizon, s.Reason})
 		}
 		fmt.Fprintln(out.stdout)
 		if err := out.table(rows); err != nil {
@@ -144,10 +169,20 @@ func nodeRows(s *api.StatusResponse) [][]any {
 		}
 		if n.Up {
 			rows = append(rows, []any{n.Address, n.Zone, n.State, overview.Health(n), role, n.Writes, n.Replicas, n.Homes,
-				n.RepairBacklog, humanize.IBytes(n.DiskBytes), n.Leases, n.Subscriptions})
+				toCopy(n), humanize.IBytes(n.DiskBytes), n.Leases, n.Subscriptions})
 		} else {
 			rows = append(rows, []any{n.Address, n.Zone, n.State + " (no answer)", overview.Health(n), role, n.Writes, n.Replicas, n.Homes, "", "", "", ""})
 		}
 	}
 	return rows
+}
+
+func toCopy(n *api.NodeSummary) string {
+	switch {
+	case n.RepairBacklog > 0:
+		return fmt.Sprintf("%d records of %d shards", n.RepairBacklog, n.RepairShards)
+	case n.RepairShards > 0:
+		return fmt.Sprintf("%d shards", n.RepairShards)
+	}
+	return "0"
 }

@@ -78,7 +78,7 @@ func vouch(ctx context.Context, in invocation, yes bool) error {
 		return fmt.Errorf("nothing was changed: add --yes to go on without %s.\n%s", strings.Join(absent, " and "), vouchRisk)
 	}
 	if len(failures) == 0 {
-		in.out.note("The cluster goes on without %s. If that is gone for good, use `tideline node remove` next.", strings.Join(absent, " and "))
+		in.out.note("The cluster goes on without %s. If that is gone for good, use `tideline node remove` next, and add a node in its place.", strings.Join(absent, " and "))
 	}
 	return errors.Join(failures...)
 }

@@ -135,7 +135,7 @@ func (c *Cluster) find(ctx context.Context, what string, addr func(*api.NodeStat
 }
 
 // WaitServing waits until every running node is ready and every shard has a
-// writer that takes writes.
+// writer that can commit.
 func (c *Cluster) WaitServing(ctx context.Context) error {
 	return c.poll(ctx, func() error { return c.checkServing(c.Statuses(ctx)) })
 }
@@ -180,8 +180,8 @@ func checkRepaired(statuses []*api.NodeStatus) error {
 		switch {
 		case status == nil:
 			continue
-		case status.RepairBacklog > 0:
-			return fmt.Errorf("node %d has %d records left to copy", i, status.RepairBacklog)
+		case status.RepairShards > 0 || status.RepairBacklog > 0:
+			return fmt.Errorf("node %d is catching up on %d shards, with %d records left to copy", i, status.RepairShards, status.RepairBacklog)
 		// A hold on expiry is one of the problems, but it needs no repair.
 		case len(status.Problems) > 1 || len(status.Problems) == 1 && !status.ExpiryHeld:
 			return fmt.Errorf("node %d says: %s", i, strings.Join(status.Problems, "; "))

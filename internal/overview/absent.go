@@ -43,28 +43,37 @@ func HasLeader(s client.Status) bool {
 	return slices.ContainsFunc(s.Nodes, func(n *api.NodeStatus) bool { return n.Leader != "" })
 }
 
-// absences advises on the members that don't answer, with what ends an outage first.
-func absences(s client.Status, summary *api.StatusResponse) (found []string) {
+// Absent returns the members that didn't answer.
+func Absent(s client.Status) (addrs []string) {
+	for _, m := range Newest(s).Members {
+		if !slices.ContainsFunc(s.Nodes, func(n *api.NodeStatus) bool { return n.Address == m.Address }) {
+			addrs = append(addrs, m.Address)
+		}
+	}
+	slices.Sort(addrs)
+	return addrs
+}
+
+// absenceProblems advises on the members that don't answer, with what ends an outage first.
+func absenceProblems(s client.Status) (found []string) {
 	if awaited := VouchableWait(s); len(awaited) > 0 && len(CutOff(s)) == 0 {
 		found = append(found, fmt.Sprintf("the cluster is waiting for %s, because nodes that have restarted can't prove that their disks are up to date:"+
 			" if it can't be started soon, run `tideline vouch`, which says what that risks", strings.Join(awaited, " and ")))
 	}
-	var votersUp, votersDown []string
-	for _, n := range summary.Nodes {
-		if n.Voter && n.Up {
-			votersUp = append(votersUp, n.Address)
-		} else if n.Voter {
-			votersDown = append(votersDown, n.Address)
-		}
-		if !n.Up && HasLeader(s) {
-			found = append(found, fmt.Sprintf("%s doesn't answer: start it again or, if it is gone for good, run `tideline node remove %[1]s`", n.Address))
-		} else if !n.Up {
-			found = append(found, fmt.Sprintf("%s doesn't answer: start it again, with an empty disk if its own is gone", n.Address))
+	absent := Absent(s)
+	for _, addr := range absent {
+		switch {
+		case len(absent) > 1:
+			found = append(found, addr+" doesn't answer: start it again with its own disk, or mend the network")
+		case HasLeader(s):
+			found = append(found, fmt.Sprintf("%s doesn't answer: start it again or, if it is gone for good, run `tideline node remove %[1]s`", addr))
+		default:
+			found = append(found, addr+" doesn't answer: start it again, with an empty disk if its own is gone")
 		}
 	}
-	if len(votersDown) > 0 && HasLeader(s) {
-		found = append(found, fmt.Sprintf("the epoch store has no voter to spare: if %s crashes, the cluster will wait for %s or an operator."+
-			" To restart one of them, use SIGTERM, and leave the other running", strings.Join(votersUp, " or "), strings.Join(votersDown, " and ")))
+	if len(absent) > 1 {
+		found = append(found, fmt.Sprintf("%d nodes are absent, and may be merely cut off. An empty disk or a removal declares a node's disk lost,"+
+			" and two lost disks can lose acknowledged writes: give up on one at most, and wait for repair before the next", len(absent)))
 	}
 	return found
 }

@@ -18,7 +18,7 @@ func DrainRemaining(s client.Status, addr string) string {
 	var waits []string
 	wait := func(format string, args ...any) { waits = append(waits, fmt.Sprintf(format, args...)) }
 
-	var backlog uint64
+	var records, copies uint64
 	for _, n := range summarizeNodes(s) {
 		switch {
 		case n.Address == addr:
@@ -31,11 +31,15 @@ func DrainRemaining(s client.Status, addr string) string {
 		case !n.Up && n.Homes > 0:
 			wait("%s doesn't answer", n.Address)
 		default:
-			backlog += n.RepairBacklog
+			records += n.RepairBacklog
+			copies += uint64(n.RepairShards)
 		}
 	}
-	if backlog > 0 {
-		wait("%d records and checkpoints to copy", backlog)
+	if copies > 0 {
+		wait("%d copies of shards to complete", copies)
+	}
+	if records > 0 {
+		wait("%d records to copy", records)
 	}
 
 	newest := Newest(s)

@@ -5,14 +5,23 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
 )
 
-// noteVerdict adds one node's verdict on a member to its summary. The longest fault is kept.
-func noteVerdict(n *api.NodeSummary, m *api.MemberStatus) {
-	if m.Fault != "" && (n.Fault == "" || m.FaultMs > n.FaultMs) {
-		n.Fault, n.FaultMs, n.Relieved = m.Fault, m.FaultMs, m.Relieved
+// verdicts returns the leader's opinion of each member. The leader hears a majority of the
+// voters, whereas a node that is or was cut off blames all the others. If the leader didn't
+// answer, a node that follows it stands in.
+func verdicts(s client.Status) []*api.MemberStatus {
+	newest := Newest(s)
+	if newest.Leader == "" {
+		return nil
 	}
-	n.ProbationMs = max(n.ProbationMs, m.ProbationMs)
+	for _, n := range s.Nodes {
+		if n.Address == newest.Leader && n.Leader == n.Address {
+			return n.Members
+		}
+	}
+	return newest.Members
 }
 
 func wholeSeconds(ms uint64) time.Duration {
@@ -32,10 +41,49 @@ func Health(n *api.NodeSummary) string {
 	return "well"
 }
 
+// nodeProblems names the running nodes that have a fault, or copies to catch up on.
+func nodeProblems(nodes []*api.NodeSummary) (found []string) {
+	for _, n := range nodes {
+		if n.Up && n.Fault != "" {
+			found = append(found, faultProblem(n))
+		}
+		if n.RepairShards > 0 || n.RepairBacklog > 0 {
+			found = append(found, repairProblem(n))
+		}
+	}
+	return found
+}
+
 func faultProblem(n *api.NodeSummary) string {
-	outcome := "it keeps its shards, because too few other nodes could take them"
+	outcome := "it still writes its shards, because the cluster can't spare another node"
 	if n.Relieved {
-		outcome = "other nodes take its shards until it is well again"
+		outcome = "other nodes write its shards until it is well again"
 	}
 	return fmt.Sprintf("%s has a fault (%s): %s", n.Address, Health(n), outcome)
+}
+
+// repairProblem leaves out a count of 0 records: a node may lack a checkpoint,
+// or not yet know how many records it has missed.
+func repairProblem(n *api.NodeSummary) string {
+	left := fmt.Sprintf("%d shards", n.RepairShards)
+	if n.RepairBacklog > 0 {
+		left += fmt.Sprintf(", with %d records left to copy", n.RepairBacklog)
+	}
+	return fmt.Sprintf("%s is catching up on %s: don't wipe or remove another node until it is done", n.Address, left)
+}
+
+// overloadProblems takes the word of two nodes, because one whose own network
+// is slow finds all the others late.
+func overloadProblems(s client.Status) []string {
+	var witnesses []string
+	for _, n := range s.Nodes {
+		if n.Overloaded {
+			witnesses = append(witnesses, n.Address)
+		}
+	}
+	if len(witnesses) < 2 {
+		return nil
+	}
+	return []string{fmt.Sprintf("the cluster is overloaded: %s find most of their peers short of CPU or disk time, so requests wait longer."+
+		" Moving shards wouldn't help: lower the load, or add cores, faster disks or nodes", someOf(witnesses))}
 }

@@ -24,71 +24,32 @@ func Newest(s client.Status) *api.NodeStatus {
 	return newest
 }
 
-// OpenSegment returns a shard's open epoch, or nil.
-func OpenSegment(shard *api.ShardStatus) *api.SegmentStatus {
-	if len(shard.Segments) == 0 {
-		return nil
-	}
-	return shard.Segments[len(shard.Segments)-1]
-}
-
-// Serving returns the shards whose writer, by the newest map, says that it takes writes.
-func Serving(s client.Status) map[uint32]bool {
-	writers := make(map[uint32]string)
-	for _, shard := range Newest(s).Shards {
-		if replicas := OpenSegment(shard).GetReplicas(); len(replicas) > 0 {
-			writers[shard.Shard] = replicas[0]
-		}
-	}
-	serving := make(map[uint32]bool)
-	for _, n := range s.Nodes {
-		for _, shard := range n.Shards {
-			if shard.Serving && writers[shard.Shard] == n.Address {
-				serving[shard.Shard] = true
-			}
-		}
-	}
-	return serving
-}
-
 // Summarize sums up the nodes' answers.
 func Summarize(s client.Status) *api.StatusResponse {
-	newest := Newest(s)
+	newest, shards := Newest(s), shardStates(s)
 	summary := &api.StatusResponse{
-		Leader:        newest.Leader,
-		MapVersion:    newest.MapVersion,
-		RetentionMs:   newest.RetentionMs,
-		Shards:        uint32(len(newest.Shards)),
-		ShardsServing: uint32(len(Serving(s))),
-		Nodes:         summarizeNodes(s),
+		Leader:      newest.Leader,
+		MapVersion:  newest.MapVersion,
+		RetentionMs: newest.RetentionMs,
+		Shards:      uint32(len(shards)),
+		Nodes:       summarizeNodes(s),
 	}
 	if newest.Cluster != 0 {
 		summary.Cluster = fmt.Sprintf("%016x", newest.Cluster)
 	}
-	summary.Problems = problems(s, summary)
+	for _, shard := range shards {
+		if shard.Serving {
+			summary.ShardsServing++
+		} else if shard.Moving {
+			summary.ShardsMoving++
+		}
+	}
+	// Causes come before their effects.
+	zones := ZonesOf(newest)
+	summary.Problems = slices.Concat(
+		absenceProblems(s), linkProblems(s), overloadProblems(s), nodeProblems(summary.Nodes),
+		voterProblems(summary, zones), shardProblems(shards, zones), complaints(s))
 	return summary
-}
-
-// Shards describes each shard by the newest map.
-func Shards(s client.Status) []*api.ShardSummary {
-	next := make(map[uint32]uint64)
-	for _, n := range s.Nodes {
-		for _, shard := range n.Shards {
-			next[shard.Shard] = max(next[shard.Shard], shard.Applied)
-		}
-	}
-	serving := Serving(s)
-	var shards []*api.ShardSummary
-	for _, shard := range Newest(s).Shards {
-		summary := &api.ShardSummary{
-			Shard: shard.Shard, Serving: serving[shard.Shard], Homes: shard.Homes, Horizon: shard.Horizon, Next: next[shard.Shard],
-		}
-		for _, e := range shard.Segments {
-			summary.Epochs = append(summary.Epochs, &api.EpochSummary{Epoch: e.Epoch, Start: e.Start, Replicas: e.Replicas, Reason: e.Reason})
-		}
-		shards = append(shards, summary)
-	}
-	return shards
 }
 
 func summarizeNodes(s client.Status) []*api.NodeSummary {
@@ -107,15 +68,15 @@ func summarizeNodes(s client.Status) []*api.NodeSummary {
 	}
 	for _, answer := range s.Nodes {
 		n := node(answer.Address)
-		n.Up, n.RepairBacklog, n.DiskBytes = true, answer.RepairBacklog, answer.DiskBytes
+		n.Up, n.DiskBytes = true, answer.DiskBytes
+		n.RepairBacklog, n.RepairShards = answer.RepairBacklog, answer.RepairShards
 		n.Leases, n.Subscriptions, n.Sessions = answer.Leases, answer.Subscriptions, answer.Sessions
 		n.Counters, n.CommitWaits = answer.Counters, answer.CommitWaits
 		n.ExpiryHeldReason = answer.ExpiryHeldReason
-		for _, m := range answer.Members {
-			// A node with no leader may be cut off, and then finds all the others silent.
-			if other := nodes[m.Address]; other != nil && answer.Leader != "" && m.Address != answer.Address {
-				noteVerdict(other, m)
-			}
+	}
+	for _, m := range verdicts(s) {
+		if n := nodes[m.Address]; n != nil {
+			n.Fault, n.FaultMs, n.Relieved, n.ProbationMs = m.Fault, m.FaultMs, m.Relieved, m.ProbationMs
 		}
 	}
 	for _, shard := range newest.Shards {
@@ -136,32 +97,19 @@ func summarizeNodes(s client.Status) []*api.NodeSummary {
 	return slices.SortedFunc(maps.Values(nodes), func(a, b *api.NodeSummary) int { return cmp.Compare(a.Address, b.Address) })
 }
 
-func problems(s client.Status, summary *api.StatusResponse) []string {
-	found := absences(s, summary)
-	for _, n := range summary.Nodes {
-		if n.Up && n.Fault != "" {
-			found = append(found, faultProblem(n))
-		}
-		if n.Up && n.RepairBacklog > 0 {
-			found = append(found, fmt.Sprintf("%s has %d records left to copy: don't wipe or remove another node until it is done", n.Address, n.RepairBacklog))
-		}
-	}
-	if down := summary.Shards - summary.ShardsServing; down > 0 {
-		found = append(found, fmt.Sprintf("%d of %d shards have no writer that answers and takes writes", down, summary.Shards))
-	}
-
-	// Nodes often make the same complaint, so each is listed once.
-	var complaints []string
+// complaints lists what the nodes say is wrong. They often say the same, so each is listed once.
+func complaints(s client.Status) (found []string) {
+	var distinct []string
 	by := make(map[string][]string)
 	for _, n := range s.Nodes {
 		for _, p := range n.Problems {
 			if by[p] == nil {
-				complaints = append(complaints, p)
+				distinct = append(distinct, p)
 			}
 			by[p] = append(by[p], n.Address)
 		}
 	}
-	for _, p := range complaints {
+	for _, p := range distinct {
 		who := by[p][0]
 		if others := len(by[p]) - 1; others > 0 {
 			who = fmt.Sprintf("%s and %d more", who, others)

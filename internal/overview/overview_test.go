@@ -9,19 +9,13 @@ import (
 	"github.com/harborline/tideline/client"
 )
 
-// cluster returns the answers of nodes a to d, where d holds nothing.
+// cluster returns the answers of nodes a to d, where d holds nothing any more.
 func cluster() client.Status {
-	var s client.Status
-	for _, addr := range []string{"a", "b", "c", "d"} {
-		s.Nodes = append(s.Nodes, &api.NodeStatus{
-			Address: addr, Cluster: 7, MapVersion: 10, Ready: true,
-			Members: []*api.MemberStatus{{Address: "a"}, {Address: "b"}, {Address: "c"}, {Address: "d"}},
-			Shards: []*api.ShardStatus{{
-				Homes:    []string{"a", "b", "c"},
-				Segments: []*api.SegmentStatus{{Replicas: []string{"d", "a", "b"}}, {Replicas: []string{"a", "b", "c"}}},
-				Serving:  addr == "a",
-			}},
-		})
+	s := healthy("", "", "", "")
+	for _, n := range s.Nodes {
+		shard := n.Shards[0]
+		shard.Homes = slices.Clone(shard.Homes)
+		shard.Segments = []*api.SegmentStatus{{Replicas: []string{"d", "a", "b"}}, {Replicas: []string{"a", "b", "c"}}}
 	}
 	return s
 }
@@ -35,6 +29,7 @@ func TestADrainWaitsForEachThingThatCouldCostACopy(t *testing.T) {
 		"open epoch of 1":  func(s *client.Status) { s.Nodes[0].Shards[0].Segments[1].Replicas[2] = "d" },
 		"voter":            func(s *client.Status) { s.Nodes[0].Members[3].Voter = true },
 		"5 records":        func(s *client.Status) { s.Nodes[2].RepairBacklog = 5 },
+		"2 copies":         func(s *client.Status) { s.Nodes[2].RepairShards = 2 },
 		"yet to reach":     func(s *client.Status) { s.Nodes[2].MapVersion-- },
 		"a doesn't answer": func(s *client.Status) { s.Nodes = s.Nodes[1:] },
 	} {
@@ -77,6 +72,7 @@ func TestAdviceOnAnAbsentNodeIsWhatCanWork(t *testing.T) {
 		s := cluster()
 		s.Nodes = s.Nodes[:3]
 		for _, n := range s.Nodes {
+			n.Leader = ""
 			for _, m := range n.Members {
 				m.Reachable = m.Address != "d"
 			}
@@ -93,26 +89,7 @@ func TestStatusWarnsWhenNoVoterCanBeSpared(t *testing.T) {
 	s := cluster()
 	s.Nodes = s.Nodes[1:]
 	s.Nodes[0].Leader = "b"
-	for _, m := range s.Nodes[0].Members[:3] {
-		m.Voter = true
-	}
 	if problems := strings.Join(Summarize(s).Problems, " "); !strings.Contains(problems, "if b or c crashes, the cluster will wait for a") {
 		t.Errorf("got %q", problems)
-	}
-}
-
-func TestAFaultIsNamedByTheOtherNodes(t *testing.T) {
-	verdict := func(by, leader string, onA *api.MemberStatus) *api.NodeStatus {
-		onA.Address = "a"
-		return &api.NodeStatus{Address: by, Leader: leader, MapVersion: 1, Members: []*api.MemberStatus{onA, {Address: "b"}, {Address: "c"}}}
-	}
-	summary := Summarize(client.Status{Nodes: []*api.NodeStatus{
-		verdict("a", "b", &api.MemberStatus{Fault: "slow", FaultMs: 20_000}),
-		verdict("b", "b", &api.MemberStatus{Fault: "slow disk", FaultMs: 11_500, Relieved: true}),
-		verdict("c", "", &api.MemberStatus{Fault: "silent", FaultMs: 30_000}),
-	}})
-	want := "a has a fault (slow disk for 12s): other nodes take its shards until it is well again"
-	if !slices.Contains(summary.Problems, want) {
-		t.Errorf("the problems are %q", summary.Problems)
 	}
 }

@@ -41,7 +41,7 @@ func drained(status *api.NodeStatus, addr string) bool {
 			return false
 		}
 	}
-	return status.RepairBacklog == 0 && !slices.ContainsFunc(status.Members, func(m *api.MemberStatus) bool {
+	return status.RepairShards == 0 && status.RepairBacklog == 0 && !slices.ContainsFunc(status.Members, func(m *api.MemberStatus) bool {
 		return m.Address == addr && (m.Voter || m.State != "draining")
 	})
 }

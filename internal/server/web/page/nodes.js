@@ -10,10 +10,11 @@ function repair(node) {
   const left = Number(node.repair_backlog);
   const peak = left && Math.max(left, peaks.get(node.address) ?? 0);
   peaks.set(node.address, peak);
+  if (!left && node.repair_shards) return [`catching up on ${count(node.repair_shards)} shards`];
   if (!left) return [el("span", "quiet", "nothing to copy")];
   const bar = el("progress", "");
   bar.value = 1 - left / peak;
-  return [bar, `${count(left)} to copy`];
+  return [bar, `${count(left)} records to copy`];
 }
 
 function state(node) {

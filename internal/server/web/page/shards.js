@@ -15,7 +15,12 @@ let picked = 0;
 
 const openEpoch = shard => shard.epochs.at(-1);
 const writerOf = shard => openEpoch(shard).replicas[0] ?? "";
-const fillOf = shard => (shard.serving ? colourOf(writerOf(shard)) : theme("bad"));
+const fillOf = shard => (shard.serving || shard.moving ? colourOf(writerOf(shard)) : theme("bad"));
+
+function stateOf(shard) {
+  if (shard.serving) return `${writerOf(shard)}, with ${shard.in_sync.length} replicas taking records`;
+  return shard.moving ? "moving" : "not serving";
+}
 
 function remember(shard, time) {
   const list = (spells[shard.shard] ??= []);
@@ -51,7 +56,7 @@ function showGrid() {
     // Buttons are kept between polls, so that they keep the focus and their tooltips.
     const button = grid.children[shard.shard] ?? grid.appendChild(el("button", ""));
     button.style.background = fillOf(shard);
-    button.title = `shard ${shard.shard}, epoch ${openEpoch(shard).epoch}: ${shard.serving ? writerOf(shard) : "not serving"}`;
+    button.title = `shard ${shard.shard}, epoch ${openEpoch(shard).epoch}: ${stateOf(shard)}`;
     button.ariaPressed = shard.shard === picked;
     button.onclick = () => pick(shard.shard);
   }

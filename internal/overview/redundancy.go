@@ -1,0 +1,115 @@
+package overview
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// Zones knows which zone each member is in.
+type Zones struct {
+	of map[string]string
+	// usable counts the zones that have a member which isn't draining. A zone whose
+	// members are all down counts, since the cluster is then at risk until they return.
+	usable int
+}
+
+// ZonesOf returns the zones of the members in a node's map.
+func ZonesOf(view *api.NodeStatus) Zones {
+	of, usable := make(map[string]string), make(map[string]bool)
+	for _, m := range view.Members {
+		of[m.Address] = m.Zone
+		if m.State != shardmap.Draining.String() {
+			usable[m.Zone] = true
+		}
+	}
+	return Zones{of, len(usable)}
+}
+
+// Crowded reports whether the nodes at addrs are in fewer zones than the cluster could give them.
+func (z Zones) Crowded(addrs []string) bool {
+	covered := make(map[string]bool)
+	for _, addr := range addrs {
+		covered[z.of[addr]] = true
+	}
+	return len(covered) < min(len(addrs), z.usable, shardmap.Copies)
+}
+
+// Shortage says what a shard lacks, given the replicas that are taking its records.
+func (z Zones) Shortage(inSync []string) (ofReplicas, ofZones bool) {
+	return len(inSync) < shardmap.Copies, z.Crowded(inSync)
+}
+
+// Voters returns the addresses of the voters in a node's map.
+func Voters(view *api.NodeStatus) (addrs []string) {
+	for _, m := range view.Members {
+		if m.Voter {
+			addrs = append(addrs, m.Address)
+		}
+	}
+	return addrs
+}
+
+// voterProblems says what keeps the epoch store from surviving the loss of a node or a zone.
+func voterProblems(summary *api.StatusResponse, zones Zones) (found []string) {
+	var voters, up, down []string
+	for _, n := range summary.Nodes {
+		if !n.Voter {
+			continue
+		}
+		voters = append(voters, n.Address)
+		if n.Up {
+			up = append(up, n.Address)
+		} else {
+			down = append(down, n.Address)
+		}
+	}
+	switch {
+	case summary.Leader == "":
+		return nil // The store isn't working at all, which the nodes say for themselves.
+	case len(voters) < shardmap.Voters:
+		found = append(found, fmt.Sprintf("the epoch store has only %d voters, so no shard can fail over while one of them is down: add a node", len(voters)))
+	case len(down) > 0:
+		found = append(found, fmt.Sprintf("the epoch store has no voter to spare: if %s crashes, the cluster will wait for %s or an operator."+
+			" To restart one of them, use SIGTERM, and leave the other running", strings.Join(up, " or "), strings.Join(down, " and ")))
+	}
+	if zones.Crowded(voters) {
+		found = append(found, "the epoch store's voters are in too few zones, so the loss of one zone could stop it: "+mendZones)
+	}
+	return found
+}
+
+const mendZones = "if that lasts, bring back or add a node in a zone that is left out"
+
+// shardProblems counts the shards that are down, and those that one more failure could stop.
+// A shard that is moving is neither: it has no writer, and then too few followers, only for a moment.
+func shardProblems(shards []*api.ShardSummary, zones Zones) (found []string) {
+	var down, shortOfReplicas, shortOfZones int
+	for _, shard := range shards {
+		if shard.Moving {
+			continue
+		}
+		if !shard.Serving {
+			down++
+			continue
+		}
+		ofReplicas, ofZones := zones.Shortage(shard.InSync)
+		if ofReplicas {
+			shortOfReplicas++
+		}
+		if ofZones {
+			shortOfZones++
+		}
+	}
+	note := func(count int, what string) {
+		if count > 0 {
+			found = append(found, fmt.Sprintf("%d of %d shards %s", count, len(shards), what))
+		}
+	}
+	note(down, "have no writer that answers and can commit")
+	note(shortOfReplicas, "have fewer than 3 replicas that are taking records, so one more failure could stop them: if that lasts, mend or add a node")
+	note(shortOfZones, "have their replicas in too few zones, so the loss of one zone could stop them: "+mendZones)
+	return found
+}
