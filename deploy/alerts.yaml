@@ -4,7 +4,7 @@ groups:
   - name: tideline
     rules:
       - alert: TidelineShardsDown
-        expr: sum by (job) (tideline_shards_serving) < max by (job) (tideline_shards)
+        expr: sum by (job) (tideline_shards_serving + tideline_shards_moving) < max by (job) (tideline_shards)
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -28,7 +28,7 @@ groups:
         expr: tideline_disk_full == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} refuses events. Free some space, set --max-bytes, or add a node."
+          summary: "{{ $labels.instance }} is nearly full. Its shards move away, or refuse events if too few nodes have room. Free some space, set --max-bytes, or add a node."
 
       - alert: TidelineNodeDown
         expr: up{job=~"tideline.*"} == 0 or tideline_ready == 0
@@ -38,14 +38,46 @@ groups:
           summary: "{{ $labels.instance }} is down or not ready. `tideline status` says what to do."
 
       - alert: TidelineShortOfReplicas
-        expr: max by (job) (tideline_shards_short_of_replicas) > 0
+        expr: sum by (job) (tideline_shards_short_of_replicas) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} shards run on two replicas, and the next failure would stop them. Add or bring back a node."
+          summary: "{{ $value }} shards have only two replicas that take records, and the next failure could stop them. Mend or add a node."
+
+      - alert: TidelineShortOfZones
+        expr: sum by (job) (tideline_shards_short_of_zones) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards are in too few zones, and the loss of one could stop them. Bring back or add a node in the zone that is left out."
+
+      - alert: TidelineShortOfVoters
+        expr: max by (job) (tideline_voters > 0) < 3 or max by (job) (tideline_voters_short_of_zones) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The epoch store has too few voters, or has them in too few zones. `tideline status` says what to do.
+
+      # Members that are down explain as many unreachable ones. Any more are running.
+      - alert: TidelineLinkBroken
+        expr: tideline_members_unreachable > on (job) group_left () (max by (job) (tideline_members) - count by (job) (tideline_members > 0))
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} can't reach a member that is running. `tideline status` names the link."
+
+      # It takes two nodes, because one whose own network is slow finds all the others late.
+      - alert: TidelineOverloaded
+        expr: count by (job) (avg_over_time(tideline_overloaded[2m]) > 0.5) >= 2
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster is overloaded. Lower the load, or add cores, faster disks or nodes.
 
       - alert: TidelineRepairStuck
-        expr: tideline_repair_backlog > 0 and delta(tideline_repair_backlog[10m]) >= 0
+        expr: >
+          tideline_repair_shards + tideline_repair_backlog > 0
+          and delta(tideline_repair_shards[10m]) >= 0 and delta(tideline_repair_backlog[10m]) >= 0
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -72,10 +104,10 @@ groups:
           summary: Shards keep changing writers. Look for an overloaded node or a bad link, or raise --suspicion.
 
       - alert: TidelineNodeLimping
-        expr: max by (member, fault) (tideline_member_fault_seconds{fault!="silent"}) > 60
+        expr: max by (member, fault) (tideline_member_fault_seconds{fault!="silent"} and on (job, instance) tideline_epoch_store_leader == 1) > 60
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.member }} has a fault ({{ $labels.fault }}). Other nodes take its shards if they can."
+          summary: "{{ $labels.member }} has a fault ({{ $labels.fault }}). Other nodes write its shards if the cluster can spare it."
 
       - alert: TidelineExpiryHeld
         expr: tideline_expiry_held_reason == 1

@@ -7,6 +7,8 @@ tests:
       - {series: 'tideline_shards{job="tideline", instance="a"}', values: 4x10}
       - {series: 'tideline_shards_serving{job="tideline", instance="a"}', values: 2 2 4 4 4 4 3 3 3 3 3}
       - {series: 'tideline_shards_serving{job="tideline", instance="b"}', values: 2 stale}
+      - {series: 'tideline_shards_moving{job="tideline", instance="a"}', values: 0x10}
+      - {series: 'tideline_shards_moving{job="tideline", instance="b"}', values: 0 stale}
       - {series: 'up{job="tideline", instance="b"}', values: 1 0x9}
     alert_rule_test:
       - {eval_time: 4m, alertname: TidelineShardsDown, exp_alerts: []}
@@ -25,6 +27,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'tideline_repair_backlog{job="tideline", instance="a"}', values: 0 9000-100x40 5000x40}
+      - {series: 'tideline_repair_shards{job="tideline", instance="a"}', values: 0 4x81}
     alert_rule_test:
       - {eval_time: 40m, alertname: TidelineRepairStuck, exp_alerts: []}
       - eval_time: 80m
@@ -32,3 +35,53 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: tideline, instance: a}
             exp_annotations: {summary: a is not catching up on its copies. Check its disk and --repair-rate.}
+
+  - name: planned moves are no outage, however long they go on
+    interval: 1m
+    input_series:
+      - {series: 'tideline_shards{job="tideline", instance="a"}', values: 4x10}
+      - {series: 'tideline_shards_serving{job="tideline", instance="a"}', values: 3x10}
+      - {series: 'tideline_shards_moving{job="tideline", instance="a"}', values: 1x10}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: TidelineShardsDown, exp_alerts: []}
+
+  - name: a dead member is no broken link, but one that runs is
+    interval: 1m
+    input_series:
+      - {series: 'tideline_members{job="tideline", instance="a"}', values: 3x20}
+      - {series: 'tideline_members{job="tideline", instance="b"}', values: 3x20}
+      - {series: 'tideline_members{job="tideline", instance="c"}', values: _x10 3x10}
+      - {series: 'tideline_members_unreachable{job="tideline", instance="a"}', values: 1x20}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: TidelineLinkBroken, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TidelineLinkBroken
+        exp_alerts:
+          - exp_labels: {severity: warning, job: tideline, instance: a}
+            exp_annotations: {summary: "a can't reach a member that is running. `tideline status` names the link."}
+
+  - name: overload takes the word of two nodes, and needn't be unbroken
+    interval: 15s
+    input_series:
+      - {series: 'tideline_overloaded{job="tideline", instance="a"}', values: 1x40}
+      - {series: 'tideline_overloaded{job="tideline", instance="b"}', values: 0x20 1 1 1 0 1 1 1 0 1 1 1 0 1 1 1 0}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: TidelineOverloaded, exp_alerts: []}
+      - eval_time: 9m
+        alertname: TidelineOverloaded
+        exp_alerts:
+          - exp_labels: {severity: warning, job: tideline}
+            exp_annotations: {summary: "The cluster is overloaded. Lower the load, or add cores, faster disks or nodes."}
+
+  - name: only the leader's opinion makes a node limp
+    interval: 1m
+    input_series:
+      - {series: 'tideline_epoch_store_leader{job="tideline", instance="a"}', values: 0 0 1}
+      - {series: 'tideline_member_fault_seconds{job="tideline", instance="a", member="c", fault="slow disk"}', values: 90x2}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: TidelineNodeLimping, exp_alerts: []}
+      - eval_time: 2m
+        alertname: TidelineNodeLimping
+        exp_alerts:
+          - exp_labels: {severity: warning, member: c, fault: slow disk}
+            exp_annotations: {summary: c has a fault (slow disk). Other nodes write its shards if the cluster can spare it.}

@@ -96,6 +96,10 @@ func (s scrape) health(status *api.NodeStatus) {
 	s.gauge("members", "Members in this node's map.", float64(len(status.Members)))
 	s.gauge("members_unreachable", "Members that this node can't hear.", unreachable)
 	s.gauge("epoch_store_leader", "Whether this node leads the epoch store.", oneIf(status.Leader == status.Address))
+	voters := overview.Voters(status)
+	s.gauge("voters", "Voters of the epoch store in this node's map.", float64(len(voters)))
+	s.gauge("voters_short_of_zones", "Whether those voters are in fewer zones than the cluster could give.", oneIf(overview.ZonesOf(status).Crowded(voters)))
+	s.gauge("overloaded", "Whether most of the nodes that this one works with are short of CPU or disk time.", oneIf(status.Overloaded))
 	s.gauge("map_version", "The version of this node's map.", float64(status.MapVersion))
 	s.gauge("expiry_held", "Whether a shard that this node writes may list dead instances, because expiry is on hold.", oneIf(status.ExpiryHeld))
 	why := describe("expiry_held_reason", "Whether expiry is on hold for this reason.", "reason")
@@ -107,7 +111,7 @@ func (s scrape) health(status *api.NodeStatus) {
 // faults gives a member that is well the fault "none", so that a missing series means a broken scrape.
 func (s scrape) faults(status *api.NodeStatus) {
 	fault := describe("member_fault_seconds", "How long this node has found a member at fault, and what is wrong now.", "member", "fault")
-	probation := describe("member_probation_seconds", "How much longer a member must be well to get its work back.", "member")
+	probation := describe("member_probation_seconds", "How much longer a member must be well to write its shards again.", "member")
 	for _, m := range status.Members {
 		s <- prometheus.MustNewConstMetric(fault, prometheus.GaugeValue, float64(m.FaultMs)/1000, m.Address, cmp.Or(m.Fault, "none"))
 		if m.ProbationMs > 0 {
@@ -123,20 +127,28 @@ func (s scrape) limits(hits map[string]uint64) {
 	}
 }
 
+// shards leaves the state of each shard to its writer, so that those gauges add up over the nodes.
 func (s scrape) shards(status *api.NodeStatus) {
-	const copies = 3
-	var serving, short, epochs float64
+	zones := overview.ZonesOf(status)
+	var serving, moving, shortOfReplicas, shortOfZones, epochs float64
 	for _, shard := range status.Shards {
-		open := overview.OpenSegment(shard)
+		epochs += float64(overview.OpenSegment(shard).GetEpoch())
 		serving += oneIf(shard.Serving)
-		short += oneIf(len(open.GetReplicas()) < copies)
-		epochs += float64(open.GetEpoch())
+		moving += oneIf(shard.Moving && !shard.Serving && overview.Writer(shard) == status.Address)
+		if shard.Serving && !shard.Moving {
+			ofReplicas, ofZones := zones.Shortage(shard.InSync)
+			shortOfReplicas += oneIf(ofReplicas)
+			shortOfZones += oneIf(ofZones)
+		}
 	}
 	s.gauge("shards", "Shards in the cluster.", float64(len(status.Shards)))
-	s.gauge("shards_serving", "Shards for which this node is the writer and takes writes.", serving)
-	s.gauge("shards_short_of_replicas", "Shards in the cluster whose open epoch has fewer than three replicas.", short)
+	s.gauge("shards_serving", "Shards for which this node is the writer and can commit.", serving)
+	s.gauge("shards_moving", "Shards that this node writes, but isn't serving during a planned change of epoch.", moving)
+	s.gauge("shards_short_of_replicas", "Shards that this node serves with fewer than three replicas that are taking records.", shortOfReplicas)
+	s.gauge("shards_short_of_zones", "Shards that this node serves with replicas in fewer zones than the cluster could give.", shortOfZones)
 	s.gauge("epochs", "The sum of all shards' epochs. It rises by one with each change of epoch in the cluster.", epochs)
-	s.gauge("repair_backlog", "Records and checkpoints that this node has yet to copy.", float64(status.RepairBacklog))
+	s.gauge("repair_backlog", "Records that this node has yet to copy.", float64(status.RepairBacklog))
+	s.gauge("repair_shards", "Shards of which this node lacks records or a checkpoint.", float64(status.RepairShards))
 	s.gauge("losses", "Ranges of records of which this node has found no copy anywhere.", float64(len(status.Losses)))
 }
 
@@ -184,7 +196,7 @@ func (s scrape) commitWaits(status *api.NodeStatus) {
 
 func (s scrape) disk(status *api.NodeStatus, stats storage.Stats) {
 	s.gauge("disk_bytes", "The size of this node's data.", float64(status.DiskBytes))
-	s.gauge("disk_full", "Whether the disk is so full that events are refused.", oneIf(status.DiskFull))
+	s.gauge("disk_full", "Whether the disk is nearly full, so that its shards move away, or refuse events if too few nodes have room.", oneIf(status.DiskFull))
 	s.counter("disk_syncs", "Batches that were written and synced to the log.", float64(stats.Syncs))
 	s.counter("disk_sync_seconds", "Time spent writing and syncing those batches.", stats.SyncTime.Seconds())
 	s.counter("disk_written_bytes", "The size of those batches.", float64(stats.WrittenBytes))

@@ -121,7 +121,7 @@ func (s *space) setFull(full bool) {
 		return
 	}
 	if full {
-		s.logger.Warn("the disk is nearly full; refusing events", "dir", s.dir.path)
+		s.logger.Warn("the disk is nearly full; its shards move to nodes that have room, or refuse events if too few have", "dir", s.dir.path)
 	} else {
 		s.logger.Info("the disk has room again", "dir", s.dir.path)
 	}
