@@ -69,6 +69,9 @@ func (d *Detector) Receive(e *peer.Envelope) {
 
 // hear ends a node's silence.
 func (d *Detector) hear(s *state) {
+	if d.beatsFast(s) {
+		s.patience.Learn(d.clock-s.heard, d.Suspicion)
+	}
 	s.heard = d.clock
 }
 
