@@ -140,6 +140,14 @@ func (l *loop) inTouch() bool { return now()-time.Duration(l.inTouchAt.Load()) <
 // clientLag implements node.World. A renewal waits first in its socket, and then in the inbox.
 func (l *loop) clientLag() time.Duration { return max(l.poller.Lag(), l.inbox.renewalLag(now())) }
 
+// background implements node.World.
+func (l *loop) background(work, done func()) {
+	go func() {
+		work()
+		l.inbox.post(done)
+	}()
+}
+
 // timeInTurns implements node.World.
 func (l *loop) timeInTurns() time.Duration { return l.inTurns }
 

@@ -174,7 +174,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		Tokens: l.guard.Update,
 		Log:    c.Log,
 
-		ClientLag: l.clientLag, InTurns: l.timeInTurns,
+		ClientLag: l.clientLag, InTurns: l.timeInTurns, Background: l.background,
 	})
 	port, err := openPort(c, listener, l, peers, store)
 	if err != nil {

@@ -358,7 +358,14 @@ func (c *Cluster) observeMap(n *Node, previous, m *shardmap.Map) {
 		if previous != nil && previous.Shards[id] == s {
 			continue // Maps share the shards that a change has left alone.
 		}
-		for _, segment := range s.Segments {
+		var segments []shardmap.Segment
+		for segment := range s.Backward(shardmap.NoEnd) {
+			segments = append(segments, segment)
+			if previous != nil && segment.Epoch < previous.Shards[id].Segments[0].Epoch {
+				break // The rest were packed already when the last map was seen.
+			}
+		}
+		for _, segment := range slices.Backward(segments) {
 			c.checker.Opened(record.ShardID(id), segment.Epoch, segment.Start)
 		}
 		c.checker.Trimmed(record.ShardID(id), s.Horizon)

@@ -94,8 +94,7 @@ func (n *Node) lacks(id record.ShardID, s *shardmap.Shard) error {
 	if saved := n.Disk.IntactCheckpoint(id); saved < s.Horizon {
 		return fmt.Errorf("%v has a checkpoint of shard %d at %d, below the horizon %d", n, id, saved, s.Horizon)
 	}
-	for i, segment := range s.Segments {
-		span := s.Span(i)
+	for segment, span := range s.Backward(shardmap.NoEnd) {
 		span = record.Range{From: max(span.From, s.Horizon), To: min(span.To, n.cluster.checker.Next(id))}
 		for _, gap := range n.Disk.Intact(id, segment.Epoch).Gaps(span) {
 			if len(s.Lost.Gaps(gap)) > 0 {

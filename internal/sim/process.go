@@ -70,12 +70,21 @@ func newProcess(n *Node) *process {
 		Log:   c.logger(n),
 		Count: func(branch string) { c.reach(n, branch) },
 
-		ClientLag: p.clientLag,
-		InTurns:   func() time.Duration { return n.Busy },
-		Applied:   c.checker.StoreApplied,
+		ClientLag:  p.clientLag,
+		Background: p.background,
+		InTurns:    func() time.Duration { return n.Busy },
+		Applied:    c.checker.StoreApplied,
 	})
 	p.flushBy(c.Now())
 	return p
+}
+
+// background does the work some turns later, which shows up any that reads what has changed since.
+func (p *process) background(work, done func()) {
+	p.cluster.After(p.cluster.Between(0, time.Millisecond), func() {
+		work()
+		p.input(done)
+	})
 }
 
 func (p *process) alive() bool { return p.machine.process == p }

@@ -26,6 +26,8 @@ type Host struct {
 	Disk  disk.Disk
 	Log   *slog.Logger
 	Count func(tally.Branch)
+	// Background is as in node.World.
+	Background func(work, done func())
 	// Applied, if set, is told of each Raft entry that is applied to the map.
 	Applied func(index, term uint64, data []byte)
 }

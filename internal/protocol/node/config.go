@@ -99,6 +99,9 @@ type World struct {
 	ClientLag func() time.Duration
 	// InTurns returns the total time that the node's turns have taken.
 	InTurns func() time.Duration
+	// Background runs work outside any turn, and then done in one. It is for computing that
+	// would make a turn outlast the detector's timeout. work must touch nothing that can change.
+	Background func(work, done func())
 	// Count, if set, is told the name of each tally.Branch reached.
 	Count func(name string)
 	// Applied, if set, is told of each Raft entry that the epoch store applies.

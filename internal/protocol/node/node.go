@@ -86,7 +86,7 @@ type Node struct {
 func New(given Config, w World) *Node {
 	c := given.withDefaults()
 	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, counters: map[string]uint64{}, lastComplained: w.Now()}
-	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Count: func(b tally.Branch) {
+	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Count: func(b tally.Branch) {
 		if n.counters[string(b)]++; w.Count != nil {
 			w.Count(string(b))
 		}

@@ -55,16 +55,15 @@ func (s *shard) Apply(e record.Entry) {
 }
 
 // Checkpoint implements shardlog.App.
-func (s *shard) Checkpoint() []byte { return s.table.Encode() }
+func (s *shard) Checkpoint() (encode func() []byte) { return s.table.Capture() }
 
-// Restore implements shardlog.App.
-func (s *shard) Restore(data []byte) error {
+// Decode implements shardlog.App.
+func (s *shard) Decode(data []byte) (restore func(), err error) {
 	table, err := registry.Decode(data)
-	if err == nil {
+	return func() {
 		s.table = table
 		s.hub.Jumped()
-	}
-	return err
+	}, err
 }
 
 // Changed implements shardlog.App.

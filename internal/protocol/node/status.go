@@ -126,18 +126,25 @@ func (s *shard) status(m *shardmap.Map) *api.ShardStatus {
 	for _, home := range s.Info().Homes {
 		status.Homes = append(status.Homes, m.Addr(home))
 	}
-	segments := s.Info().Segments
-	for _, segment := range segments[max(len(segments)-listedSegments, 0):] {
-		described := &api.SegmentStatus{Epoch: uint64(segment.Epoch), Start: uint64(segment.Start), Reason: segment.Reason.String()}
-		for i, r := range segment.Replicas {
-			if i == 0 {
-				described.Replicas = append(described.Replicas, segment.WriterAddr)
-			} else if m.Has(r.Node) {
-				described.Replicas = append(described.Replicas, m.Addr(r.Node))
-			}
+	for segment := range s.Info().Backward(shardmap.NoEnd) {
+		if len(status.Segments) == listedSegments {
+			break
 		}
-		status.Segments = append(status.Segments, described)
+		status.Segments = append(status.Segments, describeSegment(segment, m))
 	}
+	slices.Reverse(status.Segments)
 	status.Homes = slices.DeleteFunc(status.Homes, func(addr string) bool { return addr == "" })
 	return status
+}
+
+func describeSegment(segment shardmap.Segment, m *shardmap.Map) *api.SegmentStatus {
+	described := &api.SegmentStatus{Epoch: uint64(segment.Epoch), Start: uint64(segment.Start), Reason: segment.Reason.String()}
+	for i, r := range segment.Replicas {
+		if i == 0 {
+			described.Replicas = append(described.Replicas, segment.WriterAddr)
+		} else if m.Has(r.Node) {
+			described.Replicas = append(described.Replicas, m.Addr(r.Node))
+		}
+	}
+	return described
 }

@@ -39,25 +39,30 @@ type oldRegistration struct {
 	Data   []byte
 }
 
-// Encode returns the table's part of a checkpoint. It is no larger than
-// api.MaxShardStateBytes, because every entry is charged more than it takes here.
-func (t *Table) Encode() []byte {
-	saved := savedTable{Cursors: make([]savedCursor, 0, len(t.cursors))}
+// Capture returns a function that encodes the table as it is now, for a checkpoint, and that
+// any goroutine may call. The result is no larger than api.MaxShardStateBytes, because every
+// entry is charged more than it takes there.
+func (t *Table) Capture() (encode func() []byte) {
+	var registrations []*Registration
 	for _, name := range t.names {
-		for _, reg := range t.services[name].live {
+		registrations = append(registrations, t.services[name].live...)
+	}
+	cursors, used := maps.Clone(t.cursors), t.used.Total()
+	return func() []byte {
+		saved := savedTable{Registrations: make([]savedRegistration, 0, len(registrations)), Cursors: make([]savedCursor, 0, len(cursors))}
+		for _, reg := range registrations {
 			saved.Registrations = append(saved.Registrations, savedRegistration{Holder: reg.Holder, Token: reg.token, Data: reg.Data})
 		}
+		for _, name := range slices.Sorted(maps.Keys(cursors)) {
+			saved.Cursors = append(saved.Cursors, savedCursor{Name: name, Token: cursors[name].token, Data: cursors[name].data})
+		}
+		entries := len(saved.Registrations) + len(saved.Cursors)
+		size := used - entries*(api.StateEntryBytes-32) // A close guess spares the copying as the buffer grows.
+		return codec.Append(make([]byte, 0, size), saved)
 	}
-	for _, name := range slices.Sorted(maps.Keys(t.cursors)) {
-		c := t.cursors[name]
-		saved.Cursors = append(saved.Cursors, savedCursor{Name: name, Token: c.token, Data: c.data})
-	}
-	entries := len(saved.Registrations) + len(saved.Cursors)
-	size := t.used.Total() - entries*(api.StateEntryBytes-32) // A close guess spares the copying as the buffer grows.
-	return codec.Append(make([]byte, 0, size), saved)
 }
 
-// Decode returns the table that Encode encoded, or an empty one for nil.
+// Decode returns the table that Capture encoded, or an empty one for nil.
 func Decode(b []byte) (*Table, error) {
 	t := NewTable()
 	if b == nil {

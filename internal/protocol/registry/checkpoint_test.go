@@ -31,7 +31,7 @@ func TestEqualTablesHaveEqualCheckpoints(t *testing.T) {
 	for _, r := range slices.Backward(records) {
 		backward.Apply(r)
 	}
-	if !bytes.Equal(forward.Encode(), backward.Encode()) {
+	if !bytes.Equal(forward.Capture()(), backward.Capture()()) {
 		t.Error("two tables with the same contents have different checkpoints")
 	}
 }

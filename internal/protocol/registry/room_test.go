@@ -71,7 +71,7 @@ func TestTheCheckpointOfAFullShardIsWithinTheLimit(t *testing.T) {
 	for name, add := range fullShards {
 		p := newPipeline()
 		p.fill(add)
-		data := p.table.Encode()
+		data := p.table.Capture()()
 		restored, err := Decode(data)
 		if err != nil || len(data) > api.MaxShardStateBytes || restored.used.Total() != p.table.used.Total() {
 			t.Errorf("%s: the checkpoint has %d bytes, and decoding it gave %v", name, len(data), err)
@@ -147,7 +147,7 @@ func TestTheProjectedRoomIsWhatTheTableComesToUse(t *testing.T) {
 		}
 	}
 	p.commit(len(p.pending))
-	restored, err := Decode(p.table.Encode())
+	restored, err := Decode(p.table.Capture()())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -160,10 +160,10 @@ func BenchmarkTheCheckpointOfAFullShard(b *testing.B) {
 	for name, add := range fullShards {
 		p := newPipeline()
 		p.fill(add)
-		data := p.table.Encode()
+		data := p.table.Capture()()
 		b.Run("encode "+name, func(b *testing.B) {
 			for b.Loop() {
-				p.table.Encode()
+				p.table.Capture()()
 			}
 		})
 		b.Run("decode "+name, func(b *testing.B) {

@@ -19,7 +19,9 @@ func (s *Shard) catchUp() {
 	switch behind := max(s.window.start, st.applied) - st.applied; {
 	case !st.loaded:
 		resume := s.suspend()
-		s.log.Disk.LoadCheckpoint(s.ID, func(data []byte) { resume(func() { s.loadOwn(data) }) })
+		s.log.Disk.LoadCheckpoint(s.ID, func(data []byte) {
+			s.decodeCheckpoint(data, func(c *decodedCheckpoint, unusable error) { resume(func() { s.loadOwn(c, unusable) }) })
+		})
 	case behind == 0:
 		st.askedPeers, st.unusableFetched, st.unusableFetches = false, nil, 0
 		s.arrive()
@@ -49,9 +51,8 @@ func (s *Shard) suspend() (resume func(step func())) {
 	}
 }
 
-func (s *Shard) loadOwn(data []byte) {
-	restored, unusable := s.restore(data)
-	if restored {
+func (s *Shard) loadOwn(c *decodedCheckpoint, unusable error) {
+	if s.restore(c) {
 		s.log.Count(tally.CheckpointLoaded)
 		return
 	}
@@ -62,29 +63,34 @@ func (s *Shard) loadOwn(data []byte) {
 func (s *Shard) fetchCheckpoint() {
 	resume := s.suspend()
 	s.log.fetchCheckpoint(s, func(data []byte, err error) {
-		resume(func() {
-			from, horizon := s.state.applied, s.Horizon()
-			s.state.stalled = err
-			restored, unusable := s.restore(data)
-			if unusable != nil {
-				s.state.unusableFetched = unusable
-				s.state.unusableFetches++
-			}
-			switch {
-			case restored:
-				s.log.Count(tally.CheckpointFetched)
-				s.state.savedAt = 0
-			case errors.Is(err, errNowhere):
-				s.state.askedPeers = true
-				if from < horizon && !s.givenUp(from) {
-					s.log.noteLoss(s.ID, record.Range{From: from, To: horizon})
-				}
-			default:
-				// The log will do instead, unless a silent peer may have what it lacks.
-				s.state.askedPeers = from >= horizon && !s.givenUp(from)
-			}
+		s.decodeCheckpoint(data, func(c *decodedCheckpoint, unusable error) {
+			resume(func() { s.takeFetched(c, err, unusable) })
 		})
 	})
+}
+
+// takeFetched takes up a peer's checkpoint, if one could be fetched and decoded.
+func (s *Shard) takeFetched(c *decodedCheckpoint, unfetched, unusable error) {
+	from, horizon := s.state.applied, s.Horizon()
+	s.state.stalled = unfetched
+	if unusable != nil {
+		s.state.unusableFetched = unusable
+		s.state.unusableFetches++
+	}
+	restored := s.restore(c)
+	switch {
+	case restored:
+		s.log.Count(tally.CheckpointFetched)
+		s.state.savedAt = 0
+	case errors.Is(unfetched, errNowhere):
+		s.state.askedPeers = true
+		if from < horizon && !s.givenUp(from) {
+			s.log.noteLoss(s.ID, record.Range{From: from, To: horizon})
+		}
+	default:
+		// The log will do instead, unless a silent peer may have what it lacks.
+		s.state.askedPeers = from >= horizon && !s.givenUp(from)
+	}
 }
 
 // replay applies the next page of records from before the window.
@@ -121,7 +127,8 @@ func (s *Shard) skipLoss() {
 		s.state.applied = min(s.Info().Lost.Reach(s.state.applied), s.window.start)
 		s.state.producers = newProducers(s.state.applied, s.log.producerSeed)
 		s.state.savedAt, s.state.forked = 0, s.segment.Start
-		s.restoreApp(s.app.Checkpoint())
+		encode := s.app.Checkpoint()
+		s.restoreApp(encode())
 	}
 }
 

@@ -16,7 +16,7 @@ const (
 	oldestCheckpointFormat = 2
 	// checkpointFraming is ample for what a checkpoint has beside its tables.
 	checkpointFraming = 512
-	// Checkpoints are encoded in the node's turns, so a sweep makes only about
+	// Checkpoints take CPU and disk time from appends, so a sweep begins only about
 	// checkpointBytesPerSweep of them. Each counts for a file's cost too.
 	checkpointBytesPerSweep = 128 << 10
 	checkpointFileCost      = 32 << 10
@@ -38,11 +38,22 @@ type checkpoint struct {
 	Keys      []savedKeys   `cbor:"70,keyasint,omitempty"`
 }
 
-func (s *Shard) checkpoint() []byte {
+// checkpoint captures the state, and calls done once that is encoded. The largest state
+// takes longer to encode or decode than a node may be silent, so neither is done in a turn.
+func (s *Shard) checkpoint(done func(data []byte)) {
 	c := checkpoint{
 		Format: checkpointFormat, Next: s.state.applied, Epoch: s.segment.Epoch, Forked: s.state.forked,
-		Producers: s.state.producers.encode(), App: s.app.Checkpoint(), Keys: s.state.keys.save(),
+		Producers: s.state.producers.encode(), Keys: s.state.keys.save(),
 	}
+	encodeApp := s.app.Checkpoint()
+	var data []byte
+	s.log.Background(func() {
+		c.App = encodeApp()
+		data = c.encode()
+	}, func() { done(data) })
+}
+
+func (c *checkpoint) encode() []byte {
 	// A buffer that had to grow would copy tens of megabytes several times.
 	size := len(c.Producers) + len(c.App) + checkpointFraming
 	for _, g := range c.Keys {
@@ -65,9 +76,12 @@ func (s *Shard) saveIfDue(now time.Duration) bool {
 	if !big && !old && !replace && saved >= s.Info().Aged {
 		return false
 	}
-	data := s.checkpoint()
-	st.saving, st.savedAt, st.savedBytes, st.unsavedBytes = true, now, len(data), 0
-	s.log.Disk.SaveCheckpoint(s.ID, st.applied, data, func() { st.saving, st.unusableOwn = false, nil })
+	next := st.applied
+	st.saving, st.savedAt, st.unsavedBytes = true, now, 0
+	s.checkpoint(func(data []byte) {
+		st.savedBytes = len(data)
+		s.log.Disk.SaveCheckpoint(s.ID, next, data, func() { st.saving, st.unusableOwn = false, nil })
+	})
 	return true
 }
 
@@ -85,62 +99,79 @@ func (s *Shard) copyCheckpointIfDue() {
 	}
 	s.copyingCheckpoint = true
 	s.log.fetchCheckpoint(s, func(data []byte, _ error) {
-		s.copyingCheckpoint = false
-		// After any failure, the next sweep tries again.
-		c, err := decodeCheckpoint(data)
-		if err != nil || s.isReplica || s.state.saving || c.Epoch > s.segment.Epoch || c.Next <= s.log.Disk.Checkpointed(s.ID) {
-			return
-		}
-		s.state.saving = true
-		s.log.Disk.SaveCheckpoint(s.ID, c.Next, data, func() { s.state.saving = false })
+		s.decodeCheckpoint(data, func(c *decodedCheckpoint, _ error) {
+			s.copyingCheckpoint = false
+			// After any failure, the next sweep tries again.
+			if c == nil || s.isReplica || s.state.saving || c.Epoch > s.segment.Epoch || c.Next <= s.log.Disk.Checkpointed(s.ID) {
+				return
+			}
+			s.state.saving = true
+			s.log.Disk.SaveCheckpoint(s.ID, c.Next, data, func() { s.state.saving = false })
+		})
 	})
 }
 
-func decodeCheckpoint(data []byte) (c checkpoint, err error) {
-	if err := codec.Decode(data, &c); err != nil {
-		return c, fmt.Errorf("decode checkpoint: %w", err)
+// A decodedCheckpoint is ready to be taken up.
+type decodedCheckpoint struct {
+	checkpoint
+	bytes      int
+	producers  producers
+	keys       keyTable
+	restoreApp func()
+}
+
+// decodeCheckpoint calls done with what data holds, or with why it can't be decoded.
+// For no data, it calls done at once with neither.
+func (s *Shard) decodeCheckpoint(data []byte, done func(*decodedCheckpoint, error)) {
+	if data == nil {
+		done(nil, nil)
+		return
+	}
+	var c *decodedCheckpoint
+	var err error
+	app, seed := s.app, s.log.producerSeed
+	s.log.Background(func() { c, err = decodeCheckpoint(data, app, seed) }, func() { done(c, err) })
+}
+
+func decodeCheckpoint(data []byte, app App, seed uint64) (c *decodedCheckpoint, err error) {
+	c = &decodedCheckpoint{bytes: len(data)}
+	if err := codec.Decode(data, &c.checkpoint); err != nil {
+		return nil, fmt.Errorf("decode checkpoint: %w", err)
 	}
 	if c.Format < oldestCheckpointFormat || c.Format > checkpointFormat {
-		return c, fmt.Errorf("it has format %d, and this release reads %d to %d", c.Format, oldestCheckpointFormat, checkpointFormat)
+		return nil, fmt.Errorf("it has format %d, and this release reads %d to %d", c.Format, oldestCheckpointFormat, checkpointFormat)
+	}
+	if c.producers, err = decodeProducers(c.Producers, seed); err != nil {
+		return nil, err
+	}
+	if c.keys, err = restoreKeys(c.Keys); err != nil {
+		return nil, err
+	}
+	if c.restoreApp, err = app.Decode(c.App); err != nil {
+		return nil, err
 	}
 	return c, nil
 }
 
-// restore takes up a checkpoint if there is one, and it is ahead of the state. It
-// returns an error for one that can't be decoded.
-func (s *Shard) restore(data []byte) (restored bool, err error) {
-	if data == nil {
-		return false, nil
+// restore takes up a checkpoint if there is one and it is ahead of the state, and reports whether it did.
+func (s *Shard) restore(c *decodedCheckpoint) bool {
+	if c == nil || c.Epoch > s.segment.Epoch || c.Next <= s.state.applied {
+		return false
 	}
-	c, err := decodeCheckpoint(data)
-	if err != nil {
-		return false, err
-	}
-	if c.Epoch > s.segment.Epoch || c.Next <= s.state.applied {
-		return false, nil
-	}
-	producers, err := decodeProducers(c.Producers, s.log.producerSeed)
-	if err != nil {
-		return false, err
-	}
-	keys, err := restoreKeys(c.Keys)
-	if err != nil {
-		return false, err
-	}
-	if err := s.app.Restore(c.App); err != nil {
-		return false, err
-	}
+	c.restoreApp()
 	s.state.applied = c.Next
 	s.commit, s.state.forked = max(s.commit, c.Next), c.Forked
-	s.state.loaded, s.state.producers = true, producers
-	s.state.keys, s.state.keysTickedAt = keys, s.log.Now()
-	s.state.savedAt, s.state.savedBytes, s.state.unsavedBytes = s.log.Now(), len(data), 0
-	return true, nil
+	s.state.loaded, s.state.producers = true, c.producers
+	s.state.keys, s.state.keysTickedAt = c.keys, s.log.Now()
+	s.state.savedAt, s.state.savedBytes, s.state.unsavedBytes = s.log.Now(), c.bytes, 0
+	return true
 }
 
 // restoreApp is for data that is nil, or that the App has just encoded.
 func (s *Shard) restoreApp(data []byte) {
-	if err := s.app.Restore(data); err != nil {
+	restore, err := s.app.Decode(data)
+	if err != nil {
 		panic(fmt.Sprintf("shard %d can't decode the state that it has just encoded: %v", s.ID, err))
 	}
+	restore()
 }

@@ -44,10 +44,11 @@ import (
 type App interface {
 	// Apply takes each committed record, in order.
 	Apply(record.Entry)
-	// Checkpoint encodes the state.
-	Checkpoint() []byte
-	// Restore replaces the state by a checkpoint's, or by an empty one for nil.
-	Restore([]byte) error
+	// Checkpoint captures the state quickly. encode may then be called outside a turn.
+	Checkpoint() (encode func() []byte)
+	// Decode may be called outside a turn, and changes nothing. restore then replaces
+	// the state by the checkpoint's, or by an empty one for nil.
+	Decode([]byte) (restore func(), err error)
 	// Changed says that the shard has a new epoch, or has caught up with it.
 	Changed()
 }

@@ -52,16 +52,10 @@ func (l *Log) moveHorizons(now time.Duration) {
 // may hold records past their epoch's closed end. A later epoch has given those offsets
 // to newer records, which must not be trimmed in their stead.
 func (s *Shard) committedBelow(floor disk.Floor) record.Offset {
-	end := min(floor.Offset, s.commit)
-	if end == 0 {
+	if floor.Offset == 0 {
 		return 0
 	}
-	for _, segment := range s.Info().Segments {
-		if segment.Epoch > floor.Epoch {
-			return min(end, segment.Start)
-		}
-	}
-	return end
+	return min(floor.Offset, s.commit, s.Info().StartAfter(floor.Epoch))
 }
 
 // logExcess warns that reports give up records which retention would have kept.

@@ -7,23 +7,23 @@ import (
 )
 
 // A node with a new disk asks for the checkpoints of all its shards at once. Making
-// them all in one turn could stall this node until its peers took it for dead. So
+// them all together could take all of this node's memory and CPU. So
 // requests are answered at a pace, and those beyond it wait here.
 
 const (
 	// sentCheckpointBytesPerTick is the pace. A larger checkpoint is sent whole, and
 	// the next waits until it has been paid for.
 	sentCheckpointBytesPerTick = 1 << 20
-	// checkpointLoadBytes is charged when a load from the disk starts, since the
-	// checkpoint's size is known only when it ends.
-	checkpointLoadBytes = 256 << 10
+	// preparedAtOnce bounds those that are being encoded or loaded, whose size is not yet known.
+	preparedAtOnce = 2
 )
 
 type checkpointSender struct {
 	// waiting has at most one request for each shard and peer, oldest first.
 	waiting []checkpointRequest
 	// unpaid is the bytes that have been sent and that ticks have yet to pay for.
-	unpaid int
+	unpaid    int
+	preparing int
 }
 
 type checkpointRequest struct {
@@ -49,7 +49,7 @@ func (c *checkpointSender) tick() {
 }
 
 func (c *checkpointSender) send() {
-	for len(c.waiting) > 0 && c.unpaid < sentCheckpointBytesPerTick {
+	for len(c.waiting) > 0 && c.unpaid < sentCheckpointBytesPerTick && c.preparing < preparedAtOnce {
 		request := c.waiting[0]
 		c.waiting = c.waiting[1:]
 		c.answer(request)
@@ -61,13 +61,15 @@ func (c *checkpointSender) answer(r checkpointRequest) {
 	s, past := r.shard, r.fetch.Query.Range.From
 	reply := func(data []byte) {
 		c.unpaid += len(data)
+		c.preparing--
 		s.log.sendFetched(r.from, r.fetch, peer.Fetched{Checkpoint: data, Shard: s.ID})
+		c.send()
 	}
+	c.preparing++
 	switch {
 	case s.state.loaded && s.state.applied > past:
-		reply(s.checkpoint())
+		s.checkpoint(reply)
 	case s.log.Disk.Checkpointed(s.ID) > past:
-		c.unpaid += checkpointLoadBytes
 		s.log.Disk.LoadCheckpoint(s.ID, reply)
 	default:
 		reply(nil)

@@ -47,6 +47,7 @@ type Shard struct {
 	// troubleSince is when this node first saw a reason to end the open epoch, or 0.
 	troubleSince time.Duration
 	copying      bool
+	inventory    inventory
 	// copyingCheckpoint is set while a home that is no replica waits for a peer's checkpoint.
 	copyingCheckpoint bool
 }

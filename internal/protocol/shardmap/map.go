@@ -194,7 +194,7 @@ func Decode(b []byte) (*Map, error) {
 		return nil, fmt.Errorf("decode map: %w", err)
 	}
 	if m.Cluster == 0 || m.Version == 0 || len(m.Shards) == 0 ||
-		slices.ContainsFunc(m.Shards, func(s *Shard) bool { return s == nil || len(s.Segments) == 0 }) ||
+		slices.ContainsFunc(m.Shards, func(s *Shard) bool { return s == nil || len(s.Segments) == 0 || slices.Contains(s.Past, nil) }) ||
 		slices.ContainsFunc(m.Members, func(n Member) bool { return n.ID == 0 || n.State > Draining }) {
 		return nil, errors.New("decode map: incomplete")
 	}

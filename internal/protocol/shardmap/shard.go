@@ -44,7 +44,9 @@ func (s Segment) On(node NodeID) (Replica, bool) {
 
 // A Shard is the map's entry for one shard.
 type Shard struct {
-	// Segments are in order and never empty. The last is open.
+	// Past has the segments before Segments that hold retained records: see past.go.
+	Past []*Block `cbor:"9,keyasint,omitempty"`
+	// Segments has the newest few, in order, and is never empty. The last is open.
 	Segments []Segment `cbor:"1,keyasint"`
 	// Homes keep the shard's history. The first is its writer when all is well.
 	Homes []NodeID `cbor:"2,keyasint"`
@@ -89,52 +91,50 @@ func (s *Shard) AwaitsReturnOf(node NodeID) bool {
 // IsAbandoned reports whether an operator lets the open epoch end on a guess.
 func (s *Shard) IsAbandoned() bool { return s.Abandoned != 0 && s.Abandoned == s.Open().Epoch }
 
-// Span returns the offsets of the i-th segment. The open one has no end.
-func (s *Shard) Span(i int) record.Range {
+// NoEnd is where the open segment ends.
+const NoEnd = ^record.Offset(0)
+
+// span returns the offsets of the i-th of Segments.
+func (s *Shard) span(i int) record.Range {
 	if i == len(s.Segments)-1 {
-		return record.Range{From: s.Segments[i].Start, To: ^record.Offset(0)}
+		return record.Range{From: s.Segments[i].Start, To: NoEnd}
 	}
 	return record.Range{From: s.Segments[i].Start, To: s.Segments[i+1].Start}
 }
 
 // Locate returns the epoch and span of the segment with an offset at or above the horizon.
+// For an offset before all segments, it returns the first.
 func (s *Shard) Locate(offset record.Offset) (record.Epoch, record.Range) {
-	i := len(s.Segments) - 1
-	for i > 0 && s.Segments[i].Start > offset {
-		i--
+	for segment, span := range s.Backward(offset) {
+		return segment.Epoch, span
 	}
-	return s.Segments[i].Epoch, s.Span(i)
+	if len(s.Past) > 0 {
+		return s.Locate(s.Past[0].Range.From)
+	}
+	return s.Segments[0].Epoch, s.span(0)
 }
 
 // Segment returns an epoch's segment and span, unless it has been pruned.
 func (s *Shard) Segment(epoch record.Epoch) (Segment, record.Range, bool) {
-	for i, seg := range slices.Backward(s.Segments) {
-		if seg.Epoch == epoch {
-			return seg, s.Span(i), true
+	for segment, span := range s.downTo(epoch) {
+		if segment.Epoch == epoch {
+			return segment, span, true
+		}
+		if segment.Epoch < epoch {
+			break
 		}
 	}
 	return Segment{}, record.Range{}, false
 }
 
-// recentSegments are kept even when they hold nothing, for an operator to see.
-const recentSegments = 4
-
-// prune drops the segments that hold no retained record.
-func (s *Shard) prune() {
-	needed := func(i int) bool {
-		span := s.Span(i)
-		return span.To > max(span.From, s.Horizon) || i >= len(s.Segments)-recentSegments
-	}
-	first := 0
-	for first < len(s.Segments) && needed(first) {
-		first++
-	}
-	// Most calls drop nothing, and so copy nothing.
-	kept := slices.Clip(s.Segments[:first])
-	for i := first; i < len(s.Segments); i++ {
-		if needed(i) {
-			kept = append(kept, s.Segments[i])
+// StartAfter returns where the first segment after an epoch begins, or NoEnd if there is none.
+func (s *Shard) StartAfter(epoch record.Epoch) record.Offset {
+	start := NoEnd
+	for segment := range s.downTo(epoch) {
+		if segment.Epoch <= epoch {
+			break
 		}
+		start = segment.Start
 	}
-	s.Segments = kept
+	return start
 }

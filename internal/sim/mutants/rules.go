@@ -27,7 +27,7 @@ var All = []Mutant{
 		{"protocol/shardlog/admit.go", " || a.Known < past.since", ""},
 	}},
 	{"3b", "checkpoints leave out the table of past writes", []Edit{
-		{"protocol/shardlog/checkpoint.go", "true, producers", "true, newProducers(0, s.log.producerSeed); _ = producers"},
+		{"protocol/shardlog/checkpoint.go", "true, c.producers", "true, newProducers(0, s.log.producerSeed)"},
 	}},
 	{"3c", "the client calls a write refused after a connection broke under it", []Edit{
 		{"session/write.go", "w.uncertain = true", ""},
@@ -119,7 +119,7 @@ var All = []Mutant{
 		{"protocol/shardmap/retention.go", "m.Settings.Retention - timing.CursorSlack", "m.Settings.Retention/2"},
 	}},
 	{"11b", "a node that is over its limit on retained bytes gives up all that is committed", []Edit{
-		{"protocol/shardlog/retention.go", "end := min(floor.Offset, s.commit)", "end := s.commit * min(floor.Offset, 1)"},
+		{"protocol/shardlog/retention.go", "min(floor.Offset, s.commit, ", "min(s.commit, "},
 	}},
 	{"11c", "a disk drops the records below its checkpoint, though they are retained", []Edit{
 		{"protocol/shardlog/retention.go", "min(floor.Offset, s.log.Disk.Checkpointed(s.ID))", "s.log.Disk.Checkpointed(s.ID)"},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -61,7 +62,9 @@ func Flap(t sim.T, config Config, flaw Flaw) {
 		changes, segments, size := 0, 0, len(c.Map().Encode())
 		for _, s := range c.Map().Shards {
 			changes += int(s.Open().Epoch) - 1
-			segments += len(s.Segments)
+			for range s.Backward(shardmap.NoEnd) {
+				segments++
+			}
 		}
 		fmt.Fprintf(config.Report, "%10v: %d epoch changes in %d shards; the map has %d segments in %d bytes\n",
 			c.Now().Round(time.Minute), changes, flapShards, segments, size)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/session"
 	"github.com/harborline/tideline/internal/sim"
 )
@@ -173,7 +174,10 @@ func TestCheckpointsOfManyShardsAreSentAFewAtATime(t *testing.T) {
 			saved[shard]++
 		}
 	}
-	s.Run(8 * time.Second)
+	// Once its first records are trimmed, a shard's state can be had only as a checkpoint.
+	s.until(func() bool {
+		return !slices.ContainsFunc(s.Map().Shards, func(shard *shardmap.Shard) bool { return shard.Horizon == 0 })
+	})
 
 	// The requests for all the shards reach a peer in one turn.
 	wiped := s.Nodes[0]
