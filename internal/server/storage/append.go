@@ -22,6 +22,10 @@ const (
 	// load it pays to let a batch fill. A lightly loaded log never waits.
 	busyRuns  = 16
 	syncEvery = time.Millisecond
+	// A file is also full once it has extraSpans beyond one for each of its shards. Until
+	// its sidecar is saved a span takes ten times the memory, and a quiet node whose
+	// epochs are short could put half a million in one file.
+	extraSpans = 8192
 )
 
 // An appender commits queued runs in groups: one batch, one write, one sync. It
@@ -241,7 +245,7 @@ func (l *recordLog) startFile(h *head, number uint64) (err error) {
 
 func (l *recordLog) closeIfFull(h *head) (full bool) {
 	if f := h.active.Load(); f != nil {
-		l.catalog.inspect(f, func(c contents) { full = c.End >= h.fileBytes })
+		l.catalog.inspect(f, func(c *contents) { full = c.End >= h.fileBytes || c.spans-len(c.parts) >= extraSpans })
 		if full {
 			l.closeIfActive(f)
 		}

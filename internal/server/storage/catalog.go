@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"iter"
 	"slices"
 	"sort"
 	"sync"
@@ -11,117 +12,163 @@ import (
 )
 
 // A catalog knows which file holds which records. It has an entry for each span
-// of each file, whatever the number of records or streams in them.
+// of each file, whatever the number of records or streams in them (spanlist.go).
 //
 // Its lock is shared by the node's turns, the appender and the readers, so it
-// is never held across I/O, nor for more than one batch or one segment.
+// is never held across I/O, nor for more than one batch, one file or one shard.
 type catalog struct {
-	mu       sync.Mutex
-	segments map[logfile.Segment]*segment
-	// epochs lists each shard's segments, in order.
-	epochs map[record.ShardID][]record.Epoch
+	mu     sync.Mutex
+	shards map[record.ShardID]*spanList
+	// contents has all that entries refer to, and lastID is the newest.
+	contents map[contentsID]*contents
+	lastID   contentsID
 	// files is sorted by number, so those with the oldest records come first.
 	files []*file
 }
 
-type segment struct {
-	// spans is sorted by From. They overlap where records were appended twice.
-	spans []*span
-	// held is the union of spans.
-	held record.Ranges
-}
-
-// A span is a logfile.Span with its place in the log.
+// A span is a snapshot of a logfile.Span, with its place in the log.
 type span struct {
 	logfile.Span
 	file *file
 	// generation is the file's when the span was found.
 	generation int
-	segment    *segment
 }
 
-// contents is what the catalog knows of a file.
+type contentsID uint32
+
+// contents is what the catalog knows of a file. A file gets new contents when its
+// sidecar is saved, and when it is scanned again.
 type contents struct {
+	id         contentsID
+	file       *file
+	generation int
 	logfile.Extent
-	spans []*span
 	// size counts the file and its sidecar, and recordBytes only the records.
 	size, recordBytes int64
+	// parts says where the file's entries are, for each shard that has any, in order of shard.
+	parts []part
+	// spans counts the entries.
+	spans int
+
+	// unsaved has the spans until there is a sidecar, and then seed is that of its checksums.
+	unsaved []logfile.Span
+	seed    uint32
+}
+
+// A part is the stretch of a shard's list in which a file's entries lie, perhaps among others.
+type part struct {
+	shard       record.ShardID
+	first, last position
+}
+
+func (c *catalog) init() {
+	c.shards, c.contents = make(map[record.ShardID]*spanList), make(map[contentsID]*contents)
 }
 
 func (c *catalog) held(shard record.ShardID, epoch record.Epoch) record.Ranges {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if seg := c.segments[logfile.Segment{Shard: shard, Epoch: epoch}]; seg != nil {
-		return slices.Clone(seg.held)
-	}
-	return nil
+	return c.shard(shard).held(epoch)
 }
 
-// find returns a snapshot of a span that holds the record at offset.
+// shard returns a shard's list, which it makes if need be.
+func (c *catalog) shard(id record.ShardID) *spanList {
+	if c.shards[id] == nil {
+		c.shards[id] = new(spanList)
+	}
+	return c.shards[id]
+}
+
+// find returns a span that holds the record at offset.
 func (c *catalog) find(key logfile.Segment, offset record.Offset) (span, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	seg := c.segments[key]
-	if seg == nil || seg.held.Reach(offset) == offset {
+	e, ok := c.shard(key.Shard).find(position{key.Epoch, offset})
+	if !ok {
 		return span{}, false
 	}
-	i := seg.after(offset) - 1
-	for seg.spans[i].To <= offset {
-		i--
+	in := c.contents[e.contents]
+	found := logfile.Span{Segment: key, Range: e.offsets(), Bytes: e.bytes, Seed: in.seed, Tables: e.place}
+	if in.unsaved != nil {
+		found = in.unsaved[e.place]
 	}
-	return *seg.spans[i], true
+	return span{found, in.file, in.generation}, true
 }
 
 // fileBefore returns the file with the shard's nearest records before run, or nil.
 func (c *catalog) fileBefore(run record.Run) *file {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	epochs := c.epochs[run.Shard]
-	through, _ := slices.BinarySearch(epochs, run.Epoch+1)
-	for _, epoch := range slices.Backward(epochs[:through]) {
-		seg := c.segments[logfile.Segment{Shard: run.Shard, Epoch: epoch}]
-		if i := seg.after(run.First); i > 0 {
-			return seg.spans[i-1].file
+	list := c.shard(run.Shard)
+	for _, e := range slices.Backward(list.entries[:list.after(position{run.Epoch, run.First})]) {
+		if e.offset <= run.First {
+			return c.contents[e.contents].file
 		}
 	}
 	return nil
 }
 
-// between calls visit, under the lock, with each span that has some of a shard's records
-// from one floor up to another, and with the room that those take. Those that the floors
-// show to lie past a closed end don't count. It reports whether visit always returned
+// between calls visit, under the lock, for each span that has some of a shard's records
+// from one floor up to another, with its file and the room that those take. Those that the
+// floors show to lie past a closed end don't count. It reports whether visit always returned
 // true, and stops when it doesn't.
-func (c *catalog) between(shard record.ShardID, from, to disk.Floor, visit func(s *span, bytes float64) bool) bool {
+func (c *catalog) between(shard record.ShardID, from, to disk.Floor, visit func(f *file, bytes float64) bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	first, _ := slices.BinarySearch(c.epochs[shard], from.Epoch)
-	through, _ := slices.BinarySearch(c.epochs[shard], to.Epoch+1)
-	for _, epoch := range c.epochs[shard][first:through] {
-		seg := c.segments[logfile.Segment{Shard: shard, Epoch: epoch}]
-		for _, s := range seg.spans[max(seg.after(from.Offset)-1, 0):seg.after(max(from.Offset, to.Offset))] {
-			low, high := max(s.From, from.Offset), min(s.To, to.Offset)
-			if low < high && !visit(s, s.room()*float64(high-low)/float64(s.To-s.From)) {
-				return false
-			}
+	for e := range c.shard(shard).between(from, to) {
+		low, high := max(e.offset, from.Offset), min(e.end(), to.Offset)
+		in := c.contents[e.contents]
+		if low < high && !visit(in.file, in.room(e)*float64(high-low)/float64(e.count)) {
+			return false
 		}
 	}
 	return true
 }
 
-// room returns the span's share of its file's size. The caller holds the catalog's lock.
-func (s *span) room() float64 {
-	return float64(s.file.contents.size) * float64(s.Bytes) / float64(max(s.file.contents.recordBytes, 1))
+// room returns a span's share of its file's size.
+func (in *contents) room(e entry) float64 {
+	return float64(in.size) * float64(e.bytes) / float64(max(in.recordBytes, 1))
 }
 
-// after returns the place of the first span that begins after offset.
-func (s *segment) after(offset record.Offset) int {
-	return sort.Search(len(s.spans), func(i int) bool { return s.spans[i].From > offset })
+// spansOf yields f's entries with their shards, under the lock. Each shard's newest come
+// first, because the usual question is whether a file has anything that is still needed.
+func (c *catalog) spansOf(f *file) iter.Seq2[record.ShardID, entry] {
+	return func(yield func(record.ShardID, entry) bool) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for _, p := range f.contents.parts {
+			list := c.shards[p.shard]
+			for i := list.after(p.last) - 1; i >= 0 && !list.entries[i].before(p.first); i-- {
+				if e := list.entries[i]; e.contents == f.contents.id && !yield(p.shard, e) {
+					return
+				}
+			}
+		}
+	}
 }
 
+// anySpan reports whether one of f's entries matches.
+func (c *catalog) anySpan(f *file, match func(record.ShardID, entry) bool) bool {
+	for shard, e := range c.spansOf(f) {
+		if match(shard, e) {
+			return true
+		}
+	}
+	return false
+}
+
+// addFile lists a file, as yet without any spans.
 func (c *catalog) addFile(f *file) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.register(f.contents)
 	c.files = slices.Insert(c.files, c.filesThrough(f.number), f)
+}
+
+func (c *catalog) register(in *contents) {
+	c.lastID++
+	in.id = c.lastID
+	c.contents[in.id] = in
 }
 
 // filesThrough counts the files whose numbers are at most number.
@@ -154,6 +201,7 @@ func (c *catalog) removeFile(f *file) {
 	c.replace(f, logfile.Summary{}, 0)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	delete(c.contents, f.contents.id)
 	c.files = slices.DeleteFunc(c.files, func(other *file) bool { return other == f })
 }
 
@@ -164,7 +212,7 @@ func (c *catalog) list() []*file {
 }
 
 // inspect calls look with a file's contents, under the lock.
-func (c *catalog) inspect(f *file, look func(contents)) {
+func (c *catalog) inspect(f *file, look func(*contents)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	look(f.contents)
@@ -175,69 +223,78 @@ func (c *catalog) inspect(f *file, look func(contents)) {
 func (c *catalog) publish(f *file, index *logfile.Index, grown []int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	f.contents.Extent, f.contents.size = index.Extent, index.End
+	in := f.contents
+	in.Extent, in.size = index.Extent, index.End
 	for _, i := range grown {
-		if i == len(f.contents.spans) {
-			f.contents.spans = append(f.contents.spans, c.insert(f, index.Spans[i]))
-			f.contents.recordBytes += int64(index.Spans[i].Bytes)
+		s := index.Spans[i]
+		e := in.entryOf(s, i)
+		if i == len(in.unsaved) {
+			in.unsaved = append(in.unsaved, s)
+			in.count(s)
+			c.shard(s.Shard).insert(e)
 			continue
 		}
-		s := f.contents.spans[i]
-		f.contents.recordBytes += int64(index.Spans[i].Bytes - s.Bytes)
-		s.Span = index.Spans[i]
-		s.segment.held = s.segment.held.Add(s.Range)
+		in.recordBytes += int64(s.Bytes - in.unsaved[i].Bytes)
+		in.unsaved[i] = s
+		c.shard(s.Shard).grow(e)
 	}
 }
 
 // replace sets a closed file's contents. The new spans go in before the old ones
 // come out, so that no record that survives is ever missing.
 func (c *catalog) replace(f *file, sum logfile.Summary, logBytes int64) {
-	fresh := contents{Extent: sum.Extent, size: logBytes + sum.Size}
+	fresh := &contents{file: f, generation: f.generation, Extent: sum.Extent, size: logBytes + sum.Size}
 	for _, s := range sum.Spans {
-		c.mu.Lock()
-		fresh.spans = append(fresh.spans, c.insert(f, s))
-		c.mu.Unlock()
-		fresh.recordBytes += int64(s.Bytes)
+		fresh.count(s)
+		fresh.seed = s.Seed
+	}
+	if len(sum.Spans) > 0 && !sum.Spans[0].Saved() {
+		fresh.unsaved = sum.Spans
 	}
 	c.mu.Lock()
-	old := f.contents.spans
-	f.contents = fresh
+	c.register(fresh)
 	c.mu.Unlock()
-	for _, s := range old {
+	for i, s := range sum.Spans {
 		c.mu.Lock()
-		c.delete(s)
+		c.shard(s.Shard).insert(fresh.entryOf(s, i))
 		c.mu.Unlock()
 	}
+
+	c.mu.Lock()
+	old := f.contents
+	f.contents = fresh
+	c.mu.Unlock()
+	for _, p := range old.parts {
+		c.mu.Lock()
+		c.shards[p.shard].remove(old.id, p.first, p.last)
+		c.mu.Unlock()
+	}
+	c.mu.Lock()
+	delete(c.contents, old.id)
+	c.mu.Unlock()
 }
 
-func (c *catalog) insert(f *file, found logfile.Span) *span {
-	seg := c.segments[found.Segment]
-	if seg == nil {
-		seg = new(segment)
-		c.segments[found.Segment] = seg
-		i, _ := slices.BinarySearch(c.epochs[found.Shard], found.Epoch)
-		c.epochs[found.Shard] = slices.Insert(c.epochs[found.Shard], i, found.Epoch)
+// entryOf returns the entry for the file's i-th span.
+func (in *contents) entryOf(s logfile.Span, i int) entry {
+	e := entry{position: position{s.Epoch, s.From}, count: uint32(s.To - s.From), bytes: s.Bytes, contents: in.id, place: uint32(i)}
+	if s.Saved() {
+		e.place = s.Tables
 	}
-	s := &span{found, f, f.generation, seg}
-	seg.spans = slices.Insert(seg.spans, seg.after(s.From), s)
-	seg.held = seg.held.Add(s.Range)
-	return s
+	return e
 }
 
-func (c *catalog) delete(s *span) {
-	seg := s.segment
-	seg.spans = slices.DeleteFunc(seg.spans, func(other *span) bool { return other == s })
-	seg.held = seg.held[:0]
-	for _, other := range seg.spans {
-		if n := len(seg.held) - 1; n >= 0 && other.From <= seg.held[n].To {
-			seg.held[n].To = max(seg.held[n].To, other.To)
-		} else {
-			seg.held = append(seg.held, other.Range)
-		}
-	}
-	if len(seg.spans) == 0 {
-		delete(c.segments, s.Segment)
-		i, _ := slices.BinarySearch(c.epochs[s.Shard], s.Epoch)
-		c.epochs[s.Shard] = slices.Delete(c.epochs[s.Shard], i, i+1)
+// count adds a new span to the totals and to its shard's part.
+func (in *contents) count(s logfile.Span) {
+	in.spans++
+	in.recordBytes += int64(s.Bytes)
+	at := position{s.Epoch, s.From}
+	i := sort.Search(len(in.parts), func(i int) bool { return in.parts[i].shard >= s.Shard })
+	switch {
+	case i == len(in.parts) || in.parts[i].shard != s.Shard:
+		in.parts = slices.Insert(in.parts, i, part{s.Shard, at, at})
+	case at.before(in.parts[i].first):
+		in.parts[i].first = at
+	case in.parts[i].last.before(at):
+		in.parts[i].last = at
 	}
 }

@@ -29,7 +29,7 @@ const (
 func (l *recordLog) measure(limit uint64) (size uint64, excess map[record.ShardID]disk.Floor) {
 	files := l.catalog.list()
 	for _, f := range files {
-		l.catalog.inspect(f, func(c contents) { size += uint64(c.size) })
+		l.catalog.inspect(f, func(c *contents) { size += uint64(c.size) })
 	}
 	if limit == 0 || size <= limit {
 		return size, nil
@@ -64,7 +64,7 @@ func (l *recordLog) newTrim(size, limit uint64) *trim {
 	if dropped := l.floors.Load(); dropped != nil {
 		for shard, floor := range *dropped {
 			t.floors[record.ShardID(shard)] = floor
-			l.catalog.between(record.ShardID(shard), disk.Floor{}, floor, func(_ *span, bytes float64) bool {
+			l.catalog.between(record.ShardID(shard), disk.Floor{}, floor, func(_ *file, bytes float64) bool {
 				t.spare -= bytes
 				return true
 			})
@@ -98,12 +98,10 @@ func (t *trim) giveUp(files []*file, reach int) (left []*file) {
 // needs returns a file's size, and the floors that would let it go.
 func (t *trim) needs(f *file) (size int64, floors map[record.ShardID]disk.Floor) {
 	floors = make(map[record.ShardID]disk.Floor)
-	t.catalog.inspect(f, func(c contents) {
-		size = c.size
-		for _, s := range c.spans {
-			floors[s.Shard] = floors[s.Shard].Raise(s.Epoch, s.To)
-		}
-	})
+	t.catalog.inspect(f, func(c *contents) { size = c.size })
+	for shard, e := range t.catalog.spansOf(f) {
+		floors[shard] = floors[shard].Raise(e.epoch, e.end())
+	}
 	return size, floors
 }
 
@@ -111,9 +109,9 @@ func (t *trim) needs(f *file) (size int64, floors map[record.ShardID]disk.Floor)
 // and lies in at most reach files.
 func (t *trim) cost(floors map[record.ShardID]disk.Floor, reach int, budget float64) (cost float64, affordable bool) {
 	reached := make(map[*file]bool)
-	count := func(s *span, bytes float64) bool {
+	count := func(f *file, bytes float64) bool {
 		cost += bytes
-		reached[s.file] = true
+		reached[f] = true
 		return cost <= budget && len(reached) <= reach
 	}
 	for shard, floor := range floors {

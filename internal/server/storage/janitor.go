@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // The first gentleFiles that are dropped together go shrinkBytes at a time. Any
@@ -52,14 +53,14 @@ func (s *Store) measure() {
 
 // drop deletes the files that have only records below their shards' floors.
 func (l *recordLog) drop(floors []disk.Floor) {
-	floor := func(s *span) disk.Floor {
-		if int(s.Shard) < len(floors) {
-			return floors[s.Shard]
+	floor := func(shard record.ShardID) disk.Floor {
+		if int(shard) < len(floors) {
+			return floors[shard]
 		}
 		return disk.Floor{}
 	}
-	needed := func(s *span) bool { return !floor(s).Above(s.Epoch, s.To) }
-	expiring := func(s *span) bool { return floor(s).Above(s.Epoch, s.From+1) }
+	needed := func(shard record.ShardID, e entry) bool { return !floor(shard).Above(e.epoch, e.end()) }
+	expiring := func(shard record.ShardID, e entry) bool { return floor(shard).Above(e.epoch, e.offset+1) }
 
 	// On a quiet node an active file would never fill, and so never go.
 	for _, h := range l.heads() {
@@ -67,11 +68,7 @@ func (l *recordLog) drop(floors []disk.Floor) {
 		if f == nil {
 			continue
 		}
-		var due bool
-		l.catalog.inspect(f, func(c contents) {
-			due = slices.ContainsFunc(c.spans, expiring) &&
-				(time.Since(f.created) >= l.minFileAge || !slices.ContainsFunc(c.spans, needed))
-		})
+		due := l.catalog.anySpan(f, expiring) && (time.Since(f.created) >= l.minFileAge || !l.catalog.anySpan(f, needed))
 		// A head that is busy is tried again at the next tick.
 		if due && h.writing.TryLock() {
 			l.closeLocked(h, f)
@@ -87,10 +84,9 @@ func (l *recordLog) drop(floors []disk.Floor) {
 			continue
 		}
 		f.work.Lock()
-		var goes bool
-		l.catalog.inspect(f, func(c contents) {
-			goes = !slices.ContainsFunc(c.spans, needed) && (len(c.spans) > 0 || went > 0)
-		})
+		var readable bool
+		l.catalog.inspect(f, func(c *contents) { readable = c.spans > 0 })
+		goes := !l.catalog.anySpan(f, needed) && (readable || went > 0)
 		if goes && !l.isClosing() {
 			went++
 			l.attempt(func() error { return l.delete(f, went <= gentleFiles) })

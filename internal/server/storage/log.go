@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
-	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
@@ -48,7 +47,7 @@ type file struct {
 	// backfilled is set if this boot began the file for repair.
 	backfilled bool
 	// contents belongs to the catalog's lock.
-	contents contents
+	contents *contents
 
 	// work is held to save, rebuild or delete a closed file. It guards the rest,
 	// except that the index of an active file belongs to head.writing.
@@ -61,7 +60,9 @@ type file struct {
 }
 
 func newFile(id fileID) *file {
-	return &file{fileID: id, logName: id.stem() + logSuffix, sidecarName: id.stem() + sidecarSuffix}
+	f := &file{fileID: id, logName: id.stem() + logSuffix, sidecarName: id.stem() + sidecarSuffix}
+	f.contents = &contents{file: f}
+	return f
 }
 
 // A head is a place where the log grows.
@@ -103,8 +104,7 @@ func (l *recordLog) isActive(f *file) bool {
 
 func openLog(e *env) (*recordLog, error) {
 	l := &recordLog{env: e, dir: e.dir.sub(logDir)}
-	l.catalog.segments = make(map[logfile.Segment]*segment)
-	l.catalog.epochs = make(map[record.ShardID][]record.Epoch)
+	l.catalog.init()
 	l.handles = handles{dir: l.dir, mapAfter: l.mapAfter, open: make(map[string]*handle)}
 	// Backfilled records are only roughly in order of age, so smaller files keep
 	// them from outstaying their copies on the peers.

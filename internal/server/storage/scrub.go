@@ -48,7 +48,7 @@ func (l *recordLog) scrub(f *file) {
 	var want logfile.Extent
 	f.work.Lock()
 	generation, saved := f.generation, f.index == nil
-	l.catalog.inspect(f, func(c contents) { want = c.Extent })
+	l.catalog.inspect(f, func(c *contents) { want = c.Extent })
 	f.work.Unlock()
 
 	err := l.scrubBatches(f, want, saved)

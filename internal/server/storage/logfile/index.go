@@ -27,10 +27,9 @@ type Span struct {
 	Bytes uint32
 
 	// slots has one slot for each record, until the span is saved in a sidecar.
-	// From then on, tables and seed say how to read them from there.
-	seed   uint32
-	tables int64
-	slots  []slot
+	slots []slot
+	// From then on, Tables is where they are in the sidecar, and Seed is that of their checksums.
+	Tables, Seed uint32
 }
 
 // Saved reports whether reading the span needs the file's sidecar.

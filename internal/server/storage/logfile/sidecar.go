@@ -34,11 +34,11 @@ type Summary struct {
 	Size int64
 }
 
-// summarize lays out a sidecar whose summary has the given checksum.
+// summarize lays out a sidecar whose summary has the given checksum. It rewrites spans as saved ones.
 func summarize(extent Extent, spans []Span, seed uint32) Summary {
-	sum := Summary{extent, make([]Span, len(spans)), summarySize(int64(len(spans)))}
+	sum := Summary{extent, spans, summarySize(int64(len(spans)))}
 	for i, s := range spans {
-		sum.Spans[i] = Span{Segment: s.Segment, Range: s.Range, Bytes: s.Bytes, tables: sum.Size, seed: seed}
+		sum.Spans[i] = Span{Segment: s.Segment, Range: s.Range, Bytes: s.Bytes, Tables: uint32(sum.Size), Seed: seed}
 		sum.Size = sum.Spans[i].names(nil).end()
 	}
 	return sum
@@ -60,7 +60,7 @@ func (x *Index) Sidecar(salt uint64) ([]byte, Summary) {
 	}
 	b = Seal(b, 0, seedAt(salt, 0))
 	seed := Sum(b)
-	sum := summarize(x.Extent, x.Spans, seed)
+	sum := summarize(x.Extent, slices.Clone(x.Spans), seed)
 	b = slices.Grow(b, int(sum.Size)-len(b))
 
 	var names []uint64
@@ -109,7 +109,7 @@ func ReadSummary(r io.ReaderAt, size int64, salt uint64) (Summary, error) {
 	if !ok {
 		return Summary{}, ErrDamaged
 	}
-	var spans []Span
+	spans := make([]Span, 0, len(b[summaryBytes:])/spanBytes)
 	for row := range slices.Chunk(b[summaryBytes:], spanBytes) {
 		s := Span{Segment: Segment{record.ShardID(le.Uint32(row)), record.Epoch(le.Uint64(row[4:]))}}
 		s.From, s.Bytes = record.Offset(le.Uint64(row[12:])), le.Uint32(row[24:])
@@ -156,7 +156,7 @@ type table struct {
 }
 
 func (s Span) locations(sidecar io.ReaderAt) table {
-	return table{r: sidecar, start: s.tables, rows: s.count(), rowBytes: locationBytes, seed: s.seed, current: -1}
+	return table{r: sidecar, start: int64(s.Tables), rows: s.count(), rowBytes: locationBytes, seed: s.Seed, current: -1}
 }
 
 func (s Span) names(sidecar io.ReaderAt) table {
