@@ -62,6 +62,8 @@ type Config struct {
 	Secure bool
 	// Dir keeps the data and logs of the bench's own cluster. By default they are removed.
 	Dir string
+	// Port is as in localcluster.Config. A cluster that is already in Dir needs it.
+	Port int
 	// NodeArgs are more flags for each of its nodes.
 	NodeArgs []string
 	// VerifyCopies reads the nodes' disks at the end, to count each record's copies.

@@ -80,7 +80,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	}
 	r.injector, err = faults.Start(ctx, faults.Config{
 		Cluster: localcluster.Config{
-			Binary: r.Binary, Args: append(args, r.NodeArgs...), Dir: r.Dir, Secure: r.Secure,
+			Binary: r.Binary, Args: append(args, r.NodeArgs...), Dir: r.Dir, Port: r.Port, Secure: r.Secure,
 			Nodes: w.Nodes, Shards: w.Shards, Retention: w.Retention.D(), CPUs: cpus,
 		},
 		Events:       w.Events,

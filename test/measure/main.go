@@ -1,10 +1,12 @@
 // Command measure times, on real processes, what a workload file can't express:
 // `make measure WHAT=name`. It prints figures and passes no judgement on them.
 //
-//	lone     one append at a time on an idle cluster, against a bare sync
-//	idle     what a node costs with no clients, at two sizes of cluster
-//	churn    a look-up, a new watch and a restart, before and after much churn
-//	history  a restart and reads of cold streams, with many gigabytes retained
+//	lone        one append at a time on an idle cluster, against a bare sync
+//	idle        what a node costs with no clients, at two sizes of cluster
+//	churn       a look-up, a new watch and a restart, before and after much churn
+//	history     a restart and reads of cold streams, with many gigabytes retained
+//	epochs      a planned restart under load, and memory, with and without many closed epochs
+//	checkpoint  how long nodes pause to save, restore and send the largest checkpoint
 package main
 
 import (
@@ -24,12 +26,17 @@ import (
 )
 
 var (
-	binary    = flag.String("tideline", "bin/tideline", "the program to measure")
-	gigabytes = flag.Int64("gb", 20, "for history, what each node retains; the disk needs three times that")
+	program      = flag.String("tideline", "bin/tideline", "the program to measure")
+	gigabytes    = flag.Int64("gb", 20, "for history, what each node retains; the disk needs three times that")
+	closedEpochs = flag.Int("epochs", 3400, "for epochs, how many closed ones each shard has")
+	workloadFile = flag.String("workload", "workloads/limits/big-map.json", "for epochs, the load and its events")
+	firstPort    = flag.Int("port", 7450, "for epochs and checkpoint, the first of six free ports")
 )
 
+const startTimeout = 2 * time.Minute
+
 var measurements = map[string]func(context.Context) error{
-	"lone": lone, "idle": idle, "churn": churn, "history": history,
+	"lone": lone, "idle": idle, "churn": churn, "history": history, "epochs": epochs, "checkpoint": checkpoint,
 }
 
 func main() {
@@ -37,7 +44,7 @@ func main() {
 	log.SetFlags(log.Ltime)
 	measure := measurements[flag.Arg(0)]
 	if measure == nil {
-		log.Fatal("name one of: lone, idle, churn, history")
+		log.Fatal("name one of: lone, idle, churn, history, epochs, checkpoint")
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -53,7 +60,13 @@ type rig struct {
 }
 
 func startRig(ctx context.Context, nodes, shards int) (*rig, error) {
-	cluster, err := localcluster.Start(ctx, localcluster.Config{Binary: *binary, Nodes: nodes, Shards: shards})
+	return startRigWith(ctx, localcluster.Config{Binary: *program, Nodes: nodes, Shards: shards})
+}
+
+func startRigWith(ctx context.Context, config localcluster.Config) (*rig, error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	cluster, err := localcluster.Start(ctx, config)
 	if err != nil {
 		return nil, err
 	}
