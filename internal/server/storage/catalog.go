@@ -15,7 +15,7 @@ import (
 // of each file, whatever the number of records or streams in them (spanlist.go).
 //
 // Its lock is shared by the node's turns, the appender and the readers, so it
-// is never held across I/O, nor for more than one batch, one file or one shard.
+// is never held across I/O, nor for more than one batch or one shard.
 type catalog struct {
 	mu     sync.Mutex
 	shards map[record.ShardID]*spanList
@@ -132,19 +132,26 @@ func (in *contents) room(e entry) float64 {
 
 // spansOf yields f's entries with their shards, under the lock. Each shard's newest come
 // first, because the usual question is whether a file has anything that is still needed.
+// The answer is exact only for a closed file whose work lock the caller holds.
 func (c *catalog) spansOf(f *file) iter.Seq2[record.ShardID, entry] {
 	return func(yield func(record.ShardID, entry) bool) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		for _, p := range f.contents.parts {
-			list := c.shards[p.shard]
-			for i := list.after(p.last) - 1; i >= 0 && !list.entries[i].before(p.first); i-- {
-				if e := list.entries[i]; e.contents == f.contents.id && !yield(p.shard, e) {
-					return
-				}
-			}
+		for i, more := 0, true; more; i++ {
+			c.inspect(f, func(in *contents) {
+				more = i < len(in.parts) && c.yieldPart(in, in.parts[i], yield)
+			})
 		}
 	}
+}
+
+// yieldPart returns false as soon as yield has.
+func (c *catalog) yieldPart(in *contents, p part, yield func(record.ShardID, entry) bool) bool {
+	list := c.shards[p.shard]
+	for i := list.after(p.last) - 1; i >= 0 && !list.entries[i].before(p.first); i-- {
+		if e := list.entries[i]; e.contents == in.id && !yield(p.shard, e) {
+			return false
+		}
+	}
+	return true
 }
 
 // anySpan reports whether one of f's entries matches.

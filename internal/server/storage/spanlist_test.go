@@ -1,0 +1,53 @@
+package storage
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// The twin is a plain list in no order. Few epochs and offsets make for many overlaps.
+func TestASpanListAgreesWithAPlainList(t *testing.T) {
+	const epochs, offsets, files = 6, 30, 4
+	random := rand.New(rand.NewPCG(1, 2))
+	var list spanList
+	var twin []entry
+	for step := range 2000 {
+		file := contentsID(random.IntN(files))
+		switch choice := random.IntN(6); {
+		case choice == 0:
+			list.remove(file, position{}, position{epochs, 0})
+			twin = slices.DeleteFunc(twin, func(e entry) bool { return e.contents == file })
+		case choice == 1 && len(twin) > 0:
+			e := &twin[random.IntN(len(twin))]
+			e.count++
+			list.grow(*e)
+		default:
+			at := position{record.Epoch(random.IntN(epochs)), record.Offset(random.IntN(offsets))}
+			e := entry{position: at, count: 1 + random.Uint32N(10), contents: file, place: uint32(step)}
+			list.insert(e)
+			twin = append(twin, e)
+		}
+
+		for epoch := range record.Epoch(epochs) {
+			var want record.Ranges
+			for _, e := range twin {
+				if e.epoch == epoch {
+					want = want.Add(e.offsets())
+				}
+			}
+			if got := list.held(epoch); !slices.Equal(got, want) {
+				t.Fatalf("step %d: epoch %d holds %v, want %v", step, epoch, got, want)
+			}
+			for offset := range record.Offset(offsets) {
+				e, found := list.find(position{epoch, offset})
+				covers := slices.Contains(twin, e) && e.epoch == epoch && e.offset <= offset && offset < e.end()
+				if found != (want.Reach(offset) > offset) || found != covers {
+					t.Fatalf("step %d: at offset %d of epoch %d, which holds %v, found %v: %+v", step, offset, epoch, want, found, e)
+				}
+			}
+		}
+	}
+}
