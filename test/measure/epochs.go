@@ -60,8 +60,10 @@ func epochs(ctx context.Context) error {
 	if err := running.Wait(); err != nil {
 		return err
 	}
-	log.Printf("old against new: longest wait %.2f times, memory %.2f times",
-		old.result.LongestAppendWait/young.result.LongestAppendWait, old.result.ServerRSS/young.result.ServerRSS)
+	for i, e := range old.result.Events {
+		log.Printf("old against new: longest wait at the %s, %.2f times", e.Do, e.LongestAppendWait/young.result.Events[i].LongestAppendWait)
+	}
+	log.Printf("old against new: memory, %.2f times", old.result.ServerRSS/young.result.ServerRSS)
 	for _, c := range both {
 		if err := c.restartAndRead(ctx); err != nil {
 			return err
