@@ -48,6 +48,21 @@ func TestAnOldEpochTakesLittleMemory(t *testing.T) {
 	check("after a restart")
 }
 
+func TestTheScrubMakesLittleGarbage(t *testing.T) {
+	const epochs, mostBytesEach = 1000, 120 // The race detector empties pools at random.
+	m := newMachine(t, onRealDisk, withFullSizeFiles)
+	m.appendEpochs(epochs)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for _, f := range m.store.records.catalog.list() {
+		m.store.records.scrub(f)
+	}
+	runtime.ReadMemStats(&after)
+	if each := (after.TotalAlloc - before.TotalAlloc) / (manyShards * epochs); each > mostBytesEach {
+		t.Errorf("the scrub allocates %d bytes for each epoch", each)
+	}
+}
+
 // BenchmarkOldEpochs measures a log with 870,400 epochs.
 func BenchmarkOldEpochs(b *testing.B) {
 	const epochs = 3400

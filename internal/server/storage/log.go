@@ -142,7 +142,9 @@ func (l *recordLog) load(f *file) error {
 	if err != nil {
 		return err
 	}
-	sum, err := l.readSummary(f)
+	reader := sidecarReaders.Get().(*sidecarReader)
+	defer sidecarReaders.Put(reader)
+	sum, err := reader.summary(l.dir, f)
 	if err == nil && size < sum.End {
 		err = fmt.Errorf("cut short, from %d bytes to %d", sum.End, size)
 	}
@@ -162,15 +164,6 @@ func (l *recordLog) load(f *file) error {
 		return l.cureDamage(l.dir.join(f.logName), logfile.ErrDamaged, save)
 	}
 	return save()
-}
-
-func (l *recordLog) readSummary(f *file) (logfile.Summary, error) {
-	r, size, err := l.dir.open(f.sidecarName)
-	if err != nil {
-		return logfile.Summary{}, err
-	}
-	defer r.Close()
-	return logfile.ReadSummary(r, size, f.salt)
 }
 
 // scan indexes the good batches of a file, and returns its size.

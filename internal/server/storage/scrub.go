@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"time"
@@ -53,9 +52,9 @@ func (l *recordLog) scrub(f *file) {
 
 	err := l.scrubBatches(f, want, saved)
 	if err == nil && saved {
-		var sum logfile.Summary
-		sum, err = checkSidecar(l.dir, f)
-		l.paceScrub(int(sum.Size))
+		var size int64
+		_, size, err = checkSidecar(l.dir, f)
+		l.paceScrub(int(size))
 	}
 	if isDamage(err) && !l.isClosing() {
 		l.reindex(f, generation, err)
@@ -83,14 +82,6 @@ func compareExtents(found, want logfile.Extent) error {
 		return fmt.Errorf("%w: %d bytes are intact, not %d", logfile.ErrDamaged, found.Intact, want.Intact)
 	}
 	return nil
-}
-
-func checkSidecar(dir directory, f *file) (logfile.Summary, error) {
-	b, err := dir.readFile(f.sidecarName)
-	if err != nil {
-		return logfile.Summary{}, err
-	}
-	return logfile.CheckSidecar(bytes.NewReader(b), int64(len(b)), f.salt)
 }
 
 // A pacedReader reads at the scrub's rate, and not at all once the Store is closing.

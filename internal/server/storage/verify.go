@@ -84,12 +84,12 @@ func verifyFile(dir directory, f *file, visit func(record.ShardID, record.Entry)
 	found := logfile.Scan(r, size, f.salt, func(b logfile.Batch) {
 		b.Walk(func(shard record.ShardID, e record.Entry, _ int64) { visit(shard, e) })
 	})
-	switch sum, err := checkSidecar(dir, f); {
+	switch indexed, _, err := checkSidecar(dir, f); {
 	case errors.Is(err, fs.ErrNotExist):
 		return compareExtents(found, logfile.Extent{End: found.End, Intact: found.End})
 	case err != nil:
 		return fmt.Errorf("its sidecar: %w", err)
 	default:
-		return compareExtents(found, sum.Extent)
+		return compareExtents(found, indexed)
 	}
 }

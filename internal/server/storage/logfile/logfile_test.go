@@ -76,7 +76,7 @@ func TestEveryFlippedBitInASidecarIsFound(t *testing.T) {
 	sidecar, _ := index.Sidecar(salt)
 	for bit := range len(sidecar) * 8 {
 		sidecar[bit/8] ^= 1 << (bit % 8)
-		if _, err := CheckSidecar(bytes.NewReader(sidecar), int64(len(sidecar)), salt); err == nil {
+		if _, err := new(SidecarReader).Check(bytes.NewReader(sidecar), int64(len(sidecar)), salt); err == nil {
 			t.Fatalf("a flip of bit %d passed", bit)
 		}
 		sidecar[bit/8] ^= 1 << (bit % 8)
@@ -155,7 +155,7 @@ func FuzzScan(f *testing.F) {
 			var index Index
 			Scan(bytes.NewReader(file), int64(len(file)), salt, func(b Batch) { index.Add(b, nil) })
 			sidecar, _ := index.Sidecar(salt)
-			sum, err := CheckSidecar(bytes.NewReader(sidecar), int64(len(sidecar)), salt)
+			sum, err := new(SidecarReader).Check(bytes.NewReader(sidecar), int64(len(sidecar)), salt)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -176,8 +176,8 @@ func FuzzSidecar(f *testing.F) {
 		if b = bytes.Clone(b); len(b) >= 4 && summarySize(int64(le.Uint32(b))) <= int64(len(b)) {
 			Seal(b[:summarySize(int64(le.Uint32(b)))-sumBytes], 0, seedAt(salt, 0))
 		}
-		_, _ = CheckSidecar(bytes.NewReader(b), int64(len(b)), salt)
-		sum, _ := ReadSummary(bytes.NewReader(b), int64(len(b)), salt)
+		_, _ = new(SidecarReader).Check(bytes.NewReader(b), int64(len(b)), salt)
+		sum, _ := new(SidecarReader).Summary(bytes.NewReader(b), int64(len(b)), salt)
 		for _, s := range sum.Spans {
 			for class := range record.Prefix + 1 {
 				_, _ = readAll(s, file, b, record.Filter{Class: class, Name: "a"})

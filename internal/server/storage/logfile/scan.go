@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -31,7 +32,9 @@ func (e *Extent) add(b Batch) { *e = Extent{b.End(), e.Intact + int64(len(b.Byte
 // valid only during its visit.
 func Scan(r io.ReaderAt, size int64, salt uint64, visit func(Batch)) Extent {
 	var found Extent
-	w := window{r: r, size: min(size, math.MaxUint32)}
+	w := windows.Get().(*window)
+	defer windows.Put(w)
+	*w = window{r: r, size: min(size, math.MaxUint32), buf: w.buf[:0]}
 	for pos := int64(0); pos+headerBytes+sumBytes <= w.size; {
 		b, ok := w.batchAt(pos, salt)
 		if !ok {
@@ -44,6 +47,8 @@ func Scan(r io.ReaderAt, size int64, salt uint64, visit func(Batch)) Extent {
 	}
 	return found
 }
+
+var windows = sync.Pool{New: func() any { return new(window) }}
 
 // A window buffers the part of a file that a scan has reached.
 type window struct {

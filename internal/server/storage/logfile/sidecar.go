@@ -91,8 +91,15 @@ func appendTable[T any](b []byte, seed uint32, rows []T, appendRow func([]byte, 
 	return b
 }
 
-// ReadSummary reads the summary of a sidecar of the given size.
-func ReadSummary(r io.ReaderAt, size int64, salt uint64) (Summary, error) {
+// A SidecarReader keeps its buffers between calls, so the Spans that it returns are valid
+// only until the next. The zero SidecarReader is ready to use.
+type SidecarReader struct {
+	summary, block []byte
+	spans          []Span
+}
+
+// Summary reads the summary of a sidecar of the given size.
+func (sr *SidecarReader) Summary(r io.ReaderAt, size int64, salt uint64) (Summary, error) {
 	var count [4]byte
 	if _, err := r.ReadAt(count[:], 0); err != nil {
 		return Summary{}, err
@@ -101,7 +108,8 @@ func ReadSummary(r io.ReaderAt, size int64, salt uint64) (Summary, error) {
 	if n > size {
 		return Summary{}, ErrDamaged
 	}
-	sealed := make([]byte, n)
+	sr.summary = slices.Grow(sr.summary[:0], int(n))
+	sealed := sr.summary[:n]
 	if err := readFull(r, sealed, 0); err != nil {
 		return Summary{}, err
 	}
@@ -109,35 +117,37 @@ func ReadSummary(r io.ReaderAt, size int64, salt uint64) (Summary, error) {
 	if !ok {
 		return Summary{}, ErrDamaged
 	}
-	spans := make([]Span, 0, len(b[summaryBytes:])/spanBytes)
+	sr.spans = slices.Grow(sr.spans[:0], len(b)/spanBytes)
 	for row := range slices.Chunk(b[summaryBytes:], spanBytes) {
 		s := Span{Segment: Segment{record.ShardID(le.Uint32(row)), record.Epoch(le.Uint64(row[4:]))}}
 		s.From, s.Bytes = record.Offset(le.Uint64(row[12:])), le.Uint32(row[24:])
 		if s.To = s.From + record.Offset(le.Uint32(row[20:])); s.To <= s.From {
 			return Summary{}, ErrDamaged
 		}
-		spans = append(spans, s)
+		sr.spans = append(sr.spans, s)
 	}
-	sum := summarize(Extent{int64(le.Uint64(b[4:])), int64(le.Uint64(b[12:]))}, spans, Sum(sealed))
+	sum := summarize(Extent{int64(le.Uint64(b[4:])), int64(le.Uint64(b[12:]))}, sr.spans, Sum(sealed))
 	if sum.Size != size {
 		return Summary{}, ErrDamaged
 	}
 	return sum, nil
 }
 
-// CheckSidecar verifies every byte of a sidecar.
-func CheckSidecar(b io.ReaderAt, size int64, salt uint64) (Summary, error) {
-	sum, err := ReadSummary(b, size, salt)
+// Check verifies every byte of a sidecar.
+func (sr *SidecarReader) Check(b io.ReaderAt, size int64, salt uint64) (Summary, error) {
+	sum, err := sr.Summary(b, size, salt)
 	if err != nil {
 		return Summary{}, err
 	}
 	for _, s := range sum.Spans {
 		for _, t := range []table{s.locations(b), s.names(b)} {
+			t.buf = sr.block
 			for i := 0; i < t.rows; i += blockRows {
 				if _, err := t.row(i); err != nil {
 					return Summary{}, err
 				}
 			}
+			sr.block = t.buf
 		}
 	}
 	return sum, nil

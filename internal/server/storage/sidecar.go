@@ -1,0 +1,47 @@
+package storage
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/harborline/tideline/internal/server/storage/logfile"
+)
+
+// Open and the scrub read one sidecar after another. With fresh buffers for each they
+// would make garbage as fast as a busy node does, and its heap would grow as large.
+var sidecarReaders = sync.Pool{New: func() any { return new(sidecarReader) }}
+
+type sidecarReader struct {
+	logfile.SidecarReader
+	whole []byte
+}
+
+// summary returns what f's sidecar says. The spans are valid until the reader's next use.
+func (r *sidecarReader) summary(dir directory, f *file) (logfile.Summary, error) {
+	sidecar, size, err := dir.open(f.sidecarName)
+	if err != nil {
+		return logfile.Summary{}, err
+	}
+	defer sidecar.Close()
+	return r.Summary(sidecar, size, f.salt)
+}
+
+// checkSidecar verifies every byte of f's sidecar. It returns the extent that the sidecar
+// gives for f, and the sidecar's own size.
+func checkSidecar(dir directory, f *file) (logfile.Extent, int64, error) {
+	sidecar, size, err := dir.open(f.sidecarName)
+	if err != nil {
+		return logfile.Extent{}, 0, err
+	}
+	defer sidecar.Close()
+	r := sidecarReaders.Get().(*sidecarReader)
+	defer sidecarReaders.Put(r)
+	r.whole = slices.Grow(r.whole[:0], int(size))[:size]
+	if _, err := io.ReadFull(sidecar, r.whole); err != nil {
+		return logfile.Extent{}, 0, err
+	}
+	sum, err := r.Check(bytes.NewReader(r.whole), size, f.salt)
+	return sum.Extent, sum.Size, err
+}
