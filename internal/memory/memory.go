@@ -19,14 +19,18 @@ const (
 	checkEvery = 100 * time.Millisecond
 	// leastGarbage is not worth a collection.
 	leastGarbage = 16 << 20
+	// For startUp, no pages are made ready ahead of use. They are never given back, and
+	// the burst in which a node reads its disk says nothing of the load to come.
+	startUp = 2 * time.Second
 )
 
 // Tune lets room bytes of garbage build up between collections, or as much as is
 // live if that is more, until stop is called. Call it when the process starts. If
 // GOGC or GOMEMLIMIT is set, it only asks for huge pages.
 //
-// Once period has passed since the last collection, room no longer counts. So a
-// process with a light load stays small, and spares itself the cost of fresh pages.
+// Once period has passed since the last collection, room no longer counts, and nor does
+// live memory without pointers, which costs a collection nothing. So a process with a light
+// load stays small, and spares itself the cost of fresh pages.
 //
 // Go begins a collection as late as it can, and then makes whoever allocates help
 // to finish in time. For tens of milliseconds that stalls the very goroutines that
@@ -53,11 +57,12 @@ func Tune(room int, period time.Duration) (stop func()) {
 func collect(room uint64, period time.Duration, pages *reservation, stopping <-chan struct{}) {
 	ticker := time.NewTicker(checkEvery)
 	defer ticker.Stop()
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
-	collected := time.Now()
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	started := time.Now()
+	collected := started
 	for percent, before := 0, uint64(0); ; {
 		metrics.Read(samples)
-		live, used := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+		live, used, scannable := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
 		garbage := max(room, live)
 		// Go's own trigger stays as a backstop, for a burst between two checks. Below
 		// leastLive it reckons as if that much were live.
@@ -68,9 +73,11 @@ func collect(room uint64, period time.Duration, pages *reservation, stopping <-c
 		}
 		// Have the pages ready that the next second will use, as far as the next collection.
 		perSecond := (used - min(before, used)) * uint64(time.Second/checkEvery)
-		pages.touch(min(used+perSecond, (live+garbage)*5/4))
+		if time.Since(started) > startUp {
+			pages.touch(min(used+perSecond, (live+garbage)*5/4))
+		}
 		if time.Since(collected) > period {
-			garbage = max(leastGarbage, live)
+			garbage = max(leastGarbage, min(scannable, live))
 		}
 		if before = used; used > live+garbage {
 			runtime.GC()
