@@ -1,0 +1,78 @@
+# Making old epochs cheap
+
+An independent review founded a cluster with a noisy day's closed epochs: 3,400 in each of 256 shards, or 870,000.
+A planned restart then made appends wait 34 times as long as on a new cluster, and the nodes took 10 times the memory.
+The aim is 1.5 times for each. The review's epochs were empty, and real ones hold records, so storage pays for them too.
+
+All figures here are from a shared machine, and from one run unless two are given.
+
+## Measuring it
+
+`make measure WHAT=epochs` writes three data directories in which each closed epoch has one event, through the exported packages and with no hook in the product.
+It runs `workloads/limits/big-map.json` on that cluster and on a new one at the same time. Then it times a restart, reads every old event back, and checks its epoch.
+Our runs had `GOMAXPROCS=2`.
+
+With the records there, the code as it was **did not start**: after 140 s it had no leader, and each node took a whole core and 1.2 GB.
+The map took 80 MB, and building it by 3,400 commands took two minutes. So the figures from before are for a tenth as many (`-epochs 340`):
+
+| before | new cluster | 87,040 closed epochs |
+| --- | --- | --- |
+| longest wait at the planned restart | 17 ms | 323 ms |
+| p99 of the whole run | 7 ms | 61 ms |
+| memory of three nodes | 460 MB | 1,392 MB |
+| a restart, until every shard is served | 0.2 s | 3.0 s |
+| the map, encoded | 33 kB | 7.9 MB |
+
+A fifth of a node's CPU went on repair asking the disk what each epoch held.
+
+## The catalog
+
+Each (shard, epoch) had an entry in a Go map, a segment, a span and a set of ranges, all with pointers.
+Now each shard has one sorted list of 32-byte entries without pointers. Only an epoch that lies in several spans has a set of ranges.
+A file is also closed once it has 8,192 spans beyond one for each shard. Before, a quiet node could put hundreds of thousands in its active file, whose index is all in memory.
+
+| `BenchmarkOldEpochs`, 870,400 epochs | before | after |
+| --- | --- | --- |
+| memory for each epoch, once written; after a restart | 277; 219 bytes | 37; 35 bytes |
+| `Close` and `Open` | 2.0 s | 0.5 s |
+| one garbage collection | 100 ms | 1.4 ms |
+| `Held` of every epoch | 1.2 s | 0.06 s |
+| the janitor's look for files to drop, at every tick and under the lock that turns share | 13 ms | 0.01 ms |
+
+`BenchmarkSteadyLoad` showed no difference beyond its noise: 0.54 and 0.64 cores before, 0.64 and 0.61 after.
+We considered packing the entries as varints, at about 9 bytes each. It would have made every insertion decode a block, and it turned out not to be needed.
+
+## Small is not enough
+
+We expected a catalog of 30 MB to add about that much to a node. It added 180 MB.
+To see storage's share alone, we ran the measurement with 870,400 epochs in the log and none in the map, and with the load cut to under 30 s.
+
+| | three nodes | a new cluster beside them |
+| --- | --- | --- |
+| the small catalog | 800 MB | 251 MB |
+| tried and undone: tune the heap only after the disk is loaded | 1,047 MB | 244 MB |
+| `Open` and the scrub reuse their buffers | 548 MB | 245 MB |
+| tried again on top of that, and undone: tune the heap later | 579 MB | 237 MB |
+| no pages are made ready in a process's first two seconds | 437 MB | 222 MB |
+| a quiet node's garbage follows only the memory that has pointers | 370 MB | 229 MB |
+| the same, with the workload at its full 190 s | 465 MB | 427 MB |
+
+Package `memory` takes any burst of allocation for a heavy load. It makes pages ready for the next second, and those are never given back.
+Our first guess was that the burst was the loading of the disk. A profile showed a second one: the scrub, which starts two seconds later, allocated 276 bytes for each epoch.
+In the last run, the longest wait at the planned restart was 11 ms against 8, and a restart took 0.6 s against 0.3.
+
+The ratio depends on the length of the run, since a new cluster grows for its first minutes. In the shortest runs it is still 1.6.
+
+## The largest checkpoint
+
+`make measure WHAT=checkpoint` starts three nodes whose one shard has 64,000 registrations and 1.6 million idempotency keys.
+It asks each node for its status every 2 ms. A status is made in a turn, so the longest wait for one is about the longest turn.
+Two runs with `GOMAXPROCS=3`, while checkpoints were encoded and decoded in turns:
+
+| | longest pause of any node | longest append | epoch changes |
+| --- | --- | --- | --- |
+| each node saves it | 41; 39 ms | 33; 50 ms | 0; 0 |
+| a node restarts, and restores it | 162; 190 ms | 154; 135 ms | 1; 1 |
+| a node with an empty disk is sent it | 224; 374 ms | 141; 166 ms | 2; 2 |
+
+Its appends have no keys, so it leaves out the index of keys that a new writer builds at its first look-up. `BenchmarkKeys` gives 13 ms for that, with 710,000 keys.
