@@ -29,6 +29,7 @@ func (m *machine) appendEpochs(epochs int) {
 func liveHeap() float64 {
 	var stats runtime.MemStats
 	runtime.GC()
+	runtime.GC() // What a sync.Pool holds survives one collection.
 	runtime.ReadMemStats(&stats)
 	return float64(stats.HeapAlloc)
 }
@@ -49,13 +50,14 @@ func TestAnOldEpochTakesLittleMemory(t *testing.T) {
 }
 
 func TestTheScrubMakesLittleGarbage(t *testing.T) {
-	const epochs, mostBytesEach = 1000, 120 // The race detector empties pools at random.
+	const epochs, mostBytesEach = 1000, 64
 	m := newMachine(t, onRealDisk, withFullSizeFiles)
 	m.appendEpochs(epochs)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
+	reader := new(fileReader)
 	for _, f := range m.store.records.catalog.list() {
-		m.store.records.scrub(f)
+		m.store.records.scrub(f, reader)
 	}
 	runtime.ReadMemStats(&after)
 	if each := (after.TotalAlloc - before.TotalAlloc) / (manyShards * epochs); each > mostBytesEach {

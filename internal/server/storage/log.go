@@ -142,8 +142,8 @@ func (l *recordLog) load(f *file) error {
 	if err != nil {
 		return err
 	}
-	reader := sidecarReaders.Get().(*sidecarReader)
-	defer sidecarReaders.Put(reader)
+	reader := fileReaders.Get().(*fileReader)
+	defer fileReaders.Put(reader)
 	sum, err := reader.summary(l.dir, f)
 	if err == nil && size < sum.End {
 		err = fmt.Errorf("cut short, from %d bytes to %d", sum.End, size)

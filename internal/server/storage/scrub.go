@@ -26,10 +26,11 @@ func (s *Store) runScrub() {
 				return
 			}
 		}
+		reader := new(fileReader)
 		for _, f := range s.records.catalog.list() {
 			// What was just written would be read back from the page cache.
 			if began.Sub(f.created) >= s.scrubRest && !s.isClosing() {
-				s.records.scrub(f)
+				s.records.scrub(f, reader)
 			}
 		}
 		rest = max(s.scrubRest, scrubRestFactor*time.Since(began))
@@ -43,17 +44,17 @@ func (e *env) paceScrub(n int) bool {
 }
 
 // scrub checks that a file still has the batches that the catalog expects.
-func (l *recordLog) scrub(f *file) {
+func (l *recordLog) scrub(f *file, reader *fileReader) {
 	var want logfile.Extent
 	f.work.Lock()
 	generation, saved := f.generation, f.index == nil
 	l.catalog.inspect(f, func(c *contents) { want = c.Extent })
 	f.work.Unlock()
 
-	err := l.scrubBatches(f, want, saved)
+	err := l.scrubBatches(f, reader, want, saved)
 	if err == nil && saved {
 		var size int64
-		_, size, err = checkSidecar(l.dir, f)
+		_, size, err = reader.checkSidecar(l.dir, f)
 		l.paceScrub(int(size))
 	}
 	if isDamage(err) && !l.isClosing() {
@@ -62,7 +63,7 @@ func (l *recordLog) scrub(f *file) {
 }
 
 // scrubBatches opens the file by name, since a handle would outlive its removal.
-func (l *recordLog) scrubBatches(f *file, want logfile.Extent, whole bool) error {
+func (l *recordLog) scrubBatches(f *file, reader *fileReader, want logfile.Extent, whole bool) error {
 	r, size, err := l.dir.open(f.logName)
 	if err != nil {
 		if want.Intact == 0 {
@@ -74,7 +75,7 @@ func (l *recordLog) scrubBatches(f *file, want logfile.Extent, whole bool) error
 	if !whole {
 		size = min(size, want.End)
 	}
-	return compareExtents(logfile.Scan(pacedReader{r, l.env}, size, f.salt, func(logfile.Batch) {}), want)
+	return compareExtents(reader.Scan(pacedReader{r, l.env}, size, f.salt, func(logfile.Batch) {}), want)
 }
 
 func compareExtents(found, want logfile.Extent) error {

@@ -81,10 +81,11 @@ func verifyFile(dir directory, f *file, visit func(record.ShardID, record.Entry)
 		return err
 	}
 	defer r.Close()
-	found := logfile.Scan(r, size, f.salt, func(b logfile.Batch) {
+	var reader fileReader
+	found := reader.Scan(r, size, f.salt, func(b logfile.Batch) {
 		b.Walk(func(shard record.ShardID, e record.Entry, _ int64) { visit(shard, e) })
 	})
-	switch indexed, _, err := checkSidecar(dir, f); {
+	switch indexed, _, err := reader.checkSidecar(dir, f); {
 	case errors.Is(err, fs.ErrNotExist):
 		return compareExtents(found, logfile.Extent{End: found.End, Intact: found.End})
 	case err != nil:

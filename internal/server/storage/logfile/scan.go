@@ -5,7 +5,6 @@ import (
 	"io"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -31,9 +30,16 @@ func (e *Extent) add(b Batch) { *e = Extent{b.End(), e.Intact + int64(len(b.Byte
 // Whatever is torn, damaged or unreadable is passed over. A batch's bytes are
 // valid only during its visit.
 func Scan(r io.ReaderAt, size int64, salt uint64, visit func(Batch)) Extent {
+	return new(Scanner).Scan(r, size, salt, visit)
+}
+
+// A Scanner keeps its buffer from one file to the next. The zero Scanner is ready to use.
+type Scanner struct{ window window }
+
+// Scan is like the function of that name.
+func (s *Scanner) Scan(r io.ReaderAt, size int64, salt uint64, visit func(Batch)) Extent {
 	var found Extent
-	w := windows.Get().(*window)
-	defer windows.Put(w)
+	w := &s.window
 	*w = window{r: r, size: min(size, math.MaxUint32), buf: w.buf[:0]}
 	for pos := int64(0); pos+headerBytes+sumBytes <= w.size; {
 		b, ok := w.batchAt(pos, salt)
@@ -47,8 +53,6 @@ func Scan(r io.ReaderAt, size int64, salt uint64, visit func(Batch)) Extent {
 	}
 	return found
 }
-
-var windows = sync.Pool{New: func() any { return new(window) }}
 
 // A window buffers the part of a file that a scan has reached.
 type window struct {

@@ -9,17 +9,19 @@ import (
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
-// Open and the scrub read one sidecar after another. With fresh buffers for each they
-// would make garbage as fast as a busy node does, and its heap would grow as large.
-var sidecarReaders = sync.Pool{New: func() any { return new(sidecarReader) }}
-
-type sidecarReader struct {
+// A fileReader has the buffers for reading one file after another. With fresh ones for each, Open
+// and the scrub would make garbage as fast as a busy node does, and its heap would grow as large.
+type fileReader struct {
+	logfile.Scanner
 	logfile.SidecarReader
 	whole []byte
 }
 
+// fileReaders serves Open, which loads several files at a time.
+var fileReaders = sync.Pool{New: func() any { return new(fileReader) }}
+
 // summary returns what f's sidecar says. The spans are valid until the reader's next use.
-func (r *sidecarReader) summary(dir directory, f *file) (logfile.Summary, error) {
+func (r *fileReader) summary(dir directory, f *file) (logfile.Summary, error) {
 	sidecar, size, err := dir.open(f.sidecarName)
 	if err != nil {
 		return logfile.Summary{}, err
@@ -30,14 +32,12 @@ func (r *sidecarReader) summary(dir directory, f *file) (logfile.Summary, error)
 
 // checkSidecar verifies every byte of f's sidecar. It returns the extent that the sidecar
 // gives for f, and the sidecar's own size.
-func checkSidecar(dir directory, f *file) (logfile.Extent, int64, error) {
+func (r *fileReader) checkSidecar(dir directory, f *file) (logfile.Extent, int64, error) {
 	sidecar, size, err := dir.open(f.sidecarName)
 	if err != nil {
 		return logfile.Extent{}, 0, err
 	}
 	defer sidecar.Close()
-	r := sidecarReaders.Get().(*sidecarReader)
-	defer sidecarReaders.Put(r)
 	r.whole = slices.Grow(r.whole[:0], int(size))[:size]
 	if _, err := io.ReadFull(sidecar, r.whole); err != nil {
 		return logfile.Extent{}, 0, err
