@@ -75,4 +75,8 @@ Two runs with `GOMAXPROCS=3`, while checkpoints were encoded and decoded in turn
 | a node restarts, and restores it | 162; 190 ms | 154; 135 ms | 1; 1 |
 | a node with an empty disk is sent it | 224; 374 ms | 141; 166 ms | 2; 2 |
 
+The checkpoint takes 52 MB. These figures are noisy: over five more runs, saving paused a node for 34 to 180 ms, and the empty node paused for 99 to 812 ms.
+The worst of those came after we had stopped making pages ready at the start, so we ran three pairs side by side.
+The empty node paused for 651, 164 and 98 ms with that change, and for 124, 274 and 520 ms without it, which shows no effect.
+
 Its appends have no keys, so it leaves out the index of keys that a new writer builds at its first look-up. `BenchmarkKeys` gives 13 ms for that, with 710,000 keys.
