@@ -36,7 +36,7 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"keep-for-follower", "packet loss leaves followers behind, which costs an epoch each time",
 		story("TestPacketLossEverywhereMovesNothingOnceItIsKnown"), []Edit{
-			{"protocol/shardlog/window.go", "&& s.followerNeedsWindow()", "&& false"},
+			{"protocol/shardlog/window.go", "&& s.keepForFollower()", "&& false"},
 		}},
 	{"give-way-for", "two full disks leave the epoch store without a leader",
 		story("TestVotersThatGiveWayStandIfNobodyElseCanWin"), []Edit{
@@ -52,7 +52,7 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"two-others-suspect", "a failover waits for the longest timeout among the followers",
 		story("TestAPatientFollowerTakesTheWordOfTwoOthers"), []Edit{
-			{"protocol/detector/detector.go", "d.accusers(id, unheard) >= 2", "false"},
+			{"protocol/detector/detector.go", "d.accusers(id) >= 2", "false"},
 		}},
 
 	// Finding a slow node.
@@ -78,75 +78,47 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"most-witnesses", "two slow links cost a healthy node its work",
 		story("TestANodeThatOnlyAFewPartnersFindSlowKeepsItsWork"), []Edit{
-			{"protocol/detector/verdicts.go", "return 2*accusers > witnesses", "return true"},
+			{"protocol/health/health.go", "return 2*accusers > v.Count(", "return 0 <= v.Count("},
 		}},
-	{"test-sync-when-behind", "when all disks are slow, the busy ones are blamed",
+	{"test-syncs", "when all disks are slow, the busy ones are blamed",
 		story("TestTheOnlyBusyDisksAreNotBlamedWhenAllAreSlow"), []Edit{
-			{"protocol/detector/pings.go", " || s.work.lag.Behind()", ""},
-		}},
-	{"test-sync-on-probation", "a slow disk serves its probation by being idle, and gets work",
-		story("TestANodeThatReturnsWithASlowDiskIsGivenNoWork"), []Edit{
-			{"protocol/detector/pings.go", " || s.Record.OnProbation()", ""},
+			{"protocol/detector/detector.go", "d.testDisk(now)", ""},
 		}},
 
 	// Giving work back.
 	{"probation-doubles", "a flapping node gets its shards back every time",
 		story("TestAFlappingNodeSoonGetsNoMoreWork/five_nodes"), []Edit{
-			{"protocol/health/probation.go", "timing.Probation<<r.strikes", "timing.Probation"},
+			{"protocol/placement/backoff.go", " << max(b.strikes-1, 0)", ""},
 		}},
-	{"forgiveness", "rare faults add up to the longest probation",
-		healthTest("TestProbation"), []Edit{
-			{"protocol/health/probation.go", "r.strikes, r.clean = r.strikes-1, 0", ""},
+	{"budget", "so many nodes are relieved that the rest can't carry the work",
+		story("TestOnlyTheSlowestOfTwoSlowNodesIsRelieved"), []Edit{
+			{"protocol/health/health.go", "max(v.Budget()-out, 0)", "len(v.Members)+0*out"},
 		}},
-	{"ramp", "a node that may still be unwell gets all its shards at once",
-		story("TestALimpingNodeIsRelievedAndEarnsItsWorkBack/slow_disk"), []Edit{
-			{"protocol/health/probation.go", "case r.strikes == 0:", "case true:"},
-		}},
-	{"stops-count", "a node that is restarted in a loop gets its shards back every time",
-		healthTest("TestProbation"), []Edit{
-			{"protocol/health/probation.go", "if r.stopped {", "if false {"},
-		}},
-	{"flapping", "on three nodes, each fault of a flapping node costs every shard two epochs",
-		story("TestAFlappingNodeSoonGetsNoMoreWork/three_nodes"), []Edit{
-			{"protocol/placement/replicas.go", "if n.Flapping &&", "if false &&"},
-		}},
-	{"allowance", "so many nodes are relieved that the rest can't carry the work",
-		healthTest("TestJudge"), []Edit{
-			{"protocol/health/health.go", "if allowance > 0 {", "if true {"},
-		}},
-	{"allowance-order", "a slow node keeps its work while well ones serve their probation",
-		healthTest("TestJudge"), []Edit{
-			{"protocol/health/health.go", "return aboveAnyStrikes\n", "return 0\n"},
-		}},
-	{"resting-keeps-its-claim", "a shard that slows its writer is passed round every second, with all the others",
-		story("TestAShardThatSlowsItsWriterIsNotPassedRoundForEver"), []Edit{
-			{"protocol/health/health.go", "v.Relieved || n.Verdict.Resting", "v.Relieved"},
+	{"slow-moves-back-off", "a shard that slows its writer is passed round for ever",
+		story("TestAShardThatSlowsItsWriterComesToRest"), []Edit{
+			{"protocol/placement/review.go", " && s.Backoff.over(c.Now)", ""},
 		}},
 
 	// Acting on a verdict.
 	{"limping-leader-gives-way", "a limping node goes on leading the epoch store, and voting",
-		story("TestALimpingNodeIsRelievedAndEarnsItsWorkBack/slow_disk"), []Edit{
-			{"protocol/epochstore/lead.go", "return s.detector.Limping(id) || ", "return "},
+		story("TestALimpingNodeLosesOnlyWhatItMust/slow_disk"), []Edit{
+			{"protocol/epochstore/lead.go", "(m.Reachable && (m.Relieved || isSlowToSync(m))) || ", ""},
 		}},
 	{"stopping-leader-gives-way", "the election comes only after the leader has gone",
 		story("TestAStoppingLeaderGivesWayBeforeItsShardsMove"), []Edit{
-			{"protocol/epochstore/lead.go", " || s.detector.Health(id).Leaving", ""},
+			{"protocol/epochstore/lead.go", " || m.Said.Leaving", ""},
 		}},
 	{"limping-voter-replaced", "every close would wait for a limping voter if a second one failed",
-		story("TestALimpingNodeIsRelievedAndEarnsItsWorkBack/slow_disk"), []Edit{
-			{"protocol/epochstore/members.go", "limping := s.detector.Limping(v.ID) &&", "limping := false &&"},
+		story("TestALimpingNodeLosesOnlyWhatItMust/slow_disk"), []Edit{
+			{"protocol/epochstore/members.go", "return limping &&", "return false && limping &&"},
 		}},
 	{"slow-zone-keeps-vote", "a distant zone loses its vote, so the loss of another zone stops the epoch store",
 		story("TestADistantZoneKeepsItsCopiesAndItsVote"), []Edit{
-			{"protocol/epochstore/members.go", " && !s.keepsVoteForZone(v)", ""},
+			{"protocol/epochstore/members.go", " && !s.keepsVoteForZone(voter)", ""},
 		}},
 	{"slow-zone-keeps-copies", "a distant zone loses its copies, so the loss of another zone stops shards",
 		story("TestADistantZoneKeepsItsCopiesAndItsVote"), []Edit{
-			{"protocol/placement/replicas.go", "return len(chosen) == 2 &&", "return false &&"},
-		}},
-	{"keep-from-slow-home", "nodes that disagree about a slow one pass its shards round for ever",
-		story("TestNodesThatDisagreeAboutASlowOneDoNotPassItsShardsRound"), []Edit{
-			{"protocol/placement/review.go", " && !c.keepsFromSlowHome(s, next)", ""},
+			{"protocol/placement/replicas.go", "prefer(a.addsZone, b.addsZone),", "prefer(!a.IsSlow(), !b.IsSlow()), prefer(a.addsZone, b.addsZone),"},
 		}},
 	{"press-new-leader", "a close that died with the leader waits for a timer",
 		story("TestACloseThatDiedWithTheLeaderIsProposedToTheNextAtOnce"), []Edit{
@@ -158,7 +130,7 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"limping-source-last", "repair and catching up wait for a slow disk, though others have the records",
 		story("TestAStandInDoesNotWaitForALimpingSource"), []Edit{
-			{"protocol/shardlog/fetch.go", "limping := s.log.detector.Limping", "limping := func(shardmap.NodeID) bool { return false }"},
+			{"protocol/shardlog/fetch.go", ".Fault != health.None", ".Fault != health.None && false"},
 		}},
 
 	// Placing writers by load.
@@ -176,6 +148,6 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"no-balancing-in-overload", "writers are moved when no node has room for them",
 		story("TestAnOverloadedClusterIsNotBalanced"), []Edit{
-			{"protocol/detector/verdicts.go", "return 2*late > partners", "return false"},
+			{"protocol/placement/balance.go", " || overloaded", ""},
 		}},
 }

@@ -13,11 +13,11 @@ var protocolHeuristics = []Heuristic{
 		}},
 	{"replace-after", "working shards are sealed to replace a follower while others still lack a writer",
 		story("TestShardsGetWritersBeforeAnyFollowerIsReplaced"), []Edit{
-			{"protocol/placement/review.go", "Reason: later, Wait: timing.ReplaceAfter", "Reason: later"},
+			{"protocol/placement/replicas.go", "case s.follower(m).IdleFor < c.replaceAfter():", "case false:"},
 		}},
 	{"handover-after", "a returning node writes before clients have connected to it",
 		story("TestClientsAreConnectedToAReturningNodeBeforeItWrites"), []Edit{
-			{"protocol/placement/review.go", "Wait: timing.HandoverAfter", "Wait: 0"},
+			{"protocol/placement/review.go", "change.Wait = timing.HandoverAfter", ""},
 		}},
 	{"next-home-after", "all three homes open a shard's first epoch, and it has to move",
 		story("TestEachShardsFirstEpochIsOpenedOnceByItsFirstHome"), []Edit{
@@ -104,7 +104,7 @@ var protocolHeuristics = []Heuristic{
 		}},
 	{"replace-voter-after", "a voter loses its vote to a pause of one second",
 		story("TestAVoterKeepsItsVoteThroughAShortPause"), []Edit{
-			{"protocol/epochstore/members.go", "s.detector.Silence(v.ID) > timing.ReplaceVoterAfter && ", ""},
+			{"protocol/epochstore/members.go", "voter.Silence > timing.ReplaceVoterAfter", "true"},
 		}},
 	{"wait-for-raft", "nodes ask for whole maps that Raft is about to bring",
 		story("TestANodeDoesNotAskForMapsThatRaftIsBringing"), []Edit{
@@ -120,7 +120,7 @@ var protocolHeuristics = []Heuristic{
 		}},
 	{"help-replace-voter", "a voter that stops beside a dead one takes the quorum with it",
 		story("TestAStoppingVoterWaitsUntilADeadOneIsReplaced"), []Edit{
-			{"protocol/node/leave.go", "&& n.store.NeededToReplaceVoter()", "&& false"},
+			{"protocol/node/leave.go", "n.store.NeededToReplaceVoter() || ", ""},
 		}},
 	{"help-drop-replica", "a clean restart beside a dead node leaves shards waiting for the dead one",
 		story("TestTwoNodesRestartInTurnBesideADeadThird"), []Edit{
