@@ -195,3 +195,38 @@ These are sound:
 | 2118f10: `TestSmallRepairsShareAFileUnlessAnotherLiesBetweenThem` | The rule changed on purpose, and the counts are still exact. The old counts protected history, which the new property test checks directly. It passes 600 seeds. |
 | 2118f10: storage tests begin with the disk's clock at 48 hours | The clock now starts at 0, where every age would be cut to nothing. No limit changed. |
 | be31652: `TestStuckShardsLeaveRoomForTheOthers` | Stricter: the same two cases, a third, and an append that is too large for the shard's own reserve. |
+
+## After health came to move writers, and not copies
+
+An independent review read every change that "a reaction that is never worse than the fault" made to an existing test. Counts are of story seeds, before and after that change.
+
+**The stories that now seal an epoch still reach their states.** Five rules of the restart check were broken in turn, under the 15 stories that use `closeWithout` or a wiped voter, with 10 seeds each.
+The same stories caught each break as before. Mutants 8b, 8f and 8k, and a leader that commits behind a promotion, fail them on every seed. Mutant 8c fails two on every seed, and four others on some.
+No rule of a rebuild was broken on purpose. `closeWithout` now requires that the isolated node doesn't know of the close, which the rebuild's stories had only assumed.
+
+These were too loose or wrong, and have been mended:
+
+| change | verdict |
+| --- | --- |
+| `TestALimpingNodeLosesOnlyWhatItMust` looks at replicas after 6 s instead of 3 | Right for a stuck disk, which now keeps its place for a while. **Too loose for a full one,** which must go at once. That has 3 s again. The check of the ramp went with the ramp. |
+| `TestOneLateNodeMakesTheClusterPatientForAWhile` times a crash, instead of wanting an 85 ms stall to depose the writer | The old check was wrong for a writer that has stalled before, but **130 ms would pass a timeout that had doubled for good.** The old check is back, on the next writer. The 130 ms also fails 2 of 20 seeds by under a millisecond, and was left as it is. |
+| `TestRecoveryDoesNotWaitForAWriterThatHangs` no longer wants an epoch of two replicas | Right, but **no story was left that wanted one.** `TestTwoNodesRestartInTurnBesideADeadThird` now does. |
+| `TestAFarewellHasOneKeeper` was not changed | It should have been: it waits for an isolated follower to be dropped, and **timed out on 10 of 30 seeds,** against none before. It now seals the epoch, and passes all 30. Mutant 8g fails it on 16, against 17 before. |
+
+These are sound, by reading:
+
+| change | verdict |
+| --- | --- |
+| Three stories wait `ReplaceAfter` longer, and one waits until the old writer is no replica | The behaviour changed on purpose, and they assert the same. The last, `TestAWriterCannotReviveAnEpochThatTheMapHasForgotten`, now fails on 1 of 20 seeds because it doesn't reach its branch. That was not traced. |
+| `TestOfThreeNodesASlowOneStaysAFollowerAndAFullOneDoesNot` throttles a node, instead of slowing its disk | One slow disk now moves nothing. The counts are the same. |
+| `TestADistantZoneKeepsItsCopiesAndItsVote` wants one of two nodes without writers | The budget is one, and the count is exact. |
+| `TestANodeThatIsStillMarkedAwayHasABacklog` drops the node's heartbeats | A node is now marked back at once, so the state has to be held. It also checks that the node knows it is away. |
+| `RepairShards` replaces `RepairBacklog` in waits and checks | It counts every shard that the old number did, and is what still counts a missing checkpoint. |
+| `TestReview`, `TestSuccessors`, `TestJudge`, and `TestBackoff` for `TestProbation` | The rules changed on purpose, and answers are still exact. Two rows had no successor: a writer on probation keeps its shard, and a probation has a limit. A clean stop is now a strike, so shards go home 7 to 19 s after a rolling restart's step, instead of 5. |
+
+Two show faults of the system, not of the tests:
+
+| change | verdict |
+| --- | --- |
+| `TestANodeThatReturnsWithASlowDiskIsGivenNoWork` was deleted | Right for a disk that is only slow. But one whose syncs take seconds also passed for fast once it was idle, and was given shards again and again. `TestADiskWhoseSyncsTakeSecondsStaysOutOfEveryShard` takes its place. |
+| `TestASecondVoterMayCrashAFewSecondsAfterTheFirst` was not changed | It **failed on 12 of 20 seeds,** against none before, since a dead follower kept its place for the whole 3 s. `TestASecondNodeMayCrashThreeSecondsAfterTheFirst` has enough shards to show that with the default seed. |

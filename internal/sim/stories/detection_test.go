@@ -37,6 +37,8 @@ func TestOneLateNodeMakesTheClusterPatientForAWhile(t *testing.T) {
 	s.Run(time.Minute)
 	took := s.failoverTakes()
 	s.expect(took < 130*time.Millisecond, "the delays were never forgotten: a failover took %v", took)
+	s.Run(10 * time.Second)
+	s.expect(s.hiccup(), "the delays were never forgotten: a writer that had not stalled before was waited for")
 }
 
 func TestAFalseAlarmLengthensThatNodesTimeoutOnly(t *testing.T) {

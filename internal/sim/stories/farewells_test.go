@@ -96,7 +96,7 @@ func TestTwoNodesRestartInTurnBesideADeadThird(t *testing.T) {
 					s.appendEverywhere()
 					s.until(func() bool { return n.Status().Ready })
 				}
-				s.expectReached(tally.FarewellInherited)
+				s.expectReached(tally.FarewellInherited, tally.TwoReplicas)
 			})
 		}
 	}
@@ -177,8 +177,8 @@ func TestAFarewellHasOneKeeper(t *testing.T) {
 
 	s.Isolate(third)
 	stopped.Start()
-	s.until(func() bool { return slices.Contains(s.Replicas(0), stopped) && !slices.Contains(s.Replicas(0), third) })
-	s.save("without the third")
+	s.until(func() bool { return slices.Contains(s.Replicas(0), stopped) })
+	s.commitWithout(third, "without the third")
 	s.expectWaitAfterRollback(stopped, old, keeper)
 	s.end("without the third")
 }

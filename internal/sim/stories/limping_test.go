@@ -73,6 +73,8 @@ func TestALimpingNodeLosesOnlyWhatItMust(t *testing.T) {
 	for name, fault := range map[string]struct {
 		strike                 func(*story, *sim.Node) (heal func())
 		keepsWriters, keepsAll bool
+		// grace is how much longer than its writers it may keep its other replicas.
+		grace time.Duration
 	}{
 		"short of CPU": {
 			strike:   func(s *story, n *sim.Node) func() { return s.throttle(n, 90*time.Millisecond, 100*time.Millisecond) },
@@ -82,7 +84,7 @@ func TestALimpingNodeLosesOnlyWhatItMust(t *testing.T) {
 			strike:       func(_ *story, n *sim.Node) func() { n.SlowDisk(160 * time.Millisecond); return n.ResumeDisk },
 			keepsWriters: true, keepsAll: true,
 		},
-		"stuck disk": {strike: func(_ *story, n *sim.Node) func() { n.StallDisk(); return n.ResumeDisk }},
+		"stuck disk": {strike: func(_ *story, n *sim.Node) func() { n.StallDisk(); return n.ResumeDisk }, grace: 3 * time.Second},
 		"full disk":  {strike: func(_ *story, n *sim.Node) func() { n.FillDisk(); return n.ResumeDisk }},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -96,7 +98,7 @@ func TestALimpingNodeLosesOnlyWhatItMust(t *testing.T) {
 			writes, _ := s.roles(n)
 			s.expect(writes == map[bool]int{true: wrote}[fault.keepsWriters], "%v writes %d shards", n, writes)
 			s.expect(longestWait() < time.Second, "an append waited for a second")
-			s.Run(timing.ReplaceAfter)
+			s.Run(fault.grace)
 			_, serves := s.roles(n)
 			s.expect(serves == map[bool]int{true: served}[fault.keepsAll], "%v serves %d shards", n, serves)
 

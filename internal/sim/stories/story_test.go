@@ -141,6 +141,7 @@ func (s *story) closeWithout(stale *sim.Node) {
 	s.Isolate(stale)
 	s.Seal(0)
 	s.untilClosed(epoch)
+	s.expect(stale.Map().Shards[0].Open().Epoch <= epoch, "%v knows of the close", stale)
 }
 
 // untilTrimmed waits until the records of shard 0 so far are gone from every node's log.
