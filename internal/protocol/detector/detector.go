@@ -167,6 +167,9 @@ func (d *Detector) NoteSync(began time.Duration) {
 	if began >= d.syncedAt {
 		d.syncedAt = d.host.Now()
 		d.load.NoteSync(d.syncedAt - began)
+		if d.own.Health.Stuck {
+			d.load.NoteStuck(d.syncedAt - began)
+		}
 	}
 }
 
@@ -176,7 +179,7 @@ func (d *Detector) testDisk(now time.Duration) {
 	if d.testingDisk || now-d.syncedAt < timing.Sweep {
 		return
 	}
-	if !d.View().Any(func(m *health.Member) bool { return m.Fault == health.SlowDisk }) {
+	if !d.View().Any(func(m *health.Member) bool { return m.Fault == health.SlowDisk || m.Fault == health.Stuck }) {
 		return
 	}
 	d.testingDisk = true
@@ -188,7 +191,7 @@ func (d *Detector) testDisk(now time.Duration) {
 
 func (d *Detector) longestPatience() (longest time.Duration) {
 	for _, member := range d.host.Map.Members {
-		longest = max(longest, time.Duration(d.state(member.ID).patience))
+		longest = max(longest, d.state(member.ID).patience.WithoutRoom())
 	}
 	return longest
 }
@@ -235,7 +238,7 @@ func (d *Detector) overdue(id shardmap.NodeID, allowed time.Duration) bool {
 	if silence > d.Suspicion && d.accusers(id) >= 2 {
 		return true // Those two are taking over already. This node's shards need not wait for a longer timeout.
 	}
-	allowed = max(allowed, time.Duration(s.patience))
+	allowed = max(allowed, s.patience.WithRoom())
 	return silence > allowed || d.clock-s.beatAt > allowed+timing.SilentLane
 }
 

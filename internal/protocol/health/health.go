@@ -31,7 +31,7 @@ const (
 	None Fault = iota
 	// Silent nodes are not heard by at least two others.
 	Silent
-	// Stuck and Full are what a node says of its own disk.
+	// Stuck and Full are what a node says of its own disk. One that is far too slow is as good as stuck.
 	Stuck
 	Full
 	// Slow nodes are late with the work of most of their partners.
@@ -82,10 +82,14 @@ func (v *View) faultOf(m *Member, partners func(shardmap.NodeID) map[shardmap.No
 	if v.isSlow(m, partners) {
 		return Slow
 	}
-	if m.Reachable && v.hasSlowDisk(m, last.Member(m.ID).Fault == SlowDisk) {
-		return SlowDisk
+	was := last.Member(m.ID).Fault
+	switch {
+	case !m.Reachable || !v.hasSlowDisk(m, was == SlowDisk || was == Stuck):
+		return None
+	case isOver(m.Syncing, timing.UselessSync, was == Stuck):
+		return Stuck
 	}
-	return None
+	return SlowDisk
 }
 
 // isSlow reports whether most of a member's partners, and at least two, find it slow.

@@ -93,8 +93,12 @@ func TestPatience(t *testing.T) {
 	for silence, want := range map[time.Duration]time.Duration{40 * ms: 0, 100 * ms: 125 * ms, 320 * ms: 360 * ms, time.Second: 0} {
 		var p Patience
 		p.Learn(silence, 60*ms)
-		if time.Duration(p) != want {
-			t.Errorf("a silence of %v teaches %v, want %v", silence, time.Duration(p), want)
+		if p.WithoutRoom() != want || p.WithRoom() != 0 {
+			t.Errorf("a silence of %v teaches %+v, want %v where there is no room", silence, p, want)
+		}
+		p.Learn(silence, 60*ms)
+		if p.WithRoom() != want {
+			t.Errorf("two silences of %v teach %v, want %v", silence, p.WithRoom(), want)
 		}
 	}
 }

@@ -9,6 +9,9 @@ import (
 // fullUse is the share of its time that a node can spend in turns before work queues up.
 const fullUse = 0.8
 
+// syncWeight is about how many syncs their mean time is taken over.
+const syncWeight = 16
+
 // A Load follows how hard this node is working. The machine's use of CPU would mislead,
 // since a node can't see how much of that it may have. So it measures its own turns: how
 // much of the time they take, and how long work waits for them.
@@ -39,10 +42,12 @@ func (l *Load) Use() float64 { return l.use }
 // NoteSync takes how long a sync took. One that was much slower than those before counts
 // for less, since a stall of the whole node looks the same.
 func (l *Load) NoteSync(took time.Duration) {
-	const weight = 16
 	took = max(took-2*l.queueing, 0) // It waited for a turn at each end.
-	l.syncing += (min(took, 2*l.syncing+timing.SlowDiskMargin) - l.syncing) / weight
+	l.syncing += (min(took, 2*l.syncing+timing.SlowDiskMargin) - l.syncing) / syncWeight
 }
+
+// NoteStuck takes how long a sync took during which the node ran, and said that its disk was stuck.
+func (l *Load) NoteStuck(took time.Duration) { l.syncing = max(l.syncing, took/syncWeight) }
 
 // Syncing returns the mean time that a sync takes.
 func (l *Load) Syncing() time.Duration { return l.syncing }

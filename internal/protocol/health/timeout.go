@@ -45,18 +45,35 @@ func Timeout(least time.Duration, jitters []Jitter) time.Duration {
 // a stall. Any longer one is an outage, which no timeout should wait for.
 const longestStall = 6
 
-// Patience is how long one node may be silent because it has stalled before. A node that
-// has never done so keeps the least timeout.
-type Patience time.Duration
+// Patience is how long one node may be silent because it has stalled before.
+type Patience struct {
+	// longest is a little more than its longest recent stall.
+	longest time.Duration
+	// recurs is set if the last stall came before an earlier one had faded.
+	recurs bool
+}
 
 // Learn takes a silence after which the node was heard again, under the same boot.
 func (p *Patience) Learn(silence, least time.Duration) {
 	if silence > least && silence <= longestStall*least {
-		*p = max(*p, Patience(min(silence+silence/4, longestStall*least)))
+		p.recurs = p.longest > least
+		p.longest = max(p.longest, min(silence+silence/4, longestStall*least))
 	}
 }
 
 // Fade lets time pass.
 func (p *Patience) Fade(step time.Duration) {
-	*p -= Patience(float64(*p) * float64(step) / float64(timing.StallMemory))
+	p.longest -= time.Duration(float64(p.longest) * float64(step) / float64(timing.StallMemory))
+}
+
+// WithoutRoom returns the patience where a false alarm would overload the other nodes.
+func (p *Patience) WithoutRoom() time.Duration { return p.longest }
+
+// WithRoom returns the patience where a false alarm is cheap. A single stall then doesn't
+// slow the node's real failover.
+func (p *Patience) WithRoom() time.Duration {
+	if !p.recurs {
+		return 0
+	}
+	return p.longest
 }

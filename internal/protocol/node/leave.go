@@ -38,6 +38,6 @@ func (n *Node) continueLeaving(now time.Duration) {
 // shards run on itself and the one other node that is left. That node alone can end an
 // epoch of two replicas, so this one's restart then costs no wait for the absent third.
 func (n *Node) neededToDropAbsentReplica() bool {
-	others := n.detector.View().Count(func(m *health.Member) bool { return m.Usable && m.ID != n.host.ID() })
+	others := n.detector.View().Count(func(m *health.Member) bool { return m.Usable && m.Fault != health.Stuck && m.ID != n.host.ID() })
 	return others == 1 && n.log.SharesEpochWithAbsentNode()
 }

@@ -19,6 +19,8 @@ type Backoff struct {
 	// struckAt is when the last strike was, and away is set until the shard has moved back.
 	struckAt time.Duration
 	away     bool
+	// slowed is set if the last strike was for a slow writer.
+	slowed bool
 }
 
 // Note takes the reason for which an epoch has just begun.
@@ -31,6 +33,7 @@ func (b *Backoff) Note(reason shardmap.Reason, now time.Duration) {
 		// One fault can take several changes, but slowness can drive a shard on and on.
 		if (!b.away || reason == shardmap.WriterSlow) && b.over(now) {
 			b.strike(now)
+			b.slowed = reason == shardmap.WriterSlow
 		}
 		// A follower that was left behind often keeps its place, so that is a return too.
 		b.away = reason != shardmap.FollowerLeftBehind
@@ -46,7 +49,10 @@ func (b *Backoff) strike(now time.Duration) {
 	}
 }
 
-func (b Backoff) probation() time.Duration { return timing.Probation << max(b.strikes-1, 0) }
+func (b Backoff) probation() time.Duration { return b.doubled(timing.Probation) }
+
+// doubled doubles d for each strike after the first.
+func (b Backoff) doubled(d time.Duration) time.Duration { return d << max(b.strikes-1, 0) }
 
 // over reports whether a whole probation has passed since the last strike.
 func (b Backoff) over(now time.Duration) bool {
@@ -56,8 +62,10 @@ func (b Backoff) over(now time.Duration) bool {
 // ProbationLeft returns how much longer a member must be well before it may be given a
 // role in the shard that another node is filling.
 //
-// A member on probation is idle, so it needs a place in the budget. It loses that to any
-// member that has had trouble since, and when the others have no CPU to spare without it.
+// A member on probation is idle, so that is cut short when the others have no CPU to spare
+// without it, or another has had trouble since and needs its place in the budget. In the
+// second case what is left after an outage still doubles, or the member would flap for as long
+// as the other was out.
 func (c *Cluster) ProbationLeft(s Shard, m *health.Member) time.Duration {
 	probation := s.Backoff.probation()
 	left := max(probation-m.WellFor, s.Backoff.struckAt+probation-c.Now)
@@ -68,8 +76,11 @@ func (c *Cluster) ProbationLeft(s Shard, m *health.Member) time.Duration {
 		troubled := other.State == shardmap.Active && other.WellFor < min(m.WellFor, probation)
 		return other != m && (troubled || other.State == shardmap.Draining)
 	})
-	if needier >= c.Budget() || c.Busy() {
+	switch {
+	case c.Busy(), needier >= c.Budget() && s.Backoff.slowed:
 		return max(timing.ShortestProbation-m.WellFor, 0)
+	case needier >= c.Budget():
+		return max(s.Backoff.doubled(timing.ShortestProbation)-m.WellFor, 0)
 	}
 	return left
 }

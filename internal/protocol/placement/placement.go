@@ -55,7 +55,7 @@ type Follower struct {
 	Stalled bool
 	// LeftBehind is set if it lacks records that the writer no longer has in memory.
 	LeftBehind bool
-	// Idle is set if it is not taking records, for any reason, and IdleFor is since how long.
+	// Idle is set if it is not taking records, for any reason, and IdleFor is for how long lately.
 	Idle    bool
 	IdleFor time.Duration
 }

@@ -93,7 +93,7 @@ func fitnessToCommit(s Shard, m *health.Member, linked bool) fitness {
 // fitnessAsThird judges a member as the second follower. Commits don't wait for that one,
 // and most absences are short, so a replica that is out of reach or stuck keeps its place.
 func (c *Cluster) fitnessAsThird(s Shard, m *health.Member, linked bool) fitness {
-	if linked && m.Usable && !s.follower(m).Stalled {
+	if linked && m.Usable && m.Fault != health.Stuck && !s.follower(m).Stalled {
 		return fit
 	}
 	// A restart leaves only one replica that can speak for its disk. That one can end an
@@ -148,7 +148,7 @@ func (c *Cluster) isTooSlow(s Shard, m *health.Member) bool {
 	}
 	var lastinglySlow int
 	for _, r := range s.Open().Replicas {
-		if replica := c.Member(r.Node); replica.IsSlow() && replica.FaultFor > timing.ReplaceAfter {
+		if replica := c.Member(r.Node); replica.IsSlow() && replica.FaultFor > timing.ReplaceSlowAfter {
 			lastinglySlow++
 		}
 	}

@@ -109,6 +109,9 @@ func (c *Cluster) reviewAsWriter(s Shard) Change {
 		// A follower takes over, if one can. This is for when neither does.
 		return Change{Reason: writerFaults[self.Fault], Wait: shardmap.Copies * timing.Stagger}
 	}
+	if heir := c.heirOfBlockedWriter(s, self); heir != 0 {
+		return Change{Reason: shardmap.WriterSlow, Writer: heir}
+	}
 	want := c.replicas(s, self)
 	if len(want) < 2 {
 		return Change{}
@@ -137,6 +140,20 @@ func (c *Cluster) reviewAsWriter(s Shard) Change {
 		change.Wait = timing.HandoverAfter
 	}
 	return change
+}
+
+// heirOfBlockedWriter returns the follower that should take over if nothing is committed and
+// the others find this node slow, or 0. Other followers would then do no better, so this is an escape.
+func (c *Cluster) heirOfBlockedWriter(s Shard, self *health.Member) shardmap.NodeID {
+	if self.Fault != health.Slow || s.canCommit() {
+		return 0
+	}
+	for i, r := range s.Open().Replicas[1:] {
+		if m := c.Member(r.Node); s.Followers[i].Stalled && mayWrite(m) && m.Fault == health.None {
+			return m.ID
+		}
+	}
+	return 0
 }
 
 // reviewAsStopping hands the shard to a follower. If none is taking records, it first finds one that does.

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -114,6 +115,7 @@ func TestReview(t *testing.T) {
 		{"a writer with a slow disk stays", situation{self: 2, nodes: "k...", replicas: "123"}, Change{}},
 		{"a full writer", situation{self: 2, nodes: "f...", replicas: "123"}, Change{Reason: shardmap.WriterDiskFull}},
 		{"whose followers are full too", situation{self: 1, nodes: "fff..", replicas: "123"}, Change{Reason: shardmap.WriterDiskFull, Wait: 3 * timing.Stagger}},
+		{"a writer on probation keeps its shard", situation{self: 2, nodes: "p...", replicas: "123", struck: true}, Change{}},
 		{"a stopping writer hands over", situation{self: 1, nodes: "q...", replicas: "123"}, Change{Reason: shardmap.WriterStopping, Writer: 2, Paced: true}},
 
 		{"a dead follower stays for a while", situation{self: 1, nodes: "..d.", replicas: "123"}, Change{}},
@@ -184,6 +186,7 @@ func TestBackoff(t *testing.T) {
 		{"a second fault", "l.bl", 2 * timing.Probation},
 		{"a return that was cut short", "lbl", timing.Probation},
 		{"slowness that follows the shard", "s.s.s", 4 * timing.Probation},
+		{"it has a limit", strings.Repeat(strings.Repeat(".", 16)+"bl", 9) + strings.Repeat(strings.Repeat(".", 20)+"bl", 9), timing.LongestProbation},
 		{"strikes are forgiven", "l.bl.bl.b_l", timing.Probation},
 	} {
 		var b Backoff

@@ -79,8 +79,8 @@ func (s *Shard) view(now time.Duration) placement.Shard {
 	}
 	for i, f := range s.writer.followers {
 		view.Followers[i] = placement.Follower{Ready: f.ready, Stalled: s.isStalled(f), LeftBehind: f.leftBehind}
-		if f.idleSince != 0 {
-			view.Followers[i].Idle, view.Followers[i].IdleFor = true, now-f.idleSince
+		if f.idle {
+			view.Followers[i].Idle, view.Followers[i].IdleFor = true, f.absence
 		}
 	}
 	return view

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -24,8 +25,10 @@ type follower struct {
 	polled record.Offset
 	// stalledSweeps counts the sweeps in a row in which it had records to acknowledge, and didn't.
 	stalledSweeps int
-	// idleSince is when a review first found that it is not taking records, or 0 if it is.
-	idleSince time.Duration
+	// idle is set if the last review, at notedAt, found that it is not taking records. absence
+	// is the time that it has taken none, less what it has made up for.
+	idle             bool
+	absence, notedAt time.Duration
 	// rewound allows one rewind a sweep, however many gaps are reported.
 	rewound bool
 	// leftBehind means that it lacks records which have left the window. It
@@ -34,6 +37,17 @@ type follower struct {
 	// ready and saved are from its last Confirm.
 	ready bool
 	saved record.Offset
+}
+
+// noteAbsence accounts for the time since the last review. Many short absences add up to a long one.
+func (f *follower) noteAbsence(now time.Duration) {
+	const presentPerAbsent = 3
+	if f.idle {
+		f.absence = min(f.absence+now-f.notedAt, timing.LatestReplacement)
+	} else {
+		f.absence = max(f.absence-(now-f.notedAt)/presentPerAbsent, 0)
+	}
+	f.notedAt = now
 }
 
 // leaveBehind gives up on the follower for this epoch. It is sent nothing more, so it can't stall.
@@ -48,14 +62,14 @@ func (s *Shard) isStalled(f follower) bool {
 // isTaking reports whether a follower can be expected to acknowledge the next record.
 func (s *Shard) isTaking(f follower) bool {
 	m := s.log.detector.View().Member(f.Node)
-	return m.Reachable && m.Boot == f.Boot && !m.Said.Stuck && !f.leftBehind && !s.isStalled(f)
+	return m.Reachable && m.Boot == f.Boot && m.Fault != health.Stuck && !f.leftBehind && !s.isStalled(f)
 }
 
 // InSync returns this writer, and the followers that are taking its records.
 func (s *Shard) InSync() []shardmap.NodeID {
 	nodes := []shardmap.NodeID{s.log.ID()}
 	for _, f := range s.writer.followers {
-		if f.idleSince == 0 {
+		if !f.idle {
 			nodes = append(nodes, f.Node)
 		}
 	}

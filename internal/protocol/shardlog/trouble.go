@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -92,10 +93,13 @@ func (l *Log) Rejoining() bool {
 }
 
 // SharesEpochWithAbsentNode reports whether some open epoch has three replicas, of
-// which this node is one and another is out of reach. If this node restarted now, the
+// which this node is one and another is out of reach or stuck. If this node restarted now, the
 // third could not end that epoch without the absent one.
 func (l *Log) SharesEpochWithAbsentNode() bool {
-	absent := func(r shardmap.Replica) bool { return !l.detector.View().Reachable(r.Node) }
+	absent := func(r shardmap.Replica) bool {
+		m := l.detector.View().Member(r.Node)
+		return !m.Reachable || m.Fault == health.Stuck
+	}
 	return slices.ContainsFunc(l.shards, func(s *Shard) bool {
 		return s.isReplica && len(s.segment.Replicas) == shardmap.Copies && slices.ContainsFunc(s.segment.Replicas, absent)
 	})

@@ -119,7 +119,7 @@ func (s *Shard) keepForFollower() bool {
 // giveUpOnIdleFollowers stops sending to those that take nothing, once the records that they lack have left the window.
 func (s *Shard) giveUpOnIdleFollowers() {
 	for i := range s.writer.followers {
-		if f := &s.writer.followers[i]; f.idleSince != 0 && f.synced < s.window.start {
+		if f := &s.writer.followers[i]; f.idle && f.synced < s.window.start {
 			f.leaveBehind()
 		}
 	}

@@ -27,7 +27,7 @@ const (
 	// JitterMemory is how long a delay takes to fade to about a third.
 	JitterMemory = 10 * time.Second
 	// StallMemory is the same for a stall that was long enough to raise a false alarm.
-	StallMemory = time.Hour
+	StallMemory = 20 * time.Minute
 	// TypicalMemory is the same for the mean delay of a node's work.
 	TypicalMemory = time.Second
 	// SlowAfter is how long a node's work must be late before the node counts as slow.
@@ -39,6 +39,9 @@ const (
 	StuckAfter = time.Second
 	// SlowDiskMargin is how much longer than the others' a node's syncs may always take.
 	SlowDiskMargin = 10 * time.Millisecond
+	// UselessSync is the mean time of a slow disk's syncs above which it counts as stuck. If
+	// another replica died, commits would wait for that disk for longer than a failover takes.
+	UselessSync = 200 * time.Millisecond
 	// BusyWait is the mean wait for a turn above which a node has no CPU to spare.
 	BusyWait = 4 * time.Millisecond
 	// OverloadWait is the mean wait for a turn and a sync above which it is overloaded.
@@ -65,8 +68,10 @@ const (
 	FinishForWriterAfter = 2 * time.Second
 	// ReplaceAfter is how long a follower may take no records before another takes its place,
 	// if commits go on without it. Most stalls and broken links are over sooner.
-	ReplaceAfter = 3 * time.Second
-	// LatestReplacement is the same in a cluster that has no room for more work.
+	ReplaceAfter = 1500 * time.Millisecond
+	// ReplaceSlowAfter is how long two replicas of a shard may be slow before one is replaced.
+	ReplaceSlowAfter = 3 * time.Second
+	// LatestReplacement is ReplaceAfter in a cluster that has no room for more work.
 	LatestReplacement = 20 * time.Second
 	// ReseatGap is the least time between two epochs that begin because a follower was left behind.
 	ReseatGap = 20 * time.Second
