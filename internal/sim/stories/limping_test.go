@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -324,6 +326,8 @@ func TestVotersThatGiveWayStandIfNobodyElseCanWin(t *testing.T) {
 	leader.FillDisk()
 	others[1].FillDisk()
 	s.Run(100 * time.Millisecond)
+	// Until they hear that it is well, the other two have nobody to give way to.
+	s.After(50*time.Millisecond, s.Drop(raftOfType(raftpb.MsgPreVote)).Discard)
 	well.Start()
 	s.Run(20 * time.Millisecond)
 	acknowledgements.Release()

@@ -81,8 +81,7 @@ func TestAPatientFollowerTakesTheWordOfTwoOthers(t *testing.T) {
 	s := beginApart(t, sim.Config{})
 	s.Run(20 * time.Second)
 	next := s.NodeOf(s.Map().Shards[0].Homes[1])
-	next.Stop()
-	next.Start() // It begins with a long timeout.
+	s.After(200*time.Millisecond, s.Hold(to(next)).Release) // To it alone, all the others seem to have stalled.
 	s.Run(3 * time.Second)
 	took := s.failoverTakes()
 	s.expect(took < 100*time.Millisecond, "the failover took %v", took)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -95,7 +96,7 @@ func TestAStandInDoesNotWaitForALimpingSource(t *testing.T) {
 	s.Run(3 * time.Second)
 	asked := s.overhear(all(to(writer), fetches))
 	follower.Crash()
-	s.Run(3 * time.Second)
+	s.Run(timing.ReplaceAfter + 3*time.Second)
 	s.expect(len(*asked) == 0, "the slow node was asked %d times for what others had", len(*asked))
 }
 
