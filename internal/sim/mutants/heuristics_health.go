@@ -1,9 +1,7 @@
 package mutants
 
-func healthTest(run string) Test    { return Test{"protocol/health", run} }
-func placementTest(run string) Test { return Test{"protocol/placement", run} }
-
-// healthHeuristics are those that judge a node, and that place writers by load.
+// healthHeuristics are those that judge a node, act on the verdict, and place writers by load.
+// Each names a story in which some figure of a whole cluster is worse without it.
 var healthHeuristics = []Heuristic{
 	// Finding a silent node.
 	{"worst-jitter", "a hiccup deposes a writer in a cluster that has just been late",
@@ -21,6 +19,26 @@ var healthHeuristics = []Heuristic{
 	{"starting-jitter", "nodes that have just started depose a writer for its first hiccup",
 		story("TestNodesThatHaveJustStartedArePatient"), []Edit{
 			{"protocol/detector/detector.go", "d.state(h.ID()).jitter.Note(d.timeout / 2)", ""},
+		}},
+	{"patience", "a node that stalls now and then is deposed each time",
+		story("TestAFalseAlarmLengthensThatNodesTimeoutOnly"), []Edit{
+			{"protocol/detector/detector.go", "allowed = max(allowed, time.Duration(s.patience))", ""},
+		}},
+	{"patience-fades", "one stall slows that node's failover for good",
+		story("TestAStallIsForgottenInTime"), []Edit{
+			{"protocol/detector/detector.go", "s.patience.Fade(step)", ""},
+		}},
+	{"outages-teach-nothing", "one outage slows that node's failover for an hour",
+		story("TestAnOutageDoesNotLengthenThatNodesTimeout"), []Edit{
+			{"protocol/health/timeout.go", " && silence <= longestStall*least", ""},
+		}},
+	{"pauses-count-little", "after a pause of all nodes, they accuse each other",
+		story("TestOnePauseOfAllNodesIsNeitherSilenceNorOverload"), []Edit{
+			{"protocol/detector/detector.go", "step := min(elapsed, timing.LongestTick)", "step := elapsed"},
+		}},
+	{"far-nodes", "every node of a large cluster sends heartbeats to every other at the full rate",
+		story("TestFarNodesSeldomSpeak"), []Edit{
+			{"protocol/detector/detector.go", "s.far = !d.needs(member)", "s.far = false"},
 		}},
 	{"any-envelope-is-life", "one held-up heartbeat connection deposes a writer whose records still come",
 		story("TestAWriterWhoseHeartbeatsAreHeldUpIsAliveWhileItsRecordsCome"), []Edit{
@@ -56,33 +74,91 @@ var healthHeuristics = []Heuristic{
 		}},
 
 	// Finding a slow node.
-	{"lag-median", "healthy nodes are the measure even when most are slow",
-		healthTest("TestWhoIsSlow"), []Edit{
+	{"lag-median", "a node is blamed though most are as slow",
+		story("TestWhenMostNodesAreSlowNoneIsBlamed"), []Edit{
 			{"protocol/health/lag.go", "others[len(others)/2]", "others[0]"},
 		}},
 	{"lag-mean", "general packet loss gets one node after another blamed",
-		healthTest("TestWhoIsSlow"), []Edit{
+		story("TestPacketLossEverywhereMovesNothingOnceItIsKnown"), []Edit{
 			{"protocol/health/lag.go", "max(other.delay, other.mean)", "other.delay"},
 		}},
 	{"lag-margin", "a node is relieved for a few milliseconds",
-		healthTest("TestWhoIsSlow"), []Edit{
+		story("TestANodeThatIsAFewMillisecondsAwayKeepsItsWork"), []Edit{
 			{"protocol/health/lag.go", "]+l.margin", "]"},
 		}},
-	{"lag-debt", "a node that runs for a tenth of each period is never found slow",
-		healthTest("TestWhoIsSlow"), []Edit{
+	{"lag-debt", "a node that runs for a fifth of the time is never found slow",
+		story("TestANodeThatRunsForAFifthOfTheTimeIsRelieved"), []Edit{
 			{"protocol/health/lag.go", "max(l.debt-step/promptPerLate, 0)", "0"},
 		}},
 	{"lag-patience", "one hiccup makes a node slow",
-		healthTest("TestWhoIsSlow"), []Edit{
+		story("TestANodeThatIsLateForAMomentKeepsItsWork"), []Edit{
 			{"protocol/health/lag.go", "min(l.debt+step, timing.SlowAfter)", "timing.SlowAfter"},
 		}},
 	{"most-witnesses", "two slow links cost a healthy node its work",
 		story("TestANodeThatOnlyAFewPartnersFindSlowKeepsItsWork"), []Edit{
 			{"protocol/health/health.go", "return 2*accusers > v.Count(", "return 0 <= v.Count("},
 		}},
+	{"tell-far-nodes", "in a large cluster, a slow node keeps its shards for up to a second longer",
+		story("TestASlowNodeOfALargeClusterIsSoonRelieved"), []Edit{
+			{"protocol/detector/heartbeats.go", " || !sameNodes(beat.Slow, d.own.Slow)", ""},
+		}},
 	{"test-syncs", "when all disks are slow, the busy ones are blamed",
 		story("TestTheOnlyBusyDisksAreNotBlamedWhenAllAreSlow"), []Edit{
 			{"protocol/detector/detector.go", "d.testDisk(now)", ""},
+		}},
+	{"cap-on-one-sync", "one hiccup of a disk costs its node the lead",
+		story("TestOneHiccupOfADiskCostsNoVote"), []Edit{
+			{"protocol/health/load.go", "min(took, 2*l.syncing+timing.SlowDiskMargin)", "took"},
+		}},
+	{"overlapping-syncs", "one hiccup of a busy disk counts as many slow syncs, and costs its node the lead",
+		story("TestOneHiccupOfADiskCostsNoVote"), []Edit{
+			{"protocol/detector/detector.go", "if began >= d.syncedAt {", "if true {"},
+		}},
+	{"limits-have-hysteresis", "a disk that is barely slow is named and cleared many times a minute",
+		story("TestADiskThatIsBarelySlowIsNamedOnce"), []Edit{
+			{"protocol/health/load.go", " || (wasOver && wait > limit/2)", ""},
+		}},
+	{"cap-on-one-pause", "one pause is reported as overload",
+		story("TestOnePauseOfAllNodesIsNeitherSilenceNorOverload"), []Edit{
+			{"protocol/health/load.go", "min(queueing, 2*timing.OverloadWait)", "queueing"},
+		}},
+
+	// Sparing a cluster that has little room.
+	{"budget", "so many nodes are relieved that the rest can't carry the work",
+		story("TestOnlyTheSlowestOfTwoSlowNodesIsRelieved"), []Edit{
+			{"protocol/health/health.go", "max(v.Budget()-out, 0)", "len(v.Members)+0*out"},
+		}},
+	{"slow-keeps-its-place", "two nodes that are about as slow take turns at losing their shards",
+		story("TestTwoNodesThatAreAboutAsSlowDoNotTakeTurns"), []Edit{
+			{"protocol/health/health.go", "2 * delay", "delay"},
+		}},
+	{"room", "a busy cluster idles a slow node, and the others fall behind",
+		story("TestABusyClusterDoesNotIdleASlowNode"), []Edit{
+			{"protocol/health/health.go", "else if v.HasRoom()", "else"},
+		}},
+	{"shared-patience", "a busy cluster moves shards for each node's first stall",
+		story("TestOneNodesStallMakesABusyClusterPatientWithAll"), []Edit{
+			{"protocol/detector/detector.go", "allowed = patience", ""},
+		}},
+	{"late-replacement", "a busy cluster catches up stand-ins just when it lacks a node",
+		story("TestABusyClusterWaitsLongerForAFrozenFollower"), []Edit{
+			{"protocol/placement/replicas.go", "return timing.LatestReplacement", "return timing.ReplaceAfter"},
+		}},
+	{"busy-repair", "repair takes the CPU that appends need",
+		story("TestRepairLeavesABusyClusterItsCPU"), []Edit{
+			{"protocol/shardlog/repair.go", "busySlowdown = 8", "busySlowdown = 1"},
+		}},
+	{"need-ends-probation", "a node serves out its probation while another is dead",
+		story("TestAProbationEndsWhenAnotherNodeFails"), []Edit{
+			{"protocol/placement/backoff.go", "needier >= c.Budget()", "needier < 0"},
+		}},
+	{"busy-ends-probation", "a busy cluster does without a node that is well again",
+		story("TestABusyClusterSoonGivesWorkBack"), []Edit{
+			{"protocol/placement/backoff.go", " || c.Busy()", ""},
+		}},
+	{"busy-hands-back", "a busy cluster waits for clients to connect to a node that they never left",
+		story("TestABusyClusterSoonGivesWorkBack"), []Edit{
+			{"protocol/placement/review.go", "!c.Busy() || ", "true || "},
 		}},
 
 	// Giving work back.
@@ -90,9 +166,17 @@ var healthHeuristics = []Heuristic{
 		story("TestAFlappingNodeSoonGetsNoMoreWork/five_nodes"), []Edit{
 			{"protocol/placement/backoff.go", " << max(b.strikes-1, 0)", ""},
 		}},
-	{"budget", "so many nodes are relieved that the rest can't carry the work",
-		story("TestOnlyTheSlowestOfTwoSlowNodesIsRelieved"), []Edit{
-			{"protocol/health/health.go", "max(v.Budget()-out, 0)", "len(v.Members)+0*out"},
+	{"forgiveness", "rare faults add up to the longest probation",
+		story("TestRareFaultsDoNotAddUpToALongProbation"), []Edit{
+			{"protocol/placement/backoff.go", "b.strikes-forgiven", "b.strikes-0*forgiven"},
+		}},
+	{"home-needs-room", "a node that is short of CPU gets its shards back when another dies",
+		story("TestANodeThatIsShortOfCPUGetsNoWritersWhenAnotherDies"), []Edit{
+			{"protocol/placement/review.go", "m.Fault != health.Slow || !m.Said.Busy", "true"},
+		}},
+	{"reseat-gap", "a follower that can't keep up costs an epoch every few seconds",
+		story("TestAFollowerThatCannotKeepUpCostsFewEpochs"), []Edit{
+			{"protocol/placement/review.go", "s.Age >= timing.ReseatGap", "true"},
 		}},
 	{"slow-moves-back-off", "a shard that slows its writer is passed round for ever",
 		story("TestAShardThatSlowsItsWriterComesToRest"), []Edit{
@@ -112,6 +196,10 @@ var healthHeuristics = []Heuristic{
 		story("TestALimpingNodeLosesOnlyWhatItMust/slow_disk"), []Edit{
 			{"protocol/epochstore/members.go", "return limping &&", "return false && limping &&"},
 		}},
+	{"prompt-voter-first", "a dead voter's vote goes to a slow disk",
+		story("TestAVoteDoesNotGoToASlowDisk"), []Edit{
+			{"protocol/epochstore/members.go", "next = m.NextVoter(s.couldVotePromptly)", "next = m.NextVoter(s.couldVote)"},
+		}},
 	{"slow-zone-keeps-vote", "a distant zone loses its vote, so the loss of another zone stops the epoch store",
 		story("TestADistantZoneKeepsItsCopiesAndItsVote"), []Edit{
 			{"protocol/epochstore/members.go", " && !s.keepsVoteForZone(voter)", ""},
@@ -119,6 +207,26 @@ var healthHeuristics = []Heuristic{
 	{"slow-zone-keeps-copies", "a distant zone loses its copies, so the loss of another zone stops shards",
 		story("TestADistantZoneKeepsItsCopiesAndItsVote"), []Edit{
 			{"protocol/placement/replicas.go", "prefer(a.addsZone, b.addsZone),", "prefer(!a.IsSlow(), !b.IsSlow()), prefer(a.addsZone, b.addsZone),"},
+		}},
+	{"slow-writer-last", "a dead node's shards go to one that is short of CPU",
+		story("TestANodeThatIsShortOfCPUGetsNoWritersWhenAnotherDies"), []Edit{
+			{"protocol/placement/replicas.go", "prefer(a.Fault != health.Slow, b.Fault != health.Slow),", ""},
+		}},
+	{"slow-stand-in-last", "a dead node's copies go to a slow disk",
+		story("TestAStandInIsNotChosenFromTheSlowDisks"), []Edit{
+			{"protocol/placement/replicas.go", "\t\treturn m.IsSlow()\n", "\t\treturn false\n"},
+		}},
+	{"two-slow-disks", "a shard with two slow disks waits for one of them at every commit",
+		story("TestNoShardKeepsTwoSlowDisks"), []Edit{
+			{"protocol/placement/replicas.go", "lastinglySlow >= 2", "false"},
+		}},
+	{"callers-sent-away", "callers go on passing their requests through a slow node",
+		story("TestASlowNodeSendsItsCallersElsewhere"), []Edit{
+			{"protocol/node/status.go", "if view.Member(view.Self).IsRelievedAs(health.Slow) {", "if false {"},
+		}},
+	{"overdue-heartbeats", "a node that is cut off keeps its callers for as long as the timeout has grown",
+		story("TestANodeThatIsCutOffSoonSendsItsCallersElsewhere"), []Edit{
+			{"protocol/node/status.go", "expected, (*health.Member).Punctual)", "expected, func(m *health.Member) bool { return m.Reachable })"},
 		}},
 	{"press-new-leader", "a close that died with the leader waits for a timer",
 		story("TestACloseThatDiedWithTheLeaderIsProposedToTheNextAtOnce"), []Edit{
@@ -135,15 +243,15 @@ var healthHeuristics = []Heuristic{
 
 	// Placing writers by load.
 	{"balance-hysteresis", "noise in the measurements keeps moving writers",
-		placementTest("TestBalanceEvensTheLoadAndThenLeavesItAlone"), []Edit{
+		story("TestNoiseInAnEvenLoadMovesFewWriters"), []Edit{
 			{"protocol/placement/balance.go", "uneven = 0.10", "uneven = even"},
 		}},
 	{"idle-load", "a quiet cluster moves writers for a few requests",
-		placementTest("TestALightLoadMovesNothing"), []Edit{
+		story("TestAFewRequestsMoveNoWriter"), []Edit{
 			{"protocol/placement/balance.go", "idleLoad = 20", "idleLoad = 0.001"},
 		}},
 	{"load-window-doubles", "writers chase a load that keeps shifting",
-		placementTest("TestWhenTheBalancerMovesWriters"), []Edit{
+		story("TestWritersDoNotChaseALoadThatKeepsShifting"), []Edit{
 			{"protocol/placement/balance.go", "b.doublings++", ""},
 		}},
 	{"no-balancing-in-overload", "writers are moved when no node has room for them",

@@ -9,7 +9,7 @@ var protocolHeuristics = []Heuristic{
 		}},
 	{"finish-after", "sealed followers compete with a writer that is handing over",
 		story("TestSealedFollowersLeaveASlowHandoverToTheWriter"), []Edit{
-			{"protocol/placement/review.go", "Wait: timing.FinishAfter", "Wait: 0"},
+			{"protocol/placement/review.go", "Wait: timing.FinishForWriterAfter", "Wait: 0"},
 		}},
 	{"replace-after", "working shards are sealed to replace a follower while others still lack a writer",
 		story("TestShardsGetWritersBeforeAnyFollowerIsReplaced"), []Edit{
@@ -32,7 +32,7 @@ var protocolHeuristics = []Heuristic{
 			{"protocol/shardlog/policy.go", "moves--", ""},
 		}},
 	{"seal-only-if-closable", "shards are sealed while the epoch store has no quorum, and stay down",
-		story("TestAShardGoesOnWithoutTheEpochStore"), []Edit{
+		story("TestAShardIsNotSealedWithoutTheEpochStore"), []Edit{
 			{"protocol/shardlog/policy.go", "available := l.store.Available()", "available := true"},
 		}},
 	{"news-tick", "each step of a failover waits for the next tick",
@@ -99,7 +99,7 @@ var protocolHeuristics = []Heuristic{
 			{"protocol/epochstore/campaign.go", "since := s.log.savingSince; since != 0", "since := s.log.savingSince; false"},
 		}},
 	{"brisk-election", "after spoilt elections, a voter waits for seconds though no disk is slow",
-		story("TestAVoterDoesNotWaitOutATermInWhichNobodyStands"), []Edit{
+		story("TestALeaderIsSoonElectedAfterManySpoiltElections"), []Edit{
 			{"protocol/epochstore/campaign.go", "min(s.electionTime, timing.BriskElection)", "s.electionTime"},
 		}},
 	{"replace-voter-after", "a voter loses its vote to a pause of one second",
@@ -136,8 +136,8 @@ var protocolHeuristics = []Heuristic{
 		story("TestAWatchAtAFollowerGetsTheLastEventPromptly"), []Edit{
 			{"protocol/shardlog/log.go", "l.tellCommits()", ""},
 		}},
-	{"keep-in-memory", "a follower that missed a few records needs a new epoch",
-		story("TestAFollowerThatMissesAThirdOfASecondKeepsItsEpoch"), []Edit{
+	{"keep-in-memory", "a watcher that resumes after a moment is served from the disk",
+		story("TestAWatcherThatIsAThirdOfASecondBehindIsServedFromMemory"), []Edit{
 			{"protocol/shardlog/window.go", "int(timing.KeepInMemory / timing.Sweep)", "int(timing.Sweep / timing.Sweep)"},
 		}},
 	{"repair-burst", "repair runs well below its rate",

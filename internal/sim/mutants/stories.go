@@ -12,6 +12,7 @@ import (
 // that reach such a rule. A story goes there on purpose.
 var Stories = map[string]Test{
 	"8d":  story("TestAFarewellIsGoodForOneBootOnly"),
+	"8e":  story("TestAFarewellIsGoodForOneBootOnly"),
 	"8f":  story("TestAFarewellKeepsAnOldDiskFromElectingAStaleKeeper"),
 	"8g":  story("TestAFarewellHasOneKeeper"),
 	"8h":  story("TestARolledBackVoterOutlivesADemotedOneThatLeads"),

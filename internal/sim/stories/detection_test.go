@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -68,4 +69,53 @@ func TestANodeThatIsDeafForAMomentKeepsItsShards(t *testing.T) {
 	unread.Release()
 	s.Run(time.Second)
 	s.expect(s.epochs() == epochs, "%d epochs ended", s.epochs()-epochs)
+}
+
+func TestAnOutageDoesNotLengthenThatNodesTimeout(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	frozen := s.Writer(0)
+	s.stall(2*time.Second, 30*time.Second, frozen)
+	s.expect(s.Writer(0) == frozen, "the shard did not return")
+	atMost(s, "failover", s.failoverTakes(), 100*time.Millisecond)
+}
+
+// Such a node is never late for long, and is prompt each time that it runs.
+func TestANodeThatRunsForAFifthOfTheTimeIsRelieved(t *testing.T) {
+	s := begin(t, five)
+	longestWait := s.trickle()
+	s.throttle(s.Nodes[0], 40*time.Millisecond, 50*time.Millisecond)
+	s.Run(5 * time.Second)
+	longestWait()
+	s.Run(2 * time.Second)
+	atMost(s, "longest wait", longestWait(), 10*time.Millisecond)
+}
+
+// The slow node's partners share few shards with each other, so they seldom exchange heartbeats.
+func TestASlowNodeOfALargeClusterIsSoonRelieved(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 16, Shards: 16})
+	writers := slices.DeleteFunc(s.Others(s.Voters()...), func(n *sim.Node) bool { return len(s.writtenBy(n)) == 0 })
+	slow, began := writers[0], s.Now()
+	s.delay(30*time.Millisecond, from(slow))
+	s.until(func() bool { return len(s.writtenBy(slow)) == 0 })
+	atMost(s, "time to relieve it", s.Now()-began, 500*time.Millisecond)
+}
+
+// The timeout has grown to over a second, which is too long to keep callers with short leases.
+func TestANodeThatIsCutOffSoonSendsItsCallersElsewhere(t *testing.T) {
+	s := begin(t, sim.Config{})
+	for stall := 40 * time.Millisecond; stall < 350*time.Millisecond; stall += stall / 4 {
+		for _, n := range s.Nodes {
+			s.stall(stall, 30*time.Millisecond, n)
+		}
+	}
+	n, began := s.Nodes[0], s.Now()
+	s.Isolate(n)
+	s.until(func() bool { return !n.InTouch() })
+	atMost(s, "time that it kept its callers", s.Now()-began, 300*time.Millisecond)
+}
+
+func TestAStallIsForgottenInTime(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.stall(200*time.Millisecond, 10*time.Minute, s.Writer(0))
+	atMost(s, "failover", s.failoverTakes(), 240*time.Millisecond)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
+	"github.com/harborline/tideline/internal/session"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -194,4 +195,17 @@ func TestALargeStateIsCheckpointedLessOften(t *testing.T) {
 		checkpoints[s.Nodes[0].Disk.IntactCheckpoint(0)] = true
 	}
 	atMost(s, "checkpoints", len(checkpoints), 3)
+}
+
+// The writer's disk doesn't answer, so the watcher gets the event only if it is still in memory.
+func TestAWatcherThatIsAThirdOfASecondBehindIsServedFromMemory(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("missed")
+	s.Run(350 * time.Millisecond)
+	for _, n := range s.Nodes {
+		n.StallDisk()
+	}
+	w := s.client.Subscribe(session.WatchConfig{Filter: sim.Stream(orders), From: new(uint64(0))})
+	s.Run(40 * time.Millisecond)
+	s.expectList(w.Events(), "missed")
 }

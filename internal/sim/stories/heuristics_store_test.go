@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/sim"
@@ -106,4 +108,15 @@ func TestANodeDoesNotAskForMapsThatRaftIsBringing(t *testing.T) {
 		s.Deliver(sim.Message{From: leader, To: leader, Envelope: &peer.Envelope{From: sender, Proposals: nothing}})
 	}
 	atMost(s, "questions", len(*asks), 0)
+}
+
+func TestALeaderIsSoonElectedAfterManySpoiltElections(t *testing.T) {
+	s := begin(t, sim.Config{})
+	spoilt := s.Drop(raftOfType(raftpb.MsgVote))
+	s.Leader().Crash()
+	s.Run(20 * time.Second)
+	spoilt.Discard()
+	began := s.Now()
+	s.until(func() bool { return s.Leader() != nil })
+	atMost(s, "time without a leader", s.Now()-began, time.Second)
 }

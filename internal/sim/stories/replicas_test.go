@@ -41,7 +41,6 @@ func TestAShardGoesOnWithoutTheEpochStore(t *testing.T) {
 	}
 	s.untilSaid("the epoch store has no leader")
 
-	// It would like to replace b, and knows better than to seal what it can't close.
 	b.Crash()
 	s.Run(5 * time.Second)
 	s.save("on two")
@@ -285,4 +284,17 @@ func TestStuckShardsLeaveRoomForTheOthers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A follower that has restarted needs a new epoch, and the other two replicas can commit without it.
+func TestAShardIsNotSealedWithoutTheEpochStore(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	_, _, b := s.cast()
+	for _, n := range s.Voters() {
+		n.Crash()
+	}
+	s.untilSaid("the epoch store has no leader")
+	b.Restart()
+	s.Run(time.Second)
+	s.save("on two")
 }

@@ -1,0 +1,170 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
+	"github.com/harborline/tideline/internal/sim"
+)
+
+// In these stories a hasty verdict or move would gain nothing, or would soon be undone.
+
+func TestANodeThatIsAFewMillisecondsAwayKeepsItsWork(t *testing.T) {
+	s := begin(t, five)
+	s.delay(4*time.Millisecond, from(s.Nodes[0]))
+	atMost(s, "epochs", s.epochsIn(3*time.Second), 0)
+}
+
+func TestANodeThatIsLateForAMomentKeepsItsWork(t *testing.T) {
+	s := begin(t, five)
+	s.After(150*time.Millisecond, s.delay(30*time.Millisecond, from(s.Nodes[0])).Release)
+	atMost(s, "epochs", s.epochsIn(3*time.Second), 0)
+}
+
+func TestWhenMostNodesAreSlowNoneIsBlamed(t *testing.T) {
+	s := begin(t, five)
+	s.delay(20*time.Millisecond, all(from(s.Nodes[:3]...), on(peer.Replication)))
+	atMost(s, "epochs", s.epochsIn(3*time.Second), 0)
+}
+
+func TestTwoNodesThatAreAboutAsSlowDoNotTakeTurns(t *testing.T) {
+	s := begin(t, five)
+	s.delay(30*time.Millisecond, from(s.Nodes[0]))
+	s.delay(35*time.Millisecond, all(from(s.Nodes[1]), func(sim.Message) bool { return s.Now()/(8*time.Second)%2 == 1 }))
+	s.delay(25*time.Millisecond, from(s.Nodes[1]))
+	s.Run(5 * time.Second)
+	atMost(s, "epochs", s.epochsIn(30*time.Second), 0)
+}
+
+// Every sync that is under way ends late, and together they must not pass for a slow disk.
+func TestOneHiccupOfADiskCostsNoVote(t *testing.T) {
+	s := begin(t, five)
+	leader := s.Leader()
+	leader.StallDisk()
+	for range 45 {
+		s.client.Append(s.NameIn(s.writtenBy(leader)[0]), s.client.Unique())
+		s.Run(20 * time.Millisecond)
+	}
+	leader.ResumeDisk()
+	s.Run(5 * time.Second)
+	s.expect(s.Leader() == leader, "it lost the lead")
+}
+
+func TestAFollowerThatCannotKeepUpCostsFewEpochs(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.trickle()
+	_, behind, _ := s.cast()
+	s.Drop(all(to(behind), records))
+	atMost(s, "epochs", s.epochsIn(40*time.Second), 2)
+}
+
+// backAfter freezes the writer of shard 0 for a second, and returns how long it then takes to get the shard back.
+func (s *story) backAfter() time.Duration {
+	writer := s.Writer(0)
+	s.stall(time.Second, 0, writer)
+	resumed := s.Now()
+	s.RunUntil(timing.LongestProbation, func() bool { return s.Writer(0) == writer })
+	return s.Now() - resumed
+}
+
+func TestRareFaultsDoNotAddUpToALongProbation(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.backAfter()
+	second := s.backAfter()
+	s.Run(timing.LongestProbation + second)
+	atMost(s, "probation", s.backAfter(), second+time.Second)
+}
+
+// burst appends twenty events to a shard.
+func (s *story) burst(shard record.ShardID) {
+	events := make([]string, 20)
+	for i := range events {
+		events[i] = s.client.Unique()
+	}
+	s.client.Append(s.NameIn(shard), events...)
+}
+
+func TestAFewRequestsMoveNoWriter(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 12})
+	s.Every(time.Second, func() { s.client.Append(s.NameIn(record.ShardID(s.Rand.IntN(12))), s.client.Unique()) })
+	atMost(s, "epochs", s.epochsIn(45*time.Second), 0)
+}
+
+func TestNoiseInAnEvenLoadMovesFewWriters(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 90})
+	s.WaivePromises()
+	s.Every(25*time.Millisecond, func() { s.burst(record.ShardID(s.Rand.IntN(90))) })
+	atMost(s, "epochs", s.epochsIn(time.Minute), 0)
+}
+
+func TestWritersDoNotChaseALoadThatKeepsShifting(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 12})
+	s.WaivePromises()
+	hot := s.Rand.Perm(12)
+	s.Every(10*time.Second, func() { hot = s.Rand.Perm(12) })
+	s.Every(100*time.Millisecond, func() { s.burst(record.ShardID(hot[s.Rand.IntN(3)])) })
+	atMost(s, "epochs", s.epochsIn(150*time.Second), 20)
+}
+
+func TestADiskThatIsBarelySlowIsNamedOnce(t *testing.T) {
+	s := begin(t, five)
+	s.trickle()
+	s.Nodes[0].SlowDisk(24 * time.Millisecond)
+	s.Run(10 * time.Second)
+	atMost(s, "times that a node logged it as slow", s.Reached[string(tally.FoundSlow)], five.Nodes)
+}
+
+func TestOnePauseOfAllNodesIsNeitherSilenceNorOverload(t *testing.T) {
+	s := begin(t, five)
+	epochs := s.epochs()
+	said := s.overhear(func(m sim.Message) bool { return heartbeats(m) && m.Heartbeat.Health.Overloaded })
+	s.stall(3*time.Second, time.Second, s.Nodes...)
+	atMost(s, "epochs", s.epochs()-epochs, 0)
+	atMost(s, "heartbeats that told of overload", len(*said), 0)
+}
+
+// The dead node takes the slow one's place in the budget, so the slow one is no longer relieved.
+func TestANodeThatIsShortOfCPUGetsNoWritersWhenAnotherDies(t *testing.T) {
+	s := begin(t, five)
+	s.trickle()
+	homes := s.Map().Shards[0].Homes
+	dead, slow := s.NodeOf(homes[0]), s.NodeOf(homes[1])
+	s.throttle(slow, 40*time.Millisecond, 50*time.Millisecond)
+	s.Run(3 * time.Second)
+	dead.Crash()
+	s.Run(8 * time.Second)
+	atMost(s, "shards that it writes", len(s.writtenBy(slow)), 0)
+}
+
+func TestAVoteDoesNotGoToASlowDisk(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 6, Shards: 12})
+	s.trickle()
+	slow := s.Others(s.Voters()...)[:2]
+	for _, n := range slow {
+		n.SlowDisk(160 * time.Millisecond)
+	}
+	s.Run(2 * time.Second)
+	s.Every(10*time.Millisecond, func() {
+		s.expect(!slices.ContainsFunc(s.Voters(), func(n *sim.Node) bool { return slices.Contains(slow, n) }), "a slow disk was given a vote")
+	})
+	s.Leader().Crash()
+	s.Run(4 * time.Second)
+}
+
+func TestAStandInIsNotChosenFromTheSlowDisks(t *testing.T) {
+	s := begin(t, five)
+	s.trickle()
+	slow := s.Nodes[0]
+	slow.SlowDisk(160 * time.Millisecond)
+	s.Run(2 * time.Second)
+	_, before := s.roles(slow)
+	s.Nodes[1].Crash()
+	s.Run(timing.ReplaceAfter + 3*time.Second)
+	_, after := s.roles(slow)
+	atMost(s, "copies that moved to the slow disk", after-before, 0)
+}
