@@ -130,7 +130,7 @@ func (c *Cluster) compareFollowers(s Shard, a, b candidate) int {
 	}
 	welcome := func(m *health.Member) bool {
 		fellBehindAgain := m.Usable && s.follower(m).LeftBehind && s.Open().Reason == shardmap.FollowerLeftBehind
-		return (s.has(m) && !fellBehindAgain) || c.hasServed(s, m)
+		return !fellBehindAgain && (s.has(m) || c.hasServed(s, m))
 	}
 	return cmp.Or(
 		prefer(welcome(a.Member), welcome(b.Member)),

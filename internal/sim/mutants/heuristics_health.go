@@ -178,6 +178,14 @@ var healthHeuristics = []Heuristic{
 		story("TestAFollowerThatCannotKeepUpCostsFewEpochs"), []Edit{
 			{"protocol/placement/review.go", "s.Age >= timing.ReseatGap", "true"},
 		}},
+	{"behind-twice", "a follower that can't keep up keeps its place, though others could take it",
+		story("TestAFollowerThatFallsBehindTwiceIsReplaced"), []Edit{
+			{"protocol/placement/replicas.go", "!fellBehindAgain &&", "(true || fellBehindAgain) &&"},
+		}},
+	{"reseat-is-a-return", "a follower that can't keep up earns its shard no longer probation",
+		story("TestAFollowerThatFallsBehindTwiceIsReplaced"), []Edit{
+			{"protocol/placement/backoff.go", "reason != shardmap.FollowerLeftBehind", "true"},
+		}},
 	{"slow-moves-back-off", "a shard that slows its writer is passed round for ever",
 		story("TestAShardThatSlowsItsWriterComesToRest"), []Edit{
 			{"protocol/placement/review.go", " && s.Backoff.over(c.Now)", ""},

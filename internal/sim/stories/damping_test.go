@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/tally"
@@ -139,6 +140,22 @@ func TestANodeThatIsShortOfCPUGetsNoWritersWhenAnotherDies(t *testing.T) {
 	dead.Crash()
 	s.Run(8 * time.Second)
 	atMost(s, "shards that it writes", len(s.writtenBy(slow)), 0)
+}
+
+// The writer has no memory to keep records for the follower, which so falls behind in each epoch.
+func TestAFollowerThatFallsBehindTwiceIsReplaced(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5, Tuning: node.Tuning{PendingBytes: 200}})
+	s.trickle()
+	_, behind, _ := s.cast()
+	s.Drop(all(to(behind), records))
+	var short time.Duration
+	s.Every(time.Second, func() {
+		if slices.Contains(s.Replicas(0), behind) {
+			short += time.Second
+		}
+	})
+	s.Run(90 * time.Second)
+	atMost(s, "time short of a copy", short, 80*time.Second)
 }
 
 func TestAVoteDoesNotGoToASlowDisk(t *testing.T) {
