@@ -64,7 +64,7 @@ func (b *Balancer) Plan(now time.Duration, m *shardmap.Map, overloaded bool) []s
 		return nil
 	}
 	defer b.restart(now, len(m.Shards))
-	if slices.Min(b.measured) < window/2 {
+	if slices.Min(b.measured) == 0 {
 		return nil // Some shard had no writer, so its load is not known.
 	}
 	loads := make([]float64, len(m.Shards))
