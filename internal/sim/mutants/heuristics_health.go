@@ -32,8 +32,8 @@ var healthHeuristics = []Heuristic{
 		story("TestAnOutageDoesNotLengthenThatNodesTimeout"), []Edit{
 			{"protocol/health/timeout.go", " && silence <= longestStall*least", ""},
 		}},
-	{"pauses-count-little", "after a pause of all nodes, they accuse each other",
-		story("TestOnePauseOfAllNodesIsNeitherSilenceNorOverload"), []Edit{
+	{"pauses-count-little", "nodes that wake from one pause depose the last to wake",
+		story("TestNodesThatWakeFromOnePauseDoNotAccuseTheLast"), []Edit{
 			{"protocol/detector/detector.go", "step := min(elapsed, timing.LongestTick)", "step := elapsed"},
 		}},
 	{"far-nodes", "every node of a large cluster sends heartbeats to every other at the full rate",
@@ -119,7 +119,7 @@ var healthHeuristics = []Heuristic{
 			{"protocol/health/load.go", " || (wasOver && wait > limit/2)", ""},
 		}},
 	{"cap-on-one-pause", "one pause is reported as overload",
-		story("TestOnePauseOfAllNodesIsNeitherSilenceNorOverload"), []Edit{
+		story("TestOnePauseOfAllNodesIsNotOverload"), []Edit{
 			{"protocol/health/load.go", "min(queueing, 2*timing.OverloadWait)", "queueing"},
 		}},
 
@@ -144,6 +144,10 @@ var healthHeuristics = []Heuristic{
 		story("TestABusyClusterWaitsLongerForAFrozenFollower"), []Edit{
 			{"protocol/placement/replicas.go", "return timing.LatestReplacement", "return timing.ReplaceAfter"},
 		}},
+	{"slow-disks-need-room", "a busy cluster catches up stand-ins for two slow disks, which costs more than they do",
+		story("TestABusyClusterKeepsItsCopiesOnTwoSlowDisks"), []Edit{
+			{"protocol/placement/replicas.go", ">= 2 && c.HasRoom()", ">= 2"},
+		}},
 	{"busy-repair", "repair takes the CPU that appends need",
 		story("TestRepairLeavesABusyClusterItsCPU"), []Edit{
 			{"protocol/shardlog/repair.go", "busySlowdown = 8", "busySlowdown = 1"},
@@ -155,6 +159,10 @@ var healthHeuristics = []Heuristic{
 	{"busy-ends-probation", "a busy cluster does without a node that is well again",
 		story("TestABusyClusterSoonGivesWorkBack"), []Edit{
 			{"protocol/placement/backoff.go", " || c.Busy()", ""},
+		}},
+	{"shortest-probation", "a busy cluster gives work to a node that is back only for a moment",
+		story("TestABusyClusterGivesNoWorkToANodeThatIsBackForAMoment"), []Edit{
+			{"protocol/placement/backoff.go", "max(timing.ShortestProbation-m.WellFor, 0)", "0"},
 		}},
 	{"busy-hands-back", "a busy cluster waits for clients to connect to a node that they never left",
 		story("TestABusyClusterSoonGivesWorkBack"), []Edit{
@@ -208,6 +216,14 @@ var healthHeuristics = []Heuristic{
 		story("TestAVoteDoesNotGoToASlowDisk"), []Edit{
 			{"protocol/epochstore/members.go", "next = m.NextVoter(s.couldVotePromptly)", "next = m.NextVoter(s.couldVote)"},
 		}},
+	{"no-slow-for-slow", "a vote is passed between two slow disks for ever",
+		story("TestAVoteIsNotPassedBetweenTwoSlowDisks"), []Edit{
+			{"protocol/epochstore/members.go", "(failing < 0 || !s.view().Member(voters[failing].ID).IsSlow())", "true"},
+		}},
+	{"slow-sync-wait", "a disk that is slow for a moment costs an election",
+		story("TestADiskThatIsSlowForAMomentKeepsTheLead"), []Edit{
+			{"protocol/epochstore/lead.go", " && m.FaultFor > timing.ReplaceVoterAfter", ""},
+		}},
 	{"slow-zone-keeps-vote", "a distant zone loses its vote, so the loss of another zone stops the epoch store",
 		story("TestADistantZoneKeepsItsCopiesAndItsVote"), []Edit{
 			{"protocol/epochstore/members.go", " && !s.keepsVoteForZone(voter)", ""},
@@ -223,6 +239,10 @@ var healthHeuristics = []Heuristic{
 	{"slow-stand-in-last", "a dead node's copies go to a slow disk",
 		story("TestAStandInIsNotChosenFromTheSlowDisks"), []Edit{
 			{"protocol/placement/replicas.go", "\t\treturn m.IsSlow()\n", "\t\treturn false\n"},
+		}},
+	{"partners-first", "stand-ins make more pairs of nodes that exchange heartbeats at the full rate",
+		story("TestStandInsAreChosenAmongPartners"), []Edit{
+			{"protocol/placement/replicas.go", "prefer(a.Partner, b.Partner),", ""},
 		}},
 	{"two-slow-disks", "a shard with two slow disks waits for one of them at every commit",
 		story("TestNoShardKeepsTwoSlowDisks"), []Edit{

@@ -90,3 +90,16 @@ func TestRepairLeavesABusyClusterItsCPU(t *testing.T) {
 	s.Run(time.Second)
 	atMost(s.story, "p99", s.p99In(2*time.Second), 140*time.Millisecond)
 }
+
+func TestABusyClusterGivesNoWorkToANodeThatIsBackForAMoment(t *testing.T) {
+	s := beginBusy(t, 80, node.Tuning{})
+	s.throttle(s.bystander(), 500*time.Millisecond, 900*time.Millisecond)
+	atMost(s.story, "epochs", s.epochsIn(6*time.Second), 4)
+}
+
+func TestABusyClusterKeepsItsCopiesOnTwoSlowDisks(t *testing.T) {
+	s := beginBusy(t, 80, node.Tuning{})
+	s.Nodes[0].SyncTime, s.Nodes[1].SyncTime = 30*time.Millisecond, 30*time.Millisecond
+	s.Run(timing.ReplaceAfter)
+	atMost(s.story, "p99", s.p99In(4*time.Second), 100*time.Millisecond)
+}

@@ -120,12 +120,10 @@ func TestADiskThatIsBarelySlowIsNamedOnce(t *testing.T) {
 	atMost(s, "times that a node logged it as slow", s.Reached[string(tally.FoundSlow)], five.Nodes)
 }
 
-func TestOnePauseOfAllNodesIsNeitherSilenceNorOverload(t *testing.T) {
-	s := begin(t, five)
-	epochs := s.epochs()
+func TestOnePauseOfAllNodesIsNotOverload(t *testing.T) {
+	s := begin(t, sim.Config{})
 	said := s.overhear(func(m sim.Message) bool { return heartbeats(m) && m.Heartbeat.Health.Overloaded })
 	s.stall(3*time.Second, time.Second, s.Nodes...)
-	atMost(s, "epochs", s.epochs()-epochs, 0)
 	atMost(s, "heartbeats that told of overload", len(*said), 0)
 }
 
@@ -184,4 +182,50 @@ func TestAStandInIsNotChosenFromTheSlowDisks(t *testing.T) {
 	s.Run(timing.ReplaceAfter + 3*time.Second)
 	_, after := s.roles(slow)
 	atMost(s, "copies that moved to the slow disk", after-before, 0)
+}
+
+func TestADiskThatIsSlowForAMomentKeepsTheLead(t *testing.T) {
+	s := begin(t, five)
+	s.trickle()
+	leader := s.Leader()
+	leader.SlowDisk(40 * time.Millisecond)
+	s.until(func() bool { return s.Reached[string(tally.FoundSlow)] > 0 })
+	leader.ResumeDisk()
+	s.Run(3 * time.Second)
+	atMost(s, "campaigns", s.Reached[string(tally.Campaigned)], 0)
+}
+
+func TestAVoteIsNotPassedBetweenTwoSlowDisks(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4, Shards: 12})
+	s.trickle()
+	_, voter, _ := s.castVoters()
+	voter.SlowDisk(160 * time.Millisecond)
+	s.bystander().SlowDisk(160 * time.Millisecond)
+	s.Run(6 * time.Second)
+	atMost(s, "voters replaced", s.Reached[string(tally.VoterReplaced)], 0)
+}
+
+// Partners exchange heartbeats at the full rate, so each new pair of them is a cost.
+func TestStandInsAreChosenAmongPartners(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 16, Shards: 32})
+	pairs := func() (count int) {
+		for _, n := range s.Nodes {
+			count += len(s.Map().Partners(n.ID()))
+		}
+		return count / 2
+	}
+	before := pairs()
+	s.bystander().Crash()
+	s.Run(timing.ReplaceAfter + 2*time.Second)
+	atMost(s, "new pairs of partners", pairs()-before, 9)
+}
+
+func TestNodesThatWakeFromOnePauseDoNotAccuseTheLast(t *testing.T) {
+	s := begin(t, five)
+	last, epochs := s.bystander(), s.epochs()
+	last.Pause()
+	s.stall(3*time.Second, 30*time.Millisecond, s.Others(last)...)
+	last.Resume()
+	s.Run(time.Second)
+	atMost(s, "epochs", s.epochs()-epochs, 0)
 }
