@@ -79,7 +79,7 @@ var healthHeuristics = []Heuristic{
 			{"protocol/health/lag.go", "others[len(others)/2]", "others[0]"},
 		}},
 	{"lag-mean", "general packet loss gets one node after another blamed",
-		story("TestPacketLossEverywhereMovesNothingOnceItIsKnown"), []Edit{
+		story("TestARunOfStallsIsNotBlamedWhereAllNodesStall"), []Edit{
 			{"protocol/health/lag.go", "max(other.delay, other.mean)", "other.delay"},
 		}},
 	{"lag-margin", "a node is relieved for a few milliseconds",

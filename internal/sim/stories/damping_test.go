@@ -229,3 +229,22 @@ func TestNodesThatWakeFromOnePauseDoNotAccuseTheLast(t *testing.T) {
 	s.Run(time.Second)
 	atMost(s, "epochs", s.epochs()-epochs, 0)
 }
+
+// Under packet loss each connection stalls now and then, and by chance one node's do so several times running.
+func TestARunOfStallsIsNotBlamedWhereAllNodesStall(t *testing.T) {
+	s := begin(t, five)
+	stallRecords := func(nodes ...*sim.Node) {
+		for _, n := range nodes {
+			held := s.Hold(all(from(n), on(peer.Replication)))
+			s.Run(100 * time.Millisecond)
+			held.Release()
+		}
+	}
+	epochs := s.epochs()
+	for range 6 {
+		stallRecords(s.Nodes...)
+	}
+	stallRecords(slices.Repeat(s.Nodes[:1], 5)...)
+	s.Run(time.Second)
+	atMost(s, "epochs", s.epochs()-epochs, 0)
+}
