@@ -56,47 +56,10 @@ The list that counts is in `internal/sim/mutants`. These are the entries as we f
 
 Times are simulated. Ranges are over 8 seeds.
 
-## The detector, placement and the client
+## The client
 
 | heuristic | test | without it |
 | --- | --- | --- |
-| worst-jitter | `TestOneLateNodeMakesTheClusterPatientForAWhile` | a hiccup deposes a writer in a cluster that has just been late |
-| median-jitter | `TestNodesThatAllStallInTurnAreWaitedFor` | overload sets off failovers, which add to it |
-| cap-on-one-delay | `TestOneLongOutageDoesNotSlowTheNextFailover` | after one outage, a failover is slow for many seconds |
-| starting-jitter | `TestNodesThatHaveJustStartedArePatient` | nodes that have just started depose a writer for its first hiccup |
-| any-envelope-is-life | `TestAWriterWhoseHeartbeatsAreHeldUpIsAliveWhileItsRecordsCome` | one held-up heartbeat connection deposes a writer whose records still come |
-| heartbeat-lane-bound | `TestAWriterWhoseControlLaneIsDeadIsReplaced` | a writer whose control lane is dead is never replaced |
-| deaf-doubts-itself | `TestAWriterThatHearsNobodyForAMomentKeepsItsShard` | a node whose reading stalls for a moment accuses all the others, and is deposed |
-| two-others-suspect | `TestAPatientFollowerTakesTheWordOfTwoOthers` | a failover waits for the longest timeout among the followers |
-| lag-median | `TestWhoIsSlow` | healthy nodes are the measure even when most are slow |
-| lag-mean | `TestWhoIsSlow` | general packet loss gets one node after another blamed |
-| lag-margin | `TestWhoIsSlow` | a node is relieved for a few milliseconds |
-| lag-debt | `TestWhoIsSlow` | a node that runs for a tenth of each period is never found slow |
-| lag-patience | `TestWhoIsSlow` | one hiccup makes a node slow |
-| most-witnesses | `TestANodeThatOnlyAFewPartnersFindSlowKeepsItsWork` | two slow links cost a healthy node its work |
-| test-sync-when-behind | `TestTheOnlyBusyDisksAreNotBlamedWhenAllAreSlow` | when all disks are slow, the busy ones are blamed |
-| test-sync-on-probation | `TestANodeThatReturnsWithASlowDiskIsGivenNoWork` | a slow disk serves its probation by being idle, and gets work |
-| probation-doubles | `TestAFlappingNodeSoonGetsNoMoreWork/five_nodes` | a flapping node gets its shards back every time |
-| forgiveness | `TestProbation` | rare faults add up to the longest probation |
-| ramp | `TestALimpingNodeIsRelievedAndEarnsItsWorkBack/slow_disk` | a node that may still be unwell gets all its shards at once |
-| stops-count | `TestProbation` | a node that is restarted in a loop gets its shards back every time |
-| flapping | `TestAFlappingNodeSoonGetsNoMoreWork/three_nodes` | on three nodes, each fault of a flapping node costs every shard two epochs |
-| allowance | `TestJudge` | so many nodes are relieved that the rest can't carry the work |
-| allowance-order | `TestJudge` | a slow node keeps its work while well ones serve their probation |
-| resting-keeps-its-claim | `TestAShardThatSlowsItsWriterIsNotPassedRoundForEver` | a shard that slows its writer is passed round every second, with all the others |
-| limping-leader-gives-way | `TestALimpingNodeIsRelievedAndEarnsItsWorkBack/slow_disk` | a limping node goes on leading the epoch store, and voting |
-| stopping-leader-gives-way | `TestAStoppingLeaderGivesWayBeforeItsShardsMove` | the election comes only after the leader has gone |
-| limping-voter-replaced | `TestALimpingNodeIsRelievedAndEarnsItsWorkBack/slow_disk` | every close would wait for a limping voter if a second one failed |
-| slow-zone-keeps-vote | `TestADistantZoneKeepsItsCopiesAndItsVote` | a distant zone loses its vote, so the loss of another zone stops the epoch store |
-| slow-zone-keeps-copies | `TestADistantZoneKeepsItsCopiesAndItsVote` | a distant zone loses its copies, so the loss of another zone stops shards |
-| keep-from-slow-home | `TestNodesThatDisagreeAboutASlowOneDoNotPassItsShardsRound` | nodes that disagree about a slow one pass its shards round for ever |
-| press-new-leader | `TestACloseThatDiedWithTheLeaderIsProposedToTheNextAtOnce` | a close that died with the leader waits for a timer |
-| seals-behind-records | `TestFollowersNeedFetchNothingAtAHandover` | a handover's seal overtakes records, which the followers must then fetch |
-| limping-source-last | `TestAStandInDoesNotWaitForALimpingSource` | repair and catching up wait for a slow disk, though others have the records |
-| balance-hysteresis | `TestBalanceEvensTheLoadAndThenLeavesItAlone` | noise in the measurements keeps moving writers |
-| idle-load | `TestALightLoadMovesNothing` | a quiet cluster moves writers for a few requests |
-| load-window-doubles | `TestWhenTheBalancerMovesWriters` | writers chase a load that keeps shifting |
-| no-balancing-in-overload | `TestAnOverloadedClusterIsNotBalanced` | writers are moved when no node has room for them |
 | widen-when-refused | `TestStuckWorkLooksBeyondTheNodesThatItHearsFrom` | work that a cut-off node keeps turning away never finds the new writer |
 | widen-when-silent | `TestStuckWorkLooksBeyondTheNodesThatItHearsFrom` | work for a silent writer waits for routes from nodes that are cut off with it |
 | dial-followers | `TestANodeThatIsBackAsAFollowerIsDialledBeforeItWrites` | every client connects to a returning node at the moment of the handover |
@@ -104,7 +67,62 @@ Times are simulated. Ranges are over 8 seeds.
 | refusals-before-tunnel | `TestADeadProcessIsNotTunnelledToDuringAFailover` | every client asks the survivors to relay to a dead process during the failover |
 | revive-after-cut-off | `TestTheFirstAnswerAfterACutOffHasEveryNodeDialledAfresh` | after the client's network heals, work waits for a dial that is deep in its back-off |
 
-## Faults that writing these tests found
+## Health and placement
+
+A second review found that twelve entries here named a table test of their own arithmetic, and that four heuristics had no entry. So when the health rule was rebuilt, we made the test stricter: a heuristic stays only if some figure of a whole cluster is worse without it.
+We hoped that this would take the list from 41 entries to 25. **It took it to 68.** Seven entries went with the old rule. But reading the new code for unlisted heuristics found many more, and for all but one we could write a short story that is worse without it.
+
+That one, the balancer's wait until half a window was measured, is deleted. A story that is written for a heuristic shows that it can help, and not how often it does.
+
+These are the figures of the entries that were new or had only a table test. `internal/sim/mutants/heuristics_health.go` names each story. Ranges are over two to four seeds, and the busy stories have one.
+
+| heuristic | figure | with | without |
+| --- | --- | --- | --- |
+| patience-fades | a crash, ten minutes after a stall | 215 ms | 255 ms |
+| outages-teach-nothing | a crash, after an outage | 55 ms | 315 ms |
+| pauses-count-little | epochs, when all wake from a pause | 0 | 4 |
+| lag-median | epochs, when three of five are slow | 0 | 4 to 6 |
+| lag-mean | of 8 seeds of general packet loss, those that end an epoch | 0 | 4 |
+| lag-margin, lag-patience | epochs, for 4 ms of delay or a late moment | 0 | 4 |
+| lag-debt | longest wait, beside a node that runs a fifth of the time | 3 ms | 42 ms |
+| tell-far-nodes | time to relieve a slow node of sixteen | 330 ms | 330 to 890 ms |
+| limits-have-hysteresis | times that a barely slow disk is logged in 10 s | 5 | 45 to 55 |
+| slow-keeps-its-place | epochs in 30 s, with two nodes about as slow | 0 to 1 | 24 to 34 |
+| room | p99 of a busy cluster with a slow node | 56 ms | 125 ms |
+| shared-patience | epochs, at a second node's stall | 0 | 8 |
+| late-replacement | p99 of a busy cluster with a frozen node | 173 ms | 1.2 s |
+| slow-disks-need-room | p99 of a busy cluster with two slow disks | 44 ms | 261 ms |
+| busy-repair | p99 during repair | 86 to 132 ms | 129 to 179 ms |
+| busy-ends-probation, busy-hands-back | p99, 2 s after a frozen node is back | 14 ms | 192 and 170 ms |
+| shortest-probation | epochs in 6 s, beside a flapping node | 4 | 12 |
+| forgiveness | time to get a shard back, after 17 calm minutes | 10.5 s | 18.5 s |
+| home-needs-room, slow-writer-last | shards that a throttled node gets when another dies | 0 | 5, and 2 to 3 |
+| reseat-gap | epochs in 40 s, for a follower that gets no records | 2 | 9 |
+| behind-twice, reseat-is-a-return | time short of that copy, of 180 s | 87 s | 180 and 179 s |
+| no-slow-for-slow | voters replaced in 6 s | 0 | 13 |
+| slow-stand-in-last | copies that move to a slow disk | 0 | 0 to 4 |
+| partners-first | new pairs of partners after a crash | 7 to 8 | 11 to 13 |
+| overdue-heartbeats | time that a cut-off node keeps its callers | 244 ms | 994 ms |
+| balance-hysteresis | epochs in a minute of even load | 0 | 2 |
+| idle-load | epochs in 45 quiet seconds | 0 | 4 to 12 |
+| load-window-doubles | epochs in 150 s of shifting load | 5 to 6 | 19 to 26 |
+
+A busy story is one set of machines, so we also ran four busy cells of the sweep without each of four heuristics. Each figure is the p99 in ms, and then the epochs.
+
+| without | 3n-0z-load70-stall60s | 5n-0z-load70-stall60s | 5n-0z-load70-stall10s | 5n-0z-load80-stall60s |
+| --- | --- | --- | --- | --- |
+| nothing | 78, 120 | 54, 99 | 271, 235 | 193, 90 |
+| shared-patience | 82, **225** | 44, **153** | 266, 253 | 207, **137** |
+| busy-ends-probation | **354**, 120 | 50, 81 | 265, 236 | **368**, 68 |
+| busy-hands-back | **354**, 120 | 61, 105 | 266, 224 | **335**, 54 |
+| worst-jitter | 66, 90 | 56, 102 | 311, 290 | 225, 110 |
+
+Shared patience saves epochs and not waiting: in its story the p99 is 346 ms with it and 169 ms without. The sweep doesn't tell whether worst-jitter helps. Two more cells, with a frozen node, varied too much to say anything.
+
+Writing the stories found one fault. The rule that replaces a follower which falls behind twice did nothing: the follower was welcome again as soon as any stand-in was, and then won as a home. It was re-seated every 20 s for ever, beside two idle nodes.
+And seven older entries had stopped noticing, mostly because a follower now keeps its place for longer. Keep-in-memory no longer saves a follower's epoch, which keep-for-follower does. It stays for watchers.
+
+## Faults that writing the first tests found
 
 | finding | cause | fix | test |
 | --- | --- | --- | --- |

@@ -35,7 +35,7 @@ Overdue work costs a longer single wait with two slow disks, because the epoch c
 
 - **An idle disk answers at once,** however slow it is. A relieved node has no work, so it looked well, and the nodes that had its work looked slow. Pings now ask for a real sync while any partner is behind or on probation.
 - **A node that stopped reading for 66 ms accused all the others,** and was deposed for it. That was a needless failover 82 s into a calm run on separate machines. A node that misses most of the others at once now waits longer.
-- **A zone that was only far away counted as slow for ever,** and a shard that slowed its writer was passed round the cluster. [heuristics.md](heuristics.md#faults-that-writing-these-tests-found) has these and four more.
+- **A zone that was only far away counted as slow for ever,** and a shard that slowed its writer was passed round the cluster. [heuristics.md](heuristics.md#faults-that-writing-the-first-tests-found) has these and four more.
 - **Giving way could leave no leader.** A limping voter left every election to a voter that was well. In seed 5120, two voters' disks were full and the third had just restarted with an older log, so nobody could win. A limping voter now stands too, after 200 ms.
 - **One full disk could still refuse appends,** in two ways: during the election that follows when it is the leader's, and while another node was back but still marked as away. Both came to light only when an independent review stopped `make chaos` and the stories from excusing it.
 - **Probation hid a backlog.** A node that returns stays marked as away until it has served its probation, and meanwhile it reported nothing left to copy. Chaos seed 495274444 then found 606 records with two copies in a cluster that had said it was repaired. Such a node now reports a backlog.
