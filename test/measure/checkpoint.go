@@ -103,9 +103,21 @@ func (r *rig) timePauses(ctx context.Context, what string, do func() error) erro
 	}
 	stop()
 	probes.Wait()
-	after, _ := r.client.Route(0)
-	log.Printf("%s: each node's longest pause %v; %d epoch changes", what, longest, after-before)
-	return err
+	if err != nil {
+		return err
+	}
+	status, err := r.cluster.Node(0).Status(ctx)
+	if err != nil {
+		return err
+	}
+	var reasons []string
+	for _, segment := range status.Shards[0].Segments {
+		if segment.Epoch > before {
+			reasons = append(reasons, segment.Reason)
+		}
+	}
+	log.Printf("%s: each node's longest pause %v; epoch changes %q", what, longest, reasons)
+	return nil
 }
 
 // longestAnswer leaves out a node's first answer after it was down, which waits for it to start.
