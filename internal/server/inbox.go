@@ -122,7 +122,7 @@ func (b *inbox) push(c class, in input) {
 }
 
 // offer queues in if the class has room for size bytes. It wakes nobody, since it
-// is called in a round, whose turn follows.
+// is mostly called in a round, whose turn follows.
 //
 // A caller is refused once it has as much queued as the class has free. So those who
 // flood the node are refused first, and leave room for those who send little.

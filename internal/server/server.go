@@ -160,6 +160,9 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		Log:    c.Log,
 		Receive: func(lane peer.Lane, e *peer.Envelope, size int) {
 			l.inbox.offer(classOfLane[lane], input{envelope: e}, size)
+			if lane == peer.Bulk {
+				l.inbox.wake() // No round has read it, so no turn follows by itself.
+			}
 		},
 		Disconnected: func(addr string) {
 			// Behind the peer's last words, or they would make it seem alive again.

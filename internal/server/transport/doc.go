@@ -21,8 +21,8 @@
 //	-> TLPEER <version> <lane> <the sender's advertised address>\n
 //	<- OK\n                  or the reason for refusing, and the end
 //
-// Both ends then give it to the node's poller. Only the dialling side writes, one
-// frame for each envelope.
+// Only the dialling side writes, one frame for each envelope. Both ends give the link
+// to the node's poller, except that the bulk lane is read by a goroutine of its own.
 //
 // Links promise nothing: the protocol repeats whatever matters. So a link never
 // makes its sender wait, and prefers dropping an envelope to delivering it late.

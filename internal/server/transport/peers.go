@@ -26,6 +26,7 @@ type PeersConfig struct {
 	// TLS, if set, is asked for the configuration of each link that this node dials.
 	TLS func() *tls.Config
 	// Receive takes an envelope that had size bytes on the wire. It must not block.
+	// It is called in one of the poller's rounds, except for the bulk lane.
 	Receive func(lane peer.Lane, e *peer.Envelope, size int)
 	// Disconnected is told whenever addr closes or refuses the control link.
 	Disconnected func(addr string)
@@ -102,11 +103,11 @@ func (p *Peers) Serve(ctx context.Context, conn *Conn) {
 	p.heardFrom(h.from)
 
 	in := &inbound{end: newEnd(), config: &p.config, lane: h.lane}
-	if in.adopt(p.config.Poller, conn, h.lane, in) != nil {
-		return
+	read := in.readInRounds
+	if h.lane == peer.Bulk {
+		read = in.readAlone
 	}
-	defer context.AfterFunc(ctx, func() { in.conn.Close(ctx.Err()) })()
-	if err := <-in.closed; errors.Is(err, frame.ErrMalformed) {
+	if err := read(ctx, conn); errors.Is(err, frame.ErrMalformed) {
 		p.config.Log.Warn("closing a link", "peer", h.from, "error", err)
 	}
 }
@@ -116,6 +117,31 @@ type inbound struct {
 	*end
 	config *PeersConfig
 	lane   peer.Lane
+}
+
+// readInRounds has the poller read the link, and returns why it ended.
+func (in *inbound) readInRounds(ctx context.Context, conn *Conn) error {
+	if err := in.adopt(in.config.Poller, conn, in.lane, in); err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { in.conn.Close(ctx.Err()) })()
+	return <-in.closed
+}
+
+// readAlone reads the link on the caller's goroutine, and returns why it ended. A checkpoint
+// takes longer to gather and decode than a node may be silent, and only one round reads at
+// a time, so in a round it would hold up every heartbeat.
+func (in *inbound) readAlone(ctx context.Context, conn *Conn) error {
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	for {
+		payload, err := frame.Read(conn, peer.MaxEnvelopeBytes)
+		if err == nil {
+			err = in.Frame(payload)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 // Frame implements poller.Handler.
