@@ -13,6 +13,8 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+
+	"github.com/harborline/tideline/internal/pages"
 )
 
 const (
@@ -74,9 +76,8 @@ func Read(r io.Reader, limit int) ([]byte, error) {
 		if filled = len(payload); filled == length {
 			return payload, verify(header, payload)
 		}
-		grown := make([]byte, min(length, 2*filled))
-		copy(grown, payload)
-		payload = grown
+		size := min(length, 2*filled)
+		payload = pages.Grow(payload, size-filled)[:size]
 	}
 }
 

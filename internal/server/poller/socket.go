@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harborline/tideline/internal/pages"
 	"github.com/harborline/tideline/internal/socketio"
 )
 
@@ -117,7 +118,7 @@ func (s *Socket) Write(p []byte) (n int, err error) {
 	if !s.full() {
 		n, err = socketio.Write(uintptr(s.fd), p)
 	}
-	s.unwritten = append(s.unwritten, p[n:]...)
+	s.unwritten = append(pages.Grow(s.unwritten, len(p)-n), p[n:]...)
 	return len(p), err
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/harborline/tideline/internal/pages"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
@@ -20,7 +21,7 @@ func parseCheckpointName(name string) (shard record.ShardID, ok bool) {
 }
 
 func encodeCheckpoint(shard record.ShardID, next record.Offset, data []byte) []byte {
-	b := le.AppendUint64(make([]byte, 0, len(data)+12), uint64(next))
+	b := le.AppendUint64(pages.Grow(nil, len(data)+12), uint64(next))
 	return logfile.Seal(append(b, data...), 0, uint32(shard))
 }
 
