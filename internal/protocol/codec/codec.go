@@ -8,6 +8,8 @@ import (
 	"math"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/harborline/tideline/internal/pages"
 )
 
 // The decoder must accept whatever Append can write, or a node could save a
@@ -31,6 +33,15 @@ func Append(dst []byte, v any) []byte {
 
 // Decode fills v from b.
 func Decode(b []byte, v any) error { return decoder.Unmarshal(b, v) }
+
+// A Blob is bytes that may run to many megabytes. It is encoded as any others are.
+type Blob []byte
+
+// UnmarshalBinary is how Decode fills a Blob, without stopping the process (see package pages).
+func (b *Blob) UnmarshalBinary(data []byte) error {
+	*b = pages.Clone(data)
+	return nil
+}
 
 func must[T any](v T, err error) T {
 	if err != nil {

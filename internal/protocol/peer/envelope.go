@@ -9,12 +9,12 @@
 package peer
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"reflect"
 	"slices"
 
+	"github.com/harborline/tideline/internal/pages"
 	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -102,6 +102,11 @@ func (e *Envelope) Encode(dst []byte) []byte {
 	if reflect.ValueOf(&others).Elem().IsZero() {
 		return dst
 	}
+	for _, m := range e.Fetched {
+		if len(m.Checkpoint) > fullBulkBytes {
+			dst = pages.Grow(dst, e.Weight()+fullBulkBytes) // With room for the framing.
+		}
+	}
 	return codec.Append(dst, e)
 }
 
@@ -124,7 +129,7 @@ func (e *Envelope) Weight() (size int) {
 // Decode parses and checks what Encode returned. It keeps nothing of b.
 func Decode(b []byte) (*Envelope, error) {
 	e := new(Envelope)
-	others, err := e.unpack(bytes.Clone(b))
+	others, err := e.unpack(pages.Clone(b))
 	if err == nil && len(others) > 0 {
 		err = codec.Decode(others, e)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/harborline/tideline/internal/pages"
 	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -33,7 +34,7 @@ type checkpoint struct {
 	// tell which epoch each offset below Next is in.
 	Epoch     record.Epoch  `cbor:"3,keyasint"`
 	Producers []byte        `cbor:"4,keyasint"`
-	App       []byte        `cbor:"6,keyasint"`
+	App       codec.Blob    `cbor:"6,keyasint"`
 	Forked    record.Offset `cbor:"7,keyasint,omitempty"`
 	Keys      []savedKeys   `cbor:"70,keyasint,omitempty"`
 }
@@ -59,7 +60,7 @@ func (c *checkpoint) encode() []byte {
 	for _, g := range c.Keys {
 		size += len(g.Entries) + len(g.Families)*binary.MaxVarintLen64
 	}
-	return codec.Append(make([]byte, 0, size), c)
+	return codec.Append(pages.Grow(nil, size), c)
 }
 
 // saveIfDue reports whether it has started saving a checkpoint.

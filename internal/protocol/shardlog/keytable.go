@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -146,7 +147,7 @@ func (g *keyGeneration) extendIndex(seed uint64) {
 
 // savedKeys is one generation in a checkpoint.
 type savedKeys struct {
-	Entries []byte `cbor:"1,keyasint"`
+	Entries codec.Blob `cbor:"1,keyasint"`
 	// Families has a family and its count of keys by turns, in order of family, so
 	// that replicas with the same state write the same bytes.
 	Families []uint64 `cbor:"2,keyasint"`
