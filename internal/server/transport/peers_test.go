@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -27,6 +28,9 @@ type endpoint struct {
 	received     chan *peer.Envelope
 	disconnected chan string
 	stop         func()
+	// An envelope of the bulk lane signals bulkArrived, and then waits to be taken from bulk.
+	bulk        chan *peer.Envelope
+	bulkArrived chan struct{}
 
 	mu sync.Mutex
 	// accepted has a second descriptor for each link that has come in.
@@ -45,6 +49,7 @@ func startEndpoint(t *testing.T, addr string, routes ...func(*Mux)) *endpoint {
 	e := &endpoint{
 		addr: listener.Addr().String(), listener: listener,
 		received: make(chan *peer.Envelope, queuedEnvelopes), disconnected: make(chan string, 1000),
+		bulk: make(chan *peer.Envelope), bulkArrived: make(chan struct{}, 1),
 	}
 	polling, err := poller.New(func() {})
 	if err != nil {
@@ -52,9 +57,14 @@ func startEndpoint(t *testing.T, addr string, routes ...func(*Mux)) *endpoint {
 	}
 	e.Peers = NewPeers(PeersConfig{
 		Addr: e.addr, Log: log, Poller: polling,
-		Receive: func(_ peer.Lane, envelope *peer.Envelope, _ int) {
+		Receive: func(lane peer.Lane, envelope *peer.Envelope, _ int) {
+			received := e.received
+			if lane == peer.Bulk {
+				received = e.bulk
+				signal(e.bulkArrived)
+			}
 			select {
-			case e.received <- envelope:
+			case received <- envelope:
 			case <-t.Context().Done():
 			}
 		},
@@ -199,5 +209,18 @@ func TestARelayReachesOnlyMembers(t *testing.T) {
 	}
 	if answer := exchange(t, via.addr, api.RelayPreamble+stranger.addr+"\nhello\n"); answer != "" {
 		t.Errorf("a stranger answered %q", answer)
+	}
+}
+
+// While Receive is busy with an envelope, so is whoever read and decoded it.
+func TestABulkEnvelopeDoesNotHoldUpHeartbeats(t *testing.T) {
+	a, b := startEndpoint(t, "127.0.0.1:0"), startEndpoint(t, "127.0.0.1:0")
+	large := numbered(1)
+	large.Fetched = []peer.Fetched{{Checkpoint: bytes.Repeat([]byte("state"), 1<<20)}}
+	a.Send(b.addr, peer.Bulk, large)
+	await(t, b.bulkArrived)
+	a.reach(t, b, 2)
+	if got := await(t, b.bulk); !bytes.Equal(got.Fetched[0].Checkpoint, large.Fetched[0].Checkpoint) {
+		t.Error("the checkpoint has changed on its way")
 	}
 }
