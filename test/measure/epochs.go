@@ -119,8 +119,9 @@ func (c *agedCluster) prepare(ctx context.Context) error {
 	return nil
 }
 
-// checkpointsSavedWithin is ample for a node to save 256 small checkpoints at its usual pace.
-const checkpointsSavedWithin = 10 * time.Second
+// A shard's first checkpoint may be from the middle of its replay. checkpointsSavedWithin
+// is ample for the next to fall due, and for a node to save 256 of them at its usual pace.
+const checkpointsSavedWithin = timing.CheckpointAfter + 10*time.Second
 
 func (c *agedCluster) play(ctx context.Context, w *workload.Workload) error {
 	r, err := bench.Run(ctx, bench.Config{Workload: w, Binary: c.config.Binary, Dir: c.config.Dir, Port: c.config.Port})
