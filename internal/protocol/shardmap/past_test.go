@@ -2,6 +2,7 @@ package shardmap
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -77,5 +78,20 @@ func TestAClosedEpochTakesAFewBytes(t *testing.T) {
 	}
 	if !slices.Equal(before.Encode(), foundThree().Encode()) {
 		t.Error("closing epochs has changed an earlier map")
+	}
+}
+
+func TestABlockIsDecodedWholeOrRefused(t *testing.T) {
+	m, _ := closeMany(foundThree(), rand.New(rand.NewPCG(1, 2)), 2*blockSegments)
+	want := m.Shards[0].Past[0]
+	data, _ := want.MarshalBinary()
+	got := new(Block)
+	if err := got.UnmarshalBinary(data); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v and %v, want %+v", got, err, want)
+	}
+	for cut := range len(data) - len(want.Packed) {
+		if got.UnmarshalBinary(data[:cut]) == nil {
+			t.Errorf("its first %d bytes were taken for a block", cut)
+		}
 	}
 }
