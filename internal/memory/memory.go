@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -60,6 +61,7 @@ func collect(room uint64, period time.Duration, pages *reservation, stopping <-c
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	started := time.Now()
 	collected := started
+	var growth recentGrowth
 	for percent, before := 0, uint64(0); ; {
 		metrics.Read(samples)
 		live, used, scannable := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
@@ -72,9 +74,9 @@ func collect(room uint64, period time.Duration, pages *reservation, stopping <-c
 			debug.SetGCPercent(percent)
 		}
 		// Have the pages ready that the next second will use, as far as the next collection.
-		perSecond := (used - min(before, used)) * uint64(time.Second/checkEvery)
+		growth.add(used - min(before, used))
 		if time.Since(started) > startUp {
-			pages.touch(min(used+perSecond, (live+garbage)*5/4))
+			pages.touch(min(used+growth.perSecond(), (live+garbage)*5/4))
 		}
 		if time.Since(collected) > period {
 			garbage = max(leastGarbage, min(scannable, live))
@@ -91,3 +93,12 @@ func collect(room uint64, period time.Duration, pages *reservation, stopping <-c
 		}
 	}
 }
+
+// recentGrowth is how much the heap grew before each of the last few checks.
+type recentGrowth [3]uint64
+
+func (g *recentGrowth) add(bytes uint64) { *g = recentGrowth{g[1], g[2], bytes} }
+
+// perSecond goes by the least of them. Otherwise one burst, as when a node encodes
+// a large map, would pass for a load, and leave it with pages that it never uses.
+func (g *recentGrowth) perSecond() uint64 { return slices.Min(g[:]) * uint64(time.Second/checkEvery) }
