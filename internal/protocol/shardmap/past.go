@@ -141,9 +141,9 @@ func (s *Shard) Backward(from record.Offset) iter.Seq2[Segment, record.Range] {
 				return
 			}
 		}
-		var scratch [blockSegments]packedSegment
 		blocks := sort.Search(len(s.Past), func(i int) bool { return s.Past[i].Range.From > from })
 		for _, b := range slices.Backward(s.Past[:blocks]) {
+			var scratch [blockSegments]packedSegment // Outside this loop, it would move to the heap.
 			for _, p := range slices.Backward(b.unpack(scratch[:0])) {
 				if p.span.From > from {
 					continue
