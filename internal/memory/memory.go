@@ -20,8 +20,8 @@ const (
 	checkEvery = 100 * time.Millisecond
 	// leastGarbage is not worth a collection.
 	leastGarbage = 16 << 20
-	// For startUp, no pages are made ready ahead of use. They are never given back, and
-	// the burst in which a node reads its disk says nothing of the load to come.
+	// For startUp, a process counts as quiet, and no pages are made ready ahead of use. They are
+	// never given back, and the burst in which a node reads its disk says nothing of the load to come.
 	startUp = 2 * time.Second
 )
 
@@ -75,10 +75,11 @@ func collect(room uint64, period time.Duration, pages *reservation, stopping <-c
 		}
 		// Have the pages ready that the next second will use, as far as the next collection.
 		growth.add(used - min(before, used))
-		if time.Since(started) > startUp {
+		starting := time.Since(started) < startUp
+		if !starting {
 			pages.touch(min(used+growth.perSecond(), (live+garbage)*5/4))
 		}
-		if time.Since(collected) > period {
+		if starting || time.Since(collected) > period {
 			garbage = max(leastGarbage, min(scannable, live))
 		}
 		if before = used; used > live+garbage {
