@@ -7,6 +7,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -87,14 +88,20 @@ func fillingRecord(_ record.ShardID, offset record.Offset) record.Record {
 // checkpoint. Meanwhile it asks each node for its status, again and again. The answer
 // is made in a turn, so the longest wait for one is about the node's longest turn.
 func (r *rig) timePauses(ctx context.Context, what string, do func() error) error {
+	segments, err := r.segments(ctx)
+	if err != nil {
+		return err
+	}
+	before := segments[len(segments)-1]
+	writer := slices.Index(r.cluster.Addrs(), before.Replicas[0])
+
 	longest := make([]time.Duration, len(r.cluster.Nodes()))
 	probing, stop := context.WithCancel(ctx)
 	var probes sync.WaitGroup
 	for i, n := range r.cluster.Nodes() {
 		probes.Go(func() { longest[i] = longestAnswer(probing, n) })
 	}
-	before, _ := r.client.Route(0)
-	err := do()
+	err = do()
 	if err == nil {
 		err = sample("append", 500, fullShardRetention/1000, func(int) error {
 			_, err := r.client.Append(ctx, "plain", []byte("event"))
@@ -106,18 +113,27 @@ func (r *rig) timePauses(ctx context.Context, what string, do func() error) erro
 	if err != nil {
 		return err
 	}
-	status, err := r.cluster.Node(0).Status(ctx)
+	segments, err = r.segments(ctx)
 	if err != nil {
 		return err
 	}
 	var reasons []string
-	for _, segment := range status.Shards[0].Segments {
-		if segment.Epoch > before {
+	for _, segment := range segments {
+		if segment.Epoch > before.Epoch {
 			reasons = append(reasons, segment.Reason)
 		}
 	}
-	log.Printf("%s: each node's longest pause %v; epoch changes %q", what, longest, reasons)
+	log.Printf("%s: each node's longest pause %v; node %d was the writer; epoch changes %q", what, longest, writer, reasons)
 	return nil
+}
+
+// segments returns the newest epochs of the one shard, oldest first.
+func (r *rig) segments(ctx context.Context) ([]*api.SegmentStatus, error) {
+	status, err := r.cluster.Node(0).Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return status.Shards[0].Segments, nil
 }
 
 // longestAnswer leaves out a node's first answer after it was down, which waits for it to start.
