@@ -103,6 +103,17 @@ func TestPatience(t *testing.T) {
 	}
 }
 
+func TestASurgeLeavesNoRoomAndIsNoSlowDisk(t *testing.T) {
+	var l Load
+	for range timing.SlowAfter / (40 * ms) {
+		l.Measure(40*ms, 40*ms, 15*ms)
+		l.NoteSync(31 * ms) // Of which 30 were spent waiting for turns.
+	}
+	if l.Use() < 0.75 || l.Syncing() > ms {
+		t.Errorf("turns take %.2f of the time, and a sync %v", l.Use(), l.Syncing())
+	}
+}
+
 func TestOneStallIsNeitherLoadNorASlowDisk(t *testing.T) {
 	var l Load
 	l.Measure(time.Second, time.Second, time.Second/2)

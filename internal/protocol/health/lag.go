@@ -38,7 +38,7 @@ func (l *Lag) Mean() time.Duration { return l.mean }
 // Measure notes that the node's work has taken delay for the last step of time.
 func (l *Lag) Measure(step, delay, margin time.Duration) {
 	l.delay, l.margin = delay, margin
-	l.mean = follow(l.mean, delay, step)
+	l.mean = follow(l.mean, delay, step, timing.TypicalMemory)
 }
 
 // Compare judges each node against the median of the others, for the last step of

@@ -16,11 +16,13 @@ const syncWeight = 16
 // since a node can't see how much of that it may have. So it measures its own turns: how
 // much of the time they take, and how long work waits for them.
 type Load struct {
-	// use is the mean share of the time that turns take.
-	use float64
+	// use is the mean share of the time that turns take, and recentUse that of the last moments.
+	use, recentUse float64
 	// queueing is the mean wait for a turn, and syncing the mean time that a sync takes.
 	queueing, syncing time.Duration
-	busy, overloaded  bool
+	// lastQueueing is the latest wait that was measured.
+	lastQueueing     time.Duration
+	busy, overloaded bool
 }
 
 // Measure notes how much of the time that has elapsed went on turns, and how long work waited for them.
@@ -30,19 +32,23 @@ func (l *Load) Measure(elapsed, inTurns, queueing time.Duration) {
 	}
 	// One long pause says little about load, so it counts for no more than a short one.
 	step := min(elapsed, timing.LongestTick)
-	l.use = follow(l.use, inTurns.Seconds()/elapsed.Seconds(), step)
-	l.queueing = follow(l.queueing, min(queueing, 2*timing.OverloadWait), step)
+	use := inTurns.Seconds() / elapsed.Seconds()
+	l.use = follow(l.use, use, step, timing.TypicalMemory)
+	l.recentUse = follow(l.recentUse, use, step, timing.SlowAfter/2)
+	l.queueing = follow(l.queueing, min(queueing, 2*timing.OverloadWait), step, timing.TypicalMemory)
+	l.lastQueueing = queueing
 	l.busy = l.use > fullUse || isOver(l.queueing, timing.BusyWait, l.busy)
 	l.overloaded = isOver(l.queueing+l.syncing, timing.OverloadWait, l.overloaded)
 }
 
-// Use returns the share of the time that turns take.
-func (l *Load) Use() float64 { return l.use }
+// Use returns the share of the time that turns take. It follows a surge sooner than the
+// surge can make a node count as slow, or the others would seem to have room for its work.
+func (l *Load) Use() float64 { return max(l.use, l.recentUse) }
 
 // NoteSync takes how long a sync took. One that was much slower than those before counts
 // for less, since a stall of the whole node looks the same.
 func (l *Load) NoteSync(took time.Duration) {
-	took = max(took-2*l.queueing, 0) // It waited for a turn at each end.
+	took = max(took-2*max(l.queueing, l.lastQueueing), 0) // It waited for a turn at each end.
 	l.syncing += (min(took, 2*l.syncing+timing.SlowDiskMargin) - l.syncing) / syncWeight
 }
 
@@ -59,8 +65,8 @@ func (l *Load) Busy() bool { return l.busy }
 func (l *Load) Overloaded() bool { return l.overloaded }
 
 // follow moves a mean towards the value that has held for a step of time.
-func follow[T time.Duration | float64](mean, value T, step time.Duration) T {
-	return mean + T(float64(value-mean)*float64(step)/float64(timing.TypicalMemory))
+func follow[T time.Duration | float64](mean, value T, step, memory time.Duration) T {
+	return mean + T(float64(value-mean)*float64(step)/float64(memory))
 }
 
 // isOver compares a wait with a limit. One that was over must fall well below, so that
