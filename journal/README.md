@@ -11,6 +11,9 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [who-serves-watches.md](who-serves-watches.md): the writer, against its followers.
 - [suspicion-timeout.md](suspicion-timeout.md): 100, 250 and 500 ms, on bad networks and starved machines, and a timeout that follows the jitter.
 - [limping.md](limping.md): slow, full and flapping machines: heartbeats alone, against overdue work.
+- [reacting.md](reacting.md): why that rule was worse than the faults, and the one that replaced it: room, a budget, and a timeout that learns.
+- [old-epochs.md](old-epochs.md): making a day's closed epochs, and a large checkpoint, cheap.
+- [what-status-counts.md](what-status-counts.md): what is a problem, and what is only a move.
 - [placing-writers-by-load.md](placing-writers-by-load.md): the order of a shard's homes.
 - [shortening-rule-8.md](shortening-rule-8.md): a clean stop's farewell, and an operator who vouches.
 - [fencing-the-restart-check.md](fencing-the-restart-check.md): two writers in one epoch, and making an answer a promise.
@@ -54,6 +57,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [bugs.md](bugs.md): the bugs, by subject, and what found each.
 - [findings.md](findings.md): what an independent review found, each with its cause, fix and test.
 - [heuristics.md](heuristics.md): a test that fails without each heuristic.
+- [sweep.md](sweep.md): a finite CPU and noise in the simulator, and a control to compare the rule with.
 - [long-runs.md](long-runs.md): simulated disks that fill, and runs that last.
 - [watch-that-hung-after-a-failover.md](watch-that-hung-after-a-failover.md): a bug that a scripted node couldn't show.
 - [simulator.md](simulator.md): checking against the truth, choosing faults, and breaking the rules on purpose.

@@ -187,8 +187,8 @@ These are sound:
 
 | change | verdict |
 | --- | --- |
-| 1b4761e: L1 allows a fresh TTL when a shard is taken from a full disk | The test was wrong: that change of writer isn't planned. Seed 69256049313 fails at bbc4ec4 and passes with only this change, and its trace shows shard 0 leaving a full disk at 2.5 s. The allowance is narrower than that for a scripted fault: one shard, its earlier leases, one TTL or the grace, and only if the simulated disk said that it was full. |
-| 82a830f: the stop beside an absent voter keeps the keeper behind | No check changed, and the fault lasts longer. The third voter is now cut off both ways and for at least 250 ms, so this scenario no longer has short or one-way cuts. Others have them. Mutants 8a, 8b, 8c and 8e are caught by seeds 26, 19, 221 and 823, and 8d, 8f and 8g by their stories. |
+| 19e44d0: L1 allows a fresh TTL when a shard is taken from a full disk | The test was wrong: that change of writer isn't planned. Seed 69256049313 fails at bbc4ec4 and passes with only this change, and its trace shows shard 0 leaving a full disk at 2.5 s. The allowance is narrower than that for a scripted fault: one shard, its earlier leases, one TTL or the grace, and only if the simulated disk said that it was full. |
+| 29872e2: the stop beside an absent voter keeps the keeper behind | No check changed, and the fault lasts longer. The third voter is now cut off both ways and for at least 250 ms, so this scenario no longer has short or one-way cuts. Others have them. Mutants 8a, 8b, 8c and 8e are caught by seeds 26, 19, 221 and 823, and 8d, 8f and 8g by their stories. |
 | 803ba4b: `STATE_FULL` no longer decides a key | The promise changed on purpose. Calling such a write refused now fails a run, and a key may still be decided only once. |
 | 803ba4b: `TestARepeatedRegistrationNeitherReplacesNorRevivesItself` wants `ErrReplaced` | The old answer acknowledged a lease that had ended. The wire check still wants the first write's position, and the successor must still be live. |
 | 3353a94: `TestAnOldDiskDoesNotBringATokenBack` wants 503 instead of 409 | Still one exact status, and a 200 at any time still fails it. |

@@ -1,5 +1,7 @@
 # Half-failed machines
 
+This rule did harm on busy and noisy machines, and [was rebuilt](reacting.md).
+
 ## The problem
 
 A machine that died cleanly cost 0.27 s. An independent review on separate machines showed that lesser faults cost far more. A node that was short of CPU caused waits of 5.4 s. One full disk refused 60% of all appends until someone acted. A slow disk made 1,454 epoch changes a minute, and overload set off failovers that fed it.
