@@ -143,8 +143,11 @@ func (s *Shard) Backward(from record.Offset) iter.Seq2[Segment, record.Range] {
 		}
 		blocks := sort.Search(len(s.Past), func(i int) bool { return s.Past[i].Range.From > from })
 		for _, b := range slices.Backward(s.Past[:blocks]) {
-			var scratch [blockSegments]packedSegment // Outside this loop, it would move to the heap.
-			for _, p := range slices.Backward(b.unpack(scratch[:0])) {
+			// Outside this loop, or given to slices.Backward, scratch would move to the heap.
+			var scratch [blockSegments]packedSegment
+			unpacked := b.unpack(scratch[:0])
+			for i := len(unpacked) - 1; i >= 0; i-- {
+				p := unpacked[i]
 				if p.span.From > from {
 					continue
 				}
