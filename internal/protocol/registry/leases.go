@@ -53,10 +53,13 @@ const (
 // when each lease was last renewed, so each gets its own full term, and at least
 // the grace, until Adopt knows better. doubtLimit is the limit of doubt.go.
 func NewLeases(table *Table, now, doubtLimit time.Duration) *Leases {
-	l := &Leases{table: table, proposed: map[Key]proposal{}, index: map[Key]int{}, doubt: doubt{limit: doubtLimit, judged: now}}
 	// The order of expiries must not depend on the order of Go's maps.
-	byIncarnation := func(a, b *Registration) int { return cmp.Compare(a.Incarnation, b.Incarnation) }
-	for _, reg := range slices.SortedFunc(table.all, byIncarnation) {
+	all := slices.SortedFunc(table.all, func(a, b *Registration) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
+	l := &Leases{
+		table: table, proposed: map[Key]proposal{}, doubt: doubt{limit: doubtLimit, judged: now},
+		leases: make([]lease, 0, len(all)), index: make(map[Key]int, len(all)),
+	}
+	for _, reg := range all {
 		t := startTimer(reg.TTL, now)
 		t.deadline = max(t.deadline, now+timing.Grace)
 		l.add(lease{reg, t, guessed})
