@@ -25,6 +25,20 @@ The map took 80 MB, and building it by 3,400 commands took two minutes. So the f
 
 A fifth of a node's CPU went on repair asking the disk what each epoch held.
 
+## The map
+
+The map listed every retained epoch whole, with its replicas, at 92 bytes each. Every close copied its shard's list, and every look-up walked it.
+
+Closed epochs could have moved out of the map. But a closed end is what hides the stray records of a node that returns, so it must stay in the one linearizable place.
+So they stay, packed (`shardmap/past.go`). All but a shard's newest four keep only their number, length, writer and reason, as varints in blocks of 128 that successive maps share.
+That leaves the model in `internal/model/recovery` unchanged. It also means that **the map still grows with the number of epochs**, at about 5 bytes each, or 18 times more slowly.
+The measurement's epochs have one record each and take 4 bytes: 3.5 MB in all, where they took 80.
+
+Repair remembers which closed records it has found on the disk, and looks at no more than 64 epochs of a shard at a time.
+
+A node that restarts is sent the whole map, which is encoded and decoded in turns. Those took 57 to 76 ms, mostly in reflection and in a buffer that kept growing.
+Now blocks encode themselves, into a buffer of the right size. Encoding takes 12 ms and not 29, and decoding 10 ms and not 23. In one traced run, the longest turn at the restart was then 31 ms.
+
 ## The catalog
 
 Each (shard, epoch) had an entry in a Go map, a segment, a span and a set of ranges, all with pointers.
@@ -63,6 +77,31 @@ In the last run, the longest wait at the planned restart was 11 ms against 8, an
 
 The ratio depends on the length of the run, since a new cluster grows for its first minutes. In the shortest runs it is still 1.6.
 
+## The map and the log together
+
+These are all the runs of `make measure WHAT=epochs` that were left to finish. The machine was shared and busy, with a load of 20 to 60 on 32 cores.
+
+| old against new | longest wait at the planned restart | memory of three nodes |
+| --- | --- | --- |
+| the packed map | 46 against 39 ms | 866 against 425 MB, 2.0 times |
+| the same, with 35 s of load | 103 against 45 ms | 815 against 280 MB, 2.9 times |
+| checkpoints up to date, the faster encoding, and one burst is not a load | 186 against 10 ms | 695 against 247 MB, 2.8 times |
+| a starting process collects as a quiet one does; 16 s of load | 23 against 46 ms | 440 against 263 MB, 1.7 times |
+| the same, at full length | 148 against 28 ms | 477 against 248 MB, 1.9 times |
+| the same, and repair's scan allocates less | 33 against 34 ms | 427 against 248 MB, 1.7 times |
+
+**The aim of 1.5 times is not met.** We have not found what causes the long waits. The short run that we traced after the encoding was mended didn't have one.
+
+Three things made the old nodes large:
+
+- The measurement itself. It stopped the old cluster while many checkpoints were from the middle of their replay, so each start replayed about a quarter of the log. It now waits 40 s and not 10.
+- Package `memory` took a tenth of a second of allocation for a lasting load, so encoding the map for a peer cost a node about 100 MB for good. Now it goes by the least of three checks.
+  The new cluster gained more from that than the old one, going from 425 to 247 MB, which made the ratio worse.
+- Nothing was collected in a process's first two seconds, and a restarted node reached 346 MB. Now it reaches about 150.
+
+What remains is about 50 MB for each node, over a new one's 80: 30 MB of catalog, and the map both decoded and encoded. So the ratio may need the varints in the catalog after all.
+A status lists 128 epochs of each shard, which takes 5 MB and about 12 ms of a turn. We left that, since the bench's count of copies reads those epochs.
+
 ## The largest checkpoint
 
 `make measure WHAT=checkpoint` starts three nodes whose one shard has 64,000 registrations and 1.6 million idempotency keys.
@@ -79,4 +118,25 @@ The checkpoint takes 52 MB. These figures are noisy: over five more runs, saving
 The worst of those came after we had stopped making pages ready at the start, so we ran three pairs side by side.
 The empty node paused for 651, 164 and 98 ms with that change, and for 124, 274 and 520 ms without it, which shows no effect.
 
-Its appends have no keys, so it leaves out the index of keys that a new writer builds at its first look-up. `BenchmarkKeys` gives 13 ms for that, with 710,000 keys.
+### Out of the turns, and out of the rounds
+
+Checkpoints are now encoded and decoded in the background, and the bulk lane is read by a goroutine of its own. Sending was already left to the poller's couriers.
+We expected that to be enough. But nodes still paused with no long turn, and the runtime's counters showed the collector stopping the world for 50 to 201 ms.
+Go can't interrupt a copy, and 52 MB copied into fresh pages takes that long. A collection is likeliest just then, since the copy's buffer has made the heap jump.
+So each large copy now goes into a buffer whose pages were first touched in a loop, which can be interrupted (package `pages`).
+We considered sending the checkpoint as a list of pieces. That would have changed its format and the protocol, and still left the pieces to be joined.
+
+| | longest pause of any node in any phase, in each run |
+| --- | --- |
+| encoded and decoded in the background | 352, 111, 92 ms |
+| and the bulk lane out of the rounds | 65, 216 ms |
+| and pages touched first | 21, 25, 21, **62**, 17, 19, 17, 19, 20, **85**, 21 ms |
+| and a new writer's leases made at their full size | 15, 41, 33, 21, **58** ms |
+
+The machine was shared, and busier in the first two rows (a load of 35 to 65) than in the last two (7 to 40).
+In the runs in bold, the node that the measurement kills was the writer. (For the first of them we infer that from the epochs' reasons.)
+Its successor starts 64,000 leases in one turn, which took 82 ms in a benchmark and now takes 49. That is still close to the timeout.
+The measurement now prints each epoch change's reason. In the runs that also print the writer, every change follows from a kill, and none from a false alarm.
+
+Two costs of keys remain in turns. A generation of keys is one slice, and growing it copies it. The measurement puts all 1.6 million in one generation,
+and its first replay, which it doesn't time, had turns of up to 479 ms. And its appends have no keys, so it leaves out the index of keys that a new writer builds at its first look-up. `BenchmarkKeys` gives 13 ms for that, with 710,000 keys.
