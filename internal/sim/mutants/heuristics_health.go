@@ -21,8 +21,8 @@ var healthHeuristics = []Heuristic{
 			{"protocol/detector/detector.go", "d.state(h.ID()).jitter.Note(d.timeout / 2)", ""},
 		}},
 	{"patience", "a node that stalls now and then is deposed each time",
-		story("TestAFalseAlarmLengthensThatNodesTimeoutOnly"), []Edit{
-			{"protocol/detector/detector.go", "allowed = max(allowed, time.Duration(s.patience))", ""},
+		story("TestFalseAlarmsLengthenThatNodesTimeoutOnly"), []Edit{
+			{"protocol/detector/detector.go", "allowed = max(allowed, s.patience.WithRoom())", ""},
 		}},
 	{"patience-fades", "one stall slows that node's failover for good",
 		story("TestAStallIsForgottenInTime"), []Edit{
@@ -154,11 +154,11 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"need-ends-probation", "a node serves out its probation while another is dead",
 		story("TestAProbationEndsWhenAnotherNodeFails"), []Edit{
-			{"protocol/placement/backoff.go", "needier >= c.Budget()", "needier < 0"},
+			{"protocol/placement/backoff.go", "case needier >= c.Budget():", "case false:"},
 		}},
 	{"busy-ends-probation", "a busy cluster does without a node that is well again",
 		story("TestABusyClusterSoonGivesWorkBack"), []Edit{
-			{"protocol/placement/backoff.go", " || c.Busy()", ""},
+			{"protocol/placement/backoff.go", "case c.Busy(), ", "case "},
 		}},
 	{"shortest-probation", "a busy cluster gives work to a node that is back only for a moment",
 		story("TestABusyClusterGivesNoWorkToANodeThatIsBackForAMoment"), []Edit{
