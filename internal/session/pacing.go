@@ -1,6 +1,8 @@
 package session
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -31,7 +33,7 @@ type nodePace struct {
 // A linkPace is a link's share of that.
 type linkPace struct {
 	writes int           // in flight
-	line   []*writeQueue // shards that wait for room, the first to come first
+	line   []*writeQueue // shards that wait for room
 }
 
 func (l *link) full() bool { return l.writes >= l.node.limit || l.node.pause.armed }
@@ -94,16 +96,23 @@ func (l *link) join(q *writeQueue) {
 	}
 }
 
-// serveLine gives what room there is to the shards in line.
+// serveLine gives what room there is to the writes that have waited longest. If the shards
+// took turns instead, the busiest would get no more than any other, and bear the whole backlog.
 func (l *link) serveLine() {
 	for len(l.line) > 0 && !l.full() && l.node.link == l {
-		q := l.line[0]
-		l.line = l.line[1:]
-		if q.waitsAt != l {
-			continue
-		}
-		if q.waitsAt = nil; q.ready() && q.shard.writer() == l.node {
-			q.fill(l)
+		l.pruneLine()
+		if len(l.line) > 0 {
+			slices.MinFunc(l.line, func(a, b *writeQueue) int { return cmp.Compare(a.cursor.order, b.cursor.order) }).sendNext(l)
 		}
 	}
+}
+
+// pruneLine removes the shards that have nothing to send on this link.
+func (l *link) pruneLine() {
+	for _, q := range l.line {
+		if q.waitsAt == l && (!q.canSend() || q.shard.writer() != l.node) {
+			q.waitsAt = nil
+		}
+	}
+	l.line = slices.DeleteFunc(l.line, func(q *writeQueue) bool { return q.waitsAt != l })
 }

@@ -94,6 +94,7 @@ type Session struct {
 	maxEventBytes int
 	shards        []shard
 	active        []*shard // those that have work, and some that had
+	writes        uint64   // how many it has been given
 
 	seeds    []*node
 	members  []*node

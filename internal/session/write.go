@@ -21,7 +21,8 @@ func (s *Session) Write(w *api.Write, deadline time.Duration, done func(Result))
 	q := &s.shards[s.ShardOf(w.Name)].writes
 	q.sequence++
 	w.Producer, w.Sequence = s.producer, q.sequence
-	op := &write{queue: q, body: w, done: done}
+	s.writes++
+	op := &write{queue: q, body: w, done: done, order: s.writes}
 	op.owner, op.deadline.fire = op, op.expire
 	s.timers.set(&op.deadline, deadline)
 	q.push(op)
@@ -37,6 +38,7 @@ type write struct {
 	body       *api.Write // as last sent
 	deadline   timer
 	done       func(Result) // nil once it has ended
+	order      uint64       // among all of the session's writes
 
 	tried     bool
 	firstSent time.Duration
@@ -100,7 +102,7 @@ func (q *writeQueue) remove(w *write) {
 
 func (q *writeQueue) ready() bool { return q.cursor != nil && !q.rest.armed && !q.s.closed }
 
-// pump sends what it can from the cursor on, once it is first in the link's line.
+// pump sends what it can from the cursor on, unless other shards are waiting for the link.
 func (q *writeQueue) pump() {
 	if !q.ready() {
 		return
@@ -115,17 +117,25 @@ func (q *writeQueue) pump() {
 }
 
 func (q *writeQueue) fill(l *link) {
-	// Stop at a write that is still in flight from before the cursor went back. It
-	// is about to be turned away too, and so would anything sent behind it.
-	floor := q.head.body.Sequence
-	for w := q.cursor; w != nil && w.link == nil && w.body.Sequence-floor < q.window; w = w.next {
+	for q.canSend() {
 		if l.full() {
 			l.join(q)
 			return
 		}
-		q.cursor = w.next
-		w.transmit(l, floor)
+		q.sendNext(l)
 	}
+}
+
+// canSend reports whether the write at the cursor may go. One that is still in flight from
+// before the cursor went back is about to be turned away, and so would anything sent behind it.
+func (q *writeQueue) canSend() bool {
+	return q.ready() && q.cursor.link == nil && q.cursor.body.Sequence-q.head.body.Sequence < q.window
+}
+
+func (q *writeQueue) sendNext(l *link) {
+	w := q.cursor
+	q.cursor = w.next
+	w.transmit(l, q.head.body.Sequence)
 }
 
 func (w *write) transmit(l *link, floor uint64) {

@@ -215,3 +215,21 @@ func TestCloseEndsEverything(t *testing.T) {
 	equal(t, "the lease", lease.Status().State, Ended)
 	equal(t, "the watch", (*watch.deliveries)[0].Err, ErrClosed)
 }
+
+func TestPacedWritesGoInTheOrderOfTheCalls(t *testing.T) {
+	s := newUnconnectedStory(t)
+	s.shardCount = 16
+	s.pass(ms)
+	s.node("a").limit = 1
+	names := []string{"hot", "hot", "hot", "hot", "cold", "hot", "colder"}
+	for _, name := range names {
+		s.Write(&api.Write{Name: name, Events: [][]byte{{1}}}, s.now+time.Minute, func(Result) {})
+	}
+	for _, name := range names {
+		r := s.take("a")
+		equal(t, "the next write's stream", r.Write.Name, name)
+		s.pass(slowAnswer) // So that the limit isn't raised.
+		s.node("a").limit = 1
+		s.say(r, api.Code_OK)
+	}
+}
