@@ -26,7 +26,7 @@ func (n *Node) continueLeaving(now time.Duration) {
 	if n.toldToStop == 0 {
 		return
 	}
-	replaceable := n.detector.View().Spare(n.host.ID())
+	replaceable := n.otherWorkers() >= 2
 	handedOver := !replaceable || !slices.ContainsFunc(n.shards, func(s *shard) bool { return s.IsReplica() })
 	needed := now-n.toldToStop < timing.HelpLimit && (n.store.NeededToReplaceVoter() || n.neededToDropAbsentReplica())
 	if n.store.Retiring() || (handedOver && !needed) {
@@ -38,6 +38,11 @@ func (n *Node) continueLeaving(now time.Duration) {
 // shards run on itself and the one other node that is left. That node alone can end an
 // epoch of two replicas, so this one's restart then costs no wait for the absent third.
 func (n *Node) neededToDropAbsentReplica() bool {
-	others := n.detector.View().Count(func(m *health.Member) bool { return m.Usable && m.Fault != health.Stuck && m.ID != n.host.ID() })
-	return others == 1 && n.log.SharesEpochWithAbsentNode()
+	return n.otherWorkers() == 1 && n.log.SharesEpochWithAbsentNode()
+}
+
+// otherWorkers returns how many other nodes could serve a shard. A full one counts if it is
+// needed, since the registry goes on there, and only a handover passes on the leases' timers.
+func (n *Node) otherWorkers() int {
+	return n.detector.View().Count(func(m *health.Member) bool { return m.Usable && m.Fault != health.Stuck && m.ID != n.host.ID() })
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -24,6 +25,17 @@ func TestANodeRestartsBesideAStuckDisk(t *testing.T) {
 			atMost(s, "longest wait", s.longestAppend(), 2*time.Second)
 		})
 	}
+}
+
+// A takeover would start every lease's TTL afresh.
+func TestAStoppingWriterHandsOverBesideAFullDisk(t *testing.T) {
+	s := begin(t, sim.Config{})
+	writer, _, full := s.cast()
+	full.FillDisk()
+	writer.Stop()
+	s.Run(time.Second)
+	reason := s.Map().Shards[0].Open().Reason
+	s.expect(reason == shardmap.WriterStopping, "the last epoch began for this reason: %v", reason)
 }
 
 // Its heartbeats arrive, so it counts only as slow. But it can commit nothing, whoever follows it.
