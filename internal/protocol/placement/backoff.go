@@ -21,6 +21,8 @@ type Backoff struct {
 	away     bool
 	// slowed is set if the last strike was for a slow writer.
 	slowed bool
+	// excused is set if it was for a planned stop, and didn't double the probation.
+	excused bool
 }
 
 // Note takes the reason for which an epoch has just begun.
@@ -32,8 +34,7 @@ func (b *Backoff) Note(reason shardmap.Reason, now time.Duration) {
 	default:
 		// One fault can take several changes, but slowness can drive a shard on and on.
 		if (!b.away || reason == shardmap.WriterSlow) && b.over(now) {
-			b.strike(now)
-			b.slowed = reason == shardmap.WriterSlow
+			b.strike(reason, now)
 		}
 		// A follower that was left behind often keeps its place, so that is a return too.
 		b.away = reason != shardmap.FollowerLeftBehind
@@ -41,10 +42,15 @@ func (b *Backoff) Note(reason shardmap.Reason, now time.Duration) {
 }
 
 // strike doubles the probation. One earlier strike is forgiven for each LongestProbation since the last.
-func (b *Backoff) strike(now time.Duration) {
+//
+// A deploy stops each of a shard's nodes in turn, and costs clients no wait. So only every
+// second planned stop doubles it, which still brings to rest a node that is stopped in a loop.
+func (b *Backoff) strike(reason shardmap.Reason, now time.Duration) {
+	planned := reason == shardmap.WriterStopping || reason == shardmap.FollowerStopping
+	b.slowed, b.excused = reason == shardmap.WriterSlow, planned && !b.excused
 	forgiven := int(max(now-b.struckAt-b.probation(), 0) / timing.LongestProbation)
 	b.strikes, b.struckAt = max(b.strikes-forgiven, 0), now
-	if b.probation() < timing.LongestProbation {
+	if b.strikes == 0 || (!b.excused && b.probation() < timing.LongestProbation) {
 		b.strikes++
 	}
 }

@@ -27,6 +27,20 @@ func TestANodeRestartsBesideAStuckDisk(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsRestartedAFewTimesSoonHasItsShardsBack(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	_, follower, _ := s.cast()
+	var took time.Duration
+	for range 4 {
+		follower.Stop()
+		follower.Start()
+		began := s.Now()
+		s.Settle()
+		took = s.Now() - began
+	}
+	atMost(s, "time until it was a replica again", took, 20*time.Second)
+}
+
 // A takeover would start every lease's TTL afresh.
 func TestAStoppingWriterHandsOverBesideAFullDisk(t *testing.T) {
 	s := begin(t, sim.Config{})
