@@ -60,3 +60,10 @@ of each client would then retry on its own: up to 16 writes every 125 to 250 ms.
 BUSY halves the same limit, and pauses all writes to that node for a time that grows
 until at least half of what is sent is taken. Only a scripted story checks this
 (`TestABusyNodeIsSparedForAllItsShards`). It has not been measured on real nodes.
+
+## The order of the line
+
+Shards once took turns at a paced link, so the busiest bore the whole backlog. Sending the oldest write first cured that, but an independent review found two costs.
+A gateway's callers share one session, so a write to a quiet shard waited for all of another caller's flood. Now one write in eight is from a shard drawn at random.
+And each write searched the whole line: with 64, 1,024 and 8,192 shards waiting, it took 1.4, 7.8 and 114 µs. The line is now a heap (`internal/session/line.go`), and a write takes about 2 µs with any of them.
+The draw has not been measured on a saturated cluster.

@@ -1,8 +1,6 @@
 package session
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -32,8 +30,9 @@ type nodePace struct {
 
 // A linkPace is a link's share of that.
 type linkPace struct {
-	writes int           // in flight
-	line   []*writeQueue // shards that wait for room
+	writes int // in flight
+	line   line
+	served int // how many writes have been sent from the line
 }
 
 func (l *link) full() bool { return l.writes >= l.node.limit || l.node.pause.armed }
@@ -87,32 +86,4 @@ func (l *link) speedUp(a *attempt) {
 			n.limit++
 		}
 	}
-}
-
-// join puts a shard in line.
-func (l *link) join(q *writeQueue) {
-	if q.waitsAt != l {
-		q.waitsAt, l.line = l, append(l.line, q)
-	}
-}
-
-// serveLine gives what room there is to the writes that have waited longest. If the shards
-// took turns instead, the busiest would get no more than any other, and bear the whole backlog.
-func (l *link) serveLine() {
-	for len(l.line) > 0 && !l.full() && l.node.link == l {
-		l.pruneLine()
-		if len(l.line) > 0 {
-			slices.MinFunc(l.line, func(a, b *writeQueue) int { return cmp.Compare(a.cursor.order, b.cursor.order) }).sendNext(l)
-		}
-	}
-}
-
-// pruneLine removes the shards that have nothing to send on this link.
-func (l *link) pruneLine() {
-	for _, q := range l.line {
-		if q.waitsAt == l && (!q.canSend() || q.shard.writer() != l.node) {
-			q.waitsAt = nil
-		}
-	}
-	l.line = slices.DeleteFunc(l.line, func(q *writeQueue) bool { return q.waitsAt != l })
 }

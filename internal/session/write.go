@@ -64,7 +64,7 @@ type writeQueue struct {
 	tries              int
 	last               *api.Response // why it last stalled
 	rest               timer
-	waitsAt            *link // in whose line it stands; see pacing.go
+	place
 }
 
 func (q *writeQueue) init(s *Session, sh *shard) {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -232,4 +233,25 @@ func TestPacedWritesGoInTheOrderOfTheCalls(t *testing.T) {
 		s.node("a").limit = 1
 		s.say(r, api.Code_OK)
 	}
+}
+
+// A gateway's callers share one session.
+func TestAFloodOfOneShardDoesNotHoldUpAnother(t *testing.T) {
+	const flood, most = 1000, 100
+	s := newUnconnectedStory(t)
+	s.shardCount = 16
+	s.pass(ms)
+	s.node("a").limit = 1
+	for _, name := range append(slices.Repeat([]string{"hot"}, flood), "cold") {
+		s.Write(&api.Write{Name: name, Events: [][]byte{{1}}}, s.now+time.Minute, func(Result) {})
+	}
+	for range most {
+		r := s.take("a")
+		if r.Write.Name == "cold" {
+			return
+		}
+		s.node("a").limit = 0 // The answer raises it to 1.
+		s.say(r, api.Code_OK)
+	}
+	t.Errorf("the other shard's write is still waiting after %d of the flood", most)
 }
