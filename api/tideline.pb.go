@@ -1988,7 +1988,7 @@ type ShardSummary struct {
 	// The retained log is from horizon up to next.
 	Horizon uint64 `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	Next    uint64 `protobuf:"varint,5,opt,name=next,proto3" json:"next,omitempty"`
-	// The retained epochs, oldest first. The last is open.
+	// The newest 128 of the retained epochs, oldest first. The last is open.
 	Epochs        []*EpochSummary `protobuf:"bytes,6,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -21,7 +21,7 @@ func Writer(shard *api.ShardStatus) string {
 	return ""
 }
 
-// Shards describes each shard by the newest map.
+// Shards describes each shard by the newest map, with as many of its newest epochs as a status lists.
 func Shards(s client.Status) []*api.ShardSummary {
 	shards := shardStates(s)
 	for i, shard := range Newest(s).Shards {

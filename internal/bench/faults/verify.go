@@ -82,7 +82,9 @@ type census struct {
 	records []tally // From the horizon on.
 }
 
+// A tally counts the copies of the record that one epoch has at an offset.
 type tally struct {
+	epoch   uint64
 	holders uint64 // A bit for each node.
 	hash    uint32
 	differ  bool
@@ -103,24 +105,33 @@ func retained(early, late []*api.NodeStatus) (shards []*census) {
 }
 
 func (c *census) count(holder uint64, e record.Entry) {
-	offset := uint64(e.Offset)
-	if offset < c.Horizon || offset-c.Horizon >= uint64(len(c.records)) || c.epochAt(offset) != uint64(e.Epoch) {
+	offset, epoch := uint64(e.Offset), uint64(e.Epoch)
+	if offset < c.Horizon || offset-c.Horizon >= uint64(len(c.records)) || !c.mayBeIn(offset, epoch) {
 		return // Trimmed, too new, or past the end of a closed epoch.
 	}
 	hash := crc32.ChecksumIEEE(e.Record)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t := &c.records[offset-c.Horizon]
-	*t = tally{holders: t.holders | holder, hash: hash, differ: t.differ || t.holders != 0 && t.hash != hash}
+	switch {
+	case epoch > t.epoch:
+		*t = tally{epoch: epoch, holders: holder, hash: hash}
+	case epoch == t.epoch:
+		t.holders, t.differ = t.holders|holder, t.differ || t.hash != hash
+	}
 }
 
-func (c *census) epochAt(offset uint64) uint64 {
+// mayBeIn reports whether an offset can belong to an epoch. A status lists only a shard's
+// newest epochs. Below those, count goes by the newest epoch that any disk has at the offset,
+// since an older one had ended by then. That misses a record of which every copy is lost,
+// if three disks have kept a record from past an older epoch's end in its place.
+func (c *census) mayBeIn(offset, epoch uint64) bool {
 	for _, segment := range slices.Backward(c.Segments) {
 		if segment.Start <= offset {
-			return segment.Epoch
+			return epoch == segment.Epoch
 		}
 	}
-	return 0
+	return epoch < c.Segments[0].Epoch
 }
 
 func (c *census) report(copies *Copies) {
@@ -136,7 +147,7 @@ func (c *census) report(copies *Copies) {
 	if i := slices.IndexFunc(c.records, short); i >= 0 {
 		t, offset := c.records[i], c.Horizon+uint64(i)
 		copies.Problems = append(copies.Problems, fmt.Sprintf(
-			"shard %d has %d short records; the first, offset %d of epoch %d, has %d copies (differing: %v)",
-			c.Shard, n, offset, c.epochAt(offset), bits.OnesCount64(t.holders), t.differ))
+			"shard %d has %d short records; the first, offset %d, has %d copies (of epoch %d; differing: %v)",
+			c.Shard, n, offset, bits.OnesCount64(t.holders), t.epoch, t.differ))
 	}
 }
