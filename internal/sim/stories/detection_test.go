@@ -116,6 +116,9 @@ func TestANodeThatIsCutOffSoonSendsItsCallersElsewhere(t *testing.T) {
 
 func TestAStallIsForgottenInTime(t *testing.T) {
 	s := begin(t, sim.Config{})
-	s.stall(200*time.Millisecond, 10*time.Minute, s.Writer(0))
+	noisy := s.Writer(0)
+	s.stall(200*time.Millisecond, time.Minute, noisy) // With room, one stall alone lengthens no timeout.
+	s.stall(200*time.Millisecond, 10*time.Minute, noisy)
+	s.expect(s.Writer(0) == noisy, "the shard did not return")
 	atMost(s, "failover", s.failoverTakes(), 240*time.Millisecond)
 }
