@@ -74,6 +74,7 @@ func TestANodeThatIsDeafForAMomentKeepsItsShards(t *testing.T) {
 func TestAnOutageDoesNotLengthenThatNodesTimeout(t *testing.T) {
 	s := beginApart(t, sim.Config{})
 	frozen := s.Writer(0)
+	s.stall(2*time.Second, 30*time.Second, frozen) // With room, one alone lengthens no timeout.
 	s.stall(2*time.Second, 30*time.Second, frozen)
 	s.expect(s.Writer(0) == frozen, "the shard did not return")
 	atMost(s, "failover", s.failoverTakes(), 100*time.Millisecond)
