@@ -230,3 +230,16 @@ Two show faults of the system, not of the tests:
 | --- | --- |
 | `TestANodeThatReturnsWithASlowDiskIsGivenNoWork` was deleted | Right for a disk that is only slow. But one whose syncs take seconds also passed for fast once it was idle, and was given shards again and again. `TestADiskWhoseSyncsTakeSecondsStaysOutOfEveryShard` takes its place. |
 | `TestASecondVoterMayCrashAFewSecondsAfterTheFirst` was not changed | It **failed on 12 of 20 seeds,** against none before, since a dead follower kept its place for the whole 3 s. `TestASecondNodeMayCrashThreeSecondsAfterTheFirst` has enough shards to show that with the default seed. |
+
+## After patience came to need a second stall
+
+An independent review broke what each of these guards. Counts are of story seeds.
+
+| change | verdict |
+| --- | --- |
+| `TestFalseAlarmsLengthenThatNodesTimeoutOnly` stalls the node twice before it wants patience | Right: the behaviour changed on purpose. It is stricter, since the count of epochs is now exact. It fails without patience, and on 10 of 10 seeds with patience from the first stall, or for every node. Unbroken, it passes all 10. |
+| `TestAStallIsForgottenInTime` and `TestAnOutageDoesNotLengthenThatNodesTimeout` were not changed | They should have been: with one silence each, **both passed with their heuristics off.** The review gave each a second one, and left the limits. Both now fail with the heuristic off, and pass 10 seeds with it on. Nobody else has checked that change. |
+| 99a8b00: `TestCheckpointsOfManyShardsAreSentAFewAtATime` waits until every shard has been trimmed, instead of 8 s | As strict: it waits for the state that the 8 s stood for, and asserts the same. It fails on 10 of 10 seeds without the pace, and without the bound on checkpoints being prepared. Without the limit on an envelope it fails on only 2, but `TestLargeAnswersGoInEnvelopesOfTheirOwn` is there for that. |
+| e2c396b: `TestVotersThatGiveWayStandIfNobodyElseCanWin` drops pre-votes for 50 ms, and `TestAPatientFollowerTakesTheWordOfTwoOthers` stalls the follower's reading instead of restarting it | As strict: the limits are the same. Each fails with its heuristic off, and passes 10 seeds with it on. |
+| e2c396b: `TestAStandInDoesNotWaitForALimpingSource` watches for `ReplaceAfter` longer | Stricter, and it fails with its heuristic off. It also **fails unbroken on seed 9,** alone of 30: the slow node is asked once. That was not traced. |
+| f7e7862: `make measure WHAT=epochs` lets the old cluster rest for 40 s, instead of 10 | Fair, by reading. The made-up past has no checkpoints, whereas a node that had lived through it would have saved one within 30 s of each change. The rest comes before the measured processes start. It does leave nothing to replay, where a real node has up to 30 s of records, but that holds for the new cluster too. The figure says nothing about a node that has lost its checkpoints, and runs from before the change can't be compared with later ones. |
