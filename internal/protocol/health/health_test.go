@@ -1,6 +1,7 @@
 package health
 
 import (
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -203,5 +204,17 @@ func TestRoomDependsOnHowManyWouldShareTheWork(t *testing.T) {
 		if v.HasRoom() != want {
 			t.Errorf("%d nodes that are 60%% busy: HasRoom is %t", len(cluster), !want)
 		}
+	}
+}
+
+// A node that has turned a renewal away gives the longest wait that there is.
+func TestAnUnboundedWaitIsNoSlowDisk(t *testing.T) {
+	var l Load
+	for range 100 {
+		l.Measure(40*ms, 40*ms, math.MaxInt64)
+		l.NoteSync(31 * ms)
+	}
+	if l.Syncing() > ms {
+		t.Errorf("a sync takes %v", l.Syncing())
 	}
 }

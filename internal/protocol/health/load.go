@@ -36,7 +36,7 @@ func (l *Load) Measure(elapsed, inTurns, queueing time.Duration) {
 	l.use = follow(l.use, use, step, timing.TypicalMemory)
 	l.recentUse = follow(l.recentUse, use, step, timing.SlowAfter/2)
 	l.queueing = follow(l.queueing, min(queueing, 2*timing.OverloadWait), step, timing.TypicalMemory)
-	l.lastQueueing = queueing
+	l.lastQueueing = min(queueing, timing.LongestLag)
 	l.busy = l.use > fullUse || isOver(l.queueing, timing.BusyWait, l.busy)
 	l.overloaded = isOver(l.queueing+l.syncing, timing.OverloadWait, l.overloaded)
 }

@@ -62,7 +62,9 @@ func (s *Shard) isStalled(f follower) bool {
 // isTaking reports whether a follower can be expected to acknowledge the next record.
 func (s *Shard) isTaking(f follower) bool {
 	m := s.log.detector.View().Member(f.Node)
-	return m.Reachable && m.Boot == f.Boot && m.Fault != health.Stuck && !f.leftBehind && !s.isStalled(f)
+	// A disk that is only far too slow still commits, which counts when no other node can.
+	stuck := m.Said.Stuck || m.IsRelievedAs(health.Stuck)
+	return m.Reachable && m.Boot == f.Boot && !stuck && !f.leftBehind && !s.isStalled(f)
 }
 
 // InSync returns this writer, and the followers that are taking its records.

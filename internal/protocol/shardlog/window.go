@@ -102,7 +102,7 @@ func (s *Shard) keepForFollower() bool {
 	l.keptBytes -= s.writer.keptBytes
 	s.writer.keptBytes = 0
 	needs := func(f follower) bool { return !f.leftBehind && f.synced < w.settled }
-	if !slices.ContainsFunc(s.writer.followers, needs) || time.Duration(w.postponed)*timing.KeepInMemory > timing.ReplaceAfter {
+	if !slices.ContainsFunc(s.writer.followers, needs) || time.Duration(w.postponed)*timing.KeepInMemory > timing.KeepForFollower {
 		return false
 	}
 	var bytes int

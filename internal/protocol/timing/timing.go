@@ -156,6 +156,8 @@ const (
 	// KeepInMemory is the least time that a committed record stays in memory, to be
 	// resent to a follower or read by a watcher that resumes.
 	KeepInMemory = 4 * Sweep
+	// KeepForFollower is how much longer a writer keeps it for a follower that lacks it.
+	KeepForFollower = 3 * time.Second
 	// CongestionCheck is how often a node looks whether a congested connection has room for its waiting reads.
 	CongestionCheck = 2 * time.Millisecond
 )

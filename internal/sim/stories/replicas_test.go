@@ -200,7 +200,7 @@ func TestAFollowerThatMissesRecordsIsSentThemAgain(t *testing.T) {
 	// After too long the writer no longer has them at hand, and repair takes over.
 	s.Drop(all(to(a), records))
 	s.save("missed for long")
-	s.Run(timing.ReplaceAfter + 2*time.Second)
+	s.Run(timing.KeepForFollower + 2*time.Second)
 	s.end("missed", "seen", "missed for long")
 	s.expectReached(tally.FollowerLeft, tally.Repaired)
 }

@@ -2,10 +2,13 @@ package stories
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/sim"
 )
@@ -129,4 +132,27 @@ func TestASecondNodeMayCrashThreeSecondsAfterTheFirst(t *testing.T) {
 	s.Run(3 * time.Second)
 	bystanders[1].Crash()
 	atMost(s, "longest wait", s.longestAppend(), time.Second)
+}
+
+// Its syncs are slow enough for it to count as stuck, but it is the only follower that is left.
+func TestAVerySlowDiskStillCommitsLargeAppendsBesideADeadNode(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 6, Tuning: node.Tuning{PendingBytes: 12 << 10}})
+	s.trickle()
+	s.Nodes[2].SlowDisk(600 * time.Millisecond)
+	s.Run(30 * time.Second)
+	s.Nodes[0].Crash()
+	s.Run(10 * time.Second)
+	for shard := range record.ShardID(6) {
+		s.client.Append(s.NameIn(shard), strings.Repeat("x", 2<<10)).Must() // Twice a shard's reserve.
+	}
+}
+
+func TestAFollowerThatCannotBeReplacedMayStallForThreeSeconds(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.trickle()
+	s.Run(10 * time.Second)
+	_, follower, _ := s.cast()
+	epoch := s.Epoch(0)
+	s.stall(3*time.Second, 20*time.Second, follower)
+	s.expect(s.Epoch(0) == epoch, "the stall cost an epoch")
 }

@@ -204,7 +204,7 @@ func TestAWatcherSeesEveryChangeThoughItsNodeSkipsToCheckpoints(t *testing.T) {
 		for range 3 {
 			s.client.Deregister(s.client.Register(billing, "brief", time.Hour).Must()).Must()
 		}
-		s.Run(timing.ReplaceAfter + 2*time.Second)
+		s.Run(timing.KeepForFollower + 2*time.Second)
 		lag.Release()
 		s.untilClosed(epoch)
 	}
