@@ -67,3 +67,16 @@ Shards once took turns at a paced link, so the busiest bore the whole backlog. S
 A gateway's callers share one session, so a write to a quiet shard waited for all of another caller's flood. Now one write in eight is from a shard drawn at random.
 And each write searched the whole line: with 64, 1,024 and 8,192 shards waiting, it took 1.4, 7.8 and 114 µs. The line is now a heap (`internal/session/line.go`), and a write takes about 2 µs with any of them.
 The draw has not been measured on a saturated cluster.
+
+## Which write goes next
+
+At first the shards took turns at a paced link. That looked fair, and no test minded. Then five saturated machines [lost a node](reacting.md#five-busy-machines), and the longest wait grew by almost a second each second, to 20 s, while about 98% of the load was being served.
+The busiest shard got no more room than any other, so it bore the whole backlog. We had taken that growth for a collapse of the servers.
+
+| order | longest wait in each run |
+| --- | --- |
+| the shards take turns | 2.7, 20.4, 16.9, 20.3 s |
+| the oldest write first | 4.4, 5.2, 3.5, 2.2 s |
+
+An independent review then showed that with the oldest first, one caller who floods a shard through a gateway holds up every other caller's writes. So one write in eight is now from a shard drawn at random.
+It also replaced a search of the whole line, which took 114 µs a write with 8,192 shards, by a heap.
