@@ -75,8 +75,8 @@ The busiest shard got no more room than any other, so it bore the whole backlog.
 
 | order | longest wait in each run |
 | --- | --- |
-| the shards take turns | 2.7, 20.4, 16.9, 20.3 s |
-| the oldest write first | 4.4, 5.2, 3.5, 2.2 s |
+| the shards take turns | 2.7, 20.4, 16.9 s |
+| the oldest write first | 4.4, 5.2, 3.5, 2.2 s (4.2 with appends sent during the warm-up) |
 
 An independent review then showed that with the oldest first, one caller who floods a shard through a gateway holds up every other caller's writes. So one write in eight is now from a shard drawn at random.
 It also replaced a search of the whole line, which took 114 µs a write with 8,192 shards, by a heap.
