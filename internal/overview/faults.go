@@ -55,7 +55,7 @@ func nodeProblems(nodes []*api.NodeSummary) (found []string) {
 }
 
 func faultProblem(n *api.NodeSummary) string {
-	outcome := "it still writes its shards, because the cluster can't spare another node"
+	outcome := "its shards stay, because moving them wouldn't help or the cluster can't spare the node"
 	if n.Relieved {
 		outcome = "other nodes write its shards until it is well again"
 	}
