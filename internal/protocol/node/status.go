@@ -57,10 +57,10 @@ func (n *Node) Status() *api.NodeStatus {
 		return status
 	}
 	status.VouchableWait = slices.Concat(n.store.VouchableWait(), n.log.VouchableWait())
-	if n.log.Rejoining() {
+	if n.log.Rejoining() || n.awaitsVote() {
 		status.Ready = false
 		if len(status.Problems) == 0 { // Any other problem says better why the node isn't ready.
-			status.Problems = append(status.Problems, "restarted, and still rejoining its shards: don't stop another node yet")
+			status.Problems = append(status.Problems, "restarted, and still rejoining its shards or the voters: don't stop another node yet")
 		}
 	}
 	status.Problems = append(status.Problems, ignoredFlags(n.given, m, n.host.ID())...)
@@ -93,6 +93,15 @@ func (n *Node) Status() *api.NodeStatus {
 	}
 	status.Losses = n.losses()
 	return status
+}
+
+// awaitsVote reports whether the cluster is so small that this node must vote, and it doesn't yet.
+// Until then, stopping another node would stop the epoch store.
+func (n *Node) awaitsVote() bool {
+	members := n.host.Map.Members
+	return len(members) <= shardmap.Voters && slices.ContainsFunc(members, func(m shardmap.Member) bool {
+		return m.ID == n.host.ID() && !m.Voter
+	})
 }
 
 func (n *Node) memberStatus(m *health.Member) *api.MemberStatus {

@@ -44,6 +44,19 @@ func TestANodeThatIsRestartedAFewTimesSoonHasItsShardsBack(t *testing.T) {
 	atMost(s, "time until it was a replica again", took, 20*time.Second)
 }
 
+func TestANodeWithAnEmptyDiskIsNotReadyBeforeItVotes(t *testing.T) {
+	s := begin(t, sim.Config{})
+	_, wiped, _ := s.cast()
+	wiped.Crash()
+	wiped.Wipe()
+	wiped.Start()
+	s.Every(time.Millisecond, func() {
+		s.expect(!wiped.Status().Ready || len(s.Map().VoterList()) == shardmap.Voters, "it is ready beside only two voters")
+	})
+	s.Run(3 * time.Second)
+	s.expect(wiped.Status().Ready, "it is not ready")
+}
+
 // A takeover would start every lease's TTL afresh.
 func TestAStoppingWriterHandsOverBesideAFullDisk(t *testing.T) {
 	s := begin(t, sim.Config{})
