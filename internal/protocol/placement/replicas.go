@@ -102,16 +102,17 @@ func (c *Cluster) fitnessAsThird(s Shard, m *health.Member, linked bool) fitness
 	switch {
 	case !s.has(m) || m.State == shardmap.Away || m.Fault == health.Full || someoneStops:
 		return unfit
-	case s.follower(m).IdleFor < c.replaceAfter():
+	case s.follower(m).IdleFor < c.replaceAfter(m):
 		return fit
 	}
 	return lastResort
 }
 
 // replaceAfter returns how long a follower may take no records before another takes its place.
-// A stand-in has to be sent the shard's state, so a cluster without room waits for longer.
-func (c *Cluster) replaceAfter() time.Duration {
-	if c.HasRoom() {
+// A stand-in has to be sent the shard's state, so a cluster without room waits for longer. Not
+// for a stuck disk, though: that goes on taking records, and a seal would wait for all of them.
+func (c *Cluster) replaceAfter(follower *health.Member) time.Duration {
+	if follower.Fault == health.Stuck || c.HasRoom() {
 		return timing.ReplaceAfter
 	}
 	return timing.LatestReplacement

@@ -75,6 +75,18 @@ func TestABusyClusterWaitsLongerForAFrozenFollower(t *testing.T) {
 	atMost(s.story, "p99", s.p99In(4*time.Second), 500*time.Millisecond)
 }
 
+// If the writer died, the seal would wait for all that the stuck disk has been sent.
+func TestABusyClusterDoesNotWaitLongerForAStuckFollower(t *testing.T) {
+	s := beginBusy(t, 80, node.Tuning{})
+	stuck := s.bystander()
+	stuck.StallDisk()
+	s.Run(6 * time.Second)
+	for id, shard := range s.Map().Shards {
+		_, replica := shard.Open().On(stuck.ID())
+		s.expect(!replica, "it is still a replica of shard %d", id)
+	}
+}
+
 func TestABusyClusterSoonGivesWorkBack(t *testing.T) {
 	s := beginBusy(t, 80, node.Tuning{})
 	s.stall(2*time.Second, 2*time.Second, s.bystander())
