@@ -64,3 +64,67 @@ Learning from the first stall made one harmless hiccup slow that node's real fai
 
 ## Five busy machines
 
+Five 4-core virtual machines served, and five others played `workloads/harborline.json` for 50 s. A different node was frozen for 12 s in each run. The control is the same build with no verdicts of slowness and `--suspicion 1s`.
+Every append in the rule's runs of the first and last two rows was acknowledged, no promise broke and no live lease was lost. The other runs' records were not checked.
+
+| scale | build | longest wait in each run | the control's, in turn with them |
+| --- | --- | --- | --- |
+| 0.8 | the final rule | 445, 377, 538, 674, 492 ms | 1.7, 1.5, 1.5, 1.6, 3.2 s |
+| 1 | bbc4ec4, on faster machines | 13.4 s | |
+| 1 | an earlier form of this rule, on those | 0.5, 0.6 s | 2.2, 1.5, 1.6 s |
+| 1 | before [paced writes went in order](pacing-writes.md#which-write-goes-next) | 2.7, 20.4, 16.9 s | 20.0, 5.0, 18.3 s |
+| 1 | after | **4.4, 5.2, 3.5, 2.2 s** | 10.2, 2.9, 2.6, 3.0, 3.9 s |
+| 1 | the final rule | **3.0, 4.0 s** | |
+
+**At full load we miss the aim of 1 s, and the median is no better than the control's.** These machines were slower than the first ones: 82 to 87% busy, with 5 to 10% of their CPU withheld, and a calm p99 of about 200 ms.
+Four of them can't carry the load, so a backlog grows until the fifth is back. In the logs that we read, no healthy node was relieved. The bottleneck is the CPU that an append costs.
+
+## On one machine
+
+`tideline bench workloads/NAME.json`, on a 32-thread virtual machine. Each figure is the longest append wait of a run, unless it says otherwise.
+
+| | now | bbc4ec4 | aim |
+| --- | --- | --- | --- |
+| failover at 8989143, in turn with bbc4ec4: silent | 154, **277**, 156 ms | 196, 177, 142 ms | 180 ms |
+| the leader frozen | 142, 172, 143 ms | 187, 156, 164 ms | 200 ms |
+| SIGKILL | **124, 159, 124 ms** | 140, 140, 166 ms | 100 ms |
+| SIGTERM | **64, 119,** 54 ms | 68, 64, 66 ms | 60 ms |
+| the busiest writer, against the mean | **1.21, 1.21, 1.17** | 1.10, 1.06, 1.04 | 1.15 |
+| calm p99; cores | 24, 32, 24 ms; 10.2 to 10.4 | 25, 19, 23 ms; 10.1 to 10.5 | 5 ms; 10 |
+| memory | 4.7 to 4.9 GB | 4.0 to 4.4 GB | 5 GB |
+| hiccups, at the kill | 40, 33, 33 ms | 3.5 s | 100 ms |
+| noisy: epoch changes, with the balancer's | **1,024, 1,024** | 3,796 | 1,000 |
+| the busiest node silent, beside syncs of 80 ms | **5.1 s,** then with the fix below 179, 197 ms | | 500 ms |
+| limping, one run of the final rule: throttle, slow disk, full disk, flapping | 217, 162, 129, 226 ms | | 500 ms |
+| their settled p99s, against calm (32 ms for appends, 39 for deliveries) | 0.99, 1.03, 0.93, 1.20 | | 1.5 |
+| a throttle at half load, beside a node that is away | 163, 146, 162 ms | | 500 ms |
+| its settled p99, against calm | **2.25, 2.08,** 0.70 | | 1.5 |
+
+In the run with 277 ms, the host withheld the most CPU. The balance is worse because a node that was killed and then stopped was still on probation at the end. We softened that for planned stops, and haven't measured it again.
+
+The wait of 5.1 s was one shard's. Its follower's disk had fallen behind and counted as stuck, but it kept its place whenever the cluster seemed to have no room. When the writer fell silent, the seal waited for that disk. A stuck follower is now replaced after 1.5 s, room or not.
+
+One series, at 1d7cef4, ran on a host that withheld over a quarter of the CPU, with calm p99s of up to 9.7 s, and no control beside it:
+
+| | longest wait in each run |
+| --- | --- |
+| limping | 25.3, 13.6, 1.0 s. The flapping node got shards back 7, 7 and 6 times. |
+| silent beside syncs of 80 ms, before that fix | 10.1, 13.2, 7.9 s. In the second, **another node exited with status 1.** Its log was lost, and we don't know why. |
+| two nodes throttled at once | 12.0 s; five appends ended with an unknown outcome; 4.7 s. The settled p99s were 6.1, 13.1 and 0.9 s. |
+
+## In the simulator
+
+`make sim-noisy` meets every target: no time short of a replica or a zone, a map of 2.2 MB, a worst crash of 348 ms, and every shard serving after the loss of a zone.
+
+`make sweep` **fails 7 of its 39 cells.** Every cell without stalls passes. Six that fail are both busy and noisy. We think that a node's first stall is a false alarm there, whose failover costs more than the stall did. The seventh has stalls beside a slow disk.
+The worst have a longest wait of 976 ms against the control's 476, and a p99 of 176 ms against 36. Neither the eager rule nor a longer timeout cured that.
+
+## Still open
+
+- The map still grows with the number of past epochs, by about 5 bytes each. Moving them out of it needs a change to the shard's model first.
+- Health has 68 listed heuristics, where we aimed for 25. Each has a story that is worse without it, but a story written for a heuristic shows only that it can help.
+- A cluster with no CPU to spare cuts every probation to 500 ms, so a flapping node doesn't come to rest there. Two flapping nodes, or one that is alone in its zone, don't either.
+- A node with 5% packet loss is not named, and raised the p99 to 125 ms.
+- Seed 503850706558 of `make sim`, at 1d7cef4, loses a live lease with a TTL of 1 s, on 12 nodes with a suspicion of 150 ms. That is [the documented limit](../docs/guarantees.md#when-a-writer-is-in-doubt) on noticing a minority, which the checker doesn't excuse.
+- Four stories fail on up to 3 of 20 seeds other than their own. We haven't traced them.
+- `limits/overload.json` was not run again.

@@ -13,6 +13,8 @@ So compare a rule with its control, and trust no figure by itself.
 
 Two things were wrong in the first version. It lost only one zone, and so missed the one whose loss stops shards. And it took 23 GB, with the lazy garbage collection that suits short seeds.
 
+[reacting.md](reacting.md#in-the-simulator) has the figures for the new rule.
+
 ## Before
 
 `make sweep`, with the rule that the review had judged. Each column has the rule, then the control. 31 of 39 cells fail. An append fails after 20 s.
