@@ -79,6 +79,13 @@ Every append in the rule's runs of the first and last two rows was acknowledged,
 **At full load we miss the aim of 1 s, and the median is no better than the control's.** These machines were slower than the first ones: 82 to 87% busy, with 5 to 10% of their CPU withheld, and a calm p99 of about 200 ms.
 Four of them can't carry the load, so a backlog grows until the fifth is back. In the logs that we read, no healthy node was relieved. The bottleneck is the CPU that an append costs.
 
+## An hour without faults
+
+`workloads/soak.json` ran once on five virtual machines, at scale 0.5 as before, with the rule as it was before its last few fixes. It made **2 epoch changes,** where the old rule had made 866. All 54,007,463 appends were acknowledged, and P1 to P5 held.
+
+But in ten of its half minutes some appends waited 2 to 8 s, and in the worst **9 live leases were lost.** No node suspected another or held expiry. The one machine that played all clients dropped 503,222 outgoing packets in the hour, and each server at most one.
+So we think that its network gave out. It also opened 59,729 connections, so the clients' redialling may have made that worse. We haven't shown either.
+
 ## On one machine
 
 `tideline bench workloads/NAME.json`, on a 32-thread virtual machine. Each figure is the longest append wait of a run, unless it says otherwise.
