@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -89,6 +90,12 @@ func (g *guardedDB) do(op func(*pebble.DB) error) error {
 
 func (g *guardedDB) die(format string, args ...any) {
 	g.dieOnce.Do(func() {
+		// Pebble prints the disk's error with %v, which would hide it from errors.Is.
+		if prefix, found := strings.CutSuffix(format, "%v"); found && len(args) > 0 {
+			if _, isError := args[len(args)-1].(error); isError {
+				format = prefix + "%w"
+			}
+		}
 		g.cause = fmt.Errorf("raft log: "+format, args...)
 		close(g.dead)
 	})
