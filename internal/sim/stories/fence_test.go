@@ -113,16 +113,11 @@ func demoteUnawares(t *testing.T) (s *story, a, x, b, d, e *sim.Node, old *memdi
 	return s, a, x, b, d, s.Others(a, x, b, d)[0], old
 }
 
-// d is elected, and has a close acknowledged by x. That one is rolled back, and asks only a and b,
-// since d no longer votes and no promotion is pending. Its acknowledgement still counts when the
-// close reaches b a little later. Only messages are lost, and only one disk is bad.
-func TestARolledBackVoterOutlivesADemotedOneThatLeads(t *testing.T) {
-	s, a, x, b, d, e, old := demoteUnawares(t)
-
-	// x and b elect d, whose entries don't reach b yet.
-	epoch := s.Epoch(0)
-	rivals := s.Drop(all(from(x, b), raftOfType(raftpb.MsgPreVote)))
-	lossy := s.Drop(all(to(b), func(m sim.Message) bool { return raftOfType(raftpb.MsgApp)(m) || raftOfType(raftpb.MsgSnap)(m) }))
+// electDemoted has x and b elect d, whose entries don't reach b yet. It returns the rules that
+// drop the other candidates' pre-votes, and those entries.
+func (s *story) electDemoted(a, x, b, d, e *sim.Node) (rivals, lossy *sim.Rule) {
+	rivals = s.Drop(all(from(x, b), raftOfType(raftpb.MsgPreVote)))
+	lossy = s.Drop(all(to(b), func(m sim.Message) bool { return raftOfType(raftpb.MsgApp)(m) || raftOfType(raftpb.MsgSnap)(m) }))
 	s.Drop(all(from(d, e), to(a, x, b), maps))
 	for _, n := range []*sim.Node{x, b, e} {
 		s.Mend(d, n)
@@ -131,6 +126,17 @@ func TestARolledBackVoterOutlivesADemotedOneThatLeads(t *testing.T) {
 	s.Run(8 * time.Second) // Until d is trusted with work again.
 	early.Discard()
 	s.Run(1500 * time.Millisecond)
+	return rivals, lossy
+}
+
+// d is elected, and has a close acknowledged by x. That one is rolled back, and asks only a and b,
+// since d no longer votes and no promotion is pending. Its acknowledgement still counts when the
+// close reaches b a little later. Only messages are lost, and only one disk is bad.
+func TestARolledBackVoterOutlivesADemotedOneThatLeads(t *testing.T) {
+	s, a, x, b, d, e, old := demoteUnawares(t)
+
+	epoch := s.Epoch(0)
+	rivals, lossy := s.electDemoted(a, x, b, d, e)
 
 	// x starts on an old disk, out of reach of d and e, and passes the restart check.
 	x.Crash()
@@ -206,18 +212,8 @@ func TestARolledBackVoterOutlivesADemotedOneThatStands(t *testing.T) {
 func TestALateAnswerToTheFirstRoundHidesNoCommit(t *testing.T) {
 	s, a, x, b, d, e, old := demoteUnawares(t)
 
-	// x and b elect d, whose entries don't reach b yet.
 	epoch := s.Epoch(0)
-	rivals := s.Drop(all(from(x, b), raftOfType(raftpb.MsgPreVote)))
-	lossy := s.Drop(all(to(b), func(m sim.Message) bool { return raftOfType(raftpb.MsgApp)(m) || raftOfType(raftpb.MsgSnap)(m) }))
-	s.Drop(all(from(d, e), to(a, x, b), maps))
-	for _, n := range []*sim.Node{x, b, e} {
-		s.Mend(d, n)
-	}
-	early := s.Drop(raftOfType(raftpb.MsgPreVote))
-	s.Run(8 * time.Second) // Until d is trusted with work again.
-	early.Discard()
-	s.Run(1500 * time.Millisecond)
+	rivals, lossy := s.electDemoted(a, x, b, d, e)
 
 	// x starts on an old disk, and completes the first round.
 	x.Crash()
