@@ -62,6 +62,12 @@ Learning from the first stall made one harmless hiccup slow that node's real fai
 - **Replacing a follower that had been left behind.** On the virtual machines a node that thawed was behind on every shard, so stand-ins were sent all of that state at the busiest moment. The longest waits were 4.4 to 10.8 s. It now keeps its place, and is re-seated. The simulator had not shown this, since its shards have little state.
 - **Keeping a silent follower for 20 s everywhere.** An independent review of the new rule showed that a second failure in that time stopped shards which the old rule had saved. With room it is now 1.5 s. That review found five more cases, which are the stories in `second_fault_test.go`.
 
+Random seeds and a test of real processes then found three more:
+
+- **A stopping writer left with its shards** if another node's disk was full, so the takeover restarted its leases' TTLs. It now counts that node as able to serve.
+- **Every planned stop doubled the probation,** so four restarts kept a node out for 32 s. Now every second one does.
+- **On three nodes, an empty disk was ready a moment before it voted.** Stopping another node then stopped the epoch store.
+
 ## Five busy machines
 
 Five 4-core virtual machines served, and five others played `workloads/harborline.json` for 50 s. A different node was frozen for 12 s in each run. The control is the same build with no verdicts of slowness and `--suspicion 1s`.
