@@ -25,6 +25,12 @@ func Writer(shard *api.ShardStatus) string {
 func Shards(s client.Status) []*api.ShardSummary {
 	shards := shardStates(s)
 	for i, shard := range Newest(s).Shards {
+		// Only the nodes that hold a shard list its older epochs.
+		for _, n := range s.Nodes {
+			if i < len(n.Shards) && OpenSegment(n.Shards[i]).GetEpoch() == OpenSegment(shard).GetEpoch() && len(n.Shards[i].Segments) > len(shard.Segments) {
+				shard = n.Shards[i]
+			}
+		}
 		for _, e := range shard.Segments {
 			shards[i].Epochs = append(shards[i].Epochs, &api.EpochSummary{Epoch: e.Epoch, Start: e.Start, Replicas: e.Replicas, Reason: e.Reason})
 		}

@@ -103,7 +103,9 @@ type Cluster struct {
 	time    timeline.Timeline
 	checker *check.Checker
 	newest  *shardmap.Map
-	digest  uint64
+	// segments has those of each shard's retained records, in order, including any that the map has forgotten.
+	segments [][]shardmap.Segment
+	digest   uint64
 
 	cuts      map[[2]*Node]bool
 	unplugged []*Node
@@ -334,6 +336,33 @@ func (c *Cluster) observe(p *process) {
 	}
 }
 
+// epochs returns a shard's epochs by all the maps so far, the newest of which prevails.
+func (c *Cluster) epochs(shard record.ShardID) *shardmap.Epochs {
+	return &shardmap.Epochs{Segments: c.segments[shard]}
+}
+
+// noteSegments takes the segments of the map that follows the newest.
+func (c *Cluster) noteSegments(m *shardmap.Map) {
+	if c.newest == nil {
+		c.segments = make([][]shardmap.Segment, len(m.Shards))
+	}
+	for id, s := range m.Shards {
+		if c.newest != nil && c.newest.Shards[id] == s {
+			continue
+		}
+		all := slices.DeleteFunc(c.segments[id], func(old shardmap.Segment) bool { return old.Start >= s.Start() })
+		forgotten := len(all)
+		for segment := range s.Backward(shardmap.NoEnd) {
+			all = append(all, segment)
+		}
+		slices.Reverse(all[forgotten:])
+		for len(all) > 1 && all[1].Start <= s.Horizon {
+			all = all[1:]
+		}
+		c.segments[id] = all
+	}
+}
+
 func (c *Cluster) observeMap(n *Node, previous, m *shardmap.Map) {
 	if c.newest != nil && m.Cluster != c.newest.Cluster {
 		if c.checker.Waived() {
@@ -345,6 +374,7 @@ func (c *Cluster) observeMap(n *Node, previous, m *shardmap.Map) {
 		if c.newest != nil {
 			c.noteUnplannedChanges(m)
 		}
+		c.noteSegments(m)
 		c.newest = m
 		if c.tracing() {
 			c.Tracef("%v applies %s", n, c.describeMap(m))

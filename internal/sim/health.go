@@ -91,10 +91,10 @@ func (c *Cluster) Exposed() error {
 
 // lacks looks on the disk itself for what is missing of a whole copy of a shard.
 func (n *Node) lacks(id record.ShardID, s *shardmap.Shard) error {
-	if saved := n.Disk.IntactCheckpoint(id); saved < s.Horizon {
-		return fmt.Errorf("%v has a checkpoint of shard %d at %d, below the horizon %d", n, id, saved, s.Horizon)
+	if saved := n.Disk.IntactCheckpoint(id); saved < s.ReplayFrom() {
+		return fmt.Errorf("%v has a checkpoint of shard %d at %d, but can replay only from %d", n, id, saved, s.ReplayFrom())
 	}
-	for segment, span := range s.Backward(shardmap.NoEnd) {
+	for segment, span := range n.cluster.epochs(id).Backward(shardmap.NoEnd) {
 		span = record.Range{From: max(span.From, s.Horizon), To: min(span.To, n.cluster.checker.Next(id))}
 		for _, gap := range n.Disk.Intact(id, segment.Epoch).Gaps(span) {
 			if len(s.Lost.Gaps(gap)) > 0 {

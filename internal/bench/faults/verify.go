@@ -98,7 +98,13 @@ func retained(early, late []*api.NodeStatus) (shards []*census) {
 		}
 	}
 	newest := slices.MaxFunc(late, func(a, b *api.NodeStatus) int { return int(a.GetMapVersion() - b.GetMapVersion()) })
-	for _, s := range newest.GetShards() {
+	for i, s := range newest.GetShards() {
+		// Only the nodes that hold a shard list its older epochs.
+		for _, status := range late {
+			if status.GetMapVersion() == newest.GetMapVersion() && len(status.Shards[i].Segments) > len(s.Segments) {
+				s = status.Shards[i]
+			}
+		}
 		shards = append(shards, &census{ShardStatus: s, records: make([]tally, max(ends[s.Shard], s.Horizon)-s.Horizon)})
 	}
 	return shards

@@ -39,6 +39,9 @@ func (m *shard) check(s state) error {
 		case copies == 1 && s.spoiledIn == 0:
 			return fmt.Errorf("clients were told of %v, but only one disk has it, and none is being repaired", p)
 		}
+		if err := s.checkIndexes(p); err != nil {
+			return err
+		}
 		for n := range nodeID(m.nodes) {
 			if stray := m.read(&s, n, p.offset) &^ only(p); stray != 0 {
 				return fmt.Errorf("clients were told of %v, but a read from %v gets %v", p, n, stray.first())

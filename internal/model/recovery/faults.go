@@ -64,12 +64,15 @@ func (m *shard) repair(s state, n nodeID, out *steps) {
 		if tooSoon && m.mutant != repairedInOpenEpoch {
 			return
 		}
-		node.bad, node.suspect, node.disk = false, false, 0
+		node.bad, node.suspect, node.disk, node.index = false, false, 0, 0
 	}
 	for o := range s.start[s.open] {
 		p := position{s.locate(o), o}
 		s.nodes[n].disk |= only(p)
-		if s.copies(p) < 2 {
+		if o < s.forgotten {
+			s.nodes[n].index |= only(p)
+		}
+		if s.copies(p) < 2 || (o < s.forgotten && s.indexes(p) < 2) {
 			return
 		}
 	}

@@ -33,6 +33,10 @@ const (
 	damageForgottenEarly
 	twoBadDisksAtOnce
 	repairedInOpenEpoch
+
+	// indexUncommitted builds an index from what a disk holds, rather than from what was applied.
+	indexUncommitted
+	forgetOnOneIndex
 )
 
 // mutantNames start with the simulator's number for the same mutant, if it has one.
@@ -60,6 +64,9 @@ var mutantNames = [...]string{
 	damageForgottenEarly: "damage-forgotten-early",
 	twoBadDisksAtOnce:    "two-bad-disks-at-once",
 	repairedInOpenEpoch:  "repaired-in-open-epoch",
+
+	indexUncommitted: "index-uncommitted",
+	forgetOnOneIndex: "6c-forget-on-one-index",
 }
 
 // resumes reports whether a replica goes on in its epoch after a restart.

@@ -6,6 +6,7 @@
 //	recover.go    seal, reply, copy, close
 //	reply.go      the answers to a seal
 //	decide.go     the ends that they allow
+//	index.go      checkpoints, and the map's forgetting of old epochs
 //	faults.go     restarts, bad disks, repair
 //	check.go      the promises
 //	mutants.go    the rules that a search can break on purpose
@@ -40,7 +41,9 @@ type config struct {
 	appends int
 	// badDisks is how many disks go bad. Each waits for the repair of the one before.
 	badDisks uint8
-	mutant   mutant
+	// forgets lets the map forget closed epochs.
+	forgets bool
+	mutant  mutant
 }
 
 // A shard is the model within one config.
@@ -74,8 +77,10 @@ func (m *shard) next(s state, out *steps) {
 		m.spoilDisk(s, n, out)
 		m.remove(s, n, out)
 		m.repair(s, n, out)
+		m.checkpoint(s, n, out)
 	}
 	m.recover(s, out)
+	m.forgetEpoch(s, out)
 }
 
 // settle ends every step. It sends the messages that have become due, and

@@ -12,9 +12,13 @@ var (
 		{nodes: 3, epochs: 2, appends: 1, badDisks: 2},
 		{nodes: 3, epochs: 2, appends: 2, badDisks: 0},
 		{nodes: 4, epochs: 2, appends: 1, badDisks: 1},
+		{nodes: 3, epochs: 2, appends: 1, badDisks: 1, forgets: true},
 	}
 	wideBounds = []config{
 		mutantBounds,
+		indexBounds,
+		{nodes: 3, epochs: 3, appends: 2, badDisks: 1, forgets: true},
+		{nodes: 4, epochs: 2, appends: 2, badDisks: 1, forgets: true},
 		{nodes: 3, epochs: 3, appends: 2, badDisks: 1},
 		{nodes: 3, epochs: 4, appends: 1, badDisks: 2},
 		{nodes: 3, epochs: 2, appends: 3, badDisks: 1},
@@ -28,6 +32,8 @@ var (
 	// mutantBounds are enough to show each mutant. The real rules are searched within
 	// them too, which shows that it is the mutant that causes the violation.
 	mutantBounds = config{nodes: 3, epochs: 2, appends: 2, badDisks: 2}
+	// indexBounds are the same for the mutants from indexUncommitted on.
+	indexBounds = config{nodes: 3, epochs: 2, appends: 2, badDisks: 2, forgets: true}
 )
 
 // Searches returns those of the real rules, and then one for each mutant.
@@ -40,6 +46,7 @@ func Searches() (searches []model.Search) {
 	}
 	c := mutantBounds
 	for c.mutant = none + 1; int(c.mutant) < len(mutantNames); c.mutant++ {
+		c.forgets = c.mutant >= indexUncommitted
 		searches = append(searches, model.Search{Name: c.name(), Unsafe: true, Quick: true, Explore: c.explore})
 	}
 	return searches
@@ -49,5 +56,9 @@ func (c config) name() string {
 	if c.mutant != none {
 		return "recovery/mutant/" + mutantNames[c.mutant]
 	}
-	return fmt.Sprintf("recovery/%d-nodes-%d-epochs-%d-appends-%d-bad", c.nodes, c.epochs, c.appends, c.badDisks)
+	name := fmt.Sprintf("recovery/%d-nodes-%d-epochs-%d-appends-%d-bad", c.nodes, c.epochs, c.appends, c.badDisks)
+	if c.forgets {
+		name += "-forgetting"
+	}
+	return name
 }

@@ -32,6 +32,8 @@ type state struct {
 	// epoch after a config's last has no replicas, and only fixes the last one's end.
 	open  epoch
 	start [maxEpochs + 2]offset
+	// forgotten is where the map's segments begin. Only an index gives an epoch to an offset below it.
+	forgotten offset
 
 	// written has every record that a writer has numbered and sent. Each may yet
 	// reach a follower, or arrive as the answer to a fetch.
@@ -56,6 +58,8 @@ type node struct {
 	replies replies
 	// disk has the synced records, and queued those that a restart would lose.
 	disk, queued records
+	// index has the positions that the node's checkpoint gives to its offsets.
+	index records
 	// bad is set from a disk's fault until its repair, and any of its records may then
 	// be gone. suspect means that this is known, so that nobody can vouch for it.
 	bad, suspect bool
@@ -114,6 +118,14 @@ func (set records) count() int { return bits.OnesCount16(uint16(set)) }
 
 func (set records) of(e epoch) records { return set & span(e, 0, maxOffsets) }
 
+// at returns the positions that have an offset, in any epoch.
+func (set records) at(o offset) (found records) {
+	for e := epoch(1); e <= maxEpochs; e++ {
+		found |= set & only(position{e, o})
+	}
+	return found
+}
+
 // first returns the oldest position of a set that is not empty.
 func (set records) first() position {
 	i := bits.TrailingZeros16(uint16(set))
@@ -146,7 +158,7 @@ func canonical(s state) state {
 			}
 		}
 		return cmp.Or(cmp.Compare(a.disk, b.disk), cmp.Compare(a.queued, b.queued), cmp.Compare(a.replies, b.replies),
-			cmp.Compare(bit(a.bad), bit(b.bad)), cmp.Compare(bit(a.removed), bit(b.removed)))
+			cmp.Compare(a.index, b.index), cmp.Compare(bit(a.bad), bit(b.bad)), cmp.Compare(bit(a.removed), bit(b.removed)))
 	})
 	return s
 }

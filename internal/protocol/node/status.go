@@ -135,7 +135,7 @@ func (s *shard) status(m *shardmap.Map) *api.ShardStatus {
 	for _, home := range s.Info().Homes {
 		status.Homes = append(status.Homes, m.Addr(home))
 	}
-	for segment := range s.Info().Backward(shardmap.NoEnd) {
+	for segment := range s.Backward(shardmap.NoEnd) {
 		if len(status.Segments) == listedSegments {
 			break
 		}

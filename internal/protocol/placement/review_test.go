@@ -73,7 +73,7 @@ func (s situation) build() (*Cluster, Shard) {
 	for _, digit := range s.replicas {
 		open.Replicas = append(open.Replicas, shardmap.Replica{Node: shardmap.NodeID(digit - '0'), Boot: 1})
 	}
-	shard := Shard{Shard: &shardmap.Shard{Homes: []shardmap.NodeID{1, 2, 3}, Segments: []shardmap.Segment{open}}}
+	shard := Shard{Shard: &shardmap.Shard{Homes: []shardmap.NodeID{1, 2, 3}, Epochs: shardmap.Epochs{Segments: []shardmap.Segment{open}}}}
 	if s.struck {
 		shard.Backoff.Note(shardmap.WriterUnreachable, now)
 	}

@@ -25,7 +25,7 @@ func (s *Shard) catchUp() {
 	case behind == 0:
 		st.askedPeers, st.unusableFetched, st.unusableFetches = false, nil, 0
 		s.arrive()
-	case !st.askedPeers && (behind > record.Offset(s.log.PageRecords) || st.stalled != nil || st.applied < s.Horizon() || s.givenUp(st.applied)):
+	case !st.askedPeers && (behind > record.Offset(s.log.PageRecords) || st.stalled != nil || st.applied < s.Info().ReplayFrom() || s.givenUp(st.applied)):
 		s.fetchCheckpoint()
 	default:
 		s.replay()
@@ -56,7 +56,7 @@ func (s *Shard) loadOwn(c *decodedCheckpoint, unusable error) {
 		s.log.Count(tally.CheckpointLoaded)
 		return
 	}
-	s.state.unusableOwn = unusable
+	s.state.unusableOwn, s.state.index = unusable, epochIndex{}
 	s.state.loaded, s.state.producers = true, newProducers(0, s.log.producerSeed)
 }
 
@@ -71,7 +71,7 @@ func (s *Shard) fetchCheckpoint() {
 
 // takeFetched takes up a peer's checkpoint, if one could be fetched and decoded.
 func (s *Shard) takeFetched(c *decodedCheckpoint, unfetched, unusable error) {
-	from, horizon := s.state.applied, s.Horizon()
+	from, replayFrom := s.state.applied, s.Info().ReplayFrom()
 	s.state.stalled = unfetched
 	if unusable != nil {
 		s.state.unusableFetched = unusable
@@ -84,18 +84,19 @@ func (s *Shard) takeFetched(c *decodedCheckpoint, unfetched, unusable error) {
 		s.state.savedAt = 0
 	case errors.Is(unfetched, errNowhere):
 		s.state.askedPeers = true
-		if from < horizon && !s.givenUp(from) {
-			s.log.noteLoss(s.ID, record.Range{From: from, To: horizon})
+		if from < replayFrom && !s.givenUp(from) {
+			s.log.noteLoss(s.ID, record.Range{From: from, To: replayFrom})
 		}
 	default:
 		// The log will do instead, unless a silent peer may have what it lacks.
-		s.state.askedPeers = from >= horizon && !s.givenUp(from)
+		s.state.askedPeers = from >= replayFrom && !s.givenUp(from)
 	}
 }
 
 // replay applies the next page of records from before the window.
 func (s *Shard) replay() {
-	from := s.state.applied
+	// The map may forget these epochs during the read.
+	from, info := s.state.applied, s.Info()
 	resume := s.suspend()
 	if s.givenUp(from) {
 		resume(s.skipLoss)
@@ -107,7 +108,8 @@ func (s *Shard) replay() {
 			s.state.askedPeers, s.state.stalled = s.state.askedPeers && err == nil, err
 			for _, e := range page.Entries {
 				if e.Offset == s.state.applied {
-					s.apply(e)
+					segment, _, _ := info.Segment(e.Epoch)
+					s.apply(e, segment)
 				}
 			}
 		})
@@ -126,6 +128,7 @@ func (s *Shard) skipLoss() {
 	if s.writer != nil {
 		s.state.applied = min(s.Info().Lost.Reach(s.state.applied), s.window.start)
 		s.state.producers = newProducers(s.state.applied, s.log.producerSeed)
+		s.reindex(s.state.applied)
 		s.state.savedAt, s.state.forked = 0, s.segment.Start
 		encode := s.app.Checkpoint()
 		s.restoreApp(encode())

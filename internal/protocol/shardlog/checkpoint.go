@@ -2,7 +2,9 @@ package shardlog
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/pages"
@@ -12,9 +14,7 @@ import (
 )
 
 const (
-	// checkpointFormat is what is written. Formats back to oldestCheckpointFormat can be read.
-	checkpointFormat       = 4
-	oldestCheckpointFormat = 2
+	checkpointFormat = 5
 	// checkpointFraming is ample for what a checkpoint has beside its tables.
 	checkpointFraming = 512
 	// Checkpoints take CPU and disk time from appends, so a sweep begins only about
@@ -36,6 +36,7 @@ type checkpoint struct {
 	Producers []byte        `cbor:"4,keyasint"`
 	App       codec.Blob    `cbor:"6,keyasint"`
 	Forked    record.Offset `cbor:"7,keyasint,omitempty"`
+	Index     epochIndex    `cbor:"8,keyasint"`
 	Keys      []savedKeys   `cbor:"70,keyasint,omitempty"`
 }
 
@@ -44,7 +45,7 @@ type checkpoint struct {
 func (s *Shard) checkpoint(done func(data []byte)) {
 	c := checkpoint{
 		Format: checkpointFormat, Next: s.state.applied, Epoch: s.segment.Epoch, Forked: s.state.forked,
-		Producers: s.state.producers.encode(), Keys: s.state.keys.save(),
+		Index: s.state.index, Producers: s.state.producers.encode(), Keys: s.state.keys.save(),
 	}
 	encodeApp := s.app.Checkpoint()
 	var data []byte
@@ -56,7 +57,7 @@ func (s *Shard) checkpoint(done func(data []byte)) {
 
 func (c *checkpoint) encode() []byte {
 	// A buffer that had to grow would copy tens of megabytes several times.
-	size := len(c.Producers) + len(c.App) + checkpointFraming
+	size := len(c.Producers) + len(c.App) + c.Index.Epochs.RoughBytes() + checkpointFraming
 	for _, g := range c.Keys {
 		size += len(g.Entries) + len(g.Families)*binary.MaxVarintLen64
 	}
@@ -86,30 +87,57 @@ func (s *Shard) saveIfDue(now time.Duration) bool {
 	return true
 }
 
-// lacksCheckpoint reports whether this node is a home whose checkpoint the horizon has passed.
+// lacksCheckpoint reports whether this node is a home that could not replay the log from its checkpoint.
 func (s *Shard) lacksCheckpoint() bool {
-	return s.isHome() && s.log.Disk.Checkpointed(s.ID) < s.Horizon()
+	return s.isHome() && s.log.Disk.Checkpointed(s.ID) < s.Info().ReplayFrom()
 }
 
-// copyCheckpointIfDue gets a peer's checkpoint for a home that is no replica, and so makes
-// none of its own. The records below the horizon are gone, so without one it would not
-// have a whole copy of the shard.
+// copyCheckpointIfDue gets a checkpoint for a node that is no replica, and so makes none
+// of its own. A home saves it, or it would not have a whole copy of the shard. And
+// to repair or trim old records, a node needs the epoch index that is in it.
 func (s *Shard) copyCheckpointIfDue() {
-	if s.copyingCheckpoint || s.state.saving || !s.lacksCheckpoint() || !s.hasRoomToRepair(s.log.Disk.Usage()) {
+	if s.copyingCheckpoint || s.state.saving {
 		return
 	}
+	needsIndex := (s.isHome() || s.excessAwaitsIndex) && !s.knowsEpochs()
+	switch {
+	case s.lacksCheckpoint() && s.hasRoomToRepair(s.log.Disk.Usage()):
+		s.copyCheckpoint(s.saveCopy)
+	case needsIndex && s.log.Disk.Checkpointed(s.ID) >= s.Info().Start():
+		s.loadIndex()
+	case needsIndex:
+		s.copyCheckpoint(nil)
+	}
+}
+
+// copyCheckpoint takes the index of a peer's checkpoint, and then calls save, if that is not nil.
+// After any failure, the next sweep tries again.
+func (s *Shard) copyCheckpoint(save func(next record.Offset, data []byte)) {
 	s.copyingCheckpoint = true
 	s.log.fetchCheckpoint(s, func(data []byte, _ error) {
 		s.decodeCheckpoint(data, func(c *decodedCheckpoint, _ error) {
 			s.copyingCheckpoint = false
-			// After any failure, the next sweep tries again.
-			if c == nil || s.isReplica || s.state.saving || c.Epoch > s.segment.Epoch || c.Next <= s.log.Disk.Checkpointed(s.ID) {
+			if !s.canCopy(c) {
 				return
 			}
-			s.state.saving = true
-			s.log.Disk.SaveCheckpoint(s.ID, c.Next, data, func() { s.state.saving = false })
+			s.takeIndex(c)
+			if save != nil {
+				save(c.Next, data)
+			}
 		})
 	})
+}
+
+// canCopy reports whether there is a checkpoint, and this node may still use it without taking up its state.
+func (s *Shard) canCopy(c *decodedCheckpoint) bool {
+	return c != nil && !s.isReplica && c.Epoch <= s.segment.Epoch
+}
+
+func (s *Shard) saveCopy(next record.Offset, data []byte) {
+	if !s.state.saving && next > s.log.Disk.Checkpointed(s.ID) {
+		s.state.saving = true
+		s.log.Disk.SaveCheckpoint(s.ID, next, data, func() { s.state.saving = false })
+	}
 }
 
 // A decodedCheckpoint is ready to be taken up.
@@ -139,8 +167,11 @@ func decodeCheckpoint(data []byte, app App, seed uint64) (c *decodedCheckpoint, 
 	if err := codec.Decode(data, &c.checkpoint); err != nil {
 		return nil, fmt.Errorf("decode checkpoint: %w", err)
 	}
-	if c.Format < oldestCheckpointFormat || c.Format > checkpointFormat {
-		return nil, fmt.Errorf("it has format %d, and this release reads %d to %d", c.Format, oldestCheckpointFormat, checkpointFormat)
+	if c.Format != checkpointFormat {
+		return nil, fmt.Errorf("it has format %d, and this release reads %d", c.Format, checkpointFormat)
+	}
+	if c.Index.End != c.Next || slices.Contains(c.Index.Epochs.Past, nil) {
+		return nil, errors.New("its epoch index is incomplete")
 	}
 	if c.producers, err = decodeProducers(c.Producers, seed); err != nil {
 		return nil, err
@@ -160,7 +191,7 @@ func (s *Shard) restore(c *decodedCheckpoint) bool {
 		return false
 	}
 	c.restoreApp()
-	s.state.applied = c.Next
+	s.state.applied, s.state.index = c.Next, c.Index
 	s.commit, s.state.forked = max(s.commit, c.Next), c.Forked
 	s.state.loaded, s.state.producers = true, c.producers
 	s.state.keys, s.state.keysTickedAt = c.keys, s.log.Now()

@@ -90,8 +90,8 @@ func (s *Shard) readHere(q record.Query, done func(record.Page)) {
 
 // fetchCheckpoint gets a checkpoint from a peer that is ahead of this node's state.
 func (l *Log) fetchCheckpoint(s *Shard, done func([]byte, error)) {
-	// One from below the horizon could not be followed by records.
-	past := max(s.state.applied+1, s.Horizon()) - 1
+	// An older one could not be followed by records.
+	past := max(s.state.applied+1, s.Info().ReplayFrom()) - 1
 	if s.givenUp(s.state.applied) {
 		past = s.state.applied
 	}
@@ -112,8 +112,7 @@ func (s *Shard) sources(epoch record.Epoch) (nodes []shardmap.NodeID) {
 			nodes = append(nodes, node)
 		}
 	}
-	segment, _, _ := s.Info().Segment(epoch)
-	for _, r := range segment.Replicas {
+	for _, r := range s.Segment(epoch).Replicas {
 		add(r.Node)
 	}
 	for _, home := range s.Info().Homes {

@@ -22,7 +22,7 @@
 //
 // probe.go proves that an epoch is still open, for renewals and reads. fetch.go
 // finds records wherever they are, for read.go and for repair.go, which keeps
-// history on the homes. retention.go moves the horizon, and trouble.go tells an
+// history on the homes. epochs.go says which epoch an offset is in. retention.go moves the horizon, and trouble.go tells an
 // operator what is lost or awaited. sendcheckpoint.go gives peers a shard's state.
 //
 // The package is a state machine, used only in the node's turns. It knows nothing

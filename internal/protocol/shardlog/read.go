@@ -71,7 +71,10 @@ func (s *Shard) nextStep(q record.Query, page record.Page) (record.Query, error)
 			return q, &LostError{Range: lost, Accepted: true}
 		}
 	}
-	epoch, span := info.Locate(first)
+	epoch, span, known := s.locate(first)
+	if !known {
+		return q, ErrUnavailable
+	}
 	q.Epoch, q.Range = epoch, record.Range{From: max(rest.From, span.From), To: min(rest.To, span.To)}
 	for _, lost := range info.Lost {
 		if lost.From > first {

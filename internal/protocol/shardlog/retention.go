@@ -30,12 +30,18 @@ func (l *Log) moveHorizons(now time.Duration) {
 	for _, s := range l.shards {
 		saved := l.Disk.Checkpointed(s.ID)
 		floors[s.ID] = s.floor()
-		report := shardmap.Progress{Shard: s.ID, Excess: s.committedBelow(excess[s.ID])}
+		end, known := s.committedBelow(excess[s.ID])
+		s.excessAwaitsIndex = !known
+		report := shardmap.Progress{Shard: s.ID, Excess: end}
 		if s.Serving() {
-			report.Commit = s.commit
+			report.Commit, report.Indexed = s.commit, saved
 			for _, f := range s.writer.followers {
 				report.Saved = max(report.Saved, min(saved, f.saved))
+				if !f.idle {
+					report.Indexed = min(report.Indexed, f.saved)
+				}
 			}
+			report.Indexed = min(report.Indexed, report.Saved)
 		}
 		if l.Map.Wants(report) {
 			reports = append(reports, report)
@@ -51,11 +57,15 @@ func (l *Log) moveHorizons(now time.Duration) {
 // committedBelow returns where the committed records end that lie below a floor. A disk
 // may hold records past their epoch's closed end. A later epoch has given those offsets
 // to newer records, which must not be trimmed in their stead.
-func (s *Shard) committedBelow(floor disk.Floor) record.Offset {
+func (s *Shard) committedBelow(floor disk.Floor) (end record.Offset, known bool) {
 	if floor.Offset == 0 {
-		return 0
+		return 0, true
 	}
-	return min(floor.Offset, s.commit, s.Info().StartAfter(floor.Epoch))
+	next, known := s.startAfter(floor.Epoch)
+	if !known {
+		return 0, false
+	}
+	return min(floor.Offset, s.commit, next), true
 }
 
 // logExcess warns that reports give up records which retention would have kept.
@@ -85,7 +95,7 @@ func (s *Shard) floor() disk.Floor {
 	}
 	// On an idle shard, the offset alone would never pass records that a close has dropped.
 	// Like any others, they stay until retention has begun.
-	if epoch, span := s.Info().Locate(floor.Offset); floor.Offset > 0 && span.From <= floor.Offset {
+	if epoch, _, known := s.locate(floor.Offset); known && floor.Offset > 0 {
 		floor.Epoch = epoch
 	}
 	return floor

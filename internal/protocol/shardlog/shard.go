@@ -48,8 +48,10 @@ type Shard struct {
 	troubleSince time.Duration
 	copying      bool
 	inventory    inventory
-	// copyingCheckpoint is set while a home that is no replica waits for a peer's checkpoint.
+	// copyingCheckpoint is set while a node that is no replica waits for a checkpoint.
 	copyingCheckpoint bool
+	// excessAwaitsIndex is set while the disk is over its limit with records whose epochs this node can't tell.
+	excessAwaitsIndex bool
 }
 
 // Info returns the map's entry for the shard.
@@ -113,7 +115,8 @@ func (s *Shard) enter(next shardmap.Segment) {
 	s.segment, s.writer, s.caughtUp, s.troubleSince = next, nil, false, 0
 	s.isReplica = slices.Contains(next.Replicas, s.log.Self())
 	s.tail, s.synced, s.commit = next.Start, next.Start, next.Start
-	if !s.isReplica || s.window.end() != next.Start {
+	// What is applied from the window must be of the open epoch, so a state that is behind replays instead.
+	if !s.isReplica || s.window.end() != next.Start || s.state.applied < next.Start {
 		s.window = window{start: next.Start}
 	}
 	if !s.isReplica {

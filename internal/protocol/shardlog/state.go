@@ -4,14 +4,16 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
-// state is a replica's fold of the log: the App's part, the producers, and the idempotency keys.
+// state is a replica's fold of the log: the App's part, the producers, the idempotency keys and the epoch index.
 type state struct {
 	loaded    bool
 	applied   record.Offset
 	producers producers
 	keys      keyTable
+	index     epochIndex
 	// keysTickedAt is a time, on this node's clock, by which the last tick in keys was committed.
 	keysTickedAt time.Duration
 
@@ -40,15 +42,18 @@ type state struct {
 // applyWindow applies the committed records that are in memory.
 func (s *Shard) applyWindow() {
 	for s.state.loaded && s.state.applied < s.commit && s.window.has(s.state.applied) {
-		s.apply(s.window.at(s.state.applied))
+		s.apply(s.window.at(s.state.applied), s.segment)
 	}
 	s.settleFreshness()
 }
 
-func (s *Shard) apply(e record.Entry) {
+// apply takes the next committed record, which is in segment.
+func (s *Shard) apply(e record.Entry, segment shardmap.Segment) {
+	s.require(e.Epoch == segment.Epoch, "a record is indexed under its own epoch")
 	s.require(e.Offset == s.state.applied, "records are applied in order, once each")
 	s.require(e.Offset < s.commit, "only committed records are applied")
 	s.state.applied = e.Offset + 1
+	s.state.index.note(segment, e.Offset, s.Horizon())
 	s.state.unsavedBytes += len(e.Record) + recordOverhead
 	s.state.producers.apply(e, s.log.RememberedWrites)
 	if e.Record.HasKey() {
@@ -65,7 +70,7 @@ func (s *Shard) apply(e record.Entry) {
 // dropState frees the state of a shard that this node is no longer a replica of.
 func (s *Shard) dropState() {
 	loaded := s.state.loaded
-	s.state = state{generation: s.state.generation + 1, saving: s.state.saving}
+	s.state = state{generation: s.state.generation + 1, saving: s.state.saving, index: s.state.index}
 	s.freshness.at, s.freshness.claim = 0, claim{}
 	if loaded {
 		s.restoreApp(nil)

@@ -99,10 +99,9 @@ func (m *Map) close(c Close) {
 		s.Lost = slices.Clone(s.Lost).Add(lost)
 		c.End, c.Epoch = lost.To, max(c.Epoch+guessedEpochs, record.Epoch(m.Floor))
 	}
-	s.Segments = append(slices.Clip(s.Segments), Segment{
+	s.Add(Segment{
 		Epoch: c.Epoch + 1, Start: c.End, Replicas: c.Replicas, WriterAddr: m.Addr(c.Replicas[0].Node), Reason: c.Reason,
-	})
-	s.prune()
+	}, s.Horizon)
 }
 
 func (m *Map) reorder(r Reorder) {

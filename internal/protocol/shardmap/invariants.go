@@ -33,6 +33,9 @@ func (s *Shard) follows(old *Shard) error {
 	if same, _, kept := s.Segment(was.Epoch); kept && same.Start != was.Start {
 		return fmt.Errorf("the start of epoch %d has moved from %d to %d", was.Epoch, was.Start, same.Start)
 	}
+	if s.Start() > s.Saved {
+		return fmt.Errorf("the epochs below %d are forgotten, with checkpoints at %d", s.Start(), s.Saved)
+	}
 	if s.Horizon < old.Horizon || s.Horizon > s.Saved {
 		return fmt.Errorf("the horizon has moved from %d to %d, with checkpoints at %d", old.Horizon, s.Horizon, s.Saved)
 	}

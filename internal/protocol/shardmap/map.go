@@ -96,7 +96,7 @@ func Found(cluster uint64, founders []Member, shards int, settings Settings) *Ma
 		m.Members[m.index(next)].Voter = true
 	}
 	for range shards {
-		m.Shards = append(m.Shards, &Shard{Segments: []Segment{{}}})
+		m.Shards = append(m.Shards, &Shard{Epochs: Epochs{Segments: []Segment{{}}}})
 	}
 	m.rehome()
 	return m
@@ -186,19 +186,8 @@ func (m *Map) index(id NodeID) int {
 
 // Encode returns the map's bytes.
 func (m *Map) Encode() []byte {
-	// A buffer that had to grow would take six times the size of a large map in fresh pages.
-	size := 0
-	for _, s := range m.Shards {
-		size += roughSegmentBytes * (len(s.Segments) + 1)
-		for _, b := range s.Past {
-			size += b.roughBytes()
-		}
-	}
-	return codec.Append(make([]byte, 0, size), m)
+	return codec.Append(nil, m)
 }
-
-// roughSegmentBytes is about what a whole segment takes when encoded, as does the rest of a shard.
-const roughSegmentBytes = 128
 
 // Decode parses and checks what Encode returned.
 func Decode(b []byte) (*Map, error) {

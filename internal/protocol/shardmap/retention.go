@@ -29,6 +29,9 @@ type Progress struct {
 	Saved  record.Offset  `cbor:"3,keyasint,omitempty"`
 	// Excess is where the records end that don't fit a node's limit on retained bytes.
 	Excess record.Offset `cbor:"4,keyasint,omitempty"`
+	// Indexed is an offset that the checkpoints of all replicas that are taking records have
+	// reached, and at most Saved. So any one of their disks can be read without the others.
+	Indexed record.Offset `cbor:"5,keyasint,omitempty"`
 }
 
 // Advance adds an AgeStep to the map's age, if that is still From.
@@ -49,7 +52,8 @@ func (m *Map) Aging() bool {
 // Wants reports whether p is worth proposing.
 func (m *Map) Wants(p Progress) bool {
 	s := m.Shards[p.Shard]
-	return m.needsMark(s, p.Commit) || (s.Saved < s.Aged && p.Saved > s.Saved) || p.Excess > s.Aged
+	canForget := len(s.Past) > 0 && s.Past[0].Range.To <= p.Indexed
+	return m.needsMark(s, p.Commit) || (s.Saved < s.Aged && p.Saved > s.Saved) || p.Excess > s.Aged || canForget
 }
 
 func (m *Map) needsMark(s *Shard, commit record.Offset) bool {
@@ -69,6 +73,7 @@ func (m *Map) progress(p Progress) {
 		s.Marks = append(slices.Clip(s.Marks), Mark{m.Age, p.Commit})
 	}
 	s.Saved, s.Aged = max(s.Saved, p.Saved), max(s.Aged, p.Excess)
+	s.ForgetBelow(p.Indexed)
 	s.moveHorizon()
 }
 
@@ -100,5 +105,5 @@ func (s *Shard) Committed() record.Offset {
 
 func (s *Shard) moveHorizon() {
 	s.Horizon = min(s.Aged, s.Saved)
-	s.prune()
+	s.prune(s.Horizon)
 }

@@ -44,10 +44,9 @@ func (s Segment) On(node NodeID) (Replica, bool) {
 
 // A Shard is the map's entry for one shard.
 type Shard struct {
-	// Past has the segments before Segments that hold retained records: see past.go.
-	Past []*Block `cbor:"9,keyasint,omitempty"`
-	// Segments has the newest few, in order, and is never empty. The last is open.
-	Segments []Segment `cbor:"1,keyasint"`
+	// Epochs is never empty, and ends with the open segment. It forgets the old
+	// ones once every replica has them in a checkpoint: see epochs.go.
+	Epochs
 	// Homes keep the shard's history. The first is its writer when all is well.
 	Homes []NodeID `cbor:"2,keyasint"`
 	// Usual is what Homes will be again once no member is away, or nil if it is that now.
@@ -70,6 +69,10 @@ type Shard struct {
 // Open returns the open segment.
 func (s *Shard) Open() Segment { return s.Segments[len(s.Segments)-1] }
 
+// ReplayFrom returns the first offset that can be read with the map alone. A replica
+// whose state is below it needs a newer checkpoint.
+func (s *Shard) ReplayFrom() record.Offset { return max(s.Horizon, s.Start()) }
+
 // usualHomes returns the homes that the shard has when no member is away.
 func (s *Shard) usualHomes() []NodeID {
 	if s.Usual != nil {
@@ -90,51 +93,3 @@ func (s *Shard) AwaitsReturnOf(node NodeID) bool {
 
 // IsAbandoned reports whether an operator lets the open epoch end on a guess.
 func (s *Shard) IsAbandoned() bool { return s.Abandoned != 0 && s.Abandoned == s.Open().Epoch }
-
-// NoEnd is where the open segment ends.
-const NoEnd = ^record.Offset(0)
-
-// span returns the offsets of the i-th of Segments.
-func (s *Shard) span(i int) record.Range {
-	if i == len(s.Segments)-1 {
-		return record.Range{From: s.Segments[i].Start, To: NoEnd}
-	}
-	return record.Range{From: s.Segments[i].Start, To: s.Segments[i+1].Start}
-}
-
-// Locate returns the epoch and span of the segment with an offset at or above the horizon.
-// For an offset before all segments, it returns the first.
-func (s *Shard) Locate(offset record.Offset) (record.Epoch, record.Range) {
-	for segment, span := range s.Backward(offset) {
-		return segment.Epoch, span
-	}
-	if len(s.Past) > 0 {
-		return s.Locate(s.Past[0].Range.From)
-	}
-	return s.Segments[0].Epoch, s.span(0)
-}
-
-// Segment returns an epoch's segment and span, unless it has been pruned.
-func (s *Shard) Segment(epoch record.Epoch) (Segment, record.Range, bool) {
-	for segment, span := range s.downTo(epoch) {
-		if segment.Epoch == epoch {
-			return segment, span, true
-		}
-		if segment.Epoch < epoch {
-			break
-		}
-	}
-	return Segment{}, record.Range{}, false
-}
-
-// StartAfter returns where the first segment after an epoch begins, or NoEnd if there is none.
-func (s *Shard) StartAfter(epoch record.Epoch) record.Offset {
-	start := NoEnd
-	for segment := range s.downTo(epoch) {
-		if segment.Epoch <= epoch {
-			break
-		}
-		start = segment.Start
-	}
-	return start
-}

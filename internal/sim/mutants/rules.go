@@ -63,6 +63,10 @@ var All = []Mutant{
 	{"6b", "a recovery takes the end that it chose for final", []Edit{
 		{"protocol/shardlog/close.go", "r, replicas := s.recovery, s.successors()", "s.learnCommit(s.recovery.tail.To); r, replicas := s.recovery, s.successors()"},
 	}},
+	{"6c", "the map forgets epochs that no checkpoint has", []Edit{
+		{"protocol/shardlog/retention.go", "if l.Map.Wants(report) {", "if report.Indexed = report.Commit; l.Map.Wants(report) {"},
+		{"protocol/shardmap/invariants.go", "s.Start() > s.Saved", "false"},
+	}},
 	{"7", "a restarted follower goes on in its epoch, having forgotten any seal", []Edit{
 		memberUnderAnyBoot,
 		{"protocol/shardlog/replicate.go", "f.Replica == from.Replica()", "f.Node == from.Node"},

@@ -332,7 +332,7 @@ func (s *story) expectKeptOrDeclared(shard record.ShardID, events []*api.Entry) 
 		// offsets where the forgotten epoch began. The loss then follows those.
 		offset := record.Offset(was.Offset)
 		taken := slices.ContainsFunc(entries, func(e *api.Entry) bool { return e.Offset == was.Offset && e.Epoch < was.Epoch })
-		if epoch, span := info.Locate(offset); taken && epoch == info.Abandoned {
+		if epoch, span, _ := info.Locate(offset); taken && epoch == info.Abandoned {
 			offset = span.To - 1
 		}
 		s.expect(info.Lost.Reach(offset) > offset, "%v is missing, and no loss is declared", was)

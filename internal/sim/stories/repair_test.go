@@ -72,26 +72,3 @@ func TestAllDisksDateTheirRecordsByOneClock(t *testing.T) {
 		s.expect(n.Disk.ClockAhead.Round(time.Second) == time.Hour, "the clock of %v's disk is %v ahead", n, n.Disk.ClockAhead)
 	}
 }
-
-// The deposed writer's disk has a record past the end of an epoch, which the map then packs.
-func TestManyOldEpochsAreRepairedAndHideWhatLiesPastTheirEnds(t *testing.T) {
-	s := begin(t, sim.Config{})
-	deposed, _, wiped := s.cast()
-	events := s.saveMany(1)
-	_, held := s.strand("never committed")
-	deposed.Crash()
-	held.Discard()
-	events = append(events, s.saveMany(1)...)
-	deposed.Start()
-	for range 150 {
-		epoch := s.Epoch(0)
-		s.Seal(0)
-		s.untilClosed(epoch)
-		events = append(events, s.saveMany(1)...)
-	}
-	s.Settle()
-	s.expect(len(s.Map().Shards[0].Past) > 1, "the old epochs are not packed")
-
-	wiped.Wipe()
-	s.end(events...)
-}

@@ -52,7 +52,7 @@ func TestPackedSegmentsAnswerAsAPlainListDoes(t *testing.T) {
 			t.Fatalf("epoch %d is %+v at %v, want %+v at %v", want.Epoch, got, gotSpan, want, span)
 		}
 		for _, offset := range []record.Offset{span.From, span.To - 1} {
-			if epoch, located := s.Locate(offset); epoch != want.Epoch || located != span {
+			if epoch, located, _ := s.Locate(offset); epoch != want.Epoch || located != span {
 				t.Fatalf("offset %d is in epoch %d at %v, want %d at %v", offset, epoch, located, want.Epoch, span)
 			}
 		}
@@ -78,6 +78,20 @@ func TestAClosedEpochTakesAFewBytes(t *testing.T) {
 	}
 	if !slices.Equal(before.Encode(), foundThree().Encode()) {
 		t.Error("closing epochs has changed an earlier map")
+	}
+}
+
+func TestTheMapForgetsTheEpochsThatCheckpointsHave(t *testing.T) {
+	m, all := closeMany(foundThree(), rand.New(rand.NewPCG(3, 4)), 3400)
+	indexed := all[3000].Start
+	m = m.Apply(m.Version+1, m.Term, Command{Progress: []Progress{{Saved: indexed, Indexed: indexed}}})
+	if start := m.Shards[0].Start(); start > indexed || start < all[3000-2*blockSegments].Start {
+		t.Errorf("with checkpoints at %d, the map's epochs begin at %d", indexed, start)
+	}
+	indexed = m.Shards[0].Open().Start
+	m = m.Apply(m.Version+1, m.Term, Command{Progress: []Progress{{Saved: indexed, Indexed: indexed}}})
+	if s := m.Shards[0]; len(s.Past) != 0 || len(s.Segments) != recentSegments {
+		t.Errorf("the map still has %d blocks and %d segments", len(s.Past), len(s.Segments))
 	}
 }
 

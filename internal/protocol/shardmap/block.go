@@ -3,17 +3,10 @@ package shardmap
 import (
 	"encoding/binary"
 	"errors"
-	"iter"
 	"slices"
-	"sort"
 
 	"github.com/harborline/tideline/internal/protocol/record"
 )
-
-// A noisy cluster can close thousands of epochs in each shard before retention removes
-// the first. Only two things about such an epoch still matter. Its number and its end say
-// which records on a disk are committed, and its writer is named in the answer to a retry.
-// So all but the newest segments are packed into a few bytes each, in blocks that maps share.
 
 // blockSegments is how many segments fill a block. Finding one means unpacking them all.
 const blockSegments = 128
@@ -49,8 +42,7 @@ func (b Block) with(segment Segment, span record.Range) *Block {
 	return &b
 }
 
-// MarshalBinary is how the codec writes a block. A large map has thousands, and going
-// through them by reflection would take a good part of the time that a node may be silent.
+// MarshalBinary is how the codec writes a block. It is smaller and faster than going by reflection.
 func (b *Block) MarshalBinary() ([]byte, error) {
 	data := appendNumbers(make([]byte, 0, b.roughBytes()),
 		uint64(b.First), uint64(b.Last), uint64(b.Range.From), uint64(b.Range.To), uint64(b.Count), uint64(len(b.Writers)))
@@ -130,64 +122,4 @@ func (b *Block) unpack(dst []packedSegment) []packedSegment {
 		dst, start = append(dst, packedSegment{epoch, record.Range{From: start, To: end}, numbers[2]}), end
 	}
 	return dst
-}
-
-// Backward visits the segments that begin at or below an offset, with their offsets, the
-// newest first. Those that are packed have no replica but their writer.
-func (s *Shard) Backward(from record.Offset) iter.Seq2[Segment, record.Range] {
-	return func(yield func(Segment, record.Range) bool) {
-		for i, segment := range slices.Backward(s.Segments) {
-			if segment.Start <= from && !yield(segment, s.span(i)) {
-				return
-			}
-		}
-		blocks := sort.Search(len(s.Past), func(i int) bool { return s.Past[i].Range.From > from })
-		for _, b := range slices.Backward(s.Past[:blocks]) {
-			// Outside this loop, or given to slices.Backward, scratch would move to the heap.
-			var scratch [blockSegments]packedSegment
-			unpacked := b.unpack(scratch[:0])
-			for i := len(unpacked) - 1; i >= 0; i-- {
-				p := unpacked[i]
-				if p.span.From > from {
-					continue
-				}
-				segment := b.Writers[p.writerAndReason>>reasonBits]
-				segment.Epoch, segment.Start, segment.Reason = p.epoch, p.span.From, Reason(p.writerAndReason&(1<<reasonBits-1))
-				if !yield(segment, p.span) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// downTo is Backward from a segment that is little newer than an epoch, if any is.
-func (s *Shard) downTo(epoch record.Epoch) iter.Seq2[Segment, record.Range] {
-	newer := sort.Search(len(s.Past), func(i int) bool { return s.Past[i].Last > epoch })
-	if newer == len(s.Past) {
-		return s.Backward(NoEnd)
-	}
-	return s.Backward(s.Past[newer].Range.To - 1)
-}
-
-// recentSegments are kept whole, even when they hold nothing, for an operator to see.
-const recentSegments = 4
-
-// prune packs the segments that are no longer recent, and drops what holds no retained record.
-func (s *Shard) prune() {
-	s.Past = s.Past[sort.Search(len(s.Past), func(i int) bool { return s.Past[i].Range.To > s.Horizon }):]
-	for len(s.Segments) > recentSegments {
-		if span := s.span(0); span.To > max(span.From, s.Horizon) {
-			s.pack(s.Segments[0], span)
-		}
-		s.Segments = s.Segments[1:]
-	}
-}
-
-func (s *Shard) pack(segment Segment, span record.Range) {
-	full, last := s.Past, Block{}
-	if n := len(s.Past); n > 0 && s.Past[n-1].Count < blockSegments {
-		full, last = s.Past[:n-1], *s.Past[n-1]
-	}
-	s.Past = append(slices.Clip(full), last.with(segment, span))
 }

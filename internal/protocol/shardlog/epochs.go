@@ -1,0 +1,131 @@
+package shardlog
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// The map has a shard's newest epochs, and the epoch index has all that were applied.
+// This file joins the two. shardmap.Epochs says why there are two.
+
+// An epochIndex has the epochs of the retained offsets below End. While the state is
+// loaded, End is the offset that it is at. A node that is no longer a replica keeps its
+// index, since it may still hold the records.
+type epochIndex struct {
+	Epochs shardmap.Epochs `cbor:"1,keyasint"`
+	End    record.Offset   `cbor:"2,keyasint"`
+}
+
+// note adds the record at an offset, which is in segment.
+func (x *epochIndex) note(segment shardmap.Segment, offset, horizon record.Offset) {
+	if n := len(x.Epochs.Segments); n == 0 || x.Epochs.Segments[n-1].Epoch != segment.Epoch {
+		segment.Start = offset
+		x.Epochs.Add(segment, horizon)
+	}
+	x.End = offset + 1
+}
+
+// reindex has the index end at an offset that the state has skipped to. After a rebuild
+// of the epoch store, a checkpoint may be from epochs that the new map never heard of.
+// So the map overrules the index wherever it has a segment.
+func (s *Shard) reindex(end record.Offset) {
+	var newestFirst []shardmap.Segment
+	for segment, span := range s.backwardWith(s.state.index, end-1) {
+		if span.From < span.To {
+			newestFirst = append(newestFirst, segment)
+		}
+	}
+	s.state.index = epochIndex{End: end}
+	for _, segment := range slices.Backward(newestFirst) {
+		s.state.index.Epochs.Add(segment, s.Horizon())
+	}
+}
+
+// knowsEpochs reports whether this node can tell the epoch of every retained offset.
+func (s *Shard) knowsEpochs() bool {
+	return s.Info().Start() <= max(s.Horizon(), s.state.index.End)
+}
+
+// Backward visits the known segments that begin at or below an offset, with their offsets, the newest first.
+func (s *Shard) Backward(from record.Offset) iter.Seq2[shardmap.Segment, record.Range] {
+	if !s.knowsEpochs() {
+		return s.Info().Backward(from)
+	}
+	return s.backwardWith(s.state.index, from)
+}
+
+func (s *Shard) backwardWith(index epochIndex, from record.Offset) iter.Seq2[shardmap.Segment, record.Range] {
+	return func(yield func(shardmap.Segment, record.Range) bool) {
+		info := s.Info()
+		for segment, span := range info.Backward(from) {
+			if !yield(segment, span) {
+				return
+			}
+		}
+		if info.Start() <= info.Horizon {
+			return
+		}
+		for segment, span := range index.Epochs.Backward(min(from, info.Start()-1)) {
+			span.To = min(span.To, info.Start())
+			if !yield(segment, span) {
+				return
+			}
+		}
+	}
+}
+
+// locate returns the epoch and span of the segment with an offset, if this node knows it.
+func (s *Shard) locate(offset record.Offset) (record.Epoch, record.Range, bool) {
+	if offset >= s.Info().Start() || offset >= s.state.index.End {
+		return s.Info().Locate(offset)
+	}
+	epoch, span, found := s.state.index.Epochs.Locate(offset)
+	span.To = min(span.To, s.Info().Start(), s.state.index.End)
+	return epoch, span, found
+}
+
+// Segment returns an epoch's segment, or zero if this node doesn't know it.
+func (s *Shard) Segment(epoch record.Epoch) shardmap.Segment {
+	if epoch == s.segment.Epoch {
+		return s.segment
+	}
+	segment, _, found := s.Info().Segment(epoch)
+	if !found {
+		segment, _, _ = s.state.index.Epochs.Segment(epoch)
+	}
+	return segment
+}
+
+// startAfter returns where the first segment after an epoch begins, if this node can tell.
+func (s *Shard) startAfter(epoch record.Epoch) (record.Offset, bool) {
+	info := s.Info()
+	start := info.StartAfter(epoch)
+	if start > info.Start() || start <= info.Horizon {
+		return start, true
+	}
+	return min(start, s.state.index.Epochs.StartAfter(epoch)), s.knowsEpochs()
+}
+
+// loadIndex takes the index of this node's own checkpoint, or of a peer's if that can't be used.
+func (s *Shard) loadIndex() {
+	s.copyingCheckpoint = true
+	s.log.Disk.LoadCheckpoint(s.ID, func(data []byte) {
+		s.decodeCheckpoint(data, func(c *decodedCheckpoint, _ error) {
+			s.copyingCheckpoint = false
+			if s.canCopy(c) {
+				s.takeIndex(c)
+			} else if !s.isReplica {
+				s.copyCheckpoint(nil)
+			}
+		})
+	})
+}
+
+func (s *Shard) takeIndex(c *decodedCheckpoint) {
+	if c.Index.End > s.state.index.End {
+		s.state.index = c.Index
+	}
+}

@@ -1,0 +1,100 @@
+package stories
+
+import (
+	"testing"
+
+	"github.com/harborline/tideline/internal/sim"
+)
+
+// closeEpochs closes n epochs of shard 0 with an event after each, and returns the events.
+func (s *story) closeEpochs(n int) (events []string) {
+	for range n {
+		epoch := s.Epoch(0)
+		s.Seal(0)
+		s.untilClosed(epoch)
+		events = append(events, s.saveMany(1)...)
+	}
+	return events
+}
+
+// untilEpochsForgotten waits until the map has only the newest few epochs of shard 0.
+func (s *story) untilEpochsForgotten() {
+	s.t.Helper()
+	s.until(func() bool { return len(s.Map().Shards[0].Past) == 0 })
+	s.expect(s.Map().Shards[0].Start() > 0, "the map has forgotten nothing")
+}
+
+// strandAndCrash leaves a record on the writer's disk that lies past its epoch's end.
+func (s *story) strandAndCrash() (events []string) {
+	deposed := s.Writer(0)
+	events = s.saveMany(1)
+	_, held := s.strand("never committed")
+	deposed.Crash()
+	held.Discard()
+	return append(events, s.saveMany(1)...)
+}
+
+func TestManyOldEpochsAreRepairedAndHideWhatLiesPastTheirEnds(t *testing.T) {
+	s := begin(t, sim.Config{})
+	deposed, _, wiped := s.cast()
+	events := s.strandAndCrash()
+	deposed.Start()
+	events = append(events, s.closeEpochs(150)...)
+	s.Settle()
+	s.untilEpochsForgotten()
+
+	wiped.Wipe()
+	s.end(events...)
+}
+
+func TestANodeThatReturnsAfterItsEpochIsForgottenHidesWhatLiesPastTheEnd(t *testing.T) {
+	s := begin(t, sim.Config{})
+	events := append(s.strandAndCrash(), s.closeEpochs(8)...)
+	s.untilEpochsForgotten()
+	s.end(events...)
+}
+
+// The map waits for every replica's checkpoint, so the last good one is enough.
+func TestOneCheckpointIsEnoughToReadForgottenEpochs(t *testing.T) {
+	s := begin(t, sim.Config{})
+	events := s.closeEpochs(8)
+	s.untilEpochsForgotten()
+	for _, n := range s.Nodes {
+		n.Crash()
+	}
+	s.Nodes[0].Disk.DamageCheckpoint(0)
+	s.Nodes[1].Disk.GarbleCheckpoint(0)
+	s.end(events...)
+}
+
+func TestLosingEveryCheckpointOfForgottenEpochsIsReportedAsALoss(t *testing.T) {
+	s := begin(t, sim.Config{})
+	events := s.closeEpochs(8)
+	s.untilEpochsForgotten()
+	kept := events[s.Map().Shards[0].Start():]
+	s.WaivePromises()
+	for _, n := range s.Nodes {
+		n.Crash()
+		n.Disk.DamageCheckpoint(0)
+	}
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	s.untilSaid("every copy", "accept-loss")
+	s.acceptLoss()
+	kept = append(kept, s.closeEpochs(8)...)
+	s.untilEpochsForgotten()
+	s.Settle()
+	entries, _ := s.surviving(orders)
+	s.expectList(payloads(entries), kept...)
+}
+
+func TestARetryLearnsTheWriterOfAForgottenEpoch(t *testing.T) {
+	s := begin(t, sim.Config{})
+	request := write(7, "first")
+	first := s.Dial(s.Writer(0)).Send(request).Wait()
+	s.closeEpochs(8)
+	s.untilEpochsForgotten()
+	again := s.Dial(s.Writer(0)).Send(request).Wait()
+	s.expect(again.Epoch == first.Epoch && again.Writer == first.Writer && again.WriterBoot == first.WriterBoot, "got %v, and then %v", first, again)
+}
