@@ -1,5 +1,7 @@
 # Making old epochs cheap
 
+**What holds now:** the map has only a shard's newest epochs, and [checkpoints have the rest](#out-of-the-map).
+
 An independent review founded a cluster with a noisy day's closed epochs: 3,400 in each of 256 shards, or 870,000.
 A planned restart then made appends wait 34 times as long as on a new cluster, and the nodes took 10 times the memory.
 The aim is 1.5 times for each. The review's epochs were empty, and real ones hold records, so storage pays for them too.
@@ -30,7 +32,7 @@ A fifth of a node's CPU went on repair asking the disk what each epoch held.
 The map listed every retained epoch whole, with its replicas, at 92 bytes each. Every close copied its shard's list, and every look-up walked it.
 
 Closed epochs could have moved out of the map. But a closed end is what hides the stray records of a node that returns, so it must stay in the one linearizable place.
-So they stay, packed (`shardmap/past.go`). All but a shard's newest four keep only their number, length, writer and reason, as varints in blocks of 128 that successive maps share.
+So they stay, packed (`shardmap/block.go`). All but a shard's newest four keep only their number, length, writer and reason, as varints in blocks of 128 that successive maps share.
 That leaves the model in `internal/model/recovery` unchanged. It also means that **the map still grows with the number of epochs**, at about 5 bytes each, or 18 times more slowly.
 The measurement's epochs have one record each and take 4 bytes: 3.5 MB in all, where they took 80.
 
@@ -38,6 +40,25 @@ Repair remembers which closed records it has found on the disk, and looks at no 
 
 A node that restarts is sent the whole map, which is encoded and decoded in turns. Those took 57 to 76 ms, mostly in reflection and in a buffer that kept growing.
 Now blocks encode themselves, into a buffer of the right size. Encoding takes 12 ms and not 29, and decoding 10 ms and not 23. In one traced run, the longest turn at the restart was then 31 ms.
+
+### Out of the map
+
+Packing left the map growing with the noise, on every node. We had been wrong that a closed end must stay in the linearizable place. It must be *decided* there. Once it is, it never changes, so any durable copy will do.
+
+| where else | verdict |
+| --- | --- |
+| Truncate each disk at the closed end, and let the map forget | Not built. A node that returns after the map has forgotten can't tell its strays from its good records, and would have to drop them all. |
+| A record in the shard's own log, chained to the one before | Not built. Finding an old epoch would take reads, and one lost record would hide all history before it. |
+| **The shard's checkpoint** | Built. A checkpoint is already copied to every home and repaired, and retention already depends on it. |
+
+A replica notes the epoch of each record that it applies, so its index can hold nothing but committed positions. The map drops a block of segments once every replica that is taking records has a checkpoint past it.
+A node that is further behind than that gets a peer's checkpoint, as it does when it is behind the horizon.
+
+The model had the rule first: `make model SEARCHES=forgetting` is safe in 70 million states with three nodes, and its two mutants are caught. A search with four nodes was stopped unfinished, and is not kept.
+
+We first waited for every replica. A story showed that a dead third node keeps its place on three nodes, so that the map would never have forgotten anything.
+
+**The cost:** a shard's checkpoint can no longer be recomputed from its log once five epochs have closed. Before, that was so only once retention had begun. If every copy of it is lost, the shard reports the loss of the records before the map's first segment.
 
 ## The catalog
 

@@ -68,6 +68,8 @@ Random seeds and a test of real processes then found three more:
 - **Every planned stop doubled the probation,** so four restarts kept a node out for 32 s. Now every second one does.
 - **On three nodes, an empty disk was ready a moment before it voted.** Stopping another node then stopped the epoch store.
 
+A cluster with no CPU to spare used to cut every probation to 500 ms, so a flapping node never came to rest there. Letting that double was not enough: a second fault counted only after a whole probation, which a shard that came back early had not served. Now it counts after 4 s.
+
 ## Five busy machines
 
 Five 4-core virtual machines served, and five others played `workloads/harborline.json` for 50 s. A different node was frozen for 12 s in each run. The control is the same build with no verdicts of slowness and `--suspicion 1s`.
@@ -134,9 +136,8 @@ The worst have a longest wait of 976 ms against the control's 476, and a p99 of 
 
 ## Still open
 
-- The map still grows with the number of past epochs, by about 5 bytes each. Moving them out of it needs a change to the shard's model first.
 - Health has 68 listed heuristics, where we aimed for 25. Each has a story that is worse without it, but a story written for a heuristic shows only that it can help.
-- A cluster with no CPU to spare cuts every probation to 500 ms, so a flapping node doesn't come to rest there. Two flapping nodes, or one that is alone in its zone, don't either.
+- A flapping node that is alone in its zone soon writes nothing, but becomes a follower again each time that it is back, since the shards would otherwise lack a zone.
 - A node with 5% packet loss is not named, and raised the p99 to 125 ms.
 - Seed 503850706558 of `make sim`, at 1d7cef4, loses a live lease with a TTL of 1 s, on 12 nodes with a suspicion of 150 ms. That is [the documented limit](../docs/guarantees.md#when-a-writer-is-in-doubt) on noticing a minority, which the checker doesn't excuse.
 - Four stories fail on up to 3 of 20 seeds other than their own. We haven't traced them.

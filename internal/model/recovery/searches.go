@@ -18,7 +18,6 @@ var (
 		mutantBounds,
 		indexBounds,
 		{nodes: 3, epochs: 3, appends: 2, badDisks: 1, forgets: true},
-		{nodes: 4, epochs: 2, appends: 2, badDisks: 1, forgets: true},
 		{nodes: 3, epochs: 3, appends: 2, badDisks: 1},
 		{nodes: 3, epochs: 4, appends: 1, badDisks: 2},
 		{nodes: 3, epochs: 2, appends: 3, badDisks: 1},

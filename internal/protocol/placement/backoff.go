@@ -32,8 +32,9 @@ func (b *Backoff) Note(reason shardmap.Reason, now time.Duration) {
 	case shardmap.WriterMovingHome, shardmap.ReplicaMovingHome:
 		b.away = false
 	default:
-		// One fault can take several changes, but slowness can drive a shard on and on.
-		if (!b.away || reason == shardmap.WriterSlow) && b.over(now) {
+		// One fault can take several changes, which count once. Slowness can drive a shard on without its coming back.
+		relapsed := !b.away && (b.strikes == 0 || now-b.struckAt >= timing.Probation)
+		if relapsed || (reason == shardmap.WriterSlow && b.over(now)) {
 			b.strike(reason, now)
 		}
 		// A follower that was left behind often keeps its place, so that is a return too.
@@ -68,10 +69,10 @@ func (b Backoff) over(now time.Duration) bool {
 // ProbationLeft returns how much longer a member must be well before it may be given a
 // role in the shard that another node is filling.
 //
-// A member on probation is idle, so that is cut short when the others have no CPU to spare
-// without it, or another has had trouble since and needs its place in the budget. In the
-// second case what is left after an outage still doubles, or the member would flap for as long
-// as the other was out.
+// A member on probation is idle, so that is cut to an eighth when the others have no CPU to spare
+// without it, or another has had trouble since and needs its place in the budget. It still
+// doubles, or the member would flap for as long as it was needed. One that was only slow
+// can't be relieved again while it is needed, so it waits the least.
 func (c *Cluster) ProbationLeft(s Shard, m *health.Member) time.Duration {
 	probation := s.Backoff.probation()
 	left := max(probation-m.WellFor, s.Backoff.struckAt+probation-c.Now)
@@ -83,12 +84,12 @@ func (c *Cluster) ProbationLeft(s Shard, m *health.Member) time.Duration {
 		return other != m && (troubled || other.State == shardmap.Draining)
 	})
 	switch {
-	case c.Busy(), needier >= c.Budget() && s.Backoff.slowed:
+	case !c.Busy() && needier < c.Budget():
+		return left
+	case s.Backoff.slowed:
 		return max(timing.ShortestProbation-m.WellFor, 0)
-	case needier >= c.Budget():
-		return max(s.Backoff.doubled(timing.ShortestProbation)-m.WellFor, 0)
 	}
-	return left
+	return max(s.Backoff.doubled(timing.ShortestProbation)-m.WellFor, 0)
 }
 
 func (c *Cluster) hasServed(s Shard, m *health.Member) bool { return c.ProbationLeft(s, m) == 0 }

@@ -154,15 +154,15 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"need-ends-probation", "a node serves out its probation while another is dead",
 		story("TestAProbationEndsWhenAnotherNodeFails"), []Edit{
-			{"protocol/placement/backoff.go", "case needier >= c.Budget():", "case false:"},
+			{"protocol/placement/backoff.go", " && needier < c.Budget():", " && needier < 99:"},
 		}},
 	{"busy-ends-probation", "a busy cluster does without a node that is well again",
 		story("TestABusyClusterSoonGivesWorkBack"), []Edit{
-			{"protocol/placement/backoff.go", "case c.Busy(), ", "case "},
+			{"protocol/placement/backoff.go", "case !c.Busy() && ", "case "},
 		}},
 	{"shortest-probation", "a busy cluster gives work to a node that is back only for a moment",
 		story("TestABusyClusterGivesNoWorkToANodeThatIsBackForAMoment"), []Edit{
-			{"protocol/placement/backoff.go", "max(timing.ShortestProbation-m.WellFor, 0)", "0"},
+			{"protocol/placement/backoff.go", "max(s.Backoff.doubled(timing.ShortestProbation)-m.WellFor, 0)", "0"},
 		}},
 	{"busy-hands-back", "a busy cluster waits for clients to connect to a node that they never left",
 		story("TestABusyClusterSoonGivesWorkBack"), []Edit{

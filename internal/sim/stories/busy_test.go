@@ -109,6 +109,14 @@ func TestABusyClusterGivesNoWorkToANodeThatIsBackForAMoment(t *testing.T) {
 	atMost(s.story, "epochs", s.epochsIn(6*time.Second), 4)
 }
 
+func TestAFlappingNodeComesToRestOnABusyCluster(t *testing.T) {
+	s := beginBusy(t, 70, node.Tuning{})
+	flapping := s.bystander()
+	s.throttle(flapping, 1200*time.Millisecond, 3*time.Second)
+	s.Run(30 * time.Second)
+	s.expectNoWritersFor(9*time.Second, flapping)
+}
+
 func TestABusyClusterKeepsItsCopiesOnTwoSlowDisks(t *testing.T) {
 	s := beginBusy(t, 80, node.Tuning{})
 	s.Nodes[0].SyncTime, s.Nodes[1].SyncTime = 30*time.Millisecond, 30*time.Millisecond

@@ -81,6 +81,35 @@ func TestRareFaultsDoNotAddUpToALongProbation(t *testing.T) {
 	atMost(s, "probation", s.backAfter(), second+time.Second)
 }
 
+// expectNoWritersFor lets d pass, in which none of the nodes may write a shard.
+func (s *story) expectNoWritersFor(d time.Duration, nodes ...*sim.Node) {
+	s.t.Helper()
+	var most int
+	for end := s.Now() + d; s.Now() < end; s.Run(100 * time.Millisecond) {
+		for _, n := range nodes {
+			most = max(most, len(s.writtenBy(n)))
+		}
+	}
+	atMost(s, "shards that a flapping node wrote", most, 0)
+}
+
+func TestTwoFlappingNodesComeToRest(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5, Shards: 5})
+	s.throttle(s.Nodes[0], 1200*time.Millisecond, 5*time.Second)
+	s.Run(2500 * time.Millisecond)
+	s.throttle(s.Nodes[1], 1200*time.Millisecond, 5*time.Second)
+	s.Run(90 * time.Second)
+	s.expectNoWritersFor(20*time.Second, s.Nodes[:2]...)
+}
+
+// It stays a follower whenever it is there, or the shards would lack a zone.
+func TestAFlappingNodeThatIsAloneInItsZoneSoonWritesNothing(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5, Zones: 3, Shards: 5})
+	s.throttle(s.Nodes[2], 2*time.Second, 8*time.Second)
+	s.Run(40 * time.Second)
+	s.expectNoWritersFor(20*time.Second, s.Nodes[2])
+}
+
 // burst appends twenty events to a shard.
 func (s *story) burst(shard record.ShardID) {
 	events := make([]string, 20)
