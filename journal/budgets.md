@@ -49,3 +49,21 @@ the calm p99 was 9 ms to 7.6 s in five runs, against 12 ms to 1.1 s in four befo
   A closed connection kept its unsent bytes, and the poller's queues kept pointers to closed connections. After that fix it peaked at 0.8 GiB. Only measuring the process showed it: the accounts balanced.
 - **An HTTP answer was charged to nobody while it was turned into JSON.** It now keeps its room until it is written. 1,500 unread `ReadLast`s peak at 2.0 GiB, against 2.1 to 2.5 before, most of it garbage.
 - **Refusing a request in gRPC's codec** gave the code `INTERNAL`, which tells a writer that the outcome is unknown. The codec now only marks the request.
+- **A relay was charged for two sockets, and could take 21.** It dialled as links do, with a new attempt every 100 ms for 2 s. See below.
+
+## Relays to a silent node
+
+On a starved host, a node exited with status 1 while another was cut off, and our script kept too little of the bench's report to say why.
+Counting descriptors in such runs showed a surge on the other nodes, from 1,542 to between 5,000 and 11,000. When a failover is late, every client of the silent node asks for a relay to it.
+
+These runs had the load of `workloads/limping.json` at scale 0.08, but with 1,500 machines, on four shared cores. One node's syncs took 80 ms, and another was isolated for 9 s. `--suspicion 5s` made the failover late.
+
+| | overlapping attempts | one attempt |
+| --- | --- | --- |
+| the most descriptors on a node, with `ulimit -n 20000` | 11,895 | 3,088 |
+| with `ulimit -n 8192` | three nodes ran out, and none exited | 2,967 |
+| the same with `--max-bytes 16MiB`, whose small files are opened more often | **three nodes exited with status 1** | 3,010 |
+
+A node exits only if it opens a file while it has no descriptor left. The bench fails the last row either way, because it takes what `--max-bytes` deletes for an early trim.
+We didn't reach the limit of 20,000, so this is the likely cause of the first exit, and not a proven one.
+A relay now makes one attempt, and leaves the next to the client. A lost SYN therefore costs it a second, instead of 100 ms.

@@ -124,7 +124,7 @@ One series, at 1d7cef4, ran on a host that withheld over a quarter of the CPU, w
 | | longest wait in each run |
 | --- | --- |
 | limping | 25.3, 13.6, 1.0 s. The flapping node got shards back 7, 7 and 6 times. |
-| silent beside syncs of 80 ms, before that fix | 10.1, 13.2, 7.9 s. In the second, **another node exited with status 1.** Its log was lost, and we don't know why. |
+| silent beside syncs of 80 ms, before that fix | 10.1, 13.2, 7.9 s. In the second, **another node exited with status 1.** We kept too little of its log. It had probably [run out of descriptors](budgets.md#relays-to-a-silent-node). |
 | two nodes throttled at once | 12.0 s; five appends ended with an unknown outcome; 4.7 s. The settled p99s were 6.1, 13.1 and 0.9 s. |
 
 ## In the simulator

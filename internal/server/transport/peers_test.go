@@ -10,6 +10,8 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -209,6 +211,28 @@ func TestARelayReachesOnlyMembers(t *testing.T) {
 	}
 	if answer := exchange(t, via.addr, api.RelayPreamble+stranger.addr+"\nhello\n"); answer != "" {
 		t.Errorf("a stranger answered %q", answer)
+	}
+}
+
+// A relay is charged for one socket to its member. If it took more while the member was
+// silent, the clients of a node that is cut off could use up another node's descriptors.
+func TestARelayToASilentMemberTakesOneSocket(t *testing.T) {
+	var sockets atomic.Int32
+	unanswered := func(string, string, syscall.RawConn) error {
+		sockets.Add(1)
+		time.Sleep(3 * redialInterval)
+		return syscall.ETIMEDOUT
+	}
+	relay := &Relay{
+		Dialer:   net.Dialer{Control: unanswered},
+		Admit:    func(*Conn, string) func() { return func() {} },
+		IsMember: func(context.Context, string) bool { return true },
+	}
+	via := startEndpoint(t, "127.0.0.1:0", func(m *Mux) { m.Handle(api.RelayPreamble, relay.Serve) })
+
+	exchange(t, via.addr, api.RelayPreamble+"127.0.0.1:1\n")
+	if n := sockets.Load(); n != 1 {
+		t.Errorf("the relay opened %d sockets", n)
 	}
 }
 

@@ -42,7 +42,7 @@ func (r *Relay) Serve(ctx context.Context, client *Conn) {
 	if !r.IsMember(ctx, addr) {
 		return
 	}
-	member, err := dial(ctx, &r.Dialer, addr, func() {})
+	member, err := r.dial(ctx, addr)
 	if err != nil {
 		return
 	}
@@ -54,4 +54,13 @@ func (r *Relay) Serve(ctx context.Context, client *Conn) {
 		member.Close()
 	}()
 	io.Copy(client, member)
+}
+
+// dial makes one attempt, because the caller is charged for one socket to the member.
+// A link's overlapping attempts take twenty while the member is silent, and that is
+// just when all of its clients ask for relays. A client tries again by itself.
+func (r *Relay) dial(ctx context.Context, addr string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return r.Dialer.DialContext(ctx, "tcp", addr)
 }
