@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/overview"
 )
 
 func newAcceptLossCommand() *cobra.Command {
@@ -43,6 +44,9 @@ func acceptLoss(ctx context.Context, in invocation, yes bool, options client.Los
 	status, err := in.client.Status(ctx)
 	if err != nil {
 		return err
+	}
+	if warnings := overview.RebuildWarnings(status); len(warnings) > 0 {
+		return fmt.Errorf("nothing was changed: %s", warnings[0])
 	}
 	type loss struct {
 		Shard      uint32 `json:"shard"`

@@ -47,7 +47,7 @@ func Summarize(s client.Status) *api.StatusResponse {
 	// Causes come before their effects.
 	zones := ZonesOf(newest)
 	summary.Problems = slices.Concat(
-		absenceProblems(s), linkProblems(s), overloadProblems(s), nodeProblems(summary.Nodes),
+		RebuildWarnings(s), absenceProblems(s), linkProblems(s), overloadProblems(s), nodeProblems(summary.Nodes),
 		voterProblems(summary, zones), shardProblems(shards, zones), complaints(s))
 	return summary
 }
