@@ -137,14 +137,16 @@ func TestAnUnusableCheckpointFromAPeerIsReportedAndAnotherIsTried(t *testing.T) 
 	s.until(func() bool { return a.Status().Ready && a.Disk.IntactCheckpoint(0) > 0 })
 }
 
-func hasCheckpoint(m sim.Message) bool {
+func checkpointsIn(m sim.Message) (count int) {
 	for _, answer := range m.Fetched {
 		if answer.Checkpoint != nil {
-			return true
+			count++
 		}
 	}
-	return false
+	return count
 }
+
+func hasCheckpoint(m sim.Message) bool { return checkpointsIn(m) > 0 }
 
 func TestANewDiskGetsCheckpointsOverASlowLink(t *testing.T) {
 	s := begin(t, sim.Config{Retention: 2 * time.Second})
@@ -193,7 +195,7 @@ func TestCheckpointsOfManyShardsAreSentAFewAtATime(t *testing.T) {
 	bytesFrom := map[*sim.Node]int{}
 	for _, m := range *sent {
 		bytesFrom[m.From] += m.Weight()
-		s.expect(len(m.Fetched) == 1, "one envelope has %d large checkpoints", len(m.Fetched))
+		s.expect(checkpointsIn(m) == 1, "one envelope has %d large checkpoints", checkpointsIn(m))
 		s.expect(bytesFrom[m.From] < 4<<20, "%v made %d bytes of checkpoints at once", m.From, bytesFrom[m.From])
 	}
 	s.expect(len(*sent) > 0, "no checkpoint was sent")
