@@ -243,3 +243,14 @@ An independent review broke what each of these guards. Counts are of story seeds
 | e2c396b: `TestVotersThatGiveWayStandIfNobodyElseCanWin` drops pre-votes for 50 ms, and `TestAPatientFollowerTakesTheWordOfTwoOthers` stalls the follower's reading instead of restarting it | As strict: the limits are the same. Each fails with its heuristic off, and passes 10 seeds with it on. |
 | e2c396b: `TestAStandInDoesNotWaitForALimpingSource` watches for `ReplaceAfter` longer | Stricter, and it fails with its heuristic off. It also **fails unbroken on seed 9,** alone of 30: the slow node is asked once. That was not traced. |
 | f7e7862: `make measure WHAT=epochs` lets the old cluster rest for 40 s, instead of 10 | Fair, by reading. The made-up past has no checkpoints, whereas a node that had lived through it would have saved one within 30 s of each change. The rest comes before the measured processes start. It does leave nothing to replay, where a real node has up to 30 s of records, but that holds for the new cluster too. The figure says nothing about a node that has lost its checkpoints, and runs from before the change can't be compared with later ones. |
+
+## Stories that failed on other seeds
+
+Counts are of story seeds 1 to 200. None of the failures broke a promise. The two changes have not had an independent review yet.
+
+| story | cause | change |
+| --- | --- | --- |
+| `TestCheckpointsOfManyShardsAreSentAFewAtATime` failed on 7 | It counted an envelope's answers as checkpoints. In the seed that we traced, one of the two was a page of records. | It counts checkpoints, and passes on all. Without the pace it fails on 20 of 20, as it did before. |
+| `TestAStandInDoesNotWaitForALimpingSource` failed on 8 | The mean time of syncs is damped, so with four syncs a second the verdict took 4.3 s in one seed and 5.4 s in another. The stand-in chose its source after 5.2 s. | It waits for the verdict before the crash, and passes on all. With its heuristic off it fails on 20 of 20. |
+| `TestAWriterCannotReviveAnEpochThatTheMapHasForgotten` fails on 5 | Both of the sleeper's followers had been restarted. It wakes to their closed links, and seals its epoch before anyone tells it to, so the story misses its branch. | None. Without the check of that branch, it passes on all. |
+| `TestOneLateNodeMakesTheClusterPatientForAWhile` fails on none | The failover that was near its limit of 130 ms now takes 61 to 71 ms. | None. |

@@ -140,5 +140,6 @@ The worst have a longest wait of 976 ms against the control's 476, and a p99 of 
 - A flapping node that is alone in its zone soon writes nothing, but becomes a follower again each time that it is back, since the shards would otherwise lack a zone.
 - A node with 5% packet loss is not named, and raised the p99 to 125 ms.
 - Seed 503850706558 of `make sim`, at 1d7cef4, loses a live lease with a TTL of 1 s, on 12 nodes with a suspicion of 150 ms. That is [the documented limit](../docs/guarantees.md#when-a-writer-is-in-doubt) on noticing a minority, which the checker doesn't excuse.
-- Four stories fail on up to 3 of 20 seeds other than their own. We haven't traced them.
-- `limits/overload.json` was not run again.
+- One story [misses its branch](changed-tests.md#stories-that-failed-on-other-seeds) on 5 of 200 seeds.
+- A disk whose syncs take up to 500 ms is named only after 4 to 5 s, under light load.
+- In `limits/overload.json`, the longest wait was **18.9 s**, where it had been [4.6 s](limping.md). That is one run at 46b58b4, with five nodes on two cores, on a shared machine whose load average was 15 to 19. It made no epoch change, lost no lease, held 85% of its best second, and was calm as soon as the backlog was through. The slowest writes of each second all ended as the backlog did, so some got almost no service during the burst. That was not traced.
