@@ -2,6 +2,7 @@ package storage
 
 import (
 	"iter"
+	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -10,6 +11,9 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
+
+// spansPerHold take some tens of microseconds to visit.
+const spansPerHold = 256
 
 // A catalog knows which file holds which records. It has an entry for each span
 // of each file, whatever the number of records or streams in them (spanlist.go).
@@ -100,8 +104,8 @@ func (c *catalog) fileBefore(run record.Run) *file {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	list := c.shard(run.Shard)
-	for _, e := range slices.Backward(list.entries[:list.after(position{run.Epoch, run.First})]) {
-		if e.offset <= run.First {
+	for i := list.after(position{run.Epoch, run.First}) - 1; i >= 0; i-- {
+		if e := list.entries.at(i); e.offset <= run.First {
 			return c.contents[e.contents].file
 		}
 	}
@@ -112,14 +116,24 @@ func (c *catalog) fileBefore(run record.Run) *file {
 // from one floor up to another, with its file and the room that those take. Those that the
 // floors show to lie past a closed end don't count. It reports whether visit always returned
 // true, and stops when it doesn't.
+//
+// There may be a span for each of many thousands of files, so it lets others have the lock
+// on the way. A file that is repaired or indexed meanwhile may put the count out by a few spans.
 func (c *catalog) between(shard record.ShardID, from, to disk.Floor, visit func(f *file, bytes float64) bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	visited := 0
 	for e := range c.shard(shard).between(from, to) {
 		low, high := max(e.offset, from.Offset), min(e.end(), to.Offset)
 		in := c.contents[e.contents]
 		if low < high && !visit(in.file, in.room(e)*float64(high-low)/float64(e.count)) {
 			return false
+		}
+		visited++
+		if visited%spansPerHold == 0 {
+			c.mu.Unlock()
+			runtime.Gosched() // Otherwise this goroutine has the lock again before a waiter wakes.
+			c.mu.Lock()
 		}
 	}
 	return true
@@ -146,8 +160,8 @@ func (c *catalog) spansOf(f *file) iter.Seq2[record.ShardID, entry] {
 // yieldPart returns false as soon as yield has.
 func (c *catalog) yieldPart(in *contents, p part, yield func(record.ShardID, entry) bool) bool {
 	list := c.shards[p.shard]
-	for i := list.after(p.last) - 1; i >= 0 && !list.entries[i].before(p.first); i-- {
-		if e := list.entries[i]; e.contents == in.id && !yield(p.shard, e) {
+	for i := list.after(p.last) - 1; i >= 0 && !list.entries.at(i).before(p.first); i-- {
+		if e := list.entries.at(i); e.contents == in.id && !yield(p.shard, e) {
 			return false
 		}
 	}

@@ -35,7 +35,7 @@ func liveHeap() float64 {
 }
 
 func TestAnOldEpochTakesLittleMemory(t *testing.T) {
-	const epochs, mostBytesEach = 1000, 64
+	const epochs, mostBytesEach = 1000, 32
 	m := newMachine(t, onRealDisk, withFullSizeFiles)
 	empty := liveHeap()
 	check := func(when string) {

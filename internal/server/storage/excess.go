@@ -116,7 +116,8 @@ func (t *trim) cost(floors map[record.ShardID]disk.Floor, reach int, budget floa
 	}
 	for shard, floor := range floors {
 		from := t.floors[shard]
-		if !t.catalog.between(shard, from, from.Raise(floor.Epoch, floor.Offset), count) {
+		to := from.Raise(floor.Epoch, floor.Offset)
+		if to != from && !t.catalog.between(shard, from, to, count) {
 			return 0, false
 		}
 	}

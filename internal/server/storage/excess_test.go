@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
 const (
@@ -218,4 +221,53 @@ func TestAQuietShardDoesNotKeepTheLogOverItsLimit(t *testing.T) {
 	if lost := h.horizons[1].Offset; lost > 82 {
 		t.Fatalf("the quiet shard has lost %d records of 100, and the limit has room for about 21", lost)
 	}
+}
+
+// BenchmarkMeasure measures a log of 50,000 files, each with records of every shard.
+// Meanwhile it asks what each shard holds, as a turn may, and reports the longest that this took.
+func BenchmarkMeasure(b *testing.B) {
+	const files, shards, spanRecords, spanBytes = 50_000, 64, 1000, 1 << 20
+	const size = files * shards * spanBytes
+	l := new(recordLog)
+	l.catalog.init()
+	var f *file
+	var sum logfile.Summary
+	for i := range record.Offset(files) {
+		f, sum = newFile(fileID{number: uint64(i)}), logfile.Summary{}
+		for shard := range record.ShardID(shards) {
+			offsets := record.Range{From: i * spanRecords, To: (i + 1) * spanRecords}
+			sum.Spans = append(sum.Spans, logfile.Span{Segment: logfile.Segment{Shard: shard, Epoch: 1}, Range: offsets, Bytes: spanBytes, Tables: 1})
+		}
+		l.catalog.addFile(f)
+		l.catalog.replace(f, sum, shards*spanBytes)
+	}
+	run := func(name string, work func()) {
+		b.Run(name, func(b *testing.B) {
+			var finished atomic.Bool
+			var longest time.Duration
+			var asking sync.WaitGroup
+			asking.Go(func() {
+				for !finished.Load() {
+					began := time.Now()
+					for shard := range record.ShardID(shards) {
+						l.catalog.held(shard, 1)
+					}
+					longest = max(longest, time.Since(began))
+					time.Sleep(100 * time.Microsecond)
+				}
+			})
+			for b.Loop() {
+				work()
+			}
+			finished.Store(true)
+			asking.Wait()
+			b.ReportMetric(longest.Seconds()*1000, "longest-turn-ms")
+		})
+	}
+	run("a file over the limit", func() { l.measure(size - 1) })
+	run("twice the limit", func() { l.measure(size / 2) })
+	floors := slices.Repeat([]disk.Floor{{Epoch: 1, Offset: files / 2 * spanRecords}}, shards)
+	l.floors.Store(&floors)
+	run("twice the limit, and half is below the floors", func() { l.measure(size / 2) })
+	run("save the newest file's sidecar", func() { l.catalog.replace(f, sum, shards*spanBytes) })
 }

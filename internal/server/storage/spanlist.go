@@ -4,7 +4,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -21,7 +20,7 @@ func (p position) before(other position) bool {
 }
 
 // An entry stands for a span in its shard's list. Every retained epoch has one, and there
-// may be millions. So it takes 32 bytes, and has no pointer for the collector to follow.
+// may be millions. So it has no pointer for the collector to follow, and most are packed (entrylist.go).
 type entry struct {
 	// position is that of the span's first record.
 	position
@@ -39,24 +38,26 @@ func (e entry) offsets() record.Range { return record.Range{From: e.offset, To: 
 // A spanList is the catalog's entries for one shard.
 type spanList struct {
 	// entries is sorted by position. They overlap where records were appended twice.
-	entries []entry
+	entries entryList
 	// unions has what each epoch with several entries holds. A long epoch has an entry
 	// for each of thousands of files, which are too many to add up for every question.
 	unions map[record.Epoch]record.Ranges
+	// longest is the most records that any entry has had.
+	longest uint32
 }
 
 // after returns the place of the first entry that begins after p.
 func (l *spanList) after(p position) int {
-	n := len(l.entries)
-	if n == 0 || !p.before(l.entries[n-1].position) {
+	n := l.entries.len()
+	if n == 0 || !p.before(l.entries.at(n-1).position) {
 		return n // Every append comes this way.
 	}
-	return sort.Search(n, func(i int) bool { return p.before(l.entries[i].position) })
+	return l.entries.search(p.before)
 }
 
 // from returns the place of the first entry that begins at or after p.
 func (l *spanList) from(p position) int {
-	return sort.Search(len(l.entries), func(i int) bool { return !l.entries[i].before(p) })
+	return l.entries.search(func(at position) bool { return !at.before(p) })
 }
 
 func (l *spanList) afterEpoch(epoch record.Epoch) int {
@@ -68,8 +69,8 @@ func (l *spanList) held(epoch record.Epoch) record.Ranges {
 	if union, several := l.unions[epoch]; several {
 		return slices.Clone(union)
 	}
-	if i := l.afterEpoch(epoch) - 1; i >= 0 && l.entries[i].epoch == epoch {
-		return record.Ranges{l.entries[i].offsets()}
+	if i := l.afterEpoch(epoch) - 1; i >= 0 && l.entries.at(i).epoch == epoch {
+		return record.Ranges{l.entries.at(i).offsets()}
 	}
 	return nil
 }
@@ -79,27 +80,35 @@ func (l *spanList) find(p position) (entry, bool) {
 	if union, several := l.unions[p.epoch]; several && union.Reach(p.offset) == p.offset {
 		return entry{}, false
 	}
-	for i := l.after(p) - 1; i >= 0 && l.entries[i].epoch == p.epoch; i-- {
-		if p.offset < l.entries[i].end() {
-			return l.entries[i], true
+	for i := l.after(p) - 1; i >= 0 && l.entries.at(i).epoch == p.epoch; i-- {
+		if e := l.entries.at(i); p.offset < e.end() {
+			return e, true
 		}
 	}
 	return entry{}, false
 }
 
 // between yields, for each epoch from one floor to another, the entries that begin
-// between their offsets, and the one before those.
+// between their offsets, and the one before those. If the list changes on the way, it
+// may miss or repeat some.
 func (l *spanList) between(from, to disk.Floor) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
-		for i := l.from(position{epoch: from.Epoch}); i < len(l.entries) && l.entries[i].epoch <= to.Epoch; {
-			epoch := l.entries[i].epoch
-			first := max(l.after(position{epoch, from.Offset})-1, i)
-			for _, e := range l.entries[first:l.after(position{epoch, max(from.Offset, to.Offset)})] {
-				if !yield(e) {
+		for epoch := from.Epoch; epoch <= to.Epoch; {
+			last := position{epoch, max(from.Offset, to.Offset)}
+			for i := max(l.after(position{epoch, from.Offset})-1, 0); i < l.entries.len(); i++ {
+				e := l.entries.at(i)
+				if last.before(e.position) {
+					break
+				}
+				if e.epoch == epoch && !yield(e) {
 					return
 				}
 			}
-			i = l.afterEpoch(epoch)
+			next := l.afterEpoch(epoch)
+			if next == l.entries.len() {
+				return
+			}
+			epoch = l.entries.at(next).epoch
 		}
 	}
 }
@@ -111,16 +120,18 @@ func (l *spanList) insert(e entry) {
 		}
 		l.unions[e.epoch] = held.Add(e.offsets())
 	}
-	l.entries = slices.Insert(l.entries, l.after(e.position), e)
+	l.entries.insert(l.after(e.position), e)
+	l.longest = max(l.longest, e.count)
 }
 
 // grow puts e in place of the shorter entry for the same span.
 func (l *spanList) grow(e entry) {
 	i := l.after(e.position) - 1
-	for l.entries[i].contents != e.contents || l.entries[i].place != e.place {
+	for l.entries.at(i).contents != e.contents || l.entries.at(i).place != e.place {
 		i--
 	}
-	l.entries[i] = e
+	l.entries.set(i, e)
+	l.longest = max(l.longest, e.count)
 	if union, several := l.unions[e.epoch]; several {
 		l.unions[e.epoch] = union.Add(e.offsets())
 	}
@@ -128,40 +139,37 @@ func (l *spanList) grow(e entry) {
 
 // remove takes out the entries of one file's contents, which begin from first through last.
 func (l *spanList) remove(id contentsID, first, last position) {
-	var epochs []record.Epoch
-	start, end := l.from(first), l.after(last)
-	kept := start
-	for _, e := range l.entries[start:end] {
-		if e.contents == id {
-			epochs = append(epochs, e.epoch)
-		} else {
-			l.entries[kept] = e
-			kept++
+	// affected has, for each epoch with a union, offsets that include all of the removed entries'.
+	affected := make(map[record.Epoch]record.Range)
+	for i, start := l.after(last)-1, l.from(first); i >= start; i-- {
+		e := l.entries.at(i)
+		if e.contents != id {
+			continue
+		}
+		l.entries.delete(i)
+		if _, several := l.unions[e.epoch]; several {
+			affected[e.epoch] = record.Range{From: e.offset, To: max(e.end(), affected[e.epoch].To)}
 		}
 	}
-	l.entries = slices.Delete(l.entries, kept, end)
-	if len(l.entries) < cap(l.entries)/4 {
-		l.entries = slices.Clone(l.entries) // The memory of a bad day goes with its records.
-	}
-	for _, epoch := range slices.Compact(epochs) {
-		l.redoUnion(epoch)
+	for epoch, offsets := range affected {
+		l.redoUnion(epoch, offsets)
 	}
 }
 
-// redoUnion follows the removal of some of an epoch's entries.
-func (l *spanList) redoUnion(epoch record.Epoch) {
-	entries := l.entries[l.from(position{epoch: epoch}):l.afterEpoch(epoch)]
-	if len(entries) < 2 {
+// redoUnion follows the removal of entries that lay within some offsets of an epoch.
+// It looks only at the entries near those, since every new file replaces some.
+func (l *spanList) redoUnion(epoch record.Epoch, within record.Range) {
+	if l.afterEpoch(epoch)-l.from(position{epoch: epoch}) < 2 {
 		delete(l.unions, epoch)
 		return
 	}
-	union := record.Ranges{entries[0].offsets()}
-	for _, e := range entries[1:] {
-		if last := &union[len(union)-1]; e.offset <= last.To {
-			last.To = max(last.To, e.end())
-		} else {
-			union = append(union, e.offsets())
-		}
+	var union record.Ranges
+	for _, held := range l.unions[epoch] {
+		union = append(union, record.Ranges{within}.Gaps(held)...)
+	}
+	earliest := within.From - min(within.From, record.Offset(l.longest))
+	for i, end := l.from(position{epoch, earliest}), l.after(position{epoch, within.To}); i < end; i++ {
+		union = union.Add(l.entries.at(i).offsets())
 	}
 	l.unions[epoch] = union
 }
