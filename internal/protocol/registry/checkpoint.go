@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -83,12 +84,18 @@ func Decode(b []byte) (*Table, error) {
 	for _, c := range saved.Cursors {
 		t.setCursor(c.Name, cursor{c.Data, c.Token})
 	}
+	registrations := make([]*Registration, 0, len(saved.Registrations))
 	for _, s := range saved.Registrations {
 		reg, err := parse(s.Data, s.Holder, s.Token)
 		if err != nil {
 			return nil, err
 		}
 		t.put(reg)
+		registrations = append(registrations, reg)
+	}
+	slices.SortFunc(registrations, func(a, b *Registration) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
+	for _, reg := range registrations {
+		t.byAge.add(reg)
 	}
 	return t, nil
 }

@@ -21,10 +21,10 @@ type Leases struct {
 	// projected is the room that the table will use. See room.go.
 	projected projection
 
-	// leases is in no particular order, and index finds a key's place in it. Every sweep
+	// leases is in no particular order, and index finds an incarnation's place in it. Every sweep
 	// visits them all, so they lie side by side in memory.
 	leases []lease
-	index  map[Key]int
+	index  map[uint64]int
 
 	doubt doubt
 	// delayedBy is the latest reason for doubt, and anyLate is whether a lease that
@@ -53,13 +53,11 @@ const (
 // when each lease was last renewed, so each gets its own full term, and at least
 // the grace, until Adopt knows better. doubtLimit is the limit of doubt.go.
 func NewLeases(table *Table, now, doubtLimit time.Duration) *Leases {
-	// The order of expiries must not depend on the order of Go's maps.
-	all := slices.SortedFunc(table.all, func(a, b *Registration) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
 	l := &Leases{
 		table: table, proposed: map[Key]proposal{}, doubt: doubt{limit: doubtLimit, judged: now},
-		leases: make([]lease, 0, len(all)), index: make(map[Key]int, len(all)),
+		leases: make([]lease, 0, table.byAge.live), index: make(map[uint64]int, table.byAge.live),
 	}
-	for _, reg := range all {
+	for reg := range table.byAge.all {
 		t := startTimer(reg.TTL, now)
 		t.deadline = max(t.deadline, now+timing.Grace)
 		l.add(lease{reg, t, guessed})
@@ -68,20 +66,20 @@ func NewLeases(table *Table, now, doubtLimit time.Duration) *Leases {
 }
 
 func (l *Leases) add(t lease) {
-	l.index[t.Key] = len(l.leases)
+	l.index[t.Incarnation] = len(l.leases)
 	l.leases = append(l.leases, t)
 }
 
-func (l *Leases) remove(key Key) {
-	i, ok := l.index[key]
+func (l *Leases) remove(incarnation uint64) {
+	i, ok := l.index[incarnation]
 	if !ok {
 		return
 	}
 	last := len(l.leases) - 1
 	l.leases[i] = l.leases[last]
-	l.index[l.leases[i].Key] = i
+	l.index[l.leases[i].Incarnation] = i
 	l.leases = slices.Delete(l.leases, last, last+1)
-	delete(l.index, key)
+	delete(l.index, incarnation)
 }
 
 // Applied follows a record about reg that the table has just applied.
@@ -92,7 +90,7 @@ func (l *Leases) Applied(e record.Entry, reg *Registration, now time.Duration) {
 	if e.Record.Kind() == record.Updated {
 		return
 	}
-	l.remove(reg.Key)
+	l.remove(reg.follows)
 	if e.Record.Kind() == record.Registered {
 		l.add(lease{reg, startTimer(reg.TTL, now), registered})
 	}
@@ -113,7 +111,7 @@ func (l *Leases) Renew(key Key, incarnation uint64, now time.Duration) api.Code 
 	if code != api.Code_OK {
 		return code
 	}
-	t := &l.leases[l.index[key]]
+	t := &l.leases[l.index[incarnation]]
 	t.timer, t.basis = startTimer(t.ttl, now), renewed
 	if Check(l.current(key), incarnation) != api.Code_OK {
 		return api.Code_RETRY
@@ -194,17 +192,13 @@ func (l *Leases) HandOver(now time.Duration, reason api.HoldReason) peer.Timers 
 // again: the TTL's padding covers any series of clocks.
 func (l *Leases) Adopt(timers peer.Timers, now time.Duration) {
 	l.delayedBy = cmp.Or(api.HoldReason(timers.DelayedBy), l.delayedBy)
-	handed := make(map[uint64]int, len(timers.Leases))
-	for i, t := range timers.Leases {
-		handed[t.Incarnation] = i
-	}
-	for i := range l.leases {
-		t := &l.leases[i]
-		at, ok := handed[t.Incarnation]
-		if !ok || t.basis != guessed {
+	for at, handed := range timers.Leases {
+		i, ok := l.index[handed.Incarnation]
+		if !ok || l.leases[i].basis != guessed {
 			continue
 		}
-		t.deadline, t.basis = min(t.deadline, now+timers.Leases[at].Left), renewed
+		t := &l.leases[i]
+		t.deadline, t.basis = min(t.deadline, now+handed.Left), renewed
 		if at < len(timers.Silences) {
 			silence := timers.Silences[at]
 			t.heard, t.excused, t.graced, t.cutOff = now-silence.Length, silence.Excused, silence.Graced, silence.CutOff

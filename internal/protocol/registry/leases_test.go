@@ -2,6 +2,8 @@ package registry
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,10 +11,16 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
+func (t *Table) register(key Key, incarnation int, ttl time.Duration) {
+	reg := &Registration{Key: key, Incarnation: uint64(incarnation), TTL: ttl}
+	t.put(reg)
+	t.byAge.add(reg)
+}
+
 func tableOf(leases int, ttl time.Duration) *Table {
 	table := NewTable()
 	for i := range leases {
-		table.put(&Registration{Key: Key{"billing", fmt.Sprintf("%06d", i)}, Incarnation: uint64(i + 1), TTL: ttl})
+		table.register(Key{"billing", fmt.Sprintf("%06d", i)}, i+1, ttl)
 	}
 	return table
 }
@@ -44,6 +52,54 @@ func TestADoubtThatEndsInAHandoverEarnsTheOneGrace(t *testing.T) {
 	t.Error("it never expired")
 }
 
+func TestAWriterHasALeaseForEachLiveRegistration(t *testing.T) {
+	const names = 20
+	random, p := rand.New(rand.NewPCG(1, 2)), newPipeline()
+	for step := range 1000 {
+		in := &api.Instance{Service: fmt.Sprint(random.IntN(names)), Instance: "a"}
+		live := p.table.Get(Key{in.Service, in.Instance})
+		switch choice := random.IntN(4); {
+		case live == nil || choice == 0:
+			p.register(in, 0)
+		case choice == 1:
+			in.Incarnation = live.Incarnation
+			p.propose(in.Service, 0, p.Update(in, 0, p.next))
+		default:
+			in.Incarnation = live.Incarnation
+			p.propose(in.Service, 0, p.Deregister(in, p.next))
+		}
+		p.commit(1)
+
+		var want []uint64
+		for _, s := range p.table.services {
+			want = append(want, s.live[0].Incarnation)
+		}
+		slices.Sort(want)
+		restored, err := Decode(p.table.Capture()())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := slices.Sorted(slices.Values(incarnationsOf(p.Leases))); !slices.Equal(got, want) {
+			t.Fatalf("step %d: the writer has leases %v, want %v", step, got, want)
+		}
+		for _, table := range []*Table{p.table, restored} {
+			if got := incarnationsOf(NewLeases(table, time.Hour, time.Hour)); !slices.Equal(got, want) {
+				t.Fatalf("step %d: a new writer has leases %v, want %v", step, got, want)
+			}
+		}
+		if slots := len(p.table.byAge.slots); slots > 2*names+1 {
+			t.Fatalf("step %d: %d registrations take %d slots", step, len(want), slots)
+		}
+	}
+}
+
+func incarnationsOf(l *Leases) (all []uint64) {
+	for _, t := range l.leases {
+		all = append(all, t.Incarnation)
+	}
+	return all
+}
+
 // BenchmarkSweep is the work of one sweep for a node with a fifth of Harborline's leases.
 func BenchmarkSweep(b *testing.B) {
 	const now = time.Hour
@@ -52,4 +108,31 @@ func BenchmarkSweep(b *testing.B) {
 		MassSilence([]*Leases{l}, now)
 		l.Sweep(now, "", 1)
 	}
+}
+
+// BenchmarkNewWriter is the turns in which a writer takes up the leases of a full shard.
+func BenchmarkNewWriter(b *testing.B) {
+	const now, leases = time.Hour, 64_000
+	table := NewTable()
+	for i, name := range rand.New(rand.NewPCG(1, 2)).Perm(leases) {
+		key := Key{fmt.Sprint("service-", name%1000), fmt.Sprint("instance-", name)}
+		table.register(key, i+1, 10*sec)
+	}
+	b.Run("start", func(b *testing.B) {
+		for b.Loop() {
+			NewLeases(table, now, time.Minute)
+		}
+	})
+	l := NewLeases(table, now, time.Minute)
+	timers := l.HandOver(now, "")
+	b.Run("hand over", func(b *testing.B) {
+		for b.Loop() {
+			l.HandOver(now, "")
+		}
+	})
+	b.Run("adopt", func(b *testing.B) {
+		for b.Loop() {
+			l.Adopt(timers, now)
+		}
+	})
 }

@@ -38,6 +38,8 @@ type Registration struct {
 	// that registering again or starting to drain never needs more room.
 	token uint64
 	size  int
+	// follows is the incarnation that the key had until Apply took this record, or 0.
+	follows uint64
 }
 
 // parse reads what the table needs of an encoded api.Instance. It skips the metadata,
@@ -72,6 +74,7 @@ type Table struct {
 	services map[string]*service
 	// names has the keys of services in order, so that a prefix finds its own without a walk over the rest.
 	names   []string
+	byAge   ageList
 	cursors map[string]cursor
 	// used is the room that they take. See room.go.
 	used fairshare.Account
@@ -134,8 +137,13 @@ func (t *Table) Apply(r record.Record) *Registration {
 	if err != nil {
 		panic(err) // A writer encoded it, and a checksum has covered it since.
 	}
+	if live := t.Get(reg.Key); live != nil {
+		reg.follows = live.Incarnation
+		t.byAge.remove(live.Incarnation)
+	}
 	if r.Kind() == record.Registered || r.Kind() == record.Updated {
 		t.put(reg)
+		t.byAge.add(reg)
 	} else {
 		t.remove(reg.Key)
 	}
@@ -216,15 +224,4 @@ func (s *service) encode() []byte {
 		}
 	}
 	return s.snapshot
-}
-
-// all visits every live registration, in no particular order.
-func (t *Table) all(yield func(*Registration) bool) {
-	for _, s := range t.services {
-		for _, reg := range s.live {
-			if !yield(reg) {
-				return
-			}
-		}
-	}
 }
