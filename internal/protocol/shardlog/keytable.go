@@ -7,7 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/harborline/tideline/internal/protocol/codec"
+	"github.com/harborline/tideline/internal/pages"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -25,6 +25,10 @@ const (
 	keyEntryBytes = record.KeyBytes + 16
 	// MaxSavedKeyBytes is the most that a key adds to a checkpoint, if no other has its family.
 	MaxSavedKeyBytes = keyEntryBytes + 2*binary.MaxVarintLen64
+
+	// keyChunkBytes bounds what one key can make a turn copy or index again, as its chunk
+	// grows. Smaller chunks would give a look-up more indexes to try.
+	keyChunkBytes = keyEntryBytes << 16
 )
 
 // A keyTable has the outcome of each recent write that had an idempotency key. It is
@@ -41,8 +45,13 @@ type keyTable struct {
 }
 
 type keyGeneration struct {
-	entries  []byte
+	// chunks are all full but the last, and none is empty.
+	chunks   []keyChunk
 	byFamily map[uint64]int
+}
+
+type keyChunk struct {
+	entries []byte
 
 	// index is a hash table with linear probing, at most half full. A slot has the
 	// number of an entry plus one, or 0. It covers the first indexed entries. Only
@@ -56,9 +65,13 @@ func (t *keyTable) add(key record.Key, family uint64, o Outcome) {
 		t.generations = make([]keyGeneration, 1, keyTicks+1)
 	}
 	g := &t.generations[len(t.generations)-1]
-	g.entries = append(g.entries, key[:]...)
-	g.entries = binary.LittleEndian.AppendUint64(g.entries, uint64(o.Epoch))
-	g.entries = binary.LittleEndian.AppendUint64(g.entries, uint64(o.Offset)|uint64(o.Refusal)<<56)
+	if len(g.chunks) == 0 || len(g.chunks[len(g.chunks)-1].entries) == keyChunkBytes {
+		g.chunks = append(g.chunks, keyChunk{})
+	}
+	c := &g.chunks[len(g.chunks)-1]
+	c.entries = append(c.entries, key[:]...)
+	c.entries = binary.LittleEndian.AppendUint64(c.entries, uint64(o.Epoch))
+	c.entries = binary.LittleEndian.AppendUint64(c.entries, uint64(o.Offset)|uint64(o.Refusal)<<56)
 	if g.byFamily == nil {
 		g.byFamily = map[uint64]int{}
 	}
@@ -107,56 +120,90 @@ func (t *keyTable) find(key record.Key, afterTick bool, seed uint64) (record.Key
 	return record.Key{}, Outcome{}, false
 }
 
-func (g *keyGeneration) entry(i int) []byte { return g.entries[i*keyEntryBytes:][:keyEntryBytes] }
-
-// firstSlot mixes in a random seed, because callers choose their keys and could
-// otherwise search for many that share a slot.
-func (g *keyGeneration) firstSlot(id []byte, seed uint64) int {
-	slot, _ := bits.Mul64(binary.LittleEndian.Uint64(id)*(seed|1), uint64(len(g.index)))
-	return int(slot)
-}
-
-func (g *keyGeneration) nextSlot(slot int) int { return (slot + 1) & (len(g.index) - 1) }
-
 func (g *keyGeneration) find(id record.KeyID, seed uint64) []byte {
-	if len(g.entries) == 0 {
-		return nil
-	}
-	g.extendIndex(seed)
-	for slot := g.firstSlot(id[:], seed); g.index[slot] != 0; slot = g.nextSlot(slot) {
-		if entry := g.entry(int(g.index[slot] - 1)); record.KeyID(entry) == id {
+	for i := range g.chunks {
+		if entry := g.chunks[i].find(id, seed); entry != nil {
 			return entry
 		}
 	}
 	return nil
 }
 
-func (g *keyGeneration) extendIndex(seed uint64) {
-	count := len(g.entries) / keyEntryBytes
-	if 2*count > len(g.index) {
-		g.index, g.indexed = make([]uint32, 1<<bits.Len(uint(2*count))), 0
-	}
-	for ; g.indexed < count; g.indexed++ {
-		slot := g.firstSlot(g.entry(g.indexed), seed)
-		for g.index[slot] != 0 {
-			slot = g.nextSlot(slot)
+func (c *keyChunk) entry(i int) []byte { return c.entries[i*keyEntryBytes:][:keyEntryBytes] }
+
+// firstSlot mixes in a random seed, because callers choose their keys and could
+// otherwise search for many that share a slot.
+func (c *keyChunk) firstSlot(id []byte, seed uint64) int {
+	slot, _ := bits.Mul64(binary.LittleEndian.Uint64(id)*(seed|1), uint64(len(c.index)))
+	return int(slot)
+}
+
+func (c *keyChunk) nextSlot(slot int) int { return (slot + 1) & (len(c.index) - 1) }
+
+func (c *keyChunk) find(id record.KeyID, seed uint64) []byte {
+	c.extendIndex(seed)
+	for slot := c.firstSlot(id[:], seed); c.index[slot] != 0; slot = c.nextSlot(slot) {
+		if entry := c.entry(int(c.index[slot] - 1)); record.KeyID(entry) == id {
+			return entry
 		}
-		g.index[slot] = uint32(g.indexed + 1)
+	}
+	return nil
+}
+
+func (c *keyChunk) extendIndex(seed uint64) {
+	count := len(c.entries) / keyEntryBytes
+	if 2*count > len(c.index) {
+		c.index, c.indexed = make([]uint32, 1<<bits.Len(uint(2*count))), 0
+	}
+	for ; c.indexed < count; c.indexed++ {
+		slot := c.firstSlot(c.entry(c.indexed), seed)
+		for c.index[slot] != 0 {
+			slot = c.nextSlot(slot)
+		}
+		c.index[slot] = uint32(c.indexed + 1)
 	}
 }
 
 // savedKeys is one generation in a checkpoint.
 type savedKeys struct {
-	Entries codec.Blob `cbor:"1,keyasint"`
+	Entries savedChunks `cbor:"1,keyasint"`
 	// Families has a family and its count of keys by turns, in order of family, so
 	// that replicas with the same state write the same bytes.
 	Families []uint64 `cbor:"2,keyasint"`
 }
 
-// save shares its memory with the table, so encode the result before the next record.
+// savedChunks is the entries of each of a generation's chunks. They are encoded as one string of bytes.
+type savedChunks [][]byte
+
+func (s savedChunks) bytes() (n int) {
+	for _, entries := range s {
+		n += len(entries)
+	}
+	return n
+}
+
+func (s savedChunks) MarshalBinary() ([]byte, error) {
+	joined := pages.Grow(nil, s.bytes())
+	for _, entries := range s {
+		joined = append(joined, entries...)
+	}
+	return joined, nil
+}
+
+func (s *savedChunks) UnmarshalBinary(joined []byte) error {
+	for entries := range slices.Chunk(joined, keyChunkBytes) {
+		*s = append(*s, pages.Clone(entries))
+	}
+	return nil
+}
+
+// save shares the entries with the table, which only ever appends to them.
 func (t *keyTable) save() (saved []savedKeys) {
 	for _, g := range t.generations {
-		s := savedKeys{Entries: g.entries}
+		var s savedKeys
+		for _, c := range g.chunks {
+			s.Entries = append(s.Entries, c.entries)
+		}
 		for _, family := range slices.Sorted(maps.Keys(g.byFamily)) {
 			s.Families = append(s.Families, family, uint64(g.byFamily[family]))
 		}
@@ -172,10 +219,10 @@ func restoreKeys(saved []savedKeys) (t keyTable, err error) {
 		return keyTable{}, errMalformedKeys
 	}
 	for _, s := range saved {
-		if len(s.Entries)%keyEntryBytes != 0 || len(s.Families)%2 != 0 {
+		if s.Entries.bytes()%keyEntryBytes != 0 || len(s.Families)%2 != 0 {
 			return keyTable{}, errMalformedKeys
 		}
-		g, uncounted := keyGeneration{entries: s.Entries, byFamily: map[uint64]int{}}, uint64(len(s.Entries)/keyEntryBytes)
+		g, uncounted := keyGeneration{byFamily: map[uint64]int{}}, uint64(s.Entries.bytes()/keyEntryBytes)
 		for pair := range slices.Chunk(s.Families, 2) {
 			family, count := pair[0], pair[1]
 			if count > uncounted {
@@ -187,6 +234,9 @@ func restoreKeys(saved []savedKeys) (t keyTable, err error) {
 		}
 		if uncounted > 0 {
 			return keyTable{}, errMalformedKeys
+		}
+		for _, entries := range s.Entries {
+			g.chunks = append(g.chunks, keyChunk{entries: entries})
 		}
 		t.generations = append(t.generations, g)
 	}

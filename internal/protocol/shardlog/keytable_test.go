@@ -6,7 +6,9 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"testing"
+	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -70,6 +72,31 @@ func TestTheKeyTableAgreesWithAList(t *testing.T) {
 	}
 }
 
+// The table is restored once in the middle of a chunk, and once with its last chunk full.
+func TestALargeGenerationKeepsItsKeysInChunks(t *testing.T) {
+	const chunkKeys = keyChunkBytes / keyEntryBytes
+	random := rand.New(rand.NewPCG(1, 2))
+	var table keyTable
+	var keys []record.Key
+	for _, count := range []int{chunkKeys + 10, 2 * chunkKeys, 2*chunkKeys + 10} {
+		for i := len(keys); i < count; i++ {
+			keys = append(keys, randomKey(random))
+			table.add(keys[i], 1, Outcome{Offset: record.Offset(i)})
+		}
+		for i, key := range keys {
+			if _, outcome, found := table.find(key, false, testKeySeed); !found || outcome.Offset != record.Offset(i) {
+				t.Fatalf("key %d of %d: found %t, with offset %d", i, count, found, outcome.Offset)
+			}
+		}
+		for _, c := range table.generations[0].chunks {
+			if len(c.entries) > keyChunkBytes {
+				t.Fatalf("with %d keys, a chunk has %d bytes", count, len(c.entries))
+			}
+		}
+		table = decodeKeys(t, codec.Append(nil, table.save()))
+	}
+}
+
 func decodeKeys(t testing.TB, encoded []byte) keyTable {
 	var saved []savedKeys
 	if err := codec.Decode(encoded, &saved); err != nil {
@@ -83,9 +110,9 @@ func decodeKeys(t testing.TB, encoded []byte) keyTable {
 }
 
 func TestMalformedKeysAreNotRestored(t *testing.T) {
-	one := make([]byte, keyEntryBytes)
+	one := savedChunks{make([]byte, keyEntryBytes)}
 	for name, saved := range map[string][]savedKeys{
-		"part of an entry":     {{Entries: one[1:]}},
+		"part of an entry":     {{Entries: savedChunks{one[0][1:]}}},
 		"a family, no count":   {{Entries: one, Families: []uint64{1}}},
 		"a key with no family": {{Entries: one}},
 		"too high a count":     {{Entries: one, Families: []uint64{1, 2}}},
@@ -142,10 +169,39 @@ func BenchmarkKeys(b *testing.B) {
 	})
 	b.Run("first look-up of a new writer", func(b *testing.B) {
 		for b.Loop() {
-			for i := range table.generations {
-				table.generations[i].index = nil
-			}
+			table.forgetIndexes()
 			table.find(record.Key{}, false, testKeySeed)
 		}
 	})
+}
+
+func (t *keyTable) forgetIndexes() {
+	for _, g := range t.generations {
+		for i := range g.chunks {
+			g.chunks[i].index = nil
+		}
+	}
+}
+
+// BenchmarkLargestGeneration gives one generation all the keys that a shard may have, and
+// reports the longest that any one took. A writer looks each key up first.
+func BenchmarkLargestGeneration(b *testing.B) {
+	for _, role := range []string{"follower", "writer"} {
+		b.Run(role, func(b *testing.B) {
+			random := rand.New(rand.NewPCG(1, 2))
+			var longest time.Duration
+			for b.Loop() {
+				var table keyTable
+				for range api.MaxShardKeys {
+					key, began := randomKey(random), time.Now()
+					if role == "writer" {
+						table.find(key, false, testKeySeed)
+					}
+					table.add(key, 1, Outcome{})
+					longest = max(longest, time.Since(began))
+				}
+			}
+			b.ReportMetric(longest.Seconds()*1000, "longest-ms")
+		})
+	}
 }
