@@ -48,16 +48,22 @@ func (l *entryList) at(i int) entry {
 // search returns the place of the first entry whose position is reached, or the list's
 // length. All later positions must be reached too.
 func (l *entryList) search(reached func(position) bool) int {
-	start, entries := l.inBlocks, l.newest
-	if len(entries) == 0 || reached(entries[0].position) {
-		next := sort.Search(len(l.blocks), func(i int) bool { return reached(l.blocks[i].first) })
-		if next == 0 {
-			return 0
-		}
-		l.unpack(next - 1)
-		start, entries = l.blocks[next-1].start, l.unpacked
+	among := func(entries []entry) int {
+		return sort.Search(len(entries), func(i int) bool { return reached(entries[i].position) })
 	}
-	return start + sort.Search(len(entries), func(i int) bool { return reached(entries[i].position) })
+	if len(l.newest) > 0 && !reached(l.newest[0].position) {
+		return l.inBlocks + among(l.newest)
+	}
+	// The last search was probably close by.
+	if i := among(l.unpacked); 0 < i && i < len(l.unpacked) {
+		return l.blocks[l.current].start + i
+	}
+	next := sort.Search(len(l.blocks), func(i int) bool { return reached(l.blocks[i].first) })
+	if next == 0 {
+		return 0
+	}
+	l.unpack(next - 1)
+	return l.blocks[l.current].start + among(l.unpacked)
 }
 
 // set replaces an entry by one with the same position.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -48,6 +49,33 @@ func TestASpanListAgreesWithAPlainList(t *testing.T) {
 					t.Fatalf("step %d: at offset %d of epoch %d, which holds %v, found %v: %+v", step, offset, epoch, want, found, e)
 				}
 			}
+		}
+	}
+}
+
+// Each of three epochs has 100 spans of 10 records, so most of them are packed.
+func TestBetweenYieldsTheSpansOfEachEpochNearTheFloors(t *testing.T) {
+	var list spanList
+	for _, epoch := range []record.Epoch{2, 3, 5} {
+		for i := range record.Offset(100) {
+			list.insert(entry{position: position{epoch, 10 * i}, count: 10})
+		}
+	}
+	for _, c := range []struct {
+		from, to disk.Floor
+		want     []position
+	}{
+		{disk.Floor{}, disk.Floor{Epoch: 1, Offset: 500}, nil},
+		{disk.Floor{}, disk.Floor{Epoch: 2, Offset: 15}, []position{{2, 0}, {2, 10}}},
+		{disk.Floor{Epoch: 3, Offset: 315}, disk.Floor{Epoch: 5, Offset: 325}, []position{{3, 310}, {3, 320}, {5, 310}, {5, 320}}},
+		{disk.Floor{Epoch: 4, Offset: 2000}, disk.Floor{Epoch: 9, Offset: 3000}, []position{{5, 990}}},
+	} {
+		var got []position
+		for e := range list.between(c.from, c.to) {
+			got = append(got, e.position)
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("from %v to %v: got %v, want %v", c.from, c.to, got, c.want)
 		}
 	}
 }
