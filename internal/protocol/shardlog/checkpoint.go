@@ -176,7 +176,7 @@ func decodeCheckpoint(data []byte, app App, seed uint64) (c *decodedCheckpoint, 
 	if c.producers, err = decodeProducers(c.Producers, seed); err != nil {
 		return nil, err
 	}
-	if c.keys, err = restoreKeys(c.Keys); err != nil {
+	if c.keys, err = restoreKeys(c.Keys, seed); err != nil {
 		return nil, err
 	}
 	if c.restoreApp, err = app.Decode(c.App); err != nil {

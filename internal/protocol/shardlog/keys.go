@@ -75,7 +75,7 @@ func (s *Shard) applyKey(e record.Entry) {
 	if st.keys.held.Total() == 0 {
 		st.keysTickedAt = s.log.Now()
 	}
-	st.keys.add(key, e.Record.Origin().Token, pastWriteOf(e, 0).outcome())
+	st.keys.add(key, e.Record.Origin().Token, pastWriteOf(e, 0).outcome(), s.log.producerSeed)
 	if s.writer != nil {
 		delete(s.writer.pendingKeys, key.ID())
 	}

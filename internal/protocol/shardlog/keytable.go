@@ -54,13 +54,13 @@ type keyChunk struct {
 	entries []byte
 
 	// index is a hash table with linear probing, at most half full. A slot has the
-	// number of an entry plus one, or 0. It covers the first indexed entries. Only
-	// look-ups extend it, so a replica that has never been the writer has none.
+	// number of an entry plus one, or 0. It covers the first indexed entries. Until
+	// the chunk is full only look-ups extend it, so most followers have none.
 	index   []uint32
 	indexed int
 }
 
-func (t *keyTable) add(key record.Key, family uint64, o Outcome) {
+func (t *keyTable) add(key record.Key, family uint64, o Outcome, seed uint64) {
 	if t.generations == nil {
 		t.generations = make([]keyGeneration, 1, keyTicks+1)
 	}
@@ -72,6 +72,7 @@ func (t *keyTable) add(key record.Key, family uint64, o Outcome) {
 	c.entries = append(c.entries, key[:]...)
 	c.entries = binary.LittleEndian.AppendUint64(c.entries, uint64(o.Epoch))
 	c.entries = binary.LittleEndian.AppendUint64(c.entries, uint64(o.Offset)|uint64(o.Refusal)<<56)
+	c.indexIfFull(seed)
 	if g.byFamily == nil {
 		g.byFamily = map[uint64]int{}
 	}
@@ -150,6 +151,13 @@ func (c *keyChunk) find(id record.KeyID, seed uint64) []byte {
 	return nil
 }
 
+// indexIfFull spares a new writer from indexing a million keys at its first look-up.
+func (c *keyChunk) indexIfFull(seed uint64) {
+	if len(c.entries) == keyChunkBytes {
+		c.extendIndex(seed)
+	}
+}
+
 func (c *keyChunk) extendIndex(seed uint64) {
 	count := len(c.entries) / keyEntryBytes
 	if 2*count > len(c.index) {
@@ -214,7 +222,7 @@ func (t *keyTable) save() (saved []savedKeys) {
 
 var errMalformedKeys = errors.New("malformed table of idempotency keys")
 
-func restoreKeys(saved []savedKeys) (t keyTable, err error) {
+func restoreKeys(saved []savedKeys, seed uint64) (t keyTable, err error) {
 	if len(saved) > keyTicks+1 {
 		return keyTable{}, errMalformedKeys
 	}
@@ -236,7 +244,9 @@ func restoreKeys(saved []savedKeys) (t keyTable, err error) {
 			return keyTable{}, errMalformedKeys
 		}
 		for _, entries := range s.Entries {
-			g.chunks = append(g.chunks, keyChunk{entries: entries})
+			c := keyChunk{entries: entries}
+			c.indexIfFull(seed)
+			g.chunks = append(g.chunks, c)
 		}
 		t.generations = append(t.generations, g)
 	}

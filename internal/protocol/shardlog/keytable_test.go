@@ -38,8 +38,8 @@ func TestTheKeyTableAgreesWithAList(t *testing.T) {
 		for range random.IntN(200) * (round / 15 % 2) { // Every other stretch lets the table run empty.
 			a := added{randomKey(random), Outcome{Committed, byte(random.IntN(256)), record.Epoch(random.Uint64()), record.Offset(random.Uint64() >> 8)}, ticks}
 			family := random.Uint64N(3)
-			table.add(a.key, family, a.outcome)
-			twin.add(a.key, family, a.outcome)
+			table.add(a.key, family, a.outcome, testKeySeed)
+			twin.add(a.key, family, a.outcome, testKeySeed)
 			list = append(list, a)
 		}
 		live := 0
@@ -81,16 +81,16 @@ func TestALargeGenerationKeepsItsKeysInChunks(t *testing.T) {
 	for _, count := range []int{chunkKeys + 10, 2 * chunkKeys, 2*chunkKeys + 10} {
 		for i := len(keys); i < count; i++ {
 			keys = append(keys, randomKey(random))
-			table.add(keys[i], 1, Outcome{Offset: record.Offset(i)})
+			table.add(keys[i], 1, Outcome{Offset: record.Offset(i)}, testKeySeed)
+		}
+		for _, c := range table.generations[0].chunks {
+			if len(c.entries) > keyChunkBytes || len(c.entries) == keyChunkBytes && c.indexed != chunkKeys {
+				t.Fatalf("with %d keys, a chunk has %d bytes, and %d keys in its index", count, len(c.entries), c.indexed)
+			}
 		}
 		for i, key := range keys {
 			if _, outcome, found := table.find(key, false, testKeySeed); !found || outcome.Offset != record.Offset(i) {
 				t.Fatalf("key %d of %d: found %t, with offset %d", i, count, found, outcome.Offset)
-			}
-		}
-		for _, c := range table.generations[0].chunks {
-			if len(c.entries) > keyChunkBytes {
-				t.Fatalf("with %d keys, a chunk has %d bytes", count, len(c.entries))
 			}
 		}
 		table = decodeKeys(t, codec.Append(nil, table.save()))
@@ -102,7 +102,7 @@ func decodeKeys(t testing.TB, encoded []byte) keyTable {
 	if err := codec.Decode(encoded, &saved); err != nil {
 		t.Fatal(err)
 	}
-	table, err := restoreKeys(saved)
+	table, err := restoreKeys(saved, testKeySeed)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -118,7 +118,7 @@ func TestMalformedKeysAreNotRestored(t *testing.T) {
 		"too high a count":     {{Entries: one, Families: []uint64{1, 2}}},
 		"too many generations": make([]savedKeys, keyTicks+2),
 	} {
-		if _, err := restoreKeys(saved); err == nil {
+		if _, err := restoreKeys(saved, testKeySeed); err == nil {
 			t.Errorf("%s was restored", name)
 		}
 	}
@@ -139,7 +139,7 @@ func BenchmarkKeys(b *testing.B) {
 	for range keyTicks + 1 {
 		table.tick()
 		for range perGeneration {
-			table.add(randomKey(random), 1, Outcome{})
+			table.add(randomKey(random), 1, Outcome{}, testKeySeed)
 		}
 	}
 	follower := heap()
@@ -175,10 +175,13 @@ func BenchmarkKeys(b *testing.B) {
 	})
 }
 
+// forgetIndexes leaves only those that a follower has.
 func (t *keyTable) forgetIndexes() {
 	for _, g := range t.generations {
 		for i := range g.chunks {
-			g.chunks[i].index = nil
+			if c := &g.chunks[i]; len(c.entries) < keyChunkBytes {
+				c.index = nil
+			}
 		}
 	}
 }
@@ -190,18 +193,23 @@ func BenchmarkLargestGeneration(b *testing.B) {
 		b.Run(role, func(b *testing.B) {
 			random := rand.New(rand.NewPCG(1, 2))
 			var longest time.Duration
+			var table keyTable
 			for b.Loop() {
-				var table keyTable
+				table = keyTable{}
 				for range api.MaxShardKeys {
 					key, began := randomKey(random), time.Now()
 					if role == "writer" {
 						table.find(key, false, testKeySeed)
 					}
-					table.add(key, 1, Outcome{})
+					table.add(key, 1, Outcome{}, testKeySeed)
 					longest = max(longest, time.Since(began))
 				}
 			}
 			b.ReportMetric(longest.Seconds()*1000, "longest-ms")
+			table.forgetIndexes()
+			began := time.Now()
+			table.find(record.Key{}, false, testKeySeed)
+			b.ReportMetric(time.Since(began).Seconds()*1000, "new-writer-ms")
 		})
 	}
 }
