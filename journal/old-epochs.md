@@ -161,3 +161,85 @@ The measurement now prints each epoch change's reason. In the runs that also pri
 
 Two costs of keys remain in turns. A generation of keys is one slice, and growing it copies it. The measurement puts all 1.6 million in one generation,
 and its first replay, which it doesn't time, had turns of up to 479 ms. And its appends have no keys, so it leaves out the index of keys that a new writer builds at its first look-up. `BenchmarkKeys` gives 13 ms for that, with 710,000 keys.
+
+## Packing the catalog after all
+
+With 870,000 epochs the catalog was the largest part of what an old node had over a new one. Now all but a shard's newest entries are packed, 32 to a block,
+as varints of their differences (`storage/entrylist.go`). One block of each shard is unpacked at a time, and takes any changes, so an append decodes nothing.
+The figures in this section and the next three were taken with `GOMAXPROCS=4`, at a load of 35 to 80 on 32 cores, and before and after in turn.
+
+| `BenchmarkOldEpochs`, 870,400 epochs | before | after |
+| --- | --- | --- |
+| memory for each epoch, once written; after a restart | 37; 35 bytes | 14; 11 bytes |
+| `Close` and `Open`, over several runs | 0.3 to 0.5 s | 0.5 to 1.1 s |
+| `Held` of every epoch | 0.08 s | 0.15 s |
+| `BenchmarkSteadyLoad`, three runs | 0.49, 0.48, 0.50 cores | 0.50, 0.48, 0.46 cores |
+
+A restart is slower, partly because files are loaded eight at a time, so their entries arrive out of order and blocks are packed again.
+With this alone, `make measure WHAT=epochs` gave 404 against 259 MB, or 1.56 times.
+
+### With 50,000 files
+
+When a log is over `--max-bytes`, the janitor works out which files to give up. `BenchmarkMeasure` does that for 50,000 files of 64 shards, while another goroutine asks what each shard holds.
+It **did not block turns or syncs**. It is long only while the log is far over its limit, and it takes the catalog's lock for one shard at a time.
+But the first packed list made two walks much slower, and the benchmark showed them:
+
+| | before | packed | now |
+| --- | --- | --- | --- |
+| measuring, one file over the limit | 4 to 8 ms | 6 ms | 6 ms |
+| measuring, at twice the limit | 1.0 s | 5.8 s | 1.5 s |
+| the longest wait to ask about all 64 shards, with half of the log below its floors (median of eight) | 8 ms | 18 ms, once the rest was mended | 11 ms |
+| taking one file's entries out, as when it is closed or dropped | 10 to 16 ms | 217 ms | 0.06 ms |
+
+Taking a file's entries out added up each of their epochs again, from all of its files. Now it looks only at the neighbouring entries.
+Measuring went back to an epoch's first block for every file, and no longer does. It also lets go of the lock after every 256 spans.
+
+## The long waits at a planned restart
+
+We traced the nodes through four planned restarts with 870,000 epochs in the map. Appends waited at most 55, 24, 40 and 335 ms, against 22 to 30 on the new cluster.
+In the last, the restarted node and both of its peers had about a dozen turns of 20 to 70 ms within a second. Most of their samples were in encoding or decoding the whole map.
+A node that is behind asks its peers, each encodes its newest map (`onAsk`), and the asker decodes every answer before it looks at the version (`onStanding`).
+The map keeps changing while shards move back, so this repeats, and no encoding is used twice. The cost follows the size of the map, and not the catalog.
+
+Apart from that, for about 27 s after a start each node had a turn of 8 to 25 ms every half second. That is repair asking what 64 epochs of each shard hold.
+
+## A new writer's leases
+
+`BenchmarkNewWriter` starts 64,000 leases. The time went on sorting registrations through their pointers, and on a map keyed by two strings.
+
+| | |
+| --- | --- |
+| before | 41 to 44 ms |
+| leases found by incarnation, and a sort of (incarnation, pointer) pairs | 22 ms |
+| tried and undone: sort the bare numbers, and place each lease through the map | 31 ms |
+| the table keeps its registrations in order of incarnation (`registry/agelist.go`) | 11 ms |
+
+That order costs every replica 16 to 32 bytes for each registration. Taking them in order of name would have needed no list, but would have changed the order of expiries.
+Adopting the last writer's timers uses the same index, and went from 7 ms to 1.5.
+
+## A large generation of keys
+
+A generation is now a list of chunks of 65,536 keys, each with its own index, so growth copies or indexes 2 MB at most. Checkpoints have the same bytes.
+With only that, a new writer's first look-up among 1.6 million keys took 24 to 95 ms. So every replica now indexes a chunk once it is full.
+At worst a new writer still indexes nine chunks that are nearly full, which is fewer keys than the 710,000 below took 10 ms for.
+
+| | before | after |
+| --- | --- | --- |
+| `BenchmarkLargestGeneration`: the longest that one of 1.6 million keys took, in six runs | 115 to 355 ms | 4 to 15 ms |
+| a writer's mean time for each of them | 0.7 µs | 2.3 µs |
+| `BenchmarkKeys`, 710,000 keys: a new writer's first look-up | 10 ms | 1.3 ms |
+| a look-up that misses | 1.0 µs | 2.1 µs |
+| memory for each key on a follower | 35 bytes | 47 bytes, as on the writer |
+| encoding; decoding, neither in a turn | 3; 4 ms | 11; 16 ms |
+
+A shard that takes under 4,300 keys a second never fills a chunk, and pays only for one more copy when it is encoded.
+In one run of `make measure WHAT=checkpoint` the writer was killed twice, and the longest pause of any node was 25 ms.
+
+## The packed catalog, with old epochs out of the map
+
+Two runs of `make measure WHAT=epochs` side by side, with `GOMAXPROCS=2` and a load of about 35. The cluster was still founded with every epoch in its map.
+
+| old against new | longest wait at the planned restart | memory of three nodes | a restart, until every shard is served |
+| --- | --- | --- | --- |
+| first run | 21 against 50 ms | 401 against 269 MB, 1.49 times | 1.2 against 0.25 s |
+| second run | 17 against 23 ms | 388 against 277 MB, 1.40 times | 1.2 against 0.17 s |
