@@ -1,7 +1,9 @@
 package stories
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/harborline/tideline/internal/sim"
 )
@@ -87,6 +89,44 @@ func TestLosingEveryCheckpointOfForgottenEpochsIsReportedAsALoss(t *testing.T) {
 	s.Settle()
 	entries, _ := s.surviving(orders)
 	s.expectList(payloads(entries), kept...)
+}
+
+// The absent node's checkpoint is too old to replay from, but it has the epochs of all before it.
+func TestAnOldCheckpointSavesItsRecordsWhenTheNewerOnesAreLost(t *testing.T) {
+	s := begin(t, sim.Config{})
+	writer, a, absent := s.cast()
+	events := s.saveMany(1)
+	s.until(func() bool { return absent.Disk.IntactCheckpoint(0) == 1 })
+	absent.Crash()
+	events = append(events, s.closeEpochs(8)...)
+	s.untilEpochsForgotten()
+	kept := slices.Concat(events[:1], events[s.Map().Shards[0].Start():])
+	s.WaivePromises()
+	for _, n := range []*sim.Node{writer, a} {
+		n.Crash()
+		n.Disk.DamageCheckpoint(0)
+	}
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	s.untilSaid("every copy", "accept-loss")
+	s.Run(3 * time.Second)
+	s.acceptLoss()
+	s.Settle()
+	entries, _ := s.surviving(orders)
+	s.expectList(payloads(entries), kept...)
+}
+
+// Without one, the node's records are no copy of the shard.
+func TestADamagedCheckpointOfForgottenEpochsIsSoonReplaced(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.closeEpochs(8)
+	s.untilEpochsForgotten()
+	_, damaged, _ := s.cast()
+	damaged.Disk.DamageCheckpoint(0)
+	damaged.Disk.Scrub()
+	s.Run(2 * time.Second)
+	s.expect(damaged.Disk.IntactCheckpoint(0) >= s.Map().Shards[0].Start(), "%v still has no checkpoint", damaged)
 }
 
 func TestARetryLearnsTheWriterOfAForgottenEpoch(t *testing.T) {
