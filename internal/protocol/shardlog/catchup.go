@@ -60,9 +60,11 @@ func (s *Shard) loadOwn(c *decodedCheckpoint, unusable error) {
 	s.state.loaded, s.state.producers = true, newProducers(0, s.log.producerSeed)
 }
 
+// fetchCheckpoint takes even one that is too old to replay from, and catchUp then asks again.
+// If no newer one is left, its epoch index keeps the records before it from being lost too.
 func (s *Shard) fetchCheckpoint() {
 	resume := s.suspend()
-	s.log.fetchCheckpoint(s, func(data []byte, err error) {
+	s.log.fetchCheckpoint(s, s.Horizon(), func(data []byte, err error) {
 		s.decodeCheckpoint(data, func(c *decodedCheckpoint, unusable error) {
 			resume(func() { s.takeFetched(c, err, unusable) })
 		})

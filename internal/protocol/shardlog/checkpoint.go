@@ -114,7 +114,7 @@ func (s *Shard) copyCheckpointIfDue() {
 // After any failure, the next sweep tries again.
 func (s *Shard) copyCheckpoint(save func(next record.Offset, data []byte)) {
 	s.copyingCheckpoint = true
-	s.log.fetchCheckpoint(s, func(data []byte, _ error) {
+	s.log.fetchCheckpoint(s, s.Info().ReplayFrom(), func(data []byte, _ error) {
 		s.decodeCheckpoint(data, func(c *decodedCheckpoint, _ error) {
 			s.copyingCheckpoint = false
 			if !s.canCopy(c) {

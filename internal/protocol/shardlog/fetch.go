@@ -88,10 +88,9 @@ func (s *Shard) readHere(q record.Query, done func(record.Page)) {
 	}
 }
 
-// fetchCheckpoint gets a checkpoint from a peer that is ahead of this node's state.
-func (l *Log) fetchCheckpoint(s *Shard, done func([]byte, error)) {
-	// An older one could not be followed by records.
-	past := max(s.state.applied+1, s.Info().ReplayFrom()) - 1
+// fetchCheckpoint gets a peer's checkpoint that is ahead of this node's state, and has reached least.
+func (l *Log) fetchCheckpoint(s *Shard, least record.Offset, done func([]byte, error)) {
+	past := max(s.state.applied+1, least) - 1
 	if s.givenUp(s.state.applied) {
 		past = s.state.applied
 	}
