@@ -74,8 +74,9 @@ func (s *Shard) saveIfDue(now time.Duration) bool {
 	}
 	big := st.unsavedBytes >= max(s.log.CheckpointBytes, checkpointRatio*st.savedBytes)
 	old := st.savedAt == 0 || now-st.savedAt >= min(timing.CheckpointAfter, s.log.Map.Settings.Retention/4)
-	// The horizon can't pass a checkpoint, so one that holds it back is due too.
-	if !big && !old && !replace && saved >= s.Info().Aged {
+	// The horizon can't pass a checkpoint, so one that holds it back is due too. So is one
+	// that lacks epochs which the map has forgotten, since the disk can't be read without them.
+	if !big && !old && !replace && saved >= max(s.Info().Aged, s.Info().Start()) {
 		return false
 	}
 	next := st.applied
