@@ -11,6 +11,7 @@ import (
 // change of the protocol's timing plays every seed differently, and might lose the few
 // that reach such a rule. A story goes there on purpose.
 var Stories = map[string]Test{
+	"6c":  story("TestOneCheckpointIsEnoughToReadForgottenEpochs"),
 	"8d":  story("TestAFarewellIsGoodForOneBootOnly"),
 	"8e":  story("TestAFarewellIsGoodForOneBootOnly"),
 	"8f":  story("TestAFarewellKeepsAnOldDiskFromElectingAStaleKeeper"),
