@@ -60,6 +60,8 @@ We first waited for every replica. A story showed that a dead third node keeps i
 
 **The cost:** a shard's checkpoint can no longer be recomputed from its log once five epochs have closed. Before, that was so only once retention had begun. If every copy of it is lost, the shard reports the loss of the records before the map's first segment.
 
+An independent review found that cost higher than it had to be, in two ways. A replica asked only for a checkpoint that it could replay from, so it reported as lost even the records that a peer's older checkpoint indexed. And a damaged checkpoint was replaced only at the next routine save, up to 30 s later. Now a replica takes any checkpoint that is ahead of it, and one that lacks forgotten epochs is due at once.
+
 ## The catalog
 
 Each (shard, epoch) had an entry in a Go map, a segment, a span and a set of ranges, all with pointers.
