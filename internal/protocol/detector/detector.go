@@ -191,7 +191,7 @@ func (d *Detector) testDisk(now time.Duration) {
 
 func (d *Detector) longestPatience() (longest time.Duration) {
 	for _, member := range d.host.Map.Members {
-		longest = max(longest, d.state(member.ID).patience.WithoutRoom())
+		longest = max(longest, d.state(member.ID).patience.WithoutRoom(d.Suspicion))
 	}
 	return longest
 }

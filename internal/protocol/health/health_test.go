@@ -91,15 +91,17 @@ func TestWhoIsSlow(t *testing.T) {
 }
 
 func TestPatience(t *testing.T) {
-	for silence, want := range map[time.Duration]time.Duration{40 * ms: 0, 100 * ms: 125 * ms, 320 * ms: 360 * ms, time.Second: 0} {
+	for silence, want := range map[time.Duration]struct{ withRoom, without time.Duration }{
+		40 * ms: {}, 100 * ms: {125 * ms, 125 * ms}, 160 * ms: {200 * ms, 480 * ms}, 320 * ms: {360 * ms, 480 * ms}, time.Second: {},
+	} {
 		var p Patience
 		p.Learn(silence, 60*ms)
-		if p.WithoutRoom() != want || p.WithRoom() != 0 {
-			t.Errorf("a silence of %v teaches %+v, want %v where there is no room", silence, p, want)
+		if p.WithoutRoom(60*ms) != want.without || p.WithRoom() != 0 {
+			t.Errorf("a silence of %v teaches %+v, want %v where there is no room", silence, p, want.without)
 		}
 		p.Learn(silence, 60*ms)
-		if p.WithRoom() != want {
-			t.Errorf("two silences of %v teach %v, want %v", silence, p.WithRoom(), want)
+		if p.WithRoom() != want.withRoom {
+			t.Errorf("two silences of %v teach %v, want %v", silence, p.WithRoom(), want.withRoom)
 		}
 	}
 }

@@ -45,6 +45,9 @@ func Timeout(least time.Duration, jitters []Jitter) time.Duration {
 // a stall. Any longer one is an outage, which no timeout should wait for.
 const longestStall = 6
 
+// beyondStalls, in the same unit, also outlasts the long turn with which a busy node wakes.
+const beyondStalls = 8
+
 // Patience is how long one node may be silent because it has stalled before.
 type Patience struct {
 	// longest is a little more than its longest recent stall.
@@ -57,9 +60,11 @@ type Patience struct {
 func (p *Patience) Learn(silence, least time.Duration) {
 	if silence > least && silence <= longestStall*least {
 		p.recurs = p.longest > least
-		p.longest = max(p.longest, min(silence+silence/4, longestStall*least))
+		p.longest = max(p.longest, min(withMargin(silence), longestStall*least))
 	}
 }
+
+func withMargin(stall time.Duration) time.Duration { return stall + stall/4 }
 
 // Fade lets time pass.
 func (p *Patience) Fade(step time.Duration) {
@@ -67,7 +72,15 @@ func (p *Patience) Fade(step time.Duration) {
 }
 
 // WithoutRoom returns the patience where a false alarm would overload the other nodes.
-func (p *Patience) WithoutRoom() time.Duration { return p.longest }
+//
+// The worst alarm comes just as a stall ends, since appends then wait for the stall and for
+// the failover. So once a stall has lasted two timeouts, the patience outlasts every stall.
+func (p *Patience) WithoutRoom(least time.Duration) time.Duration {
+	if p.longest > withMargin(2*least) {
+		return beyondStalls * least
+	}
+	return p.longest
+}
 
 // WithRoom returns the patience where a false alarm is cheap. A single stall then doesn't
 // slow the node's real failover.

@@ -140,6 +140,10 @@ var healthHeuristics = []Heuristic{
 		story("TestOneNodesStallMakesABusyClusterPatientWithAll"), []Edit{
 			{"protocol/detector/detector.go", "allowed = patience", ""},
 		}},
+	{"beyond-stalls", "a busy cluster waits out most of a stall, and then fails over as well",
+		story("TestABusyClusterOutlastsAStallThatIsLongerThanTheLast"), []Edit{
+			{"protocol/health/timeout.go", "return beyondStalls * least", ""},
+		}},
 	{"late-replacement", "a busy cluster catches up stand-ins just when it lacks a node",
 		story("TestABusyClusterWaitsLongerForAFrozenFollower"), []Edit{
 			{"protocol/placement/replicas.go", "return timing.LatestReplacement", "return timing.ReplaceAfter"},

@@ -68,6 +68,15 @@ func TestOneNodesStallMakesABusyClusterPatientWithAll(t *testing.T) {
 	atMost(s.story, "epochs", s.epochs()-epochs, 0)
 }
 
+// The second stall ends just after a timeout that had only been fitted to the first.
+func TestABusyClusterOutlastsAStallThatIsLongerThanTheLast(t *testing.T) {
+	s := beginBusy(t, 75, node.Tuning{})
+	s.stall(190*time.Millisecond, 3*time.Second, s.Nodes[0])
+	epochs := s.epochs()
+	s.stall(280*time.Millisecond, time.Second, s.Nodes[0])
+	atMost(s.story, "epochs", s.epochs()-epochs, 0)
+}
+
 func TestABusyClusterWaitsLongerForAFrozenFollower(t *testing.T) {
 	s := beginBusy(t, 80, node.Tuning{})
 	s.bystander().Pause()
