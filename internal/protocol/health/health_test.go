@@ -176,6 +176,7 @@ func TestJudge(t *testing.T) {
 		{"but not one that is away", "...as", "...XR"},
 		{"a large cluster has a tenth", ".................dsS", ".................X.R"},
 		{"nobody is relieved where there is no room", "bbb.s", "....."},
+		{"or where even one node is busy", "b...s", "....."},
 		{"but one that is relieved stays so", "bbbbr", "....R"},
 		{"escapes have no budget", "..dff", "..XXX"},
 		{"but two full nodes of three are needed", ".ff", "..."},

@@ -137,12 +137,14 @@ func (v *View) Budget() int {
 func (v *View) HasRoom() bool {
 	heirs := max(v.Count(func(m *Member) bool { return m.Partner && m.ID != v.Self }), 1)
 	growth := 1 + 1/float64(heirs)
-	return v.Majority(worksWell, func(m *Member) bool { return !m.Said.Busy && m.Use*growth < fullUse })
+	someBusy := v.Any(func(m *Member) bool { return worksWell(m) && m.Said.Busy })
+	return !someBusy && v.Majority(worksWell, func(m *Member) bool { return m.Use*growth < fullUse })
 }
 
-// Busy reports whether most of the members that work well have no CPU to spare.
+// Busy reports whether this node has no CPU to spare, or most of those that work well have
+// none. Shards are inherited unevenly, so one node can be swamped while the rest have room.
 func (v *View) Busy() bool {
-	return v.Majority(worksWell, func(m *Member) bool { return m.Said.Busy })
+	return v.Member(v.Self).Said.Busy || v.Majority(worksWell, func(m *Member) bool { return m.Said.Busy })
 }
 
 // Overloaded reports whether most of the members that work well are well behind with their work.

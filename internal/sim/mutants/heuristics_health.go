@@ -136,6 +136,10 @@ var healthHeuristics = []Heuristic{
 		story("TestABusyClusterDoesNotIdleASlowNode"), []Edit{
 			{"protocol/health/health.go", "else if v.HasRoom()", "else"},
 		}},
+	{"one-busy-leaves-no-room", "a slow node's shards go to one that has no CPU to spare",
+		story("TestASlowNodeIsNotIdledAtTheCostOfABusyOne"), []Edit{
+			{"protocol/health/view.go", "!someBusy &&", "(true || someBusy) &&"},
+		}},
 	{"shared-patience", "a busy cluster moves shards for each node's first stall",
 		story("TestOneNodesStallMakesABusyClusterPatientWithAll"), []Edit{
 			{"protocol/detector/detector.go", "allowed = patience", ""},
@@ -163,6 +167,10 @@ var healthHeuristics = []Heuristic{
 	{"busy-ends-probation", "a busy cluster does without a node that is well again",
 		story("TestABusyClusterSoonGivesWorkBack"), []Edit{
 			{"protocol/placement/backoff.go", "case !c.Busy() && ", "case "},
+		}},
+	{"swamped-writer-hands-back", "one node is swamped with the shards of another that is well again, and idle",
+		story("TestOneSwampedNodeSoonGivesWorkBack"), []Edit{
+			{"protocol/health/view.go", "v.Member(v.Self).Said.Busy || ", ""},
 		}},
 	{"shortest-probation", "a busy cluster gives work to a node that is back only for a moment",
 		story("TestABusyClusterGivesNoWorkToANodeThatIsBackForAMoment"), []Edit{

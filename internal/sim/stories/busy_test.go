@@ -37,13 +37,17 @@ func beginBusy(t *testing.T, percent int, tuning node.Tuning) *busyStory {
 	random := rand.New(rand.NewPCG(0, 0)) // The arrivals are the same whatever the cluster does.
 	var arrive func()
 	arrive = func() {
-		sent := s.Now()
-		s.client.Append(streams[random.IntN(shards)], "event").Then = func(*sim.Op) { s.waits = append(s.waits, s.Now()-sent) }
+		s.timeAppend(streams[random.IntN(shards)])
 		s.After(time.Duration(random.ExpFloat64()*float64(gap)), arrive)
 	}
 	arrive()
 	s.Run(2 * time.Second)
 	return s
+}
+
+func (s *busyStory) timeAppend(stream string) {
+	sent := s.Now()
+	s.client.Append(stream, "event").Then = func(*sim.Op) { s.waits = append(s.waits, s.Now()-sent) }
 }
 
 // p99In lets d pass, and returns the 99th percentile of the waits that ended meanwhile.
@@ -100,6 +104,25 @@ func TestABusyClusterSoonGivesWorkBack(t *testing.T) {
 	s := beginBusy(t, 80, node.Tuning{})
 	s.stall(2*time.Second, 2*time.Second, s.bystander())
 	atMost(s.story, "p99", s.p99In(2*time.Second), 50*time.Millisecond)
+}
+
+// Most nodes still have CPU to spare without the frozen one, but one of its heirs has none.
+func TestOneSwampedNodeSoonGivesWorkBack(t *testing.T) {
+	s := beginBusy(t, 68, node.Tuning{})
+	s.stall(500*time.Millisecond, 1500*time.Millisecond, s.Nodes[4])
+	atMost(s.story, "p99", s.p99In(2500*time.Millisecond), 25*time.Millisecond)
+}
+
+// Two nodes have a hot shard each, and one would inherit the other's.
+func TestASlowNodeIsNotIdledAtTheCostOfABusyOne(t *testing.T) {
+	s := beginBusy(t, 30, node.Tuning{})
+	slow, heir := s.Writer(0), s.NodeOf(s.Map().Shards[0].Homes[1])
+	hot, hotter := s.NameIn(0), s.NameIn(s.writtenBy(heir)[0])
+	s.Every(2500*time.Microsecond, func() { s.timeAppend(hot) })
+	s.Every(1600*time.Microsecond, func() { s.timeAppend(hotter) })
+	s.Run(2 * time.Second)
+	s.delay(20*time.Millisecond, from(slow))
+	atMost(s.story, "p99", s.p99In(3*time.Second), 100*time.Millisecond)
 }
 
 // Records are dear on these CPUs, so a low rate of repair takes much of them.
