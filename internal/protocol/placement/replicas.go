@@ -137,7 +137,6 @@ func (c *Cluster) compareFollowers(s Shard, a, b candidate) int {
 		prefer(welcome(a.Member), welcome(b.Member)),
 		cmp.Compare(s.homeRank(a.ID), s.homeRank(b.ID)),
 		prefer(s.has(a.Member), s.has(b.Member)),
-		prefer(a.Partner, b.Partner),
 		cmp.Compare(shardmap.Affinity(s.ID, a.ID), shardmap.Affinity(s.ID, b.ID)))
 }
 

@@ -252,10 +252,6 @@ var healthHeuristics = []Heuristic{
 		story("TestAStandInIsNotChosenFromTheSlowDisks"), []Edit{
 			{"protocol/placement/replicas.go", "\t\treturn m.IsSlow()\n", "\t\treturn false\n"},
 		}},
-	{"partners-first", "stand-ins make more pairs of nodes that exchange heartbeats at the full rate",
-		story("TestStandInsAreChosenAmongPartners"), []Edit{
-			{"protocol/placement/replicas.go", "prefer(a.Partner, b.Partner),", ""},
-		}},
 	{"two-slow-disks", "a shard with two slow disks waits for one of them at every commit",
 		story("TestNoShardKeepsTwoSlowDisks"), []Edit{
 			{"protocol/placement/replicas.go", "lastinglySlow >= 2", "false"},

@@ -234,21 +234,6 @@ func TestAVoteIsNotPassedBetweenTwoSlowDisks(t *testing.T) {
 	atMost(s, "voters replaced", s.Reached[string(tally.VoterReplaced)], 0)
 }
 
-// Partners exchange heartbeats at the full rate, so each new pair of them is a cost.
-func TestStandInsAreChosenAmongPartners(t *testing.T) {
-	s := begin(t, sim.Config{Nodes: 16, Shards: 32})
-	pairs := func() (count int) {
-		for _, n := range s.Nodes {
-			count += len(s.Map().Partners(n.ID()))
-		}
-		return count / 2
-	}
-	before := pairs()
-	s.bystander().Crash()
-	s.Run(timing.ReplaceAfter + 2*time.Second)
-	atMost(s, "new pairs of partners", pairs()-before, 9)
-}
-
 func TestNodesThatWakeFromOnePauseDoNotAccuseTheLast(t *testing.T) {
 	s := begin(t, five)
 	last, epochs := s.bystander(), s.epochs()
