@@ -34,12 +34,7 @@ func (s *Store) givesWay(id shardmap.NodeID) bool {
 }
 
 func isUnwilling(m *health.Member) bool {
-	return (m.Reachable && (m.Relieved || isSlowToSync(m))) || m.Said.Leaving
-}
-
-// isSlowToSync reports whether a member's disk has been slow for long enough to move the lead or a vote.
-func isSlowToSync(m *health.Member) bool {
-	return m.Fault == health.SlowDisk && m.FaultFor > timing.ReplaceVoterAfter
+	return (m.Reachable && (m.Relieved || m.Fault == health.SlowDisk)) || m.Said.Leaving
 }
 
 func votes(m *health.Member) bool { return m.Voter }

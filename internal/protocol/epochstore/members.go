@@ -53,7 +53,7 @@ func (s *Store) isFailing(n shardmap.Member) bool {
 	case voter.Fault == health.Silent:
 		return voter.Silence > timing.ReplaceVoterAfter
 	}
-	limping := isSlowToSync(voter) || (voter.Relieved && voter.FaultFor > timing.ReplaceVoterAfter)
+	limping := (voter.Relieved || voter.Fault == health.SlowDisk) && voter.FaultFor > timing.ReplaceVoterAfter
 	return limping && voter.ID != s.host.ID() && !s.keepsVoteForZone(voter)
 }
 

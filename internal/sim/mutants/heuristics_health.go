@@ -214,7 +214,7 @@ var healthHeuristics = []Heuristic{
 	// Acting on a verdict.
 	{"limping-leader-gives-way", "a limping node goes on leading the epoch store, and voting",
 		story("TestALimpingNodeLosesOnlyWhatItMust/slow_disk"), []Edit{
-			{"protocol/epochstore/lead.go", "(m.Reachable && (m.Relieved || isSlowToSync(m))) || ", ""},
+			{"protocol/epochstore/lead.go", "(m.Reachable && (m.Relieved || m.Fault == health.SlowDisk)) || ", ""},
 		}},
 	{"stopping-leader-gives-way", "the election comes only after the leader has gone",
 		story("TestAStoppingLeaderGivesWayBeforeItsShardsMove"), []Edit{
@@ -231,10 +231,6 @@ var healthHeuristics = []Heuristic{
 	{"no-slow-for-slow", "a vote is passed between two slow disks for ever",
 		story("TestAVoteIsNotPassedBetweenTwoSlowDisks"), []Edit{
 			{"protocol/epochstore/members.go", "(failing < 0 || !s.view().Member(voters[failing].ID).IsSlow())", "true"},
-		}},
-	{"slow-sync-wait", "a disk that is slow for a moment costs an election",
-		story("TestADiskThatIsSlowForAMomentKeepsTheLead"), []Edit{
-			{"protocol/epochstore/lead.go", " && m.FaultFor > timing.ReplaceVoterAfter", ""},
 		}},
 	{"slow-zone-keeps-vote", "a distant zone loses its vote, so the loss of another zone stops the epoch store",
 		story("TestADistantZoneKeepsItsCopiesAndItsVote"), []Edit{

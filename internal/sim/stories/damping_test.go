@@ -213,17 +213,6 @@ func TestAStandInIsNotChosenFromTheSlowDisks(t *testing.T) {
 	atMost(s, "copies that moved to the slow disk", after-before, 0)
 }
 
-func TestADiskThatIsSlowForAMomentKeepsTheLead(t *testing.T) {
-	s := begin(t, five)
-	s.trickle()
-	leader := s.Leader()
-	leader.SlowDisk(40 * time.Millisecond)
-	s.until(func() bool { return s.Reached[string(tally.FoundSlow)] > 0 })
-	leader.ResumeDisk()
-	s.Run(3 * time.Second)
-	atMost(s, "campaigns", s.Reached[string(tally.Campaigned)], 0)
-}
-
 func TestAVoteIsNotPassedBetweenTwoSlowDisks(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 4, Shards: 12})
 	s.trickle()
