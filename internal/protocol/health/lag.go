@@ -29,9 +29,6 @@ type Lag struct {
 // Slow reports whether the node has been late for too long, and not yet made up for it.
 func (l *Lag) Slow() bool { return l.slow }
 
-// Behind reports whether the node has been late, and not yet made up for it.
-func (l *Lag) Behind() bool { return l.debt > 0 }
-
 // Mean returns how long the node's work has taken lately.
 func (l *Lag) Mean() time.Duration { return l.mean }
 
