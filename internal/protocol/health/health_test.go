@@ -21,8 +21,8 @@ func TestTimeout(t *testing.T) {
 	}{
 		{"all on time", []time.Duration{0, 2 * ms, 5 * ms, 10 * ms, 10 * ms}, 60 * ms},
 		{"one a little late", []time.Duration{0, 0, 0, 0, 50 * ms}, 100 * ms},
-		{"one very late", []time.Duration{0, 0, 0, 0, time.Second}, 240 * ms},
-		{"two of four very late", []time.Duration{0, 0, time.Second, time.Second}, 240 * ms},
+		{"one very late", []time.Duration{0, 0, 0, 0, time.Second}, 120 * ms},
+		{"two of four very late", []time.Duration{0, 0, time.Second, time.Second}, 120 * ms},
 		{"most late", []time.Duration{0, 0, 200 * ms, 200 * ms, 300 * ms}, 800 * ms},
 		{"all very late", []time.Duration{time.Minute, time.Minute, time.Minute}, 3 * time.Second},
 	} {

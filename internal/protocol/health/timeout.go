@@ -11,10 +11,13 @@ const (
 	// A node may be silent for this many times the jitter of the latest node, or of the median one.
 	ofWorstJitter  = 2
 	ofMedianJitter = 4
-	// One late node can stretch the timeout to OneLate times its least, and a
-	// cluster in which most are late to allLate times.
+	// One late node can stretch the timeout to someLate times its least, and a cluster in which
+	// most are late to allLate times. The first outlasts a long turn. Any more would still fall
+	// short of many stalls, and an alarm costs most when it comes near the end of one.
+	someLate = 2
+	allLate  = 50
+	// OneLate is the delay, in multiples of the least timeout, that one node may have by mere chance.
 	OneLate = 4
-	allLate = 50
 )
 
 // Jitter is the worst recent lateness of one node's heartbeats. It fades with time.
@@ -38,7 +41,7 @@ func (j *Jitter) Fade(step time.Duration) {
 func Timeout(least time.Duration, jitters []Jitter) time.Duration {
 	slices.Sort(jitters)
 	worst, median := time.Duration(jitters[len(jitters)-1]), time.Duration(jitters[(len(jitters)-1)/2])
-	return max(least, min(ofWorstJitter*worst, OneLate*least), min(ofMedianJitter*median, allLate*least))
+	return max(least, min(ofWorstJitter*worst, someLate*least), min(ofMedianJitter*median, allLate*least))
 }
 
 // longestStall is the longest silence, in multiples of the least timeout, that counts as
