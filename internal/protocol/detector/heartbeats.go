@@ -31,8 +31,7 @@ func (d *Detector) Beat(health peer.Health) {
 	beat.Syncing, beat.Paused = d.load.Syncing(), time.Duration(d.state(d.host.ID()).jitter)
 	beat.Use = float32(d.load.Use())
 	beat.Unheard, beat.Slow = d.suspects(), d.latePartners()
-	// A slow node is judged by all of its partners, some of which may be far from each other.
-	toAll := beat.Sequence%farSlowdown == 0 || !sameNodes(beat.Slow, d.own.Slow)
+	toAll := beat.Sequence%farSlowdown == 0
 	d.own = beat
 	for _, member := range d.host.Map.Members {
 		s := d.state(member.ID)

@@ -59,6 +59,9 @@ type candidate struct {
 	fitness fitness
 	// addsZone is set if no replica that has been chosen is in its zone.
 	addsZone bool
+	// secondSlow is set if it is slow, and so is a replica that has been chosen. One slow
+	// replica costs nothing, but with two every commit waits.
+	secondSlow bool
 }
 
 // weigh judges a member for the place after those that are chosen.
@@ -68,6 +71,10 @@ func (c *Cluster) weigh(s Shard, m *health.Member, chosen []shardmap.Replica) ca
 	}
 	sharesZone := slices.ContainsFunc(chosen, func(r shardmap.Replica) bool { return c.Member(r.Node).Zone == m.Zone })
 	result := candidate{Member: m, addsZone: m.State == shardmap.Active && !sharesZone}
+	if isLastinglySlow(m) && slices.ContainsFunc(chosen, func(r shardmap.Replica) bool { return isLastinglySlow(c.Member(r.Node)) }) {
+		// A stand-in has to be sent the shard's state, so without room a replica keeps its place.
+		result.secondSlow = !s.has(m) || c.HasRoom()
+	}
 	linked := m.Reachable && c.Linked(chosen[0].Node, m.ID)
 	if len(chosen) == 1 {
 		result.fitness = fitnessToCommit(s, m, linked)
@@ -124,7 +131,7 @@ func (c *Cluster) compareFollowers(s Shard, a, b candidate) int {
 	order := cmp.Or(
 		cmp.Compare(b.fitness, a.fitness),
 		prefer(a.addsZone, b.addsZone),
-		prefer(!c.isTooSlow(s, a.Member), !c.isTooSlow(s, b.Member)),
+		prefer(!a.secondSlow, !b.secondSlow),
 		prefer(a.State == shardmap.Active, b.State == shardmap.Active))
 	if order != 0 {
 		return order
@@ -140,19 +147,9 @@ func (c *Cluster) compareFollowers(s Shard, a, b candidate) int {
 		cmp.Compare(shardmap.Affinity(s.ID, a.ID), shardmap.Affinity(s.ID, b.ID)))
 }
 
-// isTooSlow reports whether a member should be a follower only for want of another. One
-// that is a replica already costs nothing, unless a second is slow too and commits wait.
-func (c *Cluster) isTooSlow(s Shard, m *health.Member) bool {
-	if !m.IsSlow() || !s.has(m) {
-		return m.IsSlow()
-	}
-	var lastinglySlow int
-	for _, r := range s.Open().Replicas {
-		if replica := c.Member(r.Node); replica.IsSlow() && replica.FaultFor > timing.ReplaceSlowAfter {
-			lastinglySlow++
-		}
-	}
-	return lastinglySlow >= 2 && c.HasRoom()
+// isLastinglySlow reports whether a member has been slow for long enough to move a copy.
+func isLastinglySlow(m *health.Member) bool {
+	return m.IsSlow() && m.FaultFor > timing.ReplaceSlowAfter
 }
 
 // nextWriter returns the follower that would best take over from this node, among

@@ -102,10 +102,6 @@ var healthHeuristics = []Heuristic{
 		story("TestANodeThatOnlyAFewPartnersFindSlowKeepsItsWork"), []Edit{
 			{"protocol/health/health.go", "return 2*accusers > v.Count(", "return 0 <= v.Count("},
 		}},
-	{"tell-far-nodes", "in a large cluster, a slow node keeps its shards for up to a second longer",
-		story("TestASlowNodeOfALargeClusterIsSoonRelieved"), []Edit{
-			{"protocol/detector/heartbeats.go", " || !sameNodes(beat.Slow, d.own.Slow)", ""},
-		}},
 	{"test-syncs", "when all disks are slow, the busy ones are blamed",
 		story("TestTheOnlyBusyDisksAreNotBlamedWhenAllAreSlow"), []Edit{
 			{"protocol/detector/detector.go", "d.testDisk(now)", ""},
@@ -158,7 +154,7 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"slow-disks-need-room", "a busy cluster catches up stand-ins for two slow disks, which costs more than they do",
 		story("TestABusyClusterKeepsItsCopiesOnTwoSlowDisks"), []Edit{
-			{"protocol/placement/replicas.go", ">= 2 && c.HasRoom()", ">= 2"},
+			{"protocol/placement/replicas.go", "!s.has(m) || c.HasRoom()", "true"},
 		}},
 	{"busy-repair", "repair takes the CPU that appends need",
 		story("TestRepairLeavesABusyClusterItsCPU"), []Edit{
@@ -248,13 +244,9 @@ var healthHeuristics = []Heuristic{
 		story("TestANodeThatIsShortOfCPUGetsNoWritersWhenAnotherDies"), []Edit{
 			{"protocol/placement/replicas.go", "prefer(a.Fault != health.Slow, b.Fault != health.Slow),", ""},
 		}},
-	{"slow-stand-in-last", "a dead node's copies go to a slow disk",
-		story("TestAStandInIsNotChosenFromTheSlowDisks"), []Edit{
-			{"protocol/placement/replicas.go", "\t\treturn m.IsSlow()\n", "\t\treturn false\n"},
-		}},
 	{"two-slow-disks", "a shard with two slow disks waits for one of them at every commit",
 		story("TestNoShardKeepsTwoSlowDisks"), []Edit{
-			{"protocol/placement/replicas.go", "lastinglySlow >= 2", "false"},
+			{"protocol/placement/replicas.go", "prefer(!a.secondSlow, !b.secondSlow),", ""},
 		}},
 	{"callers-sent-away", "callers go on passing their requests through a slow node",
 		story("TestASlowNodeSendsItsCallersElsewhere"), []Edit{

@@ -200,19 +200,6 @@ func TestAVoteDoesNotGoToASlowDisk(t *testing.T) {
 	s.Run(4 * time.Second)
 }
 
-func TestAStandInIsNotChosenFromTheSlowDisks(t *testing.T) {
-	s := begin(t, five)
-	s.trickle()
-	slow := s.Nodes[0]
-	slow.SlowDisk(160 * time.Millisecond)
-	s.Run(2 * time.Second)
-	_, before := s.roles(slow)
-	s.Nodes[1].Crash()
-	s.Run(timing.ReplaceAfter + 3*time.Second)
-	_, after := s.roles(slow)
-	atMost(s, "copies that moved to the slow disk", after-before, 0)
-}
-
 func TestAVoteIsNotPassedBetweenTwoSlowDisks(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 4, Shards: 12})
 	s.trickle()

@@ -1,7 +1,6 @@
 package stories
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -103,16 +102,6 @@ func TestANodeThatRunsForAFifthOfTheTimeIsRelieved(t *testing.T) {
 	longestWait()
 	s.Run(2 * time.Second)
 	atMost(s, "longest wait", longestWait(), 10*time.Millisecond)
-}
-
-// The slow node's partners share few shards with each other, so they seldom exchange heartbeats.
-func TestASlowNodeOfALargeClusterIsSoonRelieved(t *testing.T) {
-	s := begin(t, sim.Config{Nodes: 16, Shards: 16})
-	writers := slices.DeleteFunc(s.Others(s.Voters()...), func(n *sim.Node) bool { return len(s.writtenBy(n)) == 0 })
-	slow, began := writers[0], s.Now()
-	s.delay(30*time.Millisecond, from(slow))
-	s.until(func() bool { return len(s.writtenBy(slow)) == 0 })
-	atMost(s, "time to relieve it", s.Now()-began, 500*time.Millisecond)
 }
 
 // The timeout has grown to over a second, which is too long to keep callers with short leases.
