@@ -50,9 +50,6 @@ func (d *Detector) compareWork(now, step time.Duration) {
 		if member.ID == d.host.ID() || !d.View().Reachable(member.ID) {
 			continue
 		}
-		if d.clock-s.heard > 2*d.Suspicion {
-			continue // A stall that the timeout waits for must not count as slowness, or it would still cost the node its shards.
-		}
 		delay := s.work.took
 		if s.work.awaited != 0 {
 			delay = max(delay, now-s.work.awaited)

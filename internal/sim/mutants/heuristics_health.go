@@ -94,10 +94,6 @@ var healthHeuristics = []Heuristic{
 		story("TestANodeThatIsLateForAMomentKeepsItsWork"), []Edit{
 			{"protocol/health/lag.go", "min(l.debt+step, timing.SlowAfter)", "timing.SlowAfter"},
 		}},
-	{"stall-is-not-slowness", "a node whose stall was waited for loses its shards as soon as it wakes",
-		story("TestAStallThatIsWaitedForIsNotSlowness"), []Edit{
-			{"protocol/detector/pings.go", "d.clock-s.heard > 2*d.Suspicion", "false"},
-		}},
 	{"most-witnesses", "two slow links cost a healthy node its work",
 		story("TestANodeThatOnlyAFewPartnersFindSlowKeepsItsWork"), []Edit{
 			{"protocol/health/health.go", "return 2*accusers > v.Count(", "return 0 <= v.Count("},

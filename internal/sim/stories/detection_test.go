@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -69,19 +68,6 @@ func TestANodeThatIsDeafForAMomentKeepsItsShards(t *testing.T) {
 	unread.Release()
 	s.Run(time.Second)
 	s.expect(s.epochs() == epochs, "%d epochs ended", s.epochs()-epochs)
-}
-
-// The node wakes to a queue, so it is late for a little longer than it was silent.
-func TestAStallThatIsWaitedForIsNotSlowness(t *testing.T) {
-	s := beginApart(t, sim.Config{})
-	noisy := s.Writer(0)
-	s.stall(290*time.Millisecond, 30*time.Second, noisy)
-	s.stall(290*time.Millisecond, 30*time.Second, noisy)
-	epochs := s.epochs()
-	queue := s.Hold(all(from(noisy), on(peer.Replication)))
-	s.After(380*time.Millisecond, queue.Release)
-	s.stall(290*time.Millisecond, time.Second, noisy)
-	atMost(s, "epochs", s.epochs()-epochs, 0)
 }
 
 func TestAnOutageDoesNotLengthenThatNodesTimeout(t *testing.T) {
