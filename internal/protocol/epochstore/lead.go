@@ -22,9 +22,8 @@ func (s *Store) Describe(h *peer.Health) {
 	h.Voting = !h.Led && s.log.savingSince != 0 && s.host.Now()-s.log.savingSince > timing.SlowSync
 }
 
-// givesWay reports whether a voter should leave the lead to others. One that is relieved, slow to sync
-// or stopping does, but only if they could do better without it. A stopping leader gives
-// way at once, so that the election is over before any shard is sealed to wait for it.
+// givesWay reports whether a voter should leave the lead to others. One that is relieved or
+// slow to sync does, but only if they could do better without it.
 func (s *Store) givesWay(id shardmap.NodeID) bool {
 	view := s.view()
 	if !isUnwilling(view.Member(id)) {
@@ -34,7 +33,7 @@ func (s *Store) givesWay(id shardmap.NodeID) bool {
 }
 
 func isUnwilling(m *health.Member) bool {
-	return (m.Reachable && (m.Relieved || m.Fault == health.SlowDisk)) || m.Said.Leaving
+	return m.Reachable && (m.Relieved || m.Fault == health.SlowDisk)
 }
 
 func votes(m *health.Member) bool { return m.Voter }

@@ -168,7 +168,7 @@ const (
 	CampaignStagger = 30 * time.Millisecond
 	// CampaignRetry is the least time after which a voter stands again.
 	CampaignRetry = 150 * time.Millisecond
-	// GiveWayFor is how long a voter that is limping or stopping leaves an election to the others.
+	// GiveWayFor is how long a voter that is limping leaves an election to the others.
 	GiveWayFor = 200 * time.Millisecond
 	// The time that an election is given doubles with each term. It stops at BriskElection,
 	// or at LongestElection while some voter's sync has taken longer than SlowSync.

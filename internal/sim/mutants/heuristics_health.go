@@ -210,11 +210,7 @@ var healthHeuristics = []Heuristic{
 	// Acting on a verdict.
 	{"limping-leader-gives-way", "a limping node goes on leading the epoch store, and voting",
 		story("TestALimpingNodeLosesOnlyWhatItMust/slow_disk"), []Edit{
-			{"protocol/epochstore/lead.go", "(m.Reachable && (m.Relieved || m.Fault == health.SlowDisk)) || ", ""},
-		}},
-	{"stopping-leader-gives-way", "the election comes only after the leader has gone",
-		story("TestAStoppingLeaderGivesWayBeforeItsShardsMove"), []Edit{
-			{"protocol/epochstore/lead.go", " || m.Said.Leaving", ""},
+			{"protocol/epochstore/lead.go", "m.Reachable && (m.Relieved || m.Fault == health.SlowDisk)", "false"},
 		}},
 	{"limping-voter-replaced", "every close would wait for a limping voter if a second one failed",
 		story("TestALimpingNodeLosesOnlyWhatItMust/slow_disk"), []Edit{

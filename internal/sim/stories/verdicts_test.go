@@ -105,15 +105,6 @@ func TestAStandInDoesNotWaitForALimpingSource(t *testing.T) {
 	s.expect(len(*asked) == 0, "the slow node was asked %d times for what others had", len(*asked))
 }
 
-func TestAStoppingLeaderGivesWayBeforeItsShardsMove(t *testing.T) {
-	s := begin(t, five)
-	leader := s.Leader()
-	leader.Terminate()
-	s.until(func() bool { next := s.Leader(); return next != nil && next != leader })
-	writes, _ := s.roles(leader)
-	s.expect(writes > 0, "the election waited for the leader to go")
-}
-
 func TestFollowersNeedFetchNothingAtAHandover(t *testing.T) {
 	s := beginApart(t, sim.Config{})
 	writer, a, b := s.cast()
