@@ -24,6 +24,10 @@ var healthHeuristics = []Heuristic{
 		story("TestFalseAlarmsLengthenThatNodesTimeoutOnly"), []Edit{
 			{"protocol/detector/detector.go", "allowed = max(allowed, s.patience.WithRoom())", ""},
 		}},
+	{"second-stall", "one harmless stall slows that node's real failover for minutes",
+		story("TestFalseAlarmsLengthenThatNodesTimeoutOnly"), []Edit{
+			{"protocol/health/timeout.go", "if !p.recurs {", "if false {"},
+		}},
 	{"patience-fades", "one stall slows that node's failover for good",
 		story("TestAStallIsForgottenInTime"), []Edit{
 			{"protocol/detector/detector.go", "s.patience.Fade(step)", ""},
@@ -106,6 +110,10 @@ var healthHeuristics = []Heuristic{
 		story("TestOneHiccupOfADiskCostsNoVote"), []Edit{
 			{"protocol/health/load.go", "min(took, 2*l.syncing+timing.SlowDiskMargin)", "took"},
 		}},
+	{"stuck-syncs-count", "a disk whose syncs take seconds passes for fast once it is idle, and gets shards again and again",
+		story("TestADiskWhoseSyncsTakeSecondsStaysOutOfEveryShard"), []Edit{
+			{"protocol/detector/detector.go", "if d.own.Health.Stuck {", "if false {"},
+		}},
 	{"overlapping-syncs", "one hiccup of a busy disk counts as many slow syncs, and costs its node the lead",
 		story("TestOneHiccupOfADiskCostsNoVote"), []Edit{
 			{"protocol/detector/detector.go", "if began >= d.syncedAt {", "if true {"},
@@ -172,6 +180,10 @@ var healthHeuristics = []Heuristic{
 		story("TestABusyClusterGivesNoWorkToANodeThatIsBackForAMoment"), []Edit{
 			{"protocol/placement/backoff.go", "max(s.Backoff.doubled(timing.ShortestProbation)-m.WellFor, 0)", "0"},
 		}},
+	{"needed-slow-node-waits-least", "a shard that slows its writer takes longer to come to rest",
+		story("TestAShardThatSlowsItsWriterComesToRest/three_nodes"), []Edit{
+			{"protocol/placement/backoff.go", "case s.Backoff.slowed:", "case false:"},
+		}},
 	{"busy-hands-back", "a busy cluster waits for clients to connect to a node that they never left",
 		story("TestABusyClusterSoonGivesWorkBack"), []Edit{
 			{"protocol/placement/review.go", "!c.Busy() || ", "true || "},
@@ -181,6 +193,10 @@ var healthHeuristics = []Heuristic{
 	{"probation-doubles", "a flapping node gets its shards back every time",
 		story("TestAFlappingNodeSoonGetsNoMoreWork/five_nodes"), []Edit{
 			{"protocol/placement/backoff.go", " << max(b.strikes-1, 0)", ""},
+		}},
+	{"planned-stops-count-half", "a few restarts keep a node without its shards for half a minute",
+		story("TestANodeThatIsRestartedAFewTimesSoonHasItsShardsBack"), []Edit{
+			{"protocol/placement/backoff.go", "planned && !b.excused", "planned && false"},
 		}},
 	{"forgiveness", "rare faults add up to the longest probation",
 		story("TestRareFaultsDoNotAddUpToALongProbation"), []Edit{
