@@ -254,3 +254,14 @@ Counts are of story seeds 1 to 200. None of the failures broke a promise. The tw
 | `TestAStandInDoesNotWaitForALimpingSource` failed on 8 | The mean time of syncs is damped, so with four syncs a second the verdict took 4.3 s in one seed and 5.4 s in another. The stand-in chose its source after 5.2 s. | It waits for the verdict before the crash, and passes on all. With its heuristic off it fails on 20 of 20. |
 | `TestAWriterCannotReviveAnEpochThatTheMapHasForgotten` fails on 5 | Both of the sleeper's followers had been restarted. It wakes to their closed links, and seals its epoch before anyone tells it to, so the story misses its branch. | None. Without the check of that branch, it passes on all. |
 | `TestOneLateNodeMakesTheClusterPatientForAWhile` fails on none | The failover that was near its limit of 130 ms now takes 61 to 71 ms. | None. |
+
+## Stories that went with their heuristics
+
+Each asserted only what [a deleted heuristic](reacting.md#which-heuristics-save-a-client-anything) did. No other story changed. The deletions have not had an independent review yet.
+
+- `TestAStandInIsNotChosenFromTheSlowDisks`
+- `TestASlowNodeOfALargeClusterIsSoonRelieved`
+- `TestAStoppingLeaderGivesWayBeforeItsShardsMove`
+- `TestStandInsAreChosenAmongPartners`
+- `TestADiskThatIsSlowForAMomentKeepsTheLead`
+- `TestAStallThatIsWaitedForIsNotSlowness`

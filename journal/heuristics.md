@@ -72,7 +72,7 @@ Times are simulated. Ranges are over 8 seeds.
 A second review found that twelve entries here named a table test of their own arithmetic, and that four heuristics had no entry. So when the health rule was rebuilt, we made the test stricter: a heuristic stays only if some figure of a whole cluster is worse without it.
 We hoped that this would take the list from 41 entries to 25. **It took it to 68.** Seven entries went with the old rule. But reading the new code for unlisted heuristics found many more, and for all but one we could write a short story that is worse without it.
 
-That one, the balancer's wait until half a window was measured, is deleted. A story that is written for a heuristic shows that it can help, and not how often it does.
+That one, the balancer's wait until half a window was measured, is deleted. A story that is written for a heuristic shows that it can help, and not how often it does. [A later pass](reacting.md#which-heuristics-save-a-client-anything) measured clients' waits in these stories. Of those below, tell-far-nodes, slow-stand-in-last and partners-first are gone since.
 
 These are the figures of the entries that were new or had only a table test. `internal/sim/mutants/heuristics_health.go` names each story. Ranges are over two to four seeds, and the busy stories have one.
 

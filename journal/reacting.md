@@ -21,7 +21,7 @@ We first made the harm [visible in the simulator](sweep.md). There the rule runs
 | Room and a budget | A slow node is relieved only if the others could carry its work, and only one in ten. |
 | Writers, not copies | A silent follower keeps its place for 1.5 s, or 20 s without room. Zones come before any matter of health. |
 | Damping by shard | A shard's probation doubles each time that it has to leave again, whatever drove it out. |
-| A false alarm teaches | A node that stalls and comes back gets a longer timeout, of at most 360 ms. |
+| A false alarm teaches | A node that stalls and comes back gets a longer timeout, of at most 360 ms, or 480 ms without room. |
 
 [Old epochs](old-epochs.md) and [status](what-status-counts.md) have entries of their own.
 
@@ -129,14 +129,59 @@ One series, at 1d7cef4, ran on a host that withheld over a quarter of the CPU, w
 
 ## In the simulator
 
-`make sim-noisy` meets every target: no time short of a replica or a zone, a map of 2.2 MB, a worst crash of 348 ms, and every shard serving after the loss of a zone.
+`make sim-noisy` meets every target: no time short of a replica or a zone, a map of 1.5 MB, a worst crash of 364 ms, and every shard serving after the loss of a zone.
 
-`make sweep` **fails 7 of its 39 cells.** Every cell without stalls passes. Six that fail are both busy and noisy. We think that a node's first stall is a false alarm there, whose failover costs more than the stall did. The seventh has stalls beside a slow disk.
-The worst have a longest wait of 976 ms against the control's 476, and a p99 of 176 ms against 36. Neither the eager rule nor a longer timeout cured that.
+`make sweep` **fails 2 of its 39 cells.** Both are half loaded and have stalls. We think that a false alarm costs more there than the stall did, but haven't traced these two.
+
+| cell | p99 | the control's | longest wait | the control's |
+| --- | --- | --- | --- | --- |
+| 5n-3z-load50-stall10s-nofault | **246 ms** | 188 ms | **676 ms** | 457 ms |
+| 3n-0z-load50-stall60s-slowdisk | 82 ms | 69 ms | **540 ms** | 399 ms |
+
+A cell has three seeds, and a small change can move one across its limit. We tuned on these same seeds, and haven't tried others.
+
+### From seven failing cells to two
+
+The sweep had failed 7 cells, with a longest wait of 994 ms against the control's 539. Four changes took that to 3. We then switched each off again, in the 21 cells with stalls, where all four together fail 3 and make 5,290 epochs.
+
+| change | without it | |
+| --- | --- | --- |
+| Without room, a stall of over 120 ms teaches a timeout of 480 ms, which outlasts every stall. | 4 fail. Nine nodes at 70% wait 730 ms, not 453. | Kept. |
+| One busy node is enough to leave no room, and to end its own shards' probation. | 3 fail. Those nine nodes have a p99 of 64 ms, not 39. One cell that was short of replicas passes. | Kept. |
+| One late node at most doubles the timeout. It could quadruple it. | 4 fail, and the wait of 994 ms is back. There are 15% fewer epochs. | Kept. |
+| A stall that the timeout waits for doesn't count as slowness. | 2 fail, with 7% more epochs. The first cell above has a p99 of 246 ms, not 199. | Taken out. It is a close call, but in its own story clients waited 375 ms with it, and 313 to 318 without. |
+
+### Which heuristics save a client anything
+
+Many stories count only epochs or messages. So we played 22 of them again beside a client that appended every 7 ms, with the heuristic and without, on three seeds. Where that showed nothing for a heuristic that we might delete, we tried a harder case.
+
+| deleted | with it | without |
+| --- | --- | --- |
+| A stand-in avoids a slow disk. One rule now keeps a second slow replica out of a shard, whether it is there already or not. | longest waits of 392, 508 and 561 ms | the same |
+| Far nodes hear of a slow one at once, and not within a second. | a mean wait of 2.1 to 2.2 ms | 2.0 to 2.6 ms |
+| A stopping leader gives way at once. | longest waits of 7 to 24 ms, on six seeds | 7 to 19 ms |
+
+Two more had gone before that, with no such measurement: a stand-in's preference for a node that is a partner already, and the 2 s for which a leader with a slow disk kept the lead. Neither's story had measured a wait.
+
+We expected to delete these too, and were wrong:
+
+| kept | figure | with it | without |
+| --- | --- | --- | --- |
+| worst-jitter | p99 of a busy cluster with a stuck disk | 1.3 s | 2.1 s |
+| starting-jitter | the same | 1.3 s | 2.8 s |
+| abandoned-election | longest wait when two voters' disks fill together, on six seeds | 25 ms | 2.7 s |
+| limping-source-last | time to repair a wiped node beside a stuck disk | 0.5 s | 27 s |
+| seals-behind-records | longest wait at a handover, on slow disks | 126 to 178 ms | 260 to 356 ms |
+| any-envelope-is-life | epochs under general packet loss | 0 to 16 | 35 to 77 |
+
+The sweep alone would have deleted the first two: without both, 2 of the 21 cells failed, with 16% more epochs. But then healthy nodes suspected each other in `TestABusyClusterDoesNotWaitLongerForAStuckFollower`, and it failed.
+That story begins seconds after its nodes start, so a cluster that has run for longer may fare like the one without starting-jitter.
 
 ## Still open
 
-- Health has 68 listed heuristics, where we aimed for 25. Each has a story that is worse without it, but a story written for a heuristic shows only that it can help.
+- Health has **70 listed heuristics,** where we aimed for 25. Four of them were in the code before, and had no entry. The shorter of the two means of a node's use still has none, since no story needs it.
+  About a dozen saved no waiting in their stories, and stay because they save epochs or elections, or keep status steady. A story written for a heuristic shows only that it can help.
+- The last changes to the rule were measured only in the simulator. The figures from real processes above are older.
 - A flapping node that is alone in its zone soon writes nothing, but becomes a follower again each time that it is back, since the shards would otherwise lack a zone.
 - A node with 5% packet loss is not named, and raised the p99 to 125 ms.
 - Seed 503850706558 of `make sim`, at 1d7cef4, loses a live lease with a TTL of 1 s, on 12 nodes with a suspicion of 150 ms. That is [the documented limit](../docs/guarantees.md#when-a-writer-is-in-doubt) on noticing a minority, which the checker doesn't excuse.
