@@ -265,3 +265,5 @@ Each asserted only what [a deleted heuristic](reacting.md#which-heuristics-save-
 - `TestStandInsAreChosenAmongPartners`
 - `TestADiskThatIsSlowForAMomentKeepsTheLead`
 - `TestAStallThatIsWaitedForIsNotSlowness`
+
+`TestABusyClusterGivesNoWorkToANodeThatIsBackForAMoment` had **stopped noticing** when shortest-probation was switched off, by 2fca59d. We didn't trace why, and left it as it is. That heuristic's entry now names `TestAFlappingNodeComesToRestBesideAnotherFault`, which ends 6 epochs without it and none with it.

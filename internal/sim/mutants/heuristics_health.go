@@ -176,8 +176,8 @@ var healthHeuristics = []Heuristic{
 		story("TestOneSwampedNodeSoonGivesWorkBack"), []Edit{
 			{"protocol/health/view.go", "v.Member(v.Self).Said.Busy || ", ""},
 		}},
-	{"shortest-probation", "a busy cluster gives work to a node that is back only for a moment",
-		story("TestABusyClusterGivesNoWorkToANodeThatIsBackForAMoment"), []Edit{
+	{"shortest-probation", "a flapping node gets its shards back every time, while the cluster needs it",
+		story("TestAFlappingNodeComesToRestBesideAnotherFault"), []Edit{
 			{"protocol/placement/backoff.go", "max(s.Backoff.doubled(timing.ShortestProbation)-m.WellFor, 0)", "0"},
 		}},
 	{"needed-slow-node-waits-least", "a shard that slows its writer takes longer to come to rest",
