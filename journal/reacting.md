@@ -129,7 +129,8 @@ One series, at 1d7cef4, ran on a host that withheld over a quarter of the CPU, w
 
 ## In the simulator
 
-`make sim-noisy` meets every target: no time short of a replica or a zone, a map of 1.5 MB, a worst crash of 364 ms, and every shard serving after the loss of a zone.
+`make sim-noisy` meets every target: no time short of a replica or a zone, a map of 1.5 MB, a worst crash of 445 ms, and every shard serving after the loss of a zone. It makes 494 to 763 epochs.
+That crash is close to the limit of 450 ms. It is on nine nodes without zones, where the worst was 364 ms before the last deletions below. The other clusters' worst is 350 ms. We haven't traced it.
 
 `make sweep` **fails 2 of its 39 cells.** Both are half loaded and have stalls. We think that a false alarm costs more there than the stall did, but haven't traced these two.
 
