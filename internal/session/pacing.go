@@ -22,6 +22,8 @@ const (
 // A nodePace is how fast a node is sent writes. It outlasts the node's links.
 type nodePace struct {
 	limit int // on writes in flight
+	// credit is what slow answers have earned towards the next step of the limit.
+	credit int
 	// refused counts refusals less acknowledgements, and sets the length of the pause.
 	// So the pause grows until at least half of what is sent is taken.
 	refused int
@@ -41,9 +43,13 @@ func (l *link) halveLimit() { l.node.limit = max(min(l.node.limit, l.writes)/2, 
 
 // slowDown halves the limit if the link's probe is being held up.
 func (l *link) slowDown(now time.Duration) {
-	if l.probe.link != nil && now-l.probe.sent >= slowAnswer {
+	if l.probeHeldUp(now) {
 		l.halveLimit()
 	}
+}
+
+func (l *link) probeHeldUp(now time.Duration) bool {
+	return l.probe.link != nil && now-l.probe.sent >= slowAnswer
 }
 
 // forgetOutage lifts the limit of a node that is heard again and writes no shard.
@@ -74,6 +80,19 @@ func (l *link) onStored(w *write) {
 	// A quarter more, so that a long pause ends soon after the overload does.
 	l.node.refused = max(l.node.refused-1-l.node.refused/4, 0)
 	l.speedUp(&w.attempt)
+	if l.silentSince-w.sent >= slowAnswer && !l.probeHeldUp(l.silentSince) {
+		l.node.creepUp()
+	}
+}
+
+// creepUp raises the limit for a slow answer, by about minLimit in a round trip. Other
+// clients can keep a node slow for a whole overload. If only prompt answers counted, one
+// whose limit had been halved would stay there, while the others took its share.
+func (n *node) creepUp() {
+	n.credit += minLimit
+	if n.credit >= n.limit {
+		n.credit, n.limit = min(n.credit-n.limit, minLimit), min(n.limit+1, maxLimit)
+	}
 }
 
 // speedUp raises the limit for a prompt answer. When writes are prompt, that doubles

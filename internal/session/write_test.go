@@ -229,9 +229,26 @@ func TestPacedWritesGoInTheOrderOfTheCalls(t *testing.T) {
 	for _, name := range names {
 		r := s.take("a")
 		equal(t, "the next write's stream", r.Write.Name, name)
-		s.pass(slowAnswer) // So that the limit isn't raised.
-		s.node("a").limit = 1
+		s.node("a").limit = 0 // The answer raises it to 1.
 		s.say(r, api.Code_OK)
+	}
+}
+
+// Other clients keep the node's answers slow, though never so slow that a ping is held up.
+func TestAPacedClientRegainsItsShareOfANodeThatStaysSlow(t *testing.T) {
+	const limit = 40
+	s := newStory(t)
+	s.node("a").limit = limit
+	for range 1000 {
+		s.append(time.Minute)
+	}
+	sent := s.takeN("a", limit)
+	s.pass(slowAnswer)
+	for _, r := range sent {
+		s.say(r, api.Code_OK)
+	}
+	if next := len(s.takeAll("a")); next <= limit || next > limit+minLimit {
+		t.Errorf("%d writes went in the round trip after %d, want up to %d more", next, limit, minLimit)
 	}
 }
 
