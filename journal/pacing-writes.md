@@ -80,3 +80,33 @@ The busiest shard got no more room than any other, so it bore the whole backlog.
 
 An independent review then showed that with the oldest first, one caller who floods a shard through a gateway holds up every other caller's writes. So one write in eight is now from a shard drawn at random.
 It also replaced a search of the whole line, which took 114 µs a write with 8,192 shards, by a heap.
+
+## Clients that stayed at the floor
+
+`limits/overload.json`, with five nodes on two cores, looked like a regression. Run in turn on a quiet machine, its longest wait was 3.95, 6.69 and 4.48 s, against 23.9 s (a collapse, with 766 epoch changes), 1.71 and 1.13 s at bbc4ec4.
+On a loaded machine one run gave 18.9 s. We suspected the line, the window after BUSY, the node's inbox, and a change in how shards are spread.
+
+A temporary trace printed each link's limit, round trip and oldest write about once a second. It showed none of those: the backlog built up with no BUSY at all, the oldest write was in flight, and every node wrote 51 or 52 shards, at bbc4ec4 too.
+The clients of one node were treated unequally. In one run, late in the burst, half of them had a limit above 300 and a backlog younger than 0.6 s, while the worst had a limit of 4 and a backlog of 16.5 s.
+
+Only an answer within 250 ms raised the limit, and only a held-up ping lowered it. A ping is sent once the link lags by 500 ms. The clients that had not been caught kept the round trip between the two, so nobody's limit moved, and those that had been caught stayed near the floor.
+bbc4ec4 has the same rule, and its trace has the same spread. Why it did better in two of the quiet runs is **not explained**.
+
+Now a slow answer raises the limit too, by about 4 in a round trip, unless a ping is held up. That is TCP's additive increase, which with halving draws the clients' shares together.
+
+The runs are in the order made. All were on a shared machine, with load averages of up to 60, and the bench's generator lagged by up to 7.6 s. Every append was acknowledged, and no lease was lost.
+"Oldest" is the greatest age of a client's backlog for the worst node, for the median client and the worst. It comes from the trace.
+
+| rule | longest wait | oldest, median and worst | acked/s in the large burst | renewal p99 in it |
+| --- | --- | --- | --- | --- |
+| before | 29.3 s | 16.3, 29.1 s | 81,000 | 1.2 s |
+| before | 22.8 s | 3.5, 22.7 s | 104,000 | not noted |
+| 4 more in a round trip, even while a ping is held up | 22.7 s | 11.6, 15.5 s | 67,000 | 1.6 s |
+| bbc4ec4 | 21.2 s | 8.7, 18.4 s | 88,000 | 1.4 s |
+| 1 more for each slow answer | 16.4 s | 6.8, 15.6 s | 100,000 | 1.3 s |
+| half scale on one core: before | 14.1 s | 5.2, 12.7 s | 52,000 | 1.9 s |
+| the same: 4 more, even while a ping is held up | 23.1 s | 13.6, 23.1 s | 39,000 | 2.5 s |
+| the same: 1 more for each slow answer | 17.3 s | 9.5, 16.8 s | 53,000 | 2.8 s |
+
+One more for each answer was rejected because it flooded the nodes: 343,000 BUSY answers at full scale, against about 5,000.
+With 4 more, the worst client was 1.3 and 1.7 times as far behind as the median one, where it had been 1.8 to 6.6 times. But **these runs don't show a shorter wait**. They also carried less, and we can't tell the rule's part in that from the machine's.
