@@ -100,7 +100,7 @@ The runs are in the order made. All were on a shared machine, with load averages
 | rule | longest wait | oldest, median and worst | acked/s in the large burst | renewal p99 in it |
 | --- | --- | --- | --- | --- |
 | before | 29.3 s | 16.3, 29.1 s | 81,000 | 1.2 s |
-| before | 22.8 s | 3.5, 22.7 s | 104,000 | not noted |
+| before | 22.8 s | 3.5, 22.7 s | 104,000 | 0.9 s |
 | 4 more in a round trip, even while a ping is held up | 22.7 s | 11.6, 15.5 s | 67,000 | 1.6 s |
 | bbc4ec4 | 21.2 s | 8.7, 18.4 s | 88,000 | 1.4 s |
 | 1 more for each slow answer | 16.4 s | 6.8, 15.6 s | 100,000 | 1.3 s |
@@ -110,3 +110,14 @@ The runs are in the order made. All were on a shared machine, with load averages
 
 One more for each answer was rejected because it flooded the nodes: 343,000 BUSY answers at full scale, against about 5,000.
 With 4 more, the worst client was 1.3 and 1.7 times as far behind as the median one, where it had been 1.8 to 6.6 times. But **these runs don't show a shorter wait**. They also carried less, and we can't tell the rule's part in that from the machine's.
+
+Three more runs followed, without the trace. The machine grew quieter for the last, which is the only run of the rule as it was kept.
+
+| rule | load average | longest wait | acked/s in the large burst | renewal p99 in it |
+| --- | --- | --- | --- | --- |
+| 4 more, even while a ping is held up | 24 | 8.0 s | 126,000 | 1.4 s |
+| before | 24 | 19.1 s | 91,000 | 1.1 s |
+| as kept | 17 | 4.5 s | 138,000 | 0.8 s |
+
+The last made 7 epoch changes in the small burst and none in the large one. Its 4.5 s is within what the old rule gave on a quiet machine, so a comparison there is still owed.
+`TestAPacedClientRegainsItsShareOfANodeThatStaysSlow` checks the rule. A model of 40 clients at one node was also tried, but it never finished, and was dropped.
