@@ -2,6 +2,7 @@ package stories
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,12 +12,17 @@ import (
 // closeEpochs closes n epochs of shard 0 with an event after each, and returns the events.
 func (s *story) closeEpochs(n int) (events []string) {
 	for range n {
-		epoch := s.Epoch(0)
-		s.Seal(0)
-		s.untilClosed(epoch)
+		s.closeEpoch()
 		events = append(events, s.saveMany(1)...)
 	}
 	return events
+}
+
+func (s *story) closeEpoch() {
+	s.t.Helper()
+	epoch := s.Epoch(0)
+	s.Seal(0)
+	s.untilClosed(epoch)
 }
 
 // untilEpochsForgotten waits until the map has only the newest few epochs of shard 0.
@@ -127,6 +133,69 @@ func TestADamagedCheckpointOfForgottenEpochsIsSoonReplaced(t *testing.T) {
 	damaged.Disk.Scrub()
 	s.Run(2 * time.Second)
 	s.expect(damaged.Disk.IntactCheckpoint(0) >= s.Map().Shards[0].Start(), "%v still has no checkpoint", damaged)
+}
+
+// The next epoch gave the stranded record's offset to a newer one, and only the epoch index says so.
+func TestRecordsPastAForgottenEndCostNoNewerHistory(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 2, MaxBytes: 10_000})
+	quiet, busy := s.NameIn(0), s.NameIn(1)
+	writer, epoch := s.Writer(0), s.Epoch(0)
+	s.client.Append(quiet, "old").Must()
+	s.Isolate(writer)
+	stranded := write(1, "stranded")
+	stranded.Write.Name = quiet
+	s.Dial(writer).Send(stranded)
+	s.untilClosed(epoch)
+	s.Heal()
+	s.Settle()
+	s.expect(s.tail(writer, epoch) == 2, "the writer has no record past the end")
+
+	s.appendLarge(busy, 12)
+	var newer []string
+	for range 8 {
+		newer = append(newer, s.client.Unique())
+		s.client.Append(quiet, newer[len(newer)-1]).Must()
+		s.closeEpoch()
+	}
+	s.untilEpochsForgotten()
+	s.appendLarge(busy, 12)
+	s.Run(40 * time.Second)
+	s.expectList(s.client.Read(quiet), newer...)
+	s.expect(s.tail(writer, epoch) == 0, "the record past the end still takes room")
+}
+
+// appendLarge appends n events of about 500 bytes, and lets the limit on retained bytes act on them.
+func (s *story) appendLarge(stream string, n int) {
+	s.t.Helper()
+	for range n {
+		s.client.Append(stream, s.client.Unique()+strings.Repeat(".", 480)).Must()
+	}
+	s.Run(3 * time.Second)
+}
+
+// It is no home and makes no checkpoints, so it must get the epoch index from a peer.
+func TestAFormerStandInTrimsRecordsOfForgottenEpochs(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4})
+	standIn := s.Others(s.Replicas(0)...)[0]
+	_, _, absent := s.cast()
+	absent.Crash()
+	s.until(func() bool { return slices.Contains(s.Replicas(0), standIn) })
+	s.appendLarge(orders, 12)
+	absent.Start()
+	s.until(func() bool { return !slices.Contains(s.Replicas(0), standIn) })
+	events := s.closeEpochs(8)
+	s.untilEpochsForgotten()
+	s.expect(standIn.Disk.IntactCheckpoint(0) < s.Map().Shards[0].Start(), "the stand-in's own checkpoint will do")
+
+	const limit = 2000
+	s.expect(standIn.Status().DiskBytes > limit, "the stand-in has too little to trim")
+	s.WaivePromises()
+	standIn.Volume.MaxBytes = limit
+	standIn.Restart()
+	s.Run(5 * time.Second)
+	s.expect(standIn.Status().DiskBytes <= limit, "%v keeps %d bytes", standIn, standIn.Status().DiskBytes)
+	kept := s.client.Read(orders)
+	s.expect(len(kept) > len(events), "only %d events are left", len(kept))
 }
 
 func TestARetryLearnsTheWriterOfAForgottenEpoch(t *testing.T) {
