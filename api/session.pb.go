@@ -2367,7 +2367,8 @@ type ShardStatus struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Homes []string               `protobuf:"bytes,2,rep,name=homes,proto3" json:"homes,omitempty"`
 	// The newest 128 of the retained epochs, oldest first. The last is open. All but the
-	// last four name only their writer.
+	// last four name only their writer. A node that is neither a replica nor a home
+	// may list only the few that are still in the map.
 	Segments []*SegmentStatus `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty"`
 	Horizon  uint64           `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// How far this node has applied the shard, if it is a replica.
