@@ -246,14 +246,16 @@ An independent review broke what each of these guards. Counts are of story seeds
 
 ## Stories that failed on other seeds
 
-Counts are of story seeds 1 to 200. None of the failures broke a promise. The two changes have not had an independent review yet.
+Counts are of story seeds 1 to 200. None of the failures broke a promise.
 
 | story | cause | change |
 | --- | --- | --- |
 | `TestCheckpointsOfManyShardsAreSentAFewAtATime` failed on 7 | It counted an envelope's answers as checkpoints. In the seed that we traced, one of the two was a page of records. | It counts checkpoints, and passes on all. Without the pace it fails on 20 of 20, as it did before. |
-| `TestAStandInDoesNotWaitForALimpingSource` failed on 8 | The mean time of syncs is damped, so with four syncs a second the verdict took 4.3 s in one seed and 5.4 s in another. The stand-in chose its source after 5.2 s. | It waits for the verdict before the crash, and passes on all. With its heuristic off it fails on 20 of 20. |
+| `TestAStandInDoesNotWaitForALimpingSource` failed on 8 | The mean time of syncs is damped, so with four syncs a second the verdict took 4.3 s in one seed and 5.4 s in another. The stand-in chose its source after 5.2 s. | None. We made it wait for the verdict, but an independent review found that this raised its limit from about 5.2 s to 33 s, so the story is as it was. |
 | `TestAWriterCannotReviveAnEpochThatTheMapHasForgotten` fails on 5 | Both of the sleeper's followers had been restarted. It wakes to their closed links, and seals its epoch before anyone tells it to, so the story misses its branch. | None. Without the check of that branch, it passes on all. |
 | `TestOneLateNodeMakesTheClusterPatientForAWhile` fails on none | The failover that was near its limit of 130 ms now takes 61 to 71 ms. | None. |
+
+The same review found the change to `TestCheckpointsOfManyShardsAreSentAFewAtATime` as strict as before.
 
 ## Stories that went with their heuristics
 

@@ -87,6 +87,15 @@ Every append in the rule's runs of the first and last two rows was acknowledged,
 **At full load we miss the aim of 1 s, and the median is no better than the control's.** These machines were slower than the first ones: 82 to 87% busy, with 5 to 10% of their CPU withheld, and a calm p99 of about 200 ms.
 Four of them can't carry the load, so a backlog grows until the fifth is back. In the logs that we read, no healthy node was relieved. The bottleneck is the CPU that an append costs.
 
+At 2fca59d, on another set of such machines, they were 72 to 86% busy, and the calm p99 was 157 to 347 ms. The control was the same build with `--suspicion 1s`. All ten runs were checked: every append was acknowledged, no promise broke and no live lease was lost.
+
+| | longest wait in each run | median |
+| --- | --- | --- |
+| the rule | 1.17, **3.73,** 0.81, 0.77, 0.57 s | 0.81 s |
+| the control, in turn | 4.86, 1.70, 1.81, 2.66, 1.87 s | 1.87 s |
+
+That meets the aim, but with little to spare, and the machines differ from one day to the next. A node's process used only 1.2 to 1.5 of its four cores. Most of the rest went to the machines' own handling of packets.
+
 ## An hour without faults
 
 `workloads/soak.json` ran once on five virtual machines, at scale 0.5 as before, with the rule as it was before its last few fixes. It made **2 epoch changes,** where the old rule had made 866. All 54,007,463 appends were acknowledged, and P1 to P5 held.
@@ -150,7 +159,7 @@ The sweep had failed 7 cells, with a longest wait of 994 ms against the control'
 | Without room, a stall of over 120 ms teaches a timeout of 480 ms, which outlasts every stall. | 4 fail. Nine nodes at 70% wait 730 ms, not 453. | Kept. |
 | One busy node is enough to leave no room, and to end its own shards' probation. | 3 fail. Those nine nodes have a p99 of 64 ms, not 39. One cell that was short of replicas passes. | Kept. |
 | One late node at most doubles the timeout. It could quadruple it. | 4 fail, and the wait of 994 ms is back. There are 15% fewer epochs. | Kept. |
-| A stall that the timeout waits for doesn't count as slowness. | 2 fail, with 7% more epochs. The first cell above has a p99 of 246 ms, not 199. | Taken out. It is a close call, but in its own story clients waited 375 ms with it, and 313 to 318 without. |
+| A stall that the timeout waits for doesn't count as slowness. | 2 fail, with 7% more epochs. The first cell above has a p99 of 246 ms, not 199. | Taken out. In its own story clients waited 375 ms with it, and 313 to 318 without. An independent review also found that with it, a node that was frozen for half of the time kept its shards for good. |
 
 ### Which heuristics save a client anything
 

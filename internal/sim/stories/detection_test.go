@@ -112,3 +112,12 @@ func TestAStallIsForgottenInTime(t *testing.T) {
 	s.expect(s.Writer(0) == noisy, "the shard did not return")
 	atMost(s, "failover", s.failoverTakes(), 240*time.Millisecond)
 }
+
+// The timeout learns to wait for each of its stalls, so only its slowness can move its shards.
+func TestANodeThatStallsForHalfOfTheTimeLosesItsShards(t *testing.T) {
+	s := begin(t, five)
+	noisy := s.Writer(0)
+	s.throttle(noisy, 300*time.Millisecond, 600*time.Millisecond)
+	s.Run(10 * time.Second)
+	s.expectNoWritersFor(30*time.Second, noisy)
+}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -95,10 +94,6 @@ func TestAStandInDoesNotWaitForALimpingSource(t *testing.T) {
 	writer, follower, _ := s.cast()
 	writer.SlowDisk(500 * time.Millisecond)
 	s.Run(3 * time.Second)
-	// The verdict takes a number of syncs, and the stand-in has no reason to avoid the node before it.
-	s.until(func() bool {
-		return slices.ContainsFunc(follower.Status().Members, func(m *api.MemberStatus) bool { return m.Address == writer.Addr && m.Fault != "" })
-	})
 	asked := s.overhear(all(to(writer), fetches))
 	follower.Crash()
 	s.Run(timing.ReplaceAfter + 3*time.Second)
