@@ -13,7 +13,7 @@ import (
 )
 
 // Version is the version of the session protocol.
-const Version = 1
+const Version = 2
 
 // Limits on what a client may send.
 const (
@@ -96,12 +96,6 @@ const (
 	MaxRequestBytes  = 2 * MaxBatchBytes
 	MaxResponseBytes = 1 << 30
 )
-
-// RelayPreamble opens a connection that a node passes on to another member, for
-// a client that can't reach that member itself. The member's address follows
-// it, then a space and the client's token if it has one, and a newline. From then
-// on the node only copies bytes, both ways.
-const RelayPreamble = "TLRELAY "
 
 // ResumeTrailer is the gRPC trailer with the cursor from which to go on after a gap.
 const ResumeTrailer = "tideline-resume"

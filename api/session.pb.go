@@ -1,7 +1,8 @@
 // The session protocol: what the Go client and a node say to each other.
 //
 // Every request is about one shard and goes to that shard's writer, which the
-// client finds in the routes that nodes push to it. Programs that would rather
+// client finds in the routes that nodes push to it. Any other node will forward
+// it there: see Request.to. Programs that would rather
 // not follow routes use the service in tideline.proto, which any node serves.
 //
 // A session is one TCP connection. The client writes SessionPreamble and then
@@ -52,6 +53,9 @@ const (
 	// This attempt was numbered, and then its epoch ended, or it repeats a registration
 	// whose renewal could not be confirmed. Send it again.
 	Code_INTERRUPTED Code = 4
+	// The node can't forward to the member, or lost touch with it meanwhile. This attempt
+	// may have taken effect, or may yet. Send it again, by another way if there is one.
+	Code_UNREACHABLE Code = 14
 	// This attempt did nothing, and the shard can't tell whether an earlier one
 	// did. If none can have, send it again with known = next. Otherwise the
 	// outcome is unknown.
@@ -92,6 +96,7 @@ var (
 		2:  "RETRY",
 		3:  "BUSY",
 		4:  "INTERRUPTED",
+		14: "UNREACHABLE",
 		5:  "FORGOTTEN",
 		6:  "CONFLICT",
 		7:  "NO_LEASE",
@@ -111,6 +116,7 @@ var (
 		"RETRY":       2,
 		"BUSY":        3,
 		"INTERRUPTED": 4,
+		"UNREACHABLE": 14,
 		"FORGOTTEN":   5,
 		"CONFLICT":    6,
 		"NO_LEASE":    7,
@@ -352,6 +358,10 @@ type Request struct {
 	// of changes from enough other nodes: it then gets routes only with a ping's
 	// answer, or when it asks the wrong node.
 	RoutesVersion uint64 `protobuf:"varint,21,opt,name=routes_version,json=routesVersion,proto3" json:"routes_version,omitempty"`
+	// The address of the member that this request is for, if the session is with another.
+	// The node forwards it with the session's token, and passes the answers on. The credit
+	// and cancel of such a subscription name the same member. Not for hello or tokens.
+	To            string `protobuf:"bytes,22,opt,name=to,proto3" json:"to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +499,13 @@ func (x *Request) GetRoutesVersion() uint64 {
 		return x.RoutesVersion
 	}
 	return 0
+}
+
+func (x *Request) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
 }
 
 // Hello opens a session. The answer carries all the routes, or RETRY from a
@@ -2624,7 +2641,7 @@ var File_api_session_proto protoreflect.FileDescriptor
 
 const file_api_session_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/session.proto\x12\vtideline.v1\"\x8f\x04\n" +
+	"\x11api/session.proto\x12\vtideline.v1\"\x9f\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2641,7 +2658,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04ping\x18\f \x01(\bR\x04ping\x12(\n" +
 	"\x05admin\x18\r \x01(\v2\x12.tideline.v1.AdminR\x05admin\x12+\n" +
 	"\x06tokens\x18\x14 \x01(\v2\x13.tideline.v1.TokensR\x06tokens\x12%\n" +
-	"\x0eroutes_version\x18\x15 \x01(\x04R\rroutesVersion\"Q\n" +
+	"\x0eroutes_version\x18\x15 \x01(\x04R\rroutesVersion\x12\x0e\n" +
+	"\x02to\x18\x16 \x01(\tR\x02to\"Q\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
@@ -2865,13 +2883,14 @@ const file_api_session_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x1f\n" +
 	"\vepoch_store\x18\x04 \x01(\bR\n" +
 	"epochStore\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\xe1\x01\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\xf2\x01\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\t\n" +
 	"\x05MOVED\x10\x01\x12\t\n" +
 	"\x05RETRY\x10\x02\x12\b\n" +
 	"\x04BUSY\x10\x03\x12\x0f\n" +
-	"\vINTERRUPTED\x10\x04\x12\r\n" +
+	"\vINTERRUPTED\x10\x04\x12\x0f\n" +
+	"\vUNREACHABLE\x10\x0e\x12\r\n" +
 	"\tFORGOTTEN\x10\x05\x12\f\n" +
 	"\bCONFLICT\x10\x06\x12\f\n" +
 	"\bNO_LEASE\x10\a\x12\f\n" +

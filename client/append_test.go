@@ -158,7 +158,7 @@ func TestAWriterThatCannotBeReachedIsReachedThroughAnotherNode(t *testing.T) {
 	stream := newName()
 	must(c.Append(ctx, stream, []byte("direct")))
 	wall.blocked.Store(writerOf(ctx, c, stream), true)
-	must(c.Append(ctx, stream, []byte("tunnelled")))
+	must(c.Append(ctx, stream, []byte("forwarded")))
 	if events := readAll(ctx, c, stream, client.ReadOptions{}); len(events) != 2 {
 		t.Errorf("stored %q", payloads(events))
 	}

@@ -3,7 +3,8 @@
 //
 // A [Client] learns the cluster from any node and sends each request straight to
 // the node that writes its shard. When that node fails, the others push new routes
-// and the client resends at once. Retries are automatic, and never store anything
+// and the client resends at once. When only the way to it fails, another node
+// forwards the requests. Retries are automatic, and never store anything
 // twice. Make one client for a process, and share it.
 //
 //   - [Client.Append] and [Client.AppendAsync] add events to a stream, and
@@ -80,9 +81,10 @@ func New(config Config) (*Client, error) {
 	c.mu.Lock()
 	defer c.unlock()
 	c.timer = time.AfterFunc(session.Never, c.tick)
-	c.session = session.New(session.Config{Seeds: config.Addrs, Cluster: config.Cluster, Token: config.Token}, session.World{
+	c.session = session.New(session.Config{Seeds: config.Addrs, Cluster: config.Cluster, Token: config.Token, OnlySeeds: config.OnlyAddrs}, session.World{
 		Now:       c.now,
 		Rand:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Log:       config.Logger,
 		Dial:      c.openLink,
 		Send:      func(id session.LinkID, r *api.Request) { c.link(id).send(r) },
 		Close:     c.closeLink,

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"strconv"
 	"strings"
@@ -17,6 +18,9 @@ import (
 type Config struct {
 	// Addrs are some of the cluster's nodes, as HOST:PORT. The client learns the rest.
 	Addrs []string
+	// OnlyAddrs makes the client connect to no other address. Those nodes forward its
+	// requests, which costs a hop. It suits a client behind a load balancer or a firewall.
+	OnlyAddrs bool
 	// Timeout bounds a call whose context has no deadline. The default is 30 s.
 	Timeout time.Duration
 	// MaxPendingBytes bounds the memory of appends that have not been answered. At
@@ -37,6 +41,9 @@ type Config struct {
 	Token string
 	// Dial makes a connection to a node, under any TLS. The default is TCP.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// Logger is told when a connection fails or is in doubt, and when requests go through
+	// another node. It is called under the client's lock. The default logs nothing.
+	Logger *slog.Logger
 }
 
 // complete validates the configuration and fills in the defaults.
@@ -58,6 +65,7 @@ func (c *Config) complete() error {
 	if c.Token != "" && c.TLS == nil {
 		c.TLS = func() *tls.Config { return new(tls.Config) }
 	}
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.Timeout = cmp.Or(c.Timeout, 30*time.Second)
 	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, 32<<20)
 	if c.Dial == nil {

@@ -5,13 +5,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"io"
 	"net"
 	"os"
-	"strings"
 	"sync/atomic"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/socketio"
 )
 
@@ -40,21 +37,17 @@ func TrustFile(path string) (func() *tls.Config, error) {
 	}, nil
 }
 
-// dial connects to addr, through the node via unless that is empty. The connection
-// is closed when ctx ends.
-func (c *Config) dial(ctx context.Context, addr, via string) (conn net.Conn, err error) {
-	if via == "" {
-		conn, err = c.Dial(ctx, addr)
-		if err == nil {
-			socketio.DropUnsentOnClose(conn)
-			socket := conn // Closing its TLS instead could wait for room to say goodbye.
-			context.AfterFunc(ctx, func() { socket.Close() })
-		}
-	} else if conn, err = c.dial(ctx, via, ""); err == nil {
-		_, err = io.WriteString(conn, strings.TrimSpace(api.RelayPreamble+addr+" "+c.Token)+"\n")
+// dial connects to addr. The connection is closed when ctx ends.
+func (c *Config) dial(ctx context.Context, addr string) (net.Conn, error) {
+	conn, err := c.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
 	}
-	if err != nil || c.TLS == nil {
-		return conn, err
+	socketio.DropUnsentOnClose(conn)
+	// Closing its TLS instead could wait for room to say goodbye.
+	context.AfterFunc(ctx, func() { conn.Close() })
+	if c.TLS == nil {
+		return conn, nil
 	}
 	config := c.TLS().Clone()
 	if config.ServerName == "" {

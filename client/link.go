@@ -55,12 +55,12 @@ func (c *Client) link(id session.LinkID) *link {
 	return c.links[slices.Index(c.linkIDs, id)]
 }
 
-func (c *Client) openLink(id session.LinkID, addr, via string) {
+func (c *Client) openLink(id session.LinkID, addr string) {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	l := &link{client: c, id: id, cancel: cancel}
 	c.links, c.linkIDs = append(c.links, l), append(c.linkIDs, id)
 	go func() {
-		err := l.run(ctx, addr, via)
+		err := l.run(ctx, addr)
 		c.mu.Lock()
 		c.session.Broken(id, err)
 		c.dispatch()
@@ -79,8 +79,8 @@ func (l *link) close(why error) {
 }
 
 // run connects, and receives until the link ends.
-func (l *link) run(ctx context.Context, addr, via string) error {
-	conn, err := l.client.config.dial(ctx, addr, via) // The session closes every link, broken or not.
+func (l *link) run(ctx context.Context, addr string) error {
+	conn, err := l.client.config.dial(ctx, addr) // The session closes every link, broken or not.
 	if err != nil {
 		return err
 	}

@@ -57,7 +57,7 @@ func sendJunk(t *testing.T, addr string) {
 	junk := make([]byte, 4096)
 	random := rand.NewChaCha8([32]byte{})
 	for _, opening := range []string{
-		"", "GET / HTTP/1.1\r\n", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", api.RelayPreamble,
+		"", "GET / HTTP/1.1\r\n", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", api.SessionPreamble,
 		transport.PeerPreamble, transport.PeerPreamble + "1 0 127.0.0.1:1\n",
 	} {
 		conn, err := net.Dial("tcp", addr)

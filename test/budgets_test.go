@@ -169,20 +169,19 @@ func TestACallerIsChargedForWhatItMakesANodeHold(t *testing.T) {
 		}
 	})
 
-	// A relay's second connection comes from the node's own address, as its gateway's and
-	// its peers' do. Here all connections have that address.
-	t.Run("relays", func(t *testing.T) {
+	t.Run("watches that it has another node serve", func(t *testing.T) {
 		c := all.in(t)
-		token := c.token("relays", readsApp)
-		for range connections {
-			conn, err := dialTLS(t, c.addrs[2], c.trust())
-			if err != nil {
-				break
+		writer, err := c.Writer(deadline(t), api.ShardOf("app/s", shards))
+		check(t, err)
+		conn := c.session(c.otherThan(writer.Addr), c.token("forwarded", readsApp))
+		for i := range uint64(2*shards + 1) {
+			want := api.Code_OK
+			if i == 2*shards {
+				want = api.Code_DENIED
 			}
-			io.WriteString(conn, api.RelayPreamble+c.addrs[2]+" "+token+"\n")
-		}
-		if r := c.https(2, c.root, "/v1/append", `{"stream": "s", "events": ["eA=="]}`); r.StatusCode != http.StatusOK {
-			t.Errorf("another token's append got %s", r.Status)
+			if answer := ask(conn, forwardedWatch(2+i, writer.Addr)); answer.GetCode() != want {
+				t.Fatalf("watch %d got %v", i, answer)
+			}
 		}
 	})
 }

@@ -27,9 +27,11 @@ func TestRevokingEndsWhatIsOpen(t *testing.T) {
 	check(t, err)
 	nextEvent(t, stream, api.Event_PROGRESS)
 	events := c.https(1, token, "/v1/watch?stream=app/s", "")
-	tunnel := c.tunnel(token)
-	if !greet(tunnel, c.root) {
-		t.Fatal("the relay refused a good token")
+	writer, err := c.Writer(ctx, api.ShardOf("app/s", shards))
+	check(t, err)
+	forwarder := c.session(c.otherThan(writer.Addr), token)
+	if answer := ask(forwarder, forwardedWatch(2, writer.Addr)); answer == nil || answer.Code != api.Code_OK {
+		t.Fatalf("a forwarded watch with a good token got %v", answer)
 	}
 
 	c.revoke("reader")
@@ -54,8 +56,8 @@ func TestRevokingEndsWhatIsOpen(t *testing.T) {
 	if text, err := io.ReadAll(events.Body); err != nil || strings.Contains(string(text), "c2VjcmV0") || !strings.Contains(string(text), "UNAUTHENTICATED") {
 		t.Errorf("the events ended with %v:\n%s", err, text)
 	}
-	if io.Copy(io.Discard, tunnel); ctx.Err() != nil {
-		t.Error("the relay stayed open")
+	if forwarded, _ := io.ReadAll(forwarder); ctx.Err() != nil || strings.Contains(string(forwarded), "secret") {
+		t.Errorf("the forwarded watch got %q, and ended with %v", forwarded, ctx.Err())
 	}
 }
 

@@ -199,10 +199,15 @@ func TestEveryWayInChecksItsToken(t *testing.T) {
 			}
 		}
 	}
-	for kind, token := range bad {
-		if greet(c.tunnel(token), c.root) != (kind == "under-privileged") { // Any right will do for a relay.
-			t.Errorf("a relay misjudged a %s token", kind)
+	writer, err := c.Writer(deadline(t), api.ShardOf("app/s", shards))
+	check(t, err)
+	for token, want := range map[string]api.Code{short[fmt.Sprintf("%q", readsApp)]: api.Code_DENIED, enough[fmt.Sprintf("%q", readsApp)]: api.Code_OK} {
+		if answer := ask(c.session(c.otherThan(writer.Addr), token), forwardedWatch(2, writer.Addr)); answer == nil || answer.Code != want {
+			t.Errorf("a forwarded watch got %v, want %v", answer, want)
 		}
+	}
+	if answer := ask(c.session(c.addrs[0], c.root), &api.Request{Id: 2, Ping: true, To: "127.0.0.1:1"}); answer.GetCode() != api.Code_UNREACHABLE {
+		t.Errorf("a request for a node that is no member got %v", answer)
 	}
 	// Three appends were allowed, one through each way.
 	if page, err := c.admin.Read(deadline(t), "app/s", client.ReadOptions{}); err != nil || len(page.Events) != 3 {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -125,14 +126,15 @@ func greet(conn net.Conn, token string) bool {
 	return ask(conn, &api.Request{Id: 1, Hello: &api.Hello{Version: api.Version, Token: token}}).GetRoutes() != nil
 }
 
-// tunnel returns a connection to node 1 through node 0, which is shown token.
-func (c secureCluster) tunnel(token string) net.Conn {
-	outer, err := dialTLS(c.t, c.addrs[0], c.trust())
-	check(c.t, err)
-	io.WriteString(outer, api.RelayPreamble+c.addrs[1]+" "+token+"\n")
-	config := c.trust().Clone()
-	config.ServerName = localcluster.ClientHost.String()
-	return tls.Client(outer, config)
+// otherThan returns the address of a node that is not at addr.
+func (c secureCluster) otherThan(addr string) string {
+	return c.addrs[(slices.Index(c.addrs, addr)+1)%len(c.addrs)]
+}
+
+// forwardedWatch returns a request to watch the stream app/s at another node.
+func forwardedWatch(id uint64, to string) *api.Request {
+	subscribe := &api.Subscribe{Filter: &api.Filter{Kind: api.Filter_STREAM, Name: "app/s"}, Credit: 1 << 20}
+	return &api.Request{Id: id, Shard: api.ShardOf("app/s", shards), To: to, Subscribe: subscribe}
 }
 
 func TestTheDocumentedTokenCanRunANamedConsumer(t *testing.T) {

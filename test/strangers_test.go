@@ -9,7 +9,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"os"
@@ -97,8 +96,6 @@ func TestOnlyANodeCanSeal(t *testing.T) {
 		t.Cleanup(func() { conn.Close() })
 		return conn
 	}
-	relayedPlain := must(dialTLS(t, c.addrs[0], c.trust()))
-	io.WriteString(relayedPlain, api.RelayPreamble+c.addrs[1]+" "+c.root+"\n")
 
 	forged, answered := forge()
 	for name, conn := range map[string]net.Conn{
@@ -106,8 +103,6 @@ func TestOnlyANodeCanSeal(t *testing.T) {
 		"no certificate":                  must(dialTLS(t, c.addrs[1], c.trust())),
 		"another authority's certificate": must(dialTLS(t, c.addrs[1], identity(t, c.foreignCerts()))),
 		"a certificate that is no node's": must(dialTLS(t, c.addrs[1], c.bystander())),
-		"an admin's relay":                c.tunnel(c.root),
-		"an admin's relay, and no TLS":    relayedPlain,
 	} {
 		if seal(conn, forged) {
 			t.Errorf("a link was opened with %s", name)
@@ -178,7 +173,7 @@ func TestANodeWithoutCertificatesKeepsToLoopback(t *testing.T) {
 	shell{t: t}.start("serve", "--data", t.TempDir(), "--listen", "192.0.2.1:7400", "--join", "192.0.2.1:7400", "--insecure").fails("bind")
 }
 
-func TestARelayCarriesAClientThatCannotReachTheWriter(t *testing.T) {
+func TestANodeForwardsForAClientThatCannotReachTheWriter(t *testing.T) {
 	c := startSecure(t, localcluster.Config{})
 	writer, err := c.Writer(deadline(t), api.ShardOf("app/s", shards))
 	check(t, err)

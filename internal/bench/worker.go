@@ -62,7 +62,7 @@ func (r *run) workerCount() int {
 
 	limit := syscall.Rlimit{Cur: maxFiles}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // Or go with the guess.
-	// Half the files are spare, for tunnels and for connections that are being replaced.
+	// Half the files are spare, for connections that are being replaced.
 	forFiles := machines * float64(w.NodesBy(w.Duration)) / float64(min(limit.Cur, maxFiles)/2)
 	forRate := min(w.Appends.Rate/parts/appendsPerWorker, float64(runtime.NumCPU())/4)
 	return min(cmp.Or(r.Workers, int(math.Ceil(max(1, forFiles, forRate)))), int(math.Ceil(machines)))

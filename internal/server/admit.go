@@ -43,30 +43,18 @@ func (c Config) identity() (*certs.Identity, error) {
 	return id, nil
 }
 
-// admit returns a caller's pass, and charges the connection to it as so many sockets.
+// admit returns a caller's pass, and charges the connection to it.
 // See guard.Conn.Claim for evict.
-func (l *loop) admit(conn *transport.Conn, token string, sockets int, evict func()) (pass *guard.Pass, err error) {
+func (l *loop) admit(conn *transport.Conn, token string, evict func()) (pass *guard.Pass, err error) {
 	if conn.Trusted {
 		pass = l.guard.AdmitNode()
 	} else if pass, err = l.guard.Admit(token); err != nil {
 		return nil, err
 	}
-	if err := guard.ConnUnder(conn).Claim(pass.Account, sockets, evict); err != nil {
+	if err := guard.ConnUnder(conn).Claim(pass.Account, evict); err != nil {
 		return nil, err
 	}
 	return pass, nil
-}
-
-// admitToRelay is transport.Relay's Admit. A relay has a socket at each end.
-func (l *loop) admitToRelay(conn *transport.Conn, token string) (done func()) {
-	ctx, end := context.WithCancel(context.Background())
-	pass, err := l.admit(conn, token, 2, end)
-	if err != nil {
-		end()
-		return nil
-	}
-	closeOnEnd(ctx, pass, func() { conn.Close() })
-	return end
 }
 
 // closeOnEnd calls closeConn, on a goroutine of its own, once ctx ends or the pass is revoked.
@@ -99,7 +87,7 @@ func (l *loop) greet(conn *transport.Conn, evict func()) *guard.Pass {
 	refusal := errNoHello
 	if conn.Trusted {
 		var pass *guard.Pass
-		if pass, refusal = l.admit(conn, "", 1, evict); refusal == nil {
+		if pass, refusal = l.admit(conn, "", evict); refusal == nil {
 			return pass
 		}
 	}
@@ -110,7 +98,7 @@ func (l *loop) greet(conn *transport.Conn, evict func()) *guard.Pass {
 		}
 		if r.Hello != nil {
 			var pass *guard.Pass
-			if pass, refusal = l.admit(conn, r.Hello.Token, 1, evict); refusal == nil {
+			if pass, refusal = l.admit(conn, r.Hello.Token, evict); refusal == nil {
 				conn.Unread(frame.AppendMessage(nil, r))
 				return pass
 			}

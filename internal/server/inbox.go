@@ -26,6 +26,9 @@ const (
 	replication
 	// reads come before writes, so that discovery and watches go on under overload.
 	reads
+	// forwardedReads and forwardedWrites have other nodes' batches of requests and answers.
+	forwardedReads
+	forwardedWrites
 	// changes is the writes to the registry, and appends is the others.
 	changes
 	appends
@@ -37,20 +40,25 @@ const (
 // after which a turn moves on to the next class. One caller can fill at most half
 // of a class: see offer.
 var limits = [classes]struct{ queued, turn int64 }{
-	local:       {0, 1}, // Its inputs weigh nothing, so a turn takes all.
-	control:     {16 << 20, 16 << 20},
-	renewals:    {8 << 20, 512 << 10},
-	replication: {32 << 20, 2 << 20},
-	reads:       {32 << 20, 128 << 10},
-	changes:     {16 << 20, 128 << 10},
-	appends:     {16 << 20, 768 << 10},
-	bulk:        {16 << 20, 1 << 20},
+	local:           {0, 1}, // Its inputs weigh nothing, so a turn takes all.
+	control:         {16 << 20, 16 << 20},
+	renewals:        {8 << 20, 512 << 10},
+	replication:     {32 << 20, 2 << 20},
+	reads:           {32 << 20, 128 << 10},
+	changes:         {16 << 20, 128 << 10},
+	appends:         {16 << 20, 768 << 10},
+	forwardedReads:  {64 << 20, 512 << 10},
+	forwardedWrites: {64 << 20, 768 << 10},
+	bulk:            {16 << 20, 1 << 20},
 }
 
 // inputOverhead is added to an input's size, so that small ones are bounded too.
 const inputOverhead = 256
 
-var classOfLane = [peer.Lanes]class{peer.Control: control, peer.Replication: replication, peer.Bulk: bulk}
+var classOfLane = [peer.Lanes]class{
+	peer.Control: control, peer.Replication: replication, peer.Bulk: bulk,
+	peer.ForwardedRenewals: renewals, peer.ForwardedWrites: forwardedWrites, peer.ForwardedReads: forwardedReads,
+}
 
 // An input is a call, an envelope, or a session's request.
 type input struct {

@@ -54,7 +54,6 @@ func openPort(c Config, listener net.Listener, l *loop, peers *transport.Peers, 
 	healthpb.RegisterHealthServer(p.grpc, health{status: status})
 	reflection.Register(p.grpc)
 
-	relay := &transport.Relay{Dialer: c.dialer(), Admit: l.admitToRelay, IsMember: status.isMember}
 	if room := l.guard.FitDescriptors(); room < cmp.Or(c.Limits.Connections, guard.DefaultLimits.Connections) {
 		c.Log.Warn("the limit on open files leaves room for fewer clients than --max-connections: raise it with ulimit -n", "connections", room)
 	}
@@ -62,7 +61,6 @@ func openPort(c Config, listener net.Listener, l *loop, peers *transport.Peers, 
 	mux.TLS = c.serverTLS
 	mux.Handle(transport.PeerPreamble, l.admitPeers(peers.Serve))
 	mux.Handle(api.SessionPreamble, l.serveSession)
-	mux.Handle(api.RelayPreamble, relay.Serve)
 	grpcListener := mux.Listen(transport.HTTP2Preamble)
 	httpListener := mux.Listen("")
 

@@ -159,7 +159,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		TLS:    c.clientTLS,
 		Log:    c.Log,
 		Receive: func(lane peer.Lane, e *peer.Envelope, size int) {
-			l.inbox.offer(classOfLane[lane], input{envelope: e}, size)
+			l.inbox.offer(classOfLane[lane], input{envelope: e}, max(size, e.Weight()))
 			if lane == peer.Bulk {
 				l.inbox.wake() // No round has read it, so no turn follows by itself.
 			}

@@ -183,9 +183,12 @@ type response api.Response
 func (r *response) Encode(dst []byte) []byte { return frame.Marshal(dst, (*api.Response)(r)) }
 
 func (s *session) handle(r *api.Request) {
-	if r.Tokens != nil {
+	switch {
+	case r.To != "" && (r.Tokens != nil || r.Hello != nil):
+		s.Send(&api.Response{Id: r.Id, Code: api.Code_INVALID, Message: "this request can't be forwarded"})
+	case r.Tokens != nil:
 		s.Send(s.manageTokens(r))
-	} else {
+	default:
 		s.opened().Handle(r)
 	}
 }

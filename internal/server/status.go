@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -65,9 +64,4 @@ func (r *statusResult) stale() bool {
 	default:
 		return false
 	}
-}
-
-func (c *statusCache) isMember(ctx context.Context, addr string) bool {
-	status, err := c.get(ctx)
-	return err == nil && slices.ContainsFunc(status.Members, func(m *api.MemberStatus) bool { return m.Address == addr })
 }

@@ -14,6 +14,7 @@ const triesBeforeWidening = 10
 type attempt struct {
 	owner   interface{ onAnswer(*api.Response) }
 	link    *link // nil while nothing is in flight
+	node    *node // that it is for, which is the link's unless it is forwarded
 	id      uint64
 	epoch   uint64
 	sent    time.Duration
@@ -59,16 +60,30 @@ func (t *attempts) find(id uint64) *attempt {
 	return nil
 }
 
-// send puts r in flight on l. sh is nil for a request that is about no shard.
-func (s *Session) send(a *attempt, l *link, sh *shard, r *api.Request) {
+// send puts r in flight to n, on l. sh is nil for a request that is about no shard.
+func (s *Session) send(a *attempt, n *node, l *link, sh *shard, r *api.Request) {
 	r.Id = s.attempts.nextID()
 	if sh != nil {
 		r.Shard, r.Epoch = sh.id, sh.epoch
 	}
-	a.link, a.id, a.epoch, a.sent, a.awaited = l, r.Id, r.Epoch, s.world.Now(), true
+	a.link, a.node, a.id, a.epoch, a.sent, a.awaited = l, n, r.Id, r.Epoch, s.world.Now(), true
+	r.To = a.forwardedTo()
 	s.attempts.add(a)
-	s.asked(l, a.sent)
+	l.asked(a.sent)
 	s.world.Send(l.id, r)
+}
+
+// forwardedTo returns what goes in the To of the attempt's requests.
+func (a *attempt) forwardedTo() string {
+	if a.node == a.link.node {
+		return ""
+	}
+	return a.node.addr
+}
+
+// stuck reports whether the attempt is on a suspect link, though there is a healthy way to its node.
+func (a *attempt) stuck() bool {
+	return a.link != nil && a.link.state == suspect && a.node.way().healthy()
 }
 
 // settle stops counting the attempt among those that its link must answer.
@@ -90,7 +105,12 @@ func (s *Session) release(a *attempt) {
 
 // retryable reports whether another attempt may succeed after this code.
 func retryable(code api.Code) bool {
-	return code == api.Code_MOVED || code == api.Code_RETRY || code == api.Code_BUSY || code == api.Code_INTERRUPTED
+	return code == api.Code_MOVED || code == api.Code_RETRY || code == api.Code_BUSY || inconclusive(code)
+}
+
+// inconclusive reports whether the attempt that got this code may have taken effect all the same.
+func inconclusive(code api.Code) bool {
+	return code == api.Code_INTERRUPTED || code == api.Code_UNREACHABLE
 }
 
 // backOff arms rest for work whose attempts have been turned away so many times.

@@ -26,12 +26,12 @@ func (s *Session) Scan(shard uint32, sc *api.Scan, deadline time.Duration, done 
 // Admin sends a to one node, which need not have joined a cluster yet. It fails
 // before the deadline if that node refuses connections.
 func (s *Session) Admin(addr string, a *api.Admin, deadline time.Duration, done func(Result)) Op {
-	return s.start(&call{node: s.node(addr), admin: a, done: done}, deadline)
+	return s.start(&call{target: s.node(addr), admin: a, done: done}, deadline)
 }
 
-// Tokens is Admin for a request about tokens.
+// Tokens is Admin for a request about tokens, which no node forwards.
 func (s *Session) Tokens(addr string, t *api.Tokens, deadline time.Duration, done func(Result)) Op {
-	return s.start(&call{node: s.node(addr), tokens: t, done: done}, deadline)
+	return s.start(&call{target: s.node(addr), tokens: t, done: done}, deadline)
 }
 
 func readChoice(maxStaleness uint64) choice {
@@ -46,8 +46,8 @@ type call struct {
 	attempt
 	slot
 	s *Session
-	// An admin call has a node. The others have a shard.
-	node     *node
+	// An admin call has a target. The others have a shard.
+	target   *node
 	shard    *shard
 	choice   choice
 	rotation int
@@ -91,16 +91,31 @@ func (c *call) resume() {
 	if c.link != nil || c.rest.armed {
 		return
 	}
-	var l *link
+	if n, l := c.findWay(); l != nil {
+		c.s.send(&c.attempt, n, l, c.shard, &api.Request{Renew: c.renew, Lookup: c.lookup, Scan: c.scan, Admin: c.admin, Tokens: c.tokens})
+	}
+}
+
+func (c *call) findWay() (*node, *link) {
 	if c.shard != nil {
-		l = c.s.choose(c.shard, c.choice, c.rotation+c.tries)
-	} else {
-		c.s.reach(c.node)
-		l = c.node.link
+		return c.s.choose(c.shard, c.choice, c.rotation+c.tries)
 	}
-	if l != nil {
-		c.s.send(&c.attempt, l, c.shard, &api.Request{Renew: c.renew, Lookup: c.lookup, Scan: c.scan, Admin: c.admin, Tokens: c.tokens})
+	n := c.target
+	l := c.s.reach(n)
+	switch {
+	case l != nil && c.tokens == nil:
+		return n, l
+	case n.link != nil && n.link.state != dialling:
+		return n, n.link
 	}
+	return n, nil
+}
+
+func (c *call) waitsFor(n *node) bool {
+	if c.shard == nil {
+		return n == c.target && c.tokens == nil
+	}
+	return c.shard.waitsFor(n, &c.attempt, c.choice)
 }
 
 func (c *call) onAnswer(r *api.Response) {
@@ -112,7 +127,7 @@ func (c *call) onAnswer(r *api.Response) {
 		}
 		c.finish(r, nil)
 	case retryable(r.Code):
-		c.last, c.uncertain = r, c.uncertain || r.Code == api.Code_INTERRUPTED
+		c.last, c.uncertain = r, c.uncertain || inconclusive(r.Code)
 		c.tries++
 		if c.shard != nil && c.epoch < c.shard.epoch {
 			c.resume()
@@ -133,7 +148,7 @@ func (c *call) linkLost(l *link) {
 }
 
 func (c *call) redirect() {
-	if c.shard != nil && c.shard.misplaced(c.link, c.choice) {
+	if (c.shard != nil && c.shard.misplaced(&c.attempt, c.choice)) || (c.admin != nil && c.stuck()) {
 		c.takeBack()
 	}
 	c.s.timers.stop(&c.rest)
@@ -154,7 +169,7 @@ func (c *call) end(cause error) {
 	if c.done == nil {
 		return
 	}
-	needs := c.node
+	needs := c.target
 	if c.shard != nil {
 		needs = c.shard.writer()
 	}
@@ -184,7 +199,7 @@ func (c *call) finish(r *api.Response, err error) {
 // failAdmin ends the admin calls that are waiting for n.
 func (s *Session) failAdmin(n *node, cause error) {
 	for _, t := range slices.Clone(s.admin.items) {
-		if t.(*call).node == n {
+		if t.(*call).target == n {
 			t.end(cause)
 		}
 	}

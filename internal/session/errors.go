@@ -117,7 +117,7 @@ func giveUp(cause error, n *node, last *api.Response) *Error {
 	case cause != ErrTimeout:
 	case n == nil:
 		e.Detail = "the shard has no writer"
-	case n.link == nil || n.link.suspect():
+	case !n.way().healthy():
 		e.Detail = n.addr + " can't be reached"
 	case last != nil:
 		e.Detail = fmt.Sprintf("the last answer was %v %q", last.Code, last.Message)

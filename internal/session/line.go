@@ -2,32 +2,32 @@ package session
 
 import "container/heap"
 
-// A link that is paced gives its room to the writes that have waited longest. If the shards
+// A node that is paced gives its room to the writes that have waited longest. If the shards
 // took turns instead, the busiest would get no more than any other, and bear the whole backlog.
 //
 // But a gateway's callers share a session, and one who floods a shard must not make the other
 // shards wait for all of that. So one write in lotteryEvery is from a shard drawn at random.
 const lotteryEvery = 8
 
-// A line is a heap of the shards that wait for room on a link, with the oldest write first.
+// A line is a heap of the shards that wait for room at a node, with the oldest write first.
 type line []*writeQueue
 
 // A place is where a shard stands in line.
 type place struct {
-	waitsAt *link // nil if it is in no line
+	waitsAt *node // nil if it is in no line
 	index   int
 	order   uint64 // of the write at its cursor when it last joined
 }
 
 // join puts a shard in line, or moves it to the place of the write at its cursor.
-func (l *link) join(q *writeQueue) {
-	if q.waitsAt != l {
+func (n *node) join(q *writeQueue) {
+	if q.waitsAt != n {
 		q.leaveLine()
-		q.waitsAt = l
-		heap.Push(&l.line, q)
+		q.waitsAt = n
+		heap.Push(&n.line, q)
 	}
 	q.order = q.cursor.order
-	heap.Fix(&l.line, q.index)
+	heap.Fix(&n.line, q.index)
 }
 
 func (q *writeQueue) leaveLine() {
@@ -38,26 +38,26 @@ func (q *writeQueue) leaveLine() {
 }
 
 // serveLine gives what room there is to the shards in line.
-func (l *link) serveLine() {
-	for len(l.line) > 0 && !l.full() && l.node.link == l {
-		q := l.nextInLine()
+func (n *node) serveLine() {
+	for len(n.line) > 0 && !n.full() && n.way() != nil {
+		q := n.nextInLine()
 		q.leaveLine()
-		if !q.canSend() || q.shard.writer() != l.node {
+		if !q.canSend() || q.shard.writer() != n {
 			continue
 		}
-		l.served++
-		q.sendNext(l)
+		n.served++
+		q.sendNext(n.way())
 		if q.canSend() {
-			l.join(q)
+			n.join(q)
 		}
 	}
 }
 
-func (l *link) nextInLine() *writeQueue {
-	if (l.served+1)%lotteryEvery == 0 {
-		return l.line[l.s.world.Rand.IntN(len(l.line))]
+func (n *node) nextInLine() *writeQueue {
+	if (n.served+1)%lotteryEvery == 0 {
+		return n.line[n.s.world.Rand.IntN(len(n.line))]
 	}
-	return l.line[0]
+	return n.line[0]
 }
 
 func (h line) Len() int           { return len(h) }

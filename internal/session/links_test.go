@@ -3,8 +3,6 @@ package session
 import (
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,30 +29,6 @@ func TestAnIdleSessionRarelyWakes(t *testing.T) {
 	}
 }
 
-func TestAWriterThatOnlyClientsCannotReachIsTunnelledTo(t *testing.T) {
-	s := newStory(t)
-	s.unreachable["a"] = true
-	e := s.append(time.Minute)
-	s.take("a")
-
-	r := s.await("a", pingAfter+rivalAfter)
-	for r.Write == nil {
-		r = s.await("a", pingAfter+rivalAfter)
-	}
-	if r.wire.via == "" {
-		t.Fatal("the write was sent again on a direct link")
-	}
-	s.say(r, api.Code_OK)
-	s.ended(e)
-
-	s.pass(time.Minute)
-	equal(t, "whether the tunnel closed while it was needed", r.wire.closed, false)
-	s.unreachable["a"] = false
-	s.pass(directAfter + probeIdle + dialTimeoutMax)
-	s.append(time.Minute)
-	equal(t, "the relay", s.take("a").wire.via, "")
-}
-
 func TestANodeThatComesBackIsDialledAfreshWhenRoutesNameIt(t *testing.T) {
 	s := newStory(t)
 	s.silent["a"] = true
@@ -64,13 +38,13 @@ func TestANodeThatComesBackIsDialledAfreshWhenRoutesNameIt(t *testing.T) {
 	s.say(s.take("b"), api.Code_OK)
 
 	// Nothing waits on the link any more, but its bytes were never acknowledged.
-	s.pass(pingAfter + rivalAfter + dropAfter)
+	s.pass(dropAfter)
 	equal(t, "whether the silent link is closed", stuck.closed, true)
 
 	s.silent["a"] = false
 	s.failOver("a")
 	s.append(time.Minute)
-	equal(t, "the relay", s.take("a").wire.via, "")
+	equal(t, "the node that took the write", s.take("a").wire.addr, "a")
 }
 
 func TestASlowAnswerOnALiveLinkIsNotAFault(t *testing.T) {
@@ -115,8 +89,33 @@ func TestAFrozenNodeKeepsTheLinkThatItsWorkIsQueuedOn(t *testing.T) {
 	e := s.append(time.Minute)
 	r := s.take("a")
 	s.silent["a"] = true
-	s.pass(30 * time.Second)
+	s.pass(longestSilence - ms)
 	s.say(r, api.Code_OK)
+	s.ended(e)
+}
+
+func TestAWriteOutlastsAFreezeThatEndsItsLink(t *testing.T) {
+	s := newStory(t)
+	e := s.append(time.Minute)
+	s.take("a")
+	s.silent["a"] = true
+	s.pass(30 * time.Second)
+	s.silent["a"] = false
+	s.say(s.take("a"), api.Code_OK)
+	s.ended(e)
+}
+
+func TestALinkThatAProxyHasLostIsReplaced(t *testing.T) {
+	s := newStory(t)
+	e := s.append(time.Minute)
+	for _, addr := range s.nodes {
+		s.silent[addr] = true
+	}
+	stuck := s.open("a")[0]
+	s.pass(longestSilence)
+	equal(t, "whether the link is closed", stuck.closed, true)
+	clear(s.silent)
+	s.say(s.await("a", redialMin), api.Code_OK)
 	s.ended(e)
 }
 
@@ -126,7 +125,7 @@ func TestOurOwnPauseIsNotBlamedOnTheLink(t *testing.T) {
 	r := s.take("a")
 	s.now += 20 * time.Second
 	s.Tick() // The timers run before the answer is read.
-	equal(t, "whether a is suspect", s.node("a").link.suspect(), false)
+	equal(t, "whether a is suspect", s.node("a").link.state == suspect, false)
 	s.say(r, api.Code_OK)
 	s.ended(e)
 }
@@ -191,7 +190,7 @@ func TestANodeWithNoClusterYetStillAnswersAnOperator(t *testing.T) {
 	equal(t, "the number of shards", s.Shards(), 0)
 
 	s.silent["a"] = false
-	s.pass(probeUnjoined)
+	s.pass(probeStarting)
 	equal(t, "the number of shards", s.Shards(), 1)
 }
 
@@ -204,56 +203,6 @@ func TestAnAdminCallToADeadNodeFailsEarly(t *testing.T) {
 	s.pass(redialMin)
 	s.disconnect("d")
 	s.ended(&e, io.EOF)
-}
-
-func TestATunnelAvoidsARelayThatFrozeUnnoticed(t *testing.T) {
-	for _, frozen := range []string{"b", "c"} {
-		s := newStory(t)
-		s.unreachable["a"], s.silent[frozen] = true, true
-		s.append(time.Minute)
-		s.pass(pingAfter + rivalAfter)
-		if i := slices.IndexFunc(s.wires, func(w *wire) bool { return w.via != "" }); i < 0 || s.wires[i].via == frozen {
-			t.Errorf("with %s frozen, the first tunnel did not go through the other node", frozen)
-		}
-	}
-}
-
-func TestATunnelWhoseRelayDiesIsSoonReplacedByAnother(t *testing.T) {
-	// Direct trials come and go meanwhile, so try every moment among them.
-	for wait := time.Duration(0); wait < 2*directAfter; wait += 250 * ms {
-		s := newStory(t)
-		s.world.Rand = rand.New(rand.NewPCG(uint64(wait), 1)) // It chooses among idle relays.
-		s.unreachable["a"] = true
-		first := s.appendByTunnel(2 * (pingAfter + rivalAfter))
-		s.say(first, api.Code_OK)
-		s.pass(wait)
-		s.silent[first.wire.via], first.wire.resending = true, true
-		s.appendByTunnel(pingAfter + 2*tunnelRivalAfter)
-	}
-}
-
-func TestASlowNodeEarnsNoPatienceForADeadRelay(t *testing.T) {
-	for wait := time.Duration(0); wait < slowFor; wait += 250 * ms {
-		s := newStory(t)
-		s.world.Rand = rand.New(rand.NewPCG(uint64(wait), 1))
-		s.unreachable["a"] = true
-		first := s.appendByTunnel(2 * (pingAfter + rivalAfter))
-		s.say(first, api.Code_OK)
-		s.node("a").slowUntil = s.now + slowFor
-		s.pass(wait)
-		s.silent[first.wire.via], first.wire.resending = true, true
-		s.appendByTunnel(pingAfter + 2*tunnelRivalAfter)
-	}
-}
-
-// appendByTunnel appends, and wants the write to reach a through a living relay in time.
-func (s *story) appendByTunnel(within time.Duration) received {
-	s.append(time.Minute)
-	for end := s.now + within; ; {
-		if r := s.await("a", end-s.now); r.Write != nil && r.wire.via != "" && !s.silent[r.wire.via] {
-			return r
-		}
-	}
 }
 
 // newLargeStory has work waiting on each of many nodes.
@@ -281,28 +230,14 @@ func TestOnlyAFewLinksHearOfRoutes(t *testing.T) {
 	equal(t, "the number of informants", count, informants)
 }
 
-func TestASlowClusterIsSentFewRivals(t *testing.T) {
+func TestASlowClusterIsSentNoNewConnections(t *testing.T) {
 	s := newLargeStory(t)
 	for _, addr := range s.nodes {
 		s.silent[addr] = true
 	}
 	before := len(s.wires)
-	s.pass(2*pingAfter + rivalAfter)
-	equal(t, "the number of new connections", len(s.wires)-before, maxRivals)
-}
-
-func TestAWriterThatWasOnlySlowIsGivenLonger(t *testing.T) {
-	s := newStory(t)
-	s.append(time.Minute)
-	s.silent["a"] = true
-	s.pass(pingAfter)
-	s.say(s.takeN("a", 2)[0], api.Code_OK)
-
-	s.append(time.Minute)
-	s.pass(pingAfter + slowRivalAfter - ms)
-	equal(t, "the number of connections", len(s.open("a")), 1)
-	s.pass(ms)
-	equal(t, "the number of connections", len(s.open("a")), 2)
+	s.pass(longestSilence - ms)
+	equal(t, "the number of new connections", len(s.wires)-before, 0)
 }
 
 func TestALinkThatLosesRequestsIsReplacedThoughItsNodeIsHeard(t *testing.T) {
@@ -325,13 +260,14 @@ func TestAWriterThatRestartsIsDialledAfresh(t *testing.T) {
 	s := newStory(t)
 	s.silent["a"] = true
 	s.append(time.Minute)
-	for len(s.open("a")) == 0 || s.open("a")[0].via == "" {
+	for range 5 {
 		s.disconnect("a")
 		s.pass(redialMax)
 	}
-	s.open("a")[0].resending = true // The relay has died unnoticed.
+	s.open("a")[0].resending = true // TCP is backing off.
+	s.takeAll("a")                  // The scouts get no answer.
 
 	s.silent["a"] = false
 	s.failOver("a")
-	equal(t, "the relay", s.take("a").wire.via, "")
+	equal(t, "the node that took the write", s.take("a").wire.addr, "a")
 }

@@ -58,7 +58,7 @@ func TestANodeThatWasAwayIsNotPacedAsIfItWereOverloaded(t *testing.T) {
 	s := newStory(t)
 	s.silent["a"] = true
 	s.append(time.Minute)
-	s.pass(pingAfter + rivalAfter)
+	s.pass(2 * pingAfter)
 	s.failOver("b")
 	s.say(s.take("b"), api.Code_OK)
 
@@ -72,14 +72,14 @@ func TestANodeThatWasAwayIsNotPacedAsIfItWereOverloaded(t *testing.T) {
 	s.takeN("a", 64)
 }
 
-func TestADeadProcessIsNotTunnelledToDuringAFailover(t *testing.T) {
+func TestADeadProcessIsNotScoutedForDuringAFailover(t *testing.T) {
 	s := newStory(t)
 	s.silent["a"] = true
 	s.append(time.Minute)
-	for end := s.now + 500*ms; s.now < end; s.pass(ms) {
+	for end := s.now + pingAfter - ms; s.now < end; s.pass(ms) {
 		s.disconnect("a")
 	}
-	equal(t, "whether a relay was asked", slices.ContainsFunc(s.wires, func(w *wire) bool { return w.via != "" }), false)
+	equal(t, "the number of scouts", len(s.node("a").scouts), 0)
 }
 
 func TestTheFirstAnswerAfterACutOffHasEveryNodeDialledAfresh(t *testing.T) {

@@ -19,32 +19,34 @@ const (
 	maxLimit = 1 << 20 // In effect no limit.
 )
 
-// A nodePace is how fast a node is sent writes. It outlasts the node's links.
-type nodePace struct {
-	limit int // on writes in flight
+// A pace is how fast a node is sent writes, by whatever way.
+type pace struct {
+	writes int // in flight
+	limit  int // on those
 	// credit is what slow answers have earned towards the next step of the limit.
 	credit int
 	// refused counts refusals less acknowledgements, and sets the length of the pause.
 	// So the pause grows until at least half of what is sent is taken.
 	refused int
 	pause   timer
-}
 
-// A linkPace is a link's share of that.
-type linkPace struct {
-	writes int // in flight
 	line   line
 	served int // how many writes have been sent from the line
 }
 
-func (l *link) full() bool { return l.writes >= l.node.limit || l.node.pause.armed }
+func (p *pace) full() bool { return p.writes >= p.limit || p.pause.armed }
 
-func (l *link) halveLimit() { l.node.limit = max(min(l.node.limit, l.writes)/2, minLimit) }
+func (p *pace) halveLimit() { p.limit = max(min(p.limit, p.writes)/2, minLimit) }
 
-// slowDown halves the limit if the link's probe is being held up.
+// slowDown halves the limits of the nodes that l leads to, if its probe is being held up.
 func (l *link) slowDown(now time.Duration) {
-	if l.probeHeldUp(now) {
-		l.halveLimit()
+	if !l.joined() || !l.probeHeldUp(now) {
+		return
+	}
+	for _, n := range l.s.nodes {
+		if n.way() == l {
+			n.halveLimit()
+		}
 	}
 }
 
@@ -61,27 +63,24 @@ func (n *node) forgetOutage() {
 }
 
 // onBusy pauses all writes to the node, for one that it has refused.
-func (l *link) onBusy() {
-	n := l.node
+func (n *node) onBusy() {
 	n.refused = min(n.refused+1, int(busyMax/busyStep))
 	if !n.pause.armed {
-		l.halveLimit()
-		l.s.backOff(&n.pause, api.Code_BUSY, n.refused)
+		n.halveLimit()
+		n.s.backOff(&n.pause, api.Code_BUSY, n.refused)
 	}
 }
 
-func (n *node) endPause() {
-	if n.link != nil {
-		n.link.serveLine()
-	}
-}
-
-func (l *link) onStored(w *write) {
+// onStored takes the acknowledgement of a write that was sent on l. While answers
+// are prompt, the limit doubles every round trip.
+func (n *node) onStored(l *link, sent time.Duration) {
 	// A quarter more, so that a long pause ends soon after the overload does.
-	l.node.refused = max(l.node.refused-1-l.node.refused/4, 0)
-	l.speedUp(&w.attempt)
-	if l.silentSince-w.sent >= slowAnswer && !l.probeHeldUp(l.silentSince) {
-		l.node.creepUp()
+	n.refused = max(n.refused-1-n.refused/4, 0)
+	switch now := l.silentSince; {
+	case now-sent < slowAnswer:
+		n.limit = min(n.limit+1, maxLimit)
+	case !l.probeHeldUp(now):
+		n.creepUp()
 	}
 }
 
@@ -95,14 +94,9 @@ func (n *node) creepUp() {
 	}
 }
 
-// speedUp raises the limit for a prompt answer. When writes are prompt, that doubles
-// it every round trip. When only pings are, the queue is not in the socket.
-func (l *link) speedUp(a *attempt) {
-	if n := l.node; n.limit < maxLimit && l.silentSince-a.sent < slowAnswer {
-		if a == &l.probe {
-			n.limit += n.limit / 4
-		} else {
-			n.limit++
-		}
+// onPong raises the limit if the ping was prompt, since the queue is then not in the socket.
+func (l *link) onPong() {
+	if n := l.node; l.silentSince-l.probe.sent < slowAnswer {
+		n.limit = min(n.limit+n.limit/4, maxLimit)
 	}
 }

@@ -129,7 +129,7 @@ func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node) {
 		return
 	}
 	writer.writerOf++
-	if before != nil && (writer != before || writer.link == nil) { // It may have restarted.
+	if before != nil && (writer != before || !writer.link.joined()) { // It may have restarted.
 		s.revive(writer)
 	}
 	// A node that is back becomes a follower some time before it writes again.
@@ -137,8 +137,11 @@ func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node) {
 	for _, n := range replicas[1:] {
 		if n.wanted && !slices.Contains(known, n) {
 			s.revive(n)
-			s.reach(n)
+			s.dial(n)
 		}
+	}
+	if !s.mayDial(writer) && writer.via == nil {
+		writer.seekDetourNow()
 	}
 	sh.writes.redirect()
 	for _, t := range sh.tasks.items {
@@ -156,11 +159,11 @@ const (
 	preferFollower
 )
 
-// choose returns a link to a replica that suits c, or nil if the work must wait
-// for one. Different rotations prefer different replicas.
-func (s *Session) choose(sh *shard, c choice, rotation int) *link {
+// choose returns a replica that suits c, and a link to it that is nil if the work must
+// wait for one. Different rotations prefer different replicas.
+func (s *Session) choose(sh *shard, c choice, rotation int) (*node, *link) {
 	if len(sh.replicas) == 0 {
-		return nil
+		return nil, nil
 	}
 	var candidates []*node
 	switch c {
@@ -171,25 +174,37 @@ func (s *Session) choose(sh *shard, c choice, rotation int) *link {
 	}
 	for i := range candidates {
 		n := candidates[(rotation+i)%len(candidates)]
-		l := s.reach(n)
-		if l.healthy() {
-			return l
+		if l := s.reach(n); l.healthy() {
+			return n, l
 		}
-		if c == preferFollower && n.link == nil && n.failures == 0 {
-			return nil // It is being dialled for the first time.
+		if c == preferFollower && n.link != nil && n.link.state == dialling && n.failures == 0 {
+			return n, nil // It is being dialled for the first time.
 		}
 	}
-	return s.reach(sh.writer())
+	return sh.writer(), s.reach(sh.writer())
 }
 
-// misplaced reports whether an attempt in flight on l should go elsewhere.
-func (sh *shard) misplaced(l *link, c choice) bool {
+// waitsFor reports whether work on this shard, whose attempt is a, could use a way to n.
+func (sh *shard) waitsFor(n *node, a *attempt, c choice) bool {
 	switch {
-	case l == nil || len(sh.replicas) == 0:
+	case a.link.healthy():
 		return false
 	case c == writerOnly:
-		return l.node != sh.writer()
+		return n == sh.writer()
+	}
+	return slices.Contains(sh.replicas, n)
+}
+
+// misplaced reports whether an attempt in flight should go elsewhere.
+func (sh *shard) misplaced(a *attempt, c choice) bool {
+	switch {
+	case a.link == nil || len(sh.replicas) == 0:
+		return false
+	case a.stuck():
+		return true
+	case c == writerOnly:
+		return a.node != sh.writer()
 	default:
-		return !slices.Contains(sh.replicas, l.node) || (l.suspect() && len(sh.replicas) > 1)
+		return !slices.Contains(sh.replicas, a.node) || (a.link.state == suspect && len(sh.replicas) > 1)
 	}
 }

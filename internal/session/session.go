@@ -11,8 +11,9 @@
 // calls (call.go), which have one answer and can simply be repeated; leases
 // (lease.go), which are a series of calls; and subscriptions (subscription.go).
 // Each has at most one attempt in flight, on one link. Work never waits for a
-// timeout to learn that its attempt is dead: a new route (routes.go) or a lost
-// link (links.go, health.go) takes the attempt back, and the work sends another.
+// timeout to learn that its attempt is dead: a new route (routes.go), a lost
+// link (link.go) or a better way (detour.go) takes the attempt back, and the work
+// sends another.
 //
 // A Session is not safe for concurrent use. Callbacks run inside Receive, Broken,
 // Tick, Close and the methods that cancel work, never inside the method that
@@ -20,6 +21,7 @@
 package session
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -36,9 +38,10 @@ type World struct {
 	// Now reads a monotonic clock.
 	Now  func() time.Duration
 	Rand *rand.Rand
-	// Dial starts to connect to addr, through the node via unless that is empty.
-	// Requests follow at once, and wait until the connection is made.
-	Dial func(id LinkID, addr, via string)
+	// Log is told of changes to links and detours.
+	Log *slog.Logger
+	// Dial starts to connect to addr. Requests follow at once, and wait until the connection is made.
+	Dial func(id LinkID, addr string)
 	// Send sends an immutable request. Requests keep their order, except that
 	// others may overtake writes.
 	Send func(id LinkID, r *api.Request)
@@ -56,6 +59,8 @@ type World struct {
 type Config struct {
 	// Seeds are addresses of nodes. The rest are learned from them.
 	Seeds []string
+	// OnlySeeds has the session dial no other node. The seeds forward its work.
+	OnlySeeds bool
 	// Cluster is the id of the cluster to expect, or 0 for the first one met.
 	Cluster uint64
 	// Token goes in each Hello.
@@ -96,14 +101,14 @@ type Session struct {
 	active        []*shard // those that have work, and some that had
 	writes        uint64   // how many it has been given
 
-	seeds    []*node
-	members  []*node
-	nodes    []*node // every node ever named, in a fixed order
-	rotation int     // where the search for another node to dial goes on
-	widened  time.Duration
-	soundAt  time.Duration // when relays may next be sounded
-	trouble  error         // why the last link failed
-	denial   error         // why the cluster last turned the session away
+	seeds     []*node
+	onlySeeds bool
+	members   []*node
+	nodes     []*node // every node ever named, in a fixed order
+	rotation  int     // where the search for another node to dial goes on
+	widened   time.Duration
+	trouble   error // why the last link failed
+	denial    error // why the cluster last turned the session away
 
 	// links is only looked up, never walked: its order is not repeatable.
 	links    map[LinkID]*link
@@ -118,12 +123,13 @@ type Session struct {
 // New returns a session, which starts to dial the seeds.
 func New(config Config, world World) *Session {
 	s := &Session{
-		world:    world,
-		producer: world.Rand.Uint64() | 1,
-		cluster:  config.Cluster,
-		token:    config.Token,
-		rotation: world.Rand.IntN(1 << 16),
-		links:    make(map[LinkID]*link),
+		world:     world,
+		producer:  world.Rand.Uint64() | 1,
+		cluster:   config.Cluster,
+		token:     config.Token,
+		onlySeeds: config.OnlySeeds,
+		rotation:  world.Rand.IntN(1 << 16),
+		links:     make(map[LinkID]*link),
 	}
 	s.sweep.fire = s.sweepSubscriptions
 	for _, addr := range config.Seeds {
@@ -135,22 +141,17 @@ func New(config Config, world World) *Session {
 
 // Receive takes a response that arrived on a link. It does not modify it.
 func (s *Session) Receive(id LinkID, r *api.Response) {
-	var l *link
 	a := s.attempts.find(r.Id)
-	if a != nil && a.link.id == id && !a.link.closed {
-		l = a.link // This spares the map's cache misses.
-	} else if l = s.links[id]; l == nil {
+	if a != nil && a.link.id == id && a.link.state != closed {
+		s.receiveAnswer(a, r)
 		return
 	}
-	s.heard(l)
+	l := s.links[id]
+	if l == nil {
+		return
+	}
+	l.heard(s.world.Now())
 	switch {
-	case a != nil && a.link == l && a.id == r.Id: // Hearing may have had it sent again.
-		a.settle()
-		// The server may give these outside the node's turns, so they can overtake its answers.
-		if r.Code != api.Code_BUSY && r.Code != api.Code_DENIED {
-			l.proven = max(l.proven, a.sent)
-		}
-		a.owner.onAnswer(r)
 	case r.Id == 0 && r.Routes != nil:
 		if err := s.checkRoutes(r.Routes); err != nil {
 			s.fail(l, err)
@@ -160,7 +161,24 @@ func (s *Session) Receive(id LinkID, r *api.Response) {
 	case r.Id == 0 && r.Code == api.Code_DENIED:
 		s.deny(l, answerError(r))
 	}
-	l.serveLine()
+}
+
+func (s *Session) receiveAnswer(a *attempt, r *api.Response) {
+	l, n := a.link, a.node
+	// The server may give these outside the node's turns, so they can overtake its answers.
+	if r.Code != api.Code_BUSY && r.Code != api.Code_DENIED {
+		l.proven = max(l.proven, a.sent)
+	}
+	l.heard(s.world.Now())
+	if a.link == nil || a.id != r.Id {
+		return // Hearing has moved the work to a better way.
+	}
+	if r.Code == api.Code_UNREACHABLE {
+		n.forwarderLost(l)
+	}
+	a.settle()
+	a.owner.onAnswer(r)
+	n.serveLine()
 }
 
 // Close ends all work with ErrClosed and closes every link. No work may be
@@ -169,9 +187,11 @@ func (s *Session) Close() {
 	s.closed = true
 	s.endWork(ErrClosed)
 	for _, n := range s.nodes {
-		s.hangUp(n.trial)
-		s.hangUp(n.link)
+		if n.link != nil {
+			s.hangUp(n.link, ErrClosed)
+		}
 		s.timers.stop(&n.rest)
+		s.timers.stop(&n.search)
 		s.timers.stop(&n.pause)
 	}
 	s.timers.stop(&s.sweep)

@@ -1,8 +1,10 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -28,13 +30,13 @@ type story struct {
 	// replicas are indexes into nodes, the writer first.
 	replicas []uint32
 	nodes    []string
-	// unreachable nodes can be reached only through a tunnel, and silent ones not at all.
+	// unreachable nodes can be reached only through another, and silent ones not at all.
 	unreachable, silent map[string]bool
 }
 
 type wire struct {
 	id        LinkID
-	addr, via string
+	addr      string
 	closed    bool
 	resending bool // Nothing that is sent on it arrives.
 	unread    []*api.Request
@@ -61,7 +63,8 @@ func newUnconnectedStory(t *testing.T) *story {
 	s.Session = New(Config{Seeds: []string{"a"}}, World{
 		Now:  func() time.Duration { return s.now },
 		Rand: rand.New(rand.NewPCG(1, 2)),
-		Dial: func(id LinkID, addr, via string) { s.wires = append(s.wires, &wire{id: id, addr: addr, via: via}) },
+		Log:  slog.New(slog.DiscardHandler),
+		Dial: func(id LinkID, addr string) { s.wires = append(s.wires, &wire{id: id, addr: addr}) },
 		Send: func(id LinkID, r *api.Request) {
 			if w := s.wires[id-1]; w.closed {
 				t.Errorf("sent %v on a closed link", r)
@@ -91,7 +94,7 @@ func (s *story) routes() *api.Routes {
 }
 
 func (s *story) works(w *wire) bool {
-	return !w.closed && !w.resending && !s.silent[w.addr] && !s.silent[w.via] && (w.via != "" || !s.unreachable[w.addr])
+	return !w.closed && !w.resending && !s.silent[w.addr] && !s.unreachable[w.addr]
 }
 
 // pass lets time go by, with nodes answering Hello and ping.
@@ -109,7 +112,7 @@ func (s *story) pass(d time.Duration) {
 
 func (s *story) answerProbes(w *wire) {
 	for s.works(w) {
-		i := slices.IndexFunc(w.unread, func(r *api.Request) bool { return r.Hello != nil || r.Ping })
+		i := slices.IndexFunc(w.unread, func(r *api.Request) bool { return r.Hello != nil || (r.Ping && !s.silent[r.To]) })
 		if i < 0 {
 			return
 		}
@@ -152,14 +155,17 @@ func (s *story) open(addr string) (wires []*wire) {
 	return wires
 }
 
-// takeAll returns what has been sent to a node on connections that are still open.
+// takeAll returns what has been sent to a node, directly or not, on connections that are still open.
 func (s *story) takeAll(addr string) (all []received) {
 	s.pass(0)
-	for _, w := range s.open(addr) {
-		for _, r := range w.unread {
-			all = append(all, received{r, w})
-		}
-		w.unread = nil
+	for _, w := range s.wires {
+		w.unread = slices.DeleteFunc(w.unread, func(r *api.Request) bool {
+			taken := !w.closed && cmp.Or(r.To, w.addr) == addr
+			if taken {
+				all = append(all, received{r, w})
+			}
+			return taken
+		})
 	}
 	return all
 }

@@ -8,7 +8,8 @@ import (
 )
 
 // A stray is an attempt at a write that was still in flight to the old writer when
-// the route changed. The write goes on without it, and must assume that it was
+// the route changed, or on a link that the write has left for a better one.
+// The write goes on without it, and must assume that it was
 // numbered. But an old writer in good health soon answers that it wasn't.
 type stray struct {
 	attempt
@@ -19,7 +20,7 @@ type stray struct {
 // leaveStray takes back w's attempt, and keeps listening for its answer.
 func (w *write) leaveStray() {
 	s := w.queue.s
-	st := &stray{attempt: attempt{link: w.link, id: w.id, sent: w.sent}, write: w, since: s.world.Now()}
+	st := &stray{attempt: attempt{link: w.link, node: w.node, id: w.id, sent: w.sent}, write: w, since: s.world.Now()}
 	w.release()
 	st.owner = st
 	s.attempts.add(&st.attempt)
@@ -30,7 +31,7 @@ func (st *stray) onAnswer(r *api.Response) {
 	w := st.write
 	w.queue.s.release(&st.attempt)
 	w.strays = slices.DeleteFunc(w.strays, func(other *stray) bool { return other == st })
-	didNothing := r.Code == api.Code_FORGOTTEN || retryable(r.Code) && r.Code != api.Code_INTERRUPTED
+	didNothing := r.Code == api.Code_FORGOTTEN || (retryable(r.Code) && !inconclusive(r.Code))
 	w.uncertain = w.uncertain || !didNothing
 }
 

@@ -57,7 +57,7 @@ type Subscription struct {
 	asOf    time.Duration // the best of any mark so far, since next only grows
 	held    int           // delivered and not yet consumed
 	credit  int           // what the node may still send; negative if it overdrew
-	missed  int           // sweeps since the last answer
+	missed  int           // sweeps since the last answer that showed progress
 	tries   int
 	rest    timer
 }
@@ -98,7 +98,7 @@ func (u *Subscription) topUp() {
 	room := u.config.Window - u.held - u.credit
 	if u.link != nil && !u.awaited && room > 0 && room >= u.config.Window/2 {
 		u.credit += room
-		u.s.world.Send(u.link.id, &api.Request{Id: u.id, Shard: u.shard.id, Credit: uint32(room)})
+		u.s.world.Send(u.link.id, &api.Request{Id: u.id, Shard: u.shard.id, To: u.forwardedTo(), Credit: uint32(room)})
 	}
 }
 
@@ -123,7 +123,7 @@ func (u *Subscription) resume() {
 	if u.deliver == nil || u.link != nil || u.rest.armed || u.held >= u.config.Window {
 		return
 	}
-	l := u.s.choose(u.shard, u.choice, u.rotation)
+	n, l := u.s.choose(u.shard, u.choice, u.rotation)
 	if l == nil {
 		return
 	}
@@ -133,7 +133,7 @@ func (u *Subscription) resume() {
 		subscribe.From = new(u.next)
 	}
 	l.subscriptions++
-	u.s.send(&u.attempt, l, u.shard, &api.Request{Subscribe: subscribe})
+	u.s.send(&u.attempt, n, l, u.shard, &api.Request{Subscribe: subscribe})
 }
 
 func (u *Subscription) onAnswer(r *api.Response) {
@@ -156,7 +156,12 @@ func (u *Subscription) onAnswer(r *api.Response) {
 }
 
 func (u *Subscription) advance(r *api.Response) {
-	u.started, u.next, u.missed, u.tries = true, r.Next, 0, 0
+	// A follower with a stuck disk goes on sending marks, but never catches the subscription up.
+	stuck := u.choice == preferFollower && r.StalenessUs == api.UnknownStaleness && r.Next == u.next
+	if !stuck {
+		u.missed = 0
+	}
+	u.started, u.next, u.tries = true, r.Next, 0
 	u.shard.known = max(u.shard.known, r.Next)
 	d := Delivery{Response: r}
 	for _, e := range r.Entries {
@@ -200,12 +205,15 @@ func (u *Subscription) linkLost(l *link) {
 }
 
 func (u *Subscription) redirect() {
-	if u.shard.misplaced(u.link, u.choice) {
+	needlessDetour := u.link != nil && u.link.node != u.node && u.node.link.healthy()
+	if needlessDetour || u.shard.misplaced(&u.attempt, u.choice) {
 		u.unsubscribe()
 	}
 	u.s.timers.stop(&u.rest)
 	u.resume()
 }
+
+func (u *Subscription) waitsFor(n *node) bool { return u.shard.waitsFor(n, &u.attempt, u.choice) }
 
 // move subscribes afresh, at another replica if there is a choice.
 func (u *Subscription) move() {
@@ -221,7 +229,7 @@ func (u *Subscription) spread() {
 // unsubscribe tells the node to stop, and detaches.
 func (u *Subscription) unsubscribe() {
 	if u.link != nil {
-		u.s.world.Send(u.link.id, &api.Request{Id: u.id, Shard: u.shard.id, Cancel: true})
+		u.s.world.Send(u.link.id, &api.Request{Id: u.id, Shard: u.shard.id, To: u.forwardedTo(), Cancel: true})
 		u.detach()
 	}
 }

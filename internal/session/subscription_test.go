@@ -148,6 +148,18 @@ func TestAFollowerIsNotLeftBecauseTheWatchIsCatchingUp(t *testing.T) {
 	s.takeN(r.wire.addr, 0)
 }
 
+func TestAFollowerThatNeverCatchesAWatchUpIsLeft(t *testing.T) {
+	s := newStory(t)
+	s.watch(WatchConfig{Follower: true, From: new(uint64(5))})
+	r := append(s.takeAll("b"), s.takeAll("c")...)[0]
+	for range missedMarks + 1 {
+		s.answer(r, &api.Response{Next: 5, StalenessUs: api.UnknownStaleness})
+		s.pass(api.ProgressInterval)
+	}
+	other := map[string]string{"b": "c", "c": "b"}[r.wire.addr]
+	equal(t, "where it resumes", s.await(other, resubscribeSpread).Subscribe.GetFrom(), 5)
+}
+
 func TestAWatchThatIsDeniedEndsWithTheReason(t *testing.T) {
 	s := newStory(t)
 	w := s.watch(WatchConfig{})

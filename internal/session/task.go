@@ -12,6 +12,8 @@ type task interface {
 	linkLost(l *link)
 	// redirect takes back an attempt that is at the wrong node, and resumes at once.
 	redirect()
+	// waitsFor reports whether a better way to n would help it.
+	waitsFor(n *node) bool
 	end(cause error)
 }
 
@@ -57,7 +59,7 @@ func (s *Session) resumeAll() {
 	}
 	s.eachTask(task.resume)
 	for _, n := range s.nodes {
-		n.link.challenge()
+		n.serveLine()
 	}
 	s.keepSpares()
 }

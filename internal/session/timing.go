@@ -5,7 +5,7 @@ import "time"
 // This file holds the client's durations, so that they can be read side by side.
 // timing_test.go checks the relations between them, and with the nodes' in protocol/timing.
 
-// Dialling a node. See links.go.
+// Dialling a node. See nodes.go.
 const (
 	// A dial that has not been answered is given up after dialTimeout, which grows
 	// with each failure in case the network or the client is only slow.
@@ -17,25 +17,19 @@ const (
 	redialMax = 500 * time.Millisecond
 	// widenInterval is the least time between dials of extra members for work that is stuck.
 	widenInterval = 500 * time.Millisecond
-	// directAfter is how often a node that is reached through a tunnel is tried directly again.
+	// directAfter is how often a node that is reached by a detour is tried directly again.
 	directAfter = 5 * time.Second
 )
 
-// Giving up on a link that owes an answer and stays silent. See the stages in health.go.
+// Giving up on a link that owes an answer and stays silent. See the states in link.go.
 const (
-	// pingAfter is the silence after which the link is pinged.
+	// pingAfter is the silence after which the link is pinged. It is also the time from
+	// then until a detour is looked for, and between one look and the next.
 	pingAfter = 500 * time.Millisecond
-	// rivalAfter is the time from that ping until another way to the node is dialled.
-	rivalAfter = 500 * time.Millisecond
-	// A tunnel has more ways to fail, so it gets tunnelRivalAfter, which is only as long as relays need to answer.
-	tunnelRivalAfter = 150 * time.Millisecond
-	// A node that has proved only slow is given slowRivalAfter instead, for slowFor.
-	slowRivalAfter = 2 * time.Second
-	slowFor        = 10 * time.Second
-	// dropAfter is the time from that dial until the link is closed, unless work waits on it.
-	dropAfter = 1500 * time.Millisecond
-	// longestSilence ends even a link that work waits on, which bounds what queues on it.
-	longestSilence = time.Minute
+	// dropAfter is the silence after which the link is closed, unless work waits on it.
+	dropAfter = 2500 * time.Millisecond
+	// longestSilence ends even a link that work waits on. A proxy may have lost its other half.
+	longestSilence = 5 * time.Second
 	// A check that runs lateCheck late shows that the client was itself paused or starved,
 	// and the answer may be waiting unread. That check is put off.
 	lateCheck = 100 * time.Millisecond
@@ -44,7 +38,7 @@ const (
 // Probing a link on which no request sent in this long has been answered. That finds a
 // dead link before work needs it, and keeps the bound on a watch's staleness low.
 const (
-	probeUnjoined   = 100 * time.Millisecond // until its node has accepted the hello
+	probeStarting   = 100 * time.Millisecond // until its node has accepted the hello
 	probeSubscribed = time.Second            // while it carries subscriptions
 	probeIdle       = 3 * time.Second        // if routes are pushed on it
 	probeSeldom     = 30 * time.Second       // otherwise

@@ -29,30 +29,28 @@ func TestTheDurationsFitTogether(t *testing.T) {
 		{retryMax, busyMax, "a busy node would be spared no more than one that is between epochs"},
 		{slowAnswer, pingAfter, "a link would be suspected before its writes were paced"},
 		{lateCheck, pingAfter, "a client that was paused would take its own silence for the node's"},
-		{tunnelRivalAfter, rivalAfter, "a failed tunnel would be kept as long as a direct link"},
-		{rivalAfter, slowRivalAfter, "a node that has proved only slow would get no more time"},
-		{pingAfter + slowRivalAfter, slowFor, "a node's slowness would be forgotten within one silence"},
-		{dialTimeout, dropAfter, "a silent link would be closed while its replacement was still being dialled"},
-		{pingAfter + slowRivalAfter + dropAfter, longestSilence, "a link that work waits on would be kept no longer than an idle one"},
+		{2 * pingAfter, dropAfter, "a silent link would be closed before a detour had been looked for"},
+		{dropAfter, longestSilence, "a link that work waits on would be kept no longer than an idle one"},
 		{probeSubscribed, probeIdle, "a link with watches would be probed no more often than one without"},
 		{probeIdle, probeSeldom, "a link that brings routes would be probed no more often than one that doesn't"},
 	})
 }
 
 func TestTheDurationsFitTheNodes(t *testing.T) {
-	// timeToRelay is how long a silent link is trusted before its node is dialled through another.
-	const timeToRelay = pingAfter + rivalAfter
+	// timeToDetour is how long a silent link is trusted, at most, before other nodes are asked to forward.
+	const timeToDetour = 2 * pingAfter
 	// failover is about how long a silent writer's shards wait, if the first replica to try fails too.
 	const failover = timing.Suspicion + timing.Stagger + timing.GatherCloses
 
 	checkRelations(t, []relation{
-		{api.MinTTL/3 + timeToRelay + tunnelRivalAfter, api.MinTTL + timing.ShortTTLExtra, "the shortest lease would expire while its holder looked for a relay"},
-		{timing.ShortTTL/3 + timeToRelay + tunnelRivalAfter, timing.ShortTTL, "so would the shortest lease that gets no extra time"},
-		{timeToRelay + dialTimeout, timing.Grace, "a holder would not find its writer again within a grace, if one dial failed"},
+		{api.MinTTL/3 + timeToDetour + timing.ChannelKeepalive, api.MinTTL + timing.ShortTTLExtra, "the shortest lease would expire while its holder looked for a detour"},
+		{timing.ShortTTL/3 + timeToDetour + timing.ChannelKeepalive, timing.ShortTTL, "so would the shortest lease that gets no extra time"},
+		{timeToDetour + dialTimeout, timing.Grace, "a holder would not find its writer again within a grace, if one dial failed"},
 		{minRenewalWait + redialMax, timing.Grace, "a holder whose renewal was lost would not send another within a grace"},
 		{failover + timing.OthersPushAfter, pingAfter, "every client would look for other ways to a writer that is already being replaced"},
 		{timing.LongestParking + timing.Sweep, minRenewalWait, "a parked renewal would be replaced before its node had turned it away"},
 		{timing.LongestParking + timing.Sweep, strayPatience, "a write would give up on an old writer's answer that was only parked"},
+		{failover, timing.ChannelSilence, "forwarders would give up on a writer that is already being replaced"},
 		{slowAnswer, timing.LongestLag, "a node would hold back expiry before clients had eased its load"},
 		{resubscribeSpread, timing.KeepInMemory, "watchers that lost a connection together would resume from the disk"},
 	})

@@ -102,27 +102,22 @@ func (q *writeQueue) remove(w *write) {
 
 func (q *writeQueue) ready() bool { return q.cursor != nil && !q.rest.armed && !q.s.closed }
 
-// pump sends what it can from the cursor on, unless other shards are waiting for the link.
+// pump sends what it can from the cursor on, unless other shards are waiting for the writer.
 func (q *writeQueue) pump() {
 	if !q.ready() {
 		return
 	}
-	switch l := q.s.reach(q.shard.writer()); {
-	case l == nil:
-	case len(l.line) > 0:
-		l.join(q)
-	default:
-		q.fill(l)
+	n := q.shard.writer()
+	l := q.s.reach(n)
+	if l == nil {
+		return
 	}
-}
-
-func (q *writeQueue) fill(l *link) {
-	for q.canSend() {
-		if l.full() {
-			l.join(q)
-			return
-		}
+	for q.canSend() && len(n.line) == 0 && !n.full() {
 		q.sendNext(l)
+	}
+	if q.canSend() {
+		n.join(q)
+		n.serveLine()
 	}
 }
 
@@ -159,8 +154,8 @@ func (w *write) transmit(l *link, floor uint64) {
 	if !w.doubtful() {
 		b.Known = q.shard.known
 	}
-	l.writes++
-	q.s.send(&w.attempt, l, q.shard, &api.Request{Write: b})
+	q.shard.writer().writes++
+	q.s.send(&w.attempt, q.shard.writer(), l, q.shard, &api.Request{Write: b})
 	if !w.tried {
 		w.tried, w.firstSent = true, w.sent
 	}
@@ -172,7 +167,7 @@ func (w *write) keyed() bool { return len(w.body.IdempotencyKey) > 0 }
 
 func (w *write) release() {
 	if w.link != nil {
-		w.link.writes--
+		w.node.writes--
 		w.queue.s.release(&w.attempt)
 	}
 }
@@ -183,12 +178,12 @@ func (w *write) onAnswer(r *api.Response) {
 	q.shard.known = max(q.shard.known, r.Next)
 	switch {
 	case r.Code == api.Code_OK:
-		l.onStored(w)
+		w.node.onStored(l, w.sent)
 		q.tries, q.last, q.window = 0, nil, min(q.window+1, api.MaxWritesInFlight)
 		w.finish(r, nil)
 	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && w.mayBeCleared():
-		w.uncertain = w.uncertain || r.Code == api.Code_INTERRUPTED
-		q.stall(w, l, r)
+		w.uncertain = w.uncertain || inconclusive(r.Code)
+		q.stall(w, r)
 	default:
 		err := answerError(r)
 		ownMayTakeEffect := w.doubtful() && !final(r.Code)
@@ -199,11 +194,11 @@ func (w *write) onAnswer(r *api.Response) {
 }
 
 // stall goes back to a write that was turned away.
-func (q *writeQueue) stall(w *write, l *link, r *api.Response) {
+func (q *writeQueue) stall(w *write, r *api.Response) {
 	if q.rewind(w) {
 		q.last, q.window = r, windowAfterStall
 		if r.Code == api.Code_BUSY {
-			l.onBusy()
+			w.node.onBusy()
 		}
 		// There is nothing to wait for if the next attempt will differ from this one.
 		news := w.epoch < q.shard.epoch || (r.Code == api.Code_FORGOTTEN && !w.doubtful() && q.shard.known > w.body.Known)
@@ -236,7 +231,7 @@ func (q *writeQueue) linkLost(lost *link) {
 
 func (q *writeQueue) redirect() {
 	for w := q.head; w != nil && w.tried; w = w.next {
-		if q.shard.misplaced(w.link, writerOnly) {
+		if q.shard.misplaced(&w.attempt, writerOnly) {
 			w.leaveStray()
 			q.rewind(w)
 		}
@@ -256,6 +251,9 @@ func (w *write) Cancel(cause error) {
 	err := giveUp(cause, w.queue.shard.writer(), w.queue.last)
 	err.Outcome = outcome(w.doubtful() || w.link != nil || w.keyed())
 	w.finish(nil, err)
+	if w.tried {
+		w.node.serveLine() // It may have left room that no answer will come to give away.
+	}
 }
 
 func (w *write) finish(r *api.Response, err error) {

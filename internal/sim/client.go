@@ -17,6 +17,8 @@ import (
 type Client struct {
 	// Timeout is the deadline of the operations that start from now on.
 	Timeout time.Duration
+	// BehindProxy hides from the client that the network is losing its packets.
+	BehindProxy bool
 
 	cluster *Cluster
 	number  int
@@ -34,20 +36,37 @@ type Client struct {
 // NewClient starts a client that knows the founders' addresses, and waits until it has routes.
 func (c *Cluster) NewClient() *Client {
 	c.t.Helper()
+	return c.newClient(session.Config{Seeds: c.Nodes[0].Join})
+}
+
+// NewClientOf starts a client that connects only to these nodes, which forward its requests.
+func (c *Cluster) NewClientOf(nodes ...*Node) *Client {
+	c.t.Helper()
+	config := session.Config{OnlySeeds: true}
+	for _, n := range nodes {
+		config.Seeds = append(config.Seeds, n.Addr)
+	}
+	return c.newClient(config)
+}
+
+func (c *Cluster) newClient(config session.Config) *Client {
+	c.t.Helper()
 	c.clients++
 	cl := &Client{
 		Timeout: 20 * time.Second, cluster: c, number: c.clients, clock: c.newClock(),
 		links: map[session.LinkID]*link{}, cut: map[*Node]bool{}, alarmAt: never,
 	}
-	cl.session = session.New(session.Config{Seeds: c.Nodes[0].Join}, session.World{
+	cl.session = session.New(config, session.World{
 		Now:  cl.now,
 		Rand: rand.New(rand.NewPCG(c.Rand.Uint64(), 0)),
+		Log:  c.logger(cl),
 		Dial: cl.dial,
 		Send: func(id session.LinkID, r *api.Request) { cl.links[id].request(r) },
 		Close: func(id session.LinkID) {
 			cl.links[id].close()
 			delete(cl.links, id)
 		},
+		Resending: func(id session.LinkID) bool { return !cl.BehindProxy && cl.links[id].resending() },
 	})
 	cl.rearm()
 	c.RunUntil(Patience, func() bool { return cl.session.Shards() > 0 })
@@ -60,16 +79,13 @@ func (cl *Client) now() time.Duration { return cl.clock.read(cl.cluster.Now()) }
 
 var errReset = errors.New("connection reset")
 
-func (cl *Client) dial(id session.LinkID, addr, via string) {
+func (cl *Client) dial(id session.LinkID, addr string) {
 	c := cl.cluster
-	path := []*Node{c.nodeAt(addr)}
-	if via != "" {
-		path = []*Node{c.nodeAt(via), path[0]}
-	}
-	c.Tracef("%v dials %v", cl, path)
+	n := c.nodeAt(addr)
+	c.Tracef("%v dials %v", cl, n)
 	cl.links[id] = c.connect(&link{
 		name:    cl.String(),
-		blocked: func(first *Node) bool { return len(cl.cut) > 0 && cl.cut[first] || c.Unplugged(first) },
+		blocked: func() bool { return len(cl.cut) > 0 && cl.cut[n] || c.Unplugged(n) },
 		receive: func(r *api.Response) {
 			cl.session.Receive(id, r)
 			cl.rearm()
@@ -78,7 +94,7 @@ func (cl *Client) dial(id session.LinkID, addr, via string) {
 			cl.session.Broken(id, errReset)
 			cl.rearm()
 		},
-	}, path...)
+	}, n)
 }
 
 // rearm must follow every call into the session.

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 )
 
 // A Conn speaks the session protocol to one node, with none of a Client's
@@ -27,11 +29,15 @@ type Call struct {
 }
 
 // Dial connects to a node and says hello. It doesn't wait.
-func (c *Cluster) Dial(n *Node) *Conn {
+func (c *Cluster) Dial(n *Node) *Conn { return c.DialWithToken(n, 0) }
+
+// DialWithToken is Dial for the holder of the token with this serial. No node checks it at the door.
+func (c *Cluster) DialWithToken(n *Node, serial uint64) *Conn {
 	conn := &Conn{calls: map[uint64]*Call{}}
 	conn.link = c.connect(&link{
 		name:    "conn",
-		blocked: func(*Node) bool { return conn.stalled },
+		token:   serial,
+		blocked: func() bool { return conn.stalled },
 		broken:  func() { conn.Broken = true },
 		receive: func(r *api.Response) {
 			if call := conn.calls[r.Id]; call != nil {
@@ -43,6 +49,18 @@ func (c *Cluster) Dial(n *Node) *Conn {
 	}, n)
 	conn.Send(&api.Request{Hello: &api.Hello{Version: api.Version}})
 	return conn
+}
+
+// ChangeTokens has the leader make a change, and waits until every running node has it.
+func (c *Cluster) ChangeTokens(change access.Change) {
+	c.t.Helper()
+	want, p := c.Map().Tokens.Apply(change), c.Leader().process
+	p.input(func() { p.node.ChangeTokens(change) })
+	c.RunUntil(Patience, func() bool {
+		return !slices.ContainsFunc(c.Nodes, func(n *Node) bool {
+			return n.process != nil && len(n.process.node.Map().Tokens.Live) != len(want.Live)
+		})
+	})
 }
 
 // Send gives r an id and sends it. It doesn't wait.

@@ -62,8 +62,16 @@ func receiveCost(e *peer.Envelope) time.Duration {
 	for _, m := range e.Fetched {
 		records += len(m.Page.Entries)
 	}
+	forwarded := time.Duration(0)
+	for _, b := range e.Batches {
+		for _, m := range b.Messages {
+			if m.Request != nil {
+				forwarded += requestCost(m.Request)
+			}
+		}
+	}
 	steps := len(e.Seals) + len(e.Sealed) + len(e.Copies) + len(e.Fetches) + len(e.Proposals)
-	return sendCost(e) + time.Duration(records)*recordCost + time.Duration(steps)*stepCost
+	return sendCost(e) + forwarded + time.Duration(records)*recordCost + time.Duration(steps)*stepCost
 }
 
 // A class is one of a cpu's queues. A turn serves them in this order, as the server's does.
@@ -78,7 +86,10 @@ const (
 	classes
 )
 
-var classOfLane = [peer.Lanes]class{peer.Control: control, peer.Replication: replication, peer.Bulk: bulk}
+var classOfLane = [peer.Lanes]class{
+	peer.Control: control, peer.Replication: replication, peer.Bulk: bulk,
+	peer.ForwardedRenewals: clients, peer.ForwardedWrites: clients, peer.ForwardedReads: clients,
+}
 
 // turnLimits has the work after which a turn moves on to the next class. The server reads
 // its clients for 2 ms a round, and reading is a small part of what a request costs.

@@ -9,15 +9,16 @@ import (
 	"github.com/harborline/tideline/internal/sim/check"
 )
 
-// A link is a client's connection to a node, perhaps relayed by another. Unlike
-// the network between nodes it keeps order and never repeats. When its path is
-// cut it stalls, and when a process on its path is gone it breaks.
+// A link is a client's connection to a node. Unlike the network between nodes it keeps
+// order and never repeats. When it is cut it stalls, and when its process is gone it breaks.
 type link struct {
 	cluster *Cluster
 	name    string
-	path    []hop // The relay, if there is one, and then the node.
+	token   uint64 // Its serial, or 0.
+	machine *Node
+	process *process // That which accepted the connection.
 
-	blocked func(first *Node) bool // Whether the client's own network is cut.
+	blocked func() bool // Whether the client's own network is cut.
 	receive func(*api.Response)
 	broken  func()
 
@@ -26,11 +27,6 @@ type link struct {
 	up, down  pipe
 	snapshots int  // How many of the responses in down have a snapshot.
 	closed    bool // At the client's end.
-}
-
-type hop struct {
-	machine *Node
-	process *process // That which accepted the connection.
 }
 
 // A pipe is one direction of a link.
@@ -44,16 +40,11 @@ type packet struct {
 // congestion is how many responses may wait in a link before the node is told to hold back.
 const congestion = 8
 
-func (c *Cluster) connect(l *link, path ...*Node) *link {
-	l.cluster, l.exchanges = c, map[uint64]*check.Exchange{}
-	for _, n := range path {
-		l.path = append(l.path, hop{machine: n})
-	}
+func (c *Cluster) connect(l *link, n *Node) *link {
+	l.cluster, l.machine, l.exchanges = c, n, map[uint64]*check.Exchange{}
 	c.links = append(c.links, l)
 	return l
 }
-
-func (l *link) far() hop { return l.path[len(l.path)-1] }
 
 // request sends r from the client.
 func (l *link) request(r *api.Request) {
@@ -63,13 +54,13 @@ func (l *link) request(r *api.Request) {
 		x = c.checker.Sent(r)
 	}
 	l.push(&l.up, func() {
-		l.far().process.request(requestCost(r), func() {
+		l.process.request(requestCost(r), func() {
 			if c.tracing() && !r.Ping {
-				c.Tracef("%v gets from %s: %v", l.far().machine, l.name, r)
+				c.Tracef("%v gets from %s: %v", l.machine, l.name, r)
 			}
 			if x != nil {
 				l.exchanges[r.Id] = x
-				x.Arrived()
+				c.checker.Arrived(r)
 			}
 			l.session.Handle(r)
 		})
@@ -80,13 +71,13 @@ func (l *link) request(r *api.Request) {
 func (l *link) Send(r *api.Response) {
 	c := l.cluster
 	if c.tracing() {
-		c.Tracef("%v answers %s: %s", l.far().machine, l.name, describeResponse(r))
+		c.Tracef("%v answers %s: %s", l.machine, l.name, describeResponse(r))
 	}
-	if cpu := l.far().process.cpu; cpu != nil {
+	if cpu := l.process.cpu; cpu != nil {
 		cpu.owed += responseCost(r)
 	}
 	if x := l.exchanges[r.Id]; x != nil {
-		p := l.far().process
+		p := l.process
 		c.observe(p)
 		x.Answered(r, check.Speaker{Map: p.node.Map(), Confirmed: p.confirmed})
 	}
@@ -130,7 +121,7 @@ func (l *link) end() {
 	if i := slices.Index(c.links, l); i >= 0 {
 		c.links = slices.Delete(slices.Clone(c.links), i, i+1)
 		if l.session != nil {
-			l.far().process.request(0, l.session.Close)
+			l.process.request(0, l.session.Close)
 		}
 	}
 }
@@ -155,7 +146,7 @@ func (c *Cluster) pumpLinks() {
 func (l *link) pump() {
 	for _, p := range []*pipe{&l.down, &l.up} {
 		for l.passable() && len(*p) > 0 && (*p)[0].due <= l.cluster.Now() {
-			if p == &l.up && l.far().machine.Overloaded() {
+			if p == &l.up && l.machine.Overloaded() {
 				break
 			}
 			next := (*p)[0]
@@ -165,34 +156,27 @@ func (l *link) pump() {
 	}
 }
 
+// resending reports whether TCP would have timed out on something that the client has sent.
+func (l *link) resending() bool {
+	const timeout = 200 * time.Millisecond
+	return (l.blocked() || !l.machine.powered) && len(l.up) > 0 && l.cluster.Now() > l.up[0].due+timeout
+}
+
 // passable reports whether packets can cross now. On the way it connects or breaks the link.
 func (l *link) passable() bool {
-	c := l.cluster
-	if l.blocked(l.path[0].machine) || !slices.Contains(c.links, l) {
+	if l.blocked() || !slices.Contains(l.cluster.links, l) || !l.machine.powered {
 		return false
 	}
-	for i := range l.path {
-		h := &l.path[i]
-		if i > 0 {
-			if relay := l.path[i-1].machine; relay.Paused() || c.cut(relay, h.machine) || c.cut(h.machine, relay) {
-				return false
-			}
-		}
-		if !h.machine.powered {
-			return false
-		}
-		if h.process == nil {
-			h.process = h.machine.process
-		}
-		if h.process == nil || !h.process.alive() {
-			l.reset()
-			return false
-		}
+	if l.process == nil {
+		l.process = l.machine.process
 	}
-	if l.session == nil {
-		if p := l.far().process; !p.paused {
-			l.session = p.node.Open(l)
-		}
+	if l.process == nil || !l.process.alive() {
+		l.reset()
+		return false
+	}
+	if l.session == nil && !l.process.paused {
+		l.session = l.process.node.Open(l)
+		l.session.SetToken(l.token, l.token)
 	}
 	return l.session != nil
 }

@@ -108,7 +108,14 @@ func (p *process) send(addr string, lane peer.Lane, e *peer.Envelope) {
 
 // receive is input for another node's envelope.
 func (p *process) receive(m Message) {
-	handle := func() { p.node.Receive(m.Envelope) }
+	handle := func() {
+		for _, b := range m.Batches {
+			for _, forwarded := range b.Messages {
+				p.cluster.checker.Arrived(forwarded.Request)
+			}
+		}
+		p.node.Receive(m.Envelope)
+	}
 	if p.cpu != nil {
 		p.cpu.enqueue(classOfLane[m.Lane], receiveCost(m.Envelope), handle)
 	} else {

@@ -34,11 +34,11 @@ func (c *Cluster) reach(n *Node, branch string) {
 	c.Tracef("%v reaches %s", n, branch)
 }
 
-func (c *Cluster) logger(n *Node) *slog.Logger {
+func (c *Cluster) logger(who fmt.Stringer) *slog.Logger {
 	if !c.tracing() {
 		return slog.New(slog.DiscardHandler)
 	}
-	return slog.New(slog.NewTextHandler(nodeLog{n}, &slog.HandlerOptions{
+	return slog.New(slog.NewTextHandler(traceLog{c, who}, &slog.HandlerOptions{
 		Level: slog.LevelDebug,
 		ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 			if a.Key == slog.TimeKey || a.Key == slog.LevelKey {
@@ -49,10 +49,13 @@ func (c *Cluster) logger(n *Node) *slog.Logger {
 	}))
 }
 
-type nodeLog struct{ node *Node }
+type traceLog struct {
+	cluster *Cluster
+	who     fmt.Stringer
+}
 
-func (l nodeLog) Write(line []byte) (int, error) {
-	l.node.cluster.Tracef("%v logs %s", l.node, strings.TrimSpace(string(line)))
+func (l traceLog) Write(line []byte) (int, error) {
+	l.cluster.Tracef("%v logs %s", l.who, strings.TrimSpace(string(line)))
 	return len(line), nil
 }
 
@@ -83,6 +86,10 @@ func describePart(part any) string {
 	case []peer.Replicate:
 		for _, r := range part {
 			items = append(items, fmt.Sprintf("%s commit %d", describeRun(r.Run), r.Commit))
+		}
+	case []peer.Batch:
+		for _, b := range part {
+			items = append(items, fmt.Sprintf("%x to %x #%d reset %t, %d messages", b.From, b.To, b.Number, b.Reset, len(b.Messages)))
 		}
 	case []peer.Fetched:
 		for _, f := range part {

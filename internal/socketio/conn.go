@@ -44,8 +44,8 @@ func (c *Conn) TryWrite(p []byte) int {
 // Resending reports whether TCP is resending on the socket beneath c: see SendState.
 func (c *Conn) Resending() (resending bool) {
 	conn := c.Conn
-	for secured, ok := conn.(*tls.Conn); ok; secured, ok = conn.(*tls.Conn) {
-		conn = secured.NetConn() // A tunnel has two layers.
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
 	}
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		raw, _ := tcp.SyscallConn() // It fails only for a nil connection.

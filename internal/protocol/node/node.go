@@ -8,7 +8,8 @@
 // A request enters at session.go, is validated by check.go, and goes to its shard
 // (shard.go), which may park it (parking.go). Then it is a write (write.go), a renewal
 // (leases.go), a read (read.go) or a subscription (subscriptions.go). A large answer
-// waits until its connection has room (congestion.go).
+// waits until its connection has room (congestion.go). A request that names another
+// node is passed on to it instead (forwarding.go).
 //
 // The driver gives a node turns, one at a time: some inputs, and then a Flush, which
 // sends and stores what they have led to. No method or disk callback may be called
@@ -23,6 +24,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/detector"
 	"github.com/harborline/tideline/internal/protocol/epochstore"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
+	"github.com/harborline/tideline/internal/protocol/forward"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -46,6 +48,7 @@ type Node struct {
 
 	detector *detector.Detector
 	store    *epochstore.Store
+	channels *forward.Channels
 	// log and shards are nil until the node has a map.
 	log     *shardlog.Log
 	shards  []*shard
@@ -95,6 +98,7 @@ func New(given Config, w World) *Node {
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
 	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, ClientLag: w.ClientLag, InTurns: w.InTurns}, n.host)
+	n.channels = forward.New(n.host, n.acceptForwarded)
 	n.watches = watch.New(n.host.Count)
 	n.store = epochstore.New(epochstore.Config{
 		Zone: c.Zone, Join: c.Join, Shards: c.Shards,
@@ -139,6 +143,9 @@ func (n *Node) Receive(e *peer.Envelope) {
 	}
 	if n.host.Map.Has(e.From.Node) {
 		n.detector.Receive(e)
+		for i := range e.Batches {
+			n.channels.Receive(e.From.Addr, &e.Batches[i])
+		}
 	}
 	if e.Heartbeat != nil {
 		n.host.Disk.AdvanceClock(e.Heartbeat.DiskClock)
@@ -163,6 +170,7 @@ func (n *Node) Receive(e *peer.Envelope) {
 func (n *Node) Disconnected(addr string) {
 	if n.log != nil {
 		n.detector.Disconnected(addr)
+		n.channels.Disconnected(addr)
 	}
 }
 
@@ -197,6 +205,8 @@ func (n *Node) Flush() (next time.Duration) {
 		}
 	}
 	n.pushRoutes(now)
+	n.channels.Flush() // Last, since all of the above may answer a forwarded request.
+	n.host.Flush(n.dispatch)
 	if len(n.congested) > 0 {
 		next = min(next, now+timing.CongestionCheck)
 	}
@@ -232,6 +242,7 @@ func (n *Node) tick(now time.Duration) {
 	n.continueLeaving(now)
 	n.detector.Beat(n.health(now))
 	n.log.Tick()
+	n.channels.Tick()
 	n.shareTokens()
 	n.markProgress(now - n.lastTick)
 	if sweep {

@@ -83,7 +83,7 @@ func (s *Session) LimitScans(q Quota) { s.scans = q }
 
 func (s *shard) readPage(session *Session, r *api.Request) {
 	if session.scans != nil && !session.scans.Take(1) {
-		session.fail(r, api.Code_BUSY, "the token has too many reads under way or unread on this node")
+		session.fail(r, api.Code_BUSY, tooManyScans)
 		return
 	}
 	m, now := r.Scan, s.node.host.Now

@@ -4,7 +4,14 @@ import (
 	"fmt"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/forward"
 	"github.com/harborline/tideline/internal/protocol/watch"
+)
+
+const (
+	noHello        = "the session has not begun with a Hello"
+	tooManyWatches = "the token has too many watches on this node"
+	tooManyScans   = "the token has too many reads under way or unread on this node"
 )
 
 // A Conn carries a session's answers.
@@ -28,6 +35,8 @@ type Session struct {
 	// token and family are those of the session's token, or 0. See caller.go.
 	token, family uint64
 	lastProducer  producerID
+	// caller is nil until a request has been forwarded.
+	caller *forward.Caller
 	// waiting has the reads that wait for room in the connection, oldest first.
 	// listedAsCongested is set while the session is in node.congested.
 	waiting           []waitingRead
@@ -47,6 +56,9 @@ func (s *Session) Close() {
 		return
 	}
 	s.closed = true
+	if s.caller != nil {
+		s.caller.Close()
+	}
 	for id := range s.subscriptions {
 		s.cancel(id)
 	}
@@ -86,6 +98,15 @@ func (s *Session) fail(r *api.Request, code api.Code, message string) {
 func (s *Session) Handle(r *api.Request) {
 	switch {
 	case s.closed:
+	case r.To != "" && r.To != s.node.config.Addr:
+		s.forward(r)
+	default:
+		s.serve(r)
+	}
+}
+
+func (s *Session) serve(r *api.Request) {
+	switch {
 	case r.Hello != nil:
 		s.hello(r)
 	case r.Ping:
@@ -102,7 +123,7 @@ func (s *Session) Handle(r *api.Request) {
 			sub.Credit(int(r.Credit))
 		}
 	case s.routed == 0:
-		s.fail(r, api.Code_RETRY, "the session has not begun with a Hello")
+		s.fail(r, api.Code_RETRY, noHello)
 	default:
 		if err := check(r, s.node.host.Map); err != nil {
 			s.fail(r, api.Code_INVALID, err.Error())
@@ -111,7 +132,7 @@ func (s *Session) Handle(r *api.Request) {
 		if r.Subscribe != nil {
 			s.cancel(r.Id)
 			if s.quota != nil && !s.quota.Take(1) {
-				s.fail(r, api.Code_DENIED, "the token has too many watches on this node")
+				s.fail(r, api.Code_DENIED, tooManyWatches)
 				return
 			}
 			s.subscriptions[r.Id] = nil

@@ -4,8 +4,8 @@
 // on one lane, whatever the shard. An envelope may be lost, late, repeated or
 // overtaken, and every handler must be safe against each.
 //
-// On the wire, an envelope is its sender and the messages of open epochs as varints
-// (packed.go), and then any others as CBOR.
+// On the wire, an envelope is its sender, the messages of open epochs and forwarded
+// ones as varints (packed.go), and then any others as CBOR.
 package peer
 
 import (
@@ -21,7 +21,7 @@ import (
 )
 
 // Version is the version of the protocol between nodes. A node takes no link of another.
-const Version = 6
+const Version = 7
 
 const (
 	// MaxEnvelopeBytes bounds an encoded envelope. The largest hold a checkpoint.
@@ -44,6 +44,10 @@ const (
 	Replication
 	// Bulk carries old records and checkpoints.
 	Bulk
+	// These carry clients' requests that one node forwards to another, and the answers.
+	ForwardedRenewals
+	ForwardedWrites
+	ForwardedReads
 	Lanes
 )
 
@@ -89,6 +93,9 @@ type Envelope struct {
 	Copied []Copy   `cbor:"16,keyasint,omitempty"`
 	Timers []Timers `cbor:"17,keyasint,omitempty"`
 
+	// Forwarding for clients.
+	Batches []Batch `cbor:"-"`
+
 	Fetches []Fetch   `cbor:"18,keyasint,omitempty"`
 	Fetched []Fetched `cbor:"19,keyasint,omitempty"`
 }
@@ -98,7 +105,7 @@ type Envelope struct {
 func (e *Envelope) Encode(dst []byte) []byte {
 	dst = e.pack(dst)
 	others := *e
-	others.From, others.Replicates, others.Acks, others.Probes, others.Confirms = Sender{}, nil, nil, nil, nil
+	others.From, others.Replicates, others.Acks, others.Probes, others.Confirms, others.Batches = Sender{}, nil, nil, nil, nil, nil
 	if reflect.ValueOf(&others).Elem().IsZero() {
 		return dst
 	}
@@ -119,6 +126,11 @@ func (e *Envelope) Weight() (size int) {
 	}
 	for _, m := range e.Fetched {
 		size += m.Page.Bytes + len(m.Checkpoint)
+	}
+	for _, b := range e.Batches {
+		for i := range b.Messages {
+			size += b.Messages[i].Weight()
+		}
 	}
 	for _, m := range e.Raft {
 		size += len(m)

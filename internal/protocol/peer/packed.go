@@ -35,6 +35,10 @@ func (e *Envelope) pack(b []byte) []byte {
 	for _, m := range e.Confirms {
 		b = pack(m.Probe.pack(b), uint64(m.Applied), uint64(m.Saved), bit(m.Ready))
 	}
+	b = pack(b, uint64(len(e.Batches)))
+	for i := range e.Batches {
+		b = e.Batches[i].pack(b)
+	}
 	return b
 }
 
@@ -54,6 +58,7 @@ func (e *Envelope) unpack(b []byte) (rest []byte, err error) {
 	e.Confirms = list(u, func(u *unpacker) Confirm {
 		return Confirm{Probe: u.probe(), Applied: u.offset(), Saved: u.offset(), Ready: u.number() != 0}
 	})
+	e.Batches = list(u, (*unpacker).batch)
 	return u.rest, u.err
 }
 

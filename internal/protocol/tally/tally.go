@@ -47,6 +47,12 @@ var (
 	Repaired          = branch("range_repaired")
 )
 
+// Forwarding for clients.
+var (
+	Forwarded     = branch("request_forwarded")
+	ChannelClosed = branch("channel_closed")
+)
+
 // Retried writes.
 var (
 	RetryRemembered = branch("retry_remembered")

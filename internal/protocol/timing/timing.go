@@ -162,6 +162,17 @@ const (
 	CongestionCheck = 2 * time.Millisecond
 )
 
+// Forwarding clients' requests. See package forward.
+const (
+	// ChannelKeepalive is the longest that an end of a channel sends nothing. It bounds how long
+	// a lost batch goes unnoticed, and what forwarding adds to a watch's stated staleness.
+	ChannelKeepalive = 100 * time.Millisecond
+	// ChannelSilence breaks a channel. A client that has a new route doesn't wait for that.
+	ChannelSilence = time.Second
+	// UnusedStream is how long a target keeps the session of a forwarder's client that asks for nothing.
+	UnusedStream = 10 * time.Second
+)
+
 // Electing the epoch store's leader. See epochstore/campaign.go.
 const (
 	// CampaignStagger separates the voters' first campaigns, so that they seldom split the vote.

@@ -39,7 +39,7 @@ func (g *Guard) Enter(conn *Conn, header string) (*Pass, error) {
 	if err != nil || conn == nil {
 		return pass, err
 	}
-	if err := conn.Claim(pass.Account, 1, conn.hangUp); err != nil {
+	if err := conn.Claim(pass.Account, conn.hangUp); err != nil {
 		return nil, exhausted(err.Error())
 	}
 	return pass, nil

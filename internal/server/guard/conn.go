@@ -34,7 +34,7 @@ func (l listener) Accept() (net.Conn, error) {
 		l.guard.FitDescriptors()
 		c := &Conn{Conn: socket}
 		c.mu.Lock()
-		ok := c.chargeTo(l.guard.strangers, 1, c.hangUp)
+		ok := c.chargeTo(l.guard.strangers, c.hangUp)
 		c.mu.Unlock()
 		if ok {
 			return c, nil
@@ -79,10 +79,10 @@ func ConnUnder(conn net.Conn) *Conn {
 // NetConn returns the connection underneath, as a tls.Conn does.
 func (c *Conn) NetConn() net.Conn { return c.Conn }
 
-// Claim moves a stranger's connection to an account, where it counts as so many sockets.
+// Claim moves a stranger's connection to an account.
 // If another caller needs the room, evict is called, and must close the connection
 // without blocking. Claiming a connection again does nothing.
-func (c *Conn) Claim(a *Account, sockets int, evict func()) error {
+func (c *Conn) Claim(a *Account, evict func()) error {
 	if c.claimed.Load() {
 		return nil
 	}
@@ -91,15 +91,15 @@ func (c *Conn) Claim(a *Account, sockets int, evict func()) error {
 	if c.closed {
 		return net.ErrClosed
 	}
-	if !c.claimed.Load() && !c.chargeTo(a, sockets, evict) {
+	if !c.claimed.Load() && !c.chargeTo(a, evict) {
 		return ErrTooManyConnections
 	}
 	c.claimed.Store(true)
 	return nil
 }
 
-func (c *Conn) chargeTo(a *Account, sockets int, evict func()) bool {
-	seat := a.Connections.Acquire(sockets, evict)
+func (c *Conn) chargeTo(a *Account, evict func()) bool {
+	seat := a.Connections.Acquire(1, evict)
 	if seat == nil {
 		return false
 	}

@@ -121,7 +121,7 @@ func (g *Guard) AdmitNode() *Pass {
 
 // AdmitPeer takes another node's link out of the strangers' account. Links use the
 // descriptors that are kept from callers, so no crowd of clients can cut a node off.
-func (g *Guard) AdmitPeer(conn *Conn) error { return conn.Claim(g.nodeAccount(), 1, conn.hangUp) }
+func (g *Guard) AdmitPeer(conn *Conn) error { return conn.Claim(g.nodeAccount(), conn.hangUp) }
 
 // Issue returns a token that only this guard knows, for a part of the node itself.
 func (g *Guard) Issue(rights access.Rights) string {

@@ -5,7 +5,6 @@
 //
 //	"TLPEER "   another node's link: see [Peers]
 //	"TLCLIENT"  a client's session: see package server
-//	"TLRELAY "  a client that wants to be passed on: see [Relay]
 //	"PRI * "    HTTP/2, which is gRPC
 //	otherwise   HTTP/1
 //

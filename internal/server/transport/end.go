@@ -18,9 +18,9 @@ type end struct {
 
 func newEnd() *end { return &end{closed: make(chan error, 1)} }
 
-// adopt gives conn to the poller. Only the bulk lane can wait behind clients.
+// adopt gives conn to the poller. Commits and heartbeats never wait behind clients, and the other lanes do.
 func (e *end) adopt(p *poller.Poller, conn net.Conn, lane peer.Lane, handler poller.Handler) error {
-	options := poller.Options{MaxFrame: peer.MaxEnvelopeBytes, Urgent: lane != peer.Bulk}
+	options := poller.Options{MaxFrame: peer.MaxEnvelopeBytes, Urgent: lane == peer.Control || lane == peer.Replication}
 	return p.Adopt(conn, options, func(c *poller.Conn) poller.Handler { e.conn = c; return handler })
 }
 

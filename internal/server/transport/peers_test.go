@@ -10,8 +10,6 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -191,48 +189,17 @@ func TestAnUnknownVersionIsRefusedInWords(t *testing.T) {
 	}
 }
 
-func TestARelayReachesOnlyMembers(t *testing.T) {
-	echo := func(m *Mux) {
+// "TL" starts two preambles, and the last route must still get those bytes.
+func TestTheBytesThatRuledOutARouteGoToTheNext(t *testing.T) {
+	e := startEndpoint(t, "127.0.0.1:0", func(m *Mux) {
+		m.Handle(api.SessionPreamble, func(context.Context, *Conn) {})
 		m.Handle("", func(_ context.Context, conn *Conn) {
 			line, _ := readLine(conn)
 			fmt.Fprint(conn, "heard ", line)
 		})
-	}
-	member, stranger := startEndpoint(t, "127.0.0.1:0", echo), startEndpoint(t, "127.0.0.1:0", echo)
-	relay := &Relay{
-		Admit:    func(*Conn, string) func() { return func() {} },
-		IsMember: func(_ context.Context, addr string) bool { return addr == member.addr },
-	}
-	via := startEndpoint(t, "127.0.0.1:0", func(m *Mux) { m.Handle(api.RelayPreamble, relay.Serve) })
-
-	// "TL" starts two preambles, and the last route must still get those bytes.
-	if answer := exchange(t, via.addr, api.RelayPreamble+member.addr+"\nTLDR\n"); answer != "heard TLDR" {
-		t.Errorf("the member answered %q", answer)
-	}
-	if answer := exchange(t, via.addr, api.RelayPreamble+stranger.addr+"\nhello\n"); answer != "" {
-		t.Errorf("a stranger answered %q", answer)
-	}
-}
-
-// A relay is charged for one socket to its member. If it took more while the member was
-// silent, the clients of a node that is cut off could use up another node's descriptors.
-func TestARelayToASilentMemberTakesOneSocket(t *testing.T) {
-	var sockets atomic.Int32
-	unanswered := func(string, string, syscall.RawConn) error {
-		sockets.Add(1)
-		time.Sleep(3 * redialInterval)
-		return syscall.ETIMEDOUT
-	}
-	relay := &Relay{
-		Dialer:   net.Dialer{Control: unanswered},
-		Admit:    func(*Conn, string) func() { return func() {} },
-		IsMember: func(context.Context, string) bool { return true },
-	}
-	via := startEndpoint(t, "127.0.0.1:0", func(m *Mux) { m.Handle(api.RelayPreamble, relay.Serve) })
-
-	exchange(t, via.addr, api.RelayPreamble+"127.0.0.1:1\n")
-	if n := sockets.Load(); n != 1 {
-		t.Errorf("the relay opened %d sockets", n)
+	})
+	if answer := exchange(t, e.addr, "TLDR\n"); answer != "heard TLDR" {
+		t.Errorf("the answer was %q", answer)
 	}
 }
 

@@ -153,20 +153,20 @@ func (c *Checker) Sent(r *api.Request) *Exchange {
 	return x
 }
 
-// Arrived notes that the request has reached a node.
-func (x *Exchange) Arrived() {
-	if renew := x.request.Renew; renew != nil {
-		x.checker.expiry.heard(x.shard, renew.Incarnation)
+// Arrived notes that a request, which may be nil, has reached a node.
+func (c *Checker) Arrived(r *api.Request) {
+	if renew := r.GetRenew(); renew != nil {
+		c.expiry.heard(record.ShardID(r.Shard), renew.Incarnation)
 	}
-	if w := x.request.Write; hasKey(w) {
-		x.checker.expiry.heard(x.shard, x.checker.saved.keys.incarnationOf(w))
+	if w := r.GetWrite(); hasKey(w) {
+		c.expiry.heard(record.ShardID(r.Shard), c.saved.keys.incarnationOf(w))
 	}
 }
 
 // Idle returns how long ago the request was sent or last answered.
 func (x *Exchange) Idle() time.Duration { return x.checker.ledger.Now() - max(x.sent, x.answered) }
 
-// A Speaker is what the node that answers can know.
+// A Speaker is what the node that answers can know. That says nothing of an answer that it has only forwarded.
 type Speaker struct {
 	Map *shardmap.Map
 	// Confirmed is when it last got a peer's answer to a probe.
@@ -183,8 +183,12 @@ func (x *Exchange) Answered(r *api.Response, by Speaker) {
 	// The staleness that is stated counts back from now, and the one that was
 	// asked for from the request.
 	asOf := before(c.ledger.Now(), r.StalenessUs)
-	if r.StalenessUs > 0 {
+	forwarded := request.To != ""
+	if r.StalenessUs > 0 && !forwarded {
 		c.reads.knowable(asOf, by.Confirmed)
+	}
+	if forwarded && request.Subscribe == nil {
+		asOf = before(x.sent, r.StalenessUs) // It was made at some time since.
 	}
 	if request.Subscribe == nil {
 		asOf = max(asOf, before(x.sent, max(request.Lookup.GetMaxStalenessUs(), request.Scan.GetMaxStalenessUs())))
@@ -212,7 +216,7 @@ func (x *Exchange) Answered(r *api.Response, by Speaker) {
 // renewalAnswered checks the answer to a renewal, or to a registration that repeats another's key.
 func (x *Exchange) renewalAnswered(renewal *api.Renew, code api.Code, by Speaker) {
 	x.checker.leases.answered(x.shard, renewal, x.sent, code)
-	if code == api.Code_OK {
+	if code == api.Code_OK && x.request.To == "" {
 		x.checker.sealed.renewed(x.shard, by.Map.Shards[x.shard].Open().Epoch, x.sent)
 	}
 }

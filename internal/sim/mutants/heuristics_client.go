@@ -10,7 +10,7 @@ var clientHeuristics = []Heuristic{
 		}},
 	{"widen-when-silent", "work for a silent writer waits for routes from nodes that are cut off with it",
 		sessionTest("TestStuckWorkLooksBeyondTheNodesThatItHearsFrom"), []Edit{
-			{"session/health.go", "s.widen()", ""},
+			{"session/link.go", "s.widen()", ""},
 		}},
 	{"dial-followers", "every client connects to a returning node at the moment of the handover",
 		sessionTest("TestANodeThatIsBackAsAFollowerIsDialledBeforeItWrites"), []Edit{
@@ -20,12 +20,12 @@ var clientHeuristics = []Heuristic{
 		sessionTest("TestANodeThatWasAwayIsNotPacedAsIfItWereOverloaded"), []Edit{
 			{"session/pacing.go", "if n.writerOf == 0 {", "if false {"},
 		}},
-	{"refusals-before-tunnel", "every client asks the survivors to relay to a dead process during the failover",
-		sessionTest("TestADeadProcessIsNotTunnelledToDuringAFailover"), []Edit{
-			{"session/links.go", " && n.failures >= refusalsBeforeTunnel", ""},
+	{"wait-before-detour", "every client asks the survivors to forward to a dead process during the failover",
+		sessionTest("TestADeadProcessIsNotScoutedForDuringAFailover"), []Edit{
+			{"session/nodes.go", "n.seekDetour(pingAfter)", "n.seekDetour(0)"},
 		}},
 	{"revive-after-cut-off", "after the client's network heals, work waits for a dial that is deep in its back-off",
 		sessionTest("TestTheFirstAnswerAfterACutOffHasEveryNodeDialledAfresh"), []Edit{
-			{"session/links.go", "if wasCutOff {", "if false && wasCutOff {"},
+			{"session/link.go", "if wasCutOff {", "if false && wasCutOff {"},
 		}},
 }

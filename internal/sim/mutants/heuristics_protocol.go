@@ -158,7 +158,7 @@ var protocolHeuristics = []Heuristic{
 		}},
 
 	// Leases and watches.
-	{"short-ttl-extra", "a 1 s lease expires while its holder looks for a relay to the writer",
+	{"short-ttl-extra", "a 1 s lease expires while its holder looks for a detour to the writer",
 		story("TestTheShortestLeaseSurvivesACutBetweenItsHolderAndTheWriter"), []Edit{
 			{"protocol/registry/doubt.go", "min(ttl+timing.ShortTTLExtra, timing.ShortTTL)", "0"},
 		}},

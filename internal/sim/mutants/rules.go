@@ -174,6 +174,18 @@ var All = []Mutant{
 	{"18c", "a client that reconnects resumes from where it first began", []Edit{
 		{"session/subscription.go", "subscribe.From = new(u.next)", "subscribe.From = u.config.From"},
 	}},
+	{"19a", "a channel goes on after a lost batch", []Edit{
+		{"protocol/forward/channel.go", "if b.Number > c.nextIn {", "if c.nextIn = b.Number; false {"},
+	}},
+	{"19b", "a channel delivers a repeated batch again", []Edit{
+		{"protocol/forward/channel.go", "return // It is a repeat.", "c.nextIn = b.Number"},
+	}},
+	{"19c", "a forwarder that loses its link says that the attempt did nothing", []Edit{
+		{"protocol/forward/caller.go", "Code: api.Code_UNREACHABLE", "Code: api.Code_RETRY"},
+	}},
+	{"19d", "a forwarded progress mark doesn't count its time on the way", []Edit{
+		{"protocol/forward/caller.go", "r = aged(r, c.channels.host.Now()-m.MadeAfter)", ""},
+	}},
 }
 
 var memberUnderAnyBoot = Edit{

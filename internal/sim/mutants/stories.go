@@ -27,6 +27,10 @@ var Stories = map[string]Test{
 	"15a": story("TestAWriterThatIsCutOffWithAFollowerEvictsNobody"),
 	"15b": story("TestHoldersThatReturnLateAfterAMassSilenceKeepTheirLeases"),
 	"15c": story("TestAWriterThatIsBehindOnItsClientsEvictsNobody"),
+	"19a": story("TestAForwardedWatchEndsInsteadOfSkippingWhatWasLost"),
+	"19b": story("TestAForwardedRequestIsNotServedAgainWhenItsEnvelopesAreRepeated"),
+	"19c": story("TestAForwarderThatLosesItsLinkAnswersUnknown"),
+	"19d": story("TestAProgressMarkIsAsStaleAsItsWayWasLong"),
 }
 
 // storySeeds is how many timings of a story a mutant must survive. A race

@@ -36,10 +36,15 @@ type user struct {
 }
 
 func (s *story) newUser() *user {
-	return &user{
+	u := &user{
 		Client: s.NewClient(), s: s, steady: len(s.users) == 0 || s.Chance(0.3),
 		streamNext: map[string]uint64{}, shardNext: make([]uint64, s.config.Shards),
 	}
+	u.BehindProxy = s.Chance(0.3)
+	if !u.steady && s.Chance(0.3) { // Its requests are forwarded through all the other faults.
+		u.Cut(pick(s.Rand, s.Nodes...), pick(s.Rand, s.Nodes...))
+	}
+	return u
 }
 
 func (u *user) work() {

@@ -176,9 +176,9 @@ func TestAClientThatCannotReachTheWriterGoesThroughAnotherNode(t *testing.T) {
 	s := begin(t, sim.Config{})
 	epoch := s.Epoch(0)
 	s.client.Cut(s.Writer(0))
-	s.save("relayed")
+	s.save("forwarded")
 	s.expect(s.Epoch(0) == epoch, "the writer changed")
-	s.end("relayed")
+	s.end("forwarded")
 }
 
 // After an outage, the clients that return first send their backlogs, many writes at

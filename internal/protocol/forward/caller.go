@@ -1,0 +1,239 @@
+package forward
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/fairshare"
+	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// maxUnansweredBytes bounds the requests that await their first answer on one channel, and
+// tokens share it. Each channel has its own, so a dead target takes no room from the others.
+const maxUnansweredBytes = 32 << 20
+
+// A Client is the connection that a caller's answers go to.
+type Client interface {
+	Send(*api.Response)
+	Backlogged() bool
+}
+
+// A Caller is one client's session at a forwarder.
+type Caller struct {
+	channels      *Channels
+	client        Client
+	token, family uint64
+	streams       []*stream
+}
+
+// A stream is a caller's part of one channel. The target has a session for it.
+type stream struct {
+	id      uint64
+	caller  *Caller
+	channel *channel
+	end     *forwarderEnd
+	pending map[uint64]pending // by the request's id
+	usedAt  time.Duration
+	// unreported is the weight of the answers that the target has not been told were read.
+	unreported int
+}
+
+// A pending request has answers to come.
+type pending struct {
+	// weight is what it holds of maxUnansweredBytes, until its first answer.
+	weight       int
+	subscription bool
+	done         func()
+}
+
+// forwarderEnd is the end of a channel that opened it.
+type forwarderEnd struct {
+	streams    map[uint64]*stream
+	unanswered fairshare.Account
+}
+
+// NewCaller returns a caller, given the serial and the family of its token.
+func (cs *Channels) NewCaller(client Client, token, family uint64) *Caller {
+	return &Caller{channels: cs, client: client, token: token, family: family}
+}
+
+// Forward sends r to the member that it names. done, unless it is nil, is called
+// when r has had its last answer, has been cancelled or has been turned away.
+func (c *Caller) Forward(r *api.Request, done func()) {
+	s := c.streamTo(r.To, laneOf(r))
+	m := peer.Forwarded{Stream: s.id, Request: r, Bytes: r.SizeVT(), Token: c.token, Family: c.family}
+	earlier, underWay := s.pending[r.Id]
+	if r.Cancel || r.Credit > 0 {
+		if earlier.subscription {
+			s.channel.send(m)
+		}
+		if earlier.subscription && r.Cancel {
+			s.finish(r.Id)
+		}
+		return
+	}
+	switch {
+	case underWay || r.Id == 0:
+		c.refuse(r, done, api.Code_INVALID, "the request's id is 0, or in use")
+	case !s.end.unanswered.Fits(c.family, m.Weight(), maxUnansweredBytes):
+		c.refuse(r, done, api.Code_BUSY, "too many requests are waiting for "+r.To)
+	default:
+		s.end.unanswered.Add(c.family, m.Weight())
+		s.pending[r.Id] = pending{m.Weight(), r.Subscribe != nil, done}
+		s.channel.send(m)
+	}
+}
+
+func (c *Caller) refuse(r *api.Request, done func(), code api.Code, message string) {
+	if done != nil {
+		done()
+	}
+	c.client.Send(&api.Response{Id: r.Id, Code: code, Message: message})
+}
+
+func laneOf(r *api.Request) peer.Lane {
+	switch {
+	case r.Cancel || r.Credit > 0:
+		return peer.ForwardedReads
+	case r.Renew != nil || r.Ping:
+		return peer.ForwardedRenewals
+	case r.Write != nil:
+		return peer.ForwardedWrites
+	}
+	return peer.ForwardedReads
+}
+
+func (c *Caller) streamTo(addr string, lane peer.Lane) *stream {
+	cs := c.channels
+	for _, s := range c.streams {
+		if s.channel.lane == lane && s.channel.addr == addr {
+			s.usedAt = cs.clock
+			return s
+		}
+	}
+	channel, end := cs.channelTo(addr, lane)
+	cs.lastStream++
+	s := &stream{id: cs.lastStream, caller: c, channel: channel, end: end, pending: map[uint64]pending{}, usedAt: cs.clock}
+	c.streams, end.streams[s.id] = append(c.streams, s), s
+	return s
+}
+
+func (cs *Channels) channelTo(addr string, lane peer.Lane) (*channel, *forwarderEnd) {
+	for _, c := range cs.all {
+		if end, ok := c.end.(*forwarderEnd); ok && c.lane == lane && c.addr == addr && !c.closed {
+			return c, end
+		}
+	}
+	end := &forwarderEnd{streams: map[uint64]*stream{}}
+	return cs.add(addr, lane, end), end
+}
+
+// Close ends the caller's subscriptions. Its writes may still be committed.
+func (c *Caller) Close() {
+	for len(c.streams) > 0 {
+		c.streams[0].close()
+	}
+}
+
+func (s *stream) close() {
+	for _, id := range slices.Sorted(maps.Keys(s.pending)) {
+		s.finish(id)
+	}
+	s.channel.send(peer.Forwarded{Stream: s.id, Close: true})
+	s.unreported = 0
+	delete(s.end.streams, s.id)
+	s.caller.streams = slices.DeleteFunc(s.caller.streams, func(other *stream) bool { return other == s })
+}
+
+func (s *stream) finish(id uint64) {
+	p := s.pending[id]
+	delete(s.pending, id)
+	s.end.unanswered.Add(s.caller.family, -p.weight)
+	if p.done != nil {
+		p.done()
+	}
+}
+
+func (e *forwarderEnd) take(c *channel, m *peer.Forwarded) {
+	s, r := e.streams[m.Stream], m.Answer
+	if s == nil || r == nil {
+		return
+	}
+	if s.unreported < reportBytes && s.unreported+m.Weight() >= reportBytes {
+		c.channels.unread = append(c.channels.unread, s)
+	}
+	s.unreported += m.Weight()
+
+	p, awaited := s.pending[r.Id]
+	switch {
+	case r.Id == 0: // These are routes.
+	case !awaited:
+		return
+	case p.subscription && r.Code == api.Code_OK:
+		if p.weight > 0 {
+			e.unanswered.Add(s.caller.family, -p.weight)
+			p.weight = 0
+			s.pending[r.Id] = p
+		}
+		if len(r.Entries) == 0 {
+			r = aged(r, c.channels.host.Now()-m.MadeAfter)
+		}
+	default:
+		s.finish(r.Id)
+	}
+	s.caller.client.Send(r)
+}
+
+// aged returns a progress mark or a restart with its time on the way added to its staleness.
+// The client can bound only how long it took from the forwarder, and would think it too fresh.
+func aged(r *api.Response, by time.Duration) *api.Response {
+	return &api.Response{
+		Id: r.Id, Next: r.Next, Restart: r.Restart, Snapshot: r.Snapshot, Horizon: r.Horizon,
+		ExpiryHeld: r.ExpiryHeld, ExpiryHeldReason: r.ExpiryHeldReason,
+		StalenessUs: min(r.StalenessUs+api.Micros(host.Padded(by)), api.UnknownStaleness),
+	}
+}
+
+// reportRead lets the target send more, once the client's connection has room.
+// It returns false if that must wait.
+func (s *stream) reportRead() bool {
+	if s.unreported == 0 {
+		return true
+	}
+	if s.caller.client.Backlogged() {
+		return false
+	}
+	s.channel.send(peer.Forwarded{Stream: s.id, Read: s.unreported})
+	s.unreported = 0
+	return true
+}
+
+func (e *forwarderEnd) tick(c *channel) bool {
+	var unused []uint64
+	for id, s := range e.streams {
+		if len(s.pending) == 0 && c.channels.clock-s.usedAt > timing.UnusedStream {
+			unused = append(unused, id)
+		}
+	}
+	slices.Sort(unused) // The order of a map is not repeatable.
+	for _, id := range unused {
+		e.streams[id].close()
+	}
+	return len(e.streams) > 0
+}
+
+func (e *forwarderEnd) broken(c *channel, why string) {
+	message := c.channels.host.From.Addr + " can't reach " + c.addr + ": " + why
+	for _, id := range slices.Sorted(maps.Keys(e.streams)) {
+		s := e.streams[id]
+		requests := slices.Sorted(maps.Keys(s.pending))
+		s.close()
+		for _, request := range requests {
+			s.caller.client.Send(&api.Response{Id: request, Code: api.Code_UNREACHABLE, Message: message})
+		}
+	}
+}

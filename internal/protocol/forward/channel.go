@@ -1,0 +1,139 @@
+package forward
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+const (
+	// windowBytes is how much may be on its way to the other end. It is well below what a
+	// link or an inbox holds, since those drop envelopes when they are full.
+	windowBytes = 4 << 20
+	// maxQueuedBytes waiting for the window break the channel. Requests and reads are
+	// held back long before that, so it takes a flood of messages that can't be refused.
+	maxQueuedBytes = 128 << 20
+)
+
+// An end is the forwarder's or the target's part of a channel.
+type end interface {
+	take(c *channel, m *peer.Forwarded)
+	// tick reports whether the channel is still of use.
+	tick(c *channel) bool
+	// broken is called once, and last.
+	broken(c *channel, why string)
+}
+
+// A channel carries messages both ways, once each and in order, until it breaks. An end that
+// has closed says nothing of it, but resets the other when that next sends a batch.
+type channel struct {
+	channels *Channels
+	addr     string
+	lane     peer.Lane
+	end      end
+	// peerID is 0 until the target has accepted the channel.
+	id, peerID uint64
+	closed     bool
+
+	// queue waits for room in the window, and weighs queued.
+	queue  []peer.Forwarded
+	queued int
+	// These count batches.
+	nextOut, nextIn uint64
+	// These are running totals of weight: what this end has sent and the other has
+	// acknowledged, and what this end has received and acknowledged.
+	sent, sentAcked, received, receivedAcked uint64
+	// due is set if a batch must go even without messages.
+	due bool
+
+	// sentAt and heardAt are on Channels.clock, and peerClock is the other end's latest SentAt.
+	sentAt, heardAt, peerClock time.Duration
+}
+
+func (c *channel) send(m peer.Forwarded) {
+	if !c.closed {
+		c.queue, c.queued = append(c.queue, m), c.queued+m.Weight()
+	}
+}
+
+func (c *channel) receive(b *peer.Batch) {
+	if b.Number < c.nextIn {
+		return // It is a repeat.
+	}
+	if b.Number > c.nextIn {
+		c.fail("messages from it were lost")
+		return
+	}
+	c.peerID, c.nextIn, c.sentAcked = b.From, c.nextIn+1, b.Received
+	c.heardAt, c.peerClock = c.channels.clock, b.SentAt
+	for i := range b.Messages {
+		c.received += uint64(b.Messages[i].Weight())
+		c.end.take(c, &b.Messages[i])
+	}
+	c.due = c.due || c.received-c.receivedAcked >= windowBytes/4
+}
+
+func (c *channel) tick() {
+	clock := c.channels.clock
+	switch {
+	case c.closed:
+	case clock-c.heardAt > timing.ChannelSilence:
+		c.fail("it is silent")
+	case clock-c.sentAt < timing.ChannelKeepalive:
+	case c.end.tick(c):
+		c.due = true
+	default:
+		c.close()
+	}
+}
+
+func (c *channel) flush() {
+	if c.queued > maxQueuedBytes {
+		c.fail("too much is waiting for it")
+		return
+	}
+	messages := c.dequeue()
+	if len(messages) == 0 && !c.due {
+		return
+	}
+	h := c.channels.host
+	e := h.To(c.addr, c.lane)
+	e.Batches = append(e.Batches, peer.Batch{
+		Lane: c.lane, From: c.id, To: c.peerID, Number: c.nextOut, Received: c.received, SentAt: h.Now(), Messages: messages,
+	})
+	c.due, c.sentAt, c.receivedAcked = false, c.channels.clock, c.received
+	if c.peerID != 0 {
+		c.nextOut++
+	}
+}
+
+// dequeue takes the messages that the window has room for. The last may overdraw it.
+func (c *channel) dequeue() []peer.Forwarded {
+	n := 0
+	for ; c.peerID != 0 && n < len(c.queue) && c.sent-c.sentAcked < windowBytes; n++ {
+		weight := c.queue[n].Weight()
+		c.sent, c.queued = c.sent+uint64(weight), c.queued-weight
+	}
+	messages := c.queue[:n:n]
+	c.queue = c.queue[n:]
+	if n > 0 && len(c.queue) == 0 {
+		c.queue = nil // Otherwise it would keep the sent messages in memory.
+	}
+	return messages
+}
+
+func (c *channel) fail(why string) {
+	if c.closed {
+		return
+	}
+	c.close()
+	c.channels.host.Count(tally.ChannelClosed)
+	c.end.broken(c, why)
+}
+
+func (c *channel) close() {
+	c.closed, c.queue, c.queued = true, nil, 0
+	delete(c.channels.byID, c.id)
+}

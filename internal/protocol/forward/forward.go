@@ -1,0 +1,99 @@
+// Package forward passes a client's requests from the node that it is connected to, the
+// forwarder, to the member that they name, the target, and brings the answers back.
+//
+//	client --session--> forwarder ==channel==> target
+//	                     Caller      stream     a session of the target's own
+//
+// All clients of a forwarder share its channels to a target, and all that a channel has
+// in one turn leaves in one batch. Renewals, writes and reads have a channel each, on
+// separate lanes, so that none waits behind another kind.
+//
+// Envelopes may be lost, repeated or overtaken, but a session must be none of these. So a
+// channel delivers its messages once and in order, or else it breaks (channel.go). It never
+// resends: the forwarder answers UNREACHABLE to whatever was under way, which says nothing
+// of the outcome, and the client sends another attempt as it would after any broken connection.
+//
+// The forwarder checks the client's rights and charges its budgets (caller.go). The target
+// learns which token each request came with, and serves it as if it had come directly (target.go).
+package forward
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// Channels is all of a node's channels, as a forwarder and as a target.
+type Channels struct {
+	host   *host.Host
+	accept Accept
+
+	all  []*channel
+	byID map[uint64]*channel
+	// clock stops while the node doesn't run, since it hears nobody then.
+	clock, lastTick time.Duration
+	lastStream      uint64
+	// unread has the streams whose targets wait to hear that the client has read their answers.
+	unread []*stream
+}
+
+// New returns a node's channels, of which there are none yet.
+func New(h *host.Host, accept Accept) *Channels {
+	return &Channels{host: h, accept: accept, byID: map[uint64]*channel{}, lastTick: h.Now()}
+}
+
+// Receive takes a batch from the member at addr.
+func (cs *Channels) Receive(addr string, b *peer.Batch) {
+	c := cs.byID[b.To]
+	known := c != nil && c.addr == addr && (c.peerID == b.From || c.peerID == 0)
+	switch {
+	case b.Lane < peer.ForwardedRenewals || b.Lane >= peer.Lanes:
+	case b.To == 0 && !b.Reset:
+		// This end's id is new, so a request to open that is repeated can't repeat any message.
+		c = cs.add(addr, b.Lane, &targetEnd{accept: cs.accept, streams: map[uint64]*remoteStream{}})
+		c.peerID, c.peerClock = b.From, b.SentAt
+	case known && b.Reset:
+		c.fail("it has closed the channel")
+	case known:
+		c.receive(b)
+	case !b.Reset:
+		e := cs.host.To(addr, b.Lane)
+		e.Batches = append(e.Batches, peer.Batch{Lane: b.Lane, From: b.To, To: b.From, Reset: true})
+	}
+}
+
+func (cs *Channels) add(addr string, lane peer.Lane, e end) *channel {
+	c := &channel{channels: cs, id: cs.host.Rand.Uint64() | 1, addr: addr, lane: lane, end: e, heardAt: cs.clock, due: true}
+	cs.all, cs.byID[c.id] = append(cs.all, c), c
+	return c
+}
+
+// Disconnected breaks the channels to a process that has closed or refused a connection.
+func (cs *Channels) Disconnected(addr string) {
+	for _, c := range cs.all {
+		if c.addr == addr {
+			c.fail("it has closed its connections")
+		}
+	}
+}
+
+// Tick keeps the channels alive, and ends those that are silent or unused.
+func (cs *Channels) Tick() {
+	now := cs.host.Now()
+	cs.clock, cs.lastTick = cs.clock+min(now-cs.lastTick, timing.LongestTick), now
+	for _, c := range cs.all {
+		c.tick()
+	}
+}
+
+// Flush puts a batch for each channel that has something to say in the host's outbox.
+func (cs *Channels) Flush() {
+	cs.unread = slices.DeleteFunc(cs.unread, (*stream).reportRead)
+	cs.all = slices.DeleteFunc(cs.all, func(c *channel) bool { return c.closed })
+	for _, c := range cs.all {
+		c.flush()
+	}
+}

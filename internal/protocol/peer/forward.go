@@ -1,0 +1,123 @@
+package peer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+// forwardedOverhead is added to a forwarded message's size, so that small ones are bounded too.
+const forwardedOverhead = 256
+
+// A Batch is what one end of a forwarding channel sends in one turn. See package forward.
+type Batch struct {
+	Lane Lane
+	// From and To are the ids that the two ends chose. To is 0 in a request to open a channel.
+	From, To uint64
+	// Reset says that the sender has no such channel. The fields below are then unset.
+	Reset bool
+	// Number counts the sender's batches on the channel, from 0.
+	Number uint64
+	// Received is the total Weight of the messages that the sender has had on the channel.
+	Received uint64
+	// SentAt is on the sender's clock.
+	SentAt   time.Duration
+	Messages []Forwarded
+}
+
+// A Forwarded message belongs to one client's stream. It has a Request, an Answer, Read or Close.
+type Forwarded struct {
+	Stream uint64
+	// Bytes is the encoded size of the Request or the Answer.
+	Bytes int
+
+	// Request comes with the serial and the family of the client's token.
+	Request       *api.Request
+	Token, Family uint64
+	// Answer comes with a time on the forwarder's clock that it was made after.
+	Answer    *api.Response
+	MadeAfter time.Duration
+	// Read is the Weight of further answers that the client's connection has had room for.
+	Read int
+	// Close ends the stream.
+	Close bool
+}
+
+// Weight returns what the message counts for in windows and queues.
+func (m *Forwarded) Weight() int { return m.Bytes + forwardedOverhead }
+
+// The kinds of Forwarded on the wire.
+const (
+	forwardedRequest = iota
+	forwardedAnswer
+	forwardedRead
+	forwardedClose
+)
+
+func (m *Batch) pack(b []byte) []byte {
+	b = pack(b, uint64(m.Lane), m.From, m.To, bit(m.Reset), m.Number, m.Received, uint64(m.SentAt), uint64(len(m.Messages)))
+	for i := range m.Messages {
+		b = m.Messages[i].pack(b)
+	}
+	return b
+}
+
+func (m *Forwarded) pack(b []byte) []byte {
+	switch {
+	case m.Request != nil:
+		return packMessage(pack(b, m.Stream, forwardedRequest, m.Token, m.Family), m.Request)
+	case m.Answer != nil:
+		return packMessage(pack(b, m.Stream, forwardedAnswer, uint64(m.MadeAfter)), m.Answer)
+	case m.Close:
+		return pack(b, m.Stream, forwardedClose)
+	}
+	return pack(b, m.Stream, forwardedRead, uint64(m.Read))
+}
+
+type protoMessage interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+func packMessage(b []byte, m protoMessage) []byte {
+	size := m.SizeVT()
+	b = slices.Grow(pack(b, uint64(size)), size)
+	_, _ = m.MarshalToSizedBufferVT(b[len(b) : len(b)+size]) // The generated code never fails.
+	return b[:len(b)+size]
+}
+
+func (u *unpacker) batch() Batch {
+	return Batch{
+		Lane: Lane(u.number()), From: u.number(), To: u.number(), Reset: u.number() != 0,
+		Number: u.number(), Received: u.number(), SentAt: time.Duration(u.number()),
+		Messages: list(u, (*unpacker).forwarded),
+	}
+}
+
+func (u *unpacker) forwarded() Forwarded {
+	m := Forwarded{Stream: u.number()}
+	var err error
+	switch u.number() {
+	case forwardedRequest:
+		m.Token, m.Family = u.number(), u.number()
+		encoded := u.bytes()
+		m.Request, m.Bytes = new(api.Request), len(encoded)
+		err = m.Request.UnmarshalVT(encoded)
+	case forwardedAnswer:
+		m.MadeAfter = time.Duration(u.number())
+		encoded := u.bytes()
+		m.Answer, m.Bytes = new(api.Response), len(encoded)
+		err = m.Answer.Decode(encoded)
+	case forwardedRead:
+		m.Read = int(u.number())
+	case forwardedClose:
+		m.Close = true
+	default:
+		err = errPacked
+	}
+	if err != nil {
+		u.rest, u.err = nil, errPacked
+	}
+	return m
+}
