@@ -36,8 +36,10 @@ type Conn struct {
 	poller  *Poller
 	handler Handler
 	options Options
-	// frames belongs to the round that is reading.
-	frames frame.Splitter
+	// frames and countedIn belong to the round that is reading. countedIn is the
+	// last window of the pace in which the connection was counted.
+	frames    frame.Splitter
+	countedIn uint64
 	// unsent is the size of the outbox.
 	unsent atomic.Int64
 
@@ -257,7 +259,10 @@ func (c *Conn) read(buffer []byte) (int, error) {
 
 // cutFrames hands the frames that b completes to the handler, and counts them for the pace.
 func (c *Conn) cutFrames(b []byte) error {
-	frames := &c.poller.reading.frames
+	if !c.options.Urgent {
+		c.poller.pace.countClient(c)
+	}
+	frames := &c.poller.pace.frames
 	before, continued := *frames, c.Partial() > 0
 	err := c.frames.Feed(b, c.options.MaxFrame, func(payload []byte, _ bool) error {
 		*frames++

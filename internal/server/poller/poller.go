@@ -13,7 +13,7 @@
 // Under a light load, a round begins as soon as something arrives. Under a heavy
 // one the rounds are paced: they begin a little apart, by the clock, so that no
 // sender has to wake the poller, and many requests share a turn, and with it its
-// messages and its sync.
+// messages and its sync. Rounds overlap only when one goroutine can't keep up (pace.go).
 //
 // A node has one poller for its clients and its peers alike. The peers' links that
 // commits and heartbeats wait on are urgent, so that no crowd of clients delays them.
@@ -32,15 +32,6 @@ import (
 )
 
 const (
-	// Up to lightFrames in each countWindow, a request waits for nothing. Above that,
-	// rounds are paced: shortGap apart at first, and longGap by the time that heavyFrames
-	// come. Each round costs its messages to peers, and on a full machine the CPU
-	// saved is worth more than a head start.
-	countWindow = 10 * time.Millisecond
-	lightFrames = 80
-	heavyFrames = 400
-	shortGap    = 500 * time.Microsecond
-	longGap     = time.Millisecond
 	// A round reads ordinary connections for about longestRead, and looks at the
 	// clock after each readsPerLook, or sooner if they brought bytesPerLook. A flood of
 	// clients mustn't make a peer seem silent.
@@ -51,8 +42,6 @@ const (
 	idleWait = 100 * time.Millisecond
 	// maxEvents is how many ready connections are listed at a time. One may stand for all urgent ones.
 	maxEvents = 512
-	// maxRounds is how many rounds may overlap, given the threads.
-	maxRounds = 3
 )
 
 // A Handler takes what happens to one connection. Its methods must not block.
@@ -82,8 +71,9 @@ type Poller struct {
 	ready   *readiness
 	running sync.WaitGroup
 	closed  atomic.Bool
-	// gap is the time between rounds, or 0 while they are not paced.
-	gap atomic.Int64
+	pace    pace
+	// firstBusySince is when the first runner began to work on its round, counted from born, or 0.
+	firstBusySince atomic.Int64
 	// caughtUpAt is when a round last found nothing that it would leave unread. It is
 	// counted from born.
 	caughtUpAt atomic.Int64
@@ -107,9 +97,6 @@ type Poller struct {
 		began time.Time
 		bytes int
 		late  bool
-		// frames have come since windowAt.
-		windowAt time.Time
-		frames   int
 	}
 
 	mu        sync.Mutex // guards the rest
@@ -127,8 +114,8 @@ func New(turn func()) (*Poller, error) {
 		return nil, fmt.Errorf("starting the poller: %w", err)
 	}
 	p := &Poller{turn: turn, ready: ready, sent: new(Batch), born: time.Now()}
-	for range threads(maxRounds) {
-		p.running.Go(p.run)
+	for runner := range threads(maxRunners) {
+		p.running.Go(func() { p.run(runner) })
 	}
 	return p, nil
 }
@@ -137,7 +124,7 @@ func New(turn func()) (*Poller, error) {
 func threads(most int) int { return min(max(runtime.GOMAXPROCS(0)/2, 1), most) }
 
 // Paced reports whether a turn is coming within about a round, even if nothing arrives.
-func (p *Poller) Paced() bool { return p.gap.Load() > 0 }
+func (p *Poller) Paced() bool { return p.pace.gap.Load() > 0 }
 
 // Lag returns how long bytes may have been waiting unread in the socket of an ordinary
 // connection. On a poller that keeps up, that is at most about idleWait.
@@ -171,15 +158,38 @@ func (p *Poller) Adopt(conn net.Conn, o Options, handler func(*Conn) Handler) er
 	return nil
 }
 
-func (p *Poller) run() {
+// run runs rounds. The runners after the first do so only while they are needed.
+func (p *Poller) run(runner int) {
 	for !p.closed.Load() {
+		if !p.needs(runner) {
+			time.Sleep(countWindow)
+			continue
+		}
 		if p.Paced() {
 			sleep(p.bookRound())
 		}
-		if p.read() {
+		due, began := p.read()
+		if runner == 0 {
+			p.firstBusySince.Store(int64(began.Sub(p.born)))
+		}
+		if due {
 			p.turn()
 		}
+		if runner == 0 {
+			p.firstBusySince.Store(0)
+		}
+		p.pace.worked.Add(int64(time.Since(began)))
 	}
+}
+
+// needs reports whether a runner has work. If the first is held up in a long turn, the
+// others read on, so that a full inbox can still tell clients that the node is busy.
+func (p *Poller) needs(runner int) bool {
+	if int64(runner) <= p.pace.spares.Load() {
+		return true
+	}
+	since := time.Duration(p.firstBusySince.Load())
+	return since != 0 && time.Since(p.born)-since > countWindow
 }
 
 // bookRound takes the next round for the caller, and returns how long until it begins.
@@ -187,13 +197,14 @@ func (p *Poller) bookRound() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	wait := max(p.lastRound.Add(time.Duration(p.gap.Load())).Sub(now), 0)
+	wait := max(p.lastRound.Add(time.Duration(p.pace.gap.Load())).Sub(now), 0)
 	p.lastRound = now.Add(wait)
 	return wait
 }
 
 // read reads the connections that are ready, and reports whether a turn is due.
-func (p *Poller) read() bool {
+// It also returns when it stopped waiting and began to read.
+func (p *Poller) read() (due bool, began time.Time) {
 	r := &p.reading
 	r.Lock()
 	defer r.Unlock()
@@ -208,7 +219,7 @@ func (p *Poller) read() bool {
 		r.waiting = r.ordinary
 		r.listedAt, r.leftOver = time.Since(p.born), len(r.ordinary) >= maxEvents-1
 	}
-	due := wasPaced || len(r.waiting) > 0
+	due = wasPaced || len(r.waiting) > 0
 	r.began, r.bytes, r.late = time.Now(), 0, false
 	for reads := 1; len(r.waiting) > 0 && !r.late; reads++ {
 		if more := p.readEach(r.waiting[:1]); more {
@@ -226,11 +237,8 @@ func (p *Poller) read() bool {
 	r.urgent = p.resolve(p.ready.urgent(r.urgent[:0]))
 	p.readEach(r.urgent)
 
-	if elapsed := time.Since(r.windowAt); elapsed > countWindow {
-		p.gap.Store(int64(gapFor(float64(r.frames) * countWindow.Seconds() / elapsed.Seconds())))
-		r.windowAt, r.frames = time.Now(), 0
-	}
-	return due || len(r.urgent) > 0
+	p.pace.update(time.Now())
+	return due || len(r.urgent) > 0, r.began
 }
 
 // countRead notes bytes that the round has read and handled, and reports whether its
@@ -270,14 +278,6 @@ func (p *Poller) readEach(events []event) (more bool) {
 		}
 	}
 	return more
-}
-
-// gapFor returns the time between rounds, given the frames in a countWindow.
-func gapFor(frames float64) time.Duration {
-	if frames <= lightFrames {
-		return 0
-	}
-	return min(max(time.Duration(frames/heavyFrames*float64(longGap)), shortGap), longGap)
 }
 
 // Close gives the couriers at most grace to finish, and closes every connection.
