@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
@@ -17,11 +16,6 @@ const (
 	// batchBytes bounds a batch, and so what one flipped bit can cost, unless a
 	// single run is larger.
 	batchBytes = 1 << 20
-	// After a batch of busyRuns or more, the next begins no sooner than syncEvery
-	// after it began. Each sync costs CPU and rewrites a partial page, so under
-	// load it pays to let a batch fill. A lightly loaded log never waits.
-	busyRuns  = 16
-	syncEvery = time.Millisecond
 	// A file is also full once it has extraSpans beyond one for each of its shards. Until
 	// its sidecar is saved a span takes ten times the memory, and a quiet node whose
 	// epochs are short could put half a million in one file.
@@ -112,12 +106,8 @@ func (a *appender) run() {
 		if test && len(runs) == 0 {
 			a.writeTestBlock()
 		}
-		began := time.Now()
 		a.commit(runs)
 		clear(runs)
-		if len(runs) >= busyRuns {
-			nap(syncEvery - time.Since(began))
-		}
 	}
 }
 
@@ -186,14 +176,6 @@ func (a *appender) release() {
 				w.done()
 			}
 		})
-	}
-}
-
-// nap sleeps for less than a millisecond, to which Go's timers round up.
-func nap(d time.Duration) {
-	if d > 0 {
-		timeout := unix.NsecToTimeval(int64(d))
-		_, _ = unix.Select(0, nil, nil, nil, &timeout) // Waking early is harmless.
 	}
 }
 

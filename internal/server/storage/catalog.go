@@ -75,12 +75,14 @@ func (c *catalog) held(shard record.ShardID, epoch record.Epoch) record.Ranges {
 	return c.shard(shard).held(epoch)
 }
 
-// shard returns a shard's list, which it makes if need be.
+// shard returns a shard's list, which it makes if need be, and brings up to date.
 func (c *catalog) shard(id record.ShardID) *spanList {
 	if c.shards[id] == nil {
 		c.shards[id] = new(spanList)
 	}
-	return c.shards[id]
+	list := c.shards[id]
+	list.settle()
+	return list
 }
 
 // find returns a span that holds the record at offset.
@@ -159,7 +161,7 @@ func (c *catalog) spansOf(f *file) iter.Seq2[record.ShardID, entry] {
 
 // yieldPart returns false as soon as yield has.
 func (c *catalog) yieldPart(in *contents, p part, yield func(record.ShardID, entry) bool) bool {
-	list := c.shards[p.shard]
+	list := c.shard(p.shard)
 	for i := list.after(p.last) - 1; i >= 0 && !list.entries.at(i).before(p.first); i-- {
 		if e := list.entries.at(i); e.contents == in.id && !yield(p.shard, e) {
 			return false
@@ -257,7 +259,7 @@ func (c *catalog) publish(f *file, index *logfile.Index, grown []int) {
 		}
 		in.recordBytes += int64(s.Bytes - in.unsaved[i].Bytes)
 		in.unsaved[i] = s
-		c.shard(s.Shard).grow(e)
+		c.shards[s.Shard].grow(e)
 	}
 }
 
@@ -287,7 +289,7 @@ func (c *catalog) replace(f *file, sum logfile.Summary, logBytes int64) {
 	c.mu.Unlock()
 	for _, p := range old.parts {
 		c.mu.Lock()
-		c.shards[p.shard].remove(old.id, p.first, p.last)
+		c.shard(p.shard).remove(old.id, p.first, p.last)
 		c.mu.Unlock()
 	}
 	c.mu.Lock()

@@ -44,6 +44,9 @@ type spanList struct {
 	unions map[record.Epoch]record.Ranges
 	// longest is the most records that any entry has had.
 	longest uint32
+	// grown is a longer entry for one of the spans, which the fields above have yet to
+	// take in, or is zero. Every batch lengthens a span, and few are followed by a read.
+	grown entry
 }
 
 // after returns the place of the first entry that begins after p.
@@ -124,8 +127,21 @@ func (l *spanList) insert(e entry) {
 	l.longest = max(l.longest, e.count)
 }
 
-// grow puts e in place of the shorter entry for the same span.
+// grow has the next settle put e in place of the shorter entry for the same span.
 func (l *spanList) grow(e entry) {
+	if l.grown.contents != e.contents || l.grown.place != e.place {
+		l.settle()
+	}
+	l.grown = e
+}
+
+// settle must come between grow and any other use of the list.
+func (l *spanList) settle() {
+	e := l.grown
+	if e.count == 0 {
+		return
+	}
+	l.grown = entry{}
 	i := l.after(e.position) - 1
 	for l.entries.at(i).contents != e.contents || l.entries.at(i).place != e.place {
 		i--

@@ -25,6 +25,7 @@ func TestASpanListAgreesWithAPlainList(t *testing.T) {
 			e := &twin[random.IntN(len(twin))]
 			e.count++
 			list.grow(*e)
+			list.settle()
 		default:
 			at := position{record.Epoch(random.IntN(epochs)), record.Offset(random.IntN(offsets))}
 			e := entry{position: at, count: 1 + random.Uint32N(10), contents: file, place: uint32(step)}
