@@ -58,7 +58,7 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 					return err
 				}
 			}
-			defer server.TuneRuntime()()
+			server.TuneRuntime()
 			if err = server.Run(cmd.Context(), config); errors.Is(err, server.ErrExposed) {
 				return usageError{err}
 			}
