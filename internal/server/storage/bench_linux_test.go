@@ -91,7 +91,7 @@ func BenchmarkSteadyLoad(b *testing.B) {
 	var history [][loadShards]record.Offset
 	second := func() {
 		began := time.Now()
-		for sent := 0; sent < 1000*loadRecordsPerMs; time.Sleep(250 * time.Microsecond) {
+		for sent := 0; sent < 1000*loadRecordsPerMs; time.Sleep(time.Millisecond) {
 			now := time.Now()
 			due := min(int(now.Sub(began).Microseconds())*loadRecordsPerMs/1000, 1000*loadRecordsPerMs)
 			l.append(m.store, due-sent)
