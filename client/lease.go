@@ -40,12 +40,34 @@ type LeaseStatus struct {
 type LeaseOptions struct {
 	// IfAbsent refuses with ErrConflict if the instance is live, instead of replacing it.
 	IfAbsent bool
-	// RenewEvery must be less than the TTL. The default is a third of it.
+	// RenewEvery must be less than the TTL. The default is a third of it. A renewal
+	// may go early, to share a packet with those of the client's other leases.
 	RenewEvery time.Duration
 	// OnChange is a callback for each change of State.
 	OnChange func(LeaseStatus)
 	// OnRenew is a callback for each acknowledged renewal.
 	OnRenew func(LeaseStatus)
+	// OnTry is a callback for each try at renewing, however it ended. It is for logs and metrics.
+	OnTry func(RenewalTry)
+}
+
+func (o LeaseOptions) check(ttl time.Duration) error {
+	if o.RenewEvery < 0 || (o.RenewEvery > 0 && o.RenewEvery >= ttl) {
+		return invalid("renewing every %v: use less than the TTL of %v", o.RenewEvery, ttl)
+	}
+	return nil
+}
+
+// A RenewalTry is one try at renewing a lease. One that times out is followed by another at once.
+type RenewalTry struct {
+	Incarnation uint64
+	// Due is when the renewal fell due. It stays the same through tries that time out.
+	Due time.Time
+	// Began is when the try began, and Sent when the request that was answered was sent,
+	// which is later after a failover. If none was answered, Sent is Began.
+	Began, Sent time.Time
+	// Err is as from Renew. It is ErrClosed if the holder ended the lease meanwhile.
+	Err error
 }
 
 // A Lease is a registration that renews itself. It is safe for concurrent use.
@@ -66,31 +88,73 @@ type Lease struct {
 // nothing renews it, so at worst it is listed for one TTL.
 func (c *Client) Register(ctx context.Context, in Instance, o LeaseOptions) (*Lease, error) {
 	in.TTL = cmp.Or(in.TTL, DefaultTTL)
-	if o.RenewEvery < 0 || (o.RenewEvery > 0 && o.RenewEvery >= in.TTL) {
-		return nil, refused(invalid("renewing every %v: use less than the TTL of %v", o.RenewEvery, in.TTL))
+	if err := o.check(in.TTL); err != nil {
+		return nil, refused(err)
 	}
 	result := c.register(ctx, in, RegisterOptions{IfAbsent: o.IfAbsent})
 	ack, err := c.registryAck(result, in.Service)
 	if err != nil {
 		return nil, err
 	}
-	l := &Lease{
-		client: c, options: o, ack: ack, done: make(chan struct{}),
-		instance: Instance{Service: in.Service, Name: in.Name, Incarnation: ack.Incarnation(), TTL: in.TTL},
-	}
-	if err := c.lock(); err != nil {
+	in.Incarnation = ack.Incarnation()
+	l, err := c.keep(in, o, ack, result.Sent)
+	if err != nil {
 		return nil, &session.Error{Outcome: ErrOutcomeUnknown, Cause: err, Detail: "it was registered, and will expire"}
 	}
+	return l, nil
+}
+
+// Resume takes over the renewing of an incarnation that another client registered, such
+// as this process before a restart. in needs its Service, Name, Incarnation and TTL, which
+// must be the registered one. ctx covers only the wait for a connection.
+//
+// The lease is AtRisk until its first renewal, which is sent at once, is acknowledged.
+// Its Ack is empty.
+func (c *Client) Resume(ctx context.Context, in Instance, o LeaseOptions) (*Lease, error) {
+	in.TTL = cmp.Or(in.TTL, DefaultTTL)
+	if err := cmp.Or(checkInstanceName(in.Service, in.Name), checkTTL(in.TTL), o.check(in.TTL)); err != nil {
+		return nil, refused(err)
+	}
+	if _, err := c.begin(ctx); err != nil {
+		return nil, refused(err)
+	}
+	l, err := c.keep(in, o, Ack{}, c.now()-in.TTL)
+	if err != nil {
+		return nil, refused(err)
+	}
+	return l, nil
+}
+
+// keep starts to renew an incarnation that is known to last for a TTL from renewed.
+func (c *Client) keep(in Instance, o LeaseOptions, ack Ack, renewed time.Duration) (*Lease, error) {
+	l := &Lease{
+		client: c, options: o, ack: ack, done: make(chan struct{}),
+		instance: Instance{Service: in.Service, Name: in.Name, Incarnation: in.Incarnation, TTL: in.TTL},
+	}
+	config := session.LeaseConfig{
+		Renew: &api.Renew{Service: in.Service, Instance: in.Name, Incarnation: in.Incarnation},
+		TTL:   in.TTL, Interval: o.RenewEvery, Sent: renewed,
+	}
+	if o.OnTry != nil {
+		config.OnTry = l.reportTry
+	}
+	if err := c.lock(); err != nil {
+		return nil, err
+	}
 	defer c.unlock()
-	l.keeper = c.session.Keep(session.LeaseConfig{
-		Renew: &api.Renew{Service: in.Service, Instance: in.Name, Incarnation: ack.Incarnation()},
-		TTL:   in.TTL, Interval: o.RenewEvery, Sent: result.Sent,
-	}, l.notify)
-	// Holders assume Held, so they must hear if registering took longer than the TTL.
+	l.keeper = c.session.Keep(config, l.notify)
+	// Holders assume Held, so they must hear if it is not, as when registering took longer than the TTL.
 	l.status = l.keeper.Status()
 	l.status.State = Held
 	l.notify(l.keeper.Status())
 	return l, nil
+}
+
+func (l *Lease) reportTry(t session.RenewalTry) {
+	born := l.client.born
+	l.client.callbacks = append(l.client.callbacks, callbackFunc(func() {
+		l.options.OnTry(RenewalTry{l.instance.Incarnation, born.Add(t.Due), born.Add(t.Began), born.Add(t.Sent), t.Err})
+	}))
 }
 
 func (l *Lease) notify(status session.LeaseStatus) {

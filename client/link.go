@@ -114,7 +114,8 @@ func (l *link) send(r *api.Request) {
 	if r.Write != nil {
 		weight = weigh(r.Write.Events)
 	}
-	lone := l.idle && now-l.sentAt > gatherWithin && weight < writeBatchBytes
+	// Renewals fall due in batches. The goroutine that sends them waits for the client's lock, so it gets them all.
+	lone := l.idle && now-l.sentAt > gatherWithin && weight < writeBatchBytes && r.Renew == nil
 	l.sentAt = now
 	if lone {
 		l.sendAtOnce(r)

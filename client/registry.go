@@ -43,8 +43,8 @@ func (in Instance) encode() (*api.Instance, error) {
 		return nil, err
 	}
 	ttl := cmp.Or(in.TTL, DefaultTTL)
-	if ttl < api.MinTTL || ttl > api.MaxTTL {
-		return nil, invalid("a TTL of %v: use %v to %v", ttl, api.MinTTL, api.MaxTTL)
+	if err := checkTTL(ttl); err != nil {
+		return nil, err
 	}
 	out := &api.Instance{
 		Service: in.Service, Instance: in.Name, Incarnation: in.Incarnation, Endpoint: in.Endpoint,
@@ -55,6 +55,13 @@ func (in Instance) encode() (*api.Instance, error) {
 		return nil, invalid("an instance of %d bytes is over the limit of %d: give it less metadata", size, api.MaxInstanceBytes)
 	}
 	return out, nil
+}
+
+func checkTTL(ttl time.Duration) error {
+	if ttl < api.MinTTL || ttl > api.MaxTTL {
+		return invalid("a TTL of %v: use %v to %v", ttl, api.MinTTL, api.MaxTTL)
+	}
+	return nil
 }
 
 // RegisterOnce begins a new incarnation of an instance, which replaces any other.

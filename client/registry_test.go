@@ -46,6 +46,33 @@ func TestAnInstancesLifeAsAWatcherSeesIt(t *testing.T) {
 	}
 }
 
+func TestAnotherClientResumesALease(t *testing.T) {
+	ctx, first := connect(t, client.Config{})
+	_, second := connect(t, client.Config{})
+	in := client.Instance{Service: newName(), Name: "1", TTL: time.Hour}
+	in.Incarnation = must(first.Register(ctx, in, client.LeaseOptions{})).Incarnation()
+	first.Close()
+
+	changes, tries := make(chan client.LeaseState, 10), make(chan client.RenewalTry, 10)
+	lease := must(second.Resume(ctx, in, client.LeaseOptions{
+		OnChange: func(s client.LeaseStatus) { changes <- s.State },
+		OnTry:    func(try client.RenewalTry) { tries <- try },
+	}))
+	for _, want := range []client.LeaseState{client.AtRisk, client.Held} {
+		if got := <-changes; got != want {
+			t.Fatalf("the lease became %v, want %v", got, want)
+		}
+	}
+	if try := <-tries; try.Err != nil || try.Incarnation != in.Incarnation {
+		t.Errorf("the first try was %+v", try)
+	}
+
+	must(lease.Deregister(ctx))
+	lease = must(second.Resume(ctx, in, client.LeaseOptions{}))
+	<-lease.Done()
+	wantError(t, lease.Status().Err, client.ErrNoLease)
+}
+
 func TestAHolderThatIsCutOffIsWarnedAndThenTold(t *testing.T) {
 	t.Parallel()
 	var wall firewall

@@ -2,6 +2,7 @@ package session
 
 import (
 	"errors"
+	"math/bits"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -10,6 +11,17 @@ import (
 // clockSlack takes one part in this many off a lease's TTL, since the writer's
 // clock may run faster than ours.
 const clockSlack = 100
+
+// Leases renew in batches, so that those with one writer share a packet, and so do their
+// answers. A batch has a fixed phase in the interval. If the next renewal were counted from
+// the last, an outage would leave every client's leases renewing in the same instant for ever.
+const (
+	// leaseBatch bounds a batch, so that a client with many leases sends no large burst.
+	leaseBatch = 64
+	// phaseStep lies between the phases of one batch and the next, in 2^-64 of an interval.
+	// It is the golden ratio, which spreads any number of batches about evenly.
+	phaseStep = 0x9e3779b97f4a7c15
+)
 
 // LeaseState is what a holder can know about its lease.
 type LeaseState uint8
@@ -31,10 +43,22 @@ func (s LeaseState) String() string { return [...]string{"held", "at risk", "end
 type LeaseConfig struct {
 	Renew *api.Renew
 	TTL   time.Duration
-	// Interval is the time between renewals, or 0 for a third of the TTL.
+	// Interval is the most time between renewals, or 0 for a third of the TTL.
 	Interval time.Duration
 	// Sent is when the registration was sent. It counts as the first renewal.
 	Sent time.Duration
+	// OnTry, if set, is called when a try at renewing has ended.
+	OnTry func(RenewalTry)
+}
+
+// A RenewalTry is one call of Renew by a lease, with times on the scale of World.Now.
+type RenewalTry struct {
+	// Due is when the renewal fell due. A try that follows a timeout has the same as the last.
+	Due time.Duration
+	// Began is when the call was made, and Sent when the attempt that was answered was sent.
+	// If none was, Sent is Began.
+	Began, Sent time.Duration
+	Err         error
 }
 
 // LeaseStatus is a lease's state, with times on the scale of World.Now.
@@ -56,8 +80,9 @@ type Lease struct {
 	config  LeaseConfig
 	status  LeaseStatus
 	notify  func(LeaseStatus)
-	renewed func(Result) // onResult, bound once
-	renewal Op           // nil between renewals
+	renewed func(Result)  // onResult, bound once
+	renewal Op            // nil between renewals
+	began   time.Duration // of the last renewal
 	due     timer
 	risk    timer
 }
@@ -72,9 +97,18 @@ func (s *Session) Keep(config LeaseConfig, notify func(LeaseStatus)) *Lease {
 	l.renewed, l.due.fire, l.risk.fire = l.onResult, l.renew, l.atRisk
 	s.leases.add(l)
 	l.extend(config.Sent)
-	// Holders that registered together should not renew together for ever after.
-	s.timers.set(&l.due, config.Sent+s.jitter(config.Interval))
+	s.timers.set(&l.due, max(l.nextTurn(config.Sent), s.world.Now()))
 	return l
+}
+
+// nextTurn returns the first time after sent at which the lease's batch renews, which is
+// at most an interval later. A lease's place in the roster names its batch, so batches stay
+// full as leases come and go. One that is moved to another batch renews early, once.
+func (l *Lease) nextTurn(sent time.Duration) time.Duration {
+	interval := l.config.Interval
+	phase, _ := bits.Mul64(l.s.leasePhase+uint64(l.index/leaseBatch)*phaseStep, uint64(interval))
+	sinceTurn := ((sent-time.Duration(phase))%interval + interval) % interval
+	return sent - sinceTurn + interval
 }
 
 // Status returns what was last notified, or the state that the lease began with.
@@ -96,17 +130,19 @@ func (l *Lease) extend(sent time.Duration) {
 }
 
 func (l *Lease) renew() {
-	deadline := l.s.world.Now() + max(l.config.Interval, minRenewalWait)
+	l.began = l.s.world.Now()
+	deadline := l.began + min(max(l.config.Interval, minRenewalWait), maxRenewalWait)
 	l.renewal = l.s.Renew(l.config.Renew, deadline, l.renewed)
 }
 
 func (l *Lease) onResult(r Result) {
 	l.renewal = nil
+	l.reportTry(r)
 	switch {
 	case l.status.State == Ended:
 	case r.Err == nil:
 		l.extend(r.Sent)
-		l.s.timers.set(&l.due, r.Sent+l.config.Interval)
+		l.s.timers.set(&l.due, l.nextTurn(r.Sent))
 		l.notify(l.status)
 	case errors.Is(r.Err, ErrNoLease):
 		l.end(ErrNoLease)
@@ -117,6 +153,17 @@ func (l *Lease) onResult(r Result) {
 	default:
 		l.s.timers.set(&l.due, l.s.world.Now()+l.s.jitter(l.config.Interval))
 	}
+}
+
+func (l *Lease) reportTry(r Result) {
+	if l.config.OnTry == nil {
+		return
+	}
+	try := RenewalTry{Due: l.due.at, Began: l.began, Sent: l.began, Err: r.Err}
+	if r.Response != nil {
+		try.Sent = r.Sent
+	}
+	l.config.OnTry(try)
 }
 
 func (l *Lease) atRisk() {

@@ -31,6 +31,92 @@ func TestALeaseCountsFromWhenItsRenewalWasSent(t *testing.T) {
 	equal(t, "the state", lease.Status().State, AtRisk)
 }
 
+// renewalTimes answers every renewal for a while, and returns how many came at each time.
+func (s *story) renewalTimes(d time.Duration) map[time.Duration]int {
+	times := map[time.Duration]int{}
+	for end := s.now + d; s.now < end; {
+		s.pass(min(s.Next(), end) - s.now)
+		for _, r := range s.takeAll("a") {
+			times[s.now]++
+			s.say(r, api.Code_OK)
+		}
+	}
+	return times
+}
+
+func TestLeasesRenewInBatchesThatAreSpreadOverTheInterval(t *testing.T) {
+	s := newStory(t)
+	const batches = 8
+	for range batches * leaseBatch {
+		s.keep()
+		s.renewalTimes(7 * ms)
+	}
+	times := s.renewalTimes(ttl / 3)
+	equal(t, "the number of batches", len(times), batches)
+	for at, count := range times {
+		equal(t, "the size of a batch", count, leaseBatch)
+		for other := range times {
+			if other > at && other-at < ttl/3/batches/2 {
+				t.Errorf("two batches are only %v apart", other-at)
+			}
+		}
+	}
+}
+
+func TestALeaseKeepsItsPhaseThroughAnOutage(t *testing.T) {
+	s := newStory(t)
+	s.keep()
+	s.say(s.await("a", ttl/3), api.Code_OK)
+	before := s.now
+
+	s.silent["a"] = true
+	s.pass(ttl - 700*ms)
+	s.failOver("c")
+	s.say(s.take("c"), api.Code_OK)
+	s.await("c", ttl/3)
+	equal(t, "the time between renewals before and after", s.now-before, ttl)
+}
+
+func TestNoRenewalIsLaterThanAnIntervalAsLeasesChangeBatches(t *testing.T) {
+	s := newStory(t)
+	var leases []*Lease
+	for range 3 * leaseBatch {
+		leases = append(leases, s.keep())
+	}
+	for len(leases) > 0 {
+		leases[0].Stop()
+		leases = leases[1:]
+		s.renewalTimes(170 * ms)
+		for _, l := range leases {
+			if age := s.now - l.Status().Renewed; age > ttl/3 {
+				t.Fatalf("a lease was last renewed %v ago", age)
+			}
+		}
+	}
+}
+
+func TestEveryTryAtRenewingIsReported(t *testing.T) {
+	s := newStory(t)
+	var tries []RenewalTry
+	lease := s.Keep(LeaseConfig{
+		Renew: &api.Renew{Service: "billing", Instance: "7", Incarnation: 1}, TTL: ttl, Sent: s.now,
+		OnTry: func(try RenewalTry) { tries = append(tries, try) },
+	}, func(LeaseStatus) {})
+	s.await("a", ttl/3)
+	due := s.now
+	s.pass(ttl/3 + 100*ms)
+	s.failOver("c")
+	s.say(s.take("c"), api.Code_OK)
+	answered := s.now
+	s.await("c", ttl/3)
+	lease.Stop()
+
+	equal(t, "the number of tries", len(tries), 3)
+	equal(t, "whether the first timed out", errors.Is(tries[0].Err, ErrTimeout), true)
+	equal(t, "the second", tries[1], RenewalTry{Due: due, Began: due + ttl/3, Sent: answered})
+	equal(t, "whether the third was given up", errors.Is(tries[2].Err, ErrClosed), true)
+}
+
 func TestARenewalFollowsAFailoverAtOnce(t *testing.T) {
 	s := newStory(t)
 	lease := s.keep()

@@ -113,6 +113,8 @@ type Session struct {
 	admin  roster[task]
 	leases roster[*Lease]
 	sweep  timer // armed while there are subscriptions
+
+	leasePhase uint64 // when in an interval the first batch of leases renews; see lease.go
 }
 
 // New returns a session, which starts to dial the seeds.
@@ -125,6 +127,7 @@ func New(config Config, world World) *Session {
 		rotation: world.Rand.IntN(1 << 16),
 		links:    make(map[LinkID]*link),
 	}
+	s.leasePhase = s.producer // It is random, and differs from client to client.
 	s.sweep.fire = s.sweepSubscriptions
 	for _, addr := range config.Seeds {
 		s.seeds = append(s.seeds, s.node(addr))

@@ -65,8 +65,9 @@ const (
 	slowAnswer = 250 * time.Millisecond
 	// strayPatience is how long a write waits for an old writer's answer to an earlier attempt. See stray.go.
 	strayPatience = time.Second
-	// minRenewalWait is the least time that a renewal gets before a new one replaces it.
+	// A renewal gets its lease's interval before a new one replaces it, within these bounds.
 	minRenewalWait = time.Second
+	maxRenewalWait = 30 * time.Second
 	// resubscribeSpread spreads out the watchers that lost a connection together.
 	resubscribeSpread = 200 * time.Millisecond
 )
