@@ -12,15 +12,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/harborline/tideline/internal/bench/faults"
 	"github.com/harborline/tideline/internal/bench/history"
 	"github.com/harborline/tideline/internal/bench/load"
-	"github.com/harborline/tideline/internal/memory"
 )
 
 // WorkerCommand is the hidden command of the tideline program that calls Work.
@@ -30,10 +29,9 @@ const (
 	// appendsPerWorker keeps each worker's heap, and so its collections, small.
 	appendsPerWorker = 30_000
 	maxFiles         = 20_000
-	// workerGarbageBytes trades memory, of which clients need little, for fewer
-	// collections. With thousands of goroutines, each stalls a worker for some 50 ms.
-	workerGarbageBytes = 2 << 30
-	workerCollectEvery = 14 * time.Second
+	// workerGCPercent is a worker's GOGC, unless the environment sets one. It trades memory for
+	// fewer collections, since with thousands of goroutines each stalls a worker for some 50 ms.
+	workerGCPercent = 800
 )
 
 // orders are what a worker reads from its standard input.
@@ -45,6 +43,8 @@ type orders struct {
 	Origin      history.Origin
 	Rendezvous  string
 	Profile     string
+	// Probe makes the worker play the probe instead of a share of the machines.
+	Probe bool
 	// Procs keeps a worker's garbage collector from taking every idle core from the nodes.
 	Procs int
 }
@@ -68,18 +68,32 @@ func (r *run) workerCount() int {
 	return min(cmp.Or(r.Workers, int(math.Ceil(max(1, forFiles, forRate)))), int(math.Ceil(machines)))
 }
 
-// startWorkers returns those that it started, even with an error. They end with ctx.
-func (r *run) startWorkers(ctx context.Context) (workers []*worker, err error) {
+// workerOrders deals this run's machines to workers. The first part of a run also has the probe.
+func (r *run) workerOrders() (all []orders) {
 	count, part := r.workerCount(), r.header.Share
+	common := orders{Plan: r.plan, Addrs: r.Addrs, Credentials: r.Credentials, Origin: r.origin}
+	if r.injector != nil {
+		common.Rendezvous = r.injector.Rendezvous()
+	}
 	for i := range count {
-		o := orders{Plan: r.plan, Share: load.Share{Index: part.Index + i*part.Of, Of: count * part.Of}, Addrs: r.Addrs, Credentials: r.Credentials, Origin: r.origin}
+		o := common
+		o.Share = load.Share{Index: part.Index + i*part.Of, Of: count * part.Of}
 		o.Procs = min(runtime.GOMAXPROCS(0), max(4, runtime.GOMAXPROCS(0)/2/count))
-		if r.injector != nil {
-			o.Rendezvous = r.injector.Rendezvous()
-		}
 		if r.ProfileDir != "" {
 			o.Profile = filepath.Join(r.ProfileDir, fmt.Sprintf("worker%d.pprof", i))
 		}
+		all = append(all, o)
+	}
+	if part.Index == 0 && r.plan.Workload.Appends.Rate > 0 {
+		common.Probe, common.Procs = true, 1
+		all = append(all, common)
+	}
+	return all
+}
+
+// startWorkers returns those that it started, even with an error. They end with ctx.
+func (r *run) startWorkers(ctx context.Context) (workers []*worker, err error) {
+	for _, o := range r.workerOrders() {
 		w, err := r.startWorker(ctx, o)
 		if err != nil {
 			return workers, fmt.Errorf("starting a worker: %w", err)
@@ -132,7 +146,9 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 		cancel()
 	}()
 	runtime.GOMAXPROCS(o.Procs)
-	defer memory.Tune(workerGarbageBytes, workerCollectEvery)()
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(workerGCPercent)
+	}
 
 	dialer, err := faults.NewDialer(o.Rendezvous)
 	if err != nil {
@@ -151,7 +167,11 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 	if o.Profile != "" {
 		helpers.Go(func() { profileErr = profile(ctx, config, o.Profile) })
 	}
-	err = load.Run(ctx, config)
+	if o.Probe {
+		err = load.Probe(ctx, config)
+	} else {
+		err = load.Run(ctx, config)
+	}
 	cancel()
 	helpers.Wait()
 	return errors.Join(err, profileErr, config.Recorder.Close())

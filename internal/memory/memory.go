@@ -1,5 +1,5 @@
 // Package memory sets up Go's heap for a process that has a small live heap, makes
-// garbage fast, and must not keep anyone waiting: a node, or a worker of the bench.
+// garbage fast, and must not keep anyone waiting: a node.
 // It spends memory on that, in two ways. Collections are rare and begin early
 // (memory.go), and the heap is in huge pages (hugepages_linux.go).
 // Under a container's limit it spends less. See docs/sizing.md.

@@ -123,7 +123,7 @@ func (c *Checker) onRegistryWrite(s *shard, r *history.Record) {
 }
 
 func (c *Checker) onRenewal(r *history.Record) {
-	c.checkDeadline(r)
+	c.checkDeadline(r, r.Sent-r.Held)
 	l := c.shard(r.Shard).lease(r.Incarnation, r.Got)
 	l.tried = max(l.tried, r.Sent)
 	switch r.Outcome {

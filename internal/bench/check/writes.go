@@ -20,7 +20,7 @@ type attempts struct {
 
 func (c *Checker) onWrite(r *history.Record) {
 	s := c.shard(r.Shard)
-	c.checkDeadline(r)
+	c.checkDeadline(r, r.Sent)
 	if r.Kind != history.Event {
 		c.onRegistryWrite(s, r)
 	}
@@ -83,9 +83,9 @@ func (c *Checker) claim(s *shard, offset uint64, e *entry) {
 	}
 }
 
-func (c *Checker) checkDeadline(r *history.Record) {
-	if r.Got-r.Sent > c.config.Timeout+deadlineSlack {
-		c.found("P4e", "a request to shard %d, sent at %v with %v to run, ended only at %v", r.Shard, r.Sent, c.config.Timeout, r.Got)
+func (c *Checker) checkDeadline(r *history.Record, began time.Duration) {
+	if r.Got-began > c.config.Timeout+deadlineSlack {
+		c.found("P4e", "a request to shard %d, sent at %v with %v to run, ended only at %v", r.Shard, began, c.config.Timeout, r.Got)
 	}
 }
 

@@ -26,7 +26,8 @@ const (
 	// Offset, Epoch, Node and Boot. A registration has TTL, and a
 	// deregistration Incarnation.
 	Write Op = iota + 1
-	// Renewal has Topic, Shard, Incarnation, Outcome and the three times.
+	// Renewal is one try at renewing. It has Topic, Shard, Incarnation, Outcome and the
+	// three times. Sent is of the request that was answered, and the try began Held before.
 	Renewal
 	// Silence says that from Sent to Got, which may be Never, nobody tried to
 	// renew the lease with this Shard and Incarnation.
@@ -142,6 +143,11 @@ const (
 	Silenced
 	// Servers marks the Usage of the nodes.
 	Servers
+	// Unfinished marks a try at a renewal that its client will repeat, or that its holder
+	// gave up. It is checked like any other, but is no failure and has no wait of its own.
+	Unfinished
+	// Probe marks an append of the probe, which is not part of the workload.
+	Probe
 )
 
 // A Record is one observation. Op says which fields mean something.

@@ -14,14 +14,21 @@ import (
 type caller interface {
 	Cluster(context.Context) (client.Cluster, error)
 	AppendAsync(ctx context.Context, stream string, done func(client.Ack, error), events ...[]byte) error
-	RegisterOnce(ctx context.Context, in client.Instance, ifAbsent bool) (client.Ack, error)
-	RenewAsync(ctx context.Context, service, instance string, incarnation uint64, done func(error)) error
 	Deregister(ctx context.Context, service, instance string, incarnation uint64) (client.Ack, error)
 	Discover(ctx context.Context, service string, o client.DiscoverOptions) (client.Listing, error)
 	ReadLast(ctx context.Context, stream string, count int, maxStaleness time.Duration) (client.Page, error)
 	Close() error
+	// register and resume are like the Go client's Register and Resume.
+	register(context.Context, client.Instance, client.LeaseOptions) (keeper, client.Ack, error)
+	resume(context.Context, client.Instance, client.LeaseOptions) (keeper, error)
 	// watch starts w's topic from w's cursor. ctx covers only the start.
 	watch(ctx context.Context, w *watcher) (watch, error)
+}
+
+// A keeper renews one lease. Of its Status, only whether it has Ended and why are used.
+type keeper interface {
+	Status() client.LeaseStatus
+	Abandon()
 }
 
 type watch interface {
@@ -55,6 +62,18 @@ func (c *Config) newMachineClient() (*machineClient, error) {
 }
 
 type goCaller struct{ *client.Client }
+
+func (c goCaller) register(ctx context.Context, in client.Instance, o client.LeaseOptions) (keeper, client.Ack, error) {
+	l, err := c.Register(ctx, in, o)
+	if err != nil {
+		return nil, client.Ack{}, err
+	}
+	return l, l.Ack(), nil
+}
+
+func (c goCaller) resume(ctx context.Context, in client.Instance, o client.LeaseOptions) (keeper, error) {
+	return c.Resume(ctx, in, o)
+}
 
 func (c goCaller) watch(ctx context.Context, w *watcher) (watch, error) {
 	options := client.WatchOptions{After: w.cursor, Follower: w.Plan.Followers}

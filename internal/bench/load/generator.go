@@ -140,6 +140,11 @@ func (g *generator) newPacers(ctx context.Context) ([]*pacer, error) {
 		m.pacer, p.machines = p, append(p.machines, m)
 	}
 
+	for _, p := range pacers {
+		part := float64(len(p.machines)) / float64(w.Machines)
+		p.rates = rates{part * w.Appends.Rate, part * w.Discovery.Rate, part * w.Replays.Rate}
+	}
+
 	holders := 0
 	for group, registrations := range w.Registrations {
 		for range registrations.Live {

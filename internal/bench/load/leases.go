@@ -3,8 +3,8 @@ package load
 import (
 	"container/heap"
 	"context"
+	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/harborline/tideline/client"
@@ -14,25 +14,23 @@ import (
 
 const (
 	metaKey = "data"
-	// maxRenewalsInFlight bounds what one lease piles up during an outage.
-	maxRenewalsInFlight = 3
 	// retryPause spaces the tries at a registration that fails.
 	retryPause = 500 * time.Millisecond
 )
 
 // A lease is one registration, from before it is sent until it ends. It belongs
-// to its machine's pacer.
+// to its machine's pacer, which begins and ends it. The machine's client renews it.
 type lease struct {
 	machine  *machine
 	topic    history.Topic
 	shard    uint32
 	instance client.Instance // Its Incarnation is 0 until it is registered.
+	keeper   keeper          // nil while nothing renews it.
 
-	due     time.Duration // Of the registration, or of the next renewal.
-	ends    time.Duration // When its lifetime is over.
-	wake    time.Duration // Its place in the queue.
-	lost    bool
-	pending atomic.Int32 // Renewals.
+	due   time.Duration // Of the registration, or of its return from a cut.
+	ends  time.Duration // When its lifetime is over.
+	wake  time.Duration // When the pacer next looks at it.
+	index int           // Its place in the queue, or -1.
 }
 
 // A leaseQueue is a heap of leases by their wake.
@@ -40,12 +38,20 @@ type leaseQueue []*lease
 
 func (q leaseQueue) Len() int           { return len(q) }
 func (q leaseQueue) Less(i, j int) bool { return q[i].wake < q[j].wake }
-func (q leaseQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
-func (q *leaseQueue) Push(l any)        { *q = append(*q, l.(*lease)) }
+
+func (q leaseQueue) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].index, q[j].index = i, j
+}
+
+func (q *leaseQueue) Push(item any) {
+	l := item.(*lease)
+	l.index, *q = len(*q), append(*q, l)
+}
 
 func (q *leaseQueue) Pop() any {
 	l := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
+	l.index, *q = -1, (*q)[:len(*q)-1]
 	return l
 }
 
@@ -83,14 +89,15 @@ func (p *pacer) newLease(m *machine, group int, due time.Duration) {
 	}, due)
 }
 
-// tendLeases sends the registrations, renewals and deregistrations that are due.
+// tendLeases begins and ends the leases that are due, and follows their machines' cuts.
 func (p *pacer) tendLeases(now time.Duration) {
 	for p.leases.next() <= now {
 		l := heap.Pop(&p.leases).(*lease)
+		l.noticeEnd(now)
 		cut, silent := l.machine.cutAt(now)
 		switch {
-		case l.lost:
 		case silent:
+			l.stopRenewing()
 			p.recordSilence(l, cut)
 			l.due, l.ends = cut.to, max(l.ends, cut.to)
 			p.schedule(l, cut.to)
@@ -100,10 +107,71 @@ func (p *pacer) tendLeases(now time.Duration) {
 			}
 		case l.ends <= now:
 			p.end(l, now)
+		case l.keeper == nil:
+			p.resume(l, now)
 		default:
-			p.renew(l, now)
+			p.schedule(l, min(l.ends, l.machine.nextCut(now)))
 		}
 	}
+}
+
+// noticeEnd drops a keeper that has stopped. If the lease has expired, it is to be registered
+// again under the same name. If only the client was closed, it is to be resumed.
+func (l *lease) noticeEnd(now time.Duration) {
+	if l.keeper == nil {
+		return
+	}
+	status := l.keeper.Status()
+	if status.State != client.Ended {
+		return
+	}
+	l.keeper = nil
+	if outcomeOf(status.Err) == history.NoLease {
+		l.instance.Incarnation, l.due = 0, now
+	}
+}
+
+func (l *lease) stopRenewing() {
+	if l.keeper != nil {
+		l.keeper.Abandon()
+		l.keeper = nil
+	}
+}
+
+// optionsFor has every try at renewing l recorded, and the pacer told when the renewing ends.
+func (p *pacer) optionsFor(l *lease) client.LeaseOptions {
+	return client.LeaseOptions{
+		RenewEvery: p.workload.Registrations[l.topic.GroupIndex()].RenewEvery.D(),
+		OnTry:      func(try client.RenewalTry) { p.recordRenewal(l, try) },
+		OnChange: func(status client.LeaseStatus) {
+			if status.State == client.Ended {
+				p.post(func() { p.wakeEarly(l) })
+			}
+		},
+	}
+}
+
+func (p *pacer) wakeEarly(l *lease) {
+	if l.index >= 0 && l.keeper != nil {
+		l.wake = 0
+		heap.Fix(&p.leases, l.index)
+	}
+}
+
+// recordRenewal runs on the client's goroutines, so it reads only what never changes in l.
+func (p *pacer) recordRenewal(l *lease, try client.RenewalTry) {
+	r := history.Record{
+		Op: history.Renewal, Topic: l.topic, Shard: l.shard, Incarnation: try.Incarnation, Outcome: outcomeOf(try.Err),
+		Due: p.Clock.At(try.Due), Sent: p.Clock.At(try.Sent), Got: p.Clock.Now(), Held: try.Sent.Sub(try.Began),
+	}
+	if try.Err != nil {
+		r.Text = try.Err.Error()
+	}
+	cutShort := errors.Is(try.Err, context.DeadlineExceeded) || errors.Is(try.Err, client.ErrClosed)
+	if cutShort && r.Got-r.Due < Timeout {
+		r.Role = history.Unfinished
+	}
+	l.machine.record(&r)
 }
 
 // register runs in a goroutine of its own, which has l to itself.
@@ -112,7 +180,7 @@ func (p *pacer) register(l *lease, c *machineClient) {
 		Op: history.Write, Kind: history.Registered, Topic: l.topic, Shard: l.shard,
 		Hash: hashInstance(&l.instance), TTL: l.instance.TTL, Due: l.due, Sent: p.Clock.Now(),
 	}
-	ack, err := c.RegisterOnce(p.ctx, l.instance, false)
+	keeper, ack, err := c.register(p.ctx, l.instance, p.optionsFor(l))
 	r.Got = p.Clock.Now()
 	describeAck(&r, ack, err)
 	if err == nil {
@@ -127,69 +195,31 @@ func (p *pacer) register(l *lease, c *machineClient) {
 			p.newLease(l.machine, group, r.Got+retryPause)
 			return
 		}
-		g := &p.workload.Registrations[group]
-		l.instance.Incarnation, l.due, l.ends = r.Incarnation, r.Sent+g.RenewEvery.D(), history.Never
-		if r.Due <= p.Plan.Begin()+p.Plan.ramp() {
-			// The first leases start close together, but should renew evenly spread.
-			l.due = max(r.Got, r.Sent+time.Duration(p.extra.Float64()*float64(g.RenewEvery)))
-		}
-		if g.Lifetime > 0 {
-			if ends := r.Got + draw.Gap(p.extra, 1/g.Lifetime.D().Seconds()); ends < p.Plan.End() {
+		l.instance.Incarnation, l.keeper, l.ends = r.Incarnation, keeper, history.Never
+		if lifetime := p.workload.Registrations[group].Lifetime.D(); lifetime > 0 {
+			if ends := r.Got + draw.Gap(p.extra, 1/lifetime.Seconds()); ends < p.Plan.End() {
 				l.ends = ends
 			}
 		}
-		p.schedule(l, min(l.due, l.ends))
+		p.schedule(l, r.Got)
 	})
 }
 
-func (p *pacer) renew(l *lease, now time.Duration) {
-	c := l.machine.connected.Load()
-	if c == nil {
-		p.schedule(l, now+longestNap)
-		return
-	}
-	due, every := l.due, p.workload.Registrations[l.topic.GroupIndex()].RenewEvery.D()
-	l.due += every * (1 + max(0, now-due)/every)
-	p.schedule(l, min(l.due, l.ends))
-	if l.pending.Load() >= maxRenewalsInFlight {
-		return
-	}
-
-	l.pending.Add(1)
-	sent := p.Clock.Now()
-	done := func(err error) {
-		r := history.Record{
-			Op: history.Renewal, Topic: l.topic, Shard: l.shard, Incarnation: l.instance.Incarnation,
-			Outcome: outcomeOf(err), Due: due, Sent: sent, Got: p.Clock.Now(),
-		}
-		if err != nil {
-			r.Text = err.Error()
-		}
-		l.machine.record(&r)
-		l.pending.Add(-1)
-		if r.Outcome == history.NoLease {
-			p.post(func() { p.registerAgain(l, r.Got) })
+// resume has the machine's client renew l again after a cut, as soon as it is connected.
+func (p *pacer) resume(l *lease, now time.Duration) {
+	if c := l.machine.connected.Load(); c != nil {
+		if keeper, err := c.resume(p.ctx, l.instance, p.optionsFor(l)); err == nil {
+			l.keeper = keeper
+			p.schedule(l, min(l.ends, l.machine.nextCut(now)))
+			return
 		}
 	}
-	if err := c.RenewAsync(context.Background(), l.instance.Service, l.instance.Name, l.instance.Incarnation, done); err != nil {
-		done(err)
-	}
-}
-
-// registerAgain replaces a lease that has expired with one of the same name.
-func (p *pacer) registerAgain(old *lease, due time.Duration) {
-	if old.lost {
-		return
-	}
-	old.lost = true
-	l := &lease{machine: old.machine, topic: old.topic, shard: old.shard, instance: old.instance, due: due}
-	l.instance.Incarnation = 0
-	p.schedule(l, due)
+	p.schedule(l, now+longestNap)
 }
 
 // end deregisters or abandons a lease whose lifetime is over, and replaces it.
 func (p *pacer) end(l *lease, now time.Duration) {
-	l.lost = true
+	l.stopRenewing()
 	p.recordSilence(l, period{now, history.Never})
 	group := l.topic.GroupIndex()
 	p.newLease(l.machine, group, l.ends)
@@ -214,9 +244,8 @@ func (p *pacer) releaseLeases() {
 	p.readInbox()
 	now := p.Clock.Now()
 	for _, l := range p.leases {
-		if !l.lost {
-			p.recordSilence(l, period{now, history.Never})
-		}
+		p.recordSilence(l, period{now, history.Never})
+		l.stopRenewing()
 	}
 }
 

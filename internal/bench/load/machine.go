@@ -13,6 +13,7 @@ type machine struct {
 	number int
 	lane   *history.Lane
 	cuts   []period // When it is silent.
+	probe  bool     // It is the probe, and none of the workload's.
 
 	// client is replaced while the machine is silent, so that it returns with
 	// new connections. connected is the same client once it has its routes.
@@ -93,8 +94,21 @@ func (m *machine) cutAt(at time.Duration) (period, bool) {
 	return period{}, false
 }
 
+// nextCut returns when the machine next falls silent.
+func (m *machine) nextCut(after time.Duration) time.Duration {
+	for _, cut := range m.cuts {
+		if after < cut.from {
+			return cut.from
+		}
+	}
+	return history.Never
+}
+
 // record adds the record of a request that has just ended.
 func (m *machine) record(r *history.Record) {
+	if m.probe {
+		r.Role = history.Probe
+	}
 	for _, cut := range m.cuts {
 		if r.Due < cut.to && cut.from < r.Got {
 			r.Role = history.Silenced

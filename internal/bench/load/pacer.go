@@ -38,8 +38,9 @@ type pacer struct {
 	// rand decides what falls due when, and so repeats with the seed. What
 	// depends on the cluster's answers uses extra.
 	rand, extra *rand.Rand
-	finished    atomic.Bool // Nothing more will fall due but renewals.
+	finished    atomic.Bool // Nothing more will fall due but renewals, which are the clients' own.
 
+	rates                              rates
 	phases                             []phase
 	nextAppend, nextLookup, nextReplay time.Duration
 	payload                            []byte
@@ -52,6 +53,9 @@ type pacer struct {
 		calls []func()
 	}
 }
+
+// rates are how many requests a second one pacer sends.
+type rates struct{ appends, lookups, replays float64 }
 
 // A job is an append that has fallen due.
 type job struct {
@@ -80,8 +84,8 @@ func (p *pacer) run() {
 	defer p.releaseLeases()
 
 	p.nextAppend = p.appendAfter(p.Plan.Begin())
-	p.nextLookup = p.after(p.Plan.Begin(), p.workload.Discovery.Rate)
-	p.nextReplay = p.after(p.Plan.Begin(), p.workload.Replays.Rate)
+	p.nextLookup = p.after(p.Plan.Begin(), p.rates.lookups)
+	p.nextReplay = p.after(p.Plan.Begin(), p.rates.replays)
 	for p.ctx.Err() == nil {
 		now := p.Clock.Now()
 		p.readInbox()
@@ -97,7 +101,7 @@ func (p *pacer) run() {
 }
 
 // sendDue sends the appends and reads that have fallen due by now. A pacer that
-// is far behind stops early, so that renewals get their turn.
+// is far behind stops early, so that leases get their turn.
 func (p *pacer) sendDue(now time.Duration) {
 	w := p.workload
 	for stop := p.nextAppend + 20*time.Millisecond; p.nextAppend <= min(now, stop); p.nextAppend = p.appendAfter(p.nextAppend) {
@@ -106,13 +110,13 @@ func (p *pacer) sendDue(now time.Duration) {
 			p.offer(m, j, now)
 		}
 	}
-	for ; p.nextLookup <= now; p.nextLookup = p.after(p.nextLookup, w.Discovery.Rate) {
+	for ; p.nextLookup <= now; p.nextLookup = p.after(p.nextLookup, p.rates.lookups) {
 		due, service := p.nextLookup, p.discoverable[p.lookups.Draw(p.rand)]
 		if m := p.drawMachine(due); m != nil {
 			p.call(m, func(c *machineClient) { p.lookUp(p.ctx, m, c, service, due) })
 		}
 	}
-	for ; p.nextReplay <= now; p.nextReplay = p.after(p.nextReplay, w.Replays.Rate) {
+	for ; p.nextReplay <= now; p.nextReplay = p.after(p.nextReplay, p.rates.replays) {
 		due, stream := p.nextReplay, history.Stream(p.phases[0].ranks.stream(p.replays.Draw(p.rand)))
 		if m := p.drawMachine(due); m != nil {
 			p.call(m, func(c *machineClient) { p.replay(p.ctx, m, c, stream, due) })
@@ -129,9 +133,9 @@ func (p *pacer) drawMachine(due time.Duration) *machine {
 	return m
 }
 
-// after draws the next arrival, for this pacer's part of a rate.
+// after draws the next arrival.
 func (p *pacer) after(last time.Duration, rate float64) time.Duration {
-	next := last + draw.Gap(p.rand, rate*float64(len(p.machines))/float64(p.workload.Machines))
+	next := last + draw.Gap(p.rand, rate)
 	if next >= p.Plan.End() {
 		return history.Never
 	}
@@ -141,7 +145,7 @@ func (p *pacer) after(last time.Duration, rate float64) time.Duration {
 // appendAfter is after for a rate that changes. Arrivals have no memory, so it
 // can draw afresh at the start of each phase.
 func (p *pacer) appendAfter(last time.Duration) time.Duration {
-	rate := p.workload.Appends.Rate
+	rate := p.rates.appends
 	for rate > 0 {
 		next := p.after(last, rate*p.phases[0].factor)
 		if next < p.phases[0].until || len(p.phases) == 1 {

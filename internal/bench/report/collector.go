@@ -20,12 +20,13 @@ type Collector struct {
 	timeline
 	report Report // The counts so far.
 
-	calm    waits
-	lag     histogram
-	minutes []minute
-	payload uint64 // Bytes acked.
-	recent  recent
-	series  series
+	calm      waits
+	calmParts parts
+	lag       histogram
+	minutes   []minute
+	payload   uint64 // Bytes acked.
+	recent    recent
+	series    series
 
 	members      []string // The nodes' addresses, by index.
 	terms        terms
@@ -78,9 +79,12 @@ func (c *Collector) Observe(r *history.Record) {
 		if r.Outcome == history.Acked && r.Epoch != 0 {
 			c.terms.addAck(r)
 		}
-		if r.Kind == history.Event {
+		switch {
+		case r.Role == history.Probe:
+			c.onProbe(r)
+		case r.Kind == history.Event:
 			c.onAppend(r)
-		} else {
+		default:
 			c.countError(r)
 		}
 	case history.Renewal:
@@ -130,19 +134,51 @@ func (c *Collector) onAppend(r *history.Record) {
 	}
 }
 
+func (c *Collector) onProbe(r *history.Record) {
+	if r.Outcome == history.Acked && c.isMeasured(r.Due) {
+		c.payload += r.Bytes
+	}
+	c.addPart(nodePart, r.Due, answeredAt(r)-r.Sent)
+}
+
 func (c *Collector) onRequest(kind int, r *history.Record) {
-	if r.Role == history.Silenced {
+	if r.Role == history.Silenced || r.Role == history.Unfinished {
 		return
 	}
 	c.countError(r)
-	if c.isMeasured(r.Due) {
-		c.lag.add(r.Sent - r.Due - r.Held)
+	c.addWait(kind, r.Due, answeredAt(r))
+	lag := r.Sent - r.Due - r.Held
+	if kind != renewWait && c.isMeasured(r.Due) { // Renewals are timed by the client, not the generator.
+		c.lag.add(lag)
 	}
-	// "No such lease" is an answer. Whether it was deserved is the checker's business.
+	if kind == appendWait {
+		c.addPart(generatorPart, r.Due, lag)
+		c.addPart(clientPart, r.Due, answeredAt(r)-r.Due-lag)
+	}
+}
+
+// answeredAt is Never for a request that failed. "No such lease" is an answer, and
+// whether it was deserved is the checker's business.
+func answeredAt(r *history.Record) time.Duration {
 	if r.Outcome == history.Acked || r.Outcome == history.NoLease {
-		c.addWait(kind, r.Due, r.Got)
-	} else {
-		c.addWait(kind, r.Due, history.Never)
+		return r.Got
+	}
+	return history.Never
+}
+
+// addPart takes one part of the wait of an append.
+func (c *Collector) addPart(part int, due, wait time.Duration) {
+	if !c.isMeasured(due) {
+		return
+	}
+	if c.isCalm(due, due) {
+		c.calmParts[part].add(wait)
+		return
+	}
+	for _, e := range c.events {
+		if e.covers(due) {
+			e.parts[part].add(wait)
+		}
 	}
 }
 
@@ -277,6 +313,7 @@ func (c *Collector) Report(found check.Result) *Report {
 	r.LiveLeasesLost, r.LeaseWarnings = found.Counts[check.LeaseLost], found.LeaseWarnings
 	r.Resyncs, r.NeedlessResyncs = found.Resyncs, found.Counts[check.NeedlessResync]
 
+	r.Parts = c.calmParts.p99s()
 	r.P99s, r.LagP99 = c.calm.p99s(), c.lag.percentileMs(99)
 	r.AppendP50, r.AppendP999 = c.calm[appendWait].percentileMs(50), c.calm[appendWait].percentileMs(99.9)
 

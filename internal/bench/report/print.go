@@ -72,6 +72,7 @@ func (r *Report) Print(out io.Writer) {
 	line("\n%s at scale %g, seed %d\n", r.Workload, r.Scale, r.Seed)
 	line("appends\t%d of %d acked; longest wait %s", r.AppendsAcked, r.AppendsDue, Wait(r.LongestAppendWait))
 	line("calm appends\tp50 %s, p99 %s, p99.9 %s", Wait(r.AppendP50), Wait(r.AppendP99), Wait(r.AppendP999))
+	line("whose p99\t%s", r.Parts.describe())
 	line("other calm p99s\tdelivery %s, registry delivery %s, renew %s, discover %s, replay %s",
 		Wait(r.DeliveryP99), Wait(r.RegistryDeliveryP99), Wait(r.RenewP99), Wait(r.DiscoverP99), Wait(r.ReplayP99))
 	line("watchers\t%d deliveries, %d still owed at the end; %d resyncs, %d inside the retention",
@@ -133,6 +134,11 @@ func (r *Report) printEvents(line func(format string, args ...any)) {
 			settled, Wait(e.DeliveryP99), e.EpochChanges, caughtUp, e.Detail)
 	}
 
+	line("\nat\tevent\twhose append p99")
+	for _, e := range r.Events {
+		line("%gs\t%s\t%s", e.At, e.Do, e.Parts.describe())
+	}
+
 	if slices.ContainsFunc(r.Events, func(e Event) bool { return len(e.Nodes) > 0 }) {
 		line("\nat\tevent\tnode\tshare before\tshards lost\tgained\ttimes it got some back\tits share again")
 	}
@@ -150,6 +156,11 @@ func (r *Report) printEvents(line func(format string, args ...any)) {
 			line("  backlog through: %s; then calm waits again: %s", delay(b.BacklogThrough), delay(b.CalmBack))
 		}
 	}
+}
+
+func (p Parts) describe() string {
+	return fmt.Sprintf("%s in the generator, then %s through a client; an idle client had %s",
+		Wait(p.GeneratorAppendP99), Wait(p.ClientAppendP99), Wait(p.NodeAppendP99))
 }
 
 func (s Struck) describeShare() string {

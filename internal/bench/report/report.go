@@ -36,6 +36,7 @@ type Report struct {
 	AppendP50  float64 `json:"append_p50_ms"`
 	AppendP999 float64 `json:"append_p999_ms"`
 	P99s
+	Parts
 	LongestAppendWait float64 `json:"longest_append_wait_ms"`
 
 	LiveLeasesLost   int     `json:"live_leases_lost"`
@@ -79,6 +80,16 @@ type P99s struct {
 	ReplayP99           float64 `json:"replay_p99_ms"`
 }
 
+// Parts say whose doing the appends' waits were.
+type Parts struct {
+	// GeneratorAppendP99 is from when an append was due until the generator got to it.
+	GeneratorAppendP99 float64 `json:"generator_append_p99_ms"`
+	// ClientAppendP99 is from then until its answer, so it includes the nodes' part.
+	ClientAppendP99 float64 `json:"client_append_p99_ms"`
+	// NodeAppendP99 is the same for the probe, a client that has nothing else to do.
+	NodeAppendP99 float64 `json:"node_append_p99_ms"`
+}
+
 // An Event is what one of the workload's events did.
 type Event struct {
 	Do                string   `json:"do"`
@@ -87,6 +98,7 @@ type Event struct {
 	LongestAppendWait float64  `json:"longest_append_wait_ms"`
 	CaughtUp          *float64 `json:"caught_up_ms,omitempty"`
 	P99s
+	Parts
 	SettledAppendP99   float64 `json:"settled_append_p99_ms"`
 	SettledAgainstCalm float64 `json:"settled_p99_against_calm"`
 	EpochChanges       int     `json:"epoch_changes"`

@@ -31,6 +31,7 @@ type event struct {
 	nodes        []int // The indexes of those that it struck.
 
 	waits      waits
+	parts      parts
 	settled    histogram // The appends' waits, from settling until it is no longer in force.
 	calmBefore histogram // The calm appends' waits before a burst.
 	caughtUp   time.Duration

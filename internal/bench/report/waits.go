@@ -56,6 +56,21 @@ func (w *waits) p99s() P99s {
 	}
 }
 
+// The parts of an append's wait. See Parts.
+const (
+	generatorPart = iota
+	clientPart
+	nodePart
+	partKinds
+)
+
+// parts are those of one stretch of the run.
+type parts [partKinds]histogram
+
+func (p *parts) p99s() Parts {
+	return Parts{p[generatorPart].percentileMs(99), p[clientPart].percentileMs(99), p[nodePart].percentileMs(99)}
+}
+
 func milliseconds(d time.Duration) float64 { return min(float64(d.Microseconds())/1000, NeverMs) }
 
 func megabytes(bytes uint64) float64 { return math.Round(float64(bytes) / 1e6) }

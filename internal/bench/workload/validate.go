@@ -67,7 +67,7 @@ func (w *Workload) validateGroup(p *problems, i int) {
 	p.require(g.Live >= 0 && g.Zipf >= 0, "%s: live and zipf can't be negative", where)
 	p.require(g.Services > 0, "%s: services must be positive", where)
 	p.require(api.MinTTL <= g.TTL.D() && g.TTL.D() <= api.MaxTTL, "%s: ttl is from %v to %v", where, api.MinTTL, api.MaxTTL)
-	p.require(g.RenewEvery > 0, "%s: renew_every must be positive", where)
+	p.require(0 < g.RenewEvery && g.RenewEvery < g.TTL, "%s: renew_every must be positive, and less than the ttl", where)
 	p.size(where, g.Size, api.MaxInstanceBytes)
 	p.share(where+".abandon", g.Abandon)
 }
