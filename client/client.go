@@ -81,7 +81,7 @@ func New(config Config) (*Client, error) {
 	c.mu.Lock()
 	defer c.unlock()
 	c.timer = time.AfterFunc(session.Never, c.tick)
-	c.session = session.New(session.Config{Seeds: config.Addrs, Cluster: config.Cluster, Token: config.Token, OnlySeeds: config.OnlyAddrs}, session.World{
+	world := session.World{
 		Now:       c.now,
 		Rand:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Log:       config.Logger,
@@ -90,7 +90,11 @@ func New(config Config) (*Client, error) {
 		Close:     c.closeLink,
 		LastByte:  func(id session.LinkID) time.Duration { return time.Duration(c.link(id).lastByte.Load()) },
 		Resending: func(id session.LinkID) bool { return c.link(id).conn.Resending() },
-	})
+	}
+	if config.DialDatagrams != nil {
+		world.SendDatagram = func(id session.LinkID, r *api.Request) bool { return c.link(id).sendDatagram(r) }
+	}
+	c.session = session.New(session.Config{Seeds: config.Addrs, Cluster: config.Cluster, Token: config.Token, OnlySeeds: config.OnlyAddrs}, world)
 	return c, nil
 }
 

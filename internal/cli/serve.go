@@ -86,6 +86,7 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.IntVar(&c.Limits.Connections, "max-connections", guard.DefaultLimits.Connections, "the most connections of one token, and the most calls over gRPC and HTTP")
 	f.IntVar(&c.Limits.Streams, "max-streams", guard.DefaultLimits.Streams, "the most watches of one token over gRPC and HTTP")
 	f.IntVar(&c.Limits.Subscriptions, "max-subscriptions", guard.DefaultLimits.Subscriptions, "the most watches of one token's Go clients, and its prefix watches, counting one for each shard watched")
+	f.BoolVar(&c.NoDatagrams, "no-datagrams", false, "take appends only over TCP, and not on the UDP port of --listen too")
 	f.StringVar(&c.DNS.Listen, "dns-listen", "", "answer DNS queries for live instances on `HOST:PORT` (default: off)")
 	f.StringSliceVar(&c.DNS.Prefixes, "dns-prefix", nil, "publish in DNS the services whose names start with `PREFIX,...`")
 	f.StringVar(&c.DNS.Domain, "dns-domain", "tideline.", "the `DOMAIN` under which DNS has the services")

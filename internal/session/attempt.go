@@ -18,7 +18,10 @@ type attempt struct {
 	id      uint64
 	epoch   uint64
 	sent    time.Duration
-	awaited bool // no answer has come yet
+	awaited bool // its link has yet to answer
+	// byDatagram is set if it was first sent as one, and datagram is its request until that is overdue.
+	byDatagram bool
+	datagram   *api.Request
 }
 
 // attempts finds those in flight by id. Each has the slot that its id's low bits
@@ -62,15 +65,25 @@ func (t *attempts) find(id uint64) *attempt {
 
 // send puts r in flight to n, on l. sh is nil for a request that is about no shard.
 func (s *Session) send(a *attempt, n *node, l *link, sh *shard, r *api.Request) {
+	s.begin(a, n, l, sh, r)
+	s.sendOnLink(a, r)
+}
+
+// begin is send without the sending.
+func (s *Session) begin(a *attempt, n *node, l *link, sh *shard, r *api.Request) {
 	r.Id = s.attempts.nextID()
 	if sh != nil {
 		r.Shard, r.Epoch = sh.id, sh.epoch
 	}
-	a.link, a.node, a.id, a.epoch, a.sent, a.awaited = l, n, r.Id, r.Epoch, s.world.Now(), true
+	a.link, a.node, a.id, a.epoch, a.sent, a.byDatagram = l, n, r.Id, r.Epoch, s.world.Now(), false
 	r.To = a.forwardedTo()
 	s.attempts.add(a)
-	l.asked(a.sent)
-	s.world.Send(l.id, r)
+}
+
+func (s *Session) sendOnLink(a *attempt, r *api.Request) {
+	a.awaited = true
+	a.link.asked(a.sent)
+	s.world.Send(a.link.id, r)
 }
 
 // forwardedTo returns what goes in the To of the attempt's requests.
@@ -98,6 +111,7 @@ func (a *attempt) settle() {
 func (s *Session) release(a *attempt) {
 	if a.link != nil {
 		a.settle()
+		s.forgetDatagram(a)
 		s.attempts.remove(a)
 		a.link = nil
 	}

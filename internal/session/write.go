@@ -63,6 +63,7 @@ type writeQueue struct {
 	window             uint64
 	tries              int
 	last               *api.Response // why it last stalled
+	storedAt           time.Duration // when the last write that was stored was sent, or 0
 	rest               timer
 	place
 }
@@ -155,7 +156,11 @@ func (w *write) transmit(l *link, floor uint64) {
 		b.Known = q.shard.known
 	}
 	q.shard.writer().writes++
-	q.s.send(&w.attempt, q.shard.writer(), l, q.shard, &api.Request{Write: b})
+	r := &api.Request{Write: b}
+	q.s.begin(&w.attempt, q.shard.writer(), l, q.shard, r)
+	if sent := w.suitsDatagram(w.sent) && q.s.sendDatagram(&w.attempt, r); !sent {
+		q.s.sendOnLink(&w.attempt, r)
+	}
 	if !w.tried {
 		w.tried, w.firstSent = true, w.sent
 	}
@@ -179,6 +184,7 @@ func (w *write) onAnswer(r *api.Response) {
 	switch {
 	case r.Code == api.Code_OK:
 		w.node.onStored(l, w.sent)
+		q.storedAt = w.sent
 		q.tries, q.last, q.window = 0, nil, min(q.window+1, api.MaxWritesInFlight)
 		w.finish(r, nil)
 	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && w.mayBeCleared():
