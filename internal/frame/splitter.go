@@ -1,7 +1,5 @@
 package frame
 
-import "slices"
-
 // A Splitter cuts frames from bytes that arrive in pieces of any size.
 type Splitter struct {
 	// partial is the start of a frame.
@@ -14,31 +12,51 @@ func (s *Splitter) Partial() int { return len(s.partial) }
 // Feed calls take with the payload of each frame that b completes. The payload may
 // be kept only if own is set: otherwise it points into b.
 func (s *Splitter) Feed(b []byte, limit int, take func(payload []byte, own bool) error) error {
-	own := len(s.partial) > 0
-	if own {
-		// Only bytes that have come make it grow, never the length that a frame claims.
-		if len(b) > cap(s.partial)-len(s.partial) {
-			s.partial = slices.Grow(s.partial, max(len(b), len(s.partial)))
+	for len(b) > 0 {
+		var payload, rest []byte
+		var err error
+		if len(s.partial) == 0 {
+			payload, rest, err = Cut(b, limit)
 		}
-		s.partial = append(s.partial, b...)
-		b = s.partial
-	}
-	for {
-		payload, rest, err := Cut(b, limit)
-		if err != nil {
+		own := payload == nil
+		if own && err == nil {
+			payload, rest, err = s.gather(b, limit)
+		}
+		if err != nil || payload == nil {
 			return err
 		}
-		if payload == nil {
-			break
-		}
-		// Only the first frame owns the buffer. Later ones would pin it for a few bytes each.
-		if err := take(payload, own && s.partial != nil); err != nil {
+		if err := take(payload, own); err != nil {
 			return err
 		}
-		b, s.partial = rest, nil
-	}
-	if s.partial == nil {
-		s.partial = append(s.partial, b...)
+		b = rest
 	}
 	return nil
+}
+
+// gather is Cut for a frame that comes in pieces. It keeps only that frame's bytes,
+// so that the frames behind it are not copied with it.
+func (s *Splitter) gather(b []byte, limit int) (payload, rest []byte, err error) {
+	if b = s.fill(b, headerBytes); len(s.partial) < headerBytes {
+		return nil, nil, nil
+	}
+	length, err := lengthOf(s.partial, limit)
+	if err != nil {
+		return nil, nil, err
+	}
+	rest = s.fill(b, headerBytes+length)
+	if payload, _, err = Cut(s.partial, limit); payload != nil {
+		s.partial = nil
+	}
+	return payload, rest, err
+}
+
+// fill moves bytes from b until partial has size of them, and returns the rest of b.
+// Only bytes that have come make the buffer grow, never the length that a frame claims.
+func (s *Splitter) fill(b []byte, size int) (rest []byte) {
+	n := min(max(size-len(s.partial), 0), len(b))
+	if need := len(s.partial) + n; need > cap(s.partial) {
+		s.partial = append(make([]byte, 0, min(2*need, size)), s.partial...)
+	}
+	s.partial = append(s.partial, b[:n]...)
+	return b[n:]
 }
