@@ -32,6 +32,9 @@ const (
 	// workerGCPercent is a worker's GOGC, unless the environment sets one. It trades memory for
 	// fewer collections, since with thousands of goroutines each stalls a worker for some 50 ms.
 	workerGCPercent = 800
+	// workerMemory, and twice its share of the unanswered appends, is a worker's GOMEMLIMIT.
+	// Otherwise the backlog of an overload would take nine times its size.
+	workerMemory = 2 << 30
 )
 
 // orders are what a worker reads from its standard input.
@@ -85,7 +88,7 @@ func (r *run) workerOrders() (all []orders) {
 		all = append(all, o)
 	}
 	if part.Index == 0 && r.plan.Workload.Appends.Rate > 0 {
-		common.Probe, common.Procs = true, 1
+		common.Probe, common.Share, common.Procs = true, part, 1
 		all = append(all, common)
 	}
 	return all
@@ -146,8 +149,9 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 		cancel()
 	}()
 	runtime.GOMAXPROCS(o.Procs)
-	if os.Getenv("GOGC") == "" {
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetGCPercent(workerGCPercent)
+		debug.SetMemoryLimit(workerMemory + 2*load.TotalPendingBytes/int64(o.Share.Of))
 	}
 
 	dialer, err := faults.NewDialer(o.Rendezvous)

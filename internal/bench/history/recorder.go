@@ -20,7 +20,13 @@ const (
 	// maxLaneBytes bounds what waits for a slow checker. Beyond it Add waits,
 	// which shows in the report as the generator's lag.
 	maxLaneBytes = 8 << 20
+	// A lane fills chunks, and begins another when one has less than recordRoom left. One
+	// buffer would be copied again and again as it grew, just when a herd has the CPU.
+	chunkBytes = 32 << 10
+	recordRoom = 256
 )
+
+var chunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 
 // A Recorder writes records to a stream, from any number of goroutines.
 type Recorder struct {
@@ -34,7 +40,8 @@ type Recorder struct {
 type Lane struct {
 	mu      sync.Mutex
 	drained sync.Cond
-	pending []byte
+	full    [][]byte
+	filling []byte
 	_       [64]byte // Keeps lanes in different cache lines.
 }
 
@@ -54,11 +61,21 @@ func (r *Recorder) Lane(key int) *Lane { return &r.lanes[key%laneCount] }
 // Add records r, and keeps no reference to it.
 func (l *Lane) Add(r *Record) {
 	l.mu.Lock()
-	for len(l.pending) > maxLaneBytes {
+	for len(l.full) > maxLaneBytes/chunkBytes {
 		l.drained.Wait()
 	}
-	l.pending = r.encode(l.pending)
+	if cap(l.filling)-len(l.filling) < recordRoom {
+		l.closeChunk()
+		l.filling = chunks.Get().(*[chunkBytes]byte)[:0]
+	}
+	l.filling = r.encode(l.filling)
 	l.mu.Unlock()
+}
+
+func (l *Lane) closeChunk() {
+	if l.filling != nil {
+		l.full, l.filling = append(l.full, l.filling), nil
+	}
 }
 
 // Close writes what is pending and ends the stream. It returns the first error in writing.
@@ -69,10 +86,9 @@ func (r *Recorder) Close() error {
 
 // run goes on emptying the lanes after an error, so that Add never hangs.
 func (r *Recorder) run(w io.Writer, clock Clock) error {
-	out := bufio.NewWriter(w)
+	out := bufio.NewWriterSize(w, 2*chunkBytes)
 	ticker := time.NewTicker(frameInterval)
 	defer ticker.Stop()
-	var taken [laneCount][]byte
 	var err error
 	for stopped := false; !stopped; {
 		select {
@@ -81,19 +97,26 @@ func (r *Recorder) run(w io.Writer, clock Clock) error {
 			stopped = true
 		}
 		now := clock.Now()
+		var taken [][]byte
 		for i := range r.lanes {
-			taken[i] = r.lanes[i].swap(taken[i][:0])
+			taken = r.lanes[i].drain(taken)
 		}
-		err = cmp.Or(err, writeFrame(out, now, taken[:]...), out.Flush())
+		err = cmp.Or(err, writeFrame(out, now, taken...), out.Flush())
+		for _, chunk := range taken {
+			if cap(chunk) == chunkBytes { // A large record may have outgrown it.
+				chunks.Put((*[chunkBytes]byte)(chunk[:chunkBytes]))
+			}
+		}
 	}
 	return cmp.Or(err, WriteFrame(out, Frame{At: Never}), out.Flush())
 }
 
-// swap takes what is pending, and leaves empty in its place.
-func (l *Lane) swap(empty []byte) (taken []byte) {
+// drain appends the lane's chunks to taken, and leaves it empty.
+func (l *Lane) drain(taken [][]byte) [][]byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	taken, l.pending = l.pending, empty
+	l.closeChunk()
+	taken, l.full = append(taken, l.full...), nil
 	l.drained.Broadcast()
 	return taken
 }

@@ -14,6 +14,9 @@ import (
 
 const (
 	metaKey = "data"
+	// leasesAtOnce is how many leases a pacer tends before it sends appends again. A cut
+	// begins and ends for tens of thousands in one instant.
+	leasesAtOnce = 64
 	// retryPause spaces the tries at a registration that fails.
 	retryPause = 500 * time.Millisecond
 )
@@ -91,7 +94,7 @@ func (p *pacer) newLease(m *machine, group int, due time.Duration) {
 
 // tendLeases begins and ends the leases that are due, and follows their machines' cuts.
 func (p *pacer) tendLeases(now time.Duration) {
-	for p.leases.next() <= now {
+	for tended := 0; tended < leasesAtOnce && p.leases.next() <= now; tended++ {
 		l := heap.Pop(&p.leases).(*lease)
 		l.noticeEnd(now)
 		cut, silent := l.machine.cutAt(now)

@@ -23,10 +23,10 @@ const (
 	longestNap  = 5 * time.Millisecond
 
 	// A machine's unanswered appends may hold maxPendingBytes, and all machines'
-	// together totalPendingBytes. Later ones wait in a backlog without their
+	// together TotalPendingBytes. Later ones wait in a backlog without their
 	// payloads. The client's own limit is higher, so that it never blocks a pacer.
 	maxPendingBytes   = 32 << 20
-	totalPendingBytes = 4 << 30
+	TotalPendingBytes = 4 << 30
 	appendOverhead    = 1 << 10
 )
 
@@ -93,7 +93,7 @@ func (p *pacer) run() {
 		p.backlogged = slices.DeleteFunc(p.backlogged, func(m *machine) bool { return p.sendBacklog(m, now) })
 		p.sendDue(now)
 		next := min(p.nextAppend, p.nextLookup, p.nextReplay)
-		p.finished.Store(next == history.Never && now >= p.Plan.End())
+		p.finished.Store(next == history.Never && now >= p.Plan.End() && p.leases.next() > now)
 		if nap := min(next, p.leases.next()) - p.Clock.Now(); nap > 0 {
 			timer.Sleep(min(max(nap, shortestNap), longestNap))
 		}
@@ -188,7 +188,7 @@ func (p *pacer) sendBacklog(m *machine, now time.Duration) bool {
 
 func (p *pacer) send(m *machine, j job) bool {
 	c := m.connected.Load()
-	if c == nil || m.pendingBytes.Load() > int64(min(maxPendingBytes, totalPendingBytes/p.workload.Machines)) {
+	if c == nil || m.pendingBytes.Load() > int64(min(maxPendingBytes, TotalPendingBytes/p.workload.Machines)) {
 		return false
 	}
 	payload := p.payload[:j.size] // The client copies it.

@@ -10,8 +10,8 @@ import (
 
 func TestShippedWorkloadsSurviveARoundTrip(t *testing.T) {
 	paths, _ := filepath.Glob("../../../workloads/*.json")
-	limits, _ := filepath.Glob("../../../workloads/limits/*.json")
-	paths = append(paths, limits...)
+	others, _ := filepath.Glob("../../../workloads/*/*.json")
+	paths = append(paths, others...)
 	if len(paths) == 0 {
 		t.Fatal("no workloads found")
 	}
