@@ -148,6 +148,10 @@ var brokenStories = map[string]func(s *story){
 	},
 	"P4e a write hangs":  func(s *story) { s.fail(Unknown, 0, 1*sec).Got = time.Minute },
 	"P4e one never ends": func(s *story) { s.add(Record{Op: Tally, Offset: 1}) },
+	"P4e a renewal is answered long after its try began": func(s *story) {
+		s.register(0, 1*sec)
+		s.renew(1, Acked, time.Minute).Held = 50 * sec
+	},
 	"P5a an early expiry": func(s *story) {
 		s.register(0, 1*sec)
 		s.renew(1, Acked, 5*sec)

@@ -51,6 +51,31 @@ func TestWaitsGoWhereTheyWereDue(t *testing.T) {
 	}
 }
 
+func TestAWaitIsSharedOutAmongGeneratorClientAndNodes(t *testing.T) {
+	c := newTestCollector(t)
+	for _, due := range []time.Duration{warmup + 1*sec, warmup + 11*sec} {
+		r := history.Record{Op: history.Write, Kind: history.Event, Outcome: history.Acked, Due: due, Sent: due + 2*ms, Held: 1 * ms, Got: due + 8*ms}
+		c.Observe(&r)
+		r.Role, r.Got = history.Probe, r.Sent+2*ms
+		c.Observe(&r)
+	}
+	r := c.Report(check.Result{})
+	if want := (Parts{1, 7, 2}); r.Parts != want || r.Events[0].Parts != want || r.AppendsDue != 2 || r.AppendP99 != 8 {
+		t.Errorf("got %+v", r)
+	}
+}
+
+func TestARenewalThatIsTriedAgainWaitsFromWhenItFirstFellDue(t *testing.T) {
+	c := newTestCollector(t)
+	r := history.Record{Op: history.Renewal, Outcome: history.Unknown, Role: history.Unfinished, Due: warmup, Sent: warmup, Got: warmup + 3*sec}
+	c.Observe(&r)
+	r.Outcome, r.Role, r.Sent, r.Got = history.Acked, 0, r.Got, r.Got+1*sec
+	c.Observe(&r)
+	if r := c.Report(check.Result{}); r.RenewP99 != 4000 || len(r.Errors) > 0 || r.LagP99 != 0 {
+		t.Errorf("got %+v", r)
+	}
+}
+
 func TestAnEventThatRunsLateKeepsTheRunFromBeingCalm(t *testing.T) {
 	c := newTestCollector(t)
 	c.Observe(&history.Record{Op: history.EventBegan})
