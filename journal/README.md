@@ -8,6 +8,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 
 - [protocol.md](protocol.md): where it departs from the paper design that it began with, and why.
 - [renewals.md](renewals.md): renewals confirmed in memory, against renewals written to the log.
+- [renewing-in-batches.md](renewing-in-batches.md): leases that share a packet and keep their phase through an outage, and a bench that uses them.
 - [who-serves-watches.md](who-serves-watches.md): the writer, against its followers.
 - [suspicion-timeout.md](suspicion-timeout.md): 100, 250 and 500 ms, on bad networks and starved machines, and a timeout that follows the jitter.
 - [limping.md](limping.md): slow, full and flapping machines: heartbeats alone, against overdue work.
@@ -49,6 +50,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [inside-a-failover.md](inside-a-failover.md): where its milliseconds go.
 - [limits.md](limits.md): a storm, churn, overload, fifty nodes and a long history.
 - [herd.md](herd.md): 20,000 watchers that return at once: mapped files, a rate that gives way, and shared pages.
+- [the-clients-side.md](the-clients-side.md): where the clients' CPU goes, six other shapes of load, and whose wait a herd is.
 - [scaling-out.md](scaling-out.md): all with all, or a few partners each: 5, 15 and 50 nodes on separate machines, and what gives out.
 - [comparing-with-rivals.md](comparing-with-rivals.md): being fair to etcd and NATS.
 

@@ -16,7 +16,7 @@ const (
 	metaKey = "data"
 	// leasesAtOnce is how many leases a pacer tends before it sends appends again. A cut
 	// begins and ends for tens of thousands in one instant.
-	leasesAtOnce = 64
+	leasesAtOnce = 256
 	// retryPause spaces the tries at a registration that fails.
 	retryPause = 500 * time.Millisecond
 )
