@@ -36,3 +36,9 @@ That needed two things of the client. `Resume` takes over an incarnation, as a m
 - A workload's `renew_every` must now be less than its `ttl`, as the client requires.
 
 Over gRPC the caller renews, so that player keeps a loop, with a fixed phase for each lease.
+
+## One seed fails
+
+Of 1,000 new seeds, `make sim SEED=977071433121` fails L4: after the faults, shard 0 is served, but not by its first home within the simulator's patience.
+Its nodes' disks had filled and emptied again and again until 37 s, and the run gave up at 68 s. So the shard's probation had probably doubled beyond that patience.
+That is read from the trace and not proved. No lease is involved, but this change alters every seed's course, so the old code can't replay it. It is not fixed.

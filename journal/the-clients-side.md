@@ -13,7 +13,7 @@ lies unread in its socket, which is most of what a busy process adds.
 
 ## CPU
 
-harborline.json at scale 0.2, which is one worker's share of the whole, for 12 to 15 s. The old code took 2.09 and 2.15 client cores, and the new 2.30 and 2.23.
+harborline.json at scale 0.2, which is one worker's share of the whole, for 12 to 15 s. The old code took 2.09 and 2.15 client cores, and the new 2.30 and 2.23. A later pair, on a crowded machine, had 1.86 and 2.04.
 On the new code, two runs of each setting:
 
 | the worker's settings | client cores | append p99, ms |
@@ -52,7 +52,7 @@ In many-clients 2,250 clients dial at once, and the nodes are not what they wait
 `--scale` shrinks a herd by its square. So we took herd.json at 0.15 with one cut of 15 s, and also 0.15 of its streams and services and a watcher for every shard.
 The nodes' rate of catching up does not shrink, so one worker gets what five would share. The append p99 was 597 ms: 554 in the generator, and 19 for the probe.
 
-A profile of that second had over a quarter of the worker's CPU in `frame.Splitter`, which appended each whole read to an unfinished frame and doubled the buffer.
+A profile of that second had a fifth of the worker's CPU in `frame.Splitter`, which appended each whole read to an unfinished frame and doubled the buffer.
 Another 15% was the history's lanes growing. Both now copy only what they must, and in a second profile they were 6% and 7%. The next runs had 388 ms against 506 for the
 old code, with all current in 0.77 s for both. That is one run each, and within the noise.
 
