@@ -45,6 +45,8 @@ type loop struct {
 	stopped chan struct{}
 	// inTouchAt is when a turn last found the node in touch with the cluster.
 	inTouchAt atomic.Int64
+	// nextInLine is held by the one round that waits for a turn.
+	nextInLine sync.Mutex
 
 	turn    sync.Mutex // is held for a turn, and guards the rest
 	node    *node.Node
@@ -83,14 +85,22 @@ func (l *loop) run(ctx context.Context) error {
 	}
 }
 
-// afterReading takes a turn for what a round has read. It never waits for one that
-// is under way, so the poller reads on, and can tell clients that the node is busy.
+// afterReading takes a turn for what a round has read. If one is under way, the round
+// waits for it, or its inputs would lose a whole gap. It does so only if a third
+// runner is left to read on, and to tell clients that the node is busy.
 func (l *loop) afterReading() {
 	if l.turn.TryLock() {
 		l.takeTurn()
-	} else {
-		l.inbox.wake()
+		return
 	}
+	mayWait := l.poller.Runners() >= 3 && l.nextInLine.TryLock()
+	if !mayWait {
+		l.inbox.wake()
+		return
+	}
+	l.turn.Lock()
+	l.nextInLine.Unlock()
+	l.takeTurn()
 }
 
 // takeTurn unlocks l.turn, and then writes what the turn has sent.

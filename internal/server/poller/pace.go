@@ -18,10 +18,12 @@ const (
 	heavyFrames = 400
 	shortGap    = 500 * time.Microsecond
 	longGap     = time.Millisecond
-	// Once crowdClients connections have sent something in a window, rounds are crowdGap
-	// apart. Separate clients can share a round only if it waits for them. A few clients
-	// gain less from that, and each may be waiting for an answer before it sends more.
+	// Once crowdClients connections have sent something in a window, each round waits for
+	// about roundFrames: at least longGap, and at most crowdGap. Separate clients share a
+	// round only if it waits for them. A few clients are spared this, since each may be
+	// waiting for an answer before it sends more.
 	crowdClients = 8
+	roundFrames  = 24
 	crowdGap     = 2 * time.Millisecond
 	// maxRunners is how many rounds may overlap, given the threads. Another goroutine
 	// joins when the rounds take more than runnerShare of the time of those that run them.
@@ -72,7 +74,7 @@ func (p *pace) update(now time.Time) {
 func gapFor(frames, clients float64) time.Duration {
 	switch {
 	case clients >= crowdClients:
-		return crowdGap
+		return min(max(time.Duration(roundFrames/max(frames, 1)*float64(countWindow)), longGap), crowdGap)
 	case frames <= lightFrames:
 		return 0
 	}

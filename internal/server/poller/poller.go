@@ -72,6 +72,7 @@ type Poller struct {
 	running sync.WaitGroup
 	closed  atomic.Bool
 	pace    pace
+	runners int
 	// firstBusySince is when the first runner began to work on its round, counted from born, or 0.
 	firstBusySince atomic.Int64
 	// caughtUpAt is when a round last found nothing that it would leave unread. It is
@@ -113,8 +114,8 @@ func New(turn func()) (*Poller, error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting the poller: %w", err)
 	}
-	p := &Poller{turn: turn, ready: ready, sent: new(Batch), born: time.Now()}
-	for runner := range threads(maxRunners) {
+	p := &Poller{turn: turn, ready: ready, sent: new(Batch), born: time.Now(), runners: threads(maxRunners)}
+	for runner := range p.runners {
 		p.running.Go(func() { p.run(runner) })
 	}
 	return p, nil
@@ -122,6 +123,9 @@ func New(turn func()) (*Poller, error) {
 
 // threads returns how many goroutines rounds or couriers get: at most half of Go's threads.
 func threads(most int) int { return min(max(runtime.GOMAXPROCS(0)/2, 1), most) }
+
+// Runners returns how many rounds can be under way at once.
+func (p *Poller) Runners() int { return p.runners }
 
 // Paced reports whether a turn is coming within about a round, even if nothing arrives.
 func (p *Poller) Paced() bool { return p.pace.gap.Load() > 0 }
