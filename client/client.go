@@ -168,10 +168,6 @@ func (c *Client) receive(l *link, r *api.Response) error {
 		c.mu.Unlock()
 		return ErrClosed
 	}
-	if c.config.OnlyAddrs && r.Id == l.timedID && r.Id != 0 {
-		l.timedID = 0
-		l.linger.Store((7*l.linger.Load() + int64(min((c.now()-l.timedAt)/4, longestLinger))) / 8)
-	}
 	c.session.Receive(l.id, r)
 	if s := c.session; c.cluster.Shards == 0 && s.Shards() > 0 {
 		c.cluster = Cluster{ID: s.Cluster(), Shards: s.Shards(), MaxEventBytes: s.MaxEventBytes()}

@@ -24,7 +24,6 @@ const (
 	// A slow link can collect writes whose callers have given up and moved on. When it
 	// holds this many times what can still be pending, it is cheaper to start afresh.
 	backlogFactor = 4
-	longestLinger = 20 * time.Millisecond
 )
 
 var errBacklog = errors.New("the connection can't keep up")
@@ -49,11 +48,6 @@ type link struct {
 	// idle is set while there is a connection and no goroutine sends on it.
 	idle, closed bool
 	sentAt       time.Duration
-	// One write at a time is timed. A link that forwards keeps its packets linger apart,
-	// which is a quarter of the mean round trip, and at most longestLinger.
-	timedID uint64
-	timedAt time.Duration
-	linger  atomic.Int64
 	// Writes may be large and many, so everything else, renewals above all, goes first.
 	others, writes queue[*api.Request]
 	backlog        int // the weight of writes
@@ -128,10 +122,7 @@ func (l *link) send(r *api.Request) {
 		weight = weigh(r.Write.Events)
 	}
 	// Renewals fall due in batches. The goroutine that sends them waits for the client's lock, so it gets them all.
-	if l.timedID == 0 && r.Write != nil {
-		l.timedID, l.timedAt = r.Id, now
-	}
-	lone := l.linger.Load() == 0 && l.idle && now-l.sentAt > gatherWithin && weight < writeBatchBytes && r.Renew == nil
+	lone := l.idle && now-l.sentAt > gatherWithin && weight < writeBatchBytes && r.Renew == nil
 	l.sentAt = now
 	if lone {
 		l.sendAtOnce(r)
@@ -175,7 +166,6 @@ func (l *link) sendQueued(first []byte) {
 			l.cancel(err)
 			return
 		}
-		time.Sleep(time.Duration(l.linger.Load()))
 	}
 }
 

@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -168,7 +167,7 @@ func (g *generator) unanswered() (n int64) {
 }
 
 func (c *Config) newClient() (*client.Client, error) {
-	return c.Credentials.Connect(client.Config{Addrs: []string{c.Addrs[rand.IntN(len(c.Addrs))]}, OnlyAddrs: true, Dial: c.Dial, DialDatagrams: c.DialDatagrams, Timeout: Timeout, MaxPendingBytes: 2 * maxPendingBytes})
+	return c.Credentials.Connect(client.Config{Addrs: c.Addrs, Dial: c.Dial, DialDatagrams: c.DialDatagrams, Timeout: Timeout, MaxPendingBytes: 2 * maxPendingBytes})
 }
 
 // Credentials are empty unless the cluster uses TLS and tokens. CA is a file.
