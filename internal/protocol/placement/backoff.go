@@ -83,13 +83,15 @@ func (c *Cluster) ProbationLeft(s Shard, m *health.Member) time.Duration {
 		troubled := other.State == shardmap.Active && other.WellFor < min(m.WellFor, probation)
 		return other != m && (troubled || other.State == shardmap.Draining)
 	})
+	// A member counts as well until its silence has outlasted the timeout, and that must not end so short a wait.
+	heardWellFor := m.WellFor - m.Silence
 	switch {
 	case !c.Busy() && needier < c.Budget():
 		return left
 	case s.Backoff.slowed:
-		return max(timing.ShortestProbation-m.WellFor, 0)
+		return max(timing.ShortestProbation-heardWellFor, 0)
 	}
-	return max(s.Backoff.doubled(timing.ShortestProbation)-m.WellFor, 0)
+	return max(s.Backoff.doubled(timing.ShortestProbation)-heardWellFor, 0)
 }
 
 func (c *Cluster) hasServed(s Shard, m *health.Member) bool { return c.ProbationLeft(s, m) == 0 }

@@ -178,7 +178,7 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"shortest-probation", "a flapping node gets its shards back every time, while the cluster needs it",
 		story("TestAFlappingNodeComesToRestBesideAnotherFault"), []Edit{
-			{"protocol/placement/backoff.go", "max(s.Backoff.doubled(timing.ShortestProbation)-m.WellFor, 0)", "0"},
+			{"protocol/placement/backoff.go", "max(s.Backoff.doubled(timing.ShortestProbation)-heardWellFor, 0)", "0"},
 		}},
 	{"needed-slow-node-waits-least", "a shard that slows its writer takes longer to come to rest",
 		story("TestAShardThatSlowsItsWriterComesToRest/three_nodes"), []Edit{
