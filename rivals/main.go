@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -18,7 +19,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/internal/bench/workload"
-	"github.com/harborline/tideline/internal/memory"
 	"github.com/harborline/tideline/rivals/compare"
 	"github.com/harborline/tideline/rivals/play"
 	"github.com/harborline/tideline/rivals/system"
@@ -62,7 +62,7 @@ func newRunCommand(systems []system.System) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		defer memory.Tune(garbageBytes, time.Minute)()
+		debug.SetGCPercent(gcPercent)
 		ctx, stop := interruptible()
 		defer stop()
 		result, err := play.Run(ctx, play.Config{
@@ -88,8 +88,8 @@ var defaultScales = map[string][]float64{
 
 const freezeScale = 0.05
 
-// garbageBytes keeps the generator's own collections out of every system's waits.
-const garbageBytes = 4 << 30
+// gcPercent makes the generator's own collections rare, since they add to every system's waits.
+const gcPercent = 800
 
 func newCompareCommand(systems []system.System) *cobra.Command {
 	cmd := &cobra.Command{
@@ -107,7 +107,7 @@ func newCompareCommand(systems []system.System) *cobra.Command {
 		if config.Workload, err = workload.Load(args[0]); err != nil {
 			return err
 		}
-		defer memory.Tune(garbageBytes, time.Minute)()
+		debug.SetGCPercent(gcPercent)
 		ctx, stop := interruptible()
 		defer stop()
 		results, err := compare.Run(ctx, config)

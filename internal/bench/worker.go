@@ -12,15 +12,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/harborline/tideline/internal/bench/faults"
 	"github.com/harborline/tideline/internal/bench/history"
 	"github.com/harborline/tideline/internal/bench/load"
-	"github.com/harborline/tideline/internal/memory"
 )
 
 // WorkerCommand is the hidden command of the tideline program that calls Work.
@@ -30,10 +29,9 @@ const (
 	// appendsPerWorker keeps each worker's heap, and so its collections, small.
 	appendsPerWorker = 30_000
 	maxFiles         = 20_000
-	// workerGarbageBytes trades memory, of which clients need little, for fewer
-	// collections. With thousands of goroutines, each stalls a worker for some 50 ms.
-	workerGarbageBytes = 2 << 30
-	workerCollectEvery = 14 * time.Second
+	// workerGCPercent is a worker's GOGC, unless the environment sets one. It trades memory for
+	// fewer collections, since with thousands of goroutines each stalls a worker for some 50 ms.
+	workerGCPercent = 800
 )
 
 // orders are what a worker reads from its standard input.
@@ -132,7 +130,9 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 		cancel()
 	}()
 	runtime.GOMAXPROCS(o.Procs)
-	defer memory.Tune(workerGarbageBytes, workerCollectEvery)()
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(workerGCPercent)
+	}
 
 	dialer, err := faults.NewDialer(o.Rendezvous)
 	if err != nil {
