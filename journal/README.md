@@ -46,6 +46,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [baseline.md](baseline.md): the first figures, before any tuning.
 - [calm-waits.md](calm-waits.md): waits at full load, and why they miss the aim.
 - [rounds.md](rounds.md): the second attempt at those waits: wake-ups, the scheduler's cliff, and the collector.
+- [cost-of-a-round.md](cost-of-a-round.md): cores against waits, the poller's control experiment, and the end of the hand-driven collector.
 - [inside-a-failover.md](inside-a-failover.md): where its milliseconds go.
 - [limits.md](limits.md): a storm, churn, overload, fifty nodes and a long history.
 - [herd.md](herd.md): 20,000 watchers that return at once: mapped files, a rate that gives way, and shared pages.
