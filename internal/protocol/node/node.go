@@ -56,10 +56,10 @@ type Node struct {
 	doubts  doubts
 
 	sessions []*Session
-	// marked is the session that had progress marks last, and marksOwed how many are due.
-	marked    int
-	marksOwed float64
-	routes    routes
+	// closing has the sessions that are closed, until their subscriptions have been cancelled.
+	closing []*Session
+	marking marking
+	routes  routes
 	// onTokens has been told the tokens of the map tokensOf.
 	onTokens func(cluster uint64, tokens access.Tokens)
 	tokensOf *shardmap.Map
@@ -183,6 +183,7 @@ func (n *Node) Flush() (next time.Duration) {
 		n.tick(now)
 		n.lastTick = now
 	}
+	n.cancelAbandoned()
 	n.answerWaitingReads(now)
 	next = n.lastTick + timing.Tick
 	if n.log != nil && n.detector.Pending() {

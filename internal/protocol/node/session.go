@@ -1,6 +1,7 @@
 package node
 
 import (
+	"container/list"
 	"fmt"
 
 	"github.com/harborline/tideline/api"
@@ -27,9 +28,8 @@ type Session struct {
 	// routed is the version that the client has the routes of, or 0 before its Hello.
 	routed uint64
 	// quiet is set if the client hears of new routes from other nodes.
-	quiet bool
-	// subscriptions has nil for one that has been asked for and has not started.
-	subscriptions map[uint64]*watch.Subscription
+	quiet         bool
+	subscriptions subscriptions
 	quota         Quota // may be nil
 	scans         Quota // may be nil
 	// token and family are those of the session's token, or 0. See caller.go.
@@ -45,7 +45,9 @@ type Session struct {
 
 // Open starts a session.
 func (n *Node) Open(conn Conn) *Session {
-	s := &Session{node: n, conn: conn, index: len(n.sessions), subscriptions: map[uint64]*watch.Subscription{}}
+	s := &Session{node: n, conn: conn, index: len(n.sessions)}
+	s.subscriptions.byID = map[uint64]*list.Element{}
+	n.marking.stops++
 	n.sessions = append(n.sessions, s)
 	return s
 }
@@ -59,9 +61,8 @@ func (s *Session) Close() {
 	if s.caller != nil {
 		s.caller.Close()
 	}
-	for id := range s.subscriptions {
-		s.cancel(id)
-	}
+	s.node.closing = append(s.node.closing, s)
+	s.node.marking.stops--
 	for len(s.waiting) > 0 {
 		s.nextWaiting()
 	}
@@ -119,9 +120,7 @@ func (s *Session) serve(r *api.Request) {
 	case r.Cancel:
 		s.cancel(r.Id)
 	case r.Credit > 0:
-		if sub := s.subscriptions[r.Id]; sub != nil {
-			sub.Credit(int(r.Credit))
-		}
+		s.credit(r.Id, int(r.Credit))
 	case s.routed == 0:
 		s.fail(r, api.Code_RETRY, noHello)
 	default:
@@ -135,7 +134,7 @@ func (s *Session) serve(r *api.Request) {
 				s.fail(r, api.Code_DENIED, tooManyWatches)
 				return
 			}
-			s.subscriptions[r.Id] = nil
+			s.expectSubscription(r.Id)
 		}
 		s.node.shards[r.Shard].handle(s, r)
 	}

@@ -1,13 +1,53 @@
 package node
 
 import (
-	"maps"
-	"slices"
+	"container/list"
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
+
+const (
+	// marksTogether is how many of one session's progress marks are sent in one go. They share
+	// packets, and are far too few to make the connection congested.
+	marksTogether = 512
+	// cancelsPerTurn bounds the work of ending closed sessions' subscriptions. It is more
+	// than a turn can start.
+	cancelsPerTurn = 4096
+)
+
+// A subscription is one that a session has asked for. started is nil until it starts.
+type subscription struct {
+	id      uint64
+	started *watch.Subscription
+}
+
+// subscriptions are those of one session.
+type subscriptions struct {
+	byID map[uint64]*list.Element
+	// line has each *subscription, in the order in which they get their next marks.
+	line list.List
+}
+
+// find returns nil if there is no such subscription.
+func (s *subscriptions) find(id uint64) *subscription {
+	if place := s.byID[id]; place != nil {
+		return place.Value.(*subscription)
+	}
+	return nil
+}
+
+// marking is where a node is in its round of progress marks.
+type marking struct {
+	// session is the index of the one that is being visited, which has left marks to come.
+	session, left int
+	// stops is the length of a round: one for each session, and one for each subscription.
+	// owed is how many are due.
+	stops int
+	owed  float64
+}
 
 // A Quota is shared by the sessions of one client.
 type Quota interface {
@@ -28,51 +68,99 @@ func (s *shard) subscribe(session *Session, r *api.Request) {
 	}
 	when(session, r, 0, func() {
 		if session.awaitsSubscription(r.Id) && s.withinLog(session, r, m.GetFrom()) {
-			session.subscribed(r.Id, s.hub.Subscribe(session, r.Id, filterOf(m.Filter), m.From, int(m.Credit)))
+			session.subscribed(r.Id, s.hub.Subscribe(session, session.family, r.Id, filterOf(m.Filter), m.From, int(m.Credit)))
 		}
 	})
 }
 
+func (s *Session) expectSubscription(id uint64) {
+	s.subscriptions.byID[id] = s.subscriptions.line.PushBack(&subscription{id: id})
+	s.node.marking.stops++
+}
+
 // awaitsSubscription reports whether a subscription was asked for, and neither started nor cancelled.
 func (s *Session) awaitsSubscription(id uint64) bool {
-	sub, asked := s.subscriptions[id]
-	return asked && sub == nil
+	sub := s.subscriptions.find(id)
+	return !s.closed && sub != nil && sub.started == nil
 }
 
-func (s *Session) subscribed(id uint64, sub *watch.Subscription) { s.subscriptions[id] = sub }
+func (s *Session) subscribed(id uint64, sub *watch.Subscription) {
+	s.subscriptions.find(id).started = sub
+}
+
+func (s *Session) credit(id uint64, bytes int) {
+	if sub := s.subscriptions.find(id); sub != nil && sub.started != nil {
+		sub.started.Credit(bytes)
+	}
+}
 
 func (s *Session) cancel(id uint64) {
-	sub, asked := s.subscriptions[id]
-	if sub != nil {
-		sub.Cancel()
+	sub := s.subscriptions.find(id)
+	if sub == nil {
+		return
 	}
-	if asked && s.quota != nil {
+	if sub.started != nil {
+		sub.started.Cancel()
+	}
+	if s.quota != nil {
 		s.quota.Give(1)
 	}
-	delete(s.subscriptions, id)
+	s.subscriptions.line.Remove(s.subscriptions.byID[id])
+	delete(s.subscriptions.byID, id)
+	s.node.marking.stops--
 }
 
-// markProgress visits the sessions in turn, each once in a ProgressInterval, so
-// that their marks are spread evenly. All of a session's leave together.
+// cancelAbandoned ends some of the subscriptions that closed sessions have left.
+func (n *Node) cancelAbandoned() {
+	for cancels := 0; cancels < cancelsPerTurn && len(n.closing) > 0; {
+		s := n.closing[0]
+		if first := s.subscriptions.line.Front(); first != nil {
+			s.cancel(first.Value.(*subscription).id)
+			cancels++
+		} else {
+			n.closing[0], n.closing = nil, n.closing[1:]
+		}
+	}
+}
+
+// markProgress goes round all subscriptions once in a ProgressInterval, at an even pace,
+// and session by session.
 func (n *Node) markProgress(elapsed time.Duration) {
-	n.marksOwed += float64(len(n.sessions)) * min(float64(elapsed)/float64(api.ProgressInterval), 1)
-	for ; n.marksOwed >= 1 && len(n.sessions) > 0; n.marksOwed-- {
-		n.marked = (n.marked + 1) % len(n.sessions)
-		n.sessions[n.marked].mark()
+	m := &n.marking
+	m.owed += float64(m.stops) * float64(min(elapsed, timing.LongestTick)) / float64(api.ProgressInterval)
+	for m.owed >= 1 && len(n.sessions) > 0 {
+		if m.left == 0 || m.session >= len(n.sessions) {
+			m.session = (m.session + 1) % len(n.sessions)
+			s := n.sessions[m.session]
+			m.left = s.subscriptions.line.Len()
+			m.owed--
+			if !s.quiet {
+				s.updateRoutes()
+			}
+		}
+		marks := min(m.left, marksTogether)
+		n.sessions[m.session].mark(marks)
+		m.left -= marks
+		m.owed -= float64(marks)
 	}
 }
 
-func (s *Session) mark() {
-	if !s.quiet {
-		s.updateRoutes()
-	}
-	for _, id := range slices.Sorted(maps.Keys(s.subscriptions)) {
-		switch sub := s.subscriptions[id]; {
-		case sub == nil || s.Congested():
-		case sub.Ended():
-			s.cancel(id)
+// mark sends marks to the subscriptions that have waited longest for one. Those that a
+// congested connection has no room for stay first in line.
+func (s *Session) mark(count int) {
+	line := &s.subscriptions.line
+	for range min(count, line.Len()) {
+		if s.Congested() {
+			return
+		}
+		sub := line.Front().Value.(*subscription)
+		line.MoveToBack(line.Front())
+		switch {
+		case sub.started == nil:
+		case sub.started.Ended():
+			s.cancel(sub.id)
 		default:
-			sub.Mark()
+			sub.started.Mark()
 		}
 	}
 }

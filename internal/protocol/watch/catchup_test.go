@@ -69,7 +69,7 @@ func TestAHerdSharesItsPages(t *testing.T) {
 	herd := make([]*subscriber, 30)
 	for i := range herd {
 		s := &subscriber{t: t, next: rng.Uint64N(200), window: 64 << (10 + i%5)}
-		s.sub, herd[i] = hub.Subscribe(s, 1, record.Filter{Class: record.Stream, Name: "orders"}, new(s.next), s.window), s
+		s.sub, herd[i] = hub.Subscribe(s, 0, 1, record.Filter{Class: record.Stream, Name: "orders"}, new(s.next), s.window), s
 	}
 	for now := time.Hour; now < time.Hour+time.Second; now += timing.CatchUpStep {
 		w.Flush(now, 0)
@@ -99,7 +99,7 @@ func TestAHerdSharesItsPages(t *testing.T) {
 func catchUpAlone(t *testing.T, reading bool) (reads, wakeUps int) {
 	log, w := &slowLog{length: 10_000}, New(func(tally.Branch) {})
 	s := &subscriber{t: t, window: 1 << 30}
-	s.sub = w.NewHub(log).Subscribe(s, 1, record.Filter{Class: record.Stream, Name: "orders"}, new(s.next), s.window)
+	s.sub = w.NewHub(log).Subscribe(s, 0, 1, record.Filter{Class: record.Stream, Name: "orders"}, new(s.next), s.window)
 	for now := time.Hour; now < time.Hour+time.Second; now += timing.CatchUpStep {
 		if w.Flush(now, 0) != 0 {
 			wakeUps++

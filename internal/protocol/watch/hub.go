@@ -42,15 +42,15 @@ type Hub struct {
 	// alike counts them by filter.
 	alike map[record.Filter]int
 	// The live ones are indexed by filter, so that a record wakes only those it matches.
-	streams, services map[string]*list
-	prefixes, whole   list
+	streams, services, prefixes map[string]*list
+	whole                       list
 }
 
 // NewHub returns the hub for a shard.
 func (w *Watches) NewHub(log Log) *Hub {
 	return &Hub{
 		watches: w, log: log, alike: map[record.Filter]int{},
-		streams: map[string]*list{}, services: map[string]*list{},
+		streams: map[string]*list{}, services: map[string]*list{}, prefixes: map[string]*list{},
 	}
 }
 
@@ -60,9 +60,6 @@ func (h *Hub) Publish(e record.Entry) {
 	var entry *api.Entry
 	offer := func(subs *list) {
 		for sub := range subs.each {
-			if !sub.filter.Matches(e.Record) {
-				continue
-			}
 			if entry == nil {
 				entry = describe(new(api.Entry), e, string(e.Record.Name()))
 			}
@@ -75,8 +72,11 @@ func (h *Hub) Publish(e record.Entry) {
 		offer(h.streams[string(e.Record.Name())])
 		offer(&h.whole)
 	case kind.IsChange():
-		offer(h.services[string(e.Record.Name())])
-		offer(&h.prefixes)
+		name := e.Record.Name()
+		offer(h.services[string(name)])
+		for length := 0; length <= len(name) && len(h.prefixes) > 0; length++ {
+			offer(h.prefixes[string(name[:length])])
+		}
 		offer(&h.whole)
 	}
 }
@@ -133,8 +133,7 @@ func (h *Hub) index(f record.Filter, change func(*list)) {
 		change(&h.whole)
 		return
 	case record.Prefix:
-		change(&h.prefixes)
-		return
+		byName = h.prefixes
 	case record.Service:
 		byName = h.services
 	}

@@ -28,7 +28,7 @@ func subscribeMany(conn Conn, n int) (*Hub, []*Subscription) {
 	hub := New(func(tally.Branch) {}).NewHub(new(slowLog))
 	subs := make([]*Subscription, n)
 	for i := range subs {
-		subs[i] = hub.Subscribe(conn, uint64(i), record.Filter{Class: record.Stream, Name: "orders"}, nil, 1)
+		subs[i] = hub.Subscribe(conn, 0, uint64(i), record.Filter{Class: record.Stream, Name: "orders"}, nil, 1)
 	}
 	return hub, subs
 }

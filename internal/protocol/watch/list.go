@@ -4,9 +4,8 @@ package watch
 // one in constant time on average. A removal leaves a nil in its slot, and the
 // gaps are closed once they are the majority.
 //
-// Moving the last subscription into the gap would be simpler. But a session ends its
-// subscriptions in random order, which would then decide the order in which the
-// others are served, and the simulator could not replay a run.
+// Moving the last subscription into the gap would be simpler. But subscriptions leave
+// while the list is being visited, and the one that moved would miss that record.
 type list struct {
 	slots []slot
 	gaps  int

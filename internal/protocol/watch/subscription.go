@@ -22,6 +22,7 @@ type Conn interface {
 type Subscription struct {
 	hub    *Hub
 	conn   Conn
+	payer  *payer
 	id     uint64
 	filter record.Filter
 	credit int
@@ -45,9 +46,10 @@ type Subscription struct {
 }
 
 // Subscribe starts a subscription at from, or now if from is nil. The shard's
-// staleness must be known, and from must not be ahead of it.
-func (h *Hub) Subscribe(conn Conn, id uint64, filter record.Filter, from *uint64, credit int) *Subscription {
-	sub := &Subscription{hub: h, conn: conn, id: id, filter: filter, credit: credit, next: h.log.Applied()}
+// staleness must be known, and from must not be ahead of it. family is that of the
+// subscriber's token.
+func (h *Hub) Subscribe(conn Conn, family, id uint64, filter record.Filter, from *uint64, credit int) *Subscription {
+	sub := &Subscription{hub: h, conn: conn, payer: h.watches.join(family), id: id, filter: filter, credit: credit, next: h.log.Applied()}
 	h.all.add(sub, &sub.inAll)
 	h.alike[filter]++
 	h.watches.count++
@@ -82,13 +84,21 @@ func (s *Subscription) leaveIndex() {
 	s.hub.index(s.filter, func(subs *list) { subs.remove(s.inIndex) })
 }
 
-func (s *Subscription) fallBehind() {
-	s.flush()
+func (s *Subscription) fallBehind() { s.fallBehindAt(s.hub.next) }
+
+// fallBehindAt leaves the records from next on to be read from the log.
+func (s *Subscription) fallBehindAt(next record.Offset) {
 	s.leaveIndex()
+	s.next = next
+	s.flushTo(next)
 	s.hub.watches.schedule(s)
 }
 
 func (s *Subscription) offer(e *api.Entry) {
+	if !s.payer.spend(s) {
+		s.fallBehindAt(record.Offset(e.Offset))
+		return
+	}
 	if !s.offered {
 		s.offered = true
 		s.hub.watches.offered = append(s.hub.watches.offered, s)
@@ -100,9 +110,11 @@ func (s *Subscription) offer(e *api.Entry) {
 	}
 }
 
-func (s *Subscription) flush() {
+func (s *Subscription) flush() { s.flushTo(s.hub.next) }
+
+func (s *Subscription) flushTo(next record.Offset) {
 	if len(s.batch) > 0 {
-		s.conn.Send(&api.Response{Id: s.id, Entries: s.batch, Next: uint64(s.hub.next)})
+		s.conn.Send(&api.Response{Id: s.id, Entries: s.batch, Next: uint64(next)})
 		s.batch = nil
 	}
 }
@@ -166,6 +178,7 @@ func (s *Subscription) Cancel() {
 		delete(s.hub.alike, s.filter)
 	}
 	s.hub.watches.count--
+	s.hub.watches.leave(s.payer)
 }
 
 func (s *Subscription) end(why *api.Response) {

@@ -16,6 +16,9 @@ import (
 type Watches struct {
 	tally func(tally.Branch)
 	count int
+	// payers has those with a subscription, by family. turn counts the calls of Flush.
+	payers map[uint64]*payer
+	turn   uint64
 	// offered has the subscriptions with a batch to send, and held those of them
 	// that were sent one too lately. They are looked at again at heldUntil.
 	offered, held []*Subscription
@@ -31,7 +34,9 @@ type Watches struct {
 }
 
 // New returns a node's watches.
-func New(count func(tally.Branch)) *Watches { return &Watches{tally: count} }
+func New(count func(tally.Branch)) *Watches {
+	return &Watches{tally: count, payers: map[uint64]*payer{}}
+}
 
 // Len returns the number of subscriptions.
 func (w *Watches) Len() int { return w.count }
@@ -39,6 +44,7 @@ func (w *Watches) Len() int { return w.count }
 // Flush sends the live subscriptions their batches, and reads for those behind.
 // It returns when it has more to do, or 0.
 func (w *Watches) Flush(now, commitWait time.Duration) (next time.Duration) {
+	w.turn++
 	gap := min(max(commitWait, timing.ShortestBatchGap), timing.LongestBatchGap)
 	if now >= w.heldUntil {
 		w.offered, w.held, w.heldUntil = append(w.offered, w.held...), w.held[:0], now+gap/4

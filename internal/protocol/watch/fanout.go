@@ -1,0 +1,49 @@
+package watch
+
+// Records times subscriptions can be any amount of work, and a node whose turn is long is
+// taken for silent. So each token has an allowance for each turn. Subscriptions that it
+// doesn't cover fall behind, and get the same records at the pace of catching up.
+const (
+	// workPerTurn is a few milliseconds. Adding a record to a batch counts as 1.
+	workPerTurn = 1 << 18
+	// batchWork is for beginning a batch, which will be a message.
+	batchWork = 32
+)
+
+// A payer stands for the subscriptions of the tokens of one family.
+type payer struct {
+	family        uint64
+	subscriptions int
+	// work is what they have cost in turn.
+	turn uint64
+	work int
+}
+
+func (w *Watches) join(family uint64) *payer {
+	p := w.payers[family]
+	if p == nil {
+		p = &payer{family: family}
+		w.payers[family] = p
+	}
+	p.subscriptions++
+	return p
+}
+
+func (w *Watches) leave(p *payer) {
+	p.subscriptions--
+	if p.subscriptions == 0 {
+		delete(w.payers, p.family)
+	}
+}
+
+// spend reports whether this turn's allowance covers one more record for s.
+func (p *payer) spend(s *Subscription) bool {
+	if turn := s.hub.watches.turn; p.turn != turn {
+		p.turn, p.work = turn, 0
+	}
+	p.work++
+	if len(s.batch) == 0 {
+		p.work += batchWork
+	}
+	return p.work <= workPerTurn
+}
