@@ -32,7 +32,7 @@ func (l listener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		l.guard.FitDescriptors()
-		c := &Conn{Conn: socket}
+		c := &Conn{Conn: socket, dropped: make(chan struct{})}
 		c.mu.Lock()
 		ok := c.chargeTo(l.guard.strangers, c.hangUp)
 		c.mu.Unlock()
@@ -49,6 +49,8 @@ type Conn struct {
 	net.Conn
 	// claimed and expecting spare the lock to calls and reads that don't need it.
 	claimed, expecting atomic.Bool
+	dropped            chan struct{}
+	dropOnce           sync.Once
 
 	mu     sync.Mutex // guards the rest
 	closed bool
@@ -118,7 +120,13 @@ func (c *Conn) release() {
 }
 
 // hangUp closes the socket. The server that reads it then fails, and calls Close.
-func (c *Conn) hangUp() { c.Conn.Close() }
+func (c *Conn) hangUp() {
+	c.Conn.Close()
+	c.dropOnce.Do(func() { close(c.dropped) })
+}
+
+// Dropped is closed once the guard has hung up to make room.
+func (c *Conn) Dropped() <-chan struct{} { return c.dropped }
 
 // Close closes the socket, and gives back all that the connection was charged.
 func (c *Conn) Close() error {

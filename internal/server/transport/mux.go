@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -31,6 +32,8 @@ type Mux struct {
 	listener net.Listener
 	log      *slog.Logger
 	routes   []route
+	// computing has a token for each handshake that is using a thread. See pacedConn.
+	computing chan struct{}
 }
 
 type route struct {
@@ -40,7 +43,7 @@ type route struct {
 
 // NewMux returns a Mux that owns listener.
 func NewMux(listener net.Listener, log *slog.Logger) *Mux {
-	return &Mux{listener: listener, log: log}
+	return &Mux{listener: listener, log: log, computing: make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))}
 }
 
 // Handle gives handle the connections that begin with preamble, each on its own
@@ -103,8 +106,10 @@ func (m *Mux) dispatch(ctx context.Context, socket net.Conn) {
 
 // handshake puts TLS under conn, and reports whether that worked.
 func (m *Mux) handshake(conn *Conn) bool {
-	secured := tls.Server(conn.Conn, m.TLS())
+	paced := newPacedConn(conn.Conn, m.computing)
+	secured := tls.Server(paced, m.TLS())
 	err := secured.Handshake()
+	paced.finish()
 	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		plain.Conn.Write(useTLS(string(plain.RecordHeader[:])))
 	}
