@@ -54,6 +54,13 @@ const MaxShards = 1 << 16
 // ProgressInterval is how often a subscription gets a progress mark.
 const ProgressInterval = 2 * time.Second
 
+// SubscriptionBytes is what a subscription to one shard counts for in its token's budget
+// of memory on a node, and ScanBytes is the same for a read of the log while it is under way.
+const (
+	SubscriptionBytes = 2 << 10
+	ScanBytes         = 2 << 20
+)
+
 // The public service's pipelines.
 const (
 	// MaxManyRequests bounds the appends or renewals in one message.

@@ -70,7 +70,7 @@ func (c *Client) await(ctx context.Context, start func(done func(session.Result)
 // unlockAndAwait is await for a caller that holds the lock.
 func (c *Client) unlockAndAwait(ctx context.Context, start func(done func(session.Result)) session.Op) session.Result {
 	result := make(chan session.Result, 1)
-	op := start(func(r session.Result) { result <- r })
+	op := start(func(r session.Result) { result <- charged(ctx, r) })
 	c.unlock()
 	select {
 	case r := <-result:
@@ -91,7 +91,7 @@ func (c *Client) awaitAll(ctx context.Context, n int, start func(i int, done fun
 	}
 	for i := range ops {
 		ops[i] = start(i, func(r session.Result) {
-			results[i] = r
+			results[i] = charged(ctx, r)
 			if n--; n == 0 {
 				close(finished)
 			}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/session"
 )
 
@@ -40,10 +41,14 @@ type Watcher struct {
 	wake     chan struct{} // the queue or err may have changed
 	begun    chan struct{} // closed when every shard has answered, or on an error
 
+	// room is nil except in a gateway.
+	room access.Room
+
 	// Only Next and Cursor touch these, once the watch has begun.
 	place   place        // after what Next has returned
 	entries []*api.Entry // what is left of the delivery that Next is reading
 	shard   uint32       // whose those are
+	reading int          // what that delivery has taken of room
 
 	// Guarded by the client's lock.
 	feeds   []feed // one for each shard, from place.first
@@ -65,6 +70,8 @@ type feed struct {
 type delivery struct {
 	session.Delivery
 	feed int
+	// charge is what it has taken of the watcher's room.
+	charge int
 }
 
 // WatchStream watches the events of a stream.
@@ -119,7 +126,7 @@ func (c *Client) watch(ctx context.Context, filter *api.Filter, shard uint32, o 
 		shard = c.cluster.ShardOf(filter.Name)
 	}
 	w := &Watcher{
-		client: c, registry: filter.Kind == api.Filter_SERVICE || filter.Kind == api.Filter_PREFIX,
+		client: c, room: access.RoomOf(ctx), registry: filter.Kind == api.Filter_SERVICE || filter.Kind == api.Filter_PREFIX,
 		wake: make(chan struct{}, 1), begun: make(chan struct{}), unhook: func() bool { return false },
 		place: place{cluster: c.cluster.ID, source: sourceOf(filter), first: shard}, feeds: make([]feed, count),
 	}
@@ -154,7 +161,7 @@ func (w *Watcher) subscribe(config session.WatchConfig) error {
 		if next != notBegun {
 			config.From = &next
 		}
-		w.feeds[i].subscription = c.session.Subscribe(config, func(d session.Delivery) { w.deliver(delivery{d, i}) })
+		w.feeds[i].subscription = c.session.Subscribe(config, func(d session.Delivery) { w.deliver(delivery{Delivery: d, feed: i}) })
 	}
 	return nil
 }
@@ -176,6 +183,13 @@ func (w *Watcher) awaitStart(ctx context.Context) error {
 func (w *Watcher) deliver(d delivery) {
 	if d.Err != nil {
 		w.end(d.Err)
+		return
+	}
+	if w.room != nil {
+		d.charge = d.memory()
+	}
+	if d.charge > 0 && !w.room.Take(d.charge) {
+		w.end(errNoRoom)
 		return
 	}
 	f, r := &w.feeds[d.feed], d.Response
@@ -223,7 +237,11 @@ func (w *Watcher) end(err error) {
 // Next and Cursor are for one goroutine at a time.
 func (w *Watcher) Next(ctx context.Context) (Event, error) {
 	if len(w.entries) == 0 {
+		if w.reading > 0 {
+			w.room.Give(w.reading)
+		}
 		d, err := w.take(ctx)
+		w.reading = d.charge
 		if err != nil {
 			return Event{}, err
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/frame"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/server/guard"
 )
 
 // in returns the same cluster for a subtest.
@@ -40,6 +41,46 @@ func (c secureCluster) session(addr, token string) net.Conn {
 	return conn
 }
 
+// subscribe has a session watch a stream so many times at its writer, with ids from 2. It returns
+// the codes of the first answers. The rest are left unread.
+func (c secureCluster) subscribe(conn net.Conn, writer string, count int) map[api.Code]int {
+	c.t.Helper()
+	got, answered, answers := map[api.Code]int{}, map[uint64]bool{}, bufio.NewReader(conn)
+	for sent := 0; sent < count; {
+		var burst []byte
+		for range min(count-sent, 1000) {
+			burst = frame.AppendMessage(burst, forwardedWatch(uint64(2+sent), writer))
+			sent++
+		}
+		check(c.t, errOf(conn.Write(burst)))
+		for len(answered) < sent {
+			payload, err := frame.Read(answers, api.MaxResponseBytes)
+			check(c.t, err)
+			answer := new(api.Response)
+			check(c.t, answer.UnmarshalVTUnsafe(payload))
+			if answer.Id != 0 && !answered[answer.Id] {
+				answered[answer.Id] = true
+				got[answer.Code]++
+			}
+		}
+	}
+	return got
+}
+
+// leaveWatchRoom takes all but so many bytes of what a token has for watches at a node, given
+// how many subscriptions that is. They last until the session is closed.
+func (c secureCluster) leaveWatchRoom(addr, token string, subscriptions, bytes int) net.Conn {
+	c.t.Helper()
+	writer, err := c.Writer(deadline(c.t), api.ShardOf("app/s", shards))
+	check(c.t, err)
+	conn, count := c.session(addr, token), subscriptions-bytes/api.SubscriptionBytes
+	if got := c.subscribe(conn, writer.Addr, count); got[api.Code_OK] != count {
+		c.t.Fatalf("%d subscriptions got %v", count, got)
+	}
+	go io.Copy(io.Discard, conn)
+	return conn
+}
+
 // beginCall sends a gRPC call's headers, and no request.
 func beginCall(ctx context.Context, t *testing.T, conn *grpc.ClientConn, method string) grpc.ClientStream {
 	t.Helper()
@@ -49,10 +90,9 @@ func beginCall(ctx context.Context, t *testing.T, conn *grpc.ClientConn, method 
 }
 
 func TestACallerIsChargedForWhatItMakesANodeHold(t *testing.T) {
-	const connections, streams = 32, 3
-	all := startSecure(t, localcluster.Config{Args: []string{
-		"--max-connections", fmt.Sprint(connections), "--max-streams", fmt.Sprint(streams), "--max-subscriptions", fmt.Sprint(2 * shards),
-	}})
+	const memory = 192 << 20
+	const calls, subscriptions = memory / 2 / guard.CallBytes, memory / 2 / api.SubscriptionBytes
+	all := startSecure(t, localcluster.Config{Args: []string{"--max-token-memory", fmt.Sprint(memory)}})
 
 	t.Run("an unfinished health check", func(t *testing.T) {
 		ctx, conn := all.in(t).grpc("")
@@ -65,7 +105,7 @@ func TestACallerIsChargedForWhatItMakesANodeHold(t *testing.T) {
 	t.Run("unfinished calls", func(t *testing.T) {
 		c := all.in(t)
 		ctx, conn := c.grpc(c.token("unfinished", readsApp))
-		for range connections {
+		for range calls {
 			beginCall(ctx, t, conn, api.Tideline_Read_FullMethodName)
 		}
 		_, err := api.NewTidelineClient(conn).LoadCursor(ctx, &api.LoadCursorRequest{Name: "app/c"})
@@ -92,8 +132,8 @@ func TestACallerIsChargedForWhatItMakesANodeHold(t *testing.T) {
 			t.Errorf("a session got %v", answer)
 		}
 
-		ctx, calls := c.grpc(c.root)
-		_, err = api.NewTidelineClient(calls).Append(ctx, &api.AppendRequest{Stream: "s", Events: make([][]byte, 1<<20)})
+		ctx, grpcConn := c.grpc(c.root)
+		_, err = api.NewTidelineClient(grpcConn).Append(ctx, &api.AppendRequest{Stream: "s", Events: make([][]byte, 1<<20)})
 		if status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), "too many fields") {
 			t.Errorf("a gRPC call got %v", err)
 		}
@@ -149,6 +189,7 @@ func TestACallerIsChargedForWhatItMakesANodeHold(t *testing.T) {
 	t.Run("prefix watches", func(t *testing.T) {
 		c := all.in(t)
 		token := c.token("prefixes", readsApp)
+		c.leaveWatchRoom(c.addrs[0], token, subscriptions, 2*(guard.CallBytes+shards*api.SubscriptionBytes)+guard.CallBytes)
 		for i, want := range []int{http.StatusOK, http.StatusOK, http.StatusTooManyRequests} {
 			if r := c.https(0, token, "/v1/watch?prefix=app/", ""); r.StatusCode != want {
 				t.Errorf("watch %d got %s", i, r.Status)
@@ -161,9 +202,7 @@ func TestACallerIsChargedForWhatItMakesANodeHold(t *testing.T) {
 		lead := c.token("lead", client.Rights{Admin: []string{"app/"}})
 		made, err := c.connect(lead).CreateToken(deadline(t), "made", readsApp)
 		check(t, err)
-		for range streams {
-			c.https(0, lead, "/v1/watch?stream=app/s", "")
-		}
+		c.leaveWatchRoom(c.addrs[0], lead, subscriptions, 0)
 		if r := c.https(0, made, "/v1/watch?stream=app/s", ""); r.StatusCode != http.StatusTooManyRequests {
 			t.Errorf("a new token gained its maker more watches: %s", r.Status)
 		}
@@ -173,14 +212,14 @@ func TestACallerIsChargedForWhatItMakesANodeHold(t *testing.T) {
 		c := all.in(t)
 		writer, err := c.Writer(deadline(t), api.ShardOf("app/s", shards))
 		check(t, err)
-		conn := c.session(c.otherThan(writer.Addr), c.token("forwarded", readsApp))
-		for i := range uint64(2*shards + 1) {
-			want := api.Code_OK
-			if i == 2*shards {
-				want = api.Code_DENIED
-			}
-			if answer := ask(conn, forwardedWatch(2+i, writer.Addr)); answer.GetCode() != want {
-				t.Fatalf("watch %d got %v", i, answer)
+		token := c.token("forwarded", readsApp)
+		conn := c.session(c.otherThan(writer.Addr), token)
+		if got := c.subscribe(conn, writer.Addr, subscriptions+1); got[api.Code_OK] != subscriptions || got[api.Code_DENIED] != 1 {
+			t.Errorf("one more than fit got %v", got)
+		}
+		for _, addr := range c.addrs {
+			if answer := ask(c.session(addr, token), forwardedWatch(2, writer.Addr)); answer.GetCode() != api.Code_DENIED {
+				t.Errorf("by way of %s, the writer took one more: %v", addr, answer)
 			}
 		}
 	})

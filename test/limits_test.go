@@ -2,6 +2,7 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -15,8 +16,8 @@ import (
 )
 
 func TestOneTokenHoldsOnlySoMuch(t *testing.T) {
-	const connections = 60
-	c := startSecure(t, localcluster.Config{Args: []string{"--max-connections", "60", "--max-streams", "2", "--max-subscriptions", "2"}})
+	const connections, subscriptions = 60, guard.MinBytes / 2 / api.SubscriptionBytes
+	c := startSecure(t, localcluster.Config{Args: []string{"--max-connections", "60", "--max-token-memory", fmt.Sprint(guard.MinBytes)}})
 	greedy, ctx := c.token("greedy", readsAll), deadline(t)
 	open := func() net.Conn {
 		if conn, err := dialTLS(t, c.addrs[0], c.trust()); err == nil && greet(conn, greedy) {
@@ -26,6 +27,7 @@ func TestOneTokenHoldsOnlySoMuch(t *testing.T) {
 	}
 
 	t.Log("streams")
+	c.leaveWatchRoom(c.addrs[0], greedy, subscriptions, 2*guard.CallBytes)
 	const watch = "/v1/watch?stream=s"
 	held := c.https(0, greedy, watch, "")
 	c.https(0, greedy, watch, "")
@@ -39,9 +41,13 @@ func TestOneTokenHoldsOnlySoMuch(t *testing.T) {
 	eventually(t, "a stream is given back", func() bool { return c.https(0, greedy, watch, "").StatusCode == http.StatusOK })
 
 	t.Log("subscriptions, over all of a token's sessions")
+	subscriber := c.token("subscriber", readsAll)
+	writer, err := c.Writer(ctx, api.ShardOf("app/s", shards))
+	check(t, err)
+	c.leaveWatchRoom(writer.Addr, subscriber, subscriptions, 2*api.SubscriptionBytes)
 	subscribe := func() (*client.Client, error) {
-		cl := c.connect(greedy)
-		w, err := cl.WatchStream(ctx, "s", client.WatchOptions{})
+		cl := c.connect(subscriber)
+		w, err := cl.WatchStream(ctx, "app/s", client.WatchOptions{})
 		if err == nil {
 			_, err = w.Next(ctx)
 		}
@@ -61,7 +67,7 @@ func TestOneTokenHoldsOnlySoMuch(t *testing.T) {
 	t.Log("half-sent frames")
 	request := frame.AppendMessage(nil, &api.Request{Id: 2, Write: &api.Write{Events: [][]byte{make([]byte, api.MaxRequestBytes-100)}}})
 	ended := make(chan struct{}, connections)
-	for range guard.MaxPartialBytes/len(request) + 2 {
+	for range guard.MinBytes/2/len(request) + 2 {
 		conn := open()
 		conn.Write(request[:len(request)-1]) // The node may hang up meanwhile.
 		go func() {

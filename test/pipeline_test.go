@@ -180,14 +180,14 @@ func TestPipelines(t *testing.T) {
 
 func TestAPipelineIsHeldToItsToken(t *testing.T) {
 	t.Parallel()
-	all := startSecure(t, localcluster.Config{Args: []string{"--max-streams", "1"}})
+	all := startSecure(t, localcluster.Config{})
 
 	t.Run("every message is checked", func(t *testing.T) {
 		c := all.in(t)
 		ctx, conn := c.grpc(c.token("writer", writesApp))
 		appends, err := api.NewTidelineClient(conn).AppendPipeline(ctx)
 		check(t, err)
-		renewals, err := api.NewTidelineClient(conn).RenewPipeline(ctx) // Neither counts as a watch does.
+		renewals, err := api.NewTidelineClient(conn).RenewPipeline(ctx)
 		check(t, err)
 
 		check(t, appends.Send(appendsTo("app/s", "allowed")))

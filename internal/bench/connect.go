@@ -65,15 +65,6 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	if w.Appends.Size.Max > api.DefaultMaxEventBytes {
 		args = []string{"--max-event-bytes", strconv.Itoa(w.Appends.Size.Max)}
 	}
-	if r.GRPC {
-		// All machines share one token, and any node may end up with all their watches,
-		// twice over while it has yet to learn that the old calls have ended.
-		watches := w.Shards
-		for _, set := range w.Watchers {
-			watches += set.Count
-		}
-		args = append(args, "--max-streams", strconv.Itoa(2*watches))
-	}
 	cpus, err := r.divideCores()
 	if err != nil {
 		return fmt.Errorf("node_cores: %w", err)

@@ -20,7 +20,7 @@ type serveCommand struct {
 	config                  server.Config
 	join                    string
 	maxBytes, maxEventBytes byteSize
-	repairRate              byteSize
+	repairRate, tokenMemory byteSize
 	logLevel, logFormat     string
 }
 
@@ -83,9 +83,9 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.DurationVar(&c.Node.Tuning.Suspicion, "suspicion", 0, "the shortest silence after which a node's shards move; it grows by itself while nodes are late (default 60ms)")
 	f.DurationVar(&c.Node.Tuning.AwayAfter, "away-after", 0, "how long a node may be gone before its history is copied elsewhere, and the longest that expiry is held (default 5m)")
 	f.Var(&s.repairRate, "repair-rate", "the most that repair copies to this node each second, like 100MiB")
-	f.IntVar(&c.Limits.Connections, "max-connections", guard.DefaultLimits.Connections, "the most connections of one token, and the most calls over gRPC and HTTP")
-	f.IntVar(&c.Limits.Streams, "max-streams", guard.DefaultLimits.Streams, "the most watches of one token over gRPC and HTTP")
-	f.IntVar(&c.Limits.Subscriptions, "max-subscriptions", guard.DefaultLimits.Subscriptions, "the most watches of one token's Go clients, and its prefix watches, counting one for each shard watched")
+	f.IntVar(&c.Limits.Connections, "max-connections", guard.DefaultLimits.Connections, "the most connections of one token")
+	s.tokenMemory = byteSize(guard.DefaultLimits.Bytes)
+	f.Var(&s.tokenMemory, "max-token-memory", "the most memory for one token's calls, watches, requests and answers; all tokens may have twice that")
 	f.StringVar(&c.DNS.Listen, "dns-listen", "", "answer DNS queries for live instances on `HOST:PORT` (default: off)")
 	f.StringSliceVar(&c.DNS.Prefixes, "dns-prefix", nil, "publish in DNS the services whose names start with `PREFIX,...`")
 	f.StringVar(&c.DNS.Domain, "dns-domain", "tideline.", "the `DOMAIN` under which DNS has the services")
@@ -102,6 +102,7 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 func (s *serveCommand) build(logTo io.Writer) (c server.Config, err error) {
 	c = s.config
 	c.MaxBytes = uint64(s.maxBytes)
+	c.Limits.Bytes = int(s.tokenMemory)
 	c.Node.MaxEventBytes = int(s.maxEventBytes)
 	c.Node.Tuning.RepairBytesPerSecond = int(s.repairRate)
 	if c.Node.Join, err = client.ParseAddrs(s.join); err != nil {
@@ -114,8 +115,10 @@ func (s *serveCommand) build(logTo io.Writer) (c server.Config, err error) {
 		return c, usagef("give --certs or --insecure, not both")
 	case c.Certs != "" && len(c.HTTPHosts) > 0:
 		return c, usagef("--http-host is for a node without --certs: with them, the certificate says which names it has")
-	case min(c.Limits.Connections, c.Limits.Streams, c.Limits.Subscriptions) < 1:
-		return c, usagef("--max-connections, --max-streams and --max-subscriptions must be positive")
+	case c.Limits.Connections < 1:
+		return c, usagef("--max-connections must be positive")
+	case c.Limits.Bytes < guard.MinBytes:
+		return c, usagef("--max-token-memory must be at least %dMiB", guard.MinBytes>>20)
 	case c.Node.Shards < 1 || c.Node.Shards > api.MaxShards:
 		return c, usagef("--shards must be from 1 to %d", api.MaxShards)
 	case c.Node.Retention <= 0:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/server/guard"
@@ -39,7 +40,7 @@ const (
 // limits has, for each class, the bytes at which it is full, and the bytes
 // after which a turn moves on to the next class. One caller can fill at most half
 // of a class: see offer.
-var limits = [classes]struct{ queued, turn int64 }{
+var limits = [classes]struct{ queued, turn int }{
 	local:           {0, 1}, // Its inputs weigh nothing, so a turn takes all.
 	control:         {16 << 20, 16 << 20},
 	renewals:        {8 << 20, 512 << 10},
@@ -66,16 +67,14 @@ type input struct {
 	envelope *peer.Envelope
 	session  *session
 	request  *api.Request
-	// share is that of the request's caller. Peers have none.
-	share  *share
-	weight int64
+	// payer is whose share of the queue it takes. A peer's is fairshare.NoToken.
+	payer  uint64
+	weight int
 }
 
-// A share is what one caller has queued in each class. The inbox's lock guards it.
-type share struct {
-	queued   [classes]int64
-	sessions int
-}
+// payerOf returns the payer of a session's requests. It is never fairshare.NoToken, so
+// that even the clients of a node without tokens leave room for what peers forward.
+func payerOf(pass *guard.Pass) uint64 { return pass.Family + 1 }
 
 // The inbox is the only way into the node's turns.
 type inbox struct {
@@ -87,35 +86,14 @@ type inbox struct {
 
 	mu     sync.Mutex
 	queues [classes][]input
-	queued [classes]int64
-	shares map[*guard.Account]*share
+	queued [classes]fairshare.Account
 	// renewalsSince is when the queue of renewals was last empty, and refusedAt is when
 	// it was last too full to take one, or 0.
 	renewalsSince, refusedAt time.Duration
 }
 
 func newInbox(paced func() bool) *inbox {
-	return &inbox{ready: make(chan struct{}, 1), paced: paced, shares: map[*guard.Account]*share{}}
-}
-
-// join returns a caller's share for a new session, which must call leave when it ends.
-func (b *inbox) join(caller *guard.Account) *share {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.shares[caller] == nil {
-		b.shares[caller] = new(share)
-	}
-	b.shares[caller].sessions++
-	return b.shares[caller]
-}
-
-func (b *inbox) leave(caller *guard.Account) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.shares[caller].sessions--
-	if b.shares[caller].sessions == 0 {
-		delete(b.shares, caller)
-	}
+	return &inbox{ready: make(chan struct{}, 1), paced: paced}
 }
 
 // post queues a call. It never blocks.
@@ -132,14 +110,13 @@ func (b *inbox) push(c class, in input) {
 // offer queues in if the class has room for size bytes. It wakes nobody, since it
 // is mostly called in a round, whose turn follows.
 //
-// A caller is refused once it has as much queued as the class has free. So those who
-// flood the node are refused first, and leave room for those who send little.
+// Callers share a class by the rule of package fairshare. So those who flood the node are
+// refused first, and leave room for those who send little.
 func (b *inbox) offer(c class, in input, size int) bool {
-	in.weight = min(int64(size)+inputOverhead, limits[c].queued/2)
+	in.weight = min(size+inputOverhead, limits[c].queued/2)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	free := limits[c].queued - b.queued[c] - in.weight
-	if free < 0 || (in.share != nil && in.share.queued[c] > free) {
+	if !b.queued[c].Fits(in.payer, in.weight, limits[c].queued) {
 		if c == renewals {
 			b.refusedAt = now()
 		}
@@ -148,11 +125,8 @@ func (b *inbox) offer(c class, in input, size int) bool {
 	if c == renewals && len(b.queues[c]) == 0 {
 		b.renewalsSince = now()
 	}
-	if in.share != nil {
-		in.share.queued[c] += in.weight
-	}
 	b.queues[c] = append(b.queues[c], in)
-	b.queued[c] += in.weight
+	b.queued[c].Add(in.payer, in.weight)
 	return true
 }
 
@@ -182,14 +156,12 @@ func (b *inbox) take(batch []input) []input {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for c, queue := range b.queues {
-		n, taken := 0, int64(0)
+		n, taken := 0, 0
 		for ; n < len(queue) && taken < limits[c].turn; n++ {
 			taken += queue[n].weight
-			if share := queue[n].share; share != nil {
-				share.queued[c] -= queue[n].weight
-			}
+			b.queued[c].Add(queue[n].payer, -queue[n].weight)
 		}
-		batch, b.queued[c] = append(batch, queue[:n]...), b.queued[c]-taken
+		batch = append(batch, queue[:n]...)
 		clear(queue[:n])
 		if n == len(queue) {
 			b.queues[c] = queue[:0]

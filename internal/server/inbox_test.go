@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/server/guard"
 )
 
 func unpaced() bool { return false }
@@ -91,15 +90,15 @@ func TestRenewalsThatWaitOrAreTurnedAwayCountAsLag(t *testing.T) {
 func TestFloodsOfPingsLeaveRoomForAnotherCallersRenewals(t *testing.T) {
 	b := newInbox(unpaced)
 	ping, renewal := &api.Request{Ping: true}, &api.Request{Renew: &api.Renew{}}
-	flooders := []*share{b.join(new(guard.Account)), b.join(new(guard.Account)), b.join(new(guard.Account))}
-	holder := b.join(new(guard.Account))
+	flooders := []uint64{1, 2, 3}
+	const holder = 4
 	for range 20 {
 		for _, flooder := range flooders {
-			for b.offer(classOf(ping), input{request: ping, share: flooder}, 4) {
+			for b.offer(classOf(ping), input{request: ping, payer: flooder}, 4) {
 			}
 		}
 		for range 100 {
-			if !b.offer(classOf(renewal), input{request: renewal, share: holder}, 40) {
+			if !b.offer(classOf(renewal), input{request: renewal, payer: holder}, 40) {
 				t.Fatal("a renewal was refused")
 			}
 		}
@@ -107,8 +106,8 @@ func TestFloodsOfPingsLeaveRoomForAnotherCallersRenewals(t *testing.T) {
 	}
 	for len(b.take(nil)) > 0 {
 	}
-	if flooders[0].queued != [classes]int64{} {
-		t.Errorf("with the inbox empty, a caller is still charged %v", flooders[0].queued)
+	if left := b.queued[renewals].Total(); left != 0 {
+		t.Errorf("with the inbox empty, callers are still charged %d", left)
 	}
 }
 

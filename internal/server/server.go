@@ -175,6 +175,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		Send:   peers.Send,
 		Disk:   store,
 		Tokens: l.guard.Update,
+		Budget: l.forwardedBudget,
 		Log:    c.Log,
 
 		ClientLag: l.clientLag, InTurns: l.timeInTurns, Background: l.background,

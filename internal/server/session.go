@@ -38,10 +38,8 @@ type session struct {
 	end context.CancelFunc
 	// open is used only in the node's turns, and is nil until the first request.
 	open *node.Session
-	// queued is what all the sessions of its caller have in the inbox.
-	queued *share
-	// partial and subscriptions are its holds on its caller's quotas.
-	partial, subscriptions *guard.Hold
+	// partial is charged for a request that has yet to arrive in full.
+	partial *guard.Hold
 	// reassuredAt and receiving belong to the poller.
 	reassuredAt time.Duration
 	receiving   bool
@@ -55,15 +53,11 @@ func (l *loop) serveSession(_ context.Context, conn *transport.Conn) {
 		end()
 		return
 	}
-	s := &session{
-		loop: l, pass: pass, end: end, queued: l.inbox.join(pass.Account),
-		partial: pass.PartialBytes.NewHold(end), subscriptions: pass.Subscriptions.NewHold(end),
-	}
+	s := &session{loop: l, pass: pass, end: end, partial: pass.NewWaitingHold(guard.Requests, end)}
 	options := poller.Options{MaxFrame: api.MaxRequestBytes, Unread: guard.ConnUnder(conn).AddUnread}
 	if err := l.poller.Adopt(conn, options, func(c *poller.Conn) poller.Handler { s.Conn = c; return s }); err != nil {
 		l.log.Warn("can't take a client's connection", "error", err)
 		end()
-		l.inbox.leave(pass.Account)
 		return
 	}
 	conn.Keep()
@@ -71,7 +65,6 @@ func (l *loop) serveSession(_ context.Context, conn *transport.Conn) {
 		s.Close(context.Canceled)
 		conn.Close()
 		s.partial.Close()
-		l.inbox.leave(pass.Account)
 	})
 }
 
@@ -96,7 +89,7 @@ func (s *session) Frame(payload []byte) error {
 		return access.ErrWrong
 	case denial != nil:
 		s.sendNow(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: denial.Error()})
-	case s.loop.inbox.offer(classOf(r), input{session: s, request: r, share: s.queued}, weightOf(r, len(payload))):
+	case s.loop.inbox.offer(classOf(r), input{session: s, request: r, payer: payerOf(s.pass)}, weightOf(r, len(payload))):
 	case r.Credit > 0 || r.Cancel:
 		return errFlooding // These have no answer, so they can't be refused.
 	default:
@@ -152,6 +145,7 @@ func (s *session) Receiving() {
 		s.Close(errFlooding)
 		return
 	}
+	s.partial.Moved()
 	if now()-s.reassuredAt > reassureEvery {
 		s.reassuredAt = now()
 		s.sendNow(&api.Response{})
@@ -161,10 +155,7 @@ func (s *session) Receiving() {
 // Closed implements poller.Handler.
 func (s *session) Closed(error) {
 	s.end()
-	s.loop.inbox.post(func() {
-		s.opened().Close()
-		s.subscriptions.Close()
-	})
+	s.loop.inbox.post(func() { s.opened().Close() })
 }
 
 // Send implements node.Conn.
@@ -197,17 +188,14 @@ func (s *session) opened() *node.Session {
 	if s.open == nil {
 		s.open = s.loop.node.Open(s)
 		s.open.SetToken(s.pass.Serial, s.pass.Family)
-		s.open.LimitSubscriptions(s.subscriptions)
-		s.open.LimitScans(scanQuota{s.pass.Scans(), s.Conn})
+		s.open.SetBudget(node.Budget{Watches: s.pass.NewHold(guard.Watches, s.end), Answers: s.pass.NewDeferrableHold(s.end)})
 	}
 	return s.open
 }
 
-// scanQuota also refuses while the connection has much to send, since more pages would
-// only wait in memory behind those that the client has yet to read.
-type scanQuota struct {
-	*guard.Hold
-	conn *poller.Conn
+// forwardedBudget implements node.World. Its scans are not deferrable: the room that they would
+// wait for may be reserved by this node's calls, which in turn wait for the forwarder's answers.
+func (l *loop) forwardedBudget(family uint64, evict func()) node.Budget {
+	account, evictInTurn := l.guard.AccountOf(family), func() { l.inbox.post(evict) }
+	return node.Budget{Watches: account.NewHold(guard.Watches, evictInTurn), Answers: account.NewHold(guard.Answers, evictInTurn)}
 }
-
-func (q scanQuota) Take(n int) bool { return !q.conn.Congested() && q.Hold.Take(n) }

@@ -68,7 +68,7 @@ func newTranslators(c Config, g *guard.Guard, node metrics.Source) (t *translato
 		ErrorLog:          slog.NewLogLogger(c.Log.Handler(), slog.LevelWarn),
 	}
 	if c.DNS.Listen != "" {
-		published := bearerConn{t.conn, g.Issue(access.Rights{Read: c.DNS.Prefixes})}
+		published := bearerConn{t.conn, g, g.Issue(access.Rights{Read: c.DNS.Prefixes})}
 		if t.dns, err = nameserver.Start(c.DNS, api.NewTidelineClient(published), g.Listen); err != nil {
 			return nil, errors.Join(fmt.Errorf("serving DNS: %w", err), t.conn.Close())
 		}
@@ -84,13 +84,20 @@ func (c Config) httpHosts() []string {
 	return append([]string{c.Listen, c.Node.Addr}, c.HTTPHosts...)
 }
 
-// A bearerConn adds a token to unary calls.
+// A bearerConn adds a token to unary calls, and charges it for each answer until that is decoded.
 type bearerConn struct {
 	*grpc.ClientConn
+	guard *guard.Guard
 	token string
 }
 
 func (c bearerConn) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	pass, err := c.guard.Admit(c.token)
+	if err != nil {
+		return err
+	}
+	ctx, release := c.guard.KeepAnswer(ctx, pass)
+	defer release()
 	return c.ClientConn.Invoke(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+c.token), method, request, response, options...)
 }
 

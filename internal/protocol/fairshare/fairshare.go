@@ -1,5 +1,6 @@
 // Package fairshare divides a limited amount, such as a shard's room for
-// registrations, among the tokens that use it.
+// registrations, among the tokens that use it. It is for what can't be taken back from
+// a token: replicated state, and requests that a queue has accepted.
 //
 // Tokens that an admin of a prefix makes are charged as that admin: the serial that
 // callers give here is that of access.Token.Family.
@@ -28,13 +29,18 @@ func (a *Account) Total() int { return a.total }
 
 // Add charges n to a token, whatever the limit. A negative n gives it back.
 func (a *Account) Add(token uint64, n int) {
+	if n == 0 {
+		return
+	}
 	if a.byToken == nil {
 		a.byToken = map[uint64]int{}
 	}
 	a.total += n
-	a.byToken[token] += n
-	if a.byToken[token] == 0 {
+	held := a.byToken[token] + n
+	if held == 0 {
 		delete(a.byToken, token)
+	} else {
+		a.byToken[token] = held
 	}
 }
 

@@ -160,6 +160,10 @@ func (s *stream) finish(id uint64) {
 
 func (e *forwarderEnd) take(c *channel, m *peer.Forwarded) {
 	s, r := e.streams[m.Stream], m.Answer
+	if s != nil && m.Close {
+		s.abort(c.addr + " needs the room for another token")
+		return
+	}
 	if s == nil || r == nil {
 		return
 	}
@@ -229,11 +233,15 @@ func (e *forwarderEnd) tick(c *channel) bool {
 func (e *forwarderEnd) broken(c *channel, why string) {
 	message := c.channels.host.From.Addr + " can't reach " + c.addr + ": " + why
 	for _, id := range slices.Sorted(maps.Keys(e.streams)) {
-		s := e.streams[id]
-		requests := slices.Sorted(maps.Keys(s.pending))
-		s.close()
-		for _, request := range requests {
-			s.caller.client.Send(&api.Response{Id: request, Code: api.Code_UNREACHABLE, Message: message})
-		}
+		e.streams[id].abort(message)
+	}
+}
+
+// abort closes the stream, with an answer to each request that says nothing of its outcome.
+func (s *stream) abort(message string) {
+	requests := slices.Sorted(maps.Keys(s.pending))
+	s.close()
+	for _, request := range requests {
+		s.caller.client.Send(&api.Response{Id: request, Code: api.Code_UNREACHABLE, Message: message})
 	}
 }

@@ -14,7 +14,8 @@
 // of the outcome, and the client sends another attempt as it would after any broken connection.
 //
 // The forwarder checks the client's rights and charges its budgets (caller.go). The target
-// learns which token each request came with, and serves it as if it had come directly (target.go).
+// learns which token each request came with, and serves it as if it had come directly, under
+// that token's budget there (target.go).
 package forward
 
 import (

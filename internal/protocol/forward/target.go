@@ -26,7 +26,8 @@ type Session interface {
 }
 
 // Accept opens a session for a forwarder's client, given the serial and the family of its token.
-type Accept func(conn watch.Conn, token, family uint64) Session
+// hangUp closes that session, and has the forwarder answer UNREACHABLE to whatever was under way.
+type Accept func(conn watch.Conn, token, family uint64, hangUp func()) Session
 
 // targetEnd is the end of a channel that accepted it.
 type targetEnd struct {
@@ -46,7 +47,7 @@ func (e *targetEnd) take(c *channel, m *peer.Forwarded) {
 	s := e.streams[m.Stream]
 	if s == nil && m.Request != nil {
 		s = &remoteStream{id: m.Stream, channel: c}
-		s.session, e.streams[s.id] = e.accept(s, m.Token, m.Family), s
+		s.session, e.streams[s.id] = e.accept(s, m.Token, m.Family, s.hangUp), s
 	}
 	switch {
 	case s == nil:
@@ -67,6 +68,13 @@ func (e *targetEnd) broken(*channel, string) {
 	for _, id := range slices.Sorted(maps.Keys(e.streams)) {
 		e.streams[id].session.Close()
 	}
+}
+
+// hangUp leaves the stream listed until the forwarder has closed it too. Requests that are
+// on their way would otherwise open another session, whose answers nobody would take.
+func (s *remoteStream) hangUp() {
+	s.session.Close()
+	s.channel.send(peer.Forwarded{Stream: s.id, Close: true})
 }
 
 func (s *remoteStream) Send(r *api.Response) {

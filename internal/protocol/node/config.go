@@ -109,4 +109,7 @@ type World struct {
 	Applied func(index, term uint64, data []byte)
 	// Tokens, if set, is told the cluster's tokens when they are first known, and when they change.
 	Tokens func(cluster uint64, tokens access.Tokens)
+	// Budget, if set, returns a budget for a session that another node forwards, drawn from that of
+	// its token's family. It calls evict, in a turn, if another token needs the room.
+	Budget func(family uint64, evict func()) Budget
 }

@@ -9,8 +9,8 @@ import (
 )
 
 // A small request can have a large answer, and a connection with too much unsent is
-// closed. So while a connection is congested, its look-ups and watch snapshots wait
-// here as requests, and each is answered when there is room for it.
+// closed. So while a connection is congested, or its token has much unread, its look-ups and
+// watch snapshots wait here as requests, and each is answered when there is room for it.
 
 const (
 	// maxWaitingReads bounds those of one session, and maxWaitingReadBytes those of
@@ -44,7 +44,7 @@ func (s *Session) whenUncongested(r *api.Request, answer func()) {
 	if s.closed {
 		return
 	}
-	if len(s.waiting) == 0 && !s.Congested() {
+	if len(s.waiting) == 0 && s.hasRoomForAnswer() {
 		answer()
 		return
 	}
@@ -76,7 +76,7 @@ func (n *Node) answerWaitingReads(now time.Duration) {
 	}
 	n.congestionCheckAt = now + timing.CongestionCheck
 	for _, s := range n.congested {
-		for len(s.waiting) > 0 && !s.Congested() {
+		for len(s.waiting) > 0 && s.hasRoomForAnswer() {
 			s.nextWaiting().answer()
 		}
 		s.listedAsCongested = len(s.waiting) > 0

@@ -8,7 +8,7 @@ import (
 )
 
 // forward passes on a request that names another node. Its subscription or scan is
-// charged to the client here, since the target doesn't know the client's budgets.
+// charged to the client's token here, and at the target too.
 func (s *Session) forward(r *api.Request) {
 	n := s.node
 	refuse := func(code api.Code, message string) {
@@ -27,18 +27,18 @@ func (s *Session) forward(r *api.Request) {
 	var done func()
 	switch {
 	case r.Cancel || r.Credit > 0:
-	case r.Subscribe != nil && s.quota != nil:
-		if !s.quota.Take(1) {
+	case r.Subscribe != nil:
+		if !s.takeSubscription() {
 			refuse(api.Code_DENIED, tooManyWatches)
 			return
 		}
-		done = func() { s.quota.Give(1) }
-	case r.Scan != nil && s.scans != nil:
-		if !s.scans.Take(1) {
+		done = s.giveSubscription
+	case r.Scan != nil:
+		if !s.takeScan() {
 			refuse(api.Code_BUSY, tooManyScans)
 			return
 		}
-		done = func() { s.scans.Give(1) }
+		done = s.giveScan
 	}
 	if s.caller == nil {
 		s.caller = n.channels.NewCaller(s, s.token, s.family)
@@ -55,11 +55,13 @@ type forwardedSession struct {
 }
 
 // acceptForwarded implements forward.Accept.
-func (n *Node) acceptForwarded(conn Conn, token, family uint64) forward.Session {
+func (n *Node) acceptForwarded(conn Conn, token, family uint64, hangUp func()) forward.Session {
 	f := &forwardedSession{Conn: conn}
 	f.session = n.Open(f)
 	f.session.SetToken(token, family)
-	f.session.LimitScans(whileUncongested{conn})
+	if n.budgetOf != nil {
+		f.session.SetBudget(n.budgetOf(family, hangUp))
+	}
 	// It needs no Hello, and gets routes only if its requests show that the client's are old.
 	f.session.routed, f.session.quiet = 1, true
 	return f
@@ -72,6 +74,9 @@ func (f *forwardedSession) revoked() bool {
 
 // Handle implements forward.Session.
 func (f *forwardedSession) Handle(r *api.Request) {
+	if f.session.closed {
+		return
+	}
 	if f.revoked() && !r.Cancel && r.Credit == 0 {
 		f.Conn.Send(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: "the token has been revoked"})
 		return
@@ -89,9 +94,3 @@ func (f *forwardedSession) Send(r *api.Response) {
 	}
 	f.Conn.Send(r)
 }
-
-// whileUncongested is a Quota that has room unless its connection has much to send.
-type whileUncongested struct{ conn Conn }
-
-func (q whileUncongested) Take(int) bool { return !q.conn.Congested() }
-func (q whileUncongested) Give(int)      {}

@@ -63,6 +63,8 @@ type Node struct {
 	// onTokens has been told the tokens of the map tokensOf.
 	onTokens func(cluster uint64, tokens access.Tokens)
 	tokensOf *shardmap.Map
+	// budgetOf is World.Budget.
+	budgetOf func(family uint64, evict func()) Budget
 	// parkedBytes is the size of the requests that wait for a shard.
 	parkedBytes int
 	// congested has the sessions with waiting reads, which are next looked at at congestionCheckAt.
@@ -88,7 +90,7 @@ type Node struct {
 // New boots a node.
 func New(given Config, w World) *Node {
 	c := given.withDefaults()
-	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, counters: map[string]uint64{}, lastComplained: w.Now()}
+	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, budgetOf: w.Budget, counters: map[string]uint64{}, lastComplained: w.Now()}
 	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Count: func(b tally.Branch) {
 		if n.counters[string(b)]++; w.Count != nil {
 			w.Count(string(b))

@@ -77,12 +77,8 @@ func (s *shard) withinLog(session *Session, r *api.Request, offset uint64) bool 
 	return ok
 }
 
-// LimitScans makes each scan take one of q while it reads the log. Call it before Handle.
-// A read goes on when its session closes, and so it stays charged until it is done.
-func (s *Session) LimitScans(q Quota) { s.scans = q }
-
 func (s *shard) readPage(session *Session, r *api.Request) {
-	if session.scans != nil && !session.scans.Take(1) {
+	if !session.takeScan() {
 		session.fail(r, api.Code_BUSY, tooManyScans)
 		return
 	}
@@ -100,9 +96,7 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 		q.Range.To = record.Offset(*m.To)
 	}
 	s.Read(q, func(page record.Page, err error) {
-		if session.scans != nil {
-			session.scans.Give(1)
-		}
+		session.giveScan()
 		if err != nil || m.Backward {
 			horizon = s.Horizon() // Otherwise it must be the one that the page began at.
 		}

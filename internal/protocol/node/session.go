@@ -30,8 +30,7 @@ type Session struct {
 	// quiet is set if the client hears of new routes from other nodes.
 	quiet         bool
 	subscriptions subscriptions
-	quota         Quota // may be nil
-	scans         Quota // may be nil
+	budget        Budget
 	// token and family are those of the session's token, or 0. See caller.go.
 	token, family uint64
 	lastProducer  producerID
@@ -45,7 +44,7 @@ type Session struct {
 
 // Open starts a session.
 func (n *Node) Open(conn Conn) *Session {
-	s := &Session{node: n, conn: conn, index: len(n.sessions)}
+	s := &Session{node: n, conn: conn, index: len(n.sessions), budget: Budget{unlimited{}, unlimited{}}}
 	s.subscriptions.byID = map[uint64]*list.Element{}
 	n.marking.stops++
 	n.sessions = append(n.sessions, s)
@@ -130,7 +129,7 @@ func (s *Session) serve(r *api.Request) {
 		}
 		if r.Subscribe != nil {
 			s.cancel(r.Id)
-			if s.quota != nil && !s.quota.Take(1) {
+			if !s.takeSubscription() {
 				s.fail(r, api.Code_DENIED, tooManyWatches)
 				return
 			}

@@ -49,16 +49,6 @@ type marking struct {
 	owed  float64
 }
 
-// A Quota is shared by the sessions of one client.
-type Quota interface {
-	// Take takes n, or nothing if there is not that much left.
-	Take(n int) bool
-	Give(n int)
-}
-
-// LimitSubscriptions makes each subscription take one of q. Call it before Handle.
-func (s *Session) LimitSubscriptions(q Quota) { s.quota = q }
-
 // subscribe first makes sure that the state is current, so that a snapshot is
 // never older than anything the subscriber has seen.
 func (s *shard) subscribe(session *Session, r *api.Request) {
@@ -102,9 +92,7 @@ func (s *Session) cancel(id uint64) {
 	if sub.started != nil {
 		sub.started.Cancel()
 	}
-	if s.quota != nil {
-		s.quota.Give(1)
-	}
+	s.giveSubscription()
 	s.subscriptions.line.Remove(s.subscriptions.byID[id])
 	delete(s.subscriptions.byID, id)
 	s.node.marking.stops--

@@ -40,7 +40,7 @@ type Forwarded struct {
 	MadeAfter time.Duration
 	// Read is the Weight of further answers that the client's connection has had room for.
 	Read int
-	// Close ends the stream.
+	// Close ends the stream. From a target, it asks the forwarder to.
 	Close bool
 }
 

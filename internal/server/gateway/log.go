@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/feed"
+	"github.com/harborline/tideline/internal/server/guard"
 )
 
 // maxReadLast bounds an answer that, unlike a page, must be held whole.
@@ -14,7 +15,7 @@ const maxReadLast = 1000
 
 // watchBufferBytes is how far a watch reads ahead of its caller, and so what a caller that
 // stops reading makes the node hold. The writers are near, so it need not cover a long trip.
-const watchBufferBytes = 256 << 10
+const watchBufferBytes = 64 << 10
 
 // Append implements api.TidelineServer.
 func (g *Gateway) Append(ctx context.Context, r *api.AppendRequest) (*api.WriteResponse, error) {
@@ -60,7 +61,8 @@ func (g *Gateway) Watch(r *api.WatchRequest, stream api.Tideline_WatchServer) er
 	if err := g.chargePrefixWatch(ctx, r); err != nil {
 		return err
 	}
-	err := g.watch(ctx, r, stream.Send)
+	called := time.Now()
+	err := guard.Gather(ctx, func(ctx context.Context) error { return g.watch(ctx, r, called, stream.Send) })
 	if g.watching.Err() != nil {
 		err = errStopping
 	}
@@ -69,8 +71,8 @@ func (g *Gateway) Watch(r *api.WatchRequest, stream api.Tideline_WatchServer) er
 
 // watch ends only with an error. While send blocks, the client stops giving the
 // cluster credit, so a slow caller holds a bounded buffer and a cursor.
-func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest, send func(*api.Event) error) error {
-	called := time.Now()
+// It leaves that cursor in r, so that another call goes on from there.
+func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest, called time.Time, send func(*api.Event) error) error {
 	c, err := g.connect()
 	if err != nil {
 		return err
@@ -80,6 +82,7 @@ func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest, send func(*api
 		return err
 	}
 	defer f.Close()
+	defer func() { r.After = string(f.Cursor()) }()
 	for {
 		e, err := f.Next(ctx)
 		if err != nil {

@@ -3,140 +3,143 @@ package guard
 import (
 	"cmp"
 	"math"
-	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 )
 
 // This file has the size of every budget. docs/limits.md lists them for users.
 
-// Limits bound what one caller holds open on one node. Zero fields take defaults.
+// Limits bound what one caller has in flight on one node. Zero fields take defaults.
 type Limits struct {
-	// Connections is the limit on connections and, separately, on unary calls in flight.
 	Connections int
-	// Streams counts watches and backups over gRPC and HTTP.
-	Streams int
-	// Subscriptions counts those of all its sessions. A prefix watch has one for each shard.
-	Subscriptions int
+	// Bytes is for all that its connections carry. No one Use may have more than half.
+	Bytes int
 }
 
 // DefaultLimits leave room for one token to be shared by a few thousand machines.
-var DefaultLimits = Limits{Connections: 8192, Streams: 1024, Subscriptions: 1 << 18}
+var DefaultLimits = Limits{Connections: 8192, Bytes: 1 << 30}
 
-// One caller's limits that have no flag.
-const (
-	// MaxPartialBytes bounds the requests that it has begun to send and not finished.
-	MaxPartialBytes = 256 << 20
-	// MaxRequestBytes bounds its gRPC and HTTP requests that are being served.
-	MaxRequestBytes = 256 << 20
-	// MaxUnreadBytes bounds the answers that it has yet to read.
-	MaxUnreadBytes = 256 << 20
-	// MaxScans bounds its reads of the log that wait for a disk.
-	MaxScans = 128
-	// maxStalledStreams bounds the streams that it has stopped reading. The gateway
-	// buffers up to about 1 MiB for each.
-	maxStalledStreams = 64
-	// readSlots is shared out among its gRPC and HTTP reads: see Account.readCost.
-	readSlots = 256
-)
+// MinBytes is the least for Limits.Bytes that has room for the largest request.
+const MinBytes = 64 << 20
 
 const (
-	// All strangers together have maxStrangers connections, and 1/strangerFraction
-	// of a token's other limits.
-	maxStrangers     = 8192
-	strangerFraction = 16
+	// The node has room for so many tokens at their limit of connections, and of bytes.
+	tokensAtConnectionLimit, tokensAtByteLimit = 8, 2
+	// These are for all strangers together.
+	strangerConnections, strangerBytes = 8192, 32 << 20
 	// reservedDescriptors are kept from callers, for the disk and the links to other nodes.
 	reservedDescriptors = 4096
 )
 
+// The prices of things whose bytes can't be counted. Package api has those of a
+// subscription and of a scan.
+const (
+	// CallBytes is for a gRPC or HTTP call, or a watch: its goroutines and its stream.
+	CallBytes = 32 << 10
+	// blockedStreamBytes is for gRPC's buffers, while a stream waits for its reader.
+	blockedStreamBytes = 256 << 10
+)
+
+// A Use is what a hold is for. All but Connections are counted in bytes, and are told
+// apart only so that none can shut out the others.
+type Use int
+
+// The uses.
+const (
+	Connections Use = iota
+	// Calls is gRPC and HTTP calls, and pipelines.
+	Calls
+	// Watches is watches and backups over gRPC and HTTP, and subscriptions.
+	Watches
+	// Requests is those that are half sent, or being served.
+	Requests
+	// Answers is those that are being gathered, or have yet to be read.
+	Answers
+	uses
+)
+
+var useNames = [uses]string{"connections", "calls", "watches", "requests", "answers"}
+
 // An Account is one caller's budget on this node. A caller is a token, together with
 // the tokens that it has made. All strangers have one account between them.
 type Account struct {
-	Connections, Calls, Streams, StalledStreams, Subscriptions Quota
-	PartialBytes, RequestBytes, UnreadBytes                    Quota
-
-	// scans has no pool, because a read that the disk has been given can't be taken back.
-	scans Quota
-	// Calls wait for these, since a read is soon over.
-	pageSlots, lookupSlots *semaphore.Weighted
+	connections, bytes quota
+	// answerLine has a token while one of its gatherings waits for room. The others queue for that.
+	answerLine chan struct{}
 }
 
-// Scans returns a hold for the scans of one session. It is never evicted.
-func (a *Account) Scans() *Hold { return a.scans.NewHold(nil) }
-
-// A resource is a row of the table of budgets.
-type resource struct {
-	name  string
-	quota func(*Account) *Quota
-	// limit is for one caller, and the pool has room for so many callers at their limit.
-	limit, callers int
-	policy         policy
-	pool           *pool
-	hits           atomic.Uint64
-}
-
-func newResources(l Limits) []*resource {
-	connections := cmp.Or(l.Connections, DefaultLimits.Connections)
-	streams := cmp.Or(l.Streams, DefaultLimits.Streams)
-	subscriptions := cmp.Or(l.Subscriptions, DefaultLimits.Subscriptions)
-	resources := []*resource{
-		connectionsRow: {name: "connections", quota: func(a *Account) *Quota { return &a.Connections }, limit: connections, callers: 8},
-		{name: "calls", quota: func(a *Account) *Quota { return &a.Calls }, limit: connections, callers: 4},
-		{name: "streams", quota: func(a *Account) *Quota { return &a.Streams }, limit: streams, callers: 32},
-		{name: "stalled_streams", quota: func(a *Account) *Quota { return &a.StalledStreams }, limit: maxStalledStreams, callers: 4, policy: evictOldest},
-		{name: "subscriptions", quota: func(a *Account) *Quota { return &a.Subscriptions }, limit: subscriptions, callers: 4},
-		{name: "partial_bytes", quota: func(a *Account) *Quota { return &a.PartialBytes }, limit: MaxPartialBytes, callers: 2, policy: evictOldest},
-		{name: "request_bytes", quota: func(a *Account) *Quota { return &a.RequestBytes }, limit: MaxRequestBytes, callers: 2},
-		{name: "unread_bytes", quota: func(a *Account) *Quota { return &a.UnreadBytes }, limit: MaxUnreadBytes, callers: 2, policy: evictOldest},
+// NewHold returns an empty hold. If the hold is closed to make room for another,
+// evict is called, and must end the connection or call without blocking.
+func (a *Account) NewHold(use Use, evict func()) *Hold {
+	if use == Connections {
+		return &Hold{quota: &a.connections, use: use, evict: evict}
 	}
-	for _, r := range resources {
-		r.pool = newPool(min(r.limit, math.MaxInt/r.callers) * r.callers)
-	}
-	return resources
+	return &Hold{quota: &a.bytes, use: use, evict: evict}
 }
 
-// connectionsRow is the resource whose pool must also fit the process's descriptors.
-const connectionsRow = 0
-
-// newAccount returns an account with the quotas that quotaOf gives, and scale times
-// a token's share of reads.
-func (g *Guard) newAccount(scale int, quotaOf func(*resource) Quota) *Account {
-	a := &Account{
-		scans:       Quota{pool: newPool(math.MaxInt), limit: scale * MaxScans, hits: &g.scanHits},
-		pageSlots:   semaphore.NewWeighted(int64(scale * readSlots)),
-		lookupSlots: semaphore.NewWeighted(int64(scale * readSlots)),
-	}
-	for _, r := range g.resources {
-		*r.quota(a) = quotaOf(r)
-		r.quota(a).hits = &r.hits
-	}
-	return a
+// NewWaitingHold is NewHold for what only the caller can free, such as a half-sent
+// request. It is stalled unless Moved is called now and then.
+func (a *Account) NewWaitingHold(use Use, evict func()) *Hold {
+	h := a.NewHold(use, evict)
+	h.waits = true
+	return h
 }
 
-func (g *Guard) tokenAccount() *Account {
-	return g.newAccount(1, func(r *resource) Quota { return Quota{pool: r.pool, limit: r.limit, policy: r.policy} })
+// NewDeferrableHold is NewHold for answers that can wait. It finds no room while the caller's
+// other answers have half of their limit, which leaves the rest for those that can't wait.
+func (a *Account) NewDeferrableHold(evict func()) *Hold {
+	h := a.NewHold(Answers, evict)
+	h.deferrable = true
+	return h
 }
+
+// acquire returns a hold of the given size, or nil if there is no room. See NewHold for evict.
+func (a *Account) acquire(use Use, size int, evict func()) *Hold {
+	h := a.NewHold(use, evict)
+	if !h.Take(size) {
+		return nil
+	}
+	return h
+}
+
+func (l Limits) withDefaults() Limits {
+	return Limits{
+		Connections: min(cmp.Or(l.Connections, DefaultLimits.Connections), math.MaxInt32/tokensAtConnectionLimit),
+		Bytes:       min(cmp.Or(l.Bytes, DefaultLimits.Bytes), math.MaxInt/tokensAtByteLimit/2),
+	}
+}
+
+// ofNode returns the limits of all tokens together.
+func (l Limits) ofNode() Limits {
+	return Limits{Connections: l.Connections * tokensAtConnectionLimit, Bytes: l.Bytes * tokensAtByteLimit}
+}
+
+func (g *Guard) newAccount(l Limits, connections, bytes *pool) *Account {
+	return &Account{
+		connections: quota{pool: connections, limit: l.Connections, useLimit: l.Connections, hits: &g.hits},
+		bytes:       quota{pool: bytes, limit: l.Bytes, useLimit: l.Bytes / 2, hits: &g.hits},
+		answerLine:  make(chan struct{}, 1),
+	}
+}
+
+func (g *Guard) tokenAccount() *Account { return g.newAccount(g.limits, g.connections, g.bytes) }
 
 // openAccount is for a node without tokens. It can't tell its callers apart, so they
 // share all that the node has.
 func (g *Guard) openAccount() *Account {
-	return g.newAccount(4, func(r *resource) Quota { return Quota{pool: r.pool, limit: math.MaxInt, policy: r.policy} })
+	return g.newAccount(g.limits.ofNode(), g.connections, g.bytes)
 }
 
-// nodeAccount is for a peer or a gateway. It draws on no pool that a client can fill.
-// A gateway works for all its callers, and has charged each of them already.
+// nodeAccount is for a connection of another node. It draws on no pool that a client can fill.
 func (g *Guard) nodeAccount() *Account {
-	return g.newAccount(4, func(*resource) Quota { return Quota{pool: newPool(math.MaxInt), limit: math.MaxInt} })
+	return g.newAccount(g.limits.ofNode(), newPool(math.MaxInt), newPool(math.MaxInt))
 }
 
 // strangerAccount is for whoever has yet to show a token. Every caller begins as a
 // stranger, so a newcomer is never refused: the stranger that has stayed longest goes.
 func (g *Guard) strangerAccount() *Account {
-	a := g.newAccount(1, func(r *resource) Quota {
-		return Quota{pool: newPool(math.MaxInt), limit: max(r.limit/strangerFraction, 1), policy: evictOldest}
-	})
-	a.Connections.limit = maxStrangers
+	a := g.newAccount(Limits{strangerConnections, strangerBytes}, newPool(math.MaxInt), newPool(math.MaxInt))
+	a.connections.newestFirst, a.bytes.newestFirst = true, true
 	return a
 }
 
@@ -150,19 +153,18 @@ func (g *Guard) FitDescriptors() int {
 		descriptors = int(min(files.Cur, math.MaxInt32))
 	}
 	spare := descriptors - min(descriptors/2, reservedDescriptors)
-	strangers := min(spare/4, maxStrangers)
-	r := g.resources[connectionsRow]
-	admitted := min(spare-strangers, min(r.limit, math.MaxInt32)*r.callers)
-	g.strangers.Connections.pool.setLimit(strangers)
-	r.pool.setLimit(admitted)
+	strangers := min(spare/4, strangerConnections)
+	admitted := min(spare-strangers, g.limits.ofNode().Connections)
+	g.strangers.connections.pool.setLimit(strangers)
+	g.connections.setLimit(admitted)
 	return admitted
 }
 
-// Hits returns, for each resource, how often a caller was refused or evicted for want of it.
+// Hits returns, for each use, how often a caller was refused or evicted for want of room.
 func (g *Guard) Hits() map[string]uint64 {
-	hits := map[string]uint64{"scans": g.scanHits.Load()}
-	for _, r := range g.resources {
-		hits[r.name] = r.hits.Load()
+	hits := map[string]uint64{}
+	for use, name := range useNames {
+		hits[name] = g.hits[use].Load()
 	}
 	return hits
 }

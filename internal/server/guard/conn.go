@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -11,6 +12,8 @@ import (
 // freeBytes of a partial request, and as many of unread answers, count as part of the
 // connection itself. Ordinary traffic stays below that, and so takes no shared lock.
 const freeBytes = 32 << 10
+
+const writePieceBytes = 256 << 10
 
 // ErrTooManyConnections means that a caller's account has no room for one more.
 var ErrTooManyConnections = errors.New("the token has too many connections to this node")
@@ -47,10 +50,10 @@ func (l listener) Accept() (net.Conn, error) {
 // claimed, and from then on to the first caller that showed a token on it.
 type Conn struct {
 	net.Conn
-	// claimed and expecting spare the lock to calls and reads that don't need it.
-	claimed, expecting atomic.Bool
-	dropped            chan struct{}
-	dropOnce           sync.Once
+	// These spare the lock to calls, reads and writes that don't need it.
+	claimed, expecting, hasUnread atomic.Bool
+	dropped                       chan struct{}
+	dropOnce                      sync.Once
 
 	mu     sync.Mutex // guards the rest
 	closed bool
@@ -101,13 +104,13 @@ func (c *Conn) Claim(a *Account, evict func()) error {
 }
 
 func (c *Conn) chargeTo(a *Account, evict func()) bool {
-	seat := a.Connections.Acquire(1, evict)
+	seat := a.acquire(Connections, 1, evict)
 	if seat == nil {
 		return false
 	}
 	c.release()
 	c.seat = seat
-	c.partial.hold, c.unread.hold = a.PartialBytes.NewHold(evict), a.UnreadBytes.NewHold(evict)
+	c.partial.hold, c.unread.hold = a.NewWaitingHold(Requests, evict), a.NewWaitingHold(Answers, evict)
 	return true
 }
 
@@ -166,9 +169,27 @@ func (c *Conn) Read(p []byte) (int, error) {
 		c.mu.Lock()
 		c.received += n
 		c.chargePartial()
+		c.partial.moved()
 		c.mu.Unlock()
 	}
 	return n, err
+}
+
+// Write implements net.Conn. It goes in pieces, to tell a slow reader from one that has stalled.
+func (c *Conn) Write(p []byte) (written int, err error) {
+	for piece := range slices.Chunk(p, writePieceBytes) {
+		n, err := c.Conn.Write(piece)
+		written += n
+		if err != nil {
+			return written, err
+		}
+		if c.hasUnread.Load() {
+			c.mu.Lock()
+			c.unread.moved()
+			c.mu.Unlock()
+		}
+	}
+	return written, nil
 }
 
 func (c *Conn) chargePartial() {
@@ -185,12 +206,22 @@ func (c *Conn) AddUnread(n int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.unread.set(c.unread.bytes + n)
+	c.hasUnread.Store(c.unread.bytes > freeBytes)
+	if n < 0 {
+		c.unread.moved()
+	}
 }
 
 // A meter charges a hold for a connection's bytes beyond freeBytes.
 type meter struct {
 	hold  *Hold
 	bytes int
+}
+
+func (m *meter) moved() {
+	if m.bytes > freeBytes {
+		m.hold.Moved()
+	}
 }
 
 // set evicts the meter's own connection if there is no room.

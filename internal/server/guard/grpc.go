@@ -15,12 +15,13 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 )
 
-// stalledAfter is how long a stream's message may wait for its reader before the
-// stream counts as stalled.
-const stalledAfter = time.Second
+// blockedAfter is how long a stream's message may wait for its reader before the
+// stream is charged for its buffers.
+const blockedAfter = time.Second
 
 var errRevoked = status.Error(codes.Unauthenticated, access.ErrWrong.Error())
 
@@ -75,6 +76,8 @@ type call struct {
 	// pass is nil for a health check, and conn for a call that the node makes itself.
 	pass *Pass
 	conn *Conn
+	// lent is nil unless a translator keeps the call's answer. See KeepAnswer.
+	lent *gathering
 	// hold counts the call among its account's Calls.
 	hold   *Hold
 	cancel context.CancelCauseFunc
@@ -114,7 +117,7 @@ func (g *Guard) admitCall(ctx context.Context, info *tap.Info) (context.Context,
 	}
 
 	ctx, c.cancel = context.WithCancelCause(ctx)
-	c.hold = account.Calls.Acquire(1, c.evict)
+	c.hold = account.acquire(Calls, CallBytes, c.evict)
 	if c.hold == nil {
 		c.cancel(errTooManyCalls)
 		return ctx, errTooManyCalls
@@ -122,6 +125,8 @@ func (g *Guard) admitCall(ctx context.Context, info *tap.Info) (context.Context,
 	c.timeout = time.AfterFunc(timeout, func() { c.cancel(context.DeadlineExceeded) })
 	if c.conn != nil {
 		c.stopMetering = c.conn.ExpectRequest()
+	} else {
+		c.lent = g.lentTo(info.Header)
 	}
 	context.AfterFunc(ctx, func() {
 		c.arrived()
@@ -168,19 +173,24 @@ func checkUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handl
 		defer releaseRequest()
 		ctx = access.WithCaller(ctx, access.Caller{Serial: c.pass.Serial, Family: c.pass.Family})
 	}
-	// A translator waits for room itself, because it still holds the answer after the call.
-	if c.pass != nil && c.conn != nil {
-		releaseRead, err := c.pass.AwaitRead(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		defer releaseRead()
-	}
-	response, err := handle(ctx, request)
+	response, err := handleUnary(ctx, request, handle)
 	if err != nil || c.conn == nil {
 		return response, err
 	}
 	return meteredAnswer{message: response, conn: c.conn}, nil
+}
+
+// handleUnary gathers the answer of a read, which may be large and can be asked for again.
+func handleUnary(ctx context.Context, request any, handle grpc.UnaryHandler) (response any, err error) {
+	switch request.(type) {
+	case *api.ReadRequest, *api.ReadLastRequest, *api.DiscoverRequest:
+		err = Gather(ctx, func(ctx context.Context) (err error) {
+			response, err = handle(ctx, request)
+			return err
+		})
+		return response, err
+	}
+	return handle(ctx, request)
 }
 
 func checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
@@ -189,7 +199,7 @@ func checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerI
 	// A pipeline stays among the account's Calls, so that watches can't shut out renewals.
 	pipeline := info.IsClientStream && !public
 	if !pipeline {
-		hold := c.pass.Streams.Acquire(1, c.evict)
+		hold := c.pass.acquire(Watches, CallBytes, c.evict)
 		if hold == nil {
 			return errTooManyStreams
 		}
@@ -199,7 +209,7 @@ func checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerI
 	ctx, cancel := c.pass.Begin(stream.Context())
 	defer cancel()
 
-	s := &checkedStream{ServerStream: stream, ctx: ctx, call: c, stalled: c.pass.StalledStreams.NewHold(c.evict)}
+	s := &checkedStream{ServerStream: stream, ctx: ctx, call: c, stalled: c.pass.NewWaitingHold(Answers, c.evict)}
 	defer s.stalled.Close()
 	// Reflection tells no more than the .proto file does, so any token will do. Its
 	// requests keep coming, so they have no timeout, and stay charged as partial.
@@ -228,7 +238,7 @@ type checkedStream struct {
 	ctx    context.Context
 	call   *call
 	public bool
-	// stalled holds one of the account's StalledStreams while a message can't be sent.
+	// stalled holds blockedStreamBytes while a message can't be sent.
 	stalled *Hold
 }
 
@@ -255,9 +265,9 @@ func (s *checkedStream) SendMsg(response any) error {
 		response = meteredAnswer{message: response, conn: s.call.conn, streamed: true}
 	}
 	counted := make(chan struct{})
-	stall := time.AfterFunc(stalledAfter, func() {
+	stall := time.AfterFunc(blockedAfter, func() {
 		defer close(counted)
-		if !s.stalled.Take(1) {
+		if !s.stalled.Take(blockedStreamBytes) {
 			s.call.evict()
 		}
 	})

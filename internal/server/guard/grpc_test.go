@@ -2,6 +2,7 @@ package guard
 
 import (
 	"context"
+	"errors"
 	"net"
 	"strings"
 	"testing"
@@ -15,22 +16,26 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 )
 
 const megabyte = 1 << 20
 
-// generous answers with a megabyte at a time.
+// generous answers a read with a megabyte, and a watch without end.
 type generous struct {
 	api.UnimplementedTidelineServer
 }
 
-func (generous) Read(context.Context, *api.ReadRequest) (*api.ReadResponse, error) {
+func (generous) Read(ctx context.Context, _ *api.ReadRequest) (*api.ReadResponse, error) {
+	if !access.RoomOf(ctx).Take(megabyte / 4) {
+		return nil, errors.New("dropped")
+	}
 	return &api.ReadResponse{Events: []*api.Event{{Data: make([]byte, megabyte)}}}, nil
 }
 
 func (generous) Watch(_ *api.WatchRequest, stream api.Tideline_WatchServer) (err error) {
 	for err == nil {
-		err = stream.Send(&api.Event{Data: make([]byte, megabyte)})
+		err = stream.Send(&api.Event{Data: make([]byte, 1000)})
 	}
 	return err
 }
@@ -67,11 +72,11 @@ func send(t *testing.T, conn *grpc.ClientConn, method string, request any) grpc.
 	return stream
 }
 
-func waitUntilUsed(t *testing.T, q *Quota, least, most int) {
+func waitUntilUsed(t *testing.T, q *quota, use Use, least, most int) {
 	t.Helper()
 	for end := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
 		q.pool.mu.Lock()
-		used := q.used
+		used := q.byUse[use].used
 		q.pool.mu.Unlock()
 		if least <= used && used <= most {
 			return
@@ -84,29 +89,30 @@ func waitUntilUsed(t *testing.T, q *Quota, least, most int) {
 
 func TestAStrangersUnfinishedRequestsAreBounded(t *testing.T) {
 	g := New(false, Limits{})
-	g.strangers.PartialBytes.limit = megabyte
+	g.strangers.bytes.useLimit = megabyte
 	stream := send(t, serve(t, g)(), healthpb.Health_Check_FullMethodName, &healthpb.HealthCheckRequest{Service: string(make([]byte, 2*megabyte))})
 	if err := stream.RecvMsg(new(healthpb.HealthCheckResponse)); status.Code(err) != codes.Unavailable {
 		t.Errorf("the connection was not closed: %v", err)
 	}
-	waitUntilUsed(t, &g.strangers.Connections, 0, 0)
+	waitUntilUsed(t, &g.strangers.connections, Connections, 0, 0)
 }
 
 func TestAnAnswerIsChargedUntilItIsRead(t *testing.T) {
+	t.Parallel()
 	g := New(true, Limits{})
-	unread := &g.anyone.UnreadBytes
-	unread.limit = 3 * megabyte / 2
+	bytes := &g.anyone.bytes
+	bytes.useLimit = 3 * megabyte / 2
 	dial := serve(t, g)
 	stalled := send(t, dial(), api.Tideline_Read_FullMethodName, &api.ReadRequest{})
 	stalled.CloseSend()
-	waitUntilUsed(t, unread, megabyte/2, unread.limit)
+	waitUntilUsed(t, bytes, Answers, megabyte/2, bytes.useLimit)
 
 	reader := api.NewTidelineClient(dial())
 	for range 3 {
 		if _, err := reader.Read(t.Context(), &api.ReadRequest{}); err != nil {
 			t.Fatalf("a caller that reads got %v", err)
 		}
-		waitUntilUsed(t, unread, 0, 0)
+		waitUntilUsed(t, bytes, Answers, 0, 0)
 	}
 	if err := stalled.RecvMsg(new(api.ReadResponse)); err == nil {
 		t.Error("the caller that didn't read kept its answer")
@@ -114,44 +120,28 @@ func TestAnAnswerIsChargedUntilItIsRead(t *testing.T) {
 }
 
 func TestStalledStreamsAreBounded(t *testing.T) {
+	t.Parallel()
 	g := New(true, Limits{})
-	g.anyone.StalledStreams.limit = 1
+	g.anyone.bytes.useLimit = 3 * blockedStreamBytes / 2
 	conn := serve(t, g)()
 	for range 3 {
 		send(t, conn, api.Tideline_Watch_FullMethodName, &api.WatchRequest{}).CloseSend()
 	}
-	for end := time.Now().Add(time.Minute); g.Hits()["stalled_streams"] < 2; time.Sleep(time.Millisecond) {
+	for end := time.Now().Add(time.Minute); g.Hits()["answers"] < 2; time.Sleep(time.Millisecond) {
 		if time.Now().After(end) {
 			t.Fatal("the node kept all three")
 		}
 	}
-	waitUntilUsed(t, &g.anyone.Streams, 1, 1)
+	waitUntilUsed(t, &g.anyone.bytes, Watches, CallBytes, CallBytes)
 }
 
-func TestReadsOfPagesWaitForRoomAndLookupsDoNotWaitForThem(t *testing.T) {
-	a := New(false, Limits{}).tokenAccount()
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	for admitted := 0; ; admitted++ {
-		if _, err := a.AwaitRead(ended, &api.ReadLastRequest{}); err != nil {
-			break
-		}
-		if admitted*api.MaxReadLastBytes > MaxUnreadBytes {
-			t.Fatal("the answers under way have no bound")
-		}
-	}
-	if _, err := a.AwaitRead(ended, &api.DiscoverRequest{}); err != nil {
-		t.Errorf("a look-up got %v", err)
-	}
-}
-
-// RenewPipeline charges a kilobyte for each lease, and never gives it back.
+// RenewPipeline charges half a megabyte for each lease, and never gives it back.
 func (generous) RenewPipeline(stream api.Tideline_RenewPipelineServer) error {
 	budget := NewInFlight(stream.Context())
 	for {
 		r, err := stream.Recv()
 		if err == nil {
-			err = budget.Take(len(r.Leases) << 10)
+			err = budget.Take(len(r.Leases) * megabyte / 2)
 		}
 		if err != nil {
 			return err
@@ -161,7 +151,7 @@ func (generous) RenewPipeline(stream api.Tideline_RenewPipelineServer) error {
 
 func TestAPipelinesMessagesAndRequestsAreCharged(t *testing.T) {
 	g := New(true, Limits{})
-	g.anyone.PartialBytes.limit, g.anyone.RequestBytes.limit = megabyte, 2<<10
+	g.anyone.bytes.useLimit = megabyte
 	conn := serve(t, g)()
 	for name, leases := range map[string][]*api.LeaseRequest{
 		"a large message": {{Service: strings.Repeat("x", 2*megabyte)}},

@@ -5,8 +5,9 @@
 // against the pass alone, with no lock and no hash. Revoking the token ends the
 // pass's context, and with it whatever the pass let in.
 //
-// Whatever a caller makes the node hold is charged to its [Account] first: account.go
-// has the table of budgets, and quota.go the one rule that they all follow.
+// Whatever a caller makes the node hold is charged to its [Account], in connections and
+// in bytes: account.go has the sizes, quota.go the rule for when there is no room, and
+// gather.go the way in which large answers wait for it.
 //
 // The guard runs beside the node, not inside it, so a stranger never costs it a
 // turn. The node only hands it the map's tokens as they change.
@@ -29,9 +30,13 @@ var ErrBehind = errors.New("this node can't check tokens until it has caught up 
 
 // A Guard is safe for concurrent use.
 type Guard struct {
-	resources []*resource
-	scanHits  atomic.Uint64
-	strangers *Account
+	limits Limits
+	// connections and bytes are what all tokens share.
+	connections, bytes *pool
+	hits               [uses]atomic.Uint64
+	strangers          *Account
+	// lent has the gatherings of KeepAnswer, by name.
+	lent sync.Map
 	// anyone is the pass of every caller if the guard is open, and nil otherwise.
 	anyone *Pass
 
@@ -45,7 +50,8 @@ type Guard struct {
 
 // New returns a guard. An open one gives every right to anyone.
 func New(open bool, l Limits) *Guard {
-	g := &Guard{resources: newResources(l), own: map[string]*Pass{}}
+	g := &Guard{limits: l.withDefaults(), own: map[string]*Pass{}}
+	g.connections, g.bytes = newPool(g.limits.ofNode().Connections), newPool(g.limits.ofNode().Bytes)
 	g.strangers = g.strangerAccount()
 	if open {
 		g.anyone = newPass(access.All(), g.openAccount())
@@ -107,6 +113,17 @@ func (g *Guard) Admit(text string) (*Pass, error) {
 		return nil, ErrBehind
 	}
 	return nil, err
+}
+
+// AccountOf returns the account of a family of tokens, for requests that another node has
+// forwarded. A family that this node has yet to hear of counts as a stranger.
+func (g *Guard) AccountOf(family uint64) *Account {
+	if g.anyone != nil || family == 0 {
+		return g.AdmitNode().Account
+	}
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return cmp.Or(g.accounts[family], g.strangers)
 }
 
 // AdmitNode returns a pass with every right. Withholding any from the holder of a

@@ -52,7 +52,7 @@ func (s pipelineStream) RecvMsg(request any) error {
 		return status.Errorf(codes.ResourceExhausted, "a message of %d bytes is over the limit of %d", size, api.MaxRequestBytes)
 	}
 	if size > freeBytes {
-		partial := s.call.pass.PartialBytes.Acquire(int(size), s.call.evict)
+		partial := s.call.pass.acquire(Requests, int(size), s.call.evict)
 		if partial == nil {
 			return errTooManyBytes
 		}
@@ -81,7 +81,7 @@ type InFlight struct{ hold *Hold }
 // NewInFlight takes the context of the call.
 func NewInFlight(ctx context.Context) InFlight {
 	c := ctx.Value(callKey{}).(*call)
-	return InFlight{c.pass.RequestBytes.NewHold(c.evict)}
+	return InFlight{c.pass.NewHold(Requests, c.evict)}
 }
 
 // Take charges a request's bytes, or returns an error with a gRPC code.

@@ -4,23 +4,32 @@ import (
 	"container/list"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
-// A pool is the node's supply of one resource, such as connections or memory for
-// unread answers. Each caller draws on it through a quota of its own.
+// This file has the one rule for whatever is in flight. When there is no room:
 //
-// A full pool doesn't refuse whoever comes next, because then a few greedy callers
-// could shut out all others. It takes room back from the caller that holds most, so
-// every caller can always get as much as an equal share.
+//   - If the node is full, the caller that holds most gives way. Refusing whoever comes next
+//     would let a few greedy callers shut out all others.
+//   - Otherwise the caller's own stalled holds give way. Refusing would let a few paused
+//     clients block all that share their token.
+//   - Otherwise the caller is refused.
+
+// stalledAfter is how long a hold may wait for its caller without moving. It outlasts
+// a few of TCP's retransmissions, and is well below answerWait.
+const stalledAfter = 3 * time.Second
+
+// A pool is the node's supply of connections, or of bytes. Each caller draws on it
+// through a quota of its own.
 type pool struct {
 	mu    sync.Mutex // guards the pool, its quotas and their holds
 	limit int
 	used  int
 	// users has the quotas that hold anything.
-	users map[*Quota]struct{}
+	users map[*quota]struct{}
 }
 
-func newPool(limit int) *pool { return &pool{limit: limit, users: map[*Quota]struct{}{}} }
+func newPool(limit int) *pool { return &pool{limit: limit, users: map[*quota]struct{}{}} }
 
 func (p *pool) setLimit(limit int) {
 	p.mu.Lock()
@@ -28,7 +37,7 @@ func (p *pool) setLimit(limit int) {
 	p.limit = limit
 }
 
-func (p *pool) largestUser() (largest *Quota) {
+func (p *pool) largestUser() (largest *quota) {
 	for q := range p.users {
 		if largest == nil || q.used > largest.used {
 			largest = q
@@ -37,51 +46,86 @@ func (p *pool) largestUser() (largest *Quota) {
 	return largest
 }
 
-// A policy says what happens when a caller asks for more than it may have.
-type policy bool
+// A quota is one caller's part of a pool.
+type quota struct {
+	pool *pool
+	// limit is for all uses together, and useLimit for each.
+	limit, useLimit int
+	// newestFirst makes any older hold give way, stalled or not.
+	newestFirst bool
+	// hits counts, by use, how often any caller has been refused or has evicted.
+	hits *[uses]atomic.Uint64
 
-const (
-	// refuse is for things that are in use. The caller keeps what it has.
-	refuse policy = false
-	// evictOldest is for things that only wait for the caller, such as half-sent
-	// requests. Refusing would let a few stalled clients block all that share their token.
-	evictOldest policy = true
-)
+	used  int
+	byUse [uses]usage
+}
 
-// A Quota is one caller's allowance of one resource.
-type Quota struct {
-	pool   *pool
-	limit  int
-	policy policy
-	// hits counts how often any quota of this resource has had to refuse or evict.
-	hits *atomic.Uint64
-
+// A usage is the holds of one use that aren't empty.
+type usage struct {
 	used int
-	// holds has every *Hold that isn't empty, oldest first.
-	holds list.List
+	// holds has them oldest first, and waiting has those that wait for the caller,
+	// in the order in which they last moved.
+	holds, waiting list.List
 }
 
-// A Hold is the part of a quota that one connection or call uses. It is safe for concurrent use.
-type Hold struct {
-	quota *Quota
-	evict func()
-
-	size   int
-	place  *list.Element // in quota.holds, or nil while size is 0
-	closed bool
-}
-
-// NewHold returns an empty hold. If the hold is closed to make room for another,
-// evict is called, and must end the connection or call without blocking.
-func (q *Quota) NewHold(evict func()) *Hold { return &Hold{quota: q, evict: evict} }
-
-// Acquire returns a hold of the given size, or nil if there is no room. See NewHold for evict.
-func (q *Quota) Acquire(size int, evict func()) *Hold {
-	h := q.NewHold(evict)
-	if !h.Take(size) {
+// stalled returns the hold of a use that should give way to another of the same caller, or nil.
+func (q *quota) stalled(use Use) *Hold {
+	if q.newestFirst {
+		return first(&q.byUse[use].holds)
+	}
+	h := first(&q.byUse[use].waiting)
+	if h == nil || time.Since(h.movedAt) < stalledAfter {
 		return nil
 	}
 	return h
+}
+
+func (q *quota) anyStalled() *Hold {
+	for use := range uses {
+		if h := q.stalled(use); h != nil {
+			return h
+		}
+	}
+	return nil
+}
+
+// leastNeeded returns the hold that should give way to another caller.
+func (q *quota) leastNeeded() *Hold {
+	if h := q.anyStalled(); h != nil {
+		return h
+	}
+	largest := &q.byUse[0]
+	for use := range uses {
+		if q.byUse[use].used > largest.used {
+			largest = &q.byUse[use]
+		}
+	}
+	return first(&largest.holds)
+}
+
+func first(holds *list.List) *Hold {
+	if holds.Len() == 0 {
+		return nil
+	}
+	return holds.Front().Value.(*Hold)
+}
+
+// A Hold is the part of a caller's budget that one connection or call has for one use.
+// It is safe for concurrent use.
+type Hold struct {
+	quota *quota
+	use   Use
+	evict func()
+	// waits is set if only the caller can free it, by sending or by reading.
+	waits bool
+	// deferrable is set if it can't grow while others of its use have over half of their limit.
+	deferrable bool
+
+	size   int
+	closed bool
+	// place and placeWaiting are in its usage's lists, or nil.
+	place, placeWaiting *list.Element
+	movedAt             time.Time
 }
 
 // Take grows the hold by n. It fails if there is no room, or if the hold is closed.
@@ -92,6 +136,17 @@ func (h *Hold) Give(n int) { h.Take(-n) }
 
 // Resize is Take or Give, for a holder that knows its total.
 func (h *Hold) Resize(size int) bool { return h.resize(func(int) int { return size }) }
+
+// Moved says that the caller has sent or read some of what the hold waits for.
+func (h *Hold) Moved() {
+	p := h.quota.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if h.placeWaiting != nil {
+		h.movedAt = time.Now()
+		h.quota.byUse[h.use].waiting.MoveToBack(h.placeWaiting)
+	}
+}
 
 // Close gives the hold back for good. It may be called more than once.
 func (h *Hold) Close() {
@@ -114,8 +169,9 @@ func (h *Hold) resize(newSize func(size int) int) bool {
 	ok := !h.closed
 	if ok && growth > 0 {
 		evicted, ok = h.makeRoom(growth)
-		if !ok || len(evicted) > 0 {
-			h.quota.hits.Add(1)
+		// A deferrable hold that finds no room is not refused yet: it waits.
+		if len(evicted) > 0 || (!ok && !h.deferrable) {
+			h.quota.hits[h.use].Add(1)
 		}
 	}
 	if ok {
@@ -131,40 +187,51 @@ func (h *Hold) resize(newSize func(size int) int) bool {
 
 // makeRoom closes other holds until h can grow, and reports whether it now can.
 func (h *Hold) makeRoom(growth int) (evicted []*Hold, ok bool) {
-	q, p := h.quota, h.quota.pool
-	if h.size+growth > min(q.limit, p.limit) {
+	q, p, u := h.quota, h.quota.pool, &h.quota.byUse[h.use]
+	if h.size+growth > min(q.useLimit, p.limit) {
 		return nil, false
 	}
-	for q.used+growth > q.limit || p.used+growth > p.limit {
-		payer := q
-		if q.used+growth <= q.limit {
-			if largest := p.largestUser(); largest.used > q.used+growth {
-				payer = largest
-			}
+	for {
+		var victim *Hold
+		switch {
+		case u.used+growth > q.useLimit, h.deferrable && u.used-h.size > q.useLimit/2:
+			victim = q.stalled(h.use)
+		case q.used+growth > q.limit:
+			victim = q.anyStalled()
+		case p.used+growth <= p.limit:
+			return evicted, true
+		case p.largestUser().used > q.used+growth:
+			victim = p.largestUser().leastNeeded()
+		default:
+			victim = q.anyStalled()
 		}
-		oldest := payer.holds.Front()
-		if payer == q && (q.policy == refuse || oldest == nil || oldest == h.place) {
+		if victim == nil || victim == h {
 			return evicted, false
 		}
-		victim := oldest.Value.(*Hold)
 		victim.close()
 		evicted = append(evicted, victim)
 	}
-	return evicted, true
 }
 
 func (h *Hold) grow(n int) {
-	q, p := h.quota, h.quota.pool
+	q, p, u := h.quota, h.quota.pool, &h.quota.byUse[h.use]
 	h.size += n
+	u.used += n
 	q.used += n
 	p.used += n
 	if h.size > 0 && h.place == nil {
-		h.place = q.holds.PushBack(h)
+		h.place = u.holds.PushBack(h)
 		p.users[q] = struct{}{}
+		if h.waits {
+			h.placeWaiting, h.movedAt = u.waiting.PushBack(h), time.Now()
+		}
 	}
 	if h.size == 0 && h.place != nil {
-		q.holds.Remove(h.place)
-		h.place = nil
+		u.holds.Remove(h.place)
+		if h.waits {
+			u.waiting.Remove(h.placeWaiting)
+		}
+		h.place, h.placeWaiting = nil, nil
 		if q.used == 0 {
 			delete(p.users, q)
 		}

@@ -18,16 +18,8 @@ import (
 	"sync"
 
 	"github.com/miekg/dns"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/tideline/api"
-)
-
-const (
-	// maxLookups bounds the queries that wait for the registry, and so their answers' memory.
-	maxLookups = 256
-	// maxQueries bounds those and the ones that wait their turn. The rest get SERVFAIL.
-	maxQueries = 4096
 )
 
 // Config says what to publish, and where.
@@ -46,8 +38,8 @@ type Server struct {
 	serving sync.WaitGroup
 }
 
-// Start begins to answer queries from what registry says. It accepts TCP connections
-// through limit, which must bound their number.
+// Start begins to answer queries from what registry says, which must bound the look-ups
+// under way. It accepts TCP connections through limit, which must bound their number.
 func Start(c Config, registry api.TidelineClient, limit func(net.Listener) net.Listener) (*Server, error) {
 	domain := dns.CanonicalName(c.Domain)
 	if _, ok := dns.IsDomainName(domain); !ok || domain == "." {
@@ -66,7 +58,7 @@ func Start(c Config, registry api.TidelineClient, limit func(net.Listener) net.L
 	}
 
 	ctx, cancel := context.WithCancel(context.Background())
-	z := &zone{domain: domain, prefixes: c.Prefixes, registry: registry, lookups: semaphore.NewWeighted(maxLookups)}
+	z := &zone{domain: domain, prefixes: c.Prefixes, registry: registry}
 	s := &Server{servers: []*dns.Server{{Listener: limit(tcp)}, {PacketConn: udp}}, cancel: cancel}
 	for _, server := range s.servers {
 		server.Handler = dns.HandlerFunc(func(w dns.ResponseWriter, query *dns.Msg) {

@@ -11,11 +11,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/tideline/api"
 )
@@ -40,8 +38,6 @@ type zone struct {
 	domain   string
 	prefixes []string
 	registry api.TidelineClient
-	lookups  *semaphore.Weighted
-	queries  atomic.Int64
 }
 
 // reply answers a query, which package dns has checked to have one question.
@@ -126,19 +122,8 @@ func addressIn(labels []string) (netip.Addr, bool) {
 // endpoints returns those of the instances that take new work, shuffled, because
 // most programs use only the first.
 func (z *zone) endpoints(ctx context.Context, service string) ([]string, error) {
-	queries := z.queries.Add(1)
-	defer z.queries.Add(-1)
-	if queries > maxQueries {
-		return nil, errors.New("too many queries are waiting")
-	}
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	// When a shard dies, its look-ups hold their slots until the gateway finds it silent.
-	// That is well within the timeout, so queries for other shards wait rather than fail.
-	if err := z.lookups.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer z.lookups.Release(1)
 	listing, err := z.registry.Discover(ctx, &api.DiscoverRequest{
 		Source: &api.DiscoverRequest_Service{Service: service}, MaxStalenessMs: uint32(maxStaleness.Milliseconds()),
 	})

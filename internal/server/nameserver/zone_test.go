@@ -7,11 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/miekg/dns"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/harborline/tideline/api"
@@ -37,7 +34,7 @@ func instances(n int) (list []*api.Registration) {
 }
 
 func ask(name string, kind uint16, overUDP bool) *dns.Msg {
-	z := zone{domain: "tideline.", prefixes: []string{"app/"}, lookups: semaphore.NewWeighted(1)}
+	z := zone{domain: "tideline.", prefixes: []string{"app/"}}
 	z.registry = registry{services: map[string][]*api.Registration{
 		"app/api": {
 			{Endpoint: "10.0.0.1:80"}, {Endpoint: "10.0.0.1:81"}, {Endpoint: "[::2]:82"}, {Endpoint: "10.0.0.3:80", Draining: true}, {},
@@ -95,16 +92,4 @@ func TestALargeAnswerComesOnlyOverTCP(t *testing.T) {
 	if tcp := ask("large.app.tideline.", dns.TypeA, false); tcp.Truncated || len(tcp.Answer) != 100 {
 		t.Errorf("over TCP: truncated is %v, with %d records", tcp.Truncated, len(tcp.Answer))
 	}
-}
-
-// Look-ups in a shard that has just died hold their slots until the gateway ends them.
-func TestAQueryWaitsForASlot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		z := zone{domain: "tideline.", prefixes: []string{"app/"}, registry: registry{}, lookups: semaphore.NewWeighted(1)}
-		z.lookups.TryAcquire(1)
-		time.AfterFunc(time.Second, func() { z.lookups.Release(1) })
-		if reply := z.reply(t.Context(), new(dns.Msg).SetQuestion("api.app.tideline.", dns.TypeA), true); reply.Rcode != dns.RcodeSuccess {
-			t.Errorf("got %s", dns.RcodeToString[reply.Rcode])
-		}
-	})
 }

@@ -85,9 +85,9 @@ type meteredWriter struct {
 }
 
 func (w meteredWriter) Write(p []byte) (int, error) {
+	w.conn.endRead()
 	w.conn.AddUnread(copies * len(p))
 	defer w.conn.AddUnread(-copies * len(p))
-	w.conn.endRead()
 	return w.ResponseWriter.Write(p)
 }
 
@@ -120,34 +120,28 @@ func (c *conn) readRequest(w http.ResponseWriter, r *http.Request, pass *guard.P
 	}, nil
 }
 
-// pacedReads makes the calls with large answers wait for room in their caller's budget.
-// They keep that room until the answer has been encoded, and is charged as unread.
-type pacedReads struct{ api.TidelineClient }
-
-func (p pacedReads) Read(ctx context.Context, r *api.ReadRequest, options ...grpc.CallOption) (*api.ReadResponse, error) {
-	if err := awaitRead(ctx, r); err != nil {
-		return nil, err
-	}
-	return p.TidelineClient.Read(ctx, r, options...)
+// keptAnswers keeps a large answer charged to its caller after the gRPC call has ended,
+// until it has been encoded and is charged as unread.
+type keptAnswers struct {
+	api.TidelineClient
+	guard *guard.Guard
 }
 
-func (p pacedReads) ReadLast(ctx context.Context, r *api.ReadLastRequest, options ...grpc.CallOption) (*api.ReadResponse, error) {
-	if err := awaitRead(ctx, r); err != nil {
-		return nil, err
-	}
-	return p.TidelineClient.ReadLast(ctx, r, options...)
+func (k keptAnswers) Read(ctx context.Context, r *api.ReadRequest, options ...grpc.CallOption) (*api.ReadResponse, error) {
+	return k.TidelineClient.Read(k.keep(ctx), r, options...)
 }
 
-func (p pacedReads) Discover(ctx context.Context, r *api.DiscoverRequest, options ...grpc.CallOption) (*api.DiscoverResponse, error) {
-	if err := awaitRead(ctx, r); err != nil {
-		return nil, err
-	}
-	return p.TidelineClient.Discover(ctx, r, options...)
+func (k keptAnswers) ReadLast(ctx context.Context, r *api.ReadLastRequest, options ...grpc.CallOption) (*api.ReadResponse, error) {
+	return k.TidelineClient.ReadLast(k.keep(ctx), r, options...)
 }
 
-func awaitRead(ctx context.Context, request any) (err error) {
+func (k keptAnswers) Discover(ctx context.Context, r *api.DiscoverRequest, options ...grpc.CallOption) (*api.DiscoverResponse, error) {
+	return k.TidelineClient.Discover(k.keep(ctx), r, options...)
+}
+
+func (k keptAnswers) keep(ctx context.Context) context.Context {
 	if c, ok := ctx.Value(connKey{}).(*conn); ok {
-		c.releaseRead, err = c.pass.AwaitRead(ctx, request)
+		ctx, c.releaseRead = k.guard.KeepAnswer(ctx, c.pass)
 	}
-	return err
+	return ctx
 }

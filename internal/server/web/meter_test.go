@@ -1,7 +1,6 @@
 package web
 
 import (
-	"context"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -11,7 +10,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
@@ -47,44 +45,4 @@ func TestARequestThatArrivesInPartIsNotCalledInvalid(t *testing.T) {
 	if answer.Code != http.StatusServiceUnavailable {
 		t.Errorf("it got %d %s", answer.Code, answer.Body)
 	}
-}
-
-func TestAReadWaitsForRoomAndGivesItBack(t *testing.T) {
-	g := guard.New(true, guard.Limits{})
-	pass, _ := g.Admit("")
-	// Take all the room.
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	var releaseLast func()
-	for {
-		release, err := pass.AwaitRead(ended, &api.ReadLastRequest{})
-		if err != nil {
-			break
-		}
-		releaseLast = release
-	}
-	server := listen(t, Handler(Config{Service: emptyStreams{}, Guard: g, Metrics: http.NotFoundHandler()}))
-	expect := func(want int) {
-		t.Helper()
-		request, _ := http.NewRequest(http.MethodGet, server.URL+"/v1/read-last", nil)
-		request.Header.Set("Grpc-Timeout", "10m") // Milliseconds. It ends the wait for room.
-		response, err := server.Client().Do(request)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer response.Body.Close()
-		if response.StatusCode != want {
-			t.Errorf("got %s, want %d", response.Status, want)
-		}
-	}
-	expect(http.StatusTooManyRequests)
-	releaseLast()
-	expect(http.StatusOK)
-	expect(http.StatusOK)
-}
-
-type emptyStreams struct{ api.TidelineClient }
-
-func (emptyStreams) ReadLast(context.Context, *api.ReadLastRequest, ...grpc.CallOption) (*api.ReadResponse, error) {
-	return &api.ReadResponse{}, nil
 }

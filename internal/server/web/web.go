@@ -61,7 +61,7 @@ type Config struct {
 
 // Handler returns the handler of every route.
 func Handler(c Config) http.Handler {
-	c.Service = pacedReads{c.Service}
+	c.Service = keptAnswers{c.Service, c.Guard}
 	mux := http.NewServeMux()
 	mux.Handle("/v1/", c.forTokens(withKeyHeader(jsonRoutes(keyedWrites{c.Service}))))
 	mux.Handle("GET /v1/watch", c.forTokens(watches{c.Service}))

@@ -36,7 +36,7 @@ func serve(t *testing.T, node *api.NodeStatus, handle func(grpc.ServerStream) er
 	}
 	t.Cleanup(func() { conn.Close() })
 	return Handler(Config{
-		Service: api.NewTidelineClient(conn), Guard: guard.New(true, guard.Limits{}), Metrics: http.NotFoundHandler(),
+		Service: api.NewTidelineClient(conn), Guard: guard.New(true, guard.Limits{Bytes: 512 << 20}), Metrics: http.NotFoundHandler(),
 		Status: func(context.Context) (*api.NodeStatus, error) {
 			if node == nil {
 				return nil, errors.New("stuck")

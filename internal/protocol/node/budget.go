@@ -1,0 +1,46 @@
+package node
+
+import "github.com/harborline/tideline/api"
+
+// A Quota is part of the memory that a token may hold on this node, in bytes.
+type Quota interface {
+	// Take takes n, or nothing if there is not that much left.
+	Take(n int) bool
+	Give(n int)
+}
+
+// A Budget is what one session draws on.
+type Budget struct {
+	// Watches is charged for its subscriptions, and Answers for the reads that wait for a disk.
+	// A read goes on when its session closes, and so it stays charged until it is done.
+	Watches, Answers Quota
+}
+
+// unlimited is the Quota of a session that has been given no budget.
+type unlimited struct{}
+
+func (unlimited) Take(int) bool { return true }
+func (unlimited) Give(int)      {}
+
+// SetBudget bounds what the session makes the node hold. Call it before Handle.
+func (s *Session) SetBudget(b Budget) { s.budget = b }
+
+// takeScan also refuses while the connection has much to send, since more pages would
+// only wait in memory behind those that the client has yet to read.
+func (s *Session) takeScan() bool { return !s.Congested() && s.budget.Answers.Take(api.ScanBytes) }
+
+func (s *Session) giveScan() { s.budget.Answers.Give(api.ScanBytes) }
+
+// hasRoomForAnswer reports whether a large answer may be sent now. Once it has been, the
+// driver charges what the client leaves unread, and can then only close the connection.
+func (s *Session) hasRoomForAnswer() bool {
+	if !s.takeScan() {
+		return false
+	}
+	s.giveScan()
+	return true
+}
+
+func (s *Session) takeSubscription() bool { return s.budget.Watches.Take(api.SubscriptionBytes) }
+
+func (s *Session) giveSubscription() { s.budget.Watches.Give(api.SubscriptionBytes) }
