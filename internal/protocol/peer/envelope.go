@@ -91,7 +91,7 @@ type Envelope struct {
 	Sealed []Sealed `cbor:"14,keyasint,omitempty"`
 	Copies []Copy   `cbor:"15,keyasint,omitempty"`
 	Copied []Copy   `cbor:"16,keyasint,omitempty"`
-	Timers []Timers `cbor:"17,keyasint,omitempty"`
+	Timers []Timers `cbor:"-"`
 
 	// Forwarding for clients.
 	Batches []Batch `cbor:"-"`
@@ -106,6 +106,7 @@ func (e *Envelope) Encode(dst []byte) []byte {
 	dst = e.pack(dst)
 	others := *e
 	others.From, others.Replicates, others.Acks, others.Probes, others.Confirms, others.Batches = Sender{}, nil, nil, nil, nil, nil
+	others.Timers = nil
 	if reflect.ValueOf(&others).Elem().IsZero() {
 		return dst
 	}

@@ -11,6 +11,7 @@ import (
 
 // The messages of an open epoch are sent about once for each record or renewal,
 // so they are packed as plain varints instead of going through the codec's reflection.
+// So are leases' timers, which come by the thousand and hold up the heartbeats behind them.
 
 var errPacked = errors.New("malformed packed messages")
 
@@ -39,7 +40,31 @@ func (e *Envelope) pack(b []byte) []byte {
 	for i := range e.Batches {
 		b = e.Batches[i].pack(b)
 	}
+	b = pack(b, uint64(len(e.Timers)))
+	for _, m := range e.Timers {
+		b = m.pack(b)
+	}
 	return b
+}
+
+func (m Timers) pack(b []byte) []byte {
+	b = pack(b, uint64(m.At.Shard), uint64(m.At.Epoch), uint64(len(m.DelayedBy)))
+	b = pack(append(b, m.DelayedBy...), uint64(len(m.Leases)))
+	for _, t := range m.Leases {
+		s := t.Silence
+		b = pack(b, t.Incarnation, uint64(t.Left), uint64(s.Length), uint64(s.Excused), uint64(s.Graced), uint64(s.CutOff), bit(s.NeverRenewed))
+	}
+	return b
+}
+
+func (u *unpacker) timers() Timers {
+	return Timers{At: u.at(), DelayedBy: string(u.bytes()), Leases: list(u, (*unpacker).timer)}
+}
+
+func (u *unpacker) timer() Timer {
+	return Timer{Incarnation: u.number(), Left: u.duration(), Silence: Silence{
+		Length: u.duration(), Excused: u.duration(), Graced: u.duration(), CutOff: u.duration(), NeverRenewed: u.number() != 0,
+	}}
 }
 
 func (m Probe) pack(b []byte) []byte {
@@ -59,6 +84,7 @@ func (e *Envelope) unpack(b []byte) (rest []byte, err error) {
 		return Confirm{Probe: u.probe(), Applied: u.offset(), Saved: u.offset(), Ready: u.number() != 0}
 	})
 	e.Batches = list(u, (*unpacker).batch)
+	e.Timers = list(u, (*unpacker).timers)
 	return u.rest, u.err
 }
 
@@ -74,8 +100,9 @@ func (u *unpacker) replicate() Replicate {
 	return m
 }
 
-func (u *unpacker) probe() Probe          { return Probe{At: u.at(), Stamp: time.Duration(u.number())} }
-func (u *unpacker) offset() record.Offset { return record.Offset(u.number()) }
+func (u *unpacker) probe() Probe            { return Probe{At: u.at(), Stamp: u.duration()} }
+func (u *unpacker) duration() time.Duration { return time.Duration(u.number()) }
+func (u *unpacker) offset() record.Offset   { return record.Offset(u.number()) }
 
 func (u *unpacker) at() At {
 	return At{Shard: record.ShardID(u.number()), Epoch: record.Epoch(u.number())}

@@ -174,15 +174,14 @@ func (l *Leases) HandOver(now time.Duration, reason api.HoldReason) peer.Timers 
 	}
 	// Any doubt ends here, with its grace, since the next writer may not share it.
 	untilNow, ending := l.judge(now, reason), l.judge(now, "")
-	timers := peer.Timers{DelayedBy: string(l.delayedBy)}
+	timers := peer.Timers{DelayedBy: string(l.delayedBy), Leases: make([]peer.Timer, 0, len(l.leases))}
 	for i := range l.leases {
 		t := &l.leases[i]
 		untilNow.apply(&t.timer)
 		ending.apply(&t.timer)
-		timers.Leases = append(timers.Leases, peer.Timer{Incarnation: t.Incarnation, Left: t.deadline - now})
-		timers.Silences = append(timers.Silences, peer.Silence{
+		timers.Leases = append(timers.Leases, peer.Timer{Incarnation: t.Incarnation, Left: t.deadline - now, Silence: peer.Silence{
 			Length: now - t.heard, Excused: t.excused, Graced: t.graced, CutOff: t.cutOff, NeverRenewed: t.basis == registered,
-		})
+		}})
 	}
 	return timers
 }
@@ -192,19 +191,17 @@ func (l *Leases) HandOver(now time.Duration, reason api.HoldReason) peer.Timers 
 // again: the TTL's padding covers any series of clocks.
 func (l *Leases) Adopt(timers peer.Timers, now time.Duration) {
 	l.delayedBy = cmp.Or(api.HoldReason(timers.DelayedBy), l.delayedBy)
-	for at, handed := range timers.Leases {
+	for _, handed := range timers.Leases {
 		i, ok := l.index[handed.Incarnation]
 		if !ok || l.leases[i].basis != guessed {
 			continue
 		}
 		t := &l.leases[i]
 		t.deadline, t.basis = min(t.deadline, now+handed.Left), renewed
-		if at < len(timers.Silences) {
-			silence := timers.Silences[at]
-			t.heard, t.excused, t.graced, t.cutOff = now-silence.Length, silence.Excused, silence.Graced, silence.CutOff
-			if silence.NeverRenewed {
-				t.basis = registered
-			}
+		silence := handed.Silence
+		t.heard, t.excused, t.graced, t.cutOff = now-silence.Length, silence.Excused, silence.Graced, silence.CutOff
+		if silence.NeverRenewed {
+			t.basis = registered
 		}
 		l.anyLate = l.anyLate || t.late(now)
 	}

@@ -351,6 +351,6 @@ func TestBriefEpochChangesDoNotStopTheLeaseClock(t *testing.T) {
 	s.Writer(0).Stop()
 	s.Run(time.Second)
 	handed := (*timers)[len(*timers)-1].Timers[0]
-	gained := handed.Leases[0].Left + handed.Silences[0].Length - (time.Hour + time.Hour/1000)
+	gained := handed.Leases[0].Left + handed.Leases[0].Silence.Length - (time.Hour + time.Hour/1000)
 	s.expect(gained < 250*time.Millisecond, "%d epochs gave the lease %v", s.epochs(), gained)
 }
