@@ -2,6 +2,10 @@ package node
 
 import "github.com/harborline/tideline/api"
 
+// snapshotBytesPerTurn is how much of the registry one token may be sent in a turn, before
+// the rest of its look-ups wait for the next. Each may have to be encoded afresh.
+const snapshotBytesPerTurn = 8 << 20
+
 // A Quota is part of the memory that a token may hold on this node, in bytes.
 type Quota interface {
 	// Take takes n, or nothing if there is not that much left.
@@ -34,11 +38,22 @@ func (s *Session) giveScan() { s.budget.Answers.Give(api.ScanBytes) }
 // hasRoomForAnswer reports whether a large answer may be sent now. Once it has been, the
 // driver charges what the client leaves unread, and can then only close the connection.
 func (s *Session) hasRoomForAnswer() bool {
-	if !s.takeScan() {
+	if s.node.snapshotBytes[s.family] >= snapshotBytesPerTurn || !s.takeScan() {
 		return false
 	}
 	s.giveScan()
 	return true
+}
+
+// noteSnapshot counts an answer towards snapshotBytesPerTurn.
+func (s *Session) noteSnapshot(r *api.Response) {
+	bytes := 0
+	for _, service := range r.Snapshot {
+		bytes += len(service)
+	}
+	if bytes > 0 {
+		s.node.snapshotBytes[s.family] += bytes
+	}
 }
 
 func (s *Session) takeSubscription() bool { return s.budget.Watches.Take(api.SubscriptionBytes) }

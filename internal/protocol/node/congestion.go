@@ -75,6 +75,8 @@ func (n *Node) answerWaitingReads(now time.Duration) {
 		return
 	}
 	n.congestionCheckAt = now + timing.CongestionCheck
+	// The first goes last next time, or it could use up all the room of its token's other sessions.
+	n.congested = append(n.congested[1:], n.congested[0])
 	for _, s := range n.congested {
 		for len(s.waiting) > 0 && s.hasRoomForAnswer() {
 			s.nextWaiting().answer()

@@ -70,6 +70,8 @@ type Node struct {
 	// congested has the sessions with waiting reads, which are next looked at at congestionCheckAt.
 	congested         []*Session
 	congestionCheckAt time.Duration
+	// snapshotBytes has what each family of tokens has been sent in this turn.
+	snapshotBytes map[uint64]int
 	// These record how much each token has used of the limits in congestion.go, head.go and fulldisk.go.
 	waitingReads, headLookups, writtenWhileFull fairshare.Account
 	// loopback has the envelopes that the node has sent to itself.
@@ -91,6 +93,7 @@ type Node struct {
 func New(given Config, w World) *Node {
 	c := given.withDefaults()
 	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, budgetOf: w.Budget, counters: map[string]uint64{}, lastComplained: w.Now()}
+	n.snapshotBytes = map[uint64]int{}
 	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Count: func(b tally.Branch) {
 		if n.counters[string(b)]++; w.Count != nil {
 			w.Count(string(b))
@@ -210,6 +213,7 @@ func (n *Node) Flush() (next time.Duration) {
 	n.pushRoutes(now)
 	n.channels.Flush() // Last, since all of the above may answer a forwarded request.
 	n.host.Flush(n.dispatch)
+	clear(n.snapshotBytes)
 	if len(n.congested) > 0 {
 		next = min(next, now+timing.CongestionCheck)
 	}

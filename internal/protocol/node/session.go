@@ -76,6 +76,7 @@ func (s *Session) Send(r *api.Response) {
 	if r.Code == api.Code_MOVED || r.Code == api.Code_INTERRUPTED {
 		s.node.routes.misled = append(s.node.routes.misled, s)
 	}
+	s.noteSnapshot(r)
 	if !s.closed {
 		s.conn.Send(r)
 	}
