@@ -45,7 +45,7 @@ func (c secureCluster) session(addr, token string) net.Conn {
 // the codes of the first answers. The rest are left unread.
 func (c secureCluster) subscribe(conn net.Conn, writer string, count int) map[api.Code]int {
 	c.t.Helper()
-	got, answered, answers := map[api.Code]int{}, map[uint64]bool{}, bufio.NewReader(conn)
+	got, answered := map[api.Code]int{}, map[uint64]bool{}
 	for sent := 0; sent < count; {
 		var burst []byte
 		for range min(count-sent, 1000) {
@@ -54,7 +54,7 @@ func (c secureCluster) subscribe(conn net.Conn, writer string, count int) map[ap
 		}
 		check(c.t, errOf(conn.Write(burst)))
 		for len(answered) < sent {
-			payload, err := frame.Read(answers, api.MaxResponseBytes)
+			payload, err := frame.Read(conn, api.MaxResponseBytes)
 			check(c.t, err)
 			answer := new(api.Response)
 			check(c.t, answer.UnmarshalVTUnsafe(payload))

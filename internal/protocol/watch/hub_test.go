@@ -4,10 +4,12 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // A recorder is a connection that notes which subscriptions were sent entries.
@@ -46,8 +48,6 @@ func TestEndingASubscriptionCostsTheSameAmongMany(t *testing.T) {
 	}
 }
 
-// A session ends its subscriptions in the order of a Go map. If that order showed
-// in what the others are sent, the simulator could not replay a run.
 func TestSubscriptionsKeepTheirOrderAsOthersLeave(t *testing.T) {
 	conn := new(recorder)
 	hub, subs := subscribeMany(conn, 100)
@@ -66,5 +66,46 @@ func TestSubscriptionsKeepTheirOrderAsOthersLeave(t *testing.T) {
 	hub.Publish(record.Entry{Epoch: 1, Record: event})
 	if !slices.Equal(conn.served, want) {
 		t.Errorf("the record went to %v, want %v", conn.served, want)
+	}
+}
+
+func TestAChangeGoesToEveryPrefixOfItsServiceAndNoOther(t *testing.T) {
+	conn, hub := new(recorder), New(func(tally.Branch) {}).NewHub(new(slowLog))
+	for id, prefix := range []string{"", "app/", "app/api", "app/api/", "api", "b"} {
+		hub.Subscribe(conn, 0, uint64(id), record.Filter{Class: record.Prefix, Name: prefix}, new(uint64), 1)
+	}
+	hub.Publish(record.Entry{Epoch: 1, Record: record.New(record.Registered, "app/api", record.Origin{}, false, nil)})
+	if want := []uint64{0, 1, 2}; !slices.Equal(conn.served, want) {
+		t.Errorf("the change went to %v, want %v", conn.served, want)
+	}
+}
+
+func (l *slowLog) Diverged(record.Offset) bool { return false }
+
+func TestATokenBeyondItsAllowanceCatchesUpAndAnotherStaysLive(t *testing.T) {
+	const records, greedy = 100, 2 * workPerTurn / 100
+	log, w := new(slowLog), New(func(tally.Branch) {})
+	hub := w.NewHub(log)
+	all := make([]*subscriber, greedy+1)
+	for i := range all {
+		all[i] = &subscriber{t: t, window: 1 << 30}
+		all[i].sub = hub.Subscribe(all[i], uint64(1+i/greedy), 1, record.Filter{Class: record.Stream, Name: "orders"}, nil, 1<<30)
+	}
+	for offset := range record.Offset(records) {
+		log.length++
+		hub.Publish(record.Entry{Epoch: 1, Offset: offset, Record: event})
+	}
+	now := time.Hour
+	w.Flush(now, 0)
+	if all[0].next == records || all[greedy].next != records {
+		t.Fatalf("after one turn, the first token is at %d, and the other at %d", all[0].next, all[greedy].next)
+	}
+	// Each subscriber checks that it misses nothing.
+	for slices.ContainsFunc(all, func(s *subscriber) bool { return s.next < records }) {
+		for _, answer := range log.pending {
+			answer()
+		}
+		log.pending, now = nil, now+timing.CatchUpStep
+		w.Flush(now, 0)
 	}
 }

@@ -255,3 +255,18 @@ func TestASavedCursorOutlivesItsRecordAndEveryProcess(t *testing.T) {
 	s.Writer(0).Crash()
 	s.expect(load() == "", "the deleted cursor is %q", load())
 }
+
+// All the marks of a connection once left in one turn, and those that found it congested were never sent.
+func TestEverySubscriptionOfACrowdedConnectionGetsMarks(t *testing.T) {
+	const subscriptions = 40
+	s := begin(t, sim.Config{})
+	conn := s.Dial(s.Writer(0))
+	var calls []*sim.Call
+	for range subscriptions {
+		calls = append(calls, conn.Send(watchOrders()))
+	}
+	s.Run(subscriptions * api.ProgressInterval)
+	for i, call := range calls {
+		s.expect(len(call.Answers) > 2, "subscription %d had %d answers", i, len(call.Answers))
+	}
+}
