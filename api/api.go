@@ -120,3 +120,6 @@ const (
 func CommitWaitBucket(wait time.Duration) int {
 	return min(bits.Len64(uint64(max(wait-1, 0)/FirstCommitWait)), CommitWaitBuckets-1)
 }
+
+// TooManyWatches is the message of a subscription that is DENIED for its token's budget, and not its rights.
+const TooManyWatches = "the token has too many watches on this node"

@@ -1,9 +1,5 @@
 package api
 
-// HolderKey is the gRPC metadata in which a caller of Register may name the holder, if
-// that is not the one at the other end of its connection. See Instance.Holder.
-const HolderKey = "tideline-holder"
-
 // A HoldReason says why a shard's writer holds back expiry. It is the value of
 // every expiry_held_reason field, and empty while nothing is held back.
 type HoldReason string

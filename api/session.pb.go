@@ -610,18 +610,12 @@ type Write struct {
 	Deregister *Instance `protobuf:"bytes,12,opt,name=deregister,proto3" json:"deregister,omitempty"`
 	// Saves a cursor under name. An empty one deletes it.
 	Cursor []byte `protobuf:"bytes,13,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
-	// The serial of the token that this write is charged to, if a node's gateway sends
-	// it for a caller. It is ignored on a session that has a token of its own.
-	OnBehalfOf uint64 `protobuf:"varint,45,opt,name=on_behalf_of,json=onBehalfOf,proto3" json:"on_behalf_of,omitempty"`
 	// With events or register: all writes with this key, token and name are one write,
 	// whatever their producer, and get the first one's answer. See KeyLifetime. The repeat
 	// of a stored registration renews it, and is NO_LEASE or REPLACED if it has ended.
 	IdempotencyKey []byte `protobuf:"bytes,70,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	// The serial of the token that the key belongs to, if a node's gateway sends the
-	// write for a caller. It is ignored on a session that has a token of its own.
-	KeyOwner      uint64 `protobuf:"varint,71,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
@@ -745,25 +739,11 @@ func (x *Write) GetCursor() []byte {
 	return nil
 }
 
-func (x *Write) GetOnBehalfOf() uint64 {
-	if x != nil {
-		return x.OnBehalfOf
-	}
-	return 0
-}
-
 func (x *Write) GetIdempotencyKey() []byte {
 	if x != nil {
 		return x.IdempotencyKey
 	}
 	return nil
-}
-
-func (x *Write) GetKeyOwner() uint64 {
-	if x != nil {
-		return x.KeyOwner
-	}
-	return 0
 }
 
 type Renew struct {
@@ -2663,7 +2643,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"\x9d\x04\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\xde\x03\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -2680,11 +2660,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\n" +
 	"deregister\x18\f \x01(\v2\x15.tideline.v1.InstanceR\n" +
 	"deregister\x12\x1b\n" +
-	"\x06cursor\x18\r \x01(\fH\x01R\x06cursor\x88\x01\x01\x12 \n" +
-	"\fon_behalf_of\x18- \x01(\x04R\n" +
-	"onBehalfOf\x12'\n" +
-	"\x0fidempotency_key\x18F \x01(\fR\x0eidempotencyKey\x12\x1b\n" +
-	"\tkey_owner\x18G \x01(\x04R\bkeyOwnerB\n" +
+	"\x06cursor\x18\r \x01(\fH\x01R\x06cursor\x88\x01\x01\x12'\n" +
+	"\x0fidempotency_key\x18F \x01(\fR\x0eidempotencyKeyB\n" +
 	"\n" +
 	"\b_if_nextB\t\n" +
 	"\a_cursor\"_\n" +

@@ -272,13 +272,6 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.KeyOwner != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyOwner))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xb8
-	}
 	if len(m.IdempotencyKey) > 0 {
 		i -= len(m.IdempotencyKey)
 		copy(dAtA[i:], m.IdempotencyKey)
@@ -287,13 +280,6 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
-	}
-	if m.OnBehalfOf != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OnBehalfOf))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xe8
 	}
 	if m.Cursor != nil {
 		i -= len(m.Cursor)
@@ -2238,15 +2224,9 @@ func (m *Write) SizeVT() (n int) {
 		l = len(m.Cursor)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.OnBehalfOf != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.OnBehalfOf))
-	}
 	l = len(m.IdempotencyKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.KeyOwner != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyOwner))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3939,25 +3919,6 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 				m.Cursor = []byte{}
 			}
 			iNdEx = postIndex
-		case 45:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OnBehalfOf", wireType)
-			}
-			m.OnBehalfOf = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OnBehalfOf |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IdempotencyKey", wireType)
@@ -3992,25 +3953,6 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 				m.IdempotencyKey = []byte{}
 			}
 			iNdEx = postIndex
-		case 71:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeyOwner", wireType)
-			}
-			m.KeyOwner = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.KeyOwner |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9632,25 +9574,6 @@ func (m *Write) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Cursor = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 45:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OnBehalfOf", wireType)
-			}
-			m.OnBehalfOf = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OnBehalfOf |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IdempotencyKey", wireType)
@@ -9682,25 +9605,6 @@ func (m *Write) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.IdempotencyKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 71:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeyOwner", wireType)
-			}
-			m.KeyOwner = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.KeyOwner |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/session"
 )
 
@@ -93,11 +92,10 @@ func (c *Client) AppendAsyncWith(ctx context.Context, stream string, o AppendOpt
 		return unsent(o.IdempotencyKey, err)
 	}
 	a.done = done
-	if err := c.lock(); err != nil {
+	if err := c.lockToWrite(&a.write); err != nil {
 		c.pending.Release(a.weight)
-		return unsent(o.IdempotencyKey, err)
+		return err
 	}
-	setCaller(ctx, &a.write)
 	c.session.Write(&a.write, a.deadline, a.finish)
 	c.unlock()
 	return nil
@@ -178,20 +176,22 @@ func weigh(events [][]byte) int {
 }
 
 func (c *Client) write(ctx context.Context, w *api.Write, deadline time.Duration) session.Result {
-	setCaller(ctx, w)
-	if err := c.lock(); err != nil {
-		return session.Result{Err: unsent(string(w.IdempotencyKey), err)}
+	if err := c.lockToWrite(w); err != nil {
+		return session.Result{Err: err}
 	}
 	return c.unlockAndAwait(ctx, func(done func(session.Result)) session.Op { return c.session.Write(w, deadline, done) })
 }
 
-// setCaller says whose write w is, if this client is a node's gateway.
-func setCaller(ctx context.Context, w *api.Write) {
-	caller := access.CallerOf(ctx)
-	w.OnBehalfOf = caller.Family
-	if len(w.IdempotencyKey) > 0 {
-		w.KeyOwner = caller.Serial
+// lockToWrite is lock for a write that is about to start.
+func (c *Client) lockToWrite(w *api.Write) error {
+	if err := c.lock(); err != nil {
+		return unsent(string(w.IdempotencyKey), err)
 	}
+	err := c.session.AdmitWrite(w)
+	if err != nil {
+		c.mu.Unlock()
+	}
+	return err
 }
 
 func (c *Client) ack(r session.Result, count int) (Ack, error) {

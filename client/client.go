@@ -81,7 +81,7 @@ func New(config Config) (*Client, error) {
 	c.mu.Lock()
 	defer c.unlock()
 	c.timer = time.AfterFunc(session.Never, c.tick)
-	c.session = session.New(session.Config{Seeds: config.Addrs, Cluster: config.Cluster, Token: config.Token, OnlySeeds: config.OnlyAddrs}, session.World{
+	c.session = session.New(c.useLocalNode(session.Config{Seeds: config.Addrs, Cluster: config.Cluster, Token: config.Token, OnlySeeds: config.OnlyAddrs}, session.World{
 		Now:       c.now,
 		Rand:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Log:       config.Logger,
@@ -90,7 +90,7 @@ func New(config Config) (*Client, error) {
 		Close:     c.closeLink,
 		LastByte:  func(id session.LinkID) time.Duration { return time.Duration(c.link(id).lastByte.Load()) },
 		Resending: func(id session.LinkID) bool { return c.link(id).conn.Resending() },
-	})
+	}))
 	return c, nil
 }
 
@@ -165,14 +165,19 @@ func (c *Client) receive(l *link, r *api.Response) error {
 		return ErrClosed
 	}
 	c.session.Receive(l.id, r)
+	c.noteReadiness()
+	c.dispatch()
+	return nil
+}
+
+// noteReadiness wakes the calls that wait for the first routes, or for a denial.
+func (c *Client) noteReadiness() {
 	if s := c.session; c.cluster.Shards == 0 && s.Shards() > 0 {
 		c.cluster = Cluster{ID: s.Cluster(), Shards: s.Shards(), MaxEventBytes: s.MaxEventBytes()}
 		close(c.ready)
 	} else if c.cluster.Shards == 0 && s.Denial() != nil {
 		c.deny(s.Denial())
 	}
-	c.dispatch()
-	return nil
 }
 
 // armTimer only ever moves the timer earlier. A tick that finds nothing to do is

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 	"unicode"
+
+	"github.com/harborline/tideline/internal/session"
 )
 
 // Config says how to reach a cluster. Only Addrs is required.
@@ -44,6 +46,9 @@ type Config struct {
 	// Logger is told when a connection fails or is in doubt, and when requests go through
 	// another node. It is called under the client's lock. The default logs nothing.
 	Logger *slog.Logger
+
+	// local is set by NewLocal.
+	local session.LocalDialer
 }
 
 // complete validates the configuration and fills in the defaults.

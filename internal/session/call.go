@@ -59,9 +59,11 @@ type call struct {
 	admin  *api.Admin
 	tokens *api.Tokens
 
+	began     time.Duration
 	tries     int
 	last      *api.Response // why it was last turned away
 	uncertain bool          // an attempt may have taken effect
+	dropped   bool          // it is about to end with ErrStalled
 	rest      timer
 	deadline  timer
 	done      func(Result) // nil once it has ended
@@ -73,8 +75,11 @@ func (s *Session) start(c *call, deadline time.Duration) Op {
 		c.rotation = s.world.Rand.IntN(1 << 16)
 	}
 	s.timers.set(&c.deadline, deadline)
-	if c.roster().add(c); c.shard != nil {
+	c.roster().add(c)
+	if c.shard != nil {
+		c.began = s.watchForStalls()
 		s.markActive(c.shard)
+		s.admitCall(c)
 	}
 	c.resume()
 	return c
@@ -88,7 +93,7 @@ func (c *call) roster() *roster[task] {
 }
 
 func (c *call) resume() {
-	if c.link != nil || c.rest.armed {
+	if c.link != nil || c.rest.armed || c.dropped {
 		return
 	}
 	if n, l := c.findWay(); l != nil {
@@ -119,6 +124,9 @@ func (c *call) waitsFor(n *node) bool {
 }
 
 func (c *call) onAnswer(r *api.Response) {
+	if c.shard != nil && c.choice == writerOnly && !retryable(r.Code) {
+		c.shard.answered(c.link.silentSince)
+	}
 	c.s.release(&c.attempt)
 	switch {
 	case r.Code == api.Code_OK:

@@ -31,6 +31,7 @@ var (
 	ErrStateFull = errors.New("the shard has no room for more registrations or saved cursors")
 	ErrKeyReused = errors.New("the idempotency key was used for a different request")
 	ErrKeysFull  = errors.New("the shard has no room for more idempotency keys")
+	ErrStalled   = errors.New("the shard doesn't answer, and too many calls are waiting for it already: try again later")
 
 	errForgotten = errors.New("the shard no longer remembers whether an earlier attempt took effect")
 )

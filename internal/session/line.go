@@ -5,7 +5,7 @@ import "container/heap"
 // A node that is paced gives its room to the writes that have waited longest. If the shards
 // took turns instead, the busiest would get no more than any other, and bear the whole backlog.
 //
-// But a gateway's callers share a session, and one who floods a shard must not make the other
+// But a token's gRPC callers share a session, and one who floods a shard must not make the other
 // shards wait for all of that. So one write in lotteryEvery is from a shard drawn at random.
 const lotteryEvery = 8
 

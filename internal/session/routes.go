@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/api"
 )
@@ -18,6 +19,9 @@ type shard struct {
 	writes   writeQueue
 	tasks    roster[task]
 	listed   bool // it is in Session.active
+	// answeredAt and stalled are for stall.go.
+	answeredAt time.Duration
+	stalled    bool
 }
 
 func (sh *shard) writer() *node {

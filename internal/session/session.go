@@ -65,6 +65,8 @@ type Config struct {
 	Cluster uint64
 	// Token goes in each Hello.
 	Token string
+	// BoundStalledWork is for a session that many callers share. See stall.go.
+	BoundStalledWork bool
 }
 
 // A Result is how a write or a call ended.
@@ -118,6 +120,7 @@ type Session struct {
 	admin  roster[task]
 	leases roster[*Lease]
 	sweep  timer // armed while there are subscriptions
+	stalls stalls
 }
 
 // New returns a session, which starts to dial the seeds.
@@ -132,6 +135,7 @@ func New(config Config, world World) *Session {
 		links:     make(map[LinkID]*link),
 	}
 	s.sweep.fire = s.sweepSubscriptions
+	s.stalls.bounded, s.stalls.check.fire = config.BoundStalledWork, s.checkStalls
 	for _, addr := range config.Seeds {
 		s.seeds = append(s.seeds, s.node(addr))
 	}
@@ -195,6 +199,7 @@ func (s *Session) Close() {
 		s.timers.stop(&n.pause)
 	}
 	s.timers.stop(&s.sweep)
+	s.timers.stop(&s.stalls.check)
 }
 
 func (s *Session) endWork(cause error) {

@@ -29,6 +29,7 @@ func (s *Session) markActive(sh *shard) {
 func (s *Session) activeShards() []*shard {
 	s.active = slices.DeleteFunc(s.active, func(sh *shard) bool {
 		sh.listed = sh.writes.head != nil || len(sh.tasks.items) > 0
+		sh.stalled = sh.stalled && sh.listed
 		return !sh.listed
 	})
 	return s.active

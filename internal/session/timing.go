@@ -59,6 +59,10 @@ const (
 	slowAnswer = 250 * time.Millisecond
 	// strayPatience is how long a write waits for an old writer's answer to an earlier attempt. See stray.go.
 	strayPatience = time.Second
+	// A shard has stalled when work has waited for stallAfter, which is longer than an
+	// ordinary failover. The session looks for that every stallCheck. See stall.go.
+	stallAfter = 500 * time.Millisecond
+	stallCheck = 100 * time.Millisecond
 	// minRenewalWait is the least time that a renewal gets before a new one replaces it.
 	minRenewalWait = time.Second
 	// resubscribeSpread spreads out the watchers that lost a connection together.

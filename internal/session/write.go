@@ -22,7 +22,7 @@ func (s *Session) Write(w *api.Write, deadline time.Duration, done func(Result))
 	q.sequence++
 	w.Producer, w.Sequence = s.producer, q.sequence
 	s.writes++
-	op := &write{queue: q, body: w, done: done, order: s.writes}
+	op := &write{queue: q, body: w, done: done, order: s.writes, began: s.watchForStalls()}
 	op.owner, op.deadline.fire = op, op.expire
 	s.timers.set(&op.deadline, deadline)
 	q.push(op)
@@ -39,6 +39,7 @@ type write struct {
 	deadline   timer
 	done       func(Result) // nil once it has ended
 	order      uint64       // among all of the session's writes
+	began      time.Duration
 
 	tried     bool
 	firstSent time.Duration
@@ -140,8 +141,7 @@ func (w *write) transmit(l *link, floor uint64) {
 		b = &api.Write{
 			Producer: b.Producer, Sequence: b.Sequence, Known: b.Known, Name: b.Name,
 			Events: b.Events, IfNext: b.IfNext, Register: b.Register, IfAbsent: b.IfAbsent,
-			Update: b.Update, Deregister: b.Deregister, Cursor: b.Cursor, OnBehalfOf: b.OnBehalfOf,
-			IdempotencyKey: b.IdempotencyKey, KeyOwner: b.KeyOwner,
+			Update: b.Update, Deregister: b.Deregister, Cursor: b.Cursor, IdempotencyKey: b.IdempotencyKey,
 		}
 		w.body = b
 	}
@@ -176,6 +176,9 @@ func (w *write) onAnswer(r *api.Response) {
 	q, l := w.queue, w.link
 	w.release()
 	q.shard.known = max(q.shard.known, r.Next)
+	if r.Code == api.Code_BUSY || !retryable(r.Code) {
+		q.shard.answered(l.silentSince)
+	}
 	switch {
 	case r.Code == api.Code_OK:
 		w.node.onStored(l, w.sent)

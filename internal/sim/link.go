@@ -12,11 +12,11 @@ import (
 // A link is a client's connection to a node. Unlike the network between nodes it keeps
 // order and never repeats. When it is cut it stalls, and when its process is gone it breaks.
 type link struct {
-	cluster *Cluster
-	name    string
-	token   uint64 // Its serial, or 0.
-	machine *Node
-	process *process // That which accepted the connection.
+	cluster       *Cluster
+	name          string
+	token, family uint64 // Its serial, or 0.
+	machine       *Node
+	process       *process // That which accepted the connection.
 
 	blocked func() bool // Whether the client's own network is cut.
 	receive func(*api.Response)
@@ -176,7 +176,7 @@ func (l *link) passable() bool {
 	}
 	if l.session == nil && !l.process.paused {
 		l.session = l.process.node.Open(l)
-		l.session.SetToken(l.token, l.token)
+		l.session.SetToken(l.token, l.family)
 	}
 	return l.session != nil
 }

@@ -4,24 +4,15 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 )
 
 // SetToken gives the serial and the family of the session's token. Call it before
-// Handle. The sessions of nodes, and all those of a cluster without tokens, have none.
+// Handle. A session with a node's certificate, and all those of a cluster without tokens, have none.
 //
 // Producers are private to the token. Shares of limits are charged to the family, or
 // an admin of a prefix could multiply its share by making tokens.
 func (s *Session) SetToken(serial, family uint64) { s.token, s.family = serial, family }
-
-// payer returns the family that a write is charged to.
-func (s *Session) payer(w *api.Write) uint64 {
-	if s.token == fairshare.NoToken {
-		return w.OnBehalfOf
-	}
-	return s.family
-}
 
 // A producerID is the id that a client chose, and the one that the log knows it by.
 type producerID struct{ chosen, scoped uint64 }
@@ -31,7 +22,7 @@ type producerID struct{ chosen, scoped uint64 }
 // Clients choose their ids. If two tenants chose the same one, the second's write
 // would pass for a retry of the first's, and be acknowledged without being stored.
 // So the id is hashed with the token. The hash is cryptographic, so that no one can
-// work out an id that meets another token's, or a gateway's. Every node must compute
+// work out an id that meets another token's. Every node must compute
 // the same hash for ever: otherwise a retry after a failover would be stored twice.
 func (s *Session) producer(chosen uint64) uint64 {
 	if s.token == fairshare.NoToken {

@@ -52,7 +52,7 @@ func (s *shard) headKnown(session *Session, r *api.Request) bool {
 		}
 		return h.known
 	}
-	lookups, token, bytes := &s.node.headLookups, session.payer(r.Write), r.SizeVT()+headLookupOverhead
+	lookups, token, bytes := &s.node.headLookups, session.family, r.SizeVT()+headLookupOverhead
 	if !lookups.Take(token, bytes, maxHeadLookupBytes) {
 		session.fail(r, api.Code_BUSY, "the node is looking up too many streams for conditional appends")
 		return false

@@ -10,7 +10,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
 )
@@ -24,12 +23,8 @@ import (
 // It is private to the token and to the stream or service. The hash is cryptographic,
 // so that no one can work out a key that meets another token's.
 func (s *Session) key(w *api.Write) *record.Key {
-	owner := s.token
-	if owner == fairshare.NoToken {
-		owner = w.KeyOwner
-	}
 	var scratch [16 + api.MaxNameBytes + api.MaxKeyBytes]byte
-	scope := binary.LittleEndian.AppendUint64(scratch[:0], owner)
+	scope := binary.LittleEndian.AppendUint64(scratch[:0], s.token)
 	scope = append(scope, byte(count(w.Register != nil)), byte(len(w.Name)))
 	scope = append(append(scope, w.Name...), w.IdempotencyKey...)
 	sum := sha256.Sum256(scope)
@@ -37,7 +32,7 @@ func (s *Session) key(w *api.Write) *record.Key {
 }
 
 // hashContents covers what the caller asked for. It leaves out an instance's holder,
-// which names the connection and so differs when a call is repeated on another node.
+// which differs when a call is repeated through another API.
 func hashContents(w *api.Write) uint32 {
 	var h contentsHash
 	h.Reset()
@@ -119,7 +114,7 @@ var keyRefusals = map[shardlog.KeyStatus]byte{
 // gets its first answer even while events are pushed back, as on a full disk.
 func (s *shard) refuseByKey(session *Session, r *api.Request, origin record.Origin, status shardlog.KeyStatus, answer func(shardlog.Outcome)) {
 	name := r.Write.Name
-	if code := s.pushBack(&api.Write{Name: name}, session.payer(r.Write)); code != api.Code_OK {
+	if code := s.pushBack(&api.Write{Name: name}, session.family); code != api.Code_OK {
 		s.turnAway(session, r, code)
 		return
 	}

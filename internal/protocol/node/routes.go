@@ -39,7 +39,13 @@ type routes struct {
 	moved bool
 	// pushAt is when the next is due, or 0.
 	pushAt, pushedAt time.Duration
+	// eagerHave is the changedAt that the eager sessions have been told of.
+	eagerHave uint64
 }
+
+// PushRoutesAtOnce has the session hear of every new route in the turn that brings it. That
+// is for a client in the node's own process, which costs no packet and hears from no other node.
+func (s *Session) PushRoutesAtOnce() { s.eager = true }
 
 // noteRoutes looks for changes in the map that clients can't wait to hear of.
 func (n *Node) noteRoutes() {
@@ -79,6 +85,14 @@ func (n *Node) pushRoutes(now time.Duration) {
 		s.updateRoutes()
 	}
 	r.misled = nil
+	if r.eagerHave < r.changedAt {
+		r.eagerHave = r.changedAt
+		for _, s := range n.sessions {
+			if s.eager {
+				s.updateRoutes()
+			}
+		}
+	}
 	switch {
 	case !r.moved:
 	case n.store.Retiring():

@@ -10,7 +10,7 @@ import (
 
 const (
 	noHello        = "the session has not begun with a Hello"
-	tooManyWatches = "the token has too many watches on this node"
+	tooManyWatches = api.TooManyWatches
 	tooManyScans   = "the token has too many reads under way or unread on this node"
 )
 
@@ -28,6 +28,8 @@ type Session struct {
 	routed uint64
 	// quiet is set if the client hears of new routes from other nodes.
 	quiet bool
+	// eager is set if it hears of every new route at once.
+	eager bool
 	// subscriptions has nil for one that has been asked for and has not started.
 	subscriptions map[uint64]*watch.Subscription
 	quota         Quota // may be nil

@@ -30,7 +30,7 @@ func (s *shard) write(session *Session, r *api.Request) {
 	if !s.Admit(shardlog.Attempt{Origin: origin, After: w.After, Known: record.Offset(w.Known)}, answer) {
 		return
 	}
-	token := session.payer(w)
+	token := session.family
 	if key != nil {
 		if status := s.CheckKey(*key, token); status != shardlog.KeyNew {
 			s.refuseByKey(session, r, origin, status, answer)

@@ -8,11 +8,12 @@ import (
 // Backup implements api.TidelineServer.
 func (g *Gateway) Backup(_ *api.BackupRequest, stream api.Tideline_BackupServer) error {
 	ctx := stream.Context()
-	c, err := g.connect()
-	if err == nil {
-		err = backup.Take(ctx, c, stream.Send)
-	}
+	t, err := g.enter(ctx)
 	if err != nil {
+		return toStatus(ctx, err)
+	}
+	defer g.leave(t)
+	if err := backup.Take(ctx, t.client, stream.Send); err != nil {
 		return toStatus(ctx, err)
 	}
 	return nil

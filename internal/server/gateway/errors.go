@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/feed"
+	"github.com/harborline/tideline/internal/session"
 )
 
 // errorCodes is searched in order. Unknown outcomes come first, because they have a
@@ -32,7 +33,8 @@ var errorCodes = []struct {
 	{client.ErrReplaced, codes.AlreadyExists},
 	{client.ErrFull, codes.ResourceExhausted},
 	{client.ErrStateFull, codes.ResourceExhausted},
-	{client.ErrDenied, codes.PermissionDenied},
+	// The guard has checked the rights, so another node has heard first that the token is revoked.
+	{client.ErrDenied, codes.Unauthenticated},
 	{client.ErrTrimmed, codes.OutOfRange},
 	{client.ErrRefused, codes.Aborted},
 	{client.ErrLost, codes.DataLoss},
@@ -48,8 +50,12 @@ func toStatus(ctx context.Context, err error) error {
 	if gap, ok := errors.AsType[*client.GapError](err); ok {
 		_ = grpc.SetTrailer(ctx, metadata.Pairs(api.ResumeTrailer, string(gap.Resume))) // Fails only if the call is over.
 	}
-	if errors.Is(err, client.ErrStateFull) && errors.Is(err, client.ErrOutcomeUnknown) {
+	lacksRoom := errors.Is(err, client.ErrStateFull) || errors.Is(err, session.ErrStalled)
+	if lacksRoom && errors.Is(err, client.ErrOutcomeUnknown) {
 		return status.Error(codes.Unavailable, err.Error()) // Another call with its key may find room.
+	}
+	if failure, ok := errors.AsType[*session.Error](err); ok && failure.Detail == api.TooManyWatches {
+		return status.Error(codes.ResourceExhausted, failure.Detail)
 	}
 	for _, c := range errorCodes {
 		if errors.Is(err, c.err) {

@@ -18,7 +18,7 @@ const watchBufferBytes = 256 << 10
 
 // Append implements api.TidelineServer.
 func (g *Gateway) Append(ctx context.Context, r *api.AppendRequest) (*api.WriteResponse, error) {
-	return g.write(ctx, r.Stream, r, func(ctx context.Context, c *client.Client) (client.Ack, error) {
+	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
 		return c.AppendWith(ctx, r.Stream, appendOptions(r), r.Events...)
 	})
 }
@@ -30,7 +30,7 @@ func appendOptions(r *api.AppendRequest) client.AppendOptions {
 // Read implements api.TidelineServer.
 func (g *Gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse, error) {
 	options := client.ReadOptions{After: client.Cursor(r.After), Limit: int(r.Limit), MaxStaleness: duration(r.MaxStalenessMs)}
-	return callRead(ctx, g, r, func(ctx context.Context, c *client.Client) (*api.ReadResponse, error) {
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.ReadResponse, error) {
 		switch source := r.Source.(type) {
 		case *api.ReadRequest_Stream:
 			return fromPage(c.Read(ctx, source.Stream, options))
@@ -43,7 +43,7 @@ func (g *Gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadRespon
 
 // ReadLast implements api.TidelineServer.
 func (g *Gateway) ReadLast(ctx context.Context, r *api.ReadLastRequest) (*api.ReadResponse, error) {
-	return callRead(ctx, g, r, func(ctx context.Context, c *client.Client) (*api.ReadResponse, error) {
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.ReadResponse, error) {
 		if r.Count < 1 || r.Count > maxReadLast {
 			return nil, badRequest("count must be 1 to 1000: use Read for more")
 		}
@@ -57,9 +57,6 @@ func (g *Gateway) Watch(r *api.WatchRequest, stream api.Tideline_WatchServer) er
 	defer cancel()
 	defer context.AfterFunc(g.watching, cancel)()
 
-	if err := g.chargePrefixWatch(ctx, r); err != nil {
-		return err
-	}
 	err := g.watch(ctx, r, stream.Send)
 	if g.watching.Err() != nil {
 		err = errStopping
@@ -71,11 +68,12 @@ func (g *Gateway) Watch(r *api.WatchRequest, stream api.Tideline_WatchServer) er
 // cluster credit, so a slow caller holds a bounded buffer and a cursor.
 func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest, send func(*api.Event) error) error {
 	called := time.Now()
-	c, err := g.connect()
+	t, err := g.enter(ctx)
 	if err != nil {
 		return err
 	}
-	f, err := feed.Open(ctx, c, toSource(r), client.WatchOptions{After: client.Cursor(r.After), BufferBytes: watchBufferBytes})
+	defer g.leave(t)
+	f, err := feed.Open(ctx, t.client, toSource(r), client.WatchOptions{After: client.Cursor(r.After), BufferBytes: watchBufferBytes})
 	if err != nil {
 		return err
 	}
@@ -97,14 +95,14 @@ func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest, send func(*api
 
 // SaveCursor implements api.TidelineServer.
 func (g *Gateway) SaveCursor(ctx context.Context, r *api.SaveCursorRequest) (*api.WriteResponse, error) {
-	return g.write(ctx, r.Name, r, func(ctx context.Context, c *client.Client) (client.Ack, error) {
+	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
 		return c.SaveCursor(ctx, r.Name, client.Cursor(r.Cursor))
 	})
 }
 
 // LoadCursor implements api.TidelineServer.
 func (g *Gateway) LoadCursor(ctx context.Context, r *api.LoadCursorRequest) (*api.LoadCursorResponse, error) {
-	return callRead(ctx, g, r, func(ctx context.Context, c *client.Client) (*api.LoadCursorResponse, error) {
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.LoadCursorResponse, error) {
 		cursor, err := c.LoadCursor(ctx, r.Name)
 		return &api.LoadCursorResponse{Cursor: string(cursor)}, err
 	})

@@ -30,12 +30,15 @@ const (
 	// requestOverhead and eventOverhead are about what the node holds besides the payloads.
 	requestOverhead = 1 << 10
 	eventOverhead   = 64
+	// maxRenewals bounds those that are in flight in all of a token's pipelines.
+	maxRenewals = 1 << 16
 	// longestTimeout also bounds how long requests can outlast their call.
 	longestTimeout = 30 * time.Second
 )
 
 var (
 	errTooManyRequests = status.Errorf(codes.InvalidArgument, "a message may have %d appends or renewals", api.MaxManyRequests)
+	errTooManyRenewals = status.Error(codes.ResourceExhausted, "the token has too many renewals under way on this node")
 	errLapsed          = status.Errorf(codes.Unavailable, "the node has sent nothing on this call for %v: make a new one", api.PipelineLapse)
 )
 
@@ -69,8 +72,8 @@ func (g *Gateway) RenewPipeline(stream api.Tideline_RenewPipelineServer) error {
 
 // RenewMany implements api.TidelineServer. It is a pipeline of one message each way.
 func (g *Gateway) RenewMany(ctx context.Context, r *api.RenewManyRequest) (*api.Outcomes, error) {
-	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.Outcomes, error) {
-		p := newPipeline(ctx, g, c)
+	return callAs(ctx, g, func(ctx context.Context, t *tenant) (*api.Outcomes, error) {
+		p := newPipeline(ctx, g, t)
 		if err := p.connect(); err != nil {
 			return nil, err
 		}
@@ -96,8 +99,7 @@ type pipeline struct {
 	gateway *Gateway
 	client  *client.Client
 	budget  guard.InFlight
-	// breaker is set by connect, before the first request.
-	breaker *breaker
+	tenant  *tenant
 	// finished signals new results, and room that the window has shrunk.
 	finished, room chan struct{}
 
@@ -118,9 +120,9 @@ type result struct {
 	err   error
 }
 
-func newPipeline(ctx context.Context, g *Gateway, c *client.Client) *pipeline {
+func newPipeline(ctx context.Context, g *Gateway, t *tenant) *pipeline {
 	return &pipeline{
-		ctx: ctx, gateway: g, client: c, budget: guard.NewInFlight(ctx), lastPulse: time.Now(),
+		ctx: ctx, gateway: g, client: t.client, tenant: t, budget: guard.NewInFlight(ctx), lastPulse: time.Now(),
 		finished: make(chan struct{}, 1), room: make(chan struct{}, 1),
 	}
 }
@@ -128,11 +130,12 @@ func newPipeline(ctx context.Context, g *Gateway, c *client.Client) *pipeline {
 // servePipeline sends outcomes and pulses, while another goroutine calls receive for
 // each message. Once that fails, the call ends as soon as every request has its outcome.
 func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) error, receive func(*pipeline) error) error {
-	c, err := g.connect()
+	t, err := g.enter(ctx)
 	if err != nil {
 		return toStatus(ctx, err)
 	}
-	p := newPipeline(ctx, g, c)
+	defer g.leave(t)
+	p := newPipeline(ctx, g, t)
 	received := make(chan error, 1)
 	go func() { received <- p.receiveAll(receive) }()
 
@@ -166,8 +169,8 @@ func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) er
 	return receiveErr
 }
 
-func (p *pipeline) connect() (err error) {
-	p.breaker, err = p.gateway.breaker(p.ctx, p.client)
+func (p *pipeline) connect() error {
+	_, err := p.client.Cluster(p.ctx)
 	return err
 }
 
@@ -211,43 +214,41 @@ func startAll[Request any](p *pipeline, requests []Request, timeoutMs uint32, st
 func (p *pipeline) startAppend(ctx context.Context, r *api.AppendRequest) {
 	size := r.SizeVT() + eventOverhead*len(r.Events)
 	p.start(size, func(finish func(*client.Ack, error)) {
-		ticket, err := p.breaker.admitWrite(r.Stream, r.IdempotencyKey, size)
-		if err != nil {
-			finish(nil, err)
-			return
-		}
-		done := func(ack client.Ack, err error) {
-			ticket.finish(err)
-			finish(&ack, err)
-		}
+		done := func(ack client.Ack, err error) { finish(&ack, err) }
 		if err := p.client.AppendAsyncWith(ctx, r.Stream, appendOptions(r), done, r.Events...); err != nil {
 			done(client.Ack{}, err)
 		}
 	})
 }
 
+// startRenewal charges nothing to the token's bytes, so that appends can't make it fail.
 func (p *pipeline) startRenewal(ctx context.Context, r *api.LeaseRequest) {
-	p.start(r.SizeVT(), func(finish func(*client.Ack, error)) {
-		ctx, leaveBreaker := p.breaker.admitRenewal(ctx, r.Service)
-		done := func(err error) {
-			leaveBreaker(err)
-			finish(nil, err)
-		}
-		if err := p.client.RenewAsync(ctx, r.Service, r.Instance, r.Incarnation, done); err != nil {
-			done(err)
-		}
-	})
+	numbered := p.number(r.SizeVT())
+	done := func(err error) {
+		p.tenant.renewals.Add(-1)
+		p.finish(numbered, nil, err)
+	}
+	if p.tenant.renewals.Add(1) > maxRenewals {
+		done(errTooManyRenewals)
+	} else if err := p.client.RenewAsync(ctx, r.Service, r.Instance, r.Incarnation, done); err != nil {
+		done(err)
+	}
 }
 
-// start numbers a request and charges for it. submit must have finish called once.
-func (p *pipeline) start(size int, submit func(finish func(*client.Ack, error))) {
+// number gives a request its place in the call, and in the window.
+func (p *pipeline) number(size int) result {
 	p.mu.Lock()
 	r := result{index: p.started, bytes: size + requestOverhead}
 	p.started++
 	p.requests++
 	p.bytes += r.bytes
 	p.mu.Unlock()
+	return r
+}
 
+// start numbers a request and charges for it. submit must have finish called once.
+func (p *pipeline) start(size int, submit func(finish func(*client.Ack, error))) {
+	r := p.number(size)
 	if err := p.budget.Take(r.bytes); err != nil {
 		p.finish(r, nil, err)
 		return
@@ -258,7 +259,7 @@ func (p *pipeline) start(size int, submit func(finish func(*client.Ack, error)))
 	})
 }
 
-// finish runs among the client's callbacks, which all callers share, so it never waits.
+// finish runs among the client's callbacks, which a token's callers share, so it never waits.
 func (p *pipeline) finish(r result, ack *client.Ack, err error) {
 	r.ack, r.err = ack, err
 	p.mu.Lock()

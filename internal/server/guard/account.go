@@ -124,8 +124,7 @@ func (g *Guard) openAccount() *Account {
 	return g.newAccount(4, func(r *resource) Quota { return Quota{pool: r.pool, limit: math.MaxInt, policy: r.policy} })
 }
 
-// nodeAccount is for a peer or a gateway. It draws on no pool that a client can fill.
-// A gateway works for all its callers, and has charged each of them already.
+// nodeAccount is for the holder of a node's certificate. It draws on no pool that a client can fill.
 func (g *Guard) nodeAccount() *Account {
 	return g.newAccount(4, func(*resource) Quota { return Quota{pool: newPool(math.MaxInt), limit: math.MaxInt} })
 }

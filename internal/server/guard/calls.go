@@ -58,17 +58,8 @@ func (a *Account) HoldRequest(bytes int, evict func()) (release func(), err erro
 	return hold.Close, nil
 }
 
-// HoldSubscriptions charges the caller of a gRPC stream for n subscriptions that the
-// gateway makes on its behalf, until the stream ends. The error has a gRPC code.
-func HoldSubscriptions(ctx context.Context, n int) error {
-	c := ctx.Value(callKey{}).(*call)
-	hold := c.pass.Subscriptions.Acquire(n, c.evict)
-	if hold == nil {
-		return errTooManyStreams
-	}
-	context.AfterFunc(ctx, hold.Close)
-	return nil
-}
+// PassOf returns the pass of a gRPC call, given its context.
+func PassOf(ctx context.Context) *Pass { return ctx.Value(callKey{}).(*call).pass }
 
 // readCost returns the slots that a request takes while the gateway gathers its answer,
 // or nil if that answer is small. A slot for pages is about 1 MiB of the largest answer.

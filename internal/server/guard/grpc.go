@@ -166,7 +166,6 @@ func checkUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handl
 			return nil, err
 		}
 		defer releaseRequest()
-		ctx = access.WithCaller(ctx, access.Caller{Serial: c.pass.Serial, Family: c.pass.Family})
 	}
 	// A translator waits for room itself, because it still holds the answer after the call.
 	if c.pass != nil && c.conn != nil {

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/access"
 )
 
 // messageReader is the part of gRPC's transport stream that reads one message.
@@ -35,7 +34,6 @@ type pipelineStream struct {
 
 func newPipelineStream(s *checkedStream) pipelineStream {
 	s.call.arrived()
-	s.ctx = access.WithCaller(s.ctx, access.Caller{Serial: s.call.pass.Serial, Family: s.call.pass.Family})
 	return pipelineStream{s, grpc.ServerTransportStreamFromContext(s.ctx).(messageReader), newCodec()}
 }
 

@@ -90,9 +90,6 @@ func jsonRoutes(service api.TidelineClient) http.Handler {
 		// The Authorization header is passed on regardless. Cookies might not fit in gRPC's metadata.
 		runtime.WithIncomingHeaderMatcher(func(string) (string, bool) { return "", false }),
 		runtime.WithOutgoingHeaderMatcher(func(string) (string, bool) { return "", false }),
-		runtime.WithMetadata(func(_ context.Context, r *http.Request) metadata.MD {
-			return metadata.Pairs(api.HolderKey, r.RemoteAddr)
-		}),
 		runtime.WithDisablePathLengthFallback(),
 	)
 	_ = routes.RegisterTidelineHandlerClient(context.Background(), mux, service) // It never fails.

@@ -19,7 +19,6 @@ type keys struct {
 }
 
 type keyName struct {
-	owner        uint64
 	registration bool
 	name, key    string
 }
@@ -31,7 +30,7 @@ type decision struct {
 }
 
 func keyNameOf(w *api.Write) keyName {
-	return keyName{w.KeyOwner, w.Register != nil, w.Name, string(w.IdempotencyKey)}
+	return keyName{w.Register != nil, w.Name, string(w.IdempotencyKey)}
 }
 
 func hasKey(w *api.Write) bool { return len(w.GetIdempotencyKey()) > 0 }

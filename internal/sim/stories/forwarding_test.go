@@ -156,7 +156,7 @@ func TestATargetStopsServingATokenThatItsForwarderStillTakes(t *testing.T) {
 	s := begin(t, sim.Config{})
 	writer, forwarder, _ := s.cast()
 	s.ChangeTokens(access.Change{Create: &access.Token{Serial: 1, Name: "reader"}})
-	conn := s.DialWithToken(forwarder, 1)
+	conn := s.DialWithToken(forwarder, 1, 1)
 	watch := conn.Send(forwarded(watchOrders(), writer))
 	s.expectCode(watch, api.Code_OK)
 

@@ -203,15 +203,17 @@ func TestAFullTableRefusesNewKeysUntilOldOnesExpire(t *testing.T) {
 
 func TestKeysArePrivateToATokenAndSharedFairlyByFamily(t *testing.T) {
 	s := begin(t, sim.Config{Tuning: node.Tuning{MaxKeys: 4}})
-	as := func(token, family uint64, key, event string) *sim.Op {
-		w := keyedAppend(key, event)
-		w.KeyOwner, w.OnBehalfOf = token, family
-		return s.client.Write(w)
+	s.WaivePromises() // The checkers know nothing of tokens.
+	as := func(token, family uint64, event string, want api.Code) {
+		w := keyedAppend("k", event)
+		w.Producer, w.Sequence = token, 1
+		got := s.DialWithToken(s.Writer(0), token, family).Send(&api.Request{Write: w}).Wait()
+		s.expect(got.Code == want, "the %s got %v, not %v", event, got.Code, want)
 	}
-	as(1, 1, "k", "parent").Must()
-	as(2, 1, "k", "child").Must()
-	s.expectError(as(3, 1, "k", "sibling"), session.ErrKeysFull)
-	as(4, 4, "k", "stranger").Must()
+	as(1, 1, "parent", api.Code_OK)
+	as(2, 1, "child", api.Code_OK)
+	as(3, 1, "sibling", api.Code_KEYS_FULL)
+	as(4, 4, "stranger", api.Code_OK)
 	s.end("parent", "child", "stranger")
 }
 
