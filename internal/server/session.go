@@ -188,14 +188,22 @@ func (s *session) opened() *node.Session {
 	if s.open == nil {
 		s.open = s.loop.node.Open(s)
 		s.open.SetToken(s.pass.Serial, s.pass.Family)
-		s.open.SetBudget(node.Budget{Watches: s.pass.NewHold(guard.Watches, s.end), Answers: s.pass.NewDeferrableHold(s.end)})
+		budget := budgetIn(s.pass.Account, s.end)
+		budget.HasRoomForAnswer = s.pass.HasRoomForAnswer
+		s.open.SetBudget(budget)
 	}
 	return s.open
 }
 
-// forwardedBudget implements node.World. Its scans are not deferrable: the room that they would
-// wait for may be reserved by this node's calls, which in turn wait for the forwarder's answers.
+// budgetIn returns a session's budget. See guard.Account.NewHold for evict.
+//
+// Only a session on a socket also waits for its token's unread answers. Those of a forwarded
+// or local one are charged further on, where a call may have reserved the room for them already.
+func budgetIn(account *guard.Account, evict func()) node.Budget {
+	return node.Budget{Watches: account.NewHold(guard.Watches, evict), Scans: account.NewHold(guard.Scans, evict)}
+}
+
+// forwardedBudget implements node.World.
 func (l *loop) forwardedBudget(family uint64, evict func()) node.Budget {
-	account, evictInTurn := l.guard.AccountOf(family), func() { l.inbox.post(evict) }
-	return node.Budget{Watches: account.NewHold(guard.Watches, evictInTurn), Answers: account.NewHold(guard.Answers, evictInTurn)}
+	return budgetIn(l.guard.AccountOf(family), func() { l.inbox.post(evict) })
 }

@@ -15,9 +15,12 @@ type Quota interface {
 
 // A Budget is what one session draws on.
 type Budget struct {
-	// Watches is charged for its subscriptions, and Answers for the reads that wait for a disk.
+	// Watches is charged for its subscriptions, and Scans for the reads that wait for a disk.
 	// A read goes on when its session closes, and so it stays charged until it is done.
-	Watches, Answers Quota
+	Watches, Scans Quota
+	// HasRoomForAnswer, if set, is false while the token has so much unread that large answers
+	// should wait. Once one has been sent, the driver can only close the connection.
+	HasRoomForAnswer func() bool
 }
 
 // unlimited is the Quota of a session that has been given no budget.
@@ -29,20 +32,18 @@ func (unlimited) Give(int)      {}
 // SetBudget bounds what the session makes the node hold. Call it before Handle.
 func (s *Session) SetBudget(b Budget) { s.budget = b }
 
-// takeScan also refuses while the connection has much to send, since more pages would
-// only wait in memory behind those that the client has yet to read.
-func (s *Session) takeScan() bool { return !s.Congested() && s.budget.Answers.Take(api.ScanBytes) }
-
-func (s *Session) giveScan() { s.budget.Answers.Give(api.ScanBytes) }
-
-// hasRoomForAnswer reports whether a large answer may be sent now. Once it has been, the
-// driver charges what the client leaves unread, and can then only close the connection.
+// hasRoomForAnswer reports whether a large answer may be made now. If not, it would only
+// wait in memory behind those that have yet to be read.
 func (s *Session) hasRoomForAnswer() bool {
-	if s.node.snapshotBytes[s.family] >= snapshotBytesPerTurn || !s.takeScan() {
-		return false
-	}
-	s.giveScan()
-	return true
+	return !s.Congested() && (s.budget.HasRoomForAnswer == nil || s.budget.HasRoomForAnswer())
+}
+
+func (s *Session) takeScan() bool { return s.hasRoomForAnswer() && s.budget.Scans.Take(api.ScanBytes) }
+
+func (s *Session) giveScan() { s.budget.Scans.Give(api.ScanBytes) }
+
+func (s *Session) hasRoomForSnapshot() bool {
+	return s.node.snapshotBytes[s.family] < snapshotBytesPerTurn && s.hasRoomForAnswer()
 }
 
 // noteSnapshot counts an answer towards snapshotBytesPerTurn.

@@ -44,7 +44,7 @@ func (s *Session) whenUncongested(r *api.Request, answer func()) {
 	if s.closed {
 		return
 	}
-	if len(s.waiting) == 0 && s.hasRoomForAnswer() {
+	if len(s.waiting) == 0 && s.hasRoomForSnapshot() {
 		answer()
 		return
 	}
@@ -78,7 +78,7 @@ func (n *Node) answerWaitingReads(now time.Duration) {
 	// The first goes last next time, or it could use up all the room of its token's other sessions.
 	n.congested = append(n.congested[1:], n.congested[0])
 	for _, s := range n.congested {
-		for len(s.waiting) > 0 && s.hasRoomForAnswer() {
+		for len(s.waiting) > 0 && s.hasRoomForSnapshot() {
 			s.nextWaiting().answer()
 		}
 		s.listedAsCongested = len(s.waiting) > 0

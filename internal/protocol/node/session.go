@@ -11,7 +11,7 @@ import (
 
 const (
 	noHello        = "the session has not begun with a Hello"
-	tooManyWatches = "the token has too many watches on this node"
+	tooManyWatches = api.TooManyWatches
 	tooManyScans   = "the token has too many reads under way or unread on this node"
 )
 
@@ -28,7 +28,9 @@ type Session struct {
 	// routed is the version that the client has the routes of, or 0 before its Hello.
 	routed uint64
 	// quiet is set if the client hears of new routes from other nodes.
-	quiet         bool
+	quiet bool
+	// eager is set if it hears of every new route at once.
+	eager         bool
 	subscriptions subscriptions
 	budget        Budget
 	// token and family are those of the session's token, or 0. See caller.go.
@@ -44,7 +46,7 @@ type Session struct {
 
 // Open starts a session.
 func (n *Node) Open(conn Conn) *Session {
-	s := &Session{node: n, conn: conn, index: len(n.sessions), budget: Budget{unlimited{}, unlimited{}}}
+	s := &Session{node: n, conn: conn, index: len(n.sessions), budget: Budget{Watches: unlimited{}, Scans: unlimited{}}}
 	s.subscriptions.byID = map[uint64]*list.Element{}
 	n.marking.stops++
 	n.sessions = append(n.sessions, s)

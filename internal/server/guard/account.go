@@ -55,10 +55,12 @@ const (
 	Requests
 	// Answers is those that are being gathered, or have yet to be read.
 	Answers
+	// Scans is reads of the log that are under way. They may have half as much as another use.
+	Scans
 	uses
 )
 
-var useNames = [uses]string{"connections", "calls", "watches", "requests", "answers"}
+var useNames = [uses]string{"connections", "calls", "watches", "requests", "answers", "scans"}
 
 // An Account is one caller's budget on this node. A caller is a token, together with
 // the tokens that it has made. All strangers have one account between them.
@@ -85,12 +87,19 @@ func (a *Account) NewWaitingHold(use Use, evict func()) *Hold {
 	return h
 }
 
-// NewDeferrableHold is NewHold for answers that can wait. It finds no room while the caller's
+// newDeferrableHold is NewHold for answers that can wait. It finds no room while the caller's
 // other answers have half of their limit, which leaves the rest for those that can't wait.
-func (a *Account) NewDeferrableHold(evict func()) *Hold {
+func (a *Account) newDeferrableHold(evict func()) *Hold {
 	h := a.NewHold(Answers, evict)
 	h.deferrable = true
 	return h
+}
+
+// HasRoomForAnswer reports whether an answer that can wait may be made now.
+func (a *Account) HasRoomForAnswer() bool {
+	probe := a.newDeferrableHold(func() {})
+	defer probe.Close()
+	return probe.Take(1)
 }
 
 // acquire returns a hold of the given size, or nil if there is no room. See NewHold for evict.
@@ -130,7 +139,7 @@ func (g *Guard) openAccount() *Account {
 	return g.newAccount(g.limits.ofNode(), g.connections, g.bytes)
 }
 
-// nodeAccount is for a connection of another node. It draws on no pool that a client can fill.
+// nodeAccount is for the holder of a node's certificate. It draws on no pool that a client can fill.
 func (g *Guard) nodeAccount() *Account {
 	return g.newAccount(g.limits.ofNode(), newPool(math.MaxInt), newPool(math.MaxInt))
 }

@@ -7,8 +7,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"github.com/harborline/tideline/api"
 )
 
 const (
@@ -54,14 +52,5 @@ func (a *Account) HoldRequest(bytes int, evict func()) (release func(), err erro
 	return hold.Close, nil
 }
 
-// HoldSubscriptions charges the caller of a gRPC stream for n subscriptions that the
-// gateway makes on its behalf, until the stream ends. The error has a gRPC code.
-func HoldSubscriptions(ctx context.Context, n int) error {
-	c := ctx.Value(callKey{}).(*call)
-	hold := c.pass.acquire(Watches, n*api.SubscriptionBytes, c.evict)
-	if hold == nil {
-		return errTooManyStreams
-	}
-	context.AfterFunc(ctx, hold.Close)
-	return nil
-}
+// PassOf returns the pass of a gRPC call, given its context.
+func PassOf(ctx context.Context) *Pass { return ctx.Value(callKey{}).(*call).pass }

@@ -42,7 +42,7 @@ type gathering struct {
 }
 
 func (a *Account) newGathering(evict func()) *gathering {
-	return &gathering{account: a, hold: a.NewDeferrableHold(evict)}
+	return &gathering{account: a, hold: a.newDeferrableHold(evict)}
 }
 
 // Take implements access.Room.

@@ -171,7 +171,6 @@ func checkUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handl
 			return nil, err
 		}
 		defer releaseRequest()
-		ctx = access.WithCaller(ctx, access.Caller{Serial: c.pass.Serial, Family: c.pass.Family})
 	}
 	response, err := handleUnary(ctx, request, handle)
 	if err != nil || c.conn == nil {

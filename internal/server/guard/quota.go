@@ -68,6 +68,13 @@ type usage struct {
 	holds, waiting list.List
 }
 
+func (q *quota) limitOf(use Use) int {
+	if use == Scans {
+		return q.useLimit / 2
+	}
+	return q.useLimit
+}
+
 // stalled returns the hold of a use that should give way to another of the same caller, or nil.
 func (q *quota) stalled(use Use) *Hold {
 	if q.newestFirst {
@@ -188,13 +195,13 @@ func (h *Hold) resize(newSize func(size int) int) bool {
 // makeRoom closes other holds until h can grow, and reports whether it now can.
 func (h *Hold) makeRoom(growth int) (evicted []*Hold, ok bool) {
 	q, p, u := h.quota, h.quota.pool, &h.quota.byUse[h.use]
-	if h.size+growth > min(q.useLimit, p.limit) {
+	if h.size+growth > min(q.limitOf(h.use), p.limit) {
 		return nil, false
 	}
 	for {
 		var victim *Hold
 		switch {
-		case u.used+growth > q.useLimit, h.deferrable && u.used-h.size > q.useLimit/2:
+		case u.used+growth > q.limitOf(h.use), h.deferrable && u.used-h.size > q.useLimit/2:
 			victim = q.stalled(h.use)
 		case q.used+growth > q.limit:
 			victim = q.anyStalled()
