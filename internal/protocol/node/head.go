@@ -52,9 +52,33 @@ func (s *shard) headKnown(session *Session, r *api.Request) bool {
 		}
 		return h.known
 	}
-	lookups, token, bytes := &s.node.headLookups, session.family, r.SizeVT()+headLookupOverhead
-	if !lookups.Take(token, bytes, maxHeadLookupBytes) {
+	started := s.lookUpHead(name, session.family, r.SizeVT(), func(err error) {
+		if err != nil {
+			session.fail(r, api.Code_RETRY, err.Error())
+		} else {
+			s.handle(session, r)
+		}
+	})
+	if !started {
 		session.fail(r, api.Code_BUSY, "the node is looking up too many streams for conditional appends")
+	}
+	return false
+}
+
+// prefetchHead is for a write that came out of turn, as all do behind one that waits for its
+// head. Its own will be at hand when it is sent again. Otherwise a pipeline that starts many
+// streams would stall once for each, and hold up its producer's other writes for seconds.
+func (s *shard) prefetchHead(session *Session, w *api.Write) {
+	if w.IfNext != nil && s.heads[w.Name] == nil {
+		s.lookUpHead(w.Name, session.family, 0, func(error) {})
+	}
+}
+
+// lookUpHead starts a look-up that holds a write of so many bytes, unless the token has no room for it.
+func (s *shard) lookUpHead(name string, token uint64, bytes int, done func(error)) (started bool) {
+	lookups := &s.node.headLookups
+	bytes += headLookupOverhead
+	if !lookups.Take(token, bytes, maxHeadLookupBytes) {
 		return false
 	}
 	if len(s.heads) >= maxHeads {
@@ -68,11 +92,10 @@ func (s *shard) headKnown(session *Session, r *api.Request) bool {
 		lookups.Add(token, -bytes)
 		if err != nil {
 			delete(heads, name)
-			session.fail(r, api.Code_RETRY, err.Error())
-			return
+		} else {
+			h.next, h.known = max(h.next, next), true
 		}
-		h.next, h.known = max(h.next, next), true
-		s.handle(session, r)
+		done(err)
 	})
-	return false
+	return true
 }

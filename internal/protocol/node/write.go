@@ -28,6 +28,7 @@ func (s *shard) write(session *Session, r *api.Request) {
 		answer = s.answerRepeats(key, w.Register, answer)
 	}
 	if !s.Admit(shardlog.Attempt{Origin: origin, After: w.After, Known: record.Offset(w.Known)}, answer) {
+		s.prefetchHead(session, w)
 		return
 	}
 	token := session.family

@@ -211,6 +211,18 @@ func firstAppend(i int) *api.Request {
 	return r
 }
 
+func TestStartingManyStreamsHoldsUpAClientsOtherWritesBriefly(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.saveMany(10)
+	s.Run(time.Second) // Until the records are only on the disk.
+	began := s.Now()
+	for i := range 2000 {
+		s.client.AppendIf(fmt.Sprint("new-", i), 0, s.client.Unique())
+	}
+	s.client.Register(billing, "a", time.Minute).Must()
+	atMost(s, "registration's wait", s.Now()-began, time.Second)
+}
+
 func TestManyFirstConditionalAppendsAllEnd(t *testing.T) {
 	s := begin(t, sim.Config{})
 	s.saveMany(10)
