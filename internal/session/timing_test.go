@@ -51,6 +51,7 @@ func TestTheDurationsFitTheNodes(t *testing.T) {
 		{timing.LongestParking + timing.Sweep, minRenewalWait, "a parked renewal would be replaced before its node had turned it away"},
 		{timing.LongestParking + timing.Sweep, strayPatience, "a write would give up on an old writer's answer that was only parked"},
 		{failover, timing.ChannelSilence, "forwarders would give up on a writer that is already being replaced"},
+		{failover, stallAfter, "a shared session would turn work away during an ordinary failover"},
 		{slowAnswer, timing.LongestLag, "a node would hold back expiry before clients had eased its load"},
 		{resubscribeSpread, timing.KeepInMemory, "watchers that lost a connection together would resume from the disk"},
 	})
