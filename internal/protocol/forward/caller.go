@@ -33,6 +33,7 @@ type Caller struct {
 // A stream is a caller's part of one channel. The target has a session for it.
 type stream struct {
 	id      uint64
+	to      string // the member that its requests are for, which as a rule is the channel's other end
 	caller  *Caller
 	channel *channel
 	end     *forwarderEnd
@@ -61,10 +62,10 @@ func (cs *Channels) NewCaller(client Client, token, family uint64) *Caller {
 	return &Caller{channels: cs, client: client, token: token, family: family}
 }
 
-// Forward sends r to the member that it names. done, unless it is nil, is called
-// when r has had its last answer, has been cancelled or has been turned away.
-func (c *Caller) Forward(r *api.Request, done func()) {
-	s := c.streamTo(r.To, laneOf(r))
+// Forward sends r to the member that it names, by way of the one at nextHop. done, unless it
+// is nil, is called when r has had its last answer, has been cancelled or has been turned away.
+func (c *Caller) Forward(r *api.Request, nextHop string, done func()) {
+	s := c.streamTo(r.To, nextHop, laneOf(r))
 	m := peer.Forwarded{Stream: s.id, Request: r, Bytes: r.SizeVT(), Token: c.token, Family: c.family}
 	earlier, underWay := s.pending[r.Id]
 	if r.Cancel || r.Credit > 0 {
@@ -107,17 +108,23 @@ func laneOf(r *api.Request) peer.Lane {
 	return peer.ForwardedReads
 }
 
-func (c *Caller) streamTo(addr string, lane peer.Lane) *stream {
+// streamTo keeps a stream on its way while it has requests under way, so that they stay in order.
+func (c *Caller) streamTo(addr, nextHop string, lane peer.Lane) *stream {
 	cs := c.channels
 	for _, s := range c.streams {
-		if s.channel.lane == lane && s.channel.addr == addr {
+		if s.channel.lane != lane || s.to != addr {
+			continue
+		}
+		if s.channel.addr == nextHop || len(s.pending) > 0 {
 			s.usedAt = cs.clock
 			return s
 		}
+		s.close()
+		break
 	}
-	channel, end := cs.channelTo(addr, lane)
+	channel, end := cs.channelTo(nextHop, lane)
 	cs.lastStream++
-	s := &stream{id: cs.lastStream, caller: c, channel: channel, end: end, pending: map[uint64]pending{}, usedAt: cs.clock}
+	s := &stream{id: cs.lastStream, to: addr, caller: c, channel: channel, end: end, pending: map[uint64]pending{}, usedAt: cs.clock}
 	c.streams, end.streams[s.id] = append(c.streams, s), s
 	return s
 }

@@ -13,6 +13,8 @@
 // resends: the forwarder answers UNREACHABLE to whatever was under way, which says nothing
 // of the outcome, and the client sends another attempt as it would after any broken connection.
 //
+// A forwarder that is cut off from the target sends by way of a member that isn't, which forwards in its turn.
+//
 // The forwarder checks the client's rights and charges its budgets (caller.go). The target
 // learns which token each request came with, and serves it as if it had come directly (target.go).
 package forward

@@ -4,6 +4,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/forward"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
@@ -20,7 +21,8 @@ func (s *Session) forward(r *api.Request) {
 		refuse(api.Code_RETRY, noHello)
 		return
 	}
-	if _, isMember := n.host.Map.MemberAt(r.To); !isMember {
+	target, isMember := n.host.Map.MemberAt(r.To)
+	if !isMember {
 		refuse(api.Code_UNREACHABLE, "this node knows of no member at that address")
 		return
 	}
@@ -44,7 +46,23 @@ func (s *Session) forward(r *api.Request) {
 		s.caller = n.channels.NewCaller(s, s.token, s.family)
 	}
 	n.host.Count(tally.Forwarded)
-	s.caller.Forward(r, done)
+	s.caller.Forward(r, s.nextHop(target), done)
+}
+
+// nextHop returns the target's address, unless this node is cut off from it and another is not.
+// A client with no other node, such as a gRPC caller, could otherwise lose its leases to that one
+// cut. What has been forwarded already goes straight on, so that nothing can go round in circles.
+func (s *Session) nextHop(target shardmap.Member) string {
+	view := s.node.detector.View()
+	if s.forwarded || view.Reachable(target.ID) {
+		return target.Addr
+	}
+	for i := range view.Members {
+		if m := &view.Members[i]; m.ID != view.Self && m.Reachable && view.Linked(m.ID, target.ID) {
+			return m.Addr
+		}
+	}
+	return target.Addr
 }
 
 // A forwardedSession serves the client of another node, which has checked its rights. That
@@ -62,6 +80,7 @@ func (n *Node) acceptForwarded(conn Conn, token, family uint64) forward.Session 
 	f.session.LimitScans(whileUncongested{conn})
 	// It needs no Hello, and gets routes only if its requests show that the client's are old.
 	f.session.routed, f.session.quiet = 1, true
+	f.session.forwarded = true
 	return f
 }
 
@@ -76,7 +95,7 @@ func (f *forwardedSession) Handle(r *api.Request) {
 		f.Conn.Send(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: "the token has been revoked"})
 		return
 	}
-	f.session.serve(r)
+	f.session.Handle(r)
 }
 
 // Close implements forward.Session.

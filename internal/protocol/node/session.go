@@ -39,6 +39,8 @@ type Session struct {
 	lastProducer  producerID
 	// caller is nil until a request has been forwarded.
 	caller *forward.Caller
+	// forwarded is set if the client is another node's.
+	forwarded bool
 	// waiting has the reads that wait for room in the connection, oldest first.
 	// listedAsCongested is set while the session is in node.congested.
 	waiting           []waitingRead

@@ -50,6 +50,27 @@ func TestAClientOfOneNodeKeepsAllItsWorkThroughAFailover(t *testing.T) {
 	s.end("before", "after")
 }
 
+func TestAClientOfOneNodeKeepsAllItsWorkWhenThatIsCutOffFromTheWriter(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	writer := s.Writer(0)
+	for _, forwarder := range s.Nodes {
+		if forwarder == writer {
+			continue
+		}
+		client := s.NewClientOf(forwarder)
+		watch := client.Watch(sim.Stream(orders))
+		lease := client.Keep(client.Register(billing, "a", 10*time.Second).Must())
+		s.Cut(forwarder, s.Writer(0))
+		client.Append(orders, forwarder.Addr).Must()
+		s.Run(20 * time.Second)
+		s.expectList(watch.Events(), forwarder.Addr)
+		s.expectList(client.Discover(billing), "a")
+		lease.Abandon()
+		s.Heal()
+		s.Settle()
+	}
+}
+
 func TestAForwarderThatLosesItsLinkAnswersUnknown(t *testing.T) {
 	s := begin(t, sim.Config{})
 	writer, forwarder, _ := s.cast()
