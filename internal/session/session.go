@@ -121,6 +121,8 @@ type Session struct {
 	leases roster[*Lease]
 	sweep  timer // armed while there are subscriptions
 	stalls stalls
+
+	leasePhase uint64 // when in an interval the first batch of leases renews; see lease.go
 }
 
 // New returns a session, which starts to dial the seeds.
@@ -134,6 +136,7 @@ func New(config Config, world World) *Session {
 		rotation:  world.Rand.IntN(1 << 16),
 		links:     make(map[LinkID]*link),
 	}
+	s.leasePhase = s.producer // It is random, and differs from client to client.
 	s.sweep.fire = s.sweepSubscriptions
 	s.stalls.bounded, s.stalls.check.fire = config.BoundStalledWork, s.checkStalls
 	for _, addr := range config.Seeds {

@@ -63,8 +63,9 @@ const (
 	// ordinary failover. The session looks for that every stallCheck. See stall.go.
 	stallAfter = 500 * time.Millisecond
 	stallCheck = 100 * time.Millisecond
-	// minRenewalWait is the least time that a renewal gets before a new one replaces it.
+	// A renewal gets its lease's interval before a new one replaces it, within these bounds.
 	minRenewalWait = time.Second
+	maxRenewalWait = 30 * time.Second
 	// resubscribeSpread spreads out the watchers that lost a connection together.
 	resubscribeSpread = 200 * time.Millisecond
 )
