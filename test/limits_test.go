@@ -16,7 +16,7 @@ import (
 
 func TestOneTokenHoldsOnlySoMuch(t *testing.T) {
 	const connections = 60
-	c := startSecure(t, localcluster.Config{Args: []string{"--max-connections", "60", "--max-streams", "2", "--max-subscriptions", "4"}})
+	c := startSecure(t, localcluster.Config{Args: []string{"--max-connections", "60", "--max-streams", "2", "--max-subscriptions", "2"}})
 	greedy, ctx := c.token("greedy", readsAll), deadline(t)
 	open := func() net.Conn {
 		if conn, err := dialTLS(t, c.addrs[0], c.trust()); err == nil && greet(conn, greedy) {
@@ -38,9 +38,10 @@ func TestOneTokenHoldsOnlySoMuch(t *testing.T) {
 	held.Body.Close()
 	eventually(t, "a stream is given back", func() bool { return c.https(0, greedy, watch, "").StatusCode == http.StatusOK })
 
-	t.Log("subscriptions, over all of a token's sessions, of which its two streams have one each")
+	t.Log("subscriptions, over all of a token's sessions")
+	subscriber := c.token("subscriber", readsAll) // The other's streams have a subscription each.
 	subscribe := func() (*client.Client, error) {
-		cl := c.connect(greedy)
+		cl := c.connect(subscriber)
 		w, err := cl.WatchStream(ctx, "s", client.WatchOptions{})
 		if err == nil {
 			_, err = w.Next(ctx)
@@ -53,7 +54,7 @@ func TestOneTokenHoldsOnlySoMuch(t *testing.T) {
 	holder, err := subscribe()
 	check(t, errors.Join(err, errOf(subscribe())))
 	if _, err := subscribe(); !errors.Is(err, client.ErrDenied) {
-		t.Errorf("a fifth subscription got %v", err)
+		t.Errorf("a third subscription got %v", err)
 	}
 	holder.Close()
 	eventually(t, "a subscription is given back", func() bool { return errOf(subscribe()) == nil })
