@@ -269,3 +269,11 @@ Each asserted only what [a deleted heuristic](reacting.md#which-heuristics-save-
 - `TestAStallThatIsWaitedForIsNotSlowness`
 
 `TestABusyClusterGivesNoWorkToANodeThatIsBackForAMoment` had **stopped noticing** when shortest-probation was switched off, by 2fca59d. We didn't trace why, and left it as it is. That heuristic's entry now names `TestAFlappingNodeComesToRestBesideAnotherFault`, which ends 6 epochs without it and none with it.
+
+## Tests that changed with the gateway
+
+These have not had an independent review yet. See [gateway.md](gateway.md).
+
+- `TestOneTokenHoldsOnlySoMuch` failed, because a token's HTTP watches now count among its subscriptions. Raising its limit by two was wrong, since that depends on which node writes the stream. It now tries the old limit with a token that has no streams.
+- `TestKeysArePrivateToATokenAndSharedFairlyByFamily` named its tokens in fields that are gone, and now opens a session for each. It wants the same answers and the same log, but runs without the checkers, which know no tokens.
+- The three tests of the breaker went with it. `session/stall_test.go` and `gateway/tenants_test.go` have their counterparts.

@@ -49,7 +49,7 @@ Calls to a dead shard held their caller's read slots until their deadlines, and 
 - **Evict the oldest read.** That can't tell a dead shard from a slow disk, and in a herd of large reads none might finish.
 - **A circuit breaker.** When calls have waited 100 ms for a shard, the gateway sends it one cheap request that needs a quorum. After 500 ms without an answer the shard is silent. Calls to silent shards share one small allowance, and the rest fail early.
 
-We built the last. A few callers still wait out an outage, as they did before, and a flood is refused. For the first 600 ms the slots can still fill, so DNS queries now wait for one instead of failing.
+We built the last, and have [since replaced it](gateway.md). A few callers still wait out an outage, as they did before, and a flood is refused. For the first 600 ms the slots can still fill, so DNS queries now wait for one instead of failing.
 
 ## Stalled watchers
 

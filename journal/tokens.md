@@ -20,7 +20,7 @@ So the node only keeps tokens, and `guard` checks them for every way in. A sessi
 Rights never change, so a request is checked against what the Hello found: 27 to 33 ns for the last of three prefixes (`BenchmarkRequest`, on a machine with a load average over 100).
 The price is that the simulator doesn't exercise tokens. Tests on real processes do.
 
-The gateway has one client for all its callers, with the node's certificate. A client for each token would have left the check in the session alone, and cost connections to every node for every token.
+The gateway has one client for all its callers, with the node's certificate. A client for each token would have left the check in the session alone, and cost connections to every node for every token. With forwarding it costs none, and [that is how it works now](gateway.md).
 
 ## The first token
 

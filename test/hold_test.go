@@ -13,7 +13,8 @@ import (
 	"github.com/harborline/tideline/internal/localcluster"
 )
 
-// Twelve holders use one node's gateway, half of them over HTTP, and fall silent together.
+// Twelve holders use one node, half of them over HTTP and half over one gRPC connection, as
+// behind a proxy, and fall silent together.
 // Neither half is enough for a hold. Every way in must then warn of it.
 func TestAHoldCoversTheGatewayAndShowsEverywhere(t *testing.T) {
 	t.Parallel()
@@ -30,9 +31,10 @@ func TestAHoldCoversTheGatewayAndShowsEverywhere(t *testing.T) {
 		check(t, err)
 		return string(text)
 	}
+	proxy := api.NewTidelineClient(dialGRPC(t, c.Node(0)))
 	for i := range 6 {
 		registration := &api.Registration{Service: service, Instance: fmt.Sprint("grpc-", i), TtlMs: 6000}
-		_, err := api.NewTidelineClient(dialGRPC(t, c.Node(0))).Register(deadline(t), &api.RegisterRequest{Registration: registration})
+		_, err := proxy.Register(deadline(t), &api.RegisterRequest{Registration: registration})
 		check(t, err)
 		own := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 		fetch(own, c.Node(0), "POST /v1/register", fmt.Sprintf(`{"registration": {"service": %q, "instance": "http-%d", "ttl_ms": 6000}}`, service, i))

@@ -31,6 +31,7 @@ type Client struct {
 	troubled bool
 	leases   []*Lease
 	serial   int
+	gateway  bool
 }
 
 // NewClient starts a client that knows the founders' addresses, and waits until it has routes.
@@ -49,12 +50,18 @@ func (c *Cluster) NewClientOf(nodes ...*Node) *Client {
 	return c.newClient(config)
 }
 
+// NewGatewayOf starts a client that is treated as a node's own gateway is, and behaves like it.
+func (c *Cluster) NewGatewayOf(n *Node) *Client {
+	c.t.Helper()
+	return c.newClient(session.Config{Seeds: []string{n.Addr}, OnlySeeds: true, BoundStalledWork: true})
+}
+
 func (c *Cluster) newClient(config session.Config) *Client {
 	c.t.Helper()
 	c.clients++
 	cl := &Client{
 		Timeout: 20 * time.Second, cluster: c, number: c.clients, clock: c.newClock(),
-		links: map[session.LinkID]*link{}, cut: map[*Node]bool{}, alarmAt: never,
+		links: map[session.LinkID]*link{}, cut: map[*Node]bool{}, alarmAt: never, gateway: config.BoundStalledWork,
 	}
 	cl.session = session.New(config, session.World{
 		Now:  cl.now,
@@ -85,6 +92,7 @@ func (cl *Client) dial(id session.LinkID, addr string) {
 	c.Tracef("%v dials %v", cl, n)
 	cl.links[id] = c.connect(&link{
 		name:    cl.String(),
+		local:   cl.gateway,
 		blocked: func() bool { return len(cl.cut) > 0 && cl.cut[n] || c.Unplugged(n) },
 		receive: func(r *api.Response) {
 			cl.session.Receive(id, r)

@@ -14,7 +14,8 @@ import (
 type link struct {
 	cluster       *Cluster
 	name          string
-	token, family uint64 // Its serial, or 0.
+	token, family uint64 // Those of its token, or 0.
+	local         bool   // Whether it stands for a session in the node's own process.
 	machine       *Node
 	process       *process // That which accepted the connection.
 
@@ -177,6 +178,9 @@ func (l *link) passable() bool {
 	if l.session == nil && !l.process.paused {
 		l.session = l.process.node.Open(l)
 		l.session.SetToken(l.token, l.family)
+		if l.local {
+			l.session.PushRoutesAtOnce()
+		}
 	}
 	return l.session != nil
 }

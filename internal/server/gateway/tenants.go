@@ -30,8 +30,9 @@ type tenant struct {
 }
 
 // enter returns the tenant of a call's token. The call must leave it when it ends.
-func (g *Gateway) enter(ctx context.Context) (*tenant, error) {
-	pass := guard.PassOf(ctx)
+func (g *Gateway) enter(ctx context.Context) (*tenant, error) { return g.enterAs(guard.PassOf(ctx)) }
+
+func (g *Gateway) enterAs(pass *guard.Pass) (*tenant, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.stopping.Err() != nil {

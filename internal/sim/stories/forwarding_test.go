@@ -50,6 +50,26 @@ func TestAClientOfOneNodeKeepsAllItsWorkThroughAFailover(t *testing.T) {
 	s.end("before", "after")
 }
 
+func TestAGatewayWaitsNoLongerForAFailoverThanAClientOfEveryNode(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	writer := s.Writer(0)
+	var gateways []*sim.Client
+	for _, n := range s.Others(writer) {
+		gateways = append(gateways, s.NewGatewayOf(n))
+	}
+	writer.Crash()
+	var appends []*sim.Op
+	for _, gateway := range gateways {
+		appends = append(appends, gateway.Append(orders, gateway.Unique()))
+	}
+	s.save("direct")
+	saved := s.Now()
+	for _, op := range appends {
+		op.Must()
+	}
+	atMost(s, "gateways' further wait", s.Now()-saved, timing.OthersPushAfter/4)
+}
+
 func TestAClientOfOneNodeKeepsAllItsWorkWhenThatIsCutOffFromTheWriter(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 5})
 	writer := s.Writer(0)

@@ -1,0 +1,154 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/server/guard"
+	"github.com/harborline/tideline/internal/session"
+)
+
+const nodeAddr = "node:7400"
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A fakeNode writes the one shard of its cluster, and says OK to every request.
+type fakeNode struct{ sessions atomic.Int64 }
+
+type fakeConn struct {
+	node    *fakeNode
+	answers chan *api.Response
+}
+
+func newGateway(t *testing.T) (*Gateway, *fakeNode) {
+	n := new(fakeNode)
+	g := New(nodeAddr, func(*guard.Pass) session.LocalConn {
+		n.sessions.Add(1)
+		return fakeConn{n, make(chan *api.Response, 16)}
+	}, func() bool { return true })
+	t.Cleanup(g.Close)
+	return g, n
+}
+
+func (c fakeConn) Send(r *api.Request) {
+	answer := &api.Response{Id: r.Id}
+	if r.Hello != nil {
+		route := &api.Route{Epoch: 1, Replicas: []uint32{0}}
+		answer.Routes = &api.Routes{Cluster: 1, Version: 1, ShardCount: 1, Nodes: []string{nodeAddr}, Shards: []*api.Route{route}}
+	}
+	c.answers <- answer
+}
+
+func (c fakeConn) Receive() ([]*api.Response, error) {
+	if answer, open := <-c.answers; open {
+		return []*api.Response{answer}, nil
+	}
+	return nil, io.EOF
+}
+
+func (c fakeConn) Close() {
+	c.node.sessions.Add(-1)
+	close(c.answers)
+}
+
+func TestATokenHasOneSessionUntilItIsIdleOrRevoked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, n := newGateway(t)
+		gate := guard.New(false, guard.Limits{})
+		tokens := access.Tokens{}
+		enter := func(text string) *tenant {
+			pass, err := gate.Admit(text)
+			check(t, err)
+			entered, err := g.enterAs(pass)
+			check(t, err)
+			return entered
+		}
+		expectSessions := func(when string, want int64) {
+			t.Helper()
+			synctest.Wait()
+			if got := n.sessions.Load(); got != want || len(g.tenants) != int(want) {
+				t.Fatalf("%s there are %d sessions and %d tenants, want %d", when, got, len(g.tenants), want)
+			}
+		}
+		text := access.Text(1, 1, "secret")
+		tokens = tokens.Apply(access.Change{Create: &access.Token{Serial: 1, Hash: access.Hash(text)}})
+		gate.Update(1, tokens)
+
+		brief := enter(gate.Issue(access.All()))
+		enter(text)
+		enter(text)
+		time.Sleep(idleAfter - time.Second)
+		g.leave(brief)
+		time.Sleep(longestTimeout)
+		expectSessions("while the requests of an ended call may be under way", 2)
+		time.Sleep(2 * idleAfter)
+		expectSessions("with one token idle", 1)
+		gate.Update(1, tokens.Apply(access.Change{Revoke: 1}))
+		expectSessions("after the revocation", 0)
+	})
+}
+
+func TestATokenWhoseBytesAreUsedUpCanStillRenew(t *testing.T) {
+	g, _ := newGateway(t)
+	gate := guard.New(true, guard.Limits{})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	server := grpc.NewServer(gate.ServerOptions()...)
+	api.RegisterTidelineServer(server, g)
+	go server.Serve(gate.Listen(listener))
+	defer server.Stop()
+	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithNoProxy(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	check(t, err)
+	defer conn.Close()
+	renewals, err := api.NewTidelineClient(conn).RenewPipeline(t.Context())
+	check(t, err)
+	message, err := renewals.Recv()
+	check(t, err)
+
+	pass, err := gate.Admit("")
+	check(t, err)
+	for pass.RequestBytes.Acquire(1<<20, func() {}) != nil {
+	}
+	check(t, renewals.Send(&api.RenewManyRequest{Leases: []*api.LeaseRequest{{Service: "web", Instance: "a", Incarnation: 1}}}))
+	for len(message.Outcomes) == 0 {
+		message, err = renewals.Recv()
+		check(t, err)
+	}
+	if outcome := message.Outcomes[0]; outcome.Code != 0 {
+		t.Errorf("the renewal got %v", outcome)
+	}
+}
+
+func TestTheCodesOfWhatATokensSessionTurnsAway(t *testing.T) {
+	for failure, want := range map[session.Error]codes.Code{
+		{Cause: session.ErrStalled}:                                    codes.Unavailable,
+		{Cause: session.ErrStalled, Outcome: client.ErrRefused}:        codes.Aborted,
+		{Cause: session.ErrStalled, Outcome: client.ErrOutcomeUnknown}: codes.Unavailable,
+		{Cause: client.ErrClosed, Outcome: client.ErrOutcomeUnknown}:   codes.Unknown,
+		{Cause: client.ErrDenied, Outcome: client.ErrOutcomeUnknown}:   codes.Unknown,
+		{Cause: client.ErrDenied}:                                      codes.Unauthenticated,
+		{Cause: client.ErrDenied, Detail: api.TooManyWatches}:          codes.ResourceExhausted,
+	} {
+		if got := status.Code(toStatus(context.Background(), &failure)); got != want {
+			t.Errorf("%q is %v, want %v", &failure, got, want)
+		}
+	}
+}
