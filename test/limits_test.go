@@ -27,7 +27,7 @@ func TestOneTokenHoldsOnlySoMuch(t *testing.T) {
 	}
 
 	t.Log("streams")
-	c.leaveWatchRoom(c.addrs[0], greedy, subscriptions, 2*guard.CallBytes)
+	c.leaveWatchRoom(c.addrs[0], greedy, subscriptions, 2*(guard.CallBytes+api.SubscriptionBytes))
 	const watch = "/v1/watch?stream=s"
 	held := c.https(0, greedy, watch, "")
 	c.https(0, greedy, watch, "")
