@@ -37,6 +37,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [ways-in.md](ways-in.md): one service behind gRPC, HTTP, DNS and Prometheus.
 - [pipelines.md](pipelines.md): many requests in one gRPC call, and a pulse.
 - [budgets.md](budgets.md): what a caller can make a node hold.
+- [two-rules-for-room.md](two-rules-for-room.md): one budget of bytes in place of eight resources, and turns that no token can make long.
 - [stopping-a-locks-command.md](stopping-a-locks-command.md): ending a command before its lease ends.
 - [tokens.md](tokens.md): where they live, and who checks them.
 - [backup.md](backup.md): copying the events, and not the disks.
