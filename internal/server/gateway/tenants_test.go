@@ -125,7 +125,7 @@ func TestATokenWhoseBytesAreUsedUpCanStillRenew(t *testing.T) {
 
 	pass, err := gate.Admit("")
 	check(t, err)
-	for pass.RequestBytes.Acquire(1<<20, func() {}) != nil {
+	for pass.NewHold(guard.Requests, func() {}).Take(1 << 20) {
 	}
 	check(t, renewals.Send(&api.RenewManyRequest{Leases: []*api.LeaseRequest{{Service: "web", Instance: "a", Incarnation: 1}}}))
 	for len(message.Outcomes) == 0 {
