@@ -24,6 +24,18 @@ var clientHeuristics = []Heuristic{
 		sessionTest("TestADeadProcessIsNotScoutedForDuringAFailover"), []Edit{
 			{"session/nodes.go", "n.seekDetour(pingAfter)", "n.seekDetour(0)"},
 		}},
+	{"prefetch-heads", "a client that starts many streams waits seconds for its other writes",
+		story("TestStartingManyStreamsHoldsUpAClientsOtherWritesBriefly"), []Edit{
+			{"protocol/node/write.go", "s.prefetchHead(session, w)", ""},
+		}},
+	{"routes-at-once", "a gRPC call waits 100 ms longer in each failover",
+		story("TestAGatewayWaitsNoLongerForAFailoverThanAClientOfEveryNode"), []Edit{
+			{"protocol/node/routes.go", "if s.eager {", "if false {"},
+		}},
+	{"second-hop", "one cut link between two nodes expires the leases of the callers of either",
+		story("TestAClientOfOneNodeKeepsAllItsWorkWhenThatIsCutOffFromTheWriter"), []Edit{
+			{"protocol/node/forwarding.go", "if s.forwarded || view.Reachable(target.ID) {", "if true {"},
+		}},
 	{"revive-after-cut-off", "after the client's network heals, work waits for a dial that is deep in its back-off",
 		sessionTest("TestTheFirstAnswerAfterACutOffHasEveryNodeDialledAfresh"), []Edit{
 			{"session/link.go", "if wasCutOff {", "if false && wasCutOff {"},
