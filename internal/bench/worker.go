@@ -32,6 +32,9 @@ const (
 	// workerGCPercent is a worker's GOGC, unless the environment sets one. It trades memory for
 	// fewer collections, since with thousands of goroutines each stalls a worker for some 50 ms.
 	workerGCPercent = 800
+	// workerMemory, and twice its share of the unanswered appends, is a worker's GOMEMLIMIT.
+	// Otherwise the backlog of an overload would take nine times its size.
+	workerMemory = 2 << 30
 )
 
 // orders are what a worker reads from its standard input.
@@ -62,8 +65,8 @@ func (r *run) workerCount() int {
 
 	limit := syscall.Rlimit{Cur: maxFiles}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // Or go with the guess.
-	// Half the files are spare, for connections that are being replaced.
-	forFiles := machines * float64(w.NodesBy(w.Duration)) / float64(min(limit.Cur, maxFiles)/2)
+	// A machine has two sockets for each node, and a fifth of the files are spare.
+	forFiles := 2 * machines * float64(w.NodesBy(w.Duration)) / float64(min(limit.Cur, maxFiles)*4/5)
 	forRate := min(w.Appends.Rate/parts/appendsPerWorker, float64(runtime.NumCPU())/4)
 	return min(cmp.Or(r.Workers, int(math.Ceil(max(1, forFiles, forRate)))), int(math.Ceil(machines)))
 }
@@ -85,7 +88,7 @@ func (r *run) workerOrders() (all []orders) {
 		all = append(all, o)
 	}
 	if part.Index == 0 && r.plan.Workload.Appends.Rate > 0 {
-		common.Probe, common.Procs = true, 1
+		common.Probe, common.Share, common.Procs = true, part, 1
 		all = append(all, common)
 	}
 	return all
@@ -146,8 +149,9 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 		cancel()
 	}()
 	runtime.GOMAXPROCS(o.Procs)
-	if os.Getenv("GOGC") == "" {
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetGCPercent(workerGCPercent)
+		debug.SetMemoryLimit(workerMemory + 2*load.TotalPendingBytes/int64(o.Share.Of))
 	}
 
 	dialer, err := faults.NewDialer(o.Rendezvous)
@@ -158,7 +162,7 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 	clock := history.NewClock(o.Origin)
 	config := load.Config{
 		Plan: o.Plan, Share: o.Share, Addrs: o.Addrs, Credentials: o.Credentials,
-		Dial: dialer.Dial, Clock: clock, Recorder: history.NewRecorder(out, clock),
+		Dial: dialer.Dial, DialDatagrams: dialer.DialDatagrams, Clock: clock, Recorder: history.NewRecorder(out, clock),
 	}
 
 	var helpers sync.WaitGroup

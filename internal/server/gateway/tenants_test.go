@@ -84,6 +84,8 @@ func TestATokenHasOneSessionUntilItIsIdleOrRevoked(t *testing.T) {
 		expectSessions := func(when string, want int64) {
 			t.Helper()
 			synctest.Wait()
+			g.mu.Lock()
+			defer g.mu.Unlock()
 			if got := n.sessions.Load(); got != want || len(g.tenants) != int(want) {
 				t.Fatalf("%s there are %d sessions and %d tenants, want %d", when, got, len(g.tenants), want)
 			}

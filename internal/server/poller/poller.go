@@ -72,6 +72,9 @@ type Poller struct {
 	running sync.WaitGroup
 	closed  atomic.Bool
 	pace    pace
+	// datagrams is nil unless a socket for them has been adopted.
+	datagrams atomic.Pointer[datagramSocket]
+	runners   int
 	// firstBusySince is when the first runner began to work on its round, counted from born, or 0.
 	firstBusySince atomic.Int64
 	// caughtUpAt is when a round last found nothing that it would leave unread. It is
@@ -113,8 +116,8 @@ func New(turn func()) (*Poller, error) {
 	if err != nil {
 		return nil, fmt.Errorf("starting the poller: %w", err)
 	}
-	p := &Poller{turn: turn, ready: ready, sent: new(Batch), born: time.Now()}
-	for runner := range threads(maxRunners) {
+	p := &Poller{turn: turn, ready: ready, sent: new(Batch), born: time.Now(), runners: threads(maxRunners)}
+	for runner := range p.runners {
 		p.running.Go(func() { p.run(runner) })
 	}
 	return p, nil
@@ -122,6 +125,9 @@ func New(turn func()) (*Poller, error) {
 
 // threads returns how many goroutines rounds or couriers get: at most half of Go's threads.
 func threads(most int) int { return min(max(runtime.GOMAXPROCS(0)/2, 1), most) }
+
+// Runners returns how many rounds can be under way at once.
+func (p *Poller) Runners() int { return p.runners }
 
 // Paced reports whether a turn is coming within about a round, even if nothing arrives.
 func (p *Poller) Paced() bool { return p.pace.gap.Load() > 0 }
@@ -233,12 +239,14 @@ func (p *Poller) read() (due bool, began time.Time) {
 	if len(r.waiting) == 0 && !r.leftOver {
 		p.caughtUpAt.Store(int64(r.listedAt))
 	}
+	// A datagram is read no later than whatever its client sent after it on a connection.
+	datagrams := p.readDatagrams()
 	// These come last, so that what they say is fresh in the turn.
 	r.urgent = p.resolve(p.ready.urgent(r.urgent[:0]))
 	p.readEach(r.urgent)
 
 	p.pace.update(time.Now())
-	return due || len(r.urgent) > 0, r.began
+	return due || datagrams > 0 || len(r.urgent) > 0, r.began
 }
 
 // countRead notes bytes that the round has read and handled, and reports whether its
@@ -299,6 +307,9 @@ func (p *Poller) Close(grace time.Duration) {
 		if c != nil {
 			c.Close(net.ErrClosed)
 		}
+	}
+	if d := p.datagrams.Swap(nil); d != nil {
+		unix.Close(d.fd)
 	}
 	p.ready.close()
 }
