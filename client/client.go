@@ -94,7 +94,7 @@ func New(config Config) (*Client, error) {
 	if config.DialDatagrams != nil {
 		world.SendDatagram = func(id session.LinkID, r *api.Request) bool { return c.link(id).sendDatagram(r) }
 	}
-	c.session = session.New(session.Config{Seeds: config.Addrs, Cluster: config.Cluster, Token: config.Token, OnlySeeds: config.OnlyAddrs}, world)
+	c.session = session.New(c.useLocalNode(session.Config{Seeds: config.Addrs, Cluster: config.Cluster, Token: config.Token, OnlySeeds: config.OnlyAddrs}, world))
 	return c, nil
 }
 
@@ -169,14 +169,19 @@ func (c *Client) receive(l *link, r *api.Response) error {
 		return ErrClosed
 	}
 	c.session.Receive(l.id, r)
+	c.noteReadiness()
+	c.dispatch()
+	return nil
+}
+
+// noteReadiness wakes the calls that wait for the first routes, or for a denial.
+func (c *Client) noteReadiness() {
 	if s := c.session; c.cluster.Shards == 0 && s.Shards() > 0 {
 		c.cluster = Cluster{ID: s.Cluster(), Shards: s.Shards(), MaxEventBytes: s.MaxEventBytes()}
 		close(c.ready)
 	} else if c.cluster.Shards == 0 && s.Denial() != nil {
 		c.deny(s.Denial())
 	}
-	c.dispatch()
-	return nil
 }
 
 // armTimer only ever moves the timer earlier. A tick that finds nothing to do is

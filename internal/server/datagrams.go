@@ -119,7 +119,7 @@ func (l *loop) receiveDatagram(b []byte, from netip.AddrPort) *poller.Conn {
 	if !path.expect(datagramRequest{r.Id, number, len(b), from}) {
 		return nil
 	}
-	if !l.inbox.offer(datagrams, input{session: s, request: r, share: s.queued}, len(b)) {
+	if !l.inbox.offer(datagrams, input{session: s, request: r, payer: payerOf(s.pass)}, len(b)) {
 		path.take(r.Id)
 	}
 	return s.Conn

@@ -41,10 +41,8 @@ type session struct {
 	end context.CancelFunc
 	// open is used only in the node's turns, and is nil until the first request.
 	open *node.Session
-	// queued is what all the sessions of its caller have in the inbox.
-	queued *share
-	// partial and subscriptions are its holds on its caller's quotas.
-	partial, subscriptions *guard.Hold
+	// partial is charged for a request that has yet to arrive in full.
+	partial *guard.Hold
 	// reassuredAt and receiving belong to the poller.
 	reassuredAt time.Duration
 	receiving   bool
@@ -65,17 +63,13 @@ func (l *loop) serveSession(_ context.Context, conn *transport.Conn) {
 		end()
 		return
 	}
-	s := &session{
-		loop: l, pass: pass, end: end, queued: l.inbox.join(pass.Account),
-		partial: pass.PartialBytes.NewHold(end), subscriptions: pass.Subscriptions.NewHold(end),
-	}
+	s := &session{loop: l, pass: pass, end: end, partial: pass.NewWaitingHold(guard.Requests, end)}
 	from, _ := netip.ParseAddrPort(conn.RemoteAddr().String()) // If it has none, no datagram matches.
 	s.stream, s.clientAddr = conn.NetConn(), from.Addr().Unmap()
 	options := poller.Options{MaxFrame: api.MaxRequestBytes, Unread: guard.ConnUnder(conn).AddUnread}
 	if err := l.poller.Adopt(conn, options, func(c *poller.Conn) poller.Handler { s.Conn = c; return s }); err != nil {
 		l.log.Warn("can't take a client's connection", "error", err)
 		end()
-		l.inbox.leave(pass.Account)
 		return
 	}
 	conn.Keep()
@@ -83,7 +77,6 @@ func (l *loop) serveSession(_ context.Context, conn *transport.Conn) {
 		s.Close(context.Canceled)
 		conn.Close()
 		s.partial.Close()
-		l.inbox.leave(pass.Account)
 	})
 }
 
@@ -111,7 +104,7 @@ func (s *session) Frame(payload []byte) error {
 		return access.ErrWrong
 	case denial != nil:
 		s.sendNow(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: denial.Error()})
-	case s.loop.inbox.offer(classOf(r), input{session: s, request: r, share: s.queued}, weightOf(r, len(payload))):
+	case s.loop.inbox.offer(classOf(r), input{session: s, request: r, payer: payerOf(s.pass)}, weightOf(r, len(payload))):
 	case r.Credit > 0 || r.Cancel:
 		return errFlooding // These have no answer, so they can't be refused.
 	default:
@@ -167,6 +160,7 @@ func (s *session) Receiving() {
 		s.Close(errFlooding)
 		return
 	}
+	s.partial.Moved()
 	if now()-s.reassuredAt > reassureEvery {
 		s.reassuredAt = now()
 		s.sendNow(&api.Response{})
@@ -177,10 +171,7 @@ func (s *session) Receiving() {
 func (s *session) Closed(error) {
 	s.end()
 	s.endDatagrams()
-	s.loop.inbox.post(func() {
-		s.opened().Close()
-		s.subscriptions.Close()
-	})
+	s.loop.inbox.post(func() { s.opened().Close() })
 }
 
 // Send implements node.Conn.
@@ -217,17 +208,22 @@ func (s *session) opened() *node.Session {
 	if s.open == nil {
 		s.open = s.loop.node.Open(s)
 		s.open.SetToken(s.pass.Serial, s.pass.Family)
-		s.open.LimitSubscriptions(s.subscriptions)
-		s.open.LimitScans(scanQuota{s.pass.Scans(), s.Conn})
+		budget := budgetIn(s.pass.Account, s.end)
+		budget.HasRoomForAnswer = s.pass.HasRoomForAnswer
+		s.open.SetBudget(budget)
 	}
 	return s.open
 }
 
-// scanQuota also refuses while the connection has much to send, since more pages would
-// only wait in memory behind those that the client has yet to read.
-type scanQuota struct {
-	*guard.Hold
-	conn *poller.Conn
+// budgetIn returns a session's budget. See guard.Account.NewHold for evict.
+//
+// Only a session on a socket also waits for its token's unread answers. Those of a forwarded
+// or local one are charged further on, where a call may have reserved the room for them already.
+func budgetIn(account *guard.Account, evict func()) node.Budget {
+	return node.Budget{Watches: account.NewHold(guard.Watches, evict), Scans: account.NewHold(guard.Scans, evict)}
 }
 
-func (q scanQuota) Take(n int) bool { return !q.conn.Congested() && q.Hold.Take(n) }
+// forwardedBudget implements node.World.
+func (l *loop) forwardedBudget(family uint64, evict func()) node.Budget {
+	return budgetIn(l.guard.AccountOf(family), func() { l.inbox.post(evict) })
+}

@@ -68,6 +68,8 @@ type Config struct {
 	Cluster uint64
 	// Token goes in each Hello.
 	Token string
+	// BoundStalledWork is for a session that many callers share. See stall.go.
+	BoundStalledWork bool
 }
 
 // A Result is how a write or a call ended.
@@ -124,6 +126,7 @@ type Session struct {
 	admin  roster[task]
 	leases roster[*Lease]
 	sweep  timer // armed while there are subscriptions
+	stalls stalls
 
 	leasePhase uint64 // when in an interval the first batch of leases renews; see lease.go
 }
@@ -141,6 +144,7 @@ func New(config Config, world World) *Session {
 	}
 	s.leasePhase = s.producer // It is random, and differs from client to client.
 	s.sweep.fire, s.datagramsDue.fire = s.sweepSubscriptions, s.repeatDatagrams
+	s.stalls.bounded, s.stalls.check.fire = config.BoundStalledWork, s.checkStalls
 	for _, addr := range config.Seeds {
 		s.seeds = append(s.seeds, s.node(addr))
 	}
@@ -204,6 +208,7 @@ func (s *Session) Close() {
 		s.timers.stop(&n.pause)
 	}
 	s.timers.stop(&s.sweep)
+	s.timers.stop(&s.stalls.check)
 	s.timers.stop(&s.datagramsDue)
 }
 

@@ -4,11 +4,12 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/forward"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
 // forward passes on a request that names another node. Its subscription or scan is
-// charged to the client here, since the target doesn't know the client's budgets.
+// charged to the client's token here, and at the target too.
 func (s *Session) forward(r *api.Request) {
 	n := s.node
 	refuse := func(code api.Code, message string) {
@@ -20,31 +21,48 @@ func (s *Session) forward(r *api.Request) {
 		refuse(api.Code_RETRY, noHello)
 		return
 	}
-	if _, isMember := n.host.Map.MemberAt(r.To); !isMember {
+	target, isMember := n.host.Map.MemberAt(r.To)
+	if !isMember {
 		refuse(api.Code_UNREACHABLE, "this node knows of no member at that address")
 		return
 	}
 	var done func()
 	switch {
 	case r.Cancel || r.Credit > 0:
-	case r.Subscribe != nil && s.quota != nil:
-		if !s.quota.Take(1) {
+	case r.Subscribe != nil:
+		if !s.takeSubscription() {
 			refuse(api.Code_DENIED, tooManyWatches)
 			return
 		}
-		done = func() { s.quota.Give(1) }
-	case r.Scan != nil && s.scans != nil:
-		if !s.scans.Take(1) {
+		done = s.giveSubscription
+	case r.Scan != nil:
+		if !s.takeScan() {
 			refuse(api.Code_BUSY, tooManyScans)
 			return
 		}
-		done = func() { s.scans.Give(1) }
+		done = s.giveScan
 	}
 	if s.caller == nil {
 		s.caller = n.channels.NewCaller(s, s.token, s.family)
 	}
 	n.host.Count(tally.Forwarded)
-	s.caller.Forward(r, done)
+	s.caller.Forward(r, s.nextHop(target), done)
+}
+
+// nextHop returns the target's address, unless this node is cut off from it and another is not.
+// A client with no other node, such as a gRPC caller, could otherwise lose its leases to that one
+// cut. What has been forwarded already goes straight on, so that nothing can go round in circles.
+func (s *Session) nextHop(target shardmap.Member) string {
+	view := s.node.detector.View()
+	if s.forwarded || view.Reachable(target.ID) {
+		return target.Addr
+	}
+	for i := range view.Members {
+		if m := &view.Members[i]; m.ID != view.Self && m.Reachable && view.Linked(m.ID, target.ID) {
+			return m.Addr
+		}
+	}
+	return target.Addr
 }
 
 // A forwardedSession serves the client of another node, which has checked its rights. That
@@ -55,13 +73,16 @@ type forwardedSession struct {
 }
 
 // acceptForwarded implements forward.Accept.
-func (n *Node) acceptForwarded(conn Conn, token, family uint64) forward.Session {
+func (n *Node) acceptForwarded(conn Conn, token, family uint64, hangUp func()) forward.Session {
 	f := &forwardedSession{Conn: conn}
 	f.session = n.Open(f)
 	f.session.SetToken(token, family)
-	f.session.LimitScans(whileUncongested{conn})
+	if n.budgetOf != nil {
+		f.session.SetBudget(n.budgetOf(family, hangUp))
+	}
 	// It needs no Hello, and gets routes only if its requests show that the client's are old.
 	f.session.routed, f.session.quiet = 1, true
+	f.session.forwarded = true
 	return f
 }
 
@@ -72,11 +93,14 @@ func (f *forwardedSession) revoked() bool {
 
 // Handle implements forward.Session.
 func (f *forwardedSession) Handle(r *api.Request) {
+	if f.session.closed {
+		return
+	}
 	if f.revoked() && !r.Cancel && r.Credit == 0 {
 		f.Conn.Send(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: "the token has been revoked"})
 		return
 	}
-	f.session.serve(r)
+	f.session.Handle(r)
 }
 
 // Close implements forward.Session.
@@ -89,9 +113,3 @@ func (f *forwardedSession) Send(r *api.Response) {
 	}
 	f.Conn.Send(r)
 }
-
-// whileUncongested is a Quota that has room unless its connection has much to send.
-type whileUncongested struct{ conn Conn }
-
-func (q whileUncongested) Take(int) bool { return !q.conn.Congested() }
-func (q whileUncongested) Give(int)      {}

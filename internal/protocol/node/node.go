@@ -56,18 +56,22 @@ type Node struct {
 	doubts  doubts
 
 	sessions []*Session
-	// marked is the session that had progress marks last, and marksOwed how many are due.
-	marked    int
-	marksOwed float64
-	routes    routes
+	// closing has the sessions that are closed, until their subscriptions have been cancelled.
+	closing []*Session
+	marking marking
+	routes  routes
 	// onTokens has been told the tokens of the map tokensOf.
 	onTokens func(cluster uint64, tokens access.Tokens)
 	tokensOf *shardmap.Map
+	// budgetOf is World.Budget.
+	budgetOf func(family uint64, evict func()) Budget
 	// parkedBytes is the size of the requests that wait for a shard.
 	parkedBytes int
 	// congested has the sessions with waiting reads, which are next looked at at congestionCheckAt.
 	congested         []*Session
 	congestionCheckAt time.Duration
+	// snapshotBytes has what each family of tokens has been sent in this turn.
+	snapshotBytes map[uint64]int
 	// These record how much each token has used of the limits in congestion.go, head.go and fulldisk.go.
 	waitingReads, headLookups, writtenWhileFull fairshare.Account
 	// loopback has the envelopes that the node has sent to itself.
@@ -88,7 +92,8 @@ type Node struct {
 // New boots a node.
 func New(given Config, w World) *Node {
 	c := given.withDefaults()
-	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, counters: map[string]uint64{}, lastComplained: w.Now()}
+	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, budgetOf: w.Budget, counters: map[string]uint64{}, lastComplained: w.Now()}
+	n.snapshotBytes = map[uint64]int{}
 	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Count: func(b tally.Branch) {
 		if n.counters[string(b)]++; w.Count != nil {
 			w.Count(string(b))
@@ -183,6 +188,7 @@ func (n *Node) Flush() (next time.Duration) {
 		n.tick(now)
 		n.lastTick = now
 	}
+	n.cancelAbandoned()
 	n.answerWaitingReads(now)
 	next = n.lastTick + timing.Tick
 	if n.log != nil && n.detector.Pending() {
@@ -207,6 +213,7 @@ func (n *Node) Flush() (next time.Duration) {
 	n.pushRoutes(now)
 	n.channels.Flush() // Last, since all of the above may answer a forwarded request.
 	n.host.Flush(n.dispatch)
+	clear(n.snapshotBytes)
 	if len(n.congested) > 0 {
 		next = min(next, now+timing.CongestionCheck)
 	}

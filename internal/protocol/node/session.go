@@ -1,6 +1,7 @@
 package node
 
 import (
+	"container/list"
 	"fmt"
 
 	"github.com/harborline/tideline/api"
@@ -10,7 +11,7 @@ import (
 
 const (
 	noHello        = "the session has not begun with a Hello"
-	tooManyWatches = "the token has too many watches on this node"
+	tooManyWatches = api.TooManyWatches
 	tooManyScans   = "the token has too many reads under way or unread on this node"
 )
 
@@ -28,15 +29,17 @@ type Session struct {
 	routed uint64
 	// quiet is set if the client hears of new routes from other nodes.
 	quiet bool
-	// subscriptions has nil for one that has been asked for and has not started.
-	subscriptions map[uint64]*watch.Subscription
-	quota         Quota // may be nil
-	scans         Quota // may be nil
+	// eager is set if it hears of every new route at once.
+	eager         bool
+	subscriptions subscriptions
+	budget        Budget
 	// token and family are those of the session's token, or 0. See caller.go.
 	token, family uint64
 	lastProducer  producerID
 	// caller is nil until a request has been forwarded.
 	caller *forward.Caller
+	// forwarded is set if the client is another node's.
+	forwarded bool
 	// waiting has the reads that wait for room in the connection, oldest first.
 	// listedAsCongested is set while the session is in node.congested.
 	waiting           []waitingRead
@@ -45,7 +48,9 @@ type Session struct {
 
 // Open starts a session.
 func (n *Node) Open(conn Conn) *Session {
-	s := &Session{node: n, conn: conn, index: len(n.sessions), subscriptions: map[uint64]*watch.Subscription{}}
+	s := &Session{node: n, conn: conn, index: len(n.sessions), budget: Budget{Watches: unlimited{}, Scans: unlimited{}}}
+	s.subscriptions.byID = map[uint64]*list.Element{}
+	n.marking.stops++
 	n.sessions = append(n.sessions, s)
 	return s
 }
@@ -59,9 +64,8 @@ func (s *Session) Close() {
 	if s.caller != nil {
 		s.caller.Close()
 	}
-	for id := range s.subscriptions {
-		s.cancel(id)
-	}
+	s.node.closing = append(s.node.closing, s)
+	s.node.marking.stops--
 	for len(s.waiting) > 0 {
 		s.nextWaiting()
 	}
@@ -76,6 +80,7 @@ func (s *Session) Send(r *api.Response) {
 	if r.Code == api.Code_MOVED || r.Code == api.Code_INTERRUPTED {
 		s.node.routes.misled = append(s.node.routes.misled, s)
 	}
+	s.noteSnapshot(r)
 	if !s.closed {
 		s.conn.Send(r)
 	}
@@ -119,9 +124,7 @@ func (s *Session) serve(r *api.Request) {
 	case r.Cancel:
 		s.cancel(r.Id)
 	case r.Credit > 0:
-		if sub := s.subscriptions[r.Id]; sub != nil {
-			sub.Credit(int(r.Credit))
-		}
+		s.credit(r.Id, int(r.Credit))
 	case s.routed == 0:
 		s.fail(r, api.Code_RETRY, noHello)
 	default:
@@ -131,11 +134,11 @@ func (s *Session) serve(r *api.Request) {
 		}
 		if r.Subscribe != nil {
 			s.cancel(r.Id)
-			if s.quota != nil && !s.quota.Take(1) {
+			if !s.takeSubscription() {
 				s.fail(r, api.Code_DENIED, tooManyWatches)
 				return
 			}
-			s.subscriptions[r.Id] = nil
+			s.expectSubscription(r.Id)
 		}
 		s.node.shards[r.Shard].handle(s, r)
 	}

@@ -28,9 +28,10 @@ func (s *shard) write(session *Session, r *api.Request) {
 		answer = s.answerRepeats(key, w.Register, answer)
 	}
 	if !s.Admit(shardlog.Attempt{Origin: origin, After: w.After, Known: record.Offset(w.Known)}, answer) {
+		s.prefetchHead(session, w)
 		return
 	}
-	token := session.payer(w)
+	token := session.family
 	if key != nil {
 		if status := s.CheckKey(*key, token); status != shardlog.KeyNew {
 			s.refuseByKey(session, r, origin, status, answer)

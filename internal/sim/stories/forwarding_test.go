@@ -50,6 +50,47 @@ func TestAClientOfOneNodeKeepsAllItsWorkThroughAFailover(t *testing.T) {
 	s.end("before", "after")
 }
 
+func TestAGatewayWaitsNoLongerForAFailoverThanAClientOfEveryNode(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	writer := s.Writer(0)
+	var gateways []*sim.Client
+	for _, n := range s.Others(writer) {
+		gateways = append(gateways, s.NewGatewayOf(n))
+	}
+	writer.Crash()
+	var appends []*sim.Op
+	for _, gateway := range gateways {
+		appends = append(appends, gateway.Append(orders, gateway.Unique()))
+	}
+	s.save("direct")
+	saved := s.Now()
+	for _, op := range appends {
+		op.Must()
+	}
+	atMost(s, "gateways' further wait", s.Now()-saved, timing.OthersPushAfter/4)
+}
+
+func TestAClientOfOneNodeKeepsAllItsWorkWhenThatIsCutOffFromTheWriter(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	writer := s.Writer(0)
+	for _, forwarder := range s.Nodes {
+		if forwarder == writer {
+			continue
+		}
+		client := s.NewClientOf(forwarder)
+		watch := client.Watch(sim.Stream(orders))
+		lease := client.Keep(client.Register(billing, "a", 10*time.Second).Must())
+		s.Cut(forwarder, s.Writer(0))
+		client.Append(orders, forwarder.Addr).Must()
+		s.Run(20 * time.Second)
+		s.expectList(watch.Events(), forwarder.Addr)
+		s.expectList(client.Discover(billing), "a")
+		lease.Abandon()
+		s.Heal()
+		s.Settle()
+	}
+}
+
 func TestAForwarderThatLosesItsLinkAnswersUnknown(t *testing.T) {
 	s := begin(t, sim.Config{})
 	writer, forwarder, _ := s.cast()
@@ -156,7 +197,7 @@ func TestATargetStopsServingATokenThatItsForwarderStillTakes(t *testing.T) {
 	s := begin(t, sim.Config{})
 	writer, forwarder, _ := s.cast()
 	s.ChangeTokens(access.Change{Create: &access.Token{Serial: 1, Name: "reader"}})
-	conn := s.DialWithToken(forwarder, 1)
+	conn := s.DialWithToken(forwarder, 1, 1)
 	watch := conn.Send(forwarded(watchOrders(), writer))
 	s.expectCode(watch, api.Code_OK)
 

@@ -1,0 +1,62 @@
+package node
+
+import "github.com/harborline/tideline/api"
+
+// snapshotBytesPerTurn is how much of the registry one token may be sent in a turn, before
+// the rest of its look-ups wait for the next. Each may have to be encoded afresh.
+const snapshotBytesPerTurn = 8 << 20
+
+// A Quota is part of the memory that a token may hold on this node, in bytes.
+type Quota interface {
+	// Take takes n, or nothing if there is not that much left.
+	Take(n int) bool
+	Give(n int)
+}
+
+// A Budget is what one session draws on.
+type Budget struct {
+	// Watches is charged for its subscriptions, and Scans for the reads that wait for a disk.
+	// A read goes on when its session closes, and so it stays charged until it is done.
+	Watches, Scans Quota
+	// HasRoomForAnswer, if set, is false while the token has so much unread that large answers
+	// should wait. Once one has been sent, the driver can only close the connection.
+	HasRoomForAnswer func() bool
+}
+
+// unlimited is the Quota of a session that has been given no budget.
+type unlimited struct{}
+
+func (unlimited) Take(int) bool { return true }
+func (unlimited) Give(int)      {}
+
+// SetBudget bounds what the session makes the node hold. Call it before Handle.
+func (s *Session) SetBudget(b Budget) { s.budget = b }
+
+// hasRoomForAnswer reports whether a large answer may be made now. If not, it would only
+// wait in memory behind those that have yet to be read.
+func (s *Session) hasRoomForAnswer() bool {
+	return !s.Congested() && (s.budget.HasRoomForAnswer == nil || s.budget.HasRoomForAnswer())
+}
+
+func (s *Session) takeScan() bool { return s.hasRoomForAnswer() && s.budget.Scans.Take(api.ScanBytes) }
+
+func (s *Session) giveScan() { s.budget.Scans.Give(api.ScanBytes) }
+
+func (s *Session) hasRoomForSnapshot() bool {
+	return s.node.snapshotBytes[s.family] < snapshotBytesPerTurn && s.hasRoomForAnswer()
+}
+
+// noteSnapshot counts an answer towards snapshotBytesPerTurn.
+func (s *Session) noteSnapshot(r *api.Response) {
+	bytes := 0
+	for _, service := range r.Snapshot {
+		bytes += len(service)
+	}
+	if bytes > 0 {
+		s.node.snapshotBytes[s.family] += bytes
+	}
+}
+
+func (s *Session) takeSubscription() bool { return s.budget.Watches.Take(api.SubscriptionBytes) }
+
+func (s *Session) giveSubscription() { s.budget.Watches.Give(api.SubscriptionBytes) }
