@@ -52,8 +52,9 @@ The runs below are `tideline bench workloads/harborline.json --api grpc --scale 
 | 0.1 | 84 to 99 | 4.8, 114 ms | 3.3, 849 ms | 3.0, 88 ms |
 | 0.1 | 166 to 187 | 3.0, 601 ms | 3.8, 397 ms | 2.8, 92 ms |
 | 0.25 | 79 to 121 | 6.7, 1.1 s | 6.6, **9.2 s** | 4.3, 85 ms |
+| 0.25 | 40 to 45 | 10.3, 72 ms | 9.9, 82 ms | 4.6, 12 ms |
 
-To see whether the last row was the design's fault, we ran both side by side at 0.2, on 8 shared cores each, and then swapped the cores. All four runs collapsed. They acknowledged 12% and 99.8% of the appends before, and 16% and 76% after. That settles nothing, and it needs a quiet machine.
+To see whether the 9.2 s was the design's fault, we ran both side by side at 0.2, on 8 shared cores each, and then swapped the cores. All four runs collapsed. They acknowledged 12% and 99.8% of the appends before, and 16% and 76% after. The second pair broke no safety promise, but lost 113 live leases before and 360 after; we kept no such count for the first. That settles nothing, and it needs a quiet machine.
 
 With failover.json at 0.05, cut to two faults, an isolated and a paused node cost 471 and 504 ms before, and 548 and 425 ms after, with no duplicates. 400 ms of that is the caller's wait for the pulse.
 
