@@ -58,6 +58,10 @@ const ProgressInterval = 2 * time.Second
 const (
 	// MaxManyRequests bounds the appends or renewals in one message.
 	MaxManyRequests = 1000
+	// MinProducerBytes keeps callers from naming a producer so that two would meet by chance.
+	MinProducerBytes = 16
+	// MarkInterval is how often a pipeline of appends is sent a new mark.
+	MarkInterval = 5 * time.Second
 	// PulseInterval is the longest that a pipeline goes without a message from the node.
 	PulseInterval = 100 * time.Millisecond
 	// PulseTimeout is the silence after which a caller should move to another node.

@@ -349,7 +349,7 @@ type Request struct {
 	Credit uint32 `protobuf:"varint,10,opt,name=credit,proto3" json:"credit,omitempty"`
 	// Ends the subscription with this id. No answer.
 	Cancel bool `protobuf:"varint,11,opt,name=cancel,proto3" json:"cancel,omitempty"`
-	// Answered with OK at once.
+	// Answered with OK at once. With an epoch, the answer has a next of the shard.
 	Ping   bool    `protobuf:"varint,12,opt,name=ping,proto3" json:"ping,omitempty"`
 	Admin  *Admin  `protobuf:"bytes,13,opt,name=admin,proto3" json:"admin,omitempty"`
 	Tokens *Tokens `protobuf:"bytes,20,opt,name=tokens,proto3" json:"tokens,omitempty"`
@@ -580,7 +580,7 @@ type Write struct {
 	// a client that changes its token must not send an unanswered write again. The
 	// outcome of such a write is unknown.
 	Producer uint64 `protobuf:"fixed64,1,opt,name=producer,proto3" json:"producer,omitempty"`
-	// Counts this producer's writes to this shard, from 1.
+	// Rises with each of this producer's writes to this shard, from 1. It may skip.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The lowest sequence that the client still waits for. At most
 	// MaxWritesInFlight below sequence.

@@ -29,7 +29,7 @@
 //
 // After any other code, DEADLINE_EXCEEDED and UNAVAILABLE among them, the outcome
 // is unknown: the write takes effect at most once, perhaps later. Calling again
-// is a new write, unless both calls have the same idempotency key.
+// is a new write, unless it has the same idempotency key, or producer and sequence.
 //
 // IDEMPOTENCY KEYS. Give an append or a registration a key of up to 255 bytes, such
 // as a UUID, and repeat the call with the same key, on any node, until it has an
@@ -37,6 +37,8 @@
 // that was a refusal. The same key with another request is INVALID_ARGUMENT. A key
 // belongs to your token and to the stream or service, and is kept for at least two
 // minutes, through any failover. A call that arrives after that is a new write.
+// Keys are for single calls: a shard holds about 5,800 a second of one token's, and
+// then takes no new one for up to a minute. A pipeline should name a producer instead.
 //
 // The repeat of a stored registration is a renewal of it. NOT_FOUND or ALREADY_EXISTS
 // then says that the first call took effect, and that its lease has since ended.
@@ -60,9 +62,28 @@
 // large, or has a name that the token may not write, is not served: the call ends
 // once the earlier requests have their outcomes. So it does when you close your side.
 //
+// PRODUCERS make a pipeline's appends safe to send again, on a new call to any node and
+// at any rate. Each is stored at most once, and in order within its stream, and a
+// resent one gets its first position. A producer has one call at a time:
+//
+//   1. Name it at random, as with a UUID. Never use the name again once you have lost
+//      count, as after a restart. It is private to your token, so resend with that token.
+//   2. Wait for the node's first mark, and keep the newest that any node has sent.
+//   3. Give each append the next sequence, from 1, and note the mark that you hold.
+//   4. Send each append with its own mark, every time. With a newer one it could be
+//      stored twice. Say in each message which is the oldest append without an outcome.
+//   5. When you leave a call, read no more from it. Begin the next with the appends that
+//      have no outcome, unchanged and in order, in messages that say resent.
+//
+// An outcome settles its sequence, for every call that carried it. To try again after a
+// refusal, take a new sequence. So give timeout_ms all the time that you can wait.
+// A resent append's outcome is unknown, rather than wrong, if the shard can no longer
+// tell: when you have gone 4,096 sequences beyond it, when the shard has since had to
+// remember over 20,000 other writes, or when an earlier call failed it and went on.
+//
 // THE PULSE. On a pipeline the node sends a message at once, and then at least every
 // 100 ms. After 400 ms without one, or one with cut_off, cancel all your calls to that
-// node, and send what has no outcome to another, in order and with the same keys. A node
+// node, and send what has no outcome to another, in order: see PRODUCERS. A node
 // that has sent nothing for 5 s, as when it was frozen or you didn't read, ends the call.
 //
 // DEADLINES. A call without one is given 30 seconds, unless it is a stream. That is
@@ -179,8 +200,10 @@ type AppendRequest struct {
 	IfLast *string `protobuf:"bytes,3,opt,name=if_last,json=ifLast,proto3,oneof" json:"if_last,omitempty"`
 	// Makes the call safe to repeat, on any node. See IDEMPOTENCY KEYS above.
 	IdempotencyKey string `protobuf:"bytes,70,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In place of a key, on a pipeline that names a producer. It must rise through the call.
+	Sequence      uint64 `protobuf:"varint,80,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -239,6 +262,13 @@ func (x *AppendRequest) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *AppendRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 // A WriteResponse says where a write is in the log, for good.
@@ -335,7 +365,15 @@ type AppendManyRequest struct {
 	// Up to 1000, which succeed or fail one by one.
 	Appends []*AppendRequest `protobuf:"bytes,1,rep,name=appends,proto3" json:"appends,omitempty"`
 	// How long the node tries each, from when it reads this. 0, or over 30 s, is 30 s.
-	TimeoutMs     uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// 16 to 255 bytes. The call's first message names it, and later ones need not.
+	Producer string `protobuf:"bytes,80,opt,name=producer,proto3" json:"producer,omitempty"`
+	// The mark that you held when you first sent these appends. Empty is the last message's.
+	Mark []byte `protobuf:"bytes,81,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The lowest sequence for which you have no outcome. The cluster may forget those below.
+	Floor uint64 `protobuf:"varint,82,opt,name=floor,proto3" json:"floor,omitempty"`
+	// These appends were sent on an earlier call, which may yet store them.
+	Resent        bool `protobuf:"varint,83,opt,name=resent,proto3" json:"resent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,13 +422,44 @@ func (x *AppendManyRequest) GetTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *AppendManyRequest) GetProducer() string {
+	if x != nil {
+		return x.Producer
+	}
+	return ""
+}
+
+func (x *AppendManyRequest) GetMark() []byte {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *AppendManyRequest) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *AppendManyRequest) GetResent() bool {
+	if x != nil {
+		return x.Resent
+	}
+	return false
+}
+
 // Outcomes without any outcome is just a pulse.
 type Outcomes struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// The pulse has stopped: the node has lost touch with most of the cluster, or is
 	// stuck or slow. Move to another. It still serves what it can, in case none is better.
-	CutOff        bool `protobuf:"varint,2,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	CutOff bool `protobuf:"varint,2,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// Set soon after an AppendPipeline begins, and then every 5 s. It is opaque, has a few
+	// bytes for each shard, and works on every node. See PRODUCERS above.
+	Mark          []byte `protobuf:"bytes,80,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +506,13 @@ func (x *Outcomes) GetCutOff() bool {
 		return x.CutOff
 	}
 	return false
+}
+
+func (x *Outcomes) GetMark() []byte {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
 }
 
 // An Outcome is how one append or renewal ended.
@@ -2766,12 +2842,13 @@ var File_api_tideline_proto protoreflect.FileDescriptor
 
 const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/tideline.proto\x12\vtideline.v1\"\x92\x01\n" +
+	"\x12api/tideline.proto\x12\vtideline.v1\"\xae\x01\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\fR\x06events\x12\x1c\n" +
 	"\aif_last\x18\x03 \x01(\tH\x00R\x06ifLast\x88\x01\x01\x12'\n" +
-	"\x0fidempotency_key\x18F \x01(\tR\x0eidempotencyKeyB\n" +
+	"\x0fidempotency_key\x18F \x01(\tR\x0eidempotencyKey\x12\x1a\n" +
+	"\bsequence\x18P \x01(\x04R\bsequenceB\n" +
 	"\n" +
 	"\b_if_last\"\xa4\x01\n" +
 	"\rWriteResponse\x12\x14\n" +
@@ -2781,14 +2858,19 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x16\n" +
 	"\x06writer\x18\x05 \x01(\tR\x06writer\x12\x1f\n" +
 	"\vwriter_boot\x18K \x01(\x06R\n" +
-	"writerBoot\"h\n" +
+	"writerBoot\"\xc6\x01\n" +
 	"\x11AppendManyRequest\x124\n" +
 	"\aappends\x18\x01 \x03(\v2\x1a.tideline.v1.AppendRequestR\aappends\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"U\n" +
+	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12\x1a\n" +
+	"\bproducer\x18P \x01(\tR\bproducer\x12\x12\n" +
+	"\x04mark\x18Q \x01(\fR\x04mark\x12\x14\n" +
+	"\x05floor\x18R \x01(\x04R\x05floor\x12\x16\n" +
+	"\x06resent\x18S \x01(\bR\x06resent\"i\n" +
 	"\bOutcomes\x120\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x14.tideline.v1.OutcomeR\boutcomes\x12\x17\n" +
-	"\acut_off\x18\x02 \x01(\bR\x06cutOff\"\x7f\n" +
+	"\acut_off\x18\x02 \x01(\bR\x06cutOff\x12\x12\n" +
+	"\x04mark\x18P \x01(\fR\x04mark\"\x7f\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +

@@ -29,7 +29,7 @@
 //
 // After any other code, DEADLINE_EXCEEDED and UNAVAILABLE among them, the outcome
 // is unknown: the write takes effect at most once, perhaps later. Calling again
-// is a new write, unless both calls have the same idempotency key.
+// is a new write, unless it has the same idempotency key, or producer and sequence.
 //
 // IDEMPOTENCY KEYS. Give an append or a registration a key of up to 255 bytes, such
 // as a UUID, and repeat the call with the same key, on any node, until it has an
@@ -37,6 +37,8 @@
 // that was a refusal. The same key with another request is INVALID_ARGUMENT. A key
 // belongs to your token and to the stream or service, and is kept for at least two
 // minutes, through any failover. A call that arrives after that is a new write.
+// Keys are for single calls: a shard holds about 5,800 a second of one token's, and
+// then takes no new one for up to a minute. A pipeline should name a producer instead.
 //
 // The repeat of a stored registration is a renewal of it. NOT_FOUND or ALREADY_EXISTS
 // then says that the first call took effect, and that its lease has since ended.
@@ -60,9 +62,28 @@
 // large, or has a name that the token may not write, is not served: the call ends
 // once the earlier requests have their outcomes. So it does when you close your side.
 //
+// PRODUCERS make a pipeline's appends safe to send again, on a new call to any node and
+// at any rate. Each is stored at most once, and in order within its stream, and a
+// resent one gets its first position. A producer has one call at a time:
+//
+//   1. Name it at random, as with a UUID. Never use the name again once you have lost
+//      count, as after a restart. It is private to your token, so resend with that token.
+//   2. Wait for the node's first mark, and keep the newest that any node has sent.
+//   3. Give each append the next sequence, from 1, and note the mark that you hold.
+//   4. Send each append with its own mark, every time. With a newer one it could be
+//      stored twice. Say in each message which is the oldest append without an outcome.
+//   5. When you leave a call, read no more from it. Begin the next with the appends that
+//      have no outcome, unchanged and in order, in messages that say resent.
+//
+// An outcome settles its sequence, for every call that carried it. To try again after a
+// refusal, take a new sequence. So give timeout_ms all the time that you can wait.
+// A resent append's outcome is unknown, rather than wrong, if the shard can no longer
+// tell: when you have gone 4,096 sequences beyond it, when the shard has since had to
+// remember over 20,000 other writes, or when an earlier call failed it and went on.
+//
 // THE PULSE. On a pipeline the node sends a message at once, and then at least every
 // 100 ms. After 400 ms without one, or one with cut_off, cancel all your calls to that
-// node, and send what has no outcome to another, in order and with the same keys. A node
+// node, and send what has no outcome to another, in order: see PRODUCERS. A node
 // that has sent nothing for 5 s, as when it was frozen or you didn't read, ends the call.
 //
 // DEADLINES. A call without one is given 30 seconds, unless it is a stream. That is

@@ -58,6 +58,7 @@ type call struct {
 	scan   *api.Scan
 	admin  *api.Admin
 	tokens *api.Tokens
+	ping   bool
 
 	tries     int
 	last      *api.Response // why it was last turned away
@@ -92,7 +93,7 @@ func (c *call) resume() {
 		return
 	}
 	if n, l := c.findWay(); l != nil {
-		c.s.send(&c.attempt, n, l, c.shard, &api.Request{Renew: c.renew, Lookup: c.lookup, Scan: c.scan, Admin: c.admin, Tokens: c.tokens})
+		c.s.send(&c.attempt, n, l, c.shard, &api.Request{Renew: c.renew, Lookup: c.lookup, Scan: c.scan, Admin: c.admin, Tokens: c.tokens, Ping: c.ping})
 	}
 }
 

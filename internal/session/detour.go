@@ -62,7 +62,7 @@ func (n *node) sendScouts() {
 
 func (s *Session) workWaitsFor(n *node) (waits bool) {
 	for _, sh := range s.activeShards() {
-		waits = waits || (sh.writes.head != nil && sh.writer() == n)
+		waits = waits || (sh.hasWrites() && sh.writer() == n)
 	}
 	s.eachTask(func(t task) { waits = waits || t.waitsFor(n) })
 	return waits
@@ -126,7 +126,7 @@ func (l *link) retryDirectLinks() {
 func (s *Session) redirectWork(n *node) {
 	for _, sh := range s.activeShards() {
 		if sh.writer() == n {
-			sh.writes.redirect()
+			sh.eachQueue((*writeQueue).redirect)
 		}
 	}
 	s.eachTask(task.redirect)

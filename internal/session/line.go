@@ -12,11 +12,11 @@ const lotteryEvery = 8
 // A line is a heap of the shards that wait for room at a node, with the oldest write first.
 type line []*writeQueue
 
-// A place is where a shard stands in line.
-type place struct {
-	waitsAt *node // nil if it is in no line
-	index   int
-	order   uint64 // of the write at its cursor when it last joined
+// A standing is where a shard stands in line.
+type standing struct {
+	waitsAt  *node // nil if it is in no line
+	position int
+	order    uint64 // of the write at its cursor when it last joined
 }
 
 // join puts a shard in line, or moves it to the place of the write at its cursor.
@@ -27,12 +27,12 @@ func (n *node) join(q *writeQueue) {
 		heap.Push(&n.line, q)
 	}
 	q.order = q.cursor.order
-	heap.Fix(&n.line, q.index)
+	heap.Fix(&n.line, q.position)
 }
 
 func (q *writeQueue) leaveLine() {
 	if q.waitsAt != nil {
-		heap.Remove(&q.waitsAt.line, q.index)
+		heap.Remove(&q.waitsAt.line, q.position)
 		q.waitsAt = nil
 	}
 }
@@ -65,12 +65,12 @@ func (h line) Less(i, j int) bool { return h[i].order < h[j].order }
 
 func (h line) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
+	h[i].position, h[j].position = i, j
 }
 
 func (h *line) Push(x any) {
 	q := x.(*writeQueue)
-	q.index, *h = len(*h), append(*h, q)
+	q.position, *h = len(*h), append(*h, q)
 }
 
 func (h *line) Pop() any {

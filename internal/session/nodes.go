@@ -186,7 +186,7 @@ func (s *Session) hangUp(l *link, why error) {
 		n.forwarderLost(l)
 	}
 	for _, sh := range s.activeShards() {
-		sh.writes.linkLost(l)
+		sh.eachQueue(func(q *writeQueue) { q.linkLost(l) })
 	}
 	s.eachTask(func(t task) { t.linkLost(l) })
 }

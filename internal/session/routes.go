@@ -16,6 +16,7 @@ type shard struct {
 	replicas []*node // the writer first; empty while there is none
 	known    uint64  // the highest committed offset heard of; see api.Write.Known
 	writes   writeQueue
+	guests   roster[*writeQueue] // the queues of Producers
 	tasks    roster[task]
 	listed   bool // it is in Session.active
 }
@@ -143,7 +144,7 @@ func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node) {
 	if !s.mayDial(writer) && writer.via == nil {
 		writer.seekDetourNow()
 	}
-	sh.writes.redirect()
+	sh.eachQueue((*writeQueue).redirect)
 	for _, t := range sh.tasks.items {
 		t.redirect()
 	}

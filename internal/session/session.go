@@ -7,9 +7,10 @@
 // through its World. Package client drives it with real connections, and the
 // simulator drives the same code with hostile ones.
 //
-// Four kinds of work wait on a shard: writes (write.go), which keep their order;
-// calls (call.go), which have one answer and can simply be repeated; leases
-// (lease.go), which are a series of calls; and subscriptions (subscription.go).
+// Four kinds of work wait on a shard: writes (write.go), which keep their order,
+// and may be numbered by a caller (producer.go); calls (call.go), which have one
+// answer and can simply be repeated; leases (lease.go), which are a series of
+// calls; and subscriptions (subscription.go).
 // Each has at most one attempt in flight, on one link. Work never waits for a
 // timeout to learn that its attempt is dead: a new route (routes.go), a lost
 // link (link.go) or a better way (detour.go) takes the attempt back, and the work
@@ -100,6 +101,7 @@ type Session struct {
 	shards        []shard
 	active        []*shard // those that have work, and some that had
 	writes        uint64   // how many it has been given
+	survey        survey
 
 	seeds     []*node
 	onlySeeds bool
@@ -202,8 +204,11 @@ func (s *Session) endWork(cause error) {
 		l.end(cause)
 	}
 	for i := range s.shards {
-		for q := &s.shards[i].writes; q.head != nil; {
-			q.head.Cancel(cause)
+		sh := &s.shards[i]
+		for _, q := range append(slices.Clone(sh.guests.items), &sh.writes) {
+			for q.head != nil {
+				q.head.Cancel(cause)
+			}
 		}
 	}
 	for _, t := range s.allTasks() {

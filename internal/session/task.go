@@ -28,7 +28,7 @@ func (s *Session) markActive(sh *shard) {
 // them, which in a large cluster must not cost as much as visiting all.
 func (s *Session) activeShards() []*shard {
 	s.active = slices.DeleteFunc(s.active, func(sh *shard) bool {
-		sh.listed = sh.writes.head != nil || len(sh.tasks.items) > 0
+		sh.listed = sh.hasWrites() || len(sh.tasks.items) > 0
 		return !sh.listed
 	})
 	return s.active
@@ -55,7 +55,7 @@ func (s *Session) allTasks() (all []task) {
 // how links get dialled: a node that no work asks for is left alone.
 func (s *Session) resumeAll() {
 	for _, sh := range s.activeShards() {
-		sh.writes.pump()
+		sh.eachQueue((*writeQueue).pump)
 	}
 	s.eachTask(task.resume)
 	for _, n := range s.nodes {

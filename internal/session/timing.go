@@ -21,6 +21,9 @@ const (
 	directAfter = 5 * time.Second
 )
 
+// surveyPatience is how long a mark waits for a shard that doesn't answer.
+const surveyPatience = 250 * time.Millisecond
+
 // Giving up on a link that owes an answer and stays silent. See the states in link.go.
 const (
 	// pingAfter is the silence after which the link is pinged. It is also the time from

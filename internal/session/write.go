@@ -19,10 +19,15 @@ const windowAfterStall = 16
 // queue has no bound of its own: the driver must limit what it submits.
 func (s *Session) Write(w *api.Write, deadline time.Duration, done func(Result)) Op {
 	q := &s.shards[s.ShardOf(w.Name)].writes
-	q.sequence++
-	w.Producer, w.Sequence = s.producer, q.sequence
+	w.Producer, w.Sequence = s.producer, q.count+1
+	return q.start(&write{body: w, done: done}, deadline)
+}
+
+func (q *writeQueue) start(op *write, deadline time.Duration) Op {
+	s := q.s
+	q.count++
 	s.writes++
-	op := &write{queue: q, body: w, done: done, order: s.writes}
+	op.queue, op.rank, op.order = q, q.count, s.writes
 	op.owner, op.deadline.fire = op, op.expire
 	s.timers.set(&op.deadline, deadline)
 	q.push(op)
@@ -38,6 +43,7 @@ type write struct {
 	body       *api.Write // as last sent
 	deadline   timer
 	done       func(Result) // nil once it has ended
+	rank       uint64       // among its queue's writes
 	order      uint64       // among all of the session's writes
 
 	tried     bool
@@ -48,7 +54,7 @@ type write struct {
 	strays    []*stray
 }
 
-// A writeQueue holds a shard's unfinished writes, in order of sequence:
+// A writeQueue holds one producer's unfinished writes to a shard, in order of sequence:
 //
 //	head            cursor          tail
 //	in flight ...   to be sent ...
@@ -59,12 +65,17 @@ type writeQueue struct {
 	s                  *Session
 	shard              *shard
 	head, cursor, tail *write
-	sequence           uint64 // the last one given out
+	count              uint64 // how many writes it has been given
 	window             uint64
 	tries              int
 	last               *api.Response // why it last stalled
 	rest               timer
-	place
+	standing
+
+	// These are set only in the queue of a Producer.
+	producer    *Producer
+	callerFloor uint64
+	slot
 }
 
 func (q *writeQueue) init(s *Session, sh *shard) {
@@ -124,13 +135,14 @@ func (q *writeQueue) pump() {
 // canSend reports whether the write at the cursor may go. One that is still in flight from
 // before the cursor went back is about to be turned away, and so would anything sent behind it.
 func (q *writeQueue) canSend() bool {
-	return q.ready() && q.cursor.link == nil && q.cursor.body.Sequence-q.head.body.Sequence < q.window
+	w := q.cursor
+	return q.ready() && w.link == nil && w.rank-q.head.rank < q.window && w.body.Sequence-q.head.body.Sequence < api.MaxWritesInFlight
 }
 
 func (q *writeQueue) sendNext(l *link) {
 	w := q.cursor
 	q.cursor = w.next
-	w.transmit(l, q.head.body.Sequence)
+	w.transmit(l, q.floor(w.body.Sequence))
 }
 
 func (w *write) transmit(l *link, floor uint64) {
@@ -151,7 +163,8 @@ func (w *write) transmit(l *link, floor uint64) {
 	}
 	// Known must lie before any attempt that may have been numbered. If it moved
 	// past one, a shard that had forgotten that attempt would store a second copy.
-	if !w.doubtful() {
+	// A producer's caller may have left, and had the write stored by another session.
+	if !w.doubtful() && q.producer == nil {
 		b.Known = q.shard.known
 	}
 	q.shard.writer().writes++
@@ -181,7 +194,7 @@ func (w *write) onAnswer(r *api.Response) {
 		w.node.onStored(l, w.sent)
 		q.tries, q.last, q.window = 0, nil, min(q.window+1, api.MaxWritesInFlight)
 		w.finish(r, nil)
-	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && w.mayBeCleared():
+	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && w.mayBeCleared() && q.producer == nil:
 		w.uncertain = w.uncertain || inconclusive(r.Code)
 		q.stall(w, r)
 	default:
@@ -265,6 +278,9 @@ func (w *write) finish(r *api.Response, err error) {
 	q.remove(w)
 	if q.head == nil {
 		q.s.timers.stop(&q.rest)
+		if q.producer != nil {
+			q.producer.drop(q)
+		}
 	}
 	q.pump()
 	done(Result{Shard: q.shard.id, Response: r, Sent: w.firstSent, Err: err})

@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/sim/check"
 )
 
 // An Op is an operation that a Client has started. Its Result is set once it is Done.
@@ -73,18 +74,21 @@ func (cl *Client) Write(w *api.Write) *Op {
 	call := c.checker.Called(cl.number, w)
 	op := cl.start(func(deadline time.Duration, done func(session.Result)) session.Op {
 		return cl.session.Write(w, deadline, done)
-	}, func(r session.Result) {
-		switch refused := errors.Is(r.Err, session.ErrRefused); {
-		case r.Err == nil:
-			call.Acknowledged(r.Response)
-		case refused == errors.Is(r.Err, session.ErrOutcomeUnknown):
-			c.Failf("P1: %q must be either refused or of unknown outcome", r.Err)
-		case refused:
-			call.Refused(r.Response)
-		}
-	})
+	}, func(r session.Result) { c.judge(call, r) })
 	op.write = w
 	return op
+}
+
+// judge shows the checker what the caller of a write was told.
+func (c *Cluster) judge(call *check.Call, r session.Result) {
+	switch refused := errors.Is(r.Err, session.ErrRefused); {
+	case r.Err == nil:
+		call.Acknowledged(r.Response)
+	case refused == errors.Is(r.Err, session.ErrOutcomeUnknown):
+		c.Failf("P1: %q must be either refused or of unknown outcome", r.Err)
+	case refused:
+		call.Refused(r.Response)
+	}
 }
 
 func bytesOf(events []string) [][]byte {

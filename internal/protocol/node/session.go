@@ -110,7 +110,7 @@ func (s *Session) serve(r *api.Request) {
 	case r.Hello != nil:
 		s.hello(r)
 	case r.Ping:
-		if s.Send(&api.Response{Id: r.Id}); s.quiet {
+		if s.Send(&api.Response{Id: r.Id, Next: s.node.reached(r)}); s.quiet {
 			s.routed = max(s.routed, r.RoutesVersion)
 			s.updateRoutes()
 		}
@@ -139,6 +139,14 @@ func (s *Session) serve(r *api.Request) {
 		}
 		s.node.shards[r.Shard].handle(s, r)
 	}
+}
+
+// reached returns how far this node has applied the shard that a ping is about, or 0.
+func (n *Node) reached(ping *api.Request) uint64 {
+	if ping.Epoch == 0 || uint64(ping.Shard) >= uint64(len(n.shards)) {
+		return 0
+	}
+	return uint64(n.shards[ping.Shard].Applied())
 }
 
 func (s *Session) hello(r *api.Request) {

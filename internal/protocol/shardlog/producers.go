@@ -24,9 +24,8 @@ type producers struct {
 
 type producer struct {
 	id uint64
-	// since is what forgotten was when the producer was (again) first seen, or is
-	// past its earlier writes if those were forgotten. Of its writes from there on,
-	// all that it may ask about are remembered.
+	// since is what forgotten was when the producer was (again) first seen. None of its
+	// writes from there on has a higher sequence than newest.
 	since  record.Offset
 	newest pastWrite
 	// pipelines says that it has writes in earlier.
@@ -122,7 +121,7 @@ func (t *producers) forget(keep int) {
 	t.byID = producerTable{seed: t.byID.seed}
 	for i, p := range all {
 		if earlier := t.earlier[p.id]; t.writes > keep && len(earlier) > 0 {
-			p.since, p.pipelines = max(p.since, earlier[len(earlier)-1].offset+1), false
+			p.pipelines = false
 			t.writes -= len(earlier)
 			delete(t.earlier, p.id)
 		}

@@ -19,7 +19,8 @@ func contents(t producers) []any {
 }
 
 // Whatever the table has forgotten, a write that its producer may still ask
-// about is either recalled at its offset or lies below the producer's since.
+// about is recalled at its offset, or can't pass for new: its sequence is below the
+// producer's newest, or its offset below the producer's since.
 func TestAWriteIsRecalledOrKnownToBeForgotten(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	table := newProducers(0, 1)
@@ -39,7 +40,7 @@ func TestAWriteIsRecalledOrKnownToBeForgotten(t *testing.T) {
 		for id, last := range newest {
 			for sequence := last.Floor; sequence <= last.Sequence; sequence++ {
 				p, want := table.find(id), offsets[[2]uint64{id, sequence}]
-				if w, ok := table.recall(p, record.Origin{Producer: id, Sequence: sequence}); ok && w.offset != want || !ok && want >= p.since {
+				if w, ok := table.recall(p, record.Origin{Producer: id, Sequence: sequence}); ok && w.offset != want || !ok && sequence > p.newest.sequence && want >= p.since {
 					t.Fatalf("write %d of %d is at %d, but the table says %+v, %v, since %d", sequence, id, want, w, ok, p.since)
 				}
 			}

@@ -18,6 +18,9 @@ const watchBufferBytes = 256 << 10
 
 // Append implements api.TidelineServer.
 func (g *Gateway) Append(ctx context.Context, r *api.AppendRequest) (*api.WriteResponse, error) {
+	if err := checkUnnumbered(r); err != nil {
+		return nil, err
+	}
 	return g.write(ctx, r.Stream, r, func(ctx context.Context, c *client.Client) (client.Ack, error) {
 		return c.AppendWith(ctx, r.Stream, appendOptions(r), r.Events...)
 	})

@@ -15,8 +15,8 @@ import (
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
-// This file serves the calls that carry many appends or renewals. A pipeline has two
-// goroutines, however many requests are in flight:
+// This file serves the calls that carry many appends or renewals. Two goroutines
+// move a pipeline's requests, however many are in flight:
 //
 //	caller --> receive --> the client --> finish --> results --> send --> caller
 //	              ^                                                |
@@ -42,6 +42,7 @@ var (
 // AppendPipeline implements api.TidelineServer.
 func (g *Gateway) AppendPipeline(stream api.Tideline_AppendPipelineServer) error {
 	return g.servePipeline(stream.Context(), stream.Send, func(p *pipeline) error {
+		p.marking.Do(func() { go p.offerMarks() })
 		r, err := stream.Recv()
 		if err != nil {
 			return err
@@ -49,7 +50,7 @@ func (g *Gateway) AppendPipeline(stream api.Tideline_AppendPipelineServer) error
 		if p.lapsed() {
 			return errLapsed
 		}
-		return startAll(p, r.Appends, r.TimeoutMs, p.startAppend)
+		return p.startAppends(r)
 	})
 }
 
@@ -100,6 +101,10 @@ type pipeline struct {
 	breaker *breaker
 	// finished signals new results, and room that the window has shrunk.
 	finished, room chan struct{}
+	// Only a pipeline of appends has these. producer is nil unless its caller names one.
+	producer *producer
+	marks    chan []byte
+	marking  sync.Once
 
 	mu      sync.Mutex // guards the rest
 	started uint64
@@ -121,7 +126,7 @@ type result struct {
 func newPipeline(ctx context.Context, g *Gateway, c *client.Client) *pipeline {
 	return &pipeline{
 		ctx: ctx, gateway: g, client: c, budget: guard.NewInFlight(ctx), lastPulse: time.Now(),
-		finished: make(chan struct{}, 1), room: make(chan struct{}, 1),
+		finished: make(chan struct{}, 1), room: make(chan struct{}, 1), marks: make(chan []byte),
 	}
 }
 
@@ -141,7 +146,10 @@ func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) er
 	var receiveErr error
 	for receiveErr == nil || !p.idle() {
 		pulseDue := false
+		var mark []byte
 		select {
+		case mark = <-p.marks:
+			pulseDue = true
 		case <-p.finished:
 		case <-pulse.C:
 			pulseDue = true
@@ -155,7 +163,7 @@ func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) er
 		if len(results) == 0 && !pulseDue {
 			continue
 		}
-		if err := p.send(results, send); err != nil {
+		if err := p.send(results, mark, send); err != nil {
 			return err
 		}
 		pulse.Reset(api.PulseInterval)
@@ -208,9 +216,11 @@ func startAll[Request any](p *pipeline, requests []Request, timeoutMs uint32, st
 	return nil
 }
 
+func appendSize(r *api.AppendRequest) int { return r.SizeVT() + eventOverhead*len(r.Events) }
+
 func (p *pipeline) startAppend(ctx context.Context, r *api.AppendRequest) {
-	size := r.SizeVT() + eventOverhead*len(r.Events)
-	p.start(size, func(finish func(*client.Ack, error)) {
+	size := appendSize(r)
+	p.start(size, false, func(finish func(*client.Ack, error)) {
 		ticket, err := p.breaker.admitWrite(r.Stream, r.IdempotencyKey, size)
 		if err != nil {
 			finish(nil, err)
@@ -227,7 +237,7 @@ func (p *pipeline) startAppend(ctx context.Context, r *api.AppendRequest) {
 }
 
 func (p *pipeline) startRenewal(ctx context.Context, r *api.LeaseRequest) {
-	p.start(r.SizeVT(), func(finish func(*client.Ack, error)) {
+	p.start(r.SizeVT(), false, func(finish func(*client.Ack, error)) {
 		ctx, leaveBreaker := p.breaker.admitRenewal(ctx, r.Service)
 		done := func(err error) {
 			leaveBreaker(err)
@@ -240,7 +250,7 @@ func (p *pipeline) startRenewal(ctx context.Context, r *api.LeaseRequest) {
 }
 
 // start numbers a request and charges for it. submit must have finish called once.
-func (p *pipeline) start(size int, submit func(finish func(*client.Ack, error))) {
+func (p *pipeline) start(size int, resent bool, submit func(finish func(*client.Ack, error))) {
 	p.mu.Lock()
 	r := result{index: p.started, bytes: size + requestOverhead}
 	p.started++
@@ -249,7 +259,7 @@ func (p *pipeline) start(size int, submit func(finish func(*client.Ack, error)))
 	p.mu.Unlock()
 
 	if err := p.budget.Take(r.bytes); err != nil {
-		p.finish(r, nil, err)
+		p.finish(r, nil, notSent(err, resent))
 		return
 	}
 	submit(func(ack *client.Ack, err error) {
@@ -277,7 +287,7 @@ func (p *pipeline) takeResults() []result {
 
 // send sends results in one message, and only then makes room for more requests. So a
 // caller that doesn't read can't make outcomes pile up.
-func (p *pipeline) send(results []result, send func(*api.Outcomes) error) error {
+func (p *pipeline) send(results []result, mark []byte, send func(*api.Outcomes) error) error {
 	now := time.Now()
 	if p.lapsed() {
 		return errLapsed
@@ -286,7 +296,7 @@ func (p *pipeline) send(results []result, send func(*api.Outcomes) error) error 
 	p.lastPulse = now
 	p.mu.Unlock()
 
-	message := &api.Outcomes{Outcomes: make([]*api.Outcome, len(results)), CutOff: !p.gateway.inTouch()}
+	message := &api.Outcomes{Outcomes: make([]*api.Outcome, len(results)), CutOff: !p.gateway.inTouch(), Mark: mark}
 	bytes := 0
 	for i, r := range results {
 		message.Outcomes[i] = r.outcome(p.ctx)

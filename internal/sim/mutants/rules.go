@@ -47,6 +47,15 @@ var All = []Mutant{
 	{"3h", "the client calls a write with a key refused when only its own attempts did nothing", []Edit{
 		{"session/write.go", "(ownMayTakeEffect || othersMayTakeEffect)", "(ownMayTakeEffect || (false && othersMayTakeEffect))"},
 	}},
+	{"3i", "a session takes a resent write for one that was never tried", []Edit{
+		{"session/producer.go", "uncertain: n.Resent", "uncertain: false"},
+	}},
+	{"3j", "a session gives a caller's write its own known, until it has a doubt of its own", []Edit{
+		{"session/write.go", "if !w.doubtful() && q.producer == nil {", "if !w.doubtful() {"},
+	}},
+	{"3k", "a resent write is given the known of the session that it has moved to", []Edit{
+		{"session/producer.go", "n.Mark[sh.id]", "sh.known"},
+	}},
 	{"4a", "a tail is read without sealing", []Edit{
 		{"protocol/shardlog/seal.go", "s.seal(at.Epoch)", ""},
 	}},

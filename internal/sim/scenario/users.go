@@ -31,6 +31,7 @@ type user struct {
 	registrations []*sim.Op
 	leases        []*sim.Lease
 	watches       []*sim.Watch
+	pipeline      *sim.Pipeline
 	streamNext    map[string]uint64
 	shardNext     []uint64 // Offsets known to be committed.
 }
@@ -54,6 +55,7 @@ func (u *user) work() {
 		{2, u.appendMany},
 		{2, u.appendIf},
 		{3, u.writeWithKey},
+		{4, u.appendByPipeline},
 		{3, u.scan},
 		{3, u.register},
 		{3, u.touchRegistration},
@@ -150,6 +152,34 @@ func (u *user) newKeyedWrite() *api.Write {
 		w.IfNext = new(u.streamNext[w.Name])
 	}
 	return w
+}
+
+// appendByPipeline is a gRPC caller, for which the users' sessions stand in for the nodes'.
+// It often moves to another with appends in flight, and some are slow to read them.
+func (u *user) appendByPipeline() {
+	s := u.s
+	move := func() {
+		delay := s.spread(100*time.Microsecond, pick(s.Rand, 2*time.Millisecond, 2*time.Second))
+		u.pipeline.MoveTo(pick(s.Rand, s.users...).Client, delay)
+	}
+	if u.pipeline == nil || s.Chance(0.05) {
+		u.pipeline = s.NewPipeline()
+		move()
+	}
+	for range 1 + s.Rand.IntN(6) {
+		stream := pick(s.Rand, streams...)
+		w := &api.Write{Name: stream}
+		for _, event := range u.events() {
+			w.Events = append(w.Events, []byte(event))
+		}
+		if s.Chance(0.1) {
+			w.IfNext = new(u.streamNext[stream])
+		}
+		u.pipeline.Append(w)
+	}
+	if s.Chance(0.5) {
+		s.later(s.spread(100*time.Microsecond, 500*time.Millisecond), move)
+	}
 }
 
 func (u *user) staleness() time.Duration {

@@ -1,0 +1,146 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/session"
+)
+
+// A Mark says how far every shard had got at some moment. See Numbering.
+type Mark struct {
+	cluster uint64
+	offsets session.Mark
+}
+
+// Mark returns a mark that is at most api.MarkInterval old, or older for a shard that
+// doesn't answer promptly.
+func (c *Client) Mark(ctx context.Context) (Mark, error) {
+	if _, err := c.begin(ctx); err != nil {
+		return Mark{}, err
+	}
+	if err := c.lock(); err != nil {
+		return Mark{}, err
+	}
+	result := make(chan session.Mark, 1)
+	c.session.Mark(func(m session.Mark) { result <- m })
+	c.unlock()
+	select {
+	case offsets := <-result:
+		return Mark{c.cluster.ID, offsets}, nil
+	case <-c.closing:
+		return Mark{}, ErrClosed
+	case <-ctx.Done():
+		return Mark{}, ctx.Err()
+	}
+}
+
+// Bytes returns the form of m that Cluster.ParseMark reads.
+func (m Mark) Bytes() []byte {
+	b := binary.LittleEndian.AppendUint64(nil, m.cluster)
+	for _, offset := range m.offsets {
+		b = binary.AppendUvarint(b, offset)
+	}
+	return b
+}
+
+// ParseMark returns ErrInvalid unless b is a mark of this cluster.
+func (c Cluster) ParseMark(b []byte) (Mark, error) {
+	if len(b) < 8 || binary.LittleEndian.Uint64(b) != c.ID {
+		return Mark{}, invalid("the mark is not from this cluster")
+	}
+	b = b[8:]
+	m := Mark{c.ID, make(session.Mark, c.Shards)}
+	for i := range m.offsets {
+		offset, size := binary.Uvarint(b)
+		if size <= 0 {
+			return Mark{}, invalid("the mark is cut short")
+		}
+		m.offsets[i], b = offset, b[size:]
+	}
+	return m, nil
+}
+
+// A Producer appends for a caller that numbers its appends, and that may send those
+// without an outcome again, through another Producer of any client. It is for proxies,
+// such as a node's gRPC service: a client's own retries need none. The caller must follow
+// the rules under PRODUCERS in api/tideline.proto.
+type Producer struct {
+	client *Client
+	writes *session.Producer
+	// last is the last sequence that was taken. The client's lock guards it.
+	last uint64
+}
+
+// A Numbering is what a producer's caller says about one append.
+type Numbering struct {
+	// Sequence must rise from each append of a Producer to the next.
+	Sequence uint64
+	// Floor is the lowest sequence that the caller may yet send again.
+	Floor uint64
+	// Mark is one that the caller had before it first sent this append, to anyone.
+	Mark Mark
+	// Resent says that it was sent before. It is then ErrRefused only if no attempt can take effect.
+	Resent bool
+}
+
+// Producer returns a producer, which needs no closing. Its name is private to the token.
+func (c *Client) Producer(ctx context.Context, name string) (*Producer, error) {
+	if len(name) < api.MinProducerBytes || len(name) > api.MaxNameBytes {
+		return nil, invalid("the producer has %d bytes: use %d to %d, such as a UUID", len(name), api.MinProducerBytes, api.MaxNameBytes)
+	}
+	// Every client must compute the same hash for ever, or a resent append would be stored twice.
+	owner := binary.LittleEndian.AppendUint64(nil, access.CallerOf(ctx).Serial)
+	sum := sha256.Sum256(append(owner, name...))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return &Producer{client: c, writes: c.session.Producer(max(binary.LittleEndian.Uint64(sum[:]), 1))}, nil
+}
+
+// AppendAsync is Client.AppendAsyncWith for a numbered append, which takes no idempotency key.
+func (p *Producer) AppendAsync(ctx context.Context, stream string, n Numbering, o AppendOptions, done func(Ack, error), events ...[]byte) error {
+	if o.IdempotencyKey != "" {
+		return refused(invalid("an append has a sequence or an idempotency key, and not both"))
+	}
+	a, err := p.client.admit(ctx, stream, o, events)
+	if err != nil {
+		return n.unsent(err)
+	}
+	a.done = done
+	setCaller(ctx, &a.write)
+	if err := p.start(a, n); err != nil {
+		p.client.pending.Release(a.weight)
+		return n.unsent(err)
+	}
+	return nil
+}
+
+var errMisnumbered = errors.New("a producer's sequences must rise from 1, and each needs a mark of this cluster")
+
+func (p *Producer) start(a *admitted, n Numbering) error {
+	c := p.client
+	if err := c.lock(); err != nil {
+		return err
+	}
+	defer c.unlock()
+	if n.Sequence <= p.last || n.Mark.cluster != c.cluster.ID {
+		return errMisnumbered
+	}
+	p.last = n.Sequence
+	numbering := session.Numbering{Sequence: n.Sequence, Floor: n.Floor, Mark: n.Mark.offsets, Resent: n.Resent}
+	p.writes.Write(&a.write, numbering, a.deadline, a.finish)
+	return nil
+}
+
+// unsent is the error of an append that this client never sent. If it is resent, an earlier
+// attempt may still take effect, unless the append itself is wrong.
+func (n Numbering) unsent(cause error) error {
+	if !n.Resent || errors.Is(cause, ErrInvalid) || errors.Is(cause, ErrBadCursor) {
+		return refused(cause)
+	}
+	return &session.Error{Outcome: ErrOutcomeUnknown, Cause: cause}
+}

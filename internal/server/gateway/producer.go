@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+// This file is PRODUCERS in tideline.proto. The decisions are in session/producer.go.
+
+var (
+	errNoProducer      = status.Error(codes.InvalidArgument, "a sequence is for a pipeline whose first message names a producer")
+	errAnotherProducer = status.Error(codes.InvalidArgument, "only a call's first message can name its producer")
+	errSequences       = status.Error(codes.InvalidArgument, "a producer's sequences begin at 1, and must rise through the call")
+)
+
+// A producer is what the messages of a pipeline have said so far.
+type producer struct {
+	*client.Producer
+	name string
+	mark client.Mark
+	last uint64 // sequence
+}
+
+// startAppends starts one message's appends. If its numbering is wrong it starts none, and the call ends.
+func (p *pipeline) startAppends(r *api.AppendManyRequest) error {
+	if err := p.readNumbering(r); err != nil {
+		return toStatus(p.ctx, err)
+	}
+	if p.producer == nil {
+		return startAll(p, r.Appends, r.TimeoutMs, p.startAppend)
+	}
+	return startAll(p, r.Appends, r.TimeoutMs, func(ctx context.Context, a *api.AppendRequest) {
+		p.startNumbered(ctx, a, client.Numbering{Sequence: a.Sequence, Floor: r.Floor, Mark: p.producer.mark, Resent: r.Resent})
+	})
+}
+
+func (p *pipeline) readNumbering(r *api.AppendManyRequest) error {
+	first := p.producer == nil && p.started == 0 // No other goroutine changes started.
+	switch {
+	case r.Producer != "" && first:
+		named, err := p.client.Producer(p.ctx, r.Producer)
+		if err != nil {
+			return err
+		}
+		p.producer = &producer{Producer: named, name: r.Producer}
+	case r.Producer != "" && (p.producer == nil || r.Producer != p.producer.name):
+		return errAnotherProducer
+	case p.producer == nil:
+		return checkUnnumbered(r.Appends...)
+	}
+	if first || len(r.Mark) > 0 {
+		cluster, err := p.client.Cluster(p.ctx)
+		if err != nil {
+			return err
+		}
+		if p.producer.mark, err = cluster.ParseMark(r.Mark); err != nil {
+			return err
+		}
+	}
+	for _, a := range r.Appends {
+		if a.Sequence <= p.producer.last {
+			return errSequences
+		}
+		p.producer.last = a.Sequence
+	}
+	return nil
+}
+
+// checkUnnumbered refuses a sequence that would be ignored, since its caller would take a retry for safe.
+func checkUnnumbered(appends ...*api.AppendRequest) error {
+	for _, a := range appends {
+		if a.Sequence != 0 {
+			return errNoProducer
+		}
+	}
+	return nil
+}
+
+func (p *pipeline) startNumbered(ctx context.Context, r *api.AppendRequest, n client.Numbering) {
+	p.start(appendSize(r), n.Resent, func(finish func(*client.Ack, error)) {
+		done := func(ack client.Ack, err error) { finish(&ack, err) }
+		if err := p.producer.AppendAsync(ctx, r.Stream, n, appendOptions(r), done, r.Events...); err != nil {
+			finish(nil, err)
+		}
+	})
+}
+
+// notSent returns the error of a request that the pipeline itself turns away. An earlier
+// call may yet store a resent append, so it must not look refused.
+func notSent(cause error, resent bool) error {
+	if resent {
+		return status.Error(codes.Unavailable, status.Convert(cause).Message())
+	}
+	return cause
+}
+
+// offerMarks gives the pipeline a mark for its caller every api.MarkInterval, until the call ends.
+func (p *pipeline) offerMarks() {
+	for {
+		mark, err := p.client.Mark(p.ctx)
+		if errors.Is(err, context.DeadlineExceeded) && p.ctx.Err() == nil {
+			continue // The client has yet to find the cluster.
+		}
+		if err != nil {
+			return
+		}
+		select {
+		case p.marks <- mark.Bytes():
+		case <-p.ctx.Done():
+			return
+		}
+		select {
+		case <-time.After(api.MarkInterval):
+		case <-p.ctx.Done():
+			return
+		}
+	}
+}
