@@ -3,7 +3,7 @@
 //
 //   - It talks to one node at a time, and leaves it when the pulse stops (client.go).
 //   - It sends appends and renewals on pipelines, and sends what has no outcome to the
-//     next node, in order and with the same idempotency keys (pipeline.go).
+//     next node, in order and with the same producer and sequences (pipeline.go).
 //   - It repeats other calls (calls.go), and resumes watches from their cursors (watch.go).
 //
 // It borrows the Go client's result types, so that the bench records both alike. The
@@ -70,6 +70,7 @@ type Client struct {
 	// An idempotency key is keyPrefix and a number.
 	keyPrefix string
 	keys      atomic.Uint64
+	producer  string
 
 	appends  *pipeline[*api.AppendRequest]
 	renewals *pipeline[*api.LeaseRequest]
@@ -89,10 +90,10 @@ type visit struct {
 
 // New returns a client, which connects in the background.
 func New(config Config) *Client {
-	c := &Client{config: config, keyPrefix: rand.Text()[:16], arrived: make(chan struct{})}
+	c := &Client{config: config, keyPrefix: rand.Text()[:16], producer: rand.Text(), arrived: make(chan struct{})}
 	c.life, c.stop = context.WithCancel(context.Background())
-	c.appends = newPipeline[*api.AppendRequest](appendTry)
-	c.renewals = newPipeline[*api.LeaseRequest](renewalTry)
+	c.appends = newPipeline(config.Timeout, func(r *api.AppendRequest, sequence uint64) { r.Sequence = sequence })
+	c.renewals = newPipeline[*api.LeaseRequest](renewalTry, nil)
 	go c.roam()
 	return c
 }
@@ -161,9 +162,7 @@ func (c *Client) stayWith(addr string) error {
 	pipelines.Go(func() error {
 		call, err := v.service.AppendPipeline(ctx)
 		if err == nil {
-			err = c.appends.run(ctx, call.Recv, heard, func(batch []*api.AppendRequest, timeoutMs uint32) error {
-				return call.Send(&api.AppendManyRequest{Appends: batch, TimeoutMs: timeoutMs})
-			})
+			err = c.appends.run(ctx, call.Recv, heard, sendAppends(call, c.producer))
 		}
 		leave(err)
 		return context.Cause(ctx)
@@ -171,8 +170,8 @@ func (c *Client) stayWith(addr string) error {
 	pipelines.Go(func() error {
 		call, err := v.service.RenewPipeline(ctx)
 		if err == nil {
-			err = c.renewals.run(ctx, call.Recv, heard, func(batch []*api.LeaseRequest, timeoutMs uint32) error {
-				return call.Send(&api.RenewManyRequest{Leases: batch, TimeoutMs: timeoutMs})
+			err = c.renewals.run(ctx, call.Recv, heard, func(b batch[*api.LeaseRequest]) error {
+				return call.Send(&api.RenewManyRequest{Leases: b.bodies, TimeoutMs: b.timeoutMs})
 			})
 		}
 		leave(err)

@@ -2,6 +2,7 @@ package grpcclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -17,16 +18,17 @@ import (
 )
 
 const (
-	// appendTry and renewalTry are how long a node gets for one try.
-	appendTry  = 5 * time.Second
+	// renewalTry is how long a node gets for one try at a renewal. An append has only one.
 	renewalTry = 2 * time.Second
+	// batchSpread is how far apart the deadlines in one message may be. All get the earliest.
+	batchSpread = time.Second
 	// batchBytes is the size at which a message takes no more requests.
 	batchBytes = 256 << 10
 )
 
 // AppendAsync sends an append, and calls done with its outcome.
 func (c *Client) AppendAsync(_ context.Context, stream string, done func(client.Ack, error), events ...[]byte) error {
-	body := &api.AppendRequest{Stream: stream, IdempotencyKey: c.newKey()}
+	body := &api.AppendRequest{Stream: stream}
 	for _, event := range events {
 		body.Events = append(body.Events, bytes.Clone(event))
 	}
@@ -66,14 +68,19 @@ type request[Body sized] struct {
 	deadline time.Time
 	// doubtful is set once a try has had an unknown outcome.
 	doubtful bool
+	// An append has a sequence and a mark from when it is first sent until it has an outcome.
+	sequence uint64
+	mark     *[]byte
 	done     func(w *api.WriteResponse, err error, doubtful bool)
 }
 
 // A pipeline holds requests from when they are made until they have an outcome, through
 // any number of calls to different nodes.
 type pipeline[Body sized] struct {
-	try  time.Duration
-	wake chan struct{}
+	try time.Duration
+	// setSequence is nil unless the requests are numbered.
+	setSequence func(Body, uint64)
+	wake        chan struct{}
 
 	mu     sync.Mutex // guards the rest
 	closed bool
@@ -81,10 +88,36 @@ type pipeline[Body sized] struct {
 	// sent has those of the present call that have no outcome, by their index in it.
 	sent map[uint64]*request[Body]
 	next uint64
+	// oldest is at most the lowest index in sent.
+	oldest uint64
+	// sequence is the last that was given out. mark is the newest from any node, or nil.
+	sequence uint64
+	mark     *[]byte
 }
 
-func newPipeline[Body sized](try time.Duration) *pipeline[Body] {
-	return &pipeline[Body]{try: try, wake: make(chan struct{}, 1), sent: map[uint64]*request[Body]{}}
+// A batch is the requests of one message, and what is true of them all.
+type batch[Body sized] struct {
+	bodies    []Body
+	timeoutMs uint32
+	mark      *[]byte
+	floor     uint64
+	resent    bool
+}
+
+func newPipeline[Body sized](try time.Duration, setSequence func(Body, uint64)) *pipeline[Body] {
+	return &pipeline[Body]{try: try, setSequence: setSequence, wake: make(chan struct{}, 1), sent: map[uint64]*request[Body]{}}
+}
+
+// sendAppends returns a function that sends batches on one call.
+func sendAppends(call api.Tideline_AppendPipelineClient, producer string) func(batch[*api.AppendRequest]) error {
+	var lastMark *[]byte
+	return func(b batch[*api.AppendRequest]) error {
+		message := &api.AppendManyRequest{Appends: b.bodies, TimeoutMs: b.timeoutMs, Floor: b.floor, Resent: b.resent}
+		if b.mark != lastMark {
+			message.Producer, message.Mark, lastMark = producer, *b.mark, b.mark
+		}
+		return call.Send(message)
+	}
 }
 
 func (p *pipeline[Body]) add(r *request[Body]) {
@@ -98,6 +131,17 @@ func (p *pipeline[Body]) add(r *request[Body]) {
 		r.done(nil, client.ErrClosed, r.doubtful)
 		return
 	}
+	p.wakeSender()
+}
+
+func (p *pipeline[Body]) setMark(mark []byte) {
+	p.mu.Lock()
+	p.mark = &mark
+	p.mu.Unlock()
+	p.wakeSender()
+}
+
+func (p *pipeline[Body]) wakeSender() {
 	select {
 	case p.wake <- struct{}{}:
 	default:
@@ -105,7 +149,7 @@ func (p *pipeline[Body]) add(r *request[Body]) {
 }
 
 // run uses one call until it fails, which it must once ctx ends. It shows every message to heard.
-func (p *pipeline[Body]) run(ctx context.Context, receive func() (*api.Outcomes, error), heard func(*api.Outcomes), send func([]Body, uint32) error) error {
+func (p *pipeline[Body]) run(ctx context.Context, receive func() (*api.Outcomes, error), heard func(*api.Outcomes), send func(batch[Body]) error) error {
 	ctx, stopSending := context.WithCancel(ctx)
 	var sending sync.WaitGroup
 	defer sending.Wait()
@@ -117,6 +161,9 @@ func (p *pipeline[Body]) run(ctx context.Context, receive func() (*api.Outcomes,
 			return err
 		}
 		heard(message)
+		if len(message.Mark) > 0 {
+			p.setMark(message.Mark)
+		}
 		for _, outcome := range message.Outcomes {
 			p.settle(outcome)
 		}
@@ -124,34 +171,52 @@ func (p *pipeline[Body]) run(ctx context.Context, receive func() (*api.Outcomes,
 }
 
 // sendAll sends whatever has gathered while it sent the last message, and never waits for more.
-func (p *pipeline[Body]) sendAll(ctx context.Context, send func([]Body, uint32) error) {
+func (p *pipeline[Body]) sendAll(ctx context.Context, send func(batch[Body]) error) {
 	for ctx.Err() == nil {
-		batch, timeout := p.takeBatch()
-		if len(batch) == 0 {
+		b := p.takeBatch()
+		if len(b.bodies) == 0 {
 			select {
 			case <-p.wake:
 			case <-ctx.Done():
 			}
-		} else if send(batch, uint32(max(timeout.Milliseconds(), 1))) != nil {
+		} else if send(b) != nil {
 			return // The receiver learns why.
 		}
 	}
 }
 
-// takeBatch returns the next message's requests, and a timeout that is within all their deadlines.
-func (p *pipeline[Body]) takeBatch() (batch []Body, timeout time.Duration) {
+// takeBatch returns the next message's requests, with a timeout that is within all their deadlines.
+func (p *pipeline[Body]) takeBatch() batch[Body] {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	timeout = p.try
-	for size := 0; len(p.unsent) > 0 && len(batch) < api.MaxManyRequests && size < batchBytes; p.next++ {
+	numbered := p.setSequence != nil
+	if len(p.unsent) == 0 || (numbered && p.mark == nil) {
+		return batch[Body]{}
+	}
+	first := *p.unsent[0] // As it was before it was numbered.
+	b := batch[Body]{mark: cmp.Or(first.mark, p.mark), resent: first.sequence != 0}
+	timeout := p.try
+	for size := 0; len(p.unsent) > 0 && len(b.bodies) < api.MaxManyRequests && size < batchBytes; p.next++ {
 		r := p.unsent[0]
+		if r.mark != first.mark || r.deadline.Sub(first.deadline).Abs() > batchSpread {
+			break
+		}
+		if numbered && !b.resent {
+			p.sequence++
+			r.sequence, r.mark = p.sequence, b.mark
+			p.setSequence(r.body, r.sequence)
+		}
 		p.unsent[0], p.unsent = nil, p.unsent[1:]
 		p.sent[p.next] = r
-		batch = append(batch, r.body)
+		b.bodies = append(b.bodies, r.body)
 		size += r.body.SizeVT()
 		timeout = min(timeout, time.Until(r.deadline))
 	}
-	return batch, timeout
+	for p.sent[p.oldest] == nil {
+		p.oldest++
+	}
+	b.floor, b.timeoutMs = p.sent[p.oldest].sequence, uint32(max(timeout.Milliseconds(), 1))
+	return b
 }
 
 func (p *pipeline[Body]) settle(outcome *api.Outcome) {
@@ -167,8 +232,14 @@ func (p *pipeline[Body]) settle(outcome *api.Outcome) {
 		r.done(outcome.Write, nil, false)
 		return
 	}
+	repeat := worthRepeating(code)
+	if r.sequence != 0 {
+		// The outcome speaks for every call that carried this sequence, and a repeat takes a new one.
+		r.doubtful, r.sequence, r.mark = false, 0, nil
+		repeat = repeat && isRefusal(code)
+	}
 	r.doubtful = r.doubtful || !isRefusal(code)
-	if worthRepeating(code) && time.Until(r.deadline) > retryPause {
+	if repeat && time.Until(r.deadline) > retryPause {
 		time.AfterFunc(retryPause, func() { p.add(r) })
 		return
 	}
@@ -185,7 +256,7 @@ func (p *pipeline[Body]) takeBack(cause error) {
 		again = append(again, p.sent[index])
 	}
 	clear(p.sent)
-	p.next = 0
+	p.next, p.oldest = 0, 0
 	now := time.Now()
 	p.unsent = slices.DeleteFunc(append(again, p.unsent...), func(r *request[Body]) bool {
 		over := p.closed || now.After(r.deadline)
