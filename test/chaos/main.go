@@ -3,9 +3,10 @@
 // A seed decides a workload and its events. Each seed is run twice, side by side:
 // by `tideline bench`, which checks every promise and counts the copies, and
 // under clients that race on conditional writes, whose history must be
-// linearizable. A seed repeats the schedule, though not the processes' timing, so
-// a run that fails keeps its directory: the workload, the report, the nodes' logs
-// and their data.
+// linearizable. The bench calls over gRPC if the seed is odd, and with the Go client
+// if it is even. A seed repeats the schedule, though not the processes' timing, so a
+// run that fails keeps its directory: the workload, the report, the nodes' logs and
+// their data.
 package main
 
 import (

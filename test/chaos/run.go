@@ -41,7 +41,7 @@ func runSeed(ctx context.Context, binary string, w *workload.Workload) (summary 
 	if err := errors.Join(benchErr, err); err != nil && ctx.Err() == nil {
 		return "", fmt.Errorf("%w\nsee %s", err, dir)
 	}
-	return fmt.Sprintf("%d nodes, %d faults; %s; linearizable: %+v", w.Nodes, len(w.Events), benchSummary, counts), os.RemoveAll(dir)
+	return fmt.Sprintf("%d nodes, %d faults, --api %s; %s; linearizable: %+v", w.Nodes, len(w.Events), wayIn(w), benchSummary, counts), os.RemoveAll(dir)
 }
 
 func runBench(ctx context.Context, binary, dir string, w *workload.Workload) (summary string, err error) {
@@ -60,7 +60,7 @@ func runBench(ctx context.Context, binary, dir string, w *workload.Workload) (su
 	defer output.Close()
 
 	cmd := exec.CommandContext(ctx, binary, "bench", file, "--report", reportFile, "--data", filepath.Join(dir, "bench"),
-		"--verify-copies", "--node-flags", strings.Join(nodeFlags(w), " "))
+		"--api", wayIn(w), "--verify-copies", "--node-flags", strings.Join(nodeFlags(w), " "))
 	cmd.Stdout, cmd.Stderr = output, output
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(os.Interrupt) }, 10*time.Second
 	if err := cmd.Run(); err != nil {

@@ -73,6 +73,14 @@ func newWorkload(seed uint64, duration time.Duration) *workload.Workload {
 	return w
 }
 
+// wayIn returns the bench's --api. Every other seed uses gRPC.
+func wayIn(w *workload.Workload) string {
+	if *w.Seed%2 == 1 {
+		return "grpc"
+	}
+	return "go"
+}
+
 // nodeFlags tunes some seeds' nodes to reach, within a minute, what is otherwise
 // rare: homes and voters that are replaced, and suspicions that are wrong.
 func nodeFlags(w *workload.Workload) []string {
