@@ -43,6 +43,7 @@ type position struct {
 type checker struct {
 	ops       []op
 	retention time.Duration
+	losses    []*op
 	facts     map[position]*fact
 	shards    map[uint32][]*fact // In order of offset.
 	histories map[selection]*history
@@ -58,6 +59,7 @@ func check(ops []op) *checker {
 		ops: ops, facts: map[position]*fact{}, shards: map[uint32][]*fact{}, histories: map[selection]*history{},
 		findings: map[string][]string{}, figures: map[string]time.Duration{},
 	}
+	c.losses = slices.Collect(c.each(kindLoss))
 	c.gatherFacts()
 	c.attributeFacts()
 	c.dateFacts()
@@ -68,7 +70,8 @@ func check(ops []op) *checker {
 	c.checkLeases()
 	c.checkBookmarks()
 	c.checkTokens()
-	for loss := range c.each(kindLoss) {
+	c.checkRetries()
+	for _, loss := range c.losses {
 		c.checkLoss(loss)
 	}
 	return c
@@ -97,7 +100,7 @@ func (c *checker) gatherFacts() {
 	for o := range c.each(kindCluster) {
 		c.retention = o.Retention
 	}
-	for o := range c.each(kindWrite, kindRead, kindReadBack, kindEntry) {
+	for o := range c.each(kindWrite, kindRepeat, kindRead, kindReadBack, kindEntry) {
 		if !o.ok() {
 			continue
 		}
@@ -114,8 +117,8 @@ func (c *checker) gatherFacts() {
 			}
 			f.known = min(f.known, o.Got)
 			f.readBack = f.readBack || o.Kind == kindReadBack
-			if o.Kind == kindWrite {
-				f.acked = o.Got
+			if o.Kind == kindWrite || o.Kind == kindRepeat {
+				f.acked = min(f.acked, o.Got)
 			}
 		}
 	}
@@ -248,8 +251,15 @@ func label(o *op) string {
 		if name = "registry write"; o.Entries[0].Type == client.Appended {
 			name = "append"
 		}
-		if o.Token != "" {
+		switch {
+		case o.Token != "":
 			name += " with a token"
+		case o.Reused:
+			name += " with another's key"
+		case o.Key != "":
+			name += " with a key"
+		case o.Resent:
+			name += ", resent by its producer"
 		}
 	}
 	switch {

@@ -38,7 +38,8 @@ func (c *checker) attributeFacts() {
 		} else if f.write.Refused {
 			c.breach("P1d", "%+v was refused at %v: %s", f.entry, f.write.Got, f.write.Error)
 		}
-		if twin := stored[sent]; twin != nil {
+		keyLost := f.write != nil && f.write.Key != "" && c.lossDuring(f.write)
+		if twin := stored[sent]; twin != nil && !keyLost {
 			c.breach("P1b", "stored twice: %+v and %+v", twin.entry, f.entry)
 		}
 		stored[sent] = f
@@ -100,7 +101,7 @@ func (c *checker) checkWrites() {
 				c.breach("P4d", "a %s of %+v succeeded from %v to %v, with no quorum", o.Kind, e, o.Sent, o.Got)
 			}
 		}
-		if o.Kind == kindWrite {
+		if o.Writer != "" {
 			epoch := position{e.Shard, e.Epoch}
 			if w, ok := writers[epoch]; ok && w != o.Writer {
 				c.breach("P2b", "epoch %d of shard %d was written by %s and %s", e.Epoch, e.Shard, w, o.Writer)

@@ -63,6 +63,10 @@ func drive(ctx context.Context, rec *recorder, config client.Config, rate int, r
 		l.work.Go(func() { l.view(c) })
 		l.work.Go(func() { l.bookmark(i) })
 	}
+	for i := range pipelines {
+		l.work.Go(func() { l.pipeline(config, i) })
+	}
+	l.repeat(100*time.Millisecond, func() { l.work.Go(func() { l.appendWithKey(config) }) })
 	for i := range holders {
 		l.repeat(time.Second, func() { l.hold(i) })
 	}

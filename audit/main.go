@@ -1,5 +1,5 @@
 // Audit checks Tideline's promises from the outside. It knows only the public
-// client and the tideline command, and shares no code with the bench.
+// client, the gRPC service and the tideline command, and shares no code with the bench.
 //
 //	audit record -addr ADDRS FILE   load an unused cluster, and write down every call
 //	audit check FILE [FAULTS]       check a record against the promises

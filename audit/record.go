@@ -25,6 +25,7 @@ const (
 	kindCut      = "cut"       // Two or more nodes were cut off from Sent to Got.
 	kindLoss     = "loss"      // An operator accepted a loss, from Sent to Got.
 	kindWrite    = "write"     // An append, registration, update or deregistration.
+	kindRepeat   = "repeat"    // Another call with the idempotency key and events of a write.
 	kindRenew    = "renew"     // One renewal.
 	kindLetGo    = "let-go"    // A holder stops renewing.
 	kindRead     = "read"      // One page.
@@ -64,6 +65,9 @@ type op struct {
 	Pipelined bool   `json:",omitempty"`
 	Partial   bool   `json:",omitempty"`
 	IfAbsent  bool   `json:",omitempty"`
+	Key       string `json:",omitempty"` // An idempotency key.
+	// Reused says that the key belongs to other events, and Resent that a producer sent the write on several calls.
+	Reused, Resent bool `json:",omitempty"`
 	// Split says that a fault left a minority that could serve clients.
 	Split bool `json:",omitempty"`
 	// IfNext is the offset after the event that an append must follow, or 0 for none.
@@ -182,8 +186,15 @@ func (r *recorder) finish(o op, err error) {
 // finishWrite is finish for a write, whose entries get their acknowledged positions.
 func (r *recorder) finishWrite(o op, ack client.Ack, err error) {
 	o.Kind = kindWrite
-	if err == nil {
+	r.finishAs(o, ack, err)
+}
+
+// finishAs is finishWrite for an op that has its kind.
+func (r *recorder) finishAs(o op, ack client.Ack, err error) {
+	if ack.Writer != "" { // A repeat lacks it once its epoch is trimmed.
 		o.Writer = fmt.Sprintf("%s/%d", ack.Writer, ack.WriterBoot)
+	}
+	if err == nil {
 		for i := range o.Entries {
 			e := &o.Entries[i]
 			e.Shard, e.Epoch, e.Offset = ack.Shard, ack.Epoch, ack.Offset+uint64(i)

@@ -23,6 +23,7 @@ type lie struct {
 func hasEntries(o *op) bool { return len(o.Entries) > 0 }
 func isAppend(o *op) bool   { return o.Entries[0].Type == client.Appended }
 func isExpiry(o *op) bool   { return o.Entries[0].Type == client.Expired }
+func isResent(o *op) bool   { return o.Resent }
 func isBatch(o *op) bool    { return len(o.Entries) > 1 }
 
 func edit(change func(o *op)) func(*op) []op {
@@ -88,6 +89,13 @@ var lies = []lie{
 	{"D3", "a condition is ignored", kindWrite, func(o *op) bool { return o.IfNext != nil }, edit(func(o *op) { o.IfNext = new(*o.IfNext + 1) })},
 	{"D4", "a read is staler than it allowed", kindRead, func(o *op) bool { return o.MaxStaleness > 0 }, edit(func(o *op) { o.Spans[0].Staleness = time.Hour })},
 	{"D6", "a saved cursor is lost", kindLoad, func(o *op) bool { return o.Entries[0].ID != "" }, edit(func(o *op) { o.Entries[0].ID = "" })},
+	{"P1b", "a repeat with a key is stored again", kindRepeat, hasEntries, edit(func(o *op) { o.Entries[0].Offset += 1 << 40 })},
+	{"P1b", "a resent append is stored again", kindWrite, isResent, edit(func(o *op) { o.Entries[0].Offset += 1 << 40 })},
+	{"P1d", "a resent append is called refused, and is stored", kindWrite, isResent, edit(func(o *op) { o.Error, o.Refused = "refused", true })},
+	{"D1", "a resent append loses its place", kindWrite, isResent, edit(func(o *op) { o.Sent = 0 })},
+	{"D9", "a repeat with a key is refused", kindRepeat, hasEntries, edit(func(o *op) { o.Error, o.Refused = "aborted", true })},
+	{"D9", "a key is taken for other events", kindWrite, func(o *op) bool { return o.Key != "" }, edit(func(o *op) { o.Reused = true })},
+	{"D10", "a resent append gets no verdict", kindWrite, isResent, edit(func(o *op) { o.Error, o.Got = "unknown", o.Sent })},
 }
 
 func isGuestWrite(o *op) bool { return o.Token != "" }
