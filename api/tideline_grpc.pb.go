@@ -78,8 +78,8 @@
 // An outcome settles its sequence, for every call that carried it. To try again after a
 // refusal, take a new sequence. So give timeout_ms all the time that you can wait.
 // A resent append's outcome is unknown, rather than wrong, if the shard can no longer
-// tell: when you have gone 4,096 sequences beyond it, when the shard has since had to
-// remember over 20,000 other writes, or when an earlier call failed it and went on.
+// tell: when you have gone 4,096 sequences beyond it, when the shard has forgotten it
+// for want of room (docs/limits.md), or when an earlier call failed it and went on.
 //
 // THE PULSE. On a pipeline the node sends a message at once, and then at least every
 // 100 ms. After 400 ms without one, or one with cut_off, cancel all your calls to that

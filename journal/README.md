@@ -21,6 +21,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [doubt.md](doubt.md): one rule for when expiry waits.
 - [bounding-a-shards-state.md](bounding-a-shards-state.md): a limit that every checkpoint fits.
 - [idempotency-keys.md](idempotency-keys.md): retries that cross nodes, for callers without the Go client.
+- [producers-in-pipelines.md](producers-in-pipelines.md): the same at any rate, by numbering appends.
 - [pushing-routes.md](pushing-routes.md): who tells clients of a new writer, and why a node's return hurt.
 - [rebuilding-the-epoch-store.md](rebuilding-the-epoch-store.md): going on after two voters' disks are lost.
 - In bugs.md, three designs that their failures shaped: [lease timers](bugs.md#lease-timers-handovers-and-the-hold),
