@@ -241,6 +241,9 @@ func judge(ops []op) error {
 	if counts[kindReadBack] == 0 || counts["append"] == 0 {
 		return fmt.Errorf("the record proves nothing: it lacks appends or the read-back")
 	}
+	if counts["append with a key"] == 0 || counts["append, resent by its producer"] == 0 {
+		return fmt.Errorf("the record proves nothing about gRPC: no append with a key, or no resent one, succeeded")
+	}
 	fmt.Println("every promise was kept")
 	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/session"
 )
 
@@ -89,13 +88,12 @@ type Numbering struct {
 }
 
 // Producer returns a producer, which needs no closing. Its name is private to the token.
-func (c *Client) Producer(ctx context.Context, name string) (*Producer, error) {
+func (c *Client) Producer(name string) (*Producer, error) {
 	if len(name) < api.MinProducerBytes || len(name) > api.MaxNameBytes {
 		return nil, invalid("the producer has %d bytes: use %d to %d, such as a UUID", len(name), api.MinProducerBytes, api.MaxNameBytes)
 	}
 	// Every client must compute the same hash for ever, or a resent append would be stored twice.
-	owner := binary.LittleEndian.AppendUint64(nil, access.CallerOf(ctx).Serial)
-	sum := sha256.Sum256(append(owner, name...))
+	sum := sha256.Sum256([]byte(name))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return &Producer{client: c, writes: c.session.Producer(max(binary.LittleEndian.Uint64(sum[:]), 1))}, nil
@@ -111,7 +109,6 @@ func (p *Producer) AppendAsync(ctx context.Context, stream string, n Numbering, 
 		return n.unsent(err)
 	}
 	a.done = done
-	setCaller(ctx, &a.write)
 	if err := p.start(a, n); err != nil {
 		p.client.pending.Release(a.weight)
 		return n.unsent(err)
@@ -129,6 +126,11 @@ func (p *Producer) start(a *admitted, n Numbering) error {
 	defer c.unlock()
 	if n.Sequence <= p.last || n.Mark.cluster != c.cluster.ID {
 		return errMisnumbered
+	}
+	if !n.Resent { // To turn a resent append away would leave its outcome unknown.
+		if err := c.session.AdmitWrite(&a.write); err != nil {
+			return errors.Unwrap(err)
+		}
 	}
 	p.last = n.Sequence
 	numbering := session.Numbering{Sequence: n.Sequence, Floor: n.Floor, Mark: n.Mark.offsets, Resent: n.Resent}

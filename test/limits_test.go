@@ -39,8 +39,9 @@ func TestOneTokenHoldsOnlySoMuch(t *testing.T) {
 	eventually(t, "a stream is given back", func() bool { return c.https(0, greedy, watch, "").StatusCode == http.StatusOK })
 
 	t.Log("subscriptions, over all of a token's sessions")
+	subscriber := c.token("subscriber", readsAll) // The other's streams have a subscription each.
 	subscribe := func() (*client.Client, error) {
-		cl := c.connect(greedy)
+		cl := c.connect(subscriber)
 		w, err := cl.WatchStream(ctx, "s", client.WatchOptions{})
 		if err == nil {
 			_, err = w.Next(ctx)

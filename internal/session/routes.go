@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/api"
 )
@@ -19,6 +20,9 @@ type shard struct {
 	guests   roster[*writeQueue] // the queues of Producers
 	tasks    roster[task]
 	listed   bool // it is in Session.active
+	// answeredAt and stalled are for stall.go.
+	answeredAt time.Duration
+	stalled    bool
 }
 
 func (sh *shard) writer() *node {

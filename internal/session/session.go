@@ -66,6 +66,8 @@ type Config struct {
 	Cluster uint64
 	// Token goes in each Hello.
 	Token string
+	// BoundStalledWork is for a session that many callers share. See stall.go.
+	BoundStalledWork bool
 }
 
 // A Result is how a write or a call ended.
@@ -120,6 +122,9 @@ type Session struct {
 	admin  roster[task]
 	leases roster[*Lease]
 	sweep  timer // armed while there are subscriptions
+	stalls stalls
+
+	leasePhase uint64 // when in an interval the first batch of leases renews; see lease.go
 }
 
 // New returns a session, which starts to dial the seeds.
@@ -133,7 +138,9 @@ func New(config Config, world World) *Session {
 		rotation:  world.Rand.IntN(1 << 16),
 		links:     make(map[LinkID]*link),
 	}
+	s.leasePhase = s.producer // It is random, and differs from client to client.
 	s.sweep.fire = s.sweepSubscriptions
+	s.stalls.bounded, s.stalls.check.fire = config.BoundStalledWork, s.checkStalls
 	for _, addr := range config.Seeds {
 		s.seeds = append(s.seeds, s.node(addr))
 	}
@@ -197,6 +204,7 @@ func (s *Session) Close() {
 		s.timers.stop(&n.pause)
 	}
 	s.timers.stop(&s.sweep)
+	s.timers.stop(&s.stalls.check)
 }
 
 func (s *Session) endWork(cause error) {

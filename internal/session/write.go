@@ -27,7 +27,7 @@ func (q *writeQueue) start(op *write, deadline time.Duration) Op {
 	s := q.s
 	q.count++
 	s.writes++
-	op.queue, op.rank, op.order = q, q.count, s.writes
+	op.queue, op.rank, op.order, op.began = q, q.count, s.writes, s.watchForStalls()
 	op.owner, op.deadline.fire = op, op.expire
 	s.timers.set(&op.deadline, deadline)
 	q.push(op)
@@ -45,6 +45,7 @@ type write struct {
 	done       func(Result) // nil once it has ended
 	rank       uint64       // among its queue's writes
 	order      uint64       // among all of the session's writes
+	began      time.Duration
 
 	tried     bool
 	firstSent time.Duration
@@ -152,8 +153,7 @@ func (w *write) transmit(l *link, floor uint64) {
 		b = &api.Write{
 			Producer: b.Producer, Sequence: b.Sequence, Known: b.Known, Name: b.Name,
 			Events: b.Events, IfNext: b.IfNext, Register: b.Register, IfAbsent: b.IfAbsent,
-			Update: b.Update, Deregister: b.Deregister, Cursor: b.Cursor, OnBehalfOf: b.OnBehalfOf,
-			IdempotencyKey: b.IdempotencyKey, KeyOwner: b.KeyOwner,
+			Update: b.Update, Deregister: b.Deregister, Cursor: b.Cursor, IdempotencyKey: b.IdempotencyKey,
 		}
 		w.body = b
 	}
@@ -189,6 +189,9 @@ func (w *write) onAnswer(r *api.Response) {
 	q, l := w.queue, w.link
 	w.release()
 	q.shard.known = max(q.shard.known, r.Next)
+	if r.Code == api.Code_BUSY || !retryable(r.Code) {
+		q.shard.answered(l.silentSince)
+	}
 	switch {
 	case r.Code == api.Code_OK:
 		w.node.onStored(l, w.sent)

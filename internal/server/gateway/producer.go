@@ -45,7 +45,7 @@ func (p *pipeline) readNumbering(r *api.AppendManyRequest) error {
 	first := p.producer == nil && p.started == 0 // No other goroutine changes started.
 	switch {
 	case r.Producer != "" && first:
-		named, err := p.client.Producer(p.ctx, r.Producer)
+		named, err := p.client.Producer(r.Producer)
 		if err != nil {
 			return err
 		}
