@@ -52,6 +52,9 @@ func drive(ctx context.Context, rec *recorder, config client.Config, rate int, r
 	}
 	l.finish(op{Kind: kindCluster, Retention: retention, Start: rec.start}, nil)
 
+	if err := l.startGRPC(config); err != nil {
+		return err
+	}
 	watchers := l.startWatchers()
 	for i, c := range l.clients {
 		l.work.Go(func() { l.produce(c, i, rate/clientCount) })
@@ -63,10 +66,6 @@ func drive(ctx context.Context, rec *recorder, config client.Config, rate int, r
 		l.work.Go(func() { l.view(c) })
 		l.work.Go(func() { l.bookmark(i) })
 	}
-	for i := range pipelines {
-		l.work.Go(func() { l.pipeline(config, i) })
-	}
-	l.repeat(100*time.Millisecond, func() { l.work.Go(func() { l.appendWithKey(config) }) })
 	for i := range holders {
 		l.repeat(time.Second, func() { l.hold(i) })
 	}

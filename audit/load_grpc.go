@@ -28,14 +28,38 @@ const (
 	pulseLimit      = 400 * time.Millisecond
 )
 
+// startGRPC starts the callers. With TLS they need a token, which an accepted loss revokes.
+func (l *load) startGRPC(config client.Config) (err error) {
+	if config.TLS != nil {
+		config.Token, err = l.anyClient().CreateToken(l.running, "grpc", client.Rights{Write: []string{"keyed/", "piped/"}})
+		if err != nil {
+			return fmt.Errorf("create a token: %w", err)
+		}
+	}
+	for i := range pipelines {
+		l.work.Go(func() { l.pipeline(config, i) })
+	}
+	l.repeat(100*time.Millisecond, func() { l.work.Go(func() { l.appendWithKey(config) }) })
+	return nil
+}
+
+type bearer string
+
+func (b bearer) RequireTransportSecurity() bool { return true }
+
+func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"authorization": "Bearer " + string(b)}, nil
+}
+
 // dialAny returns a new connection to a random node.
 func dialAny(config client.Config) *grpc.ClientConn {
-	security := insecure.NewCredentials()
+	security, options := insecure.NewCredentials(), []grpc.DialOption{grpc.WithNoProxy()}
 	if config.TLS != nil {
 		security = credentials.NewTLS(config.TLS())
+		options = append(options, grpc.WithPerRPCCredentials(bearer(config.Token)))
 	}
 	addr := config.Addrs[mathrand.N(len(config.Addrs))]
-	conn, err := grpc.NewClient("passthrough:///"+addr, grpc.WithTransportCredentials(security), grpc.WithNoProxy())
+	conn, err := grpc.NewClient("passthrough:///"+addr, append(options, grpc.WithTransportCredentials(security))...)
 	if err != nil {
 		panic(err) // The load's own clients took the same addresses.
 	}
