@@ -80,6 +80,7 @@
 // A resent append's outcome is unknown, rather than wrong, if the shard can no longer
 // tell: when you have gone 4,096 sequences beyond it, when the shard has forgotten it
 // for want of room (docs/limits.md), or when an earlier call failed it and went on.
+// So hold new appends back while you are some thousands above your floor.
 //
 // THE PULSE. On a pipeline the node sends a message at once, and then at least every
 // 100 ms. After 400 ms without one, or one with cut_off, cancel all your calls to that

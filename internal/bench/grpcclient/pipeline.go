@@ -22,6 +22,9 @@ const (
 	renewalTry = 2 * time.Second
 	// batchSpread is how far apart the deadlines in one message may be. All get the earliest.
 	batchSpread = time.Second
+	// sequenceWindow is how far a new sequence may be above the floor. A shard has room
+	// to remember twelve producers that are all this far ahead, for when they resend.
+	sequenceWindow = api.MaxWritesInFlight / 2
 	// batchBytes is the size at which a message takes no more requests.
 	batchBytes = 256 << 10
 )
@@ -167,6 +170,7 @@ func (p *pipeline[Body]) run(ctx context.Context, receive func() (*api.Outcomes,
 		for _, outcome := range message.Outcomes {
 			p.settle(outcome)
 		}
+		p.wakeSender() // The floor may have risen.
 	}
 }
 
@@ -202,6 +206,9 @@ func (p *pipeline[Body]) takeBatch() batch[Body] {
 			break
 		}
 		if numbered && !b.resent {
+			if len(p.sent) > 0 && p.sequence+1-p.floor() >= sequenceWindow {
+				break
+			}
 			p.sequence++
 			r.sequence, r.mark = p.sequence, b.mark
 			p.setSequence(r.body, r.sequence)
@@ -212,11 +219,16 @@ func (p *pipeline[Body]) takeBatch() batch[Body] {
 		size += r.body.SizeVT()
 		timeout = min(timeout, time.Until(r.deadline))
 	}
+	b.floor, b.timeoutMs = p.floor(), uint32(max(timeout.Milliseconds(), 1))
+	return b
+}
+
+// floor returns the lowest sequence without an outcome. Some request must be in sent.
+func (p *pipeline[Body]) floor() uint64 {
 	for p.sent[p.oldest] == nil {
 		p.oldest++
 	}
-	b.floor, b.timeoutMs = p.sent[p.oldest].sequence, uint32(max(timeout.Milliseconds(), 1))
-	return b
+	return p.sent[p.oldest].sequence
 }
 
 func (p *pipeline[Body]) settle(outcome *api.Outcome) {
