@@ -52,6 +52,9 @@ func drive(ctx context.Context, rec *recorder, config client.Config, rate int, r
 	}
 	l.finish(op{Kind: kindCluster, Retention: retention, Start: rec.start}, nil)
 
+	if err := l.startGRPC(config); err != nil {
+		return err
+	}
 	watchers := l.startWatchers()
 	for i, c := range l.clients {
 		l.work.Go(func() { l.produce(c, i, rate/clientCount) })

@@ -58,6 +58,7 @@ type call struct {
 	scan   *api.Scan
 	admin  *api.Admin
 	tokens *api.Tokens
+	ping   bool
 
 	began     time.Duration
 	tries     int
@@ -97,7 +98,7 @@ func (c *call) resume() {
 		return
 	}
 	if n, l := c.findWay(); l != nil {
-		c.s.send(&c.attempt, n, l, c.shard, &api.Request{Renew: c.renew, Lookup: c.lookup, Scan: c.scan, Admin: c.admin, Tokens: c.tokens})
+		c.s.send(&c.attempt, n, l, c.shard, &api.Request{Renew: c.renew, Lookup: c.lookup, Scan: c.scan, Admin: c.admin, Tokens: c.tokens, Ping: c.ping})
 	}
 }
 
@@ -124,7 +125,7 @@ func (c *call) waitsFor(n *node) bool {
 }
 
 func (c *call) onAnswer(r *api.Response) {
-	if c.shard != nil && c.choice == writerOnly && !retryable(r.Code) {
+	if c.shard != nil && c.choice == writerOnly && !c.ping && !retryable(r.Code) {
 		c.shard.answered(c.link.silentSince)
 	}
 	c.s.release(&c.attempt)

@@ -60,6 +60,8 @@ func (c *call) weight() (workKind, int) {
 	switch {
 	case c.renew != nil:
 		return renewalWork, 1
+	case c.ping:
+		return readWork, 0 // A survey is no caller's, and soon ends by itself.
 	case c.scan != nil && c.scan.Backward:
 		return readWork, backwardScanWeight
 	case c.scan != nil:
@@ -134,13 +136,7 @@ func (s *Session) checkStalls() {
 // waitingSince returns when the oldest write or call that waits for the shard began.
 func (sh *shard) waitingSince() (since time.Duration, waits bool) {
 	since = Never
-	if w := sh.writes.head; w != nil {
-		since = w.began
-		// It is the session's own pacing that holds this write back.
-		if n := sh.writes.waitsAt; n != nil && w.link == nil && n.way().healthy() {
-			since = Never - 1
-		}
-	}
+	sh.eachQueue(func(q *writeQueue) { since = min(since, q.waitingSince()) })
 	for _, t := range sh.tasks.items {
 		if c, ok := t.(*call); ok {
 			since = min(since, c.began)
@@ -149,11 +145,24 @@ func (sh *shard) waitingSince() (since time.Duration, waits bool) {
 	return since, since != Never
 }
 
+func (q *writeQueue) waitingSince() time.Duration {
+	w, n := q.head, q.waitsAt
+	switch {
+	case w == nil:
+		return Never
+	case n != nil && w.link == nil && n.way().healthy():
+		return Never - 1 // It is the session's own pacing that holds this write back.
+	}
+	return w.began
+}
+
 func (s *Session) countStalledWork(sh *shard, now time.Duration, counted map[*api.Lookup]bool) {
 	held := &s.stalls.held[writeWork]
-	for w := sh.writes.head; w != nil && *held < stallAllowance[writeWork]; w = w.next {
-		*held += writeWeight(w.body)
-	}
+	sh.eachQueue(func(q *writeQueue) {
+		for w := q.head; w != nil && *held < stallAllowance[writeWork]; w = w.next {
+			*held += writeWeight(w.body)
+		}
+	})
 	for _, t := range sh.tasks.items {
 		c, ok := t.(*call)
 		switch {

@@ -15,8 +15,8 @@ import (
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
-// This file serves the calls that carry many appends or renewals. A pipeline has two
-// goroutines, however many requests are in flight:
+// This file serves the calls that carry many appends or renewals. Two goroutines
+// move a pipeline's requests, however many are in flight:
 //
 //	caller --> receive --> the client --> finish --> results --> send --> caller
 //	              ^                                                |
@@ -45,6 +45,7 @@ var (
 // AppendPipeline implements api.TidelineServer.
 func (g *Gateway) AppendPipeline(stream api.Tideline_AppendPipelineServer) error {
 	return g.servePipeline(stream.Context(), stream.Send, func(p *pipeline) error {
+		p.marking.Do(func() { go p.offerMarks() })
 		r, err := stream.Recv()
 		if err != nil {
 			return err
@@ -52,7 +53,7 @@ func (g *Gateway) AppendPipeline(stream api.Tideline_AppendPipelineServer) error
 		if p.lapsed() {
 			return errLapsed
 		}
-		return startAll(p, r.Appends, r.TimeoutMs, p.startAppend)
+		return p.startAppends(r)
 	})
 }
 
@@ -102,6 +103,10 @@ type pipeline struct {
 	tenant  *tenant
 	// finished signals new results, and room that the window has shrunk.
 	finished, room chan struct{}
+	// Only a pipeline of appends has these. producer is nil unless its caller names one.
+	producer *producer
+	marks    chan []byte
+	marking  sync.Once
 
 	mu      sync.Mutex // guards the rest
 	started uint64
@@ -123,7 +128,7 @@ type result struct {
 func newPipeline(ctx context.Context, g *Gateway, t *tenant) *pipeline {
 	return &pipeline{
 		ctx: ctx, gateway: g, client: t.client, tenant: t, budget: guard.NewInFlight(ctx), lastPulse: time.Now(),
-		finished: make(chan struct{}, 1), room: make(chan struct{}, 1),
+		finished: make(chan struct{}, 1), room: make(chan struct{}, 1), marks: make(chan []byte),
 	}
 }
 
@@ -144,7 +149,10 @@ func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) er
 	var receiveErr error
 	for receiveErr == nil || !p.idle() {
 		pulseDue := false
+		var mark []byte
 		select {
+		case mark = <-p.marks:
+			pulseDue = true
 		case <-p.finished:
 		case <-pulse.C:
 			pulseDue = true
@@ -158,7 +166,7 @@ func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) er
 		if len(results) == 0 && !pulseDue {
 			continue
 		}
-		if err := p.send(results, send); err != nil {
+		if err := p.send(results, mark, send); err != nil {
 			return err
 		}
 		pulse.Reset(api.PulseInterval)
@@ -211,9 +219,10 @@ func startAll[Request any](p *pipeline, requests []Request, timeoutMs uint32, st
 	return nil
 }
 
+func appendSize(r *api.AppendRequest) int { return r.SizeVT() + eventOverhead*len(r.Events) }
+
 func (p *pipeline) startAppend(ctx context.Context, r *api.AppendRequest) {
-	size := r.SizeVT() + eventOverhead*len(r.Events)
-	p.start(size, func(finish func(*client.Ack, error)) {
+	p.start(appendSize(r), false, func(finish func(*client.Ack, error)) {
 		done := func(ack client.Ack, err error) { finish(&ack, err) }
 		if err := p.client.AppendAsyncWith(ctx, r.Stream, appendOptions(r), done, r.Events...); err != nil {
 			done(client.Ack{}, err)
@@ -247,10 +256,10 @@ func (p *pipeline) number(size int) result {
 }
 
 // start numbers a request and charges for it. submit must have finish called once.
-func (p *pipeline) start(size int, submit func(finish func(*client.Ack, error))) {
+func (p *pipeline) start(size int, resent bool, submit func(finish func(*client.Ack, error))) {
 	r := p.number(size)
 	if err := p.budget.Take(r.bytes); err != nil {
-		p.finish(r, nil, err)
+		p.finish(r, nil, notSent(err, resent))
 		return
 	}
 	submit(func(ack *client.Ack, err error) {
@@ -278,7 +287,7 @@ func (p *pipeline) takeResults() []result {
 
 // send sends results in one message, and only then makes room for more requests. So a
 // caller that doesn't read can't make outcomes pile up.
-func (p *pipeline) send(results []result, send func(*api.Outcomes) error) error {
+func (p *pipeline) send(results []result, mark []byte, send func(*api.Outcomes) error) error {
 	now := time.Now()
 	if p.lapsed() {
 		return errLapsed
@@ -287,7 +296,7 @@ func (p *pipeline) send(results []result, send func(*api.Outcomes) error) error 
 	p.lastPulse = now
 	p.mu.Unlock()
 
-	message := &api.Outcomes{Outcomes: make([]*api.Outcome, len(results)), CutOff: !p.gateway.inTouch()}
+	message := &api.Outcomes{Outcomes: make([]*api.Outcome, len(results)), CutOff: !p.gateway.inTouch(), Mark: mark}
 	bytes := 0
 	for i, r := range results {
 		message.Outcomes[i] = r.outcome(p.ctx)
