@@ -4,15 +4,19 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harborline/tideline/internal/datagram"
 	"github.com/harborline/tideline/internal/socketio"
 )
 
 const (
-	// datagramsPerRound bounds a round's reading. A flood then overflows the socket, and delays nothing else.
+	// A round reads at most datagramsPerRound, for about longestRead, and looks at the clock after each
+	// datagramsPerLook. A flood then overflows the socket, and doesn't make a peer seem silent.
 	datagramsPerRound = 1024
+	datagramsPerLook  = 16
 	// The socket must hold what arrives while the node stalls, since the rest is lost. It is asked
 	// for datagramBuffer, and with less than leastDatagramBuffer the connections do better.
 	datagramBuffer      = 16 << 20
@@ -70,8 +74,13 @@ func enlargeBuffers(fd int) error {
 // readDatagrams returns how many it has read.
 func (p *Poller) readDatagrams() (count int) {
 	d := p.datagrams.Load()
+	began := time.Now()
 	for ; d != nil && count < datagramsPerRound; count++ {
-		n, from, err := socketio.ReadFrom(uintptr(d.fd), p.reading.buffer[:])
+		if count%datagramsPerLook == datagramsPerLook-1 && time.Since(began) >= longestRead {
+			break
+		}
+		// The rest of one that is too large is dropped without being copied.
+		n, from, err := socketio.ReadFrom(uintptr(d.fd), p.reading.buffer[:datagram.MaxBytes+1])
 		if err != nil {
 			break
 		}

@@ -239,7 +239,7 @@ func (p *Poller) read() (due bool, began time.Time) {
 	if len(r.waiting) == 0 && !r.leftOver {
 		p.caughtUpAt.Store(int64(r.listedAt))
 	}
-	// A datagram is read no later than whatever its client sent after it on a connection.
+	// Short of a flood, a datagram is read no later than whatever its client sent after it on a connection.
 	datagrams := p.readDatagrams()
 	// These come last, so that what they say is fresh in the turn.
 	r.urgent = p.resolve(p.ready.urgent(r.urgent[:0]))
