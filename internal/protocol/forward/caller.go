@@ -16,6 +16,9 @@ import (
 // tokens share it. Each channel has its own, so a dead target takes no room from the others.
 const maxUnansweredBytes = 32 << 20
 
+// maxRenewalBytes is more than any honest renewal or ping has. A larger one takes another lane.
+const maxRenewalBytes = 2 << 10
+
 // A Client is the connection that a caller's answers go to.
 type Client interface {
 	Send(*api.Response)
@@ -64,26 +67,38 @@ func (cs *Channels) NewCaller(client Client, token, family uint64) *Caller {
 // Forward sends r to the member that it names. done, unless it is nil, is called
 // when r has had its last answer, has been cancelled or has been turned away.
 func (c *Caller) Forward(r *api.Request, done func()) {
-	s := c.streamTo(r.To, laneOf(r))
-	m := peer.Forwarded{Stream: s.id, Request: r, Bytes: r.SizeVT(), Token: c.token, Family: c.family}
-	earlier, underWay := s.pending[r.Id]
+	size := r.SizeVT()
+	s := c.streamTo(r.To, laneOf(r, size))
+	m := peer.Forwarded{Stream: s.id, Request: r, Bytes: size, Token: c.token, Family: c.family}
 	if r.Cancel || r.Credit > 0 {
-		if earlier.subscription {
-			s.channel.send(m)
-		}
-		if earlier.subscription && r.Cancel {
-			s.finish(r.Id)
-		}
+		s.steer(m)
 		return
 	}
+	_, underWay := s.pending[r.Id]
 	switch {
 	case underWay || r.Id == 0:
 		c.refuse(r, done, api.Code_INVALID, "the request's id is 0, or in use")
-	case !s.end.unanswered.Fits(c.family, m.Weight(), maxUnansweredBytes):
+	case !s.end.unanswered.Fits(c.family, m.Weight(), maxUnansweredBytes),
+		!s.channel.queuedRequests.Fits(c.family, m.Weight(), maxQueuedRequestBytes):
 		c.refuse(r, done, api.Code_BUSY, "too many requests are waiting for "+r.To)
 	default:
 		s.end.unanswered.Add(c.family, m.Weight())
 		s.pending[r.Id] = pending{m.Weight(), r.Subscribe != nil, done}
+		s.channel.send(m)
+	}
+}
+
+// steer passes on a credit or a cancellation. These can't be refused, so a
+// caller that floods the channel with them loses its stream.
+func (s *stream) steer(m peer.Forwarded) {
+	switch r := m.Request; {
+	case !s.pending[r.Id].subscription:
+	case !s.channel.queuedRequests.Fits(m.Family, m.Weight(), maxQueuedRequestBytes):
+		s.abandon("too many requests are waiting for " + r.To)
+	case r.Cancel:
+		s.channel.send(m)
+		s.finish(r.Id)
+	default:
 		s.channel.send(m)
 	}
 }
@@ -95,11 +110,11 @@ func (c *Caller) refuse(r *api.Request, done func(), code api.Code, message stri
 	c.client.Send(&api.Response{Id: r.Id, Code: code, Message: message})
 }
 
-func laneOf(r *api.Request) peer.Lane {
+func laneOf(r *api.Request, size int) peer.Lane {
 	switch {
 	case r.Cancel || r.Credit > 0:
 		return peer.ForwardedReads
-	case r.Renew != nil || r.Ping:
+	case (r.Renew != nil || r.Ping) && size <= maxRenewalBytes:
 		return peer.ForwardedRenewals
 	case r.Write != nil:
 		return peer.ForwardedWrites
@@ -229,11 +244,15 @@ func (e *forwarderEnd) tick(c *channel) bool {
 func (e *forwarderEnd) broken(c *channel, why string) {
 	message := c.channels.host.From.Addr + " can't reach " + c.addr + ": " + why
 	for _, id := range slices.Sorted(maps.Keys(e.streams)) {
-		s := e.streams[id]
-		requests := slices.Sorted(maps.Keys(s.pending))
-		s.close()
-		for _, request := range requests {
-			s.caller.client.Send(&api.Response{Id: request, Code: api.Code_UNREACHABLE, Message: message})
-		}
+		e.streams[id].abandon(message)
+	}
+}
+
+// abandon closes the stream, and tells the client that the outcome of its requests is unknown.
+func (s *stream) abandon(message string) {
+	requests := slices.Sorted(maps.Keys(s.pending))
+	s.close()
+	for _, request := range requests {
+		s.caller.client.Send(&api.Response{Id: request, Code: api.Code_UNREACHABLE, Message: message})
 	}
 }

@@ -3,6 +3,7 @@ package forward
 import (
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -12,9 +13,13 @@ const (
 	// windowBytes is how much may be on its way to the other end. It is well below what a
 	// link or an inbox holds, since those drop envelopes when they are full.
 	windowBytes = 4 << 20
-	// maxQueuedBytes waiting for the window break the channel. Requests and reads are
-	// held back long before that, so it takes a flood of messages that can't be refused.
+	// renewalWindowBytes is less, since an inbox keeps all forwarders' renewals with its own clients'.
+	renewalWindowBytes = 256 << 10
+	// maxQueuedBytes waiting for the window break the channel. Requests, pages
+	// and watches are held back long before that.
 	maxQueuedBytes = 128 << 20
+	// maxQueuedRequestBytes is the part of that for requests, which tokens share.
+	maxQueuedRequestBytes = maxQueuedBytes / 2
 )
 
 // An end is the forwarder's or the target's part of a channel.
@@ -40,6 +45,8 @@ type channel struct {
 	// queue waits for room in the window, and weighs queued.
 	queue  []peer.Forwarded
 	queued int
+	// queuedRequests is each family's part of that. It lasts even if the caller cancels or hangs up.
+	queuedRequests fairshare.Account
 	// These count batches.
 	nextOut, nextIn uint64
 	// These are running totals of weight: what this end has sent and the other has
@@ -53,9 +60,25 @@ type channel struct {
 }
 
 func (c *channel) send(m peer.Forwarded) {
-	if !c.closed {
-		c.queue, c.queued = append(c.queue, m), c.queued+m.Weight()
+	if c.closed {
+		return
 	}
+	c.queue = append(c.queue, m)
+	c.countQueued(&m, m.Weight())
+}
+
+func (c *channel) countQueued(m *peer.Forwarded, change int) {
+	c.queued += change
+	if m.Request != nil {
+		c.queuedRequests.Add(m.Family, change)
+	}
+}
+
+func (c *channel) window() uint64 {
+	if c.lane == peer.ForwardedRenewals {
+		return renewalWindowBytes
+	}
+	return windowBytes
 }
 
 func (c *channel) receive(b *peer.Batch) {
@@ -72,7 +95,7 @@ func (c *channel) receive(b *peer.Batch) {
 		c.received += uint64(b.Messages[i].Weight())
 		c.end.take(c, &b.Messages[i])
 	}
-	c.due = c.due || c.received-c.receivedAcked >= windowBytes/4
+	c.due = c.due || c.received-c.receivedAcked >= c.window()/4
 }
 
 func (c *channel) tick() {
@@ -112,9 +135,10 @@ func (c *channel) flush() {
 // dequeue takes the messages that the window has room for. The last may overdraw it.
 func (c *channel) dequeue() []peer.Forwarded {
 	n := 0
-	for ; c.peerID != 0 && n < len(c.queue) && c.sent-c.sentAcked < windowBytes; n++ {
+	for ; c.peerID != 0 && n < len(c.queue) && c.sent-c.sentAcked < c.window(); n++ {
 		weight := c.queue[n].Weight()
-		c.sent, c.queued = c.sent+uint64(weight), c.queued-weight
+		c.sent += uint64(weight)
+		c.countQueued(&c.queue[n], -weight)
 	}
 	messages := c.queue[:n:n]
 	c.queue = c.queue[n:]

@@ -70,6 +70,10 @@ func (e *targetEnd) broken(*channel, string) {
 }
 
 func (s *remoteStream) Send(r *api.Response) {
+	// Many scans can begin while there is room, and their pages together would break the channel.
+	if isPage := r.End > 0; isPage && s.channel.queued > maxQueuedBytes/2 {
+		r = &api.Response{Id: r.Id, Code: api.Code_BUSY, Message: "too many answers are waiting for the node that forwards"}
+	}
 	m := peer.Forwarded{Stream: s.id, Answer: r, Bytes: r.SizeVT(), MadeAfter: s.channel.peerClock}
 	s.unread += m.Weight()
 	s.channel.send(m)

@@ -59,7 +59,7 @@ func (n *Node) acceptForwarded(conn Conn, token, family uint64) forward.Session 
 	f := &forwardedSession{Conn: conn}
 	f.session = n.Open(f)
 	f.session.SetToken(token, family)
-	f.session.LimitScans(whileUncongested{conn})
+	f.session.LimitScans(forwardedScanQuota{&n.forwardedScans, family, conn})
 	// It needs no Hello, and gets routes only if its requests show that the client's are old.
 	f.session.routed, f.session.quiet = 1, true
 	return f
@@ -90,8 +90,19 @@ func (f *forwardedSession) Send(r *api.Response) {
 	f.Conn.Send(r)
 }
 
-// whileUncongested is a Quota that has room unless its connection has much to send.
-type whileUncongested struct{ conn Conn }
+// maxForwardedScans bounds those that wait for the disk, and tokens share it. A forwarder's own
+// count is not enough: it ends when the client hangs up, and the read goes on.
+const maxForwardedScans = 512
 
-func (q whileUncongested) Take(int) bool { return !q.conn.Congested() }
-func (q whileUncongested) Give(int)      {}
+// forwardedScanQuota is a family's share of maxForwardedScans. It has no room while its connection has much to send.
+type forwardedScanQuota struct {
+	scans  *fairshare.Account
+	family uint64
+	conn   Conn
+}
+
+func (q forwardedScanQuota) Take(n int) bool {
+	return !q.conn.Congested() && q.scans.Take(q.family, n, maxForwardedScans)
+}
+
+func (q forwardedScanQuota) Give(n int) { q.scans.Add(q.family, -n) }

@@ -69,7 +69,7 @@ type Node struct {
 	congested         []*Session
 	congestionCheckAt time.Duration
 	// These record how much each token has used of the limits in congestion.go, head.go and fulldisk.go.
-	waitingReads, headLookups, writtenWhileFull fairshare.Account
+	waitingReads, headLookups, writtenWhileFull, forwardedScans fairshare.Account
 	// loopback has the envelopes that the node has sent to itself.
 	loopback []*peer.Envelope
 	counters map[string]uint64

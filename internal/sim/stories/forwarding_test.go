@@ -184,3 +184,18 @@ func TestForwardingLeavesNothingBehind(t *testing.T) {
 	s.Run(time.Second)
 	s.expect(len(*sent) == 0 && writer.Status().Sessions == sessions, "%d batches were sent, and the writer has %d sessions", len(*sent), writer.Status().Sessions)
 }
+
+// A forwarder stops charging for a scan when its client hangs up, but the disk goes on with it.
+func TestATargetBoundsTheForwardedScansThatWaitForItsDisk(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("old")
+	s.Run(2 * timing.KeepInMemory)
+	writer, forwarder, _ := s.cast()
+	writer.SlowDisk(time.Second)
+	conn := s.Dial(forwarder)
+	var last *sim.Call
+	for range 600 {
+		last = conn.Send(forwarded(&api.Request{Scan: &api.Scan{Filter: sim.Stream(orders)}}, writer))
+	}
+	s.expectCode(last, api.Code_BUSY)
+}

@@ -1,0 +1,158 @@
+package forward
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/watch"
+)
+
+// A pair is a forwarder, and a target that answers only what the test has it answer.
+type pair struct {
+	forwarder, target *Channels
+	// conns has the target's connections, by token.
+	conns map[uint64]watch.Conn
+}
+
+type idleSession struct{}
+
+func (idleSession) Handle(*api.Request) {}
+func (idleSession) Close()              {}
+
+func newPair() *pair {
+	p := &pair{conns: map[uint64]watch.Conn{}}
+	accept := func(conn watch.Conn, token, _ uint64) Session {
+		p.conns[token] = conn
+		return idleSession{}
+	}
+	start := func(seed uint64) *Channels {
+		now := func() time.Duration { return time.Hour }
+		return New(&host.Host{Now: now, Rand: rand.New(rand.NewPCG(seed, 0)), Count: func(tally.Branch) {}}, accept)
+	}
+	p.forwarder, p.target = start(1), start(2)
+	return p
+}
+
+// flush ends a turn, and returns the batches that it has sent.
+func flush(cs *Channels) (batches []peer.Batch) {
+	cs.Flush()
+	cs.host.Flush(func(_ string, _ peer.Lane, e *peer.Envelope) { batches = append(batches, e.Batches...) })
+	return batches
+}
+
+// exchange runs a few round trips.
+func (p *pair) exchange() {
+	for range 3 {
+		for _, b := range flush(p.forwarder) {
+			p.target.Receive("forwarder", &b)
+		}
+		for _, b := range flush(p.target) {
+			p.forwarder.Receive("target", &b)
+		}
+	}
+}
+
+// A tenant is a client that notes its answers.
+type tenant struct {
+	*Caller
+	answers []*api.Response
+}
+
+func (c *tenant) Send(r *api.Response) { c.answers = append(c.answers, r) }
+func (c *tenant) Backlogged() bool     { return false }
+
+func (p *pair) connect(token uint64) *tenant {
+	c := new(tenant)
+	c.Caller = p.forwarder.NewCaller(c, token, token)
+	return c
+}
+
+func (c *tenant) ask(r *api.Request) {
+	r.To = "target"
+	c.Forward(r, nil)
+}
+
+var megabyte = make([]byte, 1<<20)
+
+func TestATenantCannotBreakAChannelThatOthersUse(t *testing.T) {
+	large := &api.Filter{Name: string(megabyte)}
+	floods := map[string]func(p *pair, flooder *tenant){
+		"large credits": func(_ *pair, flooder *tenant) {
+			for range 200 {
+				flooder.ask(&api.Request{Id: 1, Credit: 1, Lookup: &api.Lookup{Filter: large}})
+			}
+		},
+		"small credits": func(_ *pair, flooder *tenant) {
+			for range 600_000 {
+				flooder.ask(&api.Request{Id: 1, Credit: 1})
+			}
+		},
+		"watches that are cancelled": func(_ *pair, flooder *tenant) {
+			for range 200 {
+				flooder.ask(&api.Request{Id: 2, Subscribe: &api.Subscribe{Filter: large}})
+				flooder.ask(&api.Request{Id: 2, Cancel: true})
+			}
+		},
+		"sessions that close": func(p *pair, _ *tenant) {
+			for range 200 {
+				c := p.connect(2)
+				c.ask(&api.Request{Id: 1, Lookup: &api.Lookup{Filter: large}})
+				c.Close()
+			}
+		},
+		"large pages": func(p *pair, _ *tenant) {
+			for id := range uint64(200) {
+				p.conns[2].Send(&api.Response{Id: 2 + id, Entries: []*api.Entry{{Data: megabyte}}, Next: 1, End: 1})
+			}
+		},
+	}
+	for name, flood := range floods {
+		t.Run(name, func(t *testing.T) {
+			p := newPair()
+			bystander, flooder := p.connect(1), p.connect(2)
+			bystander.ask(&api.Request{Id: 1, Subscribe: &api.Subscribe{}})
+			flooder.ask(&api.Request{Id: 1, Subscribe: &api.Subscribe{}})
+			p.exchange()
+
+			flood(p, flooder)
+			bystander.ask(&api.Request{Id: 2, Lookup: &api.Lookup{}})
+			p.exchange()
+			p.conns[1].Send(&api.Response{Id: 1})
+			for range 50 {
+				p.exchange()
+			}
+			if len(bystander.answers) != 1 || bystander.answers[0].Code != api.Code_OK {
+				t.Errorf("another tenant's watch and look-up got %v, want only a progress mark", bystander.answers)
+			}
+		})
+	}
+}
+
+// The target queues this lane with its own clients' renewals, in 8 MiB, and can't tell whose it is.
+func TestAForwarderTakesLittleOfItsTargetsRoomForRenewals(t *testing.T) {
+	for _, padding := range []int{0, len(megabyte)} {
+		p := newPair()
+		flooder := p.connect(1)
+		flooder.ask(&api.Request{Id: 1, Ping: true})
+		p.exchange()
+		for id := range uint64(20_000) {
+			flooder.ask(&api.Request{Id: 2 + id, Ping: true, Write: &api.Write{Cursor: megabyte[:padding]}})
+		}
+		sent := 0
+		for _, b := range flush(p.forwarder) {
+			for _, m := range b.Messages {
+				if b.Lane == peer.ForwardedRenewals {
+					sent += m.Weight()
+				}
+			}
+		}
+		if sent > 512<<10 {
+			t.Errorf("pings with %d bytes of padding took %d bytes", padding, sent)
+		}
+	}
+}
