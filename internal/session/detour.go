@@ -55,7 +55,10 @@ func (n *node) sendScouts() {
 		}
 		sc := new(scout)
 		sc.owner, n.scouts = sc, append(n.scouts, sc)
-		s.send(&sc.attempt, n, l, nil, &api.Request{Ping: true, RoutesVersion: s.version})
+		r := &api.Request{Ping: true, RoutesVersion: s.version}
+		s.begin(&sc.attempt, n, l, nil, r)
+		s.world.Send(l.id, r)
+		l.sendProbe() // The link answers for this. A scout's silence may be n's.
 		sent++
 	}
 }
@@ -98,9 +101,14 @@ func (n *node) forwarderLost(l *link) {
 	}
 	if n.via == l {
 		n.via = nil
-		n.s.timers.stop(&n.rest) // It may be resting for long, because it had a detour.
-		n.seekDetourNow()
+		n.seekAnyWay()
 	}
+}
+
+// seekAnyWay is for a node whose detour has failed.
+func (n *node) seekAnyWay() {
+	n.s.timers.stop(&n.rest) // It may be resting for long, because it had a detour.
+	n.seekDetourNow()
 }
 
 // endDetour is for a node whose own link is up.

@@ -110,3 +110,45 @@ func TestAWatchLeavesItsDetourOnceItsNodeCanBeReached(t *testing.T) {
 	}
 	equal(t, "the node that the watch is forwarded to", u.forwardedTo(), "")
 }
+
+func TestAWriteLeavesAFormerForwarderThatFreezes(t *testing.T) {
+	s := newStory(t)
+	s.unreachable["a"] = true
+	s.append(time.Minute)
+	forwarded := s.awaitForwarded(2 * pingAfter)
+
+	s.unreachable["a"], s.silent[forwarded.wire.addr] = false, true
+	direct := s.node("a").link
+	s.Receive(direct.id, &api.Response{Id: direct.probe.id})
+	equal(t, "whether there is a detour", s.node("a").via != nil, false)
+	equal(t, "the node that took the write", s.await("a", 2*pingAfter).wire.addr, "a")
+}
+
+func TestANodeIsDialledAtOnceWhenItsOnlyForwarderFreezes(t *testing.T) {
+	for wait := time.Duration(0); wait < 2*directAfter; wait += 250 * ms {
+		s := newStory(t)
+		s.unreachable["a"] = true
+		s.append(time.Minute)
+		s.say(s.awaitForwarded(2*pingAfter), api.Code_OK)
+		s.pass(wait)
+		s.takeAll("a")
+		s.disconnect("a")
+
+		s.unreachable["a"], s.silent["b"], s.silent["c"] = false, true, true
+		s.append(time.Minute)
+		s.pass(2 * pingAfter)
+		direct := func(r received) bool { return r.Write != nil && r.wire.addr == "a" }
+		equal(t, "whether the write went directly", slices.ContainsFunc(s.takeAll("a"), direct), true)
+	}
+}
+
+func TestAScoutForASilentNodeIsNotBlamedOnItsForwarder(t *testing.T) {
+	s := newStory(t)
+	w := s.watch(WatchConfig{Follower: true})
+	r := append(s.takeAll("b"), s.takeAll("c")...)[0]
+	s.answer(r, &api.Response{Next: 5})
+	s.silent["a"] = true
+	s.append(time.Minute)
+	s.pass(dropAfter)
+	equal(t, "the watch's request", w.id, r.Id)
+}

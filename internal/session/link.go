@@ -216,7 +216,13 @@ func (l *link) becomeSuspect(now time.Duration, why error) {
 	}
 	for _, n := range s.nodes {
 		if n.via == l {
-			n.seekDetourNow()
+			n.seekAnyWay()
+			s.dial(n)
+		}
+	}
+	for _, sh := range s.activeShards() {
+		if sh.writes.stuck() { // l was their detour, and a better way was found while it was still up.
+			sh.writes.redirect()
 		}
 	}
 	s.eachTask(task.redirect)

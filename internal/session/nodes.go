@@ -162,7 +162,7 @@ func (s *Session) fail(l *link, err error) {
 	s.trouble = fmt.Errorf("%s: %w", n.addr, err)
 	s.hangUp(l, err)
 	rest := min(redialMin<<min(3*n.failures, 8), redialMax)
-	if n.via != nil {
+	if n.via.healthy() {
 		rest = directAfter
 	}
 	s.timers.set(&n.rest, s.world.Now()+s.jitter(rest))

@@ -235,6 +235,16 @@ func (q *writeQueue) linkLost(lost *link) {
 	}
 }
 
+// stuck reports whether any of the writes in flight is.
+func (q *writeQueue) stuck() bool {
+	for w := q.head; w != nil && w.tried; w = w.next {
+		if w.stuck() {
+			return true
+		}
+	}
+	return false
+}
+
 func (q *writeQueue) redirect() {
 	for w := q.head; w != nil && w.tried; w = w.next {
 		if q.shard.misplaced(&w.attempt, writerOnly) {
