@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -59,6 +60,7 @@ func newProcess(n *Node) *process {
 		p.cpu = &cpu{process: p}
 	}
 	p.disk = memdisk.Open(n.Disk, &n.Volume, p, c.Rand)
+	watches, scans := quota(1<<30), quota(512*api.ScanBytes) // All forwarded sessions share these.
 	p.node = node.New(node.Config{
 		Addr: n.Addr, Zone: n.zone, Join: n.Join,
 		Shards: c.config.Shards, Retention: c.config.Retention, Tuning: c.config.Tuning,
@@ -70,6 +72,7 @@ func newProcess(n *Node) *process {
 		Log:   c.logger(n),
 		Count: func(branch string) { c.reach(n, branch) },
 
+		Budget:     func(uint64, func()) node.Budget { return node.Budget{Watches: &watches, Scans: &scans} },
 		ClientLag:  p.clientLag,
 		Background: p.background,
 		InTurns:    func() time.Duration { return n.Busy },
@@ -78,6 +81,19 @@ func newProcess(n *Node) *process {
 	p.flushBy(c.Now())
 	return p
 }
+
+// A quota is a node.Quota with so many bytes left.
+type quota int
+
+func (q *quota) Take(n int) bool {
+	if int(*q) < n {
+		return false
+	}
+	*q -= quota(n)
+	return true
+}
+
+func (q *quota) Give(n int) { *q += quota(n) }
 
 // background does the work some turns later, which shows up any that reads what has changed since.
 func (p *process) background(work, done func()) {
