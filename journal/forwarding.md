@@ -32,7 +32,7 @@ A node has one link, in one of five states, drawn in `session/link.go`. Six of i
 | leaving a forwarder that has frozen | 0.65 to 2.5 s | 0.5 s |
 | new connections for that | one to the relay, and one from it | none |
 
-These are the timers, which the session's tests hold it to. One thing got worse: if a proxy swallows the bytes of every link and still acknowledges them, the client now dials afresh after 5 s, where a trial connection took about 2. A request about tokens is not forwarded, so it needs a direct link.
+These are the timers, which the session's tests hold it to. One thing got worse: if a proxy swallows the bytes of every link and still acknowledges them, the client now dials afresh after about 3 s, where a trial connection took about 2. A request about tokens is not forwarded, so it needs a direct link.
 
 ## What the simulator found
 
@@ -41,4 +41,4 @@ Some of its clients now start cut off from a node or two. The first 1,500 seeds 
 ## Tests that went
 
 The tests of relays and tunnels went with them. Each has a counterpart in `session/detour_test.go`, `stories/forwarding_test.go` or `test/`: rights, revocation, budgets, members only, and a forwarder that freezes.
-`TestAFrozenNodeKeepsTheLinkThatItsWorkIsQueuedOn` now holds the link for 5 s, not 30, and a new test has the write outlast a freeze of 30 s.
+We first closed any link after 5 s of silence, and shortened `TestAFrozenNodeKeepsTheLinkThatItsWorkIsQueuedOn` to match. An independent review found that weaker, and that every client of an overloaded cluster would redial at once. The test is as it was again, and a client with no healthy link replaces one every 3 s.

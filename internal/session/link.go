@@ -291,6 +291,11 @@ func (l *link) checkSuspect(now, silence time.Duration) {
 		l.becomeUp()
 	case silence >= longestSilence || (silence >= dropAfter && !l.needed()):
 		l.s.fail(l, errSilent)
+	case silence >= retryAllSilent && now >= l.s.retriedAt+retryAllSilent && l.s.healthyLinks() == 0:
+		// A proxy may have lost the other half of every link. One new link is enough to find
+		// that out and to forward for the rest, and is little to ask of a cluster that is only slow.
+		l.s.retriedAt = now
+		l.s.fail(l, errSilent)
 	default:
 		l.s.timers.set(&l.check, now+pingAfter)
 	}

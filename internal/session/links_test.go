@@ -3,6 +3,7 @@ package session
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -89,17 +90,17 @@ func TestAFrozenNodeKeepsTheLinkThatItsWorkIsQueuedOn(t *testing.T) {
 	e := s.append(time.Minute)
 	r := s.take("a")
 	s.silent["a"] = true
-	s.pass(longestSilence - ms)
+	s.pass(30 * time.Second)
 	s.say(r, api.Code_OK)
 	s.ended(e)
 }
 
 func TestAWriteOutlastsAFreezeThatEndsItsLink(t *testing.T) {
 	s := newStory(t)
-	e := s.append(time.Minute)
+	e := s.append(time.Hour)
 	s.take("a")
 	s.silent["a"] = true
-	s.pass(30 * time.Second)
+	s.pass(2 * longestSilence)
 	s.silent["a"] = false
 	s.say(s.take("a"), api.Code_OK)
 	s.ended(e)
@@ -112,7 +113,7 @@ func TestALinkThatAProxyHasLostIsReplaced(t *testing.T) {
 		s.silent[addr] = true
 	}
 	stuck := s.open("a")[0]
-	s.pass(longestSilence)
+	s.pass(retryAllSilent + pingAfter)
 	equal(t, "whether the link is closed", stuck.closed, true)
 	clear(s.silent)
 	s.say(s.await("a", redialMin), api.Code_OK)
@@ -230,14 +231,19 @@ func TestOnlyAFewLinksHearOfRoutes(t *testing.T) {
 	equal(t, "the number of informants", count, informants)
 }
 
-func TestASlowClusterIsSentNoNewConnections(t *testing.T) {
+func TestASlowClusterIsSentFewNewConnections(t *testing.T) {
 	s := newLargeStory(t)
 	for _, addr := range s.nodes {
 		s.silent[addr] = true
 	}
 	before := len(s.wires)
-	s.pass(longestSilence - ms)
+	s.pass(retryAllSilent - ms)
 	equal(t, "the number of new connections", len(s.wires)-before, 0)
+	s.pass(2*retryAllSilent + ms)
+	kept := slices.DeleteFunc(slices.Clone(s.wires[:before]), func(w *wire) bool { return w.closed })
+	if replaced := before - len(kept); replaced > 4 {
+		t.Errorf("%d links were replaced", replaced)
+	}
 }
 
 func TestALinkThatLosesRequestsIsReplacedThoughItsNodeIsHeard(t *testing.T) {

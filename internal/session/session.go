@@ -114,8 +114,9 @@ type Session struct {
 	nodes     []*node // every node ever named, in a fixed order
 	rotation  int     // where the search for another node to dial goes on
 	widened   time.Duration
-	trouble   error // why the last link failed
-	denial    error // why the cluster last turned the session away
+	retriedAt time.Duration // when a link was last replaced because all were silent
+	trouble   error         // why the last link failed
+	denial    error         // why the cluster last turned the session away
 
 	// links is only looked up, never walked: its order is not repeatable.
 	links    map[LinkID]*link

@@ -31,8 +31,10 @@ const (
 	pingAfter = 500 * time.Millisecond
 	// dropAfter is the silence after which the link is closed, unless work waits on it.
 	dropAfter = 2500 * time.Millisecond
-	// longestSilence ends even a link that work waits on. A proxy may have lost its other half.
-	longestSilence = 5 * time.Second
+	// retryAllSilent is how often one link is replaced, though work waits on it, while none is healthy.
+	retryAllSilent = 3 * time.Second
+	// longestSilence ends any link, which bounds what queues on it.
+	longestSilence = time.Minute
 	// A check that runs lateCheck late shows that the client was itself paused or starved,
 	// and the answer may be waiting unread. That check is put off.
 	lateCheck = 100 * time.Millisecond
