@@ -66,6 +66,8 @@ type RenewalTry struct {
 	// Began is when the try began, and Sent when the request that was answered was sent,
 	// which is later after a failover. If none was answered, Sent is Began.
 	Began, Sent time.Time
+	// Timeout is how long the try had, from Began.
+	Timeout time.Duration
 	// Err is as from Renew. It is ErrClosed if the holder ended the lease meanwhile.
 	Err error
 }
@@ -153,7 +155,7 @@ func (c *Client) keep(in Instance, o LeaseOptions, ack Ack, renewed time.Duratio
 func (l *Lease) reportTry(t session.RenewalTry) {
 	born := l.client.born
 	l.client.callbacks = append(l.client.callbacks, callbackFunc(func() {
-		l.options.OnTry(RenewalTry{l.instance.Incarnation, born.Add(t.Due), born.Add(t.Began), born.Add(t.Sent), t.Err})
+		l.options.OnTry(RenewalTry{l.instance.Incarnation, born.Add(t.Due), born.Add(t.Began), born.Add(t.Sent), t.Timeout, t.Err})
 	}))
 }
 

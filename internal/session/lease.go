@@ -58,7 +58,9 @@ type RenewalTry struct {
 	// Began is when the call was made, and Sent when the attempt that was answered was sent.
 	// If none was, Sent is Began.
 	Began, Sent time.Duration
-	Err         error
+	// Timeout is how long the try had, from Began.
+	Timeout time.Duration
+	Err     error
 }
 
 // LeaseStatus is a lease's state, with times on the scale of World.Now.
@@ -131,8 +133,11 @@ func (l *Lease) extend(sent time.Duration) {
 
 func (l *Lease) renew() {
 	l.began = l.s.world.Now()
-	deadline := l.began + min(max(l.config.Interval, minRenewalWait), maxRenewalWait)
-	l.renewal = l.s.Renew(l.config.Renew, deadline, l.renewed)
+	l.renewal = l.s.Renew(l.config.Renew, l.began+l.timeout(), l.renewed)
+}
+
+func (l *Lease) timeout() time.Duration {
+	return min(max(l.config.Interval, minRenewalWait), maxRenewalWait)
 }
 
 func (l *Lease) onResult(r Result) {
@@ -159,7 +164,7 @@ func (l *Lease) reportTry(r Result) {
 	if l.config.OnTry == nil {
 		return
 	}
-	try := RenewalTry{Due: l.due.at, Began: l.began, Sent: l.began, Err: r.Err}
+	try := RenewalTry{Due: l.due.at, Began: l.began, Sent: l.began, Timeout: l.timeout(), Err: r.Err}
 	if r.Response != nil {
 		try.Sent = r.Sent
 	}

@@ -113,7 +113,7 @@ func TestEveryTryAtRenewingIsReported(t *testing.T) {
 
 	equal(t, "the number of tries", len(tries), 3)
 	equal(t, "whether the first timed out", errors.Is(tries[0].Err, ErrTimeout), true)
-	equal(t, "the second", tries[1], RenewalTry{Due: due, Began: due + ttl/3, Sent: answered})
+	equal(t, "the second", tries[1], RenewalTry{Due: due, Began: due + ttl/3, Sent: answered, Timeout: ttl / 3})
 	equal(t, "whether the third was given up", errors.Is(tries[2].Err, ErrClosed), true)
 }
 

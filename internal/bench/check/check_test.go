@@ -146,7 +146,12 @@ var brokenStories = map[string]func(s *story){
 		s.add(Record{Op: Outage, Sent: 2 * sec, Got: 4 * sec})
 		s.renew(1, Acked, 3*sec)
 	},
-	"P4e a write hangs":  func(s *story) { s.fail(Unknown, 0, 1*sec).Got = time.Minute },
+	"P4e a write hangs": func(s *story) { s.fail(Unknown, 0, 1*sec).Got = time.Minute },
+	"P4e a renewal outlasts its own, shorter deadline": func(s *story) {
+		s.register(0, 1*sec)
+		r := s.renew(1, Acked, 25*sec)
+		r.Held, r.Timeout = deadlineSlack+sec/2, sec/4
+	},
 	"P4e one never ends": func(s *story) { s.add(Record{Op: Tally, Offset: 1}) },
 	"P4e a renewal is answered long after its try began": func(s *story) {
 		s.register(0, 1*sec)

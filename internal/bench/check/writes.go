@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/harborline/tideline/internal/bench/history"
@@ -84,8 +85,9 @@ func (c *Checker) claim(s *shard, offset uint64, e *entry) {
 }
 
 func (c *Checker) checkDeadline(r *history.Record, began time.Duration) {
-	if r.Got-began > c.config.Timeout+deadlineSlack {
-		c.found("P4e", "a request to shard %d, sent at %v with %v to run, ended only at %v", r.Shard, began, c.config.Timeout, r.Got)
+	timeout := cmp.Or(r.Timeout, c.config.Timeout)
+	if r.Got-began > timeout+deadlineSlack {
+		c.found("P4e", "a request to shard %d, sent at %v with %v to run, ended only at %v", r.Shard, began, timeout, r.Got)
 	}
 }
 

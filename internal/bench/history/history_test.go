@@ -14,7 +14,7 @@ func TestRecordsSurviveRecordingAndMerging(t *testing.T) {
 		{
 			Op: Write, Kind: Expired, Outcome: NoLease, Role: Silenced, Shard: 1, Topic: Service(2, 3), Reader: 4,
 			Due: -5, Sent: 6, Got: Never, Epoch: 7, Offset: 8, Hash: 9, Incarnation: 10, Node: 11, Boot: 12, Bytes: 13,
-			TTL: 14, Staleness: 15, Held: 1, Members: []uint64{16, 0}, Text: "seventeen",
+			TTL: 14, Staleness: 15, Held: 1, Timeout: 2, Members: []uint64{16, 0}, Text: "seventeen",
 		},
 	}
 	var files [2]bytes.Buffer

@@ -165,6 +165,8 @@ type Record struct {
 	Due, Sent, Got time.Duration
 	// Held is how much of the time before Sent was the cluster's doing, not the generator's.
 	Held time.Duration
+	// Timeout is how long the request had to run, or 0 if it had the run's own timeout.
+	Timeout time.Duration
 
 	Epoch, Offset uint64
 	// Hash stands for a payload or a registration's content, and is the

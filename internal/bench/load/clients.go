@@ -14,6 +14,7 @@ import (
 type caller interface {
 	Cluster(context.Context) (client.Cluster, error)
 	AppendAsync(ctx context.Context, stream string, done func(client.Ack, error), events ...[]byte) error
+	RenewAsync(ctx context.Context, service, instance string, incarnation uint64, done func(error)) error
 	Deregister(ctx context.Context, service, instance string, incarnation uint64) (client.Ack, error)
 	Discover(ctx context.Context, service string, o client.DiscoverOptions) (client.Listing, error)
 	ReadLast(ctx context.Context, stream string, count int, maxStaleness time.Duration) (client.Page, error)

@@ -29,6 +29,7 @@ type lease struct {
 	shard    uint32
 	instance client.Instance // Its Incarnation is 0 until it is registered.
 	keeper   keeper          // nil while nothing renews it.
+	over     bool            // Set once its lifetime has ended.
 
 	due   time.Duration // Of the registration, or of its return from a cut.
 	ends  time.Duration // When its lifetime is over.
@@ -145,7 +146,12 @@ func (l *lease) stopRenewing() {
 func (p *pacer) optionsFor(l *lease) client.LeaseOptions {
 	return client.LeaseOptions{
 		RenewEvery: p.workload.Registrations[l.topic.GroupIndex()].RenewEvery.D(),
-		OnTry:      func(try client.RenewalTry) { p.recordRenewal(l, try) },
+		OnTry: func(try client.RenewalTry) {
+			l.machine.record(p.describeTry(l, try))
+			if errors.Is(try.Err, client.ErrClosed) {
+				p.post(func() { p.repeatLastTry(l, try.Due) })
+			}
+		},
 		OnChange: func(status client.LeaseStatus) {
 			if status.State == client.Ended {
 				p.post(func() { p.wakeEarly(l) })
@@ -161,11 +167,30 @@ func (p *pacer) wakeEarly(l *lease) {
 	}
 }
 
-// recordRenewal runs on the client's goroutines, so it reads only what never changes in l.
-func (p *pacer) recordRenewal(l *lease, try client.RenewalTry) {
-	r := history.Record{
+// repeatLastTry sends a renewal again that the end of l's lifetime cut short. Otherwise no
+// answer to it would be checked, and l could expire an interval too soon without notice.
+func (p *pacer) repeatLastTry(l *lease, due time.Time) {
+	c := l.machine.connected.Load()
+	if !l.over || c == nil {
+		return
+	}
+	in, sent := l.instance, time.Now()
+	done := func(err error) {
+		r := p.describeTry(l, client.RenewalTry{Incarnation: in.Incarnation, Due: due, Began: sent, Sent: sent, Err: err})
+		r.Role = history.Unfinished
+		l.machine.record(r)
+	}
+	if err := c.RenewAsync(context.Background(), in.Service, in.Name, in.Incarnation, done); err != nil {
+		done(err)
+	}
+}
+
+// describeTry runs on the client's goroutines, so it reads only what never changes in l.
+func (p *pacer) describeTry(l *lease, try client.RenewalTry) *history.Record {
+	r := &history.Record{
 		Op: history.Renewal, Topic: l.topic, Shard: l.shard, Incarnation: try.Incarnation, Outcome: outcomeOf(try.Err),
 		Due: p.Clock.At(try.Due), Sent: p.Clock.At(try.Sent), Got: p.Clock.Now(), Held: try.Sent.Sub(try.Began),
+		Timeout: try.Timeout,
 	}
 	if try.Err != nil {
 		r.Text = try.Err.Error()
@@ -174,7 +199,7 @@ func (p *pacer) recordRenewal(l *lease, try client.RenewalTry) {
 	if cutShort && r.Got-r.Due < Timeout {
 		r.Role = history.Unfinished
 	}
-	l.machine.record(&r)
+	return r
 }
 
 // register runs in a goroutine of its own, which has l to itself.
@@ -222,6 +247,7 @@ func (p *pacer) resume(l *lease, now time.Duration) {
 
 // end deregisters or abandons a lease whose lifetime is over, and replaces it.
 func (p *pacer) end(l *lease, now time.Duration) {
+	l.over = true
 	l.stopRenewing()
 	p.recordSilence(l, period{now, history.Never})
 	group := l.topic.GroupIndex()
