@@ -105,7 +105,9 @@ type Cluster struct {
 	newest  *shardmap.Map
 	// segments has those of each shard's retained records, in order, including any that the map has forgotten.
 	segments [][]shardmap.Segment
-	digest   uint64
+	// departures is by shard too.
+	departures []departures
+	digest     uint64
 
 	cuts      map[[2]*Node]bool
 	unplugged []*Node
@@ -345,10 +347,14 @@ func (c *Cluster) epochs(shard record.ShardID) *shardmap.Epochs {
 func (c *Cluster) noteSegments(m *shardmap.Map) {
 	if c.newest == nil {
 		c.segments = make([][]shardmap.Segment, len(m.Shards))
+		c.departures = make([]departures, len(m.Shards))
 	}
 	for id, s := range m.Shards {
 		if c.newest != nil && c.newest.Shards[id] == s {
 			continue
+		}
+		if c.newest != nil && c.newest.Shards[id].Open().Epoch != s.Open().Epoch {
+			c.departures[id].note(s.Open().Reason, c.Now())
 		}
 		all := slices.DeleteFunc(c.segments[id], func(old shardmap.Segment) bool { return old.Start >= s.Start() })
 		forgotten := len(all)

@@ -12,7 +12,12 @@ import (
 // takes longer than Patience it fails the test with what pending says.
 func (c *Cluster) Await(what string, pending func() error) {
 	c.t.Helper()
-	for limit := c.Now() + Patience; pending() != nil; c.Run(50 * time.Millisecond) {
+	c.awaitUntil(c.Now()+Patience, what, pending)
+}
+
+func (c *Cluster) awaitUntil(limit time.Duration, what string, pending func() error) {
+	c.t.Helper()
+	for ; pending() != nil; c.Run(50 * time.Millisecond) {
 		if c.Now() > limit {
 			c.Failf("L4: waiting for %s: %v\n%s", what, pending(), c.Describe())
 		}
@@ -23,22 +28,27 @@ func (c *Cluster) Await(what string, pending func() error) {
 // Exposed, and every shard is served by its homes.
 func (c *Cluster) Settle() {
 	c.t.Helper()
-	c.Await("the cluster to settle", c.unsettled)
+	c.Await("the cluster to settle", func() error { return c.unsettled(func(int) bool { return false }) })
 }
 
-func (c *Cluster) unsettled() error {
+func (c *Cluster) unsettled(mayBeAway func(shard int) bool) error {
 	if err := c.Exposed(); err != nil {
 		return err
 	}
 	for id, s := range c.newest.Shards {
 		open := s.Open()
+		if !c.NodeOf(open.Writer().Node).Status().Shards[id].Serving {
+			return fmt.Errorf("shard %d is not served", id)
+		}
+		if mayBeAway(id) {
+			continue
+		}
 		for _, home := range s.Homes {
 			if r, _ := open.On(home); r != c.NodeOf(home).process.node.Self() {
 				return fmt.Errorf("home %v is no replica of shard %d", c.NodeOf(home), id)
 			}
 		}
-		writer := c.NodeOf(open.Writer().Node)
-		if open.Writer().Node != s.Homes[0] || !writer.Status().Shards[id].Serving {
+		if open.Writer().Node != s.Homes[0] {
 			return fmt.Errorf("shard %d is not served by its first home", id)
 		}
 	}

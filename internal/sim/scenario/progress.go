@@ -84,7 +84,7 @@ func (s *story) requireProgress() {
 	// The rest takes seconds that not every seed need spend.
 	switch {
 	case s.Chance(0.1):
-		s.Settle()
+		s.SettleAfterProbation()
 		s.Run(10 * time.Second) // Silent leases must expire.
 	case s.Chance(0.3):
 		s.endure()

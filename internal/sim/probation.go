@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// departures counts, from the maps alone, how often a shard was driven out after it had
+// come back. It asks no node, so a node that waits for longer than this justifies is caught.
+type departures struct {
+	count int
+	// lastAt is when the last was counted, and away is set until the shard moves back.
+	lastAt time.Duration
+	away   bool
+}
+
+// note takes the reason for which an epoch has just begun.
+func (d *departures) note(reason shardmap.Reason, now time.Duration) {
+	switch reason {
+	case shardmap.NoReason, shardmap.FirstEpoch:
+	case shardmap.WriterMovingHome, shardmap.ReplicaMovingHome:
+		d.away = false
+	default:
+		separate := d.count == 0 || now-d.lastAt >= timing.Probation
+		if separate && (!d.away || reason == shardmap.WriterSlow) {
+			d.count, d.lastAt = d.count+1, now
+		}
+		d.away = reason != shardmap.FollowerLeftBehind
+	}
+}
+
+// probation returns the longest that the shard may wait for a home that is well.
+func (d *departures) probation() time.Duration {
+	probation := timing.Probation
+	for range d.count - 1 {
+		probation = min(2*probation, timing.LongestProbation)
+	}
+	return probation
+}
+
+// SettleAfterProbation is Settle for a cluster whose shards may have left their homes so
+// often that a probation outlasts Patience. Only the move home of such a shard gets longer.
+// Within Patience it must be served, and all else must be as Settle wants.
+func (c *Cluster) SettleAfterProbation() {
+	c.t.Helper()
+	began := c.Now()
+	allowed := make([]time.Duration, len(c.departures))
+	for id := range allowed {
+		allowed[id] = max(c.departures[id].probation()+recovery, Patience)
+	}
+	limits := slices.Compact(slices.Sorted(slices.Values(append(allowed, Patience))))
+	for _, limit := range limits {
+		c.awaitUntil(began+limit, "the cluster to settle", func() error {
+			return c.unsettled(func(shard int) bool { return allowed[shard] > limit })
+		})
+	}
+}
