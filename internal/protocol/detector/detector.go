@@ -86,9 +86,9 @@ type state struct {
 
 	work work
 	// These are as in the view of the last tick.
-	fault             health.Fault
-	relieved          bool
-	wellFor, faultFor time.Duration
+	fault                       health.Fault
+	relieved                    bool
+	wellFor, faultFor, stuckFor time.Duration
 }
 
 // New returns a detector that has heard no one yet.

@@ -36,6 +36,8 @@ type Observation struct {
 	Overdue bool
 	// WellFor is how long it has been able to work, and not relieved. FaultFor is how long it has had some fault.
 	WellFor, FaultFor time.Duration
+	// StuckFor is how long its fault has been a stuck disk.
+	StuckFor time.Duration
 }
 
 // A Member is a member of the map, and how it is doing.

@@ -109,7 +109,7 @@ func (c *Cluster) fitnessAsThird(s Shard, m *health.Member, linked bool) fitness
 	switch {
 	case !s.has(m) || m.State == shardmap.Away || m.Fault == health.Full || someoneStops:
 		return unfit
-	case m.Fault == health.Stuck && m.FaultFor >= timing.ReplaceAfter:
+	case m.Fault == health.Stuck && m.StuckFor >= timing.ReplaceAfter:
 		return lastResort // IdleFor begins again with each epoch, so it could keep its place for good.
 	case s.follower(m).IdleFor < c.replaceAfter(m):
 		return fit

@@ -20,7 +20,7 @@ const now = 24 * time.Hour
 //	d dead        u out of reach from here    f full                 q stopping
 //	s slow, and relieved                      k slow to sync
 func member(kind rune) (m health.Member) {
-	m.Boot, m.Reachable, m.Usable, m.Partner, m.FaultFor = 1, true, true, true, time.Minute
+	m.Boot, m.Reachable, m.Usable, m.Partner, m.FaultFor, m.StuckFor = 1, true, true, true, time.Minute, time.Minute
 	m.Said = peer.Health{Busy: kind == 'B', Leaving: kind == 'q'}
 	switch kind {
 	case '.', 'B':

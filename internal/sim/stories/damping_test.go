@@ -238,3 +238,43 @@ func TestARunOfStallsIsNotBlamedWhereAllNodesStall(t *testing.T) {
 	s.Run(time.Second)
 	atMost(s, "epochs", s.epochs()-epochs, 0)
 }
+
+// The time for which the disk was only slow must not count as time for which it was stuck.
+func TestASlowDiskThatIsStuckForAMomentKeepsItsZonesCopies(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5, Zones: 3, Shards: 10})
+	s.trickle()
+	alone := s.Nodes[2]
+	alone.SlowDisk(160 * time.Millisecond)
+	s.Run(15 * time.Second)
+	_, before := s.roles(alone)
+	alone.StallDisk()
+	s.After(timing.StuckAfter+100*time.Millisecond, alone.ResumeDisk)
+	fewest := before
+	for end := s.Now() + 4*time.Second; s.Now() < end; s.Run(10 * time.Millisecond) {
+		_, copies := s.roles(alone)
+		fewest = min(fewest, copies)
+	}
+	atMost(s, "copies that the zone lost", before-fewest, 0)
+}
+
+func TestAShardThatKeptLeavingGoesHomeAfterItsProbation(t *testing.T) {
+	s := begin(t, sim.Config{})
+	for range 3 {
+		s.backAfter()
+	}
+	home := s.Writer(0)
+	s.stall(time.Second, 0, home)
+	resumed := s.Now()
+	s.SettleAfterProbation()
+	s.expect(s.Writer(0) == home, "the shard is not at home")
+	s.expect(s.Now()-resumed > sim.Patience, "the probation took only %v, so Settle would have done", s.Now()-resumed)
+}
+
+// Its shards can't move without the epoch store, which it leads.
+func TestALeadersPlannedStopCostsClientsLittle(t *testing.T) {
+	s := begin(t, five)
+	longestWait := s.trickle()
+	s.Leader().Stop()
+	s.Run(time.Second)
+	atMost(s, "longest wait", longestWait(), 50*time.Millisecond)
+}

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -68,4 +69,14 @@ func TestALargeClusterGrowsAndShrinksUnderLoad(t *testing.T) {
 	dead.Crash()
 	s.remove(dead)
 	check()
+}
+
+// The slow node's partners share few shards with each other, so they hear each other's verdicts only with a far node's heartbeat.
+func TestASlowNodeOfALargeClusterIsRelieved(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 16, Shards: 16})
+	writers := slices.DeleteFunc(s.Others(s.Voters()...), func(n *sim.Node) bool { return len(s.writtenBy(n)) == 0 })
+	slow, began := writers[0], s.Now()
+	s.delay(30*time.Millisecond, from(slow))
+	s.until(func() bool { return len(s.writtenBy(slow)) == 0 })
+	atMost(s, "time to relieve it", s.Now()-began, 1500*time.Millisecond)
 }

@@ -184,3 +184,18 @@ func TestATemporaryHomeCopiesNoCheckpointToAFullDisk(t *testing.T) {
 	s.Run(10 * time.Second)
 	s.expect(mate.RanOut == 0, "%v has run out of room by copying for a node that is away", mate)
 }
+
+// The node has more epochs to look at than one tick allows, so it makes its plan in parts.
+func TestANodeWithManyEpochsOfManyShardsCopiesWhatItMissed(t *testing.T) {
+	const shards, epochs = 64, 20
+	s := begin(t, sim.Config{Shards: shards})
+	for range epochs {
+		s.Nodes[0].Stop()
+		for shard := range record.ShardID(shards) {
+			s.client.Append(s.NameIn(shard), s.client.Unique()).Must()
+		}
+		s.Nodes[0].Start()
+		s.Run(3 * time.Second) // Asking for its status would do the looking.
+	}
+	s.Await("repair", s.Exposed)
+}
