@@ -87,7 +87,7 @@ audit: build
 	go run ./audit run -binary bin/tideline $(if $(SEED),-seed $(SEED))
 	go run ./audit run -binary bin/tideline -loss $(if $(SEED),-seed $(SEED))
 
-# measure times WHAT no workload can: lone, idle, churn, history, epochs or checkpoint. See test/measure.
+# measure times WHAT no workload can: lone, callers, idle, churn, history, epochs or checkpoint. See test/measure.
 measure: build
 	go run ./test/measure $(if $(GB),-gb $(GB)) $(WHAT)
 

@@ -2,6 +2,7 @@
 // `make measure WHAT=name`. It prints figures and passes no judgement on them.
 //
 //	lone        one append at a time on an idle cluster, against a bare sync
+//	callers     appends a second when each caller waits for its answer
 //	idle        what a node costs with no clients, at two sizes of cluster
 //	churn       a look-up, a new watch and a restart, before and after much churn
 //	history     a restart and reads of cold streams, with many gigabytes retained
@@ -36,7 +37,7 @@ var (
 const startTimeout = 2 * time.Minute
 
 var measurements = map[string]func(context.Context) error{
-	"lone": lone, "idle": idle, "churn": churn, "history": history, "epochs": epochs, "checkpoint": checkpoint,
+	"lone": lone, "callers": callers, "idle": idle, "churn": churn, "history": history, "epochs": epochs, "checkpoint": checkpoint,
 }
 
 func main() {
@@ -44,7 +45,7 @@ func main() {
 	log.SetFlags(log.Ltime)
 	measure := measurements[flag.Arg(0)]
 	if measure == nil {
-		log.Fatal("name one of: lone, idle, churn, history, epochs, checkpoint")
+		log.Fatal("name one of: lone, callers, idle, churn, history, epochs, checkpoint")
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

@@ -20,11 +20,14 @@ const (
 	longGap     = time.Millisecond
 	// Once crowdClients connections have sent something in a window, each round waits for
 	// about roundFrames: at least longGap, and at most crowdGap. Separate clients share a
-	// round only if it waits for them. A few clients are spared this, since each may be
-	// waiting for an answer before it sends more.
-	crowdClients = 8
-	roundFrames  = 24
-	crowdGap     = 2 * time.Millisecond
+	// round only if it waits for them. But clients that wait for each answer before they
+	// send more would get half as much done. Those come back soon, so it is a crowd only
+	// if at least occasionalShare of the clients had sent nothing for quietWindows.
+	crowdClients    = 8
+	occasionalShare = 0.2
+	quietWindows    = 4
+	roundFrames     = 24
+	crowdGap        = 2 * time.Millisecond
 	// maxRunners is how many rounds may overlap, given the threads. Another goroutine
 	// joins when the rounds take more than runnerShare of the time of those that run them.
 	// Until then one runs them all, and keeps the node's state in one core's cache.
@@ -43,17 +46,22 @@ type pace struct {
 	worked atomic.Int64
 
 	// The window is the number-th, and began at began. frames have come in it, and
-	// clients counts the ordinary connections that have sent something.
-	number          uint64
-	began           time.Time
-	frames, clients int
+	// clients counts the ordinary connections that have sent something. Of those,
+	// occasional had been quiet before.
+	number                      uint64
+	began                       time.Time
+	frames, clients, occasional int
 }
 
 // countClient counts a connection once in each window.
 func (p *pace) countClient(c *Conn) {
-	if c.countedIn != p.number {
-		c.countedIn = p.number
+	since := p.number - c.countedIn
+	c.countedIn = p.number
+	if since > 0 {
 		p.clients++
+	}
+	if since > quietWindows {
+		p.occasional++
 	}
 }
 
@@ -64,16 +72,17 @@ func (p *pace) update(now time.Time) {
 		return
 	}
 	windows := float64(elapsed) / float64(countWindow)
-	p.gap.Store(int64(gapFor(float64(p.frames)/windows, float64(p.clients)/windows)))
+	crowded := float64(p.clients)/windows >= crowdClients && float64(p.occasional) >= occasionalShare*float64(p.clients)
+	p.gap.Store(int64(gapFor(float64(p.frames)/windows, crowded)))
 	p.spares.Store(int64(float64(p.worked.Swap(0)) / float64(elapsed) / runnerShare))
 	p.number++
-	p.began, p.frames, p.clients = now, 0, 0
+	p.began, p.frames, p.clients, p.occasional = now, 0, 0, 0
 }
 
-// gapFor returns the time between rounds, given the frames and the clients of a countWindow.
-func gapFor(frames, clients float64) time.Duration {
+// gapFor returns the time between rounds, given the frames of a countWindow.
+func gapFor(frames float64, crowded bool) time.Duration {
 	switch {
-	case clients >= crowdClients:
+	case crowded:
 		return min(max(time.Duration(roundFrames/max(frames, 1)*float64(countWindow)), longGap), crowdGap)
 	case frames <= lightFrames:
 		return 0
