@@ -47,6 +47,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 
 - [baseline.md](baseline.md): the first figures, before any tuning.
 - [calm-waits.md](calm-waits.md): waits at full load, and why they miss the aim.
+- [closed-loops.md](closed-loops.md): callers that wait for each answer, and why rounds don't wait for them.
 - [rounds.md](rounds.md): the second attempt at those waits: wake-ups, the scheduler's cliff, and the collector.
 - [inside-a-failover.md](inside-a-failover.md): where its milliseconds go.
 - [limits.md](limits.md): a storm, churn, overload, fifty nodes and a long history.

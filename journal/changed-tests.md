@@ -259,7 +259,7 @@ The same review found the change to `TestCheckpointsOfManyShardsAreSentAFewAtATi
 
 ## Stories that went with their heuristics
 
-Each asserted only what [a deleted heuristic](reacting.md#which-heuristics-save-a-client-anything) did. No other story changed. The deletions have not had an independent review yet.
+Each asserted only what [a deleted heuristic](reacting.md#which-heuristics-save-a-client-anything) did. No other story changed. An independent review of them is below.
 
 - `TestAStandInIsNotChosenFromTheSlowDisks`
 - `TestASlowNodeOfALargeClusterIsSoonRelieved`
@@ -269,3 +269,28 @@ Each asserted only what [a deleted heuristic](reacting.md#which-heuristics-save-
 - `TestAStallThatIsWaitedForIsNotSlowness`
 
 `TestABusyClusterGivesNoWorkToANodeThatIsBackForAMoment` had **stopped noticing** when shortest-probation was switched off, by 2fca59d. We didn't trace why, and left it as it is. That heuristic's entry now names `TestAFlappingNodeComesToRestBesideAnotherFault`, which ends 6 epochs without it and none with it.
+
+## A review of leases, the hot path and probation
+
+The review wrote the mends that are named here, so they need another's check.
+
+| change | verdict |
+| --- | --- |
+| 8ac8ce1: the bench's renewals are the client's own | P5a and P4d are stricter. **P4e was looser:** a try has one interval, but was checked against 30 s. It now has its own deadline. |
+| The same: an answer after the holder ended the lease is not seen | **P5a was looser** for a lease that ended with a renewal in flight, since it counted from the one before. The bench now repeats that renewal. No test reaches that on purpose. |
+| The same: an answer after its try timed out is not seen | No weaker, by reading. Another try follows at once, and its answer promises more. |
+| aa78252: the catalog lengthens an entry when it is read | Sound by reading. Storage's tests fail without either call of `settle`. |
+| fd54c75: repair plans over several ticks | Sound by reading: each tick gets through at least one shard. Copying pauses meanwhile. `TestANodeWithManyEpochsOfManyShardsCopiesWhatItMissed` fails if planning doesn't resume. |
+| 59bfe4b: `frame.Splitter` | Sound by reading, and its fuzzer compares it with `Read`. |
+| Rounds wait for a crowd | **It halved the rate of [closed loops](closed-loops.md).** Mended. |
+| 23c0d56: a stuck disk's time counts across epochs | **It counted the time of any fault.** A disk that had long been slow lost every copy, and its zone's, once one sync took a second. `TestASlowDiskThatIsStuckForAMomentKeepsItsZonesCopies` passes 10 of 10 seeds without that rule, none with it, and all now. |
+| The six stories that were deleted | Four asserted only their heuristics. But one was the only story of a slow node in a large cluster, and one was the story of a leader's planned stop. `TestASlowNodeOfALargeClusterIsRelieved` allows 1.5 s, where the old one allowed 0.5: far nodes now hear within a second. `TestALeadersPlannedStopCostsClientsLittle` asserts the wait. Each passes 20 seeds. |
+
+**L4's wait for shards to go home was wrong.** A shard's fourth departure earns it a probation of 32 s, by design, and the check gave up after 30.
+Seed 7000753 failed so at 23c0d56, and its shard goes home 0.9 s after that. At f917037, the shard of seed 977071433121 goes home 3.7 s after.
+
+Random seeds now end with `SettleAfterProbation`. It counts each shard's departures from the maps, without asking a node, and allows that shard alone the probation that they justify and 5 s.
+With up to three departures that is the old 30 s. All else must still hold within 30 s, and the shard must be served. Stories keep the old check.
+
+Both seeds pass. If a shard never moves home after four strikes, seed 7000753 fails again, and so does `TestAShardThatKeptLeavingGoesHomeAfterItsProbation`. That story also fails if probations are twice as long.
+The count is an upper bound, since a node forgets strikes when it restarts and excuses some planned stops: seed 7000753 is allowed 69 s, and needs 31.
