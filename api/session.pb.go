@@ -271,7 +271,7 @@ func (x Filter_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Filter_Kind.Descriptor instead.
 func (Filter_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{5, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type Entry_Kind int32
@@ -326,7 +326,7 @@ func (x Entry_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Entry_Kind.Descriptor instead.
 func (Entry_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{14, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // A Request sets exactly one of the fields from hello on.
@@ -514,10 +514,8 @@ type Hello struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The cluster that the client expects, or 0 for any.
-	Cluster uint64 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Token   string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
-	// Asks for a DatagramOffer. A node that takes no datagrams makes none.
-	Datagrams     bool `protobuf:"varint,4,opt,name=datagrams,proto3" json:"datagrams,omitempty"`
+	Cluster       uint64 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Token         string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,71 +571,6 @@ func (x *Hello) GetToken() string {
 	return ""
 }
 
-func (x *Hello) GetDatagrams() bool {
-	if x != nil {
-		return x.Datagrams
-	}
-	return false
-}
-
-// A DatagramOffer comes with id 0. The session may then send appends and pings to the UDP
-// port with the number of the node's TCP port, from the connection's address. Their answers
-// come back the same way, or on the connection. Either may be lost, late or overtaken. A
-// request may be repeated on the connection with the same id, and may then be served twice.
-// internal/datagram has the layout.
-type DatagramOffer struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
-	// The keys. With TLS they are exported from the connection instead.
-	Secret        []byte `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DatagramOffer) Reset() {
-	*x = DatagramOffer{}
-	mi := &file_api_session_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DatagramOffer) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DatagramOffer) ProtoMessage() {}
-
-func (x *DatagramOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DatagramOffer.ProtoReflect.Descriptor instead.
-func (*DatagramOffer) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *DatagramOffer) GetSession() uint64 {
-	if x != nil {
-		return x.Session
-	}
-	return 0
-}
-
-func (x *DatagramOffer) GetSecret() []byte {
-	if x != nil {
-		return x.Secret
-	}
-	return nil
-}
-
 // A Write sets exactly one of the fields from events on. Its answer has
 // offset, epoch, writer and next.
 type Write struct {
@@ -687,7 +620,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_api_session_proto_msgTypes[3]
+	mi := &file_api_session_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +632,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[3]
+	mi := &file_api_session_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +645,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{3}
+	return file_api_session_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Write) GetProducer() uint64 {
@@ -824,7 +757,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_api_session_proto_msgTypes[4]
+	mi := &file_api_session_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +769,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[4]
+	mi := &file_api_session_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +782,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{4}
+	return file_api_session_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Renew) GetService() string {
@@ -884,7 +817,7 @@ type Filter struct {
 
 func (x *Filter) Reset() {
 	*x = Filter{}
-	mi := &file_api_session_proto_msgTypes[5]
+	mi := &file_api_session_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +829,7 @@ func (x *Filter) String() string {
 func (*Filter) ProtoMessage() {}
 
 func (x *Filter) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[5]
+	mi := &file_api_session_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +842,7 @@ func (x *Filter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filter.ProtoReflect.Descriptor instead.
 func (*Filter) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{5}
+	return file_api_session_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Filter) GetKind() Filter_Kind {
@@ -940,7 +873,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_api_session_proto_msgTypes[6]
+	mi := &file_api_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +885,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[6]
+	mi := &file_api_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +898,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{6}
+	return file_api_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lookup) GetFilter() *Filter {
@@ -1004,7 +937,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_api_session_proto_msgTypes[7]
+	mi := &file_api_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +949,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[7]
+	mi := &file_api_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +962,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{7}
+	return file_api_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Scan) GetFilter() *Filter {
@@ -1094,7 +1027,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_api_session_proto_msgTypes[8]
+	mi := &file_api_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1039,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[8]
+	mi := &file_api_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1052,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{8}
+	return file_api_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Subscribe) GetFilter() *Filter {
@@ -1169,7 +1102,7 @@ type Admin struct {
 
 func (x *Admin) Reset() {
 	*x = Admin{}
-	mi := &file_api_session_proto_msgTypes[9]
+	mi := &file_api_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1114,7 @@ func (x *Admin) String() string {
 func (*Admin) ProtoMessage() {}
 
 func (x *Admin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[9]
+	mi := &file_api_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1127,7 @@ func (x *Admin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admin.ProtoReflect.Descriptor instead.
 func (*Admin) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{9}
+	return file_api_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Admin) GetStatus() bool {
@@ -1267,7 +1200,7 @@ type Tokens struct {
 
 func (x *Tokens) Reset() {
 	*x = Tokens{}
-	mi := &file_api_session_proto_msgTypes[10]
+	mi := &file_api_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1212,7 @@ func (x *Tokens) String() string {
 func (*Tokens) ProtoMessage() {}
 
 func (x *Tokens) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[10]
+	mi := &file_api_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1225,7 @@ func (x *Tokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tokens.ProtoReflect.Descriptor instead.
 func (*Tokens) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{10}
+	return file_api_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tokens) GetCreate() *Token {
@@ -1321,7 +1254,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_api_session_proto_msgTypes[11]
+	mi := &file_api_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1266,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[11]
+	mi := &file_api_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1279,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{11}
+	return file_api_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TokenList) GetIssued() uint64 {
@@ -1379,7 +1312,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_session_proto_msgTypes[12]
+	mi := &file_api_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1324,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[12]
+	mi := &file_api_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1337,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{12}
+	return file_api_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Token) GetSerial() uint64 {
@@ -1478,19 +1411,18 @@ type Response struct {
 	// With the answer to a renewal or a look-up, and with a restart or a progress mark
 	// other than a stream's: the shard may list instances that are dead, since its writer
 	// has doubted that holders can reach it. For the reasons, see DiscoverResponse.
-	ExpiryHeld       bool           `protobuf:"varint,16,opt,name=expiry_held,json=expiryHeld,proto3" json:"expiry_held,omitempty"`
-	ExpiryHeldReason string         `protobuf:"bytes,55,opt,name=expiry_held_reason,json=expiryHeldReason,proto3" json:"expiry_held_reason,omitempty"`
-	Routes           *Routes        `protobuf:"bytes,17,opt,name=routes,proto3" json:"routes,omitempty"`
-	Status           *NodeStatus    `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
-	Tokens           *TokenList     `protobuf:"bytes,24,opt,name=tokens,proto3" json:"tokens,omitempty"`
-	Datagrams        *DatagramOffer `protobuf:"bytes,25,opt,name=datagrams,proto3" json:"datagrams,omitempty"`
+	ExpiryHeld       bool        `protobuf:"varint,16,opt,name=expiry_held,json=expiryHeld,proto3" json:"expiry_held,omitempty"`
+	ExpiryHeldReason string      `protobuf:"bytes,55,opt,name=expiry_held_reason,json=expiryHeldReason,proto3" json:"expiry_held_reason,omitempty"`
+	Routes           *Routes     `protobuf:"bytes,17,opt,name=routes,proto3" json:"routes,omitempty"`
+	Status           *NodeStatus `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
+	Tokens           *TokenList  `protobuf:"bytes,24,opt,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1434,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1447,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{13}
+	return file_api_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1665,13 +1597,6 @@ func (x *Response) GetTokens() *TokenList {
 	return nil
 }
 
-func (x *Response) GetDatagrams() *DatagramOffer {
-	if x != nil {
-		return x.Datagrams
-	}
-	return nil
-}
-
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Entry_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=tideline.v1.Entry_Kind" json:"kind,omitempty"`
@@ -1687,7 +1612,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1624,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1637,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{14}
+	return file_api_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Entry) GetKind() Entry_Kind {
@@ -1770,7 +1695,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1707,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1720,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{15}
+	return file_api_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Instance) GetService() string {
@@ -1863,7 +1788,7 @@ type Instances struct {
 
 func (x *Instances) Reset() {
 	*x = Instances{}
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1800,7 @@ func (x *Instances) String() string {
 func (*Instances) ProtoMessage() {}
 
 func (x *Instances) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1813,7 @@ func (x *Instances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instances.ProtoReflect.Descriptor instead.
 func (*Instances) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{16}
+	return file_api_session_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Instances) GetInstances() []*Instance {
@@ -1916,7 +1841,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +1853,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +1866,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{17}
+	return file_api_session_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Routes) GetCluster() uint64 {
@@ -2001,7 +1926,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +1938,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +1951,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{18}
+	return file_api_session_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -2106,7 +2031,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2043,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2056,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{19}
+	return file_api_session_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -2336,7 +2261,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2273,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2286,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{20}
+	return file_api_session_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MemberStatus) GetAddress() string {
@@ -2457,7 +2382,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2394,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2407,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{21}
+	return file_api_session_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -2555,7 +2480,7 @@ type SegmentStatus struct {
 
 func (x *SegmentStatus) Reset() {
 	*x = SegmentStatus{}
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2492,7 @@ func (x *SegmentStatus) String() string {
 func (*SegmentStatus) ProtoMessage() {}
 
 func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2505,7 @@ func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStatus.ProtoReflect.Descriptor instead.
 func (*SegmentStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{22}
+	return file_api_session_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SegmentStatus) GetEpoch() uint64 {
@@ -2629,7 +2554,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2566,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2579,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{23}
+	return file_api_session_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Loss) GetShard() uint32 {
@@ -2714,15 +2639,11 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05admin\x18\r \x01(\v2\x12.tideline.v1.AdminR\x05admin\x12+\n" +
 	"\x06tokens\x18\x14 \x01(\v2\x13.tideline.v1.TokensR\x06tokens\x12%\n" +
 	"\x0eroutes_version\x18\x15 \x01(\x04R\rroutesVersion\x12\x0e\n" +
-	"\x02to\x18\x16 \x01(\tR\x02to\"o\n" +
+	"\x02to\x18\x16 \x01(\tR\x02to\"Q\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\x12\x1c\n" +
-	"\tdatagrams\x18\x04 \x01(\bR\tdatagrams\"A\n" +
-	"\rDatagramOffer\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x06R\asession\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\fR\x06secret\"\xde\x03\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\xde\x03\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -2801,7 +2722,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04read\x18\x04 \x03(\tR\x04read\x12\x14\n" +
 	"\x05write\x18\x05 \x03(\tR\x05write\x12\x14\n" +
-	"\x05admin\x18\x06 \x03(\tR\x05admin\"\xc8\x06\n" +
+	"\x05admin\x18\x06 \x03(\tR\x05admin\"\x8e\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -2826,8 +2747,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x12expiry_held_reason\x187 \x01(\tR\x10expiryHeldReason\x12+\n" +
 	"\x06routes\x18\x11 \x01(\v2\x13.tideline.v1.RoutesR\x06routes\x12/\n" +
 	"\x06status\x18\x12 \x01(\v2\x17.tideline.v1.NodeStatusR\x06status\x12.\n" +
-	"\x06tokens\x18\x18 \x01(\v2\x16.tideline.v1.TokenListR\x06tokens\x128\n" +
-	"\tdatagrams\x18\x19 \x01(\v2\x1a.tideline.v1.DatagramOfferR\tdatagrams\x1a:\n" +
+	"\x06tokens\x18\x18 \x01(\v2\x16.tideline.v1.TokenListR\x06tokens\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd9\x01\n" +
@@ -2982,7 +2902,7 @@ func file_api_session_proto_rawDescGZIP() []byte {
 }
 
 var file_api_session_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_session_proto_goTypes = []any{
 	(Code)(0),             // 0: tideline.v1.Code
 	(Restart)(0),          // 1: tideline.v1.Restart
@@ -2990,73 +2910,71 @@ var file_api_session_proto_goTypes = []any{
 	(Entry_Kind)(0),       // 3: tideline.v1.Entry.Kind
 	(*Request)(nil),       // 4: tideline.v1.Request
 	(*Hello)(nil),         // 5: tideline.v1.Hello
-	(*DatagramOffer)(nil), // 6: tideline.v1.DatagramOffer
-	(*Write)(nil),         // 7: tideline.v1.Write
-	(*Renew)(nil),         // 8: tideline.v1.Renew
-	(*Filter)(nil),        // 9: tideline.v1.Filter
-	(*Lookup)(nil),        // 10: tideline.v1.Lookup
-	(*Scan)(nil),          // 11: tideline.v1.Scan
-	(*Subscribe)(nil),     // 12: tideline.v1.Subscribe
-	(*Admin)(nil),         // 13: tideline.v1.Admin
-	(*Tokens)(nil),        // 14: tideline.v1.Tokens
-	(*TokenList)(nil),     // 15: tideline.v1.TokenList
-	(*Token)(nil),         // 16: tideline.v1.Token
-	(*Response)(nil),      // 17: tideline.v1.Response
-	(*Entry)(nil),         // 18: tideline.v1.Entry
-	(*Instance)(nil),      // 19: tideline.v1.Instance
-	(*Instances)(nil),     // 20: tideline.v1.Instances
-	(*Routes)(nil),        // 21: tideline.v1.Routes
-	(*Route)(nil),         // 22: tideline.v1.Route
-	(*NodeStatus)(nil),    // 23: tideline.v1.NodeStatus
-	(*MemberStatus)(nil),  // 24: tideline.v1.MemberStatus
-	(*ShardStatus)(nil),   // 25: tideline.v1.ShardStatus
-	(*SegmentStatus)(nil), // 26: tideline.v1.SegmentStatus
-	(*Loss)(nil),          // 27: tideline.v1.Loss
-	nil,                   // 28: tideline.v1.Response.CursorsEntry
-	nil,                   // 29: tideline.v1.Instance.MetaEntry
-	nil,                   // 30: tideline.v1.NodeStatus.CountersEntry
+	(*Write)(nil),         // 6: tideline.v1.Write
+	(*Renew)(nil),         // 7: tideline.v1.Renew
+	(*Filter)(nil),        // 8: tideline.v1.Filter
+	(*Lookup)(nil),        // 9: tideline.v1.Lookup
+	(*Scan)(nil),          // 10: tideline.v1.Scan
+	(*Subscribe)(nil),     // 11: tideline.v1.Subscribe
+	(*Admin)(nil),         // 12: tideline.v1.Admin
+	(*Tokens)(nil),        // 13: tideline.v1.Tokens
+	(*TokenList)(nil),     // 14: tideline.v1.TokenList
+	(*Token)(nil),         // 15: tideline.v1.Token
+	(*Response)(nil),      // 16: tideline.v1.Response
+	(*Entry)(nil),         // 17: tideline.v1.Entry
+	(*Instance)(nil),      // 18: tideline.v1.Instance
+	(*Instances)(nil),     // 19: tideline.v1.Instances
+	(*Routes)(nil),        // 20: tideline.v1.Routes
+	(*Route)(nil),         // 21: tideline.v1.Route
+	(*NodeStatus)(nil),    // 22: tideline.v1.NodeStatus
+	(*MemberStatus)(nil),  // 23: tideline.v1.MemberStatus
+	(*ShardStatus)(nil),   // 24: tideline.v1.ShardStatus
+	(*SegmentStatus)(nil), // 25: tideline.v1.SegmentStatus
+	(*Loss)(nil),          // 26: tideline.v1.Loss
+	nil,                   // 27: tideline.v1.Response.CursorsEntry
+	nil,                   // 28: tideline.v1.Instance.MetaEntry
+	nil,                   // 29: tideline.v1.NodeStatus.CountersEntry
 }
 var file_api_session_proto_depIdxs = []int32{
 	5,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
-	7,  // 1: tideline.v1.Request.write:type_name -> tideline.v1.Write
-	8,  // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
-	10, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
-	11, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
-	12, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
-	13, // 6: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
-	14, // 7: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
-	19, // 8: tideline.v1.Write.register:type_name -> tideline.v1.Instance
-	19, // 9: tideline.v1.Write.update:type_name -> tideline.v1.Instance
-	19, // 10: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
+	6,  // 1: tideline.v1.Request.write:type_name -> tideline.v1.Write
+	7,  // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
+	9,  // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
+	10, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
+	11, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
+	12, // 6: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
+	13, // 7: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
+	18, // 8: tideline.v1.Write.register:type_name -> tideline.v1.Instance
+	18, // 9: tideline.v1.Write.update:type_name -> tideline.v1.Instance
+	18, // 10: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
 	2,  // 11: tideline.v1.Filter.kind:type_name -> tideline.v1.Filter.Kind
-	9,  // 12: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
-	9,  // 13: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
-	9,  // 14: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
-	27, // 15: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
-	16, // 16: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
-	16, // 17: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
+	8,  // 12: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
+	8,  // 13: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
+	8,  // 14: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
+	26, // 15: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
+	15, // 16: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
+	15, // 17: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
 	0,  // 18: tideline.v1.Response.code:type_name -> tideline.v1.Code
-	18, // 19: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
+	17, // 19: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
 	1,  // 20: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	28, // 21: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
-	21, // 22: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	23, // 23: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	15, // 24: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	6,  // 25: tideline.v1.Response.datagrams:type_name -> tideline.v1.DatagramOffer
-	3,  // 26: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	29, // 27: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	19, // 28: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	22, // 29: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	24, // 30: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	25, // 31: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	27, // 32: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	30, // 33: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	26, // 34: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	27, // 21: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	20, // 22: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	22, // 23: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	14, // 24: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	3,  // 25: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	28, // 26: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	18, // 27: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	21, // 28: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	23, // 29: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	24, // 30: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	26, // 31: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	29, // 32: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	25, // 33: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }
@@ -3064,16 +2982,16 @@ func file_api_session_proto_init() {
 	if File_api_session_proto != nil {
 		return
 	}
-	file_api_session_proto_msgTypes[3].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[2].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[6].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[7].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_session_proto_rawDesc), len(file_api_session_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   27,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -91,9 +91,6 @@ func New(config Config) (*Client, error) {
 		LastByte:  func(id session.LinkID) time.Duration { return time.Duration(c.link(id).lastByte.Load()) },
 		Resending: func(id session.LinkID) bool { return c.link(id).conn.Resending() },
 	}
-	if config.DialDatagrams != nil {
-		world.SendDatagram = func(id session.LinkID, r *api.Request) bool { return c.link(id).sendDatagram(r) }
-	}
 	c.session = session.New(c.useLocalNode(session.Config{Seeds: config.Addrs, Cluster: config.Cluster, Token: config.Token, OnlySeeds: config.OnlyAddrs}, world))
 	return c, nil
 }

@@ -43,11 +43,6 @@ type Config struct {
 	Token string
 	// Dial makes a connection to a node, under any TLS. The default is TCP.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
-	// DialDatagrams returns a *net.UDPConn to the address that a connection has reached. Small
-	// appends go that way while it works, which saves packets. By default the client dials
-	// UDP if Dial is nil, and otherwise sends none. NoDatagrams turns them off in any case.
-	DialDatagrams func(ctx context.Context, addr string) (net.Conn, error)
-	NoDatagrams   bool
 	// Logger is told when a connection fails or is in doubt, and when requests go through
 	// another node. It is called under the client's lock. The default logs nothing.
 	Logger *slog.Logger
@@ -78,12 +73,6 @@ func (c *Config) complete() error {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.Timeout = cmp.Or(c.Timeout, 30*time.Second)
 	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, 32<<20)
-	if c.Dial == nil && c.DialDatagrams == nil {
-		c.DialDatagrams = dialUDP
-	}
-	if c.NoDatagrams {
-		c.DialDatagrams = nil
-	}
 	if c.Dial == nil {
 		c.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)

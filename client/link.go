@@ -39,9 +39,6 @@ type link struct {
 	frames frame.Splitter
 	// lastByte is when part of a response last came, on the session's clock.
 	lastByte atomic.Int64
-	// datagrams is nil unless the node has offered them. offered belongs to the goroutine that reads.
-	datagrams atomic.Pointer[datagramSocket]
-	offered   bool
 
 	// The rest is guarded by the client's lock.
 
@@ -89,11 +86,11 @@ func (l *link) run(ctx context.Context, addr string) error {
 	}
 	l.conn = socketio.New(conn)
 	go l.sendQueued([]byte(api.SessionPreamble))
-	l.cancel(l.conn.ReadAll(func(b []byte) error { return l.receive(ctx, b) }))
+	l.cancel(l.conn.ReadAll(l.receive))
 	return context.Cause(ctx)
 }
 
-func (l *link) receive(ctx context.Context, b []byte) error {
+func (l *link) receive(b []byte) error {
 	err := l.frames.Feed(b, api.MaxResponseBytes, func(payload []byte, own bool) error {
 		if !own {
 			payload = bytes.Clone(payload) // The response's fields point into it.
@@ -101,10 +98,6 @@ func (l *link) receive(ctx context.Context, b []byte) error {
 		r := new(api.Response)
 		if err := r.Decode(payload); err != nil {
 			return err
-		}
-		if r.Datagrams != nil && !l.offered && l.client.config.DialDatagrams != nil {
-			l.offered = true
-			go l.acceptDatagrams(ctx, r.Datagrams)
 		}
 		return l.client.receive(l, r)
 	})

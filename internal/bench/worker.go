@@ -65,8 +65,8 @@ func (r *run) workerCount() int {
 
 	limit := syscall.Rlimit{Cur: maxFiles}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // Or go with the guess.
-	// A machine has two sockets for each node, and a fifth of the files are spare.
-	forFiles := 2 * machines * float64(w.NodesBy(w.Duration)) / float64(min(limit.Cur, maxFiles)*4/5)
+	// Half the files are spare, for connections that are being replaced.
+	forFiles := machines * float64(w.NodesBy(w.Duration)) / float64(min(limit.Cur, maxFiles)/2)
 	forRate := min(w.Appends.Rate/parts/appendsPerWorker, float64(runtime.NumCPU())/4)
 	return min(cmp.Or(r.Workers, int(math.Ceil(max(1, forFiles, forRate)))), int(math.Ceil(machines)))
 }
@@ -162,7 +162,7 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 	clock := history.NewClock(o.Origin)
 	config := load.Config{
 		Plan: o.Plan, Share: o.Share, Addrs: o.Addrs, Credentials: o.Credentials,
-		Dial: dialer.Dial, DialDatagrams: dialer.DialDatagrams, Clock: clock, Recorder: history.NewRecorder(out, clock),
+		Dial: dialer.Dial, Clock: clock, Recorder: history.NewRecorder(out, clock),
 	}
 
 	var helpers sync.WaitGroup

@@ -86,7 +86,6 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.IntVar(&c.Limits.Connections, "max-connections", guard.DefaultLimits.Connections, "the most connections of one token")
 	s.tokenMemory = byteSize(guard.DefaultLimits.Bytes)
 	f.Var(&s.tokenMemory, "max-token-memory", "the most memory for one token's calls, watches, requests and answers; all tokens may have twice that")
-	f.BoolVar(&c.NoDatagrams, "no-datagrams", false, "take appends only over TCP, and not on the UDP port of --listen too")
 	f.StringVar(&c.DNS.Listen, "dns-listen", "", "answer DNS queries for live instances on `HOST:PORT` (default: off)")
 	f.StringSliceVar(&c.DNS.Prefixes, "dns-prefix", nil, "publish in DNS the services whose names start with `PREFIX,...`")
 	f.StringVar(&c.DNS.Domain, "dns-domain", "tideline.", "the `DOMAIN` under which DNS has the services")

@@ -30,8 +30,6 @@ const (
 	// forwardedReads and forwardedWrites have other nodes' batches of requests and answers.
 	forwardedReads
 	forwardedWrites
-	// datagrams come before the writes that their clients sent later, on their connections.
-	datagrams
 	// changes is the writes to the registry, and appends is the others.
 	changes
 	appends
@@ -48,7 +46,6 @@ var limits = [classes]struct{ queued, turn int }{
 	renewals:        {8 << 20, 512 << 10},
 	replication:     {32 << 20, 2 << 20},
 	reads:           {32 << 20, 128 << 10},
-	datagrams:       {16 << 20, 768 << 10},
 	changes:         {16 << 20, 128 << 10},
 	appends:         {16 << 20, 768 << 10},
 	forwardedReads:  {64 << 20, 512 << 10},

@@ -35,10 +35,9 @@ type loop struct {
 	inbox *inbox
 	log   *slog.Logger
 	// poller has the connections of clients and peers.
-	poller    *poller.Poller
-	guard     *guard.Guard
-	datagrams datagramTable
-	timer     *time.Timer
+	poller *poller.Poller
+	guard  *guard.Guard
+	timer  *time.Timer
 	// ended takes the first reason to stop, which is nil after a handover.
 	ended  chan error
 	ending atomic.Bool

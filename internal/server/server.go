@@ -53,8 +53,6 @@ type Config struct {
 	Insecure bool
 	// HTTPHosts are more names by which HTTP callers may reach a node that has no Certs.
 	HTTPHosts []string
-	// NoDatagrams keeps the UDP port of Listen closed.
-	NoDatagrams bool
 	// Limits are for each token.
 	Limits guard.Limits
 	// Profiling serves /debug/pprof/ on the port.
@@ -153,9 +151,6 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	listener, err := c.listen()
 	if err != nil {
 		return fmt.Errorf("%w: free the port, or choose another with --listen", err)
-	}
-	if err := l.listenForDatagrams(c, listener); err != nil {
-		c.Log.Warn("can't take datagrams, so appends will cost more packets", "error", err)
 	}
 	peers := transport.NewPeers(transport.PeersConfig{
 		Addr:   c.Node.Addr,

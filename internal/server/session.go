@@ -3,9 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"net"
-	"net/netip"
-	"sync/atomic"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -46,13 +43,6 @@ type session struct {
 	// reassuredAt and receiving belong to the poller.
 	reassuredAt time.Duration
 	receiving   bool
-
-	// stream is the connection, with its TLS, and clientAddr where it comes from.
-	stream     net.Conn
-	clientAddr netip.Addr
-	// datagrams is nil until they have been offered. ended is guarded by the lock of their table.
-	datagrams atomic.Pointer[datagramPath]
-	ended     bool
 }
 
 // serveSession gives a connection to the poller, and so needs no goroutine afterwards.
@@ -64,8 +54,6 @@ func (l *loop) serveSession(_ context.Context, conn *transport.Conn) {
 		return
 	}
 	s := &session{loop: l, pass: pass, end: end, partial: pass.NewWaitingHold(guard.Requests, end)}
-	from, _ := netip.ParseAddrPort(conn.RemoteAddr().String()) // If it has none, no datagram matches.
-	s.stream, s.clientAddr = conn.NetConn(), from.Addr().Unmap()
 	options := poller.Options{MaxFrame: api.MaxRequestBytes, Unread: guard.ConnUnder(conn).AddUnread}
 	if err := l.poller.Adopt(conn, options, func(c *poller.Conn) poller.Handler { s.Conn = c; return s }); err != nil {
 		l.log.Warn("can't take a client's connection", "error", err)
@@ -95,9 +83,6 @@ func (s *session) Frame(payload []byte) error {
 		}
 		s.sendNow(&api.Response{Id: id, Code: api.Code_INVALID, Message: err.Error()})
 		return nil
-	}
-	if r.Hello.GetDatagrams() {
-		s.offerDatagrams()
 	}
 	switch denial := s.pass.Request(r); {
 	case s.pass.Revoked():
@@ -170,18 +155,13 @@ func (s *session) Receiving() {
 // Closed implements poller.Handler.
 func (s *session) Closed(error) {
 	s.end()
-	s.endDatagrams()
 	s.loop.inbox.post(func() { s.opened().Close() })
 }
 
 // Send implements node.Conn.
 func (s *session) Send(r *api.Response) {
-	if s.pass.Revoked() {
-		return // The connection is closed a moment later.
-	}
-	size := r.SizeVT()
-	if sent := s.answerByDatagram(r, size); !sent {
-		s.Conn.Send((*response)(r), size)
+	if !s.pass.Revoked() { // The connection is closed a moment later.
+		s.Conn.Send((*response)(r), r.SizeVT())
 	}
 }
 

@@ -18,10 +18,7 @@ type attempt struct {
 	id      uint64
 	epoch   uint64
 	sent    time.Duration
-	awaited bool // its link has yet to answer
-	// byDatagram is set if it was first sent as one, and datagram is its request until that is overdue.
-	byDatagram bool
-	datagram   *api.Request
+	awaited bool // no answer has come yet
 }
 
 // attempts finds those in flight by id. Each has the slot that its id's low bits
@@ -63,10 +60,12 @@ func (t *attempts) find(id uint64) *attempt {
 	return nil
 }
 
-// send puts r in flight to n, on l. sh is nil for a request that is about no shard.
+// send puts r in flight to n, on l, which must then answer. sh is nil for a request that is about no shard.
 func (s *Session) send(a *attempt, n *node, l *link, sh *shard, r *api.Request) {
 	s.begin(a, n, l, sh, r)
-	s.sendOnLink(a, r)
+	a.awaited = true
+	l.asked(a.sent)
+	s.world.Send(l.id, r)
 }
 
 // begin is send without the sending.
@@ -75,15 +74,9 @@ func (s *Session) begin(a *attempt, n *node, l *link, sh *shard, r *api.Request)
 	if sh != nil {
 		r.Shard, r.Epoch = sh.id, sh.epoch
 	}
-	a.link, a.node, a.id, a.epoch, a.sent, a.byDatagram = l, n, r.Id, r.Epoch, s.world.Now(), false
+	a.link, a.node, a.id, a.epoch, a.sent = l, n, r.Id, r.Epoch, s.world.Now()
 	r.To = a.forwardedTo()
 	s.attempts.add(a)
-}
-
-func (s *Session) sendOnLink(a *attempt, r *api.Request) {
-	a.awaited = true
-	a.link.asked(a.sent)
-	s.world.Send(a.link.id, r)
 }
 
 // forwardedTo returns what goes in the To of the attempt's requests.
@@ -111,7 +104,6 @@ func (a *attempt) settle() {
 func (s *Session) release(a *attempt) {
 	if a.link != nil {
 		a.settle()
-		s.forgetDatagram(a)
 		s.attempts.remove(a)
 		a.link = nil
 	}

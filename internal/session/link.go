@@ -76,8 +76,6 @@ type link struct {
 	// proven is when the latest request that has been answered was sent. A session
 	// is ordered, so whatever arrives from now on left the node after that.
 	proven time.Duration
-
-	datagrams datagramPath
 }
 
 func (l *link) healthy() bool { return l != nil && l.state == up }
@@ -141,7 +139,7 @@ func (l *link) sendProbe() {
 	}
 	r := &api.Request{Ping: true}
 	if !l.joined() {
-		r = &api.Request{Hello: &api.Hello{Version: api.Version, Cluster: l.s.cluster, Token: l.s.token, Datagrams: l.s.world.SendDatagram != nil}}
+		r = &api.Request{Hello: &api.Hello{Version: api.Version, Cluster: l.s.cluster, Token: l.s.token}}
 	}
 	if !l.informant {
 		r.RoutesVersion = l.s.version

@@ -177,7 +177,6 @@ func (s *Session) hangUp(l *link, why error) {
 	l.node.link = nil
 	delete(s.links, l.id)
 	s.release(&l.probe)
-	s.release(&l.datagrams.ping.attempt)
 	s.timers.stop(&l.check)
 	s.world.Close(l.id)
 	if !hadWork {

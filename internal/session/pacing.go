@@ -76,7 +76,7 @@ func (n *node) onBusy() {
 func (n *node) onStored(l *link, sent time.Duration) {
 	// A quarter more, so that a long pause ends soon after the overload does.
 	n.refused = max(n.refused-1-n.refused/4, 0)
-	switch now := n.s.world.Now(); {
+	switch now := l.silentSince; {
 	case now-sent < slowAnswer:
 		n.limit = min(n.limit+1, maxLimit)
 	case !l.probeHeldUp(now):

@@ -46,9 +46,6 @@ type World struct {
 	// Send sends an immutable request. Requests keep their order, except that
 	// others may overtake writes.
 	Send func(id LinkID, r *api.Request)
-	// SendDatagram, if set, sends a request beside a link, where it may be lost, late or overtaken,
-	// but not repeated. It returns false if it can't. It pads a ping to the largest size.
-	SendDatagram func(id LinkID, r *api.Request) bool
 	// Close is called once for each Dial. Later inputs for the link are ignored.
 	Close func(id LinkID)
 	// LastByte, if set, says when the link last received any bytes, so that a
@@ -122,9 +119,6 @@ type Session struct {
 	links    map[LinkID]*link
 	lastLink LinkID
 	attempts attempts
-	// datagrams has the attempts that wait for the answer to one, oldest first.
-	datagrams    []*attempt
-	datagramsDue timer
 
 	admin  roster[task]
 	leases roster[*Lease]
@@ -146,7 +140,7 @@ func New(config Config, world World) *Session {
 		links:     make(map[LinkID]*link),
 	}
 	s.leasePhase = s.producer // It is random, and differs from client to client.
-	s.sweep.fire, s.datagramsDue.fire = s.sweepSubscriptions, s.repeatDatagrams
+	s.sweep.fire = s.sweepSubscriptions
 	s.stalls.bounded, s.stalls.check.fire = config.BoundStalledWork, s.checkStalls
 	for _, addr := range config.Seeds {
 		s.seeds = append(s.seeds, s.node(addr))
@@ -212,7 +206,6 @@ func (s *Session) Close() {
 	}
 	s.timers.stop(&s.sweep)
 	s.timers.stop(&s.stalls.check)
-	s.timers.stop(&s.datagramsDue)
 }
 
 func (s *Session) endWork(cause error) {

@@ -20,7 +20,7 @@ type stray struct {
 // leaveStray takes back w's attempt, and keeps listening for its answer.
 func (w *write) leaveStray() {
 	s := w.queue.s
-	st := &stray{attempt: attempt{link: w.link, node: w.node, id: w.id, sent: w.sent, byDatagram: w.byDatagram}, write: w, since: s.world.Now()}
+	st := &stray{attempt: attempt{link: w.link, node: w.node, id: w.id, sent: w.sent}, write: w, since: s.world.Now()}
 	w.release()
 	st.owner = st
 	s.attempts.add(&st.attempt)

@@ -58,17 +58,6 @@ const (
 	busyMax   = 250 * time.Millisecond
 )
 
-// Sending appends as datagrams. See datagrams.go.
-const (
-	// datagramTimeout is how long one waits for its answer before it is repeated. TCP's least timeout is the same.
-	datagramTimeout = 200 * time.Millisecond
-	// A link then sends none for datagramPause, which doubles up to datagramPauseMax while that keeps happening.
-	datagramPause    = 250 * time.Millisecond
-	datagramPauseMax = 30 * time.Second
-	// datagramMemory is how long after a write a shard is trusted to remember its producer.
-	datagramMemory = time.Minute
-)
-
 // Writes, leases and watches.
 const (
 	// slowAnswer is a round trip that shows a queue at the node, which is then sent fewer writes at a time.

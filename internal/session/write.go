@@ -70,7 +70,6 @@ type writeQueue struct {
 	window             uint64
 	tries              int
 	last               *api.Response // why it last stalled
-	storedAt           time.Duration // when the last write that was stored was sent, or 0
 	rest               timer
 	standing
 
@@ -169,11 +168,7 @@ func (w *write) transmit(l *link, floor uint64) {
 		b.Known = q.shard.known
 	}
 	q.shard.writer().writes++
-	r := &api.Request{Write: b}
-	q.s.begin(&w.attempt, q.shard.writer(), l, q.shard, r)
-	if sent := w.suitsDatagram(w.sent) && q.s.sendDatagram(&w.attempt, r); !sent {
-		q.s.sendOnLink(&w.attempt, r)
-	}
+	q.s.send(&w.attempt, q.shard.writer(), l, q.shard, &api.Request{Write: b})
 	if !w.tried {
 		w.tried, w.firstSent = true, w.sent
 	}
@@ -200,7 +195,6 @@ func (w *write) onAnswer(r *api.Response) {
 	switch {
 	case r.Code == api.Code_OK:
 		w.node.onStored(l, w.sent)
-		q.storedAt = w.sent
 		q.tries, q.last, q.window = 0, nil, min(q.window+1, api.MaxWritesInFlight)
 		w.finish(r, nil)
 	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && w.mayBeCleared() && q.producer == nil:

@@ -17,7 +17,7 @@ import (
 type Client struct {
 	// Timeout is the deadline of the operations that start from now on.
 	Timeout time.Duration
-	// BehindProxy hides from the client that the network is losing its packets, and lets it send no datagrams.
+	// BehindProxy hides from the client that the network is losing its packets.
 	BehindProxy bool
 
 	cluster *Cluster
@@ -73,12 +73,6 @@ func (c *Cluster) newClient(config session.Config) *Client {
 			cl.links[id].close()
 			delete(cl.links, id)
 		},
-		SendDatagram: func(id session.LinkID, r *api.Request) bool {
-			if !cl.BehindProxy {
-				cl.links[id].requestByDatagram(r)
-			}
-			return !cl.BehindProxy
-		},
 		Resending: func(id session.LinkID) bool { return !cl.BehindProxy && cl.links[id].resending() },
 	})
 	cl.rearm()
@@ -102,10 +96,6 @@ func (cl *Client) dial(id session.LinkID, addr string) {
 		blocked: func() bool { return len(cl.cut) > 0 && cl.cut[n] || c.Unplugged(n) },
 		receive: func(r *api.Response) {
 			cl.session.Receive(id, r)
-			cl.rearm()
-		},
-		receiveDatagram: func(r *api.Response) {
-			cl.session.ReceiveDatagram(id, r)
 			cl.rearm()
 		},
 		broken: func() {

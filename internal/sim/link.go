@@ -22,9 +22,6 @@ type link struct {
 	blocked func() bool // Whether the client's own network is cut.
 	receive func(*api.Response)
 	broken  func()
-	// receiveDatagram takes the answers to the requests in byDatagram, which came as such.
-	receiveDatagram func(*api.Response)
-	byDatagram      map[uint64]bool
 
 	session   *node.Session // Set once the connection has reached a process.
 	exchanges map[uint64]*check.Exchange
@@ -46,63 +43,28 @@ const congestion = 8
 
 func (c *Cluster) connect(l *link, n *Node) *link {
 	l.cluster, l.machine, l.exchanges = c, n, map[uint64]*check.Exchange{}
-	l.byDatagram = map[uint64]bool{}
 	c.links = append(c.links, l)
 	return l
 }
 
 // request sends r from the client.
 func (l *link) request(r *api.Request) {
-	x := l.noteSent(r)
-	l.push(&l.up, func() { l.arrive(r, x) })
-}
-
-// requestByDatagram sends r beside the link.
-func (l *link) requestByDatagram(r *api.Request) {
-	x := l.noteSent(r)
-	l.sendDatagram(func() {
-		if l.session != nil && l.process.alive() && !l.machine.Overloaded() {
-			l.byDatagram[r.Id] = true
-			l.arrive(r, x)
-		}
-	})
-}
-
-// sendDatagram loses or delays one, as the network does an envelope. The server refuses repeats.
-func (l *link) sendDatagram(deliver func()) {
 	c := l.cluster
-	if l.blocked() || c.Chance(c.Weather.Lost) {
-		return
+	var x *check.Exchange
+	if r.Credit == 0 && !r.Cancel {
+		x = c.checker.Sent(r)
 	}
-	delay := c.latency()
-	if c.Chance(c.Weather.Late) {
-		delay = c.Between(0, c.Weather.Lateness)
-	}
-	c.After(delay, func() {
-		if slices.Contains(c.links, l) {
-			deliver()
-		}
-	})
-}
-
-func (l *link) noteSent(r *api.Request) *check.Exchange {
-	if r.Credit > 0 || r.Cancel {
-		return nil
-	}
-	return l.cluster.checker.Sent(r)
-}
-
-func (l *link) arrive(r *api.Request, x *check.Exchange) {
-	c := l.cluster
-	l.process.request(requestCost(r), func() {
-		if c.tracing() && !r.Ping {
-			c.Tracef("%v gets from %s: %v", l.machine, l.name, r)
-		}
-		if x != nil {
-			l.exchanges[r.Id] = x
-			c.checker.Arrived(r)
-		}
-		l.session.Handle(r)
+	l.push(&l.up, func() {
+		l.process.request(requestCost(r), func() {
+			if c.tracing() && !r.Ping {
+				c.Tracef("%v gets from %s: %v", l.machine, l.name, r)
+			}
+			if x != nil {
+				l.exchanges[r.Id] = x
+				c.checker.Arrived(r)
+			}
+			l.session.Handle(r)
+		})
 	})
 }
 
@@ -119,11 +81,6 @@ func (l *link) Send(r *api.Response) {
 		p := l.process
 		c.observe(p)
 		x.Answered(r, check.Speaker{Map: p.node.Map(), Confirmed: p.confirmed})
-	}
-	if l.byDatagram[r.Id] {
-		delete(l.byDatagram, r.Id)
-		l.sendDatagram(func() { l.receiveDatagram(r) })
-		return
 	}
 	snapshots := min(len(r.Snapshot), 1)
 	l.snapshots += snapshots

@@ -8,7 +8,7 @@ import (
 )
 
 // A Conn is a connection that can be written without waiting, and that holds no
-// buffer while it waits to read. Both need plain TCP or UDP. Over anything else, such as
+// buffer while it waits to read. Both need plain TCP. Over anything else, such as
 // TLS, TryWrite writes nothing and ReadAll keeps a small buffer.
 type Conn struct {
 	net.Conn
@@ -23,11 +23,8 @@ type Conn struct {
 // New wraps conn.
 func New(conn net.Conn) *Conn {
 	c := &Conn{Conn: conn}
-	switch conn.(type) {
-	case *net.TCPConn, *net.UDPConn:
-		if supported {
-			c.raw, _ = conn.(syscall.Conn).SyscallConn() // It fails only for a nil connection.
-		}
+	if tcp, ok := conn.(*net.TCPConn); ok && supported {
+		c.raw, _ = tcp.SyscallConn() // It fails only for a nil connection.
 	}
 	c.try = func(fd uintptr) { c.written, _ = Write(fd, c.unsent) }
 	return c

@@ -71,11 +71,6 @@ func (d *Dialer) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	return d.dialer.DialContext(ctx, "tcp", addr)
 }
 
-// DialDatagrams returns a *net.UDPConn, which the same faults cut.
-func (d *Dialer) DialDatagrams(ctx context.Context, addr string) (net.Conn, error) {
-	return d.dialer.DialContext(ctx, "udp", addr)
-}
-
 // Close leaves the connections open, and as cut or whole as they are.
 func (d *Dialer) Close() error {
 	if d.agent == nil {

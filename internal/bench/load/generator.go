@@ -35,10 +35,9 @@ type Config struct {
 	Share       Share
 	Addrs       []string
 	Credentials Credentials
-	// These are optional, as in client.Config.
-	Dial, DialDatagrams func(ctx context.Context, addr string) (net.Conn, error)
-	Clock               history.Clock
-	Recorder            *history.Recorder
+	Dial        func(ctx context.Context, addr string) (net.Conn, error) // Optional.
+	Clock       history.Clock
+	Recorder    *history.Recorder
 }
 
 // A generator is one process's machines, and what they have in common.
@@ -167,7 +166,7 @@ func (g *generator) unanswered() (n int64) {
 }
 
 func (c *Config) newClient() (*client.Client, error) {
-	return c.Credentials.Connect(client.Config{Addrs: c.Addrs, Dial: c.Dial, DialDatagrams: c.DialDatagrams, Timeout: Timeout, MaxPendingBytes: 2 * maxPendingBytes})
+	return c.Credentials.Connect(client.Config{Addrs: c.Addrs, Dial: c.Dial, Timeout: Timeout, MaxPendingBytes: 2 * maxPendingBytes})
 }
 
 // Credentials are empty unless the cluster uses TLS and tokens. CA is a file.

@@ -72,9 +72,7 @@ type Poller struct {
 	running sync.WaitGroup
 	closed  atomic.Bool
 	pace    pace
-	// datagrams is nil unless a socket for them has been adopted.
-	datagrams atomic.Pointer[datagramSocket]
-	runners   int
+	runners int
 	// firstBusySince is when the first runner began to work on its round, counted from born, or 0.
 	firstBusySince atomic.Int64
 	// caughtUpAt is when a round last found nothing that it would leave unread. It is
@@ -239,14 +237,12 @@ func (p *Poller) read() (due bool, began time.Time) {
 	if len(r.waiting) == 0 && !r.leftOver {
 		p.caughtUpAt.Store(int64(r.listedAt))
 	}
-	// Short of a flood, a datagram is read no later than whatever its client sent after it on a connection.
-	datagrams := p.readDatagrams()
 	// These come last, so that what they say is fresh in the turn.
 	r.urgent = p.resolve(p.ready.urgent(r.urgent[:0]))
 	p.readEach(r.urgent)
 
 	p.pace.update(time.Now())
-	return due || datagrams > 0 || len(r.urgent) > 0, r.began
+	return due || len(r.urgent) > 0, r.began
 }
 
 // countRead notes bytes that the round has read and handled, and reports whether its
@@ -307,9 +303,6 @@ func (p *Poller) Close(grace time.Duration) {
 		if c != nil {
 			c.Close(net.ErrClosed)
 		}
-	}
-	if d := p.datagrams.Swap(nil); d != nil {
-		unix.Close(d.fd)
 	}
 	p.ready.close()
 }

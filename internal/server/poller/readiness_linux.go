@@ -6,9 +6,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// bufferOptions set a socket's buffers. The last two pass the system's limits, if the process may.
-var bufferOptions = []int{unix.SO_RCVBUF, unix.SO_SNDBUF, unix.SO_RCVBUFFORCE, unix.SO_SNDBUFFORCE}
-
 // readiness is two epoll sets, the urgent one nested in the other so that it can
 // be asked by itself. They are level-triggered, so a connection needn't be read
 // to the end each time.

@@ -12,9 +12,6 @@ import (
 // noticeChanges is how long a change to the set can go unnoticed.
 const noticeChanges = 5 * time.Millisecond
 
-// bufferOptions set a socket's buffers.
-var bufferOptions = []int{unix.SO_RCVBUF, unix.SO_SNDBUF}
-
 // readiness is poll(2), which is enough for development. It treats no
 // connection as urgent.
 type readiness struct {

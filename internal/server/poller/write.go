@@ -17,7 +17,6 @@ const (
 // A Batch is the connections that one turn has sent to.
 type Batch struct {
 	urgent, others []*Conn
-	datagrams      []outgoingDatagram
 	buffer         []byte
 }
 
@@ -47,7 +46,6 @@ func (p *Poller) Write(b *Batch) {
 	if own < len(b.others) {
 		p.schedule(b.others[own:]...)
 	}
-	p.writeDatagrams(b)
 	for _, c := range b.others[:own] {
 		c.write(&b.buffer)
 	}
