@@ -69,12 +69,13 @@ func (cs *Channels) NewCaller(client Client, token, family uint64) *Caller {
 // is nil, is called when r has had its last answer, has been cancelled or has been turned away.
 func (c *Caller) Forward(r *api.Request, nextHop string, done func()) {
 	size := r.SizeVT()
-	s := c.streamTo(r.To, nextHop, laneOf(r, size))
-	m := peer.Forwarded{Stream: s.id, Request: r, Bytes: size, Token: c.token, Family: c.family}
+	m := peer.Forwarded{Request: r, Bytes: size, Token: c.token, Family: c.family}
 	if r.Cancel || r.Credit > 0 {
-		s.steer(m)
+		c.steer(m)
 		return
 	}
+	s := c.streamTo(r.To, nextHop, laneOf(r, size))
+	m.Stream = s.id
 	_, underWay := s.pending[r.Id]
 	switch {
 	case underWay || r.Id == 0:
@@ -89,11 +90,17 @@ func (c *Caller) Forward(r *api.Request, nextHop string, done func()) {
 	}
 }
 
-// steer passes on a credit or a cancellation. These can't be refused, so a
-// caller that floods the channel with them loses its stream.
-func (s *stream) steer(m peer.Forwarded) {
-	switch r := m.Request; {
-	case !s.pending[r.Id].subscription:
+// steer sends a credit or a cancellation the way that its subscription went. These can't be
+// refused, so a caller that floods the channel with them loses its stream.
+func (c *Caller) steer(m peer.Forwarded) {
+	r := m.Request
+	i := slices.IndexFunc(c.streams, func(s *stream) bool { return s.to == r.To && s.pending[r.Id].subscription })
+	if i < 0 {
+		return
+	}
+	s := c.streams[i]
+	m.Stream = s.id
+	switch {
 	case !s.channel.queuedRequests.Fits(m.Family, m.Weight(), maxQueuedRequestBytes):
 		s.abort("too many requests are waiting for " + r.To)
 	case r.Cancel:
@@ -113,8 +120,6 @@ func (c *Caller) refuse(r *api.Request, done func(), code api.Code, message stri
 
 func laneOf(r *api.Request, size int) peer.Lane {
 	switch {
-	case r.Cancel || r.Credit > 0:
-		return peer.ForwardedReads
 	case (r.Renew != nil || r.Ping) && size <= maxRenewalBytes:
 		return peer.ForwardedRenewals
 	case r.Write != nil:
@@ -123,19 +128,19 @@ func laneOf(r *api.Request, size int) peer.Lane {
 	return peer.ForwardedReads
 }
 
-// streamTo keeps a stream on its way while it has requests under way, so that they stay in order.
+// streamTo returns the stream for a new request. One that goes straight to its target is kept
+// while it has requests under way, so a moment's suspicion reorders nothing. One by way of a third
+// member is not: under steady load it would never be left, even if that member lost the target too.
 func (c *Caller) streamTo(addr, nextHop string, lane peer.Lane) *stream {
 	cs := c.channels
 	for _, s := range c.streams {
 		if s.channel.lane != lane || s.to != addr {
 			continue
 		}
-		if s.channel.addr == nextHop || len(s.pending) > 0 {
+		if s.channel.addr == nextHop || (s.channel.addr == addr && len(s.pending) > 0) {
 			s.usedAt = cs.clock
 			return s
 		}
-		s.close()
-		break
 	}
 	channel, end := cs.channelTo(nextHop, lane)
 	cs.lastStream++

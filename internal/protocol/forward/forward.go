@@ -14,6 +14,7 @@
 // of the outcome, and the client sends another attempt as it would after any broken connection.
 //
 // A forwarder that is cut off from the target sends by way of a member that isn't, which forwards in its turn.
+// Requests can overtake each other when the way changes, as they can when a client changes its own.
 //
 // The forwarder checks the client's rights and charges its budgets (caller.go). The target
 // learns which token each request came with, and serves it as if it had come directly, under

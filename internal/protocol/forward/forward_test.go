@@ -2,6 +2,7 @@ package forward
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"testing"
 	"time"
 
@@ -154,5 +155,24 @@ func TestAForwarderTakesLittleOfItsTargetsRoomForRenewals(t *testing.T) {
 		if sent > 512<<10 {
 			t.Errorf("pings with %d bytes of padding took %d bytes", padding, sent)
 		}
+	}
+}
+
+// A watch, or any steady load, always has a request under way.
+func TestNewRequestsLeaveAThirdMemberThatIsNoLongerNeeded(t *testing.T) {
+	p := newPair()
+	client := p.connect(1)
+	client.Forward(&api.Request{Id: 1, To: "target", Subscribe: new(api.Subscribe)}, "third", nil)
+	client.ask(&api.Request{Id: 2, Lookup: new(api.Lookup)})
+	client.ask(&api.Request{Id: 1, Credit: 1})
+
+	got := map[string][]uint64{}
+	for _, c := range p.forwarder.all {
+		for _, m := range c.queue {
+			got[c.addr] = append(got[c.addr], m.Request.GetId())
+		}
+	}
+	if want := (map[string][]uint64{"third": {1, 1}, "target": {2}}); !reflect.DeepEqual(got, want) {
+		t.Errorf("the requests went to %v, want %v", got, want)
 	}
 }
