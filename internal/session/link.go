@@ -221,9 +221,11 @@ func (l *link) becomeSuspect(now time.Duration, why error) {
 		}
 	}
 	for _, sh := range s.activeShards() {
-		if sh.writes.stuck() { // l was their detour, and a better way was found while it was still up.
-			sh.writes.redirect()
-		}
+		sh.eachQueue(func(q *writeQueue) {
+			if q.stuck() { // l was their detour, and a better way was found while it was still up.
+				q.redirect()
+			}
+		})
 	}
 	s.eachTask(task.redirect)
 	s.keepSpares()
