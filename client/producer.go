@@ -38,6 +38,18 @@ func (c *Client) Mark(ctx context.Context) (Mark, error) {
 	}
 }
 
+// Max returns a mark that has the later offset of the two for each shard. The other may be the zero Mark.
+func (m Mark) Max(other Mark) Mark {
+	if other.cluster != m.cluster {
+		return m
+	}
+	offsets := make(session.Mark, len(m.offsets))
+	for i := range offsets {
+		offsets[i] = max(m.offsets[i], other.offsets[i])
+	}
+	return Mark{m.cluster, offsets}
+}
+
 // Bytes returns the form of m that Cluster.ParseMark reads.
 func (m Mark) Bytes() []byte {
 	b := binary.LittleEndian.AppendUint64(nil, m.cluster)

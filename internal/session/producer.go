@@ -94,30 +94,35 @@ func (sh *shard) hasWrites() bool { return sh.writes.head != nil || len(sh.guest
 // each shard that the session hasn't used lately. If that shard has forgotten any producer
 // since, it would refuse the caller's first write, and could not judge one that is resent.
 type survey struct {
-	goodUntil  time.Duration
 	unanswered int
 	waiting    []func(Mark)
 	prompt     timer
 }
 
-// Mark calls done with a recent mark, within surveyPatience.
+// Mark calls done with a recent mark, within surveyPatience. A shard that didn't
+// answer the last survey is asked again, or one failover would spoil every mark for seconds.
 func (s *Session) Mark(done func(Mark)) {
 	v, now := &s.survey, s.world.Now()
 	v.waiting = append(v.waiting, done)
-	switch {
-	case v.unanswered > 0:
-	case now < v.goodUntil:
+	if v.unanswered > 0 {
+		return
+	}
+	for i := range s.shards {
+		if sh := &s.shards[i]; now >= sh.surveyAt {
+			v.unanswered++
+			s.start(&call{shard: sh, ping: true, done: s.onSurveyed}, now+surveyPatience)
+		}
+	}
+	if v.unanswered == 0 {
 		v.prompt.fire = s.giveMark
 		s.timers.set(&v.prompt, now)
-	default:
-		v.goodUntil, v.unanswered = now+api.MarkInterval, len(s.shards)
-		for i := range s.shards {
-			s.start(&call{shard: &s.shards[i], ping: true, done: s.onSurveyed}, now+surveyPatience)
-		}
 	}
 }
 
-func (s *Session) onSurveyed(Result) {
+func (s *Session) onSurveyed(r Result) {
+	if r.Err == nil {
+		s.shards[r.Shard].surveyAt = r.Sent + api.MarkInterval
+	}
 	s.survey.unanswered--
 	if s.survey.unanswered == 0 {
 		s.giveMark()

@@ -20,6 +20,8 @@ type shard struct {
 	guests   roster[*writeQueue] // the queues of Producers
 	tasks    roster[task]
 	listed   bool // it is in Session.active
+	// surveyAt is when a mark next needs a ping of it. See producer.go.
+	surveyAt time.Duration
 	// answeredAt and stalled are for stall.go.
 	answeredAt time.Duration
 	stalled    bool

@@ -115,6 +115,8 @@ type pipeline struct {
 	// requests and bytes count what has been started, and has had no outcome sent.
 	requests, bytes int
 	results         []result
+	// callersMark is the last that the caller has sent, if any.
+	callersMark client.Mark
 }
 
 // A result is a request, and in the end its outcome. Only an append has an ack.

@@ -63,6 +63,9 @@ func (p *pipeline) readNumbering(r *api.AppendManyRequest) error {
 		if p.producer.mark, err = cluster.ParseMark(r.Mark); err != nil {
 			return err
 		}
+		p.mu.Lock()
+		p.callersMark = p.producer.mark
+		p.mu.Unlock()
 	}
 	for _, a := range r.Appends {
 		if a.Sequence <= p.producer.last {
@@ -111,6 +114,10 @@ func (p *pipeline) offerMarks() {
 		if err != nil {
 			return
 		}
+		// The caller will keep this one, though it may know more of a shard that is silent now.
+		p.mu.Lock()
+		mark = mark.Max(p.callersMark)
+		p.mu.Unlock()
 		select {
 		case p.marks <- mark.Bytes():
 		case <-p.ctx.Done():
