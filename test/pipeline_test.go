@@ -12,7 +12,9 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/server/guard"
 )
 
 type outcomeReader interface{ Recv() (*api.Outcomes, error) }
@@ -180,11 +182,13 @@ func TestPipelines(t *testing.T) {
 
 func TestAPipelineIsHeldToItsToken(t *testing.T) {
 	t.Parallel()
-	all := startSecure(t, localcluster.Config{})
+	all := startSecure(t, localcluster.Config{Args: leastMemory})
 
 	t.Run("every message is checked", func(t *testing.T) {
 		c := all.in(t)
-		ctx, conn := c.grpc(c.token("writer", writesApp))
+		token := c.token("writer", client.Rights{Read: []string{"app/"}, Write: []string{"app/"}})
+		c.leaveWatchRoom(c.addrs[0], token, guard.MinBytes/2/api.SubscriptionBytes, 0) // No pipeline counts as a watch does.
+		ctx, conn := c.grpc(token)
 		appends, err := api.NewTidelineClient(conn).AppendPipeline(ctx)
 		check(t, err)
 		renewals, err := api.NewTidelineClient(conn).RenewPipeline(ctx)

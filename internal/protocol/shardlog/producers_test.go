@@ -20,10 +20,11 @@ func contents(t producers) []any {
 
 // Whatever the table has forgotten, a write that its producer may still ask
 // about is recalled at its offset, or can't pass for new: its sequence is below the
-// producer's newest, or its offset below the producer's since.
+// producer's newest, or its offset below the producer's since. A table that has
+// had room for everything recalls them all.
 func TestAWriteIsRecalledOrKnownToBeForgotten(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	table := newProducers(0, 1)
+	table, roomy := newProducers(0, 1), newProducers(0, 1)
 	newest := map[uint64]record.Origin{}
 	offsets := map[[2]uint64]record.Offset{}
 	for offset := range record.Offset(5000) {
@@ -31,7 +32,9 @@ func TestAWriteIsRecalledOrKnownToBeForgotten(t *testing.T) {
 		origin := record.Origin{Producer: id, Sequence: newest[id].Sequence + 1}
 		origin.Floor = min(max(newest[id].Floor, 1)+random.Uint64N(3), origin.Sequence)
 		newest[id], offsets[[2]uint64{id, origin.Sequence}] = origin, offset
-		table.apply(record.Entry{Epoch: 1, Offset: offset, Record: record.New(record.Event, "s", origin, false, nil)}, 16)
+		e := record.Entry{Epoch: 1, Offset: offset, Record: record.New(record.Event, "s", origin, false, nil)}
+		table.apply(e, 16)
+		roomy.apply(e, 5000)
 
 		restored, err := decodeProducers(table.encode(), 2)
 		if err != nil || !reflect.DeepEqual(contents(restored), contents(table)) || table.writes > 16 {
@@ -43,8 +46,27 @@ func TestAWriteIsRecalledOrKnownToBeForgotten(t *testing.T) {
 				if w, ok := table.recall(p, record.Origin{Producer: id, Sequence: sequence}); ok && w.offset != want || !ok && sequence > p.newest.sequence && want >= p.since {
 					t.Fatalf("write %d of %d is at %d, but the table says %+v, %v, since %d", sequence, id, want, w, ok, p.since)
 				}
+				if w, ok := roomy.recall(roomy.find(id), record.Origin{Producer: id, Sequence: sequence}); !ok || w.offset != want {
+					t.Fatalf("write %d of %d is at %d, but the table with room says %+v, %v", sequence, id, want, w, ok)
+				}
 			}
 		}
+	}
+}
+
+// Above, a producer comes back only with a higher sequence, which hides all that was forgotten.
+func TestAProducerThatComesBackWithALowerSequenceKeepsItsSince(t *testing.T) {
+	table := newProducers(0, 1)
+	write := func(offset record.Offset, id, sequence uint64) {
+		table.apply(record.Entry{Offset: offset, Record: record.New(record.Event, "s", record.Origin{Producer: id, Sequence: sequence}, false, nil)}, 8)
+	}
+	write(0, 1, 2)
+	for id := range uint64(8) {
+		write(record.Offset(1+id), 2+id, 1)
+	}
+	write(9, 1, 1)
+	if p := table.find(1); p.since == 0 {
+		t.Errorf("its write at offset 0 could pass for new: %+v", p)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/server/guard"
 	"github.com/harborline/tideline/internal/session"
 )
 
@@ -38,20 +37,13 @@ func markAt(offset uint64) []byte {
 func TestASilentShardSpoilsNoMoreMarksThanItMust(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var reached atomic.Uint64
-		g := New(nodeAddr, func(*guard.Pass) session.LocalConn {
-			return surveyedConn{fakeConn{new(fakeNode), make(chan *api.Response, 16)}, &reached}
-		}, func() bool { return true })
-		defer g.Close()
-		pass, err := guard.New(true, guard.Limits{}).Admit("")
-		check(t, err)
-		tenant, err := g.enterAs(pass)
-		check(t, err)
+		c := clientOf(t, func(conn fakeConn) session.LocalConn { return surveyedConn{conn, &reached} })
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 
 		expectMark := func(who string, brings *api.AppendManyRequest, want uint64) {
 			t.Helper()
-			p := &pipeline{ctx: ctx, client: tenant.client, marks: make(chan []byte, 1)}
+			p := &pipeline{ctx: ctx, client: c, marks: make(chan []byte, 1)}
 			go p.offerMarks()
 			time.Sleep(time.Millisecond)
 			check(t, p.readNumbering(brings))

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"sync/atomic"
@@ -48,11 +49,24 @@ func newGateway(t *testing.T) (*Gateway, *fakeNode) {
 	return g, n
 }
 
+// clientOf returns a token's client, whose node is what wrap makes of a fake one.
+func clientOf(t *testing.T, wrap func(fakeConn) session.LocalConn) *client.Client {
+	g := New(nodeAddr, func(*guard.Pass) session.LocalConn {
+		return wrap(fakeConn{new(fakeNode), make(chan *api.Response, 16)})
+	}, func() bool { return true })
+	t.Cleanup(g.Close)
+	pass, err := guard.New(true, guard.Limits{}).Admit("")
+	check(t, err)
+	tenant, err := g.enterAs(pass)
+	check(t, err)
+	return tenant.client
+}
+
 func (c fakeConn) Send(r *api.Request) {
 	answer := &api.Response{Id: r.Id}
 	if r.Hello != nil {
 		route := &api.Route{Epoch: 1, Replicas: []uint32{0}}
-		answer.Routes = &api.Routes{Cluster: 1, Version: 1, ShardCount: 1, Nodes: []string{nodeAddr}, Shards: []*api.Route{route}}
+		answer.Routes = &api.Routes{Cluster: 1, Version: 1, ShardCount: 1, MaxEventBytes: 1, Nodes: []string{nodeAddr}, Shards: []*api.Route{route}}
 	}
 	c.answers <- answer
 }
@@ -137,6 +151,49 @@ func TestATokenWhoseBytesAreUsedUpCanStillRenew(t *testing.T) {
 	if outcome := message.Outcomes[0]; outcome.Code != 0 {
 		t.Errorf("the renewal got %v", outcome)
 	}
+}
+
+// A deadShardConn's node answers only for itself.
+type deadShardConn struct{ fakeConn }
+
+func (c deadShardConn) Send(r *api.Request) {
+	if r.Epoch == 0 {
+		c.fakeConn.Send(r)
+	}
+}
+
+func TestATokensClientTurnsWritesAwayFromADeadShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, c := t.Context(), clientOf(t, func(conn fakeConn) session.LocalConn { return deadShardConn{conn} })
+		event, ignore := []byte{1}, func(client.Ack, error) {}
+		for range windowRequests {
+			check(t, c.AppendAsync(ctx, "orders", ignore, event))
+		}
+		time.Sleep(time.Second)
+		expect := func(what string, err error, want codes.Code) {
+			t.Helper()
+			if !errors.Is(err, session.ErrStalled) || status.Code(toStatus(ctx, err)) != want {
+				t.Errorf("%s got %v, want %v", what, err, want)
+			}
+		}
+		for key, want := range map[string]codes.Code{"": codes.Aborted, "k": codes.Unavailable} {
+			options := client.AppendOptions{IdempotencyKey: key}
+			_, err := c.AppendWith(ctx, "orders", options, event)
+			expect("an append with the key "+key, err, want)
+			expect("a pipeline's append with the key "+key, c.AppendAsyncWith(ctx, "orders", options, ignore, event), want)
+			_, err = c.RegisterWith(ctx, client.Instance{Service: "web", Name: "a", TTL: time.Minute}, client.RegisterOptions{IdempotencyKey: key})
+			expect("a registration with the key "+key, err, want)
+		}
+
+		producer, err := c.Producer("a producer's long name")
+		check(t, err)
+		mark, err := c.Mark(ctx)
+		check(t, err)
+		numbering := client.Numbering{Sequence: 1, Mark: mark}
+		expect("a producer's append", producer.AppendAsync(ctx, "orders", numbering, client.AppendOptions{}, ignore, event), codes.Aborted)
+		numbering.Resent = true
+		check(t, producer.AppendAsync(ctx, "orders", numbering, client.AppendOptions{}, ignore, event))
+	})
 }
 
 func TestTheCodesOfWhatATokensSessionTurnsAway(t *testing.T) {
