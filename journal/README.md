@@ -72,6 +72,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [faults-without-root.md](faults-without-root.md): real partitions and power cuts, with no privileges.
 - [independent-check.md](independent-check.md): an audit written from the documents alone.
 - [review-of-half-failed-machines.md](review-of-half-failed-machines.md): another, of keys, pipelines and restarts on old disks.
+- [review-of-producers-and-the-gateway.md](review-of-producers-and-the-gateway.md): another, of producers, the gateway's sessions and the rules for room, with starved runs.
 - [review-of-datagrams-and-forwarding.md](review-of-datagrams-and-forwarding.md): another, of their security and of what tenants can do to each other.
 - [faults-on-separate-machines.md](faults-on-separate-machines.md): another, with real partitions and power cuts.
 - [changed-tests.md](changed-tests.md): the tests that were changed after they failed, and the verdict on each.
