@@ -72,7 +72,20 @@ Full load, quiet, three runs each. The last two rows are from a second machine, 
 | the same | 10.3 to 10.6 | 25, 55, 813 | 1.6 to 1.9 |
 | neither, and Go's default | 10.6 to 10.8 | 25, 27, 32 | 1.1 |
 
-The collector gained nothing. Huge pages saved about 4% of the CPU, which doesn't pay for a trick on the runtime's addresses. Both are gone.
+The collector gained nothing. Huge pages saved about 4% of the CPU, which doesn't pay for a trick on the runtime's addresses. So we deleted both.
+
+**That was wrong, and both are back.** Those runs had no fault, and so missed the figure that matters most. Later runs of failover.json, cut to 10 s with its silent node, in turn on a quiet machine:
+
+| | longest wait at the silent node | server cores | calm p99, ms | memory, GB |
+| --- | --- | --- | --- | --- |
+| 40711d0 | 231, 193, 155 ms | 10.8 to 11.1 | 76, 28, 29 | 2.9 to 3.0 |
+| the new code, with Go's defaults | **628,** 177, **757 ms** | 10.7 to 10.8 | 34, 27, 29 | 1.5 to 1.6 |
+| the new code, with both | 195, 187, 181 ms | 10.0 | 36, 32, 25 | 2.9 to 3.0 |
+| and the generator with both too | 201, 186, 192 ms | 10.2 to 10.3 | 36, 39, 26 | 2.9 to 3.0 |
+
+An independent review had also seen starved nodes do much worse without them. We didn't separate the two here. `GOGC=400` alone gave 171, 241 and 653 ms, the last two on a starved host.
+The generator does without them.
+
 Package `pages` is another matter, and stays: it keeps a large copy from stopping the process.
 
 ## Before and after

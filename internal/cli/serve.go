@@ -58,7 +58,7 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 					return err
 				}
 			}
-			server.TuneRuntime()
+			defer server.TuneRuntime()()
 			if err = server.Run(cmd.Context(), config); errors.Is(err, server.ErrExposed) {
 				return usageError{err}
 			}

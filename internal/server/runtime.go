@@ -3,23 +3,25 @@ package server
 import (
 	"os"
 	"runtime"
-	"runtime/debug"
+	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/harborline/tideline/internal/memory"
 )
 
-// maxThreads is enough for a node's work. With more, the collector takes every
-// core of the machine whenever it runs.
-const maxThreads = 8
+const (
+	// A busy node makes garbageBytes in about collectEvery.
+	garbageBytes = 320 << 20
+	collectEvery = 2 * time.Second
+	// A node has work for a few threads. With more, the collector takes every
+	// core of the machine whenever it runs.
+	maxThreads = 8
+)
 
-// TuneRuntime sets up Go's runtime for a process that is one node. It leaves alone
-// whatever the environment has set.
-func TuneRuntime() {
+// TuneRuntime sets up Go's runtime for a process that is one node, unless the
+// environment has. Call the result when the node has stopped.
+func TuneRuntime() (release func()) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
 		runtime.GOMAXPROCS(maxThreads)
 	}
-	limit, err := memlimit.FromCgroup()
-	if err == nil && os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(limit / 4 * 3)) // Sockets and the page cache count too.
-	}
+	return memory.Tune(garbageBytes, collectEvery)
 }
