@@ -43,6 +43,7 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [stopping-a-locks-command.md](stopping-a-locks-command.md): ending a command before its lease ends.
 - [tokens.md](tokens.md): where they live, and who checks them.
 - [backup.md](backup.md): copying the events, and not the disks.
+- [datagrams.md](datagrams.md): direct connections, one connection and datagrams, compared.
 - [forwarding.md](forwarding.md): any node passes a request on, in place of tunnels, relays and trial connections.
 - [gateway.md](gateway.md): a session in memory for each token, in place of one client with every right and its breaker.
 

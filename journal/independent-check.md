@@ -139,3 +139,10 @@ The checker was changed three times after it failed, and each time the same reco
 - Flipping bits in *every* file looked stricter, and passed four times, but it destroys both copies of the node's identity. The node then sets its data aside and joins as a new one, which is only a wipe. So the audit damages the large files, and damage to the small ones alone is untested here.
 - The latest expiry came 30 s after its TTL, in a run with outages of 12 s, and 39 s in the third check. Those checks didn't judge that figure. The fourth judges each expiry, but only a probe tells it what the writer went through.
 - The README lists what isn't checked at all.
+
+## After forwarding and producers
+
+Another independent check was written from the documents and the public API alone. In six runs on five nodes it made 64 faults, and recorded 1.33 million appends by direct, forwarded and gRPC callers. It found no breach of P1 to P5, L2 or L3, and caught 30 planted lies.
+Its first run failed two checks of its own, and it changed both. One had taken the documented hold after a mass silence for late expiry. The other wanted a read's *stated* staleness within the bound that was asked for, which no document promises. It now allows the call's duration on top. Nobody has checked those changes.
+
+It passed again at c093469, without its parts for datagrams. It doesn't cover power cuts, partitions between nodes or retention.

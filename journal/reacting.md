@@ -96,6 +96,8 @@ At 2fca59d, on another set of such machines, they were 72 to 86% busy, and the c
 
 That meets the aim, but with little to spare, and the machines differ from one day to the next. A node's process used only 1.2 to 1.5 of its four cores. Most of the rest went to the machines' own handling of packets.
 
+At c093469, after [forwarding](forwarding.md) and [the new rounds](cost-of-a-round.md), four runs on a third set had longest waits of 1.02, 0.41, 0.54 and 1.06 s. The calm p99s were 196, 103, 93 and 100 ms, and 113 to 195 ms with the node frozen. Every append was acknowledged, and no live lease was lost. The runs of 40711d0 in turn with them could not be read back.
+
 ## An hour without faults
 
 `workloads/soak.json` ran once on five virtual machines, at scale 0.5 as before, with the rule as it was before its last few fixes. It made **2 epoch changes,** where the old rule had made 866. All 54,007,463 appends were acknowledged, and P1 to P5 held.

@@ -1,5 +1,7 @@
 # An independent review of datagrams and forwarding
 
+Datagrams have [since been taken out](datagrams.md), and a silent link is [kept for a minute again](forwarding.md#tests-that-went). Forwarded scans are now charged to the token's memory at the target.
+
 The reviewer read the code, and had written none of it. Each fault in the table had a test that failed before its fix. Nothing was measured under load.
 
 ## Faults, now fixed

@@ -47,3 +47,8 @@ With six cores, the new code acknowledged everything and lost no lease. No run b
 - A credit or a cancellation that finds the node's inbox full ends the token's whole session, and all its watches subscribe again.
 - A token's session paces its writes when a node says BUSY, but not when one is only slow: its pings go to its own node.
 - Nothing bounds how long a forwarded request waits for its channel's window, and one whose caller has gone is still sent.
+
+## With the collector back
+
+At c093469, two more pairs of those starved runs had all but 4,969 and all appends acknowledged by the old code, and all but 1,872 and all by the new. The old lost no live lease, and **the new lost 13 in one run.**
+The old bench renewed by other code, and the generator itself was 7 to 24 s late, so we don't know whose fault that is.
