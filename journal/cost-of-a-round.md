@@ -41,7 +41,7 @@ Outside the kernel the profile is flat. A round has a cost whatever it reads, an
 | and a round waits for a turn that is under way | | 10.5 to 10.7 | 8.9 to 13.4 | yes |
 
 So at full load, cores and waits trade against each other, and we chose the waits. A crowded round now waits for 24 frames, for 1 to 2 ms (`poller/pace.go`).
-Clients that each wait for an answer get less done once there are enough of them to be a crowd. We didn't measure that.
+Clients that each wait for an answer get less done once there are enough of them to be a crowd. That turned out to be half, and [is mended](closed-loops.md).
 
 Two small changes have no figures of their own. The catalog lengthens a span's entry when it is read, and not for every batch, which had been 3 to 4% of the profile.
 Repair looks at about 1,024 old epochs in a tick, where it looked at up to 16,384 ([old-epochs.md](old-epochs.md)).
@@ -105,3 +105,32 @@ A lone append (`make measure WHAT=lone`, shared) had a p50 of 1.9 ms before, and
 
 At full load nothing was gained, and about 4% of the CPU was lost with the huge pages. What remains there is a system call
 for each message to or from a client, and first touches of memory all along an append's path.
+
+## Where that leaves us
+
+This is c093469, with forwarding, the new gateway, the two rules for room and the collector back. Every append was acknowledged, no promise broke and no live lease was lost.
+
+failover.json cut to 46 s, with a silent node and a SIGTERM, in turn with 40711d0. The host withheld some CPU from the first pair.
+
+| | 40711d0 | now |
+| --- | --- | --- |
+| silent | 251, 155, 158 ms | 176, 196, 159 ms |
+| SIGTERM | 100, 53, 72 ms | **97, 92, 129 ms** |
+| calm p99 of appends | 39, 21, 19 ms | **29, 31, 26 ms** |
+| server cores | 11.1, 10.6, 10.7 | 10.2, 10.3, 10.0 |
+| client cores | 11.9, 12.6, 12.7 | 13.2, 13.4, 13.3 |
+
+**The calm p99 and SIGTERM are worse than before, and we haven't traced why.** The generator lost its own collector, and rounds overlap less.
+
+These had nothing in turn with them. The host withheld a tenth to a sixth of the CPU that they asked for.
+
+| | three runs |
+| --- | --- |
+| all of failover.json: silent | 343, 378, 558 ms |
+| the leader frozen | 426, 200, 436 ms |
+| SIGKILL | 334, 183, 354 ms |
+| SIGTERM | 432, 123, 176 ms |
+| calm p99; the busiest writer against the mean | 99, 75, 87 ms; 1.04, 1.10, 1.02 |
+| 8 s of harborline.json at `--scale 0.05`: server cores; p99 | 2.1 to 2.2; 8.3 to 8.4 ms |
+| at `--scale 0.5` | 6.3 to 6.4; 14 to 16 ms |
+| at `--scale 0.5 --api grpc` | 14.1 to 15.4; 75 to 103 ms |
