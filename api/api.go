@@ -98,6 +98,9 @@ func CheckName(what, name string) error {
 // Cost is the credit that a subscription spends on e.
 func (e *Entry) Cost() int { return len(e.Name) + len(e.Data) + 32 }
 
+// IsFlowControl reports whether r is a subscription's credit or cancellation, which gets no answer.
+func (r *Request) IsFlowControl() bool { return r.Cancel || r.Credit > 0 }
+
 // SessionPreamble opens a session's connection.
 const SessionPreamble = "TLCLIENT"
 

@@ -58,7 +58,7 @@ func (s *localSession) Send(r *api.Request) {
 		s.answer(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: denial.Error()})
 	case s.loop.inbox.offer(classOf(r), in, weightOf(r, r.SizeVT())):
 		s.loop.inbox.wake() // No round has read it, so no turn follows by itself.
-	case r.Credit > 0 || r.Cancel:
+	case r.IsFlowControl():
 		s.end(errFlooding) // These have no answer, so they can't be refused.
 	default:
 		s.answer(&api.Response{Id: r.Id, Code: api.Code_BUSY, Message: "the node has too many requests"})

@@ -90,7 +90,7 @@ func (s *session) Frame(payload []byte) error {
 	case denial != nil:
 		s.sendNow(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: denial.Error()})
 	case s.loop.inbox.offer(classOf(r), input{session: s, request: r, payer: payerOf(s.pass)}, weightOf(r, len(payload))):
-	case r.Credit > 0 || r.Cancel:
+	case r.IsFlowControl():
 		return errFlooding // These have no answer, so they can't be refused.
 	default:
 		s.sendNow(&api.Response{Id: r.Id, Code: api.Code_BUSY, Message: "the node has too many requests"})

@@ -51,7 +51,7 @@ func (c *Cluster) connect(l *link, n *Node) *link {
 func (l *link) request(r *api.Request) {
 	c := l.cluster
 	var x *check.Exchange
-	if r.Credit == 0 && !r.Cancel {
+	if !r.IsFlowControl() {
 		x = c.checker.Sent(r)
 	}
 	l.push(&l.up, func() {

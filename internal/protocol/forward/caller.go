@@ -70,7 +70,7 @@ func (cs *Channels) NewCaller(client Client, token, family uint64) *Caller {
 func (c *Caller) Forward(r *api.Request, nextHop string, done func()) {
 	size := r.SizeVT()
 	m := peer.Forwarded{Request: r, Bytes: size, Token: c.token, Family: c.family}
-	if r.Cancel || r.Credit > 0 {
+	if r.IsFlowControl() {
 		c.steer(m)
 		return
 	}

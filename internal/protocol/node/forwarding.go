@@ -13,7 +13,7 @@ import (
 func (s *Session) forward(r *api.Request) {
 	n := s.node
 	refuse := func(code api.Code, message string) {
-		if !r.Cancel && r.Credit == 0 {
+		if !r.IsFlowControl() {
 			s.Send(&api.Response{Id: r.Id, Code: code, Message: message})
 		}
 	}
@@ -28,7 +28,7 @@ func (s *Session) forward(r *api.Request) {
 	}
 	var done func()
 	switch {
-	case r.Cancel || r.Credit > 0:
+	case r.IsFlowControl():
 	case r.Subscribe != nil:
 		if !s.takeSubscription() {
 			refuse(api.Code_DENIED, tooManyWatches)
@@ -96,7 +96,7 @@ func (f *forwardedSession) Handle(r *api.Request) {
 	if f.session.closed {
 		return
 	}
-	if f.revoked() && !r.Cancel && r.Credit == 0 {
+	if f.revoked() && !r.IsFlowControl() {
 		f.Conn.Send(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: "the token has been revoked"})
 		return
 	}

@@ -140,15 +140,7 @@ func TestRecordsPastAForgottenEndCostNoNewerHistory(t *testing.T) {
 	s := begin(t, sim.Config{Shards: 2, MaxBytes: 10_000})
 	quiet, busy := s.NameIn(0), s.NameIn(1)
 	writer, epoch := s.Writer(0), s.Epoch(0)
-	s.client.Append(quiet, "old").Must()
-	s.Isolate(writer)
-	stranded := write(1, "stranded")
-	stranded.Write.Name = quiet
-	s.Dial(writer).Send(stranded)
-	s.untilClosed(epoch)
-	s.Heal()
-	s.Settle()
-	s.expect(s.tail(writer, epoch) == 2, "the writer has no record past the end")
+	s.strandPastTheEnd(quiet, writer, epoch)
 
 	s.appendLarge(busy, 12)
 	var newer []string

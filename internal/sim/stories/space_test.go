@@ -101,20 +101,26 @@ func TestANodeWithNoRoomAtAllIsLeftBehindAndComesBack(t *testing.T) {
 	s.end("before", "meanwhile")
 }
 
-// The deposed writer's oldest record has an offset that the next epoch gave out again, much later.
-func TestRecordsPastAClosedEndCostNoNewerHistory(t *testing.T) {
-	s := begin(t, sim.Config{Shards: 2, MaxBytes: 10_000})
-	quiet, busy := s.NameIn(0), s.NameIn(1)
-	writer, epoch := s.Writer(0), s.Epoch(0)
-	s.client.Append(quiet, "old").Must()
+// strandPastTheEnd stores one event, and leaves the epoch's writer with a second beyond its closed end.
+func (s *story) strandPastTheEnd(stream string, writer *sim.Node, epoch record.Epoch) {
+	s.t.Helper()
+	s.client.Append(stream, "old").Must()
 	s.Isolate(writer)
 	stranded := write(1, "stranded")
-	stranded.Write.Name = quiet
+	stranded.Write.Name = stream
 	s.Dial(writer).Send(stranded)
 	s.untilClosed(epoch)
 	s.Heal()
 	s.Settle()
 	s.expect(s.tail(writer, epoch) == 2, "the writer has no record past the end")
+}
+
+// The deposed writer's oldest record has an offset that the next epoch gave out again, much later.
+func TestRecordsPastAClosedEndCostNoNewerHistory(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 2, MaxBytes: 10_000})
+	quiet, busy := s.NameIn(0), s.NameIn(1)
+	writer, epoch := s.Writer(0), s.Epoch(0)
+	s.strandPastTheEnd(quiet, writer, epoch)
 
 	fill := func() {
 		for range 12 {
