@@ -3,13 +3,18 @@ TOOL := go tool -modfile=tools/go.mod
 # Tests run the code that ships, and share its build. With cgo, Pebble brings in C.
 export CGO_ENABLED := 0
 
-.PHONY: audit build test test-tools demo chaos measure nosync race fuzz sim sim-long sim-flap sim-noisy sweep sim-mutants heuristics model lint generate
+.PHONY: audit build test test-slow test-tools demo chaos measure nosync race fuzz sim sim-long sim-flap sim-noisy sweep sim-mutants heuristics model lint generate
 
 build:
 	go build -o bin/tideline ./cmd/tideline
 
 test:
 	go test -count=1 ./...
+
+# test-slow runs the tests that take long or need root, or those whose names match TESTS.
+# They need the outside programs that .ci/run installs.
+test-slow:
+	@test/slow.sh '$(TESTS)'
 
 # test-tools needs the outside programs that .ci/run installs.
 test-tools:
@@ -97,8 +102,8 @@ nosync:
 
 lint:
 	test -z "$$(gofmt -l . | tee /dev/stderr)"
-	go vet -tags tools ./...
-	$(TOOL) staticcheck -tags tools ./...
+	go vet -tags tools,slow ./...
+	$(TOOL) staticcheck -tags tools,slow ./...
 
 generate:
 	$(TOOL) buf generate
