@@ -68,7 +68,7 @@ func (h Heuristic) Try(root, dir string) (failure string, err error) {
 
 func (t Test) run(root string, flags ...string) (output string, err error) {
 	// An edit may leave code unreachable, which vet would refuse.
-	args := []string{"test", "-vet=off", "-run", strings.Join(t.pattern(), "/")}
+	args := []string{"test", "-vet=off", "-tags", "slow", "-run", strings.Join(t.pattern(), "/")}
 	test := exec.Command("go", slices.Concat(args, []string{"./internal/" + t.Package}, flags)...)
 	test.Dir = root
 	text, err := test.CombinedOutput()

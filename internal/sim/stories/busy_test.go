@@ -1,8 +1,12 @@
+//go:build slow
+
 package stories
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -21,14 +25,62 @@ type busyStory struct {
 	waits []time.Duration
 }
 
-// beginBusy begins with appends that take about percent of the nodes' time. The seed sets the
-// machines' speeds, on which every wait depends, so these stories ignore the -seed flag.
-func beginBusy(t *testing.T, percent int, tuning node.Tuning) *busyStory {
+// busySeeds is how many clusters each story is played on. A seed sets the machines' speeds, on
+// which every wait depends. The first one's machines have just enough CPU, so each heuristic shows
+// there most clearly. The others keep a change from being judged by one cluster's luck.
+const busySeeds = 20
+
+// onBusyClusters plays a story on each cluster, and returns its figures by seed.
+func onBusyClusters[T any](t *testing.T, percent int, tuning node.Tuning, play func(*busyStory) T) []T {
 	t.Helper()
 	t.Parallel()
+	figures := make([]T, busySeeds)
+	played := t.Run("seed", func(t *testing.T) {
+		for i := range figures {
+			t.Run(strconv.Itoa(i), func(t *testing.T) {
+				t.Parallel()
+				figures[i] = play(beginBusy(t, uint64(i), percent, tuning))
+			})
+		}
+	})
+	if !played {
+		t.FailNow()
+	}
+	t.Logf("by seed: %v", figures)
+	return figures
+}
+
+// expectWaits limits the first cluster's p99, and the geometric mean of all. In the arithmetic
+// mean, the few clusters whose machines can't carry the load at all would hide the others.
+func expectWaits(t *testing.T, waits []time.Duration, first, typical time.Duration) {
+	t.Helper()
+	var logs float64
+	for _, wait := range waits {
+		logs += math.Log(float64(wait))
+	}
+	if mean := time.Duration(math.Exp(logs / busySeeds)); waits[0] > first || mean > typical {
+		t.Errorf("p99: %v on the first cluster and %v on a typical one, want at most %v and %v", waits[0], mean, first, typical)
+	}
+}
+
+// expectCounts limits the first cluster's count, and the sum of all.
+func expectCounts[T int | record.Epoch](t *testing.T, what string, counts []T, first, total T) {
+	t.Helper()
+	var sum T
+	for _, count := range counts {
+		sum += count
+	}
+	if counts[0] > first || sum > total {
+		t.Errorf("%s: %v on the first cluster and %v on all, want at most %v and %v", what, counts[0], sum, first, total)
+	}
+}
+
+// beginBusy begins with appends that take about percent of the nodes' time.
+func beginBusy(t *testing.T, seed uint64, percent int, tuning node.Tuning) *busyStory {
+	t.Helper()
 	const nodes, shards = 5, 20
 	gap := sim.AppendCost * 100 / time.Duration(nodes*percent)
-	s := &busyStory{story: newStory(t, sim.Config{Nodes: nodes, Shards: shards, FiniteCPU: true, Tuning: tuning})}
+	s := &busyStory{story: newStory(t, sim.Config{Seed: seed, Nodes: nodes, Shards: shards, FiniteCPU: true, Tuning: tuning})}
 	s.WaivePromises()
 	var streams []string
 	for shard := range record.ShardID(shards) {
@@ -59,99 +111,125 @@ func (s *busyStory) p99In(d time.Duration) time.Duration {
 }
 
 func TestABusyClusterDoesNotIdleASlowNode(t *testing.T) {
-	s := beginBusy(t, 80, node.Tuning{})
-	s.delay(50*time.Millisecond, from(s.bystander()))
-	atMost(s.story, "p99", s.p99In(5*time.Second), 80*time.Millisecond)
+	waits := onBusyClusters(t, 80, node.Tuning{}, func(s *busyStory) time.Duration {
+		s.delay(50*time.Millisecond, from(s.bystander()))
+		return s.p99In(5 * time.Second)
+	})
+	expectWaits(t, waits, 80*time.Millisecond, 240*time.Millisecond)
 }
 
 func TestOneNodesStallMakesABusyClusterPatientWithAll(t *testing.T) {
-	s := beginBusy(t, 80, node.Tuning{})
-	s.stall(300*time.Millisecond, 6*time.Second, s.Nodes[0])
-	epochs := s.epochs()
-	s.stall(260*time.Millisecond, 2*time.Second, s.Nodes[1])
-	atMost(s.story, "epochs", s.epochs()-epochs, 0)
+	epochs := onBusyClusters(t, 80, node.Tuning{}, func(s *busyStory) record.Epoch {
+		s.stall(300*time.Millisecond, 6*time.Second, s.Nodes[0])
+		epochs := s.epochs()
+		s.stall(260*time.Millisecond, 2*time.Second, s.Nodes[1])
+		return s.epochs() - epochs
+	})
+	expectCounts(t, "epochs", epochs, 0, 96)
 }
 
 // The second stall ends just after a timeout that had only been fitted to the first.
 func TestABusyClusterOutlastsAStallThatIsLongerThanTheLast(t *testing.T) {
-	s := beginBusy(t, 75, node.Tuning{})
-	s.stall(190*time.Millisecond, 3*time.Second, s.Nodes[0])
-	epochs := s.epochs()
-	s.stall(280*time.Millisecond, time.Second, s.Nodes[0])
-	atMost(s.story, "epochs", s.epochs()-epochs, 0)
+	epochs := onBusyClusters(t, 75, node.Tuning{}, func(s *busyStory) record.Epoch {
+		s.stall(190*time.Millisecond, 3*time.Second, s.Nodes[0])
+		epochs := s.epochs()
+		s.stall(280*time.Millisecond, time.Second, s.Nodes[0])
+		return s.epochs() - epochs
+	})
+	expectCounts(t, "epochs", epochs, 0, 12)
 }
 
 func TestABusyClusterWaitsLongerForAFrozenFollower(t *testing.T) {
-	s := beginBusy(t, 80, node.Tuning{})
-	s.bystander().Pause()
-	s.Run(timing.ReplaceAfter)
-	atMost(s.story, "p99", s.p99In(4*time.Second), 500*time.Millisecond)
+	waits := onBusyClusters(t, 80, node.Tuning{}, func(s *busyStory) time.Duration {
+		s.bystander().Pause()
+		s.Run(timing.ReplaceAfter)
+		return s.p99In(4 * time.Second)
+	})
+	expectWaits(t, waits, 500*time.Millisecond, 740*time.Millisecond)
 }
 
 // If the writer died, the seal would wait for all that the stuck disk has been sent.
 func TestABusyClusterDoesNotWaitLongerForAStuckFollower(t *testing.T) {
-	s := beginBusy(t, 80, node.Tuning{})
-	stuck := s.bystander()
-	stuck.StallDisk()
-	s.Run(6 * time.Second)
-	for id, shard := range s.Map().Shards {
-		_, replica := shard.Open().On(stuck.ID())
-		s.expect(!replica, "it is still a replica of shard %d", id)
-	}
+	kept := onBusyClusters(t, 80, node.Tuning{}, func(s *busyStory) (shards int) {
+		stuck := s.bystander()
+		stuck.StallDisk()
+		s.Run(6 * time.Second)
+		for _, shard := range s.Map().Shards {
+			if _, replica := shard.Open().On(stuck.ID()); replica {
+				shards++
+			}
+		}
+		return shards
+	})
+	expectCounts(t, "shards that keep the stuck replica", kept, 0, 0)
 }
 
 func TestABusyClusterSoonGivesWorkBack(t *testing.T) {
-	s := beginBusy(t, 80, node.Tuning{})
-	s.stall(2*time.Second, 2*time.Second, s.bystander())
-	atMost(s.story, "p99", s.p99In(2*time.Second), 50*time.Millisecond)
+	waits := onBusyClusters(t, 80, node.Tuning{}, func(s *busyStory) time.Duration {
+		s.stall(2*time.Second, 2*time.Second, s.bystander())
+		return s.p99In(2 * time.Second)
+	})
+	expectWaits(t, waits, 50*time.Millisecond, 520*time.Millisecond)
 }
 
 // Most nodes still have CPU to spare without the frozen one, but one of its heirs has none.
 func TestOneSwampedNodeSoonGivesWorkBack(t *testing.T) {
-	s := beginBusy(t, 68, node.Tuning{})
-	s.stall(500*time.Millisecond, 1500*time.Millisecond, s.Nodes[4])
-	atMost(s.story, "p99", s.p99In(2500*time.Millisecond), 25*time.Millisecond)
+	waits := onBusyClusters(t, 68, node.Tuning{}, func(s *busyStory) time.Duration {
+		s.stall(500*time.Millisecond, 1500*time.Millisecond, s.Nodes[4])
+		return s.p99In(2500 * time.Millisecond)
+	})
+	expectWaits(t, waits, 25*time.Millisecond, 60*time.Millisecond)
 }
 
 // Two nodes have a hot shard each, and one would inherit the other's.
 func TestASlowNodeIsNotIdledAtTheCostOfABusyOne(t *testing.T) {
-	s := beginBusy(t, 30, node.Tuning{})
-	slow, heir := s.Writer(0), s.NodeOf(s.Map().Shards[0].Homes[1])
-	hot, hotter := s.NameIn(0), s.NameIn(s.writtenBy(heir)[0])
-	s.Every(2500*time.Microsecond, func() { s.timeAppend(hot) })
-	s.Every(1600*time.Microsecond, func() { s.timeAppend(hotter) })
-	s.Run(2 * time.Second)
-	s.delay(20*time.Millisecond, from(slow))
-	atMost(s.story, "p99", s.p99In(3*time.Second), 100*time.Millisecond)
+	waits := onBusyClusters(t, 30, node.Tuning{}, func(s *busyStory) time.Duration {
+		slow, heir := s.Writer(0), s.NodeOf(s.Map().Shards[0].Homes[1])
+		hot, hotter := s.NameIn(0), s.NameIn(s.writtenBy(heir)[0])
+		s.Every(2500*time.Microsecond, func() { s.timeAppend(hot) })
+		s.Every(1600*time.Microsecond, func() { s.timeAppend(hotter) })
+		s.Run(2 * time.Second)
+		s.delay(20*time.Millisecond, from(slow))
+		return s.p99In(3 * time.Second)
+	})
+	expectWaits(t, waits, 100*time.Millisecond, 170*time.Millisecond)
 }
 
 // Records are dear on these CPUs, so a low rate of repair takes much of them.
 func TestRepairLeavesABusyClusterItsCPU(t *testing.T) {
-	s := beginBusy(t, 62, node.Tuning{RepairBytesPerSecond: 100 << 10, PageRecords: 64, AwayAfter: time.Second})
-	lost := s.bystander()
-	s.Run(8 * time.Second)
-	lost.Kill()
-	s.Run(time.Second)
-	atMost(s.story, "p99", s.p99In(2*time.Second), 140*time.Millisecond)
+	waits := onBusyClusters(t, 62, node.Tuning{RepairBytesPerSecond: 100 << 10, PageRecords: 64, AwayAfter: time.Second}, func(s *busyStory) time.Duration {
+		lost := s.bystander()
+		s.Run(8 * time.Second)
+		lost.Kill()
+		s.Run(time.Second)
+		return s.p99In(2 * time.Second)
+	})
+	expectWaits(t, waits, 140*time.Millisecond, 170*time.Millisecond)
 }
 
 func TestABusyClusterGivesNoWorkToANodeThatIsBackForAMoment(t *testing.T) {
-	s := beginBusy(t, 80, node.Tuning{})
-	s.throttle(s.bystander(), 500*time.Millisecond, 900*time.Millisecond)
-	atMost(s.story, "epochs", s.epochsIn(6*time.Second), 4)
+	epochs := onBusyClusters(t, 80, node.Tuning{}, func(s *busyStory) record.Epoch {
+		s.throttle(s.bystander(), 500*time.Millisecond, 900*time.Millisecond)
+		return s.epochsIn(6 * time.Second)
+	})
+	expectCounts(t, "epochs", epochs, 4, 120)
 }
 
 func TestAFlappingNodeComesToRestOnABusyCluster(t *testing.T) {
-	s := beginBusy(t, 70, node.Tuning{})
-	flapping := s.bystander()
-	s.throttle(flapping, 1200*time.Millisecond, 3*time.Second)
-	s.Run(30 * time.Second)
-	s.expectNoWritersFor(9*time.Second, flapping)
+	written := onBusyClusters(t, 70, node.Tuning{}, func(s *busyStory) int {
+		flapping := s.bystander()
+		s.throttle(flapping, 1200*time.Millisecond, 3*time.Second)
+		s.Run(30 * time.Second)
+		return s.mostWrittenIn(9*time.Second, flapping)
+	})
+	expectCounts(t, "shards that the flapping node wrote", written, 0, 4)
 }
 
 func TestABusyClusterKeepsItsCopiesOnTwoSlowDisks(t *testing.T) {
-	s := beginBusy(t, 80, node.Tuning{})
-	s.Nodes[0].SyncTime, s.Nodes[1].SyncTime = 30*time.Millisecond, 30*time.Millisecond
-	s.Run(timing.ReplaceAfter)
-	atMost(s.story, "p99", s.p99In(4*time.Second), 100*time.Millisecond)
+	waits := onBusyClusters(t, 80, node.Tuning{}, func(s *busyStory) time.Duration {
+		s.Nodes[0].SyncTime, s.Nodes[1].SyncTime = 30*time.Millisecond, 30*time.Millisecond
+		s.Run(timing.ReplaceAfter)
+		return s.p99In(4 * time.Second)
+	})
+	expectWaits(t, waits, 100*time.Millisecond, 230*time.Millisecond)
 }

@@ -84,13 +84,17 @@ func TestRareFaultsDoNotAddUpToALongProbation(t *testing.T) {
 // expectNoWritersFor lets d pass, in which none of the nodes may write a shard.
 func (s *story) expectNoWritersFor(d time.Duration, nodes ...*sim.Node) {
 	s.t.Helper()
-	var most int
+	atMost(s, "shards that a flapping node wrote", s.mostWrittenIn(d, nodes...), 0)
+}
+
+// mostWrittenIn lets d pass, and returns the most shards that one of the nodes wrote at once.
+func (s *story) mostWrittenIn(d time.Duration, nodes ...*sim.Node) (most int) {
 	for end := s.Now() + d; s.Now() < end; s.Run(100 * time.Millisecond) {
 		for _, n := range nodes {
 			most = max(most, len(s.writtenBy(n)))
 		}
 	}
-	atMost(s, "shards that a flapping node wrote", most, 0)
+	return most
 }
 
 func TestTwoFlappingNodesComeToRest(t *testing.T) {
