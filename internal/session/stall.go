@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -119,8 +120,7 @@ func (sh *shard) answered(now time.Duration) { sh.answeredAt, sh.stalled = now, 
 func (s *Session) checkStalls() {
 	now := s.world.Now()
 	s.stalls.held = [workKinds]int{}
-	// A look-up by prefix is one call to each shard, and counts once.
-	counted := map[*api.Lookup]bool{}
+	var stalled []*shard
 	for _, sh := range s.activeShards() {
 		since, waits := sh.waitingSince()
 		sh.stalled = waits && now-max(since, sh.answeredAt) >= stallAfter
@@ -128,8 +128,16 @@ func (s *Session) checkStalls() {
 			s.watchForStalls()
 		}
 		if sh.stalled {
-			s.countStalledWork(sh, now, counted)
+			stalled = append(stalled, sh)
 		}
+	}
+	// The shortest backlogs get the allowance first, or a dead shard's would end the few
+	// calls to a shard that is only slow.
+	slices.SortStableFunc(stalled, func(a, b *shard) int { return len(a.tasks.items) - len(b.tasks.items) })
+	// A look-up by prefix is one call to each shard, and counts once.
+	counted := map[*api.Lookup]bool{}
+	for _, sh := range stalled {
+		s.countStalledWork(sh, now, counted)
 	}
 }
 

@@ -90,6 +90,17 @@ func TestAStalledShardTurnsAwayOnlyItsOwnWritesAndReads(t *testing.T) {
 	s.ended(read)
 }
 
+func TestADeadShardsBacklogDoesNotEndALoneCallToASlowOne(t *testing.T) {
+	s, _, slow := newSharedStory(t)
+	s.useUpAllowances()
+	s.takeAll("a")
+	read := s.lookUp(s.ShardOf(slow), new(api.Lookup))
+	request := s.take("a")
+	s.pass(stallAfter + 2*stallCheck)
+	s.say(request, api.Code_OK)
+	s.ended(read)
+}
+
 func TestARenewalForAStalledShardIsSentAndSoonGivesUp(t *testing.T) {
 	s, _, _ := newSharedStory(t)
 	s.useUpAllowances()
