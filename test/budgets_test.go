@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -42,10 +43,12 @@ func (c secureCluster) session(addr, token string) net.Conn {
 }
 
 // subscribe has a session watch a stream so many times at its writer, with ids from 2. It returns
-// the codes of the first answers. The rest are left unread.
+// the codes of the first answers. The rest are left unread. Like a client, it asks again when it
+// is told to, which a change of epoch does to the subscriptions that wait to be confirmed.
 func (c secureCluster) subscribe(conn net.Conn, writer string, count int) map[api.Code]int {
 	c.t.Helper()
 	got, answered := map[api.Code]int{}, map[uint64]bool{}
+	giveUp := time.Now().Add(patience)
 	for sent := 0; sent < count; {
 		var burst []byte
 		for range min(count-sent, 1000) {
@@ -58,8 +61,13 @@ func (c secureCluster) subscribe(conn net.Conn, writer string, count int) map[ap
 			check(c.t, err)
 			answer := new(api.Response)
 			check(c.t, answer.UnmarshalVTUnsafe(payload))
-			if answer.Id != 0 && !answered[answer.Id] {
-				answered[answer.Id] = true
+			if answer.Id == 0 || answered[answer.Id] {
+				continue
+			}
+			answered[answer.Id] = true
+			if answer.Code == api.Code_RETRY && time.Now().Before(giveUp) {
+				count++
+			} else {
 				got[answer.Code]++
 			}
 		}

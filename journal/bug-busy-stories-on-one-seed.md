@@ -1,0 +1,26 @@
+# The busy stories judged the code by one lucky cluster
+
+**How it showed.** Ten of the twelve stories in `busy_test.go` failed on 2 to 18 of 20 other seeds.
+
+**Cause.** The seed sets the machines' speeds, and at 80% load most seeds give some machine more than it can carry. The limits were fitted to seed 0.
+Timing alone matters little: with the same speeds and three other sequences of latencies, the geometric mean of a story's p99 moved by under 3% in five stories, and by up to 12% in the other two.
+
+**Fix.** Each story plays seeds 0 to 19. Seed 0 keeps its old limit. A second limit covers all twenty: the geometric mean of the p99s, or the sum of the counts.
+It lies above what ad4b8b0 gives, and below what the story gives with its heuristic switched off. `make heuristics` still catches all ten that these stories guard.
+
+| story | ad4b8b0 | limit | heuristic off |
+| --- | --- | --- | --- |
+| DoesNotIdleASlowNode | 196 ms | 240 | 525 |
+| KeepsItsCopiesOnTwoSlowDisks | 186 ms | 230 | 815 |
+| ABusyClusterSoonGivesWorkBack | 438 ms | 520 | 582, 617 |
+| WaitsLongerForAFrozenFollower | 616 ms | 740 | 1,354 |
+| ASlowNodeIsNotIdledAtTheCostOfABusyOne | 137 ms | 170 | 268 |
+| OneSwampedNodeSoonGivesWorkBack | 49 ms | 60 | 76 |
+| RepairLeavesABusyClusterItsCPU | 140 ms | 170 | 184 |
+| OneNodesStallMakesABusyClusterPatientWithAll | 64 epochs | 96 | 160 |
+| OutlastsAStallThatIsLongerThanTheLast | 5 epochs | 12 | 81 |
+| GivesNoWorkToANodeThatIsBackForAMoment | 96 epochs | 120 | |
+| AFlappingNodeComesToRestOnABusyCluster | 0 shards | 4 | |
+| DoesNotWaitLongerForAStuckFollower | 0 shards | 0 | |
+
+**Cost.** They take about three minutes of CPU, so they moved from `make test` to `make test-slow`.
