@@ -3,7 +3,7 @@ TOOL := go tool -modfile=tools/go.mod
 # Tests run the code that ships, and share its build. With cgo, Pebble brings in C.
 export CGO_ENABLED := 0
 
-.PHONY: audit build test test-slow test-tools demo chaos measure nosync race fuzz sim sim-long sim-flap sim-noisy sweep sim-mutants heuristics model lint generate
+.PHONY: audit build test test-slow test-tools demo chaos measure nosync race fuzz sim sim-long sim-flap sim-noisy sim-cuts sweep sim-mutants heuristics model lint generate
 
 build:
 	go build -o bin/tideline ./cmd/tideline
@@ -53,6 +53,14 @@ sim-flap:
 sim-noisy: HOURS = 1
 sim-noisy:
 	go run ./cmd/tideline-sim -noisy $(HOURS)h $(if $(SEED),-seed $(SEED))
+
+# sim-cuts cuts the links of NODES for good, in each of PATTERNS ways. It wants the shards that
+# can to serve, and their epochs to come to rest. LANES=bulk, for one, cuts only that lane.
+NODES ?= 4
+PATTERNS ?= 4096
+LANES ?= all
+sim-cuts:
+	go test -count=1 -timeout 0 ./internal/sim/stories -run UnderAnyLastingCuts -cuts.nodes $(NODES) -cuts.patterns $(PATTERNS) -cuts.lanes $(LANES) $(if $(SEED),-seed $(SEED))
 
 # sweep plays each cell whose name matches CELLS with the default settings and with a
 # control that reacts only to a second of silence, and wants the default to be no worse.

@@ -119,9 +119,7 @@ func (v *View) isSilent(m *Member) bool {
 		return false
 	}
 	return slices.ContainsFunc(v.Members, func(second Member) bool {
-		// What the member said of its own links counts only while it is still heard.
-		broken := second.suspects(m.ID) || (!own.suspects(m.ID) && m.suspects(second.ID))
-		return second.ID != v.Self && second.Reachable && broken
+		return second.ID != v.Self && second.Reachable && v.Misses(&second, m)
 	})
 }
 

@@ -102,6 +102,12 @@ func linked(a, b *Member) bool { return !a.suspects(b.ID) && !b.suspects(a.ID) }
 // Linked reports whether two members hear each other.
 func (v *View) Linked(a, b shardmap.NodeID) bool { return linked(v.Member(a), v.Member(b)) }
 
+// Misses reports whether a witness in reach has no link to a member. What
+// the member said of its own links counts only while it is still heard.
+func (v *View) Misses(witness, m *Member) bool {
+	return witness.suspects(m.ID) || (!v.Member(v.Self).suspects(m.ID) && m.suspects(witness.ID))
+}
+
 // Reachable reports whether a node is a member that is linked to this one.
 func (v *View) Reachable(id shardmap.NodeID) bool { return v.Member(id).Reachable }
 

@@ -62,7 +62,7 @@ func (c *Cluster) reviewAsReplica(s Shard) Change {
 	switch {
 	case writer.IsFormer():
 		change.Reason = shardmap.WriterLost
-	case writer.Fault == health.Silent:
+	case writer.Fault == health.Silent && !c.keepsAnotherFollower(s, writer):
 		change.Reason = shardmap.WriterUnreachable
 	case c.restarted(s.Open().Writer()):
 		change.Reason = shardmap.WriterRestarted
@@ -90,13 +90,22 @@ func (c *Cluster) reviewAsReplica(s Shard) Change {
 	return change
 }
 
+// keepsAnotherFollower reports whether a writer that is silent here still has a follower to commit
+// with. If this node took the shard, the writer would find it silent in turn, and take the shard back.
+func (c *Cluster) keepsAnotherFollower(s Shard, writer *health.Member) bool {
+	return slices.ContainsFunc(s.Open().Replicas[1:], func(r shardmap.Replica) bool {
+		m := c.Member(r.Node)
+		return m.Usable && !c.restarted(r) && !c.Misses(m, writer)
+	})
+}
+
 // shouldRelieve reports whether this node should take a shard from a writer that is still
 // heard. Slowness may follow a shard wherever it goes, so that move is damped.
 func (c *Cluster) shouldRelieve(s Shard, writer, self *health.Member) bool {
 	if writer.IsRelievedAs(health.Slow) {
 		return self.Usable && self.Fault != health.Slow && s.Backoff.over(c.Now)
 	}
-	return writer.Relieved && self.Usable
+	return writer.Relieved && writer.Fault != health.Silent && self.Usable
 }
 
 // reviewAsWriter looks for better followers, and then for a better writer.

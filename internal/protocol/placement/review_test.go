@@ -19,6 +19,7 @@ const now = 24 * time.Hour
 //	. well        b restarted a moment ago    p well for a second    B well, and busy
 //	d dead        u out of reach from here    f full                 q stopping
 //	s slow, and relieved                      k slow to sync
+//	z silent here, but heard by the other members
 func member(kind rune) (m health.Member) {
 	m.Boot, m.Reachable, m.Usable, m.Partner, m.FaultFor, m.StuckFor = 1, true, true, true, time.Minute, time.Minute
 	m.Said = peer.Health{Busy: kind == 'B', Leaving: kind == 'q'}
@@ -29,7 +30,7 @@ func member(kind rune) (m health.Member) {
 		m.Boot = 2
 	case 'p':
 		m.WellFor = time.Second
-	case 'd':
+	case 'd', 'z':
 		m.Reachable, m.Usable, m.Fault, m.Relieved = false, false, health.Silent, true
 	case 'u':
 		m.Reachable, m.Usable = false, false
@@ -66,6 +67,11 @@ func (s situation) build() (*Cluster, Shard) {
 		m.ID = shardmap.NodeID(i + 1)
 		if s.zones != "" {
 			m.Zone = s.zones[i : i+1]
+		}
+		for j, other := range s.nodes {
+			if other == 'd' || other == 'z' && m.ID == s.self {
+				m.Unheard = append(m.Unheard, shardmap.NodeID(j+1))
+			}
 		}
 		c.Members = append(c.Members, m)
 	}
@@ -109,6 +115,9 @@ func TestReview(t *testing.T) {
 		{"or has restarted", situation{self: 3, nodes: "db..", replicas: "123"}, Change{Reason: shardmap.WriterUnreachable}},
 		{"an escape is never damped", situation{self: 2, nodes: "d...", replicas: "123", struck: true}, Change{Reason: shardmap.WriterUnreachable}},
 		{"one broken link is no failure", situation{self: 2, nodes: "u...", replicas: "123"}, Change{}},
+		{"nor is a writer that the other follower hears", situation{self: 2, nodes: "z...", replicas: "123"}, Change{}},
+		{"unless that one has restarted", situation{self: 2, nodes: "z.b.", replicas: "123"}, Change{Reason: shardmap.WriterUnreachable}},
+		{"or there is no other", situation{self: 2, nodes: "z...", replicas: "12"}, Change{Reason: shardmap.WriterUnreachable}},
 		{"a slow writer", situation{self: 2, nodes: "s...", replicas: "123"}, Change{Reason: shardmap.WriterSlow}},
 		{"is not replaced by another", situation{self: 2, nodes: "ss..", replicas: "123"}, Change{}},
 		{"nor in a shard that has just moved", situation{self: 2, nodes: "s...", replicas: "123", struck: true}, Change{}},

@@ -3,6 +3,7 @@ package shardlog
 import (
 	"slices"
 
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -45,7 +46,12 @@ func (l *Log) proposeCloses() {
 		r := s.recovery
 		return r != nil && now-r.began < 2*timing.GatherCloses && (r.decidedAt == 0 || !r.safe())
 	}
-	if now-l.closesSince >= timing.GatherCloses || !slices.ContainsFunc(l.recovering, nearlyDone) {
+	// The other follower of a silent writer is probably about to miss it too.
+	nearlyBegun := func(s *Shard) bool {
+		return s.isReplica && s.troubleSince == 0 && l.detector.View().Member(s.segment.Writer().Node).Fault == health.Silent
+	}
+	awaited := slices.ContainsFunc(l.recovering, nearlyDone) || slices.ContainsFunc(l.shards, nearlyBegun)
+	if now-l.closesSince >= timing.GatherCloses || !awaited {
 		l.store.Propose(shardmap.Command{Closes: l.closes})
 		l.closes = nil
 	}

@@ -8,8 +8,11 @@ import (
 // A recovery's first step is to seal the replicas and learn their tails. A Seal may
 // be repeated, and may come from several nodes at once.
 
-// sendSeals asks every replica, even one that has replied. An operator may since have
+// sendSeals asks every replica in reach, even one that has replied. An operator may since have
 // vouched for its disk, or a rival's copy may have filled what looked like damage.
+//
+// One that is out of reach may still hear this node, and be serving with another. A seal
+// would stop the shard, and without the answer this node could not close the epoch.
 func (s *Shard) sendSeals() {
 	lane := peer.Control
 	if s.writer != nil {
@@ -17,8 +20,10 @@ func (s *Shard) sendSeals() {
 		lane = peer.Replication
 	}
 	for _, replica := range s.segment.Replicas {
-		e := s.log.ToNode(replica.Node, lane)
-		e.Seals = append(e.Seals, s.at())
+		if s.log.detector.View().Reachable(replica.Node) {
+			e := s.log.ToNode(replica.Node, lane)
+			e.Seals = append(e.Seals, s.at())
+		}
 	}
 }
 

@@ -18,14 +18,13 @@ func TestAWriteThatOvertakesALateSealIsKept(t *testing.T) {
 	epoch := s.Epoch(0)
 	call, late := s.strand("late")
 
-	// Everyone but b gives the writer up. a seals itself, and its seal to b is slow.
-	for _, n := range s.Others(writer, b) {
-		s.Cut(writer, n)
-	}
+	// Everyone gives the writer up. a seals itself, and its seal to b is slow.
+	s.Isolate(writer)
 	seal := s.Hold(all(from(a), seals))
 	seal.Wait()
 
-	// So b can still help the old writer to commit.
+	// So b can still help the old writer to commit, once they hear each other again.
+	s.Mend(writer, b)
 	s.deliver(late.Caught, to(b))
 	s.expectCode(call, api.Code_OK)
 	s.expect(s.Epoch(0) == epoch, "the epoch was closed on one seal")
