@@ -40,8 +40,11 @@ type zone struct {
 	registry api.TidelineClient
 }
 
-// reply answers a query, which package dns has checked to have one question.
+// reply answers a query. Package dns has checked only that its header announces one question.
 func (z *zone) reply(ctx context.Context, query *dns.Msg, overUDP bool) *dns.Msg {
+	if len(query.Question) != 1 {
+		return new(dns.Msg).SetRcodeFormatError(query)
+	}
 	reply := new(dns.Msg).SetReply(query)
 	reply.Compress = true
 	room := dns.MinMsgSize
@@ -102,9 +105,21 @@ func serviceIn(labels []string) string {
 	if len(labels) > 2 && strings.HasPrefix(labels[0], "_") && (labels[1] == "_tcp" || labels[1] == "_udp") {
 		labels = labels[2:]
 	}
-	labels = slices.Clone(labels)
-	slices.Reverse(labels)
-	return strings.ReplaceAll(strings.Join(labels, "/"), `\.`, ".")
+	var parts []string
+	for _, label := range slices.Backward(labels) {
+		parts = append(parts, unescape(label))
+	}
+	return strings.Join(parts, "/")
+}
+
+// unescape returns the bytes that a label had in the packet. Package dns writes those
+// that mean something in a zone file with a backslash, and those beyond ASCII as numbers.
+func unescape(label string) string {
+	var packed [1 + 63 + 1]byte // A length, the longest label, and the root.
+	if _, err := dns.PackDomainName(label+".", packed[:], 0, nil, false); err != nil {
+		return label
+	}
+	return string(packed[1 : 1+packed[0]])
 }
 
 func addressIn(labels []string) (netip.Addr, bool) {

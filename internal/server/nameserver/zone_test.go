@@ -33,7 +33,7 @@ func instances(n int) (list []*api.Registration) {
 	return list
 }
 
-func ask(name string, kind uint16, overUDP bool) *dns.Msg {
+func testZone() zone {
 	z := zone{domain: "tideline.", prefixes: []string{"app/"}}
 	z.registry = registry{services: map[string][]*api.Registration{
 		"app/api": {
@@ -46,6 +46,11 @@ func ask(name string, kind uint16, overUDP bool) *dns.Msg {
 		"app/huge":  instances(5000),
 		"secret":    instances(1),
 	}}
+	return z
+}
+
+func ask(name string, kind uint16, overUDP bool) *dns.Msg {
+	z := testZone()
 	return z.reply(context.Background(), new(dns.Msg).SetQuestion(name, kind), overUDP)
 }
 
@@ -92,4 +97,61 @@ func TestALargeAnswerComesOnlyOverTCP(t *testing.T) {
 	if tcp := ask("large.app.tideline.", dns.TypeA, false); tcp.Truncated || len(tcp.Answer) != 100 {
 		t.Errorf("over TCP: truncated is %v, with %d records", tcp.Truncated, len(tcp.Answer))
 	}
+}
+
+// exchange gives a packet to the zone as package dns does, and returns the reply's. It is nil if the packet makes no sense.
+func exchange(t *testing.T, z zone, packet []byte, overUDP bool) *dns.Msg {
+	query, reply := new(dns.Msg), new(dns.Msg)
+	if query.Unpack(packet) != nil {
+		return nil
+	}
+	packet, err := z.reply(t.Context(), query, overUDP).Pack()
+	if err == nil {
+		err = reply.Unpack(packet)
+	}
+	if err != nil || overUDP && len(packet) > maxUDPBytes {
+		t.Fatalf("the reply to %v has %d bytes: %v", query, len(packet), err)
+	}
+	return reply
+}
+
+// packetFor returns a query for the address of the name with these labels.
+func packetFor(labels ...string) []byte {
+	packet := []byte{0, 1, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0}
+	for _, label := range labels {
+		packet = append(append(packet, byte(len(label))), label...)
+	}
+	return append(packet, 0, 0, byte(dns.TypeA), 0, dns.ClassINET)
+}
+
+func TestAHeaderWithoutItsQuestionIsRefused(t *testing.T) {
+	if reply := exchange(t, testZone(), packetFor()[:12], true); reply.Rcode != dns.RcodeFormatError {
+		t.Errorf("the reply is %v", reply)
+	}
+}
+
+func TestEveryNameInLowerCaseIsFound(t *testing.T) {
+	labels := []string{`a\046`, `a\`, `\.`, "café", strings.Repeat("@", 63)}
+	for b := byte('!'); b <= '~'; b++ {
+		labels = append(labels, strings.ToLower("a"+string(b)+"b"))
+	}
+	for _, label := range labels {
+		z := testZone()
+		z.registry = registry{services: map[string][]*api.Registration{"app/" + label: instances(1)}}
+		if reply := exchange(t, z, packetFor(label, "app", "tideline"), true); len(reply.Answer) != 1 {
+			t.Errorf("app/%s has an instance, and the reply is %v", label, reply)
+		}
+	}
+}
+
+func FuzzPackets(f *testing.F) {
+	f.Add(packetFor()[:12], true)
+	for _, name := range []string{"api.app", "_db._tcp.named.app", "large.app", `v1\.2.app`, "ip--0a000001"} {
+		for _, kind := range []uint16{dns.TypeA, dns.TypeSRV} {
+			packet, _ := new(dns.Msg).SetQuestion(name+".tideline.", kind).SetEdns0(4096, false).Pack()
+			f.Add(packet, kind == dns.TypeA)
+		}
+	}
+	z := testZone()
+	f.Fuzz(func(t *testing.T, packet []byte, overUDP bool) { exchange(t, z, packet, overUDP) })
 }
