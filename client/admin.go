@@ -111,7 +111,8 @@ type LossOptions struct {
 
 // AcceptLoss gives up losses that Status has listed, so that their shards can go on,
 // and returns when the cluster has agreed to all of them. One that no node lists
-// any more is not given up, and the call then ends with ErrOutcomeUnknown.
+// any more is not given up, and the call then ends with ErrOutcomeUnknown. Rebuilding
+// the epoch store takes a node's certificate, and a token gets ErrDenied.
 func (c *Client) AcceptLoss(ctx context.Context, losses []*api.Loss, options LossOptions) error {
 	deadline, err := c.begin(ctx)
 	if err != nil {
@@ -143,7 +144,8 @@ func (c *Client) AcceptLoss(ctx context.Context, losses []*api.Loss, options Los
 // and not just cut off. If any of this is untrue, acknowledged writes can be lost without a word.
 //
 // It fails with ErrConflict if the node has restarted since that status, and with
-// ErrInvalid if the node has found damage on its disk that is not yet repaired.
+// ErrInvalid if the node has found damage on its disk that is not yet repaired. Where there
+// are tokens it takes a node's certificate, and a token gets ErrDenied.
 func (c *Client) Vouch(ctx context.Context, node *api.NodeStatus) error {
 	if node.GetBoot() == 0 {
 		return invalid("the status of %q names no boot: the node may run an older release", node.GetAddress())

@@ -27,6 +27,7 @@ If the disks of two of the epoch store's three voters are lost, it rebuilds the 
 from the newest map that is left. Every member must be running for that, those that
 lost their disks with empty ones. That map may lack a revocation, so a rebuild revokes
 every token. To keep them, check "tideline token list" and add --keep-tokens.
+In a cluster with tokens, a rebuild takes --certs.
 
 Without --yes it only lists what would be given up.`,
 		Example: `  tideline accept-loss

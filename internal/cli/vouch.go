@@ -32,7 +32,7 @@ This command is the other: it needs no leader and restarts nothing.
 
 Your word holds for each node until it next restarts, and a node that has found damage
 on its disk refuses it until that is repaired. The absent nodes stay members, and may
-come back at any time.
+come back at any time. In a cluster with tokens, it takes --certs.
 
 Without --yes it only lists the nodes that would be vouched for.`,
 		Example: `  tideline vouch

@@ -41,7 +41,7 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 		change.Revoke = token.Serial
 	}
 	if change != (access.Change{}) {
-		s.loop.node.ChangeTokens(change)
+		s.loop.node.ChangeTokens(change, s.pass.Serial)
 	}
 
 	list := &api.TokenList{Issued: tokens.Issued}

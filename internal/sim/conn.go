@@ -56,7 +56,7 @@ func (c *Cluster) DialWithToken(n *Node, serial, family uint64) *Conn {
 func (c *Cluster) ChangeTokens(change access.Change) {
 	c.t.Helper()
 	want, p := c.Map().Tokens.Apply(change), c.Leader().process
-	p.input(func() { p.node.ChangeTokens(change) })
+	p.input(func() { p.node.ChangeTokens(change, 0) })
 	c.RunUntil(Patience, func() bool {
 		return !slices.ContainsFunc(c.Nodes, func(n *Node) bool {
 			return n.process != nil && len(n.process.node.Map().Tokens.Live) != len(want.Live)

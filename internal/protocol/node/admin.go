@@ -30,6 +30,8 @@ func (s *Session) admin(r *api.Request) {
 func (s *Session) vouch(r *api.Request) {
 	h := s.node.host
 	switch {
+	case s.hasToken():
+		s.fail(r, api.Code_DENIED, needsCertificate)
 	case shardmap.Boot(r.Admin.VouchForBoot) != h.From.Boot:
 		s.fail(r, api.Code_CONFLICT, "the node has restarted since its status was read, perhaps on another disk")
 	case h.DiskDamaged():
@@ -55,7 +57,7 @@ func (s *Session) changeMember(r *api.Request, addr string, op shardmap.Op, whyN
 	case op == shardmap.Remove && member.Voter && !s.node.store.CanSpare(member.ID):
 		s.fail(r, api.Code_INVALID, "another voter is down, so the epoch store would be left without a quorum: start or remove that one first")
 	default:
-		s.node.store.Propose(shardmap.Command{Member: &change})
+		s.propose(shardmap.Command{Member: &change})
 		s.Send(&api.Response{Id: r.Id})
 	}
 }

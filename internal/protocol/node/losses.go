@@ -25,11 +25,12 @@ func (n *Node) losses() (losses []*api.Loss) {
 func (s *Session) acceptLoss(r *api.Request) {
 	store := s.node.store
 	order := shardmap.Order{UnixSeconds: r.Admin.UnixSeconds, KeepTokens: r.Admin.KeepTokens}
-	switch {
+	switch rebuild := slices.ContainsFunc(r.Admin.Losses, (*api.Loss).GetEpochStore); {
 	case store.Available():
 		s.giveUpRecords(r)
-	case slices.ContainsFunc(r.Admin.Losses, (*api.Loss).GetEpochStore) && store.Rebuild(order, func() { s.giveUpRecords(r) }):
-		// A retry could not get the answer, since the rebuild may revoke the caller's token.
+	case rebuild && s.hasToken():
+		s.fail(r, api.Code_DENIED, needsCertificate)
+	case rebuild && store.Rebuild(order, func() { s.giveUpRecords(r) }):
 	default:
 		s.fail(r, api.Code_RETRY, store.Problem())
 	}
@@ -51,7 +52,7 @@ func (s *Session) giveUpRecords(r *api.Request) {
 	}
 	seen := slices.DeleteFunc(n.log.Losses(), func(l shardmap.Loss) bool { return !slices.Contains(left, l) })
 	if len(seen) > 0 {
-		n.store.Propose(shardmap.Command{Losses: seen})
+		s.propose(shardmap.Command{Losses: seen})
 	}
 	s.fail(r, api.Code_RETRY, "the map does not have every loss yet")
 }

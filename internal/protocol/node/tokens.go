@@ -2,12 +2,26 @@ package node
 
 import (
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
-// ChangeTokens proposes a change, which may be lost. The node only keeps the
-// tokens: checking them is for whoever opens its sessions.
-func (n *Node) ChangeTokens(c access.Change) { n.store.Propose(shardmap.Command{Tokens: &c}) }
+// needsCertificate refuses an order that would take effect without the epoch store.
+const needsCertificate = "this order takes effect without a quorum, so no node can tell that a token is still good: give a node's certificate with --certs"
+
+// ChangeTokens proposes a change that the token with the serial by has asked for, and which
+// may be lost. The node only keeps the tokens: checking them is for whoever opens its sessions.
+func (n *Node) ChangeTokens(c access.Change, by uint64) {
+	n.store.Propose(shardmap.Command{Tokens: &c, By: by})
+}
+
+// propose proposes a command in the name of the session's token, so that it does nothing if that is revoked.
+func (s *Session) propose(c shardmap.Command) {
+	c.By = s.token
+	s.node.store.Propose(c)
+}
+
+func (s *Session) hasToken() bool { return s.token != fairshare.NoToken }
 
 // shareTokens tells the world of the map's tokens, but not of those on a disk
 // that may be old, which may have been revoked since.

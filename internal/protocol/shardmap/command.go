@@ -17,7 +17,13 @@ type Command struct {
 	Losses   []Loss         `cbor:"5,keyasint,omitempty"`
 	Tokens   *access.Change `cbor:"6,keyasint,omitempty"`
 	Reorders []Reorder      `cbor:"7,keyasint,omitempty"`
+	// By is the serial of the token that asked for the command, or 0 if a node did. See Heeds.
+	By uint64 `cbor:"20,keyasint,omitempty"`
 }
+
+// Heeds reports whether c may take effect at all. The node that proposed it has checked
+// the token's rights, which never change, but may not have heard that it was revoked.
+func (m *Map) Heeds(c Command) bool { return c.By == 0 || m.Tokens.Find(c.By) != nil }
 
 // A Reorder puts a shard's homes in another order, if they are still these nodes.
 type Reorder struct {
@@ -56,6 +62,9 @@ type Loss struct {
 func (m *Map) Apply(index, term uint64, c Command) *Map {
 	next := *m
 	next.Version, next.Term = index, term
+	if !m.Heeds(c) {
+		return &next
+	}
 	next.Shards = slices.Clone(m.Shards)
 	for _, change := range c.Closes {
 		next.close(change)

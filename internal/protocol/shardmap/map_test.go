@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -231,4 +232,15 @@ func FuzzDecode(f *testing.F) {
 			t.Fatalf("the map doesn't survive encoding: %v", err)
 		}
 	})
+}
+
+func TestARevokedTokenMakesAndRevokesNoOther(t *testing.T) {
+	m := &Map{Tokens: access.Tokens{Issued: 2, Live: []access.Token{{Serial: 2}}}}
+	change := &access.Change{Create: &access.Token{Serial: 3}, Revoke: 2}
+	if next := m.Apply(1, 1, Command{Tokens: change, By: 1}); next.Version != 1 || next.Tokens.Issued != 2 || next.Tokens.Find(2) == nil {
+		t.Errorf("a revoked token led to %+v", next)
+	}
+	if next := m.Apply(1, 1, Command{Tokens: change, By: 2}); next.Tokens.Find(3) == nil || next.Tokens.Find(2) != nil {
+		t.Errorf("a live token led to %+v", next)
+	}
 }

@@ -1,0 +1,81 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/sim"
+)
+
+// No node of a story checks a token at the door, so each acts like one that has yet to hear of a revocation.
+const revokedAdmin, liveAdmin = 1, 2
+
+func beginWithAdmins(t *testing.T, config sim.Config) *story {
+	s := begin(t, config)
+	s.ChangeTokens(access.Change{Create: &access.Token{Serial: revokedAdmin}})
+	s.ChangeTokens(access.Change{Create: &access.Token{Serial: liveAdmin}})
+	s.ChangeTokens(access.Change{Revoke: revokedAdmin})
+	return s
+}
+
+// orderAs gives every node an order in the name of a token, and time to carry it out.
+func (s *story) orderAs(token uint64, order *api.Admin) {
+	for _, n := range s.Nodes {
+		s.DialWithToken(n, token, token).Send(&api.Request{Admin: order})
+	}
+	s.Run(time.Second)
+}
+
+func TestARevokedTokenChangesNoMember(t *testing.T) {
+	s := beginWithAdmins(t, sim.Config{Nodes: 5})
+	target := s.Others(s.Voters()...)[0]
+	s.orderAs(revokedAdmin, &api.Admin{Drain: target.Addr})
+	s.expect(s.state(target) == shardmap.Active, "the node is %v", s.state(target))
+	for _, n := range []*sim.Node{target, s.Leader()} {
+		s.orderAs(revokedAdmin, &api.Admin{Remove: n.Addr})
+		s.expect(len(s.Map().Members) == 5, "a node was removed")
+	}
+
+	// Raft has kept its voters too: it does without any one.
+	s.Others(append(s.Others(s.Voters()...), s.Leader())...)[0].Crash()
+	s.Run(time.Second)
+	s.orderAs(liveAdmin, &api.Admin{Drain: target.Addr})
+	s.expect(s.state(target) == shardmap.Draining, "a live token left the node %v", s.state(target))
+}
+
+func TestARevokedTokenGivesUpNoRecords(t *testing.T) {
+	s := beginWithAdmins(t, sim.Config{})
+	s.WaivePromises()
+	for _, event := range []string{"first", "second", "third"} {
+		s.save(event)
+		s.Run(time.Second)
+	}
+	for _, n := range s.Nodes {
+		n.Disk.DamageRun(0, s.Epoch(0), 1)
+	}
+	s.resume(sim.Stream(orders), 0)
+	s.untilSaid("is gone", "accept-loss")
+
+	s.orderAs(revokedAdmin, s.LossAccepted())
+	s.expect(len(s.Map().Shards[0].Lost) == 0, "the map has given up %v", s.Map().Shards[0].Lost)
+	s.orderAs(liveAdmin, s.LossAccepted())
+	s.expect(len(s.Map().Shards[0].Lost) == 1, "a live token gave up nothing")
+}
+
+func TestATokenThatWasRevokedOnLostDisksRebuildsNothing(t *testing.T) {
+	s := beginWithAdmins(t, sim.Config{})
+	s.loseTheQuorum()
+	s.untilSaid("the epoch store has lost its quorum for good")
+	s.orderAs(liveAdmin, s.LossAccepted()) // For all that the survivor knows, it is revoked too.
+	s.expect(s.Map().Floor == 0 && len(s.Map().Tokens.Live) == 1, "the store was rebuilt")
+}
+
+func TestARevokedTokenVouchesForNoDisk(t *testing.T) {
+	s := beginWithAdmins(t, sim.Config{})
+	conn := s.DialWithToken(s.Nodes[0], revokedAdmin, revokedAdmin)
+	boot := conn.Send(&api.Request{Admin: &api.Admin{Status: true}}).Wait().Status.Boot
+	s.expectCode(conn.Send(&api.Request{Admin: &api.Admin{VouchForBoot: boot}}), api.Code_DENIED)
+}
