@@ -1,7 +1,12 @@
 package cli
 
 import (
+	"fmt"
+	"iter"
 	"os"
+	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -18,24 +23,77 @@ func adoptOrphans() error {
 // dieWithParent covers the case that the holder and the supervisor are both killed.
 func dieWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
 
-// signalDescendants signals command, if it is not nil, and every other descendant
-// of this process. Parents go first, so that a script can't go on to its next step.
-func signalDescendants(sig syscall.Signal, command *os.Process) {
+// terminateDescendants sends SIGTERM to every descendant of this process. It finds them
+// all first, or it would also hit the processes that they start in order to tidy up.
+func terminateDescendants(command *os.Process) {
+	signalAll(syscall.SIGTERM, command, slices.Values(slices.Collect(descendants)))
+}
+
+// killDescendants kills each as soon as it is found, so that it stops competing with the
+// search for a CPU. It may miss one that moves meanwhile, so it must be repeated.
+func killDescendants(command *os.Process) { signalAll(syscall.SIGKILL, command, descendants) }
+
+// signalAll begins with command, if it is not nil, which it can reach even without /proc.
+func signalAll(sig syscall.Signal, command *os.Process, pids iter.Seq[int]) {
+	if command != nil {
+		_ = command.Signal(sig) // It may have exited, as may those below.
+	}
+	for pid := range pids {
+		if command == nil || pid != command.Pid {
+			_ = syscall.Kill(pid, sig)
+		}
+	}
+}
+
+// descendants yields this process's descendants, a generation at a time. Parents
+// go first, so that a script can't go on to its next step.
+func descendants(yield func(pid int) bool) {
+	childrenOf, self, seen := childFinder(), os.Getpid(), make(map[int]bool)
+	for parents := []int{self}; len(parents) > 0; {
+		var generation []int
+		for _, parent := range parents {
+			for _, pid := range childrenOf(parent) {
+				if seen[pid] {
+					continue
+				}
+				seen[pid], generation = true, append(generation, pid)
+				if !yield(pid) {
+					return
+				}
+			}
+		}
+		if parents = generation; len(parents) > 0 {
+			parents = append(parents, self) // It adopts the children of those that have just exited.
+		}
+	}
+}
+
+// childFinder uses the kernel's lists of children, if it keeps them. Reading about every
+// process on the machine instead can take seconds beside a busy command.
+func childFinder() func(parent int) []int {
+	if _, err := os.Stat("/proc/thread-self/children"); err == nil {
+		return listedChildren
+	}
 	children := make(map[int][]int)
-	all, _ := procfs.AllProcs() // Without /proc, only the command can be reached.
+	all, _ := procfs.AllProcs()
 	for _, p := range all {
 		if stat, err := p.Stat(); err == nil {
 			children[stat.PPID] = append(children[stat.PPID], p.PID)
 		}
 	}
-	if command != nil {
-		_ = command.Signal(sig) // It may have exited, as may those below.
-	}
-	for queue := children[os.Getpid()]; len(queue) > 0; queue = queue[1:] {
-		pid := queue[0]
-		if command == nil || pid != command.Pid {
-			_ = syscall.Kill(pid, sig)
+	return func(parent int) []int { return children[parent] }
+}
+
+func listedChildren(parent int) (children []int) {
+	dir := fmt.Sprintf("/proc/%d/task/", parent)
+	threads, _ := os.ReadDir(dir) // It may have exited.
+	for _, thread := range threads {
+		list, _ := os.ReadFile(dir + thread.Name() + "/children")
+		for field := range strings.FieldsSeq(string(list)) {
+			if pid, err := strconv.Atoi(field); err == nil {
+				children = append(children, pid)
+			}
 		}
-		queue = append(queue, children[pid]...)
 	}
+	return children
 }

@@ -13,8 +13,12 @@ func adoptOrphans() error { return nil }
 
 func dieWithParent() *syscall.SysProcAttr { return nil }
 
-func signalDescendants(sig syscall.Signal, command *os.Process) {
+func terminateDescendants(command *os.Process) {
+	_ = command.Signal(syscall.SIGTERM) // It may have exited.
+}
+
+func killDescendants(command *os.Process) {
 	if command != nil {
-		_ = command.Signal(sig) // It may have exited.
+		_ = command.Kill()
 	}
 }

@@ -135,5 +135,5 @@ func killOrphans() {
 		defer close(gone)
 		reapChildren(func(int, syscall.WaitStatus) {})
 	}()
-	killUntil(gone, func() { signalDescendants(syscall.SIGKILL, nil) })
+	killUntil(gone, func() { killDescendants(nil) })
 }

@@ -47,11 +47,11 @@ func newSuperviseCommand() *cobra.Command {
 	}
 }
 
-// outliveSignals keeps a signal to the whole process group, such as a second Ctrl-C,
-// from ending the supervisor together with the holder. A signal that is already
+// outliveSignals keeps a signal to many processes, such as a second Ctrl-C or a Ctrl-Z, from
+// ending or stopping the supervisor together with the holder. A signal that is already
 // ignored, as under nohup, is left so, in order that COMMAND inherits that.
 func outliveSignals() {
-	for _, sig := range []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT} {
+	for _, sig := range []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU} {
 		if !signal.Ignored(sig) {
 			signal.Notify(make(chan os.Signal, 1), sig)
 		}
@@ -84,9 +84,9 @@ func supervise(ctx context.Context, command []string, deadlines <-chan deadline)
 		return err
 	}
 	err := s.awaitEnd(ctx)
-	signalDescendants(syscall.SIGTERM, s.command)
+	go terminateDescendants(s.command) // However long that takes, SIGKILL must not wait for it.
 	s.awaitGrace()
-	killUntil(s.allGone, func() { signalDescendants(syscall.SIGKILL, s.command) })
+	killUntil(s.allGone, func() { killDescendants(s.command) })
 	return err
 }
 
@@ -111,6 +111,9 @@ func (s *supervisor) start(command []string) error {
 		return err
 	}
 	s.command = child.Process
+	// The command stays in the holder's job, with its terminal, and the supervisor leaves. Or whatever
+	// stops or kills the job, such as Ctrl-Z, would leave nobody to end the processes outside it.
+	_, _ = syscall.Setsid() // It fails only in a group's leader, which the supervisor never is.
 	go func() {
 		defer close(s.allGone)
 		commandPID := child.Process.Pid

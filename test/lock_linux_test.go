@@ -1,0 +1,45 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+// A terminal or a shell signals the whole process group of a job. The command here has left
+// that group, as one does under timeout(1), so only its supervisor can stop it.
+func TestALockOutlastsItsCommandWhenTheWholeJobIsSignalled(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	for name, sig := range map[string]syscall.Signal{"ctrl-z": syscall.SIGTSTP, "stop": syscall.SIGSTOP, "kill": syscall.SIGKILL} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			file := filepath.Join(t.TempDir(), "pid")
+			holder := exec.Command(c.Binary(), "register", name, "lock", "--addr", c.addrs[0], "--timeout", "1m", "--endpoint", "here:0", "--ttl", "5s", "--if-absent",
+				"--", "sh", "-c", fmt.Sprintf(`setsid sh -c 'sleep 1; echo $$ >%s; exec sleep 60' & wait`, file))
+			holder.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+			check(t, holder.Start())
+			defer holder.Wait()
+			defer syscall.Kill(-holder.Process.Pid, syscall.SIGCONT)
+			var worker int
+			eventually(t, "the command runs", func() bool {
+				text, _ := os.ReadFile(file)
+				_, err := fmt.Sscanln(string(text), &worker)
+				return err == nil
+			})
+			watch := c.in(t).start("watch", "--service", name)
+			watch.next("registered")
+
+			check(t, syscall.Kill(-holder.Process.Pid, sig))
+			watch.next("expired")
+			if syscall.Kill(worker, syscall.SIGKILL) == nil {
+				t.Error("the lock is free, and a process that the command started still runs")
+			}
+		})
+	}
+}
