@@ -11,17 +11,19 @@ import (
 	"github.com/harborline/tideline/internal/localcluster"
 )
 
+// ownClient returns a Go client that lasts as long as the test.
+func (s shell) ownClient() *client.Client {
+	own, err := client.New(client.Config{Addrs: s.addrs, Timeout: patience})
+	check(s.t, err)
+	s.t.Cleanup(func() { own.Close() })
+	return own
+}
+
 func TestBackupUnderLoadAndRestore(t *testing.T) {
 	t.Parallel()
 	ctx, file := deadline(t), filepath.Join(t.TempDir(), "backup")
-	connect := func(c cluster) *client.Client {
-		own, err := client.New(client.Config{Addrs: c.Addrs()})
-		check(t, err)
-		t.Cleanup(func() { own.Close() })
-		return own
-	}
 	source := startCluster(t, localcluster.Config{})
-	old := connect(source)
+	old := source.ownClient()
 
 	// The registration takes an offset, so the events after it come back at other ones.
 	_, err := old.RegisterOnce(ctx, client.Instance{Service: "orders", Name: "a"}, false)
@@ -62,7 +64,7 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 		}
 	}
 
-	restored := connect(target)
+	restored := target.ownClient()
 	if got, err := restored.LoadCursor(ctx, "consumer"); err != nil || string(got) != events[handled-1].Cursor {
 		t.Errorf("the saved cursor is %q (%v), want that of event %d", got, err, handled-1)
 	}

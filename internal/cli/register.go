@@ -13,6 +13,16 @@ import (
 	"github.com/harborline/tideline/client"
 )
 
+const (
+	// regainPause is the wait after a failed try at registering again.
+	regainPause = time.Second
+	// regainTimeout is as good as none. One call finds out what became of its write, however
+	// long the outage, whereas a second would take the first one's instance for a successor.
+	regainTimeout = 365 * 24 * time.Hour
+	// expirySlack is well over how long a silent lease outlives its TTL.
+	expirySlack = 10 * time.Second
+)
+
 type registerCommand struct {
 	instance  client.Instance
 	meta      []string
@@ -30,8 +40,8 @@ ends. Then deregister it. If this process dies, COMMAND is killed at once, and t
 instance expires after its TTL. On Linux, whatever COMMAND started ends with it.
 
 If the lease expires meanwhile, say because this machine was cut off, the instance
-is registered again. If another process takes the name, COMMAND is sent SIGTERM
-and register fails.
+is registered again, however long that takes. If another process takes the name,
+or the token is revoked, COMMAND is sent SIGTERM and register fails.
 
 With --if-absent the name is a lock, and COMMAND is stopped before the lease can
 have expired: without a renewal it gets SIGTERM after three quarters of the TTL,
@@ -74,13 +84,20 @@ func (r *registerCommand) run(ctx context.Context, in invocation) (err error) {
 	working, stopWork := context.WithCancel(ctx)
 	defer stopWork()
 	finished := make(chan error, 1)
-	go func(incarnation uint64) { finished <- r.work(working, in, incarnation) }(lease.Incarnation())
+	go func(incarnation uint64) {
+		defer stopWork()
+		finished <- r.work(working, in, incarnation)
+	}(lease.Incarnation())
 	for {
 		select {
 		case err := <-finished:
 			return errors.Join(err, r.deregister(context.WithoutCancel(ctx), in, lease))
 		case <-lease.Done():
-			if lease, err = r.regain(working, in, lease.Status().Err); err != nil {
+			lease, err = r.regain(working, in, lease.Status().Err)
+			if errors.Is(err, context.Canceled) {
+				return <-finished
+			}
+			if err != nil {
 				stopWork()
 				return errors.Join(fmt.Errorf("lost the lease: %w", err), <-finished)
 			}
@@ -118,7 +135,26 @@ func (r *registerCommand) regain(ctx context.Context, in invocation, cause error
 		return nil, cause
 	}
 	in.out.note("the lease has ended: registering again")
-	return r.register(ctx, in, true)
+	ctx, cancel := context.WithTimeout(ctx, regainTimeout)
+	defer cancel()
+	// After an unknown outcome, the instance may be one of these tries, which nothing renews.
+	var ownUntil time.Time
+	for {
+		lease, err := r.register(ctx, in, true)
+		switch {
+		case lease != nil, errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrConflict) && time.Now().After(ownUntil):
+			return lease, err
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case errors.Is(err, client.ErrOutcomeUnknown):
+			ownUntil = time.Now().Add(r.instance.TTL + expirySlack)
+		}
+		in.out.note("%v: trying again", err)
+		select {
+		case <-time.After(regainPause):
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (r *registerCommand) deregister(ctx context.Context, in invocation, lease *client.Lease) error {
