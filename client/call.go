@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/session"
 )
 
@@ -39,9 +40,9 @@ func (c *Client) begin(ctx context.Context) (deadline time.Duration, err error) 
 
 func (c *Client) deadline(ctx context.Context) time.Duration {
 	if at, ok := ctx.Deadline(); ok {
-		return at.Sub(c.born)
+		return min(at.Sub(c.born), timing.Forever)
 	}
-	return c.now() + c.config.Timeout
+	return c.now() + min(c.config.Timeout, timing.Forever)
 }
 
 // until bounds ctx by a deadline on the session's clock.

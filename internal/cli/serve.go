@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -168,6 +169,9 @@ type byteSize uint64
 
 func (b *byteSize) Set(text string) error {
 	n, err := humanize.ParseBytes(text)
+	if n > math.MaxInt64 {
+		return errors.New("it must be under 8EiB") // Any more would be a negative int.
+	}
 	*b = byteSize(n)
 	return err
 }

@@ -73,8 +73,9 @@ func (c Config) withDefaults() Config {
 	c.Retention = cmp.Or(c.Retention, timing.Retention)
 	c.MaxEventBytes = cmp.Or(c.MaxEventBytes, api.DefaultMaxEventBytes)
 	t := &c.Tuning
-	t.Suspicion = cmp.Or(t.Suspicion, timing.Suspicion)
-	t.AwayAfter = cmp.Or(t.AwayAfter, timing.AwayAfter)
+	// The detector's other timeouts are multiples of Suspicion.
+	t.Suspicion = min(cmp.Or(t.Suspicion, timing.Suspicion), timing.Forever/1000)
+	t.AwayAfter = min(cmp.Or(t.AwayAfter, timing.AwayAfter), timing.Forever)
 	t.RaftEntries = cmp.Or(t.RaftEntries, 256)
 	t.RepairBytesPerSecond = cmp.Or(t.RepairBytesPerSecond, 64<<20)
 	t.RememberedWrites = cmp.Or(t.RememberedWrites, defaultRememberedWrites)

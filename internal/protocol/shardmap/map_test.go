@@ -3,6 +3,7 @@ package shardmap
 import (
 	"fmt"
 	"maps"
+	"math"
 	"reflect"
 	"slices"
 	"testing"
@@ -242,5 +243,17 @@ func TestARevokedTokenMakesAndRevokesNoOther(t *testing.T) {
 	}
 	if next := m.Apply(1, 1, Command{Tokens: change, By: 2}); next.Tokens.Find(3) == nil || next.Tokens.Find(2) != nil {
 		t.Errorf("a live token led to %+v", next)
+	}
+}
+
+func TestTheLongestRetentionKeepsEverything(t *testing.T) {
+	m := cluster(3, 1, 1)
+	m.Settings.Retention = math.MaxInt64
+	m = apply(m, Command{Progress: []Progress{{Commit: 100, Saved: 100}}})
+	for range 10 {
+		m = apply(m, Command{Advance: &Advance{From: m.Age}})
+	}
+	if horizon := m.Shards[0].Horizon; horizon != 0 {
+		t.Fatalf("at age %v the horizon is %d", m.Age, horizon)
 	}
 }

@@ -83,9 +83,10 @@ func (m *Map) advance(a Advance) {
 	}
 	m.Age += m.AgeStep()
 	// A mark may have been left just before a step, so one step doesn't count.
-	old := m.Age - m.AgeStep() - m.Settings.Retention - timing.CursorSlack
+	// The retention stays out of this sum, which it could overflow.
+	counted := m.Age - m.AgeStep() - timing.CursorSlack
 	for id := range m.Shards {
-		for len(m.Shards[id].Marks) > 0 && m.Shards[id].Marks[0].Age <= old {
+		for len(m.Shards[id].Marks) > 0 && counted-m.Shards[id].Marks[0].Age >= m.Settings.Retention {
 			s := m.edit(record.ShardID(id))
 			s.Aged, s.Marks = max(s.Aged, s.Marks[0].Offset), s.Marks[1:]
 			s.moveHorizon()

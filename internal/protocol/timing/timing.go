@@ -6,6 +6,10 @@ package timing
 
 import "time"
 
+// Forever is what a longer timeout from a flag or a caller counts as. Deadlines are sums,
+// and near the longest time.Duration they would wrap round into the past.
+const Forever = 100 * 365 * 24 * time.Hour
+
 // A node's own rhythm.
 const (
 	// Tick is how often a node runs its timers.

@@ -129,7 +129,7 @@ var All = []Mutant{
 		{"protocol/epochstore/join.go", " || a.from.Cluster != 0 || a.LastIndex != 0", ""},
 	}},
 	{"11a", "the horizon moves before the retention is over", []Edit{
-		{"protocol/shardmap/retention.go", "m.Settings.Retention - timing.CursorSlack", "m.Settings.Retention/2"},
+		{"protocol/shardmap/retention.go", "Marks[0].Age >= m.Settings.Retention", "Marks[0].Age >= m.Settings.Retention/2-timing.CursorSlack"},
 	}},
 	{"11b", "a node that is over its limit on retained bytes gives up all that is committed", []Edit{
 		{"protocol/shardlog/retention.go", "min(floor.Offset, s.commit, ", "min(s.commit, "},
