@@ -28,11 +28,13 @@ func (c *Cluster) awaitUntil(limit time.Duration, what string, pending func() er
 // Exposed, and every shard is served by its homes.
 func (c *Cluster) Settle() {
 	c.t.Helper()
-	c.Await("the cluster to settle", func() error { return c.unsettled(func(int) bool { return false }) })
+	c.Await("the cluster to settle", func() error { return c.unsettled(noShard) })
 }
 
+func noShard(int) bool { return false }
+
 func (c *Cluster) unsettled(mayBeAway func(shard int) bool) error {
-	if err := c.Exposed(); err != nil {
+	if err := c.exposed(mayBeAway); err != nil {
 		return err
 	}
 	for id, s := range c.newest.Shards {
@@ -58,7 +60,10 @@ func (c *Cluster) unsettled(mayBeAway func(shard int) bool) error {
 // Exposed says what the cluster has yet to repair before it may lose another
 // disk, or returns nil: every member must run and have the map, the epoch store
 // must have its voters, and each home must hold all of its shards.
-func (c *Cluster) Exposed() error {
+func (c *Cluster) Exposed() error { return c.exposed(noShard) }
+
+// exposed is Exposed, but lets stand-ins hold the open epoch of a shard that may be away from its homes.
+func (c *Cluster) exposed(mayBeAway func(shard int) bool) error {
 	m := c.newest
 	if m == nil {
 		return fmt.Errorf("the cluster is not founded")
@@ -90,22 +95,44 @@ func (c *Cluster) Exposed() error {
 				return fmt.Errorf("the open epoch of shard %d names an earlier boot of %v", id, n)
 			}
 		}
-		for _, home := range s.Homes {
-			if err := c.NodeOf(home).lacks(record.ShardID(id), s); err != nil {
-				return err
-			}
+		if err := c.lacksCopies(record.ShardID(id), mayBeAway(id)); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// lacks looks on the disk itself for what is missing of a whole copy of a shard.
-func (n *Node) lacks(id record.ShardID, s *shardmap.Shard) error {
-	if saved := n.Disk.IntactCheckpoint(id); saved < s.ReplayFrom() {
-		return fmt.Errorf("%v has a checkpoint of shard %d at %d, but can replay only from %d", n, id, saved, s.ReplayFrom())
+// lacksCopies says what the disks of a shard's homes lack. If the shard may be away from
+// them, it is the replicas that must have the open epoch.
+func (c *Cluster) lacksCopies(id record.ShardID, mayBeAway bool) error {
+	s := c.newest.Shards[id]
+	ofHomes := record.Range{From: s.Horizon, To: c.checker.Next(id)}
+	if mayBeAway {
+		open := record.Range{From: max(s.Open().Start, s.Horizon), To: ofHomes.To}
+		for _, n := range c.Replicas(id) {
+			if err := n.lacks(id, open); err != nil {
+				return err
+			}
+		}
+		ofHomes.To = min(ofHomes.To, open.From)
 	}
+	for _, home := range s.Homes {
+		n := c.NodeOf(home)
+		if saved := n.Disk.IntactCheckpoint(id); saved < s.ReplayFrom() {
+			return fmt.Errorf("%v has a checkpoint of shard %d at %d, but can replay only from %d", n, id, saved, s.ReplayFrom())
+		}
+		if err := n.lacks(id, ofHomes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lacks looks on the disk itself for what is missing of some of a shard's records.
+func (n *Node) lacks(id record.ShardID, want record.Range) error {
+	s := n.cluster.newest.Shards[id]
 	for segment, span := range n.cluster.epochs(id).Backward(shardmap.NoEnd) {
-		span = record.Range{From: max(span.From, s.Horizon), To: min(span.To, n.cluster.checker.Next(id))}
+		span = record.Range{From: max(span.From, want.From), To: min(span.To, want.To)}
 		for _, gap := range n.Disk.Intact(id, segment.Epoch).Gaps(span) {
 			if len(s.Lost.Gaps(gap)) > 0 {
 				return fmt.Errorf("%v lacks %v of epoch %d of shard %d", n, gap, segment.Epoch, id)

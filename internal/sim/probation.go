@@ -46,6 +46,18 @@ func (d *departures) probation() time.Duration {
 // Within Patience it must be served, and all else must be as Settle wants.
 func (c *Cluster) SettleAfterProbation() {
 	c.t.Helper()
+	c.awaitAfterProbation("the cluster to settle", c.unsettled)
+}
+
+// AwaitRepair waits until the cluster is not Exposed. A home that is on probation gets the
+// open epoch's records only once that is over, so those alone may take longer than Patience.
+func (c *Cluster) AwaitRepair() {
+	c.t.Helper()
+	c.awaitAfterProbation("repair", c.exposed)
+}
+
+func (c *Cluster) awaitAfterProbation(what string, pending func(mayBeAway func(shard int) bool) error) {
+	c.t.Helper()
 	began := c.Now()
 	allowed := make([]time.Duration, len(c.departures))
 	for id := range allowed {
@@ -53,8 +65,8 @@ func (c *Cluster) SettleAfterProbation() {
 	}
 	limits := slices.Compact(slices.Sorted(slices.Values(append(allowed, Patience))))
 	for _, limit := range limits {
-		c.awaitUntil(began+limit, "the cluster to settle", func() error {
-			return c.unsettled(func(shard int) bool { return allowed[shard] > limit })
+		c.awaitUntil(began+limit, what, func() error {
+			return pending(func(shard int) bool { return allowed[shard] > limit })
 		})
 	}
 }

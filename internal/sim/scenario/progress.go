@@ -76,7 +76,7 @@ func (s *story) requireProgress() {
 		}
 		return nil
 	})
-	s.Await("repair", s.Exposed)
+	s.AwaitRepair()
 	s.users[0].Timeout = serveWithin
 	for shard := range record.ShardID(s.config.Shards) {
 		s.users[0].ReadAll(shard, &api.Filter{Kind: api.Filter_SHARD})
