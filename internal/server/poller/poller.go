@@ -79,6 +79,8 @@ type Poller struct {
 	// counted from born.
 	caughtUpAt atomic.Int64
 	born       time.Time
+	// asleep is set while a round waits for something to read.
+	asleep atomic.Bool
 	// sent belongs to the caller of Send and Sent.
 	sent *Batch
 
@@ -131,8 +133,14 @@ func (p *Poller) Runners() int { return p.runners }
 func (p *Poller) Paced() bool { return p.pace.gap.Load() > 0 }
 
 // Lag returns how long bytes may have been waiting unread in the socket of an ordinary
-// connection. On a poller that keeps up, that is at most about idleWait.
-func (p *Poller) Lag() time.Duration { return time.Since(p.born) - time.Duration(p.caughtUpAt.Load()) }
+// connection. Sleep with nothing to read is no lag, or an idle node would seem busy.
+// But a round that is paused or starved sleeps on when bytes come, so the kernel is asked.
+func (p *Poller) Lag() time.Duration {
+	if p.asleep.Load() && p.ready.quiet() {
+		return 0
+	}
+	return time.Since(p.born) - time.Duration(p.caughtUpAt.Load())
+}
 
 // Adopt takes over a connection, which is a *Socket or leads to one through
 // NetConn methods. From then on only the poller may close it.
@@ -219,8 +227,10 @@ func (p *Poller) read() (due bool, began time.Time) {
 			limit = 0
 		}
 		clear(r.ordinary) // Or it could keep closed connections, and their partial frames, in memory.
-		r.ordinary = p.resolve(p.ready.wait(r.ordinary[:0], limit))
-		r.waiting = r.ordinary
+		p.asleep.Store(limit > 0)
+		r.ordinary = p.ready.wait(r.ordinary[:0], limit)
+		p.asleep.Store(false)
+		r.waiting = p.resolve(r.ordinary)
 		r.listedAt, r.leftOver = time.Since(p.born), len(r.ordinary) >= maxEvents-1
 	}
 	due = wasPaced || len(r.waiting) > 0

@@ -55,6 +55,13 @@ func (r *readiness) wait(events []event, limit time.Duration) []event {
 // urgent lists the urgent connections that are ready.
 func (r *readiness) urgent(events []event) []event { return r.collect(events, r.inner, 0) }
 
+// quiet reports whether no connection is ready. It may be called during a wait.
+func (r *readiness) quiet() bool {
+	var events [1]unix.EpollEvent
+	n, err := unix.EpollWait(r.all, events[:], 0)
+	return n == 0 && err == nil
+}
+
 func (r *readiness) collect(events []event, set int, limit time.Duration) []event {
 	n, _ := unix.EpollWait(set, r.events[:], milliseconds(limit)) // Only a signal makes it fail.
 	for _, e := range r.events[:max(n, 0)] {

@@ -56,6 +56,8 @@ func (r *readiness) wait(events []event, limit time.Duration) []event {
 
 func (r *readiness) urgent(events []event) []event { return events }
 
+func (r *readiness) quiet() bool { return len(r.wait(nil, 0)) == 0 }
+
 func (r *readiness) close() {}
 
 func sleep(d time.Duration) { time.Sleep(d) }

@@ -1,15 +1,48 @@
 package poller
 
 import (
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/harborline/tideline/internal/frame"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// Lag grows while a round waits for something to read. A node whose lag passes
-// timing.LongestLag takes itself to be overloaded, and stops expiring leases.
+// Bytes that wake a round may have come at any time since the round before. A node whose
+// lag passes timing.LongestLag takes itself to be overloaded, and stops expiring leases.
 func TestAnIdlePollerDoesNotLookOverloaded(t *testing.T) {
 	if 2*idleWait >= timing.LongestLag {
 		t.Errorf("two idle rounds take %v, and a lag of %v counts as overload", 2*idleWait, timing.LongestLag)
+	}
+}
+
+func TestSleepWithNothingToReadIsNoLag(t *testing.T) {
+	p := start(t)
+	lags := make([]time.Duration, 200)
+	for i := range lags {
+		time.Sleep(time.Millisecond)
+		lags[i] = p.Lag()
+	}
+	if slices.Sort(lags); lags[len(lags)/2] > timing.BusyWait/2 {
+		t.Errorf("an idle poller's median lag is %v, and %v counts as busy", lags[len(lags)/2], timing.BusyWait)
+	}
+}
+
+// A round that is paused or starved in its sleep doesn't wake for what arrives.
+func TestBytesThatFailToWakeARoundAreLag(t *testing.T) {
+	const pause = idleWait / 5
+	ready, err := newReadiness()
+	check(t, err)
+	p := &Poller{ready: ready, born: time.Now()}
+	defer p.Close(0)
+	p.asleep.Store(true)
+	client, accepted := socketPair(t)
+	adopt(t, p, accepted, Options{MaxFrame: 1 << 10}, stuck{})
+	_, err = client.Write(frame.Append(nil, message("renew").Encode))
+	check(t, err)
+	time.Sleep(pause)
+	if lag := p.Lag(); lag < pause {
+		t.Errorf("after %v without a read, the lag is %v", pause, lag)
 	}
 }
