@@ -23,7 +23,8 @@ func (n *Node) Leave() {
 func (n *Node) Left() bool { return n.log == nil || n.store.Retired() }
 
 func (n *Node) continueLeaving(now time.Duration) {
-	if n.toldToStop == 0 {
+	// Until the view has this node as leaving, it counts on it, and finds a full node not needed.
+	if !n.detector.View().Member(n.host.ID()).Said.Leaving {
 		return
 	}
 	replaceable := n.otherWorkers() >= 2

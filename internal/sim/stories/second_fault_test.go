@@ -68,6 +68,19 @@ func TestAStoppingWriterHandsOverBesideAFullDisk(t *testing.T) {
 	s.expect(reason == shardmap.WriterStopping, "the last epoch began for this reason: %v", reason)
 }
 
+// By the time of the stop the full node is relieved, since the two others can do without it.
+func TestAStopBesideADiskThatHasLongBeenFullKeepsTheLeaseTimers(t *testing.T) {
+	s := begin(t, sim.Config{})
+	writer, _, full := s.cast()
+	full.FillDisk()
+	s.Run(2 * time.Second)
+	s.client.Register(billing, "dead", 10*time.Second).Must()
+	s.Run(9 * time.Second)
+	writer.Stop()
+	s.Run(3 * time.Second)
+	s.expectList(s.client.Discover(billing))
+}
+
 // Its heartbeats arrive, so it counts only as slow. But it can commit nothing, whoever follows it.
 func TestAWriterWhoseRecordsReachNobodyAlwaysLosesItsShards(t *testing.T) {
 	for name, test := range map[string]struct {
