@@ -170,7 +170,7 @@ func (s *stream) close() {
 	for _, id := range slices.Sorted(maps.Keys(s.pending)) {
 		s.finish(id)
 	}
-	s.channel.send(peer.Forwarded{Stream: s.id, Close: true})
+	s.channel.send(peer.Forwarded{Stream: s.id, Family: s.caller.family, Close: true})
 	s.unreported = 0
 	delete(s.end.streams, s.id)
 	s.caller.streams = slices.DeleteFunc(s.caller.streams, func(other *stream) bool { return other == s })
@@ -238,7 +238,7 @@ func (s *stream) reportRead() bool {
 	if s.caller.client.Backlogged() {
 		return false
 	}
-	s.channel.send(peer.Forwarded{Stream: s.id, Read: s.unreported})
+	s.channel.send(peer.Forwarded{Stream: s.id, Family: s.caller.family, Read: s.unreported})
 	s.unreported = 0
 	return true
 }

@@ -43,7 +43,7 @@ type channel struct {
 	closed     bool
 
 	// queue waits for room in the window, and weighs queued.
-	queue  []peer.Forwarded
+	queue  queue
 	queued int
 	// queuedRequests is each family's part of that. It lasts even if the caller cancels or hangs up.
 	queuedRequests fairshare.Account
@@ -63,7 +63,7 @@ func (c *channel) send(m peer.Forwarded) {
 	if c.closed {
 		return
 	}
-	c.queue = append(c.queue, m)
+	c.queue.push(m)
 	c.countQueued(&m, m.Weight())
 }
 
@@ -133,17 +133,12 @@ func (c *channel) flush() {
 }
 
 // dequeue takes the messages that the window has room for. The last may overdraw it.
-func (c *channel) dequeue() []peer.Forwarded {
-	n := 0
-	for ; c.peerID != 0 && n < len(c.queue) && c.sent-c.sentAcked < c.window(); n++ {
-		weight := c.queue[n].Weight()
-		c.sent += uint64(weight)
-		c.countQueued(&c.queue[n], -weight)
-	}
-	messages := c.queue[:n:n]
-	c.queue = c.queue[n:]
-	if n > 0 && len(c.queue) == 0 {
-		c.queue = nil // Otherwise it would keep the sent messages in memory.
+func (c *channel) dequeue() (messages []peer.Forwarded) {
+	for c.peerID != 0 && !c.queue.empty() && c.sent-c.sentAcked < c.window() {
+		m := c.queue.pop()
+		c.sent += uint64(m.Weight())
+		c.countQueued(&m, -m.Weight())
+		messages = append(messages, m)
 	}
 	return messages
 }
@@ -158,6 +153,6 @@ func (c *channel) fail(why string) {
 }
 
 func (c *channel) close() {
-	c.closed, c.queue, c.queued = true, nil, 0
+	c.closed, c.queue, c.queued = true, queue{}, 0
 	delete(c.channels.byID, c.id)
 }

@@ -168,11 +168,33 @@ func TestNewRequestsLeaveAThirdMemberThatIsNoLongerNeeded(t *testing.T) {
 
 	got := map[string][]uint64{}
 	for _, c := range p.forwarder.all {
-		for _, m := range c.queue {
+		for _, m := range c.queue.byFamily[1].messages {
 			got[c.addr] = append(got[c.addr], m.Request.GetId())
 		}
 	}
 	if want := (map[string][]uint64{"third": {1, 1}, "target": {2}}); !reflect.DeepEqual(got, want) {
 		t.Errorf("the requests went to %v, want %v", got, want)
+	}
+}
+
+func TestARenewalDoesNotWaitBehindAnotherTenantsFlood(t *testing.T) {
+	p := newPair()
+	holder, flooder := p.connect(1), p.connect(2)
+	flooder.ask(&api.Request{Id: 1, Ping: true})
+	p.exchange()
+	for id := range uint64(50_000) {
+		flooder.ask(&api.Request{Id: 2 + id, Ping: true})
+	}
+	holder.ask(&api.Request{Id: 1, Renew: new(api.Renew)})
+	if p.exchange(); p.conns[1] == nil {
+		t.Fatal("the renewal has not reached the target")
+	}
+
+	for id := range uint64(50_000) {
+		p.conns[2].Send(&api.Response{Id: 2 + id})
+	}
+	p.conns[1].Send(&api.Response{Id: 1})
+	if p.exchange(); len(holder.answers) != 1 {
+		t.Errorf("the holder got %v", holder.answers)
 	}
 }

@@ -38,6 +38,7 @@ type targetEnd struct {
 // A remoteStream is the watch.Conn of a forwarder's client.
 type remoteStream struct {
 	id      uint64
+	family  uint64
 	channel *channel
 	session Session
 	unread  int
@@ -46,7 +47,7 @@ type remoteStream struct {
 func (e *targetEnd) take(c *channel, m *peer.Forwarded) {
 	s := e.streams[m.Stream]
 	if s == nil && m.Request != nil {
-		s = &remoteStream{id: m.Stream, channel: c}
+		s = &remoteStream{id: m.Stream, family: m.Family, channel: c}
 		s.session, e.streams[s.id] = e.accept(s, m.Token, m.Family, s.hangUp), s
 	}
 	switch {
@@ -74,7 +75,7 @@ func (e *targetEnd) broken(*channel, string) {
 // on their way would otherwise open another session, whose answers nobody would take.
 func (s *remoteStream) hangUp() {
 	s.session.Close()
-	s.channel.send(peer.Forwarded{Stream: s.id, Close: true})
+	s.channel.send(peer.Forwarded{Stream: s.id, Family: s.family, Close: true})
 }
 
 func (s *remoteStream) Send(r *api.Response) {
@@ -82,7 +83,7 @@ func (s *remoteStream) Send(r *api.Response) {
 	if isPage := r.End > 0; isPage && s.channel.queued > maxQueuedBytes/2 {
 		r = &api.Response{Id: r.Id, Code: api.Code_BUSY, Message: "too many answers are waiting for the node that forwards"}
 	}
-	m := peer.Forwarded{Stream: s.id, Answer: r, Bytes: r.SizeVT(), MadeAfter: s.channel.peerClock}
+	m := peer.Forwarded{Stream: s.id, Family: s.family, Answer: r, Bytes: r.SizeVT(), MadeAfter: s.channel.peerClock}
 	s.unread += m.Weight()
 	s.channel.send(m)
 }

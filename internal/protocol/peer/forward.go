@@ -32,7 +32,8 @@ type Forwarded struct {
 	// Bytes is the encoded size of the Request or the Answer.
 	Bytes int
 
-	// Request comes with the serial and the family of the client's token.
+	// Request comes with the serial and the family of the client's token. Any other
+	// message has the Family too, but only while it is queued at its sender.
 	Request       *api.Request
 	Token, Family uint64
 	// Answer comes with a time on the forwarder's clock that it was made after.

@@ -1,0 +1,43 @@
+package forward
+
+import "github.com/harborline/tideline/internal/protocol/peer"
+
+// A queue has the messages that wait for room in a channel's window. Each family of tokens
+// has a line of its own, and the lines take turns. In one line, a tenant with a hundred
+// windows queued would keep everyone else's renewals waiting for as many round trips.
+// A stream is of one family, so its messages stay in order. The zero queue is empty.
+type queue struct {
+	// turns has the lines that aren't empty, the next to be served first.
+	turns    []*line
+	byFamily map[uint64]*line
+}
+
+type line struct{ messages []peer.Forwarded }
+
+func (q *queue) empty() bool { return len(q.turns) == 0 }
+
+func (q *queue) push(m peer.Forwarded) {
+	l := q.byFamily[m.Family]
+	if l == nil {
+		if q.byFamily == nil {
+			q.byFamily = map[uint64]*line{}
+		}
+		l = new(line)
+		q.turns, q.byFamily[m.Family] = append(q.turns, l), l
+	}
+	l.messages = append(l.messages, m)
+}
+
+// pop takes the message whose turn it is. The queue must not be empty.
+func (q *queue) pop() peer.Forwarded {
+	l := q.turns[0]
+	m := l.messages[0]
+	l.messages[0], l.messages = peer.Forwarded{}, l.messages[1:]
+	if len(l.messages) == 0 {
+		q.turns = q.turns[1:]
+		delete(q.byFamily, m.Family)
+	} else if len(q.turns) > 1 {
+		q.turns = append(q.turns[1:], l)
+	}
+	return m
+}
