@@ -127,6 +127,28 @@ func (r *Rule) Discard() {
 // cut and rule.
 func (c *Cluster) Deliver(m Message) { c.After(0, func() { c.arrive(m) }) }
 
+// Throttle passes the messages that match one after another, at so many bytes a second.
+func (c *Cluster) Throttle(match func(Message) bool, bytesPerSecond int) *Rule {
+	const pieceGap = 50 * time.Millisecond
+	var free time.Duration
+	return c.Drop(func(m Message) bool {
+		if !match(m) {
+			return false
+		}
+		begins := max(free, c.Now())
+		free = begins + time.Duration(m.Weight())*time.Second/time.Duration(bytesPerSecond)
+		for at := begins + pieceGap; at < free; at += pieceGap {
+			c.time.At(at, func() {
+				if p := m.To.process; p != nil {
+					p.inflow(m.From, m.Lane).Pieces++
+				}
+			})
+		}
+		c.time.At(free, func() { c.arrive(m) })
+		return true
+	})
+}
+
 // Seal has a shard's writer seal its open epoch, as any node may at any time. The
 // replicas then close that epoch, though nothing is wrong with it.
 func (c *Cluster) Seal(shard record.ShardID) {

@@ -24,6 +24,7 @@ type process struct {
 	cpu       *cpu          // nil if work takes no time.
 	seen      *shardmap.Map // The last map shown to the checkers.
 	confirmed time.Duration // When it last got a Confirm.
+	inflows   map[*Node]*[peer.Lanes]peer.Inflow
 
 	leaving bool
 	paused  bool
@@ -55,7 +56,7 @@ const never = time.Duration(1<<63 - 1)
 func newProcess(n *Node) *process {
 	c := n.cluster
 	p := &process{cluster: c, machine: n, clock: c.newClock(), flushAt: never, alarmAt: never}
-	p.alarm = p.ring
+	p.alarm, p.inflows = p.ring, map[*Node]*[peer.Lanes]peer.Inflow{}
 	if c.config.FiniteCPU {
 		p.cpu = &cpu{process: p}
 	}
@@ -74,6 +75,7 @@ func newProcess(n *Node) *process {
 
 		Budget:     func(uint64, func()) node.Budget { return node.Budget{Watches: &watches, Scans: &scans} },
 		ClientLag:  p.clientLag,
+		Inflow:     func(addr string, lane peer.Lane) peer.Inflow { return *p.inflow(c.nodeAt(addr), lane) },
 		Background: p.background,
 		InTurns:    func() time.Duration { return n.Busy },
 		Applied:    c.checker.StoreApplied,
@@ -122,8 +124,17 @@ func (p *process) send(addr string, lane peer.Lane, e *peer.Envelope) {
 	p.cluster.send(p.machine, addr, lane, e)
 }
 
+// inflow returns the count of what has come on a lane from a machine.
+func (p *process) inflow(from *Node, lane peer.Lane) *peer.Inflow {
+	if p.inflows[from] == nil {
+		p.inflows[from] = new([peer.Lanes]peer.Inflow)
+	}
+	return &p.inflows[from][lane]
+}
+
 // receive is input for another node's envelope.
 func (p *process) receive(m Message) {
+	p.inflow(m.From, m.Lane).Envelopes++
 	handle := func() {
 		for _, b := range m.Batches {
 			for _, forwarded := range b.Messages {

@@ -4,7 +4,8 @@
 // It observes two things for itself: whether a node is heard at all, and how long the
 // node takes over work (pings.go). Each heartbeat lists whom its sender finds silent
 // or slow (heartbeats.go), so every node knows every link. That tells a bad node from a
-// bad link between two good ones. view.go puts it all together.
+// bad link between two good ones. view.go puts it all together. lanes.go finds a
+// way round a link of which only one lane is dead.
 //
 // Only near nodes, whose failure this one must act on, are watched closely: its
 // partners, the epoch store's leader, and a voter's fellow voters. The rest are
@@ -31,6 +32,8 @@ type Config struct {
 	ClientLag func() time.Duration
 	// InTurns returns the total time that the node's turns have taken.
 	InTurns func() time.Duration
+	// Inflow returns what has arrived on a lane from an address.
+	Inflow func(addr string, lane peer.Lane) peer.Inflow
 }
 
 // A Detector's times are on its own clock, which stops while the node doesn't run.
@@ -84,7 +87,8 @@ type state struct {
 	// owed is set if the node should get the next heartbeat, even though it is far.
 	owed bool
 
-	work work
+	work  work
+	lanes lanes
 	// These are as in the view of the last tick.
 	fault                       health.Fault
 	relieved                    bool

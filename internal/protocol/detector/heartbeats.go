@@ -41,6 +41,7 @@ func (d *Detector) Beat(health peer.Health) {
 		}
 		personal := beat
 		personal.Echo, personal.Far = peer.Echo{Boot: s.boot, Sequence: s.beat.Sequence}, s.far
+		personal.DeadLanes = s.lanes.dead
 		if d.isPartner(member.ID) {
 			personal.Ping = d.ping(s)
 		}
@@ -91,9 +92,12 @@ func (d *Detector) onHeartbeat(s *state, from peer.Sender, beat peer.Heartbeat) 
 	if !restarted && beat.Sequence <= s.beat.Sequence {
 		return
 	}
+	if !restarted && echoed > s.echoed {
+		d.watchLanes(s, from, min(d.clock-s.beatAt, d.Suspicion))
+	}
 	s.echoed = echoed
 	if restarted {
-		s.boot, s.work, s.wellFor = from.Boot, work{}, 0
+		s.boot, s.work, s.lanes, s.wellFor = from.Boot, work{}, lanes{}, 0
 	} else if d.beatsFast(s) {
 		d.noteLate(s, d.clock-s.beatAt-d.period())
 	}
@@ -114,6 +118,7 @@ func (d *Detector) onHeartbeat(s *state, from peer.Sender, beat peer.Heartbeat) 
 	if beat.Ping != nil {
 		d.host.To(from.Addr, peer.Replication).Pong = beat.Ping
 	}
+	d.testLanes(s, from.Addr)
 }
 
 // yieldsTo reports whether another boot, which has echoed this much, takes the

@@ -94,8 +94,10 @@ type World struct {
 	Rand *rand.Rand
 	// Send never blocks, and may drop the envelope.
 	Send func(addr string, lane peer.Lane, e *peer.Envelope)
-	Disk disk.Disk
-	Log  *slog.Logger
+	// Inflow returns what has arrived from an address, whether or not the node has been given it yet.
+	Inflow func(addr string, lane peer.Lane) peer.Inflow
+	Disk   disk.Disk
+	Log    *slog.Logger
 	// ClientLag returns how long a renewal that has reached this machine may have been
 	// waiting for the node to be given it. One that was turned away waits for ever.
 	ClientLag func() time.Duration

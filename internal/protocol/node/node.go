@@ -102,7 +102,7 @@ func New(given Config, w World) *Node {
 	n.doubts.clientLag = w.ClientLag
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
-	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, ClientLag: w.ClientLag, InTurns: w.InTurns}, n.host)
+	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, ClientLag: w.ClientLag, InTurns: w.InTurns, Inflow: w.Inflow}, n.host)
 	n.channels = forward.New(n.host, n.acceptForwarded)
 	n.watches = watch.New(n.host.Count)
 	n.store = epochstore.New(epochstore.Config{
@@ -223,9 +223,13 @@ func (n *Node) Flush() (next time.Duration) {
 func (n *Node) dispatch(addr string, lane peer.Lane, e *peer.Envelope) {
 	if addr == n.config.Addr {
 		n.loopback = append(n.loopback, e)
-	} else {
-		n.send(addr, lane, e)
+		return
 	}
+	route := n.detector.Route(addr, lane)
+	if route != lane {
+		n.send(addr, lane, &peer.Envelope{From: e.From}) // This shows the receiver when the lane works again.
+	}
+	n.send(addr, route, e)
 }
 
 func (n *Node) tick(now time.Duration) {

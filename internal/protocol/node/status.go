@@ -18,7 +18,7 @@ func (n *Node) problems() (problems []string) {
 		problems = append(problems, problem)
 	}
 	if n.log != nil {
-		problems = append(problems, n.log.Problems()...)
+		problems = slices.Concat(problems, n.log.Problems(), n.detector.Problems())
 	}
 	return problems
 }

@@ -21,7 +21,7 @@ import (
 )
 
 // Version is the version of the protocol between nodes. A node takes no link of another.
-const Version = 7
+const Version = 8
 
 const (
 	// MaxEnvelopeBytes bounds an encoded envelope. The largest hold a checkpoint.
@@ -50,6 +50,17 @@ const (
 	ForwardedReads
 	Lanes
 )
+
+func (l Lane) String() string {
+	return [Lanes]string{"control", "replication", "bulk", "forwarded renewals", "forwarded writes", "forwarded reads"}[l]
+}
+
+// An Inflow counts what a lane's present connection has brought.
+type Inflow struct {
+	Envelopes uint64
+	// Pieces counts the times that bytes came, and ended no envelope.
+	Pieces uint64
+}
 
 // A Sender is who an envelope is from.
 type Sender struct {

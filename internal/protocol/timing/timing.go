@@ -39,6 +39,9 @@ const (
 	// SilentLane is how far beyond the timeout a node that is heard may send no heartbeat. It
 	// outlasts two of TCP's retransmission timeouts, and the new connection that follows them.
 	SilentLane = 900 * time.Millisecond
+	// LaneTest is how often a node sends its partners something on each lane that carries records.
+	// One that brings nothing for SilentLane beyond the timeout is dead.
+	LaneTest = 200 * time.Millisecond
 	// StuckAfter is how long one sync may take before a node says that its disk is stuck.
 	StuckAfter = time.Second
 	// SlowDiskMargin is how much longer than the others' a node's syncs may always take.
@@ -229,8 +232,10 @@ const (
 
 // Copying history between nodes.
 const (
-	// FetchTimeout is how long a reachable peer has to answer a request for records or a checkpoint.
-	FetchTimeout = time.Second
+	// FetchTimeout is how long a reachable peer that was asked for records or a checkpoint may send no
+	// answers, nor any part of one. SuspectFetchTimeout is the same for a peer whose heartbeats are late.
+	FetchTimeout        = time.Second
+	SuspectFetchTimeout = 300 * time.Millisecond
 	// RepairPlanGap is how often a node looks for history that it should have and lacks.
 	RepairPlanGap = 500 * time.Millisecond
 	// RepairBurst is how much unused time repair may make up. Without it, the

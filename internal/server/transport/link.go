@@ -109,15 +109,12 @@ func (l *link) run(ctx context.Context) {
 }
 
 func (l *link) failed(err error) {
-	if l.lane != peer.Control {
-		return
-	}
-	if hungUp(err) {
+	if l.lane == peer.Control && hungUp(err) {
 		l.peers.config.Disconnected(l.addr)
 	}
 	if !l.down {
 		l.down = true
-		l.peers.config.Log.Warn("link is down", "peer", l.addr, "error", err)
+		l.peers.config.Log.Warn("link is down", "peer", l.addr, "lane", l.lane.String(), "error", err)
 	}
 }
 
@@ -143,7 +140,7 @@ func (l *link) connect(ctx context.Context) (err error) {
 	out.conn.Control(func(fd int) { limitUnacknowledged(fd, unacknowledgedLimit) })
 	if l.down {
 		l.down = false
-		config.Log.Info("link is up", "peer", l.addr)
+		config.Log.Info("link is up", "peer", l.addr, "lane", l.lane.String())
 	}
 	l.use(out.conn)
 	return l.watch(ctx, out)

@@ -5,9 +5,11 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/tideline/internal/frame"
@@ -43,11 +45,13 @@ type Peers struct {
 
 	mu    sync.Mutex
 	links map[linkID]*link
+	// inbound has the newest connection of each lane from each address.
+	inbound map[linkID]*inbound
 }
 
 // NewPeers returns Peers with no links yet. Each is dialled when first used.
 func NewPeers(config PeersConfig) *Peers {
-	p := &Peers{config: config, closing: make(chan struct{}), links: make(map[linkID]*link)}
+	p := &Peers{config: config, closing: make(chan struct{}), links: make(map[linkID]*link), inbound: make(map[linkID]*inbound)}
 	p.ctx, p.abort = context.WithCancel(context.Background())
 	return p
 }
@@ -103,6 +107,7 @@ func (p *Peers) Serve(ctx context.Context, conn *Conn) {
 	p.heardFrom(h.from)
 
 	in := &inbound{end: newEnd(), config: &p.config, lane: h.lane}
+	defer p.track(linkID{h.from, h.lane}, in)()
 	read := in.readInRounds
 	if h.lane == peer.Bulk {
 		read = in.readAlone
@@ -112,11 +117,55 @@ func (p *Peers) Serve(ctx context.Context, conn *Conn) {
 	}
 }
 
+// track has Inflow answer for a connection, until forget is called or a newer one takes its place.
+func (p *Peers) track(id linkID, in *inbound) (forget func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.inbound[id] = in
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.inbound[id] == in {
+			delete(p.inbound, id)
+		}
+	}
+}
+
+// Inflow returns what has arrived on a lane from addr.
+func (p *Peers) Inflow(addr string, lane peer.Lane) peer.Inflow {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	in := p.inbound[linkID{addr, lane}]
+	if in == nil {
+		return peer.Inflow{}
+	}
+	return peer.Inflow{Envelopes: in.envelopes.Load(), Pieces: in.pieces.Load()}
+}
+
 // inbound is the receiving end of a link.
 type inbound struct {
 	*end
 	config *PeersConfig
 	lane   peer.Lane
+	// These are as in peer.Inflow.
+	envelopes, pieces atomic.Uint64
+}
+
+// Receiving implements poller.Handler.
+func (in *inbound) Receiving() { in.pieces.Add(1) }
+
+// A pieceReader is read for no more than the rest of a frame, so a short read ends none.
+type pieceReader struct {
+	io.Reader
+	in *inbound
+}
+
+func (r pieceReader) Read(b []byte) (int, error) {
+	n, err := r.Reader.Read(b)
+	if 0 < n && n < len(b) {
+		r.in.Receiving()
+	}
+	return n, err
 }
 
 // readInRounds has the poller read the link, and returns why it ended.
@@ -134,7 +183,7 @@ func (in *inbound) readInRounds(ctx context.Context, conn *Conn) error {
 func (in *inbound) readAlone(ctx context.Context, conn *Conn) error {
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	for {
-		payload, err := frame.Read(conn, peer.MaxEnvelopeBytes)
+		payload, err := frame.Read(pieceReader{conn, in}, peer.MaxEnvelopeBytes)
 		if err == nil {
 			err = in.Frame(payload)
 		}
@@ -146,6 +195,7 @@ func (in *inbound) readAlone(ctx context.Context, conn *Conn) error {
 
 // Frame implements poller.Handler.
 func (in *inbound) Frame(payload []byte) error {
+	in.envelopes.Add(1)
 	e, err := peer.Decode(payload)
 	if err != nil {
 		return fmt.Errorf("%w: %w", frame.ErrMalformed, err)

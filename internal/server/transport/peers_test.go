@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/frame"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/server/poller"
 )
@@ -180,6 +181,35 @@ func exchange(t *testing.T, addr, request string) string {
 	}
 	answer, _ := io.ReadAll(conn)
 	return string(answer)
+}
+
+func TestAnEnvelopeShowsWhileItIsArriving(t *testing.T) {
+	const sender = "127.0.0.1:1"
+	e := startEndpoint(t, "127.0.0.1:0")
+	conn, err := net.Dial("tcp", e.addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	if err := greet(conn, hello{lane: peer.Bulk, from: sender}); err != nil {
+		t.Fatal(err)
+	}
+	whole := frame.Append(nil, numbered(1).Encode)
+	if _, err := conn.Write(whole[:len(whole)-1]); err != nil {
+		t.Fatal(err)
+	}
+	for deadline := time.Now().Add(patience); e.Inflow(sender, peer.Bulk).Pieces == 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the first piece never showed")
+		}
+	}
+	if _, err := conn.Write(whole[len(whole)-1:]); err != nil {
+		t.Fatal(err)
+	}
+	await(t, e.bulk)
+	if inflow := e.Inflow(sender, peer.Bulk); inflow.Envelopes != 1 {
+		t.Errorf("after one envelope, the inflow is %+v", inflow)
+	}
 }
 
 func TestAnUnknownVersionIsRefusedInWords(t *testing.T) {
