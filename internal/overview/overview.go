@@ -48,7 +48,7 @@ func Summarize(s client.Status) *api.StatusResponse {
 	zones := ZonesOf(newest)
 	summary.Problems = slices.Concat(
 		RebuildWarnings(s), absenceProblems(s), linkProblems(s), overloadProblems(s), nodeProblems(summary.Nodes),
-		voterProblems(summary, zones), shardProblems(shards, zones), complaints(s))
+		voterProblems(summary, zones), shardProblems(shards, zones), historyProblems(s), complaints(s))
 	return summary
 }
 

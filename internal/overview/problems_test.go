@@ -46,7 +46,7 @@ func TestAWholeClusterHasNoProblemWhateverItsZones(t *testing.T) {
 
 // This is what `vouch` and then `node remove` leave of three nodes.
 func TestAClusterOfTwoHasProblems(t *testing.T) {
-	expectProblems(t, healthy("x", "y"), "only 2 voters", "1 of 1 shards have fewer than 3 replicas")
+	expectProblems(t, healthy("x", "y"), "only 2 voters", "1 of 1 shards have fewer than 3 replicas", "history on fewer than 3 nodes")
 }
 
 func TestAFollowerThatTakesNoRecordsIsNoReplica(t *testing.T) {
@@ -101,8 +101,28 @@ func TestAPlannedMoveIsNoProblem(t *testing.T) {
 	}
 
 	// The new writer can commit, but its second follower has yet to answer.
-	s.Nodes[1].Shards[0] = &api.ShardStatus{Segments: old.Segments, Serving: true, Moving: true, InSync: []string{"b", "a"}}
+	s.Nodes[1].Shards[0] = &api.ShardStatus{Homes: old.Homes, Segments: old.Segments, Serving: true, Moving: true, InSync: []string{"b", "a"}}
 	expectProblems(t, s)
+}
+
+func TestAHomeWithAnOldMapIsNotTakenAtItsWord(t *testing.T) {
+	s := fiveInThreeZones()
+	s.Nodes[0].MapVersion++
+	s.Nodes[0].Shards[0].Homes = []string{"a", "b", "d"}
+	expectProblems(t, s, "d has yet to hear of the newest map")
+
+	// It knows that it is a home, but not that an epoch with records has closed.
+	s.Nodes[3].Shards[0].Homes = []string{"a", "b", "d"}
+	for _, n := range s.Nodes[:3] {
+		n.Shards[0].Segments[0].Start = 5
+	}
+	expectProblems(t, s, "d has yet to hear of the newest map")
+}
+
+func TestStandInsDoNotMakeUpForAHome(t *testing.T) {
+	s := fiveInThreeZones()
+	s.Nodes[0].Shards[0].Homes = []string{"a", "b"}
+	expectProblems(t, s, "1 of 1 shards have their history on fewer than 3 nodes")
 }
 
 func TestRepairIsCountedInShardsAndRecords(t *testing.T) {

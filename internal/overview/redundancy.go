@@ -2,9 +2,11 @@ package overview
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
@@ -84,11 +86,15 @@ func voterProblems(summary *api.StatusResponse, zones Zones) (found []string) {
 const mendZones = "if that lasts, bring back or add a node in a zone that is left out"
 
 // shardProblems counts the shards that are down, and those that one more failure could stop.
-// A shard that is moving is neither: it has no writer, and then too few followers, only for a moment.
+// A shard that is moving has no writer, and then too few followers, only for a moment. But the
+// epoch that it is leaving may have had too few for hours, and repair waits for that to close.
 func shardProblems(shards []*api.ShardSummary, zones Zones) (found []string) {
 	var down, shortOfReplicas, shortOfZones int
 	for _, shard := range shards {
 		if shard.Moving {
+			if !shard.Serving && len(shard.InSync) > 0 && len(shard.InSync) < shardmap.Copies {
+				shortOfReplicas++
+			}
 			continue
 		}
 		if !shard.Serving {
@@ -112,4 +118,36 @@ func shardProblems(shards []*api.ShardSummary, zones Zones) (found []string) {
 	note(shortOfReplicas, "have fewer than 3 replicas that are taking records, so one more failure could stop them: if that lasts, mend or add a node")
 	note(shortOfZones, "have their replicas in too few zones, so the loss of one zone could stop them: "+mendZones)
 	return found
+}
+
+// historyProblems finds the shards for whose closed epochs fewer than three homes answer. A home
+// that is absent, or knows what it lacks, is listed elsewhere. But one with an old map reports no
+// backlog for a shard that it has been given since, or for an epoch that it still takes for open.
+func historyProblems(s client.Status) (found []string) {
+	shards := Newest(s).Shards
+	var shortOfHomes int
+	for _, shard := range shards {
+		if len(shard.Homes) < shardmap.Copies {
+			shortOfHomes++
+		}
+	}
+	if shortOfHomes > 0 {
+		found = append(found, fmt.Sprintf("%d of %d shards have their history on fewer than 3 nodes: bring back or add a node before you wipe or remove another", shortOfHomes, len(shards)))
+	}
+	for _, n := range s.Nodes {
+		if slices.ContainsFunc(shards, func(shard *api.ShardStatus) bool { return isUnawareHome(n, shard) }) {
+			found = append(found, n.Address+" has yet to hear of the newest map, and may lack history: don't wipe or remove another node until it has")
+		}
+	}
+	return found
+}
+
+// isUnawareHome reports whether a node is a home of a shard, and doesn't know all that it should hold.
+// One that has no map says so itself.
+func isUnawareHome(n *api.NodeStatus, shard *api.ShardStatus) bool {
+	if !slices.Contains(shard.Homes, n.Address) || int(shard.Shard) >= len(n.Shards) {
+		return false
+	}
+	said := n.Shards[shard.Shard]
+	return !slices.Contains(said.Homes, n.Address) || OpenSegment(said).GetStart() < OpenSegment(shard).GetStart()
 }

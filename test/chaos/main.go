@@ -6,7 +6,7 @@
 // linearizable. The bench calls over gRPC if the seed is odd, and with the Go client
 // if it is even. A seed repeats the schedule, though not the processes' timing, so a
 // run that fails keeps its directory: the workload, the report, the nodes' logs and
-// their data.
+// their data. Each seed ends with a relay of bad disks, which tests status (disks.go).
 package main
 
 import (

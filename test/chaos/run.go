@@ -23,7 +23,7 @@ import (
 // overtime is how long a run may go on after its load, to heal and be checked.
 const overtime = 2 * time.Minute
 
-// runSeed runs both halves of a seed, and keeps their directory if either fails.
+// runSeed runs both halves of a seed and then its relay, and keeps their directory if any fails.
 func runSeed(ctx context.Context, binary string, w *workload.Workload) (summary string, err error) {
 	dir, err := os.MkdirTemp("", "tideline-"+w.Name+"-")
 	if err != nil {
@@ -38,7 +38,12 @@ func runSeed(ctx context.Context, binary string, w *workload.Workload) (summary 
 	wg.Go(func() { benchSummary, benchErr = runBench(limited, binary, dir, w) })
 	counts, err := runRace(limited, binary, dir, w)
 	wg.Wait()
-	if err := errors.Join(benchErr, err); err != nil && ctx.Err() == nil {
+	if err = errors.Join(benchErr, err); err == nil {
+		limited, cancel := context.WithTimeout(ctx, overtime)
+		defer cancel()
+		err = runRelay(limited, binary, dir, w)
+	}
+	if err != nil && ctx.Err() == nil {
 		return "", fmt.Errorf("%w\nsee %s", err, dir)
 	}
 	return fmt.Sprintf("%d nodes, %d faults, --api %s; %s; linearizable: %+v", w.Nodes, len(w.Events), wayIn(w), benchSummary, counts), os.RemoveAll(dir)

@@ -2,14 +2,17 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/bits"
+	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/bench/faults/baddisk"
 	"github.com/harborline/tideline/internal/bench/workload"
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -23,6 +26,8 @@ type Copies struct {
 	// Records counts the retained records. Short counts those that have fewer
 	// than three good copies, or copies that differ.
 	Records, Short uint64
+	// Hidden counts the files with damage that their nodes have yet to find.
+	Hidden int
 	// Problems describes the short records, and damage that nodes have yet to find.
 	Problems []string
 }
@@ -48,11 +53,26 @@ func (in *Injector) Verify(ctx context.Context) (Copies, error) {
 	nodes := slices.DeleteFunc(in.cluster.Nodes(), func(n *localcluster.Node) bool { return !n.Running() })
 	late := in.cluster.Statuses(ctx)
 	localcluster.Kill(nodes...)
+	return in.count(nodes, retained(early, late), func(t *target) string { return t.Dir })
+}
+
+// Count counts the copies, as they are now, of the records that had been committed by some
+// earlier statuses. It freezes the running nodes while it copies their disks.
+func (in *Injector) Count(ctx context.Context, early []*api.NodeStatus) (Copies, error) {
+	nodes := slices.DeleteFunc(in.cluster.Nodes(), func(n *localcluster.Node) bool { return !n.Running() })
+	late, copyOf := in.cluster.Statuses(ctx), func(t *target) string { return t.Dir + ".counted" }
+	resume := in.pause(nodes)
+	err := in.each(nodes, func(t *target) error { return errors.Join(os.RemoveAll(copyOf(t)), baddisk.Copy(t.Dir, copyOf(t))) })
+	if err = errors.Join(err, resume()); err != nil {
+		return Copies{}, err
+	}
+	return in.count(nodes, retained(early, late), copyOf)
+}
+
+func (in *Injector) count(nodes []*localcluster.Node, shards []*census, dir func(*target) string) (Copies, error) {
 	if len(nodes) > 64 {
 		return Copies{}, fmt.Errorf("can count the copies on 64 nodes, not %d", len(nodes))
 	}
-
-	shards := retained(early, late)
 	if len(shards) == 0 {
 		return Copies{}, fmt.Errorf("none of %d nodes gave its status", len(nodes))
 	}
@@ -60,9 +80,10 @@ func (in *Injector) Verify(ctx context.Context) (Copies, error) {
 	var mu sync.Mutex
 	err := in.each(nodes, func(t *target) error {
 		holder := uint64(1) << slices.Index(nodes, t.Node)
-		damage, err := storage.Verify(t.Dir, nil, func(shard record.ShardID, e record.Entry) { shards[shard].count(holder, e) })
+		damage, err := storage.Verify(dir(t), nil, func(shard record.ShardID, e record.Entry) { shards[shard].count(holder, e) })
 		mu.Lock()
 		defer mu.Unlock()
+		copies.Hidden += len(damage)
 		for _, d := range damage {
 			copies.Problems = append(copies.Problems, d.String())
 		}

@@ -126,8 +126,8 @@ const listedSegments = 128
 
 func (s *shard) status(m *shardmap.Map) *api.ShardStatus {
 	status := &api.ShardStatus{Shard: uint32(s.ID), Horizon: uint64(s.Horizon()), Applied: uint64(s.Applied()), Moving: s.Moving()}
-	if s.Serving() {
-		status.Serving = s.HasFollower()
+	if s.IsWriter() {
+		status.Serving = s.Serving() && s.HasFollower()
 		for _, id := range s.InSync() {
 			status.InSync = append(status.InSync, m.Addr(id))
 		}

@@ -8,7 +8,7 @@ import (
 )
 
 // coverForAway returns each shard's usual homes, with a temporary home in place of
-// each member that is away. No other home moves: a node that gave up a shard now
+// each member that is away, or disk that is replaced. No other home moves: a node that gave up a shard now
 // would miss its records, and have to copy them when the absent member returned.
 func (m *Map) coverForAway(usual [][]NodeID) [][]NodeID {
 	p := m.newPlacement(Active)

@@ -60,6 +60,7 @@ type Tombstone struct {
 	Replaced bool `cbor:"2,keyasint,omitempty"`
 	// Addr is where it was, which some node's --join may still say.
 	Addr string `cbor:"3,keyasint,omitempty"`
+	Zone string `cbor:"20,keyasint,omitempty"`
 }
 
 // Settings are fixed when the cluster is founded.

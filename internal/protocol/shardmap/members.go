@@ -80,11 +80,16 @@ func (m *Map) changeMember(c MemberChange) {
 	switch c.Op {
 	case Join:
 		m.Members = append(m.Members, Member{ID: c.ID, Addr: c.Addr, Zone: c.Zone})
+		if usual, inherits := m.inherit(c); inherits {
+			m.setHomes(usual)
+			return
+		}
 	case Remove, Replace:
-		m.Gone = append(slices.Clip(m.Gone), Tombstone{ID: c.ID, Replaced: c.Op == Replace, Addr: m.Members[i].Addr})
+		m.Gone = append(slices.Clip(m.Gone), Tombstone{ID: c.ID, Replaced: c.Op == Replace, Addr: m.Members[i].Addr, Zone: m.Members[i].Zone})
 		m.Members = slices.Delete(m.Members, i, i+1)
 		if c.Op == Replace {
-			return // The successor is about to join, and takes over these homes.
+			m.cover() // The successor is about to join and take over these homes, but it may die first.
+			return
 		}
 		m.cancelDrains()
 	case Promote, Demote:
@@ -94,8 +99,12 @@ func (m *Map) changeMember(c MemberChange) {
 		m.Members[i].State = Draining
 	case MarkAway:
 		m.Members[i].State = Away
+		m.cover()
+		return
 	case MarkBack:
 		m.Members[i].State = Active
+		m.cover()
+		return
 	}
 	m.rehome()
 }

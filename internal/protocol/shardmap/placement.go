@@ -38,11 +38,42 @@ func (m *Map) newPlacement(states ...State) *placement {
 	return p
 }
 
-// rehome gives every shard its homes. A member that is away keeps its place among
-// the usual homes, and others only cover for it (away.go). It has those shards'
-// history on its disk, so when it returns it has to copy only what it missed.
-func (m *Map) rehome() {
-	usual := m.placeUsualHomes()
+// rehome gives every shard its homes, when the members that are staying have changed.
+func (m *Map) rehome() { m.setHomes(m.placeUsualHomes()) }
+
+// cover gives every shard its homes, and moves no usual one. A member that is away keeps its
+// place among those, and others only cover for it (away.go). It has those shards' history on its
+// disk, so when it returns it has to copy only what it missed. A replaced disk is covered for in
+// the same way, until its successor joins.
+func (m *Map) cover() { m.setHomes(m.usualHomes()) }
+
+// usualHomes returns a copy of each shard's usual homes.
+func (m *Map) usualHomes() [][]NodeID {
+	usual := make([][]NodeID, len(m.Shards))
+	for shard, s := range m.Shards {
+		usual[shard] = slices.Clone(s.usualHomes())
+	}
+	return usual
+}
+
+// inherit returns the usual homes with a new member in the places of the disk that it has
+// replaced, if that had any and was in the same zone. No other node then has anything to copy.
+func (m *Map) inherit(join MemberChange) (usual [][]NodeID, inherits bool) {
+	isPredecessor := func(home NodeID) bool {
+		t, gone := m.Tombstone(home)
+		return gone && t.Addr == join.Addr && t.Zone == join.Zone
+	}
+	usual = m.usualHomes()
+	for _, homes := range usual {
+		if i := slices.IndexFunc(homes, isPredecessor); i >= 0 {
+			homes[i], inherits = join.ID, true
+		}
+	}
+	return usual, inherits
+}
+
+func (m *Map) setHomes(usual [][]NodeID) {
+	spreadWriters(usual)
 	homes := m.coverForAway(usual)
 	for shard, s := range m.Shards {
 		if slices.Equal(usual[shard], homes[shard]) {
@@ -72,7 +103,6 @@ func (m *Map) placeUsualHomes() [][]NodeID {
 		p.arrange(sets)
 		deal(homes, sets)
 	}
-	spreadWriters(homes)
 	return homes
 }
 

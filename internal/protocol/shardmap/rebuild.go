@@ -51,7 +51,7 @@ func (m *Map) Rebuild(voter NodeID, lost []Member, order Order) *Map {
 	next.Members, next.Gone, next.Shards = nil, slices.Clone(m.Gone), slices.Clone(m.Shards)
 	for _, member := range m.Members {
 		if slices.Contains(lost, member) {
-			next.Gone = append(next.Gone, Tombstone{ID: member.ID, Replaced: true, Addr: member.Addr})
+			next.Gone = append(next.Gone, Tombstone{ID: member.ID, Replaced: true, Addr: member.Addr, Zone: member.Zone})
 		} else {
 			member.Voter = member.ID == voter
 			next.Members = append(next.Members, member)
@@ -60,5 +60,6 @@ func (m *Map) Rebuild(voter NodeID, lost []Member, order Order) *Map {
 	for id, s := range m.Shards {
 		next.edit(record.ShardID(id)).Abandoned = s.Open().Epoch
 	}
+	next.cover()
 	return &next
 }

@@ -49,7 +49,7 @@ type Shard struct {
 	Epochs
 	// Homes keep the shard's history. The first is its writer when all is well.
 	Homes []NodeID `cbor:"2,keyasint"`
-	// Usual is what Homes will be again once no member is away, or nil if it is that now.
+	// Usual is what Homes will be again once no member is away or awaits its successor, or nil if it is that now.
 	Usual []NodeID `cbor:"30,keyasint,omitempty"`
 
 	// Horizon is where the retained log begins: the lower of Aged and Saved.

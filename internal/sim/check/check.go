@@ -22,6 +22,7 @@ package check
 
 import (
 	"fmt"
+	"sort"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -130,6 +131,12 @@ func (c *Checker) Log(shard record.ShardID) []record.Entry {
 
 // Next returns the offset after the last record of Log.
 func (c *Checker) Next(shard record.ShardID) record.Offset { return c.ledger.next(shard) }
+
+// NextAt returns what Next was at an earlier time, as far as the checker remembers.
+func (c *Checker) NextAt(shard record.ShardID, at time.Duration) record.Offset {
+	s := &c.ledger.shards[shard]
+	return s.base + record.Offset(sort.Search(len(s.log), func(i int) bool { return s.log[i].known > at }))
+}
 
 // An Exchange is one request on the wire, and the answers to it.
 type Exchange struct {

@@ -151,6 +151,13 @@ func (im *Image) GarbleCheckpoint(shard record.ShardID) {
 // DamageRaftLog loses the last n items of the Raft log, or all if it has fewer.
 func (im *Image) DamageRaftLog(n int) { im.keepRaft(max(0, len(im.raft)-n)) }
 
+// HasHiddenDamage reports whether Scrub would find any damaged records.
+func (im *Image) HasHiddenDamage() bool {
+	return slices.ContainsFunc(im.epochs, func(e *storedEpoch) bool {
+		return slices.ContainsFunc(e.runs, func(run storedRun) bool { return run.damaged })
+	})
+}
+
 // Scrub forgets whatever is damaged, as if it had all been read.
 func (im *Image) Scrub() {
 	for _, e := range im.epochs {

@@ -11,8 +11,8 @@ import (
 )
 
 // disks keeps the faults that destroy data within the promise: one disk at a
-// time is lost, rolled back or damaged, and the next only once the cluster has
-// repaired that. Any other fault may come on top.
+// time is lost, rolled back or damaged, and the next only once status lists no
+// problem, or the disks show that the cluster has repaired that. Any other fault may come on top.
 type disks struct {
 	harmed  bool
 	backups map[*sim.Node][]*memdisk.Image
@@ -37,12 +37,16 @@ func (s *story) tendDisks() {
 	if s.Chance(0.3) {
 		s.backUp(s.anyNode())
 	}
-	if s.harmed && s.requests == 0 && s.Exposed() == nil {
+	clean := s.MayLoseDisk()
+	if s.harmed && s.requests == 0 && (clean || s.Exposed() == nil) {
 		s.Tracef("the last harm to a disk is repaired")
 		for _, n := range s.Nodes {
 			n.Disk.Scrub()
 		}
 		s.harmed = false
+		if clean && s.Chance(0.3) {
+			s.harmDisk(s.target())
+		}
 	}
 }
 
