@@ -2153,6 +2153,16 @@ func (m *BackupPart_SavedCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Overtaken {
+		i--
+		if m.Overtaken {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Next != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Next))
 		i--
@@ -3288,6 +3298,9 @@ func (m *BackupPart_SavedCursor) SizeVT() (n int) {
 	}
 	if m.Next != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Next))
+	}
+	if m.Overtaken {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8837,6 +8850,26 @@ func (m *BackupPart_SavedCursor) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Next = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overtaken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overtaken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14913,6 +14946,26 @@ func (m *BackupPart_SavedCursor) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Next = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overtaken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overtaken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

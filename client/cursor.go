@@ -23,7 +23,8 @@ type Cursor string
 //
 //	version    1 byte
 //	cluster    8 bytes
-//	source     4 bytes, in version 2 only
+//	source     4 bytes, from version 2
+//	missed     1 byte, in version 3
 //	first      uvarint
 //	next + 1   a uvarint for each shard from first on; 0 is notBegun
 //	CRC-32     4 bytes, of all the above
@@ -32,12 +33,14 @@ type place struct {
 	source  source
 	first   uint32
 	next    []uint64
+	missed  missed
 }
 
-// The versions of the encoding. A cursor with anySource has the first.
+// The versions of the encoding. A cursor has the first that can hold it.
 const (
 	versionWithoutSource = 1
 	versionWithSource    = 2
+	versionWithMissed    = 3
 )
 
 // A source identifies the kind of read or watch that a cursor came from. For a
@@ -68,15 +71,19 @@ const notBegun = math.MaxUint64
 var cursorEncoding = base64.RawURLEncoding.Strict()
 
 func cursorAt(cluster uint64, from source, shard uint32, next uint64) Cursor {
-	return place{cluster, from, shard, []uint64{next}}.cursor()
+	return place{cluster: cluster, source: from, first: shard, next: []uint64{next}}.cursor()
 }
 
 func (p place) cursor() Cursor {
 	b := append(make([]byte, 0, 32), versionWithoutSource)
 	b = binary.BigEndian.AppendUint64(b, p.cluster)
-	if p.source != anySource {
+	if p.source != anySource || p.missed != missedNothing {
 		b[0] = versionWithSource
 		b = binary.BigEndian.AppendUint32(b, uint32(p.source))
+	}
+	if p.missed != missedNothing {
+		b[0] = versionWithMissed
+		b = append(b, byte(p.missed))
 	}
 	b = binary.AppendUvarint(b, uint64(p.first))
 	for _, next := range p.next {
@@ -99,14 +106,17 @@ func parseCursor(c Cursor) (place, error) {
 		return place{}, errGarbled
 	}
 	p, rest := place{cluster: binary.BigEndian.Uint64(body[1:])}, body[head:]
-	if body[0] == versionWithSource {
-		if len(rest) < sourceBytes {
-			return place{}, errGarbled
-		}
-		p.source = source(binary.BigEndian.Uint32(rest))
-		rest = rest[sourceBytes:]
-	} else if body[0] != versionWithoutSource {
-		return place{}, fmt.Errorf("%w: its format is version %d; upgrade this client", ErrBadCursor, body[0])
+	version := body[0]
+	switch {
+	case version < versionWithoutSource || version > versionWithMissed:
+		return place{}, fmt.Errorf("%w: its format is version %d; upgrade this client", ErrBadCursor, version)
+	case version >= versionWithSource && len(rest) <= sourceBytes:
+		return place{}, errGarbled
+	case version >= versionWithSource:
+		p.source, rest = source(binary.BigEndian.Uint32(rest)), rest[sourceBytes:]
+	}
+	if version == versionWithMissed {
+		p.missed, rest = missed(rest[0]), rest[1:]
 	}
 	var numbers []uint64
 	for len(rest) > 0 {

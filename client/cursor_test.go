@@ -18,8 +18,8 @@ func TestABadCursorSaysWhatIsWrong(t *testing.T) {
 		good[:len(good)-2]:               "garbled",
 		Cluster{ID: 8}.CursorAt(2, 1000): "from cluster 0000000000000008",
 		cluster.CursorAt(3, 1000):        "for shard 3, not shard 2",
-		place{7, anySource, 0, []uint64{1, 2, 3, 4}}.cursor(): "for all 4 shards",
-		cluster.CursorAt(2, notBegun):                         "snapshot",
+		place{cluster: 7, next: []uint64{1, 2, 3, 4}}.cursor(): "for all 4 shards",
+		cluster.CursorAt(2, notBegun):                          "snapshot",
 	} {
 		if _, err := cluster.offset(cursor, 2); !errors.Is(err, ErrBadCursor) || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gave %v, want %q", cursor, err, want)
@@ -40,7 +40,7 @@ func FuzzCursor(f *testing.F) {
 	f.Add(uint64(1), uint32(0), uint64(0), uint64(notBegun), uint(0), byte('x'))
 	f.Add(uint64(1<<63), uint32(255), uint64(1<<40), uint64(3), uint(27), byte('\n'))
 	f.Fuzz(func(t *testing.T, cluster uint64, first uint32, a, b uint64, at uint, char byte) {
-		want := place{cluster, source(at), first, []uint64{a, b}}
+		want := place{cluster, source(at), first, []uint64{a, b}, missed(char % 3)}
 		cursor := want.cursor()
 		if got, err := parseCursor(cursor); err != nil || !reflect.DeepEqual(got, want) {
 			t.Fatalf("%v came back as %v, %v", want, got, err)

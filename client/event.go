@@ -23,8 +23,8 @@ const (
 	Expired
 	// Snapshot gives the live instances of one shard, at the start of a watch.
 	Snapshot
-	// Resync says that records of one shard were missed, because they were trimmed
-	// or lost. For a service or a prefix it also gives that shard's live instances.
+	// Resync says that records of one shard were missed, because they were trimmed,
+	// lost or not restored. For a service or a prefix it also gives that shard's live instances.
 	Resync
 	// Progress says that nothing has been missed in one shard, and moves the cursor.
 	Progress

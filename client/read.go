@@ -125,6 +125,9 @@ func (c *Client) read(ctx context.Context, deadline time.Duration, shard uint32,
 		if err != nil {
 			return Page{}, err
 		}
+		if p, _ := parseCursor(o.After); p.missed.concerns(filter) {
+			return Page{}, &GapError{shard, from, c.cluster.CursorAt(shard, from), errMissed}
+		}
 		scan.From = &from
 	}
 	page, err := c.scan(ctx, deadline, shard, scan)

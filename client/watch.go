@@ -132,7 +132,7 @@ func (c *Client) watch(ctx context.Context, filter *api.Filter, shard uint32, o 
 	}
 	if o.After == "" {
 		w.place.next, w.pending = slices.Repeat([]uint64{notBegun}, count), count
-	} else if w.place.next, err = c.cluster.offsets(o.After, w.place.source, shard, count); err != nil {
+	} else if err := w.resumeAfter(o.After, filter); err != nil {
 		return nil, err
 	}
 	window := max(cmp.Or(o.BufferBytes, defaultBuffer)/count, minShardBuffer)
@@ -301,7 +301,7 @@ func (w *Watcher) decodeNotice(d session.Delivery) (e Event, err error) {
 	e.ExpiryHeld, e.ExpiryHeldReason = r.ExpiryHeld, api.HoldReason(r.ExpiryHeldReason)
 	if r.Restart != api.Restart_RESTART_NONE {
 		e.Type = Resync
-		if r.Restart == api.Restart_RESTART_FIRST {
+		if r.Restart == api.Restart_RESTART_FIRST && w.place.missed == missedNothing {
 			e.Type = Snapshot
 		}
 		e.Instances, err = decodeSnapshot(r.Snapshot)
@@ -320,6 +320,9 @@ func (w *Watcher) yield(e Event, err error) (Event, error) {
 		return Event{}, err
 	}
 	w.place.next[e.Shard-w.place.first] = e.next()
+	if w.place.missed != missedNothing && !slices.Contains(w.place.next, notBegun) {
+		w.place.missed = missedNothing // Every shard has said Resync.
+	}
 	return e, nil
 }
 

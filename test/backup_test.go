@@ -65,12 +65,10 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	}
 
 	restored := target.ownClient()
-	if got, err := restored.LoadCursor(ctx, "consumer"); err != nil || string(got) != events[handled-1].Cursor {
-		t.Errorf("the saved cursor is %q (%v), want that of event %d", got, err, handled-1)
+	if next := target.start("watch", "--stream", "orders", "--name", "consumer").next("event"); next.Cursor != events[handled].Cursor {
+		t.Errorf("after the saved cursor comes %+v, want event %d", next, handled)
 	}
-	if got, err := restored.LoadCursor(ctx, "prefix"); err != nil || got != "" {
-		t.Errorf("the cursor of a prefix came back as %q (%v)", got, err)
-	}
+	target.start("watch", "--prefix", "", "--name", "prefix").next("resync")
 	if _, err := restored.Read(ctx, "orders", client.ReadOptions{After: client.Cursor(acks[0].Cursor)}); !errors.Is(err, client.ErrBadCursor) {
 		t.Errorf("a cursor of the old cluster gave %v", err)
 	}

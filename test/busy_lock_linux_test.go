@@ -25,7 +25,9 @@ const busyJob = `cpu=$(cut -d " " -f 39 /proc/self/stat)
 
 func TestABusyCommandIsStoppedBeforeItsLockIsFree(t *testing.T) {
 	c := startCluster(t, localcluster.Config{Args: []string{"--suspicion", "1s"}}) // A node may share the job's CPU.
-	for range 500 {                                                                // The machine has other processes, which the supervisor has no time to look at.
+
+	// The machine has other processes, which the supervisor has no time to look at.
+	for range 500 {
 		bystander := exec.CommandContext(t.Context(), "sleep", "60")
 		check(t, bystander.Start())
 		t.Cleanup(func() { bystander.Wait() })

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"reflect"
 	"slices"
@@ -39,12 +40,15 @@ func overtaken(t *testing.T) []byte {
 		}
 		return &api.BackupPart{Part: &api.BackupPart_Page_{Page: p}}
 	}
-	parts := []*api.BackupPart{
+	return fileOf(t, []*api.BackupPart{
 		{Part: &api.BackupPart_Header_{Header: &api.BackupPart_Header{Cluster: 2, Shards: 1}}},
 		cursor("before-loss", 22), cursor("between", 34), cursor("end", 99), cursor("on", 33), cursor("trimmed", 12),
 		page(10, 0, 10, "ab"), page(20, 0, 20, "cd"), page(20, 31, 0, ""), page(20, 0, 31, "efg"),
 		{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: 7}}},
-	}
+	})
+}
+
+func fileOf(t *testing.T, parts []*api.BackupPart) []byte {
 	var file bytes.Buffer
 	_, err := Write(&file, func() (part *api.BackupPart, _ error) {
 		part, parts = parts[0], parts[1:]
@@ -81,31 +85,75 @@ func TestDamageIsNeverRestored(t *testing.T) {
 	}
 }
 
-func TestRestoreHidesNoGap(t *testing.T) {
+// restore returns a client of a new cluster, into which it has restored file.
+func restore(t *testing.T, file []byte) (*client.Client, *Contents, Restored) {
 	cluster := clustertest.Start(t, localcluster.Config{Shards: 1})
 	c, err := client.New(client.Config{Addrs: cluster.Addrs(), Timeout: time.Minute})
 	check(t, err)
-	defer c.Close()
-	file := overtaken(t)
+	t.Cleanup(func() { c.Close() })
 	contents, err := Verify(bytes.NewReader(file), quiet)
 	check(t, err)
 	restored, err := Restore(t.Context(), c, bytes.NewReader(file), contents, quiet)
 	check(t, err)
-	if !slices.Equal(restored.DroppedCursors, []string{"trimmed", "before-loss"}) || contents.Losses != 1 {
-		t.Errorf("%v were dropped, with %d losses", restored.DroppedCursors, contents.Losses)
+	return c, contents, restored
+}
+
+func TestRestoreHidesNoGap(t *testing.T) {
+	c, contents, restored := restore(t, overtaken(t))
+	if !slices.Equal(restored.OvertakenCursors, []string{"trimmed", "before-loss"}) || contents.Losses != 1 {
+		t.Errorf("%v were overtaken, with %d losses", restored.OvertakenCursors, contents.Losses)
 	}
 
-	for name, want := range map[string]string{"never-saved": "cdefg", "on": "fg", "between": "g", "end": ""} {
-		after, err := c.LoadCursor(t.Context(), name)
-		check(t, err)
-		page, err := c.Read(t.Context(), "s", client.ReadOptions{After: after})
-		check(t, err)
-		var got []byte
-		for _, e := range page.Events {
-			got = append(got, e.Data...)
+	// A second backup and restore must not forget what the first one knew.
+	var second []*api.BackupPart
+	check(t, Take(t.Context(), c, func(part *api.BackupPart) error { second = append(second, part); return nil }))
+	again, _, _ := restore(t, fileOf(t, second))
+
+	for _, c := range []*client.Client{c, again} {
+		// A resync, or a read's error for a gap, is a question mark.
+		for name, want := range map[string]string{"never-saved": "cdefg", "on": "fg", "between": "g", "end": "", "trimmed": "?cdefg", "before-loss": "?defg"} {
+			after, err := c.LoadCursor(t.Context(), name)
+			check(t, err)
+			if got := read(t, c, after); got != want {
+				t.Errorf("after the cursor %q come %q, want %q", name, got, want)
+			}
+			if after == "" {
+				continue
+			}
+			if got := watch(t, c, after); got != want {
+				t.Errorf("a watch from the cursor %q gives %q, want %q", name, got, want)
+			}
 		}
-		if string(got) != want {
-			t.Errorf("after the cursor %q come %q, want %q", name, got, want)
+	}
+}
+
+func read(t *testing.T, c *client.Client, after client.Cursor) (got string) {
+	page, err := c.Read(t.Context(), "s", client.ReadOptions{After: after})
+	if gap, ok := errors.AsType[*client.GapError](err); ok {
+		return "?" + read(t, c, gap.Resume)
+	}
+	check(t, err)
+	for _, e := range page.Events {
+		got += string(e.Data)
+	}
+	return got
+}
+
+// watch goes on until it is current, and is resumed from its cursor after each event.
+func watch(t *testing.T, c *client.Client, after client.Cursor) string {
+	w, err := c.WatchStream(t.Context(), "s", client.WatchOptions{After: after})
+	check(t, err)
+	defer w.Close()
+	for {
+		switch e, err := w.Next(t.Context()); {
+		case err != nil:
+			t.Fatal(err)
+		case e.Type == client.Resync:
+			return "?" + watch(t, c, w.Cursor())
+		case e.Type == client.Appended:
+			return string(e.Data) + watch(t, c, w.Cursor())
+		case e.Staleness < client.UnknownStaleness:
+			return ""
 		}
 	}
 }

@@ -11,8 +11,7 @@ import (
 type Contents struct {
 	Cluster uint64
 	Began   time.Time
-	// Shards is how many the cluster has, and Shard the one that the last page was of.
-	Shards, Shard uint32
+	Shards  uint32
 	// Events counts the events, and Bytes their payloads.
 	Events, Bytes uint64
 	Cursors       []*api.BackupPart_SavedCursor
@@ -42,7 +41,7 @@ func (c *Contents) add(part *api.BackupPart) error {
 		c.shards = make([]shardContents, header.Shards)
 	case cursor != nil && cursor.Shard < c.Shards:
 		c.Cursors = append(c.Cursors, cursor)
-	case page != nil && c.Shard <= page.Shard && page.Shard < c.Shards:
+	case page != nil && page.Shard < c.Shards:
 		c.addPage(page)
 	case end != nil && begun && end.Events == c.Events:
 		c.ended = true
@@ -53,7 +52,6 @@ func (c *Contents) add(part *api.BackupPart) error {
 }
 
 func (c *Contents) addPage(page *api.BackupPart_Page) {
-	c.Shard = page.Shard
 	shard := &c.shards[page.Shard]
 	shard.horizon = page.Horizon
 	shard.wholeFrom = max(shard.wholeFrom, page.Horizon, page.LostUntil)

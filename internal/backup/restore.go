@@ -9,19 +9,25 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
+
+// settleTime is how long the horizons must stand still before a restore believes that they will.
+const settleTime = 3 * timing.LongestMarkGap
 
 // Restored says what Restore did.
 type Restored struct {
 	Cluster uint64
 	Events  uint64
 	Cursors int
-	// DroppedCursors names those that have no place in the new cluster. They spanned
-	// shards, or some events after them were already gone, which moving them would hide.
-	DroppedCursors []string
+	// OvertakenCursors names those after which some events were already gone. They say resync first.
+	OvertakenCursors []string
+	// TrimmedShards counts those whose oldest events the new cluster's limits have removed already.
+	TrimmedShards int
 }
 
 // Restore appends a backup's events to a new cluster, and saves its cursors there.
@@ -38,6 +44,9 @@ func Restore(ctx context.Context, c *client.Client, file io.Reader, contents *Co
 	r := newRestoring(c, cluster, contents)
 	if err = r.appendEvents(ctx, file, progress); err == nil {
 		err = r.saveCursors(ctx)
+	}
+	if err == nil {
+		err = r.checkKept(ctx)
 	}
 	if err != nil {
 		// Not wrapped: whether one append took effect says nothing about the whole.
@@ -72,42 +81,48 @@ func checkTarget(ctx context.Context, c *client.Client, cluster client.Cluster, 
 
 type restoring struct {
 	client   *client.Client
+	cluster  client.Cluster
 	contents *Contents
 	shards   []restoringShard
 	result   Restored
 }
 
 // A restoringShard moves each saved cursor to just after the new copy of the last
-// event that it had passed. The new cursors are pointers, because they are handed
+// event that it had passed. The new offsets are pointers, because they are handed
 // out as events are sent, and filled in as those are acknowledged.
 type restoringShard struct {
 	// ahead has the cursors that the events sent so far have not reached, in order.
 	ahead []*api.BackupPart_SavedCursor
-	moved map[string]*client.Cursor
-	last  *client.Cursor
+	moved map[*api.BackupPart_SavedCursor]*uint64
+	// next is the offset after the last event that was sent.
+	next *uint64
 }
 
 // reach moves the cursors that go on at or before an old offset.
 func (s *restoringShard) reach(offset uint64) {
 	for ; len(s.ahead) > 0 && s.ahead[0].GetNext() <= offset; s.ahead = s.ahead[1:] {
-		s.moved[s.ahead[0].Name] = s.last
+		s.moved[s.ahead[0]] = s.next
 	}
 }
 
 func newRestoring(c *client.Client, cluster client.Cluster, contents *Contents) *restoring {
-	r := &restoring{client: c, contents: contents, result: Restored{Cluster: cluster.ID}}
-	for shard := range contents.Shards {
-		r.shards = append(r.shards, restoringShard{moved: make(map[string]*client.Cursor), last: new(cluster.CursorAt(shard, 0))})
+	r := &restoring{client: c, cluster: cluster, contents: contents, result: Restored{Cluster: cluster.ID}}
+	for range contents.Shards {
+		r.shards = append(r.shards, restoringShard{moved: make(map[*api.BackupPart_SavedCursor]*uint64), next: new(uint64)})
 	}
 	byOffset := func(a, b *api.BackupPart_SavedCursor) int { return cmp.Compare(a.GetNext(), b.GetNext()) }
 	for _, cursor := range slices.SortedStableFunc(slices.Values(contents.Cursors), byOffset) {
-		if cursor.Next == nil || *cursor.Next < contents.shards[cursor.Shard].wholeFrom {
-			r.result.DroppedCursors = append(r.result.DroppedCursors, cursor.Name)
-			continue
+		if cursor.Next != nil && r.overtaken(cursor) {
+			r.result.OvertakenCursors = append(r.result.OvertakenCursors, cursor.Name)
 		}
 		r.shards[cursor.Shard].ahead = append(r.shards[cursor.Shard].ahead, cursor)
 	}
 	return r
+}
+
+// overtaken reports whether the backup may lack an event after a cursor.
+func (r *restoring) overtaken(cursor *api.BackupPart_SavedCursor) bool {
+	return cursor.Overtaken || cursor.Next == nil || *cursor.Next < r.contents.shards[cursor.Shard].wholeFrom
 }
 
 // appendEvents keeps as many appends in flight as the client allows. One client's
@@ -116,9 +131,13 @@ func (r *restoring) appendEvents(ctx context.Context, file io.Reader, progress f
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var inFlight sync.WaitGroup
+	var lastShard uint32
 	for part, err := range parts(file) {
-		if err == nil && part.GetPage() != nil {
-			err = r.appendPage(ctx, part.GetPage(), &inFlight, fail)
+		if page := part.GetPage(); page != nil {
+			if page.Shard < lastShard {
+				inFlight.Wait() // A new round begins, and no shard may run ahead of the others.
+			}
+			lastShard, err = page.Shard, r.appendPage(ctx, page, &inFlight, fail)
 		}
 		if err != nil {
 			fail(err)
@@ -142,8 +161,8 @@ func (r *restoring) appendPage(ctx context.Context, page *api.BackupPart_Page, i
 			continue // Retention overtook the backup here, and these would stand before a gap.
 		}
 		shard.reach(e.Offset)
-		after := new(client.Cursor)
-		shard.last = after
+		next := new(uint64)
+		shard.next = next
 		inFlight.Add(1)
 		err := r.client.AppendAsync(ctx, e.Stream, func(ack client.Ack, err error) {
 			defer inFlight.Done()
@@ -151,7 +170,7 @@ func (r *restoring) appendPage(ctx context.Context, page *api.BackupPart_Page, i
 				fail(err)
 				return
 			}
-			*after = ack.Cursor()
+			*next = ack.Offset + 1
 		}, e.Data)
 		if err != nil {
 			inFlight.Done()
@@ -165,12 +184,54 @@ func (r *restoring) appendPage(ctx context.Context, page *api.BackupPart_Page, i
 func (r *restoring) saveCursors(ctx context.Context) error {
 	for _, shard := range r.shards {
 		shard.reach(math.MaxUint64)
-		for name, cursor := range shard.moved {
-			if _, err := r.client.SaveCursor(ctx, name, *cursor); err != nil {
+		for old, next := range shard.moved {
+			_, err := r.client.SaveCursor(ctx, old.Name, r.cluster.RestoredCursor(old.Shard, *next, r.overtaken(old)))
+			if errors.Is(err, client.ErrStateFull) {
+				return errors.New("the saved cursors need more than this token's share of a shard: restore with an admin's token over all names, or with --certs")
+			}
+			if err != nil {
 				return err
 			}
 			r.result.Cursors++
 		}
 	}
 	return nil
+}
+
+// checkKept fails if the cluster's limits have removed any shard's newest event.
+func (r *restoring) checkKept(ctx context.Context) error {
+	horizons, err := r.settledHorizons(ctx)
+	for id, horizon := range horizons {
+		switch next := *r.shards[id].next; {
+		case next == 0 || horizon == 0:
+		case horizon < next:
+			r.result.TrimmedShards++
+		default:
+			return fmt.Errorf("--max-bytes or --retention has removed all the events of shard %d: raise it for the restore", id)
+		}
+	}
+	return err
+}
+
+// settledHorizons waits until the horizons stand still, since a limit takes a while to act.
+func (r *restoring) settledHorizons(ctx context.Context) ([]uint64, error) {
+	for before := make([]uint64, len(r.shards)); ; {
+		select {
+		case <-time.After(settleTime):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		var horizons []uint64
+		for shard := range r.contents.Shards {
+			page, err := r.client.ReadShard(ctx, shard, client.ReadOptions{Limit: 1})
+			if err != nil {
+				return nil, err
+			}
+			horizons = append(horizons, min(page.Horizon, *r.shards[shard].next))
+		}
+		if slices.Equal(horizons, before) {
+			return horizons, nil
+		}
+		before = horizons
+	}
 }

@@ -6,7 +6,10 @@
 // A restored event therefore has a new position, in a cluster with a new id. Every
 // cursor names its cluster, so one from before the restore is refused, and can
 // never be mistaken for a place in the new log. Restore translates the cursors
-// that were saved in the cluster.
+// that were saved in the cluster, and marks those that must say resync first.
+//
+// The shards are copied side by side, in rounds. The new cluster takes what it gets first
+// for the oldest history, so one shard after another would let a limit remove whole shards.
 //
 // Registrations are left out. A lease says that its holder was alive a moment
 // ago, and no backup can know that.
@@ -25,6 +28,9 @@ import (
 	"github.com/harborline/tideline/client"
 )
 
+// rounds is how many turns each shard has. The last holds every shard's newest records.
+const rounds = 32
+
 // Take gives send the parts of a backup, in order.
 func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) error) error {
 	cluster, err := c.Cluster(ctx)
@@ -40,10 +46,8 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 	if err := t.cursors(ctx); err != nil {
 		return fmt.Errorf("reading the saved cursors: %w", err)
 	}
-	for shard := range header.Shards {
-		if err := t.shard(ctx, shard); err != nil {
-			return fmt.Errorf("reading shard %d: %w", shard, err)
-		}
+	if err := t.shards(ctx); err != nil {
+		return err
 	}
 	return send(&api.BackupPart{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: t.events}}})
 }
@@ -61,7 +65,7 @@ func (t *taking) cursors(ctx context.Context) error {
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(cursors)) {
-		saved := &api.BackupPart_SavedCursor{Name: name}
+		saved := &api.BackupPart_SavedCursor{Name: name, Overtaken: t.cluster.Overtaken(cursors[name])}
 		if shard, next, err := t.cluster.Locate(cursors[name]); err == nil && shard < uint32(t.cluster.Shards) {
 			saved.Shard, saved.Next = shard, &next
 		}
@@ -72,36 +76,69 @@ func (t *taking) cursors(ctx context.Context) error {
 	return nil
 }
 
-// shard sends a shard's events, up to where its log ended at the first read.
-func (t *taking) shard(ctx context.Context, shard uint32) error {
-	var (
-		after         client.Cursor
-		next, horizon uint64
-	)
-	for end := uint64(math.MaxUint64); next < end; {
-		page, err := t.client.ReadShard(ctx, shard, client.ReadOptions{After: after})
-		part := &api.BackupPart_Page{Shard: shard}
-		switch gap, _ := errors.AsType[*client.GapError](err); {
-		case gap != nil && errors.Is(err, client.ErrTrimmed):
-			after, next, horizon = gap.Resume, gap.Next, gap.Next
-		case gap != nil:
-			after, next, part.LostUntil = gap.Resume, gap.Next, gap.Next
-		case err != nil:
-			return err
-		default:
-			if after == "" {
-				horizon = page.Horizon
+// A takingShard is how far a shard has been copied.
+type takingShard struct {
+	id uint32
+	// end is where its log ended at the first read, or unknownEnd.
+	next, end, horizon uint64
+}
+
+const unknownEnd = math.MaxUint64
+
+// shards sends each shard's events, up to where its log ended at the first read.
+func (t *taking) shards(ctx context.Context) error {
+	shards := make([]takingShard, t.cluster.Shards)
+	for id := range shards {
+		shards[id] = takingShard{id: uint32(id), end: unknownEnd}
+	}
+	for left := uint64(rounds); left > 0; left-- {
+		for id := range shards {
+			if err := t.turn(ctx, &shards[id], left); err != nil {
+				return fmt.Errorf("reading shard %d: %w", id, err)
 			}
-			after, next, end = page.Cursor(), page.Next, min(end, page.End)
-			part.Events = eventsBelow(page, end)
 		}
-		part.Horizon = horizon
-		t.events += uint64(len(part.Events))
-		if err := t.send(&api.BackupPart{Part: &api.BackupPart_Page_{Page: part}}); err != nil {
+	}
+	return nil
+}
+
+// turn sends a share of what is left of a shard. It rounds down, so that the newest record is in the last.
+func (t *taking) turn(ctx context.Context, s *takingShard, turnsLeft uint64) error {
+	for s.end == unknownEnd {
+		if err := t.page(ctx, s, 1); err != nil {
+			return err
+		}
+	}
+	for stop := s.next + (max(s.end, s.next)-s.next)/turnsLeft; s.next < stop; {
+		if err := t.page(ctx, s, int(min(stop-s.next, math.MaxInt32))); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// page sends at most limit records, or a gap. The first that succeeds only finds the log's two ends.
+func (t *taking) page(ctx context.Context, s *takingShard, limit int) error {
+	options := client.ReadOptions{Limit: limit}
+	if s.next > 0 || s.end != unknownEnd {
+		options.After = t.cluster.CursorAt(s.id, s.next)
+	}
+	page, err := t.client.ReadShard(ctx, s.id, options)
+	part := &api.BackupPart_Page{Shard: s.id}
+	switch gap, _ := errors.AsType[*client.GapError](err); {
+	case gap != nil && errors.Is(err, client.ErrTrimmed):
+		s.next, s.horizon = gap.Next, gap.Next
+	case gap != nil:
+		s.next, part.LostUntil = gap.Next, gap.Next
+	case err != nil:
+		return err
+	case s.end == unknownEnd:
+		s.next, s.end, s.horizon = max(s.next, page.Horizon), page.End, page.Horizon
+	default:
+		s.next, part.Events = page.Next, eventsBelow(page, s.end)
+	}
+	part.Horizon = s.horizon
+	t.events += uint64(len(part.Events))
+	return t.send(&api.BackupPart{Part: &api.BackupPart_Page_{Page: part}})
 }
 
 // eventsBelow stops at end and not with the page, because a page can end in the

@@ -54,7 +54,7 @@ func runBackup(ctx context.Context, in invocation) error {
 	note := in.out.pacedNotes()
 	err = writeAtomically(in.args[0], func(f *os.File) (err error) {
 		contents, err = backup.Write(f, stream.Recv, func(c *backup.Contents) {
-			note("Copying shard %d of %d: %d events, %s so far", c.Shard+1, c.Shards, c.Events, humanize.IBytes(c.Bytes))
+			note("Copying: %d events, %s so far", c.Events, humanize.IBytes(c.Bytes))
 		})
 		return err
 	})

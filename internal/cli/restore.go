@@ -28,12 +28,14 @@ Events come back in their order, at new positions, and their retention starts
 again. Any cursor that the old cluster gave out is refused by the new one.
 
 Cursors that were saved in the cluster are moved to the same place among the
-events. Two kinds are dropped, and listed: those of prefix watches, and those
-that retention or a loss had already overtaken.
+events. A watch of a stream goes on exactly, unless retention or a loss had
+overtaken its cursor. That one says "resync" first, as does any other watch.
 
-Registrations don't come back: their holders must register again, and whoever
-watches a service must start again without a cursor. Incarnations can be lower
-than before, so reset whatever uses them as fencing tokens.`,
+Under --max-bytes, the new cluster may remove the oldest events at once. The
+restore says so, and fails unless every shard has kept its newest.
+
+Registrations don't come back: their holders must register again. Incarnations
+can be lower than before, so reset whatever uses them as fencing tokens.`,
 		Example: `  tideline restore --check monday.tlb          # only verify the file
   tideline restore --addr new-1:7400 monday.tlb`,
 		Args: arguments(1, 1),
@@ -52,7 +54,7 @@ func (r *restoreCommand) run(ctx context.Context, in invocation) error {
 	defer context.AfterFunc(ctx, func() { f.Close() })()
 
 	note := in.out.pacedNotes()
-	contents, err := backup.Verify(f, func(c *backup.Contents) { note("Verifying shard %d of %d", c.Shard+1, c.Shards) })
+	contents, err := backup.Verify(f, func(c *backup.Contents) { note("Verifying: %d events so far", c.Events) })
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -72,12 +74,15 @@ func (r *restoreCommand) run(ctx context.Context, in invocation) error {
 	if err != nil {
 		return err
 	}
-	if len(done.DroppedCursors) > 0 {
-		in.out.note("These saved cursors have no place in the new cluster, and were dropped: %s", strings.Join(done.DroppedCursors, " "))
+	if len(done.OvertakenCursors) > 0 {
+		in.out.note("Events after these saved cursors were already gone, so they will say resync first: %s", strings.Join(done.OvertakenCursors, " "))
+	}
+	if done.TrimmedShards > 0 {
+		in.out.note("Warning: --max-bytes or --retention has already removed the oldest events of %d shards. To keep them, restore with a higher limit.", done.TrimmedShards)
 	}
 	cluster := fmt.Sprintf("%016x", done.Cluster)
 	return in.out.result(map[string]any{
 		"type": "restored", "cluster": cluster, "events": done.Events, "cursors": done.Cursors,
-		"dropped_cursors": append([]string{}, done.DroppedCursors...),
+		"overtaken_cursors": append([]string{}, done.OvertakenCursors...), "trimmed_shards": done.TrimmedShards,
 	}, "Restored %d events and %d saved cursors into cluster %s", done.Events, done.Cursors, cluster)
 }

@@ -35,3 +35,9 @@ func (n *Node) shareTokens() {
 		n.onTokens(m.Cluster, m.Tokens)
 	}
 }
+
+// runsCluster reports whether the session's token is an admin's over all names.
+func (s *Session) runsCluster() bool {
+	token := s.node.host.Map.Tokens.Find(s.token)
+	return token != nil && token.Rights.RunsCluster()
+}

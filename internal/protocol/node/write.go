@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
@@ -57,6 +58,9 @@ func (s *shard) write(session *Session, r *api.Request) {
 	case w.Deregister != nil:
 		change = s.leases.Deregister(w.Deregister, s.Next())
 	case w.Cursor != nil:
+		if session.runsCluster() {
+			token = fairshare.NoToken // A restore saves all the tenants' cursors, which is more than one share.
+		}
 		change = s.leases.SaveCursor(w.Name, w.Cursor, token, s.Next())
 	case w.IfNext != nil && !s.headKnown(session, r):
 		return

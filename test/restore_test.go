@@ -1,0 +1,81 @@
+package test
+
+import (
+	"fmt"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+func (s shell) backUp() (file string) {
+	file = filepath.Join(s.t.TempDir(), "backup")
+	s.run("backup", file)
+	return file
+}
+
+// nameInShard returns a name with this prefix that belongs to a shard.
+func nameInShard(prefix string, shard uint32) string {
+	for i := 0; ; i++ {
+		if name := fmt.Sprint(prefix, i); api.ShardOf(name, shards) == shard {
+			return name
+		}
+	}
+}
+
+func TestARestoredWatchOfTheRegistrySaysResync(t *testing.T) {
+	t.Parallel()
+	source, target := startCluster(t, localcluster.Config{}), startCluster(t, localcluster.Config{})
+	_, err := source.ownClient().RegisterOnce(deadline(t), client.Instance{Service: "web", Name: "old", TTL: time.Hour}, false)
+	check(t, err)
+	watches := map[string]string{"service": "web", "prefix": "w", "shard": fmt.Sprint(api.ShardOf("web", shards))}
+	for kind, what := range watches {
+		watch := source.start("watch", "--"+kind, what, "--name", kind)
+		if kind != "shard" {
+			watch.next("registered")
+		}
+		watch.next("progress")
+		watch.signal(syscall.SIGTERM).finish(0)
+	}
+	old := source.ownClient()
+	listing, err := old.DiscoverPrefix(deadline(t), "w", client.DiscoverOptions{})
+	check(t, err)
+	check(t, errOf(old.SaveCursor(deadline(t), "go", listing.Cursor())))
+	target.run("restore", source.backUp())
+	_, err = target.ownClient().RegisterOnce(deadline(t), client.Instance{Service: "web", Name: "new", TTL: time.Hour}, false)
+	check(t, err)
+
+	for kind, what := range watches {
+		watch, cleared := target.start("watch", "--"+kind, what, "--name", kind), false
+		l := watch.parse(<-watch.lines)
+		for ; l.Type != "registered"; l = watch.parse(<-watch.lines) {
+			cleared = cleared || l.Type == "resync" && l.Shard == api.ShardOf("web", shards)
+		}
+		if l.Instance != "new" || !cleared {
+			t.Errorf("the watch of a %s gave the instance %q, and a resync first: %v", kind, l.Instance, cleared)
+		}
+	}
+
+	// In Go, a prefix's other shards still say resync when it is resumed after the first.
+	own := target.ownClient()
+	cursor, err := own.LoadCursor(deadline(t), "go")
+	check(t, err)
+	for resynced := map[uint32]bool{}; len(resynced) < shards; {
+		watcher, err := own.WatchPrefix(deadline(t), "w", client.WatchOptions{After: cursor})
+		check(t, err)
+		e := client.Event{Type: client.Progress}
+		for e.Type == client.Progress {
+			e, err = watcher.Next(deadline(t))
+			check(t, err)
+		}
+		if e.Type != client.Resync || resynced[e.Shard] {
+			t.Fatalf("after the resyncs of %v came %+v", resynced, e)
+		}
+		resynced[e.Shard], cursor = true, watcher.Cursor()
+		watcher.Close()
+	}
+}
