@@ -40,6 +40,15 @@ func TestHTTP(t *testing.T) {
 	expect("POST /v1/append", `{"stream": "a/b", "events": ["aGk="], "if_last": ""}`, 400, "FAILED_PRECONDITION")
 	expect("GET /v1/read?stream=a/b", "", 200, "aGk=")
 	expect("GET /v1/watch?stream=a/b&after=junk", "", 400, "bad cursor")
+	for _, route := range []string{
+		"GET /v1/watch?stream=a/b&cursor=x", "GET /v1/read?stream=a/b&cursor=x", "GET /v1/read?stream=a/b&after=%zz", "GET /v1/read?stream=a/b&after[x]=y",
+		"GET /v1/read-last?stream=a/b&count=1&after=x", "GET /v1/discover?service=web&zone=a", "GET /v1/prometheus?service=web&zone=a",
+		"GET /v1/load-cursor?name=a&stream=b", "GET /v1/status?shard=true",
+	} {
+		expect(route, "", 400, "INVALID_ARGUMENT")
+	}
+	expect("POST /v1/append?if_last=", `{"stream": "a/b", "events": ["aGk="]}`, 400, "INVALID_ARGUMENT")
+	expect("GET /v1/read?stream=a/b&maxStalenessMs=0", "", 200, "aGk=")
 
 	var lease struct{ Incarnation string }
 	registered := expect("POST /v1/register", `{"registration":

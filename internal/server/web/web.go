@@ -63,9 +63,9 @@ type Config struct {
 func Handler(c Config) http.Handler {
 	c.Service = keptAnswers{c.Service, c.Guard}
 	mux := http.NewServeMux()
-	mux.Handle("/v1/", c.forTokens(withKeyHeader(jsonRoutes(keyedWrites{c.Service}))))
-	mux.Handle("GET /v1/watch", c.forTokens(watches{c.Service}))
-	mux.Handle("GET /v1/prometheus", c.forTokens(prometheusTargets{c.Service}))
+	mux.Handle("/v1/", c.forTokens(withStrictQuery(withKeyHeader(jsonRoutes(keyedWrites{c.Service})))))
+	mux.Handle("GET /v1/watch", c.forTokens(withStrictQuery(watches{c.Service})))
+	mux.Handle("GET /v1/prometheus", c.forTokens(withStrictQuery(prometheusTargets{c.Service})))
 	mux.Handle("GET /metrics", c.forAdmins(c.Metrics.ServeHTTP))
 	mux.HandleFunc("GET /healthz", c.healthz)
 	mux.HandleFunc("GET /readyz", c.readyz)

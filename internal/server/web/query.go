@@ -1,0 +1,63 @@
+package web
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborline/tideline/api"
+)
+
+// queries has the request of each route that takes its fields from the query.
+var queries = map[string]proto.Message{
+	"/v1/read":        new(api.ReadRequest),
+	"/v1/read-last":   new(api.ReadLastRequest),
+	"/v1/watch":       new(api.WatchRequest),
+	"/v1/discover":    new(api.DiscoverRequest),
+	"/v1/prometheus":  new(api.DiscoverRequest),
+	"/v1/load-cursor": new(api.LoadCursorRequest),
+	"/v1/status":      new(api.StatusRequest),
+}
+
+// withStrictQuery refuses a query with anything in it that its route would ignore.
+// With a misspelt cursor, a watch would otherwise start now, and skip events in silence.
+func withStrictQuery(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := checkQuery(r); err != nil {
+			badRequest(err.Error()).write(w)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func checkQuery(r *http.Request) error {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return fmt.Errorf("the query is malformed: %w", err)
+	}
+	request := queries[r.URL.Path]
+	if request == nil && r.Method != http.MethodPost {
+		return nil // It has no route, and is told so.
+	}
+	for key := range query {
+		if request == nil || !hasField(request, key) {
+			return fmt.Errorf("this route takes no field %.64q in its query", key)
+		}
+	}
+	return nil
+}
+
+// hasField takes a field's name, in either spelling, or a map's name and a key in brackets.
+func hasField(request proto.Message, key string) bool {
+	name, _, bracketed := strings.Cut(key, "[")
+	fields := request.ProtoReflect().Descriptor().Fields()
+	field := fields.ByTextName(name)
+	if field == nil {
+		field = fields.ByJSONName(name)
+	}
+	return field != nil && field.IsMap() == bracketed && bracketed == strings.HasSuffix(key, "]")
+}
