@@ -600,7 +600,8 @@ type ReadRequest struct {
 	After string `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
 	// The most events to return; 0 leaves it to the node.
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	// 0 is linearizable. More lets any replica answer that is at most this stale.
+	// 0 is linearizable. More lets any replica answer that is at most this stale, counted
+	// from the call. The answer's staleness_ms also counts the time that the call took.
 	MaxStalenessMs uint32 `protobuf:"varint,5,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

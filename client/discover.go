@@ -30,6 +30,9 @@ type Listing struct {
 	// Staleness bounds its age: it reflects every write that was acknowledged more
 	// than this long before the call.
 	Staleness time.Duration
+	// AsOf is the same bound as a time, which stays true however long the call took and
+	// the listing is kept: it reflects every write that was acknowledged before then.
+	AsOf time.Time
 	// ExpiryHeld warns that it may list the dead. A writer has doubted that holders can
 	// reach it, for ExpiryHeldReason, and keeps their leases beyond the TTL.
 	ExpiryHeld       bool
@@ -77,8 +80,9 @@ func (c *Client) Discover(ctx context.Context, service string, o DiscoverOptions
 		return Listing{}, err
 	}
 	filter := &api.Filter{Kind: api.Filter_SERVICE, Name: service}
+	called := time.Now()
 	r := c.lookUp(ctx, deadline, &api.Lookup{Filter: filter, MaxStalenessUs: micros(o.MaxStaleness)})
-	return c.list(filter, []session.Result{r}, o)
+	return c.list(filter, []session.Result{r}, called, o)
 }
 
 // DiscoverPrefix lists the live instances of every service whose name starts with
@@ -93,13 +97,14 @@ func (c *Client) DiscoverPrefix(ctx context.Context, prefix string, o DiscoverOp
 		return Listing{}, err
 	}
 	lookup := &api.Lookup{Filter: &api.Filter{Kind: api.Filter_PREFIX, Name: prefix}, MaxStalenessUs: micros(o.MaxStaleness)}
+	called := time.Now()
 	results, err := c.awaitAll(ctx, c.cluster.Shards, func(i int, done func(session.Result)) session.Op {
 		return c.session.Lookup(uint32(i), lookup, deadline, done)
 	})
 	if err != nil {
 		return Listing{}, err
 	}
-	return c.list(lookup.Filter, results, o)
+	return c.list(lookup.Filter, results, called, o)
 }
 
 func (c *Client) lookUp(ctx context.Context, deadline time.Duration, l *api.Lookup) session.Result {
@@ -109,7 +114,7 @@ func (c *Client) lookUp(ctx context.Context, deadline time.Duration, l *api.Look
 }
 
 // list merges the shards' answers.
-func (c *Client) list(filter *api.Filter, results []session.Result, o DiscoverOptions) (Listing, error) {
+func (c *Client) list(filter *api.Filter, results []session.Result, called time.Time, o DiscoverOptions) (Listing, error) {
 	l := Listing{cluster: c.cluster.ID, source: sourceOf(filter)}
 	var failure error
 	for _, result := range results {
@@ -138,6 +143,7 @@ func (c *Client) list(filter *api.Filter, results []session.Result, o DiscoverOp
 	switch {
 	case failure == nil || (o.AllowPartial && len(l.Shards) > 0):
 		sortInstances(l.Instances)
+		l.AsOf = called.Add(-l.Staleness)
 		return l, nil
 	case len(results) == 1:
 		return Listing{}, failure

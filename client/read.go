@@ -41,6 +41,9 @@ type Page struct {
 	// Staleness bounds the age of End: it lies beyond every write that was
 	// acknowledged more than this long before the call.
 	Staleness time.Duration
+	// AsOf is the same bound as a time, which stays true however long the call took
+	// and the page is kept: End lies beyond every write that was acknowledged before then.
+	AsOf time.Time
 
 	cluster uint64
 }
@@ -141,6 +144,7 @@ func (c *Client) read(ctx context.Context, deadline time.Duration, shard uint32,
 }
 
 func (c *Client) scan(ctx context.Context, deadline time.Duration, shard uint32, scan *api.Scan) (Page, error) {
+	called := time.Now()
 	result := c.await(ctx, func(done func(session.Result)) session.Op { return c.session.Scan(shard, scan, deadline, done) })
 	r := result.Response
 	switch {
@@ -155,6 +159,7 @@ func (c *Client) scan(ctx context.Context, deadline time.Duration, shard uint32,
 		Events: make([]Event, len(r.Entries)), Shard: shard, Next: r.Next, End: r.End, Horizon: r.Horizon,
 		Staleness: stalenessOf(r, scan.MaxStalenessUs), cluster: c.cluster.ID,
 	}
+	page.AsOf = called.Add(-page.Staleness)
 	for i, entry := range r.Entries {
 		var err error
 		if page.Events[i], err = c.decodeEntry(shard, entry); err != nil {

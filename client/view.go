@@ -83,7 +83,7 @@ func (v *View) Listing() Listing {
 	defer v.mu.Unlock()
 	staleness := time.Since(v.asOf)
 	l := Listing{
-		Instances: slices.Collect(maps.Values(v.instances)), Staleness: staleness,
+		Instances: slices.Collect(maps.Values(v.instances)), Staleness: staleness, AsOf: v.asOf,
 		ExpiryHeld: v.held != "", ExpiryHeldReason: v.held,
 		Shards: []ShardState{{v.shard, v.next, staleness}}, cluster: v.watcher.place.cluster, source: v.watcher.place.source,
 	}

@@ -23,9 +23,10 @@ func TestRetentionOvertakesACursor(t *testing.T) {
 	old := c.start("append", "s").feed("a\nb\n").finish(0)[0].Cursor
 	eventually(t, "the events are trimmed", func() bool { return len(c.read("s")) == 0 })
 
-	if lines := c.read("s", "--after", old); len(lines) != 1 || lines[0].Type != "resync" {
-		t.Errorf("a read from the old cursor gave %+v", lines)
-	}
+	read := c.start("read", "s", "--after", old)
+	read.fails("read --after ")
+	_, advice, _ := strings.Cut(read.stderr.String(), "read --after ")
+	c.expect("", "s", "--after", strings.Fields(advice)[0])
 	c.start("watch", "--stream", "s", "--after", old).next("resync")
 }
 

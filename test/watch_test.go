@@ -88,3 +88,22 @@ func twoReplicasOfOneShard(t *testing.T, c *client.Client) []string {
 	t.Fatal("every shard depends on the same two nodes")
 	return nil
 }
+
+func TestAWatchThatIsResumedInsideASnapshotSaysResync(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	own, incarnations := c.ownClient(), map[string]uint64{}
+	for _, name := range []string{"a", "b"} {
+		ack, err := own.RegisterOnce(deadline(t), client.Instance{Service: "web", Name: name, TTL: time.Hour}, false)
+		check(t, err)
+		incarnations[name] = ack.Incarnation()
+	}
+	half := c.start("watch", "--service", "web").next("registered")
+	for name, incarnation := range incarnations {
+		check(t, errOf(own.Deregister(deadline(t), "web", name, incarnation)))
+	}
+	resumed := c.start("watch", "--service", "web", "--after", half.Cursor)
+	if first := resumed.parse(<-resumed.lines); first.Type != "resync" {
+		t.Errorf("the consumer holds an instance that has gone, and its watch began with %+v", first)
+	}
+}

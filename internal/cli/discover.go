@@ -71,7 +71,7 @@ func printListingJSON(out *output, l client.Listing) error {
 		Partial   bool           `json:"partial,omitempty"`
 		Missing   []uint32       `json:"missing_shards,omitempty"`
 		holdJSON
-	}{instances, feed.Millis(l.Staleness), l.Cursor(), len(l.Missing) > 0, l.Missing, toHoldJSON(l.ExpiryHeldReason)})
+	}{instances, feed.StalenessNow(l.AsOf), l.Cursor(), len(l.Missing) > 0, l.Missing, toHoldJSON(l.ExpiryHeldReason)})
 }
 
 func printListing(out *output, l client.Listing) error {
@@ -86,7 +86,7 @@ func printListing(out *output, l client.Listing) error {
 	if err := out.table(rows); err != nil {
 		return err
 	}
-	out.note("(%d live; at most %d ms stale)", len(l.Instances), feed.Millis(l.Staleness))
+	out.note("(%d live; at most %d ms stale)", len(l.Instances), feed.StalenessNow(l.AsOf))
 	if len(l.Missing) > 0 {
 		out.note("The list is partial: shards %v did not answer.", l.Missing)
 	}

@@ -173,23 +173,22 @@ type progressJSON struct {
 	holdJSON
 }
 
-func toProgressJSON(cursor client.Cursor, staleness time.Duration, held api.HoldReason) progressJSON {
-	return progressJSON{"progress", cursor, feed.Millis(staleness), toHoldJSON(held)}
+func toProgressJSON(cursor client.Cursor, asOf time.Time, held api.HoldReason) progressJSON {
+	return progressJSON{"progress", cursor, feed.StalenessNow(asOf), toHoldJSON(held)}
 }
 
 // progress prints, only as JSON, how far a watch has got.
-func (o *output) progress(cursor client.Cursor, staleness time.Duration, held api.HoldReason) error {
+func (o *output) progress(cursor client.Cursor, asOf time.Time, held api.HoldReason) error {
 	if !o.json {
 		return nil
 	}
-	return o.object(toProgressJSON(cursor, staleness, held))
+	return o.object(toProgressJSON(cursor, asOf, held))
 }
 
-// resync prints that a shard's records below offset are gone. A staleness comes
-// with it only in a watch.
-func (o *output) resync(shard uint32, offset uint64, cursor client.Cursor, stalenessMillis *uint64) error {
+// resync prints that a watch goes on from offset, and not from its cursor.
+func (o *output) resync(shard uint32, offset uint64, cursor client.Cursor, asOf time.Time) error {
 	if !o.json {
-		o.note("resync: records of shard %d after the cursor are gone; going on from offset %d", shard, offset)
+		o.note("resync: shard %d can't go on from the cursor, and starts again at offset %d", shard, offset)
 		return nil
 	}
 	return o.object(struct {
@@ -197,6 +196,6 @@ func (o *output) resync(shard uint32, offset uint64, cursor client.Cursor, stale
 		Shard     uint32        `json:"shard"`
 		Offset    uint64        `json:"offset"`
 		Cursor    client.Cursor `json:"cursor"`
-		Staleness *uint64       `json:"staleness_ms,omitempty"`
-	}{"resync", shard, offset, cursor, stalenessMillis})
+		Staleness uint64        `json:"staleness_ms"`
+	}{"resync", shard, offset, cursor, feed.StalenessNow(asOf)})
 }

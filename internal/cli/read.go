@@ -33,7 +33,10 @@ staleness, and has the cursor from which a later read or watch goes on.
 
 Retention removes old events, so a stream may have lost its first ones. If so, a
 note on standard error says where retained history begins. With --json the last
-line has that offset as "horizon", and "start_may_be_trimmed" is true.`,
+line has that offset as "horizon", and "start_may_be_trimmed" is true.
+
+If events after the cursor are gone, or go during the read, it fails, and names
+the cursor from which to go on without them.`,
 		Example: `  tideline read orders
   tideline read orders --last 10 --json
   tideline read orders --after "$cursor"
@@ -86,12 +89,12 @@ func printReadEnd(out *output, last client.Page) error {
 			progressJSON
 			Horizon           uint64 `json:"horizon"`
 			StartMayBeTrimmed bool   `json:"start_may_be_trimmed"`
-		}{toProgressJSON(last.Cursor(), last.Staleness, ""), last.Horizon, last.StartMayBeTrimmed})
+		}{toProgressJSON(last.Cursor(), last.AsOf, ""), last.Horizon, last.StartMayBeTrimmed})
 	}
 	if last.StartMayBeTrimmed {
 		out.note("(earlier events may be missing: retained history begins at offset %d of shard %d)", last.Horizon, last.Shard)
 	}
-	out.note("(at most %d ms stale; go on with --after %s)", feed.Millis(last.Staleness), last.Cursor())
+	out.note("(at most %d ms stale; go on with --after %s)", feed.StalenessNow(last.AsOf), last.Cursor())
 	return nil
 }
 
@@ -104,14 +107,7 @@ func (r *readCommand) printPages(out *output, read func(client.ReadOptions) (cli
 	for {
 		page, err := read(options)
 		if gap, ok := errors.AsType[*client.GapError](err); ok {
-			if errors.Is(gap, client.ErrLost) {
-				return page, fmt.Errorf("%w: to skip what is lost, read --after %s", err, gap.Resume)
-			}
-			if err := out.resync(gap.Shard, gap.Next, gap.Resume, nil); err != nil {
-				return page, err
-			}
-			options.After = gap.Resume
-			continue
+			return page, fmt.Errorf("%w: to skip what is gone, read --after %s", err, gap.Resume)
 		}
 		if err != nil {
 			return page, err
@@ -127,7 +123,7 @@ func (r *readCommand) printPages(out *output, read func(client.ReadOptions) (cli
 			options.Limit -= len(page.Events)
 		}
 		if !page.More || page.Next >= first.End || r.limit > 0 && options.Limit <= 0 {
-			page.Staleness = first.Staleness
+			page.AsOf = first.AsOf
 			page.Horizon, page.StartMayBeTrimmed = first.Horizon, first.StartMayBeTrimmed
 			return page, nil
 		}

@@ -20,6 +20,8 @@ type watchCommand struct {
 	shard                   uint32
 	after, name             string
 	verbose                 bool
+	// resumed is set if the watch began with a cursor.
+	resumed bool
 	// warned is set from a note that expiry is on hold until a progress mark says that it isn't.
 	warned bool
 }
@@ -37,7 +39,13 @@ failover. If retention has overtaken the cursor, the watch says "resync".
 
 Without --after the watch starts now, and one of the registry first prints the
 live instances. They are printed again after a resync, and replace all earlier
-ones of that shard.`,
+ones of that shard.
+
+With --name, a restart may repeat events, and skips none. On Linux, a pipe is given
+one event at a time, and that counts as handled when its reader takes the next, or
+is still there a minute later or when the watch is stopped. A consumer that reads
+ahead of its work, or through another program, should use --json instead, keep
+the cursor of the last line that it has handled, and give that to --after.`,
 		Example: `  tideline watch --stream orders
   tideline watch --prefix billing/ --json   # the services under billing/
 
@@ -67,36 +75,47 @@ func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 	}
 	w.verbose = w.verbose || source.Shard != nil
 
-	printed := client.Cursor(w.after)
-	if w.name != "" && printed == "" {
-		if printed, err = in.client.LoadCursor(ctx, w.name); err != nil {
+	after := client.Cursor(w.after)
+	if w.name != "" && after == "" {
+		if after, err = in.client.LoadCursor(ctx, w.name); err != nil {
 			return fmt.Errorf("loading the cursor %q: %w", w.name, err)
 		}
 	}
-	f, err := feed.Open(ctx, in.client, source, client.WatchOptions{After: printed})
+	w.resumed = after != ""
+	f, err := feed.Open(ctx, in.client, source, client.WatchOptions{After: after})
 	if err != nil {
 		return err
 	}
 	defer f.Close()
 
-	saver := cursorSaver{client: in.client, name: w.name}
-	for printed = f.Cursor(); ; printed = f.Cursor() {
+	saver, reader := cursorSaver{client: in.client, name: w.name}, newConsumer(in.out, f.Cursor(), w.name != "")
+	for err == nil {
 		if time.Since(saver.tried) > saveInterval {
 			// The watch outlasts an outage, and so must its saving.
-			if err := saver.save(ctx, printed); err != nil && ctx.Err() == nil {
+			if err := saver.save(ctx, reader.handled); err != nil && ctx.Err() == nil {
 				in.out.note("%v", err)
 			}
 		}
-		e, err := f.Next(ctx)
-		if err == nil {
-			err = w.print(in.out, e, printed, f.Cursor())
-		} else if ctx.Err() != nil {
-			return saver.save(context.WithoutCancel(ctx), printed)
-		}
-		if err != nil {
-			return errors.Join(err, saver.save(context.WithoutCancel(ctx), printed))
-		}
+		err = w.passOn(ctx, f, in.out, reader)
 	}
+	if ctx.Err() != nil {
+		err = nil
+	}
+	reader.finish()
+	return errors.Join(err, saver.save(context.WithoutCancel(ctx), reader.handled))
+}
+
+// passOn gives the consumer the next event.
+func (w *watchCommand) passOn(ctx context.Context, f *feed.Feed, out *output, reader *consumer) error {
+	before := f.Cursor()
+	e, err := f.Next(ctx)
+	if err != nil {
+		return err
+	}
+	if err := w.print(out, e, before, f.Cursor()); err != nil {
+		return err
+	}
+	return reader.advance(ctx, f.Cursor())
 }
 
 // print prints e, which moved the watch from one cursor to the next.
@@ -108,8 +127,11 @@ func (w *watchCommand) print(out *output, e client.Event, before, after client.C
 	switch e.Type {
 	case client.Progress:
 		w.warned = e.ExpiryHeld
-		return out.progress(after, e.Staleness, e.ExpiryHeldReason)
+		return out.progress(after, e.AsOf, e.ExpiryHeldReason)
 	case client.Snapshot, client.Resync:
+		if w.resumed {
+			e.Type = client.Resync // The consumer may hold part of an earlier snapshot, and must drop that.
+		}
 		return printSnapshot(out, e, before, after)
 	default:
 		return out.record(e, after, w.verbose)
@@ -125,9 +147,8 @@ func printSnapshot(out *output, e client.Event, before, after client.Cursor) err
 		}
 		return after
 	}
-	staleness := feed.Millis(e.Staleness)
 	if e.Type == client.Resync {
-		if err := out.resync(e.Shard, e.Offset, cursor(len(e.Instances)), &staleness); err != nil {
+		if err := out.resync(e.Shard, e.Offset, cursor(len(e.Instances)), e.AsOf); err != nil {
 			return err
 		}
 	}
@@ -140,7 +161,7 @@ func printSnapshot(out *output, e client.Event, before, after client.Cursor) err
 			Snapshot  bool          `json:"snapshot"`
 			Staleness uint64        `json:"staleness_ms"`
 			holdJSON
-		}{client.Registered.String(), toJSON(instance), e.Shard, cursor(len(e.Instances) - 1 - i), true, staleness, toHoldJSON(e.ExpiryHeldReason)}
+		}{client.Registered.String(), toJSON(instance), e.Shard, cursor(len(e.Instances) - 1 - i), true, feed.StalenessNow(e.AsOf), toHoldJSON(e.ExpiryHeldReason)}
 		if err := out.result(line, "registered %s", describe(instance)); err != nil {
 			return err
 		}

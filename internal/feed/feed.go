@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/protocol/host"
 )
 
 // ErrNoSource is returned by Open for a Source with nothing set.
@@ -121,4 +122,10 @@ func Millis(staleness time.Duration) uint64 {
 		ms++
 	}
 	return uint64(ms)
+}
+
+// StalenessNow returns the staleness, in milliseconds, of an answer that is about to be
+// passed on. The one that it came with leaves out the time that has gone by since.
+func StalenessNow(asOf time.Time) uint64 {
+	return Millis(min(host.Padded(time.Since(asOf)), client.UnknownStaleness))
 }

@@ -90,12 +90,12 @@ func fromPage(p client.Page, err error) (*api.ReadResponse, error) {
 		return nil, err
 	}
 	response := &api.ReadResponse{
-		Cursor: string(p.Cursor()), More: p.More, StalenessMs: feed.Millis(p.Staleness),
-		Horizon: p.Horizon, StartMayBeTrimmed: p.StartMayBeTrimmed,
+		Cursor: string(p.Cursor()), More: p.More, Horizon: p.Horizon, StartMayBeTrimmed: p.StartMayBeTrimmed,
 	}
 	for _, e := range p.Events {
 		response.Events = append(response.Events, fromEvent(e, e.Cursor()))
 	}
+	response.StalenessMs = feed.StalenessNow(p.AsOf)
 	return response, nil
 }
 
@@ -104,7 +104,7 @@ func fromListing(l client.Listing, err error) (*api.DiscoverResponse, error) {
 		return nil, err
 	}
 	return &api.DiscoverResponse{
-		Instances: fromInstances(l.Instances), Cursor: string(l.Cursor()), StalenessMs: feed.Millis(l.Staleness),
+		Instances: fromInstances(l.Instances), Cursor: string(l.Cursor()), StalenessMs: feed.StalenessNow(l.AsOf),
 		MissingShards: l.Missing, ExpiryHeld: l.ExpiryHeld, ExpiryHeldReason: string(l.ExpiryHeldReason),
 	}, nil
 }

@@ -139,9 +139,7 @@ func addressIn(labels []string) (netip.Addr, bool) {
 func (z *zone) endpoints(ctx context.Context, service string) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	listing, err := z.registry.Discover(ctx, &api.DiscoverRequest{
-		Source: &api.DiscoverRequest_Service{Service: service}, MaxStalenessMs: uint32(maxStaleness.Milliseconds()),
-	})
+	listing, err := z.freshListing(ctx, service)
 	if err != nil {
 		return nil, err
 	}
@@ -155,6 +153,18 @@ func (z *zone) endpoints(ctx context.Context, service string) ([]string, error) 
 	endpoints = slices.Compact(endpoints)
 	rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
 	return endpoints, nil
+}
+
+// freshListing asks again if an answer has grown too stale on its way, since DNS can't say so.
+func (z *zone) freshListing(ctx context.Context, service string) (*api.DiscoverResponse, error) {
+	request := &api.DiscoverRequest{Source: &api.DiscoverRequest_Service{Service: service}, MaxStalenessMs: uint32(maxStaleness.Milliseconds())}
+	for {
+		listing, err := z.registry.Discover(ctx, request)
+		if err != nil || listing.StalenessMs <= uint64(maxStaleness.Milliseconds()) {
+			return listing, err
+		}
+		request.MaxStalenessMs = 0
+	}
 }
 
 func (z *zone) serviceRecords(q dns.Question, endpoints []string) (records []dns.RR, err error) {

@@ -155,3 +155,24 @@ func FuzzPackets(f *testing.F) {
 	z := testZone()
 	f.Fuzz(func(t *testing.T, packet []byte, overUDP bool) { exchange(t, z, packet, overUDP) })
 }
+
+// A lateRegistry's first answer has aged on its way, and lists an instance that has gone.
+type lateRegistry struct {
+	api.TidelineClient
+	asked bool
+}
+
+func (r *lateRegistry) Discover(context.Context, *api.DiscoverRequest, ...grpc.CallOption) (*api.DiscoverResponse, error) {
+	if r.asked {
+		return &api.DiscoverResponse{}, nil
+	}
+	r.asked = true
+	return &api.DiscoverResponse{Instances: instances(1), StalenessMs: 1500}, nil
+}
+
+func TestAnAnswerThatAgedOnItsWayIsNotGiven(t *testing.T) {
+	z := zone{domain: "tideline.", prefixes: []string{"app/"}, registry: new(lateRegistry)}
+	if reply := z.reply(t.Context(), new(dns.Msg).SetQuestion("api.app.tideline.", dns.TypeA), true); reply.Rcode != dns.RcodeSuccess || len(reply.Answer) > 0 {
+		t.Errorf("got %v", reply)
+	}
+}

@@ -1,0 +1,16 @@
+//go:build !linux
+
+package cli
+
+import (
+	"context"
+	"io"
+	"time"
+)
+
+// Outside Linux, a pipe is taken for any other output.
+type pipe struct{}
+
+func openPipe(io.Writer) *pipe                 { return nil }
+func (*pipe) awaitEmpty(context.Context) error { return nil }
+func (*pipe) closedWithin(time.Duration) bool  { return false }

@@ -1,0 +1,13 @@
+# A named watch saved its cursor beyond what its consumer had handled
+
+**How it showed.** In `tideline watch --name N | consumer`, the consumer crashed on the first of 100 events. The next run began after the last.
+
+**Cause.** An event counted as handled once it was written to the pipe. What was in the pipe, or in the consumer's buffer, died with it.
+
+**Fix.** A named watch writes an event only into an empty pipe, so no buffer can hold a second (`cli/consumer.go`). An event is handled when the reader has taken the next.
+The last one is handled if the reader is still there a minute later, or half a second after the watch was told to stop.
+
+**Test.** `TestANamedWatchSkipsNothingWhenItsConsumerDies`.
+
+**Cost.** COST A crash may repeat an event that was handled up to a minute before.
+A pipe can't show everything: not a consumer that reads ahead of its work, nor one that dies over its last event after those waits, and nothing outside Linux. The help says to keep the cursor in the consumer then.

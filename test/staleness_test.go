@@ -1,0 +1,59 @@
+package test
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+// A partial look-up waits until its deadline for a dead shard, and the others' answers age meanwhile.
+func TestALookUpCountsTheTimeThatItWaited(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Nodes: 5})
+	check(t, c.WaitRepaired(deadline(t)))
+	observer := c.ownClient()
+	check(t, errOf(observer.DiscoverPrefix(deadline(t), "", client.DiscoverOptions{})))
+	dead := twoReplicasOfOneShard(t, observer)
+	localcluster.Kill(slices.DeleteFunc(c.Nodes(), func(n *localcluster.Node) bool { return !slices.Contains(dead, n.Addr) })...)
+	survivor := slices.DeleteFunc(c.Nodes(), func(n *localcluster.Node) bool { return slices.Contains(dead, n.Addr) })[0]
+
+	const wait, least = 4 * time.Second, 2000
+	command := c.start("discover", "--prefix", "", "--allow-partial", "--timeout", wait.String(), "--addr", survivor.Addr)
+	ctx, cancel := context.WithTimeout(t.Context(), wait)
+	defer cancel()
+	answer, err := api.NewTidelineClient(dialGRPC(t, survivor)).Discover(ctx, &api.DiscoverRequest{Source: &api.DiscoverRequest_Prefix{}, AllowPartial: true})
+	check(t, err)
+	if printed := *command.finish(0)[0].Staleness; answer.StalenessMs < least || printed < least {
+		t.Errorf("after a wait of %v, gRPC says %d ms of staleness, and the command %d", wait, answer.StalenessMs, printed)
+	}
+}
+
+func TestAReadCountsTheTimeThatItTookToPrint(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	c.start("append", "s").feed(strings.Repeat(strings.Repeat("x", 10_000)+"\n", 200)).finish(0) // More than a pipe holds.
+	read := exec.CommandContext(deadline(t), c.Binary(), "read", "s", "--json", "--addr", c.addrs[0], "--timeout", "1m")
+	stdout, err := read.StdoutPipe()
+	check(t, err)
+	check(t, read.Start())
+	lines := bufio.NewScanner(stdout)
+	lines.Scan()
+	c.run("append", "s", "unread")
+	time.Sleep(time.Second)
+	var last line
+	for lines.Scan() {
+		check(t, json.Unmarshal(lines.Bytes(), &last))
+	}
+	if check(t, read.Wait()); *last.Staleness < 1000 {
+		t.Errorf("the read lacks an event from a second ago, and says %d ms of staleness", *last.Staleness)
+	}
+}
