@@ -10,5 +10,5 @@ At the end it waits until the horizons stand still. It fails if a shard has lost
 
 **Tests.** `TestARestoreUnderALimitKeepsEveryShardsNewestEvents` and `TestARestoreFailsIfALimitEmptiesAShard` (both slow).
 
-**Cost.** A backup makes up to 32 more reads of each shard, and a restore takes 3 s longer. The pages of a file are no longer in order of shard,
+**Cost.** A backup makes up to 32 more reads of each shard (13 s in all for 256 small shards on a busy machine), and a restore takes 3 s longer. The pages of a file are no longer in order of shard,
 so an earlier build calls a new file damaged. Earlier files are still restored, in their own order and with the same check.
