@@ -100,7 +100,8 @@ spec:
             timeoutSeconds: 3
             failureThreshold: 6
           readinessProbe:
-            httpGet: {path: /readyz, port: tideline, scheme: HTTPS}
+            # Without the epoch store no node is ready, and the Service must keep those that still serve.
+            httpGet: {path: "/readyz?serving", port: tideline, scheme: HTTPS}
             periodSeconds: 2
             timeoutSeconds: 3
           resources:

@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"strings"
 	"time"
 
@@ -130,11 +131,19 @@ func (c Config) readyz(w http.ResponseWriter, r *http.Request) {
 	case status == nil:
 	case status.Ready:
 		fmt.Fprintln(w, "ready")
+	case r.URL.Query().Has("serving") && servesWithoutLeader(status):
+		fmt.Fprintln(w, "serving")
 	case c.checkAdmin(r) != nil:
 		http.Error(w, "not ready", http.StatusServiceUnavailable)
 	default:
 		http.Error(w, "not ready: "+strings.Join(status.Problems, "; "), http.StatusServiceUnavailable)
 	}
+}
+
+// servesWithoutLeader tells a node that outlasts the epoch store from one that is cut off, which
+// serves nothing, and from one that is rejoining, which an upgrade must wait for.
+func servesWithoutLeader(status *api.NodeStatus) bool {
+	return status.Leader == "" && slices.ContainsFunc(status.Shards, (*api.ShardStatus).GetServing)
 }
 
 // probe returns the node's status, or answers with an error and returns nil.

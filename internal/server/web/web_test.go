@@ -124,6 +124,23 @@ func TestWatchResumesFromLastEventID(t *testing.T) {
 	}
 }
 
+func TestOnlyANodeThatServesWithoutALeaderStaysBehindTheBalancer(t *testing.T) {
+	serving := []*api.ShardStatus{{}, {Serving: true}}
+	for name, c := range map[string]struct {
+		node *api.NodeStatus
+		want int
+	}{
+		"ready":      {&api.NodeStatus{Ready: true}, 200},
+		"leaderless": {&api.NodeStatus{Shards: serving}, 200},
+		"cut-off":    {&api.NodeStatus{Shards: serving[:1]}, 503},
+		"rejoining":  {&api.NodeStatus{Shards: serving, Leader: "a:1"}, 503},
+	} {
+		if got, _ := do(serve(t, c.node, nil), "GET /readyz?serving", ""); got != c.want {
+			t.Errorf("a %s node answered %d, want %d", name, got, c.want)
+		}
+	}
+}
+
 func TestHealthChecks(t *testing.T) {
 	for name, c := range map[string]struct {
 		node            *api.NodeStatus
