@@ -81,12 +81,22 @@ func (c *Client) survey(ctx context.Context, deadline time.Duration) (Status, er
 		addrs = slices.DeleteFunc(slices.Compact(named), func(addr string) bool { return asked[addr] })
 	}
 	if len(answered) == 0 {
-		return status, fmt.Errorf("no node answered: %w", failure)
+		return status, fmt.Errorf("no node answered: %w%s", failure, otherFailures(status.Silent, failure))
 	}
 	for _, addr := range slices.Sorted(maps.Keys(answered)) {
 		status.Nodes = append(status.Nodes, answered[addr])
 	}
 	return status, nil
+}
+
+// otherFailures lists the failures besides the first, since the node that can say most may be any.
+func otherFailures(silent map[string]error, first error) (text string) {
+	for _, addr := range slices.Sorted(maps.Keys(silent)) {
+		if err := silent[addr]; err.Error() != first.Error() {
+			text += fmt.Sprintf("; %s: %v", addr, err)
+		}
+	}
+	return text
 }
 
 // Drain starts to move everything off a node. It returns when the cluster has agreed

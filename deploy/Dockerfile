@@ -13,7 +13,8 @@ COPY --from=build /out/tideline /usr/local/bin/tideline
 COPY --from=build --chown=65532:65532 /out/data /var/lib/tideline
 USER 65532:65532
 # A directory inside the volume, whose root may hold a lost+found.
-# To run it, mount a node's certificates and set TIDELINE_CERTS, or set TIDELINE_INSECURE=true.
+# To run it, set TIDELINE_JOIN to the first nodes' addresses and TIDELINE_ADVERTISE to this one's.
+# Then mount a node's certificates and set TIDELINE_CERTS, or set TIDELINE_INSECURE=true.
 ENV TIDELINE_DATA=/var/lib/tideline/data TIDELINE_LISTEN=:7400
 VOLUME /var/lib/tideline
 EXPOSE 7400

@@ -3,6 +3,14 @@
 groups:
   - name: tideline
     rules:
+      # The other critical rules need a node that answers.
+      - alert: TidelineClusterDown
+        expr: max by (job) (up{job=~"tideline.*"}) == 0 or absent(up{job=~"tideline.*"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No node answers. Start them, or check that Prometheus can find them and has a token.
+
       - alert: TidelineShardsDown
         expr: sum by (job) (tideline_shards_serving + tideline_shards_moving) < max by (job) (tideline_shards)
         for: 1m

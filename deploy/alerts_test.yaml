@@ -85,3 +85,21 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, member: c, fault: slow disk}
             exp_annotations: {summary: c has a fault (slow disk). Other nodes write its shards if the cluster can spare it.}
+
+  - name: a cluster that says nothing at all is critical
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tideline", instance="a"}', values: 0x10 stale}
+      - {series: 'up{job="tideline", instance="b"}', values: 1x4 0x5 stale}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: TidelineClusterDown, exp_alerts: []}
+      - eval_time: 8m
+        alertname: TidelineClusterDown
+        exp_alerts:
+          - exp_labels: {severity: critical, job: tideline}
+            exp_annotations: {summary: "No node answers. Start them, or check that Prometheus can find them and has a token."}
+      - eval_time: 14m
+        alertname: TidelineClusterDown
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No node answers. Start them, or check that Prometheus can find them and has a token."}

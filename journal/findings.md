@@ -3,7 +3,7 @@
 Once the first version worked, independent reviews ran the cluster as an operator, a tenant and an attacker would. They broke none of the five promises inside the fault model, and found much else: our tests had asked only what we had thought of.
 Each row begins with the review's subject (log, leases, machines, hostile, using it, code) and the finding's number. The reviews themselves are not in the repository, so the numbers only show which rows belong together. The half-failed machines are in [limping.md](limping.md).
 
-Two findings are **not mended**: with [a day of history](limits.md#a-day-of-history), a node's memory and its restart grow with its files, and a conditional append to a new stream takes seconds.
+Some findings were **not mended** at the time: hostile 7, 8, 10 and 11, leases 3, machines 9, and two about size. With [a day of history](limits.md#a-day-of-history), a node's memory and its restart grew with its files, and a conditional append to a new stream took seconds. What is still open is in the [known issues](../README.md).
 
 ## History and disks
 

@@ -25,10 +25,16 @@ TTL_SECONDS = 6
 CALL_SECONDS = TTL_SECONDS / 6
 # A watch hears something every 2 seconds, so a longer silence means a dead node.
 WATCH_SECONDS = 5
+# These may pass, as may any error with a status of 500 or more.
+PASSING_CODES = {"ABORTED", "CANCELLED", "RESOURCE_EXHAUSTED"}
 
 
 class Refused(Exception):
     """The cluster has said no, and would say so again."""
+
+    def __init__(self, failure):
+        super().__init__(failure["message"])
+        self.code = failure["code"]
 
 
 class Tideline:
@@ -44,9 +50,8 @@ class Tideline:
             try:
                 return urllib.request.urlopen(url, data, timeout)
             except urllib.error.HTTPError as error:
-                failure = json.load(error)
-                if error.code < 500 and failure["code"] != "ABORTED":
-                    raise Refused(failure["message"]) from None
+                if error.code < 500 and (failure := json.load(error))["code"] not in PASSING_CODES:
+                    raise Refused(failure) from None
             except (OSError, http.client.HTTPException):
                 pass
             self.addr = next(self.addrs)
@@ -83,6 +88,8 @@ def stay_registered(tideline, service, instance):
                 time.sleep(TTL_SECONDS / 3)
                 tideline.call("renew", {**name, "incarnation": lease["incarnation"]})
         except Refused as why:
+            if why.code != "NOT_FOUND":  # Only that says that the lease has ended, and the name is free.
+                raise
             print("registering again:", why, flush=True)
             time.sleep(0.2)
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"path/filepath"
 	"time"
@@ -39,21 +40,20 @@ Registrations are not copied. See 'tideline restore --help' for what comes back.
 }
 
 func runBackup(ctx context.Context, in invocation) error {
-	conn, err := dialGateway(ctx, in)
+	open := partsFromGateway
+	if in.config.TLS != nil && in.config.Token == "" { // Only a session takes a node's certificate.
+		open = partsFromClient
+	}
+	next, stop, err := open(ctx, in)
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
-	asCaller := metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+in.config.Token)
-	stream, err := api.NewTidelineClient(conn).Backup(asCaller, &api.BackupRequest{}, grpc.MaxCallRecvMsgSize(backup.MaxPartBytes))
-	if err != nil {
-		return err
-	}
+	defer stop()
 
 	var contents *backup.Contents
 	note := in.out.pacedNotes()
 	err = writeAtomically(in.args[0], func(f *os.File) (err error) {
-		contents, err = backup.Write(f, stream.Recv, func(c *backup.Contents) {
+		contents, err = backup.Write(f, next, func(c *backup.Contents) {
 			note("Copying: %d events, %s so far", c.Events, humanize.IBytes(c.Bytes))
 		})
 		return err
@@ -62,6 +62,41 @@ func runBackup(ctx context.Context, in invocation) error {
 		return fmt.Errorf("no backup was made: %s", status.Convert(err).Message())
 	}
 	return printContents(in.out, in.args[0], contents)
+}
+
+// nextPart returns the parts of a backup, one at a time.
+type nextPart = func() (*api.BackupPart, error)
+
+// partsFromGateway has a node make the backup, since it is near the others.
+func partsFromGateway(ctx context.Context, in invocation) (next nextPart, stop func(), err error) {
+	conn, err := dialGateway(ctx, in)
+	if err != nil {
+		return nil, nil, err
+	}
+	asCaller := metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+in.config.Token)
+	stream, err := api.NewTidelineClient(conn).Backup(asCaller, &api.BackupRequest{}, grpc.MaxCallRecvMsgSize(backup.MaxPartBytes))
+	if err != nil {
+		conn.Close()
+		return nil, nil, err
+	}
+	return stream.Recv, func() { conn.Close() }, nil
+}
+
+// partsFromClient makes the backup in this process.
+func partsFromClient(ctx context.Context, in invocation) (next nextPart, stop func(), err error) {
+	var failure error
+	pull, stop := iter.Pull(func(yield func(*api.BackupPart) bool) {
+		failure = backup.Take(ctx, in.client, func(part *api.BackupPart) error {
+			if !yield(part) {
+				return context.Canceled
+			}
+			return nil
+		})
+	})
+	return func() (*api.BackupPart, error) {
+		part, _ := pull()
+		return part, failure
+	}, stop, nil
 }
 
 // dialGateway connects to the public service of a node that is working.

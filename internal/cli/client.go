@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/server/guard"
 )
 
 // clientFlags are what every command that talks to a cluster takes.
@@ -72,6 +73,8 @@ func advice(err error) string {
 		return "Give --ca, and a token with this right in TIDELINE_TOKEN. See `tideline token --help`."
 	case strings.Contains(err.Error(), "x509: "): // The client retries it, and reports only its text.
 		return "A node answered, with a certificate that isn't trusted. Give the cluster's ca.crt as --ca, and in --addr a host that `tideline certs` was given."
+	case strings.Contains(err.Error(), guard.ErrBehind.Error()):
+		return "Try again, or ask with `tideline status --certs DIR` what the node waits for."
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, syscall.ECONNREFUSED):
 		return "Is a cluster running at --addr? `tideline dev` starts one, and `tideline status` shows what is wrong with one."
 	case errors.Is(err, client.ErrBadCursor):

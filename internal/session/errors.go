@@ -118,7 +118,7 @@ func giveUp(cause error, n *node, last *api.Response) *Error {
 	case cause != ErrTimeout:
 	case n == nil:
 		e.Detail = "the shard has no writer"
-	case !n.way().healthy():
+	case !n.way().healthy() && (last == nil || n.link == nil || n.link.state != starting):
 		e.Detail = n.addr + " can't be reached"
 	case last != nil:
 		e.Detail = fmt.Sprintf("the last answer was %v %q", last.Code, last.Message)

@@ -4,11 +4,17 @@ package tools
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -63,6 +69,38 @@ func TestPythonExampleGoesOnWhereItStopped(t *testing.T) {
 	c.append("orders", "order 3")
 	if output := await(t, consume().output, "order 3\n"); regexp.MustCompile(`order [12]`).MatchString(output) {
 		t.Errorf("the second run handled old events:\n%s", output)
+	}
+}
+
+// A proxy turns away the first two calls of each route, as a node does at a limit.
+func TestPythonExampleRepeatsACallThatIsTurnedAway(t *testing.T) {
+	c := startCluster(t)
+	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: c.addr})
+	var mu sync.Mutex
+	calls := map[string]int{}
+	count := func(path string, more int) int {
+		mu.Lock()
+		defer mu.Unlock()
+		calls[path] += more
+		return calls[path]
+	}
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch count(r.URL.Path, 1) {
+		case 1:
+			http.Error(w, `{"code": "RESOURCE_EXHAUSTED", "message": "no room"}`, http.StatusTooManyRequests)
+		case 2:
+			http.Error(w, `{"code": "CANCELLED", "message": "evicted"}`, 499)
+		default:
+			node.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	c.append("orders", "order 1")
+	consumer := start(t, "python3", "examples/python/consumer.py", "--addr", proxy.Listener.Addr().String(), "orders")
+	defer consumer.kill()
+	await(t, func() string { return fmt.Sprint(count("/v1/renew", 0) > 2) }, "true")
+	if output := await(t, consumer.output, "order 1\n"); strings.Contains(output, "registering again") {
+		t.Errorf("its lease never ended, and it said:\n%s", output)
 	}
 }
 
