@@ -77,7 +77,9 @@ func (c *Client) ReadShard(ctx context.Context, shard uint32, o ReadOptions) (Pa
 }
 
 // ReadLast returns a stream's last n retained events, the oldest first.
-// maxStaleness is as in ReadOptions. If some of them may be lost, it fails with ErrLost.
+// maxStaleness is as in ReadOptions. If some of them may be lost, the error is a *GapError,
+// from which Read gets those after the loss. But a stream with no event before an accepted loss
+// is taken to begin after it, as after the horizon: see Page.StartMayBeTrimmed.
 func (c *Client) ReadLast(ctx context.Context, stream string, n int, maxStaleness time.Duration) (Page, error) {
 	if err := checkName("stream", stream); err != nil {
 		return Page{}, err
@@ -150,7 +152,10 @@ func (c *Client) scan(ctx context.Context, deadline time.Duration, shard uint32,
 	switch {
 	case errors.Is(result.Err, ErrTrimmed):
 		return Page{}, &GapError{shard, r.Horizon, c.cluster.CursorAt(shard, r.Horizon), result.Err}
-	case errors.Is(result.Err, ErrLost) && !scan.Backward:
+	case errors.Is(result.Err, ErrLost) && scan.Backward:
+		// A read fails only if it gets nowhere, so the loss ends where this one began.
+		return Page{}, &GapError{shard, r.End, c.cluster.CursorAt(shard, r.End), result.Err}
+	case errors.Is(result.Err, ErrLost):
 		return Page{}, &GapError{shard, r.Next, c.cluster.CursorAt(shard, r.Next), result.Err}
 	case result.Err != nil:
 		return Page{}, result.Err

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -122,6 +123,30 @@ func TestLosingEveryCopyIsReportedUntilAccepted(t *testing.T) {
 	if last := c.read("s", "--last", "1"); len(last) != 1 || last[0].Cursor != after.Cursor {
 		t.Errorf("the last event is %+v", last)
 	}
+}
+
+func TestReadLastGoesOnAfterAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	c.run("append", "old", "before")
+	check(t, c.WaitRepaired(deadline(t)))
+	survivor, err := c.Writer(deadline(t), api.ShardOf("old", shards))
+	check(t, err)
+	lost := slices.DeleteFunc(slices.Clone(c.Nodes()), func(n *localcluster.Node) bool { return n == survivor })
+	localcluster.Kill(lost...)
+	for _, n := range lost {
+		check(t, os.RemoveAll(n.Dir))
+		check(t, n.Start())
+	}
+	eventually(t, "status reports the loss", func() bool { return strings.Contains(fmt.Sprint(c.run("status")[0].Problems), "accept-loss") })
+	c.run("accept-loss", "--yes")
+	eventually(t, "status has no problems", func() bool { return len(c.run("status")[0].Problems) == 0 })
+
+	c.run("append", "new", "after")
+	if lines := c.run("read", "new", "--last", "2"); len(lines) != 2 || !lines[1].StartMayBeTrimmed {
+		t.Errorf("a stream that began after the loss gave %+v", lines)
+	}
+	c.start("read", "old", "--last", "2").fails("--after")
 }
 
 // Two of three disks take the epoch store's quorum with them.

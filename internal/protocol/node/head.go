@@ -1,10 +1,12 @@
 package node
 
 import (
+	"errors"
 	"maps"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardlog"
 )
 
 const (
@@ -46,6 +48,9 @@ func (h *head) refusal(next, horizon record.Offset) api.Code {
 // it handles the request again when it is, or turns it away.
 func (s *shard) headKnown(session *Session, r *api.Request) bool {
 	name := r.Write.Name
+	if h := s.heads[name]; h != nil && h.known && h.next > 0 && s.Info().Lost.Has(h.next-1) {
+		delete(s.heads, name) // Its event has been given up, so no read can name it.
+	}
 	if h := s.heads[name]; h != nil {
 		if !h.known {
 			session.fail(r, api.Code_RETRY, "")
@@ -53,7 +58,10 @@ func (s *shard) headKnown(session *Session, r *api.Request) bool {
 		return h.known
 	}
 	started := s.lookUpHead(name, session.family, r.SizeVT(), func(err error) {
-		if err != nil {
+		if _, lost := errors.AsType[*shardlog.LostError](err); lost {
+			// Only an operator can end this, and the producer's later writes would wait until then.
+			session.fail(r, api.Code_LOST, "the stream's last event may be among them")
+		} else if err != nil {
 			session.fail(r, api.Code_RETRY, err.Error())
 		} else {
 			s.handle(session, r)

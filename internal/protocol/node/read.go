@@ -95,10 +95,10 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 	if m.To != nil {
 		q.Range.To = record.Offset(*m.To)
 	}
-	s.Read(q, func(page record.Page, err error) {
+	s.readToStart(q, func(page record.Page, start record.Offset, err error) {
 		session.giveScan()
 		if err != nil || m.Backward {
-			horizon = s.Horizon() // Otherwise it must be the one that the page began at.
+			horizon = max(s.Horizon(), start) // Otherwise it must be the one that the page began at.
 		}
 		answer := &api.Response{
 			Id: r.Id, Entries: watch.Entries(page), Next: uint64(page.Next), End: uint64(q.Range.To),
@@ -115,5 +115,25 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 			answer.Code, answer.Message = api.Code_RETRY, err.Error()
 		}
 		session.Send(answer)
+	})
+}
+
+// readToStart is Read, except that a backward read ends at an accepted loss if nothing that it wants
+// comes before that. The loss's end is then the start of its history, as the horizon would be. Without
+// this, every new stream would seem damaged until retention had passed the loss.
+func (s *shard) readToStart(q record.Query, done func(page record.Page, start record.Offset, err error)) {
+	s.Read(q, func(page record.Page, err error) {
+		lost, _ := errors.AsType[*shardlog.LostError](err)
+		if !q.Backward || lost == nil || !lost.Accepted {
+			done(page, 0, err)
+			return
+		}
+		s.Newest(q.Filter, lost.Range.From, func(next record.Offset, unknown error) {
+			if unknown != nil || next > 0 {
+				done(page, 0, cmp.Or(unknown, err))
+			} else {
+				done(page, lost.Range.To, nil)
+			}
+		})
 	})
 }

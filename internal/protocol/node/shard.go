@@ -51,8 +51,15 @@ func (s *shard) Apply(e record.Entry) {
 			s.leases.CursorApplied(e)
 		}
 	}
-	s.hub.Publish(e)
+	if s.Info().Unsure.Has(e.Offset) {
+		s.hub.Jumped() // Reading from here, its watchers meet the loss.
+	} else {
+		s.hub.Publish(e)
+	}
 }
+
+// Disown implements shardlog.App. An incarnation is only an offset, so a forgotten epoch may have given it out too.
+func (s *shard) Disown(offsets record.Ranges) { s.table.Disown(offsets) }
 
 // Checkpoint implements shardlog.App.
 func (s *shard) Checkpoint() (encode func() []byte) { return s.table.Capture() }

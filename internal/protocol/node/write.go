@@ -21,8 +21,8 @@ const registryBacklog = 2
 func (s *shard) write(session *Session, r *api.Request) {
 	w := r.Write
 	origin := record.Origin{Producer: session.producer(w.Producer), Sequence: w.Sequence, Floor: w.Floor}
-	id := r.Id
-	answer := func(o shardlog.Outcome) { session.Send(s.answer(id, o)) }
+	id, events := r.Id, len(w.Events)
+	answer := func(o shardlog.Outcome) { session.Send(s.answer(id, s.AfterLosses(o, events))) }
 	var key *record.Key
 	if len(w.IdempotencyKey) > 0 {
 		key = session.key(w)
@@ -34,7 +34,7 @@ func (s *shard) write(session *Session, r *api.Request) {
 	}
 	token := session.family
 	if key != nil {
-		if status := s.CheckKey(*key, token); status != shardlog.KeyNew {
+		if status := s.CheckKey(*key, token, events); status != shardlog.KeyNew {
 			s.refuseByKey(session, r, origin, status, answer)
 			return
 		}
@@ -146,6 +146,8 @@ func (s *shard) answer(id uint64, o shardlog.Outcome) *api.Response {
 		answer.Code = api.Code_FORGOTTEN
 	case shardlog.Interrupted:
 		answer.Code = api.Code_INTERRUPTED
+	case shardlog.GivenUp:
+		answer.Code, answer.Message = api.Code_LOST, "an earlier attempt at this write may be among them"
 	}
 	return answer
 }

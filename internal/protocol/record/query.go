@@ -45,6 +45,8 @@ type Query struct {
 	// WholeWrites keeps an unfiltered backward page from stopping inside a write,
 	// so that it can become a copy.
 	WholeWrites bool `cbor:",omitempty"`
+	// OnlySure has the records that a rebuilt map is unsure of count as lost.
+	OnlySure bool `cbor:",omitempty"`
 	// A page is full once it has MaxRecords or MaxBytes. Both are positive.
 	MaxRecords, MaxBytes int
 }

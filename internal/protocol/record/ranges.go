@@ -34,6 +34,14 @@ func (rs Ranges) Reach(from Offset) Offset {
 	return from
 }
 
+// Has reports whether an offset is in the set.
+func (rs Ranges) Has(offset Offset) bool { return rs.Reach(offset) > offset }
+
+// Overlaps reports whether any offset of r is in the set.
+func (rs Ranges) Overlaps(r Range) bool {
+	return slices.ContainsFunc(rs, func(in Range) bool { return max(in.From, r.From) < min(in.To, r.To) })
+}
+
 // Gaps returns the parts of want that are not in the set.
 func (rs Ranges) Gaps(want Range) Ranges {
 	var gaps Ranges

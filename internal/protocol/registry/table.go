@@ -150,6 +150,16 @@ func (t *Table) Apply(r record.Record) *Registration {
 	return reg
 }
 
+// Disown removes the registrations that began at these offsets.
+func (t *Table) Disown(offsets record.Ranges) {
+	for _, reg := range slices.Collect(t.byAge.all) {
+		if offsets.Has(record.Offset(reg.Incarnation - 1)) {
+			t.byAge.remove(reg.Incarnation)
+			t.remove(reg.Key)
+		}
+	}
+}
+
 // setCursor saves a cursor, or deletes the name if it is empty.
 func (t *Table) setCursor(name string, c cursor) {
 	replaced := t.cursors[name].charge(name)

@@ -28,6 +28,8 @@ const (
 	Forgotten
 	// Interrupted: the write was numbered, and has no answer yet, as when the epoch ended.
 	Interrupted
+	// GivenUp: an earlier attempt has a position that a loss has since taken away, or put in doubt.
+	GivenUp
 )
 
 // An Outcome has a position if the write was committed.
@@ -37,6 +39,24 @@ type Outcome struct {
 	Refusal byte
 	Epoch   record.Epoch
 	Offset  record.Offset
+}
+
+// AfterLosses returns what may still be said of a remembered write with so many events. The state
+// outlives the records, so a change to it stays true when its record is lost, and an event doesn't.
+func (s *Shard) AfterLosses(o Outcome, events int) Outcome {
+	info := s.Info()
+	if o.Status == Committed && (info.Unsure.Has(o.Offset) || info.Lost.Overlaps(o.stored(events))) {
+		return Outcome{Status: GivenUp}
+	}
+	return o
+}
+
+// stored returns the offsets of a committed write's events.
+func (o Outcome) stored(events int) record.Range {
+	if o.Refusal != 0 {
+		return record.Range{}
+	}
+	return record.Range{From: o.Offset, To: o.Offset + record.Offset(events)}
 }
 
 // Admit reports whether an attempt is a new write, with no earlier one missing.

@@ -119,7 +119,7 @@ func (s *Shard) replay() {
 }
 
 // givenUp reports whether an operator has accepted the loss of an offset.
-func (s *Shard) givenUp(offset record.Offset) bool { return s.Info().Lost.Reach(offset) > offset }
+func (s *Shard) givenUp(offset record.Offset) bool { return s.Info().Lost.Has(offset) }
 
 // skipLoss goes on past records that were given up. Only the writer does, and
 // its followers take its checkpoint, so that they all agree on what is left.
@@ -132,6 +132,7 @@ func (s *Shard) skipLoss() {
 		s.state.producers = newProducers(s.state.applied, s.log.producerSeed)
 		s.reindex(s.state.applied)
 		s.state.savedAt, s.state.forked = 0, s.segment.Start
+		s.app.Disown(s.Info().Unsure)
 		encode := s.app.Checkpoint()
 		s.restoreApp(encode())
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/harborline/tideline/internal/protocol/health"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -30,8 +31,18 @@ func (s *Shard) proposeClose() {
 	}
 	s.log.closes = append(s.log.closes, shardmap.Close{
 		Shard: s.ID, Epoch: s.segment.Epoch, End: r.tail.To, Replicas: replicas, Reason: r.reason,
-		Confirmed: r.confirmed,
+		Confirmed: r.confirmed, Sure: s.knownCommit(),
 	})
+}
+
+// knownCommit returns how far the map, or a replica that has answered the seal, knows the log to be
+// committed. That two replicas hold a record doesn't show it: one may have copied it for a close that lost.
+func (s *Shard) knownCommit() record.Offset {
+	commit := s.Info().Committed()
+	for _, reply := range s.recovery.answers {
+		commit = max(commit, reply.Commit)
+	}
+	return commit
 }
 
 // proposeCloses waits a little for the recoveries that are nearly done. The first

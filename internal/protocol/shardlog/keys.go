@@ -37,12 +37,17 @@ const (
 )
 
 // CheckKey looks a key up for a write of a token family that Admit has accepted.
-func (s *Shard) CheckKey(key record.Key, family uint64) KeyStatus {
+// If all of the first write's events have been given up, the key is new again.
+func (s *Shard) CheckKey(key record.Key, family uint64, events int) KeyStatus {
 	w, table := s.writer, &s.state.keys
 	first, found := w.pendingKeys[key.ID()]
 	if !found {
 		// A pending tick is applied before this write, so what it drops is already gone.
-		first, _, found = table.find(key, w.tickPending, s.log.producerSeed)
+		var outcome Outcome
+		first, outcome, found = table.find(key, w.tickPending, s.log.producerSeed)
+		if stored := outcome.stored(events); first == key && stored.From < stored.To {
+			found = s.Info().Lost.Reach(stored.From) < stored.To
+		}
 	}
 	switch {
 	case found && first == key:

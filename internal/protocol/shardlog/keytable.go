@@ -98,7 +98,7 @@ func (t *keyTable) tick() {
 	t.generations = append(t.generations, keyGeneration{})
 }
 
-// find returns the entry that has the same ID as key, and whose contents may differ.
+// find returns the newest entry that has the same ID as key, and whose contents may differ.
 // afterTick leaves out what the next tick drops. The seed must always be the same.
 func (t *keyTable) find(key record.Key, afterTick bool, seed uint64) (record.Key, Outcome, bool) {
 	generations := t.generations
@@ -122,7 +122,7 @@ func (t *keyTable) find(key record.Key, afterTick bool, seed uint64) (record.Key
 }
 
 func (g *keyGeneration) find(id record.KeyID, seed uint64) []byte {
-	for i := range g.chunks {
+	for i := range slices.Backward(g.chunks) {
 		if entry := g.chunks[i].find(id, seed); entry != nil {
 			return entry
 		}
@@ -141,14 +141,15 @@ func (c *keyChunk) firstSlot(id []byte, seed uint64) int {
 
 func (c *keyChunk) nextSlot(slot int) int { return (slot + 1) & (len(c.index) - 1) }
 
-func (c *keyChunk) find(id record.KeyID, seed uint64) []byte {
+// find goes on to the end of the run of slots, where an entry follows those that were added before it.
+func (c *keyChunk) find(id record.KeyID, seed uint64) (newest []byte) {
 	c.extendIndex(seed)
 	for slot := c.firstSlot(id[:], seed); c.index[slot] != 0; slot = c.nextSlot(slot) {
 		if entry := c.entry(int(c.index[slot] - 1)); record.KeyID(entry) == id {
-			return entry
+			newest = entry
 		}
 	}
-	return nil
+	return newest
 }
 
 // indexIfFull spares a new writer from indexing a million keys at its first look-up.

@@ -49,6 +49,8 @@ type App interface {
 	// Decode may be called outside a turn, and changes nothing. restore then replaces
 	// the state by the checkpoint's, or by an empty one for nil.
 	Decode([]byte) (restore func(), err error)
+	// Disown takes back what the records at these offsets have granted. Others may hold the same.
+	Disown(record.Ranges)
 	// Changed says that the shard has a new epoch, or has caught up with it.
 	Changed()
 }

@@ -66,7 +66,11 @@ func (s *Shard) nextStep(q record.Query, page record.Page) (record.Query, error)
 	if first < info.Horizon {
 		return q, ErrTrimmed
 	}
-	for _, lost := range info.Lost {
+	losses := info.Lost
+	if q.OnlySure {
+		losses = info.LostOrUnsure()
+	}
+	for _, lost := range losses {
 		if lost.From <= first && first < lost.To {
 			return q, &LostError{Range: lost, Accepted: true}
 		}
@@ -76,7 +80,7 @@ func (s *Shard) nextStep(q record.Query, page record.Page) (record.Query, error)
 		return q, ErrUnavailable
 	}
 	q.Epoch, q.Range = epoch, record.Range{From: max(rest.From, span.From), To: min(rest.To, span.To)}
-	for _, lost := range info.Lost {
+	for _, lost := range losses {
 		if lost.From > first {
 			q.Range.To = min(q.Range.To, lost.From)
 		} else {

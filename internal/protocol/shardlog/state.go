@@ -63,7 +63,7 @@ func (s *Shard) apply(e record.Entry, segment shardmap.Segment) {
 	}
 	s.app.Apply(e)
 	if s.writer != nil {
-		s.writer.settle(s.log, e)
+		s.writer.settle(s.log, e, s.Info().Unsure.Has(e.Offset))
 	}
 }
 

@@ -41,6 +41,8 @@ type Close struct {
 	// Confirmed says that an abandoned epoch was found to be open after all. Without
 	// it, the End of such an epoch is a guess: more records may have followed.
 	Confirmed bool `cbor:"6,keyasint,omitempty"`
+	// Sure is how far the records are known to have been committed.
+	Sure record.Offset `cbor:"8,keyasint,omitempty"`
 }
 
 // At least so many offsets and epochs are skipped after a guessed end, so that no
@@ -106,6 +108,9 @@ func (m *Map) close(c Close) {
 	if s.IsAbandoned() && !c.Confirmed {
 		lost := record.Range{From: c.End, To: max(c.End+guessedOffsets, record.Offset(m.Floor))}
 		s.Lost = slices.Clone(s.Lost).Add(lost)
+		if s.RebuiltIn == c.Epoch {
+			s.Unsure = slices.Clone(s.Unsure).Add(record.Range{From: max(c.Sure, open.Start), To: c.End})
+		}
 		c.End, c.Epoch = lost.To, max(c.Epoch+guessedEpochs, record.Epoch(m.Floor))
 	}
 	s.Add(Segment{

@@ -58,7 +58,8 @@ func (m *Map) Rebuild(voter NodeID, lost []Member, order Order) *Map {
 		}
 	}
 	for id, s := range m.Shards {
-		next.edit(record.ShardID(id)).Abandoned = s.Open().Epoch
+		shard := next.edit(record.ShardID(id))
+		shard.Abandoned, shard.RebuiltIn = s.Open().Epoch, s.Open().Epoch
 	}
 	next.cover()
 	return &next

@@ -64,6 +64,11 @@ type Shard struct {
 	Lost record.Ranges `cbor:"7,keyasint,omitempty"`
 	// Abandoned is an epoch that an operator lets close though its end can't be known.
 	Abandoned record.Epoch `cbor:"8,keyasint,omitempty"`
+	// RebuiltIn is the epoch that was open when the map was last rebuilt. The lost store may have closed it.
+	RebuiltIn record.Epoch `cbor:"31,keyasint,omitempty"`
+	// Unsure is the last records of such epochs, which were not known to be committed. They may have been
+	// acknowledged, so they are kept. Or a forgotten close dropped them, and other writes had their offsets.
+	Unsure record.Ranges `cbor:"32,keyasint,omitempty"`
 }
 
 // Open returns the open segment.
@@ -72,6 +77,15 @@ func (s *Shard) Open() Segment { return s.Segments[len(s.Segments)-1] }
 // ReplayFrom returns the first offset that can be read with the map alone. A replica
 // whose state is below it needs a newer checkpoint.
 func (s *Shard) ReplayFrom() record.Offset { return max(s.Horizon, s.Start()) }
+
+// LostOrUnsure returns both kinds of offset as one set. A loss follows each range that is unsure.
+func (s *Shard) LostOrUnsure() record.Ranges {
+	both := slices.Clone(s.Lost)
+	for _, r := range s.Unsure {
+		both = both.Add(r)
+	}
+	return both
+}
 
 // usualHomes returns the homes that the shard has when no member is away.
 func (s *Shard) usualHomes() []NodeID {

@@ -74,7 +74,7 @@ func (w *Watches) serve(s *Subscription) {
 // read fetches a page for s, and for any others that come to wait for it.
 func (w *Watches) read(s *Subscription) {
 	limit := min(max(2*s.lastPage, minPageBytes), maxPageBytes, s.credit)
-	q := record.Query{Range: record.Range{From: s.next, To: shardlog.Unbounded}, Filter: s.filter, MaxRecords: math.MaxInt, MaxBytes: limit}
+	q := record.Query{Range: record.Range{From: s.next, To: shardlog.Unbounded}, Filter: s.filter, OnlySure: true, MaxRecords: math.MaxInt, MaxBytes: limit}
 	p := &page{hub: s.hub, filter: s.filter, Range: record.Range{From: s.next, To: s.next}, reading: true}
 	if s.hub.alike[s.filter] > 1 {
 		w.recent.add(p)

@@ -178,7 +178,7 @@ var All = []Mutant{
 		{"protocol/watch/catchup.go", "s.resync(s.hub.log.Horizon())", "s.next = s.hub.log.Horizon()"},
 	}},
 	{"18b", "a watch skips the records that a checkpoint jumps over", []Edit{
-		{"protocol/node/shard.go", "s.hub.Jumped()", ""},
+		{"protocol/node/shard.go", "s.table = table\n\t\ts.hub.Jumped()", "s.table = table"},
 	}},
 	{"18c", "a client that reconnects resumes from where it first began", []Edit{
 		{"session/subscription.go", "subscribe.From = new(u.next)", "subscribe.From = u.config.From"},
