@@ -82,6 +82,9 @@ func (sc *scout) onAnswer(r *api.Response) {
 		n.forgetOutage()
 		n.s.redirectWork(n)
 	case r.Code != api.Code_OK && !n.s.mayDial(n) && len(n.scouts) == 0:
+		// No link of its own will come, and a forwarder tries another way each time that it is asked.
+		n.s.timers.stop(&n.search)
+		n.seekDetour(retryMax)
 		n.s.failAdmin(n, answerError(r))
 	}
 }

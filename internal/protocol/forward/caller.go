@@ -214,6 +214,9 @@ func (e *forwarderEnd) take(c *channel, m *peer.Forwarded) {
 			r = aged(r, c.channels.host.Now()-m.MadeAfter)
 		}
 	default:
+		if r.Code == api.Code_UNREACHABLE && c.addr != s.to {
+			s.noteFailure()
+		}
 		s.finish(r.Id)
 	}
 	s.caller.client.Send(r)
@@ -260,6 +263,7 @@ func (e *forwarderEnd) tick(c *channel) bool {
 func (e *forwarderEnd) broken(c *channel, why string) {
 	message := c.channels.host.From.Addr + " can't reach " + c.addr + ": " + why
 	for _, id := range slices.Sorted(maps.Keys(e.streams)) {
+		e.streams[id].noteFailure()
 		e.streams[id].abort(message)
 	}
 }

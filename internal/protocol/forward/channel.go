@@ -57,6 +57,8 @@ type channel struct {
 
 	// sentAt and heardAt are on Channels.clock, and peerClock is the other end's latest SentAt.
 	sentAt, heardAt, peerClock time.Duration
+	// movedAt is when the other end last showed that it gets what this one sends.
+	movedAt time.Duration
 }
 
 func (c *channel) send(m peer.Forwarded) {
@@ -88,6 +90,9 @@ func (c *channel) receive(b *peer.Batch) {
 	if b.Number > c.nextIn {
 		c.fail("messages from it were lost")
 		return
+	}
+	if b.Received > c.sentAcked || b.Received == c.sent {
+		c.movedAt = c.channels.clock
 	}
 	c.peerID, c.nextIn, c.sentAcked = b.From, c.nextIn+1, b.Received
 	c.heardAt, c.peerClock = c.channels.clock, b.SentAt

@@ -13,7 +13,7 @@
 // resends: the forwarder answers UNREACHABLE to whatever was under way, which says nothing
 // of the outcome, and the client sends another attempt as it would after any broken connection.
 //
-// A forwarder that is cut off from the target sends by way of a member that isn't, which forwards in its turn.
+// A forwarder that is cut off from the target sends by way of a member that isn't, which forwards in its turn (ways.go).
 // Requests can overtake each other when the way changes, as they can when a client changes its own.
 //
 // The forwarder checks the client's rights and charges its budgets (caller.go). The target
@@ -42,11 +42,13 @@ type Channels struct {
 	lastStream      uint64
 	// unread has the streams whose targets wait to hear that the client has read their answers.
 	unread []*stream
+	// failedAt has the ways that have failed lately. See ways.go.
+	failedAt map[Way]time.Duration
 }
 
 // New returns a node's channels, of which there are none yet.
 func New(h *host.Host, accept Accept) *Channels {
-	return &Channels{host: h, accept: accept, byID: map[uint64]*channel{}, lastTick: h.Now()}
+	return &Channels{host: h, accept: accept, byID: map[uint64]*channel{}, failedAt: map[Way]time.Duration{}, lastTick: h.Now()}
 }
 
 // Receive takes a batch from the member at addr.
@@ -70,7 +72,7 @@ func (cs *Channels) Receive(addr string, b *peer.Batch) {
 }
 
 func (cs *Channels) add(addr string, lane peer.Lane, e end) *channel {
-	c := &channel{channels: cs, id: cs.host.Rand.Uint64() | 1, addr: addr, lane: lane, end: e, heardAt: cs.clock, due: true}
+	c := &channel{channels: cs, id: cs.host.Rand.Uint64() | 1, addr: addr, lane: lane, end: e, heardAt: cs.clock, movedAt: cs.clock, due: true}
 	cs.all, cs.byID[c.id] = append(cs.all, c), c
 	return c
 }
@@ -91,6 +93,7 @@ func (cs *Channels) Tick() {
 	for _, c := range cs.all {
 		c.tick()
 	}
+	cs.forgetFailures()
 }
 
 // Flush puts a batch for each channel that has something to say in the host's outbox.

@@ -1,9 +1,13 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/forward"
+	"github.com/harborline/tideline/internal/protocol/health"
+	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
 )
@@ -29,6 +33,9 @@ func (s *Session) forward(r *api.Request) {
 	var done func()
 	switch {
 	case r.IsFlowControl():
+	case s.forwarded && !n.detector.View().Reachable(target.ID):
+		refuse(api.Code_UNREACHABLE, n.config.Addr+" is cut off from "+r.To)
+		return
 	case r.Subscribe != nil:
 		if !s.takeSubscription() {
 			refuse(api.Code_DENIED, tooManyWatches)
@@ -46,23 +53,55 @@ func (s *Session) forward(r *api.Request) {
 		s.caller = n.channels.NewCaller(s, s.token, s.family)
 	}
 	n.host.Count(tally.Forwarded)
-	s.caller.Forward(r, s.nextHop(target), done)
+	s.caller.Forward(r, s.nextHop(target, r), done)
 }
 
-// nextHop returns the target's address, unless this node is cut off from it and another is not.
-// A client with no other node, such as a gRPC caller, could otherwise lose its leases to that one
-// cut. What has been forwarded already goes straight on, so that nothing can go round in circles.
-func (s *Session) nextHop(target shardmap.Member) string {
-	view := s.node.detector.View()
-	if s.forwarded || view.Reachable(target.ID) {
+// nextHop returns the target's address, unless that way has failed and another may work. A client
+// with no other node, such as a gRPC caller, could otherwise lose its leases to one cut link.
+// What has been forwarded already goes straight on, so that nothing can go round in circles.
+func (s *Session) nextHop(target shardmap.Member, r *api.Request) string {
+	n := s.node
+	if s.forwarded || (n.detector.View().Reachable(target.ID) && !n.channels.Troubled()) {
 		return target.Addr
 	}
+	return n.channels.Choose(n.hopsTo(target), r)
+}
+
+// hopsTo lists the members that a request for target could be sent to, the best first.
+func (n *Node) hopsTo(target shardmap.Member) (hops []string) {
+	view := n.detector.View()
 	for i := range view.Members {
-		if m := &view.Members[i]; m.ID != view.Self && m.Reachable && view.Linked(m.ID, target.ID) {
-			return m.Addr
+		if m := &view.Members[i]; m.ID != view.Self && m.ID != target.ID && relaysTo(m, target.ID) {
+			hops = append(hops, m.Addr)
 		}
 	}
-	return target.Addr
+	if len(hops) == 0 || view.Reachable(target.ID) {
+		return slices.Insert(hops, 0, target.Addr)
+	}
+	return hops
+}
+
+// relaysTo reports whether m is in reach, and says that it hears the target. What the
+// target last said of m doesn't count, since that is as old as the cut from this node.
+func relaysTo(m *health.Member, target shardmap.NodeID) bool {
+	return m.Punctual() && !slices.Contains(m.Unheard, target)
+}
+
+// shouldLeave reports whether requests should leave a way whose channel is in doubt. Sending writes
+// and reads again would add to the load of a hop that is only busy, so its heartbeats must be late too.
+func (n *Node) shouldLeave(way forward.Way, client forward.Client) bool {
+	hop, _ := n.host.Map.MemberAt(way.Hop)
+	late := !n.detector.View().Member(hop.ID).Punctual()
+	if !late && way.Lane != peer.ForwardedRenewals {
+		return false
+	}
+	if client.(*Session).forwarded {
+		return true // The first forwarder has the choice of ways.
+	}
+	target, isMember := n.host.Map.MemberAt(way.Target)
+	return isMember && slices.ContainsFunc(n.hopsTo(target), func(other string) bool {
+		return other != way.Hop && (late || !n.channels.HasFailed(forward.Way{Hop: other, Target: way.Target, Lane: way.Lane}))
+	})
 }
 
 // A forwardedSession serves the client of another node, which has checked its rights. That

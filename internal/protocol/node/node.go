@@ -254,6 +254,7 @@ func (n *Node) tick(now time.Duration) {
 	n.detector.Beat(n.health(now))
 	n.log.Tick()
 	n.channels.Tick()
+	n.channels.Divert(n.shouldLeave)
 	n.shareTokens()
 	n.markProgress(now - n.lastTick)
 	if sweep {

@@ -174,6 +174,10 @@ const (
 	// ChannelKeepalive is the longest that an end of a channel sends nothing. It bounds how long
 	// a lost batch goes unnoticed, and what forwarding adds to a watch's stated staleness.
 	ChannelKeepalive = 100 * time.Millisecond
+	// ChannelDoubt is how long a channel may acknowledge nothing before its requests may go another way.
+	// FailedWayMemory is how long other ways are then preferred.
+	ChannelDoubt    = 3 * ChannelKeepalive
+	FailedWayMemory = 5 * time.Second
 	// ChannelSilence breaks a channel. A client that has a new route doesn't wait for that.
 	ChannelSilence = time.Second
 	// UnusedStream is how long a target keeps the session of a forwarder's client that asks for nothing.

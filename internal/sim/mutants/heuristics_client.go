@@ -34,7 +34,7 @@ var clientHeuristics = []Heuristic{
 		}},
 	{"second-hop", "one cut link between two nodes expires the leases of the callers of either",
 		story("TestAClientOfOneNodeKeepsAllItsWorkWhenThatIsCutOffFromTheWriter"), []Edit{
-			{"protocol/node/forwarding.go", "if s.forwarded || view.Reachable(target.ID) {", "if true {"},
+			{"protocol/node/forwarding.go", "if s.forwarded || (n.detector.View().Reachable(target.ID) && !n.channels.Troubled()) {", "if true {"},
 		}},
 	{"revive-after-cut-off", "after the client's network heals, work waits for a dial that is deep in its back-off",
 		sessionTest("TestTheFirstAnswerAfterACutOffHasEveryNodeDialledAfresh"), []Edit{

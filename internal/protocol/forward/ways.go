@@ -1,0 +1,71 @@
+package forward
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// Heartbeats say only which ways should work: they have a lane of their own, and a member that
+// hears the target may not be heard by it. So a forwarder remembers which ways have failed it,
+// and tries the others in turn.
+
+// A Way leads to Target on one lane. Hop is the target itself, or a member that passes requests on.
+type Way struct {
+	Hop, Target string
+	Lane        peer.Lane
+}
+
+func (s *stream) way() Way { return Way{s.channel.addr, s.to, s.channel.lane} }
+
+func (s *stream) noteFailure() { s.caller.channels.failedAt[s.way()] = s.caller.channels.clock }
+
+// Troubled reports whether any way has failed lately.
+func (cs *Channels) Troubled() bool { return len(cs.failedAt) > 0 }
+
+// HasFailed reports whether w has failed lately.
+func (cs *Channels) HasFailed(w Way) bool {
+	_, failed := cs.failedAt[w]
+	return failed
+}
+
+// Choose returns the first of hops whose way has not failed r's lane lately, or else the one
+// that failed longest ago. There must be at least one.
+func (cs *Channels) Choose(hops []string, r *api.Request) (best string) {
+	lane, oldest := laneOf(r, r.SizeVT()), cs.clock+1
+	for _, hop := range hops {
+		at, failed := cs.failedAt[Way{hop, r.To, lane}]
+		if !failed {
+			return hop
+		}
+		if at < oldest {
+			best, oldest = hop, at
+		}
+	}
+	return best
+}
+
+// Divert ends the requests that wait on a channel which is in doubt, wherever leave says that
+// another way is worth trying. A short lease can't wait for the channel to break.
+func (cs *Channels) Divert(leave func(Way, Client) bool) {
+	for _, c := range cs.all {
+		end, forwards := c.end.(*forwarderEnd)
+		if !forwards || c.closed || cs.clock-c.movedAt <= timing.ChannelDoubt {
+			continue
+		}
+		for _, id := range slices.Sorted(maps.Keys(end.streams)) {
+			if s := end.streams[id]; len(s.pending) > 0 && leave(s.way(), s.caller.client) {
+				s.noteFailure()
+				s.abort(cs.host.From.Addr + " is trying another way to " + s.to)
+			}
+		}
+	}
+}
+
+func (cs *Channels) forgetFailures() {
+	maps.DeleteFunc(cs.failedAt, func(_ Way, at time.Duration) bool { return cs.clock-at > timing.FailedWayMemory })
+}

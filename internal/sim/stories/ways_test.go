@@ -1,0 +1,67 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/sim"
+)
+
+// What the writer last said to the gateway's node is that it doesn't hear the third.
+func TestAGatewayGoesRoundACutThatBeganWhileTheThirdNodeWasAway(t *testing.T) {
+	s := begin(t, sim.Config{})
+	writer, forwarder, third := s.cast()
+	gateway := s.NewGatewayOf(forwarder)
+	gateway.Append(orders, "before").Must()
+
+	third.Pause()
+	s.Run(500 * time.Millisecond)
+	s.Cut(forwarder, writer)
+	s.Run(100 * time.Millisecond)
+	third.Resume()
+	s.Run(30 * time.Second)
+	gateway.Append(orders, "after").Must()
+}
+
+// The checker fails the story if the lease expires.
+func TestAGatewayFindsAnotherWayInTimeForTheShortestLease(t *testing.T) {
+	renewals := inLane(peer.ForwardedRenewals)
+	for name, fault := range map[string]func(s *story, forwarder, writer *sim.Node){
+		"cut":         (*story).Cut,
+		"cut one way": (*story).CutOneWay,
+		"dead lane":   func(s *story, forwarder, writer *sim.Node) { s.Drop(all(from(forwarder), to(writer), renewals)) },
+		"dead lanes from two more members": func(s *story, forwarder, writer *sim.Node) {
+			s.Drop(all(from(append(s.Others(forwarder, writer)[:2], forwarder)...), to(writer), renewals))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 5})
+			writer := s.Writer(0)
+			forwarder := s.Others(s.Replicas(0)...)[0]
+			gateway := s.NewGatewayOf(forwarder)
+			registration := gateway.Register(billing, "a", time.Second).Must()
+			gateway.Keep(registration)
+			s.Run(time.Second)
+
+			fault(s, forwarder, writer)
+			began := s.Now()
+			gateway.Renew(registration).Must()
+			if name != "dead lanes from two more members" {
+				atMost(s, "renewal's wait", s.Now()-began, 400*time.Millisecond)
+			}
+			s.Run(20 * time.Second)
+			s.expectList(s.client.Discover(billing), "a")
+		})
+	}
+}
+
+func TestAGatewayGoesRoundADeadLaneOfWritesOrReads(t *testing.T) {
+	s := begin(t, sim.Config{})
+	writer, forwarder, _ := s.cast()
+	gateway := s.NewGatewayOf(forwarder)
+	s.Drop(all(from(forwarder), to(writer), inLane(peer.ForwardedWrites)))
+	s.Drop(all(from(writer), to(forwarder), inLane(peer.ForwardedReads)))
+	gateway.Append(orders, "round").Must()
+	s.expectList(gateway.Read(orders), "round")
+}
