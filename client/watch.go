@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
@@ -144,10 +145,28 @@ func (c *Client) watch(ctx context.Context, filter *api.Filter, shard uint32, o 
 	}
 	ctx, cancel := c.until(ctx, deadline)
 	defer cancel()
+	if c.config.local != nil && filter.Kind == api.Filter_PREFIX {
+		// A gateway's caller needs a pulse even while a shard is down. That shard's snapshot comes later.
+		defer time.AfterFunc(api.ProgressInterval/2, w.beginAnyway).Stop()
+	}
 	if err := w.awaitStart(ctx); err != nil {
 		return nil, err
 	}
 	return w, nil
+}
+
+func (w *Watcher) beginAnyway() {
+	w.client.mu.Lock()
+	defer w.client.mu.Unlock()
+	w.stopWaiting()
+}
+
+// stopWaiting runs under the client's lock.
+func (w *Watcher) stopWaiting() {
+	if w.pending > 0 {
+		w.pending = 0
+		close(w.begun)
+	}
 }
 
 func (w *Watcher) subscribe(config session.WatchConfig) error {
@@ -224,10 +243,7 @@ func (w *Watcher) end(err error) {
 	for _, f := range w.feeds {
 		f.subscription.Cancel()
 	}
-	if w.pending > 0 {
-		w.pending = 0
-		close(w.begun)
-	}
+	w.stopWaiting()
 	signal(w.wake)
 }
 

@@ -43,6 +43,22 @@ func TestProducers(t *testing.T) {
 		return openPipeline(deadline(t), t, dialGRPC(t, c.Node(node)))
 	}
 
+	t.Run("it can be named before it has a mark", func(t *testing.T) {
+		call, mark := open(t, 0)
+		name := rand.Text()
+		check(t, call.Send(&api.AppendManyRequest{Producer: name}))
+		check(t, call.Send(numbered(name, mark, "named", "a")))
+		if o := outcomes(t, call, 1)[0]; o.Code != 0 {
+			t.Errorf("its append got %v", o)
+		}
+
+		call, _ = open(t, 0)
+		name = rand.Text()
+		check(t, call.Send(&api.AppendManyRequest{Producer: name}))
+		check(t, call.Send(numbered(name, nil, "named", "without a mark")))
+		expectCode(t, endOf(t, call), codes.InvalidArgument)
+	})
+
 	t.Run("another node gives the first outcomes", func(t *testing.T) {
 		call, mark := open(t, 0)
 		many := numbered(rand.Text(), mark, "resent", "a", "b", "c", "d")

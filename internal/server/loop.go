@@ -43,8 +43,8 @@ type loop struct {
 	ending atomic.Bool
 	// stopped is closed when run returns.
 	stopped chan struct{}
-	// inTouchAt is when a turn last found the node in touch with the cluster.
-	inTouchAt atomic.Int64
+	// lastReach is what a turn last found of the node's reach.
+	lastReach atomic.Pointer[timedReach]
 	// nextInLine is held by the one round that waits for a turn.
 	nextInLine sync.Mutex
 
@@ -58,6 +58,7 @@ type loop struct {
 
 func newLoop(log *slog.Logger) (l *loop, err error) {
 	l = &loop{log: log, timer: time.NewTimer(0), ended: make(chan error, 1), stopped: make(chan struct{})}
+	l.lastReach.Store(new(timedReach))
 	l.inbox = newInbox(func() bool { return l.poller.Paced() })
 	l.poller, err = poller.New(l.afterReading)
 	return l, err
@@ -127,9 +128,7 @@ func (l *loop) step() {
 	}
 	at := now()
 	l.inTurns += at - began
-	if at-time.Duration(l.inTouchAt.Load()) >= timing.Tick && l.node.InTouch() {
-		l.inTouchAt.Store(int64(at))
-	}
+	l.noteReach(at)
 
 	switch {
 	case l.node.Err() != nil:
@@ -143,9 +142,34 @@ func (l *loop) step() {
 	}
 }
 
-// inTouch reports whether the node has lately taken a turn in which it heard most of the
-// cluster. Any goroutine may call it.
-func (l *loop) inTouch() bool { return now()-time.Duration(l.inTouchAt.Load()) < outOfTouchAfter }
+// A timedReach was found at a time. inTouchAt is when the last that was in touch was found.
+type timedReach struct {
+	node.Reach
+	at, inTouchAt time.Duration
+}
+
+func (l *loop) noteReach(at time.Duration) {
+	last := l.lastReach.Load()
+	if at-last.at < timing.Tick {
+		return
+	}
+	found := &timedReach{l.node.Reach(), at, last.inTouchAt}
+	if found.InTouch() {
+		found.inTouchAt = at
+	}
+	l.lastReach.Store(found)
+}
+
+// reach returns the node's reach, but overlooks a moment out of touch. Any goroutine may call it.
+func (l *loop) reach() node.Reach {
+	switch last, at := l.lastReach.Load(), now(); {
+	case at-last.inTouchAt < outOfTouchAfter:
+		return node.Reach{Beyond: last.Beyond}
+	case at-last.at < outOfTouchAfter:
+		return last.Reach
+	}
+	return node.Reach{Unfit: true} // Its turns have stopped.
+}
 
 // clientLag implements node.World. A renewal waits first in its socket, and then in the inbox.
 func (l *loop) clientLag() time.Duration { return max(l.poller.Lag(), l.inbox.renewalLag(now())) }

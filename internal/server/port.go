@@ -44,7 +44,7 @@ func openPort(c Config, listener net.Listener, l *loop, peers *transport.Peers, 
 	}
 	p := &port{
 		peers:     peers,
-		gateway:   gateway.New(c.Node.Addr, l.dialLocal, l.inTouch),
+		gateway:   gateway.New(c.Node.Addr, l.dialLocal, l.reach),
 		grpc:      newGRPCServer(l.guard),
 		innerGRPC: newInnerGRPCServer(l.guard),
 		others:    others,

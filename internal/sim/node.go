@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -84,8 +85,11 @@ func (n *Node) Paused() bool { return n.process != nil && n.process.paused }
 // Status returns what a running node would tell an operator.
 func (n *Node) Status() *api.NodeStatus { return n.process.node.Status() }
 
-// InTouch reports whether the node's pipelines would keep their callers.
-func (n *Node) InTouch() bool { return n.process.node.InTouch() }
+// InTouch reports whether the node's pipelines would keep callers that have no work.
+func (n *Node) InTouch() bool { return n.Reach().InTouch() }
+
+// Reach returns what the node can do for callers that send it all their work.
+func (n *Node) Reach() node.Reach { return n.process.node.Reach() }
 
 // Vouching returns what `tideline vouch` would send to a running node now.
 func (n *Node) Vouching() *api.Admin { return &api.Admin{VouchForBoot: n.Status().Boot} }

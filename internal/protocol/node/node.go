@@ -54,6 +54,7 @@ type Node struct {
 	shards  []*shard
 	watches *watch.Watches
 	doubts  doubts
+	reach   Reach
 
 	sessions []*Session
 	// closing has the sessions that are closed, until their subscriptions have been cancelled.
@@ -93,7 +94,7 @@ type Node struct {
 func New(given Config, w World) *Node {
 	c := given.withDefaults()
 	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, budgetOf: w.Budget, counters: map[string]uint64{}, lastComplained: w.Now()}
-	n.snapshotBytes = map[uint64]int{}
+	n.snapshotBytes, n.reach = map[uint64]int{}, Reach{Unfit: true}
 	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Count: func(b tally.Branch) {
 		if n.counters[string(b)]++; w.Count != nil {
 			w.Count(string(b))
@@ -255,6 +256,7 @@ func (n *Node) tick(now time.Duration) {
 	n.log.Tick()
 	n.channels.Tick()
 	n.channels.Divert(n.shouldLeave)
+	n.reach = n.findReach()
 	n.shareTokens()
 	n.markProgress(now - n.lastTick)
 	if sweep {

@@ -65,7 +65,7 @@ func (s *Session) Close() {
 		s.caller.Close()
 	}
 	s.node.closing = append(s.node.closing, s)
-	s.node.marking.stops--
+	s.node.marking.dropStop()
 	for len(s.waiting) > 0 {
 		s.nextWaiting()
 	}

@@ -23,21 +23,6 @@ func (n *Node) problems() (problems []string) {
 	return problems
 }
 
-// InTouch reports whether the node and the near members that it can reach are a majority
-// of those that should be there, and it has not been relieved for being slow. If not, a
-// client is probably better off at another node.
-func (n *Node) InTouch() bool {
-	if n.host.Map == nil {
-		return false
-	}
-	view := n.detector.View()
-	if view.Member(view.Self).IsRelievedAs(health.Slow) {
-		return false
-	}
-	expected := func(m *health.Member) bool { return m.Near && (m.State == shardmap.Active || m.Punctual()) }
-	return view.Majority(expected, (*health.Member).Punctual)
-}
-
 // Status describes the node, and the cluster as it sees it.
 func (n *Node) Status() *api.NodeStatus {
 	usage := n.host.Disk.Usage()

@@ -95,7 +95,16 @@ func (s *Session) cancel(id uint64) {
 	s.giveSubscription()
 	s.subscriptions.line.Remove(s.subscriptions.byID[id])
 	delete(s.subscriptions.byID, id)
-	s.node.marking.stops--
+	s.node.marking.dropStop()
+}
+
+// dropStop shortens the round. Marks go in bursts, on credit, and the debt is paid at the pace
+// of the round. So a stop takes its part with it, or the few that are left would pay for long.
+func (m *marking) dropStop() {
+	m.stops--
+	if m.owed < 0 {
+		m.owed = min(m.owed+1, 0)
+	}
 }
 
 // cancelAbandoned ends some of the subscriptions that closed sessions have left.

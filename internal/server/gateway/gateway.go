@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/overview"
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/guard"
 	"github.com/harborline/tideline/internal/session"
 )
@@ -30,8 +31,8 @@ type Gateway struct {
 	api.UnimplementedTidelineServer
 	addr string
 	dial func(*guard.Pass) session.LocalConn
-	// inTouch reports whether the node runs, and hears most of the cluster.
-	inTouch func() bool
+	// reach says what the node can do for its callers now.
+	reach func() node.Reach
 
 	watching, stopping context.Context
 	endWatches, stop   context.CancelFunc
@@ -42,8 +43,8 @@ type Gateway struct {
 }
 
 // New returns the Gateway of the node at addr. dial begins a session with that node.
-func New(addr string, dial func(*guard.Pass) session.LocalConn, inTouch func() bool) *Gateway {
-	g := &Gateway{addr: addr, dial: dial, inTouch: inTouch, tenants: map[*guard.Pass]*tenant{}}
+func New(addr string, dial func(*guard.Pass) session.LocalConn, reach func() node.Reach) *Gateway {
+	g := &Gateway{addr: addr, dial: dial, reach: reach, tenants: map[*guard.Pass]*tenant{}}
 	g.watching, g.endWatches = context.WithCancel(context.Background())
 	g.stopping, g.stop = context.WithCancel(context.Background())
 	return g

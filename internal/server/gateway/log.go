@@ -89,6 +89,9 @@ func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest, called time.Ti
 		if err != nil {
 			return err
 		}
+		if misleads(e, r, g.reach()) {
+			continue
+		}
 		event := fromEvent(e, f.Cursor())
 		if !e.AsOf.IsZero() {
 			event.AsOfMs = asOfMillis(e.AsOf, called)

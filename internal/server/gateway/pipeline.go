@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/server/guard"
+	"github.com/harborline/tideline/internal/session"
 )
 
 // This file serves the calls that carry many appends or renewals. Two goroutines
@@ -83,13 +85,18 @@ func (g *Gateway) RenewMany(ctx context.Context, r *api.RenewManyRequest) (*api.
 		}
 		all := &api.Outcomes{Outcomes: make([]*api.Outcome, len(r.Leases))}
 		for missing := len(r.Leases); missing > 0; {
-			<-p.finished // Every renewal ends by its deadline.
+			select {
+			case <-p.finished: // Every renewal ends by its deadline.
+			case <-g.watching.Done(): // The node takes no more turns, and would wait that long to exit.
+				return nil, errStopping
+			}
 			for _, result := range p.takeResults() {
 				all.Outcomes[result.index] = result.outcome(ctx)
 				missing--
 			}
 		}
-		all.CutOff = !g.inTouch()
+		reach := g.reach()
+		all.CutOff = !reach.InTouch() || slices.ContainsFunc(reach.Beyond, p.needs.waitsFor)
 		return all, nil
 	})
 }
@@ -101,6 +108,8 @@ type pipeline struct {
 	client  *client.Client
 	budget  guard.InFlight
 	tenant  *tenant
+	// cluster is set by connect.
+	cluster client.Cluster
 	// finished signals new results, and room that the window has shrunk.
 	finished, room chan struct{}
 	// Only a pipeline of appends has these. producer is nil unless its caller names one.
@@ -115,6 +124,7 @@ type pipeline struct {
 	// requests and bytes count what has been started, and has had no outcome sent.
 	requests, bytes int
 	results         []result
+	needs           needs
 	// callersMark is the last that the caller has sent, if any.
 	callersMark client.Mark
 }
@@ -122,6 +132,7 @@ type pipeline struct {
 // A result is a request, and in the end its outcome. Only an append has an ack.
 type result struct {
 	index uint64
+	shard uint32
 	bytes int
 	ack   *client.Ack
 	err   error
@@ -130,7 +141,7 @@ type result struct {
 func newPipeline(ctx context.Context, g *Gateway, t *tenant) *pipeline {
 	return &pipeline{
 		ctx: ctx, gateway: g, client: t.client, tenant: t, budget: guard.NewInFlight(ctx), lastPulse: time.Now(),
-		finished: make(chan struct{}, 1), room: make(chan struct{}, 1), marks: make(chan []byte),
+		finished: make(chan struct{}, 1), room: make(chan struct{}, 1), marks: make(chan []byte), needs: newNeeds(time.Now()),
 	}
 }
 
@@ -179,8 +190,8 @@ func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) er
 	return receiveErr
 }
 
-func (p *pipeline) connect() error {
-	_, err := p.client.Cluster(p.ctx)
+func (p *pipeline) connect() (err error) {
+	p.cluster, err = p.client.Cluster(p.ctx)
 	return err
 }
 
@@ -224,7 +235,7 @@ func startAll[Request any](p *pipeline, requests []Request, timeoutMs uint32, st
 func appendSize(r *api.AppendRequest) int { return r.SizeVT() + eventOverhead*len(r.Events) }
 
 func (p *pipeline) startAppend(ctx context.Context, r *api.AppendRequest) {
-	p.start(appendSize(r), false, func(finish func(*client.Ack, error)) {
+	p.start(r, false, func(finish func(*client.Ack, error)) {
 		done := func(ack client.Ack, err error) { finish(&ack, err) }
 		if err := p.client.AppendAsyncWith(ctx, r.Stream, appendOptions(r), done, r.Events...); err != nil {
 			done(client.Ack{}, err)
@@ -234,7 +245,7 @@ func (p *pipeline) startAppend(ctx context.Context, r *api.AppendRequest) {
 
 // startRenewal charges nothing to the token's bytes, so that appends can't make it fail.
 func (p *pipeline) startRenewal(ctx context.Context, r *api.LeaseRequest) {
-	numbered := p.number(r.SizeVT())
+	numbered := p.number(r.Service, r.SizeVT())
 	done := func(err error) {
 		p.tenant.renewals.Add(-1)
 		p.finish(numbered, nil, err)
@@ -247,9 +258,10 @@ func (p *pipeline) startRenewal(ctx context.Context, r *api.LeaseRequest) {
 }
 
 // number gives a request its place in the call, and in the window.
-func (p *pipeline) number(size int) result {
+func (p *pipeline) number(name string, size int) result {
 	p.mu.Lock()
-	r := result{index: p.started, bytes: size + requestOverhead}
+	r := result{index: p.started, shard: p.cluster.ShardOf(name), bytes: size + requestOverhead}
+	p.needs.add(r.shard)
 	p.started++
 	p.requests++
 	p.bytes += r.bytes
@@ -257,9 +269,9 @@ func (p *pipeline) number(size int) result {
 	return r
 }
 
-// start numbers a request and charges for it. submit must have finish called once.
-func (p *pipeline) start(size int, resent bool, submit func(finish func(*client.Ack, error))) {
-	r := p.number(size)
+// start numbers an append and charges for it. submit must have finish called once.
+func (p *pipeline) start(a *api.AppendRequest, resent bool, submit func(finish func(*client.Ack, error))) {
+	r := p.number(a.Stream, appendSize(a))
 	if err := p.budget.Take(r.bytes); err != nil {
 		p.finish(r, nil, notSent(err, resent))
 		return
@@ -275,6 +287,7 @@ func (p *pipeline) finish(r result, ack *client.Ack, err error) {
 	r.ack, r.err = ack, err
 	p.mu.Lock()
 	p.results = append(p.results, r)
+	p.needs.settle(r.shard, errors.Is(err, session.ErrTimeout) || errors.Is(err, session.ErrStalled))
 	p.mu.Unlock()
 	signal(p.finished)
 }
@@ -296,9 +309,13 @@ func (p *pipeline) send(results []result, mark []byte, send func(*api.Outcomes) 
 	}
 	p.mu.Lock()
 	p.lastPulse = now
+	if slices.ContainsFunc(results, func(r result) bool { return r.err == nil }) {
+		p.needs.servedAt = now
+	}
+	cutOff := p.needs.cutOff(p.gateway.reach(), now)
 	p.mu.Unlock()
 
-	message := &api.Outcomes{Outcomes: make([]*api.Outcome, len(results)), CutOff: !p.gateway.inTouch(), Mark: mark}
+	message := &api.Outcomes{Outcomes: make([]*api.Outcome, len(results)), CutOff: cutOff, Mark: mark}
 	bytes := 0
 	for i, r := range results {
 		message.Outcomes[i] = r.outcome(p.ctx)

@@ -25,7 +25,9 @@ type producer struct {
 	*client.Producer
 	name string
 	mark client.Mark
-	last uint64 // sequence
+	// marked is set once a message has had a mark.
+	marked bool
+	last   uint64 // sequence
 }
 
 // startAppends starts one message's appends. If its numbering is wrong it starts none, and the call ends.
@@ -55,16 +57,19 @@ func (p *pipeline) readNumbering(r *api.AppendManyRequest) error {
 	case p.producer == nil:
 		return checkUnnumbered(r.Appends...)
 	}
-	if first || len(r.Mark) > 0 {
+	// A caller may name its producer while it waits for its first mark.
+	if len(r.Mark) > 0 || (len(r.Appends) > 0 && !p.producer.marked) {
 		cluster, err := p.client.Cluster(p.ctx)
 		if err != nil {
 			return err
 		}
-		if p.producer.mark, err = cluster.ParseMark(r.Mark); err != nil {
+		mark, err := cluster.ParseMark(r.Mark)
+		if err != nil {
 			return err
 		}
+		p.producer.mark, p.producer.marked = mark, true
 		p.mu.Lock()
-		p.callersMark = p.producer.mark
+		p.callersMark = mark
 		p.mu.Unlock()
 	}
 	for _, a := range r.Appends {
@@ -87,7 +92,7 @@ func checkUnnumbered(appends ...*api.AppendRequest) error {
 }
 
 func (p *pipeline) startNumbered(ctx context.Context, r *api.AppendRequest, n client.Numbering) {
-	p.start(appendSize(r), n.Resent, func(finish func(*client.Ack, error)) {
+	p.start(r, n.Resent, func(finish func(*client.Ack, error)) {
 		done := func(ack client.Ack, err error) { finish(&ack, err) }
 		if err := p.producer.AppendAsync(ctx, r.Stream, n, appendOptions(r), done, r.Events...); err != nil {
 			finish(nil, err)

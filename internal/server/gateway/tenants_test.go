@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/guard"
 	"github.com/harborline/tideline/internal/session"
 )
@@ -44,7 +45,7 @@ func newGateway(t *testing.T) (*Gateway, *fakeNode) {
 	g := New(nodeAddr, func(*guard.Pass) session.LocalConn {
 		n.sessions.Add(1)
 		return fakeConn{n, make(chan *api.Response, 16)}
-	}, func() bool { return true })
+	}, func() node.Reach { return node.Reach{} })
 	t.Cleanup(g.Close)
 	return g, n
 }
@@ -53,7 +54,7 @@ func newGateway(t *testing.T) (*Gateway, *fakeNode) {
 func clientOf(t *testing.T, wrap func(fakeConn) session.LocalConn) *client.Client {
 	g := New(nodeAddr, func(*guard.Pass) session.LocalConn {
 		return wrap(fakeConn{new(fakeNode), make(chan *api.Response, 16)})
-	}, func() bool { return true })
+	}, func() node.Reach { return node.Reach{} })
 	t.Cleanup(g.Close)
 	pass, err := guard.New(true, guard.Limits{}).Admit("")
 	check(t, err)

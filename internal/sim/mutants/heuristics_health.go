@@ -258,11 +258,11 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"callers-sent-away", "callers go on passing their requests through a slow node",
 		story("TestASlowNodeSendsItsCallersElsewhere"), []Edit{
-			{"protocol/node/status.go", "if view.Member(view.Self).IsRelievedAs(health.Slow) {", "if false {"},
+			{"protocol/node/reach.go", "slow := view.Member(view.Self).IsRelievedAs(health.Slow)", "slow := false"},
 		}},
 	{"overdue-heartbeats", "a node that is cut off keeps its callers for as long as the timeout has grown",
 		story("TestANodeThatIsCutOffSoonSendsItsCallersElsewhere"), []Edit{
-			{"protocol/node/status.go", "expected, (*health.Member).Punctual)", "expected, func(m *health.Member) bool { return m.Reachable })"},
+			{"protocol/health/view.go", "return m.Reachable && !m.Overdue", "return m.Reachable"},
 		}},
 	{"press-new-leader", "a close that died with the leader waits for a timer",
 		story("TestACloseThatDiedWithTheLeaderIsProposedToTheNextAtOnce"), []Edit{

@@ -1,10 +1,12 @@
 package stories
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -64,4 +66,29 @@ func TestAGatewayGoesRoundADeadLaneOfWritesOrReads(t *testing.T) {
 	s.Drop(all(from(writer), to(forwarder), inLane(peer.ForwardedReads)))
 	gateway.Append(orders, "round").Must()
 	s.expectList(gateway.Read(orders), "round")
+}
+
+// The gateway's node keeps most of its partners, which are all that it listens to closely.
+func TestANodeInAMinorityOfALargeClusterKnowsIt(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 9, Shards: 27, Zones: 3})
+	for _, n := range s.Others(s.Voters()...) {
+		partners := s.Map().Partners(n.ID())
+		near := slices.DeleteFunc(s.Others(append(s.Voters(), n)...), func(other *sim.Node) bool { return !partners[other.ID()] })
+		s.Isolate(append(near[:min(len(near), 3)], n)...)
+		s.Run(1500 * time.Millisecond)
+		s.expect(!n.InTouch(), "%v keeps its callers", n)
+		s.Heal()
+		s.Settle()
+	}
+}
+
+// Its writers would hold expiry for such a lag of their own, but are not told of a forwarder's.
+func TestANodeThatIsBehindOnItsCallersSendsThemElsewhere(t *testing.T) {
+	s := begin(t, sim.Config{})
+	_, forwarder, _ := s.cast()
+	forwarder.Overload()
+	s.Run(2 * timing.LongestLag)
+	s.expect(!forwarder.InTouch(), "it keeps its callers")
+	forwarder.CatchUp()
+	s.until(forwarder.InTouch)
 }

@@ -1,0 +1,35 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/sim"
+)
+
+func TestAPrefixWatchThatEndsStopsNoOtherWatchsMarks(t *testing.T) {
+	const shards = 256
+	s := begin(t, sim.Config{Shards: shards})
+	r := watchOrders()
+	r.Shard = uint32(s.ShardOf(orders))
+	quiet := s.Dial(s.Writer(s.ShardOf(orders))).Send(r)
+	quiet.Wait()
+
+	other := s.NewClient()
+	var prefix []*sim.Watch
+	for shard := range uint32(shards) {
+		prefix = append(prefix, other.Subscribe(session.WatchConfig{Shard: shard, Filter: &api.Filter{Kind: api.Filter_PREFIX}}))
+	}
+	s.Run(5 * time.Second)
+	for _, w := range prefix {
+		w.Cancel()
+	}
+	other.Close()
+
+	for range 4 {
+		marks := len(quiet.Answers)
+		s.RunUntil(2*api.ProgressInterval, func() bool { return len(quiet.Answers) > marks })
+	}
+}
