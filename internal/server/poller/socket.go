@@ -43,6 +43,9 @@ func (l Listener) Accept() (net.Conn, error) {
 	return &Socket{Conn: conn}, nil
 }
 
+// NetConn returns the connection underneath, which is closed once the socket has been adopted.
+func (s *Socket) NetConn() net.Conn { return s.Conn }
+
 func socketUnder(conn net.Conn) (*Socket, error) {
 	for {
 		switch c := conn.(type) {

@@ -4,6 +4,8 @@ import (
 	"net"
 	"os"
 	"time"
+
+	"github.com/harborline/tideline/internal/socketio"
 )
 
 // A pacedConn lies under TLS, and lets its handshake compute only while it has one of a few
@@ -15,15 +17,17 @@ import (
 type pacedConn struct {
 	net.Conn
 	// tokens is nil once the handshake is over.
-	tokens  chan struct{}
+	tokens  *turnstile
 	holding bool
-	timeout *time.Timer
+	// answered is set once the node has done the costly part, and sent its half.
+	answered bool
+	timeout  *time.Timer
 	// dropped is closed if the node has hung up to make room. Without it, a flood would leave
 	// any number of handshakes waiting for a token.
 	dropped <-chan struct{}
 }
 
-func newPacedConn(conn net.Conn, tokens chan struct{}) *pacedConn {
+func newPacedConn(conn net.Conn, tokens *turnstile) *pacedConn {
 	c := &pacedConn{Conn: conn, tokens: tokens, timeout: time.NewTimer(OpeningTimeout)}
 	if guarded, ok := conn.(interface{ Dropped() <-chan struct{} }); ok {
 		c.dropped = guarded.Dropped()
@@ -40,26 +44,43 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 	if c.tokens == nil || err != nil {
 		return n, err
 	}
-	select {
-	case c.tokens <- struct{}{}:
-		c.holding = true
-		return n, nil
-	case <-c.dropped:
-		return 0, net.ErrClosed
-	case <-c.timeout.C:
-		return 0, os.ErrDeadlineExceeded
+	if err := c.acquire(); err != nil {
+		return 0, err
 	}
+	// One that has been answered may have sent all that it had, and closed its side.
+	if !c.answered && socketio.HungUp(c.Conn) {
+		return 0, net.ErrClosed
+	}
+	return n, nil
+}
+
+func (c *pacedConn) acquire() (err error) {
+	turn, leave := c.tokens.join(c.answered)
+	select {
+	case <-turn:
+		c.holding = true
+		return nil
+	case <-c.dropped:
+		err = net.ErrClosed
+	case <-c.timeout.C:
+		err = os.ErrDeadlineExceeded
+	}
+	leave()
+	return err
 }
 
 func (c *pacedConn) Write(p []byte) (int, error) {
-	c.release()
+	if c.tokens != nil {
+		c.release()
+		c.answered = true
+	}
 	return c.Conn.Write(p)
 }
 
 func (c *pacedConn) release() {
 	if c.holding {
 		c.holding = false
-		<-c.tokens
+		c.tokens.release()
 	}
 }
 

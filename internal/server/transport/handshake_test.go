@@ -16,7 +16,7 @@ func (d droppable) Dropped() <-chan struct{} { return d.dropped }
 
 func TestHandshakesTakeTurnsToComputeButNotToWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tokens, dropped := make(chan struct{}, 1), make(chan struct{})
+		tokens, dropped := &turnstile{free: 1}, make(chan struct{})
 		// begin returns a handshake whose client has sent one byte, and the outcome of reading that.
 		begin := func() (*pacedConn, chan error) {
 			server, client := net.Pipe()

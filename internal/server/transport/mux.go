@@ -33,7 +33,7 @@ type Mux struct {
 	log      *slog.Logger
 	routes   []route
 	// computing has a token for each handshake that is using a thread. See pacedConn.
-	computing chan struct{}
+	computing *turnstile
 }
 
 type route struct {
@@ -43,7 +43,7 @@ type route struct {
 
 // NewMux returns a Mux that owns listener.
 func NewMux(listener net.Listener, log *slog.Logger) *Mux {
-	return &Mux{listener: listener, log: log, computing: make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))}
+	return &Mux{listener: listener, log: log, computing: &turnstile{free: max(runtime.GOMAXPROCS(0)/4, 1)}}
 }
 
 // Handle gives handle the connections that begin with preamble, each on its own
