@@ -84,7 +84,9 @@
 //
 // THE PULSE. On a pipeline the node sends a message at once, and then at least every
 // 100 ms. After 400 ms without one, or one with cut_off, cancel all your calls to that
-// node, and send what has no outcome to another, in order: see PRODUCERS. A node
+// node, and send what has no outcome to another, in order: see PRODUCERS. If you have
+// tried every node in vain, allow twice the silence, up to 1.6 s. Take a renewal that has
+// failed, or waited a sixth of its TTL, to another node, however well yours looks. A node
 // that has sent nothing for 5 s, as when it was frozen or you didn't read, ends the call.
 //
 // DEADLINES. A call without one is given 30 seconds, unless it is a stream. That is
@@ -455,8 +457,9 @@ func (x *AppendManyRequest) GetResent() bool {
 type Outcomes struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	// The pulse has stopped: the node has lost touch with most of the cluster, or is
-	// stuck or slow. Move to another. It still serves what it can, in case none is better.
+	// The pulse has stopped: the node is stuck or slow, can't reach a shard that you wait
+	// for, or has lost touch with most of the cluster and has not served you lately. Move
+	// to another. It still serves what it can, in case none is better.
 	CutOff bool `protobuf:"varint,2,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// Set soon after an AppendPipeline begins, and then every 5 s. It is opaque, has a few
 	// bytes for each shard, and works on every node. See PRODUCERS above.

@@ -84,7 +84,9 @@
 //
 // THE PULSE. On a pipeline the node sends a message at once, and then at least every
 // 100 ms. After 400 ms without one, or one with cut_off, cancel all your calls to that
-// node, and send what has no outcome to another, in order: see PRODUCERS. A node
+// node, and send what has no outcome to another, in order: see PRODUCERS. If you have
+// tried every node in vain, allow twice the silence, up to 1.6 s. Take a renewal that has
+// failed, or waited a sixth of its TTL, to another node, however well yours looks. A node
 // that has sent nothing for 5 s, as when it was frozen or you didn't read, ends the call.
 //
 // DEADLINES. A call without one is given 30 seconds, unless it is a stream. That is

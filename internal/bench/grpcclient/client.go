@@ -4,6 +4,7 @@
 //   - It talks to one node at a time, and leaves it when the pulse stops (client.go).
 //   - It sends appends and renewals on pipelines, and sends what has no outcome to the
 //     next node, in order and with the same producer and sequences (pipeline.go).
+//   - It takes a renewal that has failed to other nodes, however well its own looks (elsewhere.go).
 //   - It repeats other calls (calls.go), and resumes watches from their cursors (watch.go).
 //
 // It borrows the Go client's result types, so that the bench records both alike. The
@@ -39,8 +40,12 @@ import (
 const (
 	// retryPause spaces the tries of a request that a node has failed.
 	retryPause = 50 * time.Millisecond
-	// lapPause spaces the laps through all the nodes while none of them will do.
+	// lapPause spaces the laps through all the nodes while none of them will do, give or take half.
 	lapPause = 50 * time.Millisecond
+	// The silence that a node is allowed doubles, up to longestSilence, after each lap in which none
+	// would do. It is api.PulseTimeout again once a node has kept the client for settledAfter.
+	longestSilence = 4 * api.PulseTimeout
+	settledAfter   = 10 * time.Second
 )
 
 var (
@@ -79,6 +84,8 @@ type Client struct {
 	// visit is nil between nodes. arrived is closed when the next visit begins.
 	visit   *visit
 	arrived chan struct{}
+	// spares has a connection for each node that has been given a renewal by itself.
+	spares map[string]*grpc.ClientConn
 }
 
 // A visit is the time spent with one node. Its context carries the token, and ends
@@ -92,8 +99,10 @@ type visit struct {
 func New(config Config) *Client {
 	c := &Client{config: config, keyPrefix: rand.Text()[:16], producer: rand.Text(), arrived: make(chan struct{})}
 	c.life, c.stop = context.WithCancel(context.Background())
+	c.spares = map[string]*grpc.ClientConn{}
 	c.appends = newPipeline(config.Timeout, func(r *api.AppendRequest, sequence uint64) { r.Sequence = sequence })
 	c.renewals = newPipeline[*api.LeaseRequest](renewalTry, nil)
+	c.renewals.repeat = c.renewElsewhere
 	go c.roam()
 	return c
 }
@@ -118,20 +127,23 @@ func (c *Client) roam() {
 	defer c.renewals.close()
 	defer c.appends.close()
 	order := mathrand.Perm(len(c.config.Addrs))
-	for {
-		for _, i := range order {
-			err := c.stayWith(c.config.Addrs[i])
-			c.appends.takeBack(err)
-			c.renewals.takeBack(err)
-		}
-		if !sleep(c.life, lapPause) {
-			return
+	for allowed, failures, i := api.PulseTimeout, 0, 0; c.life.Err() == nil; i++ {
+		began := time.Now()
+		err := c.stayWith(c.config.Addrs[order[i%len(order)]], allowed)
+		c.appends.takeBack(err)
+		c.renewals.takeBack(err)
+		if failures++; time.Since(began) >= settledAfter {
+			allowed, failures = api.PulseTimeout, 0
+		} else if failures%len(order) == 0 {
+			// The whole cluster may be busy, with a crowd such as this client is part of.
+			allowed = min(2*allowed, longestSilence)
+			sleep(c.life, lapPause/2+mathrand.N(lapPause))
 		}
 	}
 }
 
 // stayWith uses a node for as long as it is good, and returns why it no longer is.
-func (c *Client) stayWith(addr string) error {
+func (c *Client) stayWith(addr string, allowed time.Duration) error {
 	conn, err := grpc.NewClient("passthrough:///"+addr, c.dialOptions()...)
 	if err != nil {
 		return err
@@ -139,14 +151,12 @@ func (c *Client) stayWith(addr string) error {
 	defer conn.Close()
 	ctx, leave := context.WithCancelCause(c.life)
 	defer leave(nil)
-	if c.config.Token != "" {
-		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+c.config.Token)
-	}
+	ctx = c.withToken(ctx)
 	v := &visit{ctx, api.NewTidelineClient(conn)}
 	defer c.depart()
 
 	// The timer runs from the dial on, since a frozen node's kernel still accepts connections.
-	silence := time.AfterFunc(api.PulseTimeout, func() { leave(errSilent) })
+	began, silence := time.Now(), time.AfterFunc(allowed, func() { leave(errSilent) })
 	defer silence.Stop()
 	arrive := sync.OnceFunc(func() { c.arrive(v) })
 	heard := func(message *api.Outcomes) {
@@ -154,7 +164,11 @@ func (c *Client) stayWith(addr string) error {
 			leave(errCutOff)
 			return
 		}
-		silence.Reset(api.PulseTimeout)
+		if time.Since(began) < settledAfter {
+			silence.Reset(allowed)
+		} else {
+			silence.Reset(api.PulseTimeout)
+		}
 		arrive()
 	}
 
@@ -178,6 +192,13 @@ func (c *Client) stayWith(addr string) error {
 		return context.Cause(ctx)
 	})
 	return pipelines.Wait()
+}
+
+func (c *Client) withToken(ctx context.Context) context.Context {
+	if c.config.Token == "" {
+		return ctx
+	}
+	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+c.config.Token)
 }
 
 func (c *Client) dialOptions() []grpc.DialOption {

@@ -83,7 +83,9 @@ type pipeline[Body sized] struct {
 	try time.Duration
 	// setSequence is nil unless the requests are numbered.
 	setSequence func(Body, uint64)
-	wake        chan struct{}
+	// repeat makes another try at a request that has failed.
+	repeat func(*request[Body])
+	wake   chan struct{}
 
 	mu     sync.Mutex // guards the rest
 	closed bool
@@ -108,7 +110,9 @@ type batch[Body sized] struct {
 }
 
 func newPipeline[Body sized](try time.Duration, setSequence func(Body, uint64)) *pipeline[Body] {
-	return &pipeline[Body]{try: try, setSequence: setSequence, wake: make(chan struct{}, 1), sent: map[uint64]*request[Body]{}}
+	p := &pipeline[Body]{try: try, setSequence: setSequence, wake: make(chan struct{}, 1), sent: map[uint64]*request[Body]{}}
+	p.repeat = p.add
+	return p
 }
 
 // sendAppends returns a function that sends batches on one call.
@@ -252,7 +256,7 @@ func (p *pipeline[Body]) settle(outcome *api.Outcome) {
 	}
 	r.doubtful = r.doubtful || !isRefusal(code)
 	if repeat && time.Until(r.deadline) > retryPause {
-		time.AfterFunc(retryPause, func() { p.add(r) })
+		time.AfterFunc(retryPause, func() { p.repeat(r) })
 		return
 	}
 	r.done(nil, status.Error(code, outcome.Message), r.doubtful)
