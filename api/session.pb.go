@@ -1416,8 +1416,13 @@ type Response struct {
 	Routes           *Routes     `protobuf:"bytes,17,opt,name=routes,proto3" json:"routes,omitempty"`
 	Status           *NodeStatus `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
 	Tokens           *TokenList  `protobuf:"bytes,24,opt,name=tokens,proto3" json:"tokens,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With the answer to a ping: the node is out of touch with most of the cluster, is
+	// behind, or can't reach some shard. Another may do better.
+	CutOff bool `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// With id 0: the session's forwarded answers are held up by large ones, which are still arriving.
+	Arriving      bool `protobuf:"varint,91,opt,name=arriving,proto3" json:"arriving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1595,6 +1600,20 @@ func (x *Response) GetTokens() *TokenList {
 		return x.Tokens
 	}
 	return nil
+}
+
+func (x *Response) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
+}
+
+func (x *Response) GetArriving() bool {
+	if x != nil {
+		return x.Arriving
+	}
+	return false
 }
 
 type Entry struct {
@@ -2722,7 +2741,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04read\x18\x04 \x03(\tR\x04read\x12\x14\n" +
 	"\x05write\x18\x05 \x03(\tR\x05write\x12\x14\n" +
-	"\x05admin\x18\x06 \x03(\tR\x05admin\"\x8e\x06\n" +
+	"\x05admin\x18\x06 \x03(\tR\x05admin\"\xc3\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -2747,7 +2766,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\x12expiry_held_reason\x187 \x01(\tR\x10expiryHeldReason\x12+\n" +
 	"\x06routes\x18\x11 \x01(\v2\x13.tideline.v1.RoutesR\x06routes\x12/\n" +
 	"\x06status\x18\x12 \x01(\v2\x17.tideline.v1.NodeStatusR\x06status\x12.\n" +
-	"\x06tokens\x18\x18 \x01(\v2\x16.tideline.v1.TokenListR\x06tokens\x1a:\n" +
+	"\x06tokens\x18\x18 \x01(\v2\x16.tideline.v1.TokenListR\x06tokens\x12\x17\n" +
+	"\acut_off\x18Z \x01(\bR\x06cutOff\x12\x1a\n" +
+	"\barriving\x18[ \x01(\bR\barriving\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd9\x01\n" +

@@ -21,7 +21,8 @@ type Config struct {
 	// Addrs are some of the cluster's nodes, as HOST:PORT. The client learns the rest.
 	Addrs []string
 	// OnlyAddrs makes the client connect to no other address. Those nodes forward its
-	// requests, which costs a hop. It suits a client behind a load balancer or a firewall.
+	// requests, which costs a hop. It suits a client behind a load balancer or a firewall:
+	// if its work is stuck at a node that is cut off, it connects again.
 	OnlyAddrs bool
 	// Timeout bounds a call whose context has no deadline. The default is 30 s.
 	Timeout time.Duration

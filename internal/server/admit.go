@@ -107,7 +107,11 @@ func (l *loop) greet(conn *transport.Conn, evict func()) *guard.Pass {
 		if guard.Passing(refusal) || refusal == guard.ErrTooManyConnections {
 			answer.Code = api.Code_RETRY
 		}
-		if _, err := conn.Write(frame.AppendMessage(nil, answer)); err != nil || answer.Code == api.Code_DENIED {
+		// A denial ends all of a client's work, and this node knows nothing of another cluster's tokens.
+		if own, wanted := l.guard.Cluster(), r.Hello.GetCluster(); own != 0 && wanted != 0 && wanted != own {
+			answer.Code, answer.Message = api.Code_INVALID, "this node is in another cluster: check the addresses"
+		}
+		if _, err := conn.Write(frame.AppendMessage(nil, answer)); err != nil || answer.Code != api.Code_RETRY {
 			return nil
 		}
 	}

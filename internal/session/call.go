@@ -7,12 +7,6 @@ import (
 	"github.com/harborline/tideline/api"
 )
 
-// Renew renews a lease once. If it succeeds, the lease lasts at least its TTL from
-// the result's Sent.
-func (s *Session) Renew(r *api.Renew, deadline time.Duration, done func(Result)) Op {
-	return s.start(&call{shard: &s.shards[s.ShardOf(r.Service)], renew: r, done: done}, deadline)
-}
-
 // Lookup reads live keys of one shard, from any replica if l allows staleness.
 func (s *Session) Lookup(shard uint32, l *api.Lookup, deadline time.Duration, done func(Result)) Op {
 	return s.start(&call{shard: &s.shards[shard], choice: readChoice(l.MaxStalenessUs), lookup: l, done: done}, deadline)
@@ -51,6 +45,7 @@ type call struct {
 	shard    *shard
 	choice   choice
 	rotation int
+	aside    bool // it goes only on the side link; see renewal.go
 
 	// One of these is set.
 	renew  *api.Renew
@@ -103,6 +98,9 @@ func (c *call) resume() {
 }
 
 func (c *call) findWay() (*node, *link) {
+	if c.aside && c.shard.writer() != nil {
+		return c.shard.writer(), c.s.sideLink(c.shard.writer())
+	}
 	if c.shard != nil {
 		return c.s.choose(c.shard, c.choice, c.rotation+c.tries)
 	}
@@ -141,6 +139,10 @@ func (c *call) onAnswer(r *api.Response) {
 		if c.shard != nil && c.epoch < c.shard.epoch {
 			c.resume()
 			return
+		}
+		// A refusal can take a second, so a call may be over long before it has had triesBeforeWidening.
+		if c.shard != nil && r.Code != api.Code_BUSY && c.s.world.Now()-c.began >= stallAfter {
+			c.s.widen()
 		}
 		c.rest.fire = c.resume
 		c.s.backOff(&c.rest, r.Code, c.tries)
@@ -183,7 +185,7 @@ func (c *call) end(cause error) {
 		needs = c.shard.writer()
 	}
 	c.takeBack()
-	c.fail(nil, giveUp(cause, needs, c.last))
+	c.fail(nil, c.s.giveUp(cause, c.deadline.at, needs, c.last))
 }
 
 func (c *call) fail(r *api.Response, err *Error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/harborline/tideline/api"
 )
@@ -112,10 +113,15 @@ func finalForKey(code api.Code) bool {
 
 // giveUp makes the error for work that was ended from outside, saying what it was
 // waiting for: n is the node that it needs, and last the last answer that it got.
-func giveUp(cause error, n *node, last *api.Response) *Error {
+func (s *Session) giveUp(cause error, deadline time.Duration, n *node, last *api.Response) *Error {
 	e := &Error{Cause: cause}
-	switch {
-	case cause != ErrTimeout:
+	if cause != ErrTimeout {
+		return e
+	}
+	s.timedOutAt = s.world.Now()
+	switch overdue := s.timedOutAt - deadline; {
+	case overdue > lateCheck:
+		e.Detail = fmt.Sprintf("this process was paused or short of CPU until %v after the deadline, so an answer may be unread", overdue.Round(time.Millisecond))
 	case n == nil:
 		e.Detail = "the shard has no writer"
 	case !n.way().healthy() && (last == nil || n.link == nil || n.link.state != starting):

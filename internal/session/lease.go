@@ -96,7 +96,7 @@ func (s *Session) Keep(config LeaseConfig, notify func(LeaseStatus)) *Lease {
 		config.Interval = config.TTL / 3
 	}
 	l := &Lease{s: s, config: config, notify: notify}
-	l.renewed, l.due.fire, l.risk.fire = l.onResult, l.renew, l.atRisk
+	l.renewed, l.due.fire, l.risk.fire = l.onResult, l.onDue, l.atRisk
 	s.leases.add(l)
 	l.extend(config.Sent)
 	s.timers.set(&l.due, max(l.nextTurn(config.Sent), s.world.Now()))
@@ -131,10 +131,15 @@ func (l *Lease) extend(sent time.Duration) {
 	}
 }
 
-func (l *Lease) renew() {
+func (l *Lease) onDue() { l.renew(l.patience()) }
+
+// renew begins a try, which also goes by another node once it has waited for so long.
+func (l *Lease) renew(wait time.Duration) {
 	l.began = l.s.world.Now()
-	l.renewal = l.s.Renew(l.config.Renew, l.began+l.timeout(), l.renewed)
+	l.renewal = l.s.renew(l.config.Renew, wait, l.patience(), l.began+l.timeout(), l.renewed)
 }
+
+func (l *Lease) patience() time.Duration { return min(l.config.TTL/latePart, l.timeout()/2) }
 
 func (l *Lease) timeout() time.Duration {
 	return min(max(l.config.Interval, minRenewalWait), maxRenewalWait)
@@ -154,7 +159,7 @@ func (l *Lease) onResult(r Result) {
 	case errors.Is(r.Err, ErrReplaced):
 		l.end(ErrReplaced)
 	case errors.Is(r.Err, ErrTimeout):
-		l.renew()
+		l.renew(0)
 	default:
 		l.s.timers.set(&l.due, l.s.world.Now()+l.s.jitter(l.config.Interval))
 	}

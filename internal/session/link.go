@@ -57,6 +57,8 @@ type link struct {
 	spare bool // dialled to hear routes, not because work needed it
 	// informant is set if its node is to push new routes unasked. Otherwise its session is quiet.
 	informant bool
+	// cutOff is what its node last said of itself. See cutoff.go.
+	cutOff bool
 
 	// Requests and responses only update the evidence below. The check's timer, which is
 	// rarely moved, draws the conclusions.
@@ -76,6 +78,8 @@ type link struct {
 	// proven is when the latest request that has been answered was sent. A session
 	// is ordered, so whatever arrives from now on left the node after that.
 	proven time.Duration
+	// arrivingAt is when its node last said that a large answer is on its way there.
+	arrivingAt time.Duration
 }
 
 func (l *link) healthy() bool { return l != nil && l.state == up }
@@ -153,7 +157,9 @@ func (l *link) onAnswer(r *api.Response) {
 	s.release(&l.probe)
 	switch {
 	case l.joined():
+		l.cutOff = r.CutOff
 		l.onPong()
+		l.leaveIfCutOff()
 	case r.Code == api.Code_OK:
 		l.onWelcome(r.Routes)
 	case retryable(r.Code):
@@ -272,12 +278,22 @@ func (l *link) checkUp(now, silence time.Duration) {
 		l.becomeSuspect(now, errSilent)
 	case l.losing(now):
 		l.becomeSuspect(now, errLosing)
-	case unused && !slices.Contains(s.dialable(), l.node) && s.healthyLinks() >= minLinks:
-		s.hangUp(l, errUnused) // It was a seed under another name, or has left the cluster.
+	case unused && l.superfluous(now):
+		s.hangUp(l, errUnused)
 	default:
+		l.overlookStuckWrites(now)
 		l.retryDirectLinks()
 		l.probeIfDue(now)
 	}
+}
+
+func (l *link) superfluous(now time.Duration) bool {
+	s := l.s
+	if l.node.isSide() {
+		return now-s.side.usedAt >= sideKept
+	}
+	// It was a seed under another name, or has left the cluster.
+	return !slices.Contains(s.dialable(), l.node) && s.healthyLinks() >= minLinks
 }
 
 // checkSuspect keeps a link for longer if work waits on it: its node may only be slow or frozen,
@@ -310,6 +326,10 @@ func (l *link) probeIfDue(now time.Duration) {
 		interval = probeIdle
 	}
 	next := l.proven + interval
+	if l.s.confined() { // Only a pong says whether the node is cut off, however many other answers come.
+		next = min(next, l.probe.sent+probeSubscribed)
+		interval = probeSubscribed
+	}
 	if l.lagging(now) || now >= next {
 		l.sendProbe()
 		next = now + interval

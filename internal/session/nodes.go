@@ -52,11 +52,18 @@ func (s *Session) node(addr string) *node {
 	if i := slices.IndexFunc(s.nodes, func(n *node) bool { return n.addr == addr }); i >= 0 {
 		return s.nodes[i]
 	}
-	n := &node{s: s, addr: addr, rest: timer{fire: s.resumeAll}}
-	n.limit, n.pause.fire, n.search.fire = maxLimit, n.serveLine, n.sendScouts
+	n := new(node)
+	n.init(s, addr)
 	s.nodes = append(s.nodes, n)
 	return n
 }
+
+func (n *node) init(s *Session, addr string) {
+	n.s, n.addr, n.limit = s, addr, maxLimit
+	n.rest.fire, n.pause.fire, n.search.fire = s.resumeAll, n.serveLine, n.sendScouts
+}
+
+func (n *node) isSide() bool { return n == &n.s.side.node }
 
 // dialable returns the nodes that the session keeps in touch with.
 func (s *Session) dialable() []*node {
@@ -66,7 +73,9 @@ func (s *Session) dialable() []*node {
 	return s.members
 }
 
-func (s *Session) mayDial(n *node) bool { return !s.onlySeeds || slices.Contains(s.seeds, n) }
+func (s *Session) mayDial(n *node) bool {
+	return !s.onlySeeds || n.isSide() || slices.Contains(s.seeds, n)
+}
 
 // way returns the link that is best for n's work now, or nil if none can carry it.
 func (n *node) way() *link {
@@ -108,7 +117,7 @@ func (s *Session) dial(n *node) {
 		return
 	}
 	s.lastLink++
-	l := &link{s: s, id: s.lastLink, node: n, informant: s.needsInformant()}
+	l := &link{s: s, id: s.lastLink, node: n, informant: !n.isSide() && s.needsInformant()}
 	l.probe.owner, l.check.fire = l, l.onCheck
 	n.link, s.links[l.id] = l, l
 	s.world.Dial(l.id, n.addr)

@@ -100,3 +100,38 @@ func (l *link) onPong() {
 		n.limit = min(n.limit+n.limit/4, maxLimit)
 	}
 }
+
+// overlookStuckWrites is for a node whose limit is filled by writes that a dead shard will never
+// answer, while its other shards wait in line. Something sent after them has been answered, so
+// they are not in the socket. They stop counting, and their shard is sent no more until they end.
+func (l *link) overlookStuckWrites(now time.Duration) {
+	for _, n := range l.s.nodes {
+		if len(n.line) == 0 || n.way() != l {
+			continue
+		}
+		for _, sh := range l.s.activeShards() {
+			sh.eachQueue(func(q *writeQueue) {
+				if w := q.head; w != nil && w.link == l && w.node == n && w.sent < l.proven && now-max(w.sent, sh.storedAt) >= stallAfter {
+					q.uncount()
+				}
+			})
+		}
+		n.serveLine()
+	}
+}
+
+func (q *writeQueue) uncount() {
+	for w := q.head; w != nil && w.tried; w = w.next {
+		w.uncount()
+	}
+}
+
+func (w *write) uncount() {
+	if w.counted {
+		w.counted = false
+		w.node.writes--
+	}
+}
+
+// overlooked reports whether w is in flight, and no longer counts towards its node's limit.
+func (w *write) overlooked() bool { return w.link != nil && !w.counted }

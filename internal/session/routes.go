@@ -22,6 +22,8 @@ type shard struct {
 	listed   bool // it is in Session.active
 	// surveyAt is when a mark next needs a ping of it. See producer.go.
 	surveyAt time.Duration
+	// storedAt is when a write was last acknowledged.
+	storedAt time.Duration
 	// answeredAt and stalled are for stall.go.
 	answeredAt time.Duration
 	stalled    bool

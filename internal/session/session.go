@@ -10,7 +10,7 @@
 // Four kinds of work wait on a shard: writes (write.go), which keep their order,
 // and may be numbered by a caller (producer.go); calls (call.go), which have one
 // answer and can simply be repeated; leases (lease.go), which are a series of
-// calls; and subscriptions (subscription.go).
+// renewals (renewal.go); and subscriptions (subscription.go).
 // Each has at most one attempt in flight, on one link. Work never waits for a
 // timeout to learn that its attempt is dead: a new route (routes.go), a lost
 // link (link.go) or a better way (detour.go) takes the attempt back, and the work
@@ -66,7 +66,7 @@ type Config struct {
 	Cluster uint64
 	// Token goes in each Hello.
 	Token string
-	// BoundStalledWork is for a session that many callers share. See stall.go.
+	// BoundStalledWork is for a node's own gateway, whose callers share one session with that node. See stall.go.
 	BoundStalledWork bool
 }
 
@@ -105,15 +105,17 @@ type Session struct {
 	writes        uint64   // how many it has been given
 	survey        survey
 
-	seeds     []*node
-	onlySeeds bool
-	members   []*node
-	nodes     []*node // every node ever named, in a fixed order
-	rotation  int     // where the search for another node to dial goes on
-	widened   time.Duration
-	retriedAt time.Duration // when a link was last replaced because all were silent
-	trouble   error         // why the last link failed
-	denial    error         // why the cluster last turned the session away
+	seeds      []*node
+	onlySeeds  bool
+	side       side
+	members    []*node
+	nodes      []*node // every node ever named, in a fixed order
+	rotation   int     // where the search for another node to dial goes on
+	widened    time.Duration
+	retriedAt  time.Duration // when a link was last replaced because all were silent
+	timedOutAt time.Duration // when work last ran out of time
+	trouble    error         // why the last link failed
+	denial     error         // why the cluster last turned the session away
 
 	// links is only looked up, never walked: its order is not repeatable.
 	links    map[LinkID]*link
@@ -140,6 +142,8 @@ func New(config Config, world World) *Session {
 		links:     make(map[LinkID]*link),
 	}
 	s.leasePhase = s.producer // It is random, and differs from client to client.
+	s.side.init(s, "")
+	s.side.owedSince, s.side.turns, s.timedOutAt = Never, s.rotation, -retryAllSilent
 	s.sweep.fire = s.sweepSubscriptions
 	s.stalls.bounded, s.stalls.check.fire = config.BoundStalledWork, s.checkStalls
 	for _, addr := range config.Seeds {
@@ -168,8 +172,12 @@ func (s *Session) Receive(id LinkID, r *api.Response) {
 			return
 		}
 		s.mergeRoutes(r.Routes)
+	case r.Id == 0 && r.Code == api.Code_DENIED && s.shards != nil:
+		s.fail(l, answerError(r)) // It has not read the Hello, so it may be another cluster's.
 	case r.Id == 0 && r.Code == api.Code_DENIED:
 		s.deny(l, answerError(r))
+	case r.Arriving:
+		l.arrivingAt = s.world.Now()
 	}
 }
 
@@ -196,7 +204,7 @@ func (s *Session) receiveAnswer(a *attempt, r *api.Response) {
 func (s *Session) Close() {
 	s.closed = true
 	s.endWork(ErrClosed)
-	for _, n := range s.nodes {
+	for _, n := range append(slices.Clone(s.nodes), &s.side.node) {
 		if n.link != nil {
 			s.hangUp(n.link, ErrClosed)
 		}

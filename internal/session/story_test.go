@@ -32,12 +32,15 @@ type story struct {
 	nodes    []string
 	// unreachable nodes can be reached only through another, and silent ones not at all.
 	unreachable, silent map[string]bool
+	// cutOff is what every pong says.
+	cutOff bool
 }
 
 type wire struct {
 	id        LinkID
 	addr      string
 	closed    bool
+	side      bool // It is the side link, whose requests only takeAside returns.
 	resending bool // Nothing that is sent on it arrives.
 	unread    []*api.Request
 }
@@ -55,16 +58,21 @@ func newStory(t *testing.T) *story {
 	return s
 }
 
-func newUnconnectedStory(t *testing.T) *story {
+func newUnconnectedStory(t *testing.T) *story { return newStoryOf(t, Config{Seeds: []string{"a"}}) }
+
+func newStoryOf(t *testing.T, config Config) *story {
 	s := &story{
 		t: t, now: time.Hour, epoch: 1, shardCount: 1, replicas: []uint32{0, 1, 2}, nodes: []string{"a", "b", "c"},
 		unreachable: map[string]bool{}, silent: map[string]bool{},
 	}
-	s.Session = New(Config{Seeds: []string{"a"}}, World{
+	s.Session = New(config, World{
 		Now:  func() time.Duration { return s.now },
 		Rand: rand.New(rand.NewPCG(1, 2)),
 		Log:  slog.New(slog.DiscardHandler),
-		Dial: func(id LinkID, addr string) { s.wires = append(s.wires, &wire{id: id, addr: addr}) },
+		Dial: func(id LinkID, addr string) {
+			side := s.Session != nil && s.links[id].node.isSide()
+			s.wires = append(s.wires, &wire{id: id, addr: addr, side: side})
+		},
 		Send: func(id LinkID, r *api.Request) {
 			if w := s.wires[id-1]; w.closed {
 				t.Errorf("sent %v on a closed link", r)
@@ -118,7 +126,7 @@ func (s *story) answerProbes(w *wire) {
 		}
 		r := w.unread[i]
 		w.unread = slices.Delete(w.unread, i, i+1)
-		answer := &api.Response{Id: r.Id}
+		answer := &api.Response{Id: r.Id, CutOff: s.cutOff}
 		if r.Hello != nil {
 			answer.Routes = s.routes()
 		}
@@ -160,7 +168,7 @@ func (s *story) takeAll(addr string) (all []received) {
 	s.pass(0)
 	for _, w := range s.wires {
 		w.unread = slices.DeleteFunc(w.unread, func(r *api.Request) bool {
-			taken := !w.closed && cmp.Or(r.To, w.addr) == addr
+			taken := !w.closed && !w.side && cmp.Or(r.To, w.addr) == addr
 			if taken {
 				all = append(all, received{r, w})
 			}

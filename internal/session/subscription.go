@@ -241,6 +241,12 @@ func (u *Subscription) detach() {
 	u.s.release(&u.attempt)
 }
 
+// backedUp reports whether large answers are in the way of the others: on the link, whose pings
+// are then late, or between its node and another. Asking again would only add to them.
+func (l *link) backedUp(now time.Duration) bool {
+	return now-l.proven > probeSubscribed+slowAnswer || (l.arrivingAt != 0 && now-l.arrivingAt < api.ProgressInterval)
+}
+
 // sweepSubscriptions moves the subscriptions that have gone quiet on a link that
 // has not. It counts sweeps, not time, so a pause of our own counts only once.
 func (s *Session) sweepSubscriptions() {
@@ -248,7 +254,7 @@ func (s *Session) sweepSubscriptions() {
 	s.eachTask(func(t task) {
 		u, ok := t.(*Subscription)
 		found = found || ok
-		if !ok || u.link == nil || u.credit <= 0 {
+		if !ok || u.link == nil || u.credit <= 0 || u.link.backedUp(s.world.Now()) {
 			return
 		}
 		if u.missed++; u.missed > missedMarks {

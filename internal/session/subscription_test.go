@@ -167,3 +167,24 @@ func TestAWatchThatIsDeniedEndsWithTheReason(t *testing.T) {
 	s.say(s.await("a", busyStep), api.Code_DENIED)
 	equal(t, "whether it was denied", errors.Is((*w.deliveries)[0].Err, ErrDenied), true)
 }
+
+func TestASnapshotIsNotAskedForAgainWhileItsBytesArrive(t *testing.T) {
+	for name, arrive := range map[string]func(*story, received){
+		"on the link":      func(s *story, _ received) { s.silent["a"] = true },
+		"at the forwarder": func(s *story, r received) { s.Receive(r.wire.id, &api.Response{Arriving: true}) },
+	} {
+		s := newStory(t)
+		s.world.LastByte = func(LinkID) time.Duration { return s.now }
+		s.Subscribe(WatchConfig{Filter: &api.Filter{Kind: api.Filter_SERVICE, Name: "billing"}}, func(Delivery) {})
+		r := s.take("a")
+		for range 30 {
+			arrive(s, r)
+			s.pass(time.Second)
+		}
+		for _, again := range s.takeAll("a") {
+			if !again.Ping {
+				t.Errorf("%s: the node got %v", name, again.Request)
+			}
+		}
+	}
+}

@@ -71,6 +71,10 @@ const (
 	// A renewal gets its lease's interval before a new one replaces it, within these bounds.
 	minRenewalWait = time.Second
 	maxRenewalWait = 30 * time.Second
+	// A renewal that has waited for one part in latePart of its TTL also goes on the side link,
+	// which is kept for at least sideKept after that. See renewal.go.
+	latePart = 6
+	sideKept = 10 * time.Second
 	// resubscribeSpread spreads out the watchers that lost a connection together.
 	resubscribeSpread = 200 * time.Millisecond
 )

@@ -47,6 +47,7 @@ type write struct {
 	order      uint64       // among all of the session's writes
 	began      time.Duration
 
+	counted   bool // its attempt is among its node's writes; see pacing.go
 	tried     bool
 	firstSent time.Duration
 	// uncertain is set once an attempt may have been numbered. From then on the
@@ -137,7 +138,8 @@ func (q *writeQueue) pump() {
 // before the cursor went back is about to be turned away, and so would anything sent behind it.
 func (q *writeQueue) canSend() bool {
 	w := q.cursor
-	return q.ready() && w.link == nil && w.rank-q.head.rank < q.window && w.body.Sequence-q.head.body.Sequence < api.MaxWritesInFlight
+	return q.ready() && w.link == nil && !q.head.overlooked() &&
+		w.rank-q.head.rank < q.window && w.body.Sequence-q.head.body.Sequence < api.MaxWritesInFlight
 }
 
 func (q *writeQueue) sendNext(l *link) {
@@ -168,6 +170,7 @@ func (w *write) transmit(l *link, floor uint64) {
 		b.Known = q.shard.known
 	}
 	q.shard.writer().writes++
+	w.counted = true
 	q.s.send(&w.attempt, q.shard.writer(), l, q.shard, &api.Request{Write: b})
 	if !w.tried {
 		w.tried, w.firstSent = true, w.sent
@@ -179,10 +182,8 @@ func (w *write) transmit(l *link, floor uint64) {
 func (w *write) keyed() bool { return len(w.body.IdempotencyKey) > 0 }
 
 func (w *write) release() {
-	if w.link != nil {
-		w.node.writes--
-		w.queue.s.release(&w.attempt)
-	}
+	w.uncount()
+	w.queue.s.release(&w.attempt)
 }
 
 func (w *write) onAnswer(r *api.Response) {
@@ -195,6 +196,7 @@ func (w *write) onAnswer(r *api.Response) {
 	switch {
 	case r.Code == api.Code_OK:
 		w.node.onStored(l, w.sent)
+		q.shard.storedAt = l.silentSince
 		q.tries, q.last, q.window = 0, nil, min(q.window+1, api.MaxWritesInFlight)
 		w.finish(r, nil)
 	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && w.mayBeCleared() && q.producer == nil:
@@ -274,7 +276,7 @@ func (w *write) Cancel(cause error) {
 	if w.done == nil {
 		return
 	}
-	err := giveUp(cause, w.queue.shard.writer(), w.queue.last)
+	err := w.queue.s.giveUp(cause, w.deadline.at, w.queue.shard.writer(), w.queue.last)
 	err.Outcome = outcome(w.doubtful() || w.link != nil || w.keyed())
 	w.finish(nil, err)
 	if w.tried {

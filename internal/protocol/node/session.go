@@ -115,7 +115,7 @@ func (s *Session) serve(r *api.Request) {
 	case r.Hello != nil:
 		s.hello(r)
 	case r.Ping:
-		if s.Send(&api.Response{Id: r.Id, Next: s.node.reached(r)}); s.quiet {
+		if s.Send(&api.Response{Id: r.Id, Next: s.node.reached(r), CutOff: !s.node.reach.Whole()}); s.quiet {
 			s.routed = max(s.routed, r.RoutesVersion)
 			s.updateRoutes()
 		}

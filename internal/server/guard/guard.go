@@ -95,6 +95,13 @@ func (g *Guard) Tokens() (access.Tokens, error) {
 	return g.tokens, nil
 }
 
+// Cluster returns the id that Update was last given, or 0.
+func (g *Guard) Cluster() uint64 {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.cluster
+}
+
 // Admit returns the pass that all holders of a token share.
 func (g *Guard) Admit(text string) (*Pass, error) {
 	if g.anyone != nil {

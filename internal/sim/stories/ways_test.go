@@ -78,7 +78,7 @@ func TestANodeInAMinorityOfALargeClusterKnowsIt(t *testing.T) {
 		s.Run(1500 * time.Millisecond)
 		s.expect(!n.InTouch(), "%v keeps its callers", n)
 		s.Heal()
-		s.Settle()
+		s.Run(3 * time.Second)
 	}
 }
 
