@@ -58,6 +58,8 @@ type pending struct {
 type forwarderEnd struct {
 	streams    map[uint64]*stream
 	unanswered fairshare.Account
+	// reassuredAt is when its clients were last told that a large batch is arriving.
+	reassuredAt time.Duration
 }
 
 // NewCaller returns a caller, given the serial and the family of its token.
@@ -201,7 +203,7 @@ func (e *forwarderEnd) take(c *channel, m *peer.Forwarded) {
 
 	p, awaited := s.pending[r.Id]
 	switch {
-	case r.Id == 0: // These are routes.
+	case r.Id == 0: // These are routes, or word from the next hop that answers are arriving.
 	case !awaited:
 		return
 	case p.subscription && r.Code == api.Code_OK:

@@ -59,6 +59,9 @@ type channel struct {
 	sentAt, heardAt, peerClock time.Duration
 	// movedAt is when the other end last showed that it gets what this one sends.
 	movedAt time.Duration
+	// batchAt is when a whole batch last came, and pieces is the lane's count of parts of one. See arriving.go.
+	batchAt time.Duration
+	pieces  uint64
 }
 
 func (c *channel) send(m peer.Forwarded) {
@@ -95,7 +98,7 @@ func (c *channel) receive(b *peer.Batch) {
 		c.movedAt = c.channels.clock
 	}
 	c.peerID, c.nextIn, c.sentAcked = b.From, c.nextIn+1, b.Received
-	c.heardAt, c.peerClock = c.channels.clock, b.SentAt
+	c.heardAt, c.batchAt, c.peerClock = c.channels.clock, c.channels.clock, b.SentAt
 	for i := range b.Messages {
 		c.received += uint64(b.Messages[i].Weight())
 		c.end.take(c, &b.Messages[i])
@@ -104,6 +107,7 @@ func (c *channel) receive(b *peer.Batch) {
 }
 
 func (c *channel) tick() {
+	c.listen()
 	clock := c.channels.clock
 	switch {
 	case c.closed:

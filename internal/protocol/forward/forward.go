@@ -34,6 +34,7 @@ import (
 type Channels struct {
 	host   *host.Host
 	accept Accept
+	inflow Inflow
 
 	all  []*channel
 	byID map[uint64]*channel
@@ -47,12 +48,15 @@ type Channels struct {
 }
 
 // New returns a node's channels, of which there are none yet.
-func New(h *host.Host, accept Accept) *Channels {
-	return &Channels{host: h, accept: accept, byID: map[uint64]*channel{}, failedAt: map[Way]time.Duration{}, lastTick: h.Now()}
+func New(h *host.Host, accept Accept, inflow Inflow) *Channels {
+	return &Channels{host: h, accept: accept, inflow: inflow, byID: map[uint64]*channel{}, failedAt: map[Way]time.Duration{}, lastTick: h.Now()}
 }
 
 // Receive takes a batch from the member at addr.
 func (cs *Channels) Receive(addr string, b *peer.Batch) {
+	if len(b.Messages) > 0 {
+		cs.hearLane(addr, b.Lane)
+	}
 	c := cs.byID[b.To]
 	known := c != nil && c.addr == addr && (c.peerID == b.From || c.peerID == 0)
 	switch {
@@ -72,7 +76,8 @@ func (cs *Channels) Receive(addr string, b *peer.Batch) {
 }
 
 func (cs *Channels) add(addr string, lane peer.Lane, e end) *channel {
-	c := &channel{channels: cs, id: cs.host.Rand.Uint64() | 1, addr: addr, lane: lane, end: e, heardAt: cs.clock, movedAt: cs.clock, due: true}
+	c := &channel{channels: cs, id: cs.host.Rand.Uint64() | 1, addr: addr, lane: lane, end: e, due: true}
+	c.heardAt, c.movedAt, c.batchAt, c.pieces = cs.clock, cs.clock, cs.clock, cs.inflow(addr, lane).Pieces
 	cs.all, cs.byID[c.id] = append(cs.all, c), c
 	return c
 }

@@ -33,7 +33,7 @@ func newPair() *pair {
 	}
 	start := func(seed uint64) *Channels {
 		now := func() time.Duration { return time.Hour }
-		return New(&host.Host{Now: now, Rand: rand.New(rand.NewPCG(seed, 0)), Count: func(tally.Branch) {}}, accept)
+		return New(&host.Host{Now: now, Rand: rand.New(rand.NewPCG(seed, 0)), Count: func(tally.Branch) {}}, accept, func(string, peer.Lane) peer.Inflow { return peer.Inflow{} })
 	}
 	p.forwarder, p.target = start(1), start(2)
 	return p

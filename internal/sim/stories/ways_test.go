@@ -2,11 +2,14 @@ package stories
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/timing"
+	"github.com/harborline/tideline/internal/session"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -91,4 +94,29 @@ func TestANodeThatIsBehindOnItsCallersSendsThemElsewhere(t *testing.T) {
 	s.expect(!forwarder.InTouch(), "it keeps its callers")
 	forwarder.CatchUp()
 	s.until(forwarder.InTouch)
+}
+
+// The snapshot takes 12 s at 10 Mbit/s, and the batch 3 s the other way.
+func TestALargeAnswerCrossesASlowLinkBetweenNodes(t *testing.T) {
+	const instances, instanceBytes, bytesPerSecond = 240, 64_000, 10e6 / 8
+	s := begin(t, sim.Config{})
+	writer, forwarder, _ := s.cast()
+	for range instances {
+		in := &api.Instance{Service: billing, Instance: s.client.Unique(), TtlMs: 600_000, Meta: map[string]string{"m": strings.Repeat("x", instanceBytes)}}
+		s.client.Write(&api.Write{Name: billing, Register: in}).Must()
+	}
+	gateway := s.NewGatewayOf(forwarder)
+	answers := s.Throttle(all(from(writer), inLane(peer.ForwardedReads)), bytesPerSecond)
+	s.Throttle(all(to(writer), inLane(peer.ForwardedWrites)), bytesPerSecond)
+
+	watch := gateway.Subscribe(session.WatchConfig{Filter: sim.Service(billing)})
+	large := func() string { return gateway.Unique() + strings.Repeat("x", 1000_000) }
+	gateway.Append(orders, large(), large(), large(), large()).Must()
+	s.Run(15 * time.Second)
+	s.until(watch.Current)
+	sent := 0
+	for _, m := range answers.Caught {
+		sent += m.Weight()
+	}
+	atMost(s, "bytes of answers", sent, instances*instanceBytes*11/10)
 }
