@@ -121,7 +121,7 @@ func (s *Session) giveUp(cause error, deadline time.Duration, n *node, last *api
 	s.timedOutAt = s.world.Now()
 	switch overdue := s.timedOutAt - deadline; {
 	case overdue > lateCheck:
-		e.Detail = fmt.Sprintf("this process was paused or short of CPU until %v after the deadline, so an answer may be unread", overdue.Round(time.Millisecond))
+		e.Detail = fmt.Sprintf("this process was paused or short of CPU until %d ms after the deadline, so an answer may be unread", overdue.Milliseconds())
 	case n == nil:
 		e.Detail = "the shard has no writer"
 	case !n.way().healthy() && (last == nil || n.link == nil || n.link.state != starting):
