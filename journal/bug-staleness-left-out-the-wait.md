@@ -8,5 +8,6 @@ So did `tideline discover` and `tideline read`, and `tideline watch` for the lin
 **Fix.** Pages and listings have `AsOf`, as events had, and whoever passes one on works out its staleness from that at the last moment. DNS asks again if an answer has aged too much.
 
 **Tests.** `TestALookUpCountsTheTimeThatItWaited`, `TestAReadCountsTheTimeThatItTookToPrint` and `TestAnAnswerThatAgedOnItsWayIsNotGiven`.
+The simulator now also checks each forwarded answer where it is made, as strictly as a direct one. It had allowed one to be as old as its request, and so missed mutant 17d.
 
 **Cost.** A stated staleness can be more than the caller allowed, by the time that the call took.

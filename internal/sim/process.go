@@ -79,6 +79,7 @@ func newProcess(n *Node) *process {
 		Background: p.background,
 		InTurns:    func() time.Duration { return n.Busy },
 		Applied:    c.checker.StoreApplied,
+		Forwarded:  p.checkForwarded,
 	})
 	p.flushBy(c.Now())
 	return p

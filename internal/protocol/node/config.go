@@ -115,4 +115,7 @@ type World struct {
 	// Budget, if set, returns a budget for a session that another node forwards, drawn from that of
 	// its token's family. It calls evict, in a turn, if another token needs the room.
 	Budget func(family uint64, evict func()) Budget
+	// Forwarded, if set, is called for each such session. What it returns is told
+	// of each request that the session takes, and of each answer as it is made.
+	Forwarded func() (asked func(*api.Request), answered func(*api.Response))
 }

@@ -109,11 +109,17 @@ func (n *Node) shouldLeave(way forward.Way, client forward.Client) bool {
 type forwardedSession struct {
 	Conn
 	session *Session
+	// asked and answered are nil, or from World.Forwarded.
+	asked    func(*api.Request)
+	answered func(*api.Response)
 }
 
 // acceptForwarded implements forward.Accept.
 func (n *Node) acceptForwarded(conn Conn, token, family uint64, hangUp func()) forward.Session {
 	f := &forwardedSession{Conn: conn}
+	if n.onForwarded != nil {
+		f.asked, f.answered = n.onForwarded()
+	}
 	f.session = n.Open(f)
 	f.session.SetToken(token, family)
 	if n.budgetOf != nil {
@@ -139,6 +145,9 @@ func (f *forwardedSession) Handle(r *api.Request) {
 		f.Conn.Send(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: "the token has been revoked"})
 		return
 	}
+	if f.asked != nil {
+		f.asked(r)
+	}
 	f.session.Handle(r)
 }
 
@@ -149,6 +158,9 @@ func (f *forwardedSession) Close() { f.session.Close() }
 func (f *forwardedSession) Send(r *api.Response) {
 	if f.revoked() {
 		r = &api.Response{Id: r.Id, Code: api.Code_UNREACHABLE, Message: "the token has been revoked"}
+	}
+	if f.answered != nil {
+		f.answered(r)
 	}
 	f.Conn.Send(r)
 }

@@ -20,6 +20,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/detector"
 	"github.com/harborline/tideline/internal/protocol/epochstore"
@@ -66,6 +67,8 @@ type Node struct {
 	tokensOf *shardmap.Map
 	// budgetOf is World.Budget.
 	budgetOf func(family uint64, evict func()) Budget
+	// onForwarded is World.Forwarded.
+	onForwarded func() (func(*api.Request), func(*api.Response))
 	// parkedBytes is the size of the requests that wait for a shard.
 	parkedBytes int
 	// congested has the sessions with waiting reads, which are next looked at at congestionCheckAt.
@@ -93,7 +96,7 @@ type Node struct {
 // New boots a node.
 func New(given Config, w World) *Node {
 	c := given.withDefaults()
-	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, budgetOf: w.Budget, counters: map[string]uint64{}, lastComplained: w.Now()}
+	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, budgetOf: w.Budget, onForwarded: w.Forwarded, counters: map[string]uint64{}, lastComplained: w.Now()}
 	n.snapshotBytes, n.reach = map[uint64]int{}, Reach{Unfit: true}
 	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Count: func(b tally.Branch) {
 		if n.counters[string(b)]++; w.Count != nil {

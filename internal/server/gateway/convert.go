@@ -75,6 +75,9 @@ func fromEvent(e client.Event, cursor client.Cursor) *api.Event {
 	if e.Instance != nil {
 		event.Registration = fromInstance(*e.Instance)
 	}
+	if !e.AsOf.IsZero() {
+		event.StalenessMs = feed.StalenessNow(e.AsOf) // A large snapshot takes a while to convert.
+	}
 	return event
 }
 

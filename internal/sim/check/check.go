@@ -25,6 +25,8 @@ import (
 	"sort"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -160,6 +162,18 @@ func (c *Checker) Sent(r *api.Request) *Exchange {
 	return x
 }
 
+// SentOn is Sent for a forwarded request that has reached the node that it is for. The
+// answers that this node makes are held to all that direct ones are.
+func (c *Checker) SentOn(r *api.Request) *Exchange {
+	direct := proto.CloneOf(r)
+	direct.To = ""
+	x := &Exchange{checker: c, request: direct, shard: record.ShardID(r.Shard), sent: c.ledger.Now()}
+	if r.Subscribe != nil {
+		x.watch = c.Watch(x.shard, r.Subscribe.Filter, r.Subscribe.From)
+	}
+	return x
+}
+
 // Arrived notes that a request, which may be nil, has reached a node.
 func (c *Checker) Arrived(r *api.Request) {
 	if renew := r.GetRenew(); renew != nil {
@@ -173,7 +187,8 @@ func (c *Checker) Arrived(r *api.Request) {
 // Idle returns how long ago the request was sent or last answered.
 func (x *Exchange) Idle() time.Duration { return x.checker.ledger.Now() - max(x.sent, x.answered) }
 
-// A Speaker is what the node that answers can know. That says nothing of an answer that it has only forwarded.
+// A Speaker is what the node that answers can know. That says nothing of an answer that it has
+// only forwarded, which is checked where it is made: see SentOn.
 type Speaker struct {
 	Map *shardmap.Map
 	// Confirmed is when it last got a peer's answer to a probe.

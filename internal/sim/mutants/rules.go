@@ -174,6 +174,9 @@ var All = []Mutant{
 	{"17c", "staleness makes no allowance for drift", []Edit{
 		{"protocol/shardlog/probe.go", "host.Padded(s.log.Now() - s.freshness.at)", "s.log.Now() - s.freshness.at + host.Padded(0)"},
 	}},
+	{"17d", "a forwarded linearizable read leaves out the time that it took", []Edit{
+		{"protocol/node/read.go", "switch lost, _ := errors.AsType", "if session.forwarded && m.MaxStalenessUs == 0 { answer.StalenessUs = 1 }; switch lost, _ := errors.AsType"},
+	}},
 	{"18a", "a watch skips trimmed records without a resync", []Edit{
 		{"protocol/watch/catchup.go", "s.resync(s.hub.log.Horizon())", "s.next = s.hub.log.Horizon()"},
 	}},
