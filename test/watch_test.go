@@ -107,3 +107,14 @@ func TestAWatchThatIsResumedInsideASnapshotSaysResync(t *testing.T) {
 		t.Errorf("the consumer holds an instance that has gone, and its watch began with %+v", first)
 	}
 }
+
+// Without its first cursor, the watch's next run would start then, and skip what came between.
+func TestANamedWatchDoesNotBeginUnlessItCanSaveItsStart(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, localcluster.Config{})
+	watch := c.start("watch", "--stream", "s", "--name", "n", "--ca", c.CA(), "--token", c.token("reader", client.Rights{Read: everyName}))
+	if printed, ok := <-watch.lines; ok {
+		t.Fatalf("the watch printed %s", printed)
+	}
+	watch.fails("saving the cursor")
+}

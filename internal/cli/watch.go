@@ -89,6 +89,12 @@ func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 	defer f.Close()
 
 	saver, reader := cursorSaver{client: in.client, name: w.name}, newConsumer(in.out, f.Cursor(), w.name != "")
+	if !w.resumed || w.after != "" {
+		// Unless this is saved, the next run would start somewhere else, and could skip events.
+		if err := saver.save(ctx, reader.handled); err != nil {
+			return err
+		}
+	}
 	for err == nil {
 		if time.Since(saver.tried) > saveInterval {
 			// The watch outlasts an outage, and so must its saving.
