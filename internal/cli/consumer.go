@@ -47,6 +47,9 @@ func newConsumer(out *output, start client.Cursor, named bool) *consumer {
 }
 
 func (c *consumer) Write(b []byte) (int, error) {
+	if c.pipe != nil && c.pipe.closedWithin(0) {
+		return 0, errConsumerGone // SIGPIPE would end the watch before its last save.
+	}
 	c.wrote = true
 	return c.out.Write(b)
 }
