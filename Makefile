@@ -113,5 +113,9 @@ lint:
 	go vet -tags tools,slow ./...
 	$(TOOL) staticcheck -tags tools,slow ./...
 
+# The generated decoders let a map's key or value run on past its entry. See api/generated_test.go.
 generate:
 	$(TOOL) buf generate
+	for file in api/*_vtproto.pb.go; do \
+		sed -E 's/(if post(StringIndexmap(key|value)|bytesIndex)) > l /\1 > postIndex /' $$file >$$file.new && mv $$file.new $$file; \
+	done

@@ -5880,7 +5880,7 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapkey = string(dAtA[iNdEx:postStringIndexmapkey])
@@ -5909,7 +5909,7 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					if postbytesIndex < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postbytesIndex > l {
+					if postbytesIndex > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapvalue = make([]byte, mapbyteLen)
@@ -6456,7 +6456,7 @@ func (m *Instance) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapkey = string(dAtA[iNdEx:postStringIndexmapkey])
@@ -6485,7 +6485,7 @@ func (m *Instance) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapvalue < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapvalue > l {
+					if postStringIndexmapvalue > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapvalue = string(dAtA[iNdEx:postStringIndexmapvalue])
@@ -7478,7 +7478,7 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapkey = string(dAtA[iNdEx:postStringIndexmapkey])
@@ -11609,7 +11609,7 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapkey == 0 {
@@ -11642,7 +11642,7 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postbytesIndex < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postbytesIndex > l {
+					if postbytesIndex > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapvalue = dAtA[iNdEx:postbytesIndex]
@@ -12205,7 +12205,7 @@ func (m *Instance) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapkey == 0 {
@@ -12238,7 +12238,7 @@ func (m *Instance) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapvalue < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapvalue > l {
+					if postStringIndexmapvalue > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapvalue == 0 {
@@ -13251,7 +13251,7 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapkey == 0 {

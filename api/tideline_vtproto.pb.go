@@ -5592,7 +5592,7 @@ func (m *Registration) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapkey = string(dAtA[iNdEx:postStringIndexmapkey])
@@ -5621,7 +5621,7 @@ func (m *Registration) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapvalue < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapvalue > l {
+					if postStringIndexmapvalue > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapvalue = string(dAtA[iNdEx:postStringIndexmapvalue])
@@ -6494,7 +6494,7 @@ func (m *DiscoverRequest) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapkey = string(dAtA[iNdEx:postStringIndexmapkey])
@@ -6523,7 +6523,7 @@ func (m *DiscoverRequest) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapvalue < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapvalue > l {
+					if postStringIndexmapvalue > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapvalue = string(dAtA[iNdEx:postStringIndexmapvalue])
@@ -8324,7 +8324,7 @@ func (m *NodeSummary) UnmarshalVT(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					mapkey = string(dAtA[iNdEx:postStringIndexmapkey])
@@ -11572,7 +11572,7 @@ func (m *Registration) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapkey == 0 {
@@ -11605,7 +11605,7 @@ func (m *Registration) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapvalue < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapvalue > l {
+					if postStringIndexmapvalue > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapvalue == 0 {
@@ -12502,7 +12502,7 @@ func (m *DiscoverRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapkey == 0 {
@@ -12535,7 +12535,7 @@ func (m *DiscoverRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapvalue < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapvalue > l {
+					if postStringIndexmapvalue > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapvalue == 0 {
@@ -14404,7 +14404,7 @@ func (m *NodeSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 					if postStringIndexmapkey < 0 {
 						return protohelpers.ErrInvalidLength
 					}
-					if postStringIndexmapkey > l {
+					if postStringIndexmapkey > postIndex {
 						return io.ErrUnexpectedEOF
 					}
 					if intStringLenmapkey == 0 {
