@@ -11,12 +11,8 @@ import (
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
-const (
-	// maxMetadataBytes bounds a gRPC call's headers, which are read before its token is checked.
-	maxMetadataBytes = 16 << 10
-	// idleTimeout closes a gRPC or HTTP connection that has no call. Clients dial again by themselves.
-	idleTimeout = time.Minute
-)
+// idleTimeout closes a gRPC or HTTP connection that has no call. Clients dial again by themselves.
+const idleTimeout = time.Minute
 
 // newGRPCServer returns the server for callers on the port.
 func newGRPCServer(g *guard.Guard) *grpc.Server {
@@ -38,11 +34,9 @@ func commonOptions(g *guard.Guard) []grpc.ServerOption {
 	return append(g.ServerOptions(),
 		// Room for the largest write, so that the node itself can say what is too large.
 		grpc.MaxRecvMsgSize(2*api.MaxBatchBytes),
-		grpc.MaxHeaderListSize(maxMetadataBytes),
 		// Fixed windows bound what a stream buffers, and spare each connection
 		// the pings that would size them.
 		grpc.StaticStreamWindowSize(256<<10),
 		grpc.StaticConnWindowSize(4<<20),
-		grpc.ReadBufferSize(16<<10),
 	)
 }

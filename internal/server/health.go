@@ -21,7 +21,7 @@ func (h health) Check(ctx context.Context, r *healthpb.HealthCheckRequest) (*hea
 	switch r.Service {
 	case "", api.Tideline_ServiceDesc.ServiceName:
 	default:
-		return nil, status.Errorf(codes.NotFound, "unknown service %q", r.Service)
+		return nil, status.Errorf(codes.NotFound, "unknown service %.255q", r.Service)
 	}
 	if s, err := h.status.get(ctx); err == nil && s.Ready {
 		return &healthpb.HealthCheckResponse{Status: healthpb.HealthCheckResponse_SERVING}, nil

@@ -32,6 +32,9 @@ func (g *Guard) ServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.Creds(connFinder{insecure.NewCredentials()}),
 		grpc.ForceServerCodecV2(newCodec()),
+		grpc.MaxHeaderListSize(maxMetadataBytes),
+		grpc.ReadBufferSize(0), // A frameMeter has one.
+		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.InTapHandle(g.admitCall),
 		grpc.UnaryInterceptor(checkUnary),
 		grpc.StreamInterceptor(checkStream),
@@ -49,7 +52,11 @@ type connInfo struct{ conn *Conn }
 func (connInfo) AuthType() string { return "guard" }
 
 func (connFinder) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return conn, connInfo{ConnUnder(conn)}, nil
+	under := ConnUnder(conn)
+	if under != nil {
+		conn = newFrameMeter(conn, under)
+	}
+	return conn, connInfo{under}, nil
 }
 
 // Bearer is Admit for the value of an Authorization header. Its errors have gRPC codes.
@@ -174,7 +181,7 @@ func checkUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handl
 	}
 	response, err := handleUnary(ctx, request, handle)
 	if err != nil || c.conn == nil {
-		return response, err
+		return response, shortened(err)
 	}
 	return meteredAnswer{message: response, conn: c.conn}, nil
 }
@@ -229,7 +236,18 @@ func checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerI
 	case context.Cause(ctx) == errEvicted:
 		return errStreamEvicted
 	}
-	return err
+	return shortened(err)
+}
+
+// shortened cuts an error's message, which may quote the request, to what a frameMeter allows for.
+func shortened(err error) error {
+	s, _ := status.FromError(err)
+	if len(s.Message()) <= maxErrorBytes {
+		return err
+	}
+	short := s.Proto()
+	short.Message = strings.ToValidUTF8(short.Message[:maxErrorBytes], "") + "..."
+	return status.ErrorProto(short)
 }
 
 type checkedStream struct {
