@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/session"
 )
 
@@ -95,6 +96,9 @@ func (c *Client) DiscoverPrefix(ctx context.Context, prefix string, o DiscoverOp
 	deadline, err := c.begin(ctx)
 	if err != nil {
 		return Listing{}, err
+	}
+	if room := access.RoomOf(ctx); room != nil && !room.Take(c.cluster.Shards*lookupBytes) {
+		return Listing{}, errNoRoom
 	}
 	lookup := &api.Lookup{Filter: &api.Filter{Kind: api.Filter_PREFIX, Name: prefix}, MaxStalenessUs: micros(o.MaxStaleness)}
 	called := time.Now()

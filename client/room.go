@@ -19,6 +19,8 @@ const (
 	answerCopies = 3
 	// itemBytes is about what decoding takes for an instance or an event, however short.
 	itemBytes = 512
+	// lookupBytes is about what a look-up by prefix holds for each shard that it asks.
+	lookupBytes = 512
 )
 
 var errNoRoom = errors.New("the caller has no room for the answer")

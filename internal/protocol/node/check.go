@@ -14,6 +14,10 @@ import (
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
+// maxPlainBytes is more than any honest renewal or read has. A node keeps those while
+// they wait, and a watch keeps its filter, at a price that is too low for anything larger.
+const maxPlainBytes = 1 << 10
+
 // check says what is wrong with a request about a shard. Whatever passes is
 // safe for the rest of the node to act on.
 func check(r *api.Request, m *shardmap.Map) error {
@@ -27,6 +31,8 @@ func check(r *api.Request, m *shardmap.Map) error {
 	switch {
 	case r.Write != nil:
 		return c.write(r.Write)
+	case r.SizeVT() > maxPlainBytes:
+		return fmt.Errorf("the request has %d bytes, and only a write may have over %d: a name has at most %d", r.SizeVT(), maxPlainBytes, api.MaxNameBytes)
 	case r.Renew != nil:
 		return c.name("service", r.Renew.Service)
 	case r.Lookup != nil:
@@ -98,7 +104,7 @@ func (c checker) write(w *api.Write) error {
 	in := cmp.Or(w.Register, w.Update, w.Deregister)
 	switch ttl := time.Duration(in.TtlMs) * time.Millisecond; {
 	case in.Service != w.Name:
-		return fmt.Errorf("the write is for service %q, but its instance is of %q", w.Name, in.Service)
+		return fmt.Errorf("the write is for service %.255q, but its instance is of %.255q", w.Name, in.Service)
 	case w.Register != nil && (ttl < api.MinTTL || ttl > api.MaxTTL):
 		return fmt.Errorf("the TTL is %v: use %v to %v", ttl, api.MinTTL, api.MaxTTL)
 	case in.SizeVT() > api.MaxInstanceBytes:

@@ -73,15 +73,17 @@ func (h *contentsHash) text(s string) {
 
 // answerRepeats returns answer for a write with a key: a repeat gets the first outcome.
 // in is the instance that the write registers, or nil.
-func (s *shard) answerRepeats(key *record.Key, in *api.Instance, answer func(shardlog.Outcome)) func(shardlog.Outcome) {
+func (s *shard) answerRepeats(session *Session, key *record.Key, in *api.Instance, answer func(shardlog.Outcome)) func(shardlog.Outcome) {
+	// Only the names are kept. The write may be refused, and then nobody is charged for the rest.
+	service, instance := in.GetService(), in.GetInstance()
 	return func(o shardlog.Outcome) {
 		if o.Refusal != shardlog.Repeated {
 			answer(o)
 			return
 		}
 		first := s.FirstOutcome(*key)
-		if in != nil && first.Status == shardlog.Committed && api.Code(first.Refusal) == api.Code_OK {
-			s.renewRepeat(in, first, answer)
+		if instance != "" && first.Status == shardlog.Committed && api.Code(first.Refusal) == api.Code_OK {
+			s.renewRepeat(session, service, instance, first, answer)
 		} else {
 			answer(first)
 		}
@@ -90,9 +92,9 @@ func (s *shard) answerRepeats(key *record.Key, in *api.Instance, answer func(sha
 
 // renewRepeat answers a repeated registration as a renewal of the incarnation that the
 // first one began. Its caller counts the TTL from the repeat, and may not know that it is one.
-func (s *shard) renewRepeat(in *api.Instance, first shardlog.Outcome, answer func(shardlog.Outcome)) {
-	renewal := &api.Renew{Service: in.Service, Instance: in.Instance, Incarnation: uint64(first.Offset) + 1}
-	s.renewAndConfirm(renewal, func(code api.Code) {
+func (s *shard) renewRepeat(session *Session, service, instance string, first shardlog.Outcome, answer func(shardlog.Outcome)) {
+	renewal := &api.Renew{Service: service, Instance: instance, Incarnation: uint64(first.Offset) + 1}
+	s.renewAndConfirm(session, renewal, func(code api.Code) {
 		if code == api.Code_RETRY {
 			// To a write, RETRY says that it was not numbered, and the repeat was.
 			answer(shardlog.Outcome{Status: shardlog.Interrupted})

@@ -11,7 +11,7 @@ import (
 )
 
 func (s *shard) renew(session *Session, r *api.Request) {
-	s.renewAndConfirm(r.Renew, func(code api.Code) {
+	s.renewAndConfirm(session, r.Renew, func(code api.Code) {
 		answer := &api.Response{Id: r.Id, Code: code}
 		answer.SetExpiryHeld(s.ExpiryHeld())
 		session.Send(answer)
@@ -20,10 +20,10 @@ func (s *shard) renew(session *Session, r *api.Request) {
 
 // renewAndConfirm resets the timer at once, and calls done once the epoch is known to
 // have been open since. Any later writer then starts the lease's TTL later still.
-func (s *shard) renewAndConfirm(m *api.Renew, done func(api.Code)) {
+func (s *shard) renewAndConfirm(session *Session, m *api.Renew, done func(api.Code)) {
 	code := s.leases.Renew(registry.Key{Service: m.Service, Instance: m.Instance}, m.Incarnation, s.node.host.Now())
 	s.node.served.renewals++
-	s.Confirm(func(ok bool) {
+	s.confirm(session, m.SizeVT(), func(ok bool) {
 		if !ok {
 			code = api.Code_RETRY
 		}

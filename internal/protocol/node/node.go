@@ -76,8 +76,8 @@ type Node struct {
 	congestionCheckAt time.Duration
 	// snapshotBytes has what each family of tokens has been sent in this turn.
 	snapshotBytes map[uint64]int
-	// These record how much each token has used of the limits in congestion.go, head.go and fulldisk.go.
-	waitingReads, headLookups, writtenWhileFull fairshare.Account
+	// These record how much each token has used of the limits in confirm.go, congestion.go, head.go and fulldisk.go.
+	confirming, waitingReads, headLookups, writtenWhileFull fairshare.Account
 	// loopback has the envelopes that the node has sent to itself.
 	loopback []*peer.Envelope
 	counters map[string]uint64

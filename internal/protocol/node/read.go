@@ -29,7 +29,7 @@ func (s *shard) whenFresh(session *Session, r *api.Request, maxStalenessUs uint6
 		read()
 		return
 	}
-	s.Confirm(func(ok bool) {
+	s.confirm(session, r.SizeVT(), func(ok bool) {
 		if ok {
 			read()
 		} else {

@@ -30,6 +30,9 @@ type shard struct {
 	// requests counts those that the shard has served since the last report of load.
 	requests uint64
 
+	// confirming counts the requests that wait for a confirmation.
+	confirming int
+
 	// parked has the requests that wait for an epoch change to finish, oldest first.
 	parked []parkedRequest
 }

@@ -26,7 +26,7 @@ func (s *shard) write(session *Session, r *api.Request) {
 	var key *record.Key
 	if len(w.IdempotencyKey) > 0 {
 		key = session.key(w)
-		answer = s.answerRepeats(key, w.Register, answer)
+		answer = s.answerRepeats(session, key, w.Register, answer)
 	}
 	if !s.Admit(shardlog.Attempt{Origin: origin, After: w.After, Known: record.Offset(w.Known)}, answer) {
 		s.prefetchHead(session, w)

@@ -87,12 +87,19 @@ func (s *Shard) Admit(a Attempt, done func(Outcome)) bool {
 	return false
 }
 
+// maxRepeats bounds the later attempts that wait for one pending write. Nobody is charged for them.
+const maxRepeats = 4
+
 // await has done called too when a pending write ends, if there is one from origin.
+// The oldest repeat gives way, since its client is the likeliest to have stopped waiting.
 func (w *writer) await(origin record.Origin, done func(Outcome)) bool {
 	for i := range slices.Backward(w.pending) {
 		if p := &w.pending[i]; p.origin.Producer == origin.Producer && p.origin.Sequence == origin.Sequence {
-			earlier := p.done
-			p.done = func(o Outcome) { earlier(o); done(o) }
+			if p.repeats = append(p.repeats, done); len(p.repeats) > maxRepeats {
+				oldest := p.repeats[0]
+				p.repeats = slices.Delete(p.repeats, 0, 1)
+				oldest(Outcome{Status: Interrupted})
+			}
 			return true
 		}
 	}

@@ -138,13 +138,13 @@ var All = []Mutant{
 		{"protocol/shardlog/retention.go", "min(floor.Offset, s.log.Disk.Checkpointed(s.ID))", "s.log.Disk.Checkpointed(s.ID)"},
 	}},
 	{"12a", "a renewal is acknowledged without a second replica", []Edit{
-		{"protocol/node/leases.go", "s.Confirm(func(ok bool) {", "func(answer func(bool)) { answer(true) }(func(ok bool) {"},
+		{"protocol/node/leases.go", "s.confirm(session, m.SizeVT(), func(ok bool) {", "func(answer func(bool)) { answer(true) }(func(ok bool) {"},
 	}},
 	{"12b", "a writer answers linearizable reads without a second replica", []Edit{
 		{"protocol/node/read.go", "staleness <= maxStalenessUs &&", "s.Serving() || staleness <= maxStalenessUs &&"},
 	}},
 	{"12c", "a repeated registration is acknowledged without renewing its lease", []Edit{
-		{"protocol/node/keys.go", "s.renewRepeat(in, first, answer)", "answer(first)"},
+		{"protocol/node/keys.go", "s.renewRepeat(session, service, instance, first, answer)", "_ = service; answer(first)"},
 	}},
 	{"13", "a lease is renewed while its expiry is on its way", []Edit{
 		{"protocol/registry/leases.go", "if Check(l.current(key), incarnation) != api.Code_OK {", "if false {"},

@@ -1,0 +1,30 @@
+package node
+
+// While a shard's replicas don't answer, its renewals and reads wait for timing.ProbeTimeout,
+// which is long enough for a caller to send gigabytes of them.
+
+const (
+	// maxConfirmingBytes bounds those of the node, and tokens share it. Each counts
+	// for confirmingOverhead more than its size.
+	maxConfirmingBytes = 64 << 20
+	confirmingOverhead = 512
+	// confirmingReserve may wait at each shard in any case, so that one which is stuck doesn't stop the others.
+	confirmingReserve = 256
+)
+
+// confirm is Confirm for a request of so many bytes. If there is no room for it, it fails at once.
+func (s *shard) confirm(session *Session, bytes int, done func(ok bool)) {
+	account := &s.node.confirming
+	bytes += confirmingOverhead
+	if s.confirming >= confirmingReserve && !account.Fits(session.family, bytes, maxConfirmingBytes) {
+		done(false)
+		return
+	}
+	s.confirming++
+	account.Add(session.family, bytes)
+	s.Confirm(func(ok bool) {
+		s.confirming--
+		account.Add(session.family, -bytes)
+		done(ok)
+	})
+}
