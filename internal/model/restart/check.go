@@ -256,7 +256,7 @@ func (m *stepper) startRaft(n id) {
 	for earlier := range t {
 		r := &m.from.reigns[earlier]
 		for length, applied := range r.prefixes {
-			if applied <= p.check.view {
+			if applied <= p.check.view && !m.leftOut(&r.log, length, applied).has(n) {
 				startWith(r.log.endAt(length), applied)
 			}
 		}

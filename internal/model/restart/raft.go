@@ -27,7 +27,7 @@ func (m *stepper) stand(n id) {
 	}
 	for t := p.term + 1; t <= m.terms; t++ {
 		for quorum := range voters + 1 {
-			if quorum&^voters != 0 || !quorum.has(n) || quorum.size() != voters.size()/2+1 {
+			if quorum&^voters != 0 || !quorum.has(n) || quorum.size() != voters.size()/2+1 || quorum&m.ignoredBy(n) != 0 {
 				continue
 			}
 			next := *m.from
@@ -78,7 +78,7 @@ func (m *stepper) vote(n id) {
 
 func (m *stepper) win(n id) {
 	p, voters := &m.from.nodes[n], m.from.votersOf(n)
-	if p.role != candidate || !p.candidacy.votes.with(n).isQuorumOf(voters) {
+	if p.role != candidate || !(p.candidacy.votes.with(n) &^ m.ignoredBy(n)).isQuorumOf(voters) {
 		return
 	}
 	next := *m.from
@@ -130,7 +130,7 @@ func (m *stepper) propose(n id) {
 		return
 	}
 	for v := range id(m.nodes) {
-		if changed, ok := m.from.changeFor(v, voters); ok {
+		if changed, ok := m.changeFor(v, voters); ok && (v != n || changed.size() > 2 || m.has(thirdVoterHelpsItselfOut)) {
 			next := *m.from
 			next.changes--
 			next.appendEntry(n, changed)
@@ -140,10 +140,10 @@ func (m *stepper) propose(n id) {
 }
 
 // changeFor returns the voters after a node is promoted, demoted or removed, if the map allows that.
-func (s *state) changeFor(n id, voters set) (changed set, ok bool) {
-	isGone := s.nodes[n].stage == gone
+func (m *stepper) changeFor(n id, voters set) (changed set, ok bool) {
+	isGone := m.from.nodes[n].stage == gone
 	if voters.has(n) {
-		return voters.without(n), voters.size() == 4 || voters.size() == 3 && isGone
+		return voters.without(n), voters.size() == 4 || voters.size() == 3 && (isGone || m.demotesFirst)
 	}
 	return voters.with(n), voters.size() <= 3 && !isGone
 }
@@ -197,6 +197,9 @@ func (m *stepper) acknowledge(n id) {
 		}
 		r := &m.from.reigns[t]
 		for length, applied := range r.prefixes {
+			if m.leftOut(&r.log, length, applied).has(n) {
+				continue
+			}
 			next := *m.from
 			next.nodes[n].follow(t)
 			next.nodes[n].voted = true
@@ -212,6 +215,20 @@ func (m *stepper) acknowledge(n id) {
 			m.add(&next, "%v acknowledges %v, and knows the voters %v", n, r.log.endAt(length), next.votersOf(n))
 		}
 	}
+}
+
+// leftOut returns the one of three voters whose vote a log takes, in an entry that is not yet
+// applied. Whoever holds that log treats it as gone: it is sent nothing, and its votes don't count.
+func (m *stepper) leftOut(l *log, length, applied index) set {
+	pending := l.votersAt(length)
+	if pending.size() != 2 || m.has(thirdVoterHelpsItselfOut) {
+		return 0
+	}
+	return l.votersAt(applied) &^ pending
+}
+
+func (m *stepper) ignoredBy(n id) set {
+	return m.leftOut(m.from.logOf(n), m.from.nodes[n].last.index(), m.from.nodes[n].applied)
 }
 
 // prefixes yields each length of log that a follower can have from this leader, with

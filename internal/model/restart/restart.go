@@ -32,6 +32,8 @@ type world struct {
 	learnersIdle bool
 	// farewells lets a voter stop in good order, and vouching lets an operator end a check.
 	farewells, vouching bool
+	// demotesFirst lets one of three voters lose its vote though it has its disk, and may be running.
+	demotesFirst bool
 
 	budget
 	flaws flaw
@@ -74,6 +76,10 @@ const (
 	preVotesMoveNobody
 	// countsStalePreVotes lets a candidate count the pre-votes for its previous candidacy.
 	countsStalePreVotes
+	// thirdVoterHelpsItselfOut lets one of three voters take part while it is losing its vote.
+	thirdVoterHelpsItselfOut
+	// rebuildsAlone begins with a map of one voter, as a rebuild once did.
+	rebuildsAlone
 
 	// keepsFarewellForever has a keeper give a farewell to every later boot.
 	keepsFarewellForever

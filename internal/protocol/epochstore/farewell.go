@@ -62,6 +62,9 @@ func (s *Store) Retire() {
 	if now-r.began > timing.FarewellTimeout {
 		r.done = true
 	}
+	if r.keeper != "" && !r.ticketed && !s.isFitToKeep(r.keeper) {
+		s.changeKeeper()
+	}
 	// A farewell that told of an unsynced entry would make a good disk look old.
 	if r.done || r.keeper != "" || s.log.savingSince != 0 {
 		return
@@ -84,12 +87,26 @@ func (s *Store) Retired() bool { return s.retirement.done }
 // chooseKeeper returns the address of another voter that is likely to keep running, or "".
 func (s *Store) chooseKeeper() string {
 	for _, voter := range s.log.applied.VoterList() {
-		health := s.view().Member(voter.ID).Said
-		if voter.ID != s.host.ID() && s.view().Reachable(voter.ID) && health.Term != 0 && !health.Leaving {
+		if s.isFitToKeep(voter.Addr) {
 			return voter.Addr
 		}
 	}
 	return ""
+}
+
+func (s *Store) isFitToKeep(addr string) bool {
+	voter, _ := s.log.applied.MemberAt(addr)
+	m := s.view().Member(voter.ID)
+	return m.ID != s.host.ID() && m.Reachable && m.Said.Term != 0 && !m.Said.Leaving
+}
+
+// changeKeeper turns to the other voter, since the first has failed before it sent a ticket.
+// It can't hold the farewell without one, so there is still only one keeper.
+func (s *Store) changeKeeper() {
+	if keeper := s.chooseKeeper(); keeper != "" {
+		s.retirement.keeper = keeper
+		s.askAt(keeper)
+	}
 }
 
 // votersSettled reports whether this node is one of exactly three voters, and has helped

@@ -36,6 +36,8 @@ func (s *Store) honourFences() {
 			s.onAsk(r.from, r.ask)
 		} else {
 			s.moveTo(r.ask.Fence)
+			// A fence is no election to leave time for. A node in a crash loop would put off all real ones.
+			s.electionTerm = max(s.electionTerm, r.ask.Fence)
 			s.fenceRequests = append(s.fenceRequests, r)
 		}
 	}

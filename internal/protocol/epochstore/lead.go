@@ -106,7 +106,8 @@ func (s *Store) lead() {
 	}
 	s.lastDuty = now
 	m := s.host.Map
-	if change, ok := s.nextMemberChange(); ok && m.Allows(change) {
+	// A change that can't be committed would only make the keepers forget their farewells.
+	if change, ok := s.nextMemberChange(); ok && m.Allows(change) && s.view().Majority(votes, canSync) {
 		s.Propose(shardmap.Command{Member: &change})
 	}
 	if now-s.agedAt >= host.Padded(m.AgeStep()) && m.Aging() {

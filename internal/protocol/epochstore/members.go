@@ -1,7 +1,9 @@
 package epochstore
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -13,16 +15,19 @@ import (
 // stopped now, but would not once an absent voter has been replaced.
 func (s *Store) NeededToReplaceVoter() bool {
 	m, view := s.host.Map, s.view()
-	quorumWith := view.Majority(votes, func(v *health.Member) bool { return v.Reachable })
-	quorumWithout := view.Majority(votes, func(v *health.Member) bool { return v.Reachable && v.ID != s.host.ID() })
+	quorumWith := view.Majority(votes, canSync)
+	quorumWithout := view.Majority(votes, func(v *health.Member) bool { return canSync(v) && v.ID != s.host.ID() })
 	replaceable := len(m.VoterList()) > shardmap.Voters || m.NextVoter(s.couldVote) != 0
 	return quorumWith && !quorumWithout && replaceable
 }
 
+// canSync reports whether a member could acknowledge an entry now.
+func canSync(m *health.Member) bool { return m.Reachable && !m.Said.Stuck }
+
 // couldVote reports whether a member is in a state to be given a vote, however slow it is.
 func (s *Store) couldVote(n shardmap.Member) bool {
 	m := s.view().Member(n.ID)
-	return m.Usable && m.Said.Term != 0
+	return m.Usable && canSync(m) && m.Said.Term != 0 && !s.keepsRestarting(n.ID)
 }
 
 // couldVotePromptly reports whether a member could vote, and has no fault.
@@ -48,7 +53,7 @@ func (s *Store) keepsVoteForZone(voter *health.Member) bool {
 func (s *Store) isFailing(n shardmap.Member) bool {
 	voter := s.view().Member(n.ID)
 	switch {
-	case voter.State != shardmap.Active:
+	case voter.State != shardmap.Active || s.keepsRestarting(n.ID):
 		return true
 	case voter.Fault == health.Silent:
 		return voter.Silence > timing.ReplaceVoterAfter
@@ -73,38 +78,113 @@ func (s *Store) nextMemberChange() (shardmap.MemberChange, bool) {
 	return shardmap.MemberChange{}, false
 }
 
-// nextVoterChange replaces a voter that is failing, or that shares its zone with
-// another while some zone has none. It adds one first, so that the map is never
-// on fewer disks.
-func (s *Store) nextVoterChange() (shardmap.MemberChange, bool) {
-	m := s.host.Map
-	voters := m.VoterList()
-	sharesZone := func(n shardmap.Member) bool {
-		return slices.ContainsFunc(voters, func(v shardmap.Member) bool { return v.Zone == n.Zone && v.ID != n.ID })
-	}
-	failing := slices.IndexFunc(voters, s.isFailing)
-	crowded := slices.IndexFunc(voters, func(v shardmap.Member) bool { return v.ID != s.host.ID() && sharesZone(v) })
+// An unfitness says how badly a voter is placed to keep its vote. The worst goes first, or a
+// slow spare that was given a dead voter's vote could lose it again in that one's place.
+type unfitness int
 
-	var next shardmap.NodeID
-	switch {
-	case len(voters) > shardmap.Voters:
-		extra := failing
-		if extra < 0 {
-			extra = crowded
-		}
-		if extra < 0 {
-			extra = slices.IndexFunc(voters, func(v shardmap.Member) bool { return v.ID != s.host.ID() })
-		}
-		s.host.Count(tally.VoterReplaced)
-		return shardmap.MemberChange{Op: shardmap.Demote, ID: voters[extra].ID}, true
-	case len(voters) < shardmap.Voters || failing >= 0:
-		next = m.NextVoter(s.couldVotePromptly)
-		// A slow voter is better than none, but no better than another that is slow.
-		if next == 0 && (failing < 0 || !s.view().Member(voters[failing].ID).IsSlow()) {
-			next = m.NextVoter(s.couldVote)
-		}
-	case crowded >= 0:
-		next = m.NextVoter(func(n shardmap.Member) bool { return s.couldVote(n) && !sharesZone(n) })
+const (
+	fit unfitness = iota
+	// crowded voters share a zone with another.
+	crowded
+	// absent voters have only just failed, at a time when there is one voter too many.
+	absent
+	// slow voters are failing, but only in that they are late.
+	slow
+	// leaving voters are failing in some other way, but still acknowledge entries.
+	leaving
+	// useless voters can't be counted on for a quorum.
+	useless
+)
+
+func (s *Store) unfitness(n shardmap.Member) unfitness {
+	voter := s.view().Member(n.ID)
+	switch failing := s.isFailing(n); {
+	case failing && (!canSync(voter) || s.keepsRestarting(n.ID)):
+		return useless
+	case failing && (n.State != shardmap.Active || !voter.IsSlow()):
+		return leaving
+	case failing:
+		return slow
+	case !canSync(voter) && len(s.host.Map.VoterList()) > shardmap.Voters:
+		return absent
+	case n.ID != s.host.ID() && s.sharesZoneWithVoter(n):
+		return crowded
 	}
-	return shardmap.MemberChange{Op: shardmap.Promote, ID: next}, next != 0
+	return fit
+}
+
+func (s *Store) sharesZoneWithVoter(n shardmap.Member) bool {
+	return slices.ContainsFunc(s.host.Map.Members, func(v shardmap.Member) bool { return v.Voter && v.Zone == n.Zone && v.ID != n.ID })
+}
+
+// worstVoter returns the first of the voters that are least fit. Where all are fit, it is not this node.
+func (s *Store) worstVoter() (shardmap.Member, unfitness) {
+	voters := s.host.Map.VoterList()
+	worst := slices.MaxFunc(voters, func(a, b shardmap.Member) int { return cmp.Compare(s.unfitness(a), s.unfitness(b)) })
+	if s.unfitness(worst) == fit && worst.ID == s.host.ID() {
+		worst = voters[len(voters)-1]
+	}
+	return worst, s.unfitness(worst)
+}
+
+// nextVoterChange replaces a voter that is failing, or that shares its zone with another
+// while some zone has none. If that voter still works, the spare is added first, so that
+// the map is never on fewer disks. If not, it goes first: among four voters, it and a spare
+// that failed would leave no quorum.
+func (s *Store) nextVoterChange() (shardmap.MemberChange, bool) {
+	voters := len(s.host.Map.VoterList())
+	worst, unfit := s.worstVoter()
+	spare := s.spareFor(unfit, voters < shardmap.Voters)
+	othersWork := !s.view().Any(func(m *health.Member) bool { return m.Voter && m.ID != worst.ID && !canSync(m) })
+	if voters > shardmap.Voters || voters == shardmap.Voters && unfit == useless && spare != 0 && othersWork {
+		s.host.Count(tally.VoterReplaced)
+		return shardmap.MemberChange{Op: shardmap.Demote, ID: worst.ID}, true
+	}
+	return shardmap.MemberChange{Op: shardmap.Promote, ID: spare}, spare != 0
+}
+
+// spareFor returns a member that would be better than a voter that is so unfit, or than a
+// vacant seat. It returns 0 if there is none.
+func (s *Store) spareFor(unfit unfitness, vacant bool) shardmap.NodeID {
+	m := s.host.Map
+	switch {
+	case vacant || unfit > slow:
+		return cmp.Or(m.NextVoter(s.couldVotePromptly), m.NextVoter(s.couldVote))
+	case unfit == slow:
+		return m.NextVoter(s.couldVotePromptly)
+	case unfit == crowded:
+		return m.NextVoter(func(n shardmap.Member) bool { return s.couldVote(n) && !s.isFailing(n) && !s.sharesZoneWithVoter(n) })
+	}
+	return 0
+}
+
+// restarts counts a member's boots since it last had one that lasted.
+type restarts struct {
+	boot  shardmap.Boot
+	at    time.Duration
+	count int
+}
+
+// crashLoop is how many short boots in a row cost a member its vote.
+const crashLoop = 4
+
+func (s *Store) watchBoots() {
+	now := s.host.Now()
+	for _, m := range s.view().Members {
+		last := s.restarts[m.ID]
+		if last.boot == m.Boot {
+			continue
+		}
+		if now-last.at > timing.ShortBoot {
+			last.count = 0
+		}
+		s.restarts[m.ID] = restarts{m.Boot, now, last.count + 1}
+	}
+}
+
+// keepsRestarting reports whether a member is in a crash loop. It may never be silent for
+// long, but it would not pass its restart check if a second voter failed.
+func (s *Store) keepsRestarting(id shardmap.NodeID) bool {
+	r := s.restarts[id]
+	return r.count >= crashLoop && s.host.Now()-r.at <= timing.ShortBoot
 }

@@ -79,7 +79,7 @@ func (s *Store) Rebuild(order shardmap.Order, done func()) bool {
 		return false
 	}
 	s.host.Log.Warn("rebuilding the epoch store", "map", s.host.Map.Version, "lost", addresses(c.lost))
-	m := s.host.Map.Rebuild(s.host.ID(), c.lost, order)
+	m := s.host.Map.Rebuild(s.host.ID(), c.lost, order).WithVoters(s.successors(c.lost))
 	// Raft sends nothing until the log has been saved.
 	s.log.begin(m, func() {
 		s.publish(m)
@@ -88,6 +88,15 @@ func (s *Store) Rebuild(order shardmap.Order, done func()) bool {
 	s.behind = false
 	s.startRaft(m.Term)
 	return true
+}
+
+// successors returns the empty disks that have answered at the addresses of these members.
+func (s *Store) successors(lost []shardmap.Member) (members []shardmap.Member) {
+	for _, member := range lost {
+		a := s.answers[member.Addr]
+		members = append(members, shardmap.Member{ID: a.from.Node, Addr: member.Addr, Zone: a.Zone})
+	}
+	return members
 }
 
 func (s *Store) lostProblem() string {

@@ -19,7 +19,7 @@ func (s *Session) admin(r *api.Request) {
 	case n.log == nil || !n.store.Available():
 		s.fail(r, api.Code_RETRY, n.store.Problem())
 	case m.Drain != "":
-		s.changeMember(r, m.Drain, shardmap.Drain, fmt.Sprintf("fewer than %d nodes would be left: add one first", shardmap.Copies))
+		s.changeMember(r, m.Drain, shardmap.Drain, fmt.Sprintf("fewer than %d nodes that are not away would be left: add or start one first", shardmap.Copies))
 	default:
 		s.changeMember(r, m.Remove, shardmap.Remove, "the epoch store would be left on one disk: add a node first")
 	}

@@ -52,7 +52,7 @@ func (s *Session) giveUpRecords(r *api.Request) {
 	}
 	seen := slices.DeleteFunc(n.log.Losses(), func(l shardmap.Loss) bool { return !slices.Contains(left, l) })
 	if len(seen) > 0 {
-		s.propose(shardmap.Command{Losses: seen})
+		s.propose(shardmap.Command{Losses: seen, UnixSeconds: r.Admin.UnixSeconds})
 	}
 	s.fail(r, api.Code_RETRY, "the map does not have every loss yet")
 }

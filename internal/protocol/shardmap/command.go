@@ -19,6 +19,8 @@ type Command struct {
 	Reorders []Reorder      `cbor:"7,keyasint,omitempty"`
 	// By is the serial of the token that asked for the command, or 0 if a node did. See Heeds.
 	By uint64 `cbor:"20,keyasint,omitempty"`
+	// UnixSeconds is the clock of the operator who accepted Losses. See rebuild.go.
+	UnixSeconds int64 `cbor:"29,keyasint,omitempty"`
 }
 
 // Heeds reports whether c may take effect at all. The node that proposed it has checked
@@ -45,10 +47,10 @@ type Close struct {
 	Sure record.Offset `cbor:"8,keyasint,omitempty"`
 }
 
-// At least so many offsets and epochs are skipped after a guessed end, so that no
+// So many offsets and epochs are skipped after a guessed end if the Floor is no help, so that no
 // position or fencing token that a client may have seen is given out again.
 const (
-	guessedOffsets = 1 << 40
+	guessedOffsets = 1 << 36
 	guessedEpochs  = 1 << 20
 )
 
@@ -81,7 +83,7 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 		next.advance(*c.Advance)
 	}
 	for _, loss := range c.Losses {
-		next.accept(loss)
+		next.accept(loss, c.UnixSeconds)
 	}
 	for _, r := range c.Reorders {
 		next.reorder(r)
@@ -105,8 +107,8 @@ func (m *Map) close(c Close) {
 		return
 	}
 	s := m.edit(c.Shard)
-	if s.IsAbandoned() && !c.Confirmed {
-		lost := record.Range{From: c.End, To: max(c.End+guessedOffsets, record.Offset(m.Floor))}
+	if m.endsOnAGuess(s) && !c.Confirmed {
+		lost := record.Range{From: c.End, To: m.afterGuess(c.End)}
 		s.Lost = slices.Clone(s.Lost).Add(lost)
 		if s.RebuiltIn == c.Epoch {
 			s.Unsure = slices.Clone(s.Unsure).Add(record.Range{From: max(c.Sure, open.Start), To: c.End})
@@ -136,12 +138,12 @@ func (m *Map) Accepted(l Loss) bool {
 	return len(m.Shards[l.Shard].Lost.Gaps(l.Range)) == 0
 }
 
-func (m *Map) accept(l Loss) {
+func (m *Map) accept(l Loss, unixSeconds int64) {
 	if !m.HasShard(l.Shard) {
 		return
 	}
 	if s := m.edit(l.Shard); l.Epoch != 0 {
-		s.Abandoned = max(s.Abandoned, l.Epoch)
+		s.Abandoned, m.Floor = max(s.Abandoned, l.Epoch), max(m.Floor, floorAt(unixSeconds))
 	} else {
 		s.Lost = slices.Clone(s.Lost).Add(l.Range)
 	}

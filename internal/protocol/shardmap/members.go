@@ -41,9 +41,9 @@ func (m *Map) Allows(c MemberChange) bool {
 	case Promote:
 		return known && !member.Voter && member.State == Active && voters <= Voters
 	case Demote:
-		return member.Voter && voters > Voters
+		return member.Voter && voters > 2
 	case Drain:
-		return known && member.State != Draining && m.staying() > Copies
+		return known && member.State != Draining && m.activeBesides(c.ID) >= Copies
 	case MarkAway:
 		return known && member.State == Active
 	case MarkBack:
@@ -52,23 +52,24 @@ func (m *Map) Allows(c MemberChange) bool {
 	return false
 }
 
-// staying counts the members that are not being drained.
-func (m *Map) staying() (n int) {
+// activeBesides counts the other members that are neither being drained nor away.
+func (m *Map) activeBesides(id NodeID) (n int) {
 	for _, member := range m.Members {
-		if member.State != Draining {
+		if member.State == Active && member.ID != id {
 			n++
 		}
 	}
 	return n
 }
 
-// cancelDrains keeps draining members if there would be too few without them.
-func (m *Map) cancelDrains() {
+// cancelDrains keeps draining members if there would be too few without them, and reports whether it kept any.
+func (m *Map) cancelDrains() (cancelled bool) {
 	for i := range m.Members {
-		if m.Members[i].State == Draining && m.staying() < Copies {
-			m.Members[i].State = Active
+		if m.Members[i].State == Draining && m.activeBesides(0) < Copies {
+			m.Members[i].State, cancelled = Active, true
 		}
 	}
+	return cancelled
 }
 
 func (m *Map) changeMember(c MemberChange) {
@@ -99,8 +100,10 @@ func (m *Map) changeMember(c MemberChange) {
 		m.Members[i].State = Draining
 	case MarkAway:
 		m.Members[i].State = Away
-		m.cover()
-		return
+		if !m.cancelDrains() {
+			m.cover()
+			return
+		}
 	case MarkBack:
 		m.Members[i].State = Active
 		m.cover()

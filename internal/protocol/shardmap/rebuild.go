@@ -19,18 +19,18 @@ type Order struct {
 	KeepTokens  bool
 }
 
-// A stale map may even lack an earlier rebuild, and skipping a fixed distance
-// would then land where that one did. Only the operator's clock is sure to have
-// moved since. So a rebuilt map has a Floor, which rises faster with the time of
-// day than a shard is written, and its numbers go on from there or above. With a
-// clock that is wrong, the fixed distances still apply.
+// A stale map may even lack an earlier rebuild or accepted loss, and skipping a fixed
+// distance would then land where that one did. Only the operator's clock is sure to have
+// moved since. So each of them raises the map's Floor, which rises faster with the time
+// of day than a shard is written, and numbers go on from there. With a clock that is
+// behind them, the fixed distances apply.
 const (
 	floorOrigin    = 1_767_225_600 // The start of 2026.
 	floorPerSecond = 1 << 22       // This keeps numbers exact in JSON for 68 years.
 )
 
-func (o Order) floor() uint64 {
-	return uint64(min(max(o.UnixSeconds, floorOrigin)-floorOrigin, math.MaxUint32)) * floorPerSecond
+func floorAt(unixSeconds int64) uint64 {
+	return uint64(min(max(unixSeconds, floorOrigin)-floorOrigin, math.MaxUint32)) * floorPerSecond
 }
 
 // Rebuild returns the first map of a new epoch store, whose only voter so far is voter.
@@ -42,7 +42,7 @@ func (o Order) floor() uint64 {
 // may have been revoked, so all are, unless the operator vouches for them.
 func (m *Map) Rebuild(voter NodeID, lost []Member, order Order) *Map {
 	next := *m
-	next.Floor = max(m.Floor, order.floor())
+	next.Floor = max(m.Floor, floorAt(order.UnixSeconds))
 	next.Version, next.Term = max(m.Version+raftMargin, next.Floor), max(m.Term+raftMargin, next.Floor)
 	// A token that was forgotten must be refused, not taken for one that is too new.
 	if next.Tokens.Issued += forgottenTokens; !order.KeepTokens {
@@ -63,4 +63,34 @@ func (m *Map) Rebuild(voter NodeID, lost []Member, order Order) *Map {
 	}
 	next.cover()
 	return &next
+}
+
+// WithVoters completes a rebuilt map: the successors of the lost disks join, and votes are given
+// out. A map with one voter must never reach a disk, since a node that went back to it would
+// pass its restart check without asking anyone.
+func (m *Map) WithVoters(successors []Member) *Map {
+	next := *m
+	next.Shards = slices.Clone(m.Shards)
+	for _, n := range successors {
+		next.changeMember(MemberChange{Op: Join, ID: n.ID, Addr: n.Addr, Zone: n.Zone})
+	}
+	for range Voters - 1 {
+		next.changeMember(MemberChange{Op: Promote, ID: next.NextVoter(func(Member) bool { return true })})
+	}
+	return &next
+}
+
+// endsOnAGuess reports whether a shard's open epoch is abandoned. Abandoned can't name
+// epoch 0, which a rebuild gives up like any other.
+func (m *Map) endsOnAGuess(s *Shard) bool {
+	return s.IsAbandoned() || s.Open().Epoch == 0 && m.Term > raftMargin
+}
+
+// afterGuess returns where a shard goes on after an end that is a guess. It goes no further
+// than the Floor where that is ahead, or a rebuild that had forgotten this could land below it.
+func (m *Map) afterGuess(end record.Offset) record.Offset {
+	if floor := record.Offset(m.Floor); floor > end {
+		return floor
+	}
+	return end + guessedOffsets
 }

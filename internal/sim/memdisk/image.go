@@ -158,6 +158,11 @@ func (im *Image) HasHiddenDamage() bool {
 	})
 }
 
+// TakeRaftLog puts the Raft log of another image in the place of this one's.
+func (im *Image) TakeRaftLog(other *Image) {
+	im.raft, im.raftBytes = slices.Clone(other.raft), other.raftBytes
+}
+
 // Scrub forgets whatever is damaged, as if it had all been read.
 func (im *Image) Scrub() {
 	for _, e := range im.epochs {

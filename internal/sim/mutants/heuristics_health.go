@@ -234,11 +234,11 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"prompt-voter-first", "a dead voter's vote goes to a slow disk",
 		story("TestAVoteDoesNotGoToASlowDisk"), []Edit{
-			{"protocol/epochstore/members.go", "next = m.NextVoter(s.couldVotePromptly)", "next = m.NextVoter(s.couldVote)"},
+			{"protocol/epochstore/members.go", "cmp.Or(m.NextVoter(s.couldVotePromptly), m.NextVoter(s.couldVote))", "m.NextVoter(s.couldVote)"},
 		}},
 	{"no-slow-for-slow", "a vote is passed between two slow disks for ever",
 		story("TestAVoteIsNotPassedBetweenTwoSlowDisks"), []Edit{
-			{"protocol/epochstore/members.go", "(failing < 0 || !s.view().Member(voters[failing].ID).IsSlow())", "true"},
+			{"protocol/epochstore/members.go", "vacant || unfit > slow", "vacant || unfit >= slow"},
 		}},
 	{"slow-zone-keeps-vote", "a distant zone loses its vote, so the loss of another zone stops the epoch store",
 		story("TestADistantZoneKeepsItsCopiesAndItsVote"), []Edit{

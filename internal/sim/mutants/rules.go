@@ -101,7 +101,7 @@ var All = []Mutant{
 	{"8g", "a voter leaves its farewell with both others", []Edit{
 		{"protocol/epochstore/farewell.go", " || addr != s.retirement.keeper", ""},
 		{"protocol/epochstore/farewell.go", "s.askAt(r.keeper)", "s.ask()"},
-		{"protocol/epochstore/farewell.go", "s.askAt(keeper)", "s.ask()"},
+		{"protocol/epochstore/farewell.go", "keeper, nil\n\ts.askAt(keeper)", "keeper, nil\n\ts.ask()"},
 	}},
 	{"8h", "the restart check has no second round", []Edit{
 		{"protocol/epochstore/check.go", "s.fence = s.highestTerm() + 1", "s.behind = true; s.startRaft(s.highestTerm() + 1)"},

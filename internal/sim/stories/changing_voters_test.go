@@ -1,0 +1,222 @@
+package stories
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/sim"
+)
+
+// In these stories one machine is slow, dying, stalled or restarting while votes move.
+// The voters must come to rest, and keep a quorum.
+
+// writeToAllShards keeps every disk syncing, so that a slow or stalled one shows.
+func (s *story) writeToAllShards() {
+	s.Every(20*time.Millisecond, func() {
+		s.client.Append(s.NameIn(record.ShardID(s.Rand.IntN(len(s.Map().Shards)))), s.client.Unique())
+	})
+}
+
+func (s *story) drain(n *sim.Node) {
+	s.t.Helper()
+	s.insist(&api.Admin{Drain: n.Addr}, func() bool { return s.state(n) == shardmap.Draining })
+}
+
+func (s *story) hasVote(n *sim.Node) bool { return slices.Contains(s.Voters(), n) }
+
+// expectVotersAtRest wants a leader and three voters, of which no vote moves for a while.
+func (s *story) expectVotersAtRest(without ...*sim.Node) {
+	s.t.Helper()
+	voters := s.Voters()
+	moved := s.Try(5*time.Second, func() bool { return !slices.Equal(s.Voters(), voters) })
+	s.expect(!moved, "the voters were %v, and are now %v", voters, s.Voters())
+	s.expect(len(voters) == shardmap.Voters && !slices.ContainsFunc(without, s.hasVote), "the voters are %v", voters)
+	s.expect(s.Try(time.Second, func() bool { return s.Leader() != nil }), "the epoch store has no leader")
+}
+
+// loopCrashes has a node start and die six times a second.
+func (s *story) loopCrashes(n *sim.Node) {
+	n.Kill()
+	s.After(100*time.Millisecond, n.Start)
+	s.After(s.Between(130*time.Millisecond, 190*time.Millisecond), func() { s.loopCrashes(n) })
+}
+
+func TestASlowSpareTakesTheVoteOfOneThatIsLeaving(t *testing.T) {
+	for name, leave := range map[string]func(*story, *sim.Node){
+		"dead":    func(_ *story, n *sim.Node) { n.Crash() },
+		"drained": (*story).drain,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 4, Shards: 4, Tuning: node.Tuning{AwayAfter: 10 * time.Second}})
+			slow := s.Voters()[0]
+			slow.SyncTime = 30 * time.Millisecond
+			s.writeToAllShards()
+			s.until(func() bool { return !s.hasVote(slow) })
+			s.Run(2 * time.Second)
+
+			_, _, leaving := s.castVoters()
+			leave(s, leaving)
+			s.Run(15 * time.Second)
+			s.expectVotersAtRest(leaving)
+			s.expect(s.homeOf(leaving) == 0, "%v is still a home", leaving)
+		})
+	}
+}
+
+func TestASoundSpareMendsTheZonesThoughASlowOneComesFirst(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 9, Zones: 3, Shards: 4})
+	leaving, slow := s.Nodes[1], s.Nodes[4]
+	slow.SyncTime = 40 * time.Millisecond
+	s.writeToAllShards()
+	s.Run(10 * time.Second)
+	s.drain(leaving)
+	s.Run(10 * time.Second)
+	s.expectVotersAtRest(leaving, slow)
+	s.expect(s.hasVote(s.Nodes[7]), "the voters are %v", s.Voters())
+}
+
+// A voter must go, and at each step of its replacement the spare fails. The voters before
+// and after that step are never more than one working voter short.
+func TestTheVotersOutliveAFaultAtEveryStepOfAChange(t *testing.T) {
+	faults := map[string]func(*story, *sim.Node){
+		"dies":     func(_ *story, n *sim.Node) { n.Crash() },
+		"freezes":  func(_ *story, n *sim.Node) { n.Pause() },
+		"stalls":   func(_ *story, n *sim.Node) { n.StallDisk() },
+		"slows":    func(_ *story, n *sim.Node) { n.SyncTime = 40 * time.Millisecond },
+		"restarts": func(_ *story, n *sim.Node) { n.Restart() },
+	}
+	causes := map[string]func(*story, *sim.Node){
+		"dead": faults["dies"], "stalled": faults["stalls"], "drained": func(s *story, n *sim.Node) {
+			s.client.Admin(s.Leader(), &api.Admin{Drain: n.Addr})
+		},
+	}
+	for cause, start := range causes {
+		for fault, strike := range faults {
+			for step := range 4 {
+				t.Run(fmt.Sprintf("a voter is %s, and the spare %s at step %d", cause, fault, step), func(t *testing.T) {
+					s := begin(t, sim.Config{Nodes: 6, Zones: 3, Shards: 2})
+					s.writeToAllShards()
+					_, _, leaving := s.castVoters()
+					spare := s.spareIn(leaving.Zone())
+					start(s, leaving)
+					s.Seal(0) // Any change of the map shows a stall.
+					s.untilStepOfChange(step)
+					strike(s, spare)
+					s.Run(8 * time.Second)
+					s.expectVotersAtRest(leaving)
+					s.expect(fault == "slows" || fault == "restarts" || !s.hasVote(spare), "%v keeps its vote", spare)
+				})
+			}
+		}
+	}
+}
+
+// A drained voter still works, so here any one node may fail.
+func TestTheVotersOutliveAnyNodeAtEveryStepOfADrain(t *testing.T) {
+	for victim := range 5 {
+		for step := range 4 {
+			t.Run(fmt.Sprintf("node %d dies at step %d", victim, step), func(t *testing.T) {
+				s := begin(t, sim.Config{Nodes: 5})
+				leader, _, leaving := s.castVoters()
+				s.client.Admin(leader, &api.Admin{Drain: leaving.Addr})
+				s.untilStepOfChange(step)
+				s.Nodes[victim].Crash()
+				s.Run(5 * time.Second)
+				s.expectVotersAtRest(leaving, s.Nodes[victim])
+			})
+		}
+	}
+}
+
+func (s *story) spareIn(zone string) *sim.Node {
+	spares := s.Others(s.Voters()...)
+	return spares[slices.IndexFunc(spares, func(n *sim.Node) bool { return n.Zone() == zone })]
+}
+
+// untilStepOfChange waits for one of the four steps by which a vote moves: each of two
+// changes of the voters is sent out, and then committed.
+func (s *story) untilStepOfChange(step int) {
+	s.t.Helper()
+	for i := 0; i <= step; i++ {
+		if voters := s.Voters(); i%2 == 0 {
+			sent := s.overhear(func(m sim.Message) bool { return promotions(m) || demotions(m) })
+			s.until(func() bool { return len(*sent) > 0 })
+		} else {
+			s.until(func() bool { return !slices.Equal(s.Voters(), voters) })
+		}
+	}
+}
+
+func TestACleanRestartBesideAStalledVoterNeedsNoOperator(t *testing.T) {
+	for delay := time.Duration(0); delay < 3*time.Second; delay += 500 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 5})
+			s.writeToAllShards()
+			_, stopped, stalled := s.castVoters()
+			stalled.StallDisk()
+			s.Seal(0)
+			s.Run(delay)
+			stopped.Stop()
+			s.Run(2 * time.Second)
+			stopped.Start()
+			s.Run(10 * time.Second)
+			s.expectVotersAtRest(stalled)
+		})
+	}
+}
+
+func TestACleanRestartBesideAVoterThatHasJustFrozenNeedsNoOperator(t *testing.T) {
+	for i := range 3 {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			s := beginApart(t, sim.Config{})
+			stopped, frozen := s.Voters()[i], s.Voters()[(i+1)%3]
+			frozen.Pause()
+			stopped.Stop()
+			stopped.Start()
+			s.Run(10 * time.Second)
+			s.expectVotersAtRest(frozen)
+		})
+	}
+}
+
+func TestTwoVotersGoOnBesideOneInACrashLoop(t *testing.T) {
+	for run := range uint64(5) {
+		t.Run(fmt.Sprint(run), func(t *testing.T) {
+			t.Parallel()
+			s := newStory(t, sim.Config{Seed: *seed<<32 + run, Nodes: 5, Shards: manyShards})
+			looping, spare := s.Leader(), s.Others(s.Voters()...)[0]
+			s.loopCrashes(looping)
+			s.Run(10 * time.Second)
+			unready := 0
+			for range 500 {
+				if s.Run(7 * time.Millisecond); !spare.Status().Ready {
+					unready++
+				}
+			}
+			s.expect(unready < 250, "a healthy node was not ready %d times of 500", unready)
+			s.expectVotersAtRest(looping)
+		})
+	}
+}
+
+func TestADrainGivesWayOnceANodeHasBeenDownForLong(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4, Shards: 4, Tuning: node.Tuning{AwayAfter: 5 * time.Second}})
+	leaving := s.Nodes[0]
+	s.drain(leaving)
+	s.Settle()
+	s.Nodes[1].Crash()
+	s.Run(10 * time.Second)
+	s.expectVotersAtRest(s.Nodes[1])
+	s.expectCode(s.Dial(s.Leader()).Send(&api.Request{Admin: &api.Admin{Drain: leaving.Addr}}), api.Code_INVALID)
+
+	s.Nodes[2].Crash()
+	for shard := range record.ShardID(4) {
+		s.client.Append(s.NameIn(shard), s.client.Unique()).Must()
+	}
+}
