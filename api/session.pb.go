@@ -1083,8 +1083,10 @@ type Admin struct {
 	Status bool                   `protobuf:"varint,1,opt,name=status,proto3" json:"status,omitempty"`
 	// The address of a node to move everything off.
 	Drain string `protobuf:"bytes,2,opt,name=drain,proto3" json:"drain,omitempty"`
-	// The address of a node that is gone for good.
+	// The address of a node that is gone for good. The answer is CONFLICT while it runs or,
+	// without force, while it may hold a last copy or an absent member may take it for a voter.
 	Remove string `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
+	Force  bool   `protobuf:"varint,29,opt,name=force,proto3" json:"force,omitempty"`
 	// Proposes to give up those of losses that this node lists in its status. The
 	// answer is RETRY until its map has all of them.
 	AcceptLoss bool `protobuf:"varint,4,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
@@ -1149,6 +1151,13 @@ func (x *Admin) GetRemove() string {
 		return x.Remove
 	}
 	return ""
+}
+
+func (x *Admin) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 func (x *Admin) GetAcceptLoss() bool {
@@ -2043,7 +2052,13 @@ type NodeStatus struct {
 	// Whether most of the nodes that this one works with are short of CPU or disk time.
 	Overloaded bool `protobuf:"varint,68,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
 	// How many shards this node lacks something of. repair_backlog counts only records.
-	RepairShards  uint32 `protobuf:"varint,69,opt,name=repair_shards,json=repairShards,proto3" json:"repair_shards,omitempty"`
+	RepairShards uint32 `protobuf:"varint,69,opt,name=repair_shards,json=repairShards,proto3" json:"repair_shards,omitempty"`
+	// The version of a map whose voters are those on this node's disk.
+	SavedMapVersion uint64 `protobuf:"varint,129,opt,name=saved_map_version,json=savedMapVersion,proto3" json:"saved_map_version,omitempty"`
+	// The addresses that must answer before this node would rebuild the epoch store.
+	RebuildAwaits []string `protobuf:"bytes,130,rep,name=rebuild_awaits,json=rebuildAwaits,proto3" json:"rebuild_awaits,omitempty"`
+	// What an operator should change, though nothing is wrong yet.
+	Advice        []string `protobuf:"bytes,131,rep,name=advice,proto3" json:"advice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2260,6 +2275,27 @@ func (x *NodeStatus) GetRepairShards() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetSavedMapVersion() uint64 {
+	if x != nil {
+		return x.SavedMapVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRebuildAwaits() []string {
+	if x != nil {
+		return x.RebuildAwaits
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetAdvice() []string {
+	if x != nil {
+		return x.Advice
+	}
+	return nil
+}
+
 type MemberStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -2270,10 +2306,12 @@ type MemberStatus struct {
 	State     string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	Reachable bool   `protobuf:"varint,6,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	// As in NodeSummary, by this node's own verdict.
-	Fault         string `protobuf:"bytes,7,opt,name=fault,proto3" json:"fault,omitempty"`
-	FaultMs       uint64 `protobuf:"varint,8,opt,name=fault_ms,json=faultMs,proto3" json:"fault_ms,omitempty"`
-	Relieved      bool   `protobuf:"varint,9,opt,name=relieved,proto3" json:"relieved,omitempty"`
-	ProbationMs   uint64 `protobuf:"varint,10,opt,name=probation_ms,json=probationMs,proto3" json:"probation_ms,omitempty"`
+	Fault       string `protobuf:"bytes,7,opt,name=fault,proto3" json:"fault,omitempty"`
+	FaultMs     uint64 `protobuf:"varint,8,opt,name=fault_ms,json=faultMs,proto3" json:"fault_ms,omitempty"`
+	Relieved    bool   `protobuf:"varint,9,opt,name=relieved,proto3" json:"relieved,omitempty"`
+	ProbationMs uint64 `protobuf:"varint,10,opt,name=probation_ms,json=probationMs,proto3" json:"probation_ms,omitempty"`
+	// The version of the map in which it last lost its vote, or 0.
+	VotedUntil    uint64 `protobuf:"varint,29,opt,name=voted_until,json=votedUntil,proto3" json:"voted_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2374,6 +2412,13 @@ func (x *MemberStatus) GetRelieved() bool {
 func (x *MemberStatus) GetProbationMs() uint64 {
 	if x != nil {
 		return x.ProbationMs
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetVotedUntil() uint64 {
+	if x != nil {
+		return x.VotedUntil
 	}
 	return 0
 }
@@ -2717,11 +2762,12 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\rR\x06creditB\a\n" +
-	"\x05_from\"\x83\x02\n" +
+	"\x05_from\"\x99\x02\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
-	"\x06remove\x18\x03 \x01(\tR\x06remove\x12\x1f\n" +
+	"\x06remove\x18\x03 \x01(\tR\x06remove\x12\x14\n" +
+	"\x05force\x18\x1d \x01(\bR\x05force\x12\x1f\n" +
 	"\vaccept_loss\x18\x04 \x01(\bR\n" +
 	"acceptLoss\x12\x1f\n" +
 	"\vkeep_tokens\x18\x05 \x01(\bR\n" +
@@ -2811,7 +2857,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\x04R\x05start\"\xd8\a\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\"\xc6\b\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -2845,10 +2891,13 @@ const file_api_session_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18D \x01(\bR\n" +
 	"overloaded\x12#\n" +
-	"\rrepair_shards\x18E \x01(\rR\frepairShards\x1a;\n" +
+	"\rrepair_shards\x18E \x01(\rR\frepairShards\x12+\n" +
+	"\x11saved_map_version\x18\x81\x01 \x01(\x04R\x0fsavedMapVersion\x12&\n" +
+	"\x0erebuild_awaits\x18\x82\x01 \x03(\tR\rrebuildAwaits\x12\x17\n" +
+	"\x06advice\x18\x83\x01 \x03(\tR\x06advice\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x86\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa7\x02\n" +
 	"\fMemberStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x0e\n" +
@@ -2860,7 +2909,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\bfault_ms\x18\b \x01(\x04R\afaultMs\x12\x1a\n" +
 	"\brelieved\x18\t \x01(\bR\brelieved\x12!\n" +
 	"\fprobation_ms\x18\n" +
-	" \x01(\x04R\vprobationMs\"\xf0\x01\n" +
+	" \x01(\x04R\vprobationMs\x12\x1f\n" +
+	"\vvoted_until\x18\x1d \x01(\x04R\n" +
+	"votedUntil\"\xf0\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05homes\x18\x02 \x03(\tR\x05homes\x126\n" +

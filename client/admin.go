@@ -18,6 +18,9 @@ const (
 	adminTimeout = 2 * time.Second
 	// adminInterval is the time between tries, of a status or of a change.
 	adminInterval = 100 * time.Millisecond
+	// conflictPatience is how long a refused change is tried again. A node that has just
+	// stopped may not be missed yet, and the newest map may be on its way to a member.
+	conflictPatience = 3 * time.Second
 )
 
 // Status is what each node says about itself and the cluster.
@@ -107,10 +110,18 @@ func (c *Client) Drain(ctx context.Context, addr string) error {
 	})
 }
 
-// Remove declares a node gone for good, with its disk.
+// Remove declares a node gone for good, with its disk. It fails with ErrConflict while the node
+// runs, may hold the last copy of some records, or may be taken for a voter by an absent member.
 func (c *Client) Remove(ctx context.Context, addr string) error {
-	return c.propose(ctx, addr, &api.Admin{Remove: addr}, func(m *api.MemberStatus) bool { return m == nil })
+	return c.propose(ctx, addr, &api.Admin{Remove: addr}, isRemoved)
 }
+
+// ForceRemove is Remove for a node whose disk is lost, whatever was on it. It too refuses one that runs.
+func (c *Client) ForceRemove(ctx context.Context, addr string) error {
+	return c.propose(ctx, addr, &api.Admin{Remove: addr, Force: true}, isRemoved)
+}
+
+func isRemoved(m *api.MemberStatus) bool { return m == nil }
 
 // LossOptions are the choices that an operator has in AcceptLoss.
 type LossOptions struct {
@@ -178,6 +189,7 @@ func (c *Client) propose(ctx context.Context, addr string, change *api.Admin, ma
 	if nodes := c.nodes(); !slices.Contains(nodes, addr) {
 		return invalid("%s is not a member: use one of %v", addr, nodes)
 	}
+	patientUntil := min(c.now()+conflictPatience, deadline-adminTimeout)
 	for try := 0; ctx.Err() == nil; try++ {
 		nodes := c.nodes()
 		node := nodes[try%len(nodes)]
@@ -197,7 +209,7 @@ func (c *Client) propose(ctx context.Context, addr string, change *api.Admin, ma
 		if len(members) > 0 && made(findMember(members, addr)) {
 			return nil
 		}
-		if errors.Is(err, ErrInvalid) || errors.Is(err, ErrDenied) || errors.Is(err, ErrConflict) {
+		if errors.Is(err, ErrInvalid) || errors.Is(err, ErrDenied) || errors.Is(err, ErrConflict) && c.now() >= patientUntil {
 			return err
 		}
 	}

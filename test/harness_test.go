@@ -66,7 +66,7 @@ func check(t *testing.T, err error) {
 // A line is any line of --json output.
 type line struct {
 	Type, Stream, Service, Instance, Endpoint, Cursor, Writer string
-	Token                                                     string
+	Token, Name                                               string
 	Shard                                                     uint32
 	Epoch, Offset, Incarnation                                uint64
 	Data                                                      string

@@ -25,8 +25,9 @@ writes may be among them. Bring back any disk that you can first.
 
 If the disks of two of the epoch store's three voters are lost, it rebuilds the store
 from the newest map that is left. Every member must be running for that, those that
-lost their disks with empty ones. That map may lack a revocation, so a rebuild revokes
-every token. To keep them, check "tideline token list" and add --keep-tokens.
+lost their disks with empty ones, and so must every node in --addr and --join. List all
+that you know of in --addr. The map may lack a revocation, so a rebuild revokes every
+token. To keep them, check "tideline token list" and add --keep-tokens.
 In a cluster with tokens, a rebuild takes --certs.
 
 Without --yes it only lists what would be given up.`,
@@ -46,8 +47,8 @@ func acceptLoss(ctx context.Context, in invocation, yes bool, options client.Los
 	if err != nil {
 		return err
 	}
-	if warnings := overview.RebuildWarnings(status); len(warnings) > 0 {
-		return fmt.Errorf("nothing was changed: %s", warnings[0])
+	if why := overview.RebuildRefusal(status); why != "" {
+		return fmt.Errorf("nothing was changed: %s", why)
 	}
 	type loss struct {
 		Shard      uint32 `json:"shard"`

@@ -15,11 +15,12 @@ import (
 
 const drainPollInterval = 250 * time.Millisecond
 
-// removalWarning takes the other members that are absent, and the node that is removed.
-const removalWarning = `Warning: other members don't answer (%s), and won't hear of this removal.
-Until they are back and "tideline status" lists no problem:
-  - start no node at %s, or they may take it for the old one, and go on apart from the rest;
-  - don't remove or wipe them if you can avoid it: two lost disks can lose acknowledged writes.`
+// removalWarning takes the other members that are absent.
+const removalWarning = `Warning: other members don't answer (%s), and won't hear of this removal. Until they are back and
+"tideline status" lists no problem, don't remove or wipe them if you can avoid it: two lost disks can lose acknowledged writes.`
+
+// forcedWarning takes the node that is removed.
+const forcedWarning = `Until then, start no node at %s, or they may take it for the old one, and go on apart from the rest.`
 
 func newNodeCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -37,23 +38,34 @@ remove it. A restart needs neither, and to add a node, just start it with --join
 			Short: "Move everything off a node",
 			Long: `Move a node's shards and its vote to the others, and wait until they have copied
 all that it held. That takes as long as it takes, unless --timeout is given.
-Interrupting the command ends only the wait: run it again to see the progress.`,
+Interrupting the command ends only the wait: run it again to see the progress.
+If fewer than three other nodes are left meanwhile, the drain is called off.`,
 			Example: "  tideline node drain 10.0.0.4:7400",
 			Args:    arguments(1, 1),
 		}, drainNode),
-		clientCommand(&cobra.Command{
-			Use:   "remove HOST:PORT",
-			Short: "Declare a node gone for good",
-			Long: `Declare a node and its disk gone for good, so that the cluster stops waiting for
+		newRemoveCommand(),
+	)
+	return cmd
+}
+
+func newRemoveCommand() *cobra.Command {
+	var force bool
+	cmd := clientCommand(&cobra.Command{
+		Use:   "remove HOST:PORT",
+		Short: "Declare a node gone for good",
+		Long: `Declare a node and its disk gone for good, so that the cluster stops waiting for
 it and makes new copies of what it held. If it still works, drain it first.
 It must be stopped, and not merely cut off.
 
-Remove a node only while all the others answer. The command warns if one doesn't,
-and says what to avoid until that one is back.`,
-			Example: "  tideline node remove 10.0.0.4:7400",
-			Args:    arguments(1, 1),
-		}, removeNode),
-	)
+The command refuses a node that answers. It also refuses one that may hold the last
+copy of some records, or that an absent member may still take for a voter. --force
+overrules those two, for a disk that is really lost. It warns if another member
+doesn't answer, and says what to avoid until that one is back.`,
+		Example: "  tideline node remove 10.0.0.4:7400",
+		Args:    arguments(1, 1),
+	}, func(ctx context.Context, in invocation) error { return removeNode(ctx, in, force) })
+	cmd.Flags().BoolVar(&force, "force", false, "its disk is lost: remove it even if that may lose acknowledged writes")
+	withoutEnv(cmd, "force")
 	return cmd
 }
 
@@ -91,6 +103,9 @@ func drainNode(ctx context.Context, in invocation) error {
 	for shown := ""; ; {
 		remaining := "no node answers"
 		if status, err := in.client.Status(ctx); err == nil {
+			if overview.DrainCalledOff(status, addr) {
+				return fmt.Errorf("the drain of %s was called off, since too few other nodes are left: start or add one, and run this again", addr)
+			}
 			remaining = overview.DrainRemaining(status, addr)
 		}
 		if remaining == "" {
@@ -111,16 +126,26 @@ func drainNode(ctx context.Context, in invocation) error {
 	}
 }
 
-func removeNode(ctx context.Context, in invocation) error {
+func removeNode(ctx context.Context, in invocation, force bool) error {
 	addr := in.args[0]
 	status, err := statusWithMember(ctx, in, addr)
 	if err != nil {
 		return err
 	}
-	if others := slices.DeleteFunc(overview.Absent(status), func(a string) bool { return a == addr }); len(others) > 0 {
-		in.out.note(removalWarning, strings.Join(others, ", "), addr)
+	// The members refuse too, but it may be cut off from them and not from here.
+	if overview.IsRunningMember(status, addr) {
+		return fmt.Errorf("nothing was changed: %s is running: drain it and stop it first", addr)
 	}
-	if err := in.client.Remove(ctx, addr); err != nil {
+	remove := in.client.Remove
+	if force {
+		remove = in.client.ForceRemove
+	}
+	if others := slices.DeleteFunc(overview.Absent(status), func(a string) bool { return a == addr }); len(others) > 0 {
+		if in.out.note(removalWarning, strings.Join(others, ", ")); force {
+			in.out.note(forcedWarning, addr)
+		}
+	}
+	if err := remove(ctx, addr); err != nil {
 		return err
 	}
 	return in.out.result(nodeLine{"removed", addr, ""}, "%s is removed.", addr)

@@ -34,7 +34,8 @@ func newServeCommand(prepare ...func(*server.Config) error) *cobra.Command {
 		Short: "Run one node",
 		Long: `Run one node. A new cluster forms once all the nodes in the same --join list, at
 least three, have met, each with an empty disk. After that, the same command
-restarts a node, replaces a wiped one, or adds a new one.
+restarts a node, replaces a wiped one, or adds a new one. If the nodes in --join could
+all lose their disks together, as one zone can, add --join-only once it has formed.
 
 Clients and other nodes both use the --listen port. On SIGTERM or Ctrl-C the node
 hands its shards over before it exits.
@@ -72,6 +73,7 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.StringVar(&c.Dir, "data", "", "keep the node's data in `DIR` (required)")
 	f.StringVar(&c.Listen, "listen", "", "listen on `HOST:PORT` (required)")
 	f.StringVar(&s.join, "join", "", "the founding nodes or, later, any members, as `HOST:PORT,...` (required)")
+	f.BoolVar(&c.Node.JoinOnly, "join-only", false, "never found a cluster, even if all the nodes in --join have empty disks")
 	f.StringVar(&c.Advertise, "advertise", "", "the `HOST:PORT` at which others reach this node (default: --listen)")
 	f.StringVar(&c.Certs, "certs", "", "use TLS and require tokens, with this node's `DIR` from 'tideline certs'")
 	f.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback without --certs: whoever can connect can do anything")

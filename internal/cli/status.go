@@ -54,9 +54,9 @@ func (s *statusCommand) run(ctx context.Context, in invocation) error {
 		shards = shardLines(status)
 	}
 	if in.out.json {
-		err = in.out.object(statusJSON(summary, shards))
+		err = in.out.object(statusJSON(summary, shards, overview.Advice(status)))
 	} else {
-		err = printStatus(in.out, summary, shards)
+		err = printStatus(in.out, summary, shards, overview.Advice(status))
 	}
 	if err == nil && s.check && len(summary.Problems) > 0 {
 		return errors.New("the cluster has problems")
@@ -103,7 +103,7 @@ func (s shardLine) state() string {
 
 // statusJSON spells the summary out, because protobuf's JSON leaves out zeros
 // and quotes large numbers.
-func statusJSON(s *api.StatusResponse, shards []shardLine) map[string]any {
+func statusJSON(s *api.StatusResponse, shards []shardLine, advice []string) map[string]any {
 	nodes := make([]map[string]any, len(s.Nodes))
 	for i, n := range s.Nodes {
 		nodes[i] = map[string]any{
@@ -116,7 +116,7 @@ func statusJSON(s *api.StatusResponse, shards []shardLine) map[string]any {
 	object := map[string]any{
 		"cluster": s.Cluster, "leader": s.Leader, "map_version": s.MapVersion, "retention_ms": s.RetentionMs,
 		"shards": s.Shards, "shards_serving": s.ShardsServing, "shards_moving": s.ShardsMoving,
-		"nodes": nodes, "problems": append([]string{}, s.Problems...),
+		"nodes": nodes, "problems": append([]string{}, s.Problems...), "advice": advice,
 	}
 	if shards != nil {
 		object["shard_list"] = shards
@@ -124,7 +124,7 @@ func statusJSON(s *api.StatusResponse, shards []shardLine) map[string]any {
 	return object
 }
 
-func printStatus(out *output, s *api.StatusResponse, shards []shardLine) error {
+func printStatus(out *output, s *api.StatusResponse, shards []shardLine, advice []string) error {
 	if s.Cluster == "" {
 		fmt.Fprint(out.stdout, "No cluster has formed yet.\n\n")
 	} else {
@@ -153,6 +153,9 @@ func printStatus(out *output, s *api.StatusResponse, shards []shardLine) error {
 	verdict := "No problems."
 	if len(s.Problems) > 0 {
 		verdict = "Problems:\n  - " + strings.Join(s.Problems, "\n  - ")
+	}
+	if len(advice) > 0 {
+		verdict += "\n\nAdvice:\n  - " + strings.Join(advice, "\n  - ")
 	}
 	_, err := fmt.Fprintf(out.stdout, "\n%s\n", verdict)
 	return err

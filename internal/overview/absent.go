@@ -16,7 +16,7 @@ func VouchableWait(s client.Status) (absent []string) {
 		absent = append(absent, n.VouchableWait...)
 	}
 	slices.Sort(absent)
-	return slices.DeleteFunc(slices.Compact(absent), func(addr string) bool { return isRunningMember(s, addr) })
+	return slices.DeleteFunc(slices.Compact(absent), func(addr string) bool { return IsRunningMember(s, addr) })
 }
 
 // CutOff returns the members that answered, but that some other member can't reach.
@@ -24,7 +24,7 @@ func VouchableWait(s client.Status) (absent []string) {
 func CutOff(s client.Status) (addrs []string) {
 	for _, n := range s.Nodes {
 		for _, m := range n.Members {
-			if !m.Reachable && isRunningMember(s, m.Address) {
+			if !m.Reachable && IsRunningMember(s, m.Address) {
 				addrs = append(addrs, m.Address)
 			}
 		}
@@ -33,7 +33,8 @@ func CutOff(s client.Status) (addrs []string) {
 	return slices.Compact(addrs)
 }
 
-func isRunningMember(s client.Status, addr string) bool {
+// IsRunningMember reports whether the node at addr answered, as a member of a cluster.
+func IsRunningMember(s client.Status, addr string) bool {
 	return slices.ContainsFunc(s.Nodes, func(n *api.NodeStatus) bool { return n.Address == addr && len(n.Members) > 0 })
 }
 

@@ -46,6 +46,9 @@ func DrainRemaining(s client.Status, addr string) string {
 	if !newest.Ready {
 		wait("no node can reach the epoch store")
 	}
+	if unaware := unawareOfDrain(s, addr); len(waits) == 0 && len(unaware) > 0 {
+		wait("%s may still take it for a voter: start that, or mend its network or its disk", strings.Join(unaware, " and "))
+	}
 	behind := func(n *api.NodeStatus) bool {
 		return n.Address != addr && n.MapVersion < newest.MapVersion && IsMember(newest, n.Address)
 	}
@@ -55,7 +58,33 @@ func DrainRemaining(s client.Status, addr string) string {
 	return strings.Join(waits, "; ")
 }
 
+// unawareOfDrain returns the members that have voted, and whose disks may lack the map in which
+// the node at addr lost its vote. See epochstore/removal.go for what they could do.
+func unawareOfDrain(s client.Status, addr string) (addrs []string) {
+	newest := Newest(s)
+	needed := member(newest, addr).GetVotedUntil()
+	for _, m := range newest.Members {
+		aware := func(n *api.NodeStatus) bool { return n.Address == m.Address && n.SavedMapVersion >= needed }
+		if needed != 0 && m.Address != addr && (m.Voter || m.VotedUntil != 0) && !slices.ContainsFunc(s.Nodes, aware) {
+			addrs = append(addrs, m.Address)
+		}
+	}
+	return addrs
+}
+
+// DrainCalledOff reports whether the cluster has taken the member at addr back into service.
+func DrainCalledOff(s client.Status, addr string) bool {
+	newest := Newest(s)
+	m := member(newest, addr)
+	return newest.Ready && m != nil && m.State != "draining"
+}
+
 // IsMember reports whether a node's map has a member at addr.
-func IsMember(view *api.NodeStatus, addr string) bool {
-	return slices.ContainsFunc(view.Members, func(m *api.MemberStatus) bool { return m.Address == addr })
+func IsMember(view *api.NodeStatus, addr string) bool { return member(view, addr) != nil }
+
+func member(view *api.NodeStatus, addr string) *api.MemberStatus {
+	if i := slices.IndexFunc(view.Members, func(m *api.MemberStatus) bool { return m.Address == addr }); i >= 0 {
+		return view.Members[i]
+	}
+	return nil
 }

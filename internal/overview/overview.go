@@ -118,3 +118,13 @@ func complaints(s client.Status) (found []string) {
 	}
 	return found
 }
+
+// Advice lists what the nodes say should be changed, though nothing is wrong yet.
+func Advice(s client.Status) []string {
+	advice := []string{}
+	for _, n := range s.Nodes {
+		advice = append(advice, n.Advice...)
+	}
+	slices.Sort(advice)
+	return slices.Compact(advice)
+}

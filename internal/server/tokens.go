@@ -12,6 +12,10 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 		return &api.Response{Id: r.Id, Code: code, Message: err.Error()}
 	}
 	tokens, err := s.loop.guard.Tokens()
+	// A node that has restarted takes no token until a rebuild, before which an operator must see them.
+	if kept, due := s.loop.node.TokensToKeep(); err != nil && due && r.Tokens.Create == nil && r.Tokens.Revoke == 0 {
+		tokens, err = kept, nil
+	}
 	if err != nil {
 		return refuse(api.Code_RETRY, err)
 	}

@@ -30,8 +30,9 @@ type Node struct {
 	Busy time.Duration
 	// RanOut counts the times that a write had to wait for room.
 	RanOut int
-	// Join is the flag for the next Start.
-	Join []string
+	// Join and JoinOnly are the flags for the next Start.
+	Join     []string
+	JoinOnly bool
 	// Err is why the last process stopped by itself, if it did.
 	Err error
 

@@ -54,6 +54,40 @@ func (m *stepper) loseDisk(n id) {
 	m.add(&next, "%v LOSES its disk", n)
 }
 
+// retire removes a former voter, as far as the commands allow (epochstore/removal.go), and puts an
+// empty disk at its address. That is no bad disk, so another may be old before, during or after.
+func (m *stepper) retire(n id) {
+	l, length := m.from.committed()
+	if !m.retiring || l.votersAt(length).has(n) || !l.everVoters(length).has(n) || m.from.nodes[n].old {
+		return
+	}
+	for v := range l.everVoters(length).without(n).each {
+		if !m.isAware(v, n) && !m.has(retiresUnheard) {
+			return
+		}
+	}
+	next := *m.from
+	next.forgetFarewells(n)
+	next.nodes[n] = goneNode
+	next.nodes[n].candidacy, next.nodes[n].retired = m.from.nodes[n].candidacy, true
+	m.add(&next, "%v is REMOVED, and its address is used again", n)
+}
+
+// isAware reports whether v may have let the removal of n pass. One that has an old disk now may
+// have done so before. If n was removed while it voted, v had the map before that change. It
+// was then either no voter, or holds the change, since n was stopped and the rest were all needed.
+func (m *stepper) isAware(v, n id) bool {
+	p := &m.from.nodes[v]
+	l, length := m.from.committed()
+	change := length
+	for !l.votersAt(change - 1).has(n) {
+		change--
+	}
+	holdsChange := m.from.contains(p.last, l.endAt(change))
+	wasAsked := p.applied >= l.lastChange(change-1) && (holdsChange || !l.votersAt(change-1).has(v))
+	return p.old || p.stage == gone || p.applied >= change || wasAsked
+}
+
 // mayGoBad reports whether every other bad disk has been repaired. An old one has been once
 // its node has caught up, and a lost one once no other node takes it for a voter.
 func (m *stepper) mayGoBad(n id) bool {
@@ -63,6 +97,7 @@ func (m *stepper) mayGoBad(n id) bool {
 	var lost, believedVoters set
 	for v := range id(m.nodes) {
 		switch p := &m.from.nodes[v]; {
+		case p.retired:
 		case p.stage == gone:
 			lost = lost.with(v)
 		case p.old && v != n:

@@ -34,6 +34,8 @@ type world struct {
 	farewells, vouching bool
 	// demotesFirst lets one of three voters lose its vote though it has its disk, and may be running.
 	demotesFirst bool
+	// retiring lets an operator remove a node whose disk is sound, and start an empty one at its address.
+	retiring bool
 
 	budget
 	flaws flaw
@@ -80,6 +82,8 @@ const (
 	thirdVoterHelpsItselfOut
 	// rebuildsAlone begins with a map of one voter, as a rebuild once did.
 	rebuildsAlone
+	// retiresUnheard lets a node be removed while an absent member may still take it for a voter.
+	retiresUnheard
 
 	// keepsFarewellForever has a keeper give a farewell to every later boot.
 	keepsFarewellForever
@@ -175,6 +179,7 @@ func (m *stepper) all() {
 		}
 		m.restart(n)
 		m.loseDisk(n)
+		m.retire(n)
 		m.deliverLateFarewell(n)
 	}
 }

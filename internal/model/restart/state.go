@@ -47,6 +47,8 @@ type node struct {
 	// forgetful is set for good by a rollback: a pre-vote of this node may be from an earlier boot.
 	forgetful bool
 	left      leftFarewell
+	// retired is set for a node that is gone although its disk was sound.
+	retired bool
 }
 
 type candidacy struct {
@@ -136,6 +138,14 @@ type log [maxEntries]entry
 
 func (l *log) endAt(i index) logEnd { return newLogEnd(l[i].term(), i) }
 func (l *log) votersAt(i index) set { return l[l.lastChange(i)].voters() }
+
+// everVoters returns the nodes that have voted at any time up to i.
+func (l *log) everVoters(i index) (voters set) {
+	for _, e := range l[:i+1] {
+		voters |= e.voters()
+	}
+	return voters
+}
 
 // lastChange returns the index of the last change of voters up to i.
 func (l *log) lastChange(i index) index {

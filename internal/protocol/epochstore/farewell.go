@@ -172,7 +172,7 @@ func (s *Store) keepFarewell(from peer.Sender, ask peer.Ask, standing *peer.Stan
 		return
 	}
 	standing.Farewell = v.inherited
-	if ask.Farewell == nil || !s.votersSettled() || !s.isOtherVoter(from.Node) {
+	if ask.Farewell == nil || ask.Addr != s.host.From.Addr || !s.votersSettled() || !s.isOtherVoter(from.Node) {
 		return
 	}
 	if ask.Farewell.Ticket == v.ticket {

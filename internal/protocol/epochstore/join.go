@@ -1,39 +1,87 @@
 package epochstore
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// found makes a new cluster, if this is the first of the listed nodes and every
-// one of them has answered that it is in none. An empty disk alone never does:
-// it could be a wiped member of a cluster that is out of reach.
+// found makes a new cluster, if this is the first of the listed nodes and every one of them
+// has been answering for a while that it is in none. An empty disk alone never does: it could be
+// a wiped member of a cluster that is out of reach. So could all of them, and the wait gives the
+// rest of that cluster time to call.
 func (s *Store) found() {
-	if len(s.Join) < shardmap.Copies || s.log.applied != nil || s.host.Disk.Identity().Cluster != 0 {
+	founders := s.founders()
+	if founders == nil {
+		s.metAt = 0
 		return
 	}
-	var founders []shardmap.Member
+	s.metAt = cmp.Or(s.metAt, s.host.Now())
+	early := func(addr string) bool { return s.answers[addr].at-s.metAt < timing.FoundingDelay }
+	if founders[0].ID == s.host.ID() && !slices.ContainsFunc(s.Join, early) {
+		s.adopt(shardmap.Found(s.host.Rand.Uint64()|1, founders, s.Shards, s.Settings))
+	}
+}
+
+// founders returns the listed nodes, if all of them could found a cluster by their last answers.
+func (s *Store) founders() (founders []shardmap.Member) {
+	if len(s.Join) < shardmap.Copies || s.log.applied != nil || s.host.Disk.Identity().Cluster != 0 {
+		return nil
+	}
 	for _, addr := range s.Join {
 		a, ok := s.answers[addr]
-		if !ok || a.from.Cluster != 0 || a.LastIndex != 0 || !slices.Equal(a.Founders, s.Join) ||
+		if !ok || a.from.Cluster != 0 || a.LastIndex != 0 || a.WontFound || !slices.Equal(a.Founders, s.Join) ||
 			slices.ContainsFunc(founders, func(f shardmap.Member) bool { return f.ID == a.from.Node }) {
-			return
+			return nil
 		}
 		founders = append(founders, shardmap.Member{ID: a.from.Node, Addr: a.from.Addr, Zone: a.Zone})
 	}
-	if founders[0].ID == s.host.ID() {
-		s.adopt(shardmap.Found(s.host.Rand.Uint64()|1, founders, s.Shards, s.Settings))
+	return founders
+}
+
+// wontFound says why this node takes no part in a founding, or returns "". A caller keeps it
+// from that until it turns out to be of another cluster, or to have lost its own disk.
+func (s *Store) wontFound() string {
+	if s.JoinOnly {
+		return "it was started with --join-only"
 	}
+	for _, addr := range s.callers {
+		if a, ok := s.answers[addr]; !ok || a.from.Cluster != 0 && !a.stranger {
+			return addr + " has called it as a member of a cluster that exists"
+		}
+	}
+	return ""
+}
+
+// FoundingAdvice warns an operator if the loss of one zone's disks could found a second cluster.
+func (s *Store) FoundingAdvice() string {
+	m := s.host.Map
+	if s.JoinOnly || len(s.Join) < shardmap.Copies || !slices.Contains(s.Join, s.host.From.Addr) {
+		return ""
+	}
+	self, _ := m.Member(s.host.ID())
+	elsewhere := func(n shardmap.Member) bool { return n.Zone != self.Zone }
+	listedElsewhere := func(n shardmap.Member) bool { return elsewhere(n) && slices.Contains(s.Join, n.Addr) }
+	if !slices.ContainsFunc(m.Members, elsewhere) || slices.ContainsFunc(m.Members, listedElsewhere) {
+		return ""
+	}
+	return fmt.Sprintf("--join lists only nodes of zone %q, which would found a second cluster if they lost their disks and were cut off:"+
+		" restart them with --join-only, or list a node of another zone", self.Zone)
 }
 
 // join adopts a member's map if it names this node, and otherwise asks to be added.
 func (s *Store) join(member peer.Sender, standing peer.Standing, m *shardmap.Map) {
 	switch {
-	case s.log.applied != nil || !s.meant(standing.Asked, m):
+	case s.log.applied != nil:
+	case !s.meant(standing.Asked, m):
+		a := s.answers[standing.Asked]
+		a.stranger = true
+		s.answers[standing.Asked] = a
 	case s.admits(m):
 		s.adopt(m)
 	case s.err == nil:
@@ -104,13 +152,14 @@ func (s *Store) checkCluster() {
 		}
 	}
 	if 2*foreign > others && (s.raft == nil || !s.Available()) {
-		s.err = fmt.Errorf("this data directory belongs to cluster %016x, but the nodes in --join are cluster %016x: use an empty directory, or the right --join",
+		s.err = fmt.Errorf("this data directory belongs to cluster %016x, but the nodes in --join are cluster %016x: use an empty directory, or the right --join."+
+			" But if those nodes were wiped and have founded a new cluster, keep this directory: wipe them again, and start them with --join-only",
 			s.host.Disk.Identity().Cluster, theirs)
 	}
 }
 
 func (s *Store) joinProblem() string {
-	var silent []string
+	var silent, unwilling []string
 	for _, addr := range s.Join {
 		switch a, ok := s.answers[addr]; {
 		case !ok:
@@ -119,7 +168,15 @@ func (s *Store) joinProblem() string {
 			return "waiting for the cluster at " + addr + " to add this node, which takes a quorum of its epoch store"
 		case !slices.Equal(a.Founders, s.Join):
 			return "can't found a cluster: " + addr + " was started with another --join list"
+		case a.WontFound:
+			unwilling = append(unwilling, addr)
 		}
+	}
+	if why := s.wontFound(); why != "" {
+		return "waiting to join a cluster, and founding none, because " + why + ": start that cluster's members, or mend the network"
+	}
+	if len(unwilling) > 0 {
+		return "waiting to join a cluster, since " + strings.Join(unwilling, ", ") + " won't found one: its status says why"
 	}
 	if len(silent) > 0 {
 		return "not in a cluster yet: waiting to meet " + strings.Join(silent, ", ")

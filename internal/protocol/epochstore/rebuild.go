@@ -17,8 +17,10 @@ import (
 // by side, so this takes proof, not patience:
 //
 //   - a voter is lost only if an empty disk answers at its address;
-//   - every other member must answer too, since one may have a newer map; and
-//   - of those, only the one with the lowest id rebuilds.
+//   - every other member must answer too, since one may have a newer map;
+//   - so must any other node that their --join lists name, since the map may be from an old
+//     disk, and lack the members that have the real store; and
+//   - of the members, only the one with the lowest id rebuilds.
 
 // A census sorts the members by who has lately answered at their addresses.
 type census struct {
@@ -66,8 +68,38 @@ func (s *Store) watchQuorum(now time.Duration) {
 	}
 }
 
+// outsiders returns the addresses that the map knows nothing of, from the --join lists of this
+// node and of whoever has answered at a member's address.
+func (s *Store) outsiders() []string {
+	addrs := slices.Clone(s.Join)
+	for _, member := range s.host.Map.Members {
+		addrs = append(addrs, s.answers[member.Addr].Founders...)
+	}
+	slices.Sort(addrs)
+	return slices.DeleteFunc(slices.Compact(addrs), s.host.Map.Knows)
+}
+
+func (s *Store) silentOutsiders() []string {
+	return slices.DeleteFunc(s.outsiders(), func(addr string) bool { return s.isRecent(s.answers[addr]) })
+}
+
 // Lost reports whether the store will never have a quorum again unless it is rebuilt.
-func (s *Store) Lost() bool {
+func (s *Store) Lost() bool { return s.seemsLost() && len(s.silentOutsiders()) == 0 }
+
+// RebuildAwaits returns the addresses that must answer before a store that seems lost is rebuilt.
+func (s *Store) RebuildAwaits() []string {
+	if !s.seemsLost() {
+		return nil
+	}
+	addrs := s.silentOutsiders()
+	for _, member := range s.census().silent {
+		addrs = append(addrs, member.Addr)
+	}
+	return addrs
+}
+
+// seemsLost reports whether the store is lost if this node's map is the newest.
+func (s *Store) seemsLost() bool {
 	return s.host.Map != nil && s.host.Now()-s.possibleAt > host.Padded(timing.RebuildDelay) && s.census().noQuorum
 }
 
@@ -101,6 +133,11 @@ func (s *Store) successors(lost []shardmap.Member) (members []shardmap.Member) {
 
 func (s *Store) lostProblem() string {
 	c := s.census()
+	if silent := s.silentOutsiders(); len(silent) > 0 {
+		return fmt.Sprintf("the disks of the voters at %s are gone, but a --join list names %s, which may have a newer map with other voters:"+
+			" start that, or mend the network. If it is gone for good, start a node with an empty disk there, or take it off the lists",
+			addresses(c.lost), strings.Join(silent, " and "))
+	}
 	problem := fmt.Sprintf("the epoch store has lost its quorum for good, with the disks of %s: put those back if they exist, or else ", addresses(c.lost))
 	if len(c.silent) > 0 {
 		problem += fmt.Sprintf("start %s (with an empty disk if its own is gone) and ", addresses(c.silent))

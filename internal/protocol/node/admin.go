@@ -1,9 +1,11 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/epochstore"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
@@ -56,8 +58,20 @@ func (s *Session) changeMember(r *api.Request, addr string, op shardmap.Op, whyN
 		s.fail(r, api.Code_INVALID, whyNot)
 	case op == shardmap.Remove && member.Voter && !s.node.store.CanSpare(member.ID):
 		s.fail(r, api.Code_INVALID, "another voter is down, so the epoch store would be left without a quorum: start or remove that one first")
+	case op == shardmap.Remove && s.refusesRemoval(r, member):
 	default:
 		s.propose(shardmap.Command{Member: &change})
 		s.Send(&api.Response{Id: r.Id})
 	}
+}
+
+// refusesRemoval answers a request to remove a member, unless that is safe.
+func (s *Session) refusesRemoval(r *api.Request, member shardmap.Member) bool {
+	err := s.node.store.CheckRemoval(member, r.Admin.Force)
+	if errors.Is(err, epochstore.ErrSurveying) {
+		s.fail(r, api.Code_RETRY, err.Error())
+	} else if err != nil {
+		s.fail(r, api.Code_CONFLICT, err.Error())
+	}
+	return err != nil
 }

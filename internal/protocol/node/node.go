@@ -110,9 +110,10 @@ func New(given Config, w World) *Node {
 	n.channels = forward.New(n.host, n.acceptForwarded, w.Inflow)
 	n.watches = watch.New(n.host.Count)
 	n.store = epochstore.New(epochstore.Config{
-		Zone: c.Zone, Join: c.Join, Shards: c.Shards,
+		Zone: c.Zone, Join: c.Join, JoinOnly: c.JoinOnly, Shards: c.Shards,
 		Settings:  shardmap.Settings{Retention: c.Retention, MaxEventBytes: c.MaxEventBytes},
 		AwayAfter: c.Tuning.AwayAfter, CompactAfter: c.Tuning.RaftEntries,
+		WholeShards: func() []record.ShardID { return n.log.WholeShards() },
 	}, n.host, n.detector, n.onMap)
 	n.store.Start()
 	return n

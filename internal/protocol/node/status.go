@@ -76,7 +76,10 @@ func (n *Node) Status() *api.NodeStatus {
 			status.Leases += uint64(s.leases.Len())
 		}
 	}
-	status.Losses = n.losses()
+	status.Losses, status.RebuildAwaits, status.SavedMapVersion = n.losses(), n.store.RebuildAwaits(), n.store.SavedMap()
+	if advice := n.store.FoundingAdvice(); advice != "" {
+		status.Advice = append(status.Advice, advice)
+	}
 	return status
 }
 
@@ -92,6 +95,7 @@ func (n *Node) awaitsVote() bool {
 func (n *Node) memberStatus(m *health.Member) *api.MemberStatus {
 	status := &api.MemberStatus{
 		Address: m.Addr, Zone: m.Zone, Id: uint64(m.ID), Voter: m.Voter, State: m.State.String(), Reachable: m.Reachable,
+		VotedUntil: m.VotedUntil,
 	}
 	if m.Fault != health.None {
 		status.Fault, status.Relieved = m.Cause(), m.Relieved

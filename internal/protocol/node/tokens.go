@@ -41,3 +41,12 @@ func (s *Session) runsCluster() bool {
 	token := s.node.host.Map.Tokens.Find(s.token)
 	return token != nil && token.Rights.RunsCluster()
 }
+
+// TokensToKeep returns the tokens that a rebuild from this node's map could keep, if one is due.
+// They are only to be shown, since any may have been revoked.
+func (n *Node) TokensToKeep() (tokens access.Tokens, due bool) {
+	if !n.store.Lost() {
+		return tokens, false
+	}
+	return n.host.Map.Tokens, true
+}

@@ -51,7 +51,12 @@ type Member struct {
 	Zone  string `cbor:"3,keyasint,omitempty"`
 	Voter bool   `cbor:"4,keyasint,omitempty"`
 	State State  `cbor:"5,keyasint,omitempty"`
+	// VotedUntil is the version of the map in which it last lost its vote, or 0.
+	VotedUntil uint64 `cbor:"6,keyasint,omitempty"`
 }
+
+// HasVoted reports whether the member is a voter in this map or in any earlier one.
+func (n Member) HasVoted() bool { return n.Voter || n.VotedUntil != 0 }
 
 // A Tombstone is a former member, whose disk counts as lost.
 type Tombstone struct {

@@ -93,8 +93,11 @@ func (m *Map) changeMember(c MemberChange) {
 			return
 		}
 		m.cancelDrains()
-	case Promote, Demote:
-		m.Members[i].Voter = c.Op == Promote
+	case Promote:
+		m.Members[i].Voter = true
+		return
+	case Demote:
+		m.Members[i].Voter, m.Members[i].VotedUntil = false, m.Version
 		return
 	case Drain:
 		m.Members[i].State = Draining

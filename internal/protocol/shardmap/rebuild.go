@@ -53,7 +53,7 @@ func (m *Map) Rebuild(voter NodeID, lost []Member, order Order) *Map {
 		if slices.Contains(lost, member) {
 			next.Gone = append(next.Gone, Tombstone{ID: member.ID, Replaced: true, Addr: member.Addr, Zone: member.Zone})
 		} else {
-			member.Voter = member.ID == voter
+			member.Voter, member.VotedUntil = member.ID == voter, next.Version // Any may have voted in the lost store.
 			next.Members = append(next.Members, member)
 		}
 	}

@@ -207,6 +207,9 @@ const (
 	LeaderDutyGap = 100 * time.Millisecond
 	// AskGap is how often a node that needs other nodes' standing asks for it.
 	AskGap = 100 * time.Millisecond
+	// FoundingDelay is how long founders wait once they have met. If they are the wiped members
+	// of a cluster that exists, its other members call in that time.
+	FoundingDelay = time.Second
 	// StandingMemory is how long an answer stands for who is at an address, and how long
 	// the store may be unavailable before a node asks every member why.
 	StandingMemory = time.Second

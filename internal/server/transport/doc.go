@@ -14,11 +14,16 @@
 // # Links
 //
 // A link is one connection that carries one lane from one node to another. It
-// opens with a line of text each way, so that any two versions can at least
+// opens with some text each way, so that any two versions can at least
 // refuse each other clearly:
 //
 //	-> TLPEER <version> <lane> <the sender's advertised address>\n
 //	<- OK\n                  or the reason for refusing, and the end
+//	<- <the receiver's advertised address>\n
+//
+// If that is not the address that was dialled, the name may be a second one for the node, as in
+// --join, or lead to the wrong node for a while. Such a link carries only a [peer.Ask], whose
+// answer says who gave it, and is soon dialled again.
 //
 // Only the dialling side writes, one frame for each envelope. Both ends give the link
 // to the node's poller, except that the bulk lane is read by a goroutine of its own.

@@ -52,18 +52,21 @@ func parseHello(line string) (hello, error) {
 	return hello{lane: peer.Lane(lane), from: fields[2]}, nil
 }
 
-// greet is the dialling side of the opening.
-func greet(conn net.Conn, h hello) error {
+// greet is the dialling side of the opening. It returns the address that the other node advertises.
+func greet(conn net.Conn, h hello) (reached string, err error) {
 	conn.SetDeadline(time.Now().Add(dialTimeout))
 	defer conn.SetDeadline(time.Time{})
 	if _, err := fmt.Fprintln(conn, h); err != nil {
-		return err
+		return "", err
 	}
 	answer, err := readLine(conn)
-	if err == nil && answer != welcome {
-		return fmt.Errorf("%w: %s", errTurnedAway, answer)
+	if err != nil {
+		return "", err
 	}
-	return err
+	if answer != welcome {
+		return "", fmt.Errorf("%w: %s", errTurnedAway, answer)
+	}
+	return readLine(conn)
 }
 
 // readLine reads a byte at a time, so as to take nothing beyond the newline.

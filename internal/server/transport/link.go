@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	unacknowledgedLimit = 2 * time.Second
 	// idleLimit is how long an unused link lasts, so that old addresses are forgotten.
 	idleLimit = time.Minute
+	// strayLimit is how long a connection lasts that has reached a node of another name.
+	strayLimit = time.Second
 
 	// A connection found resending by stallChecks checks in a row is given up.
 	// TCP doubles its wait each time, and would sleep long past a partition's end.
@@ -52,6 +55,8 @@ type link struct {
 	// conn is nil while the link is not up, and envelopes wait in queue.
 	conn  *poller.Conn
 	queue []*peer.Envelope
+	// astray is set while conn leads to a node that advertises another address.
+	astray bool
 }
 
 func (l *link) send(e *peer.Envelope) {
@@ -61,7 +66,9 @@ func (l *link) send(e *peer.Envelope) {
 	case l.conn == nil && len(l.queue) < queuedEnvelopes:
 		l.queue = append(l.queue, e)
 	case l.conn != nil && l.conn.Backlog() < queuedBytes:
-		l.conn.Send(e, e.Weight())
+		if e := l.carried(e); e != nil {
+			l.conn.Send(e, e.Weight())
+		}
 	}
 	signal(l.wanted)
 }
@@ -74,10 +81,23 @@ func (l *link) use(conn *poller.Conn) {
 	defer l.mu.Unlock()
 	if conn != nil {
 		for _, e := range l.queue {
-			conn.SendNow(e, e.Weight())
+			if e := l.carried(e); e != nil {
+				conn.SendNow(e, e.Weight())
+			}
 		}
 	}
-	l.conn, l.queue = conn, nil
+	l.conn, l.queue, l.astray = conn, nil, l.astray && conn != nil
+}
+
+// carried returns what the present connection may carry of an envelope, or nil.
+func (l *link) carried(e *peer.Envelope) *peer.Envelope {
+	switch {
+	case !l.astray:
+		return e
+	case e.Ask == nil:
+		return nil
+	}
+	return &peer.Envelope{From: e.From, Ask: e.Ask}
 }
 
 // run connects whenever there is something to send, until the link is idle or
@@ -130,7 +150,8 @@ func (l *link) connect(ctx context.Context) (err error) {
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 
 	stream, out := config.secure(&poller.Socket{Conn: socket}, l.addr), newEnd()
-	if err := greet(stream, hello{lane: l.lane, from: config.Addr}); err != nil {
+	reached, err := greet(stream, hello{lane: l.lane, from: config.Addr})
+	if err != nil {
 		return err
 	}
 	if err := out.adopt(config.Poller, stream, l.lane, out); err != nil {
@@ -138,10 +159,24 @@ func (l *link) connect(ctx context.Context) (err error) {
 	}
 	defer func() { out.conn.Close(err) }()
 	out.conn.Control(func(fd int) { limitUnacknowledged(fd, unacknowledgedLimit) })
+	if reached != l.addr {
+		return l.ask(ctx, out, reached)
+	}
 	if l.down {
 		l.down = false
 		config.Log.Info("link is up", "peer", l.addr, "lane", l.lane.String())
 	}
+	l.use(out.conn)
+	return l.watch(ctx, out)
+}
+
+// ask runs a connection that has reached a node of another name, for strayLimit at most.
+func (l *link) ask(ctx context.Context, out *end, reached string) error {
+	l.mu.Lock()
+	l.astray = true
+	l.mu.Unlock()
+	stray := fmt.Errorf("the node that answers there is %s", reached)
+	defer time.AfterFunc(strayLimit, func() { out.conn.Close(stray) }).Stop()
 	l.use(out.conn)
 	return l.watch(ctx, out)
 }

@@ -100,7 +100,7 @@ func (p *Peers) Serve(ctx context.Context, conn *Conn) {
 		fmt.Fprintln(conn, err) // The dialling node logs it.
 		return
 	}
-	if _, err := fmt.Fprintln(conn, welcome); err != nil {
+	if _, err := fmt.Fprintf(conn, "%s\n%s\n", welcome, p.config.Addr); err != nil {
 		return
 	}
 	conn.SetDeadline(time.Time{})

@@ -191,7 +191,7 @@ func TestAnEnvelopeShowsWhileItIsArriving(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	if err := greet(conn, hello{lane: peer.Bulk, from: sender}); err != nil {
+	if _, err := greet(conn, hello{lane: peer.Bulk, from: sender}); err != nil {
 		t.Fatal(err)
 	}
 	whole := frame.Append(nil, numbered(1).Encode)
@@ -243,5 +243,30 @@ func TestABulkEnvelopeDoesNotHoldUpHeartbeats(t *testing.T) {
 	a.reach(t, b, 2)
 	if got := await(t, b.bulk); !bytes.Equal(got.Fetched[0].Checkpoint, large.Fetched[0].Checkpoint) {
 		t.Error("the checkpoint has changed on its way")
+	}
+}
+
+// The name leads to a node that advertises another, as with a stale answer from DNS.
+func TestALinkToAnotherNodeCarriesOnlyQuestionsAndIsDialledAgain(t *testing.T) {
+	a, b := startEndpoint(t, "127.0.0.1:0"), startEndpoint(t, "127.0.0.1:0")
+	name := strings.Replace(b.addr, "127.0.0.1", "localhost", 1)
+	connections := func() int {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return len(b.accepted)
+	}
+	questions := 0
+	for deadline := time.Now().Add(patience); connections() < 2 || questions == 0; time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d questions came on %d connections", questions, connections())
+		}
+		e := numbered(1)
+		e.Ask = &peer.Ask{Addr: name}
+		a.Send(name, peer.Control, e)
+		for ; len(b.received) > 0; questions++ {
+			if got := <-b.received; got.Heartbeat != nil || got.Ask == nil {
+				t.Fatalf("got %+v", got)
+			}
+		}
 	}
 }

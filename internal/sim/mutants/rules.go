@@ -126,7 +126,7 @@ var All = []Mutant{
 		{"protocol/shardlog/end.go", "lost++", "certain++"},
 	}},
 	{"9b", "an empty disk founds a cluster although others are in one", []Edit{
-		{"protocol/epochstore/join.go", " || a.from.Cluster != 0 || a.LastIndex != 0", ""},
+		{"protocol/epochstore/join.go", " || a.from.Cluster != 0 || a.LastIndex != 0 || a.WontFound", ""},
 	}},
 	{"11a", "the horizon moves before the retention is over", []Edit{
 		{"protocol/shardmap/retention.go", "Marks[0].Age >= m.Settings.Retention", "Marks[0].Age >= m.Settings.Retention/2-timing.CursorSlack"},

@@ -138,6 +138,12 @@ func (s *story) changeMembers() {
 		}
 		s.insist(&api.Admin{Remove: n.Addr}, func() bool {
 			_, ok := s.Map().MemberAt(n.Addr)
+			// One that is heard is refused, so it lives on only if it is frozen until it has been removed.
+			if !ok {
+				n.Resume()
+			} else if !n.Paused() && s.Chance(0.5) {
+				n.Pause()
+			}
 			return !ok
 		})
 	}

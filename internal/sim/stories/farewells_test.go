@@ -223,7 +223,7 @@ func TestAKeeperForgetsAFarewellWhenTheVotersChange(t *testing.T) {
 	s.until(func() bool { return !slices.Contains(s.Voters(), spare) })
 	s.Run(time.Second)
 	s.Isolate(keeper)
-	s.client.Admin(third, &api.Admin{Remove: spare.Addr}).Must()
+	s.client.Admin(third, &api.Admin{Remove: spare.Addr, Force: true}).Must()
 	s.until(func() bool { return !s.Map().Has(spare.ID()) })
 
 	s.expectWaitAfterRollback(stopped, old, third)

@@ -185,12 +185,18 @@ func TestFoundersMustAgreeOnWhoTheyAre(t *testing.T) {
 func TestAFounderThatCrashesAtAnyMomentFoundsOneCluster(t *testing.T) {
 	for delay := time.Duration(0); delay < 4*time.Millisecond; delay += 250 * time.Microsecond {
 		t.Run(delay.String(), func(t *testing.T) {
-			s := begin(t, sim.Config{Unfounded: true})
-			s.Weather.Torn = true
-			for _, n := range s.Nodes {
-				n.Start()
+			t.Parallel()
+			start := func() *story {
+				s := newStory(t, sim.Config{Seed: *seed, Unfounded: true})
+				s.Weather.Torn = true
+				for _, n := range s.Nodes {
+					n.Start()
+				}
+				return s
 			}
-			s.Run(delay)
+			rehearsal, s := start(), start()
+			rehearsal.until(func() bool { return rehearsal.Map() != nil })
+			s.Run(rehearsal.Now() - 2*time.Millisecond + delay)
 			s.Nodes[0].Crash()
 			s.Run(time.Second)
 			s.Nodes[0].Start()

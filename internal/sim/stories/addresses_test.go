@@ -1,0 +1,134 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/internal/overview"
+	"github.com/harborline/tideline/internal/sim"
+)
+
+// In these stories whoever answers at an address is not who the map has there.
+
+// misdirect has all that a node sends to one machine arrive at another.
+func (s *story) misdirect(sender, meant, reached *sim.Node) *sim.Rule {
+	return s.Drop(all(from(sender), to(meant), func(m sim.Message) bool {
+		m.To = reached
+		s.After(time.Millisecond, func() { s.Deliver(m) })
+		return true
+	}))
+}
+
+func TestNodesThatSwapAddressesLoseNoDisk(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("kept")
+	a, b, c := s.cast()
+	for _, n := range s.Nodes {
+		n.Crash()
+	}
+	s.misdirect(a, b, c)
+	s.misdirect(a, c, b)
+	s.misdirect(b, c, b)
+	s.misdirect(c, b, c)
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	s.expect(!s.Try(5*time.Second, func() bool { return len(a.Status().Losses) > 0 }), "sound disks are called lost")
+	s.end("kept")
+}
+
+func TestAnotherNodesAnswerExcusesNoVoterFromTheCheck(t *testing.T) {
+	s := begin(t, sim.Config{})
+	absent, forgetful, stale := s.cast()
+	old := forgetful.Disk.Clone()
+	s.commitWithout(stale, "on two")
+	absent.Crash()
+	forgetful.Crash()
+	forgetful.Disk = old
+	s.Heal()
+	s.misdirect(forgetful, absent, stale)
+	forgetful.Start()
+	s.Run(5 * time.Second)
+	s.expect(s.Leader() == nil, "two voters that lack a commit have gone on")
+	s.end("on two")
+}
+
+func TestAFarewellThatGoesAstrayIsNotKept(t *testing.T) {
+	s := begin(t, sim.Config{})
+	stopped, a, b := s.castVoters()
+	kept := s.overhear(all(standings, func(m sim.Message) bool { return m.Standing.HoldsFarewell }))
+	s.Drop(func(m sim.Message) bool {
+		if m.Ask == nil || m.Ask.Farewell == nil {
+			return false
+		}
+		m.To = map[*sim.Node]*sim.Node{a: b, b: a}[m.To]
+		s.Deliver(m)
+		return true
+	})
+	stopped.Stop()
+	s.expect(len(*kept) == 0, "a node that was not asked to keeps the farewell")
+}
+
+// wipeTheFounders has every --join list the three nodes of one zone, and wipes those.
+func (s *story) wipeTheFounders() (zone []*sim.Node) {
+	zone = []*sim.Node{s.Nodes[0], s.Nodes[3], s.Nodes[6]}
+	for _, n := range s.Nodes {
+		n.Join = []string{zone[0].Addr, zone[1].Addr, zone[2].Addr}
+	}
+	s.save("kept")
+	for _, n := range zone {
+		n.Wipe()
+	}
+	s.Run(10 * time.Second)
+	return zone
+}
+
+func TestFoundersThatAClusterIsCallingJoinIt(t *testing.T) {
+	for name, called := range map[string][]int{"all are called": {0, 1, 2}, "only the last is": {2}} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 9, Zones: 3, Shards: 4})
+			zone := s.wipeTheFounders()
+			for i, n := range zone {
+				for _, other := range s.Others(zone...) {
+					s.CutOneWay(n, other) // They can't even ask what the call was about.
+					if !slices.Contains(called, i) {
+						s.CutOneWay(other, n)
+					}
+				}
+				n.Start()
+			}
+			s.Run(5 * time.Second)
+			s.end("kept")
+		})
+	}
+}
+
+func TestFoundersThatAreCutOffCanBeForbiddenToFound(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 9, Zones: 3})
+	s.expectList(overview.Advice(askAll(s.Nodes...)))
+	zone := s.wipeTheFounders()
+	s.Isolate(zone...)
+	for _, n := range zone {
+		n.JoinOnly = n == zone[2]
+		n.Start()
+	}
+	s.Run(5 * time.Second)
+	s.untilSaid("--join-only")
+	s.end("kept")
+	s.expect(len(zone[0].Status().Advice) == 1 && len(zone[2].Status().Advice) == 0, "status advises %q", overview.Advice(askAll(zone...)))
+}
+
+// A dead member of one cluster has left its address to a founder of another.
+func TestFoundersIgnoreTheCallsOfAClusterThatTheyDoNotMean(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.WaivePromises() // The checkers know of one cluster.
+	founders := []*sim.Node{s.Nodes[2], s.AddNode(), s.AddNode()}
+	for _, n := range founders {
+		n.Wipe()
+		n.Join = []string{founders[0].Addr, founders[1].Addr, founders[2].Addr}
+		n.Start()
+	}
+	s.until(func() bool { return founders[0].Map() != nil })
+	s.expect(founders[0].Map().Cluster != s.Map().Cluster, "it joined a cluster that it was not told to")
+}
