@@ -1199,7 +1199,8 @@ func (x *Admin) GetVouchForBoot() uint64 {
 // proposed: ask again until the answer shows it.
 type Tokens struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Has no effect unless its serial is one more than issued.
+	// Has no effect unless its serial is one more than issued, or, from an admin of the
+	// cluster, up to 4,096 more.
 	Create *Token `protobuf:"bytes,1,opt,name=create,proto3" json:"create,omitempty"`
 	// A serial.
 	Revoke        uint64 `protobuf:"varint,2,opt,name=revoke,proto3" json:"revoke,omitempty"`

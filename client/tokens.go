@@ -38,6 +38,7 @@ type Token struct {
 // taken by a token that no one holds: revoke that.
 func (c *Client) CreateToken(ctx context.Context, name string, rights Rights) (text string, err error) {
 	token := access.Token{Name: name, Rights: access.Rights(rights)}
+	skip := uint64(1)
 	err = c.changeTokens(ctx, func(lists []*api.TokenList) (*api.Tokens, error) {
 		made := func(l *api.TokenList) bool {
 			return slices.ContainsFunc(l.Tokens, func(t *api.Token) bool { return bytes.Equal(t.Hash, token.Hash) })
@@ -45,7 +46,10 @@ func (c *Client) CreateToken(ctx context.Context, name string, rights Rights) (t
 		switch newest := newestList(lists); {
 		case !made(newest) && newest.Issued >= token.Serial:
 			// This is the first try, or another token got that serial first.
-			token.Serial = newest.Issued + 1
+			if token.Serial != 0 && c.runsCluster(newest) {
+				skip = min(16*skip, access.MaxSkip)
+			}
+			token.Serial = newest.Issued + skip
 			text = access.Text(c.cluster.ID, token.Serial, rand.Text())
 			token.Hash = access.Hash(text)
 		case !slices.ContainsFunc(lists, func(l *api.TokenList) bool { return !made(l) }):
@@ -57,6 +61,12 @@ func (c *Client) CreateToken(ctx context.Context, name string, rights Rights) (t
 		return "", err
 	}
 	return text, nil
+}
+
+// runsCluster reports whether this client is an admin of the cluster, given the tokens that it may see.
+func (c *Client) runsCluster(l *api.TokenList) bool {
+	_, own := access.Parse(c.config.Token) // It has none if it shows a node's certificate.
+	return own == 0 || slices.ContainsFunc(l.Tokens, func(t *api.Token) bool { return t.Serial == own && slices.Contains(t.Admin, "") })
 }
 
 // RevokeToken ends a token, and its open watches and connections. It returns once

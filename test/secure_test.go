@@ -37,7 +37,13 @@ type secureCluster struct {
 func startSecure(t *testing.T, config localcluster.Config) secureCluster {
 	t.Helper()
 	config.Secure = true
-	c := secureCluster{cluster: startCluster(t, config)}
+	return withTokens(t, startCluster(t, config))
+}
+
+// withTokens makes the first token of a cluster that has TLS on.
+func withTokens(t *testing.T, started cluster) secureCluster {
+	t.Helper()
+	c := secureCluster{cluster: started}
 	var err error
 	c.trust, err = client.TrustFile(c.CA())
 	check(t, err)

@@ -81,3 +81,13 @@ func TestAdminsOfPrefixesLeaveRoomForOtherTokens(t *testing.T) {
 		t.Errorf("the tenants left no room for the cluster's admin: %v", err)
 	}
 }
+
+func TestACreationThatSkipsSerialsIsCheckedAgainWhenItIsApplied(t *testing.T) {
+	var tokens Tokens
+	for _, token := range []Token{{Serial: 1, Name: "a"}, {Serial: 16, Name: "a"}, {Serial: 10, Name: "b"}, {Serial: 2, Name: "late"}} {
+		tokens = tokens.Apply(Change{Create: &token})
+	}
+	if tokens.Issued != 10 || len(tokens.Live) != 2 || tokens.Find(10) == nil {
+		t.Errorf("the tokens are %+v", tokens)
+	}
+}

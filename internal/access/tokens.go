@@ -20,6 +20,10 @@ const (
 	// maxFamily of those, so that the cluster's admins always have room for theirs.
 	maxSponsored = 768
 	maxFamily    = 128
+
+	// MaxSkip is how far beyond the last serial an admin of the cluster may go. The
+	// others must take the next, so none of them can keep it from making a token.
+	MaxSkip = 1 << 12
 )
 
 // Why a token is not accepted.
@@ -84,7 +88,7 @@ type Tokens struct {
 	Live []Token `cbor:"2,keyasint,omitempty"`
 }
 
-// A Change creates a token if its serial is the next, or revokes one by serial.
+// A Change creates a token if its serial is above the last, or revokes one by serial.
 type Change struct {
 	Create *Token `cbor:"1,keyasint,omitempty"`
 	Revoke uint64 `cbor:"2,keyasint,omitempty"`
@@ -92,7 +96,7 @@ type Change struct {
 
 // Apply returns the tokens after a change.
 func (t Tokens) Apply(c Change) Tokens {
-	if c.Create != nil && c.Create.Serial == t.Issued+1 {
+	if c.Create != nil && c.Create.Serial > t.Issued && t.checkRoom(*c.Create) == nil {
 		t.Issued, t.Live = c.Create.Serial, append(slices.Clip(t.Live), *c.Create)
 	}
 	if t.Find(c.Revoke) != nil {
@@ -110,9 +114,16 @@ func (t Tokens) Find(serial uint64) *Token {
 	return &t.Live[i]
 }
 
-// CheckNext says what is wrong with a token that has the next serial. It needn't
-// be checked again when applied: any other creation would take that serial.
+// CheckNext says what is wrong with a new token.
 func (t Tokens) CheckNext(next Token) error {
+	if len(next.Hash) != sha256.Size {
+		return errors.New("a token's hash must be SHA-256")
+	}
+	return cmp.Or(t.checkRoom(next), api.CheckName("token", next.Name), next.Rights.Check())
+}
+
+// checkRoom is the part of CheckNext that another creation can change.
+func (t Tokens) checkRoom(next Token) error {
 	sponsored, siblings := 0, 0
 	for _, live := range t.Live {
 		if live.Sponsor != 0 {
@@ -123,8 +134,6 @@ func (t Tokens) CheckNext(next Token) error {
 		}
 	}
 	switch {
-	case len(next.Hash) != sha256.Size:
-		return errors.New("a token's hash must be SHA-256")
 	case len(t.Live) >= maxTokens:
 		return fmt.Errorf("the cluster has %d tokens, which is the limit: revoke one", maxTokens)
 	case next.Sponsor != 0 && siblings >= maxFamily:
@@ -134,7 +143,7 @@ func (t Tokens) CheckNext(next Token) error {
 	case slices.ContainsFunc(t.Live, func(live Token) bool { return live.Name == next.Name }):
 		return fmt.Errorf("there is a token named %q: revoke it, or choose another name", next.Name)
 	}
-	return cmp.Or(api.CheckName("token", next.Name), next.Rights.Check())
+	return nil
 }
 
 // Verify returns the token with this text.

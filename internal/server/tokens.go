@@ -3,6 +3,7 @@ package server
 import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/server/guard"
 )
 
 // manageTokens proposes a change to the tokens, and answers with those that the
@@ -23,7 +24,11 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 	// A change that doesn't fit these tokens was made already, or is for a node
 	// that has newer ones. Either way, the list tells the client what it needs.
 	var change access.Change
-	if create := r.Tokens.Create; create.GetSerial() == tokens.Issued+1 {
+	last := tokens.Issued + 1
+	if s.pass.RunsCluster() {
+		last = tokens.Issued + access.MaxSkip
+	}
+	if create := r.Tokens.Create; tokens.Issued < create.GetSerial() && create.GetSerial() <= last {
 		change.Create = new(access.FromWire(create))
 		if !s.pass.RunsCluster() {
 			change.Create.Sponsor = s.pass.Family
@@ -36,6 +41,9 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 		}
 		if err := tokens.CheckNext(*change.Create); err != nil {
 			return refuse(api.Code_INVALID, err)
+		}
+		if !s.pass.RunsCluster() && !s.loop.guard.MayMakeToken(s.pass) {
+			return refuse(api.Code_RETRY, guard.ErrTooFast)
 		}
 	}
 	if token := tokens.Find(r.Tokens.Revoke); token != nil {

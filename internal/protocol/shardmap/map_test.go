@@ -237,7 +237,7 @@ func FuzzDecode(f *testing.F) {
 
 func TestARevokedTokenMakesAndRevokesNoOther(t *testing.T) {
 	m := &Map{Tokens: access.Tokens{Issued: 2, Live: []access.Token{{Serial: 2}}}}
-	change := &access.Change{Create: &access.Token{Serial: 3}, Revoke: 2}
+	change := &access.Change{Create: &access.Token{Serial: 3, Name: "new"}, Revoke: 2}
 	if next := m.Apply(1, 1, Command{Tokens: change, By: 1}); next.Version != 1 || next.Tokens.Issued != 2 || next.Tokens.Find(2) == nil {
 		t.Errorf("a revoked token led to %+v", next)
 	}

@@ -3,6 +3,7 @@ package guard
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,6 +30,8 @@ const (
 	strangerConnections, strangerBytes = 8192, 32 << 20
 	// reservedDescriptors are kept from callers, for the disk and the links to other nodes.
 	reservedDescriptors = 4096
+	// A family may make tokensAtOnce, which is more than it may have, and then one each tokenGap.
+	tokensAtOnce, tokenGap = 256, time.Second
 )
 
 // The prices of things whose bytes can't be counted. Package api has those of a
@@ -68,6 +71,8 @@ type Account struct {
 	connections, bytes quota
 	// answerLine has a token while one of its gatherings waits for room. The others queue for that.
 	answerLine chan struct{}
+	// tokensPaidAt is when the family will have waited a tokenGap for each token that it has made. Guard.mu guards it.
+	tokensPaidAt time.Time
 }
 
 // NewHold returns an empty hold. If the hold is closed to make room for another,

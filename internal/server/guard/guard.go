@@ -20,6 +20,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/harborline/tideline/internal/access"
 )
@@ -27,6 +28,9 @@ import (
 // ErrBehind means that the node may have started from an old disk, with tokens
 // that have been revoked since.
 var ErrBehind = errors.New("this node can't check tokens until it has caught up with the cluster")
+
+// ErrTooFast is the reason when MayMakeToken says no.
+var ErrTooFast = errors.New("this admin and those that share its budget have made many tokens lately, and may make one a second")
 
 // A Guard is safe for concurrent use.
 type Guard struct {
@@ -74,6 +78,7 @@ func (g *Guard) Update(cluster uint64, tokens access.Tokens) {
 		if pass == nil {
 			pass = newPass(token.Rights, account)
 			pass.Serial, pass.Family = token.Serial, family
+			account.madeToken(time.Now())
 		}
 		passes[token.Serial], accounts[family] = pass, account
 	}
@@ -83,6 +88,18 @@ func (g *Guard) Update(cluster uint64, tokens access.Tokens) {
 		}
 	}
 	g.cluster, g.tokens, g.passes, g.accounts = cluster, tokens, passes, accounts
+}
+
+// MayMakeToken reports whether the family of a pass has kept to its pace. Without one, a
+// leaked admin of a prefix could move to new tokens faster than they can be revoked.
+func (g *Guard) MayMakeToken(p *Pass) bool {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return time.Until(p.tokensPaidAt) < tokensAtOnce*tokenGap
+}
+
+func (a *Account) madeToken(now time.Time) {
+	a.tokensPaidAt = now.Add(max(a.tokensPaidAt.Sub(now), 0) + tokenGap)
 }
 
 // Tokens returns what Update was last given.

@@ -28,3 +28,18 @@ func BenchmarkRequest(b *testing.B) {
 		}
 	}
 }
+
+func TestAFamilyCannotMakeTokensFasterThanTheyCanBeRevoked(t *testing.T) {
+	g := New(false, Limits{})
+	var pass *Pass
+	for serial := uint64(1); pass == nil || g.MayMakeToken(pass); serial++ {
+		if serial > 2*tokensAtOnce {
+			t.Fatalf("it has moved to a new token %d times", serial)
+		}
+		g.Update(1, access.Tokens{Issued: serial, Live: []access.Token{{Serial: serial, Sponsor: 1}}})
+		pass = g.passes[serial]
+	}
+	if pass.Serial < tokensAtOnce {
+		t.Errorf("it was stopped after %d", pass.Serial)
+	}
+}

@@ -13,12 +13,15 @@ import (
 const (
 	dialTimeout    = 2 * time.Second
 	redialInterval = 100 * time.Millisecond
+	// extraAttempts bounds those that a dial keeps open beside its first. A node
+	// that has lost touch with many others would otherwise run out of descriptors.
+	extraAttempts = 2
 )
 
 // dial connects to addr. The kernel waits a second before it repeats a lost SYN,
 // and one short timeout would never reach a distant node, so dial overlaps its
-// attempts: a new one each redialInterval, until one of them ends. It calls slow
-// whenever it adds one.
+// attempts: a new one each redialInterval, until one of them ends. It keeps the first
+// and the newest few, and calls slow whenever it adds one.
 func dial(ctx context.Context, d *net.Dialer, addr string, slow func()) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
@@ -28,8 +31,11 @@ func dial(ctx context.Context, d *net.Dialer, addr string, slow func()) (net.Con
 		err  error
 	}
 	first := make(chan result)
-	attempt := func() {
-		conn, err := d.DialContext(ctx, "tcp", addr)
+	attempt := func(own context.Context) {
+		conn, err := d.DialContext(own, "tcp", addr)
+		if err != nil && own.Err() != nil {
+			return // It was given up.
+		}
 		select {
 		case first <- result{conn, err}:
 		case <-ctx.Done():
@@ -41,8 +47,9 @@ func dial(ctx context.Context, d *net.Dialer, addr string, slow func()) (net.Con
 
 	again := time.NewTicker(redialInterval)
 	defer again.Stop()
+	var giveUp []context.CancelFunc
+	go attempt(ctx)
 	for {
-		go attempt()
 		select {
 		case r := <-first:
 			return r.conn, r.err
@@ -51,6 +58,13 @@ func dial(ctx context.Context, d *net.Dialer, addr string, slow func()) (net.Con
 		case <-again.C:
 			slow()
 		}
+		if len(giveUp) == extraAttempts {
+			giveUp[0]()
+			giveUp = giveUp[1:]
+		}
+		own, cancel := context.WithCancel(ctx)
+		giveUp = append(giveUp, cancel)
+		go attempt(own)
 	}
 }
 

@@ -15,8 +15,8 @@ const revokedAdmin, liveAdmin = 1, 2
 
 func beginWithAdmins(t *testing.T, config sim.Config) *story {
 	s := begin(t, config)
-	s.ChangeTokens(access.Change{Create: &access.Token{Serial: revokedAdmin}})
-	s.ChangeTokens(access.Change{Create: &access.Token{Serial: liveAdmin}})
+	s.ChangeTokens(access.Change{Create: &access.Token{Serial: revokedAdmin, Name: "revoked"}})
+	s.ChangeTokens(access.Change{Create: &access.Token{Serial: liveAdmin, Name: "live"}})
 	s.ChangeTokens(access.Change{Revoke: revokedAdmin})
 	return s
 }
