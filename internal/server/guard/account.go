@@ -158,7 +158,7 @@ func (g *Guard) strangerAccount() *Account {
 }
 
 // FitDescriptors keeps callers' connections below the process's limit on open files,
-// because a node stops if it can't open a file. It returns how many connections all
+// because a node is stuck while it can't open a file. It returns how many connections all
 // tokens together may have. The limit can be changed while the node runs.
 func (g *Guard) FitDescriptors() int {
 	var files unix.Rlimit

@@ -200,10 +200,12 @@ func (l *recordLog) writeBatch(h *head, runs []record.Run, number uint64) error 
 	}
 
 	began := time.Now()
-	if _, err := h.output.Write(batch.Bytes); err != nil {
-		return err
+	_, err := h.output.Write(batch.Bytes)
+	if err == nil {
+		err = h.output.SyncData()
 	}
-	if err := h.output.SyncData(); err != nil {
+	if err != nil {
+		l.fail(err) // Under the lock, or the janitor could save a sidecar that lists this batch.
 		return err
 	}
 	return l.confirm(func() {

@@ -1,7 +1,10 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/harborline/tideline/internal/pages"
@@ -12,6 +15,11 @@ import (
 // A checkpoint file is next (8) | data | checksum (4). The checksum is seeded
 // with the shard, so a file under the wrong name doesn't pass.
 const checkpointFormat = "%05d.ckpt"
+
+// A shard's file has a spare name. A damaged one is moved there, so that it is found only
+// once, but is taken back by an Open that can read it after all. A good one is saved
+// there while the usual name is broken.
+const spareSuffix = ".spare"
 
 func checkpointName(shard record.ShardID) string { return fmt.Sprintf(checkpointFormat, shard) }
 
@@ -33,8 +41,8 @@ func decodeCheckpoint(shard record.ShardID, sealed []byte) (next record.Offset, 
 	return record.Offset(le.Uint64(b)), b[8:], nil
 }
 
-func readCheckpoint(dir directory, shard record.ShardID) (next record.Offset, data []byte, err error) {
-	b, err := dir.readFile(checkpointName(shard))
+func readCheckpoint(dir directory, name string, shard record.ShardID) (next record.Offset, data []byte, err error) {
+	b, err := dir.readFile(name)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -54,6 +62,7 @@ type checkpoints struct {
 }
 
 type checkpointInfo struct {
+	name string
 	next record.Offset
 	size int
 }
@@ -64,21 +73,48 @@ func openCheckpoints(e *env) (*checkpoints, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c, inParallel(names, func(name string) error {
-		shard, ok := parseCheckpointName(name)
-		if !ok {
-			return nil
-		}
-		if _, err := c.dir.syncFile(name); err != nil {
-			return err
-		}
-		next, data, err := readCheckpoint(c.dir, shard)
-		if isDamage(err) {
-			return c.reportDamage(c.dir.join(name), err)
-		} else if err == nil {
-			c.remember(shard, next, data)
-		}
+	spares := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasSuffix(name, spareSuffix) })
+	usual := slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, spareSuffix) })
+	if err := inParallel(usual, c.takeUp); err != nil {
+		return nil, err
+	}
+	return c, inParallel(spares, c.takeUp)
+}
+
+// takeUp reads a file that Open found, and remembers it unless its shard has a better one.
+func (c *checkpoints) takeUp(name string) error {
+	usual, spare := strings.CutSuffix(name, spareSuffix)
+	shard, ok := parseCheckpointName(usual)
+	if !ok {
+		return nil
+	}
+	if _, err := c.dir.syncFile(name); err != nil {
 		return err
+	}
+	next, data, err := readCheckpoint(c.dir, name, shard)
+	switch known, ok := c.info(shard); {
+	case err == nil && (!ok || next > known.next):
+		c.remember(shard, checkpointInfo{name, next, len(data)})
+	case !isDamage(err):
+		return err
+	case !spare:
+		return c.setAside(shard, name, err)
+	}
+	return nil
+}
+
+// setAside forgets a checkpoint that can't be read, so that the node saves another.
+func (c *checkpoints) setAside(shard record.ShardID, name string, why error) error {
+	return c.cureDamage(c.dir.join(name), why, func() error {
+		c.mu.Lock()
+		delete(c.good, shard)
+		c.mu.Unlock()
+		if name == checkpointName(shard) {
+			// If this fails, the damage is only found again.
+			_ = c.dir.fs.Rename(c.dir.join(name), c.dir.join(name+spareSuffix))
+			return c.dir.sync()
+		}
+		return nil
 	})
 }
 
@@ -89,43 +125,46 @@ func (c *checkpoints) fileLock(shard record.ShardID) *sync.Mutex {
 func (c *checkpoints) save(shard record.ShardID, next record.Offset, data []byte) error {
 	c.fileLock(shard).Lock()
 	defer c.fileLock(shard).Unlock()
-	if err := c.dir.replace(checkpointName(shard), encodeCheckpoint(shard, next, data)); err != nil {
+	name := checkpointName(shard)
+	spare := name + spareSuffix
+	if c.dir.isBroken(name) {
+		name = spare
+	}
+	if err := c.dir.replace(name, encodeCheckpoint(shard, next, data)); err != nil {
 		return err
 	}
-	c.remember(shard, next, data)
-	return nil
+	c.remember(shard, checkpointInfo{name, next, len(data)})
+	if name == spare {
+		return nil
+	}
+	return c.dir.remove(spare)
 }
 
-// load returns a shard's checkpoint. One that it can't read is forgotten, so
-// that the node saves another.
-func (c *checkpoints) load(shard record.ShardID) []byte {
+// load returns a shard's checkpoint, which it reads through dir, or nil if it can't.
+func (c *checkpoints) load(dir directory, shard record.ShardID) []byte {
 	c.fileLock(shard).Lock()
 	defer c.fileLock(shard).Unlock()
 	want, ok := c.info(shard)
 	if !ok {
 		return nil
 	}
-	next, data, err := readCheckpoint(c.dir, shard)
-	if err == nil && next != want.next {
+	next, data, err := readCheckpoint(dir, want.name, shard)
+	switch {
+	case err == nil && next == want.next:
+		return data
+	case err == nil:
 		err = fmt.Errorf("checkpoint is at %d, not %d", next, want.next)
-	}
-	if err != nil {
-		forget := func() error {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			delete(c.good, shard)
-			return nil
-		}
-		c.attempt(func() error { return c.cureDamage(c.dir.join(checkpointName(shard)), err, forget) })
+	case errors.Is(err, errGaveUp):
 		return nil
 	}
-	return data
+	c.attempt(func() error { return c.setAside(shard, want.name, err) })
+	return nil
 }
 
-func (c *checkpoints) remember(shard record.ShardID, next record.Offset, data []byte) {
+func (c *checkpoints) remember(shard record.ShardID, info checkpointInfo) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.good[shard] = checkpointInfo{next, len(data)}
+	c.good[shard] = info
 }
 
 func (c *checkpoints) info(shard record.ShardID) (checkpointInfo, bool) {

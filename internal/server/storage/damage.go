@@ -2,10 +2,33 @@ package storage
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"sync"
 	"sync/atomic"
+	"syscall"
+
+	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
+
+// isDamage reports whether an error from opening or reading a file is about the file. File
+// systems and devices have too many words for that to list, so it lists those that are
+// about this process. An error from a write is never damage.
+func isDamage(err error) bool {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		switch errno {
+		case syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EAGAIN, syscall.EINTR,
+			syscall.EACCES, syscall.EPERM, syscall.ENOSPC, syscall.EDQUOT:
+			return false
+		}
+		return true
+	}
+	return errors.Is(err, logfile.ErrDamaged) || errors.Is(err, fs.ErrNotExist) ||
+		errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// isUnreadable also covers a file that the node may no longer read, which is no copy either.
+func isUnreadable(err error) bool { return isDamage(err) || errors.Is(err, fs.ErrPermission) }
 
 // Curing damage erases the evidence of it, and a later boot would take what the disk
 // lacks as never written. So the directory has an empty file that says that it is sound,
@@ -26,7 +49,7 @@ func (s *soundness) note() { s.finding.Store(s.findings.Add(1)) }
 // loadSoundness takes up what earlier boots knew.
 func (e *env) loadSoundness() error {
 	_, err := e.dir.fs.Stat(e.dir.join(soundName))
-	if errors.Is(err, fs.ErrNotExist) {
+	if isDamage(err) {
 		e.sound.note()
 		return nil
 	}
@@ -69,7 +92,10 @@ func (e *env) clearDamage(finding uint64) error {
 	if e.sound.finding.Load() != finding {
 		return nil
 	}
-	err := e.dir.replace(soundName, nil)
+	var err error
+	if !e.dir.isBroken(soundName) {
+		err = e.dir.replace(soundName, nil)
+	}
 	if isNoRoom(err) {
 		return nil // The node will ask again.
 	} else if err == nil {

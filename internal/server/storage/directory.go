@@ -151,10 +151,13 @@ func (d directory) sync() error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
-// syncFile syncs a file that was found, and returns its size.
+// syncFile syncs a file that was found, and returns its size. If damage keeps it
+// from being opened, that is left for its reader to find.
 func (d directory) syncFile(name string) (int64, error) {
 	f, size, err := d.open(name)
-	if err != nil {
+	if isDamage(err) {
+		return 0, nil
+	} else if err != nil {
 		return 0, err
 	}
 	return size, errors.Join(f.SyncData(), f.Close())
@@ -195,8 +198,13 @@ func (d directory) readFile(name string) ([]byte, error) {
 	}
 	defer f.Close()
 	b := make([]byte, size)
-	_, err = io.ReadFull(f, b)
-	return b, err
+	return b, readStart(f, b)
+}
+
+// readStart fills b from the start of a file.
+func readStart(f io.ReaderAt, b []byte) error {
+	_, err := io.ReadFull(io.NewSectionReader(f, 0, int64(len(b))), b)
+	return err
 }
 
 // replace durably sets a file's contents. A crash leaves the old or the new.
@@ -216,16 +224,28 @@ func (d directory) replace(name string, contents []byte) error {
 	if err := d.fs.Rename(temp, d.join(name)); err != nil {
 		return err
 	}
-	if err := d.sync(); err != nil {
+	if err = d.sync(); isNoRoom(err) {
 		// The new file can be written again if it found no room, but a directory
 		// whose sync has failed can't be trusted. So the cause is hidden from isNoRoom.
 		return fmt.Errorf("sync %s: %v", d.path, err)
 	}
+	return err
+}
+
+// remove deletes a file, if it is there and not broken.
+func (d directory) remove(name string) error {
+	if err := ignoreMissing(d.fs.Remove(d.join(name))); err != nil && !d.isBroken(name) {
+		return err
+	}
 	return nil
 }
 
-// remove deletes a file, if it is there.
-func (d directory) remove(name string) error { return ignoreMissing(d.fs.Remove(d.join(name))) }
+// isBroken reports whether a name leads to a bad inode. Until the file system has been
+// mended such a file can't be read, replaced or removed, so the Store does without the name.
+func (d directory) isBroken(name string) bool {
+	_, err := d.fs.Stat(d.join(name))
+	return isDamage(ignoreMissing(err))
+}
 
 func ignoreMissing(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {

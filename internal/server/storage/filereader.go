@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"io"
 	"slices"
 	"sync"
 
@@ -39,7 +38,7 @@ func (r *fileReader) checkSidecar(dir directory, f *file) (logfile.Extent, int64
 	}
 	defer sidecar.Close()
 	r.whole = slices.Grow(r.whole[:0], int(size))[:size]
-	if _, err := io.ReadFull(sidecar, r.whole); err != nil {
+	if err := readStart(sidecar, r.whole); err != nil {
 		return logfile.Extent{}, 0, err
 	}
 	sum, err := r.Check(bytes.NewReader(r.whole), size, f.salt)

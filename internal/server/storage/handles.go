@@ -9,9 +9,6 @@ import (
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
-// maxHandles bounds the files kept open for reading.
-const maxHandles = 1024
-
 // handles keeps files open between reads, and maps those that are read a lot.
 type handles struct {
 	dir directory
@@ -48,13 +45,14 @@ func (h *handles) acquire(name string) (*handle, error) {
 		return nil, err
 	}
 	f = &handle{File: opened, users: 1}
+	limit := handleLimit()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	// A file that may have been replaced or deleted meanwhile is used only once.
 	if h.forgets == forgets && h.open[name] == nil {
 		// Evicting at random, unlike by age, still helps a sweep over many files.
 		for victim := range h.open {
-			if len(h.open) < maxHandles {
+			if len(h.open) < limit {
 				break
 			}
 			h.evict(victim)

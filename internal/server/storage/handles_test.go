@@ -16,14 +16,14 @@ func TestHandlesAreBoundedAndOutliveEviction(t *testing.T) {
 			t.Fatalf("file %d gave %d, %v", i, b[0], err)
 		}
 	}
-	for i := range maxHandles + 100 {
+	for i := range handleLimit() + 100 {
 		if err := h.dir.replace(fmt.Sprint(i), []byte{byte(i)}); err != nil {
 			t.Fatal(err)
 		}
 		files = append(files, h.lazy(fmt.Sprint(i)))
 		read(i)
 	}
-	if len(h.open) != maxHandles {
+	if len(h.open) != handleLimit() {
 		t.Fatalf("%d files are kept open", len(h.open))
 	}
 	h.close()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -80,11 +81,12 @@ func openIdentity(e *env) (*identity, error) {
 			found = append(found, id)
 		case errors.Is(err, ErrVersion):
 			return nil, err
-		case errors.Is(err, logfile.ErrDamaged):
+		case errors.Is(err, fs.ErrNotExist):
+		case isDamage(err):
 			if err := e.reportDamage(e.dir.join(name), err); err != nil {
 				return nil, err
 			}
-		case !errors.Is(err, fs.ErrNotExist):
+		default:
 			unreadable = err
 		}
 	}
@@ -105,7 +107,7 @@ func openIdentity(e *env) (*identity, error) {
 		return i, i.set(id)
 	}
 	// Writing both again syncs them, and mends a bad copy.
-	if !e.space.isFull() {
+	if !e.space.isFull() && !slices.ContainsFunc(identityNames, e.dir.isBroken) {
 		if err := i.set(found[0]); !isNoRoom(err) {
 			return i, err
 		}
@@ -122,9 +124,9 @@ func orphanSuffix(successor disk.Identity) string {
 
 // setAsideOrphans moves away data whose cluster is unknown. The node may go on to
 // join any cluster, where the same positions mean other records. The data isn't
-// deleted, since it may be the last copy.
+// deleted, since it may be the last copy, and nor is an identity that may yet prove readable.
 func setAsideOrphans(e *env, suffix string) error {
-	for _, name := range []string{raftDir, checkpointsDir, logDir} {
+	for _, name := range append([]string{raftDir, checkpointsDir, logDir}, identityNames...) {
 		path := e.dir.join(name)
 		if _, err := e.dir.fs.Stat(path); errors.Is(err, fs.ErrNotExist) {
 			continue
@@ -156,7 +158,7 @@ func (i *identity) scrub() {
 	i.writing.Lock()
 	defer i.writing.Unlock()
 	for _, name := range identityNames {
-		if _, err := readIdentity(i.dir, name); isDamage(err) && i.failure() == nil {
+		if _, err := readIdentity(i.dir.onDevice(), name); isDamage(err) && !i.dir.isBroken(name) && i.failure() == nil {
 			err := i.cureDamage(i.dir.join(name), err, func() error { return i.dir.replace(name, encodeIdentity(i.get())) })
 			if err != nil && !isNoRoom(err) { // Without room, it waits for the next scrub.
 				i.fail(err)

@@ -1,15 +1,14 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -153,42 +152,45 @@ func (l *recordLog) load(f *file) error {
 		return nil
 	}
 	index, size, scanErr := l.scan(f)
-	if scanErr != nil {
+	if scanErr != nil && !isDamage(scanErr) {
 		return scanErr
 	}
 	save := func() error { return l.saveSidecar(f, index, size) }
 	// After a crash, a missing sidecar and a torn last batch are to be expected.
-	if !errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case !errors.Is(err, fs.ErrNotExist):
 		return l.cureDamage(l.dir.join(f.logName), err, save)
-	} else if index.Intact < index.End {
-		return l.cureDamage(l.dir.join(f.logName), logfile.ErrDamaged, save)
+	case scanErr != nil || index.Intact < index.End:
+		return l.cureDamage(l.dir.join(f.logName), cmp.Or(scanErr, logfile.ErrDamaged), save)
 	}
 	return save()
 }
 
-// scan indexes the good batches of a file, and returns its size.
+// scan indexes the good batches that the device has of a file, and returns its size.
+// After an error, the index has what could be read.
 func (l *recordLog) scan(f *file) (*logfile.Index, int64, error) {
 	index := new(logfile.Index)
-	r, size, err := l.dir.open(f.logName)
+	opened, size, err := l.dir.onDevice().open(f.logName)
 	if err != nil {
-		return index, 0, ignoreMissing(err)
+		return index, 0, err
 	}
-	defer r.Close()
+	defer opened.Close()
 	var grown []int
+	r := &witnessReader{r: opened}
 	logfile.Scan(r, size, f.salt, func(b logfile.Batch) { grown = index.Add(b, grown[:0]) })
-	return index, size, nil
+	return index, size, r.failed
 }
 
 // saveSidecar writes a closed file's sidecar, and has the catalog use it. If there
 // is no room for one, the index stays in memory until there is.
 func (l *recordLog) saveSidecar(f *file, index *logfile.Index, logBytes int64) error {
-	if !l.space.isFull() {
+	if !l.space.isFull() && !l.dir.isBroken(f.sidecarName) {
 		b, sum := index.Sidecar(f.salt)
 		err := l.dir.replace(f.sidecarName, b)
 		if err == nil {
 			l.useIndex(f, nil, sum, logBytes)
 		}
-		if !isNoRoom(err) {
+		if !isNoRoom(err) && !isNoDescriptor(err) {
 			return err
 		}
 	}
@@ -212,7 +214,7 @@ func (l *recordLog) saveSidecars() {
 			continue
 		}
 		f.work.Lock()
-		if f.index != nil {
+		if f.index != nil && !l.dir.isBroken(f.sidecarName) {
 			l.attempt(func() error { return l.saveSidecar(f, f.index, f.index.End) })
 		}
 		f.work.Unlock()
@@ -229,8 +231,9 @@ func (l *recordLog) reindex(f *file, generation int, why error) {
 		return
 	}
 	l.closeIfActive(f)
+	l.uncacheLog(f)
 	index, size, err := l.scan(f)
-	if err != nil {
+	if err != nil && !isUnreadable(err) {
 		l.logger.Warn("cannot check a log file", "error", err)
 		return
 	}
@@ -240,14 +243,13 @@ func (l *recordLog) reindex(f *file, generation int, why error) {
 	})
 }
 
-// isDamage reports whether an error from reading a file is about the file, and
-// not about this process, which may be short of descriptors or memory.
-func isDamage(err error) bool {
-	if errno, ok := errors.AsType[syscall.Errno](err); ok {
-		return errno == syscall.EIO || errno == syscall.ENOENT
+// uncacheLog makes later reads see what a scan does, in case the damage is only in memory.
+func (l *recordLog) uncacheLog(f *file) {
+	l.handles.forget(f.logName)
+	if opened, _, err := l.dir.open(f.logName); err == nil {
+		uncache(opened)
+		opened.Close()
 	}
-	return errors.Is(err, logfile.ErrDamaged) || errors.Is(err, fs.ErrNotExist) ||
-		errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 // close leaves every file with a sidecar, room permitting, so that the next Open scans nothing.

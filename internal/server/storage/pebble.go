@@ -1,14 +1,12 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
-	"io"
-	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A guardedDB turns Pebble's ways of giving up, which are to panic and to end
@@ -16,24 +14,30 @@ import (
 type guardedDB struct {
 	*env
 	db *pebble.DB
+	fs *pebbleFS
 	// readOnly opens the database without writing to the disk.
 	readOnly bool
-	// damaged is set when Pebble meets damage in the background.
-	damaged atomic.Bool
+	// opened is set once Pebble's Open has returned, and damaged when it meets damage in the background.
+	opened, damaged atomic.Bool
 
 	dieOnce sync.Once
 	dead    chan struct{}
 	cause   error
 }
 
-func (g *guardedDB) open(dir directory) error {
-	if err := dir.makePrivate(); err != nil {
-		return err
-	}
+func newGuardedDB(e *env, readOnly bool) *guardedDB {
+	g := &guardedDB{env: e, readOnly: readOnly, dead: make(chan struct{})}
+	g.fs = &pebbleFS{FS: e.patientFS, dead: g.dead, abandon: g.abandon}
+	return g
+}
+
+func (g *guardedDB) files() directory { return directory{g.fs, g.dir.join(raftDir)} }
+
+func (g *guardedDB) open() error {
 	opened := make(chan *pebble.DB, 1)
 	err := g.do(func(*pebble.DB) error {
-		db, err := pebble.Open(dir.path, &pebble.Options{
-			FS:                 unlockedFS{g.patientFS},
+		db, err := pebble.Open(g.files().path, &pebble.Options{
+			FS:                 g.fs,
 			ReadOnly:           g.readOnly,
 			Logger:             g,
 			FormatMajorVersion: pebble.FormatWALSyncChunks,
@@ -50,18 +54,48 @@ func (g *guardedDB) open(dir directory) error {
 	})
 	if err == nil {
 		g.db = <-opened
+		g.opened.Store(true)
 	}
 	return err
 }
 
-func (g *guardedDB) onBackgroundError(err error) {
-	if isRefusal(err) {
-		g.fail(fmt.Errorf("raft log: %w", err))
-	} else {
-		g.damaged.Store(true)
+func (g *guardedDB) close() error {
+	if g.db == nil {
+		return nil
 	}
-	// Pebble tries again as soon as this returns.
+	err := g.do((*pebble.DB).Close)
+	g.db = nil
+	return err
+}
+
+// onBackgroundError is called when a flush or compaction has failed. Pebble tries again as soon
+// as this returns, for ever, and its Open and Close wait for that.
+func (g *guardedDB) onBackgroundError(err error) {
+	if g.fs.refusal() != nil || !g.opened.Load() {
+		g.abandon(err)
+	}
+	g.damaged.Store(true)
 	g.sleep(g.tick)
+}
+
+// abandon gives the database up, and doesn't return. Unless a caller is waiting to
+// hear of it, or the next save can open another, the Store has failed.
+func (g *guardedDB) abandon(why error) {
+	if g.opened.Load() && !errors.Is(g.fs.refusal(), errGaveUp) {
+		g.fail(g.explain(why))
+	}
+	g.Fatalf("%v", why)
+}
+
+// explain adds to one of Pebble's errors the refusal behind it, if there is one.
+func (g *guardedDB) explain(err error) error {
+	switch refusal := g.fs.refusal(); {
+	case err == nil:
+		return nil
+	case refusal != nil:
+		return fmt.Errorf("raft log: %w (%v)", refusal, err)
+	}
+	return fmt.Errorf("raft log: %w", err)
 }
 
 // do runs op on a goroutine of its own, which is abandoned if Pebble gives up.
@@ -82,7 +116,7 @@ func (g *guardedDB) do(op func(*pebble.DB) error) error {
 	}()
 	select {
 	case err := <-done:
-		return err
+		return g.explain(err)
 	case <-g.dead:
 		return g.cause
 	}
@@ -90,13 +124,7 @@ func (g *guardedDB) do(op func(*pebble.DB) error) error {
 
 func (g *guardedDB) die(format string, args ...any) {
 	g.dieOnce.Do(func() {
-		// Pebble prints the disk's error with %v, which would hide it from errors.Is.
-		if prefix, found := strings.CutSuffix(format, "%v"); found && len(args) > 0 {
-			if _, isError := args[len(args)-1].(error); isError {
-				format = prefix + "%w"
-			}
-		}
-		g.cause = fmt.Errorf("raft log: "+format, args...)
+		g.cause = g.explain(fmt.Errorf(format, args...))
 		close(g.dead)
 	})
 }
@@ -114,9 +142,3 @@ func (g *guardedDB) Fatalf(format string, args ...any) {
 	g.die(format, args...)
 	select {}
 }
-
-// unlockedFS spares Pebble its lock, which an abandoned database would never
-// release. The data directory's lock covers it.
-type unlockedFS struct{ vfs.FS }
-
-func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }

@@ -5,16 +5,18 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
+	"math/rand/v2"
 	"slices"
-	"syscall"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
-// raftLog keeps the Raft items in Pebble, keyed by their number from 0. It is
-// used by one goroutine at a time.
+// raftLog keeps the Raft items in Pebble, keyed by their number from 0. Apart
+// from scrub, it is used by one goroutine at a time.
 //
 // Pebble checks its own files, but takes a damaged end of its manifest for a torn
 // write, and can then lose older changes while keeping newer ones. So a value is
@@ -26,6 +28,8 @@ type raftLog struct {
 	items [][]byte
 	// sum is the checksum of the last item.
 	sum uint32
+	// synced is the sum that the device should show. It is nil while that may be changing.
+	synced atomic.Pointer[uint32]
 }
 
 func raftKey(i int) []byte { return binary.BigEndian.AppendUint64(nil, uint64(i)) }
@@ -34,43 +38,65 @@ func openRaftLog(e *env) (*raftLog, error) {
 	r := &raftLog{env: e}
 	// Pebble writes several files as it opens. On a full disk that is left to the
 	// first save, which can wait for room while the node runs.
-	return r, r.open(e.space.isFull())
+	err := r.open(e.space.isFull())
+	if isNoRoom(err) {
+		err = r.open(true)
+	}
+	return r, err
 }
 
-// open loads the items. If Pebble can't, the log starts empty: a restarted
+// open loads the items. If the files are damaged, the log starts empty: a restarted
 // voter never trusts its log to be complete, so that costs only time.
 func (r *raftLog) open(readOnly bool) error {
-	r.items, r.sum = nil, 0
-	err := r.load(readOnly)
-	switch {
+	switch err := r.load(readOnly); {
 	case err == nil:
-		return nil
-	case isRefusal(err):
-		return errors.Join(err, r.close())
-	case readOnly:
-		return nil // The database is missing or damaged, which the first save will find again.
+	case r.db.fs.refusal() != nil:
+		_ = r.db.close() // It would only say the same.
+		return r.db.fs.refusal()
+	case !readOnly:
+		if err := r.startAgain(err); err != nil {
+			return errors.Join(err, r.db.close())
+		}
+	case !errors.Is(err, pebble.ErrDBDoesNotExist) && !r.isMissing():
+		return r.reportDamage(r.dir.join(raftDir), err) // The first save will set it aside.
 	}
-	if err := r.startAgain(err); err != nil {
-		return errors.Join(err, r.close())
-	}
-	return nil
+	// The files that Pebble found are synced by now, but perhaps not its directory.
+	return r.dir.sync()
 }
 
-// isRefusal reports whether one of Pebble's errors came from the operating system,
-// in which case its files may be sound. Damage shows in too many ways to list.
-func isRefusal(err error) bool {
-	errno, ok := errors.AsType[syscall.Errno](err)
-	return ok && errno != syscall.ENOENT
+func (r *raftLog) isMissing() bool {
+	_, err := r.dir.fs.Stat(r.dir.join(raftDir))
+	return errors.Is(err, fs.ErrNotExist)
 }
 
-func (r *raftLog) load(readOnly bool) error {
-	r.db = &guardedDB{env: r.env, readOnly: readOnly, dead: make(chan struct{})}
-	if err := r.db.open(r.dir.sub(raftDir)); err != nil {
+func (r *raftLog) load(readOnly bool) (err error) {
+	r.db, r.items, r.sum = newGuardedDB(r.env, readOnly), nil, 0
+	files := r.db.files()
+	err = r.db.do(func(*pebble.DB) error {
+		if !readOnly {
+			if err := files.makePrivate(); err != nil {
+				return err
+			}
+		}
+		return files.syncAll() // A killed process leaves items that are only in the page cache.
+	})
+	if err != nil {
 		return err
+	}
+	if r.items, r.sum, err = readItems(r.db); err == nil {
+		r.synced.Store(new(r.sum))
+	}
+	return err
+}
+
+// readItems opens a database, and returns its items with the checksum of the last.
+func readItems(g *guardedDB) ([][]byte, uint32, error) {
+	if err := g.open(); err != nil {
+		return nil, 0, err
 	}
 	var items [][]byte
 	var sum uint32
-	err := r.db.do(func(db *pebble.DB) error {
+	err := g.do(func(db *pebble.DB) error {
 		it, err := db.NewIter(nil)
 		if err != nil {
 			return err
@@ -85,45 +111,79 @@ func (r *raftLog) load(readOnly bool) error {
 		return it.Close()
 	})
 	if err != nil {
-		return err
+		return nil, 0, err
 	}
-	r.items, r.sum = items, sum
-	if readOnly {
-		// A killed process leaves items that are only in the page cache.
-		if err := r.dir.sub(raftDir).syncAll(); err != nil {
-			return err
-		}
-	}
-	// The files that Pebble found are synced by now, but perhaps not its directory.
-	return r.dir.sync()
+	return items, sum, nil
 }
 
 // startAgain sets a damaged database aside and opens an empty one.
 func (r *raftLog) startAgain(why error) error {
-	_ = r.close() // It is damaged, so it may well complain.
+	_ = r.db.close() // It is damaged, so it may well complain.
 	path := r.dir.join(raftDir)
 	if err := r.reportDamage(path, why); err != nil {
 		return err
 	}
-	if err := r.dir.fs.RemoveAll(path + ".damaged"); err != nil {
+	aside := path + ".damaged"
+	if r.dir.fs.RemoveAll(aside) != nil { // What can't be read can't always be removed.
+		aside += fmt.Sprintf("-%016x", rand.Uint64())
+	}
+	if err := r.patientFS.Rename(path, aside); ignoreMissing(err) != nil {
 		return err
 	}
-	if err := r.dir.fs.Rename(path, path+".damaged"); ignoreMissing(err) != nil {
+	if err := r.load(false); err != nil {
 		return err
 	}
-	return r.load(false)
+	return r.dir.sync()
+}
+
+// scrub reads the items from the device, as the next Open would, and returns the damage that
+// it finds. It holds up no save, so it proves nothing if the files change meanwhile. A log that
+// always changes is soon replaced.
+func (r *raftLog) scrub() error {
+	synced, before := r.synced.Load(), r.fileNames()
+	if synced == nil {
+		return nil
+	}
+	g := newGuardedDB(r.env, true)
+	_, sum, err := readItems(g)
+	_ = g.close() // It has written nothing.
+	if err == nil && sum != *synced {
+		err = errors.New("raft log: the last items are missing")
+	}
+	if err == nil || g.fs.refusal() != nil || !slices.Equal(before, r.fileNames()) || !r.synced.CompareAndSwap(synced, nil) {
+		return nil
+	}
+	return err
+}
+
+func (r *raftLog) fileNames() []string {
+	names, _ := r.dir.fs.List(r.dir.join(raftDir)) // Pebble meets the same error.
+	slices.Sort(names)
+	return names
+}
+
+// rebuild writes the items to a new database.
+func (r *raftLog) rebuild(why error) error {
+	r.synced.Store(nil)
+	items := r.items
+	if err := r.startAgain(why); err != nil {
+		return err
+	}
+	return r.commit(items, true)
 }
 
 func (r *raftLog) snapshot() [][]byte { return slices.Clone(r.items) }
 
 // save syncs items after the others or, with replace, in their stead.
 func (r *raftLog) save(items [][]byte, replace bool) error {
-	if r.db.readOnly {
+	r.synced.Store(nil)
+	// Just after Open, a compaction may have found no room, and not been allowed to wait.
+	if r.db.readOnly || errors.Is(r.db.fs.refusal(), errGaveUp) {
 		// The items are all written again, in case the files have changed since they were read.
 		if !replace {
 			items, replace = slices.Concat(r.items, items), true
 		}
-		_ = r.close() // It has nothing to lose.
+		_ = r.db.close() // It has nothing to lose.
 		if err := r.open(false); err != nil {
 			return err
 		}
@@ -136,13 +196,18 @@ func (r *raftLog) save(items [][]byte, replace bool) error {
 			return err
 		}
 	}
+	return r.commit(items, replace)
+}
+
+func (r *raftLog) commit(items [][]byte, replace bool) error {
+	r.synced.Store(nil)
 	old := len(r.items)
 	if replace {
 		r.items, r.sum = nil, 0
 	}
 	first := len(r.items)
 	r.items = append(r.items, items...)
-	return r.db.do(func(db *pebble.DB) error {
+	err := r.db.do(func(db *pebble.DB) error {
 		batch := db.NewBatch()
 		var err error
 		if first < old {
@@ -158,14 +223,8 @@ func (r *raftLog) save(items [][]byte, replace bool) error {
 		}
 		return errors.Join(batch.Commit(pebble.Sync), batch.Close())
 	})
-}
-
-func (r *raftLog) close() error {
-	if r.db.db == nil {
-		return nil
+	if err == nil {
+		r.synced.Store(new(r.sum))
 	}
-	return r.db.do(func(db *pebble.DB) error {
-		r.db.db = nil
-		return db.Close()
-	})
+	return err
 }

@@ -19,6 +19,8 @@ const (
 	fewMatches = 16
 	widening   = 8
 	maxWidth   = 64
+
+	maxReaders = 8
 )
 
 var spanReaders = sync.Pool{New: func() any { return new(logfile.Reader) }}
@@ -60,11 +62,14 @@ func (l *recordLog) readSpans(q record.Query, page *record.Page) *readFailure {
 		if q.Filter.Class == record.All || len(page.Entries)-had > fewMatches*width || time.Since(began) < l.slowSpan {
 			width, slow = 1, 0
 		} else if slow++; slow > 1 { // Once may be only a preempted thread.
-			width = min(width*widening, maxWidth)
+			width = min(width*widening, widest())
 		}
 	}
 	return nil
 }
+
+// widest returns how many spans a search may take at a time. Each may need two descriptors.
+func widest() int { return max(min(handleLimit()/(2*maxReaders), maxWidth), 1) }
 
 // readTogether reads consecutive spans at the same time.
 func (l *recordLog) readTogether(spans []span, q record.Query, page *record.Page) *readFailure {

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"os"
 	"syscall"
 	"time"
 
@@ -23,6 +24,16 @@ const (
 	noRoomLogEvery = 10 * time.Second
 )
 
+// errGaveUp marks a call that would have waited for room or a descriptor, had the node been running.
+var errGaveUp = errors.New("gave up waiting")
+
+func ignoreGaveUp(err error) error {
+	if errors.Is(err, errGaveUp) {
+		return nil
+	}
+	return err
+}
+
 func isNoRoom(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
@@ -41,7 +52,10 @@ func (s *space) wait() bool {
 // untilRoom repeats write for as long as it fails for lack of room.
 func (s *space) untilRoom(write func() error) error {
 	err := write()
-	for isNoRoom(err) && s.wait() {
+	for isNoRoom(err) {
+		if !s.wait() {
+			return fmt.Errorf("%w: %w", errGaveUp, err)
+		}
 		err = write()
 	}
 	return err
@@ -94,6 +108,14 @@ func (fs ballastFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 
 func (fs ballastFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return fs.open(func() (vfs.File, error) { return fs.FS.ReuseForWrite(old, name, category) })
+}
+
+func (fs ballastFS) Rename(old, name string) error {
+	return fs.retry(func() error { return fs.FS.Rename(old, name) })
+}
+
+func (fs ballastFS) MkdirAll(dir string, perm os.FileMode) error {
+	return fs.retry(func() error { return fs.FS.MkdirAll(dir, perm) })
 }
 
 func (fs ballastFS) open(open func() (vfs.File, error)) (vfs.File, error) {

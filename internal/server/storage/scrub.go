@@ -14,21 +14,24 @@ const (
 	scrubRestFactor = 4
 )
 
-// runScrub reads everything now and then, so that damage to data that nobody
+// runScrub reads everything from the device now and then, so that damage to data that nobody
 // asks for is found while the other copies are still good.
 func (s *Store) runScrub() {
 	for rest := s.scrubDelay; s.sleep(rest); {
 		began := time.Now()
 		s.identity.scrub()
+		if why := s.raft.scrub(); why != nil {
+			s.metadata.submit(func() { s.attempt(func() error { return s.raft.rebuild(why) }) })
+		}
 		shards, _ := s.checkpoints.list()
 		for _, shard := range shards {
-			if !s.paceScrub(len(s.checkpoints.load(shard))) {
+			if !s.paceScrub(len(s.checkpoints.load(s.checkpoints.dir.onDevice(), shard))) {
 				return
 			}
 		}
 		reader := new(fileReader)
 		for _, f := range s.records.catalog.list() {
-			// What was just written would be read back from the page cache.
+			// What was just written has had no time to rot.
 			if began.Sub(f.created) >= s.scrubRest && !s.isClosing() {
 				s.records.scrub(f, reader)
 			}
@@ -54,17 +57,17 @@ func (l *recordLog) scrub(f *file, reader *fileReader) {
 	err := l.scrubBatches(f, reader, want, saved)
 	if err == nil && saved {
 		var size int64
-		_, size, err = reader.checkSidecar(l.dir, f)
+		_, size, err = reader.checkSidecar(l.dir.onDevice(), f)
 		l.paceScrub(int(size))
 	}
-	if isDamage(err) && !l.isClosing() {
+	if isUnreadable(err) && !l.isClosing() {
 		l.reindex(f, generation, err)
 	}
 }
 
 // scrubBatches opens the file by name, since a handle would outlive its removal.
 func (l *recordLog) scrubBatches(f *file, reader *fileReader, want logfile.Extent, whole bool) error {
-	r, size, err := l.dir.open(f.logName)
+	r, size, err := l.dir.onDevice().open(f.logName)
 	if err != nil {
 		if want.Intact == 0 {
 			return nil // Its loss is already known.

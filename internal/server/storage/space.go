@@ -133,8 +133,11 @@ func (s *space) makeBallast(size uint64) {
 	if s.ballast == size {
 		return
 	}
-	s.ballast = size
 	f, err := s.dir.fs.Create(s.dir.join(ballastName), vfs.WriteCategoryUnspecified)
+	if isNoDescriptor(err) {
+		return // The next poll tries again.
+	}
+	s.ballast = size
 	if err == nil {
 		err = errors.Join(f.Preallocate(0, int64(size)), f.Close())
 	}

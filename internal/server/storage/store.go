@@ -8,7 +8,7 @@
 //	sound                   absent while the disk has damage that is not mended
 //	log/N-SALT.log          records of all shards; N orders the files by their records' age
 //	log/N-SALT.idx          the sidecar: the index of a closed log file
-//	checkpoints/SHARD.ckpt  each shard's checkpoint
+//	checkpoints/SHARD.ckpt  each shard's checkpoint, and perhaps a spare (checkpoint.go)
 //	raft/                   the epoch store's Raft items, in Pebble
 //	ballast                 space to give back when the disk fills
 //
@@ -30,7 +30,8 @@
 //
 // A write or sync that fails stops the Store for good. The kernel may have
 // dropped the dirty pages, so a second sync that succeeded would prove nothing.
-// A lack of room is no such failure: the write waits for some (room.go).
+// For the same reason, the next Open believes only the device (device.go). A lack of
+// room or of descriptors is no such failure: the call waits (room.go, descriptors.go).
 package storage
 
 import (
@@ -133,8 +134,9 @@ func open(o Options, t tuning) (*Store, error) {
 		closing: make(chan struct{}),
 	}}
 	s.space = newSpace(s.dir, s.logger, s.pauseForRoom)
-	s.patientFS = ballastFS{FS: s.dir.fs, space: s.space, patient: true}
-	s.dir.fs = ballastFS{FS: s.dir.fs, space: s.space}
+	waiting := &descriptorFS{FS: s.dir.fs, env: s.env, closeSpare: s.closeSpareFiles}
+	s.patientFS = ballastFS{FS: waiting, space: s.space, patient: true}
+	s.dir.fs = ballastFS{FS: waiting, space: s.space}
 
 	var err error
 	if s.lock, err = s.dir.claim(); err != nil {
@@ -148,13 +150,19 @@ func open(o Options, t tuning) (*Store, error) {
 	s.measure()
 	s.running.Store(true)
 	s.appender = startAppender(s.records, s.janitorWake)
-	s.readers = startPool(min(max(runtime.GOMAXPROCS(0), 4), 8))
+	s.readers = startPool(min(max(runtime.GOMAXPROCS(0), 4), maxReaders))
 	s.checkpointers = startPool(4)
 	s.metadata = startPool(1)
 	s.backfiller = startPool(1)
 	s.background.Go(s.runJanitor)
 	s.background.Go(s.runScrub)
 	return s, nil
+}
+
+func (s *Store) closeSpareFiles() {
+	if s.records != nil { // Otherwise Open has yet to get that far.
+		s.records.handles.close()
+	}
 }
 
 func (s *Store) load() (err error) {
@@ -190,7 +198,7 @@ func (s *Store) Close() (err error) {
 		s.backfiller.stop()
 		s.background.Wait()
 		s.records.close()
-		err = errors.Join(s.raft.close(), s.lock.Close())
+		err = errors.Join(ignoreGaveUp(s.raft.db.close()), s.lock.Close())
 	})
 	return cmp.Or(s.failure(), err)
 }
@@ -291,7 +299,7 @@ func (s *Store) SaveCheckpoint(shard record.ShardID, next record.Offset, data []
 // LoadCheckpoint implements disk.Disk.
 func (s *Store) LoadCheckpoint(shard record.ShardID, done func(data []byte)) {
 	s.checkpointers.submit(func() {
-		data := s.checkpoints.load(shard)
+		data := s.checkpoints.load(s.checkpoints.dir, shard)
 		s.deliver(func() { done(data) })
 	})
 }

@@ -63,7 +63,7 @@ func Verify(path string, fsys vfs.FS, visit func(record.ShardID, record.Entry)) 
 		slices.Sort(names)
 		for _, name := range names {
 			if shard, ok := parseCheckpointName(name); ok {
-				_, _, err := readCheckpoint(sub, shard)
+				_, _, err := readCheckpoint(sub, name, shard)
 				check(sub, name, err)
 			} else if id, ok := parseFileName(name, logSuffix); ok {
 				check(sub, name, verifyFile(sub, newFile(id), visit))

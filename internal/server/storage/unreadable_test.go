@@ -1,0 +1,196 @@
+package storage
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/harborline/tideline/internal/protocol/disk/disktest"
+)
+
+// badInodeFS has one file that can't be opened, looked at, replaced, renamed or removed.
+type badInodeFS struct {
+	vfs.FS
+	path string
+}
+
+func withBadInode(fs vfs.FS, path string) vfs.FS {
+	return badInodeFS{errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Path == path {
+			return syscall.EBADMSG
+		}
+		return nil
+	})), path}
+}
+
+func (fs badInodeFS) Rename(old, name string) error {
+	if name == fs.path {
+		return syscall.EBADMSG
+	}
+	return fs.FS.Rename(old, name)
+}
+
+func TestABadInodeIsDamageAndKeepsNoStoreFromWorking(t *testing.T) {
+	for _, kind := range []struct{ sub, suffix string }{
+		{logDir, logSuffix}, {logDir, sidecarSuffix}, {checkpointsDir, ""}, {".", identityNames[0]}, {".", soundName},
+	} {
+		t.Run(kind.sub+kind.suffix, func(t *testing.T) {
+			m, log := member(t)
+			m.stop()
+			path := m.root().join(m.files(kind.sub, kind.suffix)[0])
+			m.wrap = func(fs vfs.FS) vfs.FS { return withBadInode(fs, path) }
+			if m.start(); m.store.Damage() == 0 {
+				t.Fatal("it doesn't count as damage")
+			}
+
+			for _, run := range log.Runs {
+				m.store.Append(run)
+			}
+			m.await(m.store.Sync)
+			m.await(func(done func()) { m.store.SaveCheckpoint(0, 4, []byte("newer"), done) })
+			m.await(func(done func()) { m.store.ClearDamage(m.store.Damage(), done) })
+			m.restart()
+			log.Check(t, m, log.Runs)
+			if got := disktest.LoadCheckpoint(t, m, 0); string(got) != "newer" {
+				t.Fatalf("the checkpoint is %q", got)
+			}
+			m.store.Drop(floorsAt(1 << 40))
+			m.eventually("retention has taken every file", func() bool { return len(m.store.records.catalog.list()) == 0 })
+			m.stop()
+		})
+	}
+}
+
+func TestALogFileThatCannotBeOpenedLeavesHeld(t *testing.T) {
+	for _, errno := range []syscall.Errno{syscall.EIO, syscall.EBADMSG, syscall.EACCES} {
+		var broken atomic.Bool
+		m := newMachine(t, withScrub, injecting(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, logSuffix) && broken.Load() {
+				return errno
+			}
+			return nil
+		}))
+		log := disktest.NewLog(1)
+		log.Fill(t, m, 200)
+		broken.Store(true)
+		m.eventually("nothing is held", func() bool { return disktest.Holds(m, nil) && m.store.Damage() != 0 })
+		broken.Store(false)
+		m.eventually("all is held again", func() bool { return disktest.Holds(m, log.Runs) })
+		m.stop()
+	}
+}
+
+// badSectors makes every read of some files fail, for as long as they keep their names.
+func (m *machine) badSectors(paths ...string) {
+	bad := make(map[string]bool)
+	for _, path := range paths {
+		bad[m.root().join(path)] = true
+	}
+	var gone atomic.Bool
+	injecting(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRename && (bad[op.Path] || op.Path == m.root().join(raftDir)) {
+			gone.Store(true)
+		}
+		if (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && bad[op.Path] && !gone.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})(m)
+}
+
+func TestABadSectorIsDamage(t *testing.T) {
+	for name, paths := range map[string]func(*machine) []string{
+		"a table of the Raft log": func(m *machine) []string { return m.files(raftDir, ".sst") },
+		"all of the Raft log":     func(m *machine) []string { return m.files(raftDir, "") },
+		"the Raft log's tail":     func(m *machine) []string { return m.files(raftDir, ".log") },
+		"an identity":             func(*machine) []string { return identityNames[:1] },
+		"a log file without a sidecar": func(m *machine) []string {
+			m.must(m.root().remove(m.files(logDir, sidecarSuffix)[0]))
+			return m.files(logDir, logSuffix)[:1]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, _ := member(t)
+			m.saveRaft("entry")
+			m.stop()
+			m.badSectors(paths(m)...)
+			if m.start(); m.store.Damage() == 0 {
+				t.Fatal("it doesn't count as damage")
+			}
+			m.saveRaft("next")
+		})
+	}
+}
+
+func TestADiskOnWhichNeitherIdentityCanBeReadIsANewMember(t *testing.T) {
+	m, _ := member(t)
+	m.stop()
+	m.badSectors(identityNames...)
+	if m.start(); !m.store.Identity().New {
+		t.Fatalf("its identity is %+v", m.store.Identity())
+	}
+}
+
+func TestTheScrubRebuildsADamagedRaftLog(t *testing.T) {
+	for _, suffix := range []string{".sst", ".log"} {
+		m := newMachine(t, withScrub)
+		m.saveRaft("table")
+		m.restart()
+		m.saveRaft("tail")
+		paths := m.files(raftDir, suffix)
+		m.flip(paths[len(paths)-1], 25)
+		m.eventually("the scrub finds it", func() bool { return m.store.Damage() != 0 })
+		m.await(func(done func()) { m.store.ClearDamage(m.store.Damage(), done) })
+		m.await(func(done func()) { m.store.ClearDamage(m.store.Damage(), done) }) // The cure is a second finding.
+		m.restart()
+		m.wantSoundRaftLog("[table tail]")
+		m.stop()
+	}
+}
+
+func TestTheScrubTakesNoSaveForDamage(t *testing.T) {
+	m := newMachine(t, onRealDisk, withScrub)
+	for i := range 300 {
+		m.await(func(done func()) { m.store.SaveRaft(make([]byte, i%7<<15), i%10 == 0, done) })
+		m.await(m.store.TestSync)
+	}
+	if found := m.store.Stats().Damage; found != 0 {
+		t.Fatalf("the scrub found damage %d times", found)
+	}
+}
+
+// A node that is no replica or home of a shard never saves another checkpoint of it.
+func TestADamagedCheckpointIsFoundOnlyOnce(t *testing.T) {
+	for _, finder := range []string{"load", "restart"} {
+		m, _ := member(t)
+		if m.flip(m.files(checkpointsDir, "")[0], 9); finder == "restart" {
+			m.restart()
+		}
+		disktest.LoadCheckpoint(t, m, 0)
+		m.await(func(done func()) { m.store.ClearDamage(m.store.Damage(), done) })
+		if m.restart(); m.store.Damage() != 0 {
+			t.Errorf("damage that a %s found is back after it was cleared", finder)
+		}
+	}
+}
+
+// Storage that fails for a moment may do so under every copy.
+func TestACheckpointThatCouldNotBeReadIsKept(t *testing.T) {
+	m, _ := member(t)
+	m.stop()
+	injecting(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, ".ckpt") {
+			return syscall.EIO
+		}
+		return nil
+	})(m)
+	m.start()
+	m.wrap = nil
+	if m.restart(); string(disktest.LoadCheckpoint(t, m, 0)) != "state" {
+		t.Fatal("the checkpoint is gone")
+	}
+}
