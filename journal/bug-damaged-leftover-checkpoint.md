@@ -6,6 +6,6 @@
 
 **Fix.** The file is moved to `SHARD.ckpt.spare`, where damage is no news. It isn't deleted, since storage that fails for a moment may do so under every copy: a start that can read it takes it back. The shard's next checkpoint removes it.
 
-**Tests.** `TestADamagedCheckpointIsFoundOnlyOnce` and `TestACheckpointThatCouldNotBeReadIsKept`.
+**Tests.** `TestDamageToACheckpointIsFoundOnlyOnce` and `TestACheckpointThatCouldNotBeReadIsKept`.
 
 **Cost.** Such a file keeps its room, at most one for each shard.

@@ -29,6 +29,9 @@ type Usage struct {
 	// Tight is set well before Low, and whenever Low is. Copies for a node that is away
 	// wait meanwhile, so that they never take the room that this node's own repair needs.
 	Tight bool
+	// SetAside names, while the disk is Low, the directories whose data it has stopped
+	// using, but leaves for an operator to delete.
+	SetAside []string
 	// NearLimit is set while the log is within an eighth of its limit on retained
 	// bytes, or over it.
 	NearLimit bool

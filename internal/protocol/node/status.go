@@ -3,6 +3,7 @@ package node
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/health"
@@ -54,6 +55,10 @@ func (n *Node) Status() *api.NodeStatus {
 	}
 	if usage.Full {
 		status.Problems = append(status.Problems, "the disk is nearly full, so its shards move to other nodes, or refuse events if too few have room: free some space, or add a node")
+	}
+	if usage.Low && len(usage.SetAside) > 0 {
+		status.Problems = append(status.Problems, "the disk is short of room, and has data from before it lost its identity: move or delete "+
+			strings.Join(usage.SetAside, ", ")+" in its data directory, unless that may be a last copy")
 	}
 	view := n.detector.View()
 	if view.Member(view.Self).Said.Stuck {

@@ -118,27 +118,6 @@ func openIdentity(e *env) (*identity, error) {
 	return i, e.dir.sync()
 }
 
-func orphanSuffix(successor disk.Identity) string {
-	return fmt.Sprintf("orphaned-%016x", successor.Node)
-}
-
-// setAsideOrphans moves away data whose cluster is unknown. The node may go on to
-// join any cluster, where the same positions mean other records. The data isn't
-// deleted, since it may be the last copy, and nor is an identity that may yet prove readable.
-func setAsideOrphans(e *env, suffix string) error {
-	for _, name := range append([]string{raftDir, checkpointsDir, logDir}, identityNames...) {
-		path := e.dir.join(name)
-		if _, err := e.dir.fs.Stat(path); errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if err := e.dir.fs.Rename(path, path+"."+suffix); err != nil {
-			return err
-		}
-		e.logger.Error("the data directory has lost its identity; starting as a new node", "set_aside", path+"."+suffix)
-	}
-	return e.dir.sync()
-}
-
 func (i *identity) get() disk.Identity { return *i.current.Load() }
 
 func (i *identity) set(id disk.Identity) error {
@@ -150,7 +129,7 @@ func (i *identity) set(id disk.Identity) error {
 		}
 	}
 	i.current.Store(&id)
-	return nil
+	return i.dir.label(id.Cluster)
 }
 
 // scrub writes again any copy that is damaged.

@@ -68,6 +68,9 @@ func (s *space) usage() disk.Usage {
 
 // update records what the Store holds, and polls the free space.
 func (s *space) update(measured disk.Usage) {
+	if s.usage().Low {
+		measured.SetAside = s.dir.orphans()
+	}
 	s.measured.Store(&measured)
 	s.poll()
 }

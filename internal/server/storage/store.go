@@ -5,6 +5,7 @@
 //	tideline.lock           held while a Store is open
 //	sync-test               a block that is written only to time an idle disk
 //	identity.0, identity.1  format version, node id and cluster id, twice
+//	cluster-ID              an empty file that says whose data this is, should both be lost
 //	sound                   absent while the disk has damage that is not mended
 //	log/N-SALT.log          records of all shards; N orders the files by their records' age
 //	log/N-SALT.idx          the sidecar: the index of a closed log file
@@ -175,6 +176,9 @@ func (s *Store) load() (err error) {
 	if s.records, err = openLog(s.env); err != nil {
 		return err
 	}
+	if err := s.records.reclaim(s.Identity().Cluster); err != nil {
+		return err
+	}
 	if s.checkpoints, err = openCheckpoints(s.env); err != nil {
 		return err
 	}
@@ -211,7 +215,10 @@ func (s *Store) SaveCluster(cluster uint64, done func()) {
 	s.write(s.metadata, done, func() error {
 		id := s.identity.get()
 		id.Cluster = cluster
-		return s.space.untilRoom(func() error { return s.identity.set(id) })
+		if err := s.space.untilRoom(func() error { return s.identity.set(id) }); err != nil {
+			return err
+		}
+		return s.records.reclaim(cluster)
 	})
 }
 

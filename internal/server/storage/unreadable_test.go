@@ -164,7 +164,7 @@ func TestTheScrubTakesNoSaveForDamage(t *testing.T) {
 }
 
 // A node that is no replica or home of a shard never saves another checkpoint of it.
-func TestADamagedCheckpointIsFoundOnlyOnce(t *testing.T) {
+func TestDamageToACheckpointIsFoundOnlyOnce(t *testing.T) {
 	for _, finder := range []string{"load", "restart"} {
 		m, _ := member(t)
 		if m.flip(m.files(checkpointsDir, "")[0], 9); finder == "restart" {

@@ -1,0 +1,124 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/harborline/tideline/internal/protocol/disk"
+)
+
+// A directory that has lost its identity becomes a new member, and may go on to join any
+// cluster, where the same positions mean other records. So its data is set aside. An
+// empty file, the label, is named for the cluster, and is set aside with the rest. If the
+// node joins that cluster again it takes its log back, and needn't find room for a second copy.
+
+const (
+	labelPrefix = "cluster-"
+	orphanMark  = ".orphaned-"
+)
+
+var dataDirs = []string{raftDir, checkpointsDir, logDir}
+
+func labelName(cluster uint64) string { return fmt.Sprintf("%s%016x", labelPrefix, cluster) }
+
+func orphanSuffix(successor disk.Identity) string {
+	return fmt.Sprintf("orphaned-%016x", successor.Node)
+}
+
+// label notes which cluster the directory's data is from.
+func (d directory) label(cluster uint64) error {
+	if _, err := d.fs.Stat(d.join(labelName(cluster))); cluster == 0 || !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return d.replace(labelName(cluster), nil)
+}
+
+// setAsideOrphans deletes nothing, since it may be the last copy, or an identity that yet proves readable.
+func setAsideOrphans(e *env, suffix string) error {
+	names, err := e.dir.fs.List(e.dir.path)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		isLabel := strings.HasPrefix(name, labelPrefix) && !strings.Contains(name, ".")
+		if !isLabel && !slices.Contains(dataDirs, name) && !slices.Contains(identityNames, name) {
+			continue
+		}
+		path := e.dir.join(name)
+		if err := e.dir.fs.Rename(path, path+"."+suffix); err != nil {
+			return err
+		}
+		e.logger.Error("the data directory has lost its identity; starting as a new node", "set_aside", path+"."+suffix)
+	}
+	return e.dir.sync()
+}
+
+// reclaim takes back each log of the given cluster that was set aside. What a crash or a
+// lack of room leaves undone, the next Open does.
+func (l *recordLog) reclaim(cluster uint64) error {
+	root := l.env.dir
+	names, err := root.fs.List(root.path)
+	for _, name := range names {
+		if suffix, ok := strings.CutPrefix(name, labelName(cluster)+orphanMark); ok && err == nil {
+			err = l.reclaimFrom(root.sub(logDir + orphanMark + suffix))
+		}
+	}
+	return err
+}
+
+func (l *recordLog) reclaimFrom(orphans directory) error {
+	names, err := orphans.fs.List(orphans.path)
+	if err != nil {
+		return nil // It has been taken back or deleted, or can't be read.
+	}
+	var moved []*file
+	complete := true
+	for _, name := range names {
+		if id, ok := parseFileName(name, logSuffix); ok {
+			if f := newFile(id); l.moveIn(orphans, f) {
+				moved = append(moved, f)
+			} else {
+				complete = false
+			}
+		}
+	}
+	// Nothing is held whose name a power cut could take back.
+	if err := l.dir.sync(); err != nil {
+		return err
+	}
+	if complete {
+		_ = orphans.fs.RemoveAll(orphans.path) // It has no records left.
+	}
+	l.logger.Info("taking back the log that was set aside", "from", orphans.path, "files", len(moved))
+	return inParallel(moved, l.addFound)
+}
+
+func (l *recordLog) moveIn(from directory, f *file) bool {
+	if err := l.dir.fs.Rename(from.join(f.logName), l.dir.join(f.logName)); err != nil {
+		return false
+	}
+	_ = l.dir.fs.Rename(from.join(f.sidecarName), l.dir.join(f.sidecarName)) // A scan can make another.
+	l.clock.advance(f.number + 1)
+	return true
+}
+
+// addFound loads a file into a log that may be in use.
+func (l *recordLog) addFound(f *file) error {
+	f.work.Lock() // Or the janitor could take it for empty.
+	defer f.work.Unlock()
+	l.catalog.addFile(f)
+	return l.load(f)
+}
+
+// orphans lists the directories that have been set aside.
+func (d directory) orphans() []string {
+	names, _ := d.fs.List(d.path) // They are only for status.
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool {
+		base, _, found := strings.Cut(name, orphanMark)
+		return !found || !slices.Contains(dataDirs, base)
+	})
+}
