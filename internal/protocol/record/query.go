@@ -61,8 +61,9 @@ func (q Query) Start() Offset {
 
 // A Page answers a Query with every matching record between the query's Start
 // and Next, in the order of reading. It stops when it is full, at the far edge
-// of the range, or at a record that the source lacks. So Next equals Start
-// only if the source lacks the very first record.
+// of the range, or at a record that the source lacks. A filtered one may also stop
+// sooner, once it has got somewhere. So Next equals Start only if the source lacks
+// the very first record.
 type Page struct {
 	Entries []Entry
 	Next    Offset

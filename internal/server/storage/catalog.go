@@ -36,6 +36,7 @@ type span struct {
 	file *file
 	// generation is the file's when the span was found.
 	generation int
+	group      *group
 }
 
 type contentsID uint32
@@ -57,7 +58,11 @@ type contents struct {
 	// unsaved has the spans until there is a sidecar, and then seed is that of its checksums.
 	unsaved []logfile.Span
 	seed    uint32
+	// group has a filter of these contents' names, or is nil.
+	group *group
 }
+
+func (in *contents) hasSidecar() bool { return in.spans > 0 && in.unsaved == nil }
 
 // A part is the stretch of a shard's list in which a file's entries lie, perhaps among others.
 type part struct {
@@ -98,7 +103,29 @@ func (c *catalog) find(key logfile.Segment, offset record.Offset) (span, bool) {
 	if in.unsaved != nil {
 		found = in.unsaved[e.place]
 	}
-	return span{found, in.file, in.generation}, true
+	return span{found, in.file, in.generation, in.group}, true
+}
+
+// pass returns how far q gets through s and the spans after it that are in the same group.
+func (c *catalog) pass(s span, q record.Query) record.Offset {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	list, reach := c.shard(s.Shard), s.Range
+	i, step := list.after(position{s.Epoch, s.From})-1, 1
+	if q.Backward {
+		step = -1
+	}
+	for n := 0; n < spansPerHold && 0 <= i && i < list.entries.len(); n, i = n+1, i+step {
+		e := list.entries.at(i)
+		if e.epoch != s.Epoch || e.offset > reach.To || e.end() < reach.From || c.contents[e.contents].group != s.group {
+			break
+		}
+		reach = record.Range{From: min(reach.From, e.offset), To: max(reach.To, e.end())}
+	}
+	if q.Backward {
+		return max(reach.From, q.Range.From)
+	}
+	return min(reach.To, q.Range.To)
 }
 
 // fileBefore returns the file with the shard's nearest records before run, or nil.

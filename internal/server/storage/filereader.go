@@ -32,15 +32,21 @@ func (r *fileReader) summary(dir directory, f *file) (logfile.Summary, error) {
 // checkSidecar verifies every byte of f's sidecar. It returns the extent that the sidecar
 // gives for f, and the sidecar's own size.
 func (r *fileReader) checkSidecar(dir directory, f *file) (logfile.Extent, int64, error) {
-	sidecar, size, err := dir.open(f.sidecarName)
+	sidecar, err := r.readWhole(dir, f.sidecarName)
 	if err != nil {
 		return logfile.Extent{}, 0, err
 	}
-	defer sidecar.Close()
-	r.whole = slices.Grow(r.whole[:0], int(size))[:size]
-	if err := readStart(sidecar, r.whole); err != nil {
-		return logfile.Extent{}, 0, err
-	}
-	sum, err := r.Check(bytes.NewReader(r.whole), size, f.salt)
+	sum, err := r.Check(bytes.NewReader(sidecar), int64(len(sidecar)), f.salt)
 	return sum.Extent, sum.Size, err
+}
+
+// readWhole returns a file's bytes, which are valid until the reader's next use.
+func (r *fileReader) readWhole(dir directory, name string) ([]byte, error) {
+	f, size, err := dir.open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	r.whole = slices.Grow(r.whole[:0], int(size))[:size]
+	return r.whole, readStart(f, r.whole)
 }

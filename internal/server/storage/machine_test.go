@@ -22,6 +22,7 @@ var discard = slog.New(slog.DiscardHandler)
 // smallTuning gives many files, wide reads, no scrub and, on a real disk, mappings that come and go.
 var smallTuning = tuning{
 	fileBytes: 16 << 10, minFileAge: time.Hour, tick: 2 * time.Millisecond, scrubDelay: time.Hour, mapAfter: 2, mapFor: 5 * time.Millisecond,
+	longestSearch: time.Hour,
 }
 
 // A machine is a Store on a file system that can crash, with the test's goroutine
@@ -186,10 +187,12 @@ func (m *machine) flip(path string, pos int) {
 
 func TestContract(t *testing.T) {
 	for name, configure := range map[string]func(*machine){
-		"small files":  withScrub,
-		"large files":  func(m *machine) { m.tuning = defaultTuning },
-		"narrow reads": func(m *machine) { m.tuning.slowSpan = time.Hour },
-		"real disk":    onRealDisk,
+		"small files":    withScrub,
+		"large files":    func(m *machine) { m.tuning = defaultTuning },
+		"narrow reads":   func(m *machine) { m.tuning.slowSpan = time.Hour },
+		"small groups":   func(m *machine) { m.tuning.fileBytes, m.tuning.groupFiles = 1<<10, 2 },
+		"brief searches": func(m *machine) { m.tuning.longestSearch = 0 },
+		"real disk":      onRealDisk,
 	} {
 		t.Run(name, func(t *testing.T) {
 			disktest.Run(t, func(t *testing.T) disktest.Machine { return newMachine(t, configure) })

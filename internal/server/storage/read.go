@@ -13,8 +13,8 @@ const (
 	// damage at once, so more than this means a disk that can't be read at all.
 	readAttempts = 3
 
-	// A search for a rare name asks every file in turn, and waits for the disk
-	// each time unless the file is cached. So while spans are slow to give no
+	// A search for a rare name asks in turn each file that no group speaks for, and waits
+	// for the disk each time unless the file is cached. So while spans are slow to give no
 	// more than fewMatches, the search takes more and more of them at a time.
 	fewMatches = 16
 	widening   = 8
@@ -50,11 +50,23 @@ func (l *recordLog) read(q record.Query) record.Page {
 }
 
 func (l *recordLog) readSpans(q record.Query, page *record.Page) *readFailure {
-	for width, slow := 1, 0; !page.Full(q); {
-		spans := l.spansFrom(q, page.Next, width)
-		if len(spans) == 0 {
+	start := time.Now()
+	// asked is the group that was last asked for the name, and lacked is its answer.
+	var asked *group
+	var lacked bool
+	for width, slow := 1, 0; !page.Full(q) && !l.hasSearchedEnough(q, page, start); {
+		s, ok := l.spanAt(q, page.Next)
+		if !ok {
 			break
 		}
+		if q.Filter.Class != record.All && s.group != asked {
+			asked, lacked = s.group, l.lacks(s.group, q.Filter)
+		}
+		if lacked {
+			page.Next = l.catalog.pass(s, q)
+			continue
+		}
+		spans := l.spansFrom(q, s, width)
 		began, had := time.Now(), len(page.Entries)
 		if bad := l.readTogether(spans, q, page); bad != nil {
 			return bad
@@ -66,6 +78,12 @@ func (l *recordLog) readSpans(q record.Query, page *record.Page) *readFailure {
 		}
 	}
 	return nil
+}
+
+// hasSearchedEnough ends a search that has got somewhere, and has had its time. Other reads
+// wait for the same few goroutines, a peer waits only so long, and the caller may have gone.
+func (l *recordLog) hasSearchedEnough(q record.Query, page *record.Page, start time.Time) bool {
+	return q.Filter.Class != record.All && page.Next != q.Start() && time.Since(start) > l.longestSearch
 }
 
 // widest returns how many spans a search may take at a time. Each may need two descriptors.
@@ -100,14 +118,15 @@ func (l *recordLog) readTogether(spans []span, q record.Query, page *record.Page
 	return nil
 }
 
-// spansFrom returns up to n spans that q reads, in order, after reaching next.
-func (l *recordLog) spansFrom(q record.Query, next record.Offset, n int) (spans []span) {
+// spansFrom returns up to n spans of one group that q reads, in order, from first on.
+func (l *recordLog) spansFrom(q record.Query, first span, n int) []span {
+	spans := []span{first}
 	for len(spans) < n {
-		s, ok := l.spanAt(q, next)
-		if !ok {
+		s, ok := l.spanAt(q, spans[len(spans)-1].farEdge(q))
+		if !ok || s.group != first.group {
 			break
 		}
-		spans, next = append(spans, s), s.farEdge(q)
+		spans = append(spans, s)
 	}
 	return spans
 }

@@ -30,6 +30,7 @@ func (s *Store) runScrub() {
 			}
 		}
 		reader := new(fileReader)
+		s.records.scrubGroups(reader)
 		for _, f := range s.records.catalog.list() {
 			// What was just written has had no time to rot.
 			if began.Sub(f.created) >= s.scrubRest && !s.isClosing() {

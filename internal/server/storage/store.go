@@ -9,6 +9,7 @@
 //	sound                   absent while the disk has damage that is not mended
 //	log/N-SALT.log          records of all shards; N orders the files by their records' age
 //	log/N-SALT.idx          the sidecar: the index of a closed log file
+//	log/N-SALT.names        a filter of the names in a group of log files (groups.go)
 //	checkpoints/SHARD.ckpt  each shard's checkpoint, and perhaps a spare (checkpoint.go)
 //	raft/                   the epoch store's Raft items, in Pebble
 //	ballast                 space to give back when the disk fills
@@ -79,6 +80,10 @@ type tuning struct {
 	scrubDelay, scrubRest time.Duration
 	// A span that takes slowSpan to search was probably not in the page cache.
 	slowSpan time.Duration
+	// A search says how far it has got after longestSearch.
+	longestSearch time.Duration
+	// groupFiles is the size of a group, or 0 for none.
+	groupFiles int
 	// A file that has had mapAfter reads is mapped, for up to mapFor.
 	mapAfter int64
 	mapFor   time.Duration
@@ -93,6 +98,9 @@ var defaultTuning = tuning{
 	slowSpan:   60 * time.Microsecond,
 	mapAfter:   2000,
 	mapFor:     4 * time.Second,
+
+	longestSearch: 20 * time.Millisecond,
+	groupFiles:    256,
 }
 
 // A Store is an open data directory. Besides the methods of disk.Disk, which
@@ -157,6 +165,7 @@ func open(o Options, t tuning) (*Store, error) {
 	s.backfiller = startPool(1)
 	s.background.Go(s.runJanitor)
 	s.background.Go(s.runScrub)
+	s.background.Go(s.records.runGrouper)
 	return s, nil
 }
 

@@ -124,8 +124,25 @@ func (l *Log) Check(t testing.TB, m Machine, runs []record.Run) {
 	for range 100 {
 		q := l.query()
 		s := segment{q.Shard, q.Epoch}
-		l.checkPage(t, q, Read(t, m, q), held[s])
+		l.checkPage(t, q, search(t, m, q), held[s])
 	}
+}
+
+// search is Read, but goes on with a filtered query that has stopped short, as the protocol does.
+func search(t testing.TB, m Machine, q record.Query) record.Page {
+	t.Helper()
+	page := Read(t, m, q)
+	for rest := q; q.Filter.Class != record.All && !page.Full(q) && page.Next != rest.Start(); {
+		if q.Backward {
+			rest.Range.To = page.Next
+		} else {
+			rest.Range.From = page.Next
+		}
+		rest.MaxRecords, rest.MaxBytes = q.MaxRecords-len(page.Entries), q.MaxBytes-page.Bytes
+		more := Read(t, m, rest)
+		page = record.Page{Entries: append(page.Entries, more.Entries...), Next: more.Next, Bytes: page.Bytes + more.Bytes}
+	}
+	return page
 }
 
 func (l *Log) query() record.Query {

@@ -1,0 +1,145 @@
+package storage
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/harborline/tideline/internal/protocol/disk/disktest"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+const historyFiles = 400
+
+// withHistory returns a machine with a file for each record, and a stream for each too.
+// It calls onRead for each read of a sidecar.
+func withHistory(t *testing.T, groupFiles int, onRead func()) *machine {
+	m := newMachine(t, func(m *machine) { m.tuning.fileBytes, m.tuning.groupFiles = 1, groupFiles }, injecting(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, sidecarSuffix) {
+			onRead()
+		}
+		return nil
+	}))
+	for i := range historyFiles {
+		event := record.New(record.Event, fmt.Sprint("stream-", i), record.Origin{}, false, nil)
+		m.appendSynced(record.Run{Epoch: 1, First: record.Offset(i), Records: []record.Record{event}})
+	}
+	m.eventually("every file has a sidecar", func() bool { return len(m.files(logDir, sidecarSuffix)) == historyFiles })
+	return m
+}
+
+func (m *machine) awaitGroups() {
+	m.t.Helper()
+	m.eventually("the files are in groups", func() bool {
+		loose := 0
+		for _, f := range m.store.records.catalog.list() {
+			m.store.records.catalog.inspect(f, func(c *contents) {
+				if c.group == nil || c.group.damaged.Load() {
+					loose++
+				}
+			})
+		}
+		return loose < m.tuning.groupFiles
+	})
+}
+
+func searchFor(class record.Class, name string, backward bool) record.Query {
+	return record.Query{
+		Epoch: 1, Range: record.Range{To: historyFiles}, Filter: record.Filter{Class: class, Name: name},
+		Backward: backward, MaxRecords: 1, MaxBytes: 1,
+	}
+}
+
+func (m *machine) wantEveryStreamFound() {
+	m.t.Helper()
+	for i := range historyFiles {
+		page := disktest.Read(m.t, m, searchFor(record.Stream, fmt.Sprint("stream-", i), i%2 == 0))
+		if len(page.Entries) != 1 || page.Entries[0].Offset != record.Offset(i) {
+			m.t.Fatalf("the search for stream %d gave %+v", i, page)
+		}
+	}
+}
+
+func TestASearchForARareNameSkipsMostFiles(t *testing.T) {
+	var reads atomic.Int64
+	m := withHistory(t, 20, func() { reads.Add(1) })
+	for range 2 {
+		m.awaitGroups()
+		for _, q := range []record.Query{
+			searchFor(record.Stream, "new", true), searchFor(record.Stream, "stream-399", false), searchFor(record.Prefix, "s", false),
+		} {
+			reads.Store(0)
+			if page := disktest.Read(t, m, q); page.Next+q.Start() != historyFiles || reads.Load() > historyFiles/10 {
+				t.Fatalf("%+v got to %d, and read %d sidecars", q, page.Next, reads.Load())
+			}
+		}
+		m.wantEveryStreamFound()
+		m.restart()
+	}
+	m.store.Drop(floorsAt(historyFiles))
+	m.eventually("the groups have gone with their files", func() bool { return len(m.files(logDir, "")) == 0 })
+}
+
+func TestADamagedGroupHidesNothingAndIsMadeAgain(t *testing.T) {
+	for _, finder := range []string{"search", "scrub"} {
+		m := withHistory(t, 20, func() {})
+		m.awaitGroups()
+		if finder == "scrub" {
+			withScrub(m)
+			m.restart()
+			m.awaitGroups()
+		}
+		path := m.files(logDir, groupSuffix)[3]
+		m.flip(path, len(m.contents(path))-100)
+		if finder == "search" {
+			m.wantEveryStreamFound()
+		}
+		m.eventually("it is deleted", func() bool { return len(m.files(logDir, m.fs.PathBase(path))) == 0 })
+		m.awaitGroups()
+		m.stop()
+	}
+}
+
+// The group was made while part of the file couldn't be read.
+func TestAGroupDoesNotSpeakForAFileThatHasChanged(t *testing.T) {
+	m := newMachine(t, func(m *machine) { m.tuning.groupFiles = 1 })
+	for i, name := range []string{"rare", "common"} {
+		event := record.New(record.Event, name, record.Origin{}, false, nil)
+		m.appendSynced(record.Run{Epoch: 1, First: record.Offset(i), Records: []record.Record{event}})
+	}
+	m.stop()
+	path := m.files(logDir, logSuffix)[0]
+	whole := m.contents(path)
+	m.flip(path, 14)
+	m.must(m.root().remove(m.files(logDir, sidecarSuffix)[0]))
+	m.start()
+	m.awaitGroups()
+	m.stop()
+	m.overwrite(path, whole)
+	m.must(m.root().remove(m.files(logDir, sidecarSuffix)[0]))
+	m.start()
+	m.awaitGroups()
+	if page := disktest.Read(t, m, searchFor(record.Stream, "rare", false)); len(page.Entries) != 1 {
+		t.Fatalf("the search gave %+v", page)
+	}
+}
+
+// A peer must have its answer in time, and other reads wait for the same few goroutines.
+func TestASlowSearchSaysHowFarItHasGot(t *testing.T) {
+	var slow atomic.Bool
+	m := withHistory(t, 0, func() {
+		if slow.Load() {
+			time.Sleep(defaultTuning.longestSearch)
+		}
+	})
+	m.tuning.longestSearch = defaultTuning.longestSearch
+	m.restart()
+	slow.Store(true)
+	if page := disktest.Read(t, m, searchFor(record.Stream, "new", false)); page.Next == 0 || page.Next > historyFiles/2 {
+		t.Fatalf("the search got to %d", page.Next)
+	}
+}
