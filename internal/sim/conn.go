@@ -85,6 +85,9 @@ func (conn *Conn) Resume() {
 	conn.link.cluster.pumpLinks()
 }
 
+// Reset breaks the connection at both ends at once.
+func (conn *Conn) Reset() { conn.link.reset() }
+
 // Snapshots counts the answers with a snapshot that the node has sent on the
 // connection and that have yet to arrive.
 func (conn *Conn) Snapshots() int { return conn.link.snapshots }

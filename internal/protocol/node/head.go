@@ -57,7 +57,7 @@ func (s *shard) headKnown(session *Session, r *api.Request) bool {
 		}
 		return h.known
 	}
-	started := s.lookUpHead(name, session.family, r.SizeVT(), func(err error) {
+	started := s.lookUpHead(name, session, r.SizeVT(), func(err error) {
 		if _, lost := errors.AsType[*shardlog.LostError](err); lost {
 			// Only an operator can end this, and the producer's later writes would wait until then.
 			session.fail(r, api.Code_LOST, "the stream's last event may be among them")
@@ -78,13 +78,14 @@ func (s *shard) headKnown(session *Session, r *api.Request) bool {
 // streams would stall once for each, and hold up its producer's other writes for seconds.
 func (s *shard) prefetchHead(session *Session, w *api.Write) {
 	if w.IfNext != nil && s.heads[w.Name] == nil {
-		s.lookUpHead(w.Name, session.family, 0, func(error) {})
+		s.lookUpHead(w.Name, session, 0, func(error) {})
 	}
 }
 
 // lookUpHead starts a look-up that holds a write of so many bytes, unless the token has no room for it.
-func (s *shard) lookUpHead(name string, token uint64, bytes int, done func(error)) (started bool) {
-	lookups := &s.node.headLookups
+// It ends with its session. Another that wants the same head is told to retry, and starts its own.
+func (s *shard) lookUpHead(name string, session *Session, bytes int, done func(error)) (started bool) {
+	lookups, token := &s.node.headLookups, session.family
 	bytes += headLookupOverhead
 	if !lookups.Take(token, bytes, maxHeadLookupBytes) {
 		return false
@@ -96,7 +97,7 @@ func (s *shard) lookUpHead(name string, token uint64, bytes int, done func(error
 	}
 	h, heads := new(head), s.heads
 	heads[name] = h
-	s.Newest(record.Filter{Class: record.Stream, Name: name}, s.Next(), func(next record.Offset, err error) {
+	s.Newest(record.Filter{Class: record.Stream, Name: name}, s.Next(), session.isOpen, func(next record.Offset, err error) {
 		lookups.Add(token, -bytes)
 		if err != nil {
 			delete(heads, name)

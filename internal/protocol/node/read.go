@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
 
@@ -95,7 +96,7 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 	if m.To != nil {
 		q.Range.To = record.Offset(*m.To)
 	}
-	s.readToStart(q, func(page record.Page, start record.Offset, err error) {
+	s.readToStart(session, q, func(page record.Page, start record.Offset, err error) {
 		session.giveScan()
 		if err != nil || m.Backward {
 			horizon = max(s.Horizon(), start) // Otherwise it must be the one that the page began at.
@@ -121,14 +122,16 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 // readToStart is Read, except that a backward read ends at an accepted loss if nothing that it wants
 // comes before that. The loss's end is then the start of its history, as the horizon would be. Without
 // this, every new stream would seem damaged until retention had passed the loss.
-func (s *shard) readToStart(q record.Query, done func(page record.Page, start record.Offset, err error)) {
-	s.Read(q, func(page record.Page, err error) {
+func (s *shard) readToStart(session *Session, q record.Query, done func(page record.Page, start record.Offset, err error)) {
+	now := s.node.host.Now
+	end := now() + timing.LongestScan
+	s.ReadWhile(q, func() bool { return session.isOpen() && now() < end }, func(page record.Page, err error) {
 		lost, _ := errors.AsType[*shardlog.LostError](err)
 		if !q.Backward || lost == nil || !lost.Accepted {
 			done(page, 0, err)
 			return
 		}
-		s.Newest(q.Filter, lost.Range.From, func(next record.Offset, unknown error) {
+		s.Newest(q.Filter, lost.Range.From, session.isOpen, func(next record.Offset, unknown error) {
 			if unknown != nil || next > 0 {
 				done(page, 0, cmp.Or(unknown, err))
 			} else {

@@ -75,6 +75,8 @@ func (s *Session) Close() {
 	sessions[last], s.node.sessions = nil, sessions[:last]
 }
 
+func (s *Session) isOpen() bool { return !s.closed }
+
 // Send implements watch.Conn.
 func (s *Session) Send(r *api.Response) {
 	if r.Code == api.Code_MOVED || r.Code == api.Code_INTERRUPTED {

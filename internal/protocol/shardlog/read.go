@@ -19,12 +19,18 @@ const Unbounded = record.Offset(math.MaxUint64)
 // the horizon. It fails only if it gets nowhere, with ErrTrimmed,
 // ErrUnavailable or a *LostError. done may be called before Read returns.
 func (s *Shard) Read(q record.Query, done func(record.Page, error)) {
-	q.Shard = s.ID
-	q.MaxRecords, q.MaxBytes = min(q.MaxRecords, s.log.PageRecords), min(q.MaxBytes, pageBytes)
-	s.readOn(q, record.Page{Next: q.Start()}, done)
+	s.ReadWhile(q, func() bool { return true }, done)
 }
 
-func (s *Shard) readOn(q record.Query, page record.Page, done func(record.Page, error)) {
+// ReadWhile is Read, but ends the page where it has got to once it is no longer wanted.
+// A search for a rare name can take many steps, each of which others must wait for.
+func (s *Shard) ReadWhile(q record.Query, wanted func() bool, done func(record.Page, error)) {
+	q.Shard = s.ID
+	q.MaxRecords, q.MaxBytes = min(q.MaxRecords, s.log.PageRecords), min(q.MaxBytes, pageBytes)
+	s.readOn(q, record.Page{Next: q.Start()}, wanted, done)
+}
+
+func (s *Shard) readOn(q record.Query, page record.Page, wanted func() bool, done func(record.Page, error)) {
 	fail := func(err error) {
 		if page.Next != q.Start() {
 			err = nil
@@ -35,7 +41,7 @@ func (s *Shard) readOn(q record.Query, page record.Page, done func(record.Page, 
 	switch {
 	case err != nil:
 		fail(err)
-	case page.Full(q) || step.Range.From >= step.Range.To:
+	case page.Full(q) || step.Range.From >= step.Range.To || page.Next != q.Start() && !wanted():
 		done(page, nil)
 	default:
 		s.fetch(step, func(got record.Page, err error) {
@@ -47,7 +53,7 @@ func (s *Shard) readOn(q record.Query, page record.Page, done func(record.Page, 
 				got.Entries = append(page.Entries, got.Entries...)
 			}
 			got.Bytes += page.Bytes
-			s.readOn(q, got, done)
+			s.readOn(q, got, wanted, done)
 		})
 	}
 }
@@ -108,20 +114,23 @@ func (s *Shard) explain(q record.Query, err error) error {
 
 // Newest finds the offset after the last retained record below to that matches,
 // or 0 if there is none. On the writer, to may include uncommitted records.
-func (s *Shard) Newest(filter record.Filter, to record.Offset, done func(next record.Offset, err error)) {
+// Once the answer is no longer wanted, it fails with ErrUnavailable.
+func (s *Shard) Newest(filter record.Filter, to record.Offset, wanted func() bool, done func(next record.Offset, err error)) {
 	q := record.Query{Range: record.Range{To: to}, Filter: filter, Backward: true, MaxRecords: 1, MaxBytes: 1}
-	s.Read(q, func(page record.Page, err error) {
+	s.ReadWhile(q, wanted, func(page record.Page, err error) {
 		switch lost, _ := errors.AsType[*LostError](err); {
 		case lost != nil && lost.Accepted:
-			s.Newest(filter, lost.Range.From, done)
+			s.Newest(filter, lost.Range.From, wanted, done)
 		case err != nil:
 			done(0, err)
 		case len(page.Entries) > 0:
 			done(page.Entries[0].Offset+1, nil)
-		case page.Next > s.Horizon():
-			s.Newest(filter, page.Next, done)
-		default:
+		case page.Next <= s.Horizon():
 			done(0, nil)
+		case wanted():
+			s.Newest(filter, page.Next, wanted, done)
+		default:
+			done(0, ErrUnavailable)
 		}
 	})
 }

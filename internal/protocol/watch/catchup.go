@@ -80,7 +80,8 @@ func (w *Watches) read(s *Subscription) {
 		w.recent.add(p)
 	}
 	w.pace.begin(limit)
-	s.hub.log.Read(q, func(got record.Page, err error) {
+	wanted := func() bool { return !s.ended } // Those that wait for the page go on from where it ends.
+	s.hub.log.ReadWhile(q, wanted, func(got record.Page, err error) {
 		w.pace.end(limit, got.Bytes)
 		if p.reading = false; err == nil {
 			p.To, p.entries = got.Next, Entries(got)

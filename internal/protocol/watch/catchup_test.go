@@ -26,7 +26,7 @@ func (l *slowLog) Staleness() time.Duration { return 0 }
 
 func (l *slowLog) ExpiryHeld() api.HoldReason { return "" }
 
-func (l *slowLog) Read(q record.Query, done func(record.Page, error)) {
+func (l *slowLog) ReadWhile(q record.Query, _ func() bool, done func(record.Page, error)) {
 	page := record.Page{Next: q.Start()}
 	for ; page.Next < l.length && !page.Full(q); page.Next++ {
 		page.Add(record.Entry{Epoch: 1, Offset: page.Next, Record: event})

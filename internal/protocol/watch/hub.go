@@ -23,7 +23,7 @@ import (
 type Log interface {
 	Applied() record.Offset
 	Staleness() time.Duration
-	Read(record.Query, func(record.Page, error))
+	ReadWhile(q record.Query, wanted func() bool, done func(record.Page, error))
 	Horizon() record.Offset
 	Diverged(cursor record.Offset) bool
 	// Snapshot returns the registry at Applied.

@@ -34,6 +34,8 @@ type Driver interface {
 	Queued(record.Run)
 	Synced(run record.Run, backfilled bool)
 	Dropped(record.Run)
+	// Searched is told of each read that has a filter.
+	Searched()
 }
 
 // A Disk implements disk.Disk on an Image, for one boot.
@@ -154,6 +156,9 @@ func (d *Disk) Held(shard record.ShardID, epoch record.Epoch) record.Ranges {
 }
 
 func (d *Disk) Read(q record.Query, done func(record.Page)) {
+	if q.Filter.Class != record.All {
+		d.driver.Searched()
+	}
 	var page record.Page
 	d.driver.Perform(Reads, func() bool {
 		page = d.image.read(q)

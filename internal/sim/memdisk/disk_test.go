@@ -38,6 +38,7 @@ func (m *machine) Perform(_ Queue, work func() bool, done func()) {
 func (m *machine) Queued(record.Run)       {}
 func (m *machine) Synced(record.Run, bool) {}
 func (m *machine) Dropped(record.Run)      {}
+func (m *machine) Searched()               {}
 func (m *machine) Now() time.Duration      { return m.now }
 func (m *machine) Disk() disk.Disk         { return m.disk }
 
