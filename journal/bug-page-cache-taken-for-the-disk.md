@@ -8,4 +8,4 @@
 
 **Tests.** `TestWhatFailedToSyncIsNoCopy` and `TestTheScrubReadsTheDevice`, on ext4 over a loop device (`make test-slow`, as root). `TestTheScrubRebuildsADamagedRaftLog`.
 
-**Cost.** A small log is now really read, at up to 50 MiB/s for a fifth of the time, as a large one always was. A start after a crash reads its last files, about 64 MiB, from the device. The Raft log's scrub proves nothing if a save comes while it reads, and waits for the next pass. Caches below the file system are still believed.
+**Cost.** A small log is now really read, at up to 50 MiB/s for a fifth of the time, as a large one always was, and an append can wait for one such read of its file. A start after a crash reads its last files, about 64 MiB, from the device. The Raft log's scrub proves nothing if a save comes while it reads, and waits for the next pass. Caches below the file system are still believed.

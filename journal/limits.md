@@ -120,7 +120,7 @@ That has since changed, and [scaling-out.md](scaling-out.md) has the newer figur
 
 ## A day of history
 
-The history below is under a hundredth of a day at Harborline's load, and hides what grows with the number of log files. An independent review gave a node 50,000 of them, as that load leaves at the default retention, at bbc4ec4. None of this is mended.
+The history below is under a hundredth of a day at Harborline's load, and hides what grows with the number of log files. An independent review gave a node 50,000 of them, as that load leaves at the default retention, at bbc4ec4. Only [the search](bug-searches-of-a-long-history.md) has been mended since.
 
 | | |
 | --- | --- |
