@@ -3,7 +3,7 @@ package storage
 import (
 	"errors"
 	"io"
-	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,7 +21,8 @@ const (
 	directBytes = 1 << 20
 )
 
-var directBuffers = sync.Pool{New: func() any { return new([directBytes]byte) }}
+// spareBuffer is for the scrub, which would otherwise make a megabyte of garbage at each read.
+var spareBuffer atomic.Pointer[[directBytes]byte]
 
 // deviceFS opens files whose ReadAt shows what the device has.
 type deviceFS struct{ vfs.FS }
@@ -54,8 +55,11 @@ func (f directFile) ReadAt(p []byte, pos int64) (int, error) {
 }
 
 func (f directFile) readBlocks(p []byte, pos int64) (done int, err error) {
-	buf := directBuffers.Get().(*[directBytes]byte)
-	defer directBuffers.Put(buf)
+	buf := spareBuffer.Swap(nil)
+	if buf == nil {
+		buf = new([directBytes]byte)
+	}
+	defer spareBuffer.Store(buf)
 	for done < len(p) && err == nil {
 		skip := int((pos + int64(done)) % blockBytes)
 		size := min((skip+len(p)-done+blockBytes-1)/blockBytes*blockBytes, directBytes)
