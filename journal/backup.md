@@ -27,6 +27,5 @@ Backups of both restored clusters held the same streams and payloads in the same
   has verified the whole file first, skips whatever lies below a shard's last one.
 - *A cursor behind a gap* was dropped and listed, since moving it would turn "you missed some" into "you missed none". Dropping it hid as much, so it now [says resync first](bug-restored-cursors.md).
 
-**Not solved.** A cursor doesn't say whether it is from a stream or a service. One saved from a service watch is moved like
-any other, though the registry's history is gone. Shards are copied one at a time through one node, so a backup runs at
+**Not solved.** Shards are copied a page at a time through one node, so a backup runs at
 the speed of one reader.
