@@ -62,7 +62,7 @@ func openPort(c Config, listener net.Listener, l *loop, peers *transport.Peers, 
 	mux.Handle(transport.PeerPreamble, l.admitPeers(peers.Serve))
 	mux.Handle(api.SessionPreamble, l.serveSession)
 	grpcListener := mux.Listen(transport.HTTP2Preamble)
-	httpListener := mux.Listen("")
+	httpListener := guard.CountLines(mux.Listen(""))
 
 	var ctx context.Context
 	ctx, p.stopMux = context.WithCancel(context.Background())

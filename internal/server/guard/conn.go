@@ -165,6 +165,12 @@ func (c *Conn) ExpectRequest() (arrived func() int) {
 // Read implements net.Conn.
 func (c *Conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	c.receive(n)
+	return n, err
+}
+
+// receive charges n bytes to the requests that are expected.
+func (c *Conn) receive(n int) {
 	if c.expecting.Load() {
 		c.mu.Lock()
 		c.received += n
@@ -172,7 +178,6 @@ func (c *Conn) Read(p []byte) (int, error) {
 		c.partial.moved()
 		c.mu.Unlock()
 	}
-	return n, err
 }
 
 // Write implements net.Conn. It goes in pieces, to tell a slow reader from one that has stalled.

@@ -163,7 +163,7 @@ func (c *call) admitRequest(request any) (release func(), err error) {
 	}
 	bytes := 0
 	if m, ok := request.(generatedMessage); ok {
-		bytes = m.SizeVT()
+		bytes = m.SizeVT() + ElementBytes(request)
 	}
 	return c.pass.HoldRequest(bytes, c.evict)
 }
