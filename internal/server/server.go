@@ -71,6 +71,8 @@ type Config struct {
 
 	// serverTLS and clientTLS come from Certs, and are nil without.
 	serverTLS, clientTLS func() *tls.Config
+	// certProblems is node.World.Problems.
+	certProblems func() []string
 }
 
 // Run serves until ctx ends, hands the node's shards over, and returns nil. An
@@ -88,7 +90,7 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	if id != nil {
-		c.serverTLS, c.clientTLS = id.Server, id.Client
+		c.serverTLS, c.clientTLS, c.certProblems = id.Server, id.Client, id.Problems
 		following, stop := context.WithCancel(ctx)
 		defer stop()
 		go id.Follow(following, c.Log)
@@ -179,7 +181,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		Budget: l.forwardedBudget,
 		Log:    c.Log,
 
-		ClientLag: l.clientLag, InTurns: l.timeInTurns, Background: l.background,
+		Problems: c.certProblems, ClientLag: l.clientLag, InTurns: l.timeInTurns, Background: l.background,
 	})
 	port, err := openPort(c, listener, l, peers, store)
 	if err != nil {

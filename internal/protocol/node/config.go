@@ -108,6 +108,8 @@ type World struct {
 	// Background runs work outside any turn, and then done in one. It is for computing that
 	// would make a turn outlast the detector's timeout. work must touch nothing that can change.
 	Background func(work, done func())
+	// Problems, if set, returns those that only the driver can see, for the status.
+	Problems func() []string
 	// Count, if set, is told the name of each tally.Branch reached.
 	Count func(name string)
 	// Applied, if set, is told of each Raft entry that the epoch store applies.

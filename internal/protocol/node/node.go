@@ -65,6 +65,8 @@ type Node struct {
 	// onTokens has been told the tokens of the map tokensOf.
 	onTokens func(cluster uint64, tokens access.Tokens)
 	tokensOf *shardmap.Map
+	// worldsProblems is World.Problems.
+	worldsProblems func() []string
 	// budgetOf is World.Budget.
 	budgetOf func(family uint64, evict func()) Budget
 	// onForwarded is World.Forwarded.
@@ -96,7 +98,7 @@ type Node struct {
 // New boots a node.
 func New(given Config, w World) *Node {
 	c := given.withDefaults()
-	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, budgetOf: w.Budget, onForwarded: w.Forwarded, counters: map[string]uint64{}, lastComplained: w.Now()}
+	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, budgetOf: w.Budget, worldsProblems: w.Problems, onForwarded: w.Forwarded, counters: map[string]uint64{}, lastComplained: w.Now()}
 	n.snapshotBytes, n.reach = map[uint64]int{}, Reach{Unfit: true}
 	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Count: func(b tally.Branch) {
 		if n.counters[string(b)]++; w.Count != nil {

@@ -50,6 +50,9 @@ func (n *Node) Status() *api.NodeStatus {
 		}
 	}
 	status.Problems = append(status.Problems, ignoredFlags(n.given, m, n.host.ID())...)
+	if n.worldsProblems != nil {
+		status.Problems = append(status.Problems, n.worldsProblems()...)
+	}
 	if n.log.HasUnusableCheckpoint() {
 		status.Ready = false
 	}

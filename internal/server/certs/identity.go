@@ -32,6 +32,8 @@ type loaded struct {
 	files          []byte
 	leaf           *x509.Certificate
 	server, client *tls.Config
+	// ends is when the leaf does, or else an authority that it needs.
+	ends time.Time
 }
 
 // Load reads a node's directory.
@@ -53,6 +55,16 @@ func (id *Identity) Client() *tls.Config { return id.current.Load().client }
 // Covers fails unless the certificate is good for a host's name or address.
 func (id *Identity) Covers(host string) error { return id.current.Load().leaf.VerifyHostname(host) }
 
+// Problems says so if the certificate is near its end. All of a cluster's tend to end together.
+func (id *Identity) Problems() []string {
+	ends := id.current.Load().ends
+	if time.Until(ends) >= expiryNotice {
+		return nil
+	}
+	return []string{fmt.Sprintf("its certificate ends at %s, or its authority's does, and then nobody can connect to it: renew it with `tideline certs`",
+		ends.UTC().Format(time.RFC3339))}
+}
+
 // IsNode reports whether the other end of a connection proved to be a node.
 func IsNode(state tls.ConnectionState) bool {
 	return len(state.VerifiedChains) > 0 && isNodes(state.VerifiedChains[0][0])
@@ -69,7 +81,7 @@ func (id *Identity) Follow(ctx context.Context, log *slog.Logger) {
 	var warned time.Time
 	for {
 		changed, err := id.reload()
-		expires := id.current.Load().leaf.NotAfter
+		expires := id.current.Load().ends
 		switch {
 		case err != nil && err.Error() != complaint:
 			complaint = err.Error()
@@ -124,8 +136,9 @@ func parse(caPEM, certPEM, keyPEM []byte) (*loaded, error) {
 	}
 	chain := x509.NewCertPool()
 	chain.AppendCertsFromPEM(certPEM)
+	var chains [][]*x509.Certificate
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
-		if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: trusted, Intermediates: chain, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+		if chains, err = pair.Leaf.Verify(x509.VerifyOptions{Roots: trusted, Intermediates: chain, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
 			return nil, err
 		}
 	}
@@ -137,5 +150,22 @@ func parse(caPEM, certPEM, keyPEM []byte) (*loaded, error) {
 	server.NextProtos = []string{"http/1.1", "h2"}
 	// Connections are long-lived, and a ticket would cost each of them a write.
 	server.SessionTicketsDisabled = true
-	return &loaded{leaf: pair.Leaf, server: server, client: client}, nil
+	client.VerifyConnection = func(state tls.ConnectionState) error {
+		if !IsNode(state) {
+			return errors.New("the certificate that answers there lacks OU=" + NodeUnit)
+		}
+		return nil
+	}
+	return &loaded{leaf: pair.Leaf, server: server, client: client, ends: endOf(chains)}, nil
+}
+
+// endOf returns when the last of the chains has a certificate that has ended.
+func endOf(chains [][]*x509.Certificate) (last time.Time) {
+	for _, chain := range chains {
+		first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(last) {
+			last = first.NotAfter
+		}
+	}
+	return last
 }
