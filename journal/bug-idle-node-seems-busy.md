@@ -9,5 +9,3 @@
 **Tests.** `TestSleepWithNothingToReadIsNoLag` and `TestBytesThatFailToWakeARoundAreLag`, in internal/server/poller.
 
 **Cost.** One more `epoll_wait` each time that an idle node asks for its lag, a few hundred times a second.
-
-**A test that changed.** `TestRepairUnderMaxBytesKeepsTheHistory` then failed in 5 runs of 7, with 240 events down to 196. Repair now ended before the replicas had moved home, so the next 6 MiB were written while one node stood in for a fourth shard, and its copies of that shard counted towards its `--max-bytes`. The test now waits for the replicas to be home, and its limits are the same.

@@ -66,14 +66,6 @@ func TestRepairUnderMaxBytesKeepsTheHistory(t *testing.T) {
 		status, err := replaced.Status(deadline(t))
 		return err == nil && status.RepairShards == 0 && status.RepairBacklog == 0
 	})
-	// A stand-in takes an extra share of new events, which is no part of repair.
-	eventually(t, "the replicas are home", func() bool {
-		status, err := replaced.Status(deadline(t))
-		return err == nil && len(status.Shards) == shards && !slices.ContainsFunc(status.Shards, func(s *api.ShardStatus) bool {
-			replicas := s.Segments[len(s.Segments)-1].Replicas
-			return !slices.Equal(slices.Sorted(slices.Values(replicas)), slices.Sorted(slices.Values(s.Homes)))
-		})
-	})
 	write(limit / 2)
 	if after := settle(); after < before*85/100 {
 		t.Fatalf("replacing a disk took a shard's history from %d events to %d", before, after)

@@ -390,6 +390,13 @@ func (c *Cluster) observeMap(n *Node, previous, m *shardmap.Map) {
 		return
 	}
 	c.checker.StorePublished(m.Version, m.Term)
+	if c.config.MaxBytes > 0 {
+		kept := make([]bool, len(m.Shards))
+		for id, s := range m.Shards {
+			kept[id] = slices.Contains(s.Homes, n.ID()) || slices.Contains(s.Usual, n.ID())
+		}
+		c.checker.Keeps(n.Disk.Serial(), kept)
+	}
 	for id, s := range m.Shards {
 		if previous != nil && previous.Shards[id] == s {
 			continue // Maps share the shards that a change has left alone.

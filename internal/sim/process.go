@@ -316,5 +316,5 @@ func (p *process) Synced(run record.Run, backfilled bool) {
 // Dropped implements memdisk.Driver.
 func (p *process) Dropped(run record.Run) {
 	p.cluster.observe(p) // The horizon may have moved in this very turn.
-	p.cluster.checker.Dropped(run)
+	p.cluster.checker.Dropped(p.machine.Disk.Serial(), run)
 }

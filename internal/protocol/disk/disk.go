@@ -32,11 +32,14 @@ type Usage struct {
 	// SetAside names, while the disk is Low, the directories whose data it has stopped
 	// using, but leaves for an operator to delete.
 	SetAside []string
-	// NearLimit is set while the log is within an eighth of its limit on retained
-	// bytes, or over it.
-	NearLimit bool
-	// Excess is set while the log is over its limit on retained bytes. It has,
-	// for each shard, the floor that Drop needs to get back under the limit, by
+	// Limited is set if the log has a limit on retained bytes. NearLimit is set while the log,
+	// with all that is no history, is within an eighth of that or over it.
+	Limited, NearLimit bool
+	// Keeps counts the calls of Keep that this Usage goes by.
+	Keeps int
+	// Excess is set while the history is over the limit. History is the intact records of the shards
+	// that the node keeps, since all nodes follow a trim, and nothing else on one disk may cost them
+	// theirs. Excess has, for each such shard, the floor that Drop needs to get back under the limit, by
 	// giving up the records that are oldest by Age. However wrong the ages are, these
 	// floors leave three quarters of the limit, even if the log then stays over it,
 	// except to free files of which a quarter is already trimmed.
@@ -107,6 +110,9 @@ type Disk interface {
 	// Drop lets the disk delete each shard's records below its floor. floors is
 	// indexed by shard.
 	Drop(floors []Floor)
+	// Keep says, by shard, whose records are history. Until it is called, all are. Once Usage
+	// counts the call, the disk deletes nothing more by floors that had been replaced before it.
+	Keep(shards []bool)
 
 	// SaveCheckpoint atomically replaces a shard's checkpoint with one that
 	// covers the records below next. A shard has one save under way at most.

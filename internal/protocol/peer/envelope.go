@@ -109,6 +109,10 @@ type Envelope struct {
 
 	Fetches []Fetch   `cbor:"18,keyasint,omitempty"`
 	Fetched []Fetched `cbor:"19,keyasint,omitempty"`
+
+	// HistoryAsks asks a home whether it has all that is retained before an epoch, and HistoryHeld says yes.
+	HistoryAsks []At `cbor:"130,keyasint,omitempty"`
+	HistoryHeld []At `cbor:"131,keyasint,omitempty"`
 }
 
 // Encode appends the envelope's bytes to dst: the packed messages, and then the

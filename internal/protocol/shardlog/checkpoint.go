@@ -95,12 +95,12 @@ func (s *Shard) lacksCheckpoint() bool {
 
 // copyCheckpointIfDue gets a checkpoint for a node that is no replica, and so makes none
 // of its own. A home saves it, or it would not have a whole copy of the shard. And
-// to repair or trim old records, a node needs the epoch index that is in it.
+// to repair or trim old records, it needs the epoch index that is in it.
 func (s *Shard) copyCheckpointIfDue() {
 	if s.copyingCheckpoint || s.state.saving {
 		return
 	}
-	needsIndex := (s.isHome() || s.excessAwaitsIndex) && !s.knowsEpochs()
+	needsIndex := s.isHome() && !s.knowsEpochs()
 	switch {
 	case s.lacksCheckpoint() && s.hasRoomToRepair(s.log.Disk.Usage()):
 		s.copyCheckpoint(s.saveCopy)

@@ -22,7 +22,8 @@
 //
 // probe.go proves that an epoch is still open, for renewals and reads. fetch.go
 // finds records wherever they are, for read.go and for repair.go, which keeps
-// history on the homes. epochs.go says which epoch an offset is in. retention.go moves the horizon, and trouble.go tells an
+// history on the homes. epochs.go says which epoch an offset is in. retention.go moves the horizon,
+// release.go gives up copies that are no longer needed, and trouble.go tells an
 // operator what is lost or awaited. sendcheckpoint.go gives peers a shard's state.
 //
 // The package is a state machine, used only in the node's turns. It knows nothing
@@ -110,6 +111,7 @@ type Log struct {
 	lastFetch uint64
 	repair    repair
 	excessLog excessLog
+	keeping   keeping
 	losses    []seenLoss
 
 	checkpointSender checkpointSender
@@ -179,6 +181,12 @@ func (l *Log) Receive(e *peer.Envelope) {
 	}
 	for _, m := range e.Fetched {
 		l.onFetched(e.From, m)
+	}
+	for _, m := range e.HistoryAsks {
+		l.with(m.Shard, func(s *Shard) { s.onHistoryAsk(e.From, m) })
+	}
+	for _, m := range e.HistoryHeld {
+		l.with(m.Shard, func(s *Shard) { s.onHistoryHeld(e.From, m) })
 	}
 }
 

@@ -24,15 +24,18 @@ func (l *Log) moveHorizons(now time.Duration) {
 		return
 	}
 	l.lastReport = now
-	excess := l.Disk.Usage().Excess
+	usage := l.Disk.Usage()
+	current := l.measuredAsKept(usage)
 	floors := make([]disk.Floor, len(l.shards))
 	var reports []shardmap.Progress
 	for _, s := range l.shards {
 		saved := l.Disk.Checkpointed(s.ID)
 		floors[s.ID] = s.floor()
-		end, known := s.committedBelow(excess[s.ID])
-		s.excessAwaitsIndex = !known
-		report := shardmap.Progress{Shard: s.ID, Excess: end}
+		report := shardmap.Progress{Shard: s.ID}
+		if current {
+			report.Excess = s.committedBelow(usage.Excess[s.ID])
+			s.reviewRelease(usage)
+		}
 		if s.Serving() {
 			report.Commit, report.Indexed = s.commit, saved
 			for _, f := range s.writer.followers {
@@ -48,24 +51,25 @@ func (l *Log) moveHorizons(now time.Duration) {
 		}
 	}
 	l.Disk.Drop(floors)
+	l.tellKept()
 	l.logExcess(reports, now)
-	if len(reports) > 0 {
-		l.store.Propose(shardmap.Command{Progress: reports})
+	if limited := usage.Limited && !l.Map.Limited; limited || len(reports) > 0 {
+		l.store.Propose(shardmap.Command{Progress: reports, Limited: limited})
 	}
 }
 
 // committedBelow returns where the committed records end that lie below a floor. A disk
 // may hold records past their epoch's closed end. A later epoch has given those offsets
 // to newer records, which must not be trimmed in their stead.
-func (s *Shard) committedBelow(floor disk.Floor) (end record.Offset, known bool) {
+func (s *Shard) committedBelow(floor disk.Floor) record.Offset {
 	if floor.Offset == 0 {
-		return 0, true
+		return 0
 	}
 	next, known := s.startAfter(floor.Epoch)
 	if !known {
-		return 0, false
+		return 0
 	}
-	return min(floor.Offset, s.commit, next), true
+	return min(floor.Offset, s.commit, next)
 }
 
 // logExcess warns that reports give up records which retention would have kept.
@@ -89,6 +93,9 @@ func (l *Log) logExcess(reports []shardmap.Progress, now time.Duration) {
 // floor returns where the records begin that this node must keep.
 func (s *Shard) floor() disk.Floor {
 	floor := disk.Floor{Offset: s.Horizon()}
+	if !s.keeps() {
+		floor.Offset = max(floor.Offset, s.released)
+	}
 	// A replica needs the records after its own checkpoint. Any other node would begin from a peer's.
 	if s.isReplica {
 		floor.Offset = min(floor.Offset, s.log.Disk.Checkpointed(s.ID))

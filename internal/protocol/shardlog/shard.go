@@ -50,8 +50,10 @@ type Shard struct {
 	inventory    inventory
 	// copyingCheckpoint is set while a node that is no replica waits for a checkpoint.
 	copyingCheckpoint bool
-	// excessAwaitsIndex is set while the disk is over its limit with records whose epochs this node can't tell.
-	excessAwaitsIndex bool
+	// released is where the records end that the disk may drop since the homes have them, and
+	// holders has those that have said so of the epochs before the open one. See release.go.
+	released record.Offset
+	holders  []shardmap.NodeID
 }
 
 // Info returns the map's entry for the shard.
@@ -100,7 +102,7 @@ func (s *Shard) enter(next shardmap.Segment) {
 	s.seal(s.segment.Epoch)
 	s.endRecovery(next)
 	// A claim from a closed epoch must not release anyone who is waiting.
-	s.freshness.claim = claim{}
+	s.freshness.claim, s.holders = claim{}, nil
 	s.keepClosedRecords()
 	deposed := s.writer
 	if s.writer != nil {

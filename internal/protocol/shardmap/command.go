@@ -21,6 +21,8 @@ type Command struct {
 	By uint64 `cbor:"20,keyasint,omitempty"`
 	// UnixSeconds is the clock of the operator who accepted Losses. See rebuild.go.
 	UnixSeconds int64 `cbor:"29,keyasint,omitempty"`
+	// Limited says that a node has a limit on retained bytes.
+	Limited bool `cbor:"130,keyasint,omitempty"`
 }
 
 // Heeds reports whether c may take effect at all. The node that proposed it has checked
@@ -69,7 +71,7 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	if !m.Heeds(c) {
 		return &next
 	}
-	next.Shards = slices.Clone(m.Shards)
+	next.Shards, next.Limited = slices.Clone(m.Shards), m.Limited || c.Limited
 	for _, change := range c.Closes {
 		next.close(change)
 	}

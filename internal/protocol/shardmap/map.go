@@ -2,8 +2,8 @@
 // and chain of segments. The epoch store replicates it by applying the same
 // commands in the same order on every node.
 //
-// Homes are chosen in placement.go and, in a large cluster, copysets.go. While a
-// member is away, away.go chooses who covers for it.
+// Homes are chosen in placement.go and, in a large cluster, copysets.go, or under a limit on
+// retained bytes limited.go. While a member is away, away.go chooses who covers for it.
 //
 // A Map is never modified. Apply returns a new one that shares what is unchanged.
 package shardmap
@@ -91,6 +91,8 @@ type Map struct {
 	Tokens access.Tokens `cbor:"9,keyasint,omitempty"`
 	// Floor is the least offset and epoch that may follow a guessed end. See rebuild.go.
 	Floor uint64 `cbor:"10,keyasint,omitempty"`
+	// Limited is set once any node has had a limit on retained bytes. See limited.go.
+	Limited bool `cbor:"130,keyasint,omitempty"`
 }
 
 // Found returns a new cluster's first map. Its shards are in epoch 0, which has

@@ -96,9 +96,12 @@ func (m *Map) placeUsualHomes() [][]NodeID {
 		before[shard] = m.withHeirs(s)
 		homes[shard] = p.kept(before[shard])
 	}
-	if len(m.Members) <= SmallCluster || len(p.nodes) <= Copies {
+	switch {
+	case m.Limited:
+		p.arrangeSparingly(homes)
+	case len(m.Members) <= SmallCluster || len(p.nodes) <= Copies:
 		p.arrange(homes)
-	} else {
+	default:
 		sets := p.copysets(before, min(len(p.nodes), len(homes)))
 		p.arrange(sets)
 		deal(homes, sets)
@@ -113,14 +116,18 @@ func (p *placement) kept(homes []NodeID) []NodeID {
 
 // arrange completes the sets, and evens them out.
 func (p *placement) arrange(sets [][]NodeID) {
+	p.complete(sets)
+	for p.improve() {
+	}
+}
+
+func (p *placement) complete(sets [][]NodeID) {
 	p.sets = sets
 	for _, n := range slices.Concat(sets...) {
 		p.load[n]++
 	}
 	for set := range sets {
 		p.fill(set)
-	}
-	for p.improve() {
 	}
 }
 

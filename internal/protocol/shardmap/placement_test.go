@@ -33,3 +33,31 @@ func TestAnAbsenceOrANewDiskGivesNoOtherNodeNewHomes(t *testing.T) {
 		}
 	}
 }
+
+func TestUnderALimitOnlyTheNodeThatJoinsGetsNewHomes(t *testing.T) {
+	const shards = 256
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		zones := 1 + random.IntN(4)
+		m := apply(randomCluster(random, 3+random.IntN(8), zones, shards), Command{Limited: true})
+		for len(m.Members) < 16 {
+			join := MemberChange{Op: Join, ID: NodeID(random.Uint64()), Addr: fmt.Sprint("node-", len(m.Members)), Zone: fmt.Sprint(len(m.Members) % zones)}
+			before := m
+			m = apply(m, Command{Member: &join})
+			share, mean := homesOf(m, join.ID), shards*Copies/len(m.Members)
+			if moved := movedHomes(before, m); moved != share || share < mean*2/3 {
+				t.Fatalf("seed %d: at %d nodes, %d homes moved, the new node has %d, and the mean is %d", seed, len(m.Members), moved, share, mean)
+			}
+		}
+		if zones >= Copies {
+			checkZones(t, m)
+		}
+		if mean := shards * Copies / len(m.Members); spread(m, Copies) > mean/3 {
+			t.Errorf("seed %d: homes differ by %d, and the mean is %d", seed, spread(m, Copies), mean)
+		}
+		last := m.Members[15].ID
+		if moved := movedHomes(m, change(m, Remove, last)); moved != homesOf(m, last) {
+			t.Errorf("seed %d: removing a node with %d homes moved %d", seed, homesOf(m, last), moved)
+		}
+	}
+}

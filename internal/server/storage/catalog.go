@@ -50,6 +50,8 @@ type contents struct {
 	logfile.Extent
 	// size counts the file and its sidecar, and recordBytes only the records.
 	size, recordBytes int64
+	// damaged is the part of size that can't be read. It takes room, but is no history.
+	damaged int64
 	// parts says where the file's entries are, for each shard that has any, in order of shard.
 	parts []part
 	// spans counts the entries.
@@ -66,7 +68,9 @@ func (in *contents) hasSidecar() bool { return in.spans > 0 && in.unsaved == nil
 
 // A part is the stretch of a shard's list in which a file's entries lie, perhaps among others.
 type part struct {
-	shard       record.ShardID
+	shard record.ShardID
+	// bytes is the size of the shard's records in the file.
+	bytes       uint32
 	first, last position
 }
 
@@ -155,7 +159,7 @@ func (c *catalog) between(shard record.ShardID, from, to disk.Floor, visit func(
 	for e := range c.shard(shard).between(from, to) {
 		low, high := max(e.offset, from.Offset), min(e.end(), to.Offset)
 		in := c.contents[e.contents]
-		if low < high && !visit(in.file, in.room(e)*float64(high-low)/float64(e.count)) {
+		if low < high && !visit(in.file, in.room(int64(e.bytes))*float64(high-low)/float64(e.count)) {
 			return false
 		}
 		visited++
@@ -168,9 +172,20 @@ func (c *catalog) between(shard record.ShardID, from, to disk.Floor, visit func(
 	return true
 }
 
-// room returns a span's share of its file's size.
-func (in *contents) room(e entry) float64 {
-	return float64(in.size) * float64(e.bytes) / float64(max(in.recordBytes, 1))
+// room returns the share of a file's intact bytes that goes with some of its records.
+func (in *contents) room(recordBytes int64) float64 {
+	return float64(in.size-in.damaged) * float64(recordBytes) / float64(max(in.recordBytes, 1))
+}
+
+// history returns the room that a file's intact records of the kept shards take.
+func (in *contents) history(kept keptShards) int64 {
+	var recordBytes int64
+	for _, p := range in.parts {
+		if kept.has(p.shard) {
+			recordBytes += int64(p.bytes)
+		}
+	}
+	return int64(in.room(recordBytes))
 }
 
 // spansOf yields f's entries with their shards, under the lock. Each shard's newest come
@@ -285,6 +300,7 @@ func (c *catalog) publish(f *file, index *logfile.Index, grown []int) {
 			continue
 		}
 		in.recordBytes += int64(s.Bytes - in.unsaved[i].Bytes)
+		in.parts[in.partOf(s.Shard)].bytes += s.Bytes - in.unsaved[i].Bytes
 		in.unsaved[i] = s
 		c.shards[s.Shard].grow(e)
 	}
@@ -293,7 +309,7 @@ func (c *catalog) publish(f *file, index *logfile.Index, grown []int) {
 // replace sets a closed file's contents. The new spans go in before the old ones
 // come out, so that no record that survives is ever missing.
 func (c *catalog) replace(f *file, sum logfile.Summary, logBytes int64) {
-	fresh := &contents{file: f, generation: f.generation, Extent: sum.Extent, size: logBytes + sum.Size}
+	fresh := &contents{file: f, generation: f.generation, Extent: sum.Extent, size: logBytes + sum.Size, damaged: max(logBytes-sum.Intact, 0)}
 	for _, s := range sum.Spans {
 		fresh.count(s)
 		fresh.seed = s.Seed
@@ -338,13 +354,19 @@ func (in *contents) count(s logfile.Span) {
 	in.spans++
 	in.recordBytes += int64(s.Bytes)
 	at := position{s.Epoch, s.From}
-	i := sort.Search(len(in.parts), func(i int) bool { return in.parts[i].shard >= s.Shard })
+	i := in.partOf(s.Shard)
 	switch {
 	case i == len(in.parts) || in.parts[i].shard != s.Shard:
-		in.parts = slices.Insert(in.parts, i, part{s.Shard, at, at})
+		in.parts = slices.Insert(in.parts, i, part{shard: s.Shard, first: at, last: at})
 	case at.before(in.parts[i].first):
 		in.parts[i].first = at
 	case in.parts[i].last.before(at):
 		in.parts[i].last = at
 	}
+	in.parts[i].bytes += s.Bytes
+}
+
+// partOf returns where in parts a shard's is, or would go.
+func (in *contents) partOf(shard record.ShardID) int {
+	return sort.Search(len(in.parts), func(i int) bool { return in.parts[i].shard >= shard })
 }

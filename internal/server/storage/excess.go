@@ -24,8 +24,32 @@ const (
 	firstReach = 3
 )
 
-// measure returns the log's size and, if that is over a limit other than 0, the
-// floors that would let enough of the files with its oldest records go.
+// keptShards is what Keep was last given, and how often it has been called.
+type keptShards struct {
+	shards []bool
+	calls  int
+}
+
+func (k keptShards) has(shard record.ShardID) bool {
+	return k.calls == 0 || int(shard) < len(k.shards) && k.shards[shard]
+}
+
+func (l *recordLog) keptShards() keptShards {
+	if kept := l.kept.Load(); kept != nil {
+		return *kept
+	}
+	return keptShards{}
+}
+
+// Keep implements disk.Disk.
+func (s *Store) Keep(shards []bool) {
+	s.records.kept.Store(&keptShards{shards, s.records.keptShards().calls + 1})
+	s.janitorWake.notify()
+}
+
+// measure returns the log's size and, if the history in it is over a limit other than 0, the
+// floors that would let enough of the files with its oldest records go. All else is left out of
+// the count, and of the floors: damaged bytes, and the records of shards that are not kept.
 func (l *recordLog) measure(limit uint64) (size uint64, excess map[record.ShardID]disk.Floor) {
 	files := l.catalog.list()
 	for _, f := range files {
@@ -34,7 +58,14 @@ func (l *recordLog) measure(limit uint64) (size uint64, excess map[record.ShardI
 	if limit == 0 || size <= limit {
 		return size, nil
 	}
-	t := l.newTrim(size, limit)
+	kept, history := l.keptShards(), uint64(0)
+	for _, f := range files {
+		l.catalog.inspect(f, func(c *contents) { history += uint64(c.history(kept)) })
+	}
+	if history <= limit {
+		return size, nil
+	}
+	t := l.newTrim(kept, history, limit)
 	for reach := firstReach; t.over > 0; reach *= 2 {
 		lastTry := reach >= len(files)
 		if files = t.giveUp(files, reach); lastTry {
@@ -47,22 +78,26 @@ func (l *recordLog) measure(limit uint64) (size uint64, excess map[record.ShardI
 // A trim is a choice of files to give up, while it is being made.
 type trim struct {
 	catalog *catalog
+	kept    keptShards
 	// excess is the floors that the chosen files need. floors also has those that Drop was given.
 	excess, floors map[record.ShardID]disk.Floor
-	// over is the size of the files that have yet to be chosen.
+	// over is the history in the files that have yet to be chosen.
 	over int64
 	// spare is how many more bytes of history may be lost.
 	spare float64
 }
 
-func (l *recordLog) newTrim(size, limit uint64) *trim {
+func (l *recordLog) newTrim(kept keptShards, size, limit uint64) *trim {
 	t := &trim{
-		catalog: &l.catalog, over: int64(size - limit), spare: float64(size) - leastKept*float64(limit),
+		catalog: &l.catalog, kept: kept, over: int64(size - limit), spare: float64(size) - leastKept*float64(limit),
 		excess: make(map[record.ShardID]disk.Floor), floors: make(map[record.ShardID]disk.Floor),
 	}
 	// Records below the floors may still take room, but they are no longer history.
 	if dropped := l.floors.Load(); dropped != nil {
 		for shard, floor := range *dropped {
+			if !kept.has(record.ShardID(shard)) {
+				continue
+			}
 			t.floors[record.ShardID(shard)] = floor
 			l.catalog.between(record.ShardID(shard), disk.Floor{}, floor, func(_ *file, bytes float64) bool {
 				t.spare -= bytes
@@ -95,12 +130,14 @@ func (t *trim) giveUp(files []*file, reach int) (left []*file) {
 	return left
 }
 
-// needs returns a file's size, and the floors that would let it go.
+// needs returns the history in a file, and the floors that would let that go.
 func (t *trim) needs(f *file) (size int64, floors map[record.ShardID]disk.Floor) {
 	floors = make(map[record.ShardID]disk.Floor)
-	t.catalog.inspect(f, func(c *contents) { size = c.size })
+	t.catalog.inspect(f, func(c *contents) { size = c.history(t.kept) })
 	for shard, e := range t.catalog.spansOf(f) {
-		floors[shard] = floors[shard].Raise(e.epoch, e.end())
+		if t.kept.has(shard) {
+			floors[shard] = floors[shard].Raise(e.epoch, e.end())
+		}
 	}
 	return size, floors
 }

@@ -34,6 +34,16 @@ type history struct {
 	now time.Duration
 	// wrongClocks lets repair give any age, and the files' numbers shift.
 	wrongClocks bool
+	// dead is set once the log has had bytes that are no history, which may keep it over its limit.
+	dead bool
+	// kept is what Keep was given, if it was called.
+	kept []bool
+}
+
+func newHistory(t *testing.T, seed uint64) *history {
+	return &history{epoch: 1, machine: newMachine(t, func(m *machine) {
+		m.rng, m.tuning.fileBytes, m.tuning.tick = rand.New(rand.NewPCG(seed, 0)), historyLimit/16, time.Hour
+	})}
 }
 
 type event struct {
@@ -123,7 +133,7 @@ func (h *history) drop() {
 func (h *history) trim() {
 	before := h.horizons
 	size, excess := h.store.records.measure(historyLimit)
-	if files := len(h.store.records.catalog.list()); size > historyLimit*5/4 || files > 100 {
+	if files := len(h.store.records.catalog.list()); !h.dead && (size > historyLimit*5/4 || files > 100) {
 		h.t.Fatalf("the log has %d%% of its limit, in %d files", 100*size/historyLimit, files)
 	}
 	for shard, floor := range excess {
@@ -138,7 +148,7 @@ func (h *history) trim() {
 	for _, e := range h.events {
 		if h.retains(e) {
 			counts[e.Shard]++
-			if e.held {
+			if e.held && (h.kept == nil || h.kept[e.Shard]) {
 				bytes += len(e.Records[0])
 			}
 		}
@@ -157,10 +167,8 @@ func TestTheLimitLeavesMostOfItselfWhateverHappens(t *testing.T) {
 	for seed := range uint64(30) {
 		wrongClocks := seed%2 == 1
 		t.Run(fmt.Sprintf("seed %d, wrong clocks %t", seed, wrongClocks), func(t *testing.T) {
-			m := newMachine(t, func(m *machine) {
-				m.rng, m.tuning.fileBytes, m.tuning.tick = rand.New(rand.NewPCG(seed, 0)), historyLimit/16, time.Hour
-			})
-			h := &history{machine: m, epoch: 1, wrongClocks: wrongClocks}
+			h := newHistory(t, seed)
+			h.wrongClocks = wrongClocks
 			steps := []func(){
 				func() { h.write(20, true) },
 				func() { h.write(300, true) },
@@ -179,6 +187,53 @@ func TestTheLimitLeavesMostOfItselfWhateverHappens(t *testing.T) {
 				steps[h.rng.IntN(len(steps))]()
 			}
 		})
+	}
+}
+
+// damage flips a bit in every few kilobytes of the log, and has the Store find that.
+func (h *history) damage() {
+	h.stop()
+	for _, path := range h.files(logDir, logSuffix) {
+		contents := h.contents(path)
+		for at := h.rng.IntN(4 << 10); at < len(contents); at += 1 + h.rng.IntN(8<<10) {
+			contents[at] ^= 1
+		}
+		h.overwrite(path, contents)
+	}
+	h.start()
+	for _, f := range h.store.records.catalog.list() {
+		h.store.records.reindex(f, f.generation, logfile.ErrDamaged)
+	}
+	for i, e := range h.events {
+		h.events[i].held = len(h.store.Held(e.Shard, e.Epoch).Gaps(record.Range{From: e.First, To: e.End()})) == 0
+	}
+	h.dead = true
+	h.drop()
+}
+
+// Damaged bytes take room until their files go, and so do repair's copies of them.
+func TestDamagedRecordsAreNoHistory(t *testing.T) {
+	for seed := range uint64(5) {
+		h := newHistory(t, seed)
+		for range 4 {
+			h.write(600, true)
+			h.damage()
+			h.repair(len(h.events))
+		}
+	}
+}
+
+// The node has been a home of all four shards, and is now one of two at a time.
+func TestRecordsOfShardsThatAreNotKeptAreNoHistory(t *testing.T) {
+	h := newHistory(t, 0)
+	h.dead = true
+	for round := range 8 {
+		h.kept = []bool{true, round%2 == 0, round%2 == 1, false}
+		h.store.Keep(h.kept)
+		h.write(1000, true)
+	}
+	if h.horizons[0].Offset == 0 || h.horizons[3].Offset > 0 {
+		t.Fatalf("the horizons are %v", h.horizons)
 	}
 }
 

@@ -33,6 +33,7 @@ func (s *Store) runJanitor() {
 		}
 		if floors := s.records.floors.Load(); floors != nil {
 			s.records.drop(*floors)
+			s.records.compact(s.maxBytes, *floors)
 		}
 		s.records.saveSidecars()
 		s.measure()
@@ -45,22 +46,24 @@ func (s *Store) runJanitor() {
 
 // measure brings Usage up to date.
 func (s *Store) measure() {
+	keeps := s.records.keptShards().calls
 	logBytes, excess := s.records.measure(s.maxBytes)
 	_, checkpointBytes := s.checkpoints.list()
 	nearLimit := s.maxBytes > 0 && logBytes > s.maxBytes-s.maxBytes/8
-	s.space.update(disk.Usage{Bytes: logBytes + checkpointBytes, NearLimit: nearLimit, Excess: excess})
+	s.space.update(disk.Usage{Bytes: logBytes + checkpointBytes, Limited: s.maxBytes > 0, NearLimit: nearLimit, Keeps: keeps, Excess: excess})
+}
+
+func floorOf(floors []disk.Floor, shard record.ShardID) disk.Floor {
+	if int(shard) < len(floors) {
+		return floors[shard]
+	}
+	return disk.Floor{}
 }
 
 // drop deletes the files that have only records below their shards' floors.
 func (l *recordLog) drop(floors []disk.Floor) {
-	floor := func(shard record.ShardID) disk.Floor {
-		if int(shard) < len(floors) {
-			return floors[shard]
-		}
-		return disk.Floor{}
-	}
-	needed := func(shard record.ShardID, e entry) bool { return !floor(shard).Above(e.epoch, e.end()) }
-	expiring := func(shard record.ShardID, e entry) bool { return floor(shard).Above(e.epoch, e.offset+1) }
+	needed := func(shard record.ShardID, e entry) bool { return !floorOf(floors, shard).Above(e.epoch, e.end()) }
+	expiring := func(shard record.ShardID, e entry) bool { return floorOf(floors, shard).Above(e.epoch, e.offset+1) }
 
 	// On a quiet node an active file would never fill, and so never go.
 	for _, h := range l.heads() {

@@ -88,6 +88,9 @@ type recordLog struct {
 	handles handles
 	// floors is what Drop was last given.
 	floors atomic.Pointer[[]disk.Floor]
+	kept   atomic.Pointer[keptShards]
+	// compactAt belongs to the janitor, and is when it may next compact a file.
+	compactAt time.Time
 
 	// live takes what is appended, and backfill the old records that repair copies.
 	// A file goes only when all of its records may, so the two never share one.

@@ -77,7 +77,7 @@ func New(w World) *Checker {
 	c := &Checker{ledger: l, saved: newSaved(l), sealed: newSealed(l), reads: &reads{l}, leases: newLeases(l)}
 	c.store = &store{l, map[uint64]storeEntry{}}
 	c.watches = &watches{l, c.reads}
-	c.history = &history{l, map[uint64][]storedRun{}}
+	c.history = &history{l, map[uint64][]*storedRun{}, map[uint64][]spell{}}
 	c.expiry = &expiry{leases: c.leases, takeovers: make([]epochStart, w.Shards)}
 	l.onCommit = func(e *entry) {
 		c.saved.committed(e)

@@ -113,7 +113,13 @@ func (c *saved) forgetCalls(cutoff time.Duration) {
 
 func (c *history) forgetRuns(cutoff time.Duration) {
 	for serial, runs := range c.stored {
-		c.stored[serial] = slices.DeleteFunc(runs, func(run storedRun) bool { return run.synced < cutoff })
+		c.stored[serial] = slices.DeleteFunc(runs, func(run *storedRun) bool { return run.synced < cutoff })
 	}
-	maps.DeleteFunc(c.stored, func(_ uint64, runs []storedRun) bool { return len(runs) == 0 })
+	for serial, spells := range c.spells {
+		for len(spells) > 1 && spells[1].began < cutoff {
+			spells = spells[1:]
+		}
+		c.spells[serial] = spells
+	}
+	maps.DeleteFunc(c.stored, func(_ uint64, runs []*storedRun) bool { return len(runs) == 0 })
 }

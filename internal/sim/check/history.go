@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -10,17 +11,39 @@ import (
 // by repair: the age that a peer states doesn't count the page's time on its way.
 const ageError = time.Second
 
+// copies is how many disks keep a record.
+const copies = 3
+
 // history checks L3, that no record goes early. The horizon passes a record only
-// once it is older than the retention, or once the records that are at least as new
-// have filled some disk's limit on retained bytes. No disk drops a record before that.
+// once it is older than the retention, or once the records that are at least as new have filled
+// the limit on retained bytes of a home of its shard. Only records of that node's homes count, and
+// each once. No disk drops a record before that, unless its node is no home and three others have had it.
 type history struct {
 	*ledger
 	// stored has all that each disk has synced, if there is a limit on retained bytes.
-	stored map[uint64][]storedRun
+	stored map[uint64][]*storedRun
+	// spells has the shards that each disk's node has kept, in order of time.
+	spells map[uint64][]spell
+}
+
+// A spell is a time in which a node kept the same shards, by its own map.
+type spell struct {
+	began time.Duration
+	kept  []bool
+}
+
+// Keeps notes which shards the node with this disk keeps from now on.
+func (c *Checker) Keeps(serial uint64, kept []bool) {
+	h := c.history
+	if spells := h.spells[serial]; len(spells) == 0 || !slices.Equal(spells[len(spells)-1].kept, kept) {
+		h.spells[serial] = append(spells, spell{h.Now(), kept})
+	}
 }
 
 type storedRun struct {
+	serial uint64
 	shard  record.ShardID
+	// bytes leaves out the records that a later run has stored on the same disk again.
 	bytes  uint64
 	synced time.Duration
 	// written is when its newest record was. That is before synced only for a backfill.
@@ -34,13 +57,18 @@ func (c *Checker) Stored(serial uint64, run record.Run, backfilled bool) {
 	if h.waived || h.MaxBytes == 0 {
 		return
 	}
-	stored := storedRun{shard: run.Shard, synced: h.Now()}
+	stored := &storedRun{serial: serial, shard: run.Shard, synced: h.Now()}
 	for i, r := range run.Records {
 		stored.bytes += uint64(len(r))
 		e := h.numbered[position{run.Shard, run.Epoch, run.First + record.Offset(i)}]
 		if e == nil {
 			continue // Forgotten, and so older than any record that is retained.
 		}
+		if before := slices.IndexFunc(e.stored, func(s *storedRun) bool { return s.serial == serial }); before >= 0 {
+			e.stored[before].bytes -= uint64(len(r))
+			e.stored = slices.Delete(e.stored, before, before+1)
+		}
+		e.stored = append(e.stored, stored)
 		if backfilled {
 			stored.written = max(stored.written, e.appended+ageError)
 		} else {
@@ -50,15 +78,17 @@ func (c *Checker) Stored(serial uint64, run record.Run, backfilled bool) {
 	h.stored[serial] = append(h.stored[serial], stored)
 }
 
-// Dropped checks a run that a disk has deleted.
-func (c *Checker) Dropped(run record.Run) {
+// Dropped checks a run that the disk with this serial number has deleted.
+func (c *Checker) Dropped(serial uint64, run record.Run) {
 	h := c.history
 	if h.waived {
 		return
 	}
 	horizon := h.shards[run.Shard].horizon
+	spells := h.spells[serial]
+	kept := len(spells) == 0 || spells[len(spells)-1].kept[run.Shard]
 	for offset := max(run.First, horizon); offset < min(run.End(), h.next(run.Shard)); offset++ {
-		if e := h.at(run.Shard, offset); e.Epoch == run.Epoch {
+		if e := h.at(run.Shard, offset); e.Epoch == run.Epoch && (kept || len(e.stored) <= copies) {
 			h.failf("L3", "a disk dropped %v, and the horizon is only at %d", e, horizon)
 		}
 	}
@@ -85,30 +115,39 @@ func (c *history) trimmed(shard record.ShardID, horizon record.Offset) {
 	if c.MaxBytes == 0 {
 		c.failf("L3", "%v was trimmed at the age of %v, and the retention is %v", youngest, age, c.Retention)
 	}
-	if most := c.mostStoredSince(youngest.proposed); most <= c.MaxBytes {
-		c.failf("L3", "%v was trimmed at the age of %v, though no disk has over %d bytes that are as new, and the limit is %d",
+	if most := c.mostKeptSince(shard, youngest.proposed); most <= c.MaxBytes {
+		c.failf("L3", "%v was trimmed at the age of %v, though no home has over %d bytes that are as new, and the limit is %d",
 			youngest, age, most, c.MaxBytes)
 	}
 }
 
-// mostStoredSince returns the most bytes that one disk has of records written since a time.
-// Repair dates a page by the record that follows it, so each shard may have one page of
-// older records that passes for new.
-func (c *history) mostStoredSince(since time.Duration) (most uint64) {
-	for _, runs := range c.stored {
-		var bytes uint64
-		misdated := make([]uint64, c.Shards)
-		for _, run := range runs {
-			if run.written >= since {
-				bytes += run.bytes
-			} else if run.synced >= since {
-				misdated[run.shard] = max(misdated[run.shard], run.bytes)
+// mostKeptSince returns the most bytes of history written since a time that a home of the shard has had.
+func (c *history) mostKeptSince(shard record.ShardID, since time.Duration) (most uint64) {
+	for serial, spells := range c.spells {
+		for i, s := range spells {
+			if over := i+1 < len(spells) && spells[i+1].began < since; !over && s.kept[shard] {
+				most = max(most, bytesSince(c.stored[serial], s.kept, since))
 			}
 		}
-		for _, page := range misdated {
-			bytes += page
-		}
-		most = max(most, bytes)
 	}
 	return most
+}
+
+// bytesSince returns the size of the kept shards' runs that were written since a time. Repair dates a
+// page by the record that follows it, so each shard may have one page of older records that passes for new.
+func bytesSince(runs []*storedRun, kept []bool, since time.Duration) (bytes uint64) {
+	misdated := make([]uint64, len(kept))
+	for _, run := range runs {
+		switch {
+		case !kept[run.shard]:
+		case run.written >= since:
+			bytes += run.bytes
+		case run.synced >= since:
+			misdated[run.shard] = max(misdated[run.shard], run.bytes)
+		}
+	}
+	for _, page := range misdated {
+		bytes += page
+	}
+	return bytes
 }

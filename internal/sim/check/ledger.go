@@ -48,6 +48,7 @@ type entry struct {
 	shard    record.ShardID
 	instance *api.Instance // Set for a committed change to the registry.
 	machines uint64        // A bit for each machine that has ever synced it.
+	stored   []*storedRun  // Its last run on each disk, if there is a limit on retained bytes.
 
 	proposed time.Duration // When a disk first saw it.
 	appended time.Duration // When a disk last synced it as a new record. See history.

@@ -53,6 +53,7 @@ type Disk struct {
 	synced      int     // How many runs have left unsynced.
 	saves       []*save // Under way: a crash may or may not complete each.
 
+	kept     []bool        // What Keep was last given.
 	usage    disk.Usage    // As last reported.
 	measured time.Duration // When usage.Excess was worked out.
 }

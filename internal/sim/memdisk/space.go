@@ -53,32 +53,43 @@ func (d *Disk) Usage() disk.Usage {
 	low := reserve + max(reserve/2, u.Bytes/10)
 	u.Low = u.Full || below(low, u.Low)
 	u.Tight = u.Low || free < low+low/2
+	u.Limited = limit > 0
 	u.NearLimit = limit > 0 && d.image.logBytes > limit-limit/8
 
 	now := d.driver.Now()
 	if limit == 0 || d.image.logBytes <= limit {
 		u.Excess = nil
 	} else if u.Excess == nil || now-d.measured >= measureEvery {
-		u.Excess, d.measured = d.image.excess(limit), now
+		u.Excess, d.measured = d.image.excess(limit, d.kept), now
 	}
 	return *u
+}
+
+// Keep implements disk.Disk.
+func (d *Disk) Keep(shards []bool) {
+	d.kept, d.usage.Excess = shards, nil
+	d.usage.Keeps++
 }
 
 // ReportedFull reports whether Usage last called the disk full. Unlike Usage, it changes nothing.
 func (d *Disk) ReportedFull() bool { return d.usage.Full }
 
-// excess returns the floors that would drop the oldest runs, until the log is within limit.
-func (im *Image) excess(limit uint64) map[record.ShardID]disk.Floor {
+// excess returns the floors that would drop the oldest runs of the kept shards, until those are within limit.
+func (im *Image) excess(limit uint64, kept []bool) map[record.ShardID]disk.Floor {
 	var runs []*storedRun
+	var size uint64
 	for _, e := range im.epochs {
+		if kept != nil && !kept[e.shard] {
+			continue
+		}
 		for i := range e.runs {
-			runs = append(runs, &e.runs[i])
+			runs, size = append(runs, &e.runs[i]), size+sizeOf(e.runs[i].Run)
 		}
 	}
 	slices.SortStableFunc(runs, func(a, b *storedRun) int {
 		return cmp.Or(cmp.Compare(a.written, b.written), cmp.Compare(a.First, b.First))
 	})
-	floors, size := map[record.ShardID]disk.Floor{}, im.logBytes
+	floors := map[record.ShardID]disk.Floor{}
 	for ; size > limit; runs = runs[1:] {
 		oldest := runs[0]
 		floors[oldest.Shard] = floors[oldest.Shard].Raise(oldest.Epoch, oldest.End())

@@ -1,0 +1,82 @@
+package shardlog
+
+import (
+	"slices"
+
+	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// A disk also has records of shards that its node doesn't keep: it was a stand-in, or a
+// home before a change. Those are nobody's history, so they must move no horizon. But they
+// share files with records that a limit on retained bytes has to free. So a node near
+// its limit releases its own copy of the closed epochs, once all three homes say that they have them.
+
+// keeps reports whether this node is a home of the shard, or will be once the map knows that it is back.
+func (s *Shard) keeps() bool { return s.isHome() || s.Info().AwaitsReturnOf(s.log.ID()) }
+
+// keeping is what the disk has been told of the shards that this node keeps.
+type keeping struct {
+	shards []bool
+	// calls counts the calls of Disk.Keep.
+	calls int
+}
+
+func (l *Log) keptShards() []bool {
+	kept := make([]bool, len(l.shards))
+	for i, s := range l.shards {
+		kept[i] = s.keeps()
+	}
+	return kept
+}
+
+// measuredAsKept reports whether usage goes by the shards that this node keeps now.
+func (l *Log) measuredAsKept(usage disk.Usage) bool {
+	return usage.Keeps == l.keeping.calls && slices.Equal(l.keeping.shards, l.keptShards())
+}
+
+// tellKept must follow a Drop whose floors spare all that the node keeps now.
+func (l *Log) tellKept() {
+	if kept := l.keptShards(); !slices.Equal(kept, l.keeping.shards) {
+		l.keeping = keeping{kept, l.keeping.calls + 1}
+		l.Disk.Keep(kept)
+	}
+}
+
+// reviewRelease needs a usage that is measuredAsKept. Such a disk has finished deleting
+// what was released of a shard that the node now keeps again, so repair can see what is left.
+func (s *Shard) reviewRelease(usage disk.Usage) {
+	switch {
+	case s.keeps() && s.released > 0:
+		s.released, s.inventory = 0, inventory{}
+	case !s.keeps() && usage.NearLimit && s.released < s.segment.Start:
+		s.holders = nil
+		for _, home := range s.Info().Homes {
+			e := s.log.ToNode(home, peer.Bulk)
+			e.HistoryAsks = append(e.HistoryAsks, s.at())
+		}
+	}
+}
+
+// onHistoryAsk answers only if this node is a home that lacks nothing before the epoch.
+func (s *Shard) onHistoryAsk(from peer.Sender, at peer.At) {
+	if !s.isHome() || s.segment.Epoch < at.Epoch || s.lacksCheckpoint() {
+		return
+	}
+	if gaps, more := s.gaps(); len(gaps) == 0 && !more {
+		e := s.log.To(from.Addr, peer.Bulk)
+		e.HistoryHeld = append(e.HistoryHeld, at)
+	}
+}
+
+func (s *Shard) onHistoryHeld(from peer.Sender, at peer.At) {
+	if at != s.at() || s.keeps() || s.log.keeping.shards == nil || s.log.keeping.shards[s.ID] || slices.Contains(s.holders, from.Node) {
+		return
+	}
+	s.holders = append(s.holders, from.Node)
+	homes := s.Info().Homes
+	if len(homes) == shardmap.Copies && !slices.ContainsFunc(homes, func(home shardmap.NodeID) bool { return !slices.Contains(s.holders, home) }) {
+		s.released = s.segment.Start
+	}
+}

@@ -1,0 +1,93 @@
+package storage
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/disk/disktest"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+const compactLimit = 64 << 10
+
+// fillTwoShards writes 50 kilobytes to each of two shards, in turn, and returns shard 0's runs.
+// The node keeps only that shard, which alone fits the limit.
+func fillTwoShards(m *machine) (kept []record.Run) {
+	m.store.Keep([]bool{true, false})
+	for offset := range 50 {
+		run, other := kilobyteAt(1, offset), kilobyteAt(1, offset)
+		other.Shard = 1
+		m.store.Append(other)
+		m.appendSynced(run)
+		kept = append(kept, run)
+	}
+	return kept
+}
+
+func TestReleasedRecordsLeaveTheirFilesThroughAnyPowerCut(t *testing.T) {
+	var mem *vfs.MemFS
+	var armed atomic.Bool
+	var mu sync.Mutex
+	var cuts []vfs.FS
+	m := newMachine(t, func(m *machine) { mem, m.maxBytes = m.fs.(*vfs.MemFS), compactLimit }, injecting(func(op errorfs.Op) error {
+		if armed.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			mu.Lock()
+			defer mu.Unlock()
+			cuts = append(cuts, mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(uint64(len(cuts)), 0))}))
+		}
+		return nil
+	}))
+	runs := fillTwoShards(m)
+	m.restart()
+	m.store.Keep([]bool{true, false})
+	m.store.Drop(make([]disk.Floor, 2))
+	m.eventually("the log is measured", func() bool { return m.store.Usage().Keeps == 1 })
+	if usage := m.store.Usage(); usage.Bytes < compactLimit || usage.Excess != nil {
+		t.Fatalf("before any record is released, the usage is %+v", usage)
+	}
+
+	armed.Store(true)
+	m.store.Drop([]disk.Floor{{}, {Epoch: 2, Offset: 50}})
+	m.eventually("the log fits", func() bool { return m.store.Usage().Bytes <= compactLimit })
+	m.stop()
+	armed.Store(false)
+	for _, fs := range append(cuts, mem) {
+		after := newMachine(t, func(m *machine) { m.fs = fs })
+		for _, run := range runs {
+			disktest.CheckRun(t, after, run)
+		}
+		if after.store.Damage() != 0 {
+			t.Fatal("a power cut has left damage")
+		}
+		after.stop()
+	}
+}
+
+func TestDamagedBytesLeaveTheirFilesOnceTheyAreRepaired(t *testing.T) {
+	m := newMachine(t, func(m *machine) { m.maxBytes = compactLimit })
+	run := kilobyteAt(1, 0)
+	for offset := 1; offset < 40; offset++ {
+		run.Records = append(run.Records, kilobyteAt(1, offset).Records...)
+	}
+	m.appendSynced(run)
+	last := kilobyteAt(1, 40)
+	m.appendSynced(last)
+	m.stop()
+	m.flip(m.files(logDir, logSuffix)[0], 100)
+	m.start()
+	m.store.records.reindex(m.store.records.catalog.list()[0], 0, errLogMissing)
+	m.backfill(run, 0)
+	m.store.Drop(make([]disk.Floor, 1))
+	m.eventually("the copy is counted", func() bool { return m.store.Usage().Bytes > compactLimit })
+
+	m.await(func(done func()) { m.store.ClearDamage(m.store.Damage(), done) })
+	m.eventually("the log fits", func() bool { return m.store.Usage().Bytes <= compactLimit })
+	disktest.CheckRun(t, m, run)
+	disktest.CheckRun(t, m, last)
+}

@@ -1,0 +1,117 @@
+package stories
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/sim"
+)
+
+// These stories are about whose records count towards --max-bytes. The checkers judge every trim as well.
+
+// appendRounds saves events in every shard at once. A third of the shards get larger ones.
+func (s *story) appendRounds(rounds int) {
+	s.t.Helper()
+	for range rounds {
+		var appends []*sim.Op
+		for shard := range s.Map().Shards {
+			appends = append(appends, s.client.Append(s.NameIn(record.ShardID(shard)), strings.Repeat(".", 200+shard%3/2*200)+s.client.Unique()))
+		}
+		for _, op := range appends {
+			op.Must()
+		}
+		s.Run(20 * time.Millisecond)
+	}
+	s.Run(3 * time.Second) // Until the horizons have moved.
+}
+
+func (s *story) horizons() (horizons []record.Offset) {
+	for _, shard := range s.Map().Shards {
+		horizons = append(horizons, shard.Aged)
+	}
+	return horizons
+}
+
+// With nothing written, no change to one node may delete history. The exception is a new
+// node whose own share is over its limit, which the checkers hold to that share.
+func TestOneNodesChangeCostsNoHistoryAtTheLimit(t *testing.T) {
+	t.Parallel()
+	for _, size := range [][2]int{{3, 0}, {4, 2}, {5, 3}, {7, 0}, {9, 3}, {10, 0}, {14, 3}} {
+		t.Run(fmt.Sprintf("%d nodes in %d zones", size[0], size[1]), func(t *testing.T) {
+			const shards, rounds = 32, 40
+			limit := uint64(shards * shardmap.Copies / size[0] * rounds * 200)
+			s := begin(t, sim.Config{Nodes: size[0], Zones: size[1], Shards: shards, MaxBytes: limit, Tuning: node.Tuning{AwayAfter: time.Second, PageRecords: 2}})
+			s.appendRounds(rounds)
+			s.expect(slices.Max(s.horizons()) > 0, "the limit has not been reached")
+			changes := []func(*sim.Node){
+				func(n *sim.Node) { n.Disk.DamageRuns(s.Rand, 0.3); n.Disk.Scrub() },
+				func(n *sim.Node) { n.Wipe(); n.Start() },
+				func(n *sim.Node) { n.Stop(); s.Run(4 * time.Second); n.Start() },
+				func(*sim.Node) { s.AddNode() },
+				func(*sim.Node) { s.AddNode() },
+			}
+			for _, i := range rand.New(rand.NewPCG(*seed, uint64(size[0]))).Perm(len(changes)) {
+				before, nodes := s.horizons(), len(s.Nodes)
+				changes[i](s.Nodes[s.Rand.IntN(nodes)])
+				s.Run(3 * time.Second)
+				s.AwaitCleanStatus()
+				s.SettleAfterProbation() // Or a home would get the next events, and trim for them, only later.
+				s.Run(2 * time.Second)
+				newest := s.Nodes[len(s.Nodes)-1]
+				newIsFull := len(s.Nodes) > nodes && newest.Status().DiskBytes > limit*7/8
+				for shard, horizon := range s.horizons() {
+					excused := newIsFull && slices.Contains(s.Map().Shards[shard].Homes, newest.ID())
+					s.expect(horizon == before[shard] || excused, "change %d took the horizon of shard %d from %d to %d", i, shard, before[shard], horizon)
+				}
+				s.appendRounds(rounds / 4)
+			}
+		})
+	}
+}
+
+// The stand-in is a home of a busy shard, so its own history is short.
+func TestAStandInAtItsLimitDropsItsCopyAndNotTheHomes(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4, Shards: 4, MaxBytes: 20_000})
+	writer, a, home := s.cast()
+	standIn := s.Others(writer, a, home)[0]
+	for _, n := range s.Others(standIn) {
+		n.Volume.MaxBytes = 0
+	}
+	home.Kill()
+	s.until(func() bool { return slices.Contains(s.Replicas(0), standIn) })
+	quiet, epoch := s.NameIn(0), s.Epoch(0)
+	s.client.Append(quiet, "old").Must()
+
+	// While the home lacks the record, the stand-in has its third copy.
+	fill := func() {
+		for range 50 {
+			s.client.Append(s.NameIn(1), s.client.Unique()+strings.Repeat(".", 480)).Must()
+		}
+		s.Run(5 * time.Second)
+	}
+	repair := s.Drop(all(to(home), fetched))
+	home.Start()
+	s.until(func() bool { return !slices.Contains(s.Replicas(0), standIn) })
+	fill()
+	s.expect(s.Map().Shards[1].Horizon > 0, "the limit has not been reached")
+	s.expect(s.tail(standIn, epoch) > 0, "the stand-in has dropped a third copy")
+
+	repair.Discard()
+	fill()
+	s.expect(s.tail(standIn, epoch) == 0, "the stand-in's copy still takes room")
+	s.expectList(s.client.Read(quiet), "old")
+
+	// As a home, it needs the record again.
+	home.Crash()
+	s.remove(home)
+	standIn.Volume.MaxBytes = 0
+	s.AwaitCleanStatus()
+	s.expect(s.tail(standIn, epoch) > 0, "the new home lacks the record")
+}
