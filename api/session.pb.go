@@ -2440,7 +2440,9 @@ type ShardStatus struct {
 	// Set by the writer alone: itself, and the followers that are taking its records.
 	InSync []string `protobuf:"bytes,7,rep,name=in_sync,json=inSync,proto3" json:"in_sync,omitempty"`
 	// Whether this node has just begun a planned change of epoch, or is taking up the shard after one.
-	Moving        bool `protobuf:"varint,8,opt,name=moving,proto3" json:"moving,omitempty"`
+	Moving bool `protobuf:"varint,8,opt,name=moving,proto3" json:"moving,omitempty"`
+	// Whether --max-bytes has dropped records that the retention would still keep.
+	Shortened     bool `protobuf:"varint,130,opt,name=shortened,proto3" json:"shortened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2527,6 +2529,13 @@ func (x *ShardStatus) GetInSync() []string {
 func (x *ShardStatus) GetMoving() bool {
 	if x != nil {
 		return x.Moving
+	}
+	return false
+}
+
+func (x *ShardStatus) GetShortened() bool {
+	if x != nil {
+		return x.Shortened
 	}
 	return false
 }
@@ -2912,7 +2921,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\fprobation_ms\x18\n" +
 	" \x01(\x04R\vprobationMs\x12\x1f\n" +
 	"\vvoted_until\x18\x1d \x01(\x04R\n" +
-	"votedUntil\"\xf0\x01\n" +
+	"votedUntil\"\x8f\x02\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05homes\x18\x02 \x03(\tR\x05homes\x126\n" +
@@ -2921,7 +2930,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x18\n" +
 	"\aserving\x18\x06 \x01(\bR\aserving\x12\x17\n" +
 	"\ain_sync\x18\a \x03(\tR\x06inSync\x12\x16\n" +
-	"\x06moving\x18\b \x01(\bR\x06moving\"o\n" +
+	"\x06moving\x18\b \x01(\bR\x06moving\x12\x1d\n" +
+	"\tshortened\x18\x82\x01 \x01(\bR\tshortened\"o\n" +
 	"\rSegmentStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1a\n" +

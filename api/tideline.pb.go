@@ -1945,8 +1945,11 @@ type StatusResponse struct {
 	// The shards whose writer answered, takes writes, and has a follower to commit them with.
 	ShardsServing uint32 `protobuf:"varint,6,opt,name=shards_serving,json=shardsServing,proto3" json:"shards_serving,omitempty"`
 	// The shards that aren't serving just now because they are moving. That is no problem.
-	ShardsMoving uint32         `protobuf:"varint,10,opt,name=shards_moving,json=shardsMoving,proto3" json:"shards_moving,omitempty"`
-	Nodes        []*NodeSummary `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	ShardsMoving uint32 `protobuf:"varint,10,opt,name=shards_moving,json=shardsMoving,proto3" json:"shards_moving,omitempty"`
+	// The shards of which --max-bytes has dropped records that the retention would still keep.
+	// The operator asked for that, so it is no problem either.
+	ShardsShortened uint32         `protobuf:"varint,130,opt,name=shards_shortened,json=shardsShortened,proto3" json:"shards_shortened,omitempty"`
+	Nodes           []*NodeSummary `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// What is wrong, and what an operator can do about it. Empty when all is well.
 	Problems []string `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
 	// Empty unless the request asked for it.
@@ -2030,6 +2033,13 @@ func (x *StatusResponse) GetShardsServing() uint32 {
 func (x *StatusResponse) GetShardsMoving() uint32 {
 	if x != nil {
 		return x.ShardsMoving
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetShardsShortened() uint32 {
+	if x != nil {
+		return x.ShardsShortened
 	}
 	return 0
 }
@@ -2999,7 +3009,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x12LoadCursorResponse\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xf0\x02\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\x9c\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1f\n" +
@@ -3009,7 +3019,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x01(\rR\x06shards\x12%\n" +
 	"\x0eshards_serving\x18\x06 \x01(\rR\rshardsServing\x12#\n" +
 	"\rshards_moving\x18\n" +
-	" \x01(\rR\fshardsMoving\x12.\n" +
+	" \x01(\rR\fshardsMoving\x12*\n" +
+	"\x10shards_shortened\x18\x82\x01 \x01(\rR\x0fshardsShortened\x12.\n" +
 	"\x05nodes\x18\a \x03(\v2\x18.tideline.v1.NodeSummaryR\x05nodes\x12\x1a\n" +
 	"\bproblems\x18\b \x03(\tR\bproblems\x128\n" +
 	"\n" +

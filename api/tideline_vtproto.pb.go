@@ -1607,6 +1607,13 @@ func (m *StatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShardsShortened != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardsShortened))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.ShardsMoving != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardsMoving))
 		i--
@@ -3093,6 +3100,9 @@ func (m *StatusResponse) SizeVT() (n int) {
 	}
 	if m.ShardsMoving != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardsMoving))
+	}
+	if m.ShardsShortened != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardsShortened))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7506,6 +7516,25 @@ func (m *StatusResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShardsMoving |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardsShortened", wireType)
+			}
+			m.ShardsShortened = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardsShortened |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13558,6 +13587,25 @@ func (m *StatusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShardsMoving |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardsShortened", wireType)
+			}
+			m.ShardsShortened = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardsShortened |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

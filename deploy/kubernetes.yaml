@@ -87,7 +87,6 @@ spec:
             - {name: TIDELINE_LISTEN, value: ":7400"}
             - {name: TIDELINE_DATA, value: /var/lib/tideline/data}
             - {name: TIDELINE_CERTS, value: /etc/tideline/certs}
-            - {name: TIDELINE_MAX_BYTES, value: 80GiB}
             - {name: TIDELINE_LOG_FORMAT, value: json}
           ports: [{name: tideline, containerPort: 7400}]
           startupProbe:
@@ -123,4 +122,5 @@ spec:
       spec:
         accessModes: [ReadWriteOnce]
         resources:
+          # Size this for the whole retention (docs/sizing.md). A full disk refuses events, and deletes none.
           requests: {storage: 100Gi}

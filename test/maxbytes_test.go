@@ -3,6 +3,8 @@ package test
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -54,6 +56,11 @@ func TestRepairUnderMaxBytesKeepsTheHistory(t *testing.T) {
 	}
 	write(limit * 3 / 2)
 	before := settle()
+	eventually(t, "status passes, and says that the limit has shortened the retention", func() bool {
+		check := exec.CommandContext(deadline(t), c.Binary(), "status", "--check", "--addr", strings.Join(c.Addrs(), ","))
+		said, err := check.Output()
+		return err == nil && strings.Contains(string(said), "--max-bytes has shortened the retention")
+	})
 
 	replaced := c.Node(3)
 	replaced.Kill()
@@ -85,5 +92,15 @@ func TestRepairUnderMaxBytesKeepsTheHistory(t *testing.T) {
 	})
 	if !said {
 		t.Error("no node logged that its limit moved the horizons")
+	}
+}
+
+func TestNoFileToDeployDeletesBeforeTheRetention(t *testing.T) {
+	names, err := filepath.Glob("../deploy/*")
+	check(t, err)
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return strings.Contains(name, "alerts") }) {
+		if text, _ := os.ReadFile(name); strings.Contains(string(text), "MAX_BYTES") || strings.Contains(string(text), "max-bytes") {
+			t.Errorf("%s sets --max-bytes", name)
+		}
 	}
 }

@@ -116,7 +116,7 @@ func statusJSON(s *api.StatusResponse, shards []shardLine, advice []string) map[
 	object := map[string]any{
 		"cluster": s.Cluster, "leader": s.Leader, "map_version": s.MapVersion, "retention_ms": s.RetentionMs,
 		"shards": s.Shards, "shards_serving": s.ShardsServing, "shards_moving": s.ShardsMoving,
-		"nodes": nodes, "problems": append([]string{}, s.Problems...), "advice": advice,
+		"shards_shortened": s.ShardsShortened, "nodes": nodes, "problems": append([]string{}, s.Problems...), "advice": advice,
 	}
 	if shards != nil {
 		object["shard_list"] = shards
@@ -150,6 +150,10 @@ func printStatus(out *output, s *api.StatusResponse, shards []shardLine, advice 
 		}
 	}
 
+	// This is no problem, or a cluster that lives at its limit could never pass --check.
+	if s.ShardsShortened > 0 {
+		fmt.Fprintf(out.stdout, "\n--max-bytes has shortened the retention of %d of %d shards: their oldest events were dropped early.\n", s.ShardsShortened, s.Shards)
+	}
 	verdict := "No problems."
 	if len(s.Problems) > 0 {
 		verdict = "Problems:\n  - " + strings.Join(s.Problems, "\n  - ")

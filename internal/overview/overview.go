@@ -44,6 +44,11 @@ func Summarize(s client.Status) *api.StatusResponse {
 			summary.ShardsMoving++
 		}
 	}
+	for _, shard := range newest.Shards {
+		if shard.Shortened {
+			summary.ShardsShortened++
+		}
+	}
 	// Causes come before their effects.
 	zones := ZonesOf(newest)
 	summary.Problems = slices.Concat(

@@ -221,6 +221,23 @@ func TestTheHorizonWaitsForAgeAndForCheckpoints(t *testing.T) {
 	}
 }
 
+func TestAShardIsShortenedUntilTheRetentionOvertakesItsLimit(t *testing.T) {
+	m := apply(cluster(3, 1, 1), Command{Progress: []Progress{{Commit: 100, Saved: 100}}})
+	if m.Shards[0].Shortened {
+		t.Fatal("the shard is shortened with no limit")
+	}
+	m = apply(m, Command{Progress: []Progress{{Excess: 40}}})
+	for m.Aging() {
+		if !m.Shards[0].Shortened {
+			t.Fatalf("at age %v, the shard is not shortened", m.Age)
+		}
+		m = apply(m, Command{Advance: &Advance{From: m.Age}})
+	}
+	if m.Shards[0].Shortened {
+		t.Fatal("the shard is still shortened")
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add(cluster(3, 1, 2).Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {

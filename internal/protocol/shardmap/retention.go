@@ -72,6 +72,7 @@ func (m *Map) progress(p Progress) {
 	if m.needsMark(s, p.Commit) {
 		s.Marks = append(slices.Clip(s.Marks), Mark{m.Age, p.Commit})
 	}
+	s.Shortened = s.Shortened || p.Excess > s.Aged
 	s.Saved, s.Aged = max(s.Saved, p.Saved), max(s.Aged, p.Excess)
 	s.ForgetBelow(p.Indexed)
 	s.moveHorizon()
@@ -88,6 +89,7 @@ func (m *Map) advance(a Advance) {
 	for id := range m.Shards {
 		for len(m.Shards[id].Marks) > 0 && counted-m.Shards[id].Marks[0].Age >= m.Settings.Retention {
 			s := m.edit(record.ShardID(id))
+			s.Shortened = s.Shortened && s.Marks[0].Offset < s.Aged && len(s.Marks) > 1
 			s.Aged, s.Marks = max(s.Aged, s.Marks[0].Offset), s.Marks[1:]
 			s.moveHorizon()
 		}

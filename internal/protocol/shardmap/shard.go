@@ -56,6 +56,8 @@ type Shard struct {
 	Horizon record.Offset `cbor:"3,keyasint,omitempty"`
 	// Aged is where the records begin that retention still wants.
 	Aged record.Offset `cbor:"4,keyasint,omitempty"`
+	// Shortened is set while Aged is where a limit on retained bytes has put it, ahead of the retention.
+	Shortened bool `cbor:"130,keyasint,omitempty"`
 	// Saved is an offset that the checkpoints of two replicas have reached.
 	Saved record.Offset `cbor:"5,keyasint,omitempty"`
 	Marks []Mark        `cbor:"6,keyasint,omitempty"`

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -114,4 +115,18 @@ func TestAStandInAtItsLimitDropsItsCopyAndNotTheHomes(t *testing.T) {
 	standIn.Volume.MaxBytes = 0
 	s.AwaitCleanStatus()
 	s.expect(s.tail(standIn, epoch) > 0, "the new home lacks the record")
+}
+
+func TestOneBusyStreamDoesNotEraseTheOthersHistory(t *testing.T) {
+	if knownbug.Expect(t, "one-tenant-erases-history", `the quiet stream has lost its event`) {
+		return
+	}
+	s := begin(t, sim.Config{Shards: 2, MaxBytes: 10_000})
+	quiet, busy := s.NameIn(0), s.NameIn(1)
+	s.client.Append(quiet, "kept for an hour").Must()
+	for range 40 {
+		s.client.Append(busy, s.client.Unique()+strings.Repeat(".", 480)).Must()
+	}
+	s.Run(10 * time.Second)
+	s.expect(len(s.client.Read(quiet)) == 1, "the quiet stream has lost its event")
 }

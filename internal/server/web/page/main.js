@@ -16,7 +16,7 @@ function setVerdict(text, tone, problems) {
   $("#problems").replaceChildren(...problems.map(problem => el("li", "", problem)));
 }
 
-function showSummary({cluster, shards, shards_serving, shards_moving, problems, retention_ms, map_version}) {
+function showSummary({cluster, shards, shards_serving, shards_moving, shards_shortened, problems, retention_ms, map_version}) {
   if (!cluster) return setVerdict("forming", "warn", problems);
   if (shards_serving + shards_moving < shards) setVerdict("shards down", "bad", problems);
   else if (problems.length) setVerdict("degraded", "warn", problems);
@@ -24,8 +24,9 @@ function showSummary({cluster, shards, shards_serving, shards_moving, problems, 
   const minutes = retention_ms / 60_000;
   const retention = minutes < 120 ? `${+minutes.toFixed(1)} min` : `${+(minutes / 60).toFixed(1)} h`;
   const moving = shards_moving ? ` and ${shards_moving} moving` : "";
+  const shortened = shards_shortened ? `, shortened by --max-bytes in ${shards_shortened} shards` : "";
   $("#facts").textContent =
-    `cluster ${cluster} · ${shards_serving} of ${shards} shards serving${moving} · retention ${retention} · map version ${map_version}`;
+    `cluster ${cluster} · ${shards_serving} of ${shards} shards serving${moving} · retention ${retention}${shortened} · map version ${map_version}`;
 }
 
 async function poll() {
