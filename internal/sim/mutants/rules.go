@@ -137,6 +137,9 @@ var All = []Mutant{
 	{"11c", "a disk drops the records below its checkpoint, though they are retained", []Edit{
 		{"protocol/shardlog/retention.go", "min(floor.Offset, s.log.Disk.Checkpointed(s.ID))", "s.log.Disk.Checkpointed(s.ID)"},
 	}},
+	{"11d", "a node drops its copy of records that a home has yet to get", []Edit{
+		{"protocol/shardlog/release.go", "len(gaps) == 0 && !more", "len(gaps) >= 0 || more"},
+	}},
 	{"12a", "a renewal is acknowledged without a second replica", []Edit{
 		{"protocol/node/leases.go", "s.confirm(session, m.SizeVT(), func(ok bool) {", "func(answer func(bool)) { answer(true) }(func(ok bool) {"},
 	}},
