@@ -11,10 +11,17 @@ const (
 	HoldMinority    HoldReason = "minority"
 	HoldOverloaded  HoldReason = "overloaded"
 	HoldMassSilence HoldReason = "mass_silence"
+	HoldAbsentNode  HoldReason = "absent_node"
+)
+
+// The reasons for which the dead may be listed late although the writer has no doubt.
+const (
+	HoldNewWriter HoldReason = "new_writer"
+	HoldBacklog   HoldReason = "backlog"
 )
 
 // HoldReasons lists every reason.
-var HoldReasons = []HoldReason{HoldPaused, HoldNoQuorum, HoldMinority, HoldOverloaded, HoldMassSilence}
+var HoldReasons = []HoldReason{HoldPaused, HoldNoQuorum, HoldMinority, HoldOverloaded, HoldMassSilence, HoldAbsentNode, HoldNewWriter, HoldBacklog}
 
 // Explain describes the reason for a person. It uses the past tense, since leases
 // outlive their TTL for a little while after the trouble has ended.
@@ -29,7 +36,13 @@ func (r HoldReason) Explain() string {
 	case HoldOverloaded:
 		return "the writer fell behind on reading its clients"
 	case HoldMassSilence:
-		return "most of the writer's leases fell silent together"
+		return "many of the writer's clients fell silent together"
+	case HoldAbsentNode:
+		return "leases fell silent when a node went out of reach"
+	case HoldNewWriter:
+		return "the writer is new, and doesn't know when some leases were last renewed"
+	case HoldBacklog:
+		return "expiries were slow to be committed"
 	}
 	return string(r)
 }

@@ -14,6 +14,8 @@ import (
 const (
 	quietAfterTrouble = 3 * time.Second
 	expirySlack       = 2 * time.Second
+	// A node is missed within noticeTakes of a fault's start, and is heard within comeBackTakes of its end.
+	noticeTakes, comeBackTakes = time.Second, time.Second
 )
 
 // A probe that waits for as long as the pause between probes has met a stall.
@@ -33,11 +35,13 @@ func (l *load) probe(ctx context.Context, service string) {
 type trouble struct {
 	from, to time.Duration
 	stall    bool // Lease time may have stopped.
+	absence  bool // A node may have been out of reach.
 	takeover bool // The shard got a new writer, and not by a planned handover.
 }
 
 // troubles lists each service's, in order. A new writer with no fault and no stall
-// is a planned change, which excuses nothing. Nor does a fault that spares the writer.
+// is a planned change, which excuses nothing. A fault that spares the writer
+// excuses only the leases that fell silent with it.
 func (c *checker) troubles() map[string][]trouble {
 	faults := slices.Collect(c.each(kindFault))
 	troubles, last := map[string][]trouble{}, map[string]*op{}
@@ -66,6 +70,7 @@ func (c *checker) troubles() map[string][]trouble {
 	}
 	for service := range last {
 		for _, f := range faults {
+			troubles[service] = append(troubles[service], trouble{from: f.Sent, to: f.Got, absence: true})
 			if f.Split {
 				troubles[service] = append(troubles[service], trouble{from: f.Sent, to: f.Got, stall: true})
 			}
@@ -82,7 +87,7 @@ func mayHaveChangedWriter(before, after *op) bool {
 }
 
 // checkLateness wants a lease to have expired by its TTL and the documented delays.
-// It allows no hold on expiry, which takes more clients than the load has.
+// It allows no hold for a mass silence, which takes more clients than the load has.
 func (c *checker) checkLateness(l *lease, troubles []trouble) {
 	ttl := l.registration.write.TTL
 	calm := l.heard + ttl
@@ -90,6 +95,12 @@ func (c *checker) checkLateness(l *lease, troubles []trouble) {
 	for _, t := range troubles {
 		if t.from > min(at, due+expirySlack) {
 			break
+		}
+		if t.absence {
+			if fellSilentWith(t, l.heard, troubles) {
+				due = max(due, t.to+comeBackTakes+max(ttl, quietAfterTrouble))
+			}
+			continue
 		}
 		if t.to > l.heard && t.stall {
 			due += t.to - max(t.from, l.heard)
@@ -108,4 +119,12 @@ func (c *checker) checkLateness(l *lease, troubles []trouble) {
 	if at > due+expirySlack {
 		c.breach("L1", "%+v, with a TTL of %v, was silent from %v and due at %v, but not known until %v", l.ending.entry, ttl, l.heard, due, at)
 	}
+}
+
+// fellSilentWith reports whether a lease was last heard before a node went out of reach, as far
+// as its writer knows. One that takes over during the absence knows of no earlier renewal.
+func fellSilentWith(absence trouble, heard time.Duration, troubles []trouble) bool {
+	return heard <= absence.from+noticeTakes || slices.ContainsFunc(troubles, func(t trouble) bool {
+		return t.takeover && t.to > heard && t.from < absence.to
+	})
 }

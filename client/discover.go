@@ -34,8 +34,8 @@ type Listing struct {
 	// AsOf is the same bound as a time, which stays true however long the call took and
 	// the listing is kept: it reflects every write that was acknowledged before then.
 	AsOf time.Time
-	// ExpiryHeld warns that it may list the dead. A writer has doubted that holders can
-	// reach it, for ExpiryHeldReason, and keeps their leases beyond the TTL.
+	// ExpiryHeld warns that it may list the dead. A writer may be keeping silent leases
+	// beyond their TTL, for ExpiryHeldReason.
 	ExpiryHeld       bool
 	ExpiryHeldReason api.HoldReason
 	// Shards says which state of each shard it shows.

@@ -1,6 +1,6 @@
 # One rule for when expiry waits
 
-**Now:** while a writer doubts that holders can reach it, their leases don't run down, and every answer says why. Between two renewals a lease is excused at most `--away-after` of doubt, and one grace. Time without a quorum never counts. The rule is in `registry/doubt.go`, and [guarantees.md](../docs/guarantees.md#when-a-writer-is-in-doubt) has it in full.
+**Now:** while a writer doubts that a holder can reach it, its lease doesn't run down, and every answer says why. The rule is in `registry/doubt.go`, and [guarantees.md](../docs/guarantees.md#when-a-writer-is-in-doubt) has it in full. This page tells how it began. Its limits and its test for a mass silence have since changed: see [proof](bug-expiry-without-proof.md), [holders that are cut off](bug-holders-cut-off-together.md) and [the warning](bug-the-dead-listed-without-a-warning.md).
 
 ## The problem
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
@@ -82,4 +83,37 @@ func TestAHoldCoversTheGatewayAndShowsEverywhere(t *testing.T) {
 	} {
 		eventually(t, way+" warns of the hold", warns)
 	}
+}
+
+// One tenant makes up fifty clients a second, which each renew a lease once.
+func TestOneTenantCannotHoldAnothersExpiry(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, localcluster.Config{})
+	token := c.token("hostile", client.Rights{Read: []string{"hostile/"}, Write: []string{"hostile/"}})
+	hostile, victim := c.connect(token), c.connect(c.token("victim", client.Rights{Admin: []string{"app/"}}))
+	const lock = "app/lock"
+	service := "hostile/"
+	for api.ShardOf(service, shards) != api.ShardOf(lock, shards) {
+		service += "x"
+	}
+	go func() {
+		for i := 0; t.Context().Err() == nil; i++ {
+			in := client.Instance{Service: service, Name: fmt.Sprint(i), TTL: 2 * time.Second}
+			if ack, err := hostile.RegisterWith(t.Context(), in, client.RegisterOptions{Holder: in.Name}); err == nil {
+				_ = hostile.Renew(t.Context(), service, in.Name, ack.Incarnation())
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+	}()
+	listing := func(cl *client.Client, service string) client.Listing {
+		l, err := cl.Discover(deadline(t), service, client.DiscoverOptions{})
+		check(t, err)
+		return l
+	}
+	eventually(t, "a hold", func() bool { return listing(hostile, service).ExpiryHeldReason == api.HoldMassSilence })
+
+	check(t, errOf(victim.RegisterOnce(deadline(t), client.Instance{Service: lock, Name: "dead", TTL: time.Second}, true)))
+	eventually(t, "the other tenant's dead lease goes", func() bool {
+		return len(listing(victim, lock).Instances) == 0
+	})
 }

@@ -174,6 +174,11 @@ func (c *Cluster) checkServing(statuses []*api.NodeStatus) error {
 	return nil
 }
 
+// listsHold reports whether one of the problems is a hold on expiry, which needs no repair.
+func listsHold(status *api.NodeStatus) bool {
+	return status.ExpiryHeld && status.ExpiryHeldReason != string(api.HoldNewWriter)
+}
+
 func checkRepaired(statuses []*api.NodeStatus) error {
 	var version uint64
 	for i, status := range statuses {
@@ -182,8 +187,7 @@ func checkRepaired(statuses []*api.NodeStatus) error {
 			continue
 		case status.RepairShards > 0 || status.RepairBacklog > 0:
 			return fmt.Errorf("node %d is catching up on %d shards, with %d records left to copy", i, status.RepairShards, status.RepairBacklog)
-		// A hold on expiry is one of the problems, but it needs no repair.
-		case len(status.Problems) > 1 || len(status.Problems) == 1 && !status.ExpiryHeld:
+		case len(status.Problems) > 1 || len(status.Problems) == 1 && !listsHold(status):
 			return fmt.Errorf("node %d says: %s", i, strings.Join(status.Problems, "; "))
 		case version != 0 && status.MapVersion != version:
 			return errors.New("the map is still changing")

@@ -1,7 +1,8 @@
 package server
 
 import (
-	"math"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -70,11 +71,15 @@ type input struct {
 	// payer is whose share of the queue it takes. A peer's is fairshare.NoToken.
 	payer  uint64
 	weight int
+	// queuedAt is set in the class of renewals.
+	queuedAt time.Duration
 }
 
 // payerOf returns the payer of a session's requests. It is never fairshare.NoToken, so
 // that even the clients of a node without tokens leave room for what peers forward.
 func payerOf(pass *guard.Pass) uint64 { return pass.Family + 1 }
+
+func familyOf(payer uint64) uint64 { return payer - 1 }
 
 // The inbox is the only way into the node's turns.
 type inbox struct {
@@ -87,13 +92,12 @@ type inbox struct {
 	mu     sync.Mutex
 	queues [classes][]input
 	queued [classes]fairshare.Account
-	// renewalsSince is when the queue of renewals was last empty, and refusedAt is when
-	// it was last too full to take one, or 0.
-	renewalsSince, refusedAt time.Duration
+	// refusedAt has the families of tokens that have lately had a renewal turned away, and when.
+	refusedAt map[uint64]time.Duration
 }
 
 func newInbox(paced func() bool) *inbox {
-	return &inbox{ready: make(chan struct{}, 1), paced: paced}
+	return &inbox{ready: make(chan struct{}, 1), paced: paced, refusedAt: map[uint64]time.Duration{}}
 }
 
 // post queues a call. It never blocks.
@@ -118,30 +122,52 @@ func (b *inbox) offer(c class, in input, size int) bool {
 	defer b.mu.Unlock()
 	if !b.queued[c].Fits(in.payer, in.weight, limits[c].queued) {
 		if c == renewals {
-			b.refusedAt = now()
+			b.noteRefusal(in)
 		}
 		return false
 	}
-	if c == renewals && len(b.queues[c]) == 0 {
-		b.renewalsSince = now()
+	if c == renewals {
+		in.queuedAt = now()
 	}
 	b.queues[c] = append(b.queues[c], in)
 	b.queued[c].Add(in.payer, in.weight)
 	return true
 }
 
-// renewalLag returns how long a renewal may have been waiting by the given time. One that
-// was turned away lately may be at the back of any queue, so its wait has no bound.
+// noteRefusal notes whose renewals an input had. It needs b.mu.
+func (b *inbox) noteRefusal(in input) {
+	if in.request.GetRenew() != nil {
+		b.refusedAt[familyOf(in.payer)] = now()
+	}
+	if in.envelope == nil {
+		return
+	}
+	for _, batch := range in.envelope.Batches {
+		for _, m := range batch.Messages {
+			if m.Request.GetRenew() != nil {
+				b.refusedAt[m.Family] = now()
+			}
+		}
+	}
+}
+
+// turnedAway returns the families that have lately had a renewal refused. It may be at
+// the back of any queue by now, so its wait has no bound.
+func (b *inbox) turnedAway(at time.Duration) []uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	maps.DeleteFunc(b.refusedAt, func(_ uint64, refusedAt time.Duration) bool { return at-refusedAt >= timing.LongestLag })
+	return slices.Collect(maps.Keys(b.refusedAt))
+}
+
+// renewalLag returns how long the oldest renewal in the queue has waited by the given time.
 func (b *inbox) renewalLag(at time.Duration) time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	switch {
-	case b.refusedAt != 0 && at-b.refusedAt < timing.LongestLag:
-		return math.MaxInt64
-	case len(b.queues[renewals]) > 0:
-		return at - b.renewalsSince
+	if len(b.queues[renewals]) == 0 {
+		return 0
 	}
-	return 0
+	return at - b.queues[renewals][0].queuedAt
 }
 
 // wake sees to it that a turn comes soon.

@@ -1,10 +1,12 @@
 package server
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/peer"
 )
 
 func unpaced() bool { return false }
@@ -62,7 +64,7 @@ func TestABacklogDrainsInOrderAndFreesItsRoom(t *testing.T) {
 	}
 }
 
-func TestRenewalsThatWaitOrAreTurnedAwayCountAsLag(t *testing.T) {
+func TestRenewalsThatWaitCountAsLag(t *testing.T) {
 	b := newInbox(unpaced)
 	fill(t, b)
 	if lag := b.renewalLag(now() + time.Minute); lag != 0 {
@@ -74,16 +76,29 @@ func TestRenewalsThatWaitOrAreTurnedAwayCountAsLag(t *testing.T) {
 		t.Errorf("a renewal that has waited for a minute is a lag of %v", lag)
 	}
 
-	began := now()
-	for b.offer(renewals, input{}, 1<<20) {
-	}
 	for len(b.take(nil)) > 0 {
-	}
-	if lag := b.renewalLag(began); lag < time.Hour {
-		t.Errorf("a renewal that was turned away is a lag of %v", lag)
 	}
 	if lag := b.renewalLag(now() + time.Minute); lag != 0 {
 		t.Errorf("a minute after the backlog, the lag is %v", lag)
+	}
+}
+
+func TestARenewalThatIsTurnedAwayCountsForItsOwnFamilyOnly(t *testing.T) {
+	const direct, forwarded, pinger = 1, 2, 3
+	renewal, ping := &api.Request{Renew: &api.Renew{}}, &api.Request{Ping: true}
+	batch := peer.Batch{Messages: []peer.Forwarded{{Request: renewal, Family: forwarded}, {Request: ping, Family: pinger}}}
+	b, began := newInbox(unpaced), now()
+	for _, in := range []input{
+		{request: renewal, payer: direct + 1}, {request: ping, payer: pinger + 1}, {envelope: &peer.Envelope{Batches: []peer.Batch{batch}}},
+	} {
+		for b.offer(renewals, in, 1<<20) {
+		}
+	}
+	if got := slices.Sorted(slices.Values(b.turnedAway(began))); !slices.Equal(got, []uint64{direct, forwarded}) {
+		t.Errorf("families %v are said to have been turned away", got)
+	}
+	if got := b.turnedAway(now() + time.Minute); len(got) > 0 {
+		t.Errorf("a minute later, families %v still are", got)
 	}
 }
 

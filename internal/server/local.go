@@ -51,7 +51,7 @@ func (l *loop) dialLocal(pass *guard.Pass) clientsession.LocalConn {
 // Send implements session.LocalConn.
 func (s *localSession) Send(r *api.Request) {
 	denial := s.pass.Request(r)
-	in := input{call: func() { s.handle(r) }, payer: payerOf(s.pass)}
+	in := input{call: func() { s.handle(r) }, request: r, payer: payerOf(s.pass)}
 	switch {
 	case s.life.Err() != nil:
 	case denial != nil:

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/server/guard"
@@ -172,7 +174,25 @@ func (l *loop) reach() node.Reach {
 }
 
 // clientLag implements node.World. A renewal waits first in its socket, and then in the inbox.
-func (l *loop) clientLag() time.Duration { return max(l.poller.Lag(), l.inbox.renewalLag(now())) }
+func (l *loop) clientLag() time.Duration {
+	return max(l.poller.Lag(), l.inbox.renewalLag(now()))
+}
+
+// renewalLag implements node.World.
+func (l *loop) renewalLag() (shared time.Duration, byFamily map[uint64]time.Duration) {
+	byFamily = map[uint64]time.Duration{}
+	for payer, lag := range l.poller.RenewalLags() {
+		if payer == fairshare.NoToken {
+			shared = lag
+		} else {
+			byFamily[familyOf(payer)] = lag
+		}
+	}
+	for _, family := range l.inbox.turnedAway(now()) {
+		byFamily[family] = math.MaxInt64
+	}
+	return max(shared, l.inbox.renewalLag(now())), byFamily
+}
 
 // background implements node.World.
 func (l *loop) background(work, done func()) {
@@ -195,7 +215,7 @@ func (l *loop) handle(in *input) {
 	switch {
 	case in.envelope != nil:
 		l.node.Receive(in.envelope)
-	case in.request != nil:
+	case in.session != nil:
 		in.session.handle(in.request)
 	default:
 		in.call()

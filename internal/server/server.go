@@ -181,7 +181,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		Budget: l.forwardedBudget,
 		Log:    c.Log,
 
-		Problems: c.certProblems, ClientLag: l.clientLag, InTurns: l.timeInTurns, Background: l.background,
+		Problems: c.certProblems, ClientLag: l.clientLag, RenewalLag: l.renewalLag, InTurns: l.timeInTurns, Background: l.background,
 	})
 	port, err := openPort(c, listener, l, peers, store)
 	if err != nil {

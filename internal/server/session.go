@@ -54,7 +54,7 @@ func (l *loop) serveSession(_ context.Context, conn *transport.Conn) {
 		return
 	}
 	s := &session{loop: l, pass: pass, end: end, partial: pass.NewWaitingHold(guard.Requests, end)}
-	options := poller.Options{MaxFrame: api.MaxRequestBytes, Unread: guard.ConnUnder(conn).AddUnread}
+	options := poller.Options{MaxFrame: api.MaxRequestBytes, Renewals: true, Payer: payerOf(pass), Unread: guard.ConnUnder(conn).AddUnread}
 	if err := l.poller.Adopt(conn, options, func(c *poller.Conn) poller.Handler { s.Conn = c; return s }); err != nil {
 		l.log.Warn("can't take a client's connection", "error", err)
 		end()

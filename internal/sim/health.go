@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -156,7 +157,8 @@ func (c *Cluster) patrol() {
 	down := 0
 	for _, n := range c.Nodes {
 		faulty = faulty || n.Paused() || n.Overloaded() || n.diskStalled || n.diskDelay > 0
-		if !n.Running() && c.newest != nil && c.newest.Has(n.ID()) {
+		// A node whose disk was wiped is a member under its old identity until it has joined again.
+		if !n.Running() && c.newest != nil && slices.ContainsFunc(n.identities, c.newest.Has) {
 			faulty, down = faulty || !n.stoppedCleanly, down+1
 		}
 	}

@@ -76,6 +76,7 @@ func newProcess(n *Node) *process {
 		Budget:     func(uint64, func()) node.Budget { return node.Budget{Watches: &watches, Scans: &scans} },
 		ClientLag:  p.clientLag,
 		Inflow:     func(addr string, lane peer.Lane) peer.Inflow { return *p.inflow(c.nodeAt(addr), lane) },
+		RenewalLag: func() (time.Duration, map[uint64]time.Duration) { return p.clientLag(), nil },
 		Background: p.background,
 		InTurns:    func() time.Duration { return n.Busy },
 		Applied:    c.checker.StoreApplied,

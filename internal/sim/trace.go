@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 func (c *Cluster) tracing() bool { return c.config.Trace != nil }
@@ -28,8 +30,12 @@ func (c *Cluster) Tracef(format string, args ...any) {
 }
 
 func (c *Cluster) reach(n *Node, branch string) {
-	if c.Reached[branch]++; branch == string(tally.MassSilence) {
+	c.Reached[branch]++
+	switch tally.Branch(branch) {
+	case tally.MassSilence:
 		c.checker.MassSilence()
+	case tally.AllSilent:
+		c.checker.AllSilent(cmp.Or(c.config.Tuning.AwayAfter, timing.AwayAfter))
 	}
 	c.Tracef("%v reaches %s", n, branch)
 }

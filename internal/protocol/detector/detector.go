@@ -81,6 +81,8 @@ type state struct {
 	jitter    health.Jitter
 	patience  health.Patience
 	suspected bool
+	// stopped is whether it was told to stop, by its own last word or, if it was never heard, another's.
+	stopped bool
 	// far is as of the last tick, and farAt is when it was last true.
 	far   bool
 	farAt time.Duration

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 const (
@@ -31,7 +32,9 @@ func (d *Detector) Beat(health peer.Health) {
 	beat.Syncing, beat.Paused = d.load.Syncing(), time.Duration(d.state(d.host.ID()).jitter)
 	beat.Use = float32(d.load.Use())
 	beat.Unheard, beat.Slow = d.suspects(), d.latePartners()
-	toAll := beat.Sequence%farSlowdown == 0
+	beat.Stopped = slices.DeleteFunc(d.suspects(), func(id shardmap.NodeID) bool { return !d.state(id).stopped })
+	// Far nodes must hear of a stop too, or they would hold the leases that fall silent with it.
+	toAll := beat.Sequence%farSlowdown == 0 || health.Leaving != d.own.Health.Leaving
 	d.own = beat
 	for _, member := range d.host.Map.Members {
 		s := d.state(member.ID)
@@ -115,6 +118,12 @@ func (d *Detector) onHeartbeat(s *state, from peer.Sender, beat peer.Heartbeat) 
 		d.noteChange()
 	}
 	s.beat, s.beatAt, s.heardAt, s.suspected = beat, d.clock, d.host.Now(), false
+	s.stopped = beat.Health.Leaving
+	for _, id := range beat.Stopped {
+		if other := d.peers[id]; other != nil && other.boot == 0 {
+			other.stopped = true
+		}
+	}
 	if beat.Ping != nil {
 		d.host.To(from.Addr, peer.Replication).Pong = beat.Ping
 	}

@@ -28,7 +28,7 @@ func (d *Detector) observe() *health.View {
 		}
 		o := health.Observation{
 			Boot: s.boot, Said: beat.Health, Unheard: beat.Unheard, Slow: beat.Slow, Syncing: beat.Syncing, Use: float64(beat.Use),
-			Near: !s.far, Partner: d.isPartner(member.ID), HeardAt: s.heardAt, Silence: d.clock - s.heard,
+			Stopped: s.stopped, Near: !s.far, Partner: d.isPartner(member.ID), HeardAt: s.heardAt, Silence: d.clock - s.heard,
 			WellFor: s.wellFor, FaultFor: s.faultFor, StuckFor: s.stuckFor,
 		}
 		if member.ID == d.host.ID() {

@@ -100,9 +100,12 @@ type World struct {
 	Inflow func(addr string, lane peer.Lane) peer.Inflow
 	Disk   disk.Disk
 	Log    *slog.Logger
-	// ClientLag returns how long a renewal that has reached this machine may have been
-	// waiting for the node to be given it. One that was turned away waits for ever.
+	// ClientLag returns how long a request that has reached this machine may have been
+	// waiting for the node to be given it.
 	ClientLag func() time.Duration
+	// RenewalLag returns that for renewals: what all clients share, and what only some families of
+	// tokens suffer, because they send more than their share. One that was turned away waits for ever.
+	RenewalLag func() (shared time.Duration, byFamily map[uint64]time.Duration)
 	// InTurns returns the total time that the node's turns have taken.
 	InTurns func() time.Duration
 	// Background runs work outside any turn, and then done in one. It is for computing that

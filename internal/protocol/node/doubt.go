@@ -7,9 +7,9 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -17,9 +17,12 @@ import (
 // clients and operators of them. registry/doubt.go says what a doubt does to leases.
 
 type doubts struct {
-	// clientLag is World.ClientLag.
-	clientLag func() time.Duration
-	minority  registry.MinorityTest
+	// clientLag and renewalLag are the World's.
+	clientLag  func() time.Duration
+	renewalLag func() (time.Duration, map[uint64]time.Duration)
+	roll       map[shardmap.NodeID]*attendance
+	minority   registry.MinorityTest
+	evidence   registry.Evidence
 	// reason is the last sweep's reason for doubt in all of the node's shards, if any.
 	reason api.HoldReason
 	// logged is what the log last said expiry was held for, and heldAt when it last was held.
@@ -27,7 +30,7 @@ type doubts struct {
 	heldAt time.Duration
 }
 
-// findDoubt returns the reason for doubt that all of the node's shards share, if any.
+// findDoubt gathers the evidence, and returns the reason for doubt that all of the node's shards share, if any.
 func (n *Node) findDoubt(now time.Duration) api.HoldReason {
 	var written []*registry.Leases
 	for _, s := range n.shards {
@@ -35,29 +38,31 @@ func (n *Node) findDoubt(now time.Duration) api.HoldReason {
 			written = append(written, s.leases)
 		}
 	}
-	inMinority := n.doubts.minority.InMinority(n.presentMembers(), now, n.config.Tuning.AwayAfter)
+	members, absences := n.takeAttendance(now)
+	lag, lags := n.doubts.renewalLag()
+	e := &n.doubts.evidence
+	e.ProvenAt, e.Lags, e.Absences = min(now-lag, registry.MostHeardSince(members, now)), lags, absences
+	e.Weigh(written, now)
+	n.announceCrowds(e.Crowds())
+	if e.AnyMissed() {
+		n.callRoll(now)
+	}
+	inMinority := n.doubts.minority.InMinority(members, now)
 	switch {
 	case inMinority:
 		return api.HoldMinority
-	case n.doubts.clientLag() > timing.LongestLag:
+	case lag > timing.LongestLag:
 		return api.HoldOverloaded
-	case registry.MassSilence(written, now):
-		n.host.Count(tally.MassSilence)
-		return api.HoldMassSilence
 	}
 	return ""
 }
 
-// presentMembers describes the members that are not marked as away.
-func (n *Node) presentMembers() (members []registry.Member) {
-	for _, m := range n.detector.View().Members {
-		if m.State != shardmap.Away || m.ID == n.host.ID() {
-			members = append(members, registry.Member{
-				InReach: m.Punctual(), Near: m.Near, Drained: drained(n.host.Map, m.Member), HeardAt: m.HeardAt, Silence: m.Silence,
-			})
+func (n *Node) announceCrowds(crowds []peer.Crowd) {
+	for _, m := range n.host.Map.Members {
+		if len(crowds) > 0 && m.ID != n.host.ID() {
+			n.host.To(m.Addr, peer.Control).Crowds = crowds
 		}
 	}
-	return members
 }
 
 // drained reports whether a member is draining, and has no vote and no shard left.
@@ -77,59 +82,96 @@ func (s *shard) doubt() api.HoldReason {
 	return s.node.doubts.reason
 }
 
-// A writersHold is what a follower has heard from its writer about expiry.
-type writersHold struct {
+// A writersWord says why the writer of an epoch holds expiry, if it does, and when that was heard.
+type writersWord struct {
 	reason api.HoldReason
-	until  time.Duration
+	epoch  record.Epoch
+	at     time.Duration
+}
+
+// justHeard reports whether the writer of an epoch was at work a moment ago.
+func (w writersWord) justHeard(epoch record.Epoch, now time.Duration) bool {
+	return w.epoch == epoch && now-w.at <= timing.LongestGap
 }
 
 // ExpiryHeld says why the shard may list instances that are dead, or is empty. It
 // implements watch.Log.
 func (s *shard) ExpiryHeld() api.HoldReason {
-	now := s.node.host.Now()
 	switch {
-	case s.leases != nil:
-		return s.leases.Held(now)
-	case now < s.writersHold.until:
-		return s.writersHold.reason
+	case s.leases == nil && s.IsWriter():
+		return api.HoldNewWriter
+	case s.leases == nil:
+		return s.writersWord.reason
 	}
-	return ""
+	now := s.node.host.Now()
+	reason := s.leases.Held(now)
+	if reason == api.HoldNewWriter && now < s.timersDue {
+		return "" // The last writer had nothing overdue, and its timers are on their way.
+	}
+	return reason
 }
 
-// announceHold tells the followers, which answer look-ups and watches too, if the writer
-// holds expiry. Every sweep repeats it, so a message that is lost does no harm.
-func (s *shard) announceHold() {
-	reason := s.ExpiryHeld()
-	if reason == "" {
-		return
+// eachConfirmed visits the shards that an envelope has a probe or a confirmation of.
+func (n *Node) eachConfirmed(e *peer.Envelope, visit func(*shard, peer.At)) {
+	each := func(at peer.At) {
+		if int(at.Shard) < len(n.shards) {
+			visit(n.shards[at.Shard], at)
+		}
 	}
-	for _, follower := range s.Info().Open().Replicas[1:] {
-		e := s.node.host.ToNode(follower.Node, peer.Control)
-		e.Holds = append(e.Holds, peer.Hold{At: peer.At{Shard: s.ID, Epoch: s.leasesEpoch}, Reason: string(reason)})
+	for _, probe := range e.Probes {
+		each(probe.At)
 	}
-}
-
-func (s *shard) onHold(hold peer.Hold) {
-	if hold.At.Epoch == s.Epoch() {
-		s.writersHold = writersHold{api.HoldReason(hold.Reason), s.node.host.Now() + timing.LongestGap}
+	for _, confirm := range e.Confirms {
+		each(confirm.Probe.At)
 	}
 }
 
-// expiryHeld says why any shard that the node writes holds expiry, or is empty.
+// announceHolds tells followers, which answer look-ups and watches too, where this node holds
+// expiry. It does so beside every confirmation, so that the warning is as fresh as the answer.
+func (n *Node) announceHolds(e *peer.Envelope) {
+	n.eachConfirmed(e, func(s *shard, at peer.At) {
+		if reason := s.ExpiryHeld(); reason != "" && s.IsWriter() {
+			e.Holds = append(e.Holds, peer.Hold{At: at, Reason: string(reason)})
+		}
+	})
+}
+
+// noteHolds takes what announceHolds has said. It must come before the confirmations release any look-up.
+func (n *Node) noteHolds(e *peer.Envelope) {
+	note := func(at peer.At, reason api.HoldReason) {
+		if s := n.shards[at.Shard]; at.Epoch == s.Epoch() && s.Info().Open().Writer() == e.From.Replica() {
+			s.writersWord = writersWord{reason, at.Epoch, n.host.Now()}
+		}
+	}
+	n.eachConfirmed(e, func(_ *shard, at peer.At) { note(at, "") })
+	for _, hold := range e.Holds {
+		if n.host.Map.HasShard(hold.At.Shard) {
+			note(hold.At, api.HoldReason(hold.Reason))
+		}
+	}
+}
+
+// expiryHeld says why any shard that the node writes may list the dead, or is empty.
 func (n *Node) expiryHeld() (reason api.HoldReason) {
 	for _, s := range n.shards {
-		if s.leases != nil {
-			reason = cmp.Or(reason, s.ExpiryHeld())
+		if s.leases != nil && !isTrouble(reason) {
+			reason = cmp.Or(s.ExpiryHeld(), reason)
 		}
 	}
 	return reason
 }
 
+// isTrouble reports whether a reason is one for an operator. A new writer's leases run
+// down as they should, and a long one may leave it guessing for hours.
+func isTrouble(reason api.HoldReason) bool { return reason != "" && reason != api.HoldNewWriter }
+
 // logHold logs when a hold begins and ends. One that comes and goes is logged as one.
 func (n *Node) logHold(now time.Duration) {
 	reason := n.expiryHeld()
-	if reason != "" {
+	if isTrouble(reason) {
 		n.doubts.heldAt = now
+	} else {
+		reason = ""
 	}
 	if reason == n.doubts.logged || (reason == "" && now-n.doubts.heldAt < timing.ProblemLogGap) {
 		return
@@ -145,12 +187,17 @@ func (n *Node) logHold(now time.Duration) {
 var holdAdvice = map[api.HoldReason]string{
 	api.HoldPaused:      "check the machine's load",
 	api.HoldNoQuorum:    "check those nodes, and the network to them",
-	api.HoldMinority:    "bring them back",
+	api.HoldMinority:    "bring them back, or remove those that are gone for good",
 	api.HoldOverloaded:  "lower the load, or add a node",
 	api.HoldMassSilence: "check that clients can reach this node",
+	api.HoldAbsentNode:  "bring it back, or remove it if it is gone for good",
+	api.HoldBacklog:     "check the disks and the load of this node and its followers",
 }
 
 // holdProblem words a hold for the node's status.
 func holdProblem(reason api.HoldReason) string {
+	if reason == api.HoldBacklog {
+		return "dead instances are listed late, because " + reason.Explain() + ": " + holdAdvice[reason]
+	}
 	return "expiry is on hold, and leases don't run down, because " + reason.Explain() + ": " + holdAdvice[reason]
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 func (s *shard) renew(session *Session, r *api.Request) {
@@ -39,6 +40,9 @@ func (n *Node) sweepLeases(now time.Duration) {
 			s.sweepLeases(now)
 		}
 	}
+	if n.doubts.evidence.AllSilent() {
+		n.host.Count(tally.AllSilent)
+	}
 	n.logHold(now)
 }
 
@@ -50,11 +54,13 @@ func (s *shard) sweepLeases(now time.Duration) {
 	if reason != "" {
 		s.node.host.Count(tally.ClockStopped)
 	}
-	for _, e := range s.leases.Sweep(now, reason, s.Next()) {
+	for _, e := range s.leases.Sweep(now, reason, &s.node.doubts.evidence, s.Next()) {
 		s.node.served.expiries++
 		s.Append([]record.Record{record.New(e.Kind, e.Service, record.Origin{}, false, e.Data)}, nil)
 	}
-	s.announceHold()
+	if s.ExpiryHeld() == api.HoldMassSilence {
+		s.node.host.Count(tally.MassSilence)
+	}
 }
 
 // passOnLeases passes the timers of a closed epoch to the writer of the next. Every
@@ -65,8 +71,10 @@ func (s *shard) passOnLeases() {
 		s.leases.ForgetProposals()
 		return
 	}
+	s.writersWord = writersWord{reason: s.ExpiryHeld()} // Until the next writer speaks.
 	// The shard's own doubt is by now that of the new epoch, which nobody has confirmed yet.
 	timers := s.leases.HandOver(s.node.host.Now(), s.node.doubts.reason)
+	timers.Usual = s.node.doubts.evidence.Bequeath(s.leases)
 	timers.At, s.leases = peer.At{Shard: s.ID, Epoch: s.leasesEpoch}, nil
 	if s.Epoch() == s.leasesEpoch+1 && len(timers.Leases) > 0 {
 		e := s.node.host.ToNode(s.Info().Open().Writer().Node, peer.Control)
@@ -76,7 +84,10 @@ func (s *shard) passOnLeases() {
 
 func (s *shard) takeUpLeases() {
 	s.leases, s.leasesEpoch = registry.NewLeases(s.table, s.node.host.Now(), s.node.config.Tuning.AwayAfter), s.Epoch()
-	s.writingSince = s.Epoch()
+	s.writingSince, s.timersDue = s.Epoch(), 0
+	if s.Info().Open().Reason.IsHandover() && s.writersWord.reason == "" && s.writersWord.epoch+1 == s.Epoch() {
+		s.timersDue = s.writersWord.at + timing.LongestGap
+	}
 	s.onTimers(s.handed)
 }
 
@@ -85,8 +96,9 @@ func (s *shard) takeUpLeases() {
 func (s *shard) onTimers(timers peer.Timers) {
 	if s.leases != nil && timers.At.Epoch+1 == s.writingSince && len(timers.Leases) > 0 {
 		s.node.host.Count(tally.TimersAdopted)
-		s.leases.Adopt(timers, s.node.host.Now())
-		s.handed = peer.Timers{}
+		s.leases.Adopt(timers, s.node.host.Now(), s.writersWord.justHeard(timers.At.Epoch, s.node.host.Now()))
+		s.node.doubts.evidence.Inherit(timers.Usual, s.node.host.Now())
+		s.handed, s.timersDue = peer.Timers{}, 0
 	} else if timers.At.Epoch > s.handed.At.Epoch {
 		s.handed = timers
 	}

@@ -105,7 +105,7 @@ func New(given Config, w World) *Node {
 			w.Count(string(b))
 		}
 	}}
-	n.doubts.clientLag = w.ClientLag
+	n.doubts = doubts{clientLag: w.ClientLag, renewalLag: w.RenewalLag, roll: map[shardmap.NodeID]*attendance{}}
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
 	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, ClientLag: w.ClientLag, InTurns: w.InTurns, Inflow: w.Inflow}, n.host)
@@ -155,6 +155,7 @@ func (n *Node) Receive(e *peer.Envelope) {
 	}
 	if n.host.Map.Has(e.From.Node) {
 		n.detector.Receive(e)
+		n.notePresent(e)
 		for i := range e.Batches {
 			n.channels.Receive(e.From.Addr, &e.Batches[i])
 		}
@@ -165,15 +166,14 @@ func (n *Node) Receive(e *peer.Envelope) {
 	if e.Loads != nil {
 		n.loads.balancer.Add(*e.Loads)
 	}
+	n.noteHolds(e)
 	n.log.Receive(e)
+	for _, crowd := range e.Crowds {
+		n.doubts.evidence.Told(crowd, n.host.Now())
+	}
 	for _, timers := range e.Timers {
 		if n.host.Map.HasShard(timers.At.Shard) {
 			n.shards[timers.At.Shard].onTimers(timers)
-		}
-	}
-	for _, hold := range e.Holds {
-		if n.host.Map.HasShard(hold.At.Shard) {
-			n.shards[hold.At.Shard].onHold(hold)
 		}
 	}
 }
@@ -228,6 +228,7 @@ func (n *Node) Flush() (next time.Duration) {
 }
 
 func (n *Node) dispatch(addr string, lane peer.Lane, e *peer.Envelope) {
+	n.announceHolds(e)
 	if addr == n.config.Addr {
 		n.loopback = append(n.loopback, e)
 		return

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -24,8 +26,10 @@ type shard struct {
 	heads        map[string]*head
 	// handed is the latest timers from an earlier writer.
 	handed peer.Timers
-	// writersHold is kept while this node is a follower.
-	writersHold writersHold
+	// timersDue is when those of a planned handover should have come.
+	timersDue time.Duration
+	// writersWord is the last that a writer of the shard has said about expiry.
+	writersWord writersWord
 
 	// requests counts those that the shard has served since the last report of load.
 	requests uint64

@@ -69,7 +69,9 @@ func (n *Node) Status() *api.NodeStatus {
 	}
 	if reason := n.expiryHeld(); reason != "" {
 		status.ExpiryHeld, status.ExpiryHeldReason = true, string(reason)
-		status.Problems = append(status.Problems, holdProblem(reason))
+		if isTrouble(reason) {
+			status.Problems = append(status.Problems, holdProblem(reason))
+		}
 	}
 	status.Cluster, status.MapVersion, status.Leader = m.Cluster, m.Version, m.Addr(n.store.Leader())
 	records, shards := n.log.RepairBacklog()

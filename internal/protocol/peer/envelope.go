@@ -81,6 +81,10 @@ type Envelope struct {
 	Heartbeat *Heartbeat  `cbor:"2,keyasint,omitempty"`
 	Pong      *Ping       `cbor:"20,keyasint,omitempty"`
 	Loads     *LoadReport `cbor:"21,keyasint,omitempty"`
+	// A RollCall is answered at once by Present. See node/rollcall.go.
+	RollCall bool    `cbor:"56,keyasint,omitempty"`
+	Present  bool    `cbor:"57,keyasint,omitempty"`
+	Crowds   []Crowd `cbor:"58,keyasint,omitempty"`
 
 	// The epoch store.
 	Ask       *Ask       `cbor:"3,keyasint,omitempty"`

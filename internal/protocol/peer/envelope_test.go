@@ -39,7 +39,7 @@ func sample() *Envelope {
 		Acks:       []Ack{{At: at, Synced: 7, Gap: true, Tail: 8}},
 		Probes:     []Probe{{At: at, Stamp: 11}},
 		Confirms:   []Confirm{{Probe: Probe{At: at, Stamp: 12}, Applied: 6, Saved: 4, Ready: true}},
-		Timers:     []Timers{{At: at, DelayedBy: "paused", Leases: []Timer{{Incarnation: 1, Left: -2, Silence: Silence{3, 4, 5, 6, true}}}}},
+		Timers:     []Timers{{At: at, DelayedBy: "paused", Leases: []Timer{{Incarnation: 1, Left: -2, Silence: Silence{3, 4, 5, 6, true, true, true}}}, Usual: []Usual{{7, 8}}}},
 		Sealed:     []Sealed{{At: at, Held: record.Ranges{{From: 1, To: 8}}}},
 		Fetched:    []Fetched{{ID: 1, Page: record.Page{Entries: []record.Entry{{Epoch: 2, Offset: 7, Record: event}}, Next: 8}}},
 	}

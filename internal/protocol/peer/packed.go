@@ -52,18 +52,26 @@ func (m Timers) pack(b []byte) []byte {
 	b = pack(append(b, m.DelayedBy...), uint64(len(m.Leases)))
 	for _, t := range m.Leases {
 		s := t.Silence
-		b = pack(b, t.Incarnation, uint64(t.Left), uint64(s.Length), uint64(s.Excused), uint64(s.Graced), uint64(s.CutOff), bit(s.NeverRenewed))
+		b = pack(b, t.Incarnation, uint64(t.Left), uint64(s.Length), uint64(s.Held), uint64(s.Graced), uint64(s.CutOff))
+		b = pack(b, bit(s.NeverRenewed), bit(s.Guessed), bit(s.InCrowd))
+	}
+	b = pack(b, uint64(len(m.Usual)))
+	for _, usual := range m.Usual {
+		b = pack(b, usual.Family, usual.Thousandths)
 	}
 	return b
 }
 
 func (u *unpacker) timers() Timers {
-	return Timers{At: u.at(), DelayedBy: string(u.bytes()), Leases: list(u, (*unpacker).timer)}
+	return Timers{At: u.at(), DelayedBy: string(u.bytes()), Leases: list(u, (*unpacker).timer), Usual: list(u, (*unpacker).usual)}
 }
+
+func (u *unpacker) usual() Usual { return Usual{Family: u.number(), Thousandths: u.number()} }
 
 func (u *unpacker) timer() Timer {
 	return Timer{Incarnation: u.number(), Left: u.duration(), Silence: Silence{
-		Length: u.duration(), Excused: u.duration(), Graced: u.duration(), CutOff: u.duration(), NeverRenewed: u.number() != 0,
+		Length: u.duration(), Held: u.duration(), Graced: u.duration(), CutOff: u.duration(),
+		NeverRenewed: u.number() != 0, Guessed: u.number() != 0, InCrowd: u.number() != 0,
 	}}
 }
 

@@ -11,15 +11,17 @@ import (
 // A lease that is silent has a dead holder, or a holder that can't reach the writer.
 // This file has the one rule by which a writer tells them apart:
 //
-//	While a writer doubts that holders can reach it, their leases don't run down.
-//	When the doubt ends, they get a grace in which to find it again.
-//	Between two renewals, a lease is excused at most --away-after of doubt, and one grace.
+//	While a writer doubts that a holder can reach it, its lease doesn't run down.
+//	When the doubt ends, the lease gets a grace in which its holder can find the writer again.
 //
-// Time in which the writer is paused or has no quorum is excused without limit: it
-// could have acknowledged no renewal then, and can commit no expiry.
+// A doubt is of one of two kinds. A writer that is paused, without a quorum, in a minority or
+// behind on its clients knows that it may have missed renewals, so that time is excused without
+// limit. If it only suspects that some holders are cut off, it holds their leases, and no others:
+//
+//	Between two renewals, a lease is held for at most --away-after, and gets one grace.
 //
 // The rule only ever moves a deadline later, so it can't cause an early expiry. The
-// bounds are kept in each lease's timer and are handed over with it, so neither a doubt
+// bounds are kept in each lease's timer and are handed over with it, so neither a hold
 // that comes and goes nor a series of writers can keep a dead lease alive.
 // evidence.go has the grounds for doubt.
 
@@ -33,40 +35,47 @@ type timer struct {
 	ttl time.Duration
 	// heard is when the lease's silence began, and deadline is when it runs out.
 	heard, deadline time.Duration
-	// excused and graced are how much limited doubt and how much grace the silence has had.
-	excused, graced time.Duration
-	// cutOff is how much of the silence the writer spent without a quorum or in a minority.
+	// held and graced are how much hold and how much grace the silence has had.
+	held, graced time.Duration
+	// heldLately is how long the lease has been held without a break.
+	heldLately time.Duration
+	// cutOff is how much of the silence the writer knows that it may not have heard.
 	cutOff time.Duration
+	// inCrowd is set if the silence had begun when a crowd of its tenant's clients fell silent.
+	inCrowd bool
 }
 
 func startTimer(ttl, now time.Duration) timer {
 	return timer{ttl: ttl, heard: now, deadline: now + term(ttl)}
 }
 
-// late reports whether the lease would be well gone by now, had there been no doubt.
-func (t *timer) late(now time.Duration) bool { return now > t.heard+term(t.ttl)+timing.LateAfter }
+// lateAt returns when the lease would be well gone, had nothing delayed it.
+func (t *timer) lateAt() time.Duration { return t.heard + term(t.ttl) + timing.LateAfter }
 
-// A doubt follows whether the writer of one shard doubts that holders can reach it.
+// missed reports whether the lease has missed a renewal. Holders send one every third of the TTL.
+func (t *timer) missed(now time.Duration) bool { return now-t.heard > t.ttl/2 }
+
+// age returns how long the lease has been silent while the writer could have heard it.
+func (t *timer) age(now time.Duration) time.Duration { return now - t.heard - t.cutOff }
+
+// A doubt follows whether the writer of one shard knows that it may be missing renewals.
 type doubt struct {
-	// limit is the most that a silence is excused while the writer has a quorum.
+	// limit is the most that one silence is held.
 	limit time.Duration
 	// reason is why the writer doubted at the time judged, or empty if it didn't.
 	reason api.HoldReason
 	judged time.Duration
-	// lasted is how long it has doubted without a break, and massSilence is whether
-	// that was ever the reason in this time.
-	lasted      time.Duration
-	massSilence bool
+	// lasted is how long it has doubted without a break.
+	lasted time.Duration
 }
 
 // A verdict says what the time between two judgements does to the timers.
 type verdict struct {
 	now, elapsed, limit time.Duration
-	// reason is why that time is excused, or empty if it counts.
+	// reason is why that time is excused for every lease, or empty if it isn't.
 	reason api.HoldReason
-	// grace is set if a doubt has just ended. longGrace is set if it was a mass silence,
-	// which is noticed only when leases have lost half of their TTL to it.
-	grace, longGrace bool
+	// grace is set if such a doubt has just ended.
+	grace bool
 }
 
 // judge takes the writer's present reason for doubt, if it has one, as true of all the
@@ -79,45 +88,45 @@ func (d *doubt) judge(now time.Duration, reason api.HoldReason) verdict {
 	v := verdict{now: now, elapsed: elapsed, limit: d.limit, reason: reason}
 	d.judged, d.reason = now, reason
 	if reason == "" {
-		v.grace, v.longGrace = d.lasted > timing.LongestGap, d.massSilence
-		d.lasted, d.massSilence = 0, false
+		v.grace, d.lasted = d.lasted > timing.LongestGap, 0
 	} else {
 		d.lasted += elapsed
-		d.massSilence = d.massSilence || reason == api.HoldMassSilence
 	}
 	return v
 }
 
-// withoutQuorum reports whether a reason means that no renewal could be acknowledged.
-func withoutQuorum(reason api.HoldReason) bool {
-	return reason == api.HoldPaused || reason == api.HoldNoQuorum
-}
-
-// apply moves a timer's deadline by what the verdict allows it, and reports whether
-// the lease has run out.
-func (v verdict) apply(t *timer) (runOut bool) {
+// apply moves a timer's deadline by what the verdict allows it, given the reason to doubt
+// that lease in particular, if there is one. It reports whether the timer is running.
+func (v verdict) apply(t *timer, own api.HoldReason) (running bool) {
 	silence := min(v.elapsed, v.now-t.heard)
-	if withoutQuorum(v.reason) || v.reason == api.HoldMinority {
-		t.cutOff += silence
+	if v.grace {
+		t.topUp(v.now, timing.Grace)
 	}
 	switch {
-	case withoutQuorum(v.reason):
+	case v.reason != "":
 		t.deadline += silence
+		t.cutOff += silence
 		return false
-	case v.reason != "" && t.excused < v.limit:
-		silence = min(silence, v.limit-t.excused)
-		t.deadline += silence
-		t.excused += silence
-		return false
-	case v.grace:
-		full := timing.Grace
-		if v.longGrace {
-			full = max(timing.Grace, min(t.ttl, v.limit))
+	case own == api.HoldOverloaded:
+		t.cutOff += silence
+	case own != "" && t.held < v.limit:
+		t.held += silence
+	default:
+		// A hold begins only when the lease has lost half of its TTL, so its grace is longer.
+		if t.heldLately > timing.LongestGap {
+			t.topUp(v.now, max(timing.Grace, min(t.ttl, v.limit)))
 		}
-		// The lease is topped up, so one that needs little now keeps the rest for later.
-		topUp := max(min(v.now+full-t.deadline, full-t.graced), 0)
-		t.deadline += topUp
-		t.graced += topUp
+		t.heldLately = 0
+		return true
 	}
-	return t.deadline <= v.now
+	t.deadline += silence
+	t.heldLately += silence
+	return false
+}
+
+// topUp gives a lease what it lacks of a full grace. One that needs little now keeps the rest for later.
+func (t *timer) topUp(now, full time.Duration) {
+	topUp := max(min(now+full-t.deadline, full-t.graced), 0)
+	t.deadline += topUp
+	t.graced += topUp
 }

@@ -24,14 +24,16 @@ func lifetime(ttl, limit time.Duration, spells []spell) (now time.Duration) {
 	d, t := doubt{limit: limit}, startTimer(ttl, 0)
 	for {
 		for _, s := range spells {
-			step, reason := sweep, s.reason
-			if reason == api.HoldPaused {
+			step, reason, own := sweep, s.reason, api.HoldReason("")
+			switch reason {
+			case api.HoldPaused:
 				step, reason = s.length, "" // A writer learns of a pause only from the gap.
+			case api.HoldMassSilence, api.HoldAbsentNode:
+				reason, own = "", reason
 			}
 			for end := now + s.length; now < end; {
 				now += step
-				runOut := d.judge(now, reason).apply(&t)
-				if runOut {
+				if d.judge(now, reason).apply(&t, own) && t.deadline <= now {
 					return now
 				}
 			}
@@ -54,10 +56,12 @@ func TestHowLongASilentLeaseLives(t *testing.T) {
 		"a moment's doubt earns none":       {ttl, []spell{{"", 9 * sec}, {api.HoldNoQuorum, sweep}, calm}, ttl + sweep},
 		"a mass silence ends in a TTL":      {ttl, []spell{{"", 5 * sec}, {api.HoldMassSilence, 3 * sec}, calm}, 8*sec + ttl},
 		"that grace is limited too":         {90 * sec, []spell{{"", 80 * sec}, {api.HoldMassSilence, sec}, calm}, 81*sec + limit},
-		"doubt is limited":                  {ttl, []spell{{api.HoldOverloaded, time.Hour}}, ttl + limit},
-		"a change of reason doesn't matter": {ttl, []spell{{api.HoldOverloaded, sec}, {api.HoldMinority, sec}}, ttl + limit},
-		"nor do breaks":                     {ttl, []spell{{api.HoldMinority, 20 * sec}, {"", sweep}}, ttl + limit},
+		"a hold is limited":                 {ttl, []spell{{api.HoldMassSilence, time.Hour}}, ttl + limit},
+		"a change of reason doesn't matter": {ttl, []spell{{api.HoldMassSilence, sec}, {api.HoldAbsentNode, sec}}, ttl + limit},
+		"breaks add only their graces":      {ttl, []spell{{api.HoldAbsentNode, 20 * sec}, {"", sweep}}, ttl + limit + 3*sweep},
 		"no quorum never counts":            {ttl, []spell{{api.HoldNoQuorum, 10 * limit}, calm}, ttl + 10*limit},
+		"nor does a minority":               {ttl, []spell{{api.HoldMinority, 10 * limit}, calm}, ttl + 10*limit},
+		"nor does overload":                 {ttl, []spell{{api.HoldOverloaded, 10 * limit}, calm}, ttl + 10*limit},
 		"nor does a pause":                  {ttl, []spell{{api.HoldPaused, 10 * limit}, calm}, ttl + 10*limit},
 		"six stalls earn one grace":         {ttl, []spell{{"", 2 * sec}, {api.HoldPaused, sec}}, ttl + 6*sec + timing.Grace},
 		"the rest of a grace is kept": {
@@ -75,7 +79,7 @@ func TestHowLongASilentLeaseLives(t *testing.T) {
 func TestAPauseBeforeARenewalIsNotExcused(t *testing.T) {
 	const ttl, woke = 10 * sec, time.Hour
 	d, renewed := doubt{limit: time.Minute}, startTimer(ttl, woke)
-	d.judge(woke, "").apply(&renewed)
+	d.judge(woke, "").apply(&renewed, "")
 	if left := renewed.deadline - woke; left != term(ttl) {
 		t.Errorf("it has %v left", left)
 	}

@@ -1,132 +1,70 @@
 package registry
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// This file has the two grounds for doubt (see doubt.go) that take some judgement. Both
-// look only at recent silence: a node or a holder that has been gone for long is taken
-// to be gone, or it would keep the writer in doubt for ever.
+// This file decides which leases to hold (see doubt.go), and up to when silence is proved.
+// members.go and crowds.go have the parts that take some judgement.
 
-const (
-	// manyHolders is how many must be silent before the writer suspects itself instead.
-	manyHolders = 10
-	// forgottenAfterTTLs is how many of its TTLs a silent lease stays evidence for.
-	forgottenAfterTTLs = 3
-)
+// Evidence is what a node knows of the silences in all the shards that it writes. The zero
+// value has no grounds for a hold, and proves nothing.
+type Evidence struct {
+	// ProvenAt is a time up to which the node has read its clients, and after which it has heard
+	// most members. A lease that ran out later may have a renewal that is unread or cut off.
+	ProvenAt time.Duration
+	// Lags has the families of tokens whose own requests the node is behind on, and by how much.
+	Lags map[uint64]time.Duration
+	// Absences has one for each member that is out of reach.
+	Absences []Absence
 
-// A Member is what one node knows of a member of the cluster, which may be itself.
-type Member struct {
-	// InReach means that the two hear each other, and no heartbeat is overdue.
-	InReach bool
-	// Near members send heartbeats often, so their silence shows sooner.
-	Near bool
-	// Drained members have no work left, and may be switched off at any time.
-	Drained bool
-	// HeardAt is when it was last heard, and Silence how long this node has run since.
-	HeardAt, Silence time.Duration
+	tenants map[uint64]*tenant
+	// anyMissed is whether the last Weigh found a lease that had missed a renewal.
+	anyMissed bool
+	// allSilent is whether a sweep since has held one because all of its tenant's clients were silent.
+	allSilent bool
 }
 
-// A MinorityTest tells whether a node is cut off with half of the cluster or less. Two
-// replicas in a rack that is unplugged keep their quorum, and lose all their holders.
-// The zero value is ready to use.
-type MinorityTest struct {
-	// nearLostAt is when half of the near members went out of reach, or 0 if they aren't.
-	nearLostAt time.Duration
+// An Absence began between From and By.
+type Absence struct{ From, By time.Duration }
+
+// covers reports whether a lease fell silent when the member went out of reach. Its holder may
+// then be with that member. One that had missed two renewals by then had other trouble.
+func (a Absence) covers(t *lease) bool {
+	notHeardSince := t.basis == guessed || t.heard <= a.By+timing.LongestGap
+	return notHeardSince && t.deadline-a.From > t.ttl/3
 }
 
-// InMinority judges afresh. It leaves out members that have been silent for awayAfter.
-// A node that misses only drained members is in no minority, however many they are.
-//
-// Far members seem to be in reach for a second after a cut. So once half of the near ones
-// are lost, a far one counts only when it has been heard again. If enough are, the near
-// ones have merely died together, as in the loss of a zone.
-func (m *MinorityTest) InMinority(members []Member, now, awayAfter time.Duration) bool {
-	var total, inReach, near, nearInReach, farUnproven int
-	missesWorker := false
-	for _, member := range members {
-		if member.Silence > awayAfter && !member.InReach {
-			continue
-		}
-		total++
-		if member.Near {
-			near++
-		}
-		if !member.InReach {
-			missesWorker = missesWorker || !member.Drained
-			continue
-		}
-		inReach++
-		if member.Near {
-			nearInReach++
-		} else if m.nearLostAt == 0 || member.HeardAt <= m.nearLostAt {
-			farUnproven++
-		}
+// AnyMissed reports whether some lease has missed a renewal, so that it matters who is in reach.
+func (e *Evidence) AnyMissed() bool { return e.anyMissed }
+
+// AllSilent reports whether the last sweeps held a lease because all of its tenant's clients were silent.
+func (e *Evidence) AllSilent() bool { return e.allSilent }
+
+// reasonToHold returns the reason to doubt that one lease's holder can reach the node, if any.
+func (e *Evidence) reasonToHold(t *lease, now time.Duration) api.HoldReason {
+	if !t.missed(now) {
+		return ""
 	}
-	if !missesWorker || 2*nearInReach > near {
-		m.nearLostAt = 0
-		return missesWorker && 2*inReach <= total
+	switch n := e.tenants[t.client.family]; {
+	case e.Lags[t.client.family] > timing.LongestLag:
+		return api.HoldOverloaded
+	case slices.ContainsFunc(e.Absences, func(a Absence) bool { return a.covers(t) }):
+		return api.HoldAbsentNode
+	case n != nil && n.allSilent(t, now):
+		e.allSilent = true
+		return api.HoldMassSilence
+	case n != nil && t.inCrowd && n.holdsCrowd(now):
+		return api.HoldMassSilence
 	}
-	if m.nearLostAt == 0 {
-		m.nearLostAt = now
-	}
-	return 2*(inReach-farUnproven) <= total
+	return ""
 }
 
-// MassSilence reports whether most of a node's renewals have stopped, from so many holders
-// that the fault is more likely on the way to this node than in all of them.
-//
-// It compares rates, so that leases with a long TTL, which can't be told silent yet, don't
-// outvote the rest. Over half of the shortest TTL that is silent, it weighs the renewals
-// that came against those that should have come from the silent leases.
-func MassSilence(shards []*Leases, now time.Duration) bool {
-	// A shard without a quorum takes no renewals, so its leases say nothing of their holders.
-	shards = slices.DeleteFunc(slices.Clone(shards), func(l *Leases) bool { return withoutQuorum(l.doubt.reason) })
-
-	holders := make([]uint64, 0, manyHolders)
-	shortest := api.MaxTTL
-	var missedPerSecond float64
-	for _, l := range shards {
-		for i := range l.leases {
-			t := &l.leases[i]
-			if !t.latelySilent(now, l.doubt.limit) {
-				continue
-			}
-			shortest = min(shortest, t.ttl)
-			missedPerSecond += 1 / (t.ttl / 2).Seconds()
-			holder := cmp.Or(t.OnBehalfOf, t.Holder)
-			if len(holders) < manyHolders && !slices.Contains(holders, holder) {
-				holders = append(holders, holder)
-			}
-		}
-	}
-	if len(holders) < manyHolders {
-		return false
-	}
-
-	window, renewals := shortest/2, 0
-	for _, l := range shards {
-		for i := range l.leases {
-			if t := &l.leases[i]; t.basis == renewed && now-t.heard <= window {
-				renewals++
-			}
-		}
-	}
-	// Rounding errors must not turn a tie into a majority.
-	return missedPerSecond*window.Seconds() > float64(renewals)+0.5
-}
-
-// latelySilent reports whether a lease has missed a renewal, and not long ago. One that
-// was never renewed is left out, since its holder may never have meant to renew it.
-//
-// Time in which the writer was cut off doesn't age this evidence. Otherwise a long outage
-// would use it up, and holders that came back a little after the nodes would all expire.
-func (t *lease) latelySilent(now, limit time.Duration) bool {
-	silence := now - t.heard
-	age := silence - t.cutOff
-	return t.basis != registered && silence > t.ttl/2 && age < min(forgottenAfterTTLs*t.ttl, t.ttl/2+limit)
+// provesSilent reports whether a lease ran out while the node could have heard its holder.
+func (e *Evidence) provesSilent(t *lease, now time.Duration) bool {
+	return t.deadline <= e.ProvenAt && now-t.deadline >= e.Lags[t.client.family]
 }

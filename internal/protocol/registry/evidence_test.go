@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -8,107 +9,131 @@ import (
 	"github.com/harborline/tideline/api"
 )
 
-func TestInMinority(t *testing.T) {
-	const awayAfter, cut, now = 60 * sec, 100 * sec, 101 * sec
-	// Capitals are near. H is heard, S is silent, G is gone for long, D is drained and
-	// silent, and u is far and unheard since the cut, though not yet overdue.
-	kinds := map[rune]Member{
-		'H': {InReach: true, Near: true, HeardAt: now},
-		'S': {Near: true, Silence: sec},
-		'G': {Near: true, Silence: awayAfter + sec},
-		'D': {Near: true, Drained: true, Silence: sec},
-		'h': {InReach: true, HeardAt: now},
-		's': {Silence: 2 * sec},
-		'u': {InReach: true, HeardAt: cut - sweep},
-	}
-	for cluster, want := range map[string]bool{
-		"HHH":        false,
-		"HHS":        false,
-		"HHSS":       true,
-		"HHGG":       false,
-		"HHGSS":      true,
-		"HHHDDD":     false,
-		"HHSD":       true,
-		"HHHSssssuu": true,
-		"HHHSuuuuuu": false,
-		"HHSSuuuuuu": true,
-		"HHSShhhhss": false,
-	} {
-		var members []Member
-		for _, kind := range cluster {
-			members = append(members, kinds[kind])
+// silentFleet returns leases of a client each, whose silences are spread evenly over a third of the TTL.
+func silentFleet(now time.Duration, n int, ttl, leastSilence time.Duration, change ...func(*lease)) (leases []lease) {
+	for i := range n {
+		heard := now - leastSilence - ttl/3*time.Duration(i)/time.Duration(n)
+		l := newLease(&Registration{Holder: rand.Uint64()}, startTimer(ttl, heard), renewed)
+		for _, f := range change {
+			f(&l)
 		}
-		var test MinorityTest
-		test.InMinority(members, cut, awayAfter)
-		if got := test.InMinority(members, now, awayAfter); got != want {
-			t.Errorf("%s: got %t, want %t", cluster, got, want)
-		}
+		leases = append(leases, l)
 	}
+	return leases
 }
 
-func TestMassSilence(t *testing.T) {
-	const now, limit = 10 * time.Hour, 5 * time.Minute
-	var lastHolder uint64
-	// fleet returns leases of a holder each, whose silences are spread evenly over a third of the TTL.
-	fleet := func(n int, ttl, leastSilence time.Duration, change ...func(*lease)) (leases []lease) {
-		for i := range n {
-			lastHolder++
-			heard := now - leastSilence - ttl/3*time.Duration(i)/time.Duration(n)
-			l := lease{&Registration{Holder: lastHolder}, startTimer(ttl, heard), renewed}
-			for _, f := range change {
-				f(&l)
-			}
-			leases = append(leases, l)
-		}
-		return leases
+func TestWhichSilencesAreHeld(t *testing.T) {
+	const now = 10 * time.Hour
+	fleet := func(n int, ttl, leastSilence time.Duration, change ...func(*lease)) []lease {
+		return silentFleet(now, n, ttl, leastSilence, change...)
 	}
-	oneHolder := func(l *lease) { l.Holder = 1 }
-	oneProxy := func(l *lease) { l.Holder, l.OnBehalfOf = 1, l.Holder }
+	oneClient := func(l *lease) { l.client.id = 1 }
+	oneProxy := func(l *lease) { *l = newLease(&Registration{Holder: 1, OnBehalfOf: l.Holder}, l.timer, l.basis) }
+	otherTenant := func(l *lease) { l.client.family = 7 }
 	neverRenewed := func(l *lease) { l.basis = registered }
 	cutOffAMinute := func(l *lease) { l.cutOff = time.Minute }
 	takenOver := func(l *lease) { l.basis = guessed }
+	inCrowd := func(l *lease) { l.inCrowd = true }
+	var numbered uint64
+	twentyClients := func(l *lease) { numbered++; l.client.id = numbered % 20 }
+	living := fleet(100, 10*sec, 0)
 
 	for name, c := range map[string]struct {
 		fleets [][]lease
-		want   bool
+		want   int
 	}{
-		"all renew":                    {[][]lease{fleet(100, 10*sec, 0)}, false},
-		"most are silent":              {[][]lease{fleet(49, 10*sec, 0), fleet(51, 10*sec, 6*sec)}, true},
-		"half are silent":              {[][]lease{fleet(50, 10*sec, 0), fleet(50, 10*sec, 6*sec)}, false},
-		"too few holders":              {[][]lease{fleet(manyHolders-1, 10*sec, 6*sec)}, false},
-		"one holder of many leases":    {[][]lease{fleet(100, 10*sec, 6*sec, oneHolder)}, false},
-		"many holders behind a proxy":  {[][]lease{fleet(100, 10*sec, 6*sec, oneProxy)}, true},
-		"they were never renewed":      {[][]lease{fleet(100, 10*sec, 6*sec, neverRenewed)}, false},
-		"long TTLs don't outvote":      {[][]lease{fleet(20, 3*sec, 2*sec), fleet(500, 60*sec, 2*sec)}, true},
-		"nor do a few that get by":     {[][]lease{fleet(90, 3*sec, 2*sec), fleet(10, 3*sec, 0), fleet(500, 60*sec, 2*sec)}, true},
-		"nor does a new shard":         {[][]lease{fleet(20, 10*sec, 6*sec), fleet(100, 10*sec, 0, takenOver)}, true},
-		"a third die, one with 1s TTL": {[][]lease{fleet(1, sec, sec), fleet(100, 10*sec, 6*sec), fleet(200, 10*sec, 0)}, false},
-		"silent for three TTLs":        {[][]lease{fleet(100, 10*sec, 30*sec)}, false},
-		"silent through an outage":     {[][]lease{fleet(100, 10*sec, 70*sec, cutOffAMinute)}, true},
-		"and for three TTLs more":      {[][]lease{fleet(100, 10*sec, 90*sec, cutOffAMinute)}, false},
-		"silent beyond the limit":      {[][]lease{fleet(100, time.Hour, 40*time.Minute)}, false},
+		"all renew":                        {[][]lease{living}, 0},
+		"ten of many are silent":           {[][]lease{living, fleet(crowd, 10*sec, 6*sec)}, crowd},
+		"too few clients":                  {[][]lease{fleet(crowd-1, 10*sec, 6*sec)}, 0},
+		"one client of many leases":        {[][]lease{fleet(100, 10*sec, 6*sec, oneClient)}, 0},
+		"clients that renew other leases":  {[][]lease{fleet(20, 10*sec, 0, twentyClients), fleet(100, 10*sec, 6*sec, twentyClients)}, 0},
+		"many holders behind a proxy":      {[][]lease{living, fleet(100, 10*sec, 6*sec, oneProxy)}, 100},
+		"they were never renewed":          {[][]lease{fleet(100, 10*sec, 6*sec, neverRenewed)}, 0},
+		"one of the crowd was not":         {[][]lease{living, fleet(20, 10*sec, 6*sec), fleet(1, 10*sec, 6*sec, neverRenewed)}, 21},
+		"another tenant's crowd":           {[][]lease{living, fleet(20, 10*sec, 6*sec, otherTenant), fleet(1, 10*sec, 6*sec)}, 20},
+		"long TTLs don't outvote":          {[][]lease{fleet(20, 3*sec, 2*sec), fleet(500, 60*sec, 0)}, 20},
+		"nobody is heard":                  {[][]lease{fleet(1, 3*sec, 2*sec), fleet(500, 60*sec, 2*sec)}, 1},
+		"a new shard's are not heard":      {[][]lease{fleet(1, 10*sec, 6*sec), fleet(100, 10*sec, 0, takenOver)}, 1},
+		"held leases begin no hold":        {[][]lease{living, fleet(100, 10*sec, 11*sec)}, 0},
+		"nor does a crowd take in more":    {[][]lease{living, fleet(20, 10*sec, 20*sec, inCrowd), fleet(5, 10*sec, 6*sec)}, 20},
+		"a crowd is silent for three TTLs": {[][]lease{living, fleet(100, 10*sec, 30*sec, inCrowd)}, 0},
+		"silent through an outage":         {[][]lease{living, fleet(100, 10*sec, 60*sec, cutOffAMinute)}, 100},
+		"and for three TTLs more":          {[][]lease{living, fleet(100, 10*sec, 90*sec, cutOffAMinute, inCrowd)}, 0},
 	} {
-		shard := &Leases{leases: slices.Concat(c.fleets...), doubt: doubt{limit: limit}}
+		shard := &Leases{leases: slices.Concat(c.fleets...)}
 		// A shard that is down takes no renewals, which must make no difference.
-		down := &Leases{leases: fleet(1000, 10*sec, 6*sec), doubt: doubt{limit: limit, reason: api.HoldNoQuorum}}
-		if got := MassSilence([]*Leases{shard, down}, now); got != c.want {
-			t.Errorf("%s: got %t, want %t", name, got, c.want)
+		down := &Leases{leases: fleet(1000, 10*sec, 6*sec), doubt: doubt{reason: api.HoldNoQuorum}}
+		var e Evidence
+		e.Weigh([]*Leases{shard, down}, now)
+		held := slices.DeleteFunc(shard.leases, func(l lease) bool { return e.reasonToHold(&l, now) == "" })
+		if len(held) != c.want {
+			t.Errorf("%s: %d are held, want %d", name, len(held), c.want)
 		}
 	}
 }
 
-func TestAHandoverDoesNotAgeTheEvidenceOfAMassSilence(t *testing.T) {
+// Each lease has a client of its own, as over gRPC, and twenty a second are dropped.
+func TestOnlySilenceAboveTheUsualRateIsACrowd(t *testing.T) {
+	const ttl, start = 10 * sec, time.Hour
+	var e Evidence
+	shard, random, now := new(Leases), rand.New(rand.NewPCG(1, 2)), start
+	run := func(length time.Duration) (sawCrowd bool) {
+		for end := now + length; now < end; now += sweep {
+			shard.leases = slices.DeleteFunc(shard.leases, func(l lease) bool { return l.deadline < now })
+			for range 100 {
+				if random.IntN(50) == 0 {
+					shard.leases = append(shard.leases, silentFleet(now, 1, ttl, 0)...)
+				}
+			}
+			e.Weigh([]*Leases{shard}, now)
+			sawCrowd = sawCrowd || len(e.Crowds()) > 0
+		}
+		return sawCrowd
+	}
+	run(5 * ttl)
+	if run(10 * time.Minute) {
+		t.Error("the usual rate is taken for a crowd")
+	}
+
+	shares := e.Bequeath(shard)
+	e = Evidence{}
+	if e.Inherit(shares, now); run(time.Minute) {
+		t.Error("a node that has just been handed the shard sees a crowd")
+	}
+
+	shard.leases = append(shard.leases, silentFleet(now, 100, ttl, 0)...)
+	if !run(ttl) {
+		t.Error("a hundred more are no crowd")
+	}
+}
+
+func TestATenantsBacklogDelaysOnlyItsOwnExpiries(t *testing.T) {
+	const ttl, start, flooder = 10 * sec, time.Hour, 7
+	l := NewLeases(tableOf(2, ttl), start, time.Minute)
+	l.leases[0].client.family = flooder
+	var expired []Expiry
+	for now := start; now < start+time.Hour; now += sweep {
+		expired = append(expired, l.Sweep(now, "", &Evidence{ProvenAt: now, Lags: map[uint64]time.Duration{flooder: time.Hour}}, 1)...)
+		if now > start+ttl+sec && len(expired) != 1 {
+			t.Fatalf("after %v, %d have expired", now-start, len(expired))
+		}
+	}
+}
+
+func TestAHandoverKeepsWhatIsKnownOfASilence(t *testing.T) {
 	const ttl, outage = 10 * sec, 60 * sec
-	p := newPipeline()
-	now := p.doubt.judged
-	p.register(&api.Instance{Service: "billing", Instance: "a", TtlMs: uint32(ttl.Milliseconds())}, 0)
-	p.commit(1)
-	p.Renew(Key{"billing", "a"}, 1, now)
+	table, now := tableOf(2, ttl), time.Hour
+	last := NewLeases(table, now, time.Hour)
+	last.Renew(last.leases[0].Key, 1, now)
+	last.leases[0].inCrowd = true
 
 	now += outage
-	next := NewLeases(p.table, now, time.Hour)
-	next.Adopt(p.HandOver(now, api.HoldNoQuorum), now)
-	if !next.leases[0].latelySilent(now, time.Hour) {
-		t.Error("the next writer counts the outage against the lease")
+	next := NewLeases(table, now, time.Hour)
+	next.Adopt(last.HandOver(now, api.HoldNoQuorum), now, true)
+	if l := next.leases[0]; l.age(now) != 0 || !l.inCrowd || l.basis != renewed {
+		t.Errorf("the next writer has %+v", l)
+	}
+	if next.leases[1].basis != guessed {
+		t.Error("the next writer takes a guess for a renewal")
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// expiriesPerSweep bounds what one shard appends at a time.
-const expiriesPerSweep = 512
+// expiriesPerSweep bounds what one shard appends at a time. A full shard's leases take 16 sweeps.
+const expiriesPerSweep = 4096
 
 // Leases are a shard's timers, which its writer keeps for as long as it stays the writer.
 type Leases struct {
@@ -27,16 +27,21 @@ type Leases struct {
 	index  map[uint64]int
 
 	doubt doubt
-	// delayedBy is the latest reason for doubt, and anyLate is whether a lease that
-	// had outlived its term was still listed at the last sweep.
+	// delayedBy is the latest reason for doubt.
 	delayedBy api.HoldReason
-	anyLate   bool
+	// warning is from the last look at every lease.
+	warning warning
 }
 
 type lease struct {
 	*Registration
 	timer
-	basis basis
+	basis  basis
+	client client
+}
+
+func newLease(reg *Registration, t timer, b basis) lease {
+	return lease{Registration: reg, timer: t, basis: b, client: client{reg.token, cmp.Or(reg.OnBehalfOf, reg.Holder)}}
 }
 
 // A basis says what a lease's timer was started by.
@@ -60,8 +65,9 @@ func NewLeases(table *Table, now, doubtLimit time.Duration) *Leases {
 	for reg := range table.byAge.all {
 		t := startTimer(reg.TTL, now)
 		t.deadline = max(t.deadline, now+timing.Grace)
-		l.add(lease{reg, t, guessed})
+		l.add(newLease(reg, t, guessed))
 	}
+	l.warning = warning{anyGuessed: len(l.leases) > 0, lateAt: never}
 	return l
 }
 
@@ -92,7 +98,7 @@ func (l *Leases) Applied(e record.Entry, reg *Registration, now time.Duration) {
 	}
 	l.remove(reg.follows)
 	if e.Record.Kind() == record.Registered {
-		l.add(lease{reg, startTimer(reg.TTL, now), registered})
+		l.add(newLease(reg, startTimer(reg.TTL, now), registered))
 	}
 }
 
@@ -119,16 +125,21 @@ func (l *Leases) Renew(key Key, incarnation uint64, now time.Duration) api.Code 
 	return api.Code_OK
 }
 
-// Sweep accounts for the time since the last sweep, given the writer's reason to doubt
-// that holders can reach it, if it has one. It returns the expiry of each lease that has
-// run out, which the caller must append at offset and the offsets after it.
-func (l *Leases) Sweep(now time.Duration, reason api.HoldReason, offset record.Offset) (expiries []Expiry) {
+// Sweep accounts for the time since the last sweep, given the writer's reason to doubt that any
+// holder can reach it, if it has one. It returns the expiry of each lease that the evidence
+// proves to have run out, which the caller must append at offset and the offsets after it.
+func (l *Leases) Sweep(now time.Duration, reason api.HoldReason, e *Evidence, offset record.Offset) (expiries []Expiry) {
 	v := l.judge(now, reason)
-	l.anyLate = false
+	l.warning = warning{lateAt: never}
 	for i := range l.leases {
 		t := &l.leases[i]
-		if !v.apply(&t.timer) || len(expiries) == expiriesPerSweep {
-			l.anyLate = l.anyLate || t.late(now)
+		own := e.reasonToHold(t, now)
+		running := v.apply(&t.timer, own)
+		l.warning.note(t)
+		if t.heldLately > timing.LongestGap && own != "" {
+			l.warning.holding, l.delayedBy = own, own
+		}
+		if !running || !e.provesSilent(t, now) || len(expiries) == expiriesPerSweep {
 			continue
 		}
 		// A record that ends or replaces the lease may be on its way already.
@@ -152,35 +163,22 @@ func (l *Leases) judge(now time.Duration, reason api.HoldReason) verdict {
 	return v
 }
 
-// Held says why the shard may list instances that are dead, or is empty. That is so
-// during a doubt, and afterwards until every lease that it kept is renewed or expired.
-func (l *Leases) Held(now time.Duration) api.HoldReason {
-	switch {
-	case len(l.leases) == 0:
-		return ""
-	case now-l.doubt.judged > timing.LongestGap:
-		return api.HoldPaused // The next sweep will find that out.
-	case l.doubt.lasted > timing.LongestGap || l.anyLate:
-		return l.delayedBy
-	}
-	return ""
-}
-
 // HandOver returns the timers for the next epoch's writer, given the node's reason for doubt.
 // A quorum that the last sweep missed is still missing. No renewal may be acknowledged afterwards.
 func (l *Leases) HandOver(now time.Duration, reason api.HoldReason) peer.Timers {
 	if l.doubt.reason == api.HoldNoQuorum {
 		reason = api.HoldNoQuorum
 	}
-	// Any doubt ends here, with its grace, since the next writer may not share it.
+	// Any doubt or hold ends here, with its grace, since the next writer may not share it.
 	untilNow, ending := l.judge(now, reason), l.judge(now, "")
 	timers := peer.Timers{DelayedBy: string(l.delayedBy), Leases: make([]peer.Timer, 0, len(l.leases))}
 	for i := range l.leases {
 		t := &l.leases[i]
-		untilNow.apply(&t.timer)
-		ending.apply(&t.timer)
+		untilNow.apply(&t.timer, "")
+		ending.apply(&t.timer, "")
 		timers.Leases = append(timers.Leases, peer.Timer{Incarnation: t.Incarnation, Left: t.deadline - now, Silence: peer.Silence{
-			Length: now - t.heard, Excused: t.excused, Graced: t.graced, CutOff: t.cutOff, NeverRenewed: t.basis == registered,
+			Length: now - t.heard, Held: t.held, Graced: t.graced, CutOff: t.cutOff,
+			NeverRenewed: t.basis == registered, Guessed: t.basis == guessed, InCrowd: t.inCrowd,
 		}})
 	}
 	return timers
@@ -189,21 +187,32 @@ func (l *Leases) HandOver(now time.Duration, reason api.HoldReason) peer.Timers 
 // Adopt replaces guesses by the timers of the epoch just before this one, so
 // that deploys and rebalancing don't keep the dead alive. They are not padded
 // again: the TTL's padding covers any series of clocks.
-func (l *Leases) Adopt(timers peer.Timers, now time.Duration) {
+//
+// Unless they are known to be fresh, they may have been any time on their way. They still
+// bound the deadlines, but how long each lease has been silent remains a guess.
+func (l *Leases) Adopt(timers peer.Timers, now time.Duration, fresh bool) {
 	l.delayedBy = cmp.Or(api.HoldReason(timers.DelayedBy), l.delayedBy)
 	for _, handed := range timers.Leases {
-		i, ok := l.index[handed.Incarnation]
-		if !ok || l.leases[i].basis != guessed {
-			continue
+		if i, ok := l.index[handed.Incarnation]; ok && l.leases[i].basis == guessed {
+			l.leases[i].adopt(handed, now, fresh)
 		}
-		t := &l.leases[i]
-		t.deadline, t.basis = min(t.deadline, now+handed.Left), renewed
-		silence := handed.Silence
-		t.heard, t.excused, t.graced, t.cutOff = now-silence.Length, silence.Excused, silence.Graced, silence.CutOff
-		if silence.NeverRenewed {
-			t.basis = registered
-		}
-		l.anyLate = l.anyLate || t.late(now)
+	}
+	l.warning = warning{holding: l.warning.holding, lateAt: never}
+	for i := range l.leases {
+		l.warning.note(&l.leases[i])
+	}
+}
+
+func (t *lease) adopt(handed peer.Timer, now time.Duration, fresh bool) {
+	silence := handed.Silence
+	t.deadline, t.heard = min(t.deadline, now+handed.Left), now-silence.Length
+	t.held, t.graced, t.cutOff, t.inCrowd = max(t.held, silence.Held), silence.Graced, silence.CutOff, t.inCrowd || silence.InCrowd
+	switch {
+	case !fresh || silence.Guessed:
+	case silence.NeverRenewed:
+		t.basis = registered
+	default:
+		t.basis = renewed
 	}
 }
 

@@ -33,7 +33,7 @@ func TestADoubtThatEndsInAHandoverEarnsTheOneGrace(t *testing.T) {
 	for writer := NewLeases(table, now, limit); counted < limit; {
 		for range 2 * sec / sweep {
 			now, counted = now+sweep, counted+sweep
-			if len(writer.Sweep(now, "", 1)) == 0 {
+			if len(writer.Sweep(now, "", &Evidence{ProvenAt: now}, 1)) == 0 {
 				continue
 			}
 			if counted < ttl+timing.Grace || counted > ttl+timing.Grace+2*sweep {
@@ -43,13 +43,24 @@ func TestADoubtThatEndsInAHandoverEarnsTheOneGrace(t *testing.T) {
 		}
 		for range sec / sweep {
 			now += sweep
-			writer.Sweep(now, api.HoldOverloaded, 1)
+			writer.Sweep(now, api.HoldOverloaded, &Evidence{ProvenAt: now}, 1)
 		}
 		timers := writer.HandOver(now, api.HoldOverloaded)
 		writer = NewLeases(table, now, limit)
-		writer.Adopt(timers, now)
+		writer.Adopt(timers, now, true)
 	}
 	t.Error("it never expired")
+}
+
+func TestAFullShardsSilentLeasesAreExpiredWithinTwoSeconds(t *testing.T) {
+	const ttl, leases = 10 * sec, 64_000
+	l, expired := NewLeases(tableOf(leases, ttl), time.Hour, time.Minute), 0
+	for now := time.Hour; now < time.Hour+ttl+2*sec; now += sweep {
+		expired += len(l.Sweep(now, "", &Evidence{ProvenAt: now}, 1))
+	}
+	if expired != leases {
+		t.Errorf("%d of %d have expired", expired, leases)
+	}
 }
 
 func TestAWriterHasALeaseForEachLiveRegistration(t *testing.T) {
@@ -104,9 +115,14 @@ func incarnationsOf(l *Leases) (all []uint64) {
 func BenchmarkSweep(b *testing.B) {
 	const now = time.Hour
 	l := NewLeases(tableOf(12_000, 10*sec), now, time.Minute)
+	for i := range l.leases {
+		l.leases[i].client.id, l.leases[i].basis = uint64(i%1500), renewed
+		l.leases[i].heard -= time.Duration(i/11_950) * 6 * sec // Fifty have been dropped.
+	}
+	e := Evidence{ProvenAt: now}
 	for b.Loop() {
-		MassSilence([]*Leases{l}, now)
-		l.Sweep(now, "", 1)
+		e.Weigh([]*Leases{l}, now)
+		l.Sweep(now, "", &e, 1)
 	}
 }
 
@@ -132,7 +148,7 @@ func BenchmarkNewWriter(b *testing.B) {
 	})
 	b.Run("adopt", func(b *testing.B) {
 		for b.Loop() {
-			l.Adopt(timers, now)
+			l.Adopt(timers, now, true)
 		}
 	})
 }

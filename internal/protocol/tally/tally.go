@@ -84,6 +84,7 @@ var (
 	TimersAdopted = branch("lease_timers_adopted")
 	ClockStopped  = branch("lease_clock_stopped")
 	MassSilence   = branch("leases_silent_together")
+	AllSilent     = branch("leases_all_silent")
 	Resync        = branch("watch_resync")
 	WatcherPaused = branch("watcher_paused")
 )

@@ -147,6 +147,13 @@ const (
 	ShortTTL      = 2500 * time.Millisecond
 	// LateAfter is how long a lease may outlive its term before answers warn of it.
 	LateAfter = time.Second
+	// SilenceMemory is the least time over which a writer learns how many clients usually fall silent.
+	SilenceMemory = 10 * time.Second
+	// CrowdMemory is how long another node's word counts, that many clients are silent. Each sweep repeats it.
+	CrowdMemory = 5 * Sweep
+	// RollCallWait is how long a member may leave a roll call unanswered before it is out of reach.
+	// The shortest lease must outlast half of its TTL, this, and a sweep or two.
+	RollCallWait = 500 * time.Millisecond
 )
 
 // Watches and reads. See package watch.

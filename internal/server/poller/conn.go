@@ -40,6 +40,8 @@ type Conn struct {
 	// last window of the pace in which the connection was counted.
 	frames    frame.Splitter
 	countedIn uint64
+	// behind belongs to that round too, and is set while the connection is in poller.behindSince.
+	behind bool
 	// unsent is the size of the outbox.
 	unsent atomic.Int64
 

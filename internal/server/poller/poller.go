@@ -60,6 +60,9 @@ type Options struct {
 	// Urgent connections are read in every round, however many others are ready,
 	// and are written first.
 	Urgent bool
+	// Renewals is set if it may carry those: Payer's, or anybody's if that is 0.
+	Renewals bool
+	Payer    uint64
 	// Unread, if set, is told whenever there is a change in how many bytes the socket
 	// had no room for. It must not block, nor call the Conn.
 	Unread func(change int)
@@ -78,7 +81,9 @@ type Poller struct {
 	// caughtUpAt is when a round last found nothing that it would leave unread. It is
 	// counted from born.
 	caughtUpAt atomic.Int64
-	born       time.Time
+	// passedAt is when the last whole pass began, counted in the same way. See lag.go.
+	passedAt atomic.Int64
+	born     time.Time
 	// asleep is set while a round waits for something to read.
 	asleep atomic.Bool
 	// sent belongs to the caller of Send and Sent.
@@ -94,6 +99,7 @@ type Poller struct {
 		// that were ready then, or one of them had more to read than its allowance.
 		listedAt time.Duration
 		leftOver bool
+		pass     pass
 		buffer   [64 << 10]byte
 		// began is when this round began to read. It has read bytes since it last looked
 		// at the clock, and late is set once it has read for long enough.
@@ -107,6 +113,8 @@ type Poller struct {
 	lastRound time.Time
 	unwritten []*Conn // for the couriers
 	couriers  int
+	// behindSince has the connections with renewals whose last read left something.
+	behindSince map[*Conn]time.Duration
 }
 
 // New returns a poller that calls turn after it has read a round's frames. The
@@ -117,6 +125,7 @@ func New(turn func()) (*Poller, error) {
 		return nil, fmt.Errorf("starting the poller: %w", err)
 	}
 	p := &Poller{turn: turn, ready: ready, sent: new(Batch), born: time.Now(), runners: threads(maxRunners)}
+	p.behindSince = map[*Conn]time.Duration{}
 	for runner := range p.runners {
 		p.running.Go(func() { p.run(runner) })
 	}
@@ -247,6 +256,9 @@ func (p *Poller) read() (due bool, began time.Time) {
 	if len(r.waiting) == 0 && !r.leftOver {
 		p.caughtUpAt.Store(int64(r.listedAt))
 	}
+	if len(r.waiting) == 0 {
+		p.notePass()
+	}
 	// These come last, so that what they say is fresh in the turn.
 	r.urgent = p.resolve(p.ready.urgent(r.urgent[:0]))
 	p.readEach(r.urgent)
@@ -288,6 +300,7 @@ func (p *Poller) readEach(events []event) (more bool) {
 	for _, e := range events {
 		if e.conn != nil {
 			e.conn.onReady(e, p.reading.buffer[:])
+			e.conn.noteUnread()
 			more = more || e.conn.socket.mayHaveMore
 		}
 	}

@@ -21,6 +21,7 @@ func newEnd() *end { return &end{closed: make(chan error, 1)} }
 // adopt gives conn to the poller. Commits and heartbeats never wait behind clients, and the other lanes do.
 func (e *end) adopt(p *poller.Poller, conn net.Conn, lane peer.Lane, handler poller.Handler) error {
 	options := poller.Options{MaxFrame: peer.MaxEnvelopeBytes, Urgent: lane == peer.Control || lane == peer.Replication}
+	options.Renewals = lane == peer.ForwardedRenewals
 	return p.Adopt(conn, options, func(c *poller.Conn) poller.Handler { e.conn = c; return handler })
 }
 

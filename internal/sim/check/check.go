@@ -228,6 +228,9 @@ func (x *Exchange) Answered(r *api.Response, by Speaker) {
 		x.renewalAnswered(request.Renew, r.Code, by)
 	case request.Lookup != nil:
 		c.reads.lookup(x.shard, request.Lookup, r, asOf)
+		if request.Lookup.MaxStalenessUs == 0 {
+			c.expiry.warned(x.shard, r, x.sent)
+		}
 	case request.Scan != nil:
 		c.reads.scan(x.shard, request.Scan, r, asOf)
 	case request.Subscribe != nil && r.Code == api.Code_OK:

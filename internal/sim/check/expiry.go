@@ -3,6 +3,7 @@ package check
 import (
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -12,15 +13,19 @@ const (
 	// A mass silence may add holdTTLs, and then the grace.
 	holdTTLs = 3
 	grace    = 3 * time.Second
+	// unwarned is how long after its TTL a silent lease may be listed without a warning, whatever the faults.
+	unwarned = 2500 * time.Millisecond
 )
 
 // expiry checks the two sides of a lease's liveness. L1: a silent lease ends
-// soon after its TTL, even through planned handovers. L2: no fault of the
-// cluster costs the lease of a holder that keeps renewing.
+// soon after its TTL, even through planned handovers, or look-ups warn of it.
+// L2: no fault of the cluster costs the lease of a holder that keeps renewing.
 type expiry struct {
 	*leases
 	calm time.Duration // From when the cluster is known to be free of faults.
 	held time.Duration // When a node last saw a mass silence.
+	// allSilent is when a node last heard none of its many clients, which it may wait longestHold for.
+	allSilent, longestHold time.Duration
 	// takeovers has, for each shard, the latest epoch that took it from a writer with a full disk.
 	takeovers []epochStart
 }
@@ -36,9 +41,14 @@ func (c *Checker) TakenFromFullDisk(shard record.ShardID, epoch record.Epoch) {
 	c.expiry.takeovers[shard] = epochStart{epoch: epoch, opened: c.ledger.Now()}
 }
 
-// MassSilence notes that a node holds expiry because most of its leases are silent. That
+// MassSilence notes that a node holds expiry because many of its clients are silent. That
 // is the only doubt that a calm cluster may have.
 func (c *Checker) MassSilence() { c.expiry.held = c.ledger.Now() }
+
+// AllSilent notes a mass silence in which a node hears no client at all.
+func (c *Checker) AllSilent(longestHold time.Duration) {
+	c.expiry.allSilent, c.expiry.longestHold = c.ledger.Now(), longestHold
+}
 
 // Kept notes that a holder whose own connections are sound starts or stops
 // renewing an incarnation.
@@ -65,6 +75,9 @@ func (c *Checker) Tick() {
 		if c.expiry.held > 0 && c.expiry.held+grace > heard {
 			allowed += holdTTLs*l.ttl + grace
 		}
+		if outage := c.expiry.allSilent - max(heard, c.expiry.calm); outage > 0 {
+			allowed = max(allowed, min(outage, l.ttl+c.expiry.longestHold)+max(l.ttl, grace)+lateness)
+		}
 		takeover := c.expiry.takeovers[l.registered.shard]
 		restarted := l.registered.Epoch < takeover.epoch && c.ledger.Now()-takeover.opened <= max(allowed, grace+lateness)
 		if silent := c.ledger.Now() - max(heard, c.expiry.calm); l.ended == nil && silent > allowed && !restarted {
@@ -76,6 +89,23 @@ func (c *Checker) Tick() {
 func (c *expiry) heard(shard record.ShardID, number uint64) {
 	if l := c.all[incarnation{shard, number}]; l != nil {
 		l.heard = c.Now()
+	}
+}
+
+// warned checks that a linearizable look-up lists no lease that was well overdue when it was sent, unless it says so.
+func (c *expiry) warned(shard record.ShardID, r *api.Response, sent time.Duration) {
+	if r.ExpiryHeld {
+		return
+	}
+	for _, encoded := range r.Snapshot {
+		var service api.Instances
+		_ = service.UnmarshalVT(encoded) // The check of the look-up has decoded it.
+		for _, in := range service.Instances {
+			l := c.all[incarnation{shard, in.Incarnation}]
+			if l != nil && sent-max(l.registered.known, l.heard, l.answered) > l.ttl+unwarned {
+				c.failf("L1", "%v is listed without a warning, though a node last heard it at %v", l, l.heard)
+			}
+		}
 	}
 }
 

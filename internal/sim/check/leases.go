@@ -34,6 +34,7 @@ type lease struct {
 	ttl        time.Duration
 	renewed    time.Duration // When the last acknowledged renewal was sent.
 	heard      time.Duration // When any renewal last reached a node.
+	answered   time.Duration // When one was last answered, which may be long after.
 	kept       time.Duration // Since when a steady holder renews it, or 0.
 }
 
@@ -84,6 +85,9 @@ func (c *leases) answered(shard record.ShardID, r *api.Renew, sent time.Duration
 	l := c.all[incarnation{shard, r.Incarnation}]
 	if l != nil && l.registered.instanceName() != (instanceName{r.Service, r.Instance}) {
 		l = nil
+	}
+	if l != nil {
+		l.answered = c.Now()
 	}
 	switch code {
 	case api.Code_OK:

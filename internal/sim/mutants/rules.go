@@ -156,17 +156,26 @@ var All = []Mutant{
 		{"protocol/registry/leases.go", "max(t.deadline, now+timing.Grace)", "now + reg.TTL/2"},
 	}},
 	{"14b", "timers are not passed on in a handover", []Edit{
-		{"protocol/node/leases.go", "s.leases.Adopt(timers, s.node.host.Now())", ""},
+		{"protocol/node/leases.go", "s.leases.Adopt(timers, s.node.host.Now(), s.writersWord.justHeard(timers.At.Epoch, s.node.host.Now()))", ""},
 	}},
 	{"15a", "leases run down in a minority of the nodes", []Edit{
 		{"protocol/node/doubt.go", "case inMinority:", "case inMinority && false:"},
 	}},
 	{"15b", "leases run down through pauses and without a quorum", []Edit{
-		{"protocol/registry/doubt.go", "t.deadline += silence\n\t\treturn false", "return false"},
-		{"protocol/registry/doubt.go", "v.grace, v.longGrace = d.lasted > timing.LongestGap, d.massSilence", ""},
+		{"protocol/registry/doubt.go", "t.deadline += silence\n\t\tt.cutOff += silence\n", ""},
+		{"protocol/registry/doubt.go", "v.grace, d.lasted = d.lasted > timing.LongestGap, 0", "d.lasted = 0"},
 	}},
 	{"15c", "leases run down while their renewals wait unread", []Edit{
-		{"protocol/node/doubt.go", "n.doubts.clientLag() > timing.LongestLag", "false"},
+		{"protocol/node/doubt.go", "case lag > timing.LongestLag:", "case false:"},
+	}},
+	{"15d", "a lease is expired without proof that its holder could have been heard", []Edit{
+		{"protocol/registry/evidence.go", "t.deadline <= e.ProvenAt &&", ""},
+	}},
+	{"15e", "leases that fall silent with a node run down", []Edit{
+		{"protocol/registry/evidence.go", "return a.covers(t)", "return false"},
+	}},
+	{"15f", "a lease that is overdue is listed without a warning", []Edit{
+		{"protocol/registry/warning.go", "at < w.lateAt &&", "false &&"},
 	}},
 	{"17a", "staleness runs from when a probe was answered, not sent", []Edit{
 		{"protocol/shardlog/probe.go", "claim{c.Probe.Stamp, c.Applied}", "claim{s.log.Now(), c.Applied}"},

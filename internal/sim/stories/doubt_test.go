@@ -108,33 +108,36 @@ func TestAWriterThatKeepsStallingGivesOneGrace(t *testing.T) {
 func TestLosingOneZoneOfThreeDoesNotStopExpiry(t *testing.T) {
 	t.Parallel()
 	s := newStory(t, sim.Config{Nodes: 15, Zones: 3, Shards: 30, Seed: 6})
-	s.abandonLeases(ttl)
 	zone := slices.Index(s.Nodes, s.Leader()) % 3
 	for i, n := range s.Nodes {
 		if i%3 == zone {
 			n.Crash()
 		}
 	}
-	s.Run(3 * ttl)
+	s.Run(2 * time.Second) // Leases that fall silent with the zone are held.
+	s.abandonLeases(ttl)
+	s.Run(ttl + time.Second)
 	s.expectNoneListed()
 }
 
-// With two voters among the dead, nobody can mark them as away.
-func TestNodesThatAreGoneForGoodDelayExpiryOnlyForAwayAfter(t *testing.T) {
+// Nothing tells the two that are left from a rack that is cut off, however long they wait.
+func TestHalfOfTheNodesDelayExpiryUntilOneIsRemoved(t *testing.T) {
 	const awayAfter = 15 * time.Second
 	s := begin(t, sim.Config{Nodes: 4, Shards: 12, Tuning: node.Tuning{AwayAfter: awayAfter}})
 	s.abandonLeases(ttl)
-	for _, n := range s.Voters()[:2] {
+	gone := s.Others(s.Voters()[:2]...)
+	for _, n := range gone {
 		n.Crash()
 	}
-	s.Run(2 * ttl)
+	s.Run(2 * awayAfter)
 	listings := s.listings()
 	s.expect(len(listings) > 0, "no shard serves")
 	for _, listing := range listings {
 		s.expect(listing.ExpiryHeld, "a look-up lists the dead without a warning")
 	}
 
-	s.Run(awayAfter - ttl)
+	s.remove(gone[0])
+	s.Run(ttl + time.Second)
 	s.expectNoneListed()
 }
 
@@ -320,16 +323,15 @@ func TestEveryReplicaSaysThatExpiryIsHeldUntilTheDeadAreGone(t *testing.T) {
 	expectReason("")
 }
 
-// No one writer doubts for as long as the limit.
-func TestHandoversDoNotRenewTheLimitsOnDoubtAndGrace(t *testing.T) {
+// No one writer holds the leases for as long as the limit.
+func TestHandoversDoNotRenewTheLimitsOnHoldsAndGrace(t *testing.T) {
 	const awayAfter, grace = 6 * time.Second, 3 * time.Second
 	s := begin(t, sim.Config{Tuning: node.Tuning{AwayAfter: awayAfter}})
-	s.client.Register(billing, "dead", ttl).Must()
+	for _, machine := range s.fleet(12) {
+		machine.Cut(s.Nodes...)
+	}
 	for began := s.Now(); s.countExpiries() == 0; {
 		s.expect(s.Now()-began < ttl+awayAfter+grace+time.Second, "the lease outlives its bound")
-		for _, n := range s.Nodes {
-			n.Overload()
-		}
 		s.Run(3 * time.Second)
 		writer := s.Writer(0)
 		writer.Stop()

@@ -159,7 +159,13 @@ func TestAnOldIncarnationCannotTouchANewOne(t *testing.T) {
 
 // A follower knows when a lease was registered, and nothing of its renewals.
 func TestANewWriterDoesNotCountFromAnOldRenewal(t *testing.T) {
-	changes := map[string]func(*sim.Node){"crash": (*sim.Node).Crash, "handover": (*sim.Node).Terminate}
+	changes := map[string]func(*story, *sim.Node){
+		"crash": func(s *story, n *sim.Node) {
+			n.Crash()
+			s.After(time.Second, n.Start) // While it is down, the lease is held.
+		},
+		"handover": func(_ *story, n *sim.Node) { n.Terminate() },
+	}
 	for name, change := range changes {
 		t.Run(name, func(t *testing.T) {
 			const ttl = 10 * time.Second
@@ -168,7 +174,7 @@ func TestANewWriterDoesNotCountFromAnOldRenewal(t *testing.T) {
 			s.Run(ttl - time.Second)
 			s.client.Renew(registration).Must()
 
-			change(s.Writer(0))
+			change(s, s.Writer(0))
 			took := s.untilGone(billing)
 			s.expect(took > ttl-10*time.Millisecond && took < ttl+2*time.Second, "it lived %v after its renewal", took)
 		})
@@ -187,8 +193,10 @@ func TestTimersFromTwoEpochsAgoAreNotAdopted(t *testing.T) {
 
 	s.client.Renew(registration).Must()
 	epoch := s.Epoch(0)
-	s.Writer(0).Kill()
+	killed := s.Writer(0)
+	killed.Kill()
 	s.untilClosed(epoch)
+	killed.Start() // While it is down, the lease is held.
 	late := timers.Caught[0]
 	late.To = s.Writer(0)
 	s.Run(100 * time.Millisecond)
@@ -322,6 +330,7 @@ func TestExpiryIsHeldWhenMostLeasesFallSilentTogether(t *testing.T) {
 
 func TestTheHoldEndsAfterThreeMoreTTLs(t *testing.T) {
 	s := begin(t, sim.Config{})
+	s.client.Keep(s.client.Register("bystander", "live", ttl).Must())
 	for _, machine := range s.fleet(12) {
 		machine.Cut(s.Nodes...)
 	}
@@ -341,6 +350,7 @@ func TestOneMachinesManyLeasesAreNotHeld(t *testing.T) {
 
 func TestHandoversDoNotLengthenTheHold(t *testing.T) {
 	s := begin(t, sim.Config{})
+	s.client.Keep(s.client.Register("bystander", "live", ttl).Must())
 	for _, machine := range s.fleet(12) {
 		machine.Cut(s.Nodes...)
 	}

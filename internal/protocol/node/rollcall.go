@@ -1,0 +1,84 @@
+package node
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/health"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/registry"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// Before a lease runs out, its writer must know which members it can reach. Heartbeats can't
+// tell it in time: those of far members are seconds apart, and all slow down with --suspicion.
+// So while some lease has missed a renewal, the writer asks the members that it hasn't just heard.
+
+// An attendance is what the node knows of one member's presence.
+type attendance struct {
+	// heardAt is when anything last came from it, and askedAt when it was first asked since, or 0.
+	heardAt, askedAt time.Duration
+	// absence is the one under way, or zero.
+	absence registry.Absence
+}
+
+func (n *Node) attendanceOf(id shardmap.NodeID) *attendance {
+	a := n.doubts.roll[id]
+	if a == nil {
+		a = new(attendance)
+		n.doubts.roll[id] = a
+	}
+	return a
+}
+
+// notePresent takes any envelope from a member.
+func (n *Node) notePresent(e *peer.Envelope) {
+	a := n.attendanceOf(e.From.Node)
+	a.heardAt, a.askedAt = n.host.Now(), 0
+	if e.RollCall {
+		n.host.To(e.From.Addr, peer.Control).Present = true
+	}
+}
+
+func (n *Node) callRoll(now time.Duration) {
+	for _, m := range n.host.Map.Members {
+		a := n.attendanceOf(m.ID)
+		if m.ID == n.host.ID() || now-a.heardAt < timing.Sweep/2 {
+			continue
+		}
+		if a.askedAt == 0 {
+			a.askedAt = now
+		}
+		n.host.To(m.Addr, peer.Control).RollCall = true
+	}
+}
+
+// takeAttendance describes every member, and returns the absences that holders may share.
+func (n *Node) takeAttendance(now time.Duration) (members []registry.Member, absences []registry.Absence) {
+	n.attendanceOf(n.host.ID()).heardAt = now
+	view := n.detector.View()
+	for i := range view.Members {
+		m := &view.Members[i]
+		a, isDrained := n.attendanceOf(m.ID), drained(n.host.Map, m.Member)
+		inReach := a.update(m, now)
+		members = append(members, registry.Member{InReach: inReach, Near: m.Near, Drained: isDrained, HeardAt: a.heardAt})
+		// A node that was stopped or drained has gone by plan, and has taken no holder with it.
+		unplanned := !isDrained && !m.Stopped
+		if !inReach && unplanned && m.State != shardmap.Away && now-a.absence.By < n.config.Tuning.AwayAfter {
+			absences = append(absences, a.absence)
+		}
+	}
+	return members, absences
+}
+
+// update begins or ends the member's absence, and reports whether it is in reach.
+func (a *attendance) update(m *health.Member, now time.Duration) (inReach bool) {
+	inReach = m.Punctual() && (a.askedAt == 0 || now-a.askedAt <= timing.RollCallWait)
+	switch {
+	case inReach:
+		a.absence = registry.Absence{}
+	case a.absence.By == 0:
+		a.absence = registry.Absence{From: a.heardAt, By: now}
+	}
+	return inReach
+}

@@ -1,0 +1,242 @@
+package registry
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// Clients that lose their rack or their network look dead, except that they fall silent together.
+// This file finds such crowds. Each family of tokens, a tenant, is judged by itself, since a
+// token can make up any number of clients.
+//
+// Only a silence that is younger than its TTL can begin a hold. An older one is listed only
+// because of a hold, which would otherwise feed itself.
+
+const (
+	// crowd is how many clients must be silent before the writer suspects the way to it instead.
+	crowd = 10
+	// crowdDeviations is by how many standard deviations they must exceed the usual number.
+	// crowdMargin is added to that, since small counts stray further than their deviation says.
+	crowdDeviations, crowdMargin = 5, 3
+	// forgottenAfterTTLs is how many of its TTLs a silence in a crowd keeps that crowd held.
+	forgottenAfterTTLs = 3
+	// usualAfterTTLs is how long clients must go on falling silent for that to be the usual rate.
+	// An outage silences all of its clients within one TTL.
+	usualAfterTTLs = 2
+)
+
+// A client is whoever registered a lease, within a family of tokens.
+type client struct{ family, id uint64 }
+
+// A tenant is what a node knows of the clients of one family.
+type tenant struct {
+	// usual is the mean number of clients that have just fallen silent.
+	usual float64
+	// surgeSince is when that number rose to a crowd, or 0 if it isn't one.
+	surgeSince time.Duration
+	weighed    time.Duration
+	// Another node's word that it sees a crowd counts until toldUntil, and that it is fresh until toldFreshUntil.
+	toldUntil, toldFreshUntil time.Duration
+	census
+}
+
+// A census counts a tenant's clients at one moment. Leases that were never renewed make no
+// client count, since their holders may never have meant to renew them.
+type census struct {
+	leases int
+	// clients has the first few, up to a crowd, and heard is when any lease was last heard.
+	clients []uint64
+	heard   time.Duration
+	// fresh is how many have been silent for under a TTL, and freshTTLs is the sum of those TTLs.
+	fresh     int
+	freshTTLs float64
+	// stragglers is how many are still silent, of those that were when a crowd was found.
+	stragglers int
+}
+
+func (n *tenant) hasFreshCrowd(now time.Duration) bool {
+	return n.surgeSince != 0 || now < n.toldFreshUntil
+}
+
+// holdsCrowd reports whether the leases that fell silent in a crowd are still held.
+func (n *tenant) holdsCrowd(now time.Duration) bool {
+	return n.surgeSince != 0 || n.stragglers >= crowd || now < n.toldUntil
+}
+
+// allSilent reports whether the tenant has many clients, and none was heard in the time
+// that it takes a lease to miss a renewal. Those with a long TTL can show no more than that.
+func (n *tenant) allSilent(t *lease, now time.Duration) bool {
+	return len(n.clients) == crowd && now-n.heard > t.ttl/2
+}
+
+func (e *Evidence) tenant(family uint64, now time.Duration) *tenant {
+	n := e.tenants[family]
+	if n == nil {
+		if e.tenants == nil {
+			e.tenants = map[uint64]*tenant{}
+		}
+		n = &tenant{weighed: now}
+		e.tenants[family] = n
+	}
+	return n
+}
+
+// Weigh looks for crowds in the shards that the node writes. Call it before their sweeps.
+func (e *Evidence) Weigh(shards []*Leases, now time.Duration) {
+	for _, n := range e.tenants {
+		n.census = census{clients: n.clients[:0]}
+	}
+	missed := e.listClients(shards, now)
+	e.anyMissed, e.allSilent = len(missed) > 0, false
+	if e.anyMissed {
+		e.countSilent(shards, missed, now)
+	}
+	anyFresh := false
+	for family, n := range e.tenants {
+		n.learn(now)
+		anyFresh = anyFresh || n.hasFreshCrowd(now)
+		if n.leases == 0 && n.usual < 1 {
+			delete(e.tenants, family)
+		}
+	}
+	if anyFresh {
+		e.markCrowds(shards, now)
+	}
+}
+
+// eachLease also says whether the lease's writer is hearing its holders. If not, its silence proves nothing.
+func eachLease(shards []*Leases, visit func(t *lease, hearing bool)) {
+	for _, l := range shards {
+		for i := range l.leases {
+			visit(&l.leases[i], l.doubt.reason == "")
+		}
+	}
+}
+
+// A suspect is a client with a lease that has missed a renewal.
+type suspect struct {
+	// heard is when any of its leases was last heard.
+	heard time.Duration
+	// These are set once the census has counted it so.
+	fresh, straggler bool
+}
+
+// listClients begins each tenant's census, and returns the suspects.
+func (e *Evidence) listClients(shards []*Leases, now time.Duration) map[client]suspect {
+	suspects := map[client]suspect{}
+	eachLease(shards, func(t *lease, hearing bool) {
+		n := e.tenant(t.client.family, now)
+		n.leases++
+		if t.basis != guessed {
+			n.heard = max(n.heard, t.heard)
+		}
+		if hearing && t.basis != registered && len(n.clients) < crowd && !slices.Contains(n.clients, t.client.id) {
+			n.clients = append(n.clients, t.client.id)
+		}
+		if t.missed(now) {
+			suspects[t.client] = suspect{}
+		}
+	})
+	return suspects
+}
+
+// countSilent completes the censuses. A client that has merely dropped one of its leases is not silent.
+func (e *Evidence) countSilent(shards []*Leases, suspects map[client]suspect, now time.Duration) {
+	eachLease(shards, func(t *lease, _ bool) {
+		if c, ok := suspects[t.client]; ok && t.basis != guessed && t.heard > c.heard {
+			suspects[t.client] = suspect{heard: t.heard}
+		}
+	})
+	eachLease(shards, func(t *lease, hearing bool) {
+		if !hearing || t.basis == registered || !t.missed(now) || now-suspects[t.client].heard <= t.ttl/2 {
+			return
+		}
+		c, n := suspects[t.client], e.tenants[t.client.family]
+		if !c.fresh && t.age(now) <= t.ttl {
+			c.fresh, n.fresh, n.freshTTLs = true, n.fresh+1, n.freshTTLs+float64(t.ttl)
+		}
+		if !c.straggler && t.inCrowd && t.age(now) < forgottenAfterTTLs*t.ttl {
+			c.straggler, n.stragglers = true, n.stragglers+1
+		}
+		suspects[t.client] = c
+	})
+}
+
+// markCrowds also marks leases that have missed no renewal yet, since they may be cut off
+// too. Those that aren't lose the mark when they are renewed.
+func (e *Evidence) markCrowds(shards []*Leases, now time.Duration) {
+	eachLease(shards, func(t *lease, _ bool) {
+		if e.tenants[t.client.family].hasFreshCrowd(now) && t.age(now) <= t.ttl {
+			t.inCrowd = true
+		}
+	})
+}
+
+// learn compares the census with what is usual, and learns from it unless it stands out.
+func (n *tenant) learn(now time.Duration) {
+	fresh, elapsed := float64(n.fresh), min(now-n.weighed, timing.LongestGap)
+	n.weighed = now
+	memory := max(timing.SilenceMemory, time.Duration(usualAfterTTLs*n.freshTTLs/max(fresh, 1)))
+	switch {
+	case fresh < max(crowd, n.usual+crowdDeviations*math.Sqrt(n.usual)+crowdMargin):
+		n.usual += (fresh - n.usual) * elapsed.Seconds() / memory.Seconds()
+		n.surgeSince = 0
+	case n.surgeSince == 0:
+		n.surgeSince = now
+	case now-n.surgeSince > memory:
+		n.usual, n.surgeSince = fresh, 0
+	}
+}
+
+// Crowds returns those that this node sees for itself. The other nodes must hear of them,
+// since one that writes few of a rack's leases sees no crowd.
+func (e *Evidence) Crowds() (crowds []peer.Crowd) {
+	for family, n := range e.tenants {
+		if n.surgeSince != 0 || n.stragglers >= crowd {
+			crowds = append(crowds, peer.Crowd{Family: family, Fresh: n.surgeSince != 0})
+		}
+	}
+	slices.SortFunc(crowds, func(a, b peer.Crowd) int { return cmp.Compare(a.Family, b.Family) })
+	return crowds
+}
+
+// Told takes a crowd that another node sees.
+func (e *Evidence) Told(c peer.Crowd, now time.Duration) {
+	n := e.tenants[c.Family]
+	if n == nil {
+		return
+	}
+	if n.toldUntil = now + timing.CrowdMemory; c.Fresh {
+		n.toldFreshUntil = n.toldUntil
+	}
+}
+
+// Bequeath gives up a shard's share of what is usual, for its next writer. A node that
+// had just started would otherwise take the silence that comes with its shards for a crowd.
+func (e *Evidence) Bequeath(shard *Leases) (shares []peer.Usual) {
+	leases := map[uint64]int{}
+	for i := range shard.leases {
+		leases[shard.leases[i].client.family]++
+	}
+	for _, family := range slices.Sorted(maps.Keys(leases)) {
+		if n := e.tenants[family]; n != nil {
+			share := n.usual * float64(leases[family]) / float64(max(n.leases, leases[family]))
+			n.usual, n.leases = n.usual-share, n.leases-leases[family]
+			shares = append(shares, peer.Usual{Family: family, Thousandths: uint64(1000 * share)})
+		}
+	}
+	return shares
+}
+
+// Inherit takes what another node's Bequeath has returned.
+func (e *Evidence) Inherit(shares []peer.Usual, now time.Duration) {
+	for _, share := range shares {
+		e.tenant(share.Family, now).usual += float64(share.Thousandths) / 1000
+	}
+}

@@ -1,0 +1,38 @@
+package registry
+
+import "testing"
+
+func TestInMinority(t *testing.T) {
+	const cut, now = 100 * sec, 101 * sec
+	// Capitals are near. H is heard, S is silent, D is drained and
+	// silent, and u is far and unheard since the cut, though not yet overdue.
+	kinds := map[rune]Member{
+		'H': {InReach: true, Near: true, HeardAt: now},
+		'S': {Near: true},
+		'D': {Near: true, Drained: true},
+		'h': {InReach: true, HeardAt: now},
+		's': {},
+		'u': {InReach: true, HeardAt: cut - sweep},
+	}
+	for cluster, want := range map[string]bool{
+		"HHH":        false,
+		"HHS":        false,
+		"HHSS":       true,
+		"HHHDDD":     false,
+		"HHSD":       true,
+		"HHHSssssuu": true,
+		"HHHSuuuuuu": false,
+		"HHSSuuuuuu": true,
+		"HHSShhhhss": false,
+	} {
+		var members []Member
+		for _, kind := range cluster {
+			members = append(members, kinds[kind])
+		}
+		var test MinorityTest
+		test.InMinority(members, cut)
+		if got := test.InMinority(members, now); got != want {
+			t.Errorf("%s: got %t, want %t", cluster, got, want)
+		}
+	}
+}

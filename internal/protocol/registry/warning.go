@@ -1,0 +1,54 @@
+package registry
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// A warning sums up how overdue a shard's leases may be. It goes by the leases that are
+// listed, and not by what has delayed them, so that no cause of delay can go unreported.
+type warning struct {
+	// lateAt is when the first lease is late, unless it is renewed or gone by then, and
+	// excused is whether a doubt has moved that lease's deadline.
+	lateAt  time.Duration
+	excused bool
+	// anyGuessed is set if some lease may have been silent for any time before this writer began.
+	anyGuessed bool
+	// holding is why some lease is being held, if one is.
+	holding api.HoldReason
+}
+
+func (w *warning) note(t *lease) {
+	w.anyGuessed = w.anyGuessed || t.basis == guessed
+	if at := t.lateAt(); at < w.lateAt && t.basis != guessed {
+		w.lateAt, w.excused = at, t.deadline > at-timing.LateAfter
+	}
+}
+
+// Held says why the shard may list instances that are dead, or is empty. That is so
+// during a doubt, and whenever a lease that is listed may be late.
+func (l *Leases) Held(now time.Duration) api.HoldReason {
+	switch w := l.warning; {
+	case len(l.leases) == 0:
+		return ""
+	case now-l.doubt.judged > timing.LongestGap:
+		return api.HoldPaused // The next sweep will find that out.
+	case l.doubt.lasted > timing.LongestGap:
+		return l.doubt.reason
+	case w.holding != "":
+		return w.holding
+	case now > w.lateAt && w.excused:
+		return cmp.Or(l.delayedBy, api.HoldBacklog)
+	case now > w.lateAt:
+		return api.HoldBacklog
+	case w.anyGuessed:
+		return api.HoldNewWriter
+	}
+	return ""
+}

@@ -1,0 +1,43 @@
+package poller
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/tideline/internal/frame"
+)
+
+// A slowReader takes longer over frames than their sender does.
+type slowReader struct{ stuck }
+
+func (slowReader) Frame([]byte) error {
+	time.Sleep(time.Millisecond)
+	return nil
+}
+
+func TestAConnectionThatNeverRunsDryIsLagOnlyForItsPayer(t *testing.T) {
+	const payer, behind = 7, 40 * time.Millisecond
+	p := start(t)
+	client, accepted := socketPair(t)
+	c := adopt(t, p, accepted, Options{MaxFrame: 1 << 20, Renewals: true, Payer: payer}, slowReader{})
+	c.Control(func(fd int) { check(t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 1<<20)) })
+	burst := bytes.Repeat(frame.Append(nil, message(make([]byte, 16<<10)).Encode), 64)
+	go func() {
+		for err := error(nil); err == nil; {
+			_, err = client.Write(burst)
+		}
+	}()
+	await := func(what string, holds func(lags map[uint64]time.Duration) bool) {
+		for end := time.Now().Add(30 * time.Second); !holds(p.RenewalLags()); time.Sleep(time.Millisecond) {
+			if time.Now().After(end) {
+				t.Fatalf("%s: the lags are %v", what, p.RenewalLags())
+			}
+		}
+	}
+	await("in the flood", func(lags map[uint64]time.Duration) bool { return lags[payer] > behind && lags[0] < lags[payer]/2 })
+	client.Close()
+	await("after it", func(lags map[uint64]time.Duration) bool { return lags[payer] == 0 })
+}

@@ -1,0 +1,159 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/sim"
+)
+
+// In these stories the writers are well, and it is holders that are cut off.
+
+// machines starts clients that each keep a lease in each of the shards, and renew it once.
+func (s *story) machines(n int, ttl time.Duration, shards ...record.ShardID) (machines []*sim.Client) {
+	for range n {
+		machine := s.NewClient()
+		for _, shard := range shards {
+			machine.Keep(machine.Register(s.NameIn(shard), machine.Unique(), ttl).Must())
+		}
+		machines = append(machines, machine)
+	}
+	s.Run(ttl / 2)
+	return machines
+}
+
+// cutMachines keeps machines from these nodes for a while, and then ends every cut.
+func (s *story) cutMachines(machines []*sim.Client, length time.Duration, nodes ...*sim.Node) {
+	for _, machine := range machines {
+		machine.Cut(nodes...)
+	}
+	s.Run(length)
+	s.Heal()
+	for _, machine := range machines {
+		machine.Mend()
+	}
+}
+
+func (s *story) expectNoExpiry() {
+	s.t.Helper()
+	s.Run(2 * ttl)
+	s.expect(s.countExpiries() == 0, "%d live leases expired", s.countExpiries())
+}
+
+func TestEvenOneClientThatIsCutOffWithANodeKeepsItsLeases(t *testing.T) {
+	for name, config := range map[string]sim.Config{
+		"five nodes": {Nodes: 5, Shards: 5},
+		"a far node": {Nodes: 12, Shards: 5, Tuning: node.Tuning{Suspicion: time.Second}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, config)
+			s.Run(5 * config.Tuning.Suspicion)
+			machines := s.machines(1, time.Second, 0, 1, 2, 3, 4)
+			with := s.Others(s.Voters()...)[0]
+			s.Isolate(with)
+			s.cutMachines(machines, 15*time.Second, s.Others(with)...)
+			s.expectNoExpiry()
+		})
+	}
+}
+
+func TestOnlyLeasesThatFellSilentWithANodeAreHeldAndOnlyUntilItIsAway(t *testing.T) {
+	const awayAfter = 20 * time.Second
+	s := begin(t, sim.Config{Nodes: 5, Tuning: node.Tuning{AwayAfter: awayAfter}})
+	s.client.Register(billing, "before", ttl).Must()
+	s.Run(ttl - time.Second)
+	s.client.Register(billing, "with", ttl).Must()
+	s.Others(s.Replicas(0)...)[0].Crash()
+	s.Run(time.Second)
+	s.client.Register(billing, "after", ttl).Must()
+	s.Run(ttl + time.Second)
+	s.expectList(s.client.Discover(billing), "with")
+	s.expectWarnings()
+
+	s.Run(awayAfter)
+	s.expectList(s.client.Discover(billing))
+}
+
+func TestAStoppedNodeHoldsNoLeaseEvenAtFarWriters(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 12, Shards: 4})
+	for _, n := range s.Others(s.Voters()...)[:3] {
+		s.abandonLeases(ttl)
+		n.Stop()
+		s.Run(ttl + time.Second)
+		s.expectNoneListed()
+		n.Start()
+		s.Run(2 * time.Second)
+	}
+}
+
+func TestARackOfTenClientsAmongManyKeepsItsLeases(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.cutMachines(s.machines(30, ttl, 0)[:10], 3*ttl, s.Nodes...)
+	s.expectNoExpiry()
+}
+
+func TestAWriterOfFewOfARacksLeasesHearsOfItFromAnother(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 3})
+	s.expect(s.Writer(0) != s.Writer(1), "the shards have one writer")
+	s.machines(1, ttl, 0, 1)
+	s.cutMachines(slices.Concat(s.machines(10, ttl, 0), s.machines(2, ttl, 1)), 3*ttl, s.Nodes...)
+	s.expectNoExpiry()
+}
+
+// Only five of the clients have missed a renewal when their leases would run out.
+func TestShortLeasesAmongLongOnesSurviveAnOutageOfAllClients(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.cutMachines(slices.Concat(s.machines(20, time.Minute, 0), s.machines(5, ttl, 0)), 3*ttl, s.Nodes...)
+	s.expectNoExpiry()
+}
+
+func TestAnOutageOfAllClientsEvictsNobodyUntilAwayAfter(t *testing.T) {
+	const awayAfter = 10 * ttl
+	s := begin(t, sim.Config{Tuning: node.Tuning{AwayAfter: awayAfter}})
+	machines := s.machines(10, ttl, 0)
+	s.cutMachines(machines, awayAfter, s.Nodes...)
+	s.expectNoExpiry()
+
+	s.cutMachines(machines, awayAfter+2*ttl, s.Nodes...)
+	s.expectList(s.client.Discover(billing))
+}
+
+// Executions renew for 12 s and end without deregistering. Those that a hold keeps outnumber the living.
+func TestAHoldEndsWhenTheHoldersAreBack(t *testing.T) {
+	const ttl = 10 * time.Second
+	s := begin(t, sim.Config{})
+	machines, started, cut := s.machines(20, ttl), 0, false
+	s.Every(250*time.Millisecond, func() {
+		if started++; cut {
+			return
+		}
+		machine := machines[started%len(machines)]
+		machine.Register(billing, machine.Unique(), ttl).Then = func(op *sim.Op) {
+			if op.Err == nil {
+				s.After(12*time.Second, machine.Keep(op).Abandon)
+			}
+		}
+	})
+	s.Run(4 * ttl)
+	s.expect(len(s.Writer(0).Status().Problems) == 0, "expiry is held before the outage")
+
+	cut = true
+	s.cutMachines(machines, ttl/2, s.Nodes...)
+	cut = false
+	s.Run(5 * ttl)
+	s.expect(!s.Writer(0).Status().ExpiryHeld, "expiry is still held")
+}
+
+// All that reaches the cluster is the same as if the nine had died.
+func TestNineClientsThatCanReachNoNodeKeepTheirLeases(t *testing.T) {
+	if knownbug.Expect(t, "few-clients-that-reach-no-node", `9 live leases expired`) {
+		return
+	}
+	s := newStory(t, sim.Config{})
+	s.cutMachines(s.machines(30, ttl, 0)[:9], 3*ttl, s.Nodes...)
+	s.expectNoExpiry()
+}

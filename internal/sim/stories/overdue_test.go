@@ -1,0 +1,126 @@
+package stories
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/sim"
+)
+
+// These stories are about leases that have run out. A writer expires them only on proof,
+// and while they are listed, every answer warns of it.
+
+// expectWarnings wants each replica of shard 0 to list the service's dead only with a warning.
+func (s *story) expectWarnings() {
+	s.t.Helper()
+	for _, n := range s.Replicas(0) {
+		answer := s.Dial(n).Send(&api.Request{Lookup: &api.Lookup{Filter: sim.Service(billing)}}).Wait()
+		s.expect(len(answer.Snapshot) == 0 || answer.ExpiryHeld, "%v lists the dead without a warning", n)
+	}
+}
+
+// Confirmations need no disk, so the writer has no doubt, and look-ups are answered.
+func TestLookUpsWarnOfTheDeadWhileDisksAreStuck(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.client.Register(billing, "dead", ttl).Must()
+	s.Run(ttl - 100*time.Millisecond)
+	for _, n := range s.Nodes {
+		n.StallDisk()
+	}
+	for range 10 {
+		s.Run(2 * time.Second)
+		s.expectWarnings()
+	}
+}
+
+func TestLookUpsWarnOfTheDeadWhileWritersKeepCrashing(t *testing.T) {
+	const ttl = 10 * time.Second
+	s := begin(t, sim.Config{})
+	s.client.Register(billing, "dead", ttl).Must()
+	for began := s.Now(); s.Now()-began < 3*ttl; {
+		s.Writer(0).Restart()
+		s.Run(ttl / 3)
+		if s.Now()-began > ttl+2*time.Second {
+			s.expectWarnings()
+		}
+	}
+}
+
+func TestANewWriterStopsWarningOnceItHasHeardEveryLease(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.client.Keep(s.client.Register(billing, "live", ttl).Must())
+	s.Writer(0).Restart()
+	s.Run(ttl / 2)
+	s.expect(!s.client.Lookup(0, sim.Service(billing), 0).Must().Response.ExpiryHeld, "a look-up still warns")
+}
+
+// A starved writer sweeps seldom, but still confirms its followers' look-ups in between.
+func TestAFollowerWarnsOfTheDeadHoweverSeldomItsWriterSweeps(t *testing.T) {
+	s := begin(t, sim.Config{Tuning: node.Tuning{Suspicion: 2 * time.Second}})
+	s.client.Register(billing, "dead", time.Second).Must()
+	writer, follower, _ := s.cast()
+	writer.Overload()
+	s.Run(2 * ttl)
+	s.Drop(all(from(writer), to(follower), func(m sim.Message) bool { return len(m.Probes) > 0 }))
+	s.Run(time.Second / 2)
+	answer := s.Dial(follower).Send(&api.Request{Lookup: &api.Lookup{Filter: sim.Service(billing)}}).Wait()
+	s.expect(answer.ExpiryHeld, "%v answers %v", follower, answer)
+}
+
+// The writer's lag is too short to be a doubt.
+func TestALeaseDoesNotExpireWithItsRenewalUnread(t *testing.T) {
+	s := begin(t, sim.Config{})
+	registration := s.client.Register(billing, "live", time.Second).Must()
+	s.client.Renew(registration).Must()
+	s.Run(1340 * time.Millisecond)
+	s.Writer(0).Overload()
+	renewal := s.client.Renew(registration)
+	s.Run(480 * time.Millisecond)
+	s.Writer(0).CatchUp()
+	renewal.Must()
+}
+
+// The writer misses only far nodes, which send it a heartbeat every 17 suspicions.
+func TestARackThatIsCutOffEvictsNobodyWhateverTheSuspicion(t *testing.T) {
+	for _, suspicion := range []time.Duration{150 * time.Millisecond, time.Second} {
+		t.Run(fmt.Sprint(suspicion), func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 12, Shards: 2, Tuning: node.Tuning{Suspicion: suspicion}})
+			s.Run(20 * suspicion)
+			s.client.Keep(s.client.Register(s.NameIn(0), "live", time.Second).Must())
+			for range 3 { // Each cut falls at another point between two of those heartbeats.
+				s.Unplug(s.Replicas(0)...)
+				s.Run(3 * time.Second)
+				s.Heal()
+				s.Run(4 * time.Second)
+			}
+		})
+	}
+}
+
+func TestADoubtThatIsStillTrueOutlastsAwayAfter(t *testing.T) {
+	const awayAfter = 10 * time.Second
+	for name, strike := range map[string]func(*story){
+		"minority": func(s *story) { s.Unplug(s.Replicas(0)[:2]...) },
+		"overloaded": func(s *story) {
+			for _, n := range s.Nodes {
+				n.Overload()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 5, Tuning: node.Tuning{AwayAfter: awayAfter}})
+			s.client.Keep(s.client.Register(billing, "live", ttl).Must())
+			strike(s)
+			s.Run(3 * awayAfter)
+			s.Heal()
+			for _, n := range s.Nodes {
+				n.CatchUp()
+			}
+			s.Run(2 * ttl)
+			s.expectList(s.client.Discover(billing), "live")
+		})
+	}
+}
