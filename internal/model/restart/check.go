@@ -128,6 +128,9 @@ func (m *stepper) hearAnswer(n id) {
 	for v := range m.members().without(n).each {
 		next := *m.from
 		c, sender := &next.nodes[n].check, &next.nodes[v]
+		if l, length := next.committed(); sender.retired && l.votersAt(length).has(v) {
+			continue // It is stopped, and its address is not free until it has been removed.
+		}
 		if sender.stage == gone {
 			c.answers[v] = answer{kind: emptyDisk}
 			m.add(&next, "an empty disk answers %v at the address of %v", n, v)
@@ -256,7 +259,7 @@ func (m *stepper) startRaft(n id) {
 	for earlier := range t {
 		r := &m.from.reigns[earlier]
 		for length, applied := range r.prefixes {
-			if applied <= p.check.view && !m.leftOut(&r.log, length, applied).has(n) {
+			if applied <= p.check.view {
 				startWith(r.log.endAt(length), applied)
 			}
 		}

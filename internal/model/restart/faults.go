@@ -54,15 +54,21 @@ func (m *stepper) loseDisk(n id) {
 	m.add(&next, "%v LOSES its disk", n)
 }
 
-// retire removes a former voter, as far as the commands allow (epochstore/removal.go), and puts an
-// empty disk at its address. That is no bad disk, so another may be old before, during or after.
+// retire removes a node that votes or has voted, as far as the commands allow (epochstore/removal.go),
+// and puts an empty disk at its address. That is no bad disk, so another may be old at any time.
 func (m *stepper) retire(n id) {
 	l, length := m.from.committed()
-	if !m.retiring || l.votersAt(length).has(n) || !l.everVoters(length).has(n) || m.from.nodes[n].old {
+	if !m.retiring || !l.everVoters(length).has(n) || m.from.nodes[n].old {
 		return
 	}
+	// The others must have the change that took its vote or, if it has that still, the last one.
+	needed := l.lastChange(length)
+	for !l.votersAt(length).has(n) && !l.votersAt(needed-1).has(n) {
+		needed--
+	}
 	for v := range l.everVoters(length).without(n).each {
-		if !m.isAware(v, n) && !m.has(retiresUnheard) {
+		// A node that has an old disk now may have answered before.
+		if p := &m.from.nodes[v]; p.applied < needed && !p.old && p.stage != gone && !m.has(retiresUnheard) {
 			return
 		}
 	}
@@ -70,22 +76,7 @@ func (m *stepper) retire(n id) {
 	next.forgetFarewells(n)
 	next.nodes[n] = goneNode
 	next.nodes[n].candidacy, next.nodes[n].retired = m.from.nodes[n].candidacy, true
-	m.add(&next, "%v is REMOVED, and its address is used again", n)
-}
-
-// isAware reports whether v may have let the removal of n pass. One that has an old disk now may
-// have done so before. If n was removed while it voted, v had the map before that change. It
-// was then either no voter, or holds the change, since n was stopped and the rest were all needed.
-func (m *stepper) isAware(v, n id) bool {
-	p := &m.from.nodes[v]
-	l, length := m.from.committed()
-	change := length
-	for !l.votersAt(change - 1).has(n) {
-		change--
-	}
-	holdsChange := m.from.contains(p.last, l.endAt(change))
-	wasAsked := p.applied >= l.lastChange(change-1) && (holdsChange || !l.votersAt(change-1).has(v))
-	return p.old || p.stage == gone || p.applied >= change || wasAsked
+	m.add(&next, "%v is stopped and REMOVED, and its address is then used again", n)
 }
 
 // mayGoBad reports whether every other bad disk has been repaired. An old one has been once

@@ -27,7 +27,7 @@ func (m *stepper) stand(n id) {
 	}
 	for t := p.term + 1; t <= m.terms; t++ {
 		for quorum := range voters + 1 {
-			if quorum&^voters != 0 || !quorum.has(n) || quorum.size() != voters.size()/2+1 || quorum&m.ignoredBy(n) != 0 {
+			if quorum&^voters != 0 || !quorum.has(n) || quorum.size() != voters.size()/2+1 {
 				continue
 			}
 			next := *m.from
@@ -78,7 +78,7 @@ func (m *stepper) vote(n id) {
 
 func (m *stepper) win(n id) {
 	p, voters := &m.from.nodes[n], m.from.votersOf(n)
-	if p.role != candidate || !(p.candidacy.votes.with(n) &^ m.ignoredBy(n)).isQuorumOf(voters) {
+	if p.role != candidate || !p.candidacy.votes.with(n).isQuorumOf(voters) {
 		return
 	}
 	next := *m.from
@@ -130,7 +130,7 @@ func (m *stepper) propose(n id) {
 		return
 	}
 	for v := range id(m.nodes) {
-		if changed, ok := m.changeFor(v, voters); ok && (v != n || changed.size() > 2 || m.has(thirdVoterHelpsItselfOut)) {
+		if changed, ok := m.from.changeFor(v, voters); ok {
 			next := *m.from
 			next.changes--
 			next.appendEntry(n, changed)
@@ -140,10 +140,10 @@ func (m *stepper) propose(n id) {
 }
 
 // changeFor returns the voters after a node is promoted, demoted or removed, if the map allows that.
-func (m *stepper) changeFor(n id, voters set) (changed set, ok bool) {
-	isGone := m.from.nodes[n].stage == gone
+func (s *state) changeFor(n id, voters set) (changed set, ok bool) {
+	isGone := s.nodes[n].stage == gone
 	if voters.has(n) {
-		return voters.without(n), voters.size() == 4 || voters.size() == 3 && (isGone || m.demotesFirst)
+		return voters.without(n), voters.size() == 4 || voters.size() == 3 && isGone
 	}
 	return voters.with(n), voters.size() <= 3 && !isGone
 }
@@ -161,12 +161,25 @@ func (m *stepper) commit(n id) {
 				holders = holders.with(v)
 			}
 		}
-		if holders.isQuorumOf(m.from.votersOf(n)) {
+		if holders.isQuorumOf(m.from.votersOf(n)) || (holders&m.staying(n, i)).size() >= 2 {
 			next := *m.from
 			next.commitUpTo(n, i)
 			m.add(&next, "%v commits entry %d in term %d, with %v", n, i, p.term, holders)
 		}
 	}
+}
+
+// staying returns the voters from before a fourth was promoted that are left after a demotion
+// which a leader has appended up to i, if it has. Any two of them can commit that.
+func (m *stepper) staying(n id, i index) set {
+	l, promotion := m.from.logOf(n), m.from.nodes[n].applied
+	if promotion == 0 || l.votersAt(promotion).size() < 4 || l.lastChange(i) == promotion || !l.votersAt(i).has(n) {
+		return 0
+	}
+	if m.has(newcomerCountsAsStaying) {
+		return l.votersAt(i)
+	}
+	return l.votersAt(promotion-1) & l.votersAt(i)
 }
 
 func (s *state) commitUpTo(n id, i index) {
@@ -197,9 +210,6 @@ func (m *stepper) acknowledge(n id) {
 		}
 		r := &m.from.reigns[t]
 		for length, applied := range r.prefixes {
-			if m.leftOut(&r.log, length, applied).has(n) {
-				continue
-			}
 			next := *m.from
 			next.nodes[n].follow(t)
 			next.nodes[n].voted = true
@@ -215,20 +225,6 @@ func (m *stepper) acknowledge(n id) {
 			m.add(&next, "%v acknowledges %v, and knows the voters %v", n, r.log.endAt(length), next.votersOf(n))
 		}
 	}
-}
-
-// leftOut returns the one of three voters whose vote a log takes, in an entry that is not yet
-// applied. Whoever holds that log treats it as gone: it is sent nothing, and its votes don't count.
-func (m *stepper) leftOut(l *log, length, applied index) set {
-	pending := l.votersAt(length)
-	if pending.size() != 2 || m.has(thirdVoterHelpsItselfOut) {
-		return 0
-	}
-	return l.votersAt(applied) &^ pending
-}
-
-func (m *stepper) ignoredBy(n id) set {
-	return m.leftOut(m.from.logOf(n), m.from.nodes[n].last.index(), m.from.nodes[n].applied)
 }
 
 // prefixes yields each length of log that a follower can have from this leader, with

@@ -32,8 +32,6 @@ type world struct {
 	learnersIdle bool
 	// farewells lets a voter stop in good order, and vouching lets an operator end a check.
 	farewells, vouching bool
-	// demotesFirst lets one of three voters lose its vote though it has its disk, and may be running.
-	demotesFirst bool
 	// retiring lets an operator remove a node whose disk is sound, and start an empty one at its address.
 	retiring bool
 
@@ -78,8 +76,8 @@ const (
 	preVotesMoveNobody
 	// countsStalePreVotes lets a candidate count the pre-votes for its previous candidacy.
 	countsStalePreVotes
-	// thirdVoterHelpsItselfOut lets one of three voters take part while it is losing its vote.
-	thirdVoterHelpsItselfOut
+	// newcomerCountsAsStaying lets a demotion be committed by two voters, of which one has only just been promoted.
+	newcomerCountsAsStaying
 	// rebuildsAlone begins with a map of one voter, as a rebuild once did.
 	rebuildsAlone
 	// retiresUnheard lets a node be removed while an absent member may still take it for a voter.

@@ -29,6 +29,9 @@ func (s *Store) noteFence(from peer.Sender, ask peer.Ask) {
 
 // honourFences moves to each term that was asked for, and answers again once it is synced.
 func (s *Store) honourFences() {
+	if s.raft != nil && s.awaitsMove() {
+		return
+	}
 	requests := s.fenceRequests
 	s.fenceRequests = nil
 	for _, r := range requests {

@@ -101,6 +101,7 @@ func (s *Store) lead() {
 		s.lastTick = now
 		s.raft.Tick()
 	}
+	s.shedFourthVoter()
 	if now-s.lastDuty < timing.LeaderDutyGap || s.Leader() != s.host.ID() {
 		return
 	}

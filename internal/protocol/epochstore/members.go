@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -127,20 +126,14 @@ func (s *Store) worstVoter() (shardmap.Member, unfitness) {
 	return worst, s.unfitness(worst)
 }
 
-// nextVoterChange replaces a voter that is failing, or that shares its zone with another
-// while some zone has none. If that voter still works, the spare is added first, so that
-// the map is never on fewer disks. If not, it goes first: among four voters, it and a spare
-// that failed would leave no quorum.
+// nextVoterChange replaces a voter that is failing, or that shares its zone with
+// another while some zone has none. It adds one first, so that the map is never
+// on fewer disks, and fourth.go then takes the worst one's vote.
 func (s *Store) nextVoterChange() (shardmap.MemberChange, bool) {
 	voters := len(s.host.Map.VoterList())
-	worst, unfit := s.worstVoter()
+	_, unfit := s.worstVoter()
 	spare := s.spareFor(unfit, voters < shardmap.Voters)
-	othersWork := !s.view().Any(func(m *health.Member) bool { return m.Voter && m.ID != worst.ID && !canSync(m) })
-	if voters > shardmap.Voters || voters == shardmap.Voters && unfit == useless && spare != 0 && othersWork {
-		s.host.Count(tally.VoterReplaced)
-		return shardmap.MemberChange{Op: shardmap.Demote, ID: worst.ID}, true
-	}
-	return shardmap.MemberChange{Op: shardmap.Promote, ID: spare}, spare != 0
+	return shardmap.MemberChange{Op: shardmap.Promote, ID: spare}, spare != 0 && voters <= shardmap.Voters
 }
 
 // spareFor returns a member that would be better than a voter that is so unfit, or than a

@@ -93,6 +93,8 @@ type Map struct {
 	Floor uint64 `cbor:"10,keyasint,omitempty"`
 	// Limited is set once any node has had a limit on retained bytes. See limited.go.
 	Limited bool `cbor:"130,keyasint,omitempty"`
+	// Newcomer is the member that was last given a vote.
+	Newcomer NodeID `cbor:"29,keyasint,omitempty"`
 }
 
 // Found returns a new cluster's first map. Its shards are in epoch 0, which has

@@ -41,7 +41,7 @@ func (m *Map) Allows(c MemberChange) bool {
 	case Promote:
 		return known && !member.Voter && member.State == Active && voters <= Voters
 	case Demote:
-		return member.Voter && voters > 2
+		return member.Voter && voters > Voters
 	case Drain:
 		return known && member.State != Draining && m.activeBesides(c.ID) >= Copies
 	case MarkAway:
@@ -94,7 +94,7 @@ func (m *Map) changeMember(c MemberChange) {
 		}
 		m.cancelDrains()
 	case Promote:
-		m.Members[i].Voter = true
+		m.Members[i].Voter, m.Newcomer = true, c.ID
 		return
 	case Demote:
 		m.Members[i].Voter, m.Members[i].VotedUntil = false, m.Version

@@ -226,6 +226,8 @@ const (
 	// vote. Until then, a second voter's crash stops the store. The wait keeps the change
 	// out of the way of the failover that the same silence sets off.
 	ReplaceVoterAfter = 2 * time.Second
+	// VoteMove is how long a restarted node's fence may wait for a vote that is being moved.
+	VoteMove = 500 * time.Millisecond
 	// ShortBoot is the longest from one start of a node to the next that may be part of a crash loop.
 	ShortBoot = 3 * time.Second
 	// AwayAfter is the default for how long a node may be silent before its history is copied elsewhere.

@@ -220,3 +220,19 @@ func TestADrainGivesWayOnceANodeHasBeenDownForLong(t *testing.T) {
 		s.client.Append(s.NameIn(shard), s.client.Unique()).Must()
 	}
 }
+
+// The voter that is cut off comes back, and with it the quorum.
+func TestTheStoreOutlivesALostDiskAtEveryStepOfAChange(t *testing.T) {
+	for step := range 4 {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 4})
+			s.save("kept")
+			_, wiped, cutOff := s.castVoters()
+			s.Isolate(cutOff)
+			s.untilStepOfChange(step)
+			replaceDisks(wiped)
+			s.Run(3 * time.Second)
+			s.end("kept")
+		})
+	}
+}

@@ -9,28 +9,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim"
 	"github.com/harborline/tideline/internal/sim/memdisk"
 )
 
 // In these stories a voter is rolled back while another node is still collecting a
 // quorum that has its vote or acknowledgement. The restart check's fence ends that quorum.
-
-// isolateAndPromote cuts a voter off, and has a fourth added just before that one loses its vote.
-// The leader does that by itself only for a voter that it still hears.
-func (s *story) isolateAndPromote(voter *sim.Node) {
-	leader, spare := s.Leader(), s.Others(s.Voters()...)[0]
-	s.Isolate(voter)
-	s.After(timing.ReplaceVoterAfter-100*time.Millisecond, func() {
-		sender := peer.Sender{Cluster: s.Map().Cluster, Node: leader.ID(), Boot: shardmap.Boot(leader.Status().Boot), Addr: leader.Addr}
-		promotion := shardmap.Command{Member: &shardmap.MemberChange{Op: shardmap.Promote, ID: spare.ID()}}
-		s.Deliver(sim.Message{From: leader, To: leader, Envelope: &peer.Envelope{From: sender, Proposals: []peer.Proposal{{Command: promotion}}}})
-	})
-}
 
 // Three voters promote a fourth, d, which is then elected and has a close acknowledged by the
 // old leader, x. That one is rolled back, and asks only a and b, which know of no fourth voter
@@ -50,7 +35,7 @@ func TestARolledBackVoterHearsFromAFourthThatMayLead(t *testing.T) {
 	learners, old := s.Others(x, a, b), x.Disk.Clone()
 
 	// b is cut off, so x promotes d. a gets that entry, but never hears of its commit.
-	s.isolateAndPromote(b)
+	s.Isolate(b)
 	offers := s.overhear(all(from(x), to(a), promotions))
 	s.until(func() bool { return len(*offers) > 0 })
 	for _, n := range s.Others(a) {
@@ -113,7 +98,7 @@ func demoteUnawares(t *testing.T) (s *story, a, x, b, d, e *sim.Node, old *memdi
 	others := slices.DeleteFunc(s.Voters(), func(n *sim.Node) bool { return n == a })
 	x, d, old = others[0], others[1], others[0].Disk.Clone()
 
-	s.isolateAndPromote(d)
+	s.Isolate(d)
 	offers := s.overhear(all(from(a), to(d), raftOfType(raftpb.MsgApp)))
 	s.until(func() bool { return !slices.Contains(s.Voters(), d) })
 	s.Run(5 * time.Millisecond)
