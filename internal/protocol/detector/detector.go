@@ -49,9 +49,9 @@ type Detector struct {
 	clock, lastBeat time.Duration
 	// lastTick and awakeSince are on the host's clock.
 	lastTick, awakeSince time.Duration
-	// timeout is how long a near node may be silent, as of the last tick.
-	timeout time.Duration
-	load    health.Load
+	// timeout is how late a near node may be, and allowed how long it may be silent, as of the last tick.
+	timeout, allowed time.Duration
+	load             health.Load
 	// inTurns is what InTurns returned at the last tick.
 	inTurns time.Duration
 	// testingDisk is set while a sync that only measures the disk is under way, and syncedAt
@@ -140,7 +140,7 @@ func (d *Detector) Tick() {
 		}
 	}
 	d.timeout = health.Timeout(d.Suspicion, jitters)
-	allowed := d.timeout
+	allowed := min(d.timeout, health.LongestSilence(d.Suspicion, d.view.HasRoom()))
 	// Where there is no room for a node's shards, a false alarm costs more than any stall.
 	// Then what one node has done is expected of all.
 	if patience := d.longestPatience(); patience > allowed && !d.View().HasRoom() {
@@ -149,6 +149,7 @@ func (d *Detector) Tick() {
 	if d.deaf() {
 		allowed = max(allowed, health.OneLate*d.Suspicion)
 	}
+	d.allowed = allowed
 	for _, member := range d.host.Map.Members {
 		if member.ID != d.host.ID() && d.overdue(member.ID, allowed) {
 			d.suspect(member, "silent")
@@ -272,7 +273,7 @@ func (d *Detector) partnersOf(id shardmap.NodeID) map[shardmap.NodeID]bool {
 	return d.partners[id]
 }
 
-// Timeout returns how long a near node may now be silent. It grows with the cluster's delays.
+// Timeout returns how late a near node may now be. It grows with the cluster's delays.
 func (d *Detector) Timeout() time.Duration { return d.timeout }
 
 // AwakeSince returns when this node's last long pause ended.
@@ -289,7 +290,7 @@ func (d *Detector) suspect(member shardmap.Member, why string) {
 	if s := d.state(member.ID); !s.suspected {
 		s.suspected, d.news = true, true
 		d.noteChange()
-		d.host.Log.Warn("suspecting a node", "peer", member.Addr, "why", why, "silence", d.clock-s.heard, "timeout", d.timeout)
+		d.host.Log.Warn("suspecting a node", "peer", member.Addr, "why", why, "silence", d.clock-s.heard, "timeout", d.allowed)
 	}
 }
 

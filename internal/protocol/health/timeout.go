@@ -36,8 +36,9 @@ func (j *Jitter) Fade(step time.Duration) {
 //
 // Detection is most of a failover, so the timeout is short while everything is on
 // time. Any late node lengthens it a little, since nodes tend to share what delays
-// them. Only when most are late does it grow to seconds: the cause is then overload or
-// the network, and a failover would add to the trouble.
+// them. Only when most are late does it grow further: the cause is then overload or
+// the network, and a failover would add to the trouble. Beyond LongestSilence, it
+// excuses only late work.
 func Timeout(least time.Duration, jitters []Jitter) time.Duration {
 	slices.Sort(jitters)
 	worst, median := time.Duration(jitters[len(jitters)-1]), time.Duration(jitters[(len(jitters)-1)/2])
@@ -50,6 +51,15 @@ const longestStall = 6
 
 // beyondStalls, in the same unit, also outlasts the long turn with which a busy node wakes.
 const beyondStalls = 8
+
+// LongestSilence returns the most that a node may be silent, however late all have been. The timeout
+// takes many seconds to fade, and a node that fails meanwhile must not hold its shards up for as long.
+func LongestSilence(least time.Duration, room bool) time.Duration {
+	if room {
+		return longestStall * least
+	}
+	return beyondStalls * least
+}
 
 // Patience is how long one node may be silent because it has stalled before.
 type Patience struct {

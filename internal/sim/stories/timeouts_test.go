@@ -1,10 +1,13 @@
 package stories
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -39,6 +42,24 @@ func TestOneLongOutageDoesNotSlowTheNextFailover(t *testing.T) {
 	s.Run(3 * time.Second)
 	took := s.failoverTakes()
 	s.expect(took < 280*time.Millisecond, "the failover took %v", took)
+}
+
+func TestBlinkingLinksLeaveTheTimeoutWithinItsLimit(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	for range 12 {
+		blink := s.Drop(anything)
+		s.Run(700 * time.Millisecond)
+		blink.Release()
+		s.Run(300 * time.Millisecond)
+	}
+	s.Run(5 * time.Second)
+	writer, follower, _ := s.cast()
+	began := s.Now()
+	writer.Crash()
+	s.until(func() bool {
+		return slices.ContainsFunc(follower.Status().Members, func(m *api.MemberStatus) bool { return m.Address == writer.Addr && m.Fault == "silent" })
+	})
+	atMost(s, "the wait for a silent node", s.Now()-began, 360*time.Millisecond+2*timing.Tick)
 }
 
 func TestNodesThatHaveJustStartedArePatient(t *testing.T) {
