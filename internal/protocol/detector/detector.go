@@ -71,8 +71,9 @@ type Detector struct {
 // state is what is known of one member. This node has one too.
 type state struct {
 	boot shardmap.Boot
-	// echoed is the latest of this node's heartbeats that boot has echoed.
-	echoed uint64
+	// echoed is the latest of this node's heartbeats that boot has echoed, first at echoedAt.
+	echoed   uint64
+	echoedAt time.Duration
 	// beat is its last heartbeat, which came at beatAt, or at heardAt on the host's clock.
 	beat            peer.Heartbeat
 	beatAt, heardAt time.Duration

@@ -96,6 +96,7 @@ func (d *Detector) onHeartbeat(s *state, from peer.Sender, beat peer.Heartbeat) 
 		return
 	}
 	if !restarted && echoed > s.echoed {
+		s.echoedAt = d.clock
 		d.watchLanes(s, from, min(d.clock-s.beatAt, d.Suspicion))
 	}
 	s.echoed = echoed

@@ -35,6 +35,7 @@ func (d *Detector) observe() *health.View {
 			o.Boot, o.Unheard, o.HeardAt, o.Silence = d.host.From.Boot, d.suspects(), d.host.Now(), 0
 		}
 		o.Overdue = o.Silence > d.heartbeatsDue(s)
+		o.Answering = d.clock-s.echoedAt <= max(d.heartbeatsDue(s), d.allowed)
 		members[i] = health.Member{Member: member, Observation: o}
 	}
 	return health.Judge(d.host.ID(), members, d.partnersOf, d.view)

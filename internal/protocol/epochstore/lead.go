@@ -19,6 +19,9 @@ func (s *Store) Describe(h *peer.Health) {
 	}
 	leader := s.Leader()
 	h.Led = h.Leads || leader != 0 && leader != s.host.ID()
+	if h.Hops = 1; !h.Led {
+		h.Hops = s.hops()
+	}
 	h.Voting = !h.Led && s.log.savingSince != 0 && s.host.Now()-s.log.savingSince > timing.SlowSync
 }
 
@@ -67,7 +70,7 @@ func (s *Store) Leader() (leader shardmap.NodeID) {
 // relay returns another node that is linked to a leader, or 0.
 func (s *Store) relay() shardmap.NodeID {
 	for _, member := range s.host.Map.Members {
-		if s.isLed(member) {
+		if s.isLed(member) && s.view().Member(member.ID).Answering {
 			return member.ID
 		}
 	}

@@ -36,6 +36,9 @@ type Observation struct {
 	// Overdue is set once its heartbeats are late. That is sooner than suspicion when the
 	// timeout has grown, and a short lease can't wait for that.
 	Overdue bool
+	// Answering is set while its heartbeats echo this node's latest. One that takes
+	// this node for far needs seconds to say that it no longer hears it.
+	Answering bool
 	// WellFor is how long it has been able to work, and not relieved. FaultFor is how long it has had some fault.
 	WellFor, FaultFor time.Duration
 	// StuckFor is how long its fault has been a stuck disk.

@@ -92,6 +92,8 @@ type Envelope struct {
 	Join      *Join      `cbor:"5,keyasint,omitempty"`
 	Raft      [][]byte   `cbor:"6,keyasint,omitempty"`
 	Proposals []Proposal `cbor:"7,keyasint,omitempty"`
+	// Map is for a writer that may have no way to ask for it.
+	Map []byte `cbor:"29,keyasint,omitempty"`
 
 	// An open epoch. Deposed tells a writer that its epoch is sealed, and no more.
 	Replicates []Replicate `cbor:"-"`

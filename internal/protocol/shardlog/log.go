@@ -59,6 +59,7 @@ type App interface {
 // An EpochStore takes proposals for the map.
 type EpochStore interface {
 	Available() bool
+	HasDetour() bool
 	Leader() shardmap.NodeID
 	Propose(shardmap.Command)
 }

@@ -36,6 +36,7 @@ func (l *Log) review(now time.Duration, sweep bool) {
 	cluster := l.cluster()
 	// A sealed shard is down until it is closed, so don't seal what can't be.
 	available := l.store.Available()
+	detour := l.store.HasDetour()
 	var moves int
 	if sweep {
 		moves = max(len(l.shards)/len(l.Map.Members)/int(timing.MovesTake/timing.Sweep), fewestMoves)
@@ -52,7 +53,8 @@ func (l *Log) review(now time.Duration, sweep bool) {
 		if s.troubleSince == 0 {
 			s.troubleSince = now
 		}
-		if !available || now-s.troubleSince < change.Wait || (change.Paced && moves == 0) {
+		closable := available || (detour && !change.Paced)
+		if !closable || now-s.troubleSince < change.Wait || (change.Paced && moves == 0) {
 			continue
 		}
 		if change.Paced {

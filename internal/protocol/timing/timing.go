@@ -217,6 +217,11 @@ const (
 	// FoundingDelay is how long founders wait once they have met. If they are the wiped members
 	// of a cluster that exists, its other members call in that time.
 	FoundingDelay = time.Second
+	// DetourAfter is how long the store must be unavailable to a node before it tries a way of several
+	// relays. It outlasts the gap between a far node's heartbeats, whose news may be that old.
+	DetourAfter = 2 * time.Second
+	// UnaskedMapGap is how often a node sends its map to a writer that has long been silent.
+	UnaskedMapGap = 2 * time.Second
 	// StandingMemory is how long an answer stands for who is at an address, and how long
 	// the store may be unavailable before a node asks every member why.
 	StandingMemory = time.Second

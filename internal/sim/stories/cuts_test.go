@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/sim"
@@ -169,4 +171,75 @@ func TestNodesThatHearNoAnswerSealNoWorkingShard(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 5, Shards: 12})
 	deaf := []*sim.Node{s.Leader(), slices.DeleteFunc(s.Voters(), func(n *sim.Node) bool { return n == s.Leader() })[0]}
 	s.endure(between(s.Others(deaf...), deaf), lanesNamed["all"])
+}
+
+// chain cuts every link but those from each node to the next.
+func (s *story) chain(nodes ...*sim.Node) {
+	for i, a := range nodes {
+		for _, b := range nodes[min(i+2, len(nodes)):] {
+			s.Cut(a, b)
+		}
+	}
+}
+
+func TestAShardFailsOverThroughSeveralRelays(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	writer, a, b := s.cast()
+	voters := slices.DeleteFunc(s.Voters(), func(n *sim.Node) bool { return n == s.Leader() })
+	s.chain(a, b, voters[0], voters[1], s.Leader())
+	s.Run(time.Second)
+	writer.Crash()
+	s.save("after")
+	s.end("after")
+}
+
+// The writer ends its epoch just as it is cut off with a follower. Its close gets out, and only one node's messages get in.
+func TestAWriterIsToldOfAnEpochThatItCannotAskFor(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	writer, a, _ := s.cast()
+	epoch, teller := s.Epoch(0), s.Others(writer, a, s.Leader())[0]
+	proposed := s.Hold(all(from(writer), proposals))
+	s.Seal(0)
+	proposed.Wait()
+	s.Isolate(writer, a)
+	s.Mend(teller, writer)
+	s.CutOneWay(writer, teller)
+	proposed.Release()
+	s.untilClosed(epoch)
+	s.until(func() bool { return writer.Map().Shards[0].Open().Epoch > epoch })
+	s.expectCode(s.offer(writer, "after"), api.Code_OK)
+	s.end("after")
+}
+
+// The same, but nothing gets in.
+func TestTwoReplicasServeThoughTheyAreCutOffInAChangeOfEpoch(t *testing.T) {
+	if knownbug.Expect(t, "cut-off-in-a-change-of-epoch", `the writer and a follower can talk, and take no append`) {
+		return
+	}
+	s := beginApart(t, sim.Config{})
+	writer, a, _ := s.cast()
+	proposed := s.Hold(all(from(writer), proposals))
+	s.Seal(0)
+	proposed.Wait()
+	s.Isolate(writer, a)
+	proposed.Release()
+	s.expect(s.client.Append(orders, "after").Wait().Err == nil, "the writer and a follower can talk, and take no append")
+}
+
+// A writer and a follower are cut off together. They still hear one node, which has yet to say that it
+// no longer hears them, as when it takes them for far.
+func TestAWriterSealsNothingOnTheWordOfARelayThatNoLongerHearsIt(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	writer, a, b := s.cast()
+	relay := s.Others(writer, a, b, s.Leader())[0]
+	s.Isolate(writer, a)
+	s.Mend(relay, writer)
+	s.CutOneWay(writer, relay)
+	s.Drop(all(from(relay), to(writer), heartbeats, func(m sim.Message) bool {
+		m.Heartbeat.Unheard = nil
+		return false
+	}))
+	s.Run(4 * time.Second)
+	s.expectCode(s.offer(writer, "after"), api.Code_OK)
+	s.end("after")
 }
