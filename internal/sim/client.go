@@ -132,6 +132,12 @@ func (cl *Client) Cut(nodes ...*Node) {
 	}
 }
 
+// Avoid is Cut for one node, with no excuse for losing a lease: the others can forward.
+func (cl *Client) Avoid(n *Node) {
+	cl.cluster.Tracef("%v can't reach %v", cl, n)
+	cl.cut[n] = true
+}
+
 // Mend undoes every Cut of this client.
 func (cl *Client) Mend() {
 	cl.cluster.Tracef("%v can reach every node", cl)

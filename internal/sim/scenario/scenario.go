@@ -121,6 +121,9 @@ func (s *story) tell() {
 	for range 2 + s.Rand.IntN(3) {
 		s.users = append(s.users, s.newUser())
 	}
+	if s.Chance(0.25) {
+		s.holdThroughGateways()
+	}
 	if s.Chance(0.02) {
 		s.silenceCrowd()
 	}

@@ -25,7 +25,7 @@ const maxLeases, maxWatches, maxKeyed = 4, 3, 12
 type user struct {
 	*sim.Client
 	s *story
-	// steady users are never cut off, so their leases must survive.
+	// steady users are cut off from one node at most, so their leases must survive.
 	steady bool
 
 	registrations []*sim.Op
@@ -44,8 +44,24 @@ func (s *story) newUser() *user {
 	u.BehindProxy = s.Chance(0.3)
 	if !u.steady && s.Chance(0.3) { // Its requests are forwarded through all the other faults.
 		u.Cut(pick(s.Rand, s.Nodes...), pick(s.Rand, s.Nodes...))
+	} else if u.steady && s.Chance(0.3) {
+		u.Avoid(pick(s.Rand, s.Nodes...))
 	}
 	return u
+}
+
+// holdThroughGateways has a gRPC caller keep a lease for the rest of the story.
+func (s *story) holdThroughGateways() {
+	var gateways []*sim.Client
+	for _, i := range s.Rand.Perm(len(s.Nodes)) {
+		gateways = append(gateways, s.NewGatewayOf(s.Nodes[i]))
+	}
+	in := &api.Instance{Service: pick(s.Rand, services...), Instance: gateways[0].Unique(), TtlMs: pick[uint32](s.Rand, 1000, 2000, 4000)}
+	gateways[0].Write(&api.Write{Name: in.Service, Register: in}).Then = func(op *sim.Op) {
+		if op.Err == nil {
+			s.After(0, func() { s.KeepThrough(gateways, op) })
+		}
+	}
 }
 
 func (u *user) work() {
