@@ -265,7 +265,9 @@ func (e *forwarderEnd) tick(c *channel) bool {
 func (e *forwarderEnd) broken(c *channel, why string) {
 	message := c.channels.host.From.Addr + " can't reach " + c.addr + ": " + why
 	for _, id := range slices.Sorted(maps.Keys(e.streams)) {
-		e.streams[id].noteFailure()
+		if c.inDoubt() { // One that has only lost a batch still works, and a longer way would lose more.
+			e.streams[id].noteFailure()
+		}
 		e.streams[id].abort(message)
 	}
 }

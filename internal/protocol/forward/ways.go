@@ -24,6 +24,8 @@ func (s *stream) way() Way { return Way{s.channel.addr, s.to, s.channel.lane} }
 
 func (s *stream) noteFailure() { s.caller.channels.failedAt[s.way()] = s.caller.channels.clock }
 
+func (c *channel) inDoubt() bool { return c.channels.clock-c.movedAt > timing.ChannelDoubt }
+
 // Troubled reports whether any way has failed lately.
 func (cs *Channels) Troubled() bool { return len(cs.failedAt) > 0 }
 
@@ -54,7 +56,7 @@ func (cs *Channels) Choose(hops []string, r *api.Request) (best string) {
 func (cs *Channels) Divert(leave func(Way, Client) bool) {
 	for _, c := range cs.all {
 		end, forwards := c.end.(*forwarderEnd)
-		if !forwards || c.closed || cs.clock-c.movedAt <= timing.ChannelDoubt {
+		if !forwards || c.closed || !c.inDoubt() {
 			continue
 		}
 		for _, id := range slices.Sorted(maps.Keys(end.streams)) {
