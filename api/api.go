@@ -40,7 +40,8 @@ const (
 	MaxKeyBytes = 255
 	// KeyLifetime is the least time for which a key is kept after its write is committed.
 	KeyLifetime = 2 * time.Minute
-	// MaxShardKeys bounds the keys that one shard keeps. One token gets at most half.
+	// MaxShardKeys bounds the keys that one shard keeps, but for a sixteenth more that only
+	// registrations may use. One token gets at most half.
 	MaxShardKeys = 1_600_000
 )
 

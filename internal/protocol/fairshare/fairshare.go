@@ -50,6 +50,15 @@ func (a *Account) Fits(token uint64, n, limit int) bool {
 	return free >= 0 && (token == NoToken || a.byToken[token]+n <= free)
 }
 
+// Share returns how much a token holds, and the most that it could hold beside the others.
+func (a *Account) Share(token uint64, limit int) (held, most int) {
+	held = a.byToken[token]
+	if most = limit - (a.total - held); token != NoToken {
+		most /= 2
+	}
+	return held, most
+}
+
 // Take charges n to a token, unless the token would then hold more than its share of limit.
 func (a *Account) Take(token uint64, n, limit int) bool {
 	if !a.Fits(token, n, limit) {

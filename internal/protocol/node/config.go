@@ -22,9 +22,9 @@ const defaultRememberedWrites = 8 * api.MaxWritesInFlight
 // largestCheckpoint bounds a shard's checkpoint: its registry, its remembered writes,
 // its idempotency keys and a few numbers. A replica with a new disk can get the state in no
 // other way, so the declaration below fails to compile unless a peer can send that much.
-// It leaves out the epoch index, which only retention bounds. What is left over holds about 15 million epochs.
+// It leaves out the epoch index, which only retention bounds. What is left over holds about 14 million epochs.
 const largestCheckpoint = api.MaxShardStateBytes + defaultRememberedWrites*shardlog.MaxRememberedWriteBytes +
-	api.MaxShardKeys*shardlog.MaxSavedKeyBytes + 1<<10
+	(api.MaxShardKeys+api.MaxShardKeys/shardlog.RegistrationReserve)*shardlog.MaxSavedKeyBytes + 1<<10
 
 const _ = uint(peer.MaxCheckpointBytes - largestCheckpoint)
 

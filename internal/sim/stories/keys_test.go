@@ -256,3 +256,24 @@ func TestAnAcceptedLossTakesOnlyTheKeysOfTheLostWrites(t *testing.T) {
 	entries, _ := s.surviving(orders)
 	s.expectList(payloads(entries), "before", "after", "lost")
 }
+
+// The appends come at twice the rate that the table can sustain.
+func TestAFloodOfKeysIsSlowedAndStopsNoRegistration(t *testing.T) {
+	const lifetime, maxKeys = 8 * time.Second, 900
+	s := begin(t, sim.Config{Tuning: node.Tuning{MaxKeys: maxKeys, KeyLifetime: lifetime}})
+	stored := 0
+	s.Every(5*time.Millisecond, func() {
+		s.client.Write(keyedAppend(s.client.Unique(), s.client.Unique())).Then = func(op *sim.Op) {
+			if op.Err == nil {
+				stored++
+			}
+		}
+	})
+	for second := range 30 {
+		before, in := stored, &api.Instance{Service: billing, Instance: s.client.Unique(), TtlMs: 60_000}
+		s.client.Write(&api.Write{Name: billing, Register: in, IdempotencyKey: []byte(in.Instance)}).Must()
+		s.Run(time.Second)
+		s.expect(stored-before >= 35, "in second %d, %d appends were stored", second, stored-before)
+	}
+	s.expect(stored >= 30*90, "%d appends were stored in all", stored)
+}
