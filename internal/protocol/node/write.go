@@ -28,8 +28,13 @@ func (s *shard) write(session *Session, r *api.Request) {
 		key = session.key(w)
 		answer = s.answerRepeats(session, key, w.Register, answer)
 	}
-	if !s.Admit(shardlog.Attempt{Origin: origin, After: w.After, Known: record.Offset(w.Known)}, answer) {
+	attempt := shardlog.Attempt{Origin: origin, After: w.After, Known: record.Offset(w.Known)}
+	if !s.Admit(attempt, answer) {
 		s.prefetchHead(session, w)
+		return
+	}
+	if !s.HasRoomToRemember(attempt) {
+		session.fail(r, api.Code_RETRY, "the shard has too many writes whose answers have not been heard")
 		return
 	}
 	token := session.family

@@ -231,6 +231,9 @@ func (l *Log) sweep(now time.Duration) {
 		s.trimWindow()
 		s.catchUp()
 		s.tickKeysIfDue(now)
+		if s.writer != nil {
+			s.writer.unsettled.forgetQuiet(now)
+		}
 		if budget > 0 && s.saveIfDue(now) {
 			budget -= s.state.savedBytes + checkpointFileCost
 		}

@@ -156,6 +156,10 @@ const (
 	RollCallWait = 500 * time.Millisecond
 )
 
+// QuietProducer is how long the unsettled writes of a producer that has stopped writing count
+// against the others. See shardlog/unsettled.go.
+const QuietProducer = 10 * time.Second
+
 // Watches and reads. See package watch.
 const (
 	// A busy subscription's batches are as far apart as a commit takes, within these limits.
