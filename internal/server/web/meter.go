@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/server/guard"
+	"github.com/harborline/tideline/internal/socketio"
 )
 
 // This file charges a caller for the memory of its HTTP requests and answers. The gRPC
@@ -104,6 +105,11 @@ func (c *conn) readRequest(w http.ResponseWriter, r *http.Request, pass *guard.P
 	if err != nil {
 		// The request may be sound, and an earlier call with its idempotency key may be stored.
 		return nil, nil, status.Errorf(codes.Unavailable, "reading the request: %v", err)
+	}
+	// A node that thaws finds the writes of callers that have since made them elsewhere, and one
+	// without a key would undo its own retry. The server cancels such a request too, but often too late.
+	if r.Method == http.MethodPost && c.Conn != nil && socketio.HungUp(c.Conn) {
+		return nil, nil, status.Error(codes.Canceled, "the caller has closed its connection")
 	}
 	ctx, cancel := context.WithCancel(r.Context())
 	releaseBytes, err := pass.HoldRequest(copies*c.arrived()+elementBytes*bytes.Count(body, []byte(",")), cancel)
