@@ -89,10 +89,12 @@ func relaysTo(m *health.Member, target shardmap.NodeID) bool {
 
 // shouldLeave reports whether requests should leave a way whose channel is in doubt. Sending writes
 // and reads again would add to the load of a hop that is only busy, so its heartbeats must be late too.
+// The same goes for renewals while most nodes are overloaded, since every way is slow then.
 func (n *Node) shouldLeave(way forward.Way, client forward.Client) bool {
 	hop, _ := n.host.Map.MemberAt(way.Hop)
-	late := !n.detector.View().Member(hop.ID).Punctual()
-	if !late && way.Lane != peer.ForwardedRenewals {
+	view := n.detector.View()
+	late := !view.Member(hop.ID).Punctual()
+	if !late && (way.Lane != peer.ForwardedRenewals || view.Overloaded()) {
 		return false
 	}
 	if client.(*Session).forwarded {
