@@ -83,8 +83,9 @@ func (c Cluster) ParseMark(b []byte) (Mark, error) {
 type Producer struct {
 	client *Client
 	writes *session.Producer
-	// last is the last sequence that was taken. The client's lock guards it.
-	last uint64
+	// last is the last sequence that was taken. The client's lock guards it, and abandoned.
+	last      uint64
+	abandoned bool
 }
 
 // A Numbering is what a producer's caller says about one append.
@@ -128,6 +129,15 @@ func (p *Producer) AppendAsync(ctx context.Context, stream string, n Numbering, 
 	return nil
 }
 
+// Abandon ends the appends under way with ErrClosed, and takes no more. Those that were sent may
+// still be stored. It is for a caller that has left, and will send them through another client.
+func (p *Producer) Abandon() {
+	p.client.mu.Lock()
+	defer p.client.unlock()
+	p.abandoned = true
+	p.writes.Abandon(ErrClosed)
+}
+
 var errMisnumbered = errors.New("a producer's sequences must rise from 1, and each needs a mark of this cluster")
 
 func (p *Producer) start(a *admitted, n Numbering) error {
@@ -136,6 +146,9 @@ func (p *Producer) start(a *admitted, n Numbering) error {
 		return err
 	}
 	defer c.unlock()
+	if p.abandoned {
+		return ErrClosed
+	}
 	if n.Sequence <= p.last || n.Mark.cluster != c.cluster.ID {
 		return errMisnumbered
 	}

@@ -21,6 +21,13 @@ import (
 // nodes. With the suspicion timeout and a pulse's interval, it stays below api.PulseTimeout.
 const outOfTouchAfter = 150 * time.Millisecond
 
+// strainedOutOfTouchAfter takes its place for strainMemory after the cluster was found strained.
+// The shortest lease still outlasts it.
+const (
+	strainedOutOfTouchAfter = time.Second
+	strainMemory            = 10 * time.Second
+)
+
 var (
 	errStopped = errors.New("the node has stopped")
 	started    = time.Now()
@@ -144,10 +151,10 @@ func (l *loop) step() {
 	}
 }
 
-// A timedReach was found at a time. inTouchAt is when the last that was in touch was found.
+// A timedReach was found at a time. The other two are when the last such was found.
 type timedReach struct {
 	node.Reach
-	at, inTouchAt time.Duration
+	at, inTouchAt, strainedAt time.Duration
 }
 
 func (l *loop) noteReach(at time.Duration) {
@@ -155,19 +162,29 @@ func (l *loop) noteReach(at time.Duration) {
 	if at-last.at < timing.Tick {
 		return
 	}
-	found := &timedReach{l.node.Reach(), at, last.inTouchAt}
+	found := &timedReach{l.node.Reach(), at, last.inTouchAt, last.strainedAt}
+	if found.Strained {
+		found.strainedAt = at
+	}
 	if found.InTouch() {
 		found.inTouchAt = at
 	}
 	l.lastReach.Store(found)
 }
 
-// reach returns the node's reach, but overlooks a moment out of touch. Any goroutine may call it.
-func (l *loop) reach() node.Reach {
-	switch last, at := l.lastReach.Load(), now(); {
-	case at-last.inTouchAt < outOfTouchAfter:
+// reach returns the node's reach. Any goroutine may call it.
+func (l *loop) reach() node.Reach { return l.lastReach.Load().asOf(now()) }
+
+// asOf overlooks a moment out of touch.
+func (last *timedReach) asOf(at time.Duration) node.Reach {
+	moment := outOfTouchAfter
+	if at-last.strainedAt < strainMemory {
+		moment = strainedOutOfTouchAfter
+	}
+	switch {
+	case at-last.inTouchAt < moment:
 		return node.Reach{Beyond: last.Beyond}
-	case at-last.at < outOfTouchAfter:
+	case at-last.at < moment:
 		return last.Reach
 	}
 	return node.Reach{Unfit: true} // Its turns have stopped.

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -60,6 +62,16 @@ func (p *Producer) Write(w *api.Write, n Numbering, deadline time.Duration, done
 	q.callerFloor = n.Floor
 	w.Producer, w.Sequence, w.Known = p.id, n.Sequence, n.Mark[sh.id]
 	return q.start(&write{body: w, done: done, uncertain: n.Resent}, deadline)
+}
+
+// Abandon ends all its writes, for a caller that has left and will send them elsewhere. The
+// newest go first: if one were sent after an earlier one had been dropped, it would pass that.
+func (p *Producer) Abandon(cause error) {
+	for _, shard := range slices.Sorted(maps.Keys(p.queues)) {
+		for q := p.queues[shard]; q != nil && q.tail != nil; {
+			q.tail.Cancel(cause)
+		}
+	}
 }
 
 // drop lets go of a queue that has become empty.

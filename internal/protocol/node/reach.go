@@ -15,6 +15,9 @@ type Reach struct {
 	// Minority is set if the node doesn't hear most of the cluster. In a split,
 	// its side may still be the only one that can serve some shards.
 	Minority bool
+	// Strained is set if most nodes are overloaded. They are all late now and then, and
+	// callers that moved for it would only add to the load, with all that they send again.
+	Strained bool
 	// Beyond lists the shards that it can't get served. They may be down, or work for other nodes.
 	Beyond []uint32
 }
@@ -33,8 +36,8 @@ func (n *Node) findReach() (r Reach) {
 	r.Minority = !hearsMost(view)
 	r.Beyond = n.shardsBeyond(view, !r.Minority)
 	slow := view.Member(view.Self).IsRelievedAs(health.Slow)
-	// If most nodes are overloaded, callers that moved would only add to it.
-	behind := n.doubts.clientLag() > timing.LongestLag && !view.Overloaded()
+	r.Strained = view.Overloaded()
+	behind := n.doubts.clientLag() > timing.LongestLag && !r.Strained
 	r.Unfit = slow || behind || len(r.Beyond) == len(n.shards)
 	return r
 }

@@ -51,6 +51,8 @@ func (p *pipeline) readNumbering(r *api.AppendManyRequest) error {
 		if err != nil {
 			return err
 		}
+		// A caller that has left sends it all to another node. Going on here would double the load of every move.
+		context.AfterFunc(p.ctx, named.Abandon)
 		p.producer = &producer{Producer: named, name: r.Producer}
 	case r.Producer != "" && (p.producer == nil || r.Producer != p.producer.name):
 		return errAnotherProducer

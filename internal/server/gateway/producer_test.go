@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/session"
 )
 
@@ -56,5 +57,41 @@ func TestASilentShardSpoilsNoMoreMarksThanItMust(t *testing.T) {
 		expectMark("the second", moved, 100)
 		reached.Store(120)
 		expectMark("a new caller, once the shard is back,", new(api.AppendManyRequest), 120)
+	})
+}
+
+// A countingConn's node takes writes, and turns each away.
+type countingConn struct {
+	fakeConn
+	writes *atomic.Int64
+}
+
+func (c countingConn) Send(r *api.Request) {
+	if r.Write == nil {
+		c.fakeConn.Send(r)
+		return
+	}
+	c.writes.Add(1)
+	c.answers <- &api.Response{Id: r.Id, Code: api.Code_BUSY}
+}
+
+func TestANodeStopsTryingTheAppendsOfAProducerThatHasLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var writes atomic.Int64
+		c := clientOf(t, func(conn fakeConn) session.LocalConn { return countingConn{conn, &writes} })
+		ctx, leave := context.WithCancel(t.Context())
+		p := &pipeline{ctx: ctx, client: c}
+		check(t, p.readNumbering(&api.AppendManyRequest{Producer: "a producer that will leave", Mark: markAt(1)}))
+		numbering := client.Numbering{Sequence: 1, Floor: 1, Mark: p.producer.mark}
+		check(t, p.producer.AppendAsync(ctx, "orders", numbering, client.AppendOptions{}, func(client.Ack, error) {}, []byte{1}))
+		time.Sleep(time.Second)
+
+		leave()
+		synctest.Wait()
+		before := writes.Load()
+		time.Sleep(time.Second)
+		if more := writes.Load() - before; more > 0 {
+			t.Errorf("it was tried %d more times", more)
+		}
 	})
 }
