@@ -4,7 +4,7 @@
 
 **Cause.** The way was chosen by heartbeats alone. That took the target's last word on its links, which was as old as the cut, and always picked the first member. Requests that were under way, and all that followed them, stayed on the direct channel until it broke.
 
-**Fix.** `forward/ways.go`. A forwarder remembers for 5 s which ways have failed each lane, and tries the others in turn. Only a member's own word on the target counts. Renewals leave a channel that has acknowledged nothing for 300 ms, and so do writes and reads if the heartbeats of its other end are late too. A member that can't pass a request on says so at once, and a client that can't dial the target asks again after 100 ms instead of 500.
+**Fix.** `forward/ways.go`. A forwarder remembers for 5 s which ways have failed each lane, and tries the others in turn. Only a member's own word on the target counts. Renewals leave a channel that has acknowledged nothing for 300 ms, unless most nodes are overloaded. Writes and reads leave it if its other end is suspected too. A member that can't pass a request on says so at once, and a client that can't dial the target asks again after 100 ms instead of 500.
 
 **Tests.** `stories/ways_test.go`.
 

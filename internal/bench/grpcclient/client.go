@@ -132,9 +132,12 @@ func (c *Client) roam() {
 		err := c.stayWith(c.config.Addrs[order[i%len(order)]], allowed)
 		c.appends.takeBack(err)
 		c.renewals.takeBack(err)
-		if failures++; time.Since(began) >= settledAfter {
+		if time.Since(began) >= settledAfter {
 			allowed, failures = api.PulseTimeout, 0
-		} else if failures%len(order) == 0 {
+			continue
+		}
+		c.appends.slowStart()
+		if failures++; failures%len(order) == 0 {
 			// The whole cluster may be busy, with a crowd such as this client is part of.
 			allowed = min(2*allowed, longestSilence)
 			sleep(c.life, lapPause/2+mathrand.N(lapPause))

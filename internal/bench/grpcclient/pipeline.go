@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,8 @@ const (
 	// sequenceWindow is how far a new sequence may be above the floor. A shard has room
 	// to remember twelve producers that are all this far ahead, for when they resend.
 	sequenceWindow = api.MaxWritesInFlight / 2
+	// firstWindow is how many requests a call begins with, if the last was short. Each outcome adds one.
+	firstWindow = 64
 	// batchBytes is the size at which a message takes no more requests.
 	batchBytes = 256 << 10
 )
@@ -93,6 +96,8 @@ type pipeline[Body sized] struct {
 	// sent has those of the present call that have no outcome, by their index in it.
 	sent map[uint64]*request[Body]
 	next uint64
+	// window bounds sent.
+	window int
 	// oldest is at most the lowest index in sent.
 	oldest uint64
 	// sequence is the last that was given out. mark is the newest from any node, or nil.
@@ -111,7 +116,7 @@ type batch[Body sized] struct {
 
 func newPipeline[Body sized](try time.Duration, setSequence func(Body, uint64)) *pipeline[Body] {
 	p := &pipeline[Body]{try: try, setSequence: setSequence, wake: make(chan struct{}, 1), sent: map[uint64]*request[Body]{}}
-	p.repeat = p.add
+	p.repeat, p.window = p.add, math.MaxInt32
 	return p
 }
 
@@ -198,13 +203,13 @@ func (p *pipeline[Body]) takeBatch() batch[Body] {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	numbered := p.setSequence != nil
-	if len(p.unsent) == 0 || (numbered && p.mark == nil) {
+	if len(p.unsent) == 0 || len(p.sent) >= p.window || (numbered && p.mark == nil) {
 		return batch[Body]{}
 	}
 	first := *p.unsent[0] // As it was before it was numbered.
 	b := batch[Body]{mark: cmp.Or(first.mark, p.mark), resent: first.sequence != 0}
 	timeout := p.try
-	for size := 0; len(p.unsent) > 0 && len(b.bodies) < api.MaxManyRequests && size < batchBytes; p.next++ {
+	for size := 0; len(p.unsent) > 0 && len(p.sent) < p.window && len(b.bodies) < api.MaxManyRequests && size < batchBytes; p.next++ {
 		r := p.unsent[0]
 		if r.mark != first.mark || r.deadline.Sub(first.deadline).Abs() > batchSpread {
 			break
@@ -239,6 +244,7 @@ func (p *pipeline[Body]) settle(outcome *api.Outcome) {
 	p.mu.Lock()
 	r := p.sent[outcome.Index]
 	delete(p.sent, outcome.Index)
+	p.window = min(p.window, math.MaxInt32-1) + 1
 	p.mu.Unlock()
 	if r == nil {
 		panic(fmt.Sprintf("the node sent an outcome for request %d, which is not waiting for one", outcome.Index))
@@ -285,6 +291,13 @@ func (p *pipeline[Body]) takeBack(cause error) {
 	for _, r := range failed {
 		r.done(nil, cause, r.doubtful)
 	}
+}
+
+// slowStart keeps the next call from being sent a whole backlog that it may never answer.
+func (p *pipeline[Body]) slowStart() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.window = firstWindow
 }
 
 func (p *pipeline[Body]) close() {

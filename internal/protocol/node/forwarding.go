@@ -88,13 +88,13 @@ func relaysTo(m *health.Member, target shardmap.NodeID) bool {
 }
 
 // shouldLeave reports whether requests should leave a way whose channel is in doubt. Sending writes
-// and reads again would add to the load of a hop that is only busy, so its heartbeats must be late too.
+// and watches again would add to the load of a hop that is only busy, so it must be suspected too.
 // The same goes for renewals while most nodes are overloaded, since every way is slow then.
 func (n *Node) shouldLeave(way forward.Way, client forward.Client) bool {
 	hop, _ := n.host.Map.MemberAt(way.Hop)
 	view := n.detector.View()
-	late := !view.Member(hop.ID).Punctual()
-	if !late && (way.Lane != peer.ForwardedRenewals || view.Overloaded()) {
+	suspected := !view.Reachable(hop.ID)
+	if !suspected && (way.Lane != peer.ForwardedRenewals || view.Overloaded()) {
 		return false
 	}
 	if client.(*Session).forwarded {
@@ -102,7 +102,7 @@ func (n *Node) shouldLeave(way forward.Way, client forward.Client) bool {
 	}
 	target, isMember := n.host.Map.MemberAt(way.Target)
 	return isMember && slices.ContainsFunc(n.hopsTo(target), func(other string) bool {
-		return other != way.Hop && (late || !n.channels.HasFailed(forward.Way{Hop: other, Target: way.Target, Lane: way.Lane}))
+		return other != way.Hop && (suspected || !n.channels.HasFailed(forward.Way{Hop: other, Target: way.Target, Lane: way.Lane}))
 	})
 }
 
