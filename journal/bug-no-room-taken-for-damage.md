@@ -6,6 +6,8 @@
 
 **Fix.** Pebble's words no longer decide anything. The file system that it is given (`pebblefs.go`) remembers each failed write, and each failed read that is about the process and not the file. After one, the log is never set aside. A flush that was refused ends that database, which can then change no more names. A start that finds no room reads the log without writing, and leaves the rest to the first save, which waits. A failed sync of the directory, at which Pebble panicked, stops the node like any other.
 
+The first version of this left Pebble open when the last sync of a start failed. Its clean-up then removed a file under the next start, which took that for damage: the first test below failed once in some hundreds of runs. Now every failed start closes it, and waits for the changes under way (`TestAStartThatFailsLeavesNothingAtWork`).
+
 **Tests.** `TestAWriteThatFailsAtTheStartIsNotDamage` and `TestAStoreStartsAndStopsWhereverTheRoomRunsOut` refuse each write of a start in turn. `TestAStoreStopsWhileItsFirstSaveWaitsForRoom` is the SIGTERM. They replace `TestPebblesFatalErrorKeepsItsCause`, which tested the parsing of Pebble's words.
 
 **Cost.** None. A node that is stopped while a write waits for room still exits with status 1, and says why.

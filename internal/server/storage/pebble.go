@@ -59,12 +59,13 @@ func (g *guardedDB) open() error {
 	return err
 }
 
-func (g *guardedDB) close() error {
-	if g.db == nil {
-		return nil
+// close returns once the database can change no more names, even if it failed to open or was abandoned.
+func (g *guardedDB) close() (err error) {
+	if g.db != nil {
+		err, g.db = g.do((*pebble.DB).Close), nil
 	}
-	err := g.do((*pebble.DB).Close)
-	g.db = nil
+	g.die("closed")
+	g.fs.awaitChanges()
 	return err
 }
 

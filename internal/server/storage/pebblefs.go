@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,7 +19,9 @@ type pebbleFS struct {
 	dead chan struct{}
 	// abandon does that, and doesn't return.
 	abandon func(why error)
-	refused atomic.Pointer[error]
+	// changing is shared by the changes that are under way.
+	changing sync.RWMutex
+	refused  atomic.Pointer[error]
 }
 
 // refusal returns the first error that says nothing of the files, or nil.
@@ -48,12 +51,21 @@ func (p *pebbleFS) read(err error) error {
 // change runs an operation on names. An abandoned database gets no further, because
 // its successor may be using them.
 func (p *pebbleFS) change(op func() error) error {
+	p.changing.RLock()
 	select {
 	case <-p.dead:
+		p.changing.RUnlock()
 		select {}
 	default:
+		defer p.changing.RUnlock()
 		return p.wrote(op())
 	}
+}
+
+// awaitChanges waits for the changes that began before the database was abandoned.
+func (p *pebbleFS) awaitChanges() {
+	p.changing.Lock()
+	defer p.changing.Unlock()
 }
 
 func (p *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {

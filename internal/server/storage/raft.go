@@ -48,20 +48,25 @@ func openRaftLog(e *env) (*raftLog, error) {
 // open loads the items. If the files are damaged, the log starts empty: a restarted
 // voter never trusts its log to be complete, so that costs only time.
 func (r *raftLog) open(readOnly bool) error {
-	switch err := r.load(readOnly); {
+	err := r.load(readOnly)
+	switch {
 	case err == nil:
 	case r.db.fs.refusal() != nil:
-		_ = r.db.close() // It would only say the same.
-		return r.db.fs.refusal()
+		err = r.db.fs.refusal()
 	case !readOnly:
-		if err := r.startAgain(err); err != nil {
-			return errors.Join(err, r.db.close())
-		}
-	case !errors.Is(err, pebble.ErrDBDoesNotExist) && !r.isMissing():
-		return r.reportDamage(r.dir.join(raftDir), err) // The first save will set it aside.
+		err = r.startAgain(err)
+	case errors.Is(err, pebble.ErrDBDoesNotExist) || r.isMissing():
+		err = nil
+	default:
+		err = r.reportDamage(r.dir.join(raftDir), err) // The first save will set it aside.
 	}
-	// The files that Pebble found are synced by now, but perhaps not its directory.
-	return r.dir.sync()
+	if err == nil {
+		err = r.dir.sync() // The files that Pebble found are synced by now, but perhaps not its directory.
+	}
+	if err != nil {
+		_ = r.db.close() // It would only say the same.
+	}
+	return err
 }
 
 func (r *raftLog) isMissing() bool {

@@ -120,3 +120,28 @@ func TestAStoreStopsWhileItsFirstSaveWaitsForRoom(t *testing.T) {
 		m.wantSoundRaftLog("[map]")
 	}
 }
+
+// Pebble deletes old files in the background. The next Open would take one that vanished for damage.
+func TestAStartThatFailsLeavesNothingAtWork(t *testing.T) {
+	const slowRemoval = 20 * time.Millisecond
+	m, _ := member(t)
+	m.stop()
+	var pebbleOpened, returned, late atomic.Bool
+	injecting(func(op errorfs.Op) error {
+		switch {
+		case op.Kind == errorfs.OpRename && strings.Contains(op.Path, raftDir):
+			pebbleOpened.Store(true)
+		case op.Kind == errorfs.OpRemove && pebbleOpened.Load():
+			time.Sleep(slowRemoval)
+			late.Store(returned.Load())
+		case isSync(op) && op.Path == m.dir && pebbleOpened.Load():
+			return syscall.EIO
+		}
+		return nil
+	})(m)
+	_, err := m.open()
+	returned.Store(true)
+	if time.Sleep(5 * slowRemoval); err == nil || late.Load() {
+		t.Fatalf("Open gave %v, and a file was removed afterwards: %t", err, late.Load())
+	}
+}
