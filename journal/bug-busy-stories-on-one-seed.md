@@ -17,10 +17,13 @@ It lies above what ad4b8b0 gives, and below what the story gives with its heuris
 | ASlowNodeIsNotIdledAtTheCostOfABusyOne | 137 ms | 170 | 268 |
 | OneSwampedNodeSoonGivesWorkBack | 49 ms | 60 | 76 |
 | RepairLeavesABusyClusterItsCPU | 140 ms | 170 | 184 |
-| OneNodesStallMakesABusyClusterPatientWithAll | 64 epochs | 96 | 160 |
+| OneNodesStallMakesABusyClusterPatientWithAll | 64 epochs | 64 | 160 |
 | OutlastsAStallThatIsLongerThanTheLast | 5 epochs | 12 | 81 |
 | GivesNoWorkToANodeThatIsBackForAMoment | 96 epochs | 120 | |
 | AFlappingNodeComesToRestOnABusyCluster | 0 shards | 4 | |
 | DoesNotWaitLongerForAStuckFollower | 0 shards | 0 | |
+
+One story then lost its limit for seed 0. In `OneNodesStallMakesABusyClusterPatientWithAll`, a cluster moves either no shard or about eight, and 8 of the 20 moved some at ad4b8b0.
+When founders began to wait for a second, the speeds shifted against the story: seed 0 moved eight, and all twenty together 44. Its limit for all twenty came down from 96 to the 64 of ad4b8b0.
 
 **Cost.** They take about three minutes of CPU, so they moved from `make test` to `make test-slow`.

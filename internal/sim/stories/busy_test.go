@@ -66,12 +66,20 @@ func expectWaits(t *testing.T, waits []time.Duration, first, typical time.Durati
 // expectCounts limits the first cluster's count, and the sum of all.
 func expectCounts[T int | record.Epoch](t *testing.T, what string, counts []T, first, total T) {
 	t.Helper()
+	if counts[0] > first {
+		t.Errorf("%s: %v on the first cluster, want at most %v", what, counts[0], first)
+	}
+	expectTotal(t, what, counts, total)
+}
+
+func expectTotal[T int | record.Epoch](t *testing.T, what string, counts []T, total T) {
+	t.Helper()
 	var sum T
 	for _, count := range counts {
 		sum += count
 	}
-	if counts[0] > first || sum > total {
-		t.Errorf("%s: %v on the first cluster and %v on all, want at most %v and %v", what, counts[0], sum, first, total)
+	if sum > total {
+		t.Errorf("%s: %v on all clusters, want at most %v", what, sum, total)
 	}
 }
 
@@ -125,7 +133,8 @@ func TestOneNodesStallMakesABusyClusterPatientWithAll(t *testing.T) {
 		s.stall(260*time.Millisecond, 2*time.Second, s.Nodes[1])
 		return s.epochs() - epochs
 	})
-	expectCounts(t, "epochs", epochs, 0, 96)
+	// A cluster that happens to have room at the second stall rightly moves shards, and any may be that one.
+	expectTotal(t, "epochs", epochs, 64)
 }
 
 // The second stall ends just after a timeout that had only been fitted to the first.
