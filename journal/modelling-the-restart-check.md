@@ -91,7 +91,7 @@ Each of these must have a violation, or the model has lost sight of something. T
 ## What is left out
 
 - **Liveness.** Nothing here shows that a check ever ends.
-- Founding, joining and rebuilding, and so mutant 9b. Mutants 8a and 9a are about shards.
+- Founding, joining and rebuilding, and so mutant 9b. [Removals](bug-removed-unbeknown.md), [a map of one voter](bug-map-with-one-voter.md) and [a demotion that two voters commit](bug-spare-fails-at-promotion.md) were added later. Mutants 8a and 9a are about shards.
 - The gap between a write and its sync. A node moves to a term and syncs it in one step, which is why the code reports only a synced term.
 - An append that stops short of its leader's own term, and an old disk's own term, which is taken to be 1 until the node passes.
 - A removed node that runs again, and one that is removed while it is still a running voter.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +13,10 @@ import (
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/overview"
 )
+
+// rebuildWarning takes the members.
+const rebuildWarning = `The newest map that is left has these members: %s.
+If the cluster has had any other since, that map is from an old disk: add the other to --addr, and accept nothing until it answers.`
 
 func newAcceptLossCommand() *cobra.Command {
 	var yes bool
@@ -71,6 +77,9 @@ func acceptLoss(ctx context.Context, in invocation, yes bool, options client.Los
 		}
 	}
 
+	if slices.ContainsFunc(losses, (*api.Loss).GetEpochStore) {
+		in.out.note(rebuildWarning, strings.Join(overview.Members(status), ", "))
+	}
 	switch {
 	case len(listed) == 0:
 		in.out.note("No node reports a loss, so there is nothing to accept.")

@@ -74,6 +74,21 @@ func (s *Store) FoundingAdvice() string {
 		" restart them with --join-only, or list a node of another zone", self.Zone)
 }
 
+func (s *Store) noteRival(a answer) {
+	if slices.Equal(a.Founders, s.Join) && !slices.Contains(s.Join, a.Asked) {
+		s.rival = a
+	}
+}
+
+// RivalProblem reports a node that has the same --join list as this one, but is in another cluster.
+func (s *Store) RivalProblem() string {
+	if s.rival.at == 0 || s.host.Now()-s.rival.at > timing.RivalMemory {
+		return ""
+	}
+	return fmt.Sprintf("%s has the same --join list, but is in cluster %016x: if the nodes on that list lost their disks, they have founded a second cluster."+
+		" Back up what it has taken, wipe them again, and start them with --join-only", s.rival.from.Addr, s.rival.from.Cluster)
+}
+
 // join adopts a member's map if it names this node, and otherwise asks to be added.
 func (s *Store) join(member peer.Sender, standing peer.Standing, m *shardmap.Map) {
 	switch {

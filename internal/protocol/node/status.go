@@ -18,6 +18,9 @@ func (n *Node) problems() (problems []string) {
 	if problem := n.store.Problem(); problem != "" {
 		problems = append(problems, problem)
 	}
+	if problem := n.store.RivalProblem(); problem != "" {
+		problems = append(problems, problem)
+	}
 	if n.log != nil {
 		problems = slices.Concat(problems, n.log.Problems(), n.detector.Problems())
 	}

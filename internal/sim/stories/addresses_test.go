@@ -132,3 +132,16 @@ func TestFoundersIgnoreTheCallsOfAClusterThatTheyDoNotMean(t *testing.T) {
 	s.until(func() bool { return founders[0].Map() != nil })
 	s.expect(founders[0].Map().Cluster != s.Map().Cluster, "it joined a cluster that it was not told to")
 }
+
+func TestASecondClusterSaysSoOnceTheFirstCallsIt(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 9, Zones: 3})
+	zone := s.wipeTheFounders()
+	s.WaivePromises()
+	s.Isolate(zone...)
+	for _, n := range zone {
+		n.Start()
+	}
+	s.until(func() bool { return zone[0].Map() != nil })
+	s.Heal()
+	s.untilSaid("second cluster", "--join-only")
+}

@@ -1,0 +1,12 @@
+# A spare that failed as it was given a dead voter's vote stopped the epoch store
+
+**Cause.** For 100 ms there were four voters. The dead one and the spare were two of them, so the other two were no majority.
+
+**First try.** We took a silent voter's vote first, and promoted the spare afterwards. The model found two ways in which a voter that was only cut off could then fork the map, and we closed both. Then a random seed hung: with two voters, the loss of one disk is the loss of the store. That was worse than the bug, and we undid it.
+
+**Fix.** The spare is still added first. The demotion follows within a tick, with or without a majority, and is committed once it is on the two voters that were there before and stay (`epochstore/fourth.go`). Every quorum that could elect a leader has one of them. A restarted node's fence, which would depose the leader, waits up to 500 ms for the move to end.
+The model has the new way to commit. Its searches with two changes are safe, and `flaw/newcomer-stays` shows that the spare can't count as one of the two.
+
+**Tests.** `TestTheVotersOutliveAFaultAtEveryStepOfAChange` has a voter die, stall or be drained, and the spare die, freeze, stall, slow down or restart at each of four steps. `TestTheVotersOutliveAnyNodeAtEveryStepOfADrain` kills each node in turn, and `TestTheStoreOutlivesALostDiskAtEveryStepOfAChange` fails with the first try.
+
+**Cost.** The map has a new field. A restart during a move can take 500 ms longer.
