@@ -141,7 +141,7 @@ func TestASecondClusterSaysSoOnceTheFirstCallsIt(t *testing.T) {
 	for _, n := range zone {
 		n.Start()
 	}
-	s.until(func() bool { return zone[0].Map() != nil })
+	s.Run(3 * time.Second)
 	s.Heal()
 	s.untilSaid("second cluster", "--join-only")
 }
