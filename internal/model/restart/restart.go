@@ -4,7 +4,7 @@
 //
 // Read check.go for the rule, faults.go for what it is up against, and searches.go for
 // what has been searched. raft.go is plain Raft, with changes of one voter at a time that
-// take effect when they are applied.
+// take effect when they are applied, and one more way to commit a demotion (see staying).
 //
 // There are no messages. A vote or an acknowledgement is noted by its collector when it is
 // sent, and is counted at any later time, or never. A follower may take any prefix of any

@@ -75,17 +75,18 @@ func (s *Store) FoundingAdvice() string {
 }
 
 func (s *Store) noteRival(a answer) {
-	if slices.Equal(a.Founders, s.Join) && !slices.Contains(s.Join, a.Asked) {
+	unlisted := func(addr string) bool { return !slices.Contains(a.Founders, addr) }
+	if !slices.ContainsFunc(s.Join, unlisted) && !slices.Contains(s.Join, a.Asked) {
 		s.rival = a
 	}
 }
 
-// RivalProblem reports a node that has the same --join list as this one, but is in another cluster.
+// RivalProblem reports a node that was started to join all the nodes that this one was, but is in another cluster.
 func (s *Store) RivalProblem() string {
 	if s.rival.at == 0 || s.host.Now()-s.rival.at > timing.RivalMemory {
 		return ""
 	}
-	return fmt.Sprintf("%s has the same --join list, but is in cluster %016x: if the nodes on that list lost their disks, they have founded a second cluster."+
+	return fmt.Sprintf("%s was started to join the same nodes, but is in cluster %016x: if those in --join lost their disks, they have founded a second cluster."+
 		" Back up what it has taken, wipe them again, and start them with --join-only", s.rival.from.Addr, s.rival.from.Cluster)
 }
 

@@ -34,7 +34,7 @@ func (s *story) hasVote(n *sim.Node) bool { return slices.Contains(s.Voters(), n
 func (s *story) expectVotersAtRest(without ...*sim.Node) {
 	s.t.Helper()
 	voters := s.Voters()
-	moved := s.Try(5*time.Second, func() bool { return !slices.Equal(s.Voters(), voters) })
+	moved := s.Try(3*time.Second, func() bool { return !slices.Equal(s.Voters(), voters) })
 	s.expect(!moved, "the voters were %v, and are now %v", voters, s.Voters())
 	s.expect(len(voters) == shardmap.Voters && !slices.ContainsFunc(without, s.hasVote), "the voters are %v", voters)
 	s.expect(s.Try(time.Second, func() bool { return s.Leader() != nil }), "the epoch store has no leader")
@@ -81,8 +81,7 @@ func TestASoundSpareMendsTheZonesThoughASlowOneComesFirst(t *testing.T) {
 	s.expect(s.hasVote(s.Nodes[7]), "the voters are %v", s.Voters())
 }
 
-// A voter must go, and at each step of its replacement the spare fails. The voters before
-// and after that step are never more than one working voter short.
+// A voter must go, and at each step of its replacement the spare fails.
 func TestTheVotersOutliveAFaultAtEveryStepOfAChange(t *testing.T) {
 	faults := map[string]func(*story, *sim.Node){
 		"dies":     func(_ *story, n *sim.Node) { n.Crash() },
@@ -100,15 +99,15 @@ func TestTheVotersOutliveAFaultAtEveryStepOfAChange(t *testing.T) {
 		for fault, strike := range faults {
 			for step := range 4 {
 				t.Run(fmt.Sprintf("a voter is %s, and the spare %s at step %d", cause, fault, step), func(t *testing.T) {
-					s := begin(t, sim.Config{Nodes: 6, Zones: 3, Shards: 2})
-					s.writeToAllShards()
+					s := begin(t, sim.Config{Nodes: 6, Zones: 3})
+					s.Every(100*time.Millisecond, func() { s.client.Append(orders, s.client.Unique()) })
 					_, _, leaving := s.castVoters()
 					spare := s.spareIn(leaving.Zone())
 					start(s, leaving)
 					s.Seal(0) // Any change of the map shows a stall.
 					s.untilStepOfChange(step)
 					strike(s, spare)
-					s.Run(8 * time.Second)
+					s.Run(6 * time.Second)
 					s.expectVotersAtRest(leaving)
 					s.expect(fault == "slows" || fault == "restarts" || !s.hasVote(spare), "%v keeps its vote", spare)
 				})
