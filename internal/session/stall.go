@@ -131,14 +131,11 @@ func (s *Session) checkStalls() {
 			stalled = append(stalled, sh)
 		}
 	}
-	// The shortest backlogs get the allowance first, or a dead shard's would end the few
-	// calls to a shard that is only slow.
-	slices.SortStableFunc(stalled, func(a, b *shard) int { return len(a.tasks.items) - len(b.tasks.items) })
-	// A look-up by prefix is one call to each shard, and counts once.
-	counted := map[*api.Lookup]bool{}
 	for _, sh := range stalled {
-		s.countStalledWork(sh, now, counted)
+		s.countStalledWrites(sh)
 	}
+	s.countStalledCalls(stalled, renewalWork, now)
+	s.countStalledCalls(stalled, readWork, now)
 }
 
 // waitingSince returns when the oldest write or call that waits for the shard began.
@@ -164,17 +161,28 @@ func (q *writeQueue) waitingSince() time.Duration {
 	return w.began
 }
 
-func (s *Session) countStalledWork(sh *shard, now time.Duration, counted map[*api.Lookup]bool) {
+func (s *Session) countStalledWrites(sh *shard) {
 	held := &s.stalls.held[writeWork]
 	sh.eachQueue(func(q *writeQueue) {
 		for w := q.head; w != nil && *held < stallAllowance[writeWork]; w = w.next {
 			*held += writeWeight(w.body)
 		}
 	})
-	for _, t := range sh.tasks.items {
-		c, ok := t.(*call)
+}
+
+// countStalledCalls gives one kind's allowance to the shortest backlogs of that kind
+// first, or a dead shard's would end the few calls to a shard that is only slow.
+func (s *Session) countStalledCalls(stalled []*shard, kind workKind, now time.Duration) {
+	var backlogs [][]*call
+	for _, sh := range stalled {
+		backlogs = append(backlogs, sh.callsOf(kind))
+	}
+	slices.SortStableFunc(backlogs, func(a, b []*call) int { return len(a) - len(b) })
+	// A look-up by prefix is one call to each shard, and counts once.
+	counted := map[*api.Lookup]bool{}
+	for _, c := range slices.Concat(backlogs...) {
 		switch {
-		case !ok || counted[c.lookup]:
+		case counted[c.lookup]:
 		case c.choice != writerOnly && now-c.began < stallCheck: // A follower may be about to answer.
 		case !s.stalls.take(c.weight()):
 			c.cutShort()
@@ -182,4 +190,15 @@ func (s *Session) countStalledWork(sh *shard, now time.Duration, counted map[*ap
 			counted[c.lookup] = true
 		}
 	}
+}
+
+func (sh *shard) callsOf(kind workKind) (calls []*call) {
+	for _, t := range sh.tasks.items {
+		if c, ok := t.(*call); ok {
+			if its, _ := c.weight(); its == kind {
+				calls = append(calls, c)
+			}
+		}
+	}
+	return calls
 }

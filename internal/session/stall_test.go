@@ -101,6 +101,24 @@ func TestADeadShardsBacklogDoesNotEndALoneCallToASlowOne(t *testing.T) {
 	s.ended(read)
 }
 
+// The dead shard has only look-ups. The slow one has more watches and renewals than that.
+func TestASlowShardsOtherWorkDoesNotCostItsLoneRead(t *testing.T) {
+	s, dead, slow := newSharedStory(t)
+	for range stallAllowance[readWork] {
+		s.lookUp(dead, new(api.Lookup))
+	}
+	for range 2 * stallAllowance[readWork] {
+		s.watch(WatchConfig{Shard: s.ShardOf(slow)})
+		s.Renew(&api.Renew{Service: slow}, s.now+time.Minute, func(Result) {})
+	}
+	s.takeAll("a")
+	read := s.lookUp(s.ShardOf(slow), new(api.Lookup))
+	request := s.take("a")
+	s.pass(stallAfter + 2*stallCheck)
+	s.say(request, api.Code_OK)
+	s.ended(read)
+}
+
 func TestARenewalForAStalledShardIsSentAndSoonGivesUp(t *testing.T) {
 	s, _, _ := newSharedStory(t)
 	s.useUpAllowances()
