@@ -2,6 +2,7 @@ package test
 
 import (
 	"bufio"
+	"io"
 	"os"
 	"os/exec"
 	"strconv"
@@ -10,7 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/localcluster/clustertest"
 )
 
 // The consumer reads through a buffer, as most programs do, and dies at work on an event.
@@ -21,14 +26,7 @@ func TestANamedWatchSkipsNothingWhenItsConsumerDies(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			sh := c.in(t)
-			start := sh.run("append", name, "start")[0]
-			sh.start("append", name).feed(numbers(0, 100)).finish(0)
-			in, out, err := os.Pipe()
-			check(t, err)
-			watch := exec.CommandContext(deadline(t), c.Binary(), "watch", "--addr", strings.Join(c.addrs, ","), "--stream", name, "--name", name, "--after", start.Cursor)
-			watch.Stdout = out
-			check(t, watch.Start())
-			out.Close()
+			watch, in := sh.pipeNumbers(name)
 			for lines := bufio.NewScanner(in); lines.Scan() && lines.Text() != strconv.Itoa(fatal); {
 			}
 			time.Sleep(3 * time.Second) // Long enough for a progress mark, and a save.
@@ -38,10 +36,57 @@ func TestANamedWatchSkipsNothingWhenItsConsumerDies(t *testing.T) {
 			}
 			sh.run("append", name, "100")
 			watch.Wait()
-
-			if next := sh.start("watch", "--stream", name, "--name", name).next("event"); next.Data != strconv.Itoa(fatal) {
-				t.Errorf("the consumer died at work on %d, and went on with %s", fatal, next.Data)
-			}
+			sh.expectToGoOnWith(name, fatal)
 		})
+	}
+}
+
+// The consumer has not come back for the next event, so it is still at work.
+func TestAStoppedWatchRepeatsTheEventThatItsConsumerIsBusyWith(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	watch, in := c.pipeNumbers("s")
+	check(t, errOf(io.ReadFull(in, make([]byte, len("0\n")))))
+	eventually(t, "the next event waits in the pipe", func() bool {
+		unread, _ := unix.IoctlGetUint32(int(in.Fd()), unix.TIOCINQ)
+		return unread > 0
+	})
+	check(t, watch.Process.Signal(syscall.SIGTERM))
+	check(t, watch.Wait())
+	c.expectToGoOnWith("s", 0)
+}
+
+// The consumer queues what it reads, and dies before it has handled any of it.
+func TestANamedWatchSkipsNothingThatItsConsumerHasReadAhead(t *testing.T) {
+	if knownbug.Expect(t, "consumer-that-reads-ahead", `the consumer died at work on 0, and went on with [1-9]`) {
+		return
+	}
+	c := startCluster(t, localcluster.Config{})
+	watch, in := c.pipeNumbers("s")
+	check(t, errOf(io.ReadFull(in, make([]byte, len(numbers(0, 100))))))
+	in.Close()
+	watch.Wait()
+	c.expectToGoOnWith("s", 0)
+}
+
+// pipeNumbers starts a named watch that writes the events 0 to 99 into a pipe.
+func (s shell) pipeNumbers(name string) (watch *exec.Cmd, in *os.File) {
+	start := s.run("append", name, "start")[0]
+	s.start("append", name).feed(numbers(0, 100)).finish(0)
+	in, out, err := os.Pipe()
+	check(s.t, err)
+	s.t.Cleanup(func() { in.Close() })
+	defer out.Close()
+	watch = exec.CommandContext(deadline(s.t), clustertest.Binary(s.t), "watch", "--addr", strings.Join(s.addrs, ","), "--timeout", patience.String(),
+		"--stream", name, "--name", name, "--after", start.Cursor)
+	watch.Stdout = out
+	check(s.t, watch.Start())
+	return watch, in
+}
+
+func (s shell) expectToGoOnWith(name string, unhandled int) {
+	s.t.Helper()
+	if next := s.start("watch", "--stream", name, "--name", name).next("event"); next.Data != strconv.Itoa(unhandled) {
+		s.t.Errorf("the consumer died at work on %d, and went on with %s", unhandled, next.Data)
 	}
 }

@@ -74,9 +74,10 @@ func (c *consumer) advance(ctx context.Context, after client.Cursor) error {
 	return nil
 }
 
-// finish leaves the last event to a consumer that outlives the watch.
+// finish leaves the last event to a consumer that outlives the watch, unless that is
+// seen to be busy with it, because the next one is still waiting.
 func (c *consumer) finish() {
-	if c.pipe == nil || c.handled == c.read || c.pipe.closedWithin(dyingTime) {
+	if c.pipe == nil || c.wrote || c.handled == c.read || c.pipe.closedWithin(dyingTime) {
 		return
 	}
 	c.handled = c.read

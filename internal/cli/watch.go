@@ -42,10 +42,11 @@ live instances. They are printed again after a resync, and replace all earlier
 ones of that shard.
 
 With --name, a restart may repeat events, and skips none. On Linux, a pipe is given
-one event at a time, and that counts as handled when its reader takes the next, or
-is still there a minute later or when the watch is stopped. A consumer that reads
-ahead of its work, or through another program, should use --json instead, keep
-the cursor of the last line that it has handled, and give that to --after.`,
+one event at a time, and that counts as handled when its reader takes the next or,
+if there is none, is still there a minute later or when the watch is stopped. A
+consumer that reads ahead of its work, or through another program, can so skip
+events when it crashes. It should use --json instead, keep the cursor of the last
+line that it has handled, and give that to --after.`,
 		Example: `  tideline watch --stream orders
   tideline watch --prefix billing/ --json   # the services under billing/
 
