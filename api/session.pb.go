@@ -2059,7 +2059,9 @@ type NodeStatus struct {
 	// The addresses that must answer before this node would rebuild the epoch store.
 	RebuildAwaits []string `protobuf:"bytes,130,rep,name=rebuild_awaits,json=rebuildAwaits,proto3" json:"rebuild_awaits,omitempty"`
 	// What an operator should change, though nothing is wrong yet.
-	Advice        []string `protobuf:"bytes,131,rep,name=advice,proto3" json:"advice,omitempty"`
+	Advice []string `protobuf:"bytes,131,rep,name=advice,proto3" json:"advice,omitempty"`
+	// Whether a limit has chosen records to remove, as far as this node knows, that can still be read.
+	Trimming      bool `protobuf:"varint,140,opt,name=trimming,proto3" json:"trimming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2295,6 +2297,13 @@ func (x *NodeStatus) GetAdvice() []string {
 		return x.Advice
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetTrimming() bool {
+	if x != nil {
+		return x.Trimming
+	}
+	return false
 }
 
 type MemberStatus struct {
@@ -2867,7 +2876,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\x04R\x05start\"\xc6\b\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\"\xe3\b\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -2904,7 +2913,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\rrepair_shards\x18E \x01(\rR\frepairShards\x12+\n" +
 	"\x11saved_map_version\x18\x81\x01 \x01(\x04R\x0fsavedMapVersion\x12&\n" +
 	"\x0erebuild_awaits\x18\x82\x01 \x03(\tR\rrebuildAwaits\x12\x17\n" +
-	"\x06advice\x18\x83\x01 \x03(\tR\x06advice\x1a;\n" +
+	"\x06advice\x18\x83\x01 \x03(\tR\x06advice\x12\x1b\n" +
+	"\btrimming\x18\x8c\x01 \x01(\bR\btrimming\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa7\x02\n" +

@@ -12,3 +12,11 @@ At the end it waits until the horizons stand still. It fails if a shard has lost
 
 **Cost.** A backup makes up to 32 more reads of each shard (13 s in all for 256 small shards on a busy machine), and a restore takes 3 s longer. The pages of a file are no longer in order of shard,
 so an earlier build calls a new file damaged. Earlier files are still restored, in their own order and with the same check.
+
+**Two more ways to the same end**, found by an independent review:
+
+- The wait was 3 s by the clock. If the nodes stood still for that long, the restore succeeded, and the limit emptied a shard afterwards.
+  It now needs three looks in a row at which no horizon has moved and no node says `trimming`, a new field of its status. It fails if a node says so for 60 looks while nothing moves.
+  A token that is not an admin's gets no status, and has only the three looks. `TestARestoreWaitsForALimitThatIsSlowToAct` (slow) failed in four runs of five before.
+- In rounds, a shard's end is fixed at the start of the whole backup. If retention passed that end meanwhile, nothing of the shard could be restored, and both commands succeeded.
+  Such a shard now begins again, and the backup fails if it is still overtaken after three tries on its own. `TestABackupThatRetentionOvertakesHasTheNewestEvents` (slow) shows it.

@@ -16,8 +16,14 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// settleTime is how long the horizons must stand still before a restore believes that they will.
-const settleTime = 3 * timing.LongestMarkGap
+// A restore looks at the horizons once in each timing.LongestMarkGap. It counts looks and not
+// time, which also passes while the nodes are frozen.
+const (
+	// settleLooks is how many in a row must find that nothing has moved, or is about to.
+	settleLooks = 3
+	// stuckLooks is how many a restore waits for a horizon that should move, and doesn't.
+	stuckLooks = 60
+)
 
 // Restored says what Restore did.
 type Restored struct {
@@ -213,25 +219,45 @@ func (r *restoring) checkKept(ctx context.Context) error {
 	return err
 }
 
-// settledHorizons waits until the horizons stand still, since a limit takes a while to act.
+// settledHorizons waits until the horizons stand still and no node means to move one, since a limit takes a while to act.
 func (r *restoring) settledHorizons(ctx context.Context) ([]uint64, error) {
-	for before := make([]uint64, len(r.shards)); ; {
+	before := make([]uint64, len(r.shards))
+	for calm, still := 0, 0; calm < settleLooks; {
 		select {
-		case <-time.After(settleTime):
+		case <-time.After(timing.LongestMarkGap):
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		var horizons []uint64
-		for shard := range r.contents.Shards {
-			page, err := r.client.ReadShard(ctx, shard, client.ReadOptions{Limit: 1})
-			if err != nil {
-				return nil, err
-			}
-			horizons = append(horizons, min(page.Horizon, *r.shards[shard].next))
+		trimming := r.trimming(ctx)
+		horizons, err := r.horizons(ctx)
+		switch calm, still = calm+1, still+1; {
+		case err != nil:
+			return nil, err
+		case !slices.Equal(horizons, before):
+			before, calm, still = horizons, 0, 0
+		case trimming && still >= stuckLooks:
+			return nil, errors.New("--max-bytes or --retention is about to remove events, and it is not known which: raise it for the restore")
+		case trimming:
+			calm = 0
 		}
-		if slices.Equal(horizons, before) {
-			return horizons, nil
-		}
-		before = horizons
 	}
+	return before, nil
+}
+
+// trimming is false if no node says, as to a token that is not an admin's.
+func (r *restoring) trimming(ctx context.Context) bool {
+	status, _ := r.client.Status(ctx)
+	return slices.ContainsFunc(status.Nodes, (*api.NodeStatus).GetTrimming)
+}
+
+// horizons goes no further than each shard's last event.
+func (r *restoring) horizons(ctx context.Context) (horizons []uint64, _ error) {
+	for shard := range r.contents.Shards {
+		page, err := r.client.ReadShard(ctx, shard, client.ReadOptions{Limit: 1})
+		if err != nil {
+			return nil, err
+		}
+		horizons = append(horizons, min(page.Horizon, *r.shards[shard].next))
+	}
+	return horizons, nil
 }

@@ -79,11 +79,15 @@ func (t *taking) cursors(ctx context.Context) error {
 // A takingShard is how far a shard has been copied.
 type takingShard struct {
 	id uint32
-	// end is where its log ended at the first read, or unknownEnd.
+	// end is where its log ended at the first read, or unknownEnd. If retention gets
+	// there first, nothing of the copy can be restored, so the shard begins again.
 	next, end, horizon uint64
 }
 
 const unknownEnd = math.MaxUint64
+
+// lastTries is how often a shard may begin again after the last round.
+const lastTries = 3
 
 // shards sends each shard's events, up to where its log ended at the first read.
 func (t *taking) shards(ctx context.Context) error {
@@ -96,6 +100,24 @@ func (t *taking) shards(ctx context.Context) error {
 			if err := t.turn(ctx, &shards[id], left); err != nil {
 				return fmt.Errorf("reading shard %d: %w", id, err)
 			}
+		}
+	}
+	for id := range shards {
+		if err := t.finish(ctx, &shards[id]); err != nil {
+			return fmt.Errorf("reading shard %d: %w", id, err)
+		}
+	}
+	return nil
+}
+
+// finish copies a shard in one turn, if retention overtook it in the last round.
+func (t *taking) finish(ctx context.Context, s *takingShard) error {
+	for tries := 0; s.end == unknownEnd; tries++ {
+		if tries == lastTries {
+			return errors.New("retention removes its events faster than they can be copied")
+		}
+		if err := t.turn(ctx, s, 1); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -126,7 +148,9 @@ func (t *taking) page(ctx context.Context, s *takingShard, limit int) error {
 	part := &api.BackupPart_Page{Shard: s.id}
 	switch gap, _ := errors.AsType[*client.GapError](err); {
 	case gap != nil && errors.Is(err, client.ErrTrimmed):
-		s.next, s.horizon = gap.Next, gap.Next
+		if s.next, s.horizon = gap.Next, gap.Next; s.next >= s.end {
+			s.end = unknownEnd
+		}
 	case gap != nil:
 		s.next, part.LostUntil = gap.Next, gap.Next
 	case err != nil:

@@ -79,6 +79,7 @@ func (n *Node) Status() *api.NodeStatus {
 	status.Cluster, status.MapVersion, status.Leader = m.Cluster, m.Version, m.Addr(n.store.Leader())
 	records, shards := n.log.RepairBacklog()
 	status.RepairBacklog, status.RepairShards = records, uint32(shards)
+	status.Trimming = n.log.Trimming()
 	status.RetentionMs, status.Overloaded = uint64(m.Settings.Retention.Milliseconds()), view.Overloaded()
 	for i := range view.Members {
 		status.Members = append(status.Members, n.memberStatus(&view.Members[i]))

@@ -58,6 +58,17 @@ func (l *Log) moveHorizons(now time.Duration) {
 	}
 }
 
+// Trimming reports whether a horizon has yet to pass records that the retention or this node's limit has given up.
+func (l *Log) Trimming() bool {
+	excess := l.Disk.Usage().Excess
+	for _, s := range l.shards {
+		if max(s.Info().Aged, s.committedBelow(excess[s.ID])) > s.Horizon() {
+			return true
+		}
+	}
+	return false
+}
+
 // committedBelow returns where the committed records end that lie below a floor. A disk
 // may hold records past their epoch's closed end. A later epoch has given those offsets
 // to newer records, which must not be trimmed in their stead.
