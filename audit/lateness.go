@@ -97,7 +97,7 @@ func (c *checker) checkLateness(l *lease, troubles []trouble) {
 			break
 		}
 		if t.absence {
-			if fellSilentWith(t, l.heard, troubles) {
+			if fellSilentWith(t, l.safeUntil()-ttl, troubles) {
 				due = max(due, t.to+comeBackTakes+max(ttl, quietAfterTrouble))
 			}
 			continue
@@ -121,10 +121,10 @@ func (c *checker) checkLateness(l *lease, troubles []trouble) {
 	}
 }
 
-// fellSilentWith reports whether a lease was last heard before a node went out of reach, as far
+// fellSilentWith reports whether a lease was last renewed before a node went out of reach, as far
 // as its writer knows. One that takes over during the absence knows of no earlier renewal.
-func fellSilentWith(absence trouble, heard time.Duration, troubles []trouble) bool {
-	return heard <= absence.from+noticeTakes || slices.ContainsFunc(troubles, func(t trouble) bool {
-		return t.takeover && t.to > heard && t.from < absence.to
+func fellSilentWith(absence trouble, renewed time.Duration, troubles []trouble) bool {
+	return renewed <= absence.from+noticeTakes || slices.ContainsFunc(troubles, func(t trouble) bool {
+		return t.takeover && t.to > renewed && t.from < absence.to
 	})
 }

@@ -10,4 +10,6 @@
 
 Tests that demanded expiry in a doubt that was still true were replaced. `TestNodesThatAreGoneForGoodDelayExpiryOnlyForAwayAfter` is now `TestHalfOfTheNodesDelayExpiryUntilOneIsRemoved`. The story of handovers and the limits, and three rows of `TestHowLongASilentLeaseLives`, now use a hold, which still has those limits. `TestInMinority` lost its rows for members that were gone for long.
 
+Holds beside an absent node hid the mutants of rules 15a and 15b from their stories, so those have `TestEvenALeaseThatIsNearlyOutSurvivesADoubt`.
+
 **Cost.** With half of the nodes gone for good, nothing expires until an operator removes one. Answers and status say so. Beyond seven nodes, an expiry may come one sweep (100 ms) later, and a writer with a silent lease exchanges up to ten messages a second with each far node. The protocol between nodes has a roll call.

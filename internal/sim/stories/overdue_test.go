@@ -124,3 +124,29 @@ func TestADoubtThatIsStillTrueOutlastsAwayAfter(t *testing.T) {
 		})
 	}
 }
+
+// The lease is nearly out when the trouble begins, so it is not one that fell silent with a node.
+func TestEvenALeaseThatIsNearlyOutSurvivesADoubt(t *testing.T) {
+	for name, strike := range map[string]func(*story){
+		"minority": func(s *story) { s.Unplug(s.Replicas(0)[:2]...) },
+		"paused": func(s *story) {
+			for _, n := range s.Nodes {
+				n.Pause()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 5})
+			registration := s.client.Register(billing, "slow", ttl).Must()
+			s.Run(ttl - time.Second)
+			strike(s)
+			s.Run(2 * ttl)
+			s.Heal()
+			for _, n := range s.Nodes {
+				n.Resume()
+			}
+			s.Run(2 * time.Second)
+			s.NewClient().Renew(registration).Must()
+		})
+	}
+}
