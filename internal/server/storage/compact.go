@@ -53,14 +53,27 @@ func (l *recordLog) mostWasteful(limit uint64, floors []disk.Floor) (worst *file
 }
 
 // waste returns about how much of a file is damaged, or is of shards that are not kept and may go.
+// Trimmed history counts too if only those shards keep the file, since no trim of this node's frees it.
 func (in *contents) waste(kept keptShards, floors []disk.Floor) float64 {
-	var recordBytes int64
+	var released, trimmed int64
+	var hasHistory, hasOthers bool
 	for _, p := range in.parts {
-		if !kept.has(p.shard) && floorOf(floors, p.shard).Above(p.last.epoch, p.last.offset+1) {
-			recordBytes += int64(p.bytes)
+		mayGo := floorOf(floors, p.shard).Above(p.last.epoch, p.last.offset+1)
+		switch isKept := kept.has(p.shard); {
+		case isKept && mayGo:
+			trimmed += int64(p.bytes)
+		case isKept:
+			hasHistory = true
+		case mayGo:
+			released, hasOthers = released+int64(p.bytes), true
+		default:
+			hasOthers = true
 		}
 	}
-	return float64(in.damaged) + in.room(recordBytes)
+	if hasHistory || !hasOthers {
+		trimmed = 0
+	}
+	return float64(in.damaged) + in.room(released+trimmed)
 }
 
 // rewrite replaces a closed file by one of the same age, with only the records that the floors

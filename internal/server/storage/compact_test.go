@@ -91,3 +91,32 @@ func TestDamagedBytesLeaveTheirFilesOnceTheyAreRepaired(t *testing.T) {
 	disktest.CheckRun(t, m, run)
 	disktest.CheckRun(t, m, last)
 }
+
+// The node stands in for a quiet shard, which has a record in every file, and whose homes have room for them all.
+func TestAStandInsRecordsKeepNoTrimmedHistoryOnTheDisk(t *testing.T) {
+	m := newMachine(t, func(m *machine) { m.maxBytes = compactLimit })
+	m.store.Keep([]bool{true, false})
+	var floor disk.Floor
+	var others []record.Run
+	for offset := range 400 {
+		m.appendSynced(kilobyteAt(1, offset))
+		if offset%2 == 0 {
+			other := record.Run{Shard: 1, Epoch: 1, First: record.Offset(len(others))}
+			other.Records = append(other.Records, record.New(record.Event, "s", record.Origin{}, false, nil))
+			m.appendSynced(other)
+			others = append(others, other)
+		}
+	}
+	m.eventually("the log is near its limit", func() bool {
+		usage := m.store.Usage()
+		floor = floor.Raise(usage.Excess[0].Epoch, usage.Excess[0].Offset)
+		m.store.Drop([]disk.Floor{floor, {}})
+		return floor.Offset > 0 && usage.Bytes <= compactLimit*3/2
+	})
+	for _, run := range others {
+		disktest.CheckRun(t, m, run)
+	}
+	for offset := 400 - 40; offset < 400; offset++ {
+		disktest.CheckRun(t, m, kilobyteAt(1, offset))
+	}
+}
