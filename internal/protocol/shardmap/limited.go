@@ -8,7 +8,8 @@ import (
 // A node that is at its limit on retained bytes makes room for a new home by deleting
 // history, on every node. That holds even if it gives up another home, since shards differ in
 // size. So where there is a limit, homes go only to places that are empty and to nodes that
-// have none. The price is that a large cluster that changes ends up with more partners.
+// have none, unless a shard lacks a zone. The price is that a large cluster that changes ends up
+// with more partners.
 
 // arrangeSparingly completes the sets, and gives a share to each node that had no home.
 func (p *placement) arrangeSparingly(sets [][]NodeID) {
@@ -17,6 +18,21 @@ func (p *placement) arrangeSparingly(sets [][]NodeID) {
 	for _, n := range p.nodes {
 		if !slices.Contains(homes, n) {
 			p.giveShare(n)
+		}
+	}
+	for set := range sets {
+		p.addZones(set)
+	}
+}
+
+// addZones moves a set's homes for as long as that adds a zone. A temporary home that has
+// become an heir was chosen among the members that were present, and may crowd one.
+func (p *placement) addZones(set int) {
+	for i, from := range p.sets[set] {
+		if to := p.best(set, from); to != 0 && p.crowding(set, to, from) < p.crowding(set, from, from) {
+			p.sets[set][i] = to
+			p.load[from]--
+			p.load[to]++
 		}
 	}
 }

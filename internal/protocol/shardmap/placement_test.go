@@ -3,6 +3,7 @@ package shardmap
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -60,4 +61,42 @@ func TestUnderALimitOnlyTheNodeThatJoinsGetsNewHomes(t *testing.T) {
 			t.Errorf("seed %d: removing a node with %d homes moved %d", seed, homesOf(m, last), moved)
 		}
 	}
+}
+
+func TestHomesStayDistinctCompleteAndSpreadThroughAnyChanges(t *testing.T) {
+	ops := []Op{Join, Join, Remove, Replace, Drain, MarkAway, MarkAway, MarkBack}
+	for seed := range uint64(400) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		zones := 1 + random.IntN(4)
+		m := apply(randomCluster(random, 3+random.IntN(10), zones, 32), Command{Limited: seed%2 == 0})
+		for step := range 30 {
+			c := MemberChange{Op: ops[random.IntN(len(ops))], ID: m.Members[random.IntN(len(m.Members))].ID}
+			if c.Op == Join {
+				c.ID, c.Addr, c.Zone = NodeID(random.Uint64()), fmt.Sprint("node-", random.IntN(16)), fmt.Sprint(random.IntN(zones))
+			}
+			m = apply(m, Command{Member: &c})
+			if err := misplaced(m); err != nil {
+				t.Fatalf("seed %d, step %d, %+v: %v", seed, step, c, err)
+			}
+		}
+	}
+}
+
+// misplaced finds a shard whose homes are fewer, or in fewer zones, than the active members allow.
+func misplaced(m *Map) error {
+	active := m.newPlacement(Active)
+	zonesOf := func(nodes []NodeID) int {
+		zones := map[string]bool{}
+		for _, n := range nodes {
+			zones[active.zone[n]] = true
+		}
+		return min(len(zones), Copies)
+	}
+	for id, s := range m.Shards {
+		homes := slices.Compact(slices.Sorted(slices.Values(active.kept(s.Homes))))
+		if len(homes) != len(s.Homes) || len(homes) != min(Copies, len(active.nodes)) || zonesOf(homes) < zonesOf(active.nodes) {
+			return fmt.Errorf("shard %d has %d homes, of which %d are distinct and active, in %d zones of %d", id, len(s.Homes), len(homes), zonesOf(homes), zonesOf(active.nodes))
+		}
+	}
+	return nil
 }
