@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/localcluster"
 )
 
@@ -41,5 +42,28 @@ func TestALockOutlastsItsCommandWhenTheWholeJobIsSignalled(t *testing.T) {
 				t.Error("the lock is free, and a process that the command started still runs")
 			}
 		})
+	}
+}
+
+// Hundreds of busy workers can keep a supervisor from its CPU for seconds. A signal does that here.
+func TestALockOutlastsItsCommandWhenItsSupervisorIsStarved(t *testing.T) {
+	if knownbug.Expect(t, "starved-supervisor", `the lock is free, and the command still runs`) {
+		return
+	}
+	c := startCluster(t, localcluster.Config{})
+	holder := c.start("register", "locks", "build", "--endpoint", "here:0", "--ttl", "5s", "--if-absent", "--",
+		"sh", "-c", `echo "{\"type\": \"started\", \"offset\": $$, \"epoch\": $PPID}"; exec sleep 120`)
+	holder.next("registered")
+	job := holder.next("started")
+	command, supervisor := int(job.Offset), int(job.Epoch)
+	watch := c.start("watch", "--service", "locks")
+	watch.next("registered")
+
+	check(t, syscall.Kill(supervisor, syscall.SIGSTOP))
+	defer syscall.Kill(supervisor, syscall.SIGCONT)
+	holder.signal(syscall.SIGKILL)
+	watch.next("expired")
+	if syscall.Kill(command, 0) == nil {
+		t.Error("the lock is free, and the command still runs")
 	}
 }
