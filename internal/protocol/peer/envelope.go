@@ -55,7 +55,7 @@ func (l Lane) String() string {
 	return [Lanes]string{"control", "replication", "bulk", "forwarded renewals", "forwarded writes", "forwarded reads"}[l]
 }
 
-// An Inflow counts what a lane's present connection has brought.
+// An Inflow counts what a lane has brought since it last had no connection.
 type Inflow struct {
 	Envelopes uint64
 	// Pieces counts the times that bytes came, and ended no envelope.

@@ -45,13 +45,13 @@ type Peers struct {
 
 	mu    sync.Mutex
 	links map[linkID]*link
-	// inbound has the newest connection of each lane from each address.
-	inbound map[linkID]*inbound
+	// inflows has each lane from each address, while it has a connection.
+	inflows map[linkID]*inflow
 }
 
 // NewPeers returns Peers with no links yet. Each is dialled when first used.
 func NewPeers(config PeersConfig) *Peers {
-	p := &Peers{config: config, closing: make(chan struct{}), links: make(map[linkID]*link), inbound: make(map[linkID]*inbound)}
+	p := &Peers{config: config, closing: make(chan struct{}), links: make(map[linkID]*link), inflows: make(map[linkID]*inflow)}
 	p.ctx, p.abort = context.WithCancel(context.Background())
 	return p
 }
@@ -106,8 +106,9 @@ func (p *Peers) Serve(ctx context.Context, conn *Conn) {
 	conn.SetDeadline(time.Time{})
 	p.heardFrom(h.from)
 
-	in := &inbound{end: newEnd(), config: &p.config, lane: h.lane}
-	defer p.track(linkID{h.from, h.lane}, in)()
+	flow, leave := p.join(linkID{h.from, h.lane})
+	defer leave()
+	in := &inbound{end: newEnd(), inflow: flow, config: &p.config, lane: h.lane}
 	read := in.readInRounds
 	if h.lane == peer.Bulk {
 		read = in.readAlone
@@ -117,16 +118,29 @@ func (p *Peers) Serve(ctx context.Context, conn *Conn) {
 	}
 }
 
-// track has Inflow answer for a connection, until forget is called or a newer one takes its place.
-func (p *Peers) track(id linkID, in *inbound) (forget func()) {
+// An inflow is shared by all of a lane's connections. Their order doesn't say which is in use:
+// a node that wakes from a pause may greet one that was given up after the one that replaced it.
+type inflow struct {
+	// These are as in peer.Inflow.
+	envelopes, pieces atomic.Uint64
+	// connections is guarded by Peers.mu.
+	connections int
+}
+
+// join returns the inflow for a lane's new connection, which calls leave when it ends.
+func (p *Peers) join(id linkID) (in *inflow, leave func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.inbound[id] = in
-	return func() {
+	if in = p.inflows[id]; in == nil {
+		in = new(inflow)
+		p.inflows[id] = in
+	}
+	in.connections++
+	return in, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if p.inbound[id] == in {
-			delete(p.inbound, id)
+		if in.connections--; in.connections == 0 {
+			delete(p.inflows, id)
 		}
 	}
 }
@@ -135,7 +149,7 @@ func (p *Peers) track(id linkID, in *inbound) (forget func()) {
 func (p *Peers) Inflow(addr string, lane peer.Lane) peer.Inflow {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	in := p.inbound[linkID{addr, lane}]
+	in := p.inflows[linkID{addr, lane}]
 	if in == nil {
 		return peer.Inflow{}
 	}
@@ -145,10 +159,9 @@ func (p *Peers) Inflow(addr string, lane peer.Lane) peer.Inflow {
 // inbound is the receiving end of a link.
 type inbound struct {
 	*end
+	*inflow
 	config *PeersConfig
 	lane   peer.Lane
-	// These are as in peer.Inflow.
-	envelopes, pieces atomic.Uint64
 }
 
 // Receiving implements poller.Handler.

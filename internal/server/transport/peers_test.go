@@ -212,6 +212,38 @@ func TestAnEnvelopeShowsWhileItIsArriving(t *testing.T) {
 	}
 }
 
+// A node that wakes from a pause greets its callers in any order, those that have given up among them.
+func TestALaneShowsItsInflowThoughALaterConnectionHasEnded(t *testing.T) {
+	const sender = "127.0.0.1:1"
+	e := startEndpoint(t, "127.0.0.1:0")
+	send := func(conn net.Conn) {
+		if _, err := conn.Write(frame.Append(nil, numbered(1).Encode)); err != nil {
+			t.Fatal(err)
+		}
+		await(t, e.received)
+	}
+	var conns [2]net.Conn
+	for i := range conns {
+		conn, err := net.Dial("tcp", e.addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		if _, err := greet(conn, hello{lane: peer.Replication, from: sender}); err != nil {
+			t.Fatal(err)
+		}
+		send(conn)
+		conns[i] = conn
+	}
+	conns[1].(*net.TCPConn).CloseWrite()
+	io.Copy(io.Discard, conns[1]) // This ends once the node has closed its side.
+	before := e.Inflow(sender, peer.Replication)
+	send(conns[0])
+	if after := e.Inflow(sender, peer.Replication); after.Envelopes <= before.Envelopes {
+		t.Errorf("an envelope came, and the inflow went from %+v to %+v", before, after)
+	}
+}
+
 func TestAnUnknownVersionIsRefusedInWords(t *testing.T) {
 	e := startEndpoint(t, "127.0.0.1:0")
 	if answer := exchange(t, e.addr, PeerPreamble+"99 a new field\n"); !strings.Contains(answer, `version "99" is unknown`) {
