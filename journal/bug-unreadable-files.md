@@ -8,4 +8,4 @@
 
 **Tests.** `TestABadSectorIsDamage`, `TestABadInodeIsDamageAndKeepsNoStoreFromWorking`, `TestALogFileThatCannotBeOpenedLeavesHeld` and `TestADiskOnWhichNeitherIdentityCanBeReadIsANewMember`.
 
-**Cost.** A read of the Raft log that fails for a moment during a start, while writes succeed, sets the log aside in `raft.damaged`. A bad inode is found again at each start, until the file system is mended. A node still stops if one of its directories is bad, or if it must write a new identity over a bad inode.
+**Cost.** A bad inode is found again at each start, until the file system is mended. The first version of this [took a read that failed once for damage](bug-passing-read-error.md). A node [still stops](bug-bad-inode-stops-a-node.md) if one of its directories is bad, or if it must write a new identity over a bad inode.

@@ -73,6 +73,18 @@ func (f directFile) readBlocks(p []byte, pos int64) (done int, err error) {
 	return done, err
 }
 
+const readTestName = "read-test"
+
+// testRead shows that the device can read back a new file. Storage that fails for a while may do so
+// under every node. So what can't be replaced is given up only if it still can't be read after this.
+func (d directory) testRead() error {
+	if err := d.replace(readTestName, []byte(readTestName)); err != nil {
+		return err
+	}
+	_, err := d.onDevice().readFile(readTestName)
+	return errors.Join(err, d.remove(readTestName))
+}
+
 // A witnessReader remembers that a read failed, which a scan passes over.
 type witnessReader struct {
 	r      io.ReaderAt

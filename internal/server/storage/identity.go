@@ -72,30 +72,43 @@ type identity struct {
 	writing sync.Mutex
 }
 
-func openIdentity(e *env) (*identity, error) {
-	var found []disk.Identity
+// findIdentities returns the good copies, and whether any is damaged.
+func findIdentities(e *env) (found []disk.Identity, damaged bool, err error) {
 	var unreadable error
 	for _, name := range identityNames {
 		switch id, err := readIdentity(e.dir, name); {
 		case err == nil:
 			found = append(found, id)
 		case errors.Is(err, ErrVersion):
-			return nil, err
+			return nil, false, err
 		case errors.Is(err, fs.ErrNotExist):
 		case isDamage(err):
 			if err := e.reportDamage(e.dir.join(name), err); err != nil {
-				return nil, err
+				return nil, false, err
 			}
+			damaged = true
 		default:
 			unreadable = err
 		}
 	}
+	if len(found) == 0 {
+		err = unreadable // It may be only a matter of permissions, which is no reason to start again.
+	}
+	return found, damaged, err
+}
+
+func openIdentity(e *env) (*identity, error) {
+	found, damaged, err := findIdentities(e)
+	if err == nil && damaged && len(found) == 0 {
+		if err = e.dir.testRead(); err == nil {
+			found, _, err = findIdentities(e)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
 	i := &identity{env: e}
 	if len(found) == 0 {
-		if unreadable != nil {
-			// It may be only a matter of permissions, which is no reason to start again.
-			return nil, unreadable
-		}
 		id := newIdentity(0)
 		if err := setAsideOrphans(e, orphanSuffix(id)); err != nil {
 			return nil, err

@@ -34,37 +34,56 @@ type raftLog struct {
 
 func raftKey(i int) []byte { return binary.BigEndian.AppendUint64(nil, uint64(i)) }
 
+// openRaftLog starts with no items if the files are damaged: a restarted voter never trusts
+// its log to be complete, so that costs only time. But the files stay until the first save.
+// If no node could read its log there is none, and the next start can try them again.
 func openRaftLog(e *env) (*raftLog, error) {
 	r := &raftLog{env: e}
 	// Pebble writes several files as it opens. On a full disk that is left to the
 	// first save, which can wait for room while the node runs.
-	err := r.open(e.space.isFull())
+	damage, err := r.open(e.space.isFull())
 	if isNoRoom(err) {
-		err = r.open(true)
+		damage, err = r.open(true)
+	}
+	if err == nil && damage != nil {
+		r.db = newGuardedDB(e, true)
+		err = r.reportDamage(r.dir.join(raftDir), damage)
 	}
 	return r, err
 }
 
-// open loads the items. If the files are damaged, the log starts empty: a restarted
-// voter never trusts its log to be complete, so that costs only time.
-func (r *raftLog) open(readOnly bool) error {
-	err := r.load(readOnly)
-	switch {
-	case err == nil:
-	case r.db.fs.refusal() != nil:
+// open loads the items, or says why the files are damaged, or fails.
+func (r *raftLog) open(readOnly bool) (damage, err error) {
+	if damage, err = r.tryOpen(readOnly); damage == nil {
+		return nil, err
+	}
+	if err := r.dir.testRead(); err != nil && !isNoRoom(err) {
+		return nil, err
+	}
+	return r.tryOpen(readOnly)
+}
+
+func (r *raftLog) tryOpen(readOnly bool) (damage, err error) {
+	switch err = r.load(readOnly); {
+	case err != nil && r.db.fs.refusal() != nil:
 		err = r.db.fs.refusal()
-	case !readOnly:
-		err = r.startAgain(err)
-	case errors.Is(err, pebble.ErrDBDoesNotExist) || r.isMissing():
-		err = nil
-	default:
-		err = r.reportDamage(r.dir.join(raftDir), err) // The first save will set it aside.
-	}
-	if err == nil {
+	case err == nil || readOnly && (errors.Is(err, pebble.ErrDBDoesNotExist) || r.isMissing()):
 		err = r.dir.sync() // The files that Pebble found are synced by now, but perhaps not its directory.
+	default:
+		damage, err = err, nil
 	}
-	if err != nil {
+	if damage != nil || err != nil {
 		_ = r.db.close() // It would only say the same.
+	}
+	return damage, err
+}
+
+// reopen opens the database for writing, or an empty one if that is damaged.
+func (r *raftLog) reopen() error {
+	_ = r.db.close() // All that it has confirmed is synced.
+	damage, err := r.open(false)
+	if damage != nil {
+		return r.startAgain(damage)
 	}
 	return err
 }
@@ -167,11 +186,14 @@ func (r *raftLog) fileNames() []string {
 	return names
 }
 
-// rebuild writes the items to a new database.
+// rebuild writes the items again. Files that can be read after all stay, so that a crash costs nothing.
 func (r *raftLog) rebuild(why error) error {
 	r.synced.Store(nil)
 	items := r.items
-	if err := r.startAgain(why); err != nil {
+	if err := r.reportDamage(r.dir.join(raftDir), why); err != nil {
+		return err
+	}
+	if err := r.reopen(); err != nil {
 		return err
 	}
 	return r.commit(items, true)
@@ -188,8 +210,7 @@ func (r *raftLog) save(items [][]byte, replace bool) error {
 		if !replace {
 			items, replace = slices.Concat(r.items, items), true
 		}
-		_ = r.db.close() // It has nothing to lose.
-		if err := r.open(false); err != nil {
+		if err := r.reopen(); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@
 //
 //	tideline.lock           held while a Store is open
 //	sync-test               a block that is written only to time an idle disk
+//	read-test               there for a moment, to tell a damaged file from a device that fails
 //	identity.0, identity.1  format version, node id and cluster id, twice
 //	cluster-ID              an empty file that says whose data this is, should both be lost
 //	sound                   absent while the disk has damage that is not mended

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/disk/disktest"
 )
 
@@ -62,6 +63,31 @@ func TestABadInodeIsDamageAndKeepsNoStoreFromWorking(t *testing.T) {
 			m.eventually("retention has taken every file", func() bool { return len(m.store.records.catalog.list()) == 0 })
 			m.stop()
 		})
+	}
+}
+
+func TestADirectoryThatCannotBeListedIsDamage(t *testing.T) {
+	if knownbug.Expect(t, "bad-inode-stops-a-node", `open data directory .*: bad message`) {
+		return
+	}
+	m, _ := member(t)
+	m.stop()
+	m.wrap = func(fs vfs.FS) vfs.FS { return withBadInode(fs, m.root().join(checkpointsDir)) }
+	if m.start(); m.store.Damage() == 0 {
+		t.Fatal("it doesn't count as damage")
+	}
+}
+
+func TestAnIdentityIsRenewedBesideABadInode(t *testing.T) {
+	if knownbug.Expect(t, "bad-inode-stops-a-node", `the identity is not renewed: bad message`) {
+		return
+	}
+	m, _ := member(t)
+	m.stop()
+	m.wrap = func(fs vfs.FS) vfs.FS { return withBadInode(fs, m.root().join(identityNames[0])) }
+	m.start()
+	if err := m.store.RenewIdentity(); err != nil {
+		t.Fatalf("the identity is not renewed: %v", err)
 	}
 }
 
