@@ -7,5 +7,6 @@
 **Fix.** Voters are ranked by how unfit they are, and the worst goes first. A spare is promoted only if it would be fitter than that one.
 
 **Tests.** `TestASlowSpareTakesTheVoteOfOneThatIsLeaving` and `TestASoundSpareMendsTheZonesThoughASlowOneComesFirst`.
+A distant zone of two nodes now gets its vote back through the one that is not relieved, so the heuristic `slow-zone-keeps-vote` has a new story, with a zone of one.
 
 **Cost.** None.

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/epochstore"
@@ -30,7 +31,7 @@ func (s *Session) admin(r *api.Request) {
 // vouch takes an operator's word that this node's disk is not an old copy. The request
 // names a boot, so that one which is delayed or repeated can't speak for a later disk.
 func (s *Session) vouch(r *api.Request) {
-	h := s.node.host
+	h, running := s.node.host, s.node.store.HeardButUnanswered()
 	switch {
 	case s.hasToken():
 		s.fail(r, api.Code_DENIED, needsCertificate)
@@ -38,6 +39,8 @@ func (s *Session) vouch(r *api.Request) {
 		s.fail(r, api.Code_CONFLICT, "the node has restarted since its status was read, perhaps on another disk")
 	case h.DiskDamaged():
 		s.fail(r, api.Code_INVALID, "the node has found that its disk has lost data, so nobody can vouch for it")
+	case len(running) > 0:
+		s.fail(r, api.Code_RETRY, strings.Join(running, " and ")+" is running, but doesn't answer this node: mend the network, or stop it")
 	default:
 		if !h.Vouched {
 			h.Log.Warn("an operator has vouched for this node's disk, until the node next restarts")

@@ -241,7 +241,7 @@ var healthHeuristics = []Heuristic{
 			{"protocol/epochstore/members.go", "vacant || unfit > slow", "vacant || unfit >= slow"},
 		}},
 	{"slow-zone-keeps-vote", "a distant zone loses its vote, so the loss of another zone stops the epoch store",
-		story("TestADistantZoneKeepsItsCopiesAndItsVote"), []Edit{
+		story("TestADistantZoneOfOneNodeKeepsItsVote"), []Edit{
 			{"protocol/epochstore/members.go", " && !s.keepsVoteForZone(voter)", ""},
 		}},
 	{"slow-zone-keeps-copies", "a distant zone loses its copies, so the loss of another zone stops shards",

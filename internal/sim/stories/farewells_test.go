@@ -230,6 +230,29 @@ func TestAKeeperForgetsAFarewellWhenTheVotersChange(t *testing.T) {
 	s.end()
 }
 
+// The keeper runs, and has not heard of the new boot, so it would give the farewell to a later one.
+func TestVouchingPassesNoKeeperThatIsStillHeard(t *testing.T) {
+	s := begin(t, sim.Config{})
+	third, stopped, keeper := s.castVoters()
+	old := s.stopWithKeeper(stopped, keeper, third)
+	s.CutOneWay(stopped, keeper)
+	s.CutOneWay(third, keeper)
+	stopped.Start()
+	s.Run(500 * time.Millisecond)
+	s.client.Admin(stopped, stopped.Vouching())
+	s.client.Append(orders, "first")
+	s.Run(3 * time.Second)
+
+	stopped.Crash()
+	stopped.Disk = old
+	s.Cut(stopped, third)
+	s.Cut(keeper, third)
+	s.Mend(stopped, keeper)
+	stopped.Start()
+	s.Run(3 * time.Second)
+	s.end("first")
+}
+
 // An operator wrongly vouches while the keeper is only cut off. That boot has no more
 // questions when the link returns, but its heartbeats void the farewell.
 func TestAHeartbeatFromALaterBootVoidsAFarewell(t *testing.T) {

@@ -50,6 +50,13 @@ func TestADistantZoneKeepsItsCopiesAndItsVote(t *testing.T) {
 	}
 }
 
+func TestADistantZoneOfOneNodeKeepsItsVote(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5, Zones: 3, Shards: 6})
+	distant := s.Nodes[2]
+	s.delay(10*time.Millisecond, func(m sim.Message) bool { return from(distant)(m) != to(distant)(m) })
+	s.expect(!s.Try(8*time.Second, func() bool { return !s.hasVote(distant) }), "the zone has no vote")
+}
+
 func TestAShardThatSlowsItsWriterIsNotPassedRoundForEver(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 5, Shards: 10})
 	s.Every(100*time.Millisecond, func() {
