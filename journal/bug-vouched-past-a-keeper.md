@@ -4,7 +4,7 @@
 
 **Cause.** The model lets a boot be vouched for only past voters that are stopped, and `beyond/vouched-past-running-keeper` shows why. The node left that to the operator, even when it could hear the voter itself.
 
-**Fix.** A node in its restart check takes no vouching while a voter that it has heard in the last second has yet to answer it. A keeper that nobody hears is still the operator's to stop.
+**Fix.** A voter in its restart check takes no vouching while a voter that it has heard in the last second has yet to answer it. A keeper that nobody hears is still the operator's to stop.
 
 **Test.** `TestVouchingPassesNoKeeperThatIsStillHeard`.
 

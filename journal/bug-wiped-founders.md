@@ -10,5 +10,6 @@ Founders that are cut off as well can't tell this from a first start. `serve --j
 **Tests.** `TestFoundersThatAClusterIsCallingJoinIt`, `TestFoundersThatAreCutOffCanBeForbiddenToFound`, `TestASecondClusterSaysSoOnceTheFirstCallsIt` and `TestFoundersIgnoreTheCallsOfAClusterThatTheyDoNotMean`.
 `TestAFounderThatCrashesAtAnyMomentFoundsOneCluster` counted its 4 ms from the start. It now finds the moment of the founding in a rehearsal, and crashes at the same steps around that.
 `TestAWriterWhoseRecordsReachNobodyAlwaysLosesItsShards` tripped over the new timing. Since a dead lane is replaced by another, it had passed on one seed of twenty. It now loses the records and not the lane, and passes on all twenty.
+`TestFirstEpochsWaitForAFounderThatHearsOfTheFoundingLate` counts its delay from the new moment. The limit of `TestWritersDoNotChaseALoadThatKeepsShifting` fell from 12 epochs to 10: over ten seeds it sees 4 to 8, and 12 to 23 without its heuristic.
 
 **Cost.** A new cluster forms a second later. To found one at the addresses of an old one, all of the old one's nodes must be stopped first.

@@ -142,7 +142,7 @@ func TestWritersDoNotChaseALoadThatKeepsShifting(t *testing.T) {
 	hot := s.Rand.Perm(12)
 	s.Every(10*time.Second, func() { hot = s.Rand.Perm(12) })
 	s.Every(100*time.Millisecond, func() { s.burst(record.ShardID(hot[s.Rand.IntN(3)])) })
-	atMost(s, "epochs", s.epochsIn(150*time.Second), 12)
+	atMost(s, "epochs", s.epochsIn(150*time.Second), 10)
 }
 
 func TestADiskThatIsBarelySlowIsNamedOnce(t *testing.T) {
