@@ -7,6 +7,7 @@
 **Fix.** A hold is now on single leases (`registry/evidence.go`, `crowds.go`).
 
 - A lease that fell silent when a node went out of reach is held until that node is back or away. Those that fall silent earlier or later are not, and a stop or a drain holds none.
+- A node that has renewals for a writer and no way left to forward them says so on the control lane, and counts as out of reach meanwhile. Seed 297 showed the need: a holder that couldn't reach the writer, a dead node, and a dead lane at the third.
 - A writer counts the clients of each tenant that have been silent for between half a TTL and a whole one, and learns what is usual. Ten or more, well above that, are a crowd. The leases that are silent then are marked and held, on the other writers too. An older silence can keep its own crowd held for 3 TTLs, but marks no further lease, so every hold ends.
 - While none of a tenant's ten or more clients is heard, its leases are held for up to `--away-after`.
 - A renewal that is turned away, or a connection that is never read to its end, counts for its own tenant only (`server/inbox.go`, `poller/lag.go`). A ping that is turned away counts for nothing.
@@ -31,4 +32,4 @@ These demanded the old behaviour, and were changed:
 - A writer that starts with no history, and whose gRPC callers drop leases at a high rate, holds them for up to six TTLs, until it has learnt that rate. That happens once to Harborline over gRPC, for the first minute of a new cluster. With the Go client, at 5% of its scale and with 40% of its leases, no hold began, and silent leases went at most 403 ms late.
 - Where ten clients or more renew seldom, a short lease that dies is held until one of them is heard, and then has its grace.
 - A sweep of 12,000 leases takes about 0.5 ms (`BenchmarkSweep`, on a busy machine), where it took 63 µs.
-- Nodes tell each other of crowds, and of members that were stopped.
+- Nodes tell each other of crowds, of renewals that are stuck, and of members that were stopped.

@@ -68,6 +68,23 @@ func (cs *Channels) Divert(leave func(Way, Client) bool) {
 	}
 }
 
+// StuckRenewals returns the targets for which renewals wait on a channel that is in doubt, and that Divert has left there.
+func (cs *Channels) StuckRenewals() (targets []string) {
+	for _, c := range cs.all {
+		end, forwards := c.end.(*forwarderEnd)
+		if !forwards || c.closed || c.lane != peer.ForwardedRenewals || !c.inDoubt() {
+			continue
+		}
+		for _, s := range end.streams {
+			if len(s.pending) > 0 && !slices.Contains(targets, s.to) {
+				targets = append(targets, s.to)
+			}
+		}
+	}
+	slices.Sort(targets)
+	return targets
+}
+
 func (cs *Channels) forgetFailures() {
 	maps.DeleteFunc(cs.failedAt, func(_ Way, at time.Duration) bool { return cs.clock-at > timing.FailedWayMemory })
 }

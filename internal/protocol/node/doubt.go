@@ -190,7 +190,7 @@ var holdAdvice = map[api.HoldReason]string{
 	api.HoldMinority:    "bring them back, or remove those that are gone for good",
 	api.HoldOverloaded:  "lower the load, or add a node",
 	api.HoldMassSilence: "check that clients can reach this node",
-	api.HoldAbsentNode:  "bring it back, or remove it if it is gone for good",
+	api.HoldAbsentNode:  "bring it back, check its connections to this node, or remove it if it is gone for good",
 	api.HoldBacklog:     "check the disks and the load of this node and its followers",
 }
 

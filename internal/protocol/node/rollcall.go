@@ -20,6 +20,8 @@ type attendance struct {
 	heardAt, askedAt time.Duration
 	// absence is the one under way, or zero.
 	absence registry.Absence
+	// stuck spans its latest reports that it can't forward renewals. Its clients are as good as cut off then.
+	stuck registry.Absence
 }
 
 func (n *Node) attendanceOf(id shardmap.NodeID) *attendance {
@@ -35,8 +37,26 @@ func (n *Node) attendanceOf(id shardmap.NodeID) *attendance {
 func (n *Node) notePresent(e *peer.Envelope) {
 	a := n.attendanceOf(e.From.Node)
 	a.heardAt, a.askedAt = n.host.Now(), 0
+	if e.RenewalsStuck {
+		if !a.isStuck(a.heardAt) {
+			a.stuck.From = a.heardAt - timing.ChannelDoubt
+		}
+		a.stuck.By = a.heardAt
+	}
 	if e.RollCall {
 		n.host.To(e.From.Addr, peer.Control).Present = true
+	}
+}
+
+// isStuck allows for the pauses in the reports, while a broken channel is replaced.
+func (a *attendance) isStuck(now time.Duration) bool {
+	return a.stuck.By != 0 && now-a.stuck.By < timing.ChannelSilence+timing.ChannelDoubt
+}
+
+// reportStuckRenewals uses the control lane, which may work where that of renewals doesn't.
+func (n *Node) reportStuckRenewals() {
+	for _, target := range n.channels.StuckRenewals() {
+		n.host.To(target, peer.Control).RenewalsStuck = true
 	}
 }
 
@@ -66,6 +86,9 @@ func (n *Node) takeAttendance(now time.Duration) (members []registry.Member, abs
 		unplanned := !isDrained && !m.Stopped
 		if !inReach && unplanned && m.State != shardmap.Away && now-a.absence.By < n.config.Tuning.AwayAfter {
 			absences = append(absences, a.absence)
+		}
+		if a.isStuck(now) {
+			absences = append(absences, a.stuck)
 		}
 	}
 	return members, absences

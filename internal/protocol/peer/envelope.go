@@ -82,9 +82,11 @@ type Envelope struct {
 	Pong      *Ping       `cbor:"20,keyasint,omitempty"`
 	Loads     *LoadReport `cbor:"21,keyasint,omitempty"`
 	// A RollCall is answered at once by Present. See node/rollcall.go.
-	RollCall bool    `cbor:"56,keyasint,omitempty"`
-	Present  bool    `cbor:"57,keyasint,omitempty"`
-	Crowds   []Crowd `cbor:"58,keyasint,omitempty"`
+	RollCall bool `cbor:"56,keyasint,omitempty"`
+	Present  bool `cbor:"57,keyasint,omitempty"`
+	// RenewalsStuck says that the sender has renewals for the receiver, and no way to forward them.
+	RenewalsStuck bool    `cbor:"59,keyasint,omitempty"`
+	Crowds        []Crowd `cbor:"58,keyasint,omitempty"`
 
 	// The epoch store.
 	Ask       *Ask       `cbor:"3,keyasint,omitempty"`

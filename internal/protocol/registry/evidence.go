@@ -19,7 +19,7 @@ type Evidence struct {
 	ProvenAt time.Duration
 	// Lags has the families of tokens whose own requests the node is behind on, and by how much.
 	Lags map[uint64]time.Duration
-	// Absences has one for each member that is out of reach.
+	// Absences has one for each member that is out of reach, or can't forward its clients' renewals.
 	Absences []Absence
 
 	tenants map[uint64]*tenant

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/sim"
 )
@@ -56,6 +57,29 @@ func TestEvenOneClientThatIsCutOffWithANodeKeepsItsLeases(t *testing.T) {
 			with := s.Others(s.Voters()...)[0]
 			s.Isolate(with)
 			s.cutMachines(machines, 15*time.Second, s.Others(with)...)
+			s.expectNoExpiry()
+		})
+	}
+}
+
+// The holder can't reach the writer, and the only other node that runs hears the writer but can't forward to it.
+func TestAHolderWhoseOnlyForwarderIsStuckKeepsItsLease(t *testing.T) {
+	for _, lost := range []string{"requests", "answers"} {
+		t.Run(lost, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			writer, forwarder, third := s.cast()
+			s.client.Avoid(writer)
+			third.Crash()
+			s.Run(2 * time.Second)
+			s.client.Keep(s.client.Register(billing, "live", time.Second).Must())
+			s.Run(time.Second)
+			way := all(from(forwarder), to(writer))
+			if lost == "answers" {
+				way = all(from(writer), to(forwarder))
+			}
+			dead := s.Drop(all(way, inLane(peer.ForwardedRenewals)))
+			s.Run(10 * time.Second)
+			dead.Release()
 			s.expectNoExpiry()
 		})
 	}
