@@ -30,6 +30,8 @@ type Node struct {
 	Busy time.Duration
 	// RanOut counts the times that a write had to wait for room.
 	RanOut int
+	// ReadTime is added to each read of its disk.
+	ReadTime time.Duration
 	// Searches counts the reads of its disk that had a filter.
 	Searches int
 	// Join and JoinOnly are the flags for the next Start.

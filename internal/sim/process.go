@@ -253,6 +253,9 @@ func (p *process) Perform(q memdisk.Queue, work func() bool, done func()) {
 		longest += p.machine.diskDelay
 		took = p.machine.SyncTime
 	}
+	if q == memdisk.Reads {
+		took += p.machine.ReadTime
+	}
 	took += c.Between(100*time.Microsecond, longest)
 	if c.Chance(c.Weather.Slow) {
 		took += c.Between(0, c.Weather.Slowness)

@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 const (
@@ -24,8 +25,9 @@ const (
 // that have none cost no memory.
 type head struct {
 	next record.Offset
-	// known is false while the look-up is under way.
-	known bool
+	// Until it is known, the look-up is under way or paused, and has yet to search below unsearched.
+	known, paused bool
+	unsearched    record.Offset
 }
 
 func (h *head) is(next, horizon record.Offset) bool {
@@ -51,7 +53,7 @@ func (s *shard) headKnown(session *Session, r *api.Request) bool {
 	if h := s.heads[name]; h != nil && h.known && h.next > 0 && s.Info().Lost.Has(h.next-1) {
 		delete(s.heads, name) // Its event has been given up, so no read can name it.
 	}
-	if h := s.heads[name]; h != nil {
+	if h := s.heads[name]; h != nil && !h.paused {
 		if !h.known {
 			session.fail(r, api.Code_RETRY, "")
 		}
@@ -83,28 +85,43 @@ func (s *shard) prefetchHead(session *Session, w *api.Write) {
 }
 
 // lookUpHead starts a look-up that holds a write of so many bytes, unless the token has no room for it.
-// It ends with its session. Another that wants the same head is told to retry, and starts its own.
+// A caller can leave and its session stay, as a gateway's does. So a long look-up pauses, and its write is
+// told to retry. Whoever next wants that head goes on from there.
 func (s *shard) lookUpHead(name string, session *Session, bytes int, done func(error)) (started bool) {
 	lookups, token := &s.node.headLookups, session.family
 	bytes += headLookupOverhead
 	if !lookups.Take(token, bytes, maxHeadLookupBytes) {
 		return false
 	}
-	if len(s.heads) >= maxHeads {
-		// A head that is being looked up must stay. Its write would otherwise start
-		// another look-up, and such writes could evict each other's heads for ever.
-		maps.DeleteFunc(s.heads, func(_ string, h *head) bool { return h.known })
-	}
-	h, heads := new(head), s.heads
-	heads[name] = h
-	s.Newest(record.Filter{Class: record.Stream, Name: name}, s.Next(), session.isOpen, func(next record.Offset, err error) {
+	h, heads, now := s.headToLookUp(name), s.heads, s.node.host.Now
+	end := now() + timing.LongestScan
+	wanted := func() bool { return session.isOpen() && now() < end }
+	s.Newest(record.Filter{Class: record.Stream, Name: name}, h.unsearched, wanted, func(next record.Offset, err error) {
 		lookups.Add(token, -bytes)
-		if err != nil {
+		switch {
+		case errors.Is(err, shardlog.ErrUnfinished):
+			h.unsearched, h.paused = next, true
+		case err != nil:
 			delete(heads, name)
-		} else {
+		default:
 			h.next, h.known = max(h.next, next), true
 		}
 		done(err)
 	})
 	return true
+}
+
+// headToLookUp returns a stream's paused head, or a new one.
+func (s *shard) headToLookUp(name string) *head {
+	if h := s.heads[name]; h != nil {
+		h.paused = false
+		return h
+	}
+	if len(s.heads) >= maxHeads {
+		// A head that is being looked up must stay. Its write would otherwise start
+		// another look-up, and such writes could evict each other's heads for ever.
+		maps.DeleteFunc(s.heads, func(_ string, h *head) bool { return h.known || h.paused })
+	}
+	s.heads[name] = &head{unsearched: s.Next()}
+	return s.heads[name]
 }

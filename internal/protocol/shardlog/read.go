@@ -10,6 +10,9 @@ import (
 // ErrTrimmed means that a read starts below the horizon.
 var ErrTrimmed = errors.New("retention has removed the records")
 
+// ErrUnfinished means that a search was no longer wanted before it had an answer.
+var ErrUnfinished = errors.New("the search of the log has yet to finish")
+
 // Unbounded as the end of a forward read is however far the shard has been
 // applied when the read gets there.
 const Unbounded = record.Offset(math.MaxUint64)
@@ -114,7 +117,7 @@ func (s *Shard) explain(q record.Query, err error) error {
 
 // Newest finds the offset after the last retained record below to that matches,
 // or 0 if there is none. On the writer, to may include uncommitted records.
-// Once the answer is no longer wanted, it fails with ErrUnavailable.
+// Once the answer is no longer wanted, it fails with ErrUnfinished, and next is how far it has got.
 func (s *Shard) Newest(filter record.Filter, to record.Offset, wanted func() bool, done func(next record.Offset, err error)) {
 	q := record.Query{Range: record.Range{To: to}, Filter: filter, Backward: true, MaxRecords: 1, MaxBytes: 1}
 	s.ReadWhile(q, wanted, func(page record.Page, err error) {
@@ -130,7 +133,7 @@ func (s *Shard) Newest(filter record.Filter, to record.Offset, wanted func() boo
 		case wanted():
 			s.Newest(filter, page.Next, wanted, done)
 		default:
-			done(0, ErrUnavailable)
+			done(page.Next, ErrUnfinished)
 		}
 	})
 }

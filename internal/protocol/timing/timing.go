@@ -265,8 +265,8 @@ const (
 	// answers, nor any part of one. SuspectFetchTimeout is the same for a peer whose heartbeats are late.
 	FetchTimeout        = time.Second
 	SuspectFetchTimeout = 300 * time.Millisecond
-	// LongestScan is when a client's read is answered with how far it has got. If the client
-	// is still there it asks for more.
+	// LongestScan is when a client's read is answered with how far it has got, or its
+	// conditional append is told to retry. If the client is still there it asks again.
 	LongestScan = 2 * time.Second
 	// RepairPlanGap is how often a node looks for history that it should have and lacks.
 	RepairPlanGap = 500 * time.Millisecond

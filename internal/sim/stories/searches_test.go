@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim"
 )
@@ -14,6 +15,7 @@ const searchedEpochs = 20
 // beginWithEpochs returns a story in which a search of shard 0 takes a read of the disk for each epoch.
 func beginWithEpochs(t *testing.T) *story {
 	s := begin(t, sim.Config{Shards: 1})
+	s.client.Append("old", s.client.Unique()).Must()
 	for range searchedEpochs {
 		s.saveMany(1)
 		epoch := s.Epoch(0)
@@ -27,11 +29,9 @@ func beginWithEpochs(t *testing.T) *story {
 
 func TestASearchEndsWhenItsCallerHasGone(t *testing.T) {
 	for name, request := range map[string]*api.Request{
-		"a read":  {Scan: &api.Scan{Filter: sim.Stream("rare"), Backward: true}},
-		"a watch": subscribe(sim.Stream("rare"), 0, 1<<20),
-		"a conditional append": {Write: &api.Write{
-			Producer: 1, Sequence: 1, Floor: 1, Name: "rare", Events: [][]byte{[]byte("first")}, IfNext: new(uint64),
-		}},
+		"a read":               {Scan: &api.Scan{Filter: sim.Stream("rare"), Backward: true}},
+		"a watch":              subscribe(sim.Stream("rare"), 0, 1<<20),
+		"a conditional append": startStream("rare"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := beginWithEpochs(t)
@@ -58,4 +58,40 @@ func TestALongReadIsAnsweredWithHowFarItHasGot(t *testing.T) {
 	writer.ResumeDisk()
 	answer := call.Wait()
 	s.expect(answer.Code == api.Code_OK && 0 < answer.Next && answer.Next < answer.End, "the answer is %v", answer)
+}
+
+func startStream(stream string) *api.Request {
+	return &api.Request{Write: &api.Write{
+		Producer: 1, Sequence: 1, Floor: 1, Name: stream, Events: [][]byte{[]byte("first")}, IfNext: new(uint64),
+	}}
+}
+
+func TestALongLookUpGoesOnOnlyIfItsWriteIsSentAgain(t *testing.T) {
+	for stream, want := range map[string]api.Code{"rare": api.Code_OK, "old": api.Code_CONFLICT} {
+		t.Run(stream, func(t *testing.T) {
+			s := beginWithEpochs(t)
+			writer := s.Writer(0)
+			writer.ReadTime = timing.LongestScan / (searchedEpochs / 4)
+			before, conn := writer.Searches, s.Dial(writer)
+			call := conn.Send(startStream(stream))
+			s.Run(searchedEpochs * writer.ReadTime)
+			s.expect(writer.Searches-before < searchedEpochs/2, "the search read %d epochs", writer.Searches-before)
+			answer := call.Wait()
+			for tries := 0; answer.Code == api.Code_RETRY && tries < searchedEpochs; tries++ {
+				answer = conn.Send(startStream(stream)).Wait()
+			}
+			s.expect(answer.Code == want && writer.Searches-before <= searchedEpochs+1, "after %d reads the answer is %v", writer.Searches-before, answer)
+		})
+	}
+}
+
+func TestASearchPassesOverEpochsThatLackItsName(t *testing.T) {
+	if knownbug.Expect(t, "search-steps-through-epochs", `the search took \d+ reads`) {
+		return
+	}
+	s := beginWithEpochs(t)
+	writer := s.Writer(0)
+	before := writer.Searches
+	s.Dial(writer).Send(startStream("rare")).Wait()
+	s.expect(writer.Searches-before < searchedEpochs/2, "the search took %d reads", writer.Searches-before)
 }
