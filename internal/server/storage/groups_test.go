@@ -143,3 +143,24 @@ func TestASlowSearchSaysHowFarItHasGot(t *testing.T) {
 		t.Fatalf("the search got to %d", page.Next)
 	}
 }
+
+// Runs overlap and leave gaps, and a third are backfilled, so a shard's spans go in and out of groups.
+func TestGroupsHideNoRecordAmongOverlappingSpans(t *testing.T) {
+	for seed := range uint64(8) {
+		m := newMachine(t, func(m *machine) { m.tuning.fileBytes, m.tuning.groupFiles = 1<<10, 1+int(seed%4) })
+		log := disktest.NewLog(seed)
+		for i := range 200 {
+			if run := log.Next(); i%3 == 0 {
+				m.await(func(done func()) { m.store.Backfill(run, time.Duration(m.rng.IntN(100))*time.Minute, done) })
+			} else {
+				m.appendSynced(run)
+			}
+		}
+		m.restart()
+		m.awaitGroups()
+		for range 10 {
+			log.Check(t, m, log.Runs)
+		}
+		m.stop()
+	}
+}
