@@ -37,7 +37,7 @@ type Usage struct {
 	Limited, NearLimit bool
 	// Keeps counts the calls of Keep that this Usage goes by.
 	Keeps int
-	// Excess is set while the history is over the limit. History is the intact records of the shards
+	// Excess is set while the history is over the limit. History is the intact records, each once, of the shards
 	// that the node keeps, since all nodes follow a trim, and nothing else on one disk may cost them
 	// theirs. Excess has, for each such shard, the floor that Drop needs to get back under the limit, by
 	// giving up the records that are oldest by Age. However wrong the ages are, these

@@ -34,6 +34,14 @@ func (rs Ranges) Reach(from Offset) Offset {
 	return from
 }
 
+// Count returns how many offsets are in the set.
+func (rs Ranges) Count() (count uint64) {
+	for _, r := range rs {
+		count += uint64(r.To - r.From)
+	}
+	return count
+}
+
 // Has reports whether an offset is in the set.
 func (rs Ranges) Has(offset Offset) bool { return rs.Reach(offset) > offset }
 

@@ -177,15 +177,29 @@ func (in *contents) room(recordBytes int64) float64 {
 	return float64(in.size-in.damaged) * float64(recordBytes) / float64(max(in.recordBytes, 1))
 }
 
-// history returns the room that a file's intact records of the kept shards take.
-func (in *contents) history(kept keptShards) int64 {
-	var recordBytes int64
+// history returns the room that a file's intact records take, each shard's by its weight.
+func (in *contents) history(weights []float64) int64 {
+	var recordBytes float64
 	for _, p := range in.parts {
-		if kept.has(p.shard) {
-			recordBytes += int64(p.bytes)
+		if int(p.shard) < len(weights) {
+			recordBytes += weights[p.shard] * float64(p.bytes)
 		}
 	}
-	return int64(in.room(recordBytes))
+	return int64(in.room(int64(recordBytes)))
+}
+
+// weights returns, by shard, the share of its records that is history: none unless it is kept,
+// and less than all if the log has some twice, as when a file proves readable after its repair.
+func (c *catalog) weights(kept keptShards) (weights []float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, list := range c.shards {
+		if list.records > 0 && kept.has(id) {
+			weights = append(weights, make([]float64, max(int(id)+1-len(weights), 0))...)
+			weights[id] = float64(list.distinct) / float64(list.records)
+		}
+	}
+	return weights
 }
 
 // spansOf yields f's entries with their shards, under the lock. Each shard's newest come

@@ -49,7 +49,7 @@ func (s *Store) Keep(shards []bool) {
 
 // measure returns the log's size and, if the history in it is over a limit other than 0, the
 // floors that would let enough of the files with its oldest records go. All else is left out of
-// the count, and of the floors: damaged bytes, and the records of shards that are not kept.
+// the count, and of the floors: damaged bytes, second copies, and the records of shards that are not kept.
 func (l *recordLog) measure(limit uint64) (size uint64, excess map[record.ShardID]disk.Floor) {
 	files := l.catalog.list()
 	for _, f := range files {
@@ -58,14 +58,15 @@ func (l *recordLog) measure(limit uint64) (size uint64, excess map[record.ShardI
 	if limit == 0 || size <= limit {
 		return size, nil
 	}
-	kept, history := l.keptShards(), uint64(0)
+	kept := l.keptShards()
+	weights, history := l.catalog.weights(kept), uint64(0)
 	for _, f := range files {
-		l.catalog.inspect(f, func(c *contents) { history += uint64(c.history(kept)) })
+		l.catalog.inspect(f, func(c *contents) { history += uint64(c.history(weights)) })
 	}
 	if history <= limit {
 		return size, nil
 	}
-	t := l.newTrim(kept, history, limit)
+	t := l.newTrim(kept, weights, history, limit)
 	for reach := firstReach; t.over > 0; reach *= 2 {
 		lastTry := reach >= len(files)
 		if files = t.giveUp(files, reach); lastTry {
@@ -79,6 +80,7 @@ func (l *recordLog) measure(limit uint64) (size uint64, excess map[record.ShardI
 type trim struct {
 	catalog *catalog
 	kept    keptShards
+	weights []float64
 	// excess is the floors that the chosen files need. floors also has those that Drop was given.
 	excess, floors map[record.ShardID]disk.Floor
 	// over is the history in the files that have yet to be chosen.
@@ -87,9 +89,9 @@ type trim struct {
 	spare float64
 }
 
-func (l *recordLog) newTrim(kept keptShards, size, limit uint64) *trim {
+func (l *recordLog) newTrim(kept keptShards, weights []float64, size, limit uint64) *trim {
 	t := &trim{
-		catalog: &l.catalog, kept: kept, over: int64(size - limit), spare: float64(size) - leastKept*float64(limit),
+		catalog: &l.catalog, kept: kept, weights: weights, over: int64(size - limit), spare: float64(size) - leastKept*float64(limit),
 		excess: make(map[record.ShardID]disk.Floor), floors: make(map[record.ShardID]disk.Floor),
 	}
 	// Records below the floors may still take room, but they are no longer history.
@@ -133,7 +135,7 @@ func (t *trim) giveUp(files []*file, reach int) (left []*file) {
 // needs returns the history in a file, and the floors that would let that go.
 func (t *trim) needs(f *file) (size int64, floors map[record.ShardID]disk.Floor) {
 	floors = make(map[record.ShardID]disk.Floor)
-	t.catalog.inspect(f, func(c *contents) { size = c.history(t.kept) })
+	t.catalog.inspect(f, func(c *contents) { size = c.history(t.weights) })
 	for shard, e := range t.catalog.spansOf(f) {
 		if t.kept.has(shard) {
 			floors[shard] = floors[shard].Raise(e.epoch, e.end())

@@ -223,6 +223,26 @@ func TestDamagedRecordsAreNoHistory(t *testing.T) {
 	}
 }
 
+// Files that could not be read for a while come back, though repair has copied their records.
+func TestRecordsThatAreHeldTwiceCountOnce(t *testing.T) {
+	for seed := range uint64(5) {
+		h := newHistory(t, seed)
+		for range 3 {
+			h.write(600, true)
+		}
+		h.dead = true
+		for i := range h.events {
+			if e := h.events[i]; h.retains(e) {
+				h.backfill(e.Run, h.now-e.written)
+				h.trim()
+			}
+		}
+		for range 3 {
+			h.write(600, true)
+		}
+	}
+}
+
 // The node has been a home of all four shards, and is now one of two at a time.
 func TestRecordsOfShardsThatAreNotKeptAreNoHistory(t *testing.T) {
 	h := newHistory(t, 0)

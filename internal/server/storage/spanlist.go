@@ -42,6 +42,8 @@ type spanList struct {
 	// unions has what each epoch with several entries holds. A long epoch has an entry
 	// for each of thousands of files, which are too many to add up for every question.
 	unions map[record.Epoch]record.Ranges
+	// records adds up the entries, and distinct counts a record that several of them have only once.
+	records, distinct uint64
 	// longest is the most records that any entry has had.
 	longest uint32
 	// grown is a longer entry for one of the spans, which the fields above have yet to
@@ -117,7 +119,9 @@ func (l *spanList) between(from, to disk.Floor) iter.Seq[entry] {
 }
 
 func (l *spanList) insert(e entry) {
-	if held := l.held(e.epoch); held != nil {
+	held := l.held(e.epoch)
+	l.records, l.distinct = l.records+uint64(e.count), l.distinct+held.Gaps(e.offsets()).Count()
+	if held != nil {
 		if l.unions == nil {
 			l.unions = make(map[record.Epoch]record.Ranges)
 		}
@@ -146,11 +150,15 @@ func (l *spanList) settle() {
 	for l.entries.at(i).contents != e.contents || l.entries.at(i).place != e.place {
 		i--
 	}
+	added := uint64(e.count - l.entries.at(i).count)
 	l.entries.set(i, e)
-	l.longest = max(l.longest, e.count)
+	l.records, l.longest = l.records+added, max(l.longest, e.count)
 	if union, several := l.unions[e.epoch]; several {
+		before := union.Count()
 		l.unions[e.epoch] = union.Add(e.offsets())
+		added = l.unions[e.epoch].Count() - before
 	}
+	l.distinct += added
 }
 
 // remove takes out the entries of one file's contents, which begin from first through last.
@@ -163,12 +171,17 @@ func (l *spanList) remove(id contentsID, first, last position) {
 			continue
 		}
 		l.entries.delete(i)
+		l.records -= uint64(e.count)
 		if _, several := l.unions[e.epoch]; several {
 			affected[e.epoch] = record.Range{From: e.offset, To: max(e.end(), affected[e.epoch].To)}
+		} else {
+			l.distinct -= uint64(e.count)
 		}
 	}
 	for epoch, offsets := range affected {
+		l.distinct -= l.unions[epoch].Count()
 		l.redoUnion(epoch, offsets)
+		l.distinct += l.held(epoch).Count()
 	}
 }
 

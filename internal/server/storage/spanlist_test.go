@@ -33,13 +33,15 @@ func TestASpanListAgreesWithAPlainList(t *testing.T) {
 			twin = append(twin, e)
 		}
 
+		var records, distinct uint64
 		for epoch := range record.Epoch(epochs) {
 			var want record.Ranges
 			for _, e := range twin {
 				if e.epoch == epoch {
-					want = want.Add(e.offsets())
+					want, records = want.Add(e.offsets()), records+uint64(e.count)
 				}
 			}
+			distinct += want.Count()
 			if got := list.held(epoch); !slices.Equal(got, want) {
 				t.Fatalf("step %d: epoch %d holds %v, want %v", step, epoch, got, want)
 			}
@@ -50,6 +52,9 @@ func TestASpanListAgreesWithAPlainList(t *testing.T) {
 					t.Fatalf("step %d: at offset %d of epoch %d, which holds %v, found %v: %+v", step, offset, epoch, want, found, e)
 				}
 			}
+		}
+		if list.records != records || list.distinct != distinct {
+			t.Fatalf("step %d: %d records, of which %d are distinct, want %d and %d", step, list.records, list.distinct, records, distinct)
 		}
 	}
 }

@@ -131,3 +131,14 @@ func TestExcessIsWhatIsOldestAndNotWhatCameFirst(t *testing.T) {
 		t.Fatalf("the excess is %v", excess)
 	}
 }
+
+func TestARecordThatIsHeldTwiceIsNoExcess(t *testing.T) {
+	m := newMachine()
+	m.volume.MaxBytes = 100
+	m.disk.Append(event(0, 7))
+	disktest.Await(t, m, m.disk.Sync)
+	disktest.Await(t, m, func(done func()) { m.disk.Backfill(event(0, 7), 0, done) })
+	if usage := m.disk.Usage(); usage.Bytes <= 100 || len(usage.Excess) > 0 {
+		t.Fatalf("the usage is %+v", usage)
+	}
+}

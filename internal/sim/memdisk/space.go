@@ -74,28 +74,48 @@ func (d *Disk) Keep(shards []bool) {
 // ReportedFull reports whether Usage last called the disk full. Unlike Usage, it changes nothing.
 func (d *Disk) ReportedFull() bool { return d.usage.Full }
 
-// excess returns the floors that would drop the oldest runs of the kept shards, until those are within limit.
+// excess returns the floors that would drop the oldest runs of the kept shards, until those are
+// within limit. A record that is held twice counts in the run that was stored last.
 func (im *Image) excess(limit uint64, kept []bool) map[record.ShardID]disk.Floor {
-	var runs []*storedRun
+	type countedRun struct {
+		*storedRun
+		bytes uint64
+	}
+	var runs []countedRun
 	var size uint64
 	for _, e := range im.epochs {
 		if kept != nil && !kept[e.shard] {
 			continue
 		}
-		for i := range e.runs {
-			runs, size = append(runs, &e.runs[i]), size+sizeOf(e.runs[i].Run)
+		for i, bytes := range e.distinctSizes() {
+			runs, size = append(runs, countedRun{&e.runs[i], bytes}), size+bytes
 		}
 	}
-	slices.SortStableFunc(runs, func(a, b *storedRun) int {
+	slices.SortStableFunc(runs, func(a, b countedRun) int {
 		return cmp.Or(cmp.Compare(a.written, b.written), cmp.Compare(a.First, b.First))
 	})
 	floors := map[record.ShardID]disk.Floor{}
 	for ; size > limit; runs = runs[1:] {
 		oldest := runs[0]
 		floors[oldest.Shard] = floors[oldest.Shard].Raise(oldest.Epoch, oldest.End())
-		size -= sizeOf(oldest.Run)
+		size -= oldest.bytes
 	}
 	return floors
+}
+
+// distinctSizes returns the size of each run, without the records that a later one has.
+func (e *storedEpoch) distinctSizes() []uint64 {
+	sizes := make([]uint64, len(e.runs))
+	var later record.Ranges
+	for i, run := range slices.Backward(e.runs) {
+		for j, r := range run.Records {
+			if !later.Has(run.First + record.Offset(j)) {
+				sizes[i] += uint64(len(r))
+			}
+		}
+		later = later.Add(record.Range{From: run.First, To: run.End()})
+	}
+	return sizes
 }
 
 func sizeOf(run record.Run) (size uint64) {
