@@ -126,15 +126,24 @@ func TestABusyClusterDoesNotIdleASlowNode(t *testing.T) {
 	expectWaits(t, waits, 80*time.Millisecond, 240*time.Millisecond)
 }
 
-func TestOneNodesStallMakesABusyClusterPatientWithAll(t *testing.T) {
-	epochs := onBusyClusters(t, 80, node.Tuning{}, func(s *busyStory) record.Epoch {
-		s.stall(300*time.Millisecond, 6*time.Second, s.Nodes[0])
+// epochsAtSecondStall stalls one node and later another, and counts the epochs that the second costs.
+func epochsAtSecondStall(t *testing.T, first time.Duration) []record.Epoch {
+	t.Helper()
+	return onBusyClusters(t, 80, node.Tuning{}, func(s *busyStory) record.Epoch {
+		s.stall(first, 6*time.Second, s.Nodes[0])
 		epochs := s.epochs()
 		s.stall(260*time.Millisecond, 2*time.Second, s.Nodes[1])
 		return s.epochs() - epochs
 	})
-	// A cluster that happens to have room at the second stall rightly moves shards, and any may be that one.
-	expectTotal(t, "epochs", epochs, 64)
+}
+
+func TestOneNodesStallMakesABusyClusterPatientWithAll(t *testing.T) {
+	expectTotal(t, "epochs", epochsAtSecondStall(t, 200*time.Millisecond), 0)
+}
+
+// With the long turn in which the node wakes, this silence may pass for an outage, which teaches no patience.
+func TestAStallThatIsNearlyAnOutageMakesMostBusyClustersPatient(t *testing.T) {
+	expectTotal(t, "epochs", epochsAtSecondStall(t, 300*time.Millisecond), 64)
 }
 
 // The second stall ends just after a timeout that had only been fitted to the first.
