@@ -6,6 +6,8 @@
 
 **Fix.** Each family of tokens has a line of its own, at both ends of a channel, and the lines take turns (`forward/queue.go`). A stream's messages stay in order.
 
-**Test.** `TestARenewalDoesNotWaitBehindAnotherTenantsFlood`, in `forward`. An older test there looks into the queue, and now does so through its line.
+At first a turn was one message. An independent review found that a tenant of 1 MiB requests, honest or not, then left another's small ones three in each window of 4 MiB. A turn is now 4 KiB, which a line saves up for a larger message.
+
+**Tests.** `TestARenewalDoesNotWaitBehindAnotherTenantsFlood` and `TestTenantsShareAChannelByBytesAndNotByMessages`, in `forward`. An older test there looks into the queue, and now does so through its line.
 
 **Cost.** Each forwarded message is copied once more. Nothing changes on the wire.

@@ -198,3 +198,23 @@ func TestARenewalDoesNotWaitBehindAnotherTenantsFlood(t *testing.T) {
 		t.Errorf("the holder got %v", holder.answers)
 	}
 }
+
+func TestTenantsShareAChannelByBytesAndNotByMessages(t *testing.T) {
+	p := newPair()
+	small, large := p.connect(1), p.connect(2)
+	small.ask(&api.Request{Id: 1, Write: new(api.Write)})
+	p.exchange()
+	for id := range uint64(10) {
+		large.ask(&api.Request{Id: 1 + id, Write: &api.Write{Events: [][]byte{megabyte}}})
+	}
+	for id := range uint64(30_000) {
+		small.ask(&api.Request{Id: 2 + id, Write: new(api.Write)})
+	}
+	sent := map[uint64]int{}
+	for _, m := range flush(p.forwarder)[0].Messages {
+		sent[m.Family] += m.Weight()
+	}
+	if min(sent[1], sent[2]) < windowBytes/4 {
+		t.Errorf("the tenants' parts of one window are %v", sent)
+	}
+}

@@ -2,6 +2,10 @@ package forward
 
 import "github.com/harborline/tideline/internal/protocol/peer"
 
+// turnBytes is what a line may send in each turn. It saves up for a larger message, since turns of
+// one message each would leave a tenant of small requests a few in each window of another's large ones.
+const turnBytes = 4 << 10
+
 // A queue has the messages that wait for room in a channel's window. Each family of tokens
 // has a line of its own, and the lines take turns. In one line, a tenant with a hundred
 // windows queued would keep everyone else's renewals waiting for as many round trips.
@@ -12,7 +16,11 @@ type queue struct {
 	byFamily map[uint64]*line
 }
 
-type line struct{ messages []peer.Forwarded }
+type line struct {
+	messages []peer.Forwarded
+	// saved is what it may still send.
+	saved int
+}
 
 func (q *queue) empty() bool { return len(q.turns) == 0 }
 
@@ -31,13 +39,17 @@ func (q *queue) push(m peer.Forwarded) {
 // pop takes the message whose turn it is. The queue must not be empty.
 func (q *queue) pop() peer.Forwarded {
 	l := q.turns[0]
+	for len(q.turns) > 1 && l.saved < l.messages[0].Weight() {
+		l.saved += turnBytes
+		q.turns = append(q.turns[1:], l)
+		l = q.turns[0]
+	}
 	m := l.messages[0]
+	l.saved = max(l.saved-m.Weight(), 0)
 	l.messages[0], l.messages = peer.Forwarded{}, l.messages[1:]
 	if len(l.messages) == 0 {
 		q.turns = q.turns[1:]
 		delete(q.byFamily, m.Family)
-	} else if len(q.turns) > 1 {
-		q.turns = append(q.turns[1:], l)
 	}
 	return m
 }
