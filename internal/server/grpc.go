@@ -34,9 +34,7 @@ func commonOptions(g *guard.Guard) []grpc.ServerOption {
 	return append(g.ServerOptions(),
 		// Room for the largest write, so that the node itself can say what is too large.
 		grpc.MaxRecvMsgSize(2*api.MaxBatchBytes),
-		// Fixed windows bound what a stream buffers, and spare each connection
-		// the pings that would size them.
-		grpc.StaticStreamWindowSize(256<<10),
+		// Fixed windows spare each connection the pings that would size them. The guard sets a stream's.
 		grpc.StaticConnWindowSize(4<<20),
 	)
 }

@@ -23,6 +23,8 @@ const (
 	trackedBytes = 1<<10 + 1
 	// callOverhead is about what gRPC keeps of a finished call until its answer is read.
 	callOverhead = 4 << 10
+	// messageHeaderBytes come before each message, and say whether it is compressed, and its length.
+	messageHeaderBytes = 5
 )
 
 // codec is protobuf without reflection, for messages that have generated code for it.
@@ -40,9 +42,10 @@ type generatedMessage interface {
 // A meteredAnswer is charged to its connection until gRPC has written it. A call's handler
 // returns before that, so a caller that never reads could otherwise pin any amount.
 type meteredAnswer struct {
-	message  any
-	conn     *Conn
-	streamed bool
+	message any
+	conn    *Conn
+	// stream is nil for the one answer of a unary call.
+	stream *stream
 }
 
 func (c codec) Marshal(v any) (mem.BufferSlice, error) {
@@ -52,8 +55,11 @@ func (c codec) Marshal(v any) (mem.BufferSlice, error) {
 	}
 	data, err := c.marshal(answer.message)
 	size := data.Len()
+	if answer.stream != nil {
+		answer.stream.queue(messageHeaderBytes + size)
+	}
 	// gRPC's flow control bounds a stream's small messages.
-	if err != nil || (answer.streamed && size < trackedBytes) {
+	if err != nil || (answer.stream != nil && size < trackedBytes) {
 		return data, err
 	}
 	defer data.Free()

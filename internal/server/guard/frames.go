@@ -44,7 +44,8 @@ type frameMeter struct {
 	net.Conn
 	under *Conn
 	// owed is what under has been charged for replies that may be unwritten.
-	owed atomic.Int64
+	owed    atomic.Int64
+	streams streams
 
 	// The rest belongs to the one goroutine that reads.
 	in *bufio.Reader
@@ -54,11 +55,14 @@ type frameMeter struct {
 	decoded bytes.Buffer
 	// left is how much of in can then be passed on, before another frame begins.
 	left int
+	// newest is the id of the call whose headers were read last, and newestBytes what gRPC keeps of them.
+	newest      uint32
+	newestBytes int
 }
 
 func newFrameMeter(conn net.Conn, under *Conn) *frameMeter {
 	m := &frameMeter{Conn: conn, under: under, in: bufio.NewReaderSize(conn, readBufferBytes), left: len(http2.ClientPreface)}
-	m.limited.R = m.in
+	m.limited.R, m.streams.conn, m.streams.byID = m.in, under, map[uint32]*stream{}
 	m.headers = http2.NewFramer(nil, io.TeeReader(&m.limited, &m.decoded))
 	m.headers.ReadMetaHeaders, m.headers.MaxHeaderListSize = hpack.NewDecoder(headerTableBytes, nil), maxMetadataBytes
 	m.headers.SetMaxReadFrameSize(maxFrameBytes)
@@ -85,17 +89,25 @@ func (m *frameMeter) nextFrame() error {
 	if err != nil {
 		return err
 	}
-	size := int(header[0])<<16 | int(header[1])<<8 | int(header[2])
-	switch http2.FrameType(header[3]) {
-	case http2.FrameData:
-		m.left = frameHeaderBytes + size
-		return nil
-	case http2.FrameHeaders:
+	h := parseFrameHeader(header)
+	if h.Type == http2.FrameHeaders {
 		return m.nextCall()
 	}
+	size := int(h.Length)
 	m.left = frameHeaderBytes + size
+	switch h.Type {
+	case http2.FrameData:
+		m.streams.move(h.StreamID, size, 0)
+		return nil
+	case http2.FrameRSTStream:
+		// gRPC writes no end then, but its writer's queue keeps the call.
+		return m.charge(controlBytes + m.streams.drop(h.StreamID))
+	}
 	return m.charge(controlBytes + 2*min(size, maxFrameBytes))
 }
+
+// admitted follows the call whose headers gRPC has just read. Only the goroutine that reads may call it.
+func (m *frameMeter) admitted() *stream { return m.streams.open(m.newest, m.newestBytes) }
 
 func (m *frameMeter) nextCall() error {
 	m.limited.N = maxHeaderFrameBytes
@@ -105,7 +117,9 @@ func (m *frameMeter) nextCall() error {
 	}
 	longest := 0
 	if call, ok := frame.(*http2.MetaHeadersFrame); ok && call != nil {
+		m.newest, m.newestBytes = call.StreamID, 0
 		for _, field := range call.Fields {
+			m.newestBytes += fieldBytes + len(field.Name) + len(field.Value)
 			if mayBeQuoted(field.Name) {
 				longest = max(longest, len(field.Name)+len(field.Value))
 			}
@@ -133,6 +147,7 @@ func (m *frameMeter) charge(bytes int) error {
 
 // Write implements net.Conn. Only gRPC's one writer calls it.
 func (m *frameMeter) Write(p []byte) (int, error) {
+	m.streams.follow(p)
 	paid := m.owed.Load()
 	if len(p) >= writeBufferBytes {
 		paid = min(paid, int64(len(p))) // More is waiting.

@@ -35,6 +35,7 @@ func (g *Guard) ServerOptions() []grpc.ServerOption {
 		grpc.MaxHeaderListSize(maxMetadataBytes),
 		grpc.ReadBufferSize(0), // A frameMeter has one.
 		grpc.WriteBufferSize(writeBufferBytes),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.InTapHandle(g.admitCall),
 		grpc.UnaryInterceptor(checkUnary),
 		grpc.StreamInterceptor(checkStream),
@@ -47,16 +48,21 @@ type connFinder struct {
 	credentials.TransportCredentials
 }
 
-type connInfo struct{ conn *Conn }
+// A connInfo is empty for the node's own connection in memory.
+type connInfo struct {
+	conn   *Conn
+	frames *frameMeter
+}
 
 func (connInfo) AuthType() string { return "guard" }
 
 func (connFinder) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	under := ConnUnder(conn)
-	if under != nil {
-		conn = newFrameMeter(conn, under)
+	if under == nil {
+		return conn, connInfo{}, nil
 	}
-	return conn, connInfo{under}, nil
+	frames := newFrameMeter(conn, under)
+	return frames, connInfo{under, frames}, nil
 }
 
 // Bearer is Admit for the value of an Authorization header. Its errors have gRPC codes.
@@ -80,9 +86,10 @@ func (g *Guard) Bearer(header string) (*Pass, error) {
 
 // A call is what the guard knows of one gRPC call. It is in the call's context.
 type call struct {
-	// pass is nil for a health check, and conn for a call that the node makes itself.
-	pass *Pass
-	conn *Conn
+	// pass is nil for a health check, and conn and stream for a call that the node makes itself.
+	pass   *Pass
+	conn   *Conn
+	stream *stream
 	// lent is nil unless a translator keeps the call's answer. See KeepAnswer.
 	lent *gathering
 	// hold counts the call among its account's Calls.
@@ -109,7 +116,8 @@ func (c *call) arrived() {
 // read, and a stranger's is never read at all, unless it is a health check.
 func (g *Guard) admitCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	remote, _ := peer.FromContext(ctx)
-	c := &call{conn: remote.AuthInfo.(connInfo).conn}
+	on := remote.AuthInfo.(connInfo)
+	c := &call{conn: on.conn}
 	account, timeout := g.strangers, healthCheckTimeout
 	if info.FullMethodName != healthpb.Health_Check_FullMethodName {
 		var header string
@@ -131,13 +139,16 @@ func (g *Guard) admitCall(ctx context.Context, info *tap.Info) (context.Context,
 	}
 	c.timeout = time.AfterFunc(timeout, func() { c.cancel(context.DeadlineExceeded) })
 	if c.conn != nil {
-		c.stopMetering = c.conn.ExpectRequest()
+		c.stopMetering, c.stream = c.conn.ExpectRequest(), on.frames.admitted()
 	} else {
 		c.lent = g.lentTo(info.Header)
 	}
 	context.AfterFunc(ctx, func() {
 		c.arrived()
 		c.hold.Close()
+		if c.stream != nil {
+			c.stream.end()
+		}
 	})
 	return context.WithValue(ctx, callKey{}, c), nil
 }
@@ -279,7 +290,7 @@ func (s *checkedStream) SendMsg(response any) error {
 		return errRevoked
 	}
 	if s.call.conn != nil {
-		response = meteredAnswer{message: response, conn: s.call.conn, streamed: true}
+		response = meteredAnswer{message: response, conn: s.call.conn, stream: s.call.stream}
 	}
 	counted := make(chan struct{})
 	stall := time.AfterFunc(blockedAfter, func() {

@@ -38,7 +38,7 @@ func newPipelineStream(s *checkedStream) pipelineStream {
 }
 
 func (s pipelineStream) RecvMsg(request any) error {
-	var header [5]byte // Whether it is compressed, and its length.
+	var header [messageHeaderBytes]byte
 	if err := s.reader.ReadMessageHeader(header[:]); err != nil {
 		return err
 	}
