@@ -66,6 +66,16 @@ func countFields(b []byte, message protoreflect.MessageDescriptor, left *int) er
 	return nil
 }
 
+// HeldBytes returns what a request of so many encoded bytes counts for in a queue. That is its size,
+// unless its elements are so short that their places in lists and maps take more.
+func HeldBytes(r *Request, size int) int {
+	const eventBytes, itemBytes, prefixBytes = 24, 64, 16
+	w, t := r.GetWrite(), r.GetTokens().GetCreate()
+	items := len(w.GetRegister().GetMeta()) + len(w.GetUpdate().GetMeta()) + len(w.GetDeregister().GetMeta())
+	prefixes := len(t.GetRead()) + len(t.GetWrite()) + len(t.GetAdmin())
+	return max(size, eventBytes*len(w.GetEvents())+itemBytes*items+prefixBytes*prefixes)
+}
+
 // RequestID returns the id of an encoded Request without decoding the rest, or 0 unless
 // the id comes first, which is where protobuf's encoders put it.
 func RequestID(encoded []byte) uint64 {

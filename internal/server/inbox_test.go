@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -134,5 +135,20 @@ func TestATurnTakesOnlyAFewListsOfTokens(t *testing.T) {
 	}
 	if taken := len(b.take(nil)); taken > 4 {
 		t.Errorf("one turn took %d", taken)
+	}
+}
+
+func TestARequestOfShortElementsWeighsWhatItHolds(t *testing.T) {
+	meta := map[string]string{}
+	for i := range 1000 {
+		meta[strconv.Itoa(i)] = ""
+	}
+	for _, r := range []*api.Request{
+		{Write: &api.Write{Events: make([][]byte, 1000)}},
+		{Write: &api.Write{Deregister: &api.Instance{Meta: meta}}},
+	} {
+		if weight := weightOf(r, r.SizeVT()); weight < 24_000 {
+			t.Errorf("a thousand elements weigh %d bytes", weight)
+		}
 	}
 }

@@ -115,6 +115,7 @@ func (s *session) decode(payload []byte, r *api.Request) error {
 
 // weightOf returns what a request of size bytes counts for in the inbox.
 func weightOf(r *api.Request, size int) int {
+	size = api.HeldBytes(r, size)
 	switch {
 	case r.Tokens != nil || r.Admin != nil:
 		return max(size, costlyBytes)

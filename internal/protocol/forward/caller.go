@@ -83,7 +83,7 @@ func (c *Caller) Forward(r *api.Request, nextHop string, done func()) {
 	case underWay || r.Id == 0:
 		c.refuse(r, done, api.Code_INVALID, "the request's id is 0, or in use")
 	case !s.end.unanswered.Fits(c.family, m.Weight(), maxUnansweredBytes),
-		!s.channel.queuedRequests.Fits(c.family, m.Weight(), maxQueuedRequestBytes):
+		!s.channel.queuedRequests.Fits(c.family, heldBy(&m), maxQueuedRequestBytes):
 		c.refuse(r, done, api.Code_BUSY, "too many requests are waiting for "+r.To)
 	default:
 		s.end.unanswered.Add(c.family, m.Weight())
@@ -103,7 +103,7 @@ func (c *Caller) steer(m peer.Forwarded) {
 	s := c.streams[i]
 	m.Stream = s.id
 	switch {
-	case !s.channel.queuedRequests.Fits(m.Family, m.Weight(), maxQueuedRequestBytes):
+	case !s.channel.queuedRequests.Fits(m.Family, heldBy(&m), maxQueuedRequestBytes):
 		s.abort("too many requests are waiting for " + r.To)
 	case r.Cancel:
 		s.channel.send(m)

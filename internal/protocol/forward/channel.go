@@ -3,6 +3,7 @@ package forward
 import (
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/tally"
@@ -69,15 +70,18 @@ func (c *channel) send(m peer.Forwarded) {
 		return
 	}
 	c.queue.push(m)
-	c.countQueued(&m, m.Weight())
+	c.countQueued(&m, 1)
 }
 
-func (c *channel) countQueued(m *peer.Forwarded, change int) {
-	c.queued += change
+func (c *channel) countQueued(m *peer.Forwarded, sign int) {
+	c.queued += sign * m.Weight()
 	if m.Request != nil {
-		c.queuedRequests.Add(m.Family, change)
+		c.queuedRequests.Add(m.Family, sign*heldBy(m))
 	}
 }
+
+// heldBy is a request's Weight, with what it holds in memory in place of its size.
+func heldBy(m *peer.Forwarded) int { return m.Weight() - m.Bytes + api.HeldBytes(m.Request, m.Bytes) }
 
 func (c *channel) window() uint64 {
 	if c.lane == peer.ForwardedRenewals {
@@ -146,7 +150,7 @@ func (c *channel) dequeue() (messages []peer.Forwarded) {
 	for c.peerID != 0 && !c.queue.empty() && c.sent-c.sentAcked < c.window() {
 		m := c.queue.pop()
 		c.sent += uint64(m.Weight())
-		c.countQueued(&m, -m.Weight())
+		c.countQueued(&m, -1)
 		messages = append(messages, m)
 	}
 	return messages

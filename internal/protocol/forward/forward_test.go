@@ -218,3 +218,16 @@ func TestTenantsShareAChannelByBytesAndNotByMessages(t *testing.T) {
 		t.Errorf("the tenants' parts of one window are %v", sent)
 	}
 }
+
+func TestQueuedRequestsOfEmptyEventsCountForWhatTheyHold(t *testing.T) {
+	const events, sliceBytes = 1000, 24
+	p := newPair()
+	flooder, write := p.connect(1), &api.Write{Events: make([][]byte, events)}
+	queued := 0
+	for ; len(flooder.answers) == 0; queued++ {
+		flooder.ask(&api.Request{Id: uint64(1 + queued), Write: write})
+	}
+	if held := (queued - 1) * events * sliceBytes; held > maxQueuedRequestBytes/2 {
+		t.Errorf("one token's requests hold %d MiB", held>>20)
+	}
+}

@@ -35,7 +35,7 @@ func (s *shard) canAnswer(session *Session, r *api.Request, asWriter bool) bool 
 		session.fail(r, api.Code_BUSY, "")
 	default:
 		const overhead = 256
-		p := parkedRequest{session, r, r.SizeVT() + overhead, s.node.host.Now()}
+		p := parkedRequest{session, r, api.HeldBytes(r, r.SizeVT()) + overhead, s.node.host.Now()}
 		s.parked = append(s.parked, p)
 		s.node.parkedBytes += p.bytes
 	}
