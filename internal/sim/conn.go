@@ -52,13 +52,13 @@ func (c *Cluster) DialWithToken(n *Node, serial, family uint64) *Conn {
 	return conn
 }
 
-// ChangeTokens has the leader make a change, and waits until every running node has it.
-func (c *Cluster) ChangeTokens(change access.Change) {
+// ChangeTokens has the leader make a change, and waits until every running node has it, but for the absent.
+func (c *Cluster) ChangeTokens(change access.Change, absent ...*Node) {
 	c.t.Helper()
 	want, p := c.Map().Tokens.Apply(change), c.Leader().process
 	p.input(func() { p.node.ChangeTokens(change, 0) })
 	c.RunUntil(Patience, func() bool {
-		return !slices.ContainsFunc(c.Nodes, func(n *Node) bool {
+		return !slices.ContainsFunc(c.Others(absent...), func(n *Node) bool {
 			return n.process != nil && len(n.process.node.Map().Tokens.Live) != len(want.Live)
 		})
 	})

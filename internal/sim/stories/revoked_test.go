@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/sim"
 )
@@ -13,8 +14,9 @@ import (
 // No node of a story checks a token at the door, so each acts like one that has yet to hear of a revocation.
 const revokedAdmin, liveAdmin = 1, 2
 
-func beginWithAdmins(t *testing.T, config sim.Config) *story {
-	s := begin(t, config)
+func beginWithAdmins(t *testing.T, config sim.Config) *story { return begin(t, config).withAdmins() }
+
+func (s *story) withAdmins() *story {
 	s.ChangeTokens(access.Change{Create: &access.Token{Serial: revokedAdmin, Name: "revoked"}})
 	s.ChangeTokens(access.Change{Create: &access.Token{Serial: liveAdmin, Name: "live"}})
 	s.ChangeTokens(access.Change{Revoke: revokedAdmin})
@@ -78,4 +80,36 @@ func TestARevokedTokenVouchesForNoDisk(t *testing.T) {
 	conn := s.DialWithToken(s.Nodes[0], revokedAdmin, revokedAdmin)
 	boot := conn.Send(&api.Request{Admin: &api.Admin{Status: true}}).Wait().Status.Boot
 	s.expectCode(conn.Send(&api.Request{Admin: &api.Admin{VouchForBoot: boot}}), api.Code_DENIED)
+}
+
+// appendWhileCutOff revokes a token while a writer is cut off, has the token append there, and ends the cut.
+func (s *story) appendWhileCutOff(writer *sim.Node) *api.Response {
+	thief := s.DialWithToken(writer, liveAdmin, liveAdmin)
+	s.Isolate(writer)
+	s.Run(3 * time.Second) // The epoch store has a leader again, if it had lost that.
+	s.ChangeTokens(access.Change{Revoke: liveAdmin}, writer)
+	s.Run(2 * time.Second) // The client that revokes has stopped waiting for the writer.
+	call := thief.Send(write(1, "stolen"))
+	s.Run(100 * time.Millisecond)
+	s.Heal()
+	return call.Wait()
+}
+
+func TestARevokedTokenAppendsNothingAtAWriterThatWasCutOff(t *testing.T) {
+	s := beginWithAdmins(t, sim.Config{})
+	answer := s.appendWhileCutOff(s.Writer(0))
+	s.expect(answer.Code != api.Code_OK, "the revoked token's event was committed")
+	s.end()
+}
+
+func TestARevokedTokenAppendsNothingAtAWriterThatCouldNotBeReplaced(t *testing.T) {
+	if knownbug.Expect(t, "revoked-token-at-a-stranded-writer", "the revoked token's event was committed") {
+		return
+	}
+	s := beginApart(t, sim.Config{}).withAdmins()
+	s.WaivePromises() // The checker knows no token's producers.
+	writer, _, down := s.cast()
+	down.Crash()
+	answer := s.appendWhileCutOff(writer)
+	s.expect(answer.Code != api.Code_OK, "the revoked token's event was committed")
 }
