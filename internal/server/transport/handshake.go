@@ -21,6 +21,7 @@ type pacedConn struct {
 	holding bool
 	// answered is set once the node has done the costly part, and sent its half.
 	answered bool
+	turns    int
 	timeout  *time.Timer
 	// dropped is closed if the node has hung up to make room. Without it, a flood would leave
 	// any number of handshakes waiting for a token.
@@ -54,8 +55,19 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+func (c *pacedConn) rank() rank {
+	switch {
+	case c.turns > usualTurns:
+		return dragging
+	case c.answered:
+		return begun
+	}
+	return fresh
+}
+
 func (c *pacedConn) acquire() (err error) {
-	turn, leave := c.tokens.join(c.answered)
+	c.turns++
+	turn, leave := c.tokens.join(c.rank())
 	select {
 	case <-turn:
 		c.holding = true

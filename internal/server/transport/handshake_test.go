@@ -48,3 +48,35 @@ func TestHandshakesTakeTurnsToComputeButNotToWait(t *testing.T) {
 		}
 	})
 }
+
+func TestAHandshakeThatComesByteByByteGoesLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tokens := &turnstile{free: 1}
+		begin := func() *pacedConn {
+			server, client := net.Pipe()
+			t.Cleanup(func() { client.Close() })
+			go client.Write(make([]byte, 1000))
+			return newPacedConn(server, tokens)
+		}
+		dripping, computing, newcomer := begin(), begin(), begin()
+		dripping.answered = true
+		for range 100 {
+			dripping.Read(make([]byte, 1))
+		}
+		dripping.release()
+		computing.Read(make([]byte, 1))
+
+		next := make(chan *pacedConn, 2)
+		for _, c := range []*pacedConn{newcomer, dripping} {
+			go func() {
+				c.Read(make([]byte, 1))
+				next <- c
+				c.finish()
+			}()
+			synctest.Wait()
+		}
+		if computing.finish(); <-next != newcomer {
+			t.Error("a newcomer waits for a handshake that may never end")
+		}
+	})
+}

@@ -12,17 +12,29 @@ type turnstile struct {
 	mu   sync.Mutex
 	free int
 	// Each line has a chan struct{} for each handshake, the newest first.
-	begun, waiting list.List
+	lines [ranks]list.List
 }
 
+// A rank names a line. They are served in this order.
+type rank int
+
+const (
+	// begun is the handshakes that the node has answered.
+	begun rank = iota
+	fresh
+	// dragging is those that have had usualTurns. Sent a byte at a time, they could keep any line full.
+	dragging
+	ranks
+)
+
+// usualTurns is more than a handshake needs, unless it comes in small pieces.
+const usualTurns = 16
+
 // join returns a channel that is closed once the caller has a token. One that gives up calls leave.
-func (t *turnstile) join(begun bool) (turn chan struct{}, leave func()) {
+func (t *turnstile) join(r rank) (turn chan struct{}, leave func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	turn, line := make(chan struct{}), &t.waiting
-	if begun {
-		line = &t.begun
-	}
+	turn, line := make(chan struct{}), &t.lines[r]
 	place := line.PushFront(turn)
 	t.admit()
 	return turn, func() {
@@ -46,8 +58,8 @@ func (t *turnstile) release() {
 }
 
 func (t *turnstile) admit() {
-	for _, line := range [...]*list.List{&t.begun, &t.waiting} {
-		for ; t.free > 0 && line.Len() > 0; t.free-- {
+	for r := range ranks {
+		for line := &t.lines[r]; t.free > 0 && line.Len() > 0; t.free-- {
 			close(line.Remove(line.Front()).(chan struct{}))
 		}
 	}
