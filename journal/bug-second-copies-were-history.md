@@ -4,6 +4,6 @@ An independent review played 800 seeds with a limit on every node, and 2 failed 
 There it was a page. But a file that can't be read is repaired and may then prove readable, and so may a whole disk of them. A crash in a rewrite leaves two copies too.
 
 **Fix.** The catalog knows, for each shard, how many records it has and how many of those are distinct. The shard's bytes count as history in that ratio. The simulator's disk counts each record once.
-`TestRecordsThatAreHeldTwiceCountOnce` and `TestARecordThatIsHeldTwiceIsNoExcess` show it, and the two seeds pass.
+`TestRecordsThatAreHeldTwiceCountOnce` and `TestARecordThatIsHeldTwiceIsNoExcess` show it, and the two seeds pass. So do two that `make sim` had failed in the same way.
 
 **Cost.** The log is over its limit by the second copies until their records go. The ratio is by records, so it is only about right for bytes.

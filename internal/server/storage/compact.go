@@ -40,16 +40,20 @@ func (l *recordLog) mostWasteful(limit uint64, floors []disk.Floor) (worst *file
 	if size <= limit {
 		return nil
 	}
-	// Damaged bytes stay until repair is done: they may be the last copy, and yet prove readable.
-	kept, mended, most := l.keptShards(), l.sound.finding.Load() == 0, leastWaste
+	kept, most := l.keptShards(), leastWaste
 	for _, f := range slices.DeleteFunc(files, l.isActive) {
 		l.catalog.inspect(f, func(c *contents) {
-			if share := c.waste(kept, floors) / float64(max(c.size, 1)); share >= most && (mended || c.damaged == 0) {
+			if share := c.waste(kept, floors) / float64(max(c.size, 1)); share >= most && !l.awaitsRepair(c) {
 				worst, most = f, share
 			}
 		})
 	}
 	return worst
+}
+
+// awaitsRepair reports whether a file's damaged bytes must stay: they may be the last copy, and yet prove readable.
+func (l *recordLog) awaitsRepair(in *contents) bool {
+	return in.damaged > 0 && l.sound.finding.Load() != 0
 }
 
 // waste returns about how much of a file is damaged, or is of shards that are not kept and may go.
@@ -82,7 +86,11 @@ func (l *recordLog) rewrite(f *file, floors []disk.Floor) (generation int, err e
 	f.work.Lock()
 	defer f.work.Unlock()
 	var want logfile.Extent
-	l.catalog.inspect(f, func(c *contents) { want = c.Extent })
+	var awaitsRepair bool
+	l.catalog.inspect(f, func(c *contents) { want, awaitsRepair = c.Extent, l.awaitsRepair(c) })
+	if awaitsRepair {
+		return f.generation, nil // The damage was found after the file was chosen.
+	}
 	if free, err := l.dir.fs.GetDiskUsage(l.dir.path); err == nil && free.AvailBytes < uint64(2*want.Intact)+maxLastRoom {
 		return f.generation, nil
 	}

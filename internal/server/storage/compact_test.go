@@ -2,9 +2,11 @@ package storage
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -118,5 +120,30 @@ func TestAStandInsRecordsKeepNoTrimmedHistoryOnTheDisk(t *testing.T) {
 	}
 	for offset := 400 - 40; offset < 400; offset++ {
 		disktest.CheckRun(t, m, kilobyteAt(1, offset))
+	}
+}
+
+// What can't be read may be the last copy, and yet prove readable.
+func TestADamagedFileOutlastsReleasedRecordsUntilItIsRepaired(t *testing.T) {
+	m := newMachine(t, func(m *machine) { m.tuning.tick = time.Hour })
+	m.appendSynced(kilobyteAt(1, 0))
+	m.restart()
+	other := kilobyteAt(1, 0)
+	other.Shard = 1
+	m.appendSynced(other)
+	m.stop()
+	m.flip(m.files(logDir, logSuffix)[0], 100)
+	m.start()
+	m.store.Keep([]bool{true, false})
+	log, floors := m.store.records, []disk.Floor{{}, {Epoch: 2, Offset: 1}}
+	damaged := log.catalog.list()[0]
+	log.reindex(damaged, 0, errLogMissing)
+
+	if log.drop(floors); !slices.Equal(log.catalog.list(), []*file{damaged}) {
+		t.Fatalf("%d files are left, and not just the damaged one", len(log.catalog.list()))
+	}
+	// The damage may be found just after the file was chosen.
+	if _, err := log.rewrite(damaged, floors); err != nil || len(log.catalog.list()) != 1 {
+		t.Fatalf("a rewrite left %d files, with error %v", len(log.catalog.list()), err)
 	}
 }

@@ -79,19 +79,22 @@ func (l *recordLog) drop(floors []disk.Floor) {
 		}
 	}
 
-	// A file in which nothing could be read may yet prove readable, so it goes
-	// only together with a newer one.
-	went := 0
+	// What could not be read may yet prove readable, so it goes only together with history that is
+	// no older. Records of shards that are not kept may go at any age, and say nothing of it.
+	went, kept, aged := 0, l.keptShards(), false
 	for _, f := range slices.Backward(l.catalog.list()) {
 		if l.isActive(f) {
 			continue
 		}
 		f.work.Lock()
-		var readable bool
-		l.catalog.inspect(f, func(c *contents) { readable = c.spans > 0 })
-		goes := !l.catalog.anySpan(f, needed) && (readable || went > 0)
+		var readable, isHistory bool
+		l.catalog.inspect(f, func(c *contents) {
+			readable = c.spans > 0 && !l.awaitsRepair(c)
+			isHistory = slices.ContainsFunc(c.parts, func(p part) bool { return kept.has(p.shard) })
+		})
+		goes := !l.catalog.anySpan(f, needed) && (readable || isHistory || aged)
 		if goes && !l.isClosing() {
-			went++
+			went, aged = went+1, aged || isHistory
 			l.attempt(func() error { return l.delete(f, went <= gentleFiles) })
 		}
 		f.work.Unlock()

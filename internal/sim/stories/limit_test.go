@@ -130,3 +130,23 @@ func TestOneBusyStreamDoesNotEraseTheOthersHistory(t *testing.T) {
 	s.Run(10 * time.Second)
 	s.expect(len(s.client.Read(quiet)) == 1, "the quiet stream has lost its event")
 }
+
+// Repair remembers which records it has found on the disk.
+func TestAFormerHomeCopiesAgainWhatItHasReleased(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4, MaxBytes: 20_000, Tuning: node.Tuning{AwayAfter: 2 * time.Second}})
+	absent, a, b := s.cast()
+	spare, epoch := s.Others(absent, a, b)[0], s.Epoch(0)
+	events := s.saveMany(5)
+	absent.Stop()
+	s.until(func() bool { return s.tail(spare, epoch) == 5 })
+	s.Run(time.Second)
+	absent.Start()
+	s.Settle()
+
+	spare.Volume.MaxBytes = 1
+	s.until(func() bool { return s.tail(spare, epoch) == 0 })
+	spare.Volume.MaxBytes = 0
+	absent.Stop()
+	s.until(func() bool { return s.tail(spare, epoch) == 5 })
+	s.end(events...)
+}
