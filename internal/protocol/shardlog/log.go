@@ -94,8 +94,9 @@ type Log struct {
 	// recovering has the shards whose epoch this node is changing.
 	recovering []*Shard
 	ended      []endedEpochs
-	// leader is the epoch store's, as of the last tick.
+	// leader is the epoch store's, as of the last tick, and ledAt is the last review at which there was one.
 	leader shardmap.NodeID
+	ledAt  time.Duration
 	// closes have been waiting to be proposed since closesSince.
 	closes      []shardmap.Close
 	closesSince time.Duration

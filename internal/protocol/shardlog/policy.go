@@ -36,7 +36,7 @@ func (l *Log) review(now time.Duration, sweep bool) {
 	cluster := l.cluster()
 	// A sealed shard is down until it is closed, so don't seal what can't be.
 	available := l.store.Available()
-	detour := l.store.HasDetour()
+	likely, sure := available || l.store.HasDetour(), l.isSureOfStore(now) && available
 	var moves int
 	if sweep {
 		moves = max(len(l.shards)/len(l.Map.Members)/int(timing.MovesTake/timing.Sweep), fewestMoves)
@@ -53,7 +53,7 @@ func (l *Log) review(now time.Duration, sweep bool) {
 		if s.troubleSince == 0 {
 			s.troubleSince = now
 		}
-		closable := available || (detour && !change.Paced)
+		closable := sure || (likely && !change.Paced)
 		if !closable || now-s.troubleSince < change.Wait || (change.Paced && moves == 0) {
 			continue
 		}
@@ -65,6 +65,16 @@ func (l *Log) review(now time.Duration, sweep bool) {
 		}
 		s.startRecovery(change.Reason, change.Writer)
 	}
+}
+
+// isSureOfStore is false for a while after this node has lost the epoch store's leader. A
+// relay may have lost it in the same partition, and not have noticed yet.
+func (l *Log) isSureOfStore(now time.Duration) bool {
+	if l.store.Leader() != 0 {
+		l.ledAt = now
+		return true
+	}
+	return now-l.ledAt >= timing.DetourAfter
 }
 
 func (l *Log) cluster() *placement.Cluster {

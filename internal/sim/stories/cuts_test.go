@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -239,6 +240,28 @@ func TestAWriterSealsNothingOnTheWordOfARelayThatNoLongerHearsIt(t *testing.T) {
 		m.Heartbeat.Unheard = nil
 		return false
 	}))
+	s.Run(4 * time.Second)
+	s.expectCode(s.offer(writer, "after"), api.Code_OK)
+	s.end("after")
+}
+
+// A partition leaves a writer without the epoch store just before it would replace a follower.
+// The other follower is slower to notice, and for a moment still offers a way there.
+func TestAWriterThatHasJustLostTheLeaderSealsNoWorkingShard(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	writer, a, b := s.cast()
+	leader := s.Leader()
+	b.Crash()
+	s.Run(timing.ReplaceAfter - 250*time.Millisecond)
+	s.Isolate(writer, a, s.Others(writer, a, b, leader)[0])
+	s.Mend(leader, a)
+	s.CutOneWay(a, leader)
+	s.Drop(all(from(leader), to(a), heartbeats, func(m sim.Message) bool {
+		m.Heartbeat.Unheard = nil
+		return false
+	}))
+	s.Run(480 * time.Millisecond)
+	s.Cut(leader, a)
 	s.Run(4 * time.Second)
 	s.expectCode(s.offer(writer, "after"), api.Code_OK)
 	s.end("after")
