@@ -45,6 +45,7 @@ func (c *Client) Append(ctx context.Context, stream string, events ...[]byte) (A
 //
 // If retention has removed that event, and the stream has no later one left, the
 // cluster can't tell whether it was the last. The refusal is then ErrTrimmed.
+// If a rebuild has left the last event unsure, last must be the Resume of the GapError after it.
 func (c *Client) AppendIf(ctx context.Context, stream string, last Cursor, events ...[]byte) (Ack, error) {
 	return c.AppendWith(ctx, stream, AppendOptions{IfLast: &last}, events...)
 }

@@ -9,7 +9,15 @@ After a rebuild from the deposed writer, the first claim was acknowledged, and b
 Those records are kept, since they may have been acknowledged. A write that is pending there is interrupted, and the repeat of one is answered "unknown" (`shardlog/admit.go`).
 Registrations that began there are ended. A watch, live or behind, treats the range as part of the loss that follows it.
 
-**Tests.** `TestARebuildGivesNoFencingTokenTwice`, `TestARebuildAcknowledgesNoRepeatOfAnUnsureWrite` and `TestAWatcherGetsAResyncInPlaceOfUnsureRecords`.
+An independent review found two more ways in.
+
+- A conditional append that named an acknowledged event, which was lost, held if an unsure event of the same stream had that offset. A cursor has no epoch to tell them apart.
+  Such a stream's head now counts as the end of the loss, which is the cursor that a read's error gives (`node/head.go`). That also refuses a caller whose event is the one that was kept.
+- A survivor's checkpoint could be from an epoch that its saved map lacked, and its offset was taken for the old epoch's commit, so a watcher got a dropped record with no resync.
+  A restarted replica now reads its checkpoint's epoch before it answers the seal of a rebuilt epoch, and says whether its commit is sure (`shardlog/seal.go`). If none is, the whole epoch is unsure.
+
+**Tests.** `TestAConditionTakesNoUnsureEventForTheOneThatItNames`, `TestACheckpointOfAForgottenEpochMakesNoRecordSure`, `TestASurvivorThatRestartsIsSureOfWhatItsCheckpointHas`,
+`TestARebuildGivesNoFencingTokenTwice`, `TestARebuildAcknowledgesNoRepeatOfAnUnsureWrite` and `TestAWatcherGetsAResyncInPlaceOfUnsureRecords`.
 
 **Cost.** Acknowledged writes can be unsure too: the last few if a survivor ran on, and those since its checkpoint, up to 30 s, if all restarted.
-Their holders must register again, and watchers get a resync in their place, though a read still returns them. The map and a close have new fields.
+Their holders must register again, and watchers get a resync in their place, though a read still returns them. The map, a close and the answer to a seal have new fields.

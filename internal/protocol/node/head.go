@@ -30,7 +30,7 @@ type head struct {
 	unsearched    record.Offset
 }
 
-func (h *head) is(next, horizon record.Offset) bool {
+func (h head) is(next, horizon record.Offset) bool {
 	if h.next <= horizon {
 		return next == 0 // The stream has no retained event.
 	}
@@ -39,11 +39,21 @@ func (h *head) is(next, horizon record.Offset) bool {
 
 // refusal says why next is not the head. If retention has removed both the event
 // that the caller names and the stream's last, they may have been the same one.
-func (h *head) refusal(next, horizon record.Offset) api.Code {
+func (h head) refusal(next, horizon record.Offset) api.Code {
 	if h.next <= horizon && next <= horizon {
 		return api.Code_TRIMMED
 	}
 	return api.Code_CONFLICT
+}
+
+// headToName returns a known head as a condition must name it. One whose event is unsure is at the end of the loss
+// that follows, since a caller that names the event's offset may mean another, which a forgotten epoch acknowledged there.
+func (s *shard) headToName(stream string) head {
+	h := *s.heads[stream]
+	if info := s.Info(); h.next > 0 && info.Unsure.Has(h.next-1) {
+		h.next = info.LostOrUnsure().Reach(h.next - 1)
+	}
+	return h
 }
 
 // headKnown reports whether the head of a write's stream is at hand. Otherwise

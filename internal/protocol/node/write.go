@@ -69,8 +69,8 @@ func (s *shard) write(session *Session, r *api.Request) {
 		change = s.leases.SaveCursor(w.Name, w.Cursor, token, s.Next())
 	case w.IfNext != nil && !s.headKnown(session, r):
 		return
-	case w.IfNext != nil && !s.heads[w.Name].is(record.Offset(*w.IfNext), s.Horizon()):
-		change.Refusal = s.heads[w.Name].refusal(record.Offset(*w.IfNext), s.Horizon())
+	case w.IfNext != nil && !s.headToName(w.Name).is(record.Offset(*w.IfNext), s.Horizon()):
+		change.Refusal = s.headToName(w.Name).refusal(record.Offset(*w.IfNext), s.Horizon())
 	default:
 		s.appendEvents(w, origin, key, answer)
 		return

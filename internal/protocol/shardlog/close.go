@@ -40,7 +40,9 @@ func (s *Shard) proposeClose() {
 func (s *Shard) knownCommit() record.Offset {
 	commit := s.Info().Committed()
 	for _, reply := range s.recovery.answers {
-		commit = max(commit, reply.Commit)
+		if reply.Sure {
+			commit = max(commit, reply.Commit)
+		}
 	}
 	return commit
 }

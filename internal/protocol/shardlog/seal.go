@@ -38,6 +38,10 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 		s.store() // The records that came with the seal.
 	}
 	s.seal(at.Epoch)
+	if !current && at.Epoch == s.Info().RebuiltIn && s.foundEpoch == 0 {
+		s.findEpoch(func() { s.onSeal(from, at) })
+		return
+	}
 	answer := func() {
 		sealed := peer.Sealed{
 			At:      at,
@@ -47,6 +51,7 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 			Trusted: s.log.DiskTrusted(),
 			Damaged: s.log.DiskDamaged(),
 		}
+		sealed.Sure = current || s.foundEpoch != 0 && s.foundEpoch <= at.Epoch
 		if s.isReplica && at == s.at() {
 			sealed.Tail, sealed.Commit = s.tail, max(sealed.Commit, s.commit)
 		}
@@ -58,6 +63,25 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 	} else {
 		s.log.sync(answer)
 	}
+}
+
+// findEpoch learns the epoch of the checkpoint on the disk, and then calls done, unless it is at that already.
+// A map that came from a peer is not saved, so an earlier boot may have been in epochs that no map now has.
+func (s *Shard) findEpoch(done func()) {
+	if s.findingEpoch {
+		return // The seal will be repeated.
+	}
+	s.findingEpoch = true
+	rebuiltIn := s.Info().RebuiltIn
+	s.log.Disk.LoadCheckpoint(s.ID, func(data []byte) {
+		s.decodeCheckpoint(data, func(c *decodedCheckpoint, _ error) {
+			s.foundEpoch = rebuiltIn + 1 // One that can't be read proves nothing.
+			if c != nil {
+				s.foundEpoch = max(c.Epoch, rebuiltIn)
+			}
+			done()
+		})
+	})
 }
 
 // HoldsItsOpenEpochs reports whether the disk has all that this node has synced of the

@@ -50,6 +50,9 @@ type Shard struct {
 	inventory    inventory
 	// copyingCheckpoint is set while a node that is no replica waits for a checkpoint.
 	copyingCheckpoint bool
+	// foundEpoch is that of the checkpoint which was on the disk at a rebuild, or 0. See seal.go.
+	foundEpoch   record.Epoch
+	findingEpoch bool
 	// released is where the records end that the disk may drop since the homes have them, and
 	// holders has those that have said so of the epochs before the open one. See release.go.
 	released record.Offset

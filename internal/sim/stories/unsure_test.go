@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/session"
 	"github.com/harborline/tideline/internal/sim"
 )
@@ -101,6 +102,63 @@ func TestAWatcherGetsAResyncInPlaceOfUnsureRecords(t *testing.T) {
 		s.expectList(w.Events(), "everywhere", "after")
 		s.expect(w.Resyncs == 1, "the watcher had %d resyncs", w.Resyncs)
 	}
+}
+
+// The survivor hears of the next epoch only from a peer, saves a checkpoint in it, and then forgets it.
+func TestACheckpointOfAForgottenEpochMakesNoRecordSure(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("everywhere")
+	survivor, _ := s.deposeWith(appendOnce("stranded"))
+	s.NewGatewayOf(s.Writer(0)).Append(orders, "at the same offset").Must()
+	s.Heal()
+	s.Drop(all(to(survivor), func(m sim.Message) bool {
+		m.Raft = nil
+		return false
+	}))
+	s.Run(timing.CheckpointAfter + 5*time.Second)
+	survivor.Crash()
+	s.WaivePromises()
+	replaceDisks(s.Others(survivor)...)
+	survivor.Start()
+	s.Heal()
+	s.untilSaid("lost its quorum for good")
+	s.acceptLoss()
+
+	s.save("after")
+	slow := s.resume(sim.Stream(orders), 0)
+	s.until(func() bool {
+		s.expect(!slices.Contains(slow.Events(), "stranded"), "the watcher got %q", slow.Events())
+		return slices.Contains(slow.Events(), "after")
+	})
+}
+
+func TestASurvivorThatRestartsIsSureOfWhatItsCheckpointHas(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.client.Register(billing, "older", time.Hour).Must()
+	s.Run(timing.CheckpointAfter + 5*time.Second)
+	survivor := s.Writer(0)
+	survivor.Crash()
+	s.WaivePromises()
+	replaceDisks(s.Others(survivor)...)
+	survivor.Start()
+	s.untilSaid("lost its quorum for good")
+	s.acceptLoss()
+	s.Settle()
+	s.expectList(s.client.Discover(billing), "older")
+}
+
+func TestAConditionTakesNoUnsureEventForTheOneThatItNames(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("everywhere")
+	survivor, _ := s.deposeWith(appendOnce("stranded"))
+	own := s.NewGatewayOf(s.Writer(0)).Append(orders, "at the same offset").Must().Response
+	s.rebuildFrom(survivor)
+
+	s.expectError(s.client.AppendIf(orders, own.Offset+1, "misled"), session.ErrRefused, session.ErrConflict)
+	gap := s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), From: new(own.Offset + 1)})
+	s.expectError(gap, session.ErrLost)
+	s.client.AppendIf(orders, gap.Response.Next, "aware").Must()
+	s.expectError(s.client.AppendIf(orders, gap.Response.Next, "second"), session.ErrRefused, session.ErrConflict)
 }
 
 func TestTheRepeatOfAWriteThatWasGivenUpIsStoredAnew(t *testing.T) {
