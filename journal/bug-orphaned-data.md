@@ -8,4 +8,6 @@
 
 **Tests.** `TestADiskThatRejoinsItsClusterTakesItsLogBack`, `TestTheNextStartTakesBackWhatThereWasNoRoomFor` and `TestAnotherClustersLogStaysAsideAndIsNamedOnceRoomIsShort`.
 
+An independent review cut the power at every write on the way. Where that left a file under both names, it was counted twice, also towards `--max-bytes`. Now one that the log has is not taken again (`TestAFileThatIsTakenBackTwiceCountsOnce`).
+
 **Cost.** One more file in a data directory, which earlier releases ignore. Such a node takes as long to join as to restart. Its old checkpoints and Raft log stay aside.

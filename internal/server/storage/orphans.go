@@ -77,7 +77,7 @@ func (l *recordLog) reclaimFrom(orphans directory) error {
 	var moved []*file
 	complete := true
 	for _, name := range names {
-		if id, ok := parseFileName(name, logSuffix); ok {
+		if id, ok := parseFileName(name, logSuffix); ok && !l.has(id) { // A power cut may have left both names.
 			if f := newFile(id); l.moveIn(orphans, f) {
 				moved = append(moved, f)
 			} else {
@@ -94,6 +94,11 @@ func (l *recordLog) reclaimFrom(orphans directory) error {
 	}
 	l.logger.Info("taking back the log that was set aside", "from", orphans.path, "files", len(moved))
 	return inParallel(moved, l.addFound)
+}
+
+func (l *recordLog) has(id fileID) bool {
+	_, err := l.dir.fs.Stat(l.dir.join(id.stem() + logSuffix))
+	return err == nil
 }
 
 func (l *recordLog) moveIn(from directory, f *file) bool {

@@ -55,6 +55,20 @@ func TestTheNextStartTakesBackWhatThereWasNoRoomFor(t *testing.T) {
 	log.Check(t, m, log.Runs)
 }
 
+// Some file systems can keep both names of a file that was moved just before a power cut.
+func TestAFileThatIsTakenBackTwiceCountsOnce(t *testing.T) {
+	m, log := orphaned(t)
+	m.stop()
+	aside := m.files(logDir+"."+orphanSuffix(m.store.Identity()), logSuffix)
+	m.overwrite(m.fs.PathJoin(logDir, m.fs.PathBase(aside[0])), m.contents(aside[0]))
+	m.start()
+	m.await(func(done func()) { m.store.SaveCluster(5, done) })
+	log.Check(t, m, log.Runs)
+	if files := len(m.store.records.catalog.list()); files != len(aside) {
+		t.Fatalf("the log counts %d files, and has %d", files, len(aside))
+	}
+}
+
 func TestAnotherClustersLogStaysAsideAndIsNamedOnceRoomIsShort(t *testing.T) {
 	m, _ := orphaned(t)
 	aside := logDir + "." + orphanSuffix(m.store.Identity())
