@@ -7,3 +7,5 @@ There it was a page. But a file that can't be read is repaired and may then prov
 `TestRecordsThatAreHeldTwiceCountOnce` and `TestARecordThatIsHeldTwiceIsNoExcess` show it, and the two seeds pass. So do two that `make sim` had failed in the same way.
 
 **Cost.** The log is over its limit by the second copies until their records go. The ratio is by records, so it is only about right for bytes.
+
+`TestExcess` then failed 5 times in 300, by just that cost: some of its runs overlapped. It now leaves those out, keeps both of its bounds, and also checks that there was an excess.

@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/disk/disktest"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
 func floorsAt(offset record.Offset) []disk.Floor {
@@ -69,11 +70,25 @@ func TestReadsWhileFilesComeAndGo(t *testing.T) {
 func TestExcess(t *testing.T) {
 	const limit = 100 << 10
 	m, log := newMachine(t, func(m *machine) { m.maxBytes = limit }), disktest.NewLog(1)
-	log.Fill(t, m, 600)
+	ends := make(map[logfile.Segment]record.Offset)
+	for i := range 600 {
+		// A second copy of a record is no history, and may hold the log over its limit.
+		run := log.Next()
+		if segment := (logfile.Segment{Shard: run.Shard, Epoch: run.Epoch}); run.First >= ends[segment] {
+			m.store.Append(run)
+			ends[segment] = run.End()
+		}
+		if i%20 == 19 {
+			m.await(m.store.Sync)
+		}
+	}
 	m.restart()
 	floors := floorsAt(0)
 	for shard, floor := range m.store.Usage().Excess {
 		floors[shard] = floor
+	}
+	if m.store.Usage().Excess == nil {
+		t.Fatal("the log is within its limit")
 	}
 	m.store.Drop(floors)
 	m.eventually("there is no excess", func() bool { return m.store.Usage().Excess == nil })
