@@ -11,7 +11,7 @@
 - Searches through groups, with overlaps, gaps and backfilled files: 300,000 random queries of every class agreed with the slow way. `TestGroupsHideNoRecordAmongOverlappingSpans` keeps eight of those seeds, and fails without either of two conditions in `catalog.pass`.
 - A power cut at every write of setting a log aside and taking it back lost no file.
 - By reading: short and empty pages in `ReadLast`, watches and heads; the scrub of the Raft log during a save or a flush; checkpoints, sidecars and the identity after a failed sync; and `Poller.Lag`, which is 0 only while the kernel has nothing to read.
-- The original reproductions that we ran pass: all but the soaks and the 200 s scrub. The tests on loop devices passed eleven times and left no mount. Both fail without direct reads.
+- We reran 19 of the original reproductions, and all pass. The soaks and the 200 s scrub were not among them. The tests on loop devices passed eleven times and left no mount. Both fail without direct reads.
 
 | changed test | verdict |
 | --- | --- |
