@@ -134,8 +134,9 @@ func (n *Node) acceptForwarded(conn Conn, token, family uint64, hangUp func()) f
 }
 
 func (f *forwardedSession) revoked() bool {
-	tokens, serial := f.session.node.host.Map.Tokens, f.session.token
-	return serial != fairshare.NoToken && serial <= tokens.Issued && tokens.Find(serial) == nil
+	n, serial := f.session.node, f.session.token
+	tokens := n.host.Map.Tokens
+	return serial != fairshare.NoToken && serial <= tokens.Issued && (tokens.Find(serial) == nil || slices.Contains(n.revocations.heard, serial))
 }
 
 // Handle implements forward.Session.

@@ -63,8 +63,9 @@ type Node struct {
 	marking marking
 	routes  routes
 	// onTokens has been told the tokens of the map tokensOf.
-	onTokens func(cluster uint64, tokens access.Tokens)
-	tokensOf *shardmap.Map
+	onTokens    func(cluster uint64, tokens access.Tokens)
+	tokensOf    *shardmap.Map
+	revocations revocations
 	// worldsProblems is World.Problems.
 	worldsProblems func() []string
 	// budgetOf is World.Budget.
@@ -100,6 +101,7 @@ func New(given Config, w World) *Node {
 	c := given.withDefaults()
 	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, budgetOf: w.Budget, worldsProblems: w.Problems, onForwarded: w.Forwarded, counters: map[string]uint64{}, lastComplained: w.Now()}
 	n.snapshotBytes, n.reach = map[uint64]int{}, Reach{Unfit: true}
+	n.revocations.mapVersions = map[string]uint64{}
 	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Count: func(b tally.Branch) {
 		if n.counters[string(b)]++; w.Count != nil {
 			w.Count(string(b))
@@ -153,6 +155,7 @@ func (n *Node) Receive(e *peer.Envelope) {
 	if n.log == nil || e.From.Cluster != n.host.From.Cluster {
 		return
 	}
+	n.noteRevocations(e)
 	if n.host.Map.Has(e.From.Node) {
 		n.detector.Receive(e)
 		n.notePresent(e)
@@ -229,6 +232,7 @@ func (n *Node) Flush() (next time.Duration) {
 
 func (n *Node) dispatch(addr string, lane peer.Lane, e *peer.Envelope) {
 	n.announceHolds(e)
+	n.announceRevocations(addr, e)
 	if addr == n.config.Addr {
 		n.loopback = append(n.loopback, e)
 		return

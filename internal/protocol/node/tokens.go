@@ -27,12 +27,13 @@ func (s *Session) hasToken() bool { return s.token != fairshare.NoToken }
 // that may be old, which may have been revoked since.
 func (n *Node) shareTokens() {
 	m, old := n.host.Map, n.tokensOf
+	n.revocations.forget(m)
 	if n.onTokens == nil || m == old || !n.store.CaughtUp() {
 		return
 	}
 	// Every creation raises Issued, and every revocation shortens Live.
 	if n.tokensOf = m; old == nil || old.Tokens.Issued != m.Tokens.Issued || len(old.Tokens.Live) != len(m.Tokens.Live) {
-		n.onTokens(m.Cluster, m.Tokens)
+		n.onTokens(m.Cluster, n.liveTokens())
 	}
 }
 

@@ -113,3 +113,24 @@ func TestARevokedTokenAppendsNothingAtAWriterThatCouldNotBeReplaced(t *testing.T
 	answer := s.appendWhileCutOff(writer)
 	s.expect(answer.Code != api.Code_OK, "the revoked token's event was committed")
 }
+
+// Records and the map come by different lanes, so a node that thaws may get the records first.
+func TestARevokedTokenReadsNothingLaterAtANodeWithAnOldMap(t *testing.T) {
+	s := beginApart(t, sim.Config{}).withAdmins()
+	writer, behind, _ := s.cast()
+	epoch := s.Epoch(0)
+	read := func(token uint64) *api.Response {
+		scan := &api.Scan{Filter: sim.Stream(orders), MaxStalenessUs: api.Micros(time.Hour)}
+		return s.DialWithToken(writer, token, token).Send(&api.Request{To: behind.Addr, Scan: scan}).Wait()
+	}
+	s.ChangeTokens(access.Change{Create: &access.Token{Serial: 3, Name: "kept"}})
+	s.Drop(all(to(behind), func(m sim.Message) bool { return raft(m) || standings(m) || m.Map != nil }))
+	s.ChangeTokens(access.Change{Revoke: liveAdmin}, behind)
+	s.save("secret")
+	s.Run(100 * time.Millisecond)
+	s.expect(s.Epoch(0) == epoch && behind.Map().Tokens.Find(liveAdmin) != nil, "the map has moved on")
+
+	s.expectList(payloads(read(3).Entries), "secret")
+	answer := read(liveAdmin)
+	s.expect(answer.Code == api.Code_DENIED, "the revoked token got %v", answer)
+}

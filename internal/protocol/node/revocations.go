@@ -1,0 +1,69 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// A node that was frozen or cut off may get records before it gets the map, and would show a
+// revoked token what was appended after its revocation. So until a node is known to have the
+// map with the last revocation, all records that it is sent come with the tokens that are left.
+type revocations struct {
+	// spent is how many serials have no live token, and has been since the map's version since.
+	spent, since uint64
+	// mapVersions has what each member's latest heartbeat said.
+	mapVersions map[string]uint64
+	// heard has the tokens that are revoked, though this node's map still has them.
+	heard []uint64
+}
+
+// announceRevocations adds the live tokens to an envelope with records, if its receiver may need them.
+func (n *Node) announceRevocations(addr string, e *peer.Envelope) {
+	if len(e.Replicates) == 0 && len(e.Fetched) == 0 {
+		return
+	}
+	m, r := n.host.Map, &n.revocations
+	if spent := m.Tokens.Issued - uint64(len(m.Tokens.Live)); spent != r.spent {
+		r.spent, r.since = spent, m.Version
+	}
+	if len(r.heard) > 0 || r.mapVersions[addr] < r.since {
+		e.Tokens = &peer.LiveTokens{Floor: m.Floor, Issued: m.Tokens.Issued}
+		for _, token := range n.liveTokens().Live {
+			e.Tokens.Serials = append(e.Tokens.Serials, token.Serial)
+		}
+	}
+}
+
+// noteRevocations must come before the log has an envelope's records.
+func (n *Node) noteRevocations(e *peer.Envelope) {
+	m, r := n.host.Map, &n.revocations
+	if e.Heartbeat != nil && m.Has(e.From.Node) {
+		r.mapVersions[e.From.Addr] = e.Heartbeat.MapVersion
+	}
+	// A map from before a rebuild may have given the same serials to other tokens.
+	if told := e.Tokens; told != nil && told.Floor >= m.Floor {
+		for _, token := range m.Tokens.Live {
+			if _, live := slices.BinarySearch(told.Serials, token.Serial); !live && token.Serial <= told.Issued && !slices.Contains(r.heard, token.Serial) {
+				r.heard, n.tokensOf = append(r.heard, token.Serial), nil
+			}
+		}
+	}
+	n.shareTokens()
+}
+
+// forget drops what the map has caught up with.
+func (r *revocations) forget(m *shardmap.Map) {
+	r.heard = slices.DeleteFunc(r.heard, func(serial uint64) bool { return m.Tokens.Find(serial) == nil })
+}
+
+// liveTokens returns the map's tokens, without those that are known to be revoked.
+func (n *Node) liveTokens() access.Tokens {
+	tokens := n.host.Map.Tokens
+	for _, serial := range n.revocations.heard {
+		tokens = tokens.Apply(access.Change{Revoke: serial})
+	}
+	return tokens
+}
