@@ -12,7 +12,7 @@ An independent review, with the code open, of the release and rewrite of records
 
 **Held:**
 
-- In 800 seeds with a limit on every node, disks released about 13,600 runs. All but 84 had three other copies. Those were in five seeds, in each of which a home's disk was lost after it had answered. With the first fix, 2,500 such seeds passed.
+- In 800 seeds with a limit on every node, disks released about 13,600 runs. All but 84 had three other copies. Those were in six seeds, in each of which disks were lost after the homes had answered. With the first fix, 2,500 such seeds passed.
 - Reads and searches on a real disk, through groups and beside the scrub, returned every record while their files were rewritten again and again.
 - Homes were distinct, complete and in as many zones as possible through 8,000 series of 30 changes, with and without a limit, once zones were mended.
 - By reading and by those seeds, no way was found for status to pass with fewer than three copies.
