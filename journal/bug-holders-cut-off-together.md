@@ -14,6 +14,8 @@
 
 A first version let a new writer infer the usual silence from the timers that it adopted. It then took a crowd that fell silent in a handover for usual. The old writer now passes on the shard's share.
 
+An independent review found a hold that had no end. A connection whose last read happened to fill the buffer counted as unread until it sent more, so one client that fell silent then held its tenant's leases, or all in a cluster without tokens. A connection that a whole pass doesn't list is now dry (`TestAConnectionThatFallsSilentAfterAFullReadIsNoLag`).
+
 **Tests.** `stories/cut_off_holders_test.go`, `registry/evidence_test.go`, `TestOneTenantCannotHoldAnothersExpiry`, `TestARenewalThatIsTurnedAwayCountsForItsOwnFamilyOnly`, `TestAConnectionThatNeverRunsDryIsLagOnlyForItsPayer`.
 
 These demanded the old behaviour, and were changed:

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -41,7 +42,9 @@ type Conn struct {
 	frames    frame.Splitter
 	countedIn uint64
 	// behind belongs to that round too, and is set while the connection is in poller.behindSince.
-	behind bool
+	// listedAt is that of the last listing that had it.
+	behind   bool
+	listedAt time.Duration
 	// unsent is the size of the outbox.
 	unsent atomic.Int64
 

@@ -21,21 +21,27 @@ func (p *Poller) notePass() {
 	}
 	r.pass.listed += len(r.ordinary)
 	p.mu.Lock()
-	conns := len(p.conns)
-	p.mu.Unlock()
+	defer p.mu.Unlock()
 	switch {
 	case len(r.ordinary) < maxEvents-1:
 		r.pass.began = r.listedAt
-	case r.pass.listed < 2*conns: // Those that became ready meanwhile are listed too.
+	case r.pass.listed < 2*len(p.conns): // Those that became ready meanwhile are listed too.
 		return
 	}
 	p.passedAt.Store(int64(r.pass.began))
+	for c := range p.behindSince {
+		if c.listedAt < r.pass.began { // It is closed, or its last read happened to take all that there was.
+			c.behind = false
+			delete(p.behindSince, c)
+		}
+	}
 	r.pass = pass{}
 }
 
 // noteUnread follows a read of the connection. It needs p.reading.
 func (c *Conn) noteUnread() {
 	p, behind := c.poller, c.options.Renewals && c.socket.mayHaveMore
+	c.listedAt = p.reading.listedAt
 	if behind == c.behind {
 		return
 	}
@@ -57,10 +63,6 @@ func (p *Poller) RenewalLags() map[uint64]time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for c, since := range p.behindSince {
-		if fd := c.socket.fd; fd >= len(p.conns) || p.conns[fd] != c {
-			delete(p.behindSince, c) // It is closed.
-			continue
-		}
 		lags[c.options.Payer] = max(lags[c.options.Payer], now-since)
 	}
 	return lags

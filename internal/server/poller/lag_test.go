@@ -41,3 +41,28 @@ func TestAConnectionThatNeverRunsDryIsLagOnlyForItsPayer(t *testing.T) {
 	client.Close()
 	await("after it", func(lags map[uint64]time.Duration) bool { return lags[payer] == 0 })
 }
+
+// A read that fills its buffer looks like one that has left something, and no further read comes.
+func TestAConnectionThatFallsSilentAfterAFullReadIsNoLag(t *testing.T) {
+	const payer = 7
+	p := start(t)
+	client, accepted := socketPair(t)
+	reader := stuck{make(chan struct{}), make(chan struct{})}
+	p.reading.Lock()
+	c := adopt(t, p, accepted, Options{MaxFrame: 1 << 20, Renewals: true, Payer: payer}, reader)
+	c.Control(func(fd int) { check(t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 1<<20)) })
+	header := len(frame.Append(nil, message(p.reading.buffer[100:]).Encode)) - len(p.reading.buffer[100:])
+	go client.Write(frame.Append(nil, message(p.reading.buffer[header:]).Encode))
+	time.Sleep(idleWait) // So that one read gets all of it.
+	p.reading.Unlock()
+
+	<-reader.entered
+	time.Sleep(longestRead) // So that it is the round's last.
+	close(reader.release)
+	time.Sleep(idleWait)
+	for end := time.Now().Add(10 * time.Second); p.RenewalLags()[payer] > 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatalf("the lags are %v", p.RenewalLags())
+		}
+	}
+}

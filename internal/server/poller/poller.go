@@ -60,7 +60,7 @@ type Options struct {
 	// Urgent connections are read in every round, however many others are ready,
 	// and are written first.
 	Urgent bool
-	// Renewals is set if it may carry those: Payer's, or anybody's if that is 0.
+	// Renewals is set if it may carry those: Payer's, or anybody's if that is 0. It must not be Urgent then.
 	Renewals bool
 	Payer    uint64
 	// Unread, if set, is told whenever there is a change in how many bytes the socket
