@@ -94,16 +94,27 @@ func (w writersWord) justHeard(epoch record.Epoch, now time.Duration) bool {
 	return w.epoch == epoch && now-w.at <= timing.LongestGap
 }
 
+func (s *shard) hearWriter(w writersWord) {
+	if w.reason != "" {
+		s.lastWarning = w
+	} else if s.writersWord.reason != "" && s.Ready() {
+		s.Confirm(func(bool) {}) // Or an idle follower would go on warning until its next probe.
+	}
+	s.writersWord = w
+}
+
 // ExpiryHeld says why the shard may list instances that are dead, or is empty. It
 // implements watch.Log.
 func (s *shard) ExpiryHeld() api.HoldReason {
+	now := s.node.host.Now()
 	switch {
 	case s.leases == nil && s.IsWriter():
 		return api.HoldNewWriter
+	case s.leases == nil && s.Staleness() >= now-s.lastWarning.at:
+		return s.lastWarning.reason // The expiries that ended it may not be applied here yet.
 	case s.leases == nil:
 		return s.writersWord.reason
 	}
-	now := s.node.host.Now()
 	reason := s.leases.Held(now)
 	if reason == api.HoldNewWriter && now < s.timersDue {
 		return "" // The last writer had nothing overdue, and its timers are on their way.
@@ -140,7 +151,7 @@ func (n *Node) announceHolds(e *peer.Envelope) {
 func (n *Node) noteHolds(e *peer.Envelope) {
 	note := func(at peer.At, reason api.HoldReason) {
 		if s := n.shards[at.Shard]; at.Epoch == s.Epoch() && s.Info().Open().Writer() == e.From.Replica() {
-			s.writersWord = writersWord{reason, at.Epoch, n.host.Now()}
+			s.hearWriter(writersWord{reason, at.Epoch, n.host.Now()})
 		}
 	}
 	n.eachConfirmed(e, func(_ *shard, at peer.At) { note(at, "") })

@@ -71,7 +71,7 @@ func (s *shard) passOnLeases() {
 		s.leases.ForgetProposals()
 		return
 	}
-	s.writersWord = writersWord{reason: s.ExpiryHeld()} // Until the next writer speaks.
+	s.hearWriter(writersWord{reason: s.ExpiryHeld(), at: s.node.host.Now()}) // Until the next writer speaks.
 	// The shard's own doubt is by now that of the new epoch, which nobody has confirmed yet.
 	timers := s.leases.HandOver(s.node.host.Now(), s.node.doubts.reason)
 	timers.Usual = s.node.doubts.evidence.Bequeath(s.leases)

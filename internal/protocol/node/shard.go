@@ -28,8 +28,9 @@ type shard struct {
 	handed peer.Timers
 	// timersDue is when those of a planned handover should have come.
 	timersDue time.Duration
-	// writersWord is the last that a writer of the shard has said about expiry.
-	writersWord writersWord
+	// writersWord is the last that a writer of the shard has said about expiry, and lastWarning
+	// is the last that had a reason.
+	writersWord, lastWarning writersWord
 
 	// requests counts those that the shard has served since the last report of load.
 	requests uint64

@@ -70,6 +70,28 @@ func TestAFollowerWarnsOfTheDeadHoweverSeldomItsWriterSweeps(t *testing.T) {
 	s.expect(answer.ExpiryHeld, "%v answers %v", follower, answer)
 }
 
+// The writer stops warning once it has applied the expiry, which this follower lacks.
+func TestAFollowerWarnsOfTheDeadUntilItHasTheirExpiry(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.client.Register(billing, "dead", ttl).Must()
+	writer, follower, _ := s.cast()
+	writer.Overload()
+	s.Run(2 * ttl)
+	writer.CatchUp()
+	s.Run(2 * time.Second)
+	late := s.Hold(all(to(follower), records))
+	s.untilGone(billing)
+	s.Run(300 * time.Millisecond)
+	lookup := &api.Request{Lookup: &api.Lookup{Filter: sim.Service(billing), MaxStalenessUs: api.Micros(2 * time.Second)}}
+	answer := s.Dial(follower).Send(lookup).Wait()
+	s.expect(len(answer.Snapshot) == 1 && answer.ExpiryHeld, "%v answers %v", follower, answer)
+
+	late.Release()
+	s.client.Register(billing, "live", ttl).Must()
+	s.Run(time.Second)
+	s.expect(!s.Dial(follower).Send(lookup).Wait().ExpiryHeld, "%v still warns", follower)
+}
+
 // The writer's lag is too short to be a doubt.
 func TestALeaseDoesNotExpireWithItsRenewalUnread(t *testing.T) {
 	s := begin(t, sim.Config{})
