@@ -8,4 +8,7 @@
 
 **Tests.** `TestARebuildFromTheFirstMapReusesNoPosition` and `TestARebuildGoesOnAboveTheLossesThatItHasForgotten`.
 
+**After an independent review.** A second rebuild, from a map that had the first but not the epochs opened after it, gave the very same position again if its clock was no later. Such a rebuild now raises the floor by twice the fixed distance. And a clock that was barely ahead of a shard skipped almost nothing, so at least a second's worth, 2^22, is now skipped.
+The tests are `TestASecondRebuildReusesNoPositionThoughItsClockIsNoLater` and `TestAClockThatIsBarelyAheadOfAShardStillSkipsFar`. A map that lacks the earlier rebuild itself still has only the clock to go by.
+
 **Cost.** After any such loss, offsets are above 10^14. The fixed distance is now 2^36, five days of the whole of Harborline's load in one shard, so that the clock makes it up in under five hours. Commands have a new field.

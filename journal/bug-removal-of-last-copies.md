@@ -9,4 +9,6 @@
 **Tests.** `TestANodeThatSomeMemberHearsIsNotRemoved`, `TestTheLastHomeIsNotRemovedBeforeItsHistoryIsCopied`, `TestTheSecondReplicaOfAnOpenEpochIsNotRemoved` and `TestANodeThatRunsIsNotRemoved`.
 The simulator's operator sometimes removes a node that lives on. It now freezes that node until the removal is through, and then lets it run.
 
+**After an independent review.** Two removals through different nodes could each pass the check before the other was applied, and together take both copies of an acknowledged write. A removal now says how many members had left when it was judged, and does nothing if another has since. The client then asks again, and is judged afresh (`TestTwoRemovalsAtOnceDoNotTakeTwoReplicasOfAnOpenEpoch`). The command has a new field.
+
 **Cost.** A removal takes a round of questions, and a refusal 3 s, for which the client tries again. The check can't tell which absent node has a shard that no home has whole, so it then refuses any. A node that has lost power may be heard of for 5 s more by members that share no shard with it.

@@ -49,6 +49,8 @@ All of these are safe. Terms start at 1, with a leader. A restart is on the node
 | two-changes | 4, 3 | 3 | 2 candidacies, 2 changes, 1 rollback, an idle learner | 65 M | 58 |
 | two-changes-and-farewells | 4, 3 | 3 | 1 candidacy, 2 changes, 2 rollbacks, farewells, an idle learner | 20 M | 16 |
 | replaced-disk | 4, 3 | 3 | 1 candidacy, 2 changes, 1 write, 1 rollback, 1 lost disk, an idle learner | 31 M | 32 |
+| two-moves | 5, 3 | 2 | 1 candidacy, 4 changes, idle learners | 0.9 M | 6 |
+| move-and-two-elections | 5, 3 | 3 | 2 candidacies, 3 changes, idle learners | 8 M | 43 |
 
 The largest took under 6 GB. A check uses up two terms, so with three there is room for one whole check, and only if no other voter had left term 1 when it answered the first round. Those searches are the shallowest.
 
@@ -69,6 +71,7 @@ Each of these must have a violation, or the model has lost sight of something. T
 | flaw/no-wait-for-third-voter | With the fence, one of two voters doesn't wait for a promoted third. | 8k | 14 | 27,000 |
 | flaw/stale-pre-votes | A candidate counts the pre-votes for its previous term. | 8l | 18 | 2.7 M |
 | flaw/late-answers | A late answer to the first round replaces one to the second. | 8m | 17 | 6 M |
+| flaw/newcomer-stays | The spare counts as one of the two that commit a demotion. | 8n | 9 | 3,000 |
 | flaw/starts-at-fence | The node starts in its fence's term, and not in the next. |  | 18 | 0.3 M |
 | flaw/passes-alone | Empty disks may stand for most of the voters. |  | 11 | 10,000 |
 | flaw/farewell-kept-forever | A keeper gives a farewell to every later boot. | 8d | 12 | 29,000 |
@@ -100,7 +103,7 @@ Each of these must have a violation, or the model has lost sight of something. T
 Three searches were too large, and we stopped each after 75 to 90 s and about 18 GB, with no violation so far:
 
 - Two checks, a demotion and two candidacies. The one in the table has one candidacy.
-- Five nodes with two changes.
+- Five nodes with two changes and a rollback.
 - A keeper that holds its farewell through two changes of voters. That is a flaw, and by our count its trace has about 24 steps and two candidacies, so `two-changes-and-farewells` would not see it either. Only `TestAKeeperForgetsAFarewellWhenTheVotersChange` covers that rule.
 
 States are remembered as 64-bit hashes, so the largest search has about one chance in 10,000 of having skipped one. The counts vary slightly from run to run, because the renaming of nodes merges most equivalent states and not all.

@@ -24,7 +24,7 @@ import (
 
 // shedFourthVoter has a leader of four voters get back to three, even without a majority.
 func (s *Store) shedFourthVoter() {
-	if len(s.log.applied.VoterList()) <= shardmap.Voters || s.host.Map != s.log.applied {
+	if len(s.log.applied.VoterList()) <= shardmap.Voters || s.host.Map.Version != s.log.applied.Version {
 		return
 	}
 	pending := s.log.pendingMemberChanges()

@@ -18,8 +18,8 @@ import (
 //
 //   - a voter is lost only if an empty disk answers at its address;
 //   - every other member must answer too, since one may have a newer map;
-//   - so must any other node that their --join lists name, since the map may be from an old
-//     disk, and lack the members that have the real store; and
+//   - so must any other node that has called or that their --join lists name, since the map may
+//     be from an old disk, and lack the members that have the real store; and
 //   - of the members, only the one with the lowest id rebuilds.
 
 // A census sorts the members by who has lately answered at their addresses.
@@ -69,14 +69,17 @@ func (s *Store) watchQuorum(now time.Duration) {
 }
 
 // outsiders returns the addresses that the map knows nothing of, from the --join lists of this
-// node and of whoever has answered at a member's address.
+// node and of whoever has answered at a member's address, and those that have called with a newer map.
 func (s *Store) outsiders() []string {
 	addrs := slices.Clone(s.Join)
 	for _, member := range s.host.Map.Members {
 		addrs = append(addrs, s.answers[member.Addr].Founders...)
 	}
 	slices.Sort(addrs)
-	return slices.DeleteFunc(slices.Compact(addrs), s.host.Map.Knows)
+	addrs = slices.DeleteFunc(slices.Compact(addrs), func(addr string) bool {
+		return s.host.Map.Knows(addr) || slices.Contains(s.newerCallers, addr)
+	})
+	return append(addrs, s.newerCallers...)
 }
 
 func (s *Store) silentOutsiders() []string {
@@ -134,7 +137,7 @@ func (s *Store) successors(lost []shardmap.Member) (members []shardmap.Member) {
 func (s *Store) lostProblem() string {
 	c := s.census()
 	if silent := s.silentOutsiders(); len(silent) > 0 {
-		return fmt.Sprintf("the disks of the voters at %s are gone, but a --join list names %s, which may have a newer map with other voters:"+
+		return fmt.Sprintf("the disks of the voters at %s are gone, but %s, which has called or is in a --join list, may have a newer map with other voters:"+
 			" start that, or mend the network. If it is gone for good, start a node with an empty disk there, or take it off the lists",
 			addresses(c.lost), strings.Join(silent, " and "))
 	}

@@ -54,6 +54,9 @@ func (s *Session) changeMember(r *api.Request, addr string, op shardmap.Op, whyN
 	m := s.node.host.Map
 	member, ok := m.MemberAt(addr)
 	change := shardmap.MemberChange{Op: op, ID: member.ID}
+	if op == shardmap.Remove {
+		change.Departure = len(m.Gone) + 1
+	}
 	switch {
 	case !ok:
 		s.fail(r, api.Code_INVALID, fmt.Sprintf("no member has the address %q: `tideline status` lists them", addr))

@@ -24,6 +24,9 @@ type MemberChange struct {
 	ID   NodeID `cbor:"2,keyasint"`
 	Addr string `cbor:"3,keyasint,omitempty"`
 	Zone string `cbor:"4,keyasint,omitempty"`
+	// Departure, if set, is which of all the cluster's departures a Remove must be, counted from 1.
+	// One that was judged safe may no longer be so once another member has gone.
+	Departure int `cbor:"5,keyasint,omitempty"`
 }
 
 // Allows reports whether c would take effect.
@@ -37,7 +40,7 @@ func (m *Map) Allows(c MemberChange) bool {
 		return c.ID != 0 && !known && !gone && !taken
 	case Remove, Replace:
 		// One voter alone would keep the map on one disk.
-		return known && (!member.Voter || voters > 2)
+		return known && (!member.Voter || voters > 2) && (c.Departure == 0 || c.Departure == len(m.Gone)+1)
 	case Promote:
 		return known && !member.Voter && member.State == Active && voters <= Voters
 	case Demote:

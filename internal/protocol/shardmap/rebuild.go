@@ -42,7 +42,10 @@ func floorAt(unixSeconds int64) uint64 {
 // may have been revoked, so all are, unless the operator vouches for them.
 func (m *Map) Rebuild(voter NodeID, lost []Member, order Order) *Map {
 	next := *m
-	next.Floor = max(m.Floor, floorAt(order.UnixSeconds))
+	if next.Floor = floorAt(order.UnixSeconds); next.Floor <= m.Floor {
+		// The lost store may have gone on from the old Floor, and skipped a fixed distance since.
+		next.Floor = m.Floor + 2*guessedOffsets
+	}
 	next.Version, next.Term = max(m.Version+raftMargin, next.Floor), max(m.Term+raftMargin, next.Floor)
 	// A token that was forgotten must be refused, not taken for one that is too new.
 	if next.Tokens.Issued += forgottenTokens; !order.KeepTokens {
@@ -88,9 +91,10 @@ func (m *Map) endsOnAGuess(s *Shard) bool {
 
 // afterGuess returns where a shard goes on after an end that is a guess. It goes no further
 // than the Floor where that is ahead, or a rebuild that had forgotten this could land below it.
+// A second's worth is always skipped, which the clock makes up before any rebuild.
 func (m *Map) afterGuess(end record.Offset) record.Offset {
 	if floor := record.Offset(m.Floor); floor > end {
-		return floor
+		return max(floor, end+floorPerSecond)
 	}
 	return end + guessedOffsets
 }

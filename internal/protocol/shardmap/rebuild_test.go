@@ -1,6 +1,10 @@
 package shardmap
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
 
 // guess accepts the loss of shard 0's open epoch at a time, and closes it five records in.
 func guess(m *Map, unixSeconds int64) *Map {
@@ -27,5 +31,30 @@ func TestARebuildGoesOnAboveTheLossesThatItHasForgotten(t *testing.T) {
 
 	if next := guess(forgotten, 0).Shards[0].Open(); next.Start < first.Start+guessedOffsets {
 		t.Errorf("with a clock that is behind, offset %d came after %d", next.Start, first.Start)
+	}
+}
+
+// The surviving map has the first rebuild, and lacks the epochs that were opened after it.
+func TestASecondRebuildReusesNoPositionThoughItsClockIsNoLater(t *testing.T) {
+	const day = 1_800_000_000
+	stale := Found(1, []Member{{ID: 1, Addr: "a"}, {ID: 2, Addr: "b"}, {ID: 3, Addr: "c"}}, 1, Settings{})
+	stale = stale.Rebuild(1, nil, Order{UnixSeconds: day})
+	first := guess(stale, 0).Shards[0].Open()
+	for _, clock := range []int64{day, day - 3600, 0} {
+		second := guess(stale.Rebuild(1, nil, Order{UnixSeconds: clock}), 0).Shards[0].Open()
+		if second.Start < first.Start+guessedOffsets || second.Epoch < first.Epoch+guessedEpochs {
+			t.Errorf("at %d, epoch %d from offset %d came after epoch %d from offset %d", clock, second.Epoch, second.Start, first.Epoch, first.Start)
+		}
+	}
+}
+
+// A shard is ahead of the clock after a fixed skip, until the clock overtakes it.
+func TestAClockThatIsBarelyAheadOfAShardStillSkipsFar(t *testing.T) {
+	const day = 1_800_000_000
+	m := Found(1, []Member{{ID: 1, Addr: "a"}, {ID: 2, Addr: "b"}, {ID: 3, Addr: "c"}}, 1, Settings{})
+	end := record.Offset(floorAt(day)) - 10
+	m = m.Apply(2, 1, Command{Closes: []Close{{End: end - 5, Replicas: []Replica{{Node: 1}, {Node: 2}}}}})
+	if next := guess(m, day).Shards[0].Open().Start; next < end+floorPerSecond {
+		t.Errorf("only %d offsets were skipped", next-end)
 	}
 }

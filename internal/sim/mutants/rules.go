@@ -122,6 +122,9 @@ var All = []Mutant{
 	{"8m", "a late answer to the first round replaces one to the second", []Edit{
 		{"protocol/epochstore/standing.go", "standing.Term < s.fence && s.fence <= last.Term", "false"},
 	}},
+	{"8n", "the voter that was promoted last counts as one of the two that commit a demotion", []Edit{
+		{"protocol/epochstore/fourth.go", " || member.ID == m.Newcomer", ""},
+	}},
 	{"9a", "a lost disk counts as a replica that has nothing", []Edit{
 		{"protocol/shardlog/end.go", "lost++", "certain++"},
 	}},

@@ -22,6 +22,7 @@ var Stories = map[string]Test{
 	"8k":  story("TestARolledBackVoterHearsFromOneThatMayHaveBeenPromoted"),
 	"8l":  story("TestARepeatedPreVoteCountsForOneTermOnly"),
 	"8m":  story("TestALateAnswerToTheFirstRoundHidesNoCommit"),
+	"8n":  story("TestTheSpareDoesNotHelpToCommitADemotionEarly"),
 	"11d": story("TestAStandInAtItsLimitDropsItsCopyAndNotTheHomes"),
 	"12a": story("TestADeposedWriterAcknowledgesNoRenewal"),
 	"13":  story("TestALeaseWhoseExpiryIsOnItsWayIsNotRenewed"),

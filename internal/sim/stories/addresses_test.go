@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/overview"
 	"github.com/harborline/tideline/internal/sim"
 )
@@ -144,4 +145,20 @@ func TestASecondClusterSaysSoOnceTheFirstCallsIt(t *testing.T) {
 	s.Run(3 * time.Second)
 	s.Heal()
 	s.untilSaid("second cluster", "--join-only")
+}
+
+// The operator has not taken the advice to add --join-only.
+func TestFoundersThatAreWipedAndCutOffFoundNoSecondCluster(t *testing.T) {
+	if knownbug.Expect(t, "wiped-founders", `a second cluster was founded`) {
+		return
+	}
+	s := begin(t, sim.Config{Nodes: 9, Zones: 3})
+	zone := s.wipeTheFounders()
+	s.WaivePromises()
+	s.Isolate(zone...)
+	for _, n := range zone {
+		n.Start()
+	}
+	s.expect(!s.Try(5*time.Second, func() bool { return zone[0].Map() != nil }), "a second cluster was founded")
+	s.end("kept")
 }

@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/sim"
@@ -234,4 +237,76 @@ func TestTheStoreOutlivesALostDiskAtEveryStepOfAChange(t *testing.T) {
 			s.end("kept")
 		})
 	}
+}
+
+// The leader's disk is slow to sync the commit of a promotion, so the map comes from a peer first.
+func TestALeaderThatHearsOfAPromotionFromAPeerEndsTheMove(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4})
+	leader, staying, leaving := s.castVoters()
+	spare := s.Others(s.Voters()...)[0]
+	leaving.Crash()
+	s.untilStepOfChange(0)
+	answers := s.Hold(all(to(leader), raft))
+	s.Run(10 * time.Millisecond)
+	leader.StallDisk()
+	answers.Release()
+	s.until(func() bool { return len(leader.Map().VoterList()) == 4 })
+	spare.Crash()
+	leader.ResumeDisk()
+	s.Run(5 * time.Second)
+	s.expectVotersAtRest()
+	s.expect(s.hasVote(staying), "the voters are %v", s.Voters())
+}
+
+// The demotion has reached only the spare. The other two have yet to hear that there is a
+// fourth voter, so they can still elect one of themselves.
+func TestTheSpareDoesNotHelpToCommitADemotionEarly(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4})
+	leader, staying, leaving := s.castVoters()
+	spare := s.Others(s.Voters()...)[0]
+	s.Isolate(leaving)
+	s.untilStepOfChange(0)
+	s.CutOneWay(spare, staying)
+	s.Drop(all(from(leader), to(staying)))
+	s.Mend(staying, leaving)
+	s.Run(5 * time.Second)
+	s.end()
+}
+
+// A voter is syncing the commit of a node's joining when it gets a snapshot in which that node votes.
+func TestASnapshotDoesNotOvertakeAChangeOfMembers(t *testing.T) {
+	s := begin(t, sim.Config{Tuning: node.Tuning{RaftEntries: 2}})
+	leader, lagging, leaving := s.castVoters()
+	var late []sim.Message
+	withhold := func(m sim.Message) bool {
+		late = append(late, sim.Message{From: m.From, To: m.To, Envelope: &peer.Envelope{From: m.Envelope.From, Raft: m.Raft}})
+		m.Raft = nil
+		return false
+	}
+	lag := s.Drop(all(to(lagging), raft, withhold))
+	joined := s.AddNode()
+	s.Run(time.Second)
+	joining := slices.Clone(late)
+	s.drain(leaving)
+	s.Run(5 * time.Second)
+	lag.Discard()
+	late = nil
+	s.Drop(all(to(lagging), raftOfType(raftpb.MsgSnap), withhold))
+	s.until(func() bool { return len(late) > 0 })
+
+	for _, m := range joining[1:] {
+		joining[0].Raft = append(joining[0].Raft, m.Raft...)
+	}
+	lagging.StallDisk()
+	s.Deliver(joining[0])
+	s.Run(5 * time.Millisecond)
+	s.Deliver(late[0])
+	s.Run(5 * time.Millisecond)
+	lagging.ResumeDisk()
+	s.Heal()
+	s.Run(time.Second)
+
+	s.Drop(all(from(joined), raftOfType(raftpb.MsgPreVote)))
+	leader.Crash()
+	s.expect(s.Try(3*time.Second, func() bool { return s.Leader() == lagging }), "%v doesn't count the vote of %v", lagging, joined)
 }

@@ -9,11 +9,13 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/overview"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/sim"
+	"github.com/harborline/tideline/internal/sim/memdisk"
 )
 
 // In these stories an operator asks for something that the nodes can see to be unsafe.
@@ -150,22 +152,27 @@ func TestADrainWaitsUntilEveryVoterHasItOnItsDisk(t *testing.T) {
 	})
 }
 
+// outgrowADisk copies the disk of one of three nodes, and then has new members take the others' places.
+func (s *story) outgrowADisk() (kept *sim.Node, retired, newer []*sim.Node, old *memdisk.Image) {
+	kept, retired = s.Nodes[0], s.Nodes[1:3]
+	old = kept.Disk.Clone()
+	for _, n := range retired {
+		s.AddNode()
+		s.Settle()
+		s.retire(n)
+		s.Settle()
+	}
+	s.save("acknowledged")
+	return kept, retired, s.Nodes[3:], old
+}
+
 // The voters that an old disk knows have been retired, and new machines wait at their addresses.
 // The two members that have joined since are out of reach, but one --join list names them.
 func TestAnOldDiskRebuildsNothingWhileAListedNodeIsSilent(t *testing.T) {
 	for name, lister := range map[string]int{"its own list": 0, "an empty disk's list": 1} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, sim.Config{})
-			restored, retired := s.Nodes[0], s.Nodes[1:3]
-			old := restored.Disk.Clone()
-			for _, n := range retired {
-				s.AddNode()
-				s.Settle()
-				s.retire(n)
-				s.Settle()
-			}
-			s.save("acknowledged")
-			newer := s.Nodes[3:]
+			restored, retired, newer, old := s.outgrowADisk()
 			s.Nodes[lister].Join = []string{restored.Addr, newer[0].Addr, newer[1].Addr}
 
 			restored.Crash()
@@ -180,4 +187,73 @@ func TestAnOldDiskRebuildsNothingWhileAListedNodeIsSilent(t *testing.T) {
 			s.end("acknowledged")
 		})
 	}
+}
+
+// No list names the members that have joined since, but they call.
+func TestAnOldDiskHeedsTheCallsOfMembersThatItDoesNotKnow(t *testing.T) {
+	for name, answered := range map[string]bool{"and finds them": true, "and can't answer": false} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			restored, retired, newer, old := s.outgrowADisk()
+			restored.Crash()
+			s.Run(time.Second)
+			restored.Disk = old
+			if !answered {
+				s.Drop(all(from(restored), to(newer...)))
+			}
+			for _, n := range s.Nodes[:3] {
+				n.Join = []string{restored.Addr, retired[0].Addr, retired[1].Addr}
+			}
+			replaceDisks(retired...)
+			restored.Start()
+			s.Run(5 * time.Second)
+			s.expect(len(s.Losses()) == 0, "status lists a loss")
+			s.expect(restored.Map().Has(newer[0].ID()) == answered, "%v has map %d", restored, restored.Map().Version)
+			s.acceptLoss(&api.Loss{EpochStore: true})
+			s.end("acknowledged")
+		})
+	}
+}
+
+// No list names the members that have joined since, and none of them is heard.
+func TestAnOldDiskThatIsCutOffFromAllNewerMembersRebuildsNothing(t *testing.T) {
+	if knownbug.Expect(t, "rebuild-beside-a-sound-store", `a store that works is said to be lost`) {
+		return
+	}
+	s := begin(t, sim.Config{})
+	restored, retired, newer, old := s.outgrowADisk()
+	restored.Crash()
+	restored.Disk = old
+	s.Isolate(newer...)
+	for _, n := range s.Nodes[:3] {
+		n.Join = []string{restored.Addr, retired[0].Addr, retired[1].Addr}
+	}
+	replaceDisks(retired...)
+	restored.Start()
+	s.Run(5 * time.Second)
+	s.expect(len(s.Losses()) == 0, "a store that works is said to be lost")
+	s.end("acknowledged")
+}
+
+// Each node is asked before it has heard of the other removal.
+func TestTwoRemovalsAtOnceDoNotTakeTwoReplicasOfAnOpenEpoch(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	writer, a, b := s.cast()
+	_, first, second := s.castVoters()
+	s.Drop(all(to(b), records))
+	s.save("on two")
+	writer.Crash()
+	a.Crash()
+	s.Run(6 * time.Second)
+	late := s.Hold(all(from(second), func(m sim.Message) bool {
+		return slices.ContainsFunc(m.Proposals, func(p peer.Proposal) bool { return p.Command.Member != nil })
+	}))
+	s.client.Admin(second, &api.Admin{Remove: a.Addr}).Must()
+	s.client.Admin(first, &api.Admin{Remove: writer.Addr}).Must()
+	s.until(func() bool { return !s.Map().Has(writer.ID()) })
+	s.Run(100 * time.Millisecond) // Raft would drop a change that came before the leader had applied the last.
+	late.Release()
+	s.Run(time.Second)
+	s.expect(s.Map().Has(a.ID()), "both copies of a write are removed")
+	s.end("on two")
 }
