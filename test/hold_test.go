@@ -99,9 +99,11 @@ func TestOneTenantCannotHoldAnothersExpiry(t *testing.T) {
 	go func() {
 		for i := 0; t.Context().Err() == nil; i++ {
 			in := client.Instance{Service: service, Name: fmt.Sprint(i), TTL: 2 * time.Second}
-			if ack, err := hostile.RegisterWith(t.Context(), in, client.RegisterOptions{Holder: in.Name}); err == nil {
-				_ = hostile.Renew(t.Context(), service, in.Name, ack.Incarnation())
-			}
+			go func() { // The rate must not depend on the answers, or slow nodes would see no crowd.
+				if ack, err := hostile.RegisterWith(t.Context(), in, client.RegisterOptions{Holder: in.Name}); err == nil {
+					_ = hostile.Renew(t.Context(), service, in.Name, ack.Incarnation())
+				}
+			}()
 			time.Sleep(20 * time.Millisecond)
 		}
 	}()

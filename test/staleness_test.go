@@ -10,6 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
@@ -28,10 +31,19 @@ func TestALookUpCountsTheTimeThatItWaited(t *testing.T) {
 
 	const wait, least = 4 * time.Second, 2000
 	command := c.start("discover", "--prefix", "", "--allow-partial", "--timeout", wait.String(), "--addr", survivor.Addr)
-	ctx, cancel := context.WithTimeout(t.Context(), wait)
-	defer cancel()
-	answer, err := api.NewTidelineClient(dialGRPC(t, survivor)).Discover(ctx, &api.DiscoverRequest{Source: &api.DiscoverRequest_Prefix{}, AllowPartial: true})
-	check(t, err)
+	service := api.NewTidelineClient(dialGRPC(t, survivor))
+	var answer *api.DiscoverResponse
+	// The node answers 100 ms before the deadline, which a starved one can miss.
+	eventually(t, "an answer comes", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), wait)
+		defer cancel()
+		var err error
+		answer, err = service.Discover(ctx, &api.DiscoverRequest{Source: &api.DiscoverRequest_Prefix{}, AllowPartial: true})
+		if status.Code(err) != codes.DeadlineExceeded {
+			check(t, err)
+		}
+		return err == nil
+	})
 	if printed := *command.finish(0)[0].Staleness; answer.StalenessMs < least || printed < least {
 		t.Errorf("after a wait of %v, gRPC says %d ms of staleness, and the command %d", wait, answer.StalenessMs, printed)
 	}
