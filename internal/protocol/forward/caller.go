@@ -76,7 +76,7 @@ func (c *Caller) Forward(r *api.Request, nextHop string, done func()) {
 		c.steer(m)
 		return
 	}
-	s := c.streamTo(r.To, nextHop, laneOf(r, size))
+	s := c.streamTo(r.To, nextHop, c.channels.laneTo(nextHop, laneOf(r, size)))
 	m.Stream = s.id
 	_, underWay := s.pending[r.Id]
 	switch {

@@ -84,7 +84,7 @@ func (c *channel) countQueued(m *peer.Forwarded, sign int) {
 func heldBy(m *peer.Forwarded) int { return m.Weight() - m.Bytes + api.HeldBytes(m.Request, m.Bytes) }
 
 func (c *channel) window() uint64 {
-	if c.lane == peer.ForwardedRenewals {
+	if c.kind() == peer.ForwardedRenewals {
 		return renewalWindowBytes
 	}
 	return windowBytes

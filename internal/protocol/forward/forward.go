@@ -45,11 +45,16 @@ type Channels struct {
 	unread []*stream
 	// failedAt has the ways that have failed lately. See ways.go.
 	failedAt map[Way]time.Duration
+	// bypassedAt has the members whose lane of renewals has, by address.
+	bypassedAt map[string]time.Duration
 }
 
 // New returns a node's channels, of which there are none yet.
 func New(h *host.Host, accept Accept, inflow Inflow) *Channels {
-	return &Channels{host: h, accept: accept, inflow: inflow, byID: map[uint64]*channel{}, failedAt: map[Way]time.Duration{}, lastTick: h.Now()}
+	return &Channels{
+		host: h, accept: accept, inflow: inflow, byID: map[uint64]*channel{},
+		failedAt: map[Way]time.Duration{}, bypassedAt: map[string]time.Duration{}, lastTick: h.Now(),
+	}
 }
 
 // Receive takes a batch from the member at addr.
@@ -60,7 +65,7 @@ func (cs *Channels) Receive(addr string, b *peer.Batch) {
 	c := cs.byID[b.To]
 	known := c != nil && c.addr == addr && (c.peerID == b.From || c.peerID == 0)
 	switch {
-	case b.Lane < peer.ForwardedRenewals || b.Lane >= peer.Lanes:
+	case (b.Lane < peer.ForwardedRenewals && b.Lane != standIn) || b.Lane >= peer.Lanes:
 	case b.To == 0 && !b.Reset:
 		// This end's id is new, so a request to open that is repeated can't repeat any message.
 		c = cs.add(addr, b.Lane, &targetEnd{accept: cs.accept, streams: map[uint64]*remoteStream{}})

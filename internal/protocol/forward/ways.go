@@ -20,7 +20,7 @@ type Way struct {
 	Lane        peer.Lane
 }
 
-func (s *stream) way() Way { return Way{s.channel.addr, s.to, s.channel.lane} }
+func (s *stream) way() Way { return Way{s.channel.addr, s.to, s.channel.kind()} }
 
 func (s *stream) noteFailure() { s.caller.channels.failedAt[s.way()] = s.caller.channels.clock }
 
@@ -72,7 +72,7 @@ func (cs *Channels) Divert(leave func(Way, Client) bool) {
 func (cs *Channels) StuckRenewals() (targets []string) {
 	for _, c := range cs.all {
 		end, forwards := c.end.(*forwarderEnd)
-		if !forwards || c.closed || c.lane != peer.ForwardedRenewals || !c.inDoubt() {
+		if !forwards || c.closed || c.kind() != peer.ForwardedRenewals || !c.inDoubt() {
 			continue
 		}
 		for _, s := range end.streams {
@@ -85,6 +85,40 @@ func (cs *Channels) StuckRenewals() (targets []string) {
 	return targets
 }
 
+// standIn carries renewals to a member whose own lane for them is dead. It may be dead from
+// every other member too, and a short lease would not outlast trying them all.
+const standIn = peer.Control
+
+// kind returns the lane that the channel's requests usually take.
+func (c *channel) kind() peer.Lane {
+	if c.lane == standIn {
+		return peer.ForwardedRenewals
+	}
+	return c.lane
+}
+
+func (cs *Channels) laneTo(addr string, usual peer.Lane) peer.Lane {
+	if _, bypassed := cs.bypassedAt[addr]; bypassed && usual == peer.ForwardedRenewals {
+		return standIn
+	}
+	return usual
+}
+
+// Bypass moves renewals from each channel that is in doubt to the stand-in, if that works.
+func (cs *Channels) Bypass(works func(addr string) bool) {
+	for _, c := range cs.all {
+		end, forwards := c.end.(*forwarderEnd)
+		if !forwards || c.closed || c.lane != peer.ForwardedRenewals || !c.inDoubt() || !works(c.addr) {
+			continue
+		}
+		cs.bypassedAt[c.addr] = cs.clock
+		for _, id := range slices.Sorted(maps.Keys(end.streams)) {
+			end.streams[id].abort(cs.host.From.Addr + " is trying another lane to " + c.addr)
+		}
+	}
+}
+
 func (cs *Channels) forgetFailures() {
+	maps.DeleteFunc(cs.bypassedAt, func(_ string, at time.Duration) bool { return cs.clock-at > timing.FailedWayMemory })
 	maps.DeleteFunc(cs.failedAt, func(_ Way, at time.Duration) bool { return cs.clock-at > timing.FailedWayMemory })
 }

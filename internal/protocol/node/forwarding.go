@@ -87,6 +87,14 @@ func relaysTo(m *health.Member, target shardmap.NodeID) bool {
 	return m.Punctual() && !slices.Contains(m.Unheard, target)
 }
 
+// controlLaneWorks reports whether heartbeats pass both ways, so that a silent channel is its own
+// lane's fault. While most nodes are overloaded every lane is slow, and heartbeats must keep theirs.
+func (n *Node) controlLaneWorks(addr string) bool {
+	member, isMember := n.host.Map.MemberAt(addr)
+	view := n.detector.View()
+	return isMember && view.Member(member.ID).Punctual() && !view.Overloaded()
+}
+
 // shouldLeave reports whether requests should leave a way whose channel is in doubt. Sending writes
 // and watches again would add to the load of a hop that is only busy, so it must be suspected too.
 // The same goes for renewals while most nodes are overloaded, since every way is slow then.

@@ -266,6 +266,7 @@ func (n *Node) tick(now time.Duration) {
 	n.detector.Beat(n.health(now))
 	n.log.Tick()
 	n.channels.Tick()
+	n.channels.Bypass(n.controlLaneWorks)
 	n.channels.Divert(n.shouldLeave)
 	n.reach = n.findReach()
 	n.shareTokens()

@@ -33,9 +33,11 @@ func TestAGatewayGoesRoundACutThatBeganWhileTheThirdNodeWasAway(t *testing.T) {
 func TestAGatewayFindsAnotherWayInTimeForTheShortestLease(t *testing.T) {
 	renewals := inLane(peer.ForwardedRenewals)
 	for name, fault := range map[string]func(s *story, forwarder, writer *sim.Node){
-		"cut":         (*story).Cut,
-		"cut one way": (*story).CutOneWay,
-		"dead lane":   func(s *story, forwarder, writer *sim.Node) { s.Drop(all(from(forwarder), to(writer), renewals)) },
+		"cut":                          (*story).Cut,
+		"cut one way":                  (*story).CutOneWay,
+		"dead lane":                    func(s *story, forwarder, writer *sim.Node) { s.Drop(all(from(forwarder), to(writer), renewals)) },
+		"dead lanes from every member": func(s *story, _, writer *sim.Node) { s.Drop(all(to(writer), renewals)) },
+		"dead lanes to every member":   func(s *story, _, writer *sim.Node) { s.Drop(all(from(writer), renewals)) },
 		"dead lanes from two more members": func(s *story, forwarder, writer *sim.Node) {
 			s.Drop(all(from(append(s.Others(forwarder, writer)[:2], forwarder)...), to(writer), renewals))
 		},
@@ -52,9 +54,7 @@ func TestAGatewayFindsAnotherWayInTimeForTheShortestLease(t *testing.T) {
 			fault(s, forwarder, writer)
 			began := s.Now()
 			gateway.Renew(registration).Must()
-			if name != "dead lanes from two more members" {
-				atMost(s, "renewal's wait", s.Now()-began, 400*time.Millisecond)
-			}
+			atMost(s, "renewal's wait", s.Now()-began, 400*time.Millisecond)
 			s.Run(20 * time.Second)
 			s.expectList(s.client.Discover(billing), "a")
 		})
