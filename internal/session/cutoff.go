@@ -31,6 +31,13 @@ func (l *link) leaveIfCutOff() {
 	}
 }
 
+// shouldLeaveUnready is for a link whose node is starting, which it may be for as long as it is cut
+// off. Only an admin call has any use for that node.
+func (l *link) shouldLeaveUnready(now time.Duration) bool {
+	s := l.s
+	return s.confined() && len(s.admin.items) == 0 && s.healthyLinks() == 0 && now >= s.retriedAt+retryAllSilent
+}
+
 func (s *Session) hasStuckWork(now time.Duration) (stuck bool) {
 	for _, sh := range s.activeShards() {
 		since, waits := sh.waitingSince()

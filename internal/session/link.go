@@ -266,6 +266,12 @@ func (l *link) checkStarting(now, silence time.Duration) {
 		l.s.fail(l, errSilent)
 		return
 	}
+	if l.shouldLeaveUnready(now) {
+		l.s.retriedAt = now
+		l.s.hangUp(l, errUnused)
+		l.s.resumeAll()
+		return
+	}
 	l.sendProbe()
 	l.s.timers.set(&l.check, now+probeStarting)
 }

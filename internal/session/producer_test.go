@@ -19,3 +19,16 @@ func TestAProducersWriteLeavesAFormerForwarderThatFreezes(t *testing.T) {
 	s.Receive(direct.id, &api.Response{Id: direct.probe.id})
 	equal(t, "the node that took the write", s.await("a", 2*pingAfter).wire.addr, "a")
 }
+
+// Were the oldest dropped first, each would make room for a later one, which could then be stored before it.
+func TestAProducerThatIsAbandonedSendsNothingMore(t *testing.T) {
+	s := newStory(t)
+	p := s.Producer(7)
+	for i := range uint64(api.MaxWritesInFlight + 10) {
+		w := &api.Write{Name: "orders", Events: [][]byte{{1}}}
+		p.Write(w, Numbering{Sequence: 1 + i, Mark: Mark{0}}, s.now+time.Minute, func(Result) {})
+	}
+	s.takeAll("a")
+	p.Abandon(ErrClosed)
+	equal(t, "the writes sent since", len(s.takeAll("a")), 0)
+}

@@ -53,7 +53,7 @@ func (rn *renewal) goRound() {
 	s.timers.set(&rn.late, now+rn.patience)
 	s.widen() // The nodes that we hear from may not know who writes now.
 	s.side.usedAt, s.side.owedSince = now, min(s.side.owedSince, now)
-	if l := s.side.link; l.joined() && now-s.side.owedSince >= max(rn.patience, widenInterval) {
+	if l := s.side.link; l != nil && l.state != dialling && now-s.side.owedSince >= max(rn.patience, widenInterval) {
 		s.side.owedSince = now
 		s.hangUp(l, errUnused)
 		s.resumeAll()

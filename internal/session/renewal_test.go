@@ -66,6 +66,29 @@ func TestAClientBehindABalancerDialsAgainOnlyIfItsWorkIsStuckAtANodeThatIsCutOff
 	}
 }
 
+func TestAClientBehindABalancerLeavesANodeThatIsNotReady(t *testing.T) {
+	s := newStoryOf(t, Config{Seeds: []string{"a"}, OnlySeeds: true})
+	s.pass(ms)
+	s.unready = true
+	s.disconnect("a")
+	s.pass(time.Second)
+	s.unready = false
+	s.append(time.Minute)
+	s.pass(retryAllSilent)
+	s.take("a")
+}
+
+func TestALateRenewalLeavesANodeThatIsNotReady(t *testing.T) {
+	s := newStory(t)
+	s.keep()
+	s.await("a", ttl/3)
+	s.unready = true
+	s.pass(ttl/latePart + ms)
+	s.unready = false
+	s.pass(ttl / latePart)
+	s.takeAside()
+}
+
 // A node that needs TLS says so before it has read which cluster the client wants.
 func TestAStrangersDemandForTLSEndsNoLease(t *testing.T) {
 	s := newStory(t)

@@ -34,6 +34,8 @@ type story struct {
 	unreachable, silent map[string]bool
 	// cutOff is what every pong says.
 	cutOff bool
+	// unready is set while a new connection finds a node that has not joined the cluster.
+	unready bool
 }
 
 type wire struct {
@@ -41,6 +43,7 @@ type wire struct {
 	addr      string
 	closed    bool
 	side      bool // It is the side link, whose requests only takeAside returns.
+	unready   bool // Its node turns every Hello away.
 	resending bool // Nothing that is sent on it arrives.
 	unread    []*api.Request
 }
@@ -71,7 +74,7 @@ func newStoryOf(t *testing.T, config Config) *story {
 		Log:  slog.New(slog.DiscardHandler),
 		Dial: func(id LinkID, addr string) {
 			side := s.Session != nil && s.links[id].node.isSide()
-			s.wires = append(s.wires, &wire{id: id, addr: addr, side: side})
+			s.wires = append(s.wires, &wire{id: id, addr: addr, side: side, unready: s.unready})
 		},
 		Send: func(id LinkID, r *api.Request) {
 			if w := s.wires[id-1]; w.closed {
@@ -127,7 +130,9 @@ func (s *story) answerProbes(w *wire) {
 		r := w.unread[i]
 		w.unread = slices.Delete(w.unread, i, i+1)
 		answer := &api.Response{Id: r.Id, CutOff: s.cutOff}
-		if r.Hello != nil {
+		if w.unready {
+			answer.Code = api.Code_RETRY
+		} else if r.Hello != nil {
 			answer.Routes = s.routes()
 		}
 		s.Receive(w.id, answer)
