@@ -46,6 +46,8 @@ const (
 	// would do. It is api.PulseTimeout again once a node has kept the client for settledAfter.
 	longestSilence = 4 * api.PulseTimeout
 	settledAfter   = 10 * time.Second
+	// strandedAfter is how long a node keeps a caller that waits for a shard beyond its reach.
+	strandedAfter = time.Second
 )
 
 var (
@@ -136,7 +138,7 @@ func (c *Client) roam() {
 			allowed, failures = api.PulseTimeout, 0
 			continue
 		}
-		c.appends.slowStart()
+		c.appends.slowStart(errors.Is(err, errCutOff) && time.Since(began) >= strandedAfter)
 		if failures++; failures%len(order) == 0 {
 			// The whole cluster may be busy, with a crowd such as this client is part of.
 			allowed = min(2*allowed, longestSilence)

@@ -96,8 +96,8 @@ type pipeline[Body sized] struct {
 	// sent has those of the present call that have no outcome, by their index in it.
 	sent map[uint64]*request[Body]
 	next uint64
-	// window bounds sent.
-	window int
+	// window bounds sent. It was opening at the last slow start.
+	window, opening int
 	// oldest is at most the lowest index in sent.
 	oldest uint64
 	// sequence is the last that was given out. mark is the newest from any node, or nil.
@@ -116,7 +116,7 @@ type batch[Body sized] struct {
 
 func newPipeline[Body sized](try time.Duration, setSequence func(Body, uint64)) *pipeline[Body] {
 	p := &pipeline[Body]{try: try, setSequence: setSequence, wake: make(chan struct{}, 1), sent: map[uint64]*request[Body]{}}
-	p.repeat, p.window = p.add, math.MaxInt32
+	p.repeat, p.window, p.opening = p.add, math.MaxInt32, firstWindow
 	return p
 }
 
@@ -293,11 +293,18 @@ func (p *pipeline[Body]) takeBack(cause error) {
 	}
 }
 
-// slowStart keeps the next call from being sent a whole backlog that it may never answer.
-func (p *pipeline[Body]) slowStart() {
+// slowStart keeps the next call from being sent a whole backlog that it may never answer. If the
+// last one was stranded, the oldest requests may all be for a shard that is down, and the rest must get past.
+func (p *pipeline[Body]) slowStart(stranded bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.window = firstWindow
+	switch {
+	case !stranded:
+		p.opening = firstWindow
+	case p.window == p.opening: // It had no outcome.
+		p.opening = min(2*p.opening, sequenceWindow)
+	}
+	p.window = p.opening
 }
 
 func (p *pipeline[Body]) close() {
