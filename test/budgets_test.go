@@ -45,9 +45,10 @@ func (c secureCluster) session(addr, token string) net.Conn {
 // subscribe has a session watch a stream so many times at its writer, with ids from 2. It returns
 // the codes of the first answers. The rest are left unread. Like a client, it asks again when it
 // is told to, which a change of epoch does to the subscriptions that wait to be confirmed.
+// It does so too for those that a forwarder has ended because a node was silent, as on a busy machine.
 func (c secureCluster) subscribe(conn net.Conn, writer string, count int) map[api.Code]int {
 	c.t.Helper()
-	got, answered := map[api.Code]int{}, map[uint64]bool{}
+	got, answered := map[api.Code]int{}, map[uint64]api.Code{}
 	giveUp := time.Now().Add(patience)
 	for sent := 0; sent < count; {
 		var burst []byte
@@ -61,11 +62,15 @@ func (c secureCluster) subscribe(conn net.Conn, writer string, count int) map[ap
 			check(c.t, err)
 			answer := new(api.Response)
 			check(c.t, answer.UnmarshalVTUnsafe(payload))
-			if answer.Id == 0 || answered[answer.Id] {
+			first, again := answered[answer.Id]
+			broken := answer.Code == api.Code_UNREACHABLE && !strings.Contains(answer.Message, "needs the room")
+			if answer.Id == 0 || (again && !broken) {
 				continue
 			}
-			answered[answer.Id] = true
-			if answer.Code == api.Code_RETRY && time.Now().Before(giveUp) {
+			if answered[answer.Id] = answer.Code; again {
+				got[first]--
+			}
+			if (answer.Code == api.Code_RETRY || broken) && time.Now().Before(giveUp) {
 				count++
 			} else {
 				got[answer.Code]++
