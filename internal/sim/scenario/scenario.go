@@ -101,8 +101,6 @@ type story struct {
 	users  []*user
 	// keyed has the latest writes with an idempotency key, which any user may repeat.
 	keyed []*api.Write
-	// forwards is set if holders whose renewals are forwarded must keep their leases.
-	forwards bool
 	// over is set once no more faults or operations may begin.
 	over bool
 	// longestFault is short in some stories, so that repair finishes and more disks can be lost.
@@ -120,13 +118,10 @@ func (s *story) tell() {
 	planned := s.Rand.IntN(8) == 0
 	s.longestFault = pick(s.Rand, 500*time.Millisecond, 2*time.Second, 8*time.Second, 8*time.Second)
 	s.found(planned)
-	weather := s.chooseWeather()
-	// Each envelope that is lost or overtaken breaks its channel. Where many are, no forwarded renewal need get through.
-	s.forwards = planned || weather.Lost+weather.Late <= 0.02
 	for range 2 + s.Rand.IntN(3) {
 		s.users = append(s.users, s.newUser())
 	}
-	if s.forwards && s.Chance(0.5) {
+	if s.Chance(0.25) {
 		s.holdThroughGateways()
 	}
 	if s.Chance(0.02) {
@@ -138,7 +133,7 @@ func (s *story) tell() {
 	if planned {
 		s.After(s.Between(0, time.Second), s.rollingRestart)
 	} else {
-		s.Weather = weather
+		s.Weather = s.chooseWeather()
 		s.scheduleFaults()
 	}
 	s.Run(s.spread(2*time.Second, 16*time.Second))

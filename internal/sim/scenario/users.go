@@ -42,7 +42,7 @@ func (s *story) newUser() *user {
 		streamNext: map[string]uint64{}, shardNext: make([]uint64, s.config.Shards),
 	}
 	u.BehindProxy = s.Chance(0.3)
-	if !u.steady && s.forwards && s.Chance(0.5) { // Its requests are forwarded through all the other faults.
+	if !u.steady && s.Chance(0.3) { // Its requests are forwarded through all the other faults.
 		u.Cut(pick(s.Rand, s.Nodes...), pick(s.Rand, s.Nodes...))
 	} else if u.steady && s.Chance(0.3) {
 		u.Avoid(pick(s.Rand, s.Nodes...))
