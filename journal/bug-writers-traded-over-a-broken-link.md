@@ -16,3 +16,5 @@ Two tests were changed, and want what they did before.
 In `TestReview`, the members now say that they don't hear a dead node.
 
 **Cost.** A failover waits until both followers miss the writer, not just one and any other node.
+A writer whose only link is to one follower now keeps its shard, with two replicas taking records. If that follower then crashes, sticks or gets no records, the shard waits for it or for a link.
+Before, it had moved by then.
