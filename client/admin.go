@@ -31,8 +31,8 @@ type Status struct {
 	Silent map[string]error
 }
 
-// Status asks every member, and fails only if none has answered by the deadline. It
-// needs no quorum, and works before the cluster has formed.
+// Status asks every member and each of Config.Addrs, and fails only if none has answered by the
+// deadline. It needs no quorum, and works before the cluster has formed.
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	deadline := c.deadline(ctx)
 	var earlier error
@@ -60,7 +60,7 @@ func (c *Client) survey(ctx context.Context, deadline time.Duration) (Status, er
 	asked, answered := make(map[string]bool), make(map[string]*api.NodeStatus)
 	var failure error
 	// The first round may know only the seeds, whose answers name the others.
-	for addrs := c.nodes(); len(addrs) > 0; {
+	for addrs := c.nodesAndSeeds(); len(addrs) > 0; {
 		results, err := c.ask(ctx, deadline, addrs, &api.Admin{Status: true})
 		if err != nil {
 			return Status{}, err
@@ -229,6 +229,13 @@ func (c *Client) nodes() []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.session.Nodes()
+}
+
+// nodesAndSeeds includes the seeds that are no members, since one may be of another cluster or store.
+func (c *Client) nodesAndSeeds() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.session.Nodes(), c.session.Seeds()))))
 }
 
 func (c *Client) ask(ctx context.Context, deadline time.Duration, addrs []string, a *api.Admin) ([]session.Result, error) {

@@ -43,3 +43,12 @@ func TestAddressesAreChecked(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusStillAsksAnAddressThatIsNoMember(t *testing.T) {
+	const stranger = "127.0.0.1:1"
+	ctx, c := connect(t, client.Config{Addrs: append([]string{stranger}, nodes...)})
+	must(c.Cluster(ctx)) // It knows the members now.
+	if status := must(c.Status(ctx)); status.Silent[stranger] == nil {
+		t.Errorf("only %v were silent", status.Silent)
+	}
+}

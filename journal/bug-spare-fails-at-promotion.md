@@ -10,6 +10,7 @@ The model has the new way to commit. Its searches with two changes are safe, and
 **Tests.** `TestTheVotersOutliveAFaultAtEveryStepOfAChange` has a voter die, stall or be drained, and the spare die, freeze, stall, slow down or restart at each of four steps. `TestTheVotersOutliveAnyNodeAtEveryStepOfADrain` kills each node in turn, and `TestTheStoreOutlivesALostDiskAtEveryStepOfAChange` fails with the first try.
 
 **After an independent review.** The leader began the demotion only if its map was the very one that its log had made. If a slow sync let a peer's copy of the same map come first, four voters stayed until some other entry was committed, and the death of the spare stopped the store as before. It now compares versions (`TestALeaderThatHearsOfAPromotionFromAPeerEndsTheMove`).
+A node that asked to join between the promotion and the demotion stopped it too, since Raft takes one change at a time. A leader of four voters now takes no other change of members (`TestAJoinDoesNotHoldUpTheEndOfAMove`).
 Mutant 8n guards the rule, and `two-moves` and `move-and-two-elections` check it with five nodes.
 
 **Cost.** The map has a new field. A restart during a move can take 500 ms longer.

@@ -64,3 +64,15 @@ func TestARebuildWaitsForEveryAddressAndShowsTheTokensFirst(t *testing.T) {
 	c.start("accept-loss", "--yes", certs, "--addr="+strings.Join(c.addrs, ",")+","+silent).fails(silent + " doesn't answer")
 	c.run("accept-loss", "--yes", certs)
 }
+
+func TestStatusFailsForTheNodesOfTwoClusters(t *testing.T) {
+	t.Parallel()
+	first, second := startCluster(t, localcluster.Config{}), startCluster(t, localcluster.Config{})
+	both := shell{t, slices.Concat(first.addrs, second.addrs)}
+	for range 5 { // Either may answer first.
+		problems := both.run("status")[0].Problems
+		if !strings.Contains(strings.Join(problems, " "), "not all of one cluster") {
+			t.Fatalf("the problems are %q", problems)
+		}
+	}
+}

@@ -52,7 +52,7 @@ func Summarize(s client.Status) *api.StatusResponse {
 	// Causes come before their effects.
 	zones := ZonesOf(newest)
 	summary.Problems = slices.Concat(
-		RebuildWarnings(s), absenceProblems(s), linkProblems(s), overloadProblems(s), nodeProblems(summary.Nodes),
+		splitProblems(s), RebuildWarnings(s), absenceProblems(s), linkProblems(s), overloadProblems(s), nodeProblems(summary.Nodes),
 		voterProblems(summary, zones), shardProblems(shards, zones), historyProblems(s), complaints(s))
 	return summary
 }

@@ -172,5 +172,21 @@ func TestALossOfTheEpochStoreIsNotBelievedOnAnOldMap(t *testing.T) {
 	expectProblems(t, s, "e: lost its quorum for good")
 
 	stale.MapVersion, stale.Cluster = 3, 8
-	expectProblems(t, s, "e: lost its quorum for good")
+	expectProblems(t, s, "not all of one cluster", "e: lost its quorum for good")
+}
+
+func TestASecondClusterOrStoreIsAProblem(t *testing.T) {
+	s := healthy("", "", "")
+	s.Nodes[2].Cluster++
+	expectProblems(t, s, "not all of one cluster")
+
+	s = healthy("", "", "")
+	s.Nodes = append(s.Nodes, &api.NodeStatus{Address: "z", Cluster: 7, MapVersion: 9, Members: []*api.MemberStatus{{Address: "z"}}})
+	expectProblems(t, s, "not all of one cluster")
+
+	s = healthy("", "", "")
+	s.Silent = map[string]error{"removed": client.ErrRefused}
+	expectProblems(t, s)
+	s.Silent["foreign"] = client.ErrInvalid
+	expectProblems(t, s, "not all of one cluster")
 }

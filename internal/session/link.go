@@ -182,6 +182,7 @@ func (l *link) onWelcome(routes *api.Routes) {
 	s := l.s
 	if err := s.checkRoutes(routes); err != nil {
 		s.fail(l, err)
+		s.failAdmin(l.node, &Error{Cause: ErrInvalid, Detail: err.Error()})
 		return
 	}
 	wasCutOff := s.healthyLinks() == 0

@@ -56,6 +56,9 @@ func (s *Session) Nodes() []string {
 	return addresses(s.members)
 }
 
+// Seeds returns the addresses that the session was given.
+func (s *Session) Seeds() []string { return addresses(s.seeds) }
+
 // Route returns a shard's epoch and replicas, the writer first.
 func (s *Session) Route(shard uint32) (epoch uint64, replicas []string) {
 	sh := &s.shards[shard]

@@ -58,6 +58,13 @@ func (s *Store) isHeldByThoseWhoStay(demotion shardmap.MemberChange) bool {
 	return holders >= 2 && m.Allows(demotion)
 }
 
+// wouldHoldUpMove reports whether a command would get ahead of the demotion. Raft takes one
+// change of members at a time, and four voters might never commit this one.
+func (s *Store) wouldHoldUpMove(c shardmap.Command) bool {
+	_, changesMembers := confChange(c)
+	return changesMembers && len(s.log.applied.VoterList()) > shardmap.Voters
+}
+
 // awaitsMove reports whether a vote has just begun to move. A fence waits for that, since
 // it deposes the leader, and the four voters might not be able to elect another.
 func (s *Store) awaitsMove() bool {

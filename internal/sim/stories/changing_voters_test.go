@@ -310,3 +310,19 @@ func TestASnapshotDoesNotOvertakeAChangeOfMembers(t *testing.T) {
 	leader.Crash()
 	s.expect(s.Try(3*time.Second, func() bool { return s.Leader() == lagging }), "%v doesn't count the vote of %v", lagging, joined)
 }
+
+// A node asks to join between the promotion and the demotion, and Raft takes one change at a time.
+func TestAJoinDoesNotHoldUpTheEndOfAMove(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4})
+	leader, _, leaving := s.castVoters()
+	spare := s.Others(s.Voters()...)[0]
+	joins := s.Hold(func(m sim.Message) bool { return m.Join != nil })
+	s.AddNode()
+	joins.Wait()
+	leaving.Crash()
+	s.until(func() bool { return len(leader.Map().VoterList()) == 4 })
+	spare.Crash()
+	joins.Release()
+	s.Run(6 * time.Second)
+	s.expectVotersAtRest(leaving, spare)
+}

@@ -1,0 +1,36 @@
+package overview
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+)
+
+// splitProblems names the nodes that go by another cluster's map, or by another store's.
+// Each side may be well by itself, and the rest of the account is of one side only.
+func splitProblems(s client.Status) []string {
+	newest := Newest(s)
+	var others []string
+	for _, n := range s.Nodes {
+		if hasMap(n) && (n.Cluster != newest.Cluster || !IsMember(newest, n.Address)) {
+			others = append(others, n.Address)
+		}
+	}
+	// Once a client knows one cluster, the nodes of another refuse it.
+	for addr, why := range s.Silent {
+		if errors.Is(why, client.ErrInvalid) && !IsMember(newest, addr) {
+			others = append(others, addr)
+		}
+	}
+	if len(others) == 0 {
+		return nil
+	}
+	slices.Sort(others)
+	return []string{fmt.Sprintf("the nodes that were asked are not all of one cluster: %s is apart from %s. Check --addr, and stop any node that was removed."+
+		" If the cluster has split, stop the clients, and ask each side for its status", newest.Address, someOf(others))}
+}
+
+func hasMap(n *api.NodeStatus) bool { return len(n.Members) > 0 }
