@@ -64,35 +64,75 @@ func TestARaftLogThatCouldNotBeReadIsKeptUntilThereIsAnother(t *testing.T) {
 	}
 }
 
-func TestAPowerCutAfterTheScrubFailedToReadCostsNoRaftItem(t *testing.T) {
-	var (
-		failNext, failed atomic.Bool
-		mu               sync.Mutex
-		crashes          []vfs.FS
-	)
-	mem := vfs.NewCrashableMem()
-	m := newMachine(t, withScrub, func(m *machine) { m.fs = mem }, injecting(func(op errorfs.Op) error {
-		if isRead(op) && strings.Contains(op.Path, "MANIFEST") && failNext.CompareAndSwap(true, false) {
-			failed.Store(true)
-			return syscall.EIO
-		}
-		if isSync(op) && failed.Load() {
-			mu.Lock()
-			defer mu.Unlock()
-			crashes = append(crashes, mem.CrashClone(vfs.CrashCloneCfg{}))
-		}
-		return nil
-	}))
-	m.saveRaft("map")
-	failNext.Store(true)
-	m.eventually("the scrub takes it for damage", func() bool { return m.store.Damage() != 0 })
-	m.await(func(done func()) { m.store.ClearDamage(0, done) }) // It waits for the cure.
+// An outage fails reads until its Store takes that for damage, and cuts the power at each sync from the
+// first failure on. One failed read would not do, since a scrub that a save overlaps proves nothing.
+type outage struct {
+	store   atomic.Pointer[Store]
+	failed  atomic.Bool
+	mu      sync.Mutex
+	crashes []vfs.FS
+}
+
+// of has the reads be those of the files with that in their names.
+func (o *outage) of(name string) func(*machine) {
+	return func(m *machine) {
+		mem := m.fs.(*vfs.MemFS)
+		injecting(func(op errorfs.Op) error {
+			if s := o.store.Load(); s != nil && s.Damage() == 0 && isRead(op) && strings.Contains(op.Path, name) {
+				o.failed.Store(true)
+				return syscall.EIO
+			}
+			if isSync(op) && o.failed.Load() {
+				o.mu.Lock()
+				defer o.mu.Unlock()
+				o.crashes = append(o.crashes, mem.CrashClone(vfs.CrashCloneCfg{}))
+			}
+			return nil
+		})(m)
+	}
+}
+
+func (o *outage) wantOneItemAfterEachPowerCut(m *machine) {
+	m.t.Helper()
 	m.stop()
-	for i, fs := range crashes {
+	for i, fs := range o.crashes {
 		m.fs, m.wrap, m.tuning = fs, nil, smallTuning
 		if m.start(); len(m.store.RaftLog()) != 1 {
-			t.Errorf("a power cut at sync %d of the cure left %q", i, m.store.RaftLog())
+			m.t.Errorf("a power cut at sync %d of the cure left %d items", i, len(m.store.RaftLog()))
 		}
 		m.stop()
+	}
+}
+
+func TestAPowerCutAfterTheScrubFailedToReadCostsNoRaftItem(t *testing.T) {
+	var o outage
+	m := newMachine(t, withScrub, o.of("MANIFEST"))
+	m.saveRaft("map")
+	o.store.Store(m.store)
+	m.eventually("the scrub takes it for damage", func() bool { return m.store.Damage() != 0 })
+	m.await(func(done func()) { m.store.ClearDamage(0, done) }) // It waits for the cure.
+	o.wantOneItemAfterEachPowerCut(m)
+}
+
+func TestAPowerCutAfterACompactionFailedToReadCostsNoRaftItem(t *testing.T) {
+	var o outage
+	m := newMachine(t, o.of(".sst"))
+	o.store.Store(m.store)
+	m.eventually("a save takes it for damage", func() bool {
+		m.await(func(done func()) { m.store.SaveRaft(make([]byte, 300<<10), true, done) })
+		return m.store.Damage() != 0
+	})
+	o.wantOneItemAfterEachPowerCut(m)
+}
+
+// The damage may lie where only a compaction reads.
+func TestARaftLogWhoseCompactionsKeepFailingIsSetAside(t *testing.T) {
+	m := newMachine(t)
+	for _, item := range []string{"first", "second"} {
+		m.store.raft.db.damaged.Store(true)
+		m.saveRaft(item)
+	}
+	if m.restart(); len(m.store.RaftLog()) != 2 || len(m.files(raftDir+".damaged", "")) == 0 {
+		t.Fatalf("the Raft log is %q", m.store.RaftLog())
 	}
 }

@@ -30,6 +30,8 @@ type raftLog struct {
 	sum uint32
 	// synced is the sum that the device should show. It is nil while that may be changing.
 	synced atomic.Pointer[uint32]
+	// spared is set once the files have been kept though a compaction failed.
+	spared bool
 }
 
 func raftKey(i int) []byte { return binary.BigEndian.AppendUint64(nil, uint64(i)) }
@@ -143,6 +145,7 @@ func readItems(g *guardedDB) ([][]byte, uint32, error) {
 // startAgain sets a damaged database aside and opens an empty one.
 func (r *raftLog) startAgain(why error) error {
 	_ = r.db.close() // It is damaged, so it may well complain.
+	r.spared = false
 	path := r.dir.join(raftDir)
 	if err := r.reportDamage(path, why); err != nil {
 		return err
@@ -216,13 +219,26 @@ func (r *raftLog) save(items [][]byte, replace bool) error {
 	}
 	if r.db.damaged.Load() {
 		if !replace {
-			items = slices.Concat(r.items, items)
+			items, replace = slices.Concat(r.items, items), true
 		}
-		if err := r.startAgain(pebble.ErrCorruption); err != nil {
+		if err := r.afterFailedCompaction(); err != nil {
 			return err
 		}
 	}
 	return r.commit(items, replace)
+}
+
+// afterFailedCompaction gives the files a second chance, since a read may have failed only for a
+// moment. They get no third: a compaction reads parts of them that an opening doesn't.
+func (r *raftLog) afterFailedCompaction() error {
+	if r.spared {
+		return r.startAgain(pebble.ErrCorruption)
+	}
+	r.spared = true
+	if err := r.reportDamage(r.dir.join(raftDir), pebble.ErrCorruption); err != nil {
+		return err
+	}
+	return r.reopen()
 }
 
 func (r *raftLog) commit(items [][]byte, replace bool) error {
