@@ -174,7 +174,7 @@ func TestAHoldEndsWhenTheHoldersAreBack(t *testing.T) {
 
 // All that reaches the cluster is the same as if the nine had died.
 func TestNineClientsThatCanReachNoNodeKeepTheirLeases(t *testing.T) {
-	if knownbug.Expect(t, "few-clients-that-reach-no-node", `9 live leases expired`) {
+	if knownbug.Expect(t, "few-clients-that-reach-no-node", `: 9 live leases expired`) {
 		return
 	}
 	s := newStory(t, sim.Config{})
