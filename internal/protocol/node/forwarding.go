@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/forward"
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/peer"
@@ -141,19 +140,13 @@ func (n *Node) acceptForwarded(conn Conn, token, family uint64, hangUp func()) f
 	return f
 }
 
-func (f *forwardedSession) revoked() bool {
-	n, serial := f.session.node, f.session.token
-	tokens := n.host.Map.Tokens
-	return serial != fairshare.NoToken && serial <= tokens.Issued && (tokens.Find(serial) == nil || slices.Contains(n.revocations.heard, serial))
-}
-
 // Handle implements forward.Session.
 func (f *forwardedSession) Handle(r *api.Request) {
 	if f.session.closed {
 		return
 	}
-	if f.revoked() && !r.IsFlowControl() {
-		f.Conn.Send(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: "the token has been revoked"})
+	if f.session.revoked() && !r.IsFlowControl() {
+		f.Conn.Send(&api.Response{Id: r.Id, Code: api.Code_DENIED, Message: tokenRevoked})
 		return
 	}
 	if f.asked != nil {
@@ -167,8 +160,8 @@ func (f *forwardedSession) Close() { f.session.Close() }
 
 // Send implements Conn. The request may have taken effect before the revocation, so DENIED would be untrue.
 func (f *forwardedSession) Send(r *api.Response) {
-	if f.revoked() {
-		r = &api.Response{Id: r.Id, Code: api.Code_UNREACHABLE, Message: "the token has been revoked"}
+	if f.session.revoked() {
+		r = &api.Response{Id: r.Id, Code: api.Code_UNREACHABLE, Message: tokenRevoked}
 	}
 	if f.answered != nil {
 		f.answered(r)

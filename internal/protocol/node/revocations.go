@@ -3,14 +3,19 @@ package node
 import (
 	"slices"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
+
+const tokenRevoked = "the token has been revoked"
 
 // A node that was frozen or cut off may get records before it gets the map, and would show a
 // revoked token what was appended after its revocation. So until a node is known to have the
 // map with the last revocation, all records that it is sent come with the tokens that are left.
+// So do confirmations, and a writer takes a token's writes only while it has a recent one.
 type revocations struct {
 	// spent is how many serials have no live token, and has been since the map's version since.
 	spent, since uint64
@@ -20,9 +25,9 @@ type revocations struct {
 	heard []uint64
 }
 
-// announceRevocations adds the live tokens to an envelope with records, if its receiver may need them.
+// announceRevocations adds the live tokens to an envelope with records or confirmations, if its receiver may need them.
 func (n *Node) announceRevocations(addr string, e *peer.Envelope) {
-	if len(e.Replicates) == 0 && len(e.Fetched) == 0 {
+	if len(e.Replicates) == 0 && len(e.Fetched) == 0 && len(e.Confirms) == 0 {
 		return
 	}
 	m, r := n.host.Map, &n.revocations
@@ -37,7 +42,7 @@ func (n *Node) announceRevocations(addr string, e *peer.Envelope) {
 	}
 }
 
-// noteRevocations must come before the log has an envelope's records.
+// noteRevocations must come before the log has an envelope's records or confirmations.
 func (n *Node) noteRevocations(e *peer.Envelope) {
 	m, r := n.host.Map, &n.revocations
 	if e.Heartbeat != nil && m.Has(e.From.Node) {
@@ -66,4 +71,28 @@ func (n *Node) liveTokens() access.Tokens {
 		tokens = tokens.Apply(access.Change{Revoke: serial})
 	}
 	return tokens
+}
+
+// revoked reports whether this node knows that the session's token is revoked.
+func (s *Session) revoked() bool {
+	if !s.hasToken() {
+		return false
+	}
+	tokens := &s.node.host.Map.Tokens
+	return s.token <= tokens.Issued && (tokens.Find(s.token) == nil || slices.Contains(s.node.revocations.heard, s.token))
+}
+
+// takesToken reports whether the session's token may have a write numbered, and otherwise turns it away.
+// Afterwards it is too late: a follower must take a record to take any later one, whatever it knows.
+func (s *shard) takesToken(session *Session, r *api.Request) bool {
+	switch {
+	case session.revoked():
+		session.fail(r, api.Code_DENIED, tokenRevoked)
+	case session.hasToken() && s.Staleness() > timing.TokenTrust:
+		s.Probe()
+		session.fail(r, api.Code_RETRY, "the writer has not heard from a follower, so it can't tell that the token is still good")
+	default:
+		return true
+	}
+	return false
 }

@@ -33,6 +33,9 @@ func (s *shard) write(session *Session, r *api.Request) {
 		s.prefetchHead(session, w)
 		return
 	}
+	if !s.takesToken(session, r) {
+		return
+	}
 	if !s.HasRoomToRemember(attempt) {
 		session.fail(r, api.Code_RETRY, "the shard has too many writes whose answers have not been heard")
 		return

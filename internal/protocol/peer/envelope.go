@@ -96,7 +96,7 @@ type Envelope struct {
 	Proposals []Proposal `cbor:"7,keyasint,omitempty"`
 	// Map is for a writer that may have no way to ask for it.
 	Map []byte `cbor:"29,keyasint,omitempty"`
-	// Tokens comes with records, for a node whose map may lack a revocation.
+	// Tokens comes with records and confirmations, for a node whose map may lack a revocation.
 	Tokens *LiveTokens `cbor:"140,keyasint,omitempty"`
 
 	// An open epoch. Deposed tells a writer that its epoch is sealed, and no more.

@@ -66,6 +66,9 @@ func (s *Shard) Confirm(done func(ok bool)) {
 	s.log.asking.add(s)
 }
 
+// Probe asks for a confirmation now, rather than at the next sweep.
+func (s *Shard) Probe() { s.log.asking.add(s) }
+
 // sendProbes returns when it wants to be called again, or 0.
 func (l *Log) sendProbes() time.Duration {
 	if len(l.asking.shards) == 0 {

@@ -129,6 +129,9 @@ const (
 	FollowerProbeGap = 10 * Sweep
 	// ProbeTimeout is how long a renewal or a read waits for a confirmation.
 	ProbeTimeout = time.Second
+	// TokenTrust is how long after a probe that was confirmed a writer takes the writes of tokens.
+	// A revocation waits at least as long for a node that doesn't answer.
+	TokenTrust = ProbeTimeout
 )
 
 // Leases. See registry/doubt.go.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -103,15 +103,27 @@ func TestARevokedTokenAppendsNothingAtAWriterThatWasCutOff(t *testing.T) {
 }
 
 func TestARevokedTokenAppendsNothingAtAWriterThatCouldNotBeReplaced(t *testing.T) {
-	if knownbug.Expect(t, "revoked-token-at-a-stranded-writer", "the revoked token's event was committed") {
-		return
-	}
 	s := beginApart(t, sim.Config{}).withAdmins()
 	s.WaivePromises() // The checker knows no token's producers.
 	writer, _, down := s.cast()
 	down.Crash()
 	answer := s.appendWhileCutOff(writer)
 	s.expect(answer.Code != api.Code_OK, "the revoked token's event was committed")
+}
+
+func TestARevokedTokenAppendsNothingAtAConfirmedWriterWithAnOldMap(t *testing.T) {
+	s := beginApart(t, sim.Config{}).withAdmins()
+	s.WaivePromises() // The checker knows no token's producers.
+	writer, _, _ := s.cast()
+	epoch := s.Epoch(0)
+	s.ChangeTokens(access.Change{Create: &access.Token{Serial: 3, Name: "kept"}})
+	s.Drop(all(to(writer), func(m sim.Message) bool { return raft(m) || standings(m) || m.Map != nil }))
+	s.ChangeTokens(access.Change{Revoke: liveAdmin}, writer)
+	s.Run(2 * timing.Sweep)
+	s.expect(s.Epoch(0) == epoch && writer.Map().Tokens.Find(liveAdmin) != nil, "the map has moved on")
+
+	s.expectCode(s.DialWithToken(writer, liveAdmin, liveAdmin).Send(write(1, "stolen")), api.Code_DENIED)
+	s.expectCode(s.DialWithToken(writer, 3, 3).Send(write(1, "kept")), api.Code_OK)
 }
 
 // Records and the map come by different lanes, so a node that thaws may get the records first.
