@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -137,24 +138,62 @@ func (r *registerCommand) regain(ctx context.Context, in invocation, cause error
 	in.out.note("the lease has ended: registering again")
 	ctx, cancel := context.WithTimeout(ctx, regainTimeout)
 	defer cancel()
+	return regainer{
+		instance: r.instance,
+		out:      in.out,
+		register: func() (*client.Lease, error) { return r.register(ctx, in, true) },
+		discover: func() (client.Listing, error) {
+			return in.client.Discover(ctx, r.instance.Service, client.DiscoverOptions{})
+		},
+	}.run(ctx)
+}
+
+// A regainer tries to register an instance until it can, or must give up.
+type regainer struct {
+	instance client.Instance
+	out      *output
+	register func() (*client.Lease, error)
+	discover func() (client.Listing, error)
+}
+
+func (g regainer) run(ctx context.Context) (*client.Lease, error) {
 	// After an unknown outcome, the instance may be one of these tries, which nothing renews.
-	var ownUntil time.Time
+	// It was registered by the first conflict since, for one client's writes keep their order.
+	var unsure bool
+	var firstConflict time.Time
 	for {
-		lease, err := r.register(ctx, in, true)
+		lease, err := g.register()
 		switch {
-		case lease != nil, errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrConflict) && time.Now().After(ownUntil):
+		case lease != nil, errors.Is(err, client.ErrDenied):
 			return lease, err
+		case errors.Is(err, client.ErrConflict):
+			if firstConflict.IsZero() {
+				firstConflict = time.Now()
+			}
+			if !unsure || g.hasSuccessor(firstConflict) {
+				return nil, err
+			}
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case errors.Is(err, client.ErrOutcomeUnknown):
-			ownUntil = time.Now().Add(r.instance.TTL + expirySlack)
+			unsure, firstConflict = true, time.Time{}
 		}
-		in.out.note("%v: trying again", err)
+		g.out.note("%v: trying again", err)
 		select {
 		case <-time.After(regainPause):
 		case <-ctx.Done():
 		}
 	}
+}
+
+// hasSuccessor reports whether the instance is certainly not one of our own from before
+// the given time. A hold on expiry may keep that for any length of time, but a look-up says so.
+func (g regainer) hasSuccessor(registeredBy time.Time) bool {
+	overdue := time.Since(registeredBy) > g.instance.TTL+expirySlack
+	listing, err := g.discover()
+	return err == nil && slices.ContainsFunc(listing.Instances, func(in client.Instance) bool {
+		return in.Name == g.instance.Name && (in.Endpoint != g.instance.Endpoint || overdue && !listing.ExpiryHeld)
+	})
 }
 
 func (r *registerCommand) deregister(ctx context.Context, in invocation, lease *client.Lease) error {

@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"errors"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborline/tideline/client"
+)
+
+func TestRegisterTellsItsOwnUnknownTryFromASuccessor(t *testing.T) {
+	own := client.Instance{Service: "web", Name: "a", Endpoint: "here:0", TTL: 3 * time.Second}
+	other := own
+	other.Endpoint = "there:0"
+	listing := func(in client.Instance, held bool) client.Listing {
+		return client.Listing{Instances: []client.Instance{in}, ExpiryHeld: held}
+	}
+	for name, c := range map[string]struct {
+		// The name is taken for so long after the first try.
+		taken     time.Duration
+		listing   client.Listing
+		lookUpErr error
+		want      error
+	}{
+		"its own expires":                 {taken: own.TTL, listing: listing(own, false)},
+		"its own is held":                 {taken: time.Hour, listing: listing(own, true)},
+		"its own has just gone":           {taken: time.Hour},
+		"it may not look":                 {taken: time.Hour, lookUpErr: client.ErrDenied},
+		"a successor just like it":        {taken: time.Hour, listing: listing(own, false), want: client.ErrConflict},
+		"another successor during a hold": {taken: time.Hour, listing: listing(other, true), want: client.ErrConflict},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				began := time.Now()
+				_, err := regainer{
+					instance: own,
+					out:      &output{stderr: io.Discard},
+					discover: func() (client.Listing, error) { return c.listing, c.lookUpErr },
+					register: func() (*client.Lease, error) {
+						switch since := time.Since(began); {
+						case since == 0:
+							return nil, client.ErrOutcomeUnknown
+						case since <= c.taken:
+							return nil, client.ErrConflict
+						}
+						return new(client.Lease), nil
+					},
+				}.run(t.Context())
+				if !errors.Is(err, c.want) {
+					t.Fatalf("after %v it got %v, want %v", time.Since(began), err, c.want)
+				}
+			})
+		})
+	}
+}
