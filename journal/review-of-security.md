@@ -9,7 +9,7 @@
 - Queues counted [short elements](bug-short-elements-uncharged.md) at a twelfth of what they hold.
 - A revoked token could [read a later event](bug-revoked-token-reads-later-events.md). A check from outside found that one.
 
-**Found, and open.** A revoked token can [write at a writer that could not be replaced](bug-revoked-token-at-a-stranded-writer.md).
+**Found, and fixed later.** A revoked token can [write at a writer that could not be replaced](bug-revoked-token-at-a-stranded-writer.md).
 
 **What held.** By reading: no honest renewal or read comes near 1 KiB, since it has at most two names and an address, and metadata is filtered by the client. A drain or removal that is ignored is not reported as done, since the client waits to see it in the status. Only an admin over all names gets the exception for cursors, and a tenant that enlarges a restored one pays for all of it. By running: the fuzzers of DNS and of a cluster, and nodes under the unit's filter. The expected failure of a crowd of subscriptions counts, and doesn't time, and held 20 times of 20.
 
