@@ -8,4 +8,4 @@
 
 **Tests.** `TestABadSectorIsDamage`, `TestABadInodeIsDamageAndKeepsNoStoreFromWorking`, `TestALogFileThatCannotBeOpenedLeavesHeld` and `TestADiskOnWhichNeitherIdentityCanBeReadIsANewMember`.
 
-**Cost.** A bad inode is found again at each start, until the file system is mended. The first version of this [took a read that failed once for damage](bug-passing-read-error.md). A node [still stops](bug-bad-inode-stops-a-node.md) if one of its directories is bad, or if it must write a new identity over a bad inode.
+**Cost.** A bad inode is found again at each start, until the file system is mended. The first version of this [took a read that failed once for damage](bug-passing-read-error.md). Bad inodes of directories and identities had [a fix of their own](bug-bad-inode-stops-a-node.md).

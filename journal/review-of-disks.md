@@ -5,7 +5,7 @@
 - [A look-up ran to its end](bug-searches-of-a-long-history.md) after a gateway's caller had left.
 - [A log file that was taken back could count twice](bug-orphaned-data.md).
 
-**Left open,** with tests that are expected to fail: [bad inodes that stop a node](bug-bad-inode-stops-a-node.md), and [a search's step for each epoch](bug-search-steps-through-epochs.md).
+**Left open,** with tests that are expected to fail: [bad inodes that stop a node](bug-bad-inode-stops-a-node.md) (since fixed), and [a search's step for each epoch](bug-search-steps-through-epochs.md).
 
 **What held.**
 - Searches through groups, with overlaps, gaps and backfilled files: 300,000 random queries of every class agreed with the slow way. `TestGroupsHideNoRecordAmongOverlappingSpans` keeps eight of those seeds, and fails without either of two conditions in `catalog.pass`.
@@ -20,4 +20,4 @@
 | `TestHandlesAreBoundedAndOutliveEviction` | As strict. The bound is still exact, and another test holds it to the limit. |
 | `TestRepairUnderMaxBytesKeepsTheHistory` | The wait that the fix for idle nodes added is gone again, and so is the journal's paragraph on it. |
 
-**Still in doubt.** A read that fails in one of Pebble's compactions sets the Raft log aside at the next save, before its items are written again. A checkpoint that a start can't read is taken back only by the next start.
+**Still in doubt.** A checkpoint that a start can't read is taken back only by the next start.

@@ -68,7 +68,11 @@ type checkpointInfo struct {
 }
 
 func openCheckpoints(e *env) (*checkpoints, error) {
-	c := &checkpoints{env: e, dir: e.dir.sub(checkpointsDir), good: make(map[record.ShardID]checkpointInfo)}
+	dir, err := e.chooseDirectory(checkpointsDir)
+	if err != nil {
+		return nil, err
+	}
+	c := &checkpoints{env: e, dir: dir, good: make(map[record.ShardID]checkpointInfo)}
 	names, err := c.dir.prepare()
 	if err != nil {
 		return nil, err
@@ -78,7 +82,33 @@ func openCheckpoints(e *env) (*checkpoints, error) {
 	if err := inParallel(usual, c.takeUp); err != nil {
 		return nil, err
 	}
-	return c, inParallel(spares, c.takeUp)
+	if err := inParallel(spares, c.takeUp); err != nil {
+		return nil, err
+	}
+	return c, e.emptySpare(dir, c.reclaimFrom)
+}
+
+// reclaimFrom saves the newer checkpoints of a spare directory, and then removes that.
+func (c *checkpoints) reclaimFrom(spare directory) error {
+	names, err := spare.fs.List(spare.path)
+	complete := err == nil
+	for _, name := range names {
+		shard, ok := parseCheckpointName(strings.TrimSuffix(name, spareSuffix))
+		if !ok {
+			continue
+		}
+		next, data, err := readCheckpoint(spare, name, shard)
+		if known, ok := c.info(shard); err == nil && (!ok || next >= known.next) {
+			if err = c.save(shard, next, data); err != nil && !isNoRoom(err) {
+				return err
+			}
+		}
+		complete = complete && err == nil
+	}
+	if complete {
+		_ = spare.fs.RemoveAll(spare.path) // If it stays, that counts as damage.
+	}
+	return nil
 }
 
 // takeUp reads a file that Open found, and remembers it unless its shard has a better one.

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -31,6 +32,12 @@ const (
 // that is good is the newest.
 var identityNames = []string{"identity.0", "identity.1"}
 
+// A copy with a bad inode can't be written, but may come back when the file system is mended.
+// So before the other changes, an empty file with this suffix says that it doesn't count.
+const outdatedSuffix = ".outdated"
+
+var errOutdated = fmt.Errorf("it missed a change: %w", logfile.ErrDamaged)
+
 var le = binary.LittleEndian
 
 func encodeIdentity(id disk.Identity) []byte {
@@ -58,7 +65,20 @@ func readIdentity(dir directory, name string) (disk.Identity, error) {
 	if err != nil {
 		return disk.Identity{}, err
 	}
+	if _, err := dir.fs.Stat(dir.join(name + outdatedSuffix)); !errors.Is(err, fs.ErrNotExist) {
+		return disk.Identity{}, cmp.Or(err, errOutdated)
+	}
 	return decodeIdentity(b)
+}
+
+func writeIdentity(dir directory, name string, id disk.Identity) error {
+	if err := dir.replace(name, encodeIdentity(id)); err != nil {
+		return err
+	}
+	if _, err := dir.fs.Stat(dir.join(name + outdatedSuffix)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return cmp.Or(dir.remove(name+outdatedSuffix), dir.sync())
 }
 
 func newIdentity(cluster uint64) disk.Identity {
@@ -136,13 +156,31 @@ func (i *identity) get() disk.Identity { return *i.current.Load() }
 func (i *identity) set(id disk.Identity) error {
 	i.writing.Lock()
 	defer i.writing.Unlock()
-	for _, name := range identityNames {
-		if err := i.dir.replace(name, encodeIdentity(id)); err != nil {
+	names, err := i.leaveOutBroken()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := writeIdentity(i.dir, name, id); err != nil {
 			return err
 		}
 	}
 	i.current.Store(&id)
 	return i.dir.label(id.Cluster)
+}
+
+// leaveOutBroken returns the copies to write. It outdates a broken one only if the other is good.
+func (i *identity) leaveOutBroken() ([]string, error) {
+	for n, name := range identityNames {
+		if !i.dir.isBroken(name) {
+			continue
+		}
+		other := identityNames[1-n]
+		if _, err := readIdentity(i.dir, other); err == nil {
+			return []string{other}, i.dir.replace(name+outdatedSuffix, nil)
+		}
+	}
+	return identityNames, nil
 }
 
 // scrub writes again any copy that is damaged.
@@ -151,7 +189,7 @@ func (i *identity) scrub() {
 	defer i.writing.Unlock()
 	for _, name := range identityNames {
 		if _, err := readIdentity(i.dir.onDevice(), name); isDamage(err) && !i.dir.isBroken(name) && i.failure() == nil {
-			err := i.cureDamage(i.dir.join(name), err, func() error { return i.dir.replace(name, encodeIdentity(i.get())) })
+			err := i.cureDamage(i.dir.join(name), err, func() error { return writeIdentity(i.dir, name, i.get()) })
 			if err != nil && !isNoRoom(err) { // Without room, it waits for the next scrub.
 				i.fail(err)
 			}

@@ -105,7 +105,11 @@ func (l *recordLog) isActive(f *file) bool {
 }
 
 func openLog(e *env) (*recordLog, error) {
-	l := &recordLog{env: e, dir: e.dir.sub(logDir)}
+	dir, err := e.chooseDirectory(logDir)
+	if err != nil {
+		return nil, err
+	}
+	l := &recordLog{env: e, dir: dir}
 	l.catalog.init()
 	l.handles = handles{dir: l.dir, mapAfter: l.mapAfter, open: make(map[string]*handle)}
 	// Backfilled records are only roughly in order of age, so smaller files keep
@@ -125,7 +129,10 @@ func openLog(e *env) (*recordLog, error) {
 		}
 	}
 	l.clock.start(l.catalog.newest())
-	return l, inParallel(l.catalog.list(), l.load)
+	if err := inParallel(l.catalog.list(), l.load); err != nil {
+		return nil, err
+	}
+	return l, e.emptySpare(dir, l.reclaimFrom)
 }
 
 var errLogMissing = errors.New("its log file is missing")

@@ -20,7 +20,7 @@ const (
 	orphanMark  = ".orphaned-"
 )
 
-var dataDirs = []string{raftDir, checkpointsDir, logDir}
+var dataDirs = []string{raftDir, checkpointsDir, logDir, checkpointsDir + spareSuffix, logDir + spareSuffix}
 
 func labelName(cluster uint64) string { return fmt.Sprintf("%s%016x", labelPrefix, cluster) }
 
@@ -62,8 +62,11 @@ func (l *recordLog) reclaim(cluster uint64) error {
 	root := l.env.dir
 	names, err := root.fs.List(root.path)
 	for _, name := range names {
-		if suffix, ok := strings.CutPrefix(name, labelName(cluster)+orphanMark); ok && err == nil {
-			err = l.reclaimFrom(root.sub(logDir + orphanMark + suffix))
+		suffix, ok := strings.CutPrefix(name, labelName(cluster)+orphanMark)
+		for _, dir := range []string{logDir, logDir + spareSuffix} {
+			if ok && err == nil {
+				err = l.reclaimFrom(root.sub(dir + orphanMark + suffix))
+			}
 		}
 	}
 	return err

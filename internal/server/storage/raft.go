@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -69,7 +68,7 @@ func (r *raftLog) tryOpen(readOnly bool) (damage, err error) {
 	switch err = r.load(readOnly); {
 	case err != nil && r.db.fs.refusal() != nil:
 		err = r.db.fs.refusal()
-	case err == nil || readOnly && (errors.Is(err, pebble.ErrDBDoesNotExist) || r.isMissing()):
+	case err == nil || readOnly && (errors.Is(err, pebble.ErrDBDoesNotExist) || r.dir.sub(raftDir).isMissing()):
 		err = r.dir.sync() // The files that Pebble found are synced by now, but perhaps not its directory.
 	default:
 		damage, err = err, nil
@@ -88,11 +87,6 @@ func (r *raftLog) reopen() error {
 		return r.startAgain(damage)
 	}
 	return err
-}
-
-func (r *raftLog) isMissing() bool {
-	_, err := r.dir.fs.Stat(r.dir.join(raftDir))
-	return errors.Is(err, fs.ErrNotExist)
 }
 
 func (r *raftLog) load(readOnly bool) (err error) {

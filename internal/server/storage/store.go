@@ -13,6 +13,8 @@
 //	log/N-SALT.names        a filter of the names in a group of log files (groups.go)
 //	checkpoints/SHARD.ckpt  each shard's checkpoint, and perhaps a spare (checkpoint.go)
 //	raft/                   the epoch store's Raft items, in Pebble
+//	log.spare/, checkpoints.spare/
+//	                        in use while the usual one can't be listed (sparedir.go)
 //	ballast                 space to give back when the disk fills
 //
 // The node's own calls only queue work and read small tables. One goroutine writes

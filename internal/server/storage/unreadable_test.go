@@ -2,6 +2,7 @@ package storage
 
 import (
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -67,27 +68,117 @@ func TestABadInodeIsDamageAndKeepsNoStoreFromWorking(t *testing.T) {
 }
 
 func TestADirectoryThatCannotBeListedIsDamage(t *testing.T) {
-	if knownbug.Expect(t, "bad-inode-stops-a-node", `open data directory .*: bad message`) {
-		return
-	}
-	m, _ := member(t)
-	m.stop()
-	m.wrap = func(fs vfs.FS) vfs.FS { return withBadInode(fs, m.root().join(checkpointsDir)) }
-	if m.start(); m.store.Damage() == 0 {
-		t.Fatal("it doesn't count as damage")
+	for _, name := range []string{checkpointsDir, logDir} {
+		m, log := member(t)
+		m.stop()
+		m.wrap = func(fs vfs.FS) vfs.FS { return withBadInode(fs, m.root().join(name)) }
+		if m.start(); m.store.Damage() == 0 {
+			t.Fatal("it doesn't count as damage")
+		}
+		log.Fill(t, m, 20)
+		m.await(func(done func()) { m.store.SaveCheckpoint(1, 4, []byte("newer"), done) })
+		if m.PowerCut(); string(disktest.LoadCheckpoint(t, m, 1)) != "newer" {
+			t.Fatal("what was saved meanwhile is gone")
+		}
+
+		// Once the file system is mended, it has all that it was ever given.
+		m.wrap = nil
+		for range 2 {
+			m.PowerCut()
+			log.Check(t, m, log.Runs)
+			if string(disktest.LoadCheckpoint(t, m, 0)) != "state" || string(disktest.LoadCheckpoint(t, m, 1)) != "newer" {
+				t.Fatal("a checkpoint is gone")
+			}
+			m.await(func(done func()) { m.store.ClearDamage(m.store.Damage(), done) })
+		}
+		if m.restart(); m.store.Damage() != 0 {
+			t.Fatal("the damage is back")
+		}
 	}
 }
 
+func TestAPowerCutWhileASpareDirectoryIsTakenBackCostsNothing(t *testing.T) {
+	for _, name := range []string{checkpointsDir, logDir} {
+		m, log := member(t)
+		m.stop()
+		m.wrap = func(fs vfs.FS) vfs.FS { return withBadInode(fs, m.root().join(name)) }
+		m.start()
+		log.Fill(t, m, 20)
+		m.await(func(done func()) { m.store.SaveCheckpoint(0, 1<<20, []byte("newer"), done) })
+		m.stop()
+
+		var mu sync.Mutex
+		var crashes []vfs.FS
+		mem := m.fs.(*vfs.MemFS)
+		injecting(func(op errorfs.Op) error {
+			if isSync(op) {
+				mu.Lock()
+				defer mu.Unlock()
+				crashes = append(crashes, mem.CrashClone(vfs.CrashCloneCfg{}))
+			}
+			return nil
+		})(m)
+		m.start()
+		m.stop()
+		for i, fs := range crashes {
+			m.fs, m.wrap = fs, nil
+			if m.start(); string(disktest.LoadCheckpoint(t, m, 0)) != "newer" || !disktest.Holds(m, log.Runs) {
+				t.Errorf("a power cut at sync %d lost some of %s", i, name)
+			}
+			m.stop()
+		}
+	}
+}
+
+func TestAListingThatFailsOnceIsNoDamage(t *testing.T) {
+	m, log := member(t)
+	m.stop()
+	var failed atomic.Bool
+	injecting(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpList && op.Path == m.root().join(logDir) && !failed.Swap(true) {
+			return syscall.EIO
+		}
+		return nil
+	})(m)
+	if m.start(); m.store.Damage() != 0 {
+		t.Fatal("it counts as damage")
+	}
+	log.Check(t, m, log.Runs)
+}
+
 func TestAnIdentityIsRenewedBesideABadInode(t *testing.T) {
-	if knownbug.Expect(t, "bad-inode-stops-a-node", `the identity is not renewed: bad message`) {
+	for i, name := range identityNames {
+		m, _ := member(t)
+		m.stop()
+		m.wrap = func(fs vfs.FS) vfs.FS { return withBadInode(fs, m.root().join(name)) }
+		m.start()
+		if err := m.store.RenewIdentity(); err != nil {
+			t.Fatalf("the identity is not renewed: %v", err)
+		}
+		renewed := m.store.Identity().Node
+		expectRenewed := func(when string) {
+			if m.PowerCut(); m.store.Identity().Node != renewed {
+				t.Fatalf("%s, it has another identity", when)
+			}
+		}
+		expectRenewed("beside the bad inode")
+		m.wrap = nil
+		expectRenewed("on a mended file system")
+		m.flip(identityNames[1-i], 9)
+		expectRenewed("with only the copy that was bad")
+	}
+}
+
+func TestADiskWithABadInodeAndNoIdentityIsANewMember(t *testing.T) {
+	if knownbug.Expect(t, "bad-inode-and-lost-identity", `open data directory .*: bad message`) {
 		return
 	}
 	m, _ := member(t)
 	m.stop()
+	m.flip(identityNames[1], 9)
 	m.wrap = func(fs vfs.FS) vfs.FS { return withBadInode(fs, m.root().join(identityNames[0])) }
-	m.start()
-	if err := m.store.RenewIdentity(); err != nil {
-		t.Fatalf("the identity is not renewed: %v", err)
+	if m.start(); !m.store.Identity().New {
+		t.Fatalf("its identity is %+v", m.store.Identity())
 	}
 }
 
