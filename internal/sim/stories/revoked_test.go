@@ -111,6 +111,23 @@ func TestARevokedTokenAppendsNothingAtAWriterThatCouldNotBeReplaced(t *testing.T
 	s.expect(answer.Code != api.Code_OK, "the revoked token's event was committed")
 }
 
+func TestARevokedTokenAppendsNothingAtAWriterThatThaws(t *testing.T) {
+	s := beginApart(t, sim.Config{}).withAdmins()
+	s.WaivePromises() // The checker knows no token's producers.
+	writer, _, down := s.cast()
+	thief := s.DialWithToken(writer, liveAdmin, liveAdmin)
+	down.Crash()
+	writer.Pause()
+	s.Isolate(writer) // So that the write comes before the news.
+	s.ChangeTokens(access.Change{Revoke: liveAdmin}, writer)
+	s.Run(2 * time.Second)
+	call := thief.Send(write(1, "stolen"))
+	s.Run(10 * time.Millisecond)
+	s.Heal()
+	writer.Resume()
+	s.expect(call.Wait().Code != api.Code_OK, "the revoked token's event was committed")
+}
+
 func TestARevokedTokenAppendsNothingAtAConfirmedWriterWithAnOldMap(t *testing.T) {
 	s := beginApart(t, sim.Config{}).withAdmins()
 	s.WaivePromises() // The checker knows no token's producers.
