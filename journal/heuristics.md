@@ -43,7 +43,7 @@ The list that counts is in `internal/sim/mutants`. These are the entries as we f
 | checkpoint-after | `TestAQuietShardLeavesNothingToReplay` | A restart replays a quiet shard's records, however old they are (20 records, against 0). |
 | checkpoint-ratio | `TestALargeStateIsCheckpointedLessOften` | A large state is written out again for every few records (20 checkpoints, against 3 at most). |
 | paced-checkpoints | `TestCheckpointsThatFallDueTogetherAreMadeAFewAtATime` | A node encodes every shard's checkpoint in one turn (30 in a sweep, against 4). |
-| short-ttl-extra | `TestTheShortestLeaseSurvivesACutBetweenItsHolderAndTheWriter` | A 1 s lease expires while its holder looks for a relay to the writer. |
+| short-ttl-extra | `TestTheShortestLeaseSurvivesASearchForTheOnlyNodeInReach` | A 1 s lease expires while its holder looks for a relay to the writer. |
 | probe-gap | `TestRenewalsThatComeCloseTogetherShareProbes` | Nearly every renewal costs a probe of its own (about 155 probes for 200 renewals, against 21). |
 | follower-probe-gap | `TestAFollowerThatNobodyReadsFromSeldomProbes` | Idle followers probe in every sweep (50 probes in 5 s, against 5). |
 | batch-gap | `TestABusyWatchGetsItsEventsInBatches/fast_commits` | A busy watch gets a message for each commit (about 350 messages for 400 events, against 68). |

@@ -267,6 +267,22 @@ func TestTheShortestLeaseSurvivesACutBetweenItsHolderAndTheWriter(t *testing.T) 
 	s.expectList(s.client.Discover(billing), "a")
 }
 
+// The holder tries the other nodes in turn, so in one of these rounds it finds the right one last.
+func TestTheShortestLeaseSurvivesASearchForTheOnlyNodeInReach(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	for _, inReach := range s.Others(s.Writer(0)) {
+		holder := s.NewClient()
+		lease := holder.Keep(holder.Register(billing, holder.Unique(), api.MinTTL).Must())
+		s.Run(time.Second)
+		renewed := lease.Status.Renewed
+		s.until(func() bool { return lease.Status.Renewed > renewed })
+		holder.Cut(s.Others(inReach)...)
+		s.Run(3 * time.Second)
+		holder.Mend()
+	}
+	s.expectNoExpiry()
+}
+
 // A drained node that still runs is one more sign that the holders are on the other side.
 func TestARackThatIsCutOffFromADrainedNodeAndOneMoreEvictsNobody(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 4})
