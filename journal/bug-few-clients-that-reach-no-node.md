@@ -6,7 +6,7 @@
 
 **Cause.** No fix is possible in the cluster. Take two runs that are the same until one moment. In the first, those clients then die. In the second, all of their packets are then dropped. Every node gets exactly the same input in both, so it does the same. The first must end their leases within 2 s of the TTL, and so the second does too.
 
-**What was tried.** Wherever the two runs do differ, the leases are [now held](bug-holders-cut-off-together.md): if a node goes out of reach too, if ten or more clients of the tenant fall silent on any writer, or if none of its ten or more is heard. A lower number would only move the line, and keep more of the dead. The same argument covers a crowd that is within the usual rate of silence, and one that stays away for longer than its hold.
+**What was tried.** Wherever the two runs do differ, the leases are [now held](bug-holders-cut-off-together.md): if a node goes out of reach too, if ten or more clients of the tenant fall silent on all the writers together, or if none of its ten or more is heard. A lower number would only move the line, and keep more of the dead. The same argument covers a crowd that is within the usual rate of silence, and one that stays away for longer than its hold.
 
 A Go holder's `Lease` stops saying that it is held before it can have expired. The holder can register again once it is back, as `tideline register` does. A longer TTL rides out a longer cut.
 

@@ -16,6 +16,8 @@ A first version let a new writer infer the usual silence from the timers that it
 
 An independent review found a hold that had no end. A connection whose last read happened to fill the buffer counted as unread until it sent more, so one client that fell silent then held its tenant's leases, or all in a cluster without tokens. A connection that a whole pass doesn't list is now dry (`TestAConnectionThatFallsSilentAfterAFullReadIsNoLag`).
 
+It also found that a rack still lost its leases if no one writer had ten of its clients, as when each holds one lease: on five nodes, a rack of up to 45. Writers now name their silent clients to each other, and each judges them all together (`registry/reports.go`, `TestARackWhoseLeasesAreSpreadOverTheWritersKeepsThem`, `TestAClientThatIsSilentAtEveryWriterCountsOnce`). A silence counts as fresh for its whole term, which leaves a lease of 1 s time for that.
+
 **Tests.** `stories/cut_off_holders_test.go`, `registry/evidence_test.go`, `TestOneTenantCannotHoldAnothersExpiry`, `TestARenewalThatIsTurnedAwayCountsForItsOwnFamilyOnly`, `TestAConnectionThatNeverRunsDryIsLagOnlyForItsPayer`.
 
 These demanded the old behaviour, and were changed:
@@ -31,7 +33,7 @@ These demanded the old behaviour, and were changed:
 
 - A holder that dies up to two thirds of a TTL before a node does stays listed, with the warning, until that node is back or `--away-after` has passed, and then for a TTL. Its lock stays taken. In the shards that the node wrote, so does any lease that the new writer never hears.
 - Ten clients that really die together stay for about four TTLs, and for `--away-after` if they were all of their tenant's.
-- A writer that starts with no history, and whose gRPC callers drop leases at a high rate, holds them for up to six TTLs, until it has learnt that rate. That happens once to Harborline over gRPC, for the first minute of a new cluster. With the Go client, at 5% of its scale and with 40% of its leases, no hold began, and silent leases went at most 403 ms late.
+- A writer that starts with no history, and whose gRPC callers drop leases at a high rate, holds them for up to six TTLs, until it has learnt that rate. [That is still open](bug-first-silence-taken-for-a-crowd.md). With the Go client, at 5% of its scale and with 40% of its leases, no hold began, and silent leases went at most 403 ms late. On `failover.json` at 2%, none began in a calm period, where they went at most 115 ms late, and 20 s late beside a fault.
 - Where ten clients or more renew seldom, a short lease that dies is held until one of them is heard, and then has its grace.
 - A sweep of 12,000 leases takes about 0.5 ms (`BenchmarkSweep`, on a busy machine), where it took 63 µs.
-- Nodes tell each other of crowds, of renewals that are stuck, and of members that were stopped.
+- Nodes tell each other of crowds, of renewals that are stuck, and of members that were stopped. A writer that has or usually has silent clients sends each member a report in every sweep.

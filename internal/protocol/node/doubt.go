@@ -43,7 +43,7 @@ func (n *Node) findDoubt(now time.Duration) api.HoldReason {
 	e := &n.doubts.evidence
 	e.ProvenAt, e.Lags, e.Absences = min(now-lag, registry.MostHeardSince(members, now)), lags, absences
 	e.Weigh(written, now)
-	n.announceCrowds(e.Crowds())
+	n.announceSilence(e.Crowds(), e.Reports())
 	if e.AnyMissed() {
 		n.callRoll(now)
 	}
@@ -57,10 +57,11 @@ func (n *Node) findDoubt(now time.Duration) api.HoldReason {
 	return ""
 }
 
-func (n *Node) announceCrowds(crowds []peer.Crowd) {
+func (n *Node) announceSilence(crowds []peer.Crowd, reports []peer.Silent) {
 	for _, m := range n.host.Map.Members {
-		if len(crowds) > 0 && m.ID != n.host.ID() {
-			n.host.To(m.Addr, peer.Control).Crowds = crowds
+		if len(crowds)+len(reports) > 0 && m.ID != n.host.ID() {
+			e := n.host.To(m.Addr, peer.Control)
+			e.Crowds, e.Silent = crowds, reports
 		}
 	}
 }

@@ -174,6 +174,9 @@ func (n *Node) Receive(e *peer.Envelope) {
 	for _, crowd := range e.Crowds {
 		n.doubts.evidence.Told(crowd, n.host.Now())
 	}
+	for _, report := range e.Silent {
+		n.doubts.evidence.Reported(e.From.Node, report, n.host.Now())
+	}
 	for _, timers := range e.Timers {
 		if n.host.Map.HasShard(timers.At.Shard) {
 			n.shards[timers.At.Shard].onTimers(timers)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -15,7 +16,7 @@ import (
 // This file finds such crowds. Each family of tokens, a tenant, is judged by itself, since a
 // token can make up any number of clients.
 //
-// Only a silence that is younger than its TTL can begin a hold. An older one is listed only
+// Only a silence that is younger than its term can begin a hold. An older one is listed only
 // because of a hold, which would otherwise feed itself.
 
 const (
@@ -38,11 +39,14 @@ type client struct{ family, id uint64 }
 type tenant struct {
 	// usual is the mean number of clients that have just fallen silent.
 	usual float64
+	// memory is the time that it is a mean over. It goes by the TTLs that were last silent.
+	memory time.Duration
 	// surgeSince is when that number rose to a crowd, or 0 if it isn't one.
 	surgeSince time.Duration
 	weighed    time.Duration
 	// Another node's word that it sees a crowd counts until toldUntil, and that it is fresh until toldFreshUntil.
 	toldUntil, toldFreshUntil time.Duration
+	reports                   map[shardmap.NodeID]report
 	census
 }
 
@@ -53,20 +57,23 @@ type census struct {
 	// clients has the first few, up to a crowd, and heard is when any lease was last heard.
 	clients []uint64
 	heard   time.Duration
-	// fresh is how many have been silent for under a TTL, and freshTTLs is the sum of those TTLs.
+	// fresh is how many have been silent for under a term, and freshTTLs is the sum of those TTLs.
 	fresh     int
 	freshTTLs float64
 	// stragglers is how many are still silent, of those that were when a crowd was found.
 	stragglers int
+	// The rest is for reports.go: some of each kind by name, and whether all writers together have a crowd of them.
+	namedFresh, namedStragglers []uint64
+	freshInAll, stragglersInAll bool
 }
 
 func (n *tenant) hasFreshCrowd(now time.Duration) bool {
-	return n.surgeSince != 0 || now < n.toldFreshUntil
+	return n.surgeSince != 0 || n.freshInAll || now < n.toldFreshUntil
 }
 
 // holdsCrowd reports whether the leases that fell silent in a crowd are still held.
 func (n *tenant) holdsCrowd(now time.Duration) bool {
-	return n.surgeSince != 0 || n.stragglers >= crowd || now < n.toldUntil
+	return n.hasFreshCrowd(now) || n.stragglers >= crowd || n.stragglersInAll || now < n.toldUntil
 }
 
 // allSilent reports whether the tenant has many clients, and none was heard in the time
@@ -100,6 +107,7 @@ func (e *Evidence) Weigh(shards []*Leases, now time.Duration) {
 	anyFresh := false
 	for family, n := range e.tenants {
 		n.learn(now)
+		n.pool(now)
 		anyFresh = anyFresh || n.hasFreshCrowd(now)
 		if n.leases == 0 && n.usual < 1 {
 			delete(e.tenants, family)
@@ -158,11 +166,13 @@ func (e *Evidence) countSilent(shards []*Leases, suspects map[client]suspect, no
 			return
 		}
 		c, n := suspects[t.client], e.tenants[t.client.family]
-		if !c.fresh && t.age(now) <= t.ttl {
+		if !c.fresh && t.age(now) <= term(t.ttl) {
 			c.fresh, n.fresh, n.freshTTLs = true, n.fresh+1, n.freshTTLs+float64(t.ttl)
+			n.namedFresh = name(n.namedFresh, t.client)
 		}
 		if !c.straggler && t.inCrowd && t.age(now) < forgottenAfterTTLs*t.ttl {
 			c.straggler, n.stragglers = true, n.stragglers+1
+			n.namedStragglers = name(n.namedStragglers, t.client)
 		}
 		suspects[t.client] = c
 	})
@@ -172,19 +182,26 @@ func (e *Evidence) countSilent(shards []*Leases, suspects map[client]suspect, no
 // too. Those that aren't lose the mark when they are renewed.
 func (e *Evidence) markCrowds(shards []*Leases, now time.Duration) {
 	eachLease(shards, func(t *lease, _ bool) {
-		if e.tenants[t.client.family].hasFreshCrowd(now) && t.age(now) <= t.ttl {
+		if e.tenants[t.client.family].hasFreshCrowd(now) && t.age(now) <= term(t.ttl) {
 			t.inCrowd = true
 		}
 	})
+}
+
+func isCrowd(fresh int, usual float64) bool {
+	return float64(fresh) >= max(crowd, usual+crowdDeviations*math.Sqrt(usual)+crowdMargin)
 }
 
 // learn compares the census with what is usual, and learns from it unless it stands out.
 func (n *tenant) learn(now time.Duration) {
 	fresh, elapsed := float64(n.fresh), min(now-n.weighed, timing.LongestGap)
 	n.weighed = now
-	memory := max(timing.SilenceMemory, time.Duration(usualAfterTTLs*n.freshTTLs/max(fresh, 1)))
+	if n.fresh > 0 {
+		n.memory = time.Duration(usualAfterTTLs * n.freshTTLs / fresh)
+	}
+	memory := max(timing.SilenceMemory, n.memory)
 	switch {
-	case fresh < max(crowd, n.usual+crowdDeviations*math.Sqrt(n.usual)+crowdMargin):
+	case !isCrowd(n.fresh, n.usual):
 		n.usual += (fresh - n.usual) * elapsed.Seconds() / memory.Seconds()
 		n.surgeSince = 0
 	case n.surgeSince == 0:

@@ -128,6 +128,27 @@ func TestAWriterOfFewOfARacksLeasesHearsOfItFromAnother(t *testing.T) {
 	s.expectNoExpiry()
 }
 
+// No one writer has ten of them.
+func TestARackWhoseLeasesAreSpreadOverTheWritersKeepsThem(t *testing.T) {
+	for _, ttl := range []time.Duration{time.Second, ttl} {
+		t.Run(ttl.String(), func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 5, Shards: 5})
+			var rack []*sim.Client
+			for shard := range record.ShardID(5) {
+				rack = append(rack, s.machines(12, ttl, shard)[:2]...)
+			}
+			s.cutMachines(rack, 3*ttl, s.Nodes...)
+			s.expectNoExpiry()
+		})
+	}
+}
+
+func TestAClientThatIsSilentAtEveryWriterCountsOnce(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5, Shards: 5})
+	s.cutMachines(s.machines(30, ttl, 0, 1, 2, 3, 4)[:9], ttl+time.Second/2, s.Nodes...)
+	s.expect(s.countExpiries() == 9*5, "%d leases expired", s.countExpiries())
+}
+
 // Only five of the clients have missed a renewal when their leases would run out.
 func TestShortLeasesAmongLongOnesSurviveAnOutageOfAllClients(t *testing.T) {
 	s := begin(t, sim.Config{})
@@ -170,6 +191,24 @@ func TestAHoldEndsWhenTheHoldersAreBack(t *testing.T) {
 	cut = false
 	s.Run(5 * ttl)
 	s.expect(!s.Writer(0).Status().ExpiryHeld, "expiry is still held")
+}
+
+// Each lease has a client of its own, as over gRPC, and ten a second are dropped from the start.
+func TestSteadySilenceInANewClusterIsNotHeld(t *testing.T) {
+	if knownbug.Expect(t, "first-silence-taken-for-a-crowd", `expiry is held for mass_silence`) {
+		return
+	}
+	s := newStory(t, sim.Config{})
+	s.Every(100*time.Millisecond, func() {
+		machine := s.NewClient()
+		machine.Register(billing, machine.Unique(), ttl).Then = func(op *sim.Op) {
+			s.After(ttl/2, machine.Keep(op).Abandon)
+		}
+	})
+	for began := s.Now(); s.Now()-began < 3*ttl; s.Run(time.Second) {
+		status := s.Writer(0).Status()
+		s.expect(!status.ExpiryHeld, "expiry is held for %s", status.ExpiryHeldReason)
+	}
 }
 
 // All that reaches the cluster is the same as if the nine had died.

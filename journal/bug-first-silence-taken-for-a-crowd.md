@@ -1,0 +1,13 @@
+# A new cluster holds expiry once if its gRPC callers abandon leases at a high rate
+
+**Open.**
+
+**How it shows.** `harborline.json` with `--api grpc` has no fault, but its writers hold expiry for `mass_silence` when the first executions are abandoned, for up to six TTLs. The dead are listed late, with the warning, and no live lease is lost. It takes ten instances that fall silent within half a TTL, which that workload has from 5% of its scale. With the Go client no hold begins, since a client that renews other leases is not silent.
+
+**Cause.** Over gRPC and HTTP each instance is a client, and the writers have yet to learn how many are usually silent. A restart of all nodes forgets that too.
+
+**What was tried.** No change was made, since each that was considered evicts the living. When the first of those leases is due, the writers have seen the same as if a rack whose holders renew at half of their TTL had been cut off. To hold nothing until a rate is learnt would evict such a rack in any cluster where leases are seldom abandoned. [Judging all writers together](bug-holders-cut-off-together.md) made this show at a lower rate: it took ten on one writer before.
+
+Callers that deregister, rather than fall silent, avoid it.
+
+**Test.** `TestSteadySilenceInANewClusterIsNotHeld`, which is expected to fail.
