@@ -16,12 +16,19 @@ const (
 
 // The reasons for which the dead may be listed late although the writer has no doubt.
 const (
-	HoldNewWriter HoldReason = "new_writer"
-	HoldBacklog   HoldReason = "backlog"
+	HoldNewWriter   HoldReason = "new_writer"
+	HoldBacklog     HoldReason = "backlog"
+	HoldClockMargin HoldReason = "clock_margin"
 )
 
 // HoldReasons lists every reason.
-var HoldReasons = []HoldReason{HoldPaused, HoldNoQuorum, HoldMinority, HoldOverloaded, HoldMassSilence, HoldAbsentNode, HoldNewWriter, HoldBacklog}
+var HoldReasons = []HoldReason{
+	HoldPaused, HoldNoQuorum, HoldMinority, HoldOverloaded, HoldMassSilence, HoldAbsentNode, HoldNewWriter, HoldBacklog, HoldClockMargin,
+}
+
+// IsTrouble reports whether the reason is one for an operator. Under the others, leases
+// run down as they should, and a long one may keep the warning on for hours.
+func (r HoldReason) IsTrouble() bool { return r != "" && r != HoldNewWriter && r != HoldClockMargin }
 
 // Explain describes the reason for a person. It uses the past tense, since leases
 // outlive their TTL for a little while after the trouble has ended.
@@ -43,6 +50,8 @@ func (r HoldReason) Explain() string {
 		return "the writer is new, and doesn't know when some leases were last renewed"
 	case HoldBacklog:
 		return "expiries were slow to be committed"
+	case HoldClockMargin:
+		return "a long lease is kept for a thousandth more, since clocks differ in rate"
 	}
 	return string(r)
 }

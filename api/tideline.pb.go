@@ -1667,7 +1667,7 @@ type DiscoverResponse struct {
 	// Some of these instances may be dead: a writer has doubted that holders can reach
 	// it, and keeps their leases beyond the TTL.
 	ExpiryHeld bool `protobuf:"varint,5,opt,name=expiry_held,json=expiryHeld,proto3" json:"expiry_held,omitempty"`
-	// With expiry_held: "paused", "no_quorum", "minority", "overloaded", "mass_silence", "absent_node", "new_writer" or "backlog".
+	// With expiry_held: "paused", "no_quorum", "minority", "overloaded", "mass_silence", "absent_node", "new_writer", "backlog" or "clock_margin".
 	// docs/guarantees.md explains them. Others may be added.
 	ExpiryHeldReason string `protobuf:"bytes,55,opt,name=expiry_held_reason,json=expiryHeldReason,proto3" json:"expiry_held_reason,omitempty"`
 	unknownFields    protoimpl.UnknownFields

@@ -13,6 +13,8 @@
 
 An independent review found that a follower dropped the warning as soon as its writer did, though it had not applied the expiry yet. A look-up that allowed some staleness, or a progress mark, then had a lease that was 8 s overdue without it. A follower now warns until its state is fresher than the last warning that it heard (`TestAFollowerWarnsOfTheDeadUntilItHasTheirExpiry`).
 
+It also found that the warning left out the padding for clocks, a thousandth of the TTL, so a lease of a day was listed 86 s late without it. That padding keeps a lease from expiring early, and stays. Answers now warn of it with `clock_margin`, which is no problem in status (`TestTheLongestLeaseOutlivesItsTTLOnlyWithAWarning`).
+
 **Tests.** `TestLookUpsWarnOfTheDeadWhileDisksAreStuck`, `TestLookUpsWarnOfTheDeadWhileWritersKeepCrashing`, `TestAFollowerWarnsOfTheDeadHoweverSeldomItsWriterSweeps`, `TestAFullShardsSilentLeasesAreExpiredWithinTwoSeconds`. The simulator's L1 now also fails any linearizable look-up that lists a lease 2.5 s after its TTL without the warning, whatever the faults. That caught four seeds in the first versions of this fix, which trusted any planned handover, and timers that came late.
 
 **Cost.** Answers warn after every failover, for a third of the TTL as a rule, and for a whole one if a lease is dead. Status doesn't list that as a problem, and the alert leaves it out. There are new values of `expiry_held_reason`, and new fields in the timers that nodes hand over.

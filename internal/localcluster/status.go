@@ -176,7 +176,7 @@ func (c *Cluster) checkServing(statuses []*api.NodeStatus) error {
 
 // listsHold reports whether one of the problems is a hold on expiry, which needs no repair.
 func listsHold(status *api.NodeStatus) bool {
-	return status.ExpiryHeld && status.ExpiryHeldReason != string(api.HoldNewWriter)
+	return api.HoldReason(status.ExpiryHeldReason).IsTrouble()
 }
 
 func checkRepaired(statuses []*api.NodeStatus) error {

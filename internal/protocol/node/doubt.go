@@ -166,21 +166,17 @@ func (n *Node) noteHolds(e *peer.Envelope) {
 // expiryHeld says why any shard that the node writes may list the dead, or is empty.
 func (n *Node) expiryHeld() (reason api.HoldReason) {
 	for _, s := range n.shards {
-		if s.leases != nil && !isTrouble(reason) {
+		if s.leases != nil && !reason.IsTrouble() {
 			reason = cmp.Or(s.ExpiryHeld(), reason)
 		}
 	}
 	return reason
 }
 
-// isTrouble reports whether a reason is one for an operator. A new writer's leases run
-// down as they should, and a long one may leave it guessing for hours.
-func isTrouble(reason api.HoldReason) bool { return reason != "" && reason != api.HoldNewWriter }
-
 // logHold logs when a hold begins and ends. One that comes and goes is logged as one.
 func (n *Node) logHold(now time.Duration) {
 	reason := n.expiryHeld()
-	if isTrouble(reason) {
+	if reason.IsTrouble() {
 		n.doubts.heldAt = now
 	} else {
 		reason = ""

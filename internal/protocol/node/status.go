@@ -72,7 +72,7 @@ func (n *Node) Status() *api.NodeStatus {
 	}
 	if reason := n.expiryHeld(); reason != "" {
 		status.ExpiryHeld, status.ExpiryHeldReason = true, string(reason)
-		if isTrouble(reason) {
+		if reason.IsTrouble() {
 			status.Problems = append(status.Problems, holdProblem(reason))
 		}
 	}

@@ -67,7 +67,8 @@ func NewLeases(table *Table, now, doubtLimit time.Duration) *Leases {
 		t.deadline = max(t.deadline, now+timing.Grace)
 		l.add(newLease(reg, t, guessed))
 	}
-	l.warning = warning{anyGuessed: len(l.leases) > 0, lateAt: never}
+	l.warning = noWarning()
+	l.warning.anyGuessed = len(l.leases) > 0
 	return l
 }
 
@@ -130,7 +131,7 @@ func (l *Leases) Renew(key Key, incarnation uint64, now time.Duration) api.Code 
 // proves to have run out, which the caller must append at offset and the offsets after it.
 func (l *Leases) Sweep(now time.Duration, reason api.HoldReason, e *Evidence, offset record.Offset) (expiries []Expiry) {
 	v := l.judge(now, reason)
-	l.warning = warning{lateAt: never}
+	l.warning = noWarning()
 	for i := range l.leases {
 		t := &l.leases[i]
 		own := e.reasonToHold(t, now)
@@ -197,7 +198,7 @@ func (l *Leases) Adopt(timers peer.Timers, now time.Duration, fresh bool) {
 			l.leases[i].adopt(handed, now, fresh)
 		}
 	}
-	l.warning = warning{holding: l.warning.holding, lateAt: never}
+	l.warning.lateAt, l.warning.promisedBy, l.warning.anyGuessed = never, never, false
 	for i := range l.leases {
 		l.warning.note(&l.leases[i])
 	}

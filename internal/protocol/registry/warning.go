@@ -18,13 +18,18 @@ type warning struct {
 	// excused is whether a doubt has moved that lease's deadline.
 	lateAt  time.Duration
 	excused bool
+	// promisedBy is when the first lease is promised to be gone. For a long one, that is before lateAt.
+	promisedBy time.Duration
 	// anyGuessed is set if some lease may have been silent for any time before this writer began.
 	anyGuessed bool
 	// holding is why some lease is being held, if one is.
 	holding api.HoldReason
 }
 
+func noWarning() warning { return warning{lateAt: never, promisedBy: never} }
+
 func (w *warning) note(t *lease) {
+	w.promisedBy = min(w.promisedBy, t.heard+t.ttl+timing.GoneAfter)
 	w.anyGuessed = w.anyGuessed || t.basis == guessed
 	if at := t.lateAt(); at < w.lateAt && t.basis != guessed {
 		w.lateAt, w.excused = at, t.deadline > at-timing.LateAfter
@@ -49,6 +54,8 @@ func (l *Leases) Held(now time.Duration) api.HoldReason {
 		return api.HoldBacklog
 	case w.anyGuessed:
 		return api.HoldNewWriter
+	case now > w.promisedBy:
+		return api.HoldClockMargin
 	}
 	return ""
 }

@@ -150,6 +150,8 @@ const (
 	ShortTTL      = 2500 * time.Millisecond
 	// LateAfter is how long a lease may outlive its term before answers warn of it.
 	LateAfter = time.Second
+	// GoneAfter is how long after its TTL a silent lease is promised to be gone, or warned of.
+	GoneAfter = 2 * time.Second
 	// SilenceMemory is the least time over which a writer learns how many clients usually fall silent.
 	SilenceMemory = 10 * time.Second
 	// CrowdMemory is how long another node's word counts, that many clients are silent. Each sweep repeats it.
