@@ -27,4 +27,4 @@ It attacked the fixes for [expiry without proof](bug-expiry-without-proof.md), [
 | `TestEvenALeaseThatIsNearlyOutSurvivesADoubt` | It catches the mutants of rules 15a and 15b. |
 | `TestWhichSilencesAreHeld`, the inbox's tests of lag, `checkRepaired` | As strict or stricter. |
 | The simulator's L1 | Stricter about warnings. Its two new allowances are bounded, and match the guarantees. |
-| The audit's L1 | Too lax: a fault excused even a lease that was nearly out, or overdue, when it began. It no longer does. |
+| The audit's L1 | Laxer than before, as the new holds need. A fault excuses any lease that was renewed before it and not yet found late, until a TTL after its end. A stop excuses none. Leaving out leases that were nearly out was tried, and was wrong: a writer that is paused moves their deadlines, and then holds them too. |
