@@ -79,3 +79,130 @@ Entries describe the commits that they name, so the code may have moved on. P1 t
 - [faults-on-separate-machines.md](faults-on-separate-machines.md): another, with real partitions and power cuts.
 - [changed-tests.md](changed-tests.md): the tests that were changed after they failed, and the verdict on each.
 - [final-checks.md](final-checks.md): the last runs before the release.
+
+## Bugs, one by one
+
+These were found at ad4b8b0 or later. Each entry says how the bug showed, its cause, the fix with its cost, and the test.
+
+### Open
+
+- [bug-abandoned-registration.md](bug-abandoned-registration.md): A registration without an idempotency key, which its caller has given up, can replace the caller's own retry.
+- [bug-bad-inode-stops-a-node.md](bug-bad-inode-stops-a-node.md): A bad inode of a directory, or of an identity that must be written, still stops its node.
+- [bug-consumer-that-reads-ahead.md](bug-consumer-that-reads-ahead.md): A named watch can skip events that its consumer had read, but not handled, when it crashed.
+- [bug-crowd-of-subscriptions.md](bug-crowd-of-subscriptions.md): One token's subscriptions can make a turn so long that other nodes take the node for silent.
+- [bug-cut-off-in-a-change-of-epoch.md](bug-cut-off-in-a-change-of-epoch.md): Two replicas that are cut off in a change of epoch serve nothing until a link returns.
+- [bug-few-clients-that-reach-no-node.md](bug-few-clients-that-reach-no-node.md): Fewer than ten clients that can reach no node lose their leases.
+- [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
+- [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
+- [bug-revoked-token-at-a-stranded-writer.md](bug-revoked-token-at-a-stranded-writer.md): A revoked token can still write at a writer that was cut off or frozen while another replica of its shard was down.
+- [bug-search-steps-through-epochs.md](bug-search-steps-through-epochs.md): A search for a rare name reads the disk once for each retained epoch of its shard.
+- [bug-starved-supervisor.md](bug-starved-supervisor.md): A command with hundreds of busy workers on one CPU can outlast its `--if-absent` lock.
+- [bug-wiped-founders.md](bug-wiped-founders.md): A wiped zone founded a second, empty cluster, with a clean status.
+
+### Checks and reviews of the fixes
+
+- [review-of-callers.md](review-of-callers.md): An independent review of the fixes for callers: sessions, forwarding and the gateway.
+- [review-of-consumers.md](review-of-consumers.md): Review of the fixes for backups, consumers and locks.
+- [review-of-copies.md](review-of-copies.md): Review of the fixes for copies and `--max-bytes`.
+- [review-of-disks.md](review-of-disks.md): An independent review of the fixes for disks and searches.
+- [review-of-links.md](review-of-links.md): An independent review of the fixes for broken links, and for answers after a loss.
+- [review-of-security.md](review-of-security.md): An independent review of the fixes to security and limits.
+
+### Fixed
+
+- [bug-backlog-ends-as-unknown.md](bug-backlog-ends-as-unknown.md): After a short loss of answers, half of a backlog ended as "outcome unknown".
+- [bug-busy-stories-on-one-seed.md](bug-busy-stories-on-one-seed.md): The busy stories judged the code by one lucky cluster.
+- [bug-callers-stay-where-they-cannot-be-served.md](bug-callers-stay-where-they-cannot-be-served.md): `cut_off` counted nodes, so it sent callers away from the only ones that could serve them, and kept them at ones that couldn't.
+- [bug-certificates-end-unannounced.md](bug-certificates-end-unannounced.md): Status said "No problems" until all of a cluster's certificates ended together.
+- [bug-checker-and-probation.md](bug-checker-and-probation.md): `make sim` could fail a correct system, because its wait for repair ignored probation.
+- [bug-clean-status-of-two-clusters.md](bug-clean-status-of-two-clusters.md): `status --check` passed though the nodes in `--addr` were two clusters.
+- [bug-clean-status-with-two-copies.md](bug-clean-status-with-two-copies.md): Status passed while records had only two copies, in three ways.
+- [bug-client-stays-with-an-unready-node.md](bug-client-stays-with-an-unready-node.md): The Go client stayed with a node that was not ready, where a new connection would have found another.
+- [bug-command-outlived-its-lock.md](bug-command-outlived-its-lock.md): The command of `register --if-absent` could run on after its lock was free.
+- [bug-crowd-of-tls-callers.md](bug-crowd-of-tls-callers.md): With TLS, a crowd of callers that reconnected together never got back in.
+- [bug-cursor-ahead-of-its-consumer.md](bug-cursor-ahead-of-its-consumer.md): A named watch saved its cursor beyond what its consumer had handled.
+- [bug-damaged-file-went-with-released-records.md](bug-damaged-file-went-with-released-records.md): A file that could not be read might be deleted before it was repaired.
+- [bug-damaged-leftover-checkpoint.md](bug-damaged-leftover-checkpoint.md): One damaged checkpoint that nothing replaced made `vouch` useless after every power cut.
+- [bug-dead-lane-of-renewals.md](bug-dead-lane-of-renewals.md): A gateway's holder lost its lease when the writer's lane of renewals was dead from every node.
+- [bug-dead-lanes.md](bug-dead-lanes.md): One dead lane between two nodes stopped a shard, and nothing named it.
+- [bug-dead-shard-fills-the-pace.md](bug-dead-shard-fills-the-pace.md): Appends to a dead shard held up its writer's other shards at a gateway.
+- [bug-decoding-bomb.md](bug-decoding-bomb.md): One request of 1 MiB, from any token, made a node allocate gigabytes.
+- [bug-dial-takes-any-certificate.md](bug-dial-takes-any-certificate.md): A node that dialled another took any certificate for that host, and not only a node's.
+- [bug-dials-use-up-descriptors.md](bug-dials-use-up-descriptors.md): A node that had lost touch with many peers used up its descriptors on dials.
+- [bug-disk-out-of-descriptors.md](bug-disk-out-of-descriptors.md): A node's files took more than their share of its descriptors, and it exited when it found none.
+- [bug-dns-escaped-names.md](bug-dns-escaped-names.md): DNS said that a service had no instances if its name had a character such as `@`.
+- [bug-dns-header-alone.md](bug-dns-header-alone.md): Twelve bytes over UDP stopped any node that served DNS.
+- [bug-drain-beside-a-dead-node.md](bug-drain-beside-a-dead-node.md): A drain beside a dead node never ended, or was called off in silence.
+- [bug-ended-calls-uncharged.md](bug-ended-calls-uncharged.md): A caller with no token could still fill a node's memory, through gRPC calls that had ended.
+- [bug-every-byte-was-history.md](bug-every-byte-was-history.md): `--max-bytes` deleted history on every node for bytes that were no history.
+- [bug-expiry-without-proof.md](bug-expiry-without-proof.md): A writer expired leases without proof that it could have heard their holders.
+- [bug-false-statements.md](bug-false-statements.md): Some statements in the documents and in `deploy/` were false.
+- [bug-foreign-node-ends-leases.md](bug-foreign-node-ends-leases.md): One node of another cluster could end all of a client's leases.
+- [bug-forwarded-flood.md](bug-forwarded-flood.md): Any token could keep every other tenant's forwarded renewals from being acknowledged.
+- [bug-forwarding-tries-one-way.md](bug-forwarding-tries-one-way.md): A node that forwarded calls tried only one way to the writer, and kept to a dead one for a second.
+- [bug-full-table-of-keys.md](bug-full-table-of-keys.md): At a high rate of idempotency keys, a shard took no keyed append or registration for 50 s at a time.
+- [bug-half-a-snapshot.md](bug-half-a-snapshot.md): `tideline watch`, resumed inside a snapshot, left dead instances with its consumer.
+- [bug-healthy-watch-loses-its-pulse.md](bug-healthy-watch-loses-its-pulse.md): A healthy watch could go without its pulse.
+- [bug-heirs-crowd-a-zone.md](bug-heirs-crowd-a-zone.md): Under `--max-bytes`, a removal could leave a shard's homes in too few zones for good.
+- [bug-holders-cut-off-together.md](bug-holders-cut-off-together.md): Holders that were cut off together lost their leases, and a hold could last for ever, for all tenants.
+- [bug-idle-node-seems-busy.md](bug-idle-node-seems-busy.md): An idle node took itself to be busy, so repair ran at an eighth of its rate.
+- [bug-large-answer-asked-for-again.md](bug-large-answer-asked-for-again.md): A large answer on a slow link was abandoned while it was arriving, and asked for again for ever.
+- [bug-late-pages.md](bug-late-pages.md): Pages that were late on a slow link were thrown away and asked for again, for ever.
+- [bug-longest-retention.md](bug-longest-retention.md): The longest `--retention` overflowed, and events were deleted after 31 s.
+- [bug-map-with-one-voter.md](bug-map-with-one-voter.md): A rebuilder whose disk went back to the moment of the rebuild elected itself, and panicked.
+- [bug-misspelt-query.md](bug-misspelt-query.md): HTTP ignored a misspelt cursor, and started now.
+- [bug-no-room-taken-for-damage.md](bug-no-room-taken-for-damage.md): A start on a nearly full disk threw a sound Raft log away as damage, or never ended.
+- [bug-orphaned-data.md](bug-orphaned-data.md): Data that was set aside after a lost identity took the room for its own repair.
+- [bug-overloaded-callers-collapse.md](bug-overloaded-callers-collapse.md): Overloaded gRPC callers collapsed: almost no append got through.
+- [bug-page-cache-taken-for-the-disk.md](bug-page-cache-taken-for-the-disk.md): Records that only the page cache had counted as a copy, and the scrub never reached the device.
+- [bug-passing-read-error.md](bug-passing-read-error.md): One read that failed threw a sound Raft log away, and two the identity.
+- [bug-paused-caller-blames-the-node.md](bug-paused-caller-blames-the-node.md): A client that was itself paused reported "no answer from" a healthy node.
+- [bug-producer-named-before-its-mark.md](bug-producer-named-before-its-mark.md): A producer that named itself and then waited for its first mark, as the rules say, had its call ended.
+- [bug-race-for-serials.md](bug-race-for-serials.md): An admin of a prefix could keep the cluster's admin from making any token.
+- [bug-raft-log-of-another-identity.md](bug-raft-log-of-another-identity.md): A Raft log from a disk's earlier identity made the node panic at every start.
+- [bug-read-skipped-trimmed-events.md](bug-read-skipped-trimmed-events.md): `tideline read --after` skipped trimmed events, and exited 0.
+- [bug-reads-hold-more-than-their-price.md](bug-reads-hold-more-than-their-price.md): Watches, look-ups and renewals could hold far more memory than they were charged.
+- [bug-rebuild-reused-offsets.md](bug-rebuild-reused-offsets.md): A rebuild could give out offsets again, or lower ones.
+- [bug-register-gave-up.md](bug-register-gave-up.md): `register` stopped a healthy service after one failed try at registering again.
+- [bug-removal-of-last-copies.md](bug-removal-of-last-copies.md): `node remove` dropped running nodes that held the last copies.
+- [bug-removed-unbeknown.md](bug-removed-unbeknown.md): A voter could be removed unbeknown to another, and its address and one old disk then forked the map.
+- [bug-renew-many-holds-up-a-stop.md](bug-renew-many-holds-up-a-stop.md): A node that was serving `RenewMany` took 30 s to exit after SIGTERM.
+- [bug-renewal-keeps-to-a-link-that-looks-well.md](bug-renewal-keeps-to-a-link-that-looks-well.md): The Go client lost leases while it kept to a link that looked well.
+- [bug-repeats-of-a-pending-write.md](bug-repeats-of-a-pending-write.md): Repeats of an uncommitted write took memory without bound, and then overflowed the stack.
+- [bug-replicas-far-from-the-store.md](bug-replicas-far-from-the-store.md): When many links failed, two replicas that could talk stayed down, though some way to the epoch store was left.
+- [bug-restart-beside-a-stalled-voter.md](bug-restart-beside-a-stalled-voter.md): A clean restart beside a voter that had just stalled or frozen stopped the epoch store.
+- [bug-restore-emptied-shards.md](bug-restore-emptied-shards.md): A restore under `--max-bytes` reported success with whole shards empty.
+- [bug-restored-cursors.md](bug-restored-cursors.md): After a restore, a saved cursor could skip events, or keep dead instances, in silence.
+- [bug-revoked-admin-commits.md](bug-revoked-admin-commits.md): A revoked admin could make a new token, or remove a node, through a node that had been frozen.
+- [bug-revoked-token-reads-later-events.md](bug-revoked-token-reads-later-events.md): A node that thawed showed a revoked token an event that was appended after its revocation.
+- [bug-seal-without-an-answer.md](bug-seal-without-an-answer.md): In a one-way partition, a node sealed working shards that it could not close.
+- [bug-sealed-as-a-partition-began.md](bug-sealed-as-a-partition-began.md): A writer sealed working shards just after a partition had taken the epoch store from it.
+- [bug-searches-of-a-long-history.md](bug-searches-of-a-long-history.md): With a day of history, conditional appends failed, and then kept others from reading.
+- [bug-second-copies-were-history.md](bug-second-copies-were-history.md): `--max-bytes` deleted history for records that one disk held twice.
+- [bug-service-without-pods.md](bug-service-without-pods.md): On Kubernetes, two dead voters took every pod out of the Service.
+- [bug-short-elements-uncharged.md](bug-short-elements-uncharged.md): Requests made of many short elements held ten or twenty times what they were charged.
+- [bug-slow-shard-beside-a-dead-one.md](bug-slow-shard-beside-a-dead-one.md): A dead shard's backlog ended the calls to a shard that was only slow.
+- [bug-slow-start-behind-a-dead-shard.md](bug-slow-start-behind-a-dead-shard.md): A gRPC producer with 64 appends for a dead shard could append to no other.
+- [bug-snapshot-overtook-a-change.md](bug-snapshot-overtook-a-change.md): A snapshot could overtake a change of members, and leave Raft with the wrong voters.
+- [bug-spare-fails-at-promotion.md](bug-spare-fails-at-promotion.md): A spare that failed as it was given a dead voter's vote stopped the epoch store.
+- [bug-staleness-left-out-the-wait.md](bug-staleness-left-out-the-wait.md): A look-up over gRPC or HTTP said that it was 1 ms stale, when it was 9 s stale.
+- [bug-stand-in-keeps-trimmed-files.md](bug-stand-in-keeps-trimmed-files.md): A stand-in's few records kept all of its trimmed files, so `--max-bytes` capped nothing.
+- [bug-stop-beside-a-full-disk.md](bug-stop-beside-a-full-disk.md): A node that was stopped beside a full disk skipped its handover, and lost the leases' timers.
+- [bug-stuck-beside-a-lost-range.md](bug-stuck-beside-a-lost-range.md): Beside a lost range, a conditional append held up its client's others, and ReadLast had no way on.
+- [bug-tenants-cursors-spoiled-a-restore.md](bug-tenants-cursors-spoiled-a-restore.md): One tenant's saved cursors made every restore with a token fail.
+- [bug-test-took-retry-for-a-refusal.md](bug-test-took-retry-for-a-refusal.md): A test of budgets took "try again" for a refusal.
+- [bug-the-dead-listed-without-a-warning.md](bug-the-dead-listed-without-a-warning.md): Dead instances were listed long after their TTL, without `expiry_held`.
+- [bug-timeout-beyond-its-limit.md](bug-timeout-beyond-its-limit.md): After links had blinked, a silent node was waited for up to 3 s, where the documents say 480 ms.
+- [bug-tokens-before-a-rebuild.md](bug-tokens-before-a-rebuild.md): Tokens could not be listed before a rebuild, when the documents say to check them.
+- [bug-two-new-tests-under-the-race-detector.md](bug-two-new-tests-under-the-race-detector.md): Two new tests depended on a fast machine.
+- [bug-unit-kills-nodes.md](bug-unit-kills-nodes.md): Under the systemd unit, ordinary reads killed a node, and a node that had panicked stayed down.
+- [bug-unread-errors.md](bug-unread-errors.md): A caller with no token could fill a node's memory with gRPC errors that it never read.
+- [bug-unreadable-files.md](bug-unreadable-files.md): A file that couldn't be opened or read was not repaired, or kept its node from starting.
+- [bug-unsure-tail-after-a-rebuild.md](bug-unsure-tail-after-a-rebuild.md): After a rebuild, a deposed writer's write was acknowledged, and two holders had the same fencing token.
+- [bug-vacant-homes.md](bug-vacant-homes.md): A new disk that died while joining left shards a copy short, with a clean status.
+- [bug-voter-in-a-crash-loop.md](bug-voter-in-a-crash-loop.md): A voter in a fast crash loop put off every election, and kept its vote.
+- [bug-voters-never-at-rest.md](bug-voters-never-at-rest.md): A slow spare was promoted and demoted for ever, so a dead voter stayed.
+- [bug-vouched-past-a-keeper.md](bug-vouched-past-a-keeper.md): A boot was vouched for past a keeper that it could hear, and a later one inherited a stale farewell.
+- [bug-writers-traded-over-a-broken-link.md](bug-writers-traded-over-a-broken-link.md): When some links failed, two nodes took a working shard from each other without end.
+- [bug-writes-that-were-given-up.md](bug-writes-that-were-given-up.md): A writer went on naming records that an operator had given up.
+- [bug-wrong-node-at-a-name.md](bug-wrong-node-at-a-name.md): A node that answered at another's name was taken as proof that the other's disk was lost.
