@@ -87,14 +87,15 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 ### Open
 
 - [bug-abandoned-registration.md](bug-abandoned-registration.md): A registration without an idempotency key, which its caller has given up, can replace the caller's own retry.
-- [bug-bad-inode-stops-a-node.md](bug-bad-inode-stops-a-node.md): A bad inode of a directory, or of an identity that must be written, still stops its node.
+- [bug-bad-inode-and-lost-identity.md](bug-bad-inode-and-lost-identity.md): A node that has lost both identities doesn't start if what it must set aside has a bad inode.
 - [bug-consumer-that-reads-ahead.md](bug-consumer-that-reads-ahead.md): A named watch can skip events that its consumer had read, but not handled, when it crashed.
 - [bug-crowd-of-subscriptions.md](bug-crowd-of-subscriptions.md): One token's subscriptions can make a turn so long that other nodes take the node for silent.
 - [bug-cut-off-in-a-change-of-epoch.md](bug-cut-off-in-a-change-of-epoch.md): Two replicas that are cut off in a change of epoch serve nothing until a link returns.
 - [bug-few-clients-that-reach-no-node.md](bug-few-clients-that-reach-no-node.md): Fewer than ten clients that can reach no node lose their leases.
+- [bug-first-silence-taken-for-a-crowd.md](bug-first-silence-taken-for-a-crowd.md): A new cluster holds expiry once if its gRPC callers abandon leases at a high rate.
+- [bug-holders-cut-off-beyond-away-after.md](bug-holders-cut-off-beyond-away-after.md): Holders that are cut off with a node for longer than `--away-after` lose their leases.
 - [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
-- [bug-revoked-token-at-a-stranded-writer.md](bug-revoked-token-at-a-stranded-writer.md): A revoked token can still write at a writer that was cut off or frozen while another replica of its shard was down.
 - [bug-search-steps-through-epochs.md](bug-search-steps-through-epochs.md): A search for a rare name reads the disk once for each retained epoch of its shard.
 - [bug-starved-supervisor.md](bug-starved-supervisor.md): A command with hundreds of busy workers on one CPU can outlast its `--if-absent` lock.
 - [bug-wiped-founders.md](bug-wiped-founders.md): A wiped zone founded a second, empty cluster, with a clean status.
@@ -105,12 +106,15 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-consumers.md](review-of-consumers.md): Review of the fixes for backups, consumers and locks.
 - [review-of-copies.md](review-of-copies.md): Review of the fixes for copies and `--max-bytes`.
 - [review-of-disks.md](review-of-disks.md): An independent review of the fixes for disks and searches.
+- [review-of-leases.md](review-of-leases.md): An independent review of the writer's side of leases.
 - [review-of-links.md](review-of-links.md): An independent review of the fixes for broken links, and for answers after a loss.
 - [review-of-security.md](review-of-security.md): An independent review of the fixes to security and limits.
+- [review-of-the-epoch-store.md](review-of-the-epoch-store.md): An independent review of the epoch store's fixes.
 
 ### Fixed
 
 - [bug-backlog-ends-as-unknown.md](bug-backlog-ends-as-unknown.md): After a short loss of answers, half of a backlog ended as "outcome unknown".
+- [bug-bad-inode-stops-a-node.md](bug-bad-inode-stops-a-node.md): A bad inode of a directory, or of an identity that must be written, stopped its node.
 - [bug-busy-stories-on-one-seed.md](bug-busy-stories-on-one-seed.md): The busy stories judged the code by one lucky cluster.
 - [bug-callers-stay-where-they-cannot-be-served.md](bug-callers-stay-where-they-cannot-be-served.md): `cut_off` counted nodes, so it sent callers away from the only ones that could serve them, and kept them at ones that couldn't.
 - [bug-certificates-end-unannounced.md](bug-certificates-end-unannounced.md): Status said "No problems" until all of a cluster's certificates ended together.
@@ -174,6 +178,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-restore-emptied-shards.md](bug-restore-emptied-shards.md): A restore under `--max-bytes` reported success with whole shards empty.
 - [bug-restored-cursors.md](bug-restored-cursors.md): After a restore, a saved cursor could skip events, or keep dead instances, in silence.
 - [bug-revoked-admin-commits.md](bug-revoked-admin-commits.md): A revoked admin could make a new token, or remove a node, through a node that had been frozen.
+- [bug-revoked-token-at-a-stranded-writer.md](bug-revoked-token-at-a-stranded-writer.md): A revoked token could still write at a writer that was cut off or frozen while another replica of its shard was down.
 - [bug-revoked-token-reads-later-events.md](bug-revoked-token-reads-later-events.md): A node that thawed showed a revoked token an event that was appended after its revocation.
 - [bug-seal-without-an-answer.md](bug-seal-without-an-answer.md): In a one-way partition, a node sealed working shards that it could not close.
 - [bug-sealed-as-a-partition-began.md](bug-sealed-as-a-partition-began.md): A writer sealed working shards just after a partition had taken the epoch store from it.

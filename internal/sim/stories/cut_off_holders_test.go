@@ -212,6 +212,18 @@ func TestSteadySilenceInANewClusterIsNotHeld(t *testing.T) {
 }
 
 // All that reaches the cluster is the same as if the nine had died.
+func TestHoldersThatStayCutOffWithANodeKeepTheirLeases(t *testing.T) {
+	if knownbug.Expect(t, "holders-cut-off-beyond-away-after", `: 12 live leases expired`) {
+		return
+	}
+	const awayAfter = 20 * time.Second
+	s := newStory(t, sim.Config{Nodes: 5, Tuning: node.Tuning{AwayAfter: awayAfter}})
+	machines, with := s.machines(12, ttl, 0), s.Others(s.Replicas(0)...)[0]
+	s.Isolate(with)
+	s.cutMachines(machines, 3*awayAfter, s.Others(with)...)
+	s.expectNoExpiry()
+}
+
 func TestNineClientsThatCanReachNoNodeKeepTheirLeases(t *testing.T) {
 	if knownbug.Expect(t, "few-clients-that-reach-no-node", `: 9 live leases expired`) {
 		return
