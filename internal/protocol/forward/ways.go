@@ -104,11 +104,15 @@ func (cs *Channels) laneTo(addr string, usual peer.Lane) peer.Lane {
 	return usual
 }
 
-// Bypass moves renewals from each channel that is in doubt to the stand-in, if that works.
-func (cs *Channels) Bypass(works func(addr string) bool) {
+// Bypass moves renewals from each channel that is in doubt to the stand-in, if that may be used and
+// has answered. A far member's heartbeats need a second to show a cut, in which it would only waste time.
+func (cs *Channels) Bypass(may func(addr string) bool) {
 	for _, c := range cs.all {
 		end, forwards := c.end.(*forwarderEnd)
-		if !forwards || c.closed || c.lane != peer.ForwardedRenewals || !c.inDoubt() || !works(c.addr) {
+		if !forwards || c.closed || c.lane != peer.ForwardedRenewals || cs.clock-c.movedAt <= timing.TryStandIn || !may(c.addr) {
+			continue
+		}
+		if other, _ := cs.channelTo(c.addr, standIn); !c.inDoubt() || other.peerID == 0 || other.inDoubt() {
 			continue
 		}
 		cs.bypassedAt[c.addr] = cs.clock

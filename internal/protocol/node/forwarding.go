@@ -86,7 +86,7 @@ func relaysTo(m *health.Member, target shardmap.NodeID) bool {
 	return m.Punctual() && !slices.Contains(m.Unheard, target)
 }
 
-// controlLaneWorks reports whether heartbeats pass both ways, so that a silent channel is its own
+// controlLaneWorks reports whether heartbeats are on time, so that a silent channel may be its own
 // lane's fault. While most nodes are overloaded every lane is slow, and heartbeats must keep theirs.
 func (n *Node) controlLaneWorks(addr string) bool {
 	member, isMember := n.host.Map.MemberAt(addr)

@@ -194,6 +194,9 @@ const (
 	// FailedWayMemory is how long other ways are then preferred.
 	ChannelDoubt    = 3 * ChannelKeepalive
 	FailedWayMemory = 5 * time.Second
+	// TryStandIn is when a channel of renewals has another opened beside it. That must be
+	// answered by ChannelDoubt, and is closed if it goes unused for ChannelKeepalive.
+	TryStandIn = ChannelDoubt - ChannelKeepalive/2
 	// ChannelSilence breaks a channel. A client that has a new route doesn't wait for that.
 	ChannelSilence = time.Second
 	// UnusedStream is how long a target keeps the session of a forwarder's client that asks for nothing.

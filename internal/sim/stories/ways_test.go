@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -42,22 +43,25 @@ func TestAGatewayFindsAnotherWayInTimeForTheShortestLease(t *testing.T) {
 			s.Drop(all(from(append(s.Others(forwarder, writer)[:2], forwarder)...), to(writer), renewals))
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			s := begin(t, sim.Config{Nodes: 5})
-			writer := s.Writer(0)
-			forwarder := s.Others(s.Replicas(0)...)[0]
-			gateway := s.NewGatewayOf(forwarder)
-			registration := gateway.Register(billing, "a", time.Second).Must()
-			gateway.Keep(registration)
-			s.Run(time.Second)
+		// Among fourteen the forwarder is far from the writer, so heartbeats need a second to show a cut.
+		for _, nodes := range []int{5, 14} {
+			t.Run(fmt.Sprint(name, " among ", nodes), func(t *testing.T) {
+				s := begin(t, sim.Config{Nodes: nodes})
+				writer := s.Writer(0)
+				forwarder := s.Others(s.Replicas(0)...)[0]
+				gateway := s.NewGatewayOf(forwarder)
+				registration := gateway.Register(billing, "a", time.Second).Must()
+				gateway.Keep(registration)
+				s.Run(time.Second)
 
-			fault(s, forwarder, writer)
-			began := s.Now()
-			gateway.Renew(registration).Must()
-			atMost(s, "renewal's wait", s.Now()-began, 400*time.Millisecond)
-			s.Run(20 * time.Second)
-			s.expectList(s.client.Discover(billing), "a")
-		})
+				fault(s, forwarder, writer)
+				began := s.Now()
+				gateway.Renew(registration).Must()
+				atMost(s, "renewal's wait", s.Now()-began, 400*time.Millisecond)
+				s.Run(20 * time.Second)
+				s.expectList(s.client.Discover(billing), "a")
+			})
+		}
 	}
 }
 
