@@ -70,10 +70,13 @@ func (c *Client) runsCluster(l *api.TokenList) bool {
 }
 
 // RevokeToken ends a token, and its open watches and connections. It returns once
-// every node that answers has stopped taking it.
+// every node that answers has stopped taking it, and any other has had two seconds to.
 func (c *Client) RevokeToken(ctx context.Context, name string) error {
 	var serial uint64
-	return c.changeTokens(ctx, func(lists []*api.TokenList) (*api.Tokens, error) {
+	var askedAt time.Duration
+	var anyAbsent bool
+	err := c.changeTokens(ctx, func(lists []*api.TokenList) (*api.Tokens, error) {
+		anyAbsent = len(lists) < len(c.nodes())
 		if serial == 0 {
 			tokens := newestList(lists).Tokens
 			i := slices.IndexFunc(tokens, func(t *api.Token) bool { return t.Name == name })
@@ -84,11 +87,23 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 		}
 		for _, l := range lists {
 			if l.Issued < serial || slices.ContainsFunc(l.Tokens, func(t *api.Token) bool { return t.Serial == serial }) {
+				askedAt = c.now()
 				return &api.Tokens{Revoke: serial}, nil
 			}
 		}
 		return nil, nil
 	})
+	if err != nil || !anyAbsent {
+		return err
+	}
+	// A node that refuses connections gets as long as a silent one. It may be a writer
+	// behind a firewall, which takes the token until its last confirmation is a second old.
+	select {
+	case <-time.After(askedAt + adminTimeout - c.now()):
+		return nil
+	case <-ctx.Done():
+		return unfinishedChange(ctx.Err())
+	}
 }
 
 // Tokens lists the tokens that this client could revoke, oldest first.
@@ -143,9 +158,13 @@ func (c *Client) changeTokens(ctx context.Context, next func([]*api.TokenList) (
 			if request.Create == nil && request.Revoke == 0 {
 				return fmt.Errorf("no node told its tokens (%v): %w", err, ctx.Err())
 			}
-			return &session.Error{Outcome: ErrOutcomeUnknown, Cause: ctx.Err(), Detail: "not every node has made the change; see the cluster's status"}
+			return unfinishedChange(ctx.Err())
 		}
 	}
+}
+
+func unfinishedChange(cause error) error {
+	return &session.Error{Outcome: ErrOutcomeUnknown, Cause: cause, Detail: "not every node has made the change; see the cluster's status"}
 }
 
 func (c *Client) askForTokens(ctx context.Context, request *api.Tokens) (lists []*api.TokenList, refusal error) {

@@ -7,12 +7,14 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 func TestRevokingEndsWhatIsOpen(t *testing.T) {
@@ -91,6 +93,25 @@ func TestAnOldDiskDoesNotBringATokenBack(t *testing.T) {
 	}
 	if log, err := os.ReadFile(old.Log); err != nil || strings.Contains(string(log), c.root) {
 		t.Errorf("a token is in the log (%v)", err)
+	}
+}
+
+// A node that refuses connections may be a writer behind a firewall, which trusts its last confirmation for a while.
+func TestARevocationOutlastsTheTrustOfANodeThatRefusesConnections(t *testing.T) {
+	c := startSecure(t, localcluster.Config{})
+	c.token("writer", runsAll)
+	leader, err := c.Leader(deadline(t))
+	check(t, err)
+	for _, n := range c.Nodes() {
+		if n != leader {
+			n.Kill()
+			break
+		}
+	}
+	began := time.Now()
+	c.run("token", "revoke", "writer", "--certs", leader.Certs())
+	if took := time.Since(began); took < timing.TokenTrust {
+		t.Errorf("the revocation returned after %v", took)
 	}
 }
 
