@@ -41,9 +41,10 @@ type tenant struct {
 	usual float64
 	// memory is the time that it is a mean over. It goes by the TTLs that were last silent.
 	memory time.Duration
-	// surgeSince is when that number rose to a crowd, or 0 if it isn't one.
-	surgeSince time.Duration
-	weighed    time.Duration
+	// surging is whether that number is a crowd, and surged is for how long it has been seen to be.
+	surging bool
+	surged  time.Duration
+	weighed time.Duration
 	// Another node's word that it sees a crowd counts until toldUntil, and that it is fresh until toldFreshUntil.
 	toldUntil, toldFreshUntil time.Duration
 	reports                   map[shardmap.NodeID]report
@@ -53,7 +54,8 @@ type tenant struct {
 // A census counts a tenant's clients at one moment. Leases that were never renewed make no
 // client count, since their holders may never have meant to renew them.
 type census struct {
-	leases int
+	// doubted is how many of the leases are in shards whose writer isn't hearing its holders.
+	leases, doubted int
 	// clients has the first few, up to a crowd, and heard is when any lease was last heard.
 	clients []uint64
 	heard   time.Duration
@@ -68,7 +70,7 @@ type census struct {
 }
 
 func (n *tenant) hasFreshCrowd(now time.Duration) bool {
-	return n.surgeSince != 0 || n.freshInAll || now < n.toldFreshUntil
+	return n.surging || n.freshInAll || now < n.toldFreshUntil
 }
 
 // holdsCrowd reports whether the leases that fell silent in a crowd are still held.
@@ -141,6 +143,9 @@ func (e *Evidence) listClients(shards []*Leases, now time.Duration) map[client]s
 	eachLease(shards, func(t *lease, hearing bool) {
 		n := e.tenant(t.client.family, now)
 		n.leases++
+		if !hearing {
+			n.doubted++
+		}
 		if t.basis != guessed {
 			n.heard = max(n.heard, t.heard)
 		}
@@ -200,14 +205,27 @@ func (n *tenant) learn(now time.Duration) {
 		n.memory = time.Duration(usualAfterTTLs * n.freshTTLs / fresh)
 	}
 	memory := max(timing.SilenceMemory, n.memory)
+	n.surging = isCrowd(n.fresh, n.usual)
 	switch {
-	case !isCrowd(n.fresh, n.usual):
+	case n.doubted > 0 && n.doubted == n.leases:
+		// Nobody could be counted.
+	case !n.surging:
 		n.usual += (fresh - n.usual) * elapsed.Seconds() / memory.Seconds()
-		n.surgeSince = 0
-	case n.surgeSince == 0:
-		n.surgeSince = now
-	case now-n.surgeSince > memory:
-		n.usual, n.surgeSince = fresh, 0
+		n.calm(elapsed)
+	case n.surged > memory:
+		n.usual, n.surging, n.surged = fresh, false, 0
+	default:
+		n.surged += elapsed
+	}
+}
+
+// calm ends a surge. A census that left leases out only winds it back, or each brief doubt
+// would begin the surge, and its hold, anew.
+func (n *tenant) calm(elapsed time.Duration) {
+	if n.doubted == 0 {
+		n.surged = 0
+	} else {
+		n.surged = max(n.surged-elapsed, 0)
 	}
 }
 
@@ -215,8 +233,8 @@ func (n *tenant) learn(now time.Duration) {
 // since one that writes few of a rack's leases sees no crowd.
 func (e *Evidence) Crowds() (crowds []peer.Crowd) {
 	for family, n := range e.tenants {
-		if n.surgeSince != 0 || n.stragglers >= crowd {
-			crowds = append(crowds, peer.Crowd{Family: family, Fresh: n.surgeSince != 0})
+		if n.surging || n.stragglers >= crowd {
+			crowds = append(crowds, peer.Crowd{Family: family, Fresh: n.surging})
 		}
 	}
 	slices.SortFunc(crowds, func(a, b peer.Crowd) int { return cmp.Compare(a.Family, b.Family) })

@@ -107,6 +107,63 @@ func TestOnlySilenceAboveTheUsualRateIsACrowd(t *testing.T) {
 	}
 }
 
+// A busy writer doubts for a moment now and then, and counts no silence in those shards meanwhile.
+func TestBriefDoubtsDoNotKeepARateFromBecomingUsual(t *testing.T) {
+	const ttl, start = 10 * sec, time.Hour
+	for _, undoubted := range []int{0, crowd / 2} {
+		var e Evidence
+		for now := start; now < start+10*ttl; now += sweep {
+			most, rest := &Leases{leases: silentFleet(now, 60, ttl, 6*sec)}, &Leases{leases: silentFleet(now, undoubted, ttl, 6*sec)}
+			if (now-start)%(15*sec) == 0 {
+				most.doubt.reason = api.HoldNoQuorum
+			}
+			e.Weigh([]*Leases{most, rest}, now)
+			if now-start > usualAfterTTLs*ttl+sec && len(e.Crowds()) > 0 {
+				t.Errorf("with %d leases beyond doubt, a steady rate is still a crowd after %v", undoubted, now-start)
+				break
+			}
+		}
+	}
+}
+
+func TestOutagesBesideAShardThatIsDownDoNotAddUpToAUsualRate(t *testing.T) {
+	const ttl, start = 10 * sec, time.Hour
+	var e Evidence
+	for now := start; now < start+20*ttl; now += sweep {
+		cutOff, silence := (now-start)%(2*ttl) < ttl, time.Duration(0)
+		if cutOff {
+			silence = 6 * sec
+		}
+		down := &Leases{leases: silentFleet(now, 100, ttl, 6*sec), doubt: doubt{reason: api.HoldNoQuorum}}
+		e.Weigh([]*Leases{down, {leases: silentFleet(now, 20, ttl, silence)}}, now)
+		if cutOff && len(e.Crowds()) == 0 {
+			t.Fatalf("an outage is no crowd after %v", now-start)
+		}
+	}
+}
+
+func TestALongDoubtTeachesNothingOfWhatIsUsual(t *testing.T) {
+	const ttl = 10 * sec
+	var e Evidence
+	now := time.Hour
+	seesCrowd := func(length time.Duration, silent int, reason api.HoldReason) bool {
+		for end := now + length; now < end; now += sweep {
+			e.Weigh([]*Leases{{leases: silentFleet(now, silent, ttl, 6*sec), doubt: doubt{reason: reason}}}, now)
+		}
+		return len(e.Crowds()) > 0
+	}
+	seesCrowd(3*ttl, 60, "")
+	seesCrowd(10*ttl, 60, api.HoldNoQuorum)
+	if seesCrowd(sec, 60, "") {
+		t.Error("the usual rate is forgotten")
+	}
+	seesCrowd(sec, 200, "")
+	seesCrowd(10*ttl, 200, api.HoldNoQuorum)
+	if !seesCrowd(ttl, 200, "") {
+		t.Error("a crowd has become usual while the writer could hear nobody")
+	}
+}
+
 func TestATenantsBacklogDelaysOnlyItsOwnExpiries(t *testing.T) {
 	const ttl, start, flooder = 10 * sec, time.Hour, 7
 	l := NewLeases(tableOf(2, ttl), start, time.Minute)
