@@ -6,7 +6,7 @@
 
 **Fix.** While a writer doubts every shard in which a tenant has leases, it learns nothing of that tenant. A surge neither ends nor grows older then (`registry/crowds.go`). While it doubts some of them, a low count only winds the surge back by the time that has passed.
 
-The first hold on starved nodes can still last nearly eight TTLs, since the two TTLs of learning must be time without doubt, and a count near ten dips by chance.
+The first hold on starved nodes can still outlast six TTLs, since the two TTLs of learning must be time without doubt, and a count near ten dips by chance.
 
 **Tests.** `TestBriefDoubtsDoNotKeepARateFromBecomingUsual`, `TestALongDoubtTeachesNothingOfWhatIsUsual`. `TestOutagesBesideAShardThatIsDownDoNotAddUpToAUsualRate` guards the other side.
 
