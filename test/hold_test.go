@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
@@ -33,13 +35,25 @@ func TestAHoldCoversTheGatewayAndShowsEverywhere(t *testing.T) {
 		return string(text)
 	}
 	proxy := api.NewTidelineClient(dialGRPC(t, c.Node(0)))
+	// The calls go together, since on a starved machine a series of them can outlast the first lease.
+	var calls errgroup.Group
+	began := time.Now()
 	for i := range 6 {
-		registration := &api.Registration{Service: service, Instance: fmt.Sprint("grpc-", i), TtlMs: 6000}
-		_, err := proxy.Register(deadline(t), &api.RegisterRequest{Registration: registration})
-		check(t, err)
-		own := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
-		fetch(own, c.Node(0), "POST /v1/register", fmt.Sprintf(`{"registration": {"service": %q, "instance": "http-%d", "ttl_ms": 6000}}`, service, i))
+		calls.Go(func() error {
+			registration := &api.Registration{Service: service, Instance: fmt.Sprint("grpc-", i), TtlMs: 6000}
+			return errOf(proxy.Register(deadline(t), &api.RegisterRequest{Registration: registration}))
+		})
+		calls.Go(func() error {
+			own := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: patience}
+			body := fmt.Sprintf(`{"registration": {"service": %q, "instance": "http-%d", "ttl_ms": 6000}}`, service, i)
+			response, err := own.Post("http://"+c.Node(0).Addr+"/v1/register", "application/json", strings.NewReader(body))
+			if err != nil {
+				return err
+			}
+			return response.Body.Close()
+		})
 	}
+	check(t, calls.Wait())
 	gateway := api.NewTidelineClient(dialGRPC(t, c.Node(1)))
 	discover := func() *api.DiscoverResponse {
 		listing, err := gateway.Discover(deadline(t), &api.DiscoverRequest{Source: &api.DiscoverRequest_Service{Service: service}})
@@ -47,8 +61,12 @@ func TestAHoldCoversTheGatewayAndShowsEverywhere(t *testing.T) {
 		return listing
 	}
 	for _, in := range discover().Instances {
-		_, err := gateway.Renew(deadline(t), &api.LeaseRequest{Service: service, Instance: in.Instance, Incarnation: in.Incarnation})
-		check(t, err)
+		calls.Go(func() error {
+			return errOf(gateway.Renew(deadline(t), &api.LeaseRequest{Service: service, Instance: in.Instance, Incarnation: in.Incarnation}))
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		t.Fatalf("a renewal, %v after the registrations began: %v", time.Since(began), err)
 	}
 
 	goClient, err := client.New(client.Config{Addrs: c.Addrs()})
