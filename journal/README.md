@@ -138,6 +138,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-disk-out-of-descriptors.md](bug-disk-out-of-descriptors.md): A node's files took more than their share of its descriptors, and it exited when it found none.
 - [bug-dns-escaped-names.md](bug-dns-escaped-names.md): DNS said that a service had no instances if its name had a character such as `@`.
 - [bug-dns-header-alone.md](bug-dns-header-alone.md): Twelve bytes over UDP stopped any node that served DNS.
+- [bug-doubt-began-a-surge-anew.md](bug-doubt-began-a-surge-anew.md): Each brief doubt made a writer begin to learn the usual silence anew, so a hold could go on and on.
 - [bug-drain-beside-a-dead-node.md](bug-drain-beside-a-dead-node.md): A drain beside a dead node never ended, or was called off in silence.
 - [bug-ended-calls-uncharged.md](bug-ended-calls-uncharged.md): A caller with no token could still fill a node's memory, through gRPC calls that had ended.
 - [bug-every-byte-was-history.md](bug-every-byte-was-history.md): `--max-bytes` deleted history on every node for bytes that were no history.
