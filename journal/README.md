@@ -112,6 +112,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-the-epoch-store.md](review-of-the-epoch-store.md): An independent review of the epoch store's fixes.
 - [review-of-the-later-fixes.md](review-of-the-later-fixes.md): An independent review of the later fixes.
 - [review-of-the-reviews.md](review-of-the-reviews.md): An independent review of the reviewers' own fixes.
+- [what-the-fixes-cost.md](what-the-fixes-cost.md): What the fixes since ad4b8b0 cost at Harborline's load.
 
 ### Fixed
 
