@@ -1,6 +1,6 @@
 # What the fixes since ad4b8b0 cost at Harborline's load
 
-`tideline bench` ran ad4b8b0 and 9b41a9c in turn, three times each, on one 32-thread virtual machine that ran nothing else. About fifty later commits are not measured.
+`tideline bench` ran ad4b8b0 and 9b41a9c in turn, three times each, on one 32-thread virtual machine that ran nothing else. About forty later commits are not measured.
 All twelve runs acknowledged every append, broke no promise and lost no live lease.
 
 | failover.json | ad4b8b0 | 9b41a9c |
