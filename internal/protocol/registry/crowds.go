@@ -213,7 +213,8 @@ func (n *tenant) learn(now time.Duration) {
 		n.usual += (fresh - n.usual) * elapsed.Seconds() / memory.Seconds()
 		n.calm(elapsed)
 	case n.surged > memory:
-		n.usual, n.surging, n.surged = fresh, false, 0
+		// This census is still a crowd. It may be the first of a new one, if a doubt hid the calm before it.
+		n.usual, n.surged = fresh, 0
 	default:
 		n.surged += elapsed
 	}

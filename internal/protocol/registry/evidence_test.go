@@ -164,6 +164,26 @@ func TestALongDoubtTeachesNothingOfWhatIsUsual(t *testing.T) {
 	}
 }
 
+// The doubt hides the calm between two outages, and the first is older than two of the second's TTLs.
+func TestACrowdAfterADoubtIsHeldThoughOneOfLongerLeasesCameBefore(t *testing.T) {
+	const long, short = 60 * sec, 10 * sec
+	var e Evidence
+	now := time.Hour
+	for end := now + 3*short; now < end; now += sweep {
+		e.Weigh([]*Leases{{leases: silentFleet(now, 20, long, 35*sec)}}, now)
+	}
+	for end := now + short; now < end; now += sweep {
+		e.Weigh([]*Leases{{leases: silentFleet(now, 20, long, 0), doubt: doubt{reason: api.HoldMinority}}}, now)
+	}
+	rack := &Leases{leases: silentFleet(now, 20, short, 6*sec)}
+	for end := now + short; now < end; now += sweep {
+		e.Weigh([]*Leases{rack, {leases: silentFleet(now, 20, long, 0)}}, now)
+		if slices.ContainsFunc(rack.leases, func(l lease) bool { return e.reasonToHold(&l, now) == "" }) {
+			t.Fatalf("the rack is not held, %v after the doubt", short-(end-now))
+		}
+	}
+}
+
 func TestATenantsBacklogDelaysOnlyItsOwnExpiries(t *testing.T) {
 	const ttl, start, flooder = 10 * sec, time.Hour, 7
 	l := NewLeases(tableOf(2, ttl), start, time.Minute)

@@ -211,7 +211,7 @@ func TestSteadySilenceInANewClusterIsNotHeld(t *testing.T) {
 	}
 }
 
-// All that reaches the cluster is the same as if the nine had died.
+// All that reaches the cluster is the same as if they had died with the node.
 func TestHoldersThatStayCutOffWithANodeKeepTheirLeases(t *testing.T) {
 	if knownbug.Expect(t, "holders-cut-off-beyond-away-after", `: 12 live leases expired`) {
 		return
@@ -224,6 +224,7 @@ func TestHoldersThatStayCutOffWithANodeKeepTheirLeases(t *testing.T) {
 	s.expectNoExpiry()
 }
 
+// All that reaches the cluster is the same as if the nine had died.
 func TestNineClientsThatCanReachNoNodeKeepTheirLeases(t *testing.T) {
 	if knownbug.Expect(t, "few-clients-that-reach-no-node", `: 9 live leases expired`) {
 		return
