@@ -72,6 +72,8 @@ func (c *Client) runsCluster(l *api.TokenList) bool {
 // RevokeToken ends a token, and its open watches and connections. It returns once
 // every node that answers has stopped taking it, and any other has had two seconds to.
 func (c *Client) RevokeToken(ctx context.Context, name string) error {
+	ctx, cancel := c.until(ctx, c.deadline(ctx))
+	defer cancel()
 	var serial uint64
 	var askedAt time.Duration
 	var anyAbsent bool

@@ -110,6 +110,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-links.md](review-of-links.md): An independent review of the fixes for broken links, and for answers after a loss.
 - [review-of-security.md](review-of-security.md): An independent review of the fixes to security and limits.
 - [review-of-the-epoch-store.md](review-of-the-epoch-store.md): An independent review of the epoch store's fixes.
+- [review-of-the-last-fixes.md](review-of-the-last-fixes.md): An independent review of the last fixes.
 - [review-of-the-later-fixes.md](review-of-the-later-fixes.md): An independent review of the later fixes.
 - [review-of-the-reviews.md](review-of-the-reviews.md): An independent review of the reviewers' own fixes.
 - [what-the-fixes-cost.md](what-the-fixes-cost.md): What the fixes since ad4b8b0 cost at Harborline's load.

@@ -115,6 +115,27 @@ func TestARevocationOutlastsTheTrustOfANodeThatRefusesConnections(t *testing.T) 
 	}
 }
 
+// It must wait two seconds for the node that is down, so it can't succeed in one.
+func TestARevocationKeepsToTheClientsTimeout(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, localcluster.Config{})
+	c.token("writer", runsAll)
+	leader, err := c.Leader(deadline(t))
+	check(t, err)
+	for _, n := range c.Nodes() {
+		if n != leader {
+			n.Kill()
+			break
+		}
+	}
+	admin, err := client.New(client.Config{Addrs: c.addrs, TLS: c.trust, Token: c.root, Timeout: time.Second})
+	check(t, err)
+	defer admin.Close()
+	if err := admin.RevokeToken(t.Context(), "writer"); err == nil {
+		t.Error("the revocation went on beyond its timeout")
+	}
+}
+
 func TestRevokingEndsALease(t *testing.T) {
 	c := startSecure(t, localcluster.Config{})
 	ctx := deadline(t)
