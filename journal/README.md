@@ -102,6 +102,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 
 ### Checks and reviews of the fixes
 
+- [checking-the-fixes-from-outside.md](checking-the-fixes-from-outside.md): The promises, checked from outside before and after the fixes.
 - [review-of-callers.md](review-of-callers.md): An independent review of the fixes for callers: sessions, forwarding and the gateway.
 - [review-of-consumers.md](review-of-consumers.md): Review of the fixes for backups, consumers and locks.
 - [review-of-copies.md](review-of-copies.md): Review of the fixes for copies and `--max-bytes`.

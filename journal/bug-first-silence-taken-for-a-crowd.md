@@ -13,3 +13,5 @@ Such callers also get a hold after all nodes have been starved of CPU. Leases do
 Callers that deregister, rather than fall silent, avoid it.
 
 **Test.** `TestSteadySilenceInANewClusterIsNotHeld`, which is expected to fail.
+
+**It has become more common.** At 6a1ce2e, [a check from outside](checking-the-fixes-from-outside.md) met it in three runs with no fault, and dead leases went up to 41 s late. The same runs had passed earlier. Judging all writers together is the likely cause, but that was not bisected. That fix stays, since without it a rack of up to 45 clients lost live leases on five nodes.

@@ -1,0 +1,27 @@
+# The promises, checked from outside before and after the fixes
+
+An independent check ran each node as a process with its own network namespace and file system, recorded what clients sent and got under faults, and held the record to [the frozen list](../docs/promises.md).
+It read no implementation. The machine was shared, at a load average of 40 to 230.
+
+| commit | of 23 schedules | which failed |
+| --- | --- | --- |
+| ad4b8b0 | 13 passed | Ten, all over leases: cuts of one or two links, a split, a ring, starved nodes, and five with holders that were cut off. |
+| 0566470 to 420df85, as the fixes came | all passed once | A second run of the overloaded one. |
+| 6a1ce2e | 21 passed | Repair and the herd, and also a further run with no fault. |
+
+No schedule lost an acknowledged write, gave a wrong read or watch, or ended a lease early.
+
+**Still broken at 6a1ce2e**
+
+- **Promise 40.** In those three runs, with no fault, the new cluster held expiry for 40 to 46 s, with the warning, and dead leases went up to 41 s late. That is [the first silence taken for a crowd](bug-first-silence-taken-for-a-crowd.md).
+  None of these failed at ad4b8b0 or in the middle row, so one of the fixes has made it worse. It was not bisected.
+- **Promises 3, 4, 5, 25, 34, 36, 45 and 49,** in a case of the checker's own: [wiped founders that are cut off](bug-wiped-founders.md) formed a second cluster, and 3,510 of 11,672 acknowledged appends were not at their positions in the first. With `--join-only` the case passes.
+- **Promises 36 and 37:** [holders that stay cut off beyond `--away-after`](bug-holders-cut-off-beyond-away-after.md) lost 373 leases.
+
+**Found by the check, and fixed:** [a revoked token read a later event](bug-revoked-token-reads-later-events.md), [an old disk advised a rebuild with no partition](bug-rebuild-beside-a-sound-store.md), and [status passed for two clusters](bug-clean-status-of-two-clusters.md).
+A node that thaws still serves a revoked token older data for a moment, which the list counts against promise 73.
+
+**A flaw in the checker.** Its L1 counts from when a holder stopped, and ignores the recorder's own later repeats of a registration, which are renewals. That was reproduced at ad4b8b0 with no fault, and a second review confirmed it. The checker was not changed.
+It fits the one lease that "never expired" in the middle row, but that run's record was deleted, so this is not proved.
+
+**Not checked:** promises 56 and 69, the resolver, reloading certificates, clock jumps and delay. Promises 54, 68 and 71 were checked only in part.
