@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim"
@@ -141,6 +142,26 @@ func TestARevokedTokenAppendsNothingAtAConfirmedWriterWithAnOldMap(t *testing.T)
 
 	s.expectCode(s.DialWithToken(writer, liveAdmin, liveAdmin).Send(write(1, "stolen")), api.Code_DENIED)
 	s.expectCode(s.DialWithToken(writer, 3, 3).Send(write(1, "kept")), api.Code_OK)
+}
+
+func TestARevokedTokenReadsNothingAtANodeThatThaws(t *testing.T) {
+	if knownbug.Expect(t, "revoked-token-at-a-node-that-thaws", `the revoked token read \[earlier\]`) {
+		return
+	}
+	s := beginApart(t, sim.Config{}).withAdmins()
+	_, frozen, _ := s.cast()
+	s.save("earlier")
+	s.Run(time.Second)
+	thief := s.DialWithToken(frozen, liveAdmin, liveAdmin)
+	frozen.Pause()
+	s.Isolate(frozen) // So that the read comes before the news.
+	s.ChangeTokens(access.Change{Revoke: liveAdmin}, frozen)
+	s.Run(2 * time.Second)
+	call := thief.Send(&api.Request{Scan: &api.Scan{Filter: sim.Stream(orders), MaxStalenessUs: api.Micros(time.Hour)}})
+	s.Run(10 * time.Millisecond)
+	s.Heal()
+	frozen.Resume()
+	s.expect(len(call.Wait().Entries) == 0, "the revoked token read %v", payloads(call.Wait().Entries))
 }
 
 // Records and the map come by different lanes, so a node that thaws may get the records first.
