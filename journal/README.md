@@ -125,7 +125,6 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-callers-stay-where-they-cannot-be-served.md](bug-callers-stay-where-they-cannot-be-served.md): `cut_off` counted nodes, so it sent callers away from the only ones that could serve them, and kept them at ones that couldn't.
 - [bug-certificates-end-unannounced.md](bug-certificates-end-unannounced.md): Status said "No problems" until all of a cluster's certificates ended together.
 - [bug-checker-and-probation.md](bug-checker-and-probation.md): `make sim` could fail a correct system, because its wait for repair ignored probation.
-- [bug-checker-missed-an-interrupted-repeat.md](bug-checker-missed-an-interrupted-repeat.md): The simulator's checker matched an interrupted repeat with the wrong lease.
 - [bug-clean-status-of-two-clusters.md](bug-clean-status-of-two-clusters.md): `status --check` passed though the nodes in `--addr` were two clusters.
 - [bug-clean-status-with-two-copies.md](bug-clean-status-with-two-copies.md): Status passed while records had only two copies, in three ways.
 - [bug-client-stays-with-an-unready-node.md](bug-client-stays-with-an-unready-node.md): The Go client stayed with a node that was not ready, where a new connection would have found another.
@@ -195,6 +194,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-second-copies-were-history.md](bug-second-copies-were-history.md): `--max-bytes` deleted history for records that one disk held twice.
 - [bug-service-without-pods.md](bug-service-without-pods.md): On Kubernetes, two dead voters took every pod out of the Service.
 - [bug-short-elements-uncharged.md](bug-short-elements-uncharged.md): Requests made of many short elements held ten or twenty times what they were charged.
+- [bug-slow-repeat-hides-a-silence.md](bug-slow-repeat-hides-a-silence.md): A repeat that was slow to commit kept a dead lease listed without a warning.
 - [bug-slow-shard-beside-a-dead-one.md](bug-slow-shard-beside-a-dead-one.md): A dead shard's backlog ended the calls to a shard that was only slow.
 - [bug-slow-start-behind-a-dead-shard.md](bug-slow-start-behind-a-dead-shard.md): A gRPC producer with 64 appends for a dead shard could append to no other.
 - [bug-snapshot-overtook-a-change.md](bug-snapshot-overtook-a-change.md): A snapshot could overtake a change of members, and leave Raft with the wrong voters.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -76,6 +77,7 @@ func (h *contentsHash) text(s string) {
 func (s *shard) answerRepeats(session *Session, key *record.Key, in *api.Instance, answer func(shardlog.Outcome)) func(shardlog.Outcome) {
 	// Only the names are kept. The write may be refused, and then nobody is charged for the rest.
 	service, instance := in.GetService(), in.GetInstance()
+	arrived := s.node.host.Now()
 	return func(o shardlog.Outcome) {
 		if o.Refusal != shardlog.Repeated {
 			answer(o)
@@ -83,7 +85,7 @@ func (s *shard) answerRepeats(session *Session, key *record.Key, in *api.Instanc
 		}
 		first := s.FirstOutcome(*key)
 		if instance != "" && first.Status == shardlog.Committed && api.Code(first.Refusal) == api.Code_OK {
-			s.renewRepeat(session, service, instance, first, answer)
+			s.renewRepeat(session, service, instance, arrived, first, answer)
 		} else {
 			answer(first)
 		}
@@ -92,9 +94,9 @@ func (s *shard) answerRepeats(session *Session, key *record.Key, in *api.Instanc
 
 // renewRepeat answers a repeated registration as a renewal of the incarnation that the
 // first one began. Its caller counts the TTL from the repeat, and may not know that it is one.
-func (s *shard) renewRepeat(session *Session, service, instance string, first shardlog.Outcome, answer func(shardlog.Outcome)) {
+func (s *shard) renewRepeat(session *Session, service, instance string, arrived time.Duration, first shardlog.Outcome, answer func(shardlog.Outcome)) {
 	renewal := &api.Renew{Service: service, Instance: instance, Incarnation: uint64(first.Offset) + 1}
-	s.renewAndConfirm(session, renewal, func(code api.Code) {
+	s.renewAndConfirm(session, renewal, arrived, func(code api.Code) {
 		if code == api.Code_RETRY {
 			// To a write, RETRY says that it was not numbered, and the repeat was.
 			answer(shardlog.Outcome{Status: shardlog.Interrupted})

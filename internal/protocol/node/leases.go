@@ -12,7 +12,7 @@ import (
 )
 
 func (s *shard) renew(session *Session, r *api.Request) {
-	s.renewAndConfirm(session, r.Renew, func(code api.Code) {
+	s.renewAndConfirm(session, r.Renew, s.node.host.Now(), func(code api.Code) {
 		answer := &api.Response{Id: r.Id, Code: code}
 		answer.SetExpiryHeld(s.ExpiryHeld())
 		session.Send(answer)
@@ -21,8 +21,8 @@ func (s *shard) renew(session *Session, r *api.Request) {
 
 // renewAndConfirm resets the timer at once, and calls done once the epoch is known to
 // have been open since. Any later writer then starts the lease's TTL later still.
-func (s *shard) renewAndConfirm(session *Session, m *api.Renew, done func(api.Code)) {
-	code := s.leases.Renew(registry.Key{Service: m.Service, Instance: m.Instance}, m.Incarnation, s.node.host.Now())
+func (s *shard) renewAndConfirm(session *Session, m *api.Renew, arrived time.Duration, done func(api.Code)) {
+	code := s.leases.Renew(registry.Key{Service: m.Service, Instance: m.Instance}, m.Incarnation, arrived, s.node.host.Now())
 	s.node.served.renewals++
 	s.confirm(session, m.SizeVT(), func(ok bool) {
 		if !ok {

@@ -201,7 +201,7 @@ func TestAHandoverKeepsWhatIsKnownOfASilence(t *testing.T) {
 	const ttl, outage = 10 * sec, 60 * sec
 	table, now := tableOf(2, ttl), time.Hour
 	last := NewLeases(table, now, time.Hour)
-	last.Renew(last.leases[0].Key, 1, now)
+	last.Renew(last.leases[0].Key, 1, now, now)
 	last.leases[0].inCrowd = true
 
 	now += outage

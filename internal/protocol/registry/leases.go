@@ -113,13 +113,17 @@ func (l *Leases) ForgetProposals() {
 // only once the epoch is confirmed to have been open since. While a record that
 // ends the lease is on its way, the answer is RETRY. The timer is reset even so:
 // that record may be dropped, and the next writer should know that the holder lives.
-func (l *Leases) Renew(key Key, incarnation uint64, now time.Duration) api.Code {
+//
+// The TTL runs from now, but the holder's silence from when the renewal arrived.
+func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) api.Code {
 	code := Check(l.table.Get(key), incarnation)
 	if code != api.Code_OK {
 		return code
 	}
 	t := &l.leases[l.index[incarnation]]
+	heard := max(t.heard, arrived)
 	t.timer, t.basis = startTimer(t.ttl, now), renewed
+	t.heard = heard
 	if Check(l.current(key), incarnation) != api.Code_OK {
 		return api.Code_RETRY
 	}

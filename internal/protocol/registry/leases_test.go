@@ -157,7 +157,7 @@ func BenchmarkNewWriter(b *testing.B) {
 func TestTheLongestLeaseOutlivesItsTTLOnlyWithAWarning(t *testing.T) {
 	const ttl, start = api.MaxTTL, time.Hour
 	l := NewLeases(tableOf(1, ttl), start, time.Minute)
-	l.Renew(l.leases[0].Key, 1, start)
+	l.Renew(l.leases[0].Key, 1, start, start)
 	for now := start; len(l.Sweep(now, "", &Evidence{ProvenAt: now}, 1)) == 0; now += sweep {
 		if late, reason := now-start-ttl, l.Held(now); (late > 2*sec) != (reason != "") {
 			t.Fatalf("%v after its TTL, the warning is %q", late, reason)

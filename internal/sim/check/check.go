@@ -222,11 +222,7 @@ func (x *Exchange) Answered(r *api.Response, by Speaker) {
 		c.saved.answered(x.shard, request.Write, r)
 		c.sealed.answered(x.shard, r)
 		if in := request.Write.Register; in != nil && (saysEnded(r.Code) || c.saved.repeats(x.shard, request.Write)) {
-			renewal := &api.Renew{Service: in.Service, Instance: in.Instance, Incarnation: r.Offset + 1}
-			if r.Code == api.Code_INTERRUPTED {
-				renewal.Incarnation = c.saved.keys.incarnationOf(request.Write) // This answer has no offset.
-			}
-			x.renewalAnswered(renewal, r.Code, by)
+			x.renewalAnswered(&api.Renew{Service: in.Service, Instance: in.Instance, Incarnation: r.Offset + 1}, r.Code, by)
 		}
 	case request.Renew != nil:
 		x.renewalAnswered(request.Renew, r.Code, by)

@@ -150,7 +150,7 @@ var All = []Mutant{
 		{"protocol/node/read.go", "staleness <= maxStalenessUs &&", "s.Serving() || staleness <= maxStalenessUs &&"},
 	}},
 	{"12c", "a repeated registration is acknowledged without renewing its lease", []Edit{
-		{"protocol/node/keys.go", "s.renewRepeat(session, service, instance, first, answer)", "_ = service; answer(first)"},
+		{"protocol/node/keys.go", "s.renewRepeat(session, service, instance, arrived, first, answer)", "_, _ = service, arrived; answer(first)"},
 	}},
 	{"13", "a lease is renewed while its expiry is on its way", []Edit{
 		{"protocol/registry/leases.go", "if Check(l.current(key), incarnation) != api.Code_OK {", "if false {"},

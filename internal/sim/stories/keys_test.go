@@ -139,33 +139,30 @@ func TestADeposedWriterDoesNotAcknowledgeARepeatedRegistration(t *testing.T) {
 	s.expectCode(repeat(), api.Code_INTERRUPTED)
 }
 
-// A repeat takes effect when it commits, like the first, even if its caller can't be told so.
-func TestAnInterruptedRepeatRenewsFromItsCommit(t *testing.T) {
+// A repeat renews when it commits, but its holder has been silent since it arrived.
+func TestLookUpsWarnOfALeaseThatASlowRepeatKeeps(t *testing.T) {
 	const ttl = 10 * time.Second
 	s := begin(t, sim.Config{Tuning: node.Tuning{KeyLifetime: time.Hour}})
 	first, repeat := keyedRegistration("k", false), keyedRegistration("k", false)
 	first.Register.TtlMs, repeat.Register.TtlMs = uint32(ttl.Milliseconds()), uint32(ttl.Milliseconds())
 	repeat.Producer, repeat.Sequence, repeat.Floor = 7, 1, 1
-	s.save("earlier") // So that the registration isn't at offset 0.
 	s.client.Write(first).Must()
 
 	for _, n := range s.Nodes {
 		n.StallDisk()
 	}
 	call := s.Dial(s.Writer(0)).Send(&api.Request{Write: repeat})
+	arrived := s.Now()
 	s.Run(4 * time.Second)
-	unconfirmed := s.Drop(func(m sim.Message) bool { return len(m.Confirms) > 0 && len(m.Acks) == 0 })
 	for _, n := range s.Nodes {
 		n.ResumeDisk()
 	}
-	committed := s.Now()
-	s.Run(50 * time.Millisecond)
-	s.Seal(0)
-	s.expectCode(call, api.Code_INTERRUPTED)
-	unconfirmed.Discard()
+	s.expectCode(call, api.Code_OK)
 
+	s.Run(arrived + ttl + 3*time.Second - s.Now())
+	s.expectWarnings()
 	s.untilGone(billing)
-	s.expect(s.Now()-committed > ttl && s.Now()-committed < ttl+2*time.Second, "it went %v after the commit", s.Now()-committed)
+	s.expect(s.Now()-arrived < 4*time.Second+ttl+2*time.Second, "it went %v after the repeat", s.Now()-arrived)
 }
 
 // A client's own retry is part of one call, so it gets the first answer and renews nothing.

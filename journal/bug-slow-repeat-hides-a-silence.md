@@ -1,0 +1,10 @@
+# A repeat that was slow to commit kept a dead lease listed without a warning
+
+**How it showed.** Seed 605 broke L1: a lease with a TTL of 1 s was listed without a warning, 3.9 s after a node had last heard it.
+
+**Cause.** A registration that repeats an idempotency key renews the lease when it commits. This one had waited 2.6 s for that, and the writer took the commit for the time when it had heard the holder.
+
+**Fix.** The TTL still runs from the commit, but the silence runs from the repeat's arrival, so look-ups warn.
+A first attempt changed the checker instead, to count from the answer. An independent review showed that the guarantees count from the arrival, and that change was undone.
+
+**Tests.** `TestLookUpsWarnOfALeaseThatASlowRepeatKeeps`, and seed 605.
