@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -80,15 +81,17 @@ func (c cluster) stopAll() {
 	stopping.Wait()
 }
 
-// freeAddrs avoids 127.0.0.1, where any outgoing connection could take a port before its node does.
+// Hosts count from a random one, in case another run of these tests is under way.
+var (
+	firstHost = rand.Uint32N(1 << 21)
+	hosts     atomic.Uint32
+)
+
+// freeAddrs gives each node a host of its own. A port that the kernel had found free could be taken before its node starts.
 func freeAddrs(n int) (addrs []string) {
 	for range n {
-		l, err := net.Listen("tcp", "127.1.0.1:0")
-		if err != nil {
-			log.Fatal(err)
-		}
-		defer l.Close()
-		addrs = append(addrs, l.Addr().String())
+		host := 64<<16 + firstHost + hosts.Add(1)
+		addrs = append(addrs, fmt.Sprintf("127.%d.%d.%d:7390", byte(host>>16), byte(host>>8), byte(host)))
 	}
 	return addrs
 }
