@@ -98,6 +98,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
 - [bug-revoked-token-at-a-node-that-thaws.md](bug-revoked-token-at-a-node-that-thaws.md): A node that thaws serves a revoked token older data.
 - [bug-search-steps-through-epochs.md](bug-search-steps-through-epochs.md): A search for a rare name reads the disk once for each retained epoch of its shard.
+- [bug-slow-registration-hides-a-silence.md](bug-slow-registration-hides-a-silence.md): A registration that was slow to commit is listed late without a warning.
 - [bug-starved-supervisor.md](bug-starved-supervisor.md): A command with hundreds of busy workers on one CPU can outlast its `--if-absent` lock.
 - [bug-wiped-founders.md](bug-wiped-founders.md): A wiped zone founded a second, empty cluster, with a clean status.
 
@@ -128,6 +129,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-clean-status-of-two-clusters.md](bug-clean-status-of-two-clusters.md): `status --check` passed though the nodes in `--addr` were two clusters.
 - [bug-clean-status-with-two-copies.md](bug-clean-status-with-two-copies.md): Status passed while records had only two copies, in three ways.
 - [bug-client-stays-with-an-unready-node.md](bug-client-stays-with-an-unready-node.md): The Go client stayed with a node that was not ready, where a new connection would have found another.
+- [bug-client-tests-shared-a-port.md](bug-client-tests-shared-a-port.md): The client's tests sometimes lost a port.
 - [bug-command-outlived-its-lock.md](bug-command-outlived-its-lock.md): The command of `register --if-absent` could run on after its lock was free.
 - [bug-crowd-of-tls-callers.md](bug-crowd-of-tls-callers.md): With TLS, a crowd of callers that reconnected together never got back in.
 - [bug-cursor-ahead-of-its-consumer.md](bug-cursor-ahead-of-its-consumer.md): A named watch saved its cursor beyond what its consumer had handled.

@@ -39,7 +39,7 @@ type timer struct {
 	held, graced time.Duration
 	// heldLately is how long the lease has been held without a break.
 	heldLately time.Duration
-	// cutOff is how much of the silence the writer knows that it may not have heard.
+	// cutOff is how much of the silence the writer knows that it may not have heard, or spent on committing the renewal.
 	cutOff time.Duration
 	// inCrowd is set if the silence had begun when a crowd of its tenant's clients fell silent.
 	inCrowd bool
@@ -98,7 +98,7 @@ func (d *doubt) judge(now time.Duration, reason api.HoldReason) verdict {
 // apply moves a timer's deadline by what the verdict allows it, given the reason to doubt
 // that lease in particular, if there is one. It reports whether the timer is running.
 func (v verdict) apply(t *timer, own api.HoldReason) (running bool) {
-	silence := min(v.elapsed, v.now-t.heard)
+	silence := min(v.elapsed, t.age(v.now))
 	if v.grace {
 		t.topUp(v.now, timing.Grace)
 	}

@@ -214,3 +214,40 @@ func TestAHandoverKeepsWhatIsKnownOfASilence(t *testing.T) {
 		t.Error("the next writer takes a guess for a renewal")
 	}
 }
+
+func TestALeaseThatASlowRepeatRenewedIsHeldWithItsCrowd(t *testing.T) {
+	const ttl, start = 10 * sec, time.Hour
+	const arrived, committed = start + sec, start + 9*sec
+	l := NewLeases(tableOf(40, ttl), start, 5*time.Minute)
+	for i := range l.leases {
+		l.leases[i].client.id = uint64(i + 1)
+	}
+	var e Evidence
+	for now := start; now < committed+25*sec; now += sweep {
+		for i, held := range l.leases {
+			if now <= arrived || i >= 20 || i > 0 && now <= committed {
+				l.Renew(held.Key, held.Incarnation, now, now)
+			} else if i == 0 && now <= committed && committed < now+sweep {
+				l.Renew(held.Key, held.Incarnation, arrived, now)
+			}
+		}
+		e.ProvenAt = now
+		e.Weigh([]*Leases{l}, now)
+		if expiries := l.Sweep(now, "", &e, 100); len(expiries) > 0 {
+			t.Fatalf("%d expired %v after the commit", len(expiries), now-committed)
+		}
+	}
+}
+
+func TestAPauseBeforeASlowRepeatIsNotAddedToItsTTL(t *testing.T) {
+	const ttl, arrived, committed = 10 * sec, time.Hour, time.Hour + time.Minute
+	l := NewLeases(tableOf(1, ttl), arrived, time.Hour)
+	l.Renew(l.leases[0].Key, 1, arrived, committed)
+	now := committed
+	for len(l.Sweep(now, "", &Evidence{ProvenAt: now}, 1)) == 0 {
+		now += sweep
+	}
+	if took := now - committed; took < ttl || took > ttl+sec {
+		t.Fatalf("it went %v after the commit", took)
+	}
+}

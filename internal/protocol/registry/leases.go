@@ -123,7 +123,7 @@ func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) 
 	t := &l.leases[l.index[incarnation]]
 	heard := max(t.heard, arrived)
 	t.timer, t.basis = startTimer(t.ttl, now), renewed
-	t.heard = heard
+	t.heard, t.cutOff = heard, now-heard
 	if Check(l.current(key), incarnation) != api.Code_OK {
 		return api.Code_RETRY
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/session"
@@ -163,6 +164,29 @@ func TestLookUpsWarnOfALeaseThatASlowRepeatKeeps(t *testing.T) {
 	s.expectWarnings()
 	s.untilGone(billing)
 	s.expect(s.Now()-arrived < 4*time.Second+ttl+2*time.Second, "it went %v after the repeat", s.Now()-arrived)
+}
+
+func TestLookUpsWarnOfALeaseWhoseRegistrationWasSlow(t *testing.T) {
+	if knownbug.Expect(t, "slow-registration-hides-a-silence", `lists the dead without a warning`) {
+		return
+	}
+	const ttl = 10 * time.Second
+	s := begin(t, sim.Config{})
+	w := keyedRegistration("k", false)
+	w.Register.TtlMs, w.Producer, w.Sequence, w.Floor = uint32(ttl.Milliseconds()), 7, 1, 1
+	s.save("earlier")
+	for _, n := range s.Nodes {
+		n.StallDisk()
+	}
+	call := s.Dial(s.Writer(0)).Send(&api.Request{Write: w})
+	arrived := s.Now()
+	s.Run(4 * time.Second)
+	for _, n := range s.Nodes {
+		n.ResumeDisk()
+	}
+	s.expectCode(call, api.Code_OK)
+	s.Run(arrived + ttl + 3*time.Second - s.Now())
+	s.expectWarnings()
 }
 
 // A client's own retry is part of one call, so it gets the first answer and renews nothing.
