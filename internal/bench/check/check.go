@@ -81,6 +81,8 @@ type Result struct {
 	// LeaseWarnings counts expiries that were early only if the TTL ran from
 	// the renewal's acknowledgement, and not from its sending.
 	LeaseWarnings int
+	// LateHolders counts those of the lost leases (L2) whose holder began no renewal within the TTL.
+	LateHolders int
 	// Checked counts observations of entries. TooOld counts those that came
 	// after the entry had left the window.
 	Checked, TooOld int

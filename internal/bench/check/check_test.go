@@ -302,6 +302,18 @@ func TestSkewExcusesOnlyWhatItCanExplain(t *testing.T) {
 	}
 }
 
+func TestALostLeaseIsCountedWhetherOrNotItsHolderRanLate(t *testing.T) {
+	for tried, late := range map[time.Duration]int{14 * sec: 0, 16 * sec: 1} {
+		s := &story{}
+		s.register(0, 1*sec)
+		s.renew(1, Unknown, 2*sec)
+		s.renew(1, Acked, 5*sec)
+		s.renew(1, Unknown, tried)
+		s.watch(billing, registered(0, 2*sec), expired(1, 1, 17*sec))
+		s.shuffled(t, func(r Result) bool { return r.Counts[LeaseLost] == 1 && r.LateHolders == late })
+	}
+}
+
 func TestTimings(t *testing.T) {
 	var s story
 	s.register(0, 1*sec)

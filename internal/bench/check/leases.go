@@ -32,8 +32,9 @@ type lease struct {
 	ttl           time.Duration
 	renewal       period // The last that was acked; at first the registration.
 	tried         time.Duration
-	deregistering time.Duration // When a deregistration was sent.
-	denied        time.Duration // When the holder was first told that it is gone.
+	failed        []time.Duration // When each try since that renewal began.
+	deregistering time.Duration   // When a deregistration was sent.
+	denied        time.Duration   // When the holder was first told that it is gone.
 	silences      []period
 
 	// From listings.
@@ -72,6 +73,7 @@ func (l *lease) report(got time.Duration, by string) {
 func (l *lease) renewed(r *history.Record) {
 	if r.Sent >= l.renewal.from {
 		l.renewal = period{r.Sent, r.Got}
+		l.failed = slices.DeleteFunc(l.failed, func(began time.Duration) bool { return began < r.Sent })
 	}
 }
 
@@ -126,6 +128,9 @@ func (c *Checker) onRenewal(r *history.Record) {
 	c.checkDeadline(r, r.Sent-r.Held)
 	l := c.shard(r.Shard).lease(r.Incarnation, r.Got)
 	l.tried = max(l.tried, r.Sent)
+	if began := r.Sent - r.Held; r.Outcome != history.Acked && began >= l.renewal.from {
+		l.failed = append(l.failed, began)
+	}
 	switch r.Outcome {
 	case history.Acked:
 		c.quorum.add(r)
@@ -192,7 +197,7 @@ func (c *Checker) checkLease(s *shard, l *lease, watched time.Duration) {
 		}
 		// L2 exempts a holder that can reach no node of a healthy cluster.
 		if !l.excused() && !l.ranOutIn(c.lockouts) {
-			c.found(LeaseLost, "%s, and the holder last tried at %v", story(), l.tried)
+			c.lost(l, story())
 		}
 	}
 
@@ -204,6 +209,16 @@ func (c *Checker) checkLease(s *shard, l *lease, watched time.Duration) {
 	} else if l.givenUp() != history.Never && l.tried+l.ttl < watched && s.covered(l.topic, l.incarnation, uint64(s.all.passed.End())) {
 		c.timings.Expiry(l.tried, l.ttl, watched) // It has lasted at least this long.
 	}
+}
+
+// lost counts a live lease that was lost, whoever's doing that was, and says whose.
+func (c *Checker) lost(l *lease, story string) {
+	if slices.ContainsFunc(l.failed, func(began time.Duration) bool { return began < l.renewal.from+l.ttl }) {
+		c.found(LeaseLost, "%s; the holder tried again at %v, and last at %v", story, slices.Min(l.failed), l.tried)
+		return
+	}
+	c.result.LateHolders++
+	c.found(LeaseLost, "%s; the holder ran late, and began no try within the TTL; it last tried at %v", story, l.tried)
 }
 
 // excused reports whether the holder's own silence explains an expiry.

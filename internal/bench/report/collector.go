@@ -310,7 +310,7 @@ func (c *Collector) Report(found check.Result) *Report {
 	r.Errors = maps.Clone(r.Errors)
 	r.Violations, r.ByClause, r.Findings = found.Violations, found.Counts, found.Examples
 	r.Checked, r.TooOld = found.Checked, found.TooOld
-	r.LiveLeasesLost, r.LeaseWarnings = found.Counts[check.LeaseLost], found.LeaseWarnings
+	r.LiveLeasesLost, r.LateHolders, r.LeaseWarnings = found.Counts[check.LeaseLost], found.LateHolders, found.LeaseWarnings
 	r.Resyncs, r.NeedlessResyncs = found.Resyncs, found.Counts[check.NeedlessResync]
 
 	r.Parts = c.calmParts.p99s()

@@ -79,6 +79,9 @@ func (r *Report) Print(out io.Writer) {
 		r.Deliveries, r.Undelivered, r.Resyncs, r.NeedlessResyncs)
 	line("leases\t%d live ones lost; silent ones outlived their TTL by at most %s when calm, %s at any time",
 		r.LiveLeasesLost, Wait(r.ExpiryLateMax), Wait(r.ExpiryLateMaxAll))
+	if r.LateHolders > 0 {
+		line("\t%d of those that were lost had holders that ran late, and began no renewal within the TTL", r.LateHolders)
+	}
 	line("epochs\t%d changes when calm, %d of them after the first minute", r.CalmEpochChanges, r.LateCalmEpochChanges)
 	if r.BusiestAgainstMean > 0 {
 		line("writers\tthe busiest had %.2f times the mean of the calm appends: %v", r.BusiestAgainstMean, r.CalmAppendsByWriter)

@@ -40,6 +40,7 @@ type Report struct {
 	LongestAppendWait float64 `json:"longest_append_wait_ms"`
 
 	LiveLeasesLost   int     `json:"live_leases_lost"`
+	LateHolders      int     `json:"live_leases_lost_by_late_holders"`
 	LeaseWarnings    int     `json:"lease_warnings"`
 	ExpiryLateMax    float64 `json:"expiry_late_max_ms"`
 	ExpiryLateMaxAll float64 `json:"expiry_late_max_all_ms"`
