@@ -1,16 +1,19 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -26,8 +29,15 @@ type cluster struct {
 
 type node struct {
 	addr, data, zone string
-	process          *os.Process
-	exited           chan struct{}
+	*life            // The latest, or nil before the first.
+}
+
+// A life is one run of a node's process.
+type life struct {
+	process *os.Process
+	doomed  atomic.Bool // It was told to exit.
+	exited  chan struct{}
+	crash   error // Set before exited is closed, if it was not doomed.
 }
 
 func (c *cluster) addNode() (*node, error) {
@@ -62,40 +72,49 @@ func (c *cluster) start(nodes ...*node) error {
 			"--join", strings.Join(c.addrs(), ","), "--shards", "32", "--retention", c.retention.String(), "--zone", n.zone)
 		cmd.Args = append(cmd.Args, c.flags...)
 		cmd.Stdout, cmd.Stderr = output, output
-		if err := errors.Join(cmd.Start(), output.Close()); err != nil {
-			return err
+		cmd.SysProcAttr = nodeAttributes()
+		if err := cmd.Start(); err != nil {
+			return errors.Join(err, output.Close())
 		}
-		exited := make(chan struct{})
-		n.process, n.exited = cmd.Process, exited
-		go func() {
-			cmd.Wait()
-			close(exited)
-		}()
+		n.life = &life{process: cmd.Process, exited: make(chan struct{})}
+		go n.life.await(cmd, output)
 	}
 	return nil
 }
 
-// stop signals all the nodes, and only then waits for them.
-func (c *cluster) stop(signal syscall.Signal, nodes ...*node) error {
+// await ends the node's log with how it exited, since a signal leaves no line of its own.
+func (l *life) await(cmd *exec.Cmd, output *os.File) {
+	defer close(l.exited)
+	defer output.Close()
+	cmd.Wait()
+	fmt.Fprintf(output, "audit: the process ended at %s: %v\n", time.Now().Format(time.RFC3339Nano), cmd.ProcessState)
+	if !l.doomed.Load() {
+		l.crash = fmt.Errorf("a node exited by itself (%v): see %s", cmd.ProcessState, output.Name())
+		log.Print(l.crash) // The run may take minutes to end, or be cut short.
+	}
+}
+
+// stop signals all the nodes, and only then waits for them. It fails if one had exited already.
+func (c *cluster) stop(signal syscall.Signal, nodes ...*node) (err error) {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.life == nil })
+	for _, n := range nodes {
+		n.doomed.Store(true)
+	}
 	signalAll(signal, nodes...)
 	for _, n := range nodes {
-		if n.process == nil {
-			continue
-		}
 		select {
 		case <-n.exited:
+			err = errors.Join(err, n.crash)
 		case <-time.After(settleLimit):
 			return fmt.Errorf("%s ignores %v", n.addr, signal)
 		}
 	}
-	return nil
+	return err
 }
 
 func signalAll(signal syscall.Signal, nodes ...*node) {
 	for _, n := range nodes {
-		if n.process != nil {
-			n.process.Signal(signal) // If it has exited, awaitRepair will say so.
-		}
+		n.process.Signal(signal) // If it has exited, awaitRepair or stop will say so.
 	}
 }
 
@@ -120,7 +139,7 @@ func (c *cluster) awaitRepair(ctx context.Context) error {
 		for _, n := range c.nodes {
 			select {
 			case <-n.exited:
-				return fmt.Errorf("%s exited by itself: see %s.log", n.addr, n.data)
+				return cmp.Or(n.crash, fmt.Errorf("%s was stopped, and not started again", n.addr))
 			default:
 			}
 		}

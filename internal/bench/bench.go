@@ -95,7 +95,8 @@ func Run(ctx context.Context, config Config) (_ *report.Report, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, r.close()) }()
+	// A run that ends early has not yet looked for crashes, and one may be the reason.
+	defer func() { err = errors.Join(err, errors.Join(r.crashes()...), r.close()) }()
 	if err := r.connect(ctx); err != nil {
 		return nil, err
 	}
@@ -117,6 +118,7 @@ func Run(ctx context.Context, config Config) (_ *report.Report, err error) {
 	if r.injector != nil && r.VerifyCopies {
 		problems = append(problems, r.verifyCopies(ctx, result)...)
 	}
+	problems = append(problems, r.crashes()...)
 	for _, problem := range problems {
 		result.Problems = append(result.Problems, problem.Error())
 	}

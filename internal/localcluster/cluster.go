@@ -27,6 +27,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -66,6 +67,7 @@ type Cluster struct {
 	temporary bool
 	founders  []string
 	crashes   chan error
+	crashed   atomic.Bool
 
 	mu     sync.Mutex
 	nodes  []*Node
@@ -272,12 +274,22 @@ func (c *Cluster) Stop(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
-// Close kills the nodes, and removes the directory if it was temporary.
-func (c *Cluster) Close() error {
+// Close kills the nodes, and removes the directory if it was temporary. If a
+// node has crashed, the logs stay: the reason may be far from the end, or in another's.
+func (c *Cluster) Close() (err error) {
 	Kill(c.Nodes()...)
 	c.releaseClaims()
-	if c.temporary {
+	if !c.temporary {
+		return nil
+	}
+	if !c.crashed.Load() {
 		return os.RemoveAll(c.config.Dir)
 	}
-	return nil
+	entries, err := os.ReadDir(c.config.Dir)
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) != ".log" {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(c.config.Dir, entry.Name())))
+		}
+	}
+	return err
 }

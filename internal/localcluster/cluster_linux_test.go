@@ -2,6 +2,9 @@ package localcluster_test
 
 import (
 	"context"
+	"errors"
+	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -76,5 +79,30 @@ func TestAPinnedNodeKeepsItsCPUAtEveryStart(t *testing.T) {
 			t.Errorf("node %d may use %d CPUs (%v), want just %v", index, got.Count(), err, want)
 		}
 		n.Kill()
+	}
+}
+
+func TestTheLogOfACrashOutlivesATemporaryCluster(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	c, err := localcluster.New(localcluster.Config{Binary: "false"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := c.Node(0)
+	if err := errors.Join(os.Mkdir(n.Dir, 0o755), n.Start()); err != nil {
+		t.Fatal(err)
+	}
+	crash := <-c.Crashes()
+	if err := c.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if !strings.Contains(crash.Error(), n.Log) {
+		t.Errorf("the crash doesn't name its log: %v", crash)
+	}
+	if log, err := os.ReadFile(n.Log); !strings.Contains(string(log), "exit status 1") {
+		t.Errorf("the log is %q (%v)", log, err)
+	}
+	if _, err := os.Stat(n.Dir); err == nil {
+		t.Error("the data was kept too")
 	}
 }

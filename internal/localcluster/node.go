@@ -48,7 +48,6 @@ func (n *Node) Start() error {
 	if err != nil {
 		return fmt.Errorf("start node %d: %w", n.Index, err)
 	}
-	defer log.Close()
 	cmd := exec.Command(n.cluster.config.Binary, n.cluster.args(n)...)
 	cmd.Env = append(os.Environ(), n.cluster.config.Env...)
 	cmd.Stdout, cmd.Stderr = log, log
@@ -59,10 +58,13 @@ func (n *Node) Start() error {
 		// The child is killed when the thread that started it ends, so keep that one.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
+		defer log.Close()
 		err := n.launch(cmd)
 		started <- err
 		if err == nil {
 			_ = cmd.Wait() // ProcessState says how it went.
+			// A signal leaves no line of its own.
+			fmt.Fprintf(log, "localcluster: the process ended at %s: %v\n", time.Now().Format(time.RFC3339Nano), cmd.ProcessState)
 			n.onExit(cmd.ProcessState)
 		}
 	}()
@@ -88,7 +90,8 @@ func (n *Node) onExit(state *os.ProcessState) {
 	defer n.mu.Unlock()
 	n.spent.addExited(state)
 	if !n.process.doomed {
-		n.crash = fmt.Errorf("node %d (%s) ended by itself (%v); its log ends:\n%s", n.Index, n.Addr, state, n.LogTail())
+		n.crash = fmt.Errorf("node %d (%s) ended by itself (%v); its log, %s, ends:\n%s", n.Index, n.Addr, state, n.Log, n.LogTail())
+		n.cluster.crashed.Store(true)
 		select {
 		case n.cluster.crashes <- n.crash:
 		default:

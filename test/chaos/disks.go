@@ -57,7 +57,7 @@ func runRelay(ctx context.Context, binary, dir string, w *workload.Workload) err
 	for turn := 0; turn < disksInTurn && err == nil; turn++ {
 		err = r.harmDisk(ctx)
 	}
-	if err != nil {
+	if err = errors.Join(err, crashes(in.Cluster())); err != nil {
 		return fmt.Errorf("relay: %w", err)
 	}
 	return nil

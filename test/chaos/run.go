@@ -165,16 +165,21 @@ func runRace(ctx context.Context, binary, dir string, w *workload.Workload) (cou
 	time.Sleep(w.Warmup.D())
 	err = errors.Join(in.Snapshot(), injectAll(ctx, in, w.Events))
 	history := <-recorded
-	if len(in.Cluster().Crashes()) > 0 {
-		err = errors.Join(err, <-in.Cluster().Crashes())
-	}
 	if err == nil {
 		counts, err = history.Check(ctx, clients[0], filepath.Join(dir, "history.html"))
 	}
-	if err != nil {
+	if err = errors.Join(err, crashes(in.Cluster())); err != nil {
 		err = fmt.Errorf("race: %w", err)
 	}
 	return counts, err
+}
+
+// crashes returns the exits of nodes that no fault asked for.
+func crashes(c *localcluster.Cluster) (err error) {
+	for len(c.Crashes()) > 0 {
+		err = errors.Join(err, <-c.Crashes())
+	}
+	return err
 }
 
 func injectAll(ctx context.Context, in *faults.Injector, events []workload.Event) error {

@@ -67,6 +67,9 @@ func Start(t testing.TB, config localcluster.Config) *localcluster.Cluster {
 		if err := c.Close(); err != nil {
 			t.Error(err)
 		}
+		if config.Dir == "" && !t.Failed() {
+			_ = os.RemoveAll(c.Dir()) // Close keeps the logs of a crash, which this test meant to cause.
+		}
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
