@@ -931,8 +931,10 @@ type Scan struct {
 	// The most entries to return; 0 leaves it to the node.
 	Limit          uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	MaxStalenessUs uint64 `protobuf:"varint,6,opt,name=max_staleness_us,json=maxStalenessUs,proto3" json:"max_staleness_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Without this, unsure records count as part of the loss that follows them.
+	IncludeUnsure bool `protobuf:"varint,7,opt,name=include_unsure,json=includeUnsure,proto3" json:"include_unsure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Scan) Reset() {
@@ -1005,6 +1007,13 @@ func (x *Scan) GetMaxStalenessUs() uint64 {
 		return x.MaxStalenessUs
 	}
 	return 0
+}
+
+func (x *Scan) GetIncludeUnsure() bool {
+	if x != nil {
+		return x.IncludeUnsure
+	}
+	return false
 }
 
 // Subscribe is answered many times, each with code OK and next, the offset to
@@ -1634,7 +1643,9 @@ type Entry struct {
 	Epoch  uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Offset uint64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
 	// The event's payload, or an encoded Instance.
-	Data          []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	Data []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// A rebuild has kept the record without knowing whether it was committed.
+	Unsure        bool `protobuf:"varint,6,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1702,6 +1713,13 @@ func (x *Entry) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Entry) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
 }
 
 // An Instance is one registration of a service.
@@ -2767,14 +2785,15 @@ const file_api_session_proto_rawDesc = "" +
 	"\aCURSORS\x10\x05\"_\n" +
 	"\x06Lookup\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12(\n" +
-	"\x10max_staleness_us\x18\x02 \x01(\x04R\x0emaxStalenessUs\"\xcd\x01\n" +
+	"\x10max_staleness_us\x18\x02 \x01(\x04R\x0emaxStalenessUs\"\xf4\x01\n" +
 	"\x04Scan\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
 	"\x02to\x18\x03 \x01(\x04H\x01R\x02to\x88\x01\x01\x12\x1a\n" +
 	"\bbackward\x18\x04 \x01(\bR\bbackward\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12(\n" +
-	"\x10max_staleness_us\x18\x06 \x01(\x04R\x0emaxStalenessUsB\a\n" +
+	"\x10max_staleness_us\x18\x06 \x01(\x04R\x0emaxStalenessUs\x12%\n" +
+	"\x0einclude_unsure\x18\a \x01(\bR\rincludeUnsureB\a\n" +
 	"\x05_fromB\x05\n" +
 	"\x03_to\"r\n" +
 	"\tSubscribe\x12+\n" +
@@ -2836,13 +2855,14 @@ const file_api_session_proto_rawDesc = "" +
 	"\barriving\x18[ \x01(\bR\barriving\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd9\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xf1\x01\n" +
 	"\x05Entry\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.tideline.v1.Entry.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"M\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12\x16\n" +
+	"\x06unsure\x18\x06 \x01(\bR\x06unsure\"M\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05EVENT\x10\x00\x12\x0e\n" +
 	"\n" +

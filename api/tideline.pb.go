@@ -606,8 +606,11 @@ type ReadRequest struct {
 	// 0 is linearizable. More lets any replica answer that is at most this stale, counted
 	// from the call. The answer's staleness_ms also counts the time that the call took.
 	MaxStalenessMs uint32 `protobuf:"varint,5,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Also return the records that are unsure: see Event. Without this, they count as
+	// part of the loss that follows them, and the read fails there with DATA_LOSS.
+	IncludeUnsure bool `protobuf:"varint,6,opt,name=include_unsure,json=includeUnsure,proto3" json:"include_unsure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -684,6 +687,13 @@ func (x *ReadRequest) GetMaxStalenessMs() uint32 {
 		return x.MaxStalenessMs
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetIncludeUnsure() bool {
+	if x != nil {
+		return x.IncludeUnsure
+	}
+	return false
 }
 
 type isReadRequest_Source interface {
@@ -1011,8 +1021,13 @@ type Event struct {
 	// With SNAPSHOT, RESYNC and PROGRESS, unless of a stream: as in DiscoverResponse.
 	ExpiryHeld       bool   `protobuf:"varint,55,opt,name=expiry_held,json=expiryHeld,proto3" json:"expiry_held,omitempty"`
 	ExpiryHeldReason string `protobuf:"bytes,56,opt,name=expiry_held_reason,json=expiryHeldReason,proto3" json:"expiry_held_reason,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The record is among the last before a loss, and a rebuild of the epoch store could
+	// not tell whether it was committed. It may have been acknowledged. Or it was refused,
+	// or stored elsewhere, and another had its offset. Only a Read with include_unsure
+	// and a backup have such records.
+	Unsure        bool `protobuf:"varint,57,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -1134,6 +1149,13 @@ func (x *Event) GetExpiryHeldReason() string {
 		return x.ExpiryHeldReason
 	}
 	return ""
+}
+
+func (x *Event) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
 }
 
 // A Registration is one instance of a service, for as long as its lease lasts.
@@ -2749,7 +2771,7 @@ func (x *BackupPart_SavedCursor) GetOvertaken() bool {
 type BackupPart_Page struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Each has only stream, data, epoch and offset.
+	// Each has only stream, data, epoch, offset and unsure.
 	Events []*Event `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
 	// Retention has removed the shard's records below this offset. If it rises,
 	// it has overtaken the backup, and the shard's earlier pages are void.
@@ -2900,13 +2922,14 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x120\n" +
-	"\x05write\x18\x04 \x01(\v2\x1a.tideline.v1.WriteResponseR\x05write\"\x9f\x01\n" +
+	"\x05write\x18\x04 \x01(\v2\x1a.tideline.v1.WriteResponseR\x05write\"\xc6\x01\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12\x16\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12(\n" +
-	"\x10max_staleness_ms\x18\x05 \x01(\rR\x0emaxStalenessMsB\b\n" +
+	"\x10max_staleness_ms\x18\x05 \x01(\rR\x0emaxStalenessMs\x12%\n" +
+	"\x0einclude_unsure\x18\x06 \x01(\bR\rincludeUnsureB\b\n" +
 	"\x06source\"i\n" +
 	"\x0fReadLastRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
@@ -2925,7 +2948,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06prefix\x18\x03 \x01(\tH\x00R\x06prefix\x12\x16\n" +
 	"\x05shard\x18\x04 \x01(\rH\x00R\x05shard\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\tR\x05afterB\b\n" +
-	"\x06source\"\xd1\x04\n" +
+	"\x06source\"\xe9\x04\n" +
 	"\x05Event\x12+\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x17.tideline.v1.Event.TypeR\x04type\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -2941,7 +2964,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\bas_of_ms\x182 \x01(\x03R\x06asOfMs\x12\x1f\n" +
 	"\vexpiry_held\x187 \x01(\bR\n" +
 	"expiryHeld\x12,\n" +
-	"\x12expiry_held_reason\x188 \x01(\tR\x10expiryHeldReason\"\x8e\x01\n" +
+	"\x12expiry_held_reason\x188 \x01(\tR\x10expiryHeldReason\x12\x16\n" +
+	"\x06unsure\x189 \x01(\bR\x06unsure\"\x8e\x01\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bAPPENDED\x10\x01\x12\x0e\n" +

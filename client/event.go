@@ -57,6 +57,10 @@ type Event struct {
 	Data []byte
 	// Instance is what a change to the registry is about.
 	Instance *Instance
+	// Unsure says that the record is among the last before a loss, and that a rebuild of the
+	// epoch store could not tell whether it was committed. It may have been acknowledged. Or it
+	// was refused, or stored elsewhere, and another had its offset. See [ReadOptions].
+	Unsure bool
 	// Instances, in a Snapshot or Resync, replace all that are known of Shard.
 	Instances []Instance
 	// Staleness is set in a Snapshot, Resync or Progress. It reflects every write
@@ -87,7 +91,7 @@ func (e Event) next() uint64 {
 }
 
 func (c *Client) decodeEntry(shard uint32, entry *api.Entry) (Event, error) {
-	e := Event{Type: EventType(entry.Kind), Shard: shard, Epoch: entry.Epoch, Offset: entry.Offset, Name: entry.Name, cluster: c.cluster.ID, source: logSource}
+	e := Event{Type: EventType(entry.Kind), Shard: shard, Epoch: entry.Epoch, Offset: entry.Offset, Name: entry.Name, Unsure: entry.Unsure, cluster: c.cluster.ID, source: logSource}
 	switch {
 	case entry.Kind == api.Entry_EVENT:
 		e.Data = slices.Clip(entry.Data) // An append must not reach the next event.

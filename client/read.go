@@ -20,6 +20,9 @@ type ReadOptions struct {
 	// MaxStaleness lets any replica answer that is at most this far behind. By
 	// default the read is linearizable.
 	MaxStaleness time.Duration
+	// IncludeUnsure asks for the records that are [Event.Unsure] too. By default
+	// they count as part of the loss that follows them.
+	IncludeUnsure bool
 }
 
 // A Page is a stretch of one shard's log.
@@ -124,7 +127,7 @@ func (c *Client) ReadLast(ctx context.Context, stream string, n int, maxStalenes
 }
 
 func (c *Client) read(ctx context.Context, deadline time.Duration, shard uint32, filter *api.Filter, o ReadOptions) (Page, error) {
-	scan := &api.Scan{Filter: filter, Limit: limit(o.Limit), MaxStalenessUs: micros(o.MaxStaleness)}
+	scan := &api.Scan{Filter: filter, Limit: limit(o.Limit), MaxStalenessUs: micros(o.MaxStaleness), IncludeUnsure: o.IncludeUnsure}
 	if o.After != "" {
 		from, err := c.cluster.offset(o.After, shard)
 		if err != nil {

@@ -215,6 +215,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-unit-kills-nodes.md](bug-unit-kills-nodes.md): Under the systemd unit, ordinary reads killed a node, and a node that had panicked stayed down.
 - [bug-unread-errors.md](bug-unread-errors.md): A caller with no token could fill a node's memory with gRPC errors that it never read.
 - [bug-unreadable-files.md](bug-unreadable-files.md): A file that couldn't be opened or read was not repaired, or kept its node from starting.
+- [bug-unsure-records-read-as-history.md](bug-unsure-records-read-as-history.md): After a rebuild, reads, look-ups and backups passed off a deposed writer's records as history.
 - [bug-unsure-tail-after-a-rebuild.md](bug-unsure-tail-after-a-rebuild.md): After a rebuild, a deposed writer's write was acknowledged, and two holders had the same fencing token.
 - [bug-vacant-homes.md](bug-vacant-homes.md): A new disk that died while joining left shards a copy short, with a clean status.
 - [bug-voter-in-a-crash-loop.md](bug-voter-in-a-crash-loop.md): A voter in a fast crash loop put off every election, and kept its vote.

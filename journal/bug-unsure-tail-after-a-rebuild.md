@@ -20,4 +20,4 @@ An independent review found two more ways in.
 `TestARebuildGivesNoFencingTokenTwice`, `TestARebuildAcknowledgesNoRepeatOfAnUnsureWrite` and `TestAWatcherGetsAResyncInPlaceOfUnsureRecords`.
 
 **Cost.** Acknowledged writes can be unsure too: the last few if a survivor ran on, and those since its checkpoint, up to 30 s, if all restarted.
-Their holders must register again, and watchers get a resync in their place, though a read still returns them. The map, a close and the answer to a seal have new fields.
+Their holders must register again, and watchers get a resync in their place, and a read returns them [only on request](bug-unsure-records-read-as-history.md). The map, a close and the answer to a seal have new fields.

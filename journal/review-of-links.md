@@ -10,7 +10,7 @@
 ## Found, and left
 
 - A writer with one link left now [keeps its shard](bug-writers-traded-over-a-broken-link.md), so a second fault stops it. Of 18 stagings, three that served before now wait.
-- Reads, and so backups, return unsure records with no mark, and report the loss after them. The documents say so.
+- Reads, and so backups, return unsure records with no mark, and report the loss after them. That was [fixed later](bug-unsure-records-read-as-history.md).
 
 ## What held
 

@@ -93,7 +93,7 @@ func restore(t *testing.T, file []byte) (*client.Client, *Contents, Restored) {
 	t.Cleanup(func() { c.Close() })
 	contents, err := Verify(bytes.NewReader(file), quiet)
 	check(t, err)
-	restored, err := Restore(t.Context(), c, bytes.NewReader(file), contents, quiet)
+	restored, err := Restore(t.Context(), c, bytes.NewReader(file), contents, "", quiet)
 	check(t, err)
 	return c, contents, restored
 }

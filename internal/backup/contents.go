@@ -17,6 +17,8 @@ type Contents struct {
 	Cursors       []*api.BackupPart_SavedCursor
 	// Losses counts the stretches of which the cluster itself had no copy left.
 	Losses int
+	// Unsure counts the events that may never have been acknowledged. See client.Event.
+	Unsure uint64
 
 	largestEvent int
 	shards       []shardContents
@@ -60,6 +62,9 @@ func (c *Contents) addPage(page *api.BackupPart_Page) {
 	}
 	for _, e := range page.Events {
 		c.Events++
+		if e.Unsure {
+			c.Unsure++
+		}
 		c.Bytes += uint64(len(e.Data))
 		c.largestEvent = max(c.largestEvent, len(e.Data))
 	}

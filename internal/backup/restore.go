@@ -36,10 +36,23 @@ type Restored struct {
 	TrimmedShards int
 }
 
+// Unsure says what Restore does with unsure events. The new cluster can't mark them, so
+// either choice may be wrong, and only the operator can make it.
+type Unsure string
+
+// The zero Unsure refuses a backup that has any.
+const (
+	KeepUnsure Unsure = "keep"
+	DropUnsure Unsure = "drop"
+)
+
 // Restore appends a backup's events to a new cluster, and saves its cursors there.
 // contents must be what Verify returned for the same file. It calls progress with
 // the number of events sent so far.
-func Restore(ctx context.Context, c *client.Client, file io.Reader, contents *Contents, progress func(events uint64)) (Restored, error) {
+func Restore(ctx context.Context, c *client.Client, file io.Reader, contents *Contents, unsure Unsure, progress func(events uint64)) (Restored, error) {
+	if contents.Unsure > 0 && unsure == "" {
+		return Restored{}, fmt.Errorf("%d events are unsure, and would become ordinary history: give --unsure keep or --unsure drop", contents.Unsure)
+	}
 	cluster, err := c.Cluster(ctx)
 	if err != nil {
 		return Restored{}, err
@@ -47,7 +60,7 @@ func Restore(ctx context.Context, c *client.Client, file io.Reader, contents *Co
 	if err := checkTarget(ctx, c, cluster, contents); err != nil {
 		return Restored{}, err
 	}
-	r := newRestoring(c, cluster, contents)
+	r := newRestoring(c, cluster, contents, unsure)
 	if err = r.appendEvents(ctx, file, progress); err == nil {
 		err = r.saveCursors(ctx)
 	}
@@ -89,6 +102,7 @@ type restoring struct {
 	client   *client.Client
 	cluster  client.Cluster
 	contents *Contents
+	unsure   Unsure
 	shards   []restoringShard
 	result   Restored
 }
@@ -111,8 +125,8 @@ func (s *restoringShard) reach(offset uint64) {
 	}
 }
 
-func newRestoring(c *client.Client, cluster client.Cluster, contents *Contents) *restoring {
-	r := &restoring{client: c, cluster: cluster, contents: contents, result: Restored{Cluster: cluster.ID}}
+func newRestoring(c *client.Client, cluster client.Cluster, contents *Contents, unsure Unsure) *restoring {
+	r := &restoring{client: c, cluster: cluster, contents: contents, unsure: unsure, result: Restored{Cluster: cluster.ID}}
 	for range contents.Shards {
 		r.shards = append(r.shards, restoringShard{moved: make(map[*api.BackupPart_SavedCursor]*uint64), next: new(uint64)})
 	}
@@ -165,6 +179,9 @@ func (r *restoring) appendPage(ctx context.Context, page *api.BackupPart_Page, i
 	for _, e := range page.Events {
 		if e.Offset < r.contents.shards[page.Shard].horizon {
 			continue // Retention overtook the backup here, and these would stand before a gap.
+		}
+		if e.Unsure && r.unsure == DropUnsure {
+			continue
 		}
 		shard.reach(e.Offset)
 		next := new(uint64)

@@ -140,7 +140,7 @@ func (t *taking) turn(ctx context.Context, s *takingShard, turnsLeft uint64) err
 
 // page sends at most limit records, or a gap. The first that succeeds only finds the log's two ends.
 func (t *taking) page(ctx context.Context, s *takingShard, limit int) error {
-	options := client.ReadOptions{Limit: limit}
+	options := client.ReadOptions{Limit: limit, IncludeUnsure: true}
 	if s.next > 0 || s.end != unknownEnd {
 		options.After = t.cluster.CursorAt(s.id, s.next)
 	}
@@ -170,7 +170,7 @@ func (t *taking) page(ctx context.Context, s *takingShard, limit int) error {
 func eventsBelow(page client.Page, end uint64) (events []*api.Event) {
 	for _, e := range page.Events {
 		if e.Type == client.Appended && e.Offset < end {
-			events = append(events, &api.Event{Stream: e.Name, Data: e.Data, Epoch: e.Epoch, Offset: e.Offset})
+			events = append(events, &api.Event{Stream: e.Name, Data: e.Data, Epoch: e.Epoch, Offset: e.Offset, Unsure: e.Unsure})
 		}
 	}
 	return events

@@ -118,10 +118,13 @@ func printContents(out *output, file string, c *backup.Contents) error {
 	if c.Losses > 0 {
 		out.note("Warning: the cluster had lost %d stretches of records, so the backup lacks them too.", c.Losses)
 	}
+	if c.Unsure > 0 {
+		out.note("Warning: %d events from just before a loss are unsure. They are marked, and a restore must be told to keep or drop them.", c.Unsure)
+	}
 	cluster, began := fmt.Sprintf("%016x", c.Cluster), c.Began.UTC().Format(time.RFC3339)
 	return out.result(map[string]any{
 		"type": "backup", "file": file, "cluster": cluster, "began": began, "shards": c.Shards,
-		"events": c.Events, "bytes": c.Bytes, "cursors": len(c.Cursors), "losses": c.Losses,
+		"events": c.Events, "bytes": c.Bytes, "cursors": len(c.Cursors), "losses": c.Losses, "unsure_events": c.Unsure,
 	}, "%s holds %d events (%s) and %d saved cursors, from the %d shards of cluster %s at %s",
 		file, c.Events, humanize.IBytes(c.Bytes), len(c.Cursors), c.Shards, cluster, began)
 }

@@ -135,11 +135,15 @@ func (o *output) record(e client.Event, cursor client.Cursor, verbose bool) erro
 		Type string `json:"type"`
 		position
 		Cursor client.Cursor `json:"cursor"`
+		Unsure bool          `json:"unsure,omitempty"`
 	}
-	head := header{e.Type.String(), position{e.Shard, e.Epoch, e.Offset}, cursor}
+	head := header{e.Type.String(), position{e.Shard, e.Epoch, e.Offset}, cursor, e.Unsure}
 	where := ""
 	if verbose {
 		where = fmt.Sprintf("%d/%d/%d ", e.Shard, e.Epoch, e.Offset)
+	}
+	if e.Unsure {
+		where += "(unsure) "
 	}
 	if e.Instance != nil {
 		return o.result(struct {

@@ -19,6 +19,7 @@ type readCommand struct {
 	last, limit  uint
 	maxStaleness time.Duration
 	verbose      bool
+	unsure       bool
 }
 
 func newReadCommand() *cobra.Command {
@@ -36,7 +37,11 @@ note on standard error says where retained history begins. With --json the last
 line has that offset as "horizon", and "start_may_be_trimmed" is true.
 
 If events after the cursor are gone, or go during the read, it fails, and names
-the cursor from which to go on without them.`,
+the cursor from which to go on without them.
+
+After 'tideline accept-loss', the last events before the loss may be unsure: nobody
+knows whether they were acknowledged. They count as gone, unless you give
+--include-unsure, which prints them with that mark.`,
 		Example: `  tideline read orders
   tideline read orders --last 10 --json
   tideline read orders --after "$cursor"
@@ -49,10 +54,11 @@ the cursor from which to go on without them.`,
 	cmd.Flags().UintVar(&r.limit, "limit", 0, "stop after `N` events")
 	cmd.Flags().DurationVar(&r.maxStaleness, "max-staleness", 0, "let any replica answer that is at most this stale (default: linearizable)")
 	cmd.Flags().BoolVarP(&r.verbose, "verbose", "v", false, "print each event's shard/epoch/offset and stream")
-	for _, other := range []string{"after", "shard", "limit"} {
+	cmd.Flags().BoolVar(&r.unsure, "include-unsure", false, "also print the events before a loss that may never have been acknowledged")
+	for _, other := range []string{"after", "shard", "limit", "include-unsure"} {
 		cmd.MarkFlagsMutuallyExclusive("last", other)
 	}
-	withoutEnv(cmd, "after", "shard", "last", "limit")
+	withoutEnv(cmd, "after", "shard", "last", "limit", "include-unsure")
 	return cmd
 }
 
@@ -102,7 +108,7 @@ func printReadEnd(out *output, last client.Page) error {
 // would keep it for ever. It returns the last page, with the staleness and
 // the horizon of the first, which hold for the whole read.
 func (r *readCommand) printPages(out *output, read func(client.ReadOptions) (client.Page, error)) (client.Page, error) {
-	options := client.ReadOptions{After: client.Cursor(r.after), Limit: int(r.limit), MaxStaleness: r.maxStaleness}
+	options := client.ReadOptions{After: client.Cursor(r.after), Limit: int(r.limit), MaxStaleness: r.maxStaleness, IncludeUnsure: r.unsure}
 	var first *client.Page
 	for {
 		page, err := read(options)

@@ -13,7 +13,8 @@ import (
 )
 
 type restoreCommand struct {
-	check bool
+	check  bool
+	unsure string
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -34,6 +35,10 @@ overtaken its cursor. That one says "resync" first, as does any other watch.
 Under --max-bytes, the new cluster may remove the oldest events at once. The
 restore says so, and fails unless every shard has kept its newest.
 
+A backup from after 'tideline accept-loss' may have unsure events, of which nobody
+knows whether they were acknowledged. Then you must give --unsure: keep makes them
+ordinary events, and drop leaves them out.
+
 Registrations don't come back: their holders must register again. Incarnations
 can be lower than before, so reset whatever uses them as fencing tokens.`,
 		Example: `  tideline restore --check monday.tlb          # only verify the file
@@ -41,11 +46,16 @@ can be lower than before, so reset whatever uses them as fencing tokens.`,
 		Args: arguments(1, 1),
 	}, r.run)
 	cmd.Flags().BoolVar(&r.check, "check", false, "verify the file and say what it holds; needs no cluster")
-	withoutEnv(cmd, "check")
+	cmd.Flags().StringVar(&r.unsure, "unsure", "", "what to do with unsure events, if there are any: `keep|drop`")
+	withoutEnv(cmd, "check", "unsure")
 	return cmd
 }
 
 func (r *restoreCommand) run(ctx context.Context, in invocation) error {
+	unsure := backup.Unsure(r.unsure)
+	if unsure != "" && unsure != backup.KeepUnsure && unsure != backup.DropUnsure {
+		return usagef("--unsure must be keep or drop")
+	}
 	f, err := os.Open(in.args[0])
 	if err != nil {
 		return err
@@ -68,7 +78,7 @@ func (r *restoreCommand) run(ctx context.Context, in invocation) error {
 	if _, err := f.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	done, err := backup.Restore(ctx, in.client, f, contents, func(events uint64) {
+	done, err := backup.Restore(ctx, in.client, f, contents, unsure, func(events uint64) {
 		note("Restoring: %d of %d events", events, contents.Events)
 	})
 	if err != nil {

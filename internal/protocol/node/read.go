@@ -87,7 +87,7 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 	began, staleness, horizon := now(), s.Staleness(), s.Horizon()
 	q := record.Query{
 		Range:  record.Range{From: min(horizon, s.Applied()), To: s.Applied()},
-		Filter: filterOf(m.Filter), Backward: m.Backward,
+		Filter: filterOf(m.Filter), Backward: m.Backward, OnlySure: !m.IncludeUnsure,
 		MaxRecords: int(cmp.Or(min(m.Limit, math.MaxInt32), math.MaxInt32)), MaxBytes: math.MaxInt,
 	}
 	if m.From != nil {
@@ -102,7 +102,7 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 			horizon = max(s.Horizon(), start) // Otherwise it must be the one that the page began at.
 		}
 		answer := &api.Response{
-			Id: r.Id, Entries: watch.Entries(page), Next: uint64(page.Next), End: uint64(q.Range.To),
+			Id: r.Id, Entries: s.markUnsure(watch.Entries(page)), Next: uint64(page.Next), End: uint64(q.Range.To),
 			Horizon: uint64(horizon), StalenessUs: api.Micros(staleness + host.Padded(now()-began)),
 		}
 		switch lost, _ := errors.AsType[*shardlog.LostError](err); {
@@ -119,6 +119,14 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 	})
 }
 
+func (s *shard) markUnsure(entries []*api.Entry) []*api.Entry {
+	unsure := s.Info().Unsure
+	for _, e := range entries {
+		e.Unsure = unsure.Has(record.Offset(e.Offset))
+	}
+	return entries
+}
+
 // readToStart is Read, except that a backward read ends at an accepted loss if nothing that it wants
 // comes before that. The loss's end is then the start of its history, as the horizon would be. Without
 // this, every new stream would seem damaged until retention had passed the loss.
@@ -131,7 +139,8 @@ func (s *shard) readToStart(session *Session, q record.Query, done func(page rec
 			done(page, 0, err)
 			return
 		}
-		s.Newest(q.Filter, lost.Range.From, session.isOpen, func(next record.Offset, unknown error) {
+		// The search begins within the loss, so that it finds unsure records too.
+		s.Newest(q.Filter, page.Next, session.isOpen, func(next record.Offset, unknown error) {
 			if unknown != nil || next > 0 {
 				done(page, 0, cmp.Or(unknown, err))
 			} else {

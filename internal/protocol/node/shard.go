@@ -51,6 +51,7 @@ func (n *Node) newShard(log *shardlog.Shard) shardlog.App {
 
 // Apply implements shardlog.App.
 func (s *shard) Apply(e record.Entry) {
+	unsure := s.Info().Unsure.Has(e.Offset)
 	if kind := e.Record.Kind(); kind.IsChange() || kind == record.CursorSaved {
 		reg := s.table.Apply(e.Record)
 		if s.leases != nil && reg != nil {
@@ -58,8 +59,11 @@ func (s *shard) Apply(e record.Entry) {
 		} else if s.leases != nil {
 			s.leases.CursorApplied(e)
 		}
+		if unsure && kind == record.Updated {
+			s.table.End(reg) // Neither what it said before nor what it says now is known to be true.
+		}
 	}
-	if s.Info().Unsure.Has(e.Offset) {
+	if unsure {
 		s.hub.Jumped() // Reading from here, its watchers meet the loss.
 	} else {
 		s.hub.Publish(e)

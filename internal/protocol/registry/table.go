@@ -154,10 +154,15 @@ func (t *Table) Apply(r record.Record) *Registration {
 func (t *Table) Disown(offsets record.Ranges) {
 	for _, reg := range slices.Collect(t.byAge.all) {
 		if offsets.Has(record.Offset(reg.Incarnation - 1)) {
-			t.byAge.remove(reg.Incarnation)
-			t.remove(reg.Key)
+			t.End(reg)
 		}
 	}
+}
+
+// End removes a live registration without a record.
+func (t *Table) End(reg *Registration) {
+	t.byAge.remove(reg.Incarnation)
+	t.remove(reg.Key)
 }
 
 // setCursor saves a cursor, or deletes the name if it is empty.

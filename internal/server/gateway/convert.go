@@ -67,7 +67,7 @@ func fromEvent(e client.Event, cursor client.Cursor) *api.Event {
 	event := &api.Event{
 		Type: eventTypes[e.Type], Cursor: string(cursor), Shard: e.Shard, Epoch: e.Epoch, Offset: e.Offset,
 		Instances: fromInstances(e.Instances), StalenessMs: feed.Millis(e.Staleness),
-		ExpiryHeld: e.ExpiryHeld, ExpiryHeldReason: string(e.ExpiryHeldReason),
+		ExpiryHeld: e.ExpiryHeld, ExpiryHeldReason: string(e.ExpiryHeldReason), Unsure: e.Unsure,
 	}
 	if e.Type == client.Appended {
 		event.Stream, event.Data = e.Name, e.Data

@@ -33,7 +33,7 @@ func appendOptions(r *api.AppendRequest) client.AppendOptions {
 
 // Read implements api.TidelineServer.
 func (g *Gateway) Read(ctx context.Context, r *api.ReadRequest) (*api.ReadResponse, error) {
-	options := client.ReadOptions{After: client.Cursor(r.After), Limit: int(r.Limit), MaxStaleness: duration(r.MaxStalenessMs)}
+	options := client.ReadOptions{After: client.Cursor(r.After), Limit: int(r.Limit), MaxStaleness: duration(r.MaxStalenessMs), IncludeUnsure: r.IncludeUnsure}
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.ReadResponse, error) {
 		switch source := r.Source.(type) {
 		case *api.ReadRequest_Stream:

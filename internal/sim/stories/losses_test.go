@@ -33,7 +33,7 @@ func (s *story) surviving(stream string) (entries []*api.Entry, gaps int) {
 	shard := s.ShardOf(stream)
 	conn := s.Dial(s.Writer(shard))
 	for next := uint64(0); ; {
-		page := conn.Send(&api.Request{Shard: uint32(shard), Scan: &api.Scan{Filter: sim.Stream(stream), From: new(next)}}).Wait()
+		page := conn.Send(&api.Request{Shard: uint32(shard), Scan: &api.Scan{Filter: sim.Stream(stream), From: new(next), IncludeUnsure: true}}).Wait()
 		if page.Code == api.Code_LOST {
 			gaps++
 		} else {

@@ -209,3 +209,42 @@ func TestABackwardReadEndsAtAnAcceptedLossUnlessItWouldHaveAHole(t *testing.T) {
 	end := before("new").Must().Response
 	s.expect(end.Horizon == lost+1 && end.Next == end.Horizon, "a new stream's history ends with %v", end)
 }
+
+func TestAReadMeetsALossInPlaceOfUnsureRecords(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("everywhere")
+	survivor, _ := s.deposeWith(appendOnce("stranded"))
+	s.NewGatewayOf(s.Writer(0)).Append(orders, "at the same offset").Must()
+	s.rebuildFrom(survivor)
+
+	page := s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders)}).Must().Response
+	s.expectList(payloads(page.Entries), "everywhere")
+	gap := s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), From: &page.Next})
+	s.expectError(gap, session.ErrLost)
+	s.client.AppendIf(orders, gap.Response.Next, "after").Must()
+	page = s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), From: &gap.Response.Next}).Must().Response
+	s.expectList(payloads(page.Entries), "after")
+
+	entries, _ := s.surviving(orders)
+	s.expectList(payloads(entries), "everywhere", "stranded", "after")
+	s.expect(!entries[0].Unsure && entries[1].Unsure && !entries[2].Unsure, "a reader that asks for all gets %v", entries)
+}
+
+func TestABackwardReadDoesNotTakeAStreamOfUnsureEventsForANewOne(t *testing.T) {
+	s := begin(t, sim.Config{})
+	survivor, _ := s.deposeWith(appendOnce("stranded"))
+	s.rebuildFrom(survivor)
+	s.expectError(s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), Backward: true}), session.ErrLost)
+}
+
+func TestALookUpListsNoUnsureUpdate(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.client.Register(billing, "older", time.Hour).Must()
+	held := s.client.Write(claim("granted")).Must()
+	update := &api.Instance{Service: billing, Instance: "lock", Incarnation: held.Renewal().Incarnation, Endpoint: "stranded"}
+	survivor, _ := s.deposeWith(&api.Write{Name: billing, Update: update})
+	s.rebuildFrom(survivor)
+
+	s.expectList(s.client.Discover(billing), "older")
+	s.expectError(s.client.Renew(held), session.ErrNoLease)
+}

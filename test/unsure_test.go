@@ -1,0 +1,73 @@
+//go:build slow
+
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+// The survivor is a writer, which has numbered an event since its followers died.
+func TestUnsureEventsAreGivenOnlyToThoseWhoAsk(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Args: []string{"--suspicion", "2s"}}) // The writer must stay.
+	check(t, c.WaitRepaired(deadline(t)))
+	survivor, err := c.Writer(deadline(t), api.ShardOf("s", shards))
+	check(t, err)
+	own := c.ownClient()
+	check(t, errOf(own.Read(t.Context(), "s", client.ReadOptions{}))) // Now it is connected to the writer.
+	lost := slices.DeleteFunc(slices.Clone(c.Nodes()), func(n *localcluster.Node) bool { return n == survivor })
+	localcluster.Kill(lost...)
+	short, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := own.Append(short, "s", []byte("doubtful")); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Fatalf("an append without a quorum gave %v", err)
+	}
+	for _, n := range lost {
+		check(t, os.RemoveAll(n.Dir))
+		check(t, n.Start())
+	}
+	eventually(t, "status reports the loss", func() bool { return strings.Contains(fmt.Sprint(c.run("status")[0].Problems), "accept-loss") })
+	c.run("accept-loss", "--yes")
+	c.run("append", "s", "after")
+
+	get := func(query string) string {
+		response, err := http.Get("http://" + survivor.Addr + "/v1/read?stream=s" + query)
+		check(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		check(t, err)
+		return strings.ReplaceAll(string(body), " ", "")
+	}
+	if plain := get(""); !strings.Contains(plain, "DATA_LOSS") {
+		t.Errorf("a plain read gave %s", plain)
+	}
+	if asked := get("&include_unsure=true"); !strings.Contains(asked, `"unsure":true`) {
+		t.Errorf("a read that asked gave %s", asked)
+	}
+	if got := c.read("s", "--include-unsure", "--limit", "1"); got[0].Data != "doubtful" || !got[0].Unsure {
+		t.Errorf("a command that asked printed %+v", got)
+	}
+
+	file := filepath.Join(t.TempDir(), "backup")
+	c.run("backup", file)
+	for choice, want := range map[string]string{"keep": "doubtful after", "drop": "after"} {
+		fresh := startCluster(t, localcluster.Config{})
+		fresh.start("restore", file).fails("--unsure")
+		fresh.run("restore", file, "--unsure", choice)
+		fresh.expect(want, "s")
+	}
+}
