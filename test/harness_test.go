@@ -121,7 +121,7 @@ func (s shell) start(args ...string) *process {
 	s.t.Cleanup(func() {
 		// By now the context has killed it.
 		if code := p.wait(); s.t.Failed() && p.stderr.Len() > 0 {
-			s.t.Logf("%.200v exited %d, having said:\n%s", args, code, &p.stderr)
+			fmt.Fprintf(s.t.Output(), "%.200v exited %d, having said:\n%s\n", args, code, &p.stderr)
 		}
 	})
 	return p

@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,7 +26,8 @@ import (
 const showVariable = "SHOW_KNOWN_BUGS"
 
 // Expect runs the calling test again in a process of its own, since a bug may end in a panic.
-// The test passes only if that run fails with output that matches the regular expression reason.
+// The test passes only if that run fails, and each of its failures matches the regular expression reason.
+// What t.Log prints can't be told from a failure, so the test must write to t.Output instead.
 // The bug is the one in journal/bug-NAME.md.
 //
 // Call it first. It calls t.Parallel, and the test must return at once if it returns true.
@@ -66,5 +68,20 @@ func failsFor(t *testing.T, test, reason string) error {
 	case !regexp.MustCompile(reason).Match(output):
 		return fmt.Errorf("the test failed, but not with %q:\n%s", reason, output)
 	}
+	for _, failure := range failures(output) {
+		if !regexp.MustCompile(reason).Match(failure) {
+			return fmt.Errorf("the test failed with %q, but also with:\n%s", reason, failure)
+		}
+	}
 	return nil
+}
+
+var failureStart = regexp.MustCompile(`(?m)^( +\w+\.go:\d+:|panic:|fatal error:) `)
+
+// failures splits a test's output where a message or a panic begins.
+func failures(output []byte) (all [][]byte) {
+	for _, at := range slices.Backward(failureStart.FindAllIndex(output, -1)) {
+		output, all = output[:at[0]], append(all, output[at[0]:])
+	}
+	return all
 }

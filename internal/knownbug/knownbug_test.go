@@ -14,6 +14,9 @@ func TestOnlyAFailureForTheStatedReasonCounts(t *testing.T) {
 		{"fails", func(t *testing.T) { t.Error("the stated reason") }, true},
 		{"panics", func(*testing.T) { panic("the stated reason") }, true},
 		{"fails otherwise", func(t *testing.T) { t.Error("another reason") }, false},
+		{"fails twice", func(t *testing.T) { t.Error("the stated reason"); t.Error("again,\nthe stated reason") }, true},
+		{"fails otherwise too", func(t *testing.T) { t.Error("another reason"); t.Error("the stated reason") }, false},
+		{"fails and panics", func(t *testing.T) { t.Error("the stated reason"); panic("another reason") }, false},
 		{"passes", func(t *testing.T) { t.Log("the stated reason") }, false},
 		{"skips", func(t *testing.T) { t.Skip("the stated reason") }, false},
 	} {

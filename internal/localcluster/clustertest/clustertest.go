@@ -87,7 +87,7 @@ func Report(t testing.TB, c *localcluster.Cluster) {
 	}
 	if t.Failed() {
 		for _, n := range c.Nodes() {
-			t.Logf("the log of node %d (%s) ends:\n%s", n.Index, n.Addr, n.LogTail())
+			fmt.Fprintf(t.Output(), "the log of node %d (%s) ends:\n%s\n", n.Index, n.Addr, n.LogTail())
 		}
 	}
 }

@@ -2,6 +2,7 @@ package stories
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -20,7 +21,7 @@ import (
 // atMost fails the story if a figure is over its limit. With -v it prints the figure.
 func atMost[T cmp.Ordered](s *story, what string, got, limit T) {
 	s.t.Helper()
-	s.t.Logf("%s: %v", what, got)
+	fmt.Fprintf(s.t.Output(), "%s: %v\n", what, got)
 	s.expect(got <= limit, "%s: %v, want at most %v", what, got, limit)
 }
 
