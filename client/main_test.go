@@ -87,6 +87,18 @@ var (
 	hosts     atomic.Uint32
 )
 
+// The addresses of a test that has yet to start its nodes must not be given to another.
+func TestNoTwoNodesOfTheTestsShareAnAddress(t *testing.T) {
+	given := map[string]bool{}
+	for range 2000 {
+		addr := freeAddrs(1)[0]
+		if given[addr] {
+			t.Fatalf("%s was given out twice", addr)
+		}
+		given[addr] = true
+	}
+}
+
 // freeAddrs gives each node a host of its own. A port that the kernel had found free could be taken before its node starts.
 func freeAddrs(n int) (addrs []string) {
 	for range n {

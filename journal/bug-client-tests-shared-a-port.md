@@ -6,4 +6,4 @@
 
 **Fix.** Each node has a loopback host of its own, and a fixed port below those that the kernel hands out.
 
-**Tests.** None of its own: the client's tests all start their nodes this way.
+**Tests.** `TestNoTwoNodesOfTheTestsShareAnAddress`. Asked one at a time, the kernel gives a port out twice within 2,000 tries.

@@ -6,6 +6,6 @@
 
 **Fix.** `forward/ways.go`. A forwarder remembers for 5 s which ways have failed each lane, and tries the others in turn. Only a member's own word on the target counts. Renewals leave a channel that has acknowledged nothing for 300 ms, unless most nodes are overloaded. Writes and reads leave it if its other end is suspected too. A member that can't pass a request on says so at once, and a client that can't dial the target asks again after 100 ms instead of 500.
 
-**Tests.** `stories/ways_test.go`.
+**Tests.** `TestAGatewayGoesRoundACutThatBeganWhileTheThirdNodeWasAway`, `TestAGatewayFindsAnotherWayInTimeForTheShortestLease` and `TestAGatewayGoesRoundADeadLaneOfWritesOrReads`.
 
 **Cost.** After a way has failed, requests take an extra hop for up to 5 s, and a watch until it next moves. A direct lane that stays dead is tried every 5 s, which delays renewals by 300 ms and other calls by 1 s. A write that is sent another way can end as unknown where it would have been refused.
