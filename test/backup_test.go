@@ -6,14 +6,18 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
 )
 
 // ownClient returns a Go client that lasts as long as the test.
-func (s shell) ownClient() *client.Client {
-	own, err := client.New(client.Config{Addrs: s.addrs, Timeout: patience})
+func (s shell) ownClient() *client.Client { return s.clientWithin(patience) }
+
+// clientWithin is ownClient with another timeout, or with the default for 0.
+func (s shell) clientWithin(timeout time.Duration) *client.Client {
+	own, err := client.New(client.Config{Addrs: s.addrs, Timeout: timeout})
 	check(s.t, err)
 	s.t.Cleanup(func() { own.Close() })
 	return own
@@ -23,7 +27,7 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	t.Parallel()
 	ctx, file := deadline(t), filepath.Join(t.TempDir(), "backup")
 	source := startCluster(t, localcluster.Config{})
-	old := source.ownClient()
+	old := source.clientWithin(0)
 
 	// The registration takes an offset, so the events after it come back at other ones.
 	_, err := old.RegisterOnce(ctx, client.Instance{Service: "orders", Name: "a"}, false)
@@ -64,7 +68,7 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 		}
 	}
 
-	restored := target.ownClient()
+	restored := target.clientWithin(0)
 	if next := target.start("watch", "--stream", "orders", "--name", "consumer").next("event"); next.Cursor != events[handled].Cursor {
 		t.Errorf("after the saved cursor comes %+v, want event %d", next, handled)
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -42,6 +43,9 @@ func (c secureCluster) session(addr, token string) net.Conn {
 	return conn
 }
 
+// afterSilence matches what a forwarder says when the writer has stalled, or it has itself.
+var afterSilence = regexp.MustCompile("it is silent|it has closed the channel|is cut off from")
+
 // subscribe has a session watch a stream so many times at its writer, with ids from 2. It returns
 // the codes of the first answers. The rest are left unread. Like a client, it asks again when it
 // is told to, which a change of epoch does to the subscriptions that wait to be confirmed.
@@ -63,7 +67,7 @@ func (c secureCluster) subscribe(conn net.Conn, writer string, count int) map[ap
 			answer := new(api.Response)
 			check(c.t, answer.UnmarshalVTUnsafe(payload))
 			first, again := answered[answer.Id]
-			broken := answer.Code == api.Code_UNREACHABLE && !strings.Contains(answer.Message, "needs the room")
+			broken := answer.Code == api.Code_UNREACHABLE && afterSilence.MatchString(answer.Message)
 			if answer.Id == 0 || (again && !broken) {
 				continue
 			}

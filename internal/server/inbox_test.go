@@ -1,6 +1,7 @@
 package server
 
 import (
+	"log/slog"
 	"slices"
 	"strconv"
 	"testing"
@@ -100,6 +101,25 @@ func TestARenewalThatIsTurnedAwayCountsForItsOwnFamilyOnly(t *testing.T) {
 	}
 	if got := b.turnedAway(now() + time.Minute); len(got) > 0 {
 		t.Errorf("a minute later, families %v still are", got)
+	}
+}
+
+func TestARenewalThatIsTurnedAwayIsLagWithoutBound(t *testing.T) {
+	const family = 1
+	l, err := newLoop(slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.poller.Close(0)
+	for l.inbox.offer(renewals, input{request: &api.Request{Renew: &api.Renew{}}, payer: family + 1}, 1<<20) {
+	}
+	for len(l.inbox.take(nil)) > 0 {
+	}
+	for refused := range l.inbox.refusedAt {
+		l.inbox.refusedAt[refused] += time.Hour // The test may be held up for longer than a refusal counts.
+	}
+	if _, lags := l.renewalLag(); lags[family] < time.Hour || len(lags) != 1 {
+		t.Errorf("a renewal that was turned away gives lags of %v", lags)
 	}
 }
 

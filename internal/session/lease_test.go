@@ -72,7 +72,7 @@ func TestALeaseKeepsItsPhaseThroughAnOutage(t *testing.T) {
 	s.silent["a"] = true
 	s.pass(ttl - 700*ms)
 	s.failOver("c")
-	s.say(s.take("c"), api.Code_OK)
+	s.say(s.takeLateRenewal("c"), api.Code_OK)
 	s.await("c", ttl/3)
 	equal(t, "the time between renewals before and after", s.now-before, ttl)
 }
@@ -106,7 +106,7 @@ func TestEveryTryAtRenewingIsReported(t *testing.T) {
 	due := s.now
 	s.pass(ttl/3 + 100*ms)
 	s.failOver("c")
-	s.say(s.take("c"), api.Code_OK)
+	s.say(s.takeLateRenewal("c"), api.Code_OK)
 	answered := s.now
 	s.await("c", ttl/3)
 	lease.Stop()

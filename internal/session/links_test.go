@@ -257,7 +257,7 @@ func TestALinkThatLosesRequestsIsReplacedThoughItsNodeIsHeard(t *testing.T) {
 			s.Receive(stuck.id, &api.Response{Routes: s.routes()})
 		}
 		equal(t, "whether the link is closed", stuck.closed, true)
-		s.say(s.take("a"), api.Code_OK)
+		s.say(s.takeLateRenewal("a"), api.Code_OK)
 		s.ended(&e)
 	}
 }

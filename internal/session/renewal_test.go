@@ -22,6 +22,19 @@ func (s *story) takeAside() received {
 	return received{}
 }
 
+// takeLateRenewal wants one renewal on the side link and one by the usual way, which it returns.
+func (s *story) takeLateRenewal(addr string) received {
+	s.t.Helper()
+	both := s.takeN(addr, 2)
+	if both[0].Renew == nil || both[1].Renew == nil || both[0].wire.side == both[1].wire.side {
+		s.t.Fatalf("%s got %v, want a renewal by each way", addr, both)
+	}
+	if both[0].wire.side {
+		return both[1]
+	}
+	return both[0]
+}
+
 func TestALateRenewalGoesByOneOtherNodeAfterAnother(t *testing.T) {
 	s := newStory(t)
 	lease := s.keep()

@@ -42,7 +42,7 @@ type wire struct {
 	id        LinkID
 	addr      string
 	closed    bool
-	side      bool // It is the side link, whose requests only takeAside returns.
+	side      bool // It is the side link.
 	unready   bool // Its node turns every Hello away.
 	resending bool // Nothing that is sent on it arrives.
 	unread    []*api.Request
@@ -173,7 +173,7 @@ func (s *story) takeAll(addr string) (all []received) {
 	s.pass(0)
 	for _, w := range s.wires {
 		w.unread = slices.DeleteFunc(w.unread, func(r *api.Request) bool {
-			taken := !w.closed && !w.side && cmp.Or(r.To, w.addr) == addr
+			taken := !w.closed && cmp.Or(r.To, w.addr) == addr
 			if taken {
 				all = append(all, received{r, w})
 			}

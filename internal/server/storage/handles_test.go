@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 func TestHandlesAreBoundedAndOutliveEviction(t *testing.T) {
@@ -16,14 +17,18 @@ func TestHandlesAreBoundedAndOutliveEviction(t *testing.T) {
 			t.Fatalf("file %d gave %d, %v", i, b[0], err)
 		}
 	}
-	for i := range handleLimit() + 100 {
+	for i := range maxHandles + 100 {
 		if err := h.dir.replace(fmt.Sprint(i), []byte{byte(i)}); err != nil {
 			t.Fatal(err)
 		}
 		files = append(files, h.lazy(fmt.Sprint(i)))
 		read(i)
 	}
-	if len(h.open) != handleLimit() {
+	var descriptors unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors); err != nil {
+		t.Fatal(err)
+	}
+	if len(h.open) != int(min(maxHandles, descriptors.Cur/8)) {
 		t.Fatalf("%d files are kept open", len(h.open))
 	}
 	h.close()

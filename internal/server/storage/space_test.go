@@ -69,31 +69,47 @@ func TestReadsWhileFilesComeAndGo(t *testing.T) {
 
 func TestExcess(t *testing.T) {
 	const limit = 100 << 10
-	m, log := newMachine(t, func(m *machine) { m.maxBytes = limit }), disktest.NewLog(1)
-	ends := make(map[logfile.Segment]record.Offset)
-	for i := range 600 {
-		// A second copy of a record is no history, and may hold the log over its limit.
-		run := log.Next()
-		if segment := (logfile.Segment{Shard: run.Shard, Epoch: run.Epoch}); run.First >= ends[segment] {
-			m.store.Append(run)
-			ends[segment] = run.End()
+	for _, twice := range []bool{false, true} {
+		m, log := newMachine(t, func(m *machine) { m.maxBytes = limit }), disktest.NewLog(1)
+		written := make(map[logfile.Segment]record.Ranges)
+		var again []record.Run
+		for i := range 600 {
+			run := log.Next()
+			segment, span := logfile.Segment{Shard: run.Shard, Epoch: run.Epoch}, record.Range{From: run.First, To: run.End()}
+			if isNew := slices.Equal(written[segment].Gaps(span), record.Ranges{span}); isNew || twice {
+				m.store.Append(run)
+				written[segment] = written[segment].Add(span)
+				if !isNew {
+					again = append(again, run)
+				}
+			}
+			if i%20 == 19 {
+				m.await(m.store.Sync)
+			}
 		}
-		if i%20 == 19 {
-			m.await(m.store.Sync)
+		m.restart()
+		floors := floorsAt(0)
+		for shard, floor := range m.store.Usage().Excess {
+			floors[shard] = floor
 		}
-	}
-	m.restart()
-	floors := floorsAt(0)
-	for shard, floor := range m.store.Usage().Excess {
-		floors[shard] = floor
-	}
-	if m.store.Usage().Excess == nil {
-		t.Fatal("the log is within its limit")
-	}
-	m.store.Drop(floors)
-	m.eventually("there is no excess", func() bool { return m.store.Usage().Excess == nil })
-	if size := m.store.Usage().Bytes; size > limit || size < limit/2 {
-		t.Fatalf("%d bytes are left, with a limit of %d", size, limit)
+		if m.store.Usage().Excess == nil {
+			t.Fatal("the log is within its limit")
+		}
+		m.store.Drop(floors)
+		m.eventually("there is no excess", func() bool { return m.store.Usage().Excess == nil })
+
+		// A second copy of a record is no history, so the log may be over its limit by those alone.
+		var second uint64
+		for _, run := range again {
+			for i, r := range run.Records {
+				if m.store.Held(run.Shard, run.Epoch).Has(run.First + record.Offset(i)) {
+					second += uint64(len(r))
+				}
+			}
+		}
+		if size := m.store.Usage().Bytes; size > limit+second || size < limit/2 {
+			t.Fatalf("%d bytes are left, of which %d are second copies, with a limit of %d", size, second, limit)
+		}
 	}
 }
 

@@ -111,6 +111,17 @@ func TestAWriterWhoseRecordsReachNobodyAlwaysLosesItsShards(t *testing.T) {
 			s.Run(10 * time.Second)
 			atMost(s, "longest wait", longestWait(), 10*time.Millisecond)
 		})
+		t.Run(name+", unless another lane takes them", func(t *testing.T) {
+			s := begin(t, test.config)
+			test.before(s)
+			longestWait := s.trickle()
+			s.Run(5 * time.Second)
+			s.Drop(all(from(s.Nodes[0]), on(peer.Replication)))
+			s.Run(8 * time.Second)
+			atMost(s, "longest wait at first", longestWait(), 3*time.Second)
+			s.Run(10 * time.Second)
+			atMost(s, "longest wait", longestWait(), 10*time.Millisecond)
+		})
 	}
 }
 
