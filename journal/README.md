@@ -98,7 +98,6 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
 - [bug-revoked-token-at-a-node-that-thaws.md](bug-revoked-token-at-a-node-that-thaws.md): A node that thaws serves a revoked token older data.
 - [bug-search-steps-through-epochs.md](bug-search-steps-through-epochs.md): A search for a rare name reads the disk once for each retained epoch of its shard.
-- [bug-slow-registration-hides-a-silence.md](bug-slow-registration-hides-a-silence.md): A registration that was slow to commit is listed late without a warning.
 - [bug-starved-supervisor.md](bug-starved-supervisor.md): A command with hundreds of busy workers on one CPU can outlast its `--if-absent` lock.
 - [bug-wiped-founders.md](bug-wiped-founders.md): A wiped zone founded a second, empty cluster, with a clean status.
 
@@ -197,6 +196,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-second-copies-were-history.md](bug-second-copies-were-history.md): `--max-bytes` deleted history for records that one disk held twice.
 - [bug-service-without-pods.md](bug-service-without-pods.md): On Kubernetes, two dead voters took every pod out of the Service.
 - [bug-short-elements-uncharged.md](bug-short-elements-uncharged.md): Requests made of many short elements held ten or twenty times what they were charged.
+- [bug-slow-registration-hides-a-silence.md](bug-slow-registration-hides-a-silence.md): A registration that was slow to commit was listed late without a warning.
 - [bug-slow-repeat-hides-a-silence.md](bug-slow-repeat-hides-a-silence.md): A repeat that was slow to commit kept a dead lease listed without a warning.
 - [bug-slow-shard-beside-a-dead-one.md](bug-slow-shard-beside-a-dead-one.md): A dead shard's backlog ended the calls to a shard that was only slow.
 - [bug-slow-start-behind-a-dead-shard.md](bug-slow-start-behind-a-dead-shard.md): A gRPC producer with 64 appends for a dead shard could append to no other.

@@ -6,6 +6,6 @@
 
 **Fix.** The TTL still runs from the commit, but the silence runs from the repeat's arrival, so look-ups warn.
 A first attempt changed the checker instead, to count from the answer. An independent review showed that the guarantees count from the arrival, and that change was undone.
-A second review found that the wait then aged the lease, so that it was not held with its crowd, and that a pause could count twice. The wait now counts as time in which the holder could not be heard. It also found that [a slow first registration](bug-slow-registration-hides-a-silence.md) has the same gap.
+A second review found that the wait then aged the lease, so that it was not held with its crowd, and that a pause could count twice. The wait now counts as time in which the holder could not be heard. It also found that [a slow first registration](bug-slow-registration-hides-a-silence.md) had the same gap.
 
 **Tests.** `TestLookUpsWarnOfALeaseThatASlowRepeatKeeps`, `TestALeaseThatASlowRepeatRenewedIsHeldWithItsCrowd`, `TestAPauseBeforeASlowRepeatIsNotAddedToItsTTL`, and seed 605.

@@ -74,10 +74,9 @@ func (h *contentsHash) text(s string) {
 
 // answerRepeats returns answer for a write with a key: a repeat gets the first outcome.
 // in is the instance that the write registers, or nil.
-func (s *shard) answerRepeats(session *Session, key *record.Key, in *api.Instance, answer func(shardlog.Outcome)) func(shardlog.Outcome) {
+func (s *shard) answerRepeats(session *Session, key *record.Key, in *api.Instance, arrived time.Duration, answer func(shardlog.Outcome)) func(shardlog.Outcome) {
 	// Only the names are kept. The write may be refused, and then nobody is charged for the rest.
 	service, instance := in.GetService(), in.GetInstance()
-	arrived := s.node.host.Now()
 	return func(o shardlog.Outcome) {
 		if o.Refusal != shardlog.Repeated {
 			answer(o)

@@ -11,8 +11,8 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-func (s *shard) renew(session *Session, r *api.Request) {
-	s.renewAndConfirm(session, r.Renew, s.node.host.Now(), func(code api.Code) {
+func (s *shard) renew(session *Session, r *api.Request, arrived time.Duration) {
+	s.renewAndConfirm(session, r.Renew, arrived, func(code api.Code) {
 		answer := &api.Response{Id: r.Id, Code: code}
 		answer.SetExpiryHeld(s.ExpiryHeld())
 		session.Send(answer)

@@ -16,12 +16,13 @@ type parkedRequest struct {
 	session *Session
 	request *api.Request
 	bytes   int
-	since   time.Duration
+	// since is when it was last parked, and arrived when it reached the node.
+	since, arrived time.Duration
 }
 
 // canAnswer reports whether the shard can answer a request now, as its writer or
 // as any replica. Otherwise it parks the request or turns it away.
-func (s *shard) canAnswer(session *Session, r *api.Request, asWriter bool) bool {
+func (s *shard) canAnswer(session *Session, r *api.Request, asWriter bool, arrived time.Duration) bool {
 	able, named := s.Ready(), s.IsReplica()
 	if asWriter {
 		able, named = s.Serving(), s.IsWriter()
@@ -35,7 +36,7 @@ func (s *shard) canAnswer(session *Session, r *api.Request, asWriter bool) bool 
 		session.fail(r, api.Code_BUSY, "")
 	default:
 		const overhead = 256
-		p := parkedRequest{session, r, api.HeldBytes(r, r.SizeVT()) + overhead, s.node.host.Now()}
+		p := parkedRequest{session, r, api.HeldBytes(r, r.SizeVT()) + overhead, s.node.host.Now(), arrived}
 		s.parked = append(s.parked, p)
 		s.node.parkedBytes += p.bytes
 	}

@@ -102,7 +102,7 @@ func (s *shard) Changed() {
 		s.hub.EndAll(api.Code_MOVED)
 	}
 	for _, p := range s.unpark(len(s.parked)) {
-		s.handle(p.session, p.request)
+		s.handleSince(p.session, p.request, p.arrived)
 	}
 }
 
@@ -111,15 +111,20 @@ func (s *shard) Snapshot(f record.Filter) [][]byte { return s.table.Snapshot(f) 
 
 // handle answers a request that has been checked, or parks it.
 func (s *shard) handle(session *Session, r *api.Request) {
-	if !s.canAnswer(session, r, r.Write != nil || r.Renew != nil) {
+	s.handleSince(session, r, s.node.host.Now())
+}
+
+// handleSince is handle for a request that may have been parked since it arrived.
+func (s *shard) handleSince(session *Session, r *api.Request, arrived time.Duration) {
+	if !s.canAnswer(session, r, r.Write != nil || r.Renew != nil, arrived) {
 		return
 	}
 	s.requests += uint64(max(len(r.Write.GetEvents()), 1))
 	switch {
 	case r.Write != nil:
-		s.write(session, r)
+		s.write(session, r, arrived)
 	case r.Renew != nil:
-		s.renew(session, r)
+		s.renew(session, r, arrived)
 	case r.Lookup != nil:
 		s.lookup(session, r)
 	case r.Scan != nil:

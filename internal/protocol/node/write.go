@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
@@ -18,7 +19,7 @@ const registryBacklog = 2
 // whose condition fails, or that the shard's state has no room for, is numbered too,
 // as a refusal: otherwise an earlier attempt, still on its way, could succeed after
 // the client was told no.
-func (s *shard) write(session *Session, r *api.Request) {
+func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 	w := r.Write
 	origin := record.Origin{Producer: session.producer(w.Producer), Sequence: w.Sequence, Floor: w.Floor}
 	id, events := r.Id, len(w.Events)
@@ -26,7 +27,7 @@ func (s *shard) write(session *Session, r *api.Request) {
 	var key *record.Key
 	if len(w.IdempotencyKey) > 0 {
 		key = session.key(w)
-		answer = s.answerRepeats(session, key, w.Register, answer)
+		answer = s.answerRepeats(session, key, w.Register, arrived, answer)
 	}
 	attempt := shardlog.Attempt{Origin: origin, After: w.After, Known: record.Offset(w.Known)}
 	if !s.Admit(attempt, answer) {
@@ -60,7 +61,7 @@ func (s *shard) write(session *Session, r *api.Request) {
 	var change registry.Change
 	switch {
 	case w.Register != nil:
-		change = s.leases.Register(w.Register, w.IfAbsent, token, s.Next())
+		change = s.leases.Register(w.Register, w.IfAbsent, token, s.Next(), arrived)
 	case w.Update != nil:
 		change = s.leases.Update(w.Update, token, s.Next())
 	case w.Deregister != nil:

@@ -45,12 +45,16 @@ func (l *Leases) SaveCursor(name string, data []byte, token uint64, offset recor
 }
 
 // Register starts an incarnation with the record at offset.
-func (l *Leases) Register(in *api.Instance, ifAbsent bool, token uint64, offset record.Offset) Change {
+func (l *Leases) Register(in *api.Instance, ifAbsent bool, token uint64, offset record.Offset, arrived time.Duration) Change {
 	if ifAbsent && l.current(Key{in.Service, in.Instance}) != nil {
 		return Change{Refusal: api.Code_CONFLICT}
 	}
 	reg := Registration{Incarnation: uint64(offset) + 1, TTL: time.Duration(in.TtlMs) * time.Millisecond, OnBehalfOf: in.Holder}
-	return l.set(record.Registered, in, reg, token, offset)
+	change := l.set(record.Registered, in, reg, token, offset)
+	if change.Refusal == api.Code_OK {
+		l.arrived[offset] = arrived
+	}
+	return change
 }
 
 // Update changes what an incarnation says of itself, but not its lease.

@@ -18,6 +18,8 @@ const expiriesPerSweep = 4096
 type Leases struct {
 	table    *Table
 	proposed map[Key]proposal
+	// arrived has when each registration that is not committed yet reached the writer.
+	arrived map[record.Offset]time.Duration
 	// projected is the room that the table will use. See room.go.
 	projected projection
 
@@ -59,7 +61,7 @@ const (
 // the grace, until Adopt knows better. doubtLimit is the limit of doubt.go.
 func NewLeases(table *Table, now, doubtLimit time.Duration) *Leases {
 	l := &Leases{
-		table: table, proposed: map[Key]proposal{}, doubt: doubt{limit: doubtLimit, judged: now},
+		table: table, proposed: map[Key]proposal{}, arrived: map[record.Offset]time.Duration{}, doubt: doubt{limit: doubtLimit, judged: now},
 		leases: make([]lease, 0, table.byAge.live), index: make(map[uint64]int, table.byAge.live),
 	}
 	for reg := range table.byAge.all {
@@ -99,13 +101,28 @@ func (l *Leases) Applied(e record.Entry, reg *Registration, now time.Duration) {
 	}
 	l.remove(reg.follows)
 	if e.Record.Kind() == record.Registered {
-		l.add(newLease(reg, startTimer(reg.TTL, now), registered))
+		t := newLease(reg, l.startTimerSince(reg.TTL, cmp.Or(l.arrived[e.Offset], now), now), registered)
+		delete(l.arrived, e.Offset)
+		l.add(t)
+		l.warning.note(&t) // It may be late already.
 	}
+}
+
+// startTimerSince starts a timer for a request that may have waited. The TTL runs from now, since
+// the holder has been waiting too. Its silence runs from when it was heard, so that look-ups warn.
+func (l *Leases) startTimerSince(ttl, heard, now time.Duration) timer {
+	t := startTimer(ttl, now)
+	t.heard, t.cutOff = heard, now-heard
+	if t.cutOff > timing.LateAfter {
+		l.delayedBy = api.HoldBacklog
+	}
+	return t
 }
 
 // ForgetProposals forgets the records that were not committed when an epoch was closed.
 func (l *Leases) ForgetProposals() {
 	clear(l.proposed)
+	clear(l.arrived)
 	l.projected = projection{}
 }
 
@@ -113,17 +130,16 @@ func (l *Leases) ForgetProposals() {
 // only once the epoch is confirmed to have been open since. While a record that
 // ends the lease is on its way, the answer is RETRY. The timer is reset even so:
 // that record may be dropped, and the next writer should know that the holder lives.
-//
-// The TTL runs from now, but the holder's silence from when the renewal arrived.
 func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) api.Code {
 	code := Check(l.table.Get(key), incarnation)
 	if code != api.Code_OK {
 		return code
 	}
 	t := &l.leases[l.index[incarnation]]
-	heard := max(t.heard, arrived)
-	t.timer, t.basis = startTimer(t.ttl, now), renewed
-	t.heard, t.cutOff = heard, now-heard
+	if t.basis != guessed {
+		arrived = max(arrived, t.heard)
+	}
+	t.timer, t.basis = l.startTimerSince(t.ttl, arrived, now), renewed
 	if Check(l.current(key), incarnation) != api.Code_OK {
 		return api.Code_RETRY
 	}

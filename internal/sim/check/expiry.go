@@ -14,7 +14,7 @@ const (
 	holdTTLs = 3
 	grace    = 3 * time.Second
 	// unwarned is how long after its TTL a silent lease may be listed without a warning, whatever the faults.
-	unwarned = 2500 * time.Millisecond
+	unwarned = 2 * time.Second
 )
 
 // expiry checks the two sides of a lease's liveness. L1: a silent lease ends
@@ -71,7 +71,7 @@ func (c *Checker) Tick() {
 		return
 	}
 	for _, l := range c.leases.inOrder {
-		heard, allowed := max(l.registered.known, l.heard), l.ttl+lateness
+		heard, allowed := l.lastHeard(), l.ttl+lateness
 		if c.expiry.held > 0 && c.expiry.held+grace > heard {
 			allowed += holdTTLs*l.ttl + grace
 		}
@@ -102,8 +102,8 @@ func (c *expiry) warned(shard record.ShardID, r *api.Response, sent time.Duratio
 		_ = service.UnmarshalVT(encoded) // The check of the look-up has decoded it.
 		for _, in := range service.Instances {
 			l := c.all[incarnation{shard, in.Incarnation}]
-			if l != nil && sent-max(l.registered.known, l.heard, l.answered) > l.ttl+unwarned {
-				c.failf("L1", "%v is listed without a warning, though a node last heard it at %v", l, l.heard)
+			if l != nil && sent-l.lastHeard() > l.ttl+unwarned {
+				c.failf("L1", "%v is listed without a warning, though a node last heard it at %v", l, l.lastHeard())
 			}
 		}
 	}

@@ -34,13 +34,15 @@ type lease struct {
 	ttl        time.Duration
 	renewed    time.Duration // When the last acknowledged renewal was sent.
 	heard      time.Duration // When any renewal last reached a node.
-	answered   time.Duration // When one was last answered, which may be long after.
 	kept       time.Duration // Since when a steady holder renews it, or 0.
 }
 
 func (l *lease) String() string {
 	return fmt.Sprintf("lease %v #%d (TTL %v)", l.registered.instanceName(), l.registered.Offset+1, l.ttl)
 }
+
+// lastHeard counts a registration from when it was numbered, however long it took to commit.
+func (l *lease) lastHeard() time.Duration { return max(l.registered.proposed, l.heard) }
 
 func (e *entry) instanceName() instanceName {
 	return instanceName{string(e.Record.Name()), e.instance.Instance}
@@ -85,9 +87,6 @@ func (c *leases) answered(shard record.ShardID, r *api.Renew, sent time.Duration
 	l := c.all[incarnation{shard, r.Incarnation}]
 	if l != nil && l.registered.instanceName() != (instanceName{r.Service, r.Instance}) {
 		l = nil
-	}
-	if l != nil {
-		l.answered = c.Now()
 	}
 	switch code {
 	case api.Code_OK:

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/session"
@@ -167,9 +166,6 @@ func TestLookUpsWarnOfALeaseThatASlowRepeatKeeps(t *testing.T) {
 }
 
 func TestLookUpsWarnOfALeaseWhoseRegistrationWasSlow(t *testing.T) {
-	if knownbug.Expect(t, "slow-registration-hides-a-silence", `lists the dead without a warning`) {
-		return
-	}
 	const ttl = 10 * time.Second
 	s := begin(t, sim.Config{})
 	w := keyedRegistration("k", false)
