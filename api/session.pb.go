@@ -50,6 +50,8 @@ const (
 	Code_RETRY Code = 2
 	// Back-pressure: try again, more slowly.
 	Code_BUSY Code = 3
+	// The write says wait_for_key, and its key has no room yet. Other producers need not slow down.
+	Code_AWAIT_KEY Code = 72
 	// This attempt was numbered, and then its epoch ended, or it repeats a registration
 	// whose renewal could not be confirmed. Send it again.
 	Code_INTERRUPTED Code = 4
@@ -95,6 +97,7 @@ var (
 		1:  "MOVED",
 		2:  "RETRY",
 		3:  "BUSY",
+		72: "AWAIT_KEY",
 		4:  "INTERRUPTED",
 		14: "UNREACHABLE",
 		5:  "FORGOTTEN",
@@ -115,6 +118,7 @@ var (
 		"MOVED":       1,
 		"RETRY":       2,
 		"BUSY":        3,
+		"AWAIT_KEY":   72,
 		"INTERRUPTED": 4,
 		"UNREACHABLE": 14,
 		"FORGOTTEN":   5,
@@ -614,8 +618,10 @@ type Write struct {
 	// whatever their producer, and get the first one's answer. See KeyLifetime. The repeat
 	// of a stored registration renews it, and is NO_LEASE or REPLACED if it has ended.
 	IdempotencyKey []byte `protobuf:"bytes,70,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With events and a key that has no room: AWAIT_KEY, and not KEYS_FULL.
+	WaitForKey    bool `protobuf:"varint,71,opt,name=wait_for_key,json=waitForKey,proto3" json:"wait_for_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
@@ -744,6 +750,13 @@ func (x *Write) GetIdempotencyKey() []byte {
 		return x.IdempotencyKey
 	}
 	return nil
+}
+
+func (x *Write) GetWaitForKey() bool {
+	if x != nil {
+		return x.WaitForKey
+	}
+	return false
 }
 
 type Renew struct {
@@ -2744,7 +2757,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"\xde\x03\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\x80\x04\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -2762,7 +2775,9 @@ const file_api_session_proto_rawDesc = "" +
 	"deregister\x18\f \x01(\v2\x15.tideline.v1.InstanceR\n" +
 	"deregister\x12\x1b\n" +
 	"\x06cursor\x18\r \x01(\fH\x01R\x06cursor\x88\x01\x01\x12'\n" +
-	"\x0fidempotency_key\x18F \x01(\fR\x0eidempotencyKeyB\n" +
+	"\x0fidempotency_key\x18F \x01(\fR\x0eidempotencyKey\x12 \n" +
+	"\fwait_for_key\x18G \x01(\bR\n" +
+	"waitForKeyB\n" +
 	"\n" +
 	"\b_if_nextB\t\n" +
 	"\a_cursor\"_\n" +
@@ -2973,12 +2988,13 @@ const file_api_session_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x1f\n" +
 	"\vepoch_store\x18\x04 \x01(\bR\n" +
 	"epochStore\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\xf2\x01\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\x81\x02\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\t\n" +
 	"\x05MOVED\x10\x01\x12\t\n" +
 	"\x05RETRY\x10\x02\x12\b\n" +
-	"\x04BUSY\x10\x03\x12\x0f\n" +
+	"\x04BUSY\x10\x03\x12\r\n" +
+	"\tAWAIT_KEY\x10H\x12\x0f\n" +
 	"\vINTERRUPTED\x10\x04\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x0e\x12\r\n" +
 	"\tFORGOTTEN\x10\x05\x12\f\n" +

@@ -61,6 +61,9 @@ type AppendOptions struct {
 	//
 	// The client's own retries need no key. With one, a failure is ErrRefused only if it
 	// holds for every call with that key, so most are ErrOutcomeUnknown: call again.
+	//
+	// While the shard has no room for a new key, the append waits for up to 30 s, and later
+	// ones to its stream wait behind it.
 	IdempotencyKey string
 }
 
@@ -71,8 +74,19 @@ func (c *Client) AppendWith(ctx context.Context, stream string, o AppendOptions,
 		return Ack{}, unsent(o.IdempotencyKey, err)
 	}
 	defer c.pending.Release(a.weight)
-	return c.ack(c.write(ctx, &a.write, a.deadline), len(events))
+	// The first try doesn't wait for room, so that a repeat needn't queue behind new keys.
+	r := c.write(ctx, &a.write, a.deadline)
+	if r.Response.GetCode() == api.Code_KEYS_FULL && c.awaitingKeys.TryAcquire(1) {
+		defer c.awaitingKeys.Release(1)
+		w := &a.write
+		r = c.write(ctx, &api.Write{Name: w.Name, Events: w.Events, IfNext: w.IfNext, IdempotencyKey: w.IdempotencyKey, WaitForKey: true}, a.deadline)
+	}
+	return c.ack(r, len(events))
 }
+
+// maxAwaitingKeys bounds the calls of AppendWith that wait for room for their keys. A token's gRPC
+// and HTTP calls share a client and a budget, and would otherwise leave none of it for registrations.
+const maxAwaitingKeys = 1024
 
 // AppendAsync is Append without the wait for the answer, so that many appends can
 // be in flight. Those to one stream that succeed are stored in the order of the
@@ -92,7 +106,7 @@ func (c *Client) AppendAsyncWith(ctx context.Context, stream string, o AppendOpt
 	if err != nil {
 		return unsent(o.IdempotencyKey, err)
 	}
-	a.done = done
+	a.done, a.write.WaitForKey = done, o.IdempotencyKey != ""
 	if err := c.lockToWrite(&a.write); err != nil {
 		c.pending.Release(a.weight)
 		return err

@@ -43,14 +43,15 @@ import (
 // A Client is safe for concurrent use. It makes no decisions itself: it connects a
 // session.Session to real connections, a real clock and its callers' goroutines.
 type Client struct {
-	config  Config
-	born    time.Time           // the zero of the session's clock
-	pending *semaphore.Weighted // bytes of appends that have not ended
-	ready   chan struct{}       // closed when the first routes arrive
-	closing chan struct{}
-	denied  context.Context // ends if the cluster refuses the credentials before ready
-	deny    context.CancelCauseFunc
-	cluster Cluster // without Nodes; fixed once ready is closed
+	config       Config
+	born         time.Time           // the zero of the session's clock
+	pending      *semaphore.Weighted // bytes of appends that have not ended
+	awaitingKeys *semaphore.Weighted // see maxAwaitingKeys
+	ready        chan struct{}       // closed when the first routes arrive
+	closing      chan struct{}
+	denied       context.Context // ends if the cluster refuses the credentials before ready
+	deny         context.CancelCauseFunc
+	cluster      Cluster // without Nodes; fixed once ready is closed
 
 	mu          sync.Mutex // guards the rest, and watchers' queues and leases' state
 	session     *session.Session
@@ -70,12 +71,13 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{
-		config:  config,
-		born:    time.Now(),
-		pending: semaphore.NewWeighted(int64(config.MaxPendingBytes)),
-		ready:   make(chan struct{}),
-		closing: make(chan struct{}),
-		timerAt: session.Never,
+		config:       config,
+		born:         time.Now(),
+		pending:      semaphore.NewWeighted(int64(config.MaxPendingBytes)),
+		awaitingKeys: semaphore.NewWeighted(maxAwaitingKeys),
+		ready:        make(chan struct{}),
+		closing:      make(chan struct{}),
+		timerAt:      session.Never,
 	}
 	c.denied, c.deny = context.WithCancelCause(context.Background())
 	c.mu.Lock()

@@ -44,6 +44,10 @@ type cluster struct {
 }
 
 func startCluster(dir string, retention time.Duration) cluster {
+	return startTunedCluster(dir, retention, node.Tuning{})
+}
+
+func startTunedCluster(dir string, retention time.Duration, tuning node.Tuning) cluster {
 	c := cluster{addrs: freeAddrs(3), stop: make(map[string]func())}
 	for i, addr := range c.addrs {
 		ctx, cancel := context.WithCancel(context.Background())
@@ -51,7 +55,7 @@ func startCluster(dir string, retention time.Duration) cluster {
 		running.Go(func() {
 			err := server.Run(ctx, server.Config{
 				Dir: filepath.Join(dir, fmt.Sprint(i)), Listen: addr, Log: slog.New(slog.DiscardHandler),
-				Node: node.Config{Join: c.addrs, Shards: testShards, Retention: retention, MaxEventBytes: 1 << 20},
+				Node: node.Config{Join: c.addrs, Shards: testShards, Retention: retention, MaxEventBytes: 1 << 20, Tuning: tuning},
 			})
 			if err != nil {
 				log.Fatalf("node %s: %v", addr, err)

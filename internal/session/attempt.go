@@ -111,8 +111,11 @@ func (s *Session) release(a *attempt) {
 
 // retryable reports whether another attempt may succeed after this code.
 func retryable(code api.Code) bool {
-	return code == api.Code_MOVED || code == api.Code_RETRY || code == api.Code_BUSY || inconclusive(code)
+	return code == api.Code_MOVED || code == api.Code_RETRY || slowsDown(code) || inconclusive(code)
 }
+
+// slowsDown reports whether code comes from a node that works, and wants the work later.
+func slowsDown(code api.Code) bool { return code == api.Code_BUSY || code == api.Code_AWAIT_KEY }
 
 // inconclusive reports whether the attempt that got this code may have taken effect all the same.
 func inconclusive(code api.Code) bool {
@@ -122,7 +125,7 @@ func inconclusive(code api.Code) bool {
 // backOff arms rest for work whose attempts have been turned away so many times.
 func (s *Session) backOff(rest *timer, code api.Code, tries int) {
 	step, limit := retryStep, retryMax
-	if code == api.Code_BUSY {
+	if slowsDown(code) {
 		step, limit = busyStep, busyMax
 	} else if tries >= triesBeforeWidening {
 		s.widen()

@@ -91,16 +91,21 @@ func (q *writeQueue) floor(sequence uint64) uint64 {
 	return max(min(q.callerFloor, oldest), sequence-min(sequence, api.MaxWritesInFlight))
 }
 
-// eachQueue visits the session's own queue for the shard, and then its producers'.
+// eachQueue visits the session's own queues for the shard, and then its producers'.
 // visit must not start or end any write.
 func (sh *shard) eachQueue(visit func(*writeQueue)) {
 	visit(&sh.writes)
+	if sh.patient != nil {
+		visit(sh.patient)
+	}
 	for _, q := range sh.guests.items {
 		visit(q)
 	}
 }
 
-func (sh *shard) hasWrites() bool { return sh.writes.head != nil || len(sh.guests.items) > 0 }
+func (sh *shard) hasWrites() bool {
+	return sh.writes.head != nil || (sh.patient != nil && sh.patient.head != nil) || len(sh.guests.items) > 0
+}
 
 // A survey asks every shard how far it has got. Without one, a mark would be old for
 // each shard that the session hasn't used lately. If that shard has forgotten any producer

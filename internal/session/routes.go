@@ -17,6 +17,7 @@ type shard struct {
 	replicas []*node // the writer first; empty while there is none
 	known    uint64  // the highest committed offset heard of; see api.Write.Known
 	writes   writeQueue
+	patient  *writeQueue         // nil until it is needed; see keys.go
 	guests   roster[*writeQueue] // the queues of Producers
 	tasks    roster[task]
 	listed   bool // it is in Session.active

@@ -222,8 +222,8 @@ func (s *Session) endWork(cause error) {
 	}
 	for i := range s.shards {
 		sh := &s.shards[i]
-		for _, q := range append(slices.Clone(sh.guests.items), &sh.writes) {
-			for q.head != nil {
+		for _, q := range append(slices.Clone(sh.guests.items), &sh.writes, sh.patient) {
+			for q != nil && q.head != nil {
 				q.head.Cancel(cause)
 			}
 		}

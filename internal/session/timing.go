@@ -1,6 +1,10 @@
 package session
 
-import "time"
+import (
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
 
 // This file holds the client's durations, so that they can be read side by side.
 // timing_test.go checks the relations between them, and with the nodes' in protocol/timing.
@@ -57,6 +61,10 @@ const (
 	busyStep  = 10 * time.Millisecond
 	busyMax   = 250 * time.Millisecond
 )
+
+// longestKeyWait is well within a key's lifetime. To wait for room is to wait for keys to
+// expire, and a repeat that stood in the queue until its own had would be stored a second time.
+const longestKeyWait = api.KeyLifetime / 4
 
 // Writes, leases and watches.
 const (

@@ -15,11 +15,11 @@ const windowAfterStall = 16
 // and sends it again until it has a final answer or the deadline passes. The
 // session owns w from here on.
 //
-// Writes to one shard that succeed are numbered in the order of the calls. The
-// queue has no bound of its own: the driver must limit what it submits.
+// Writes to one shard that succeed are numbered in the order of the calls, except as
+// keys.go says. The queue has no bound of its own: the driver must limit what it submits.
 func (s *Session) Write(w *api.Write, deadline time.Duration, done func(Result)) Op {
-	q := &s.shards[s.ShardOf(w.Name)].writes
-	w.Producer, w.Sequence = s.producer, q.count+1
+	q, producer := s.queueFor(w)
+	w.Producer, w.Sequence = producer, q.count+1
 	return q.start(&write{body: w, done: done}, deadline)
 }
 
@@ -73,6 +73,9 @@ type writeQueue struct {
 	last               *api.Response // why it last stalled
 	rest               timer
 	standing
+
+	// streams counts the appends of each stream, only in a shard's patient queue.
+	streams map[string]int
 
 	// These are set only in the queue of a Producer.
 	producer    *Producer
@@ -138,7 +141,7 @@ func (q *writeQueue) pump() {
 // before the cursor went back is about to be turned away, and so would anything sent behind it.
 func (q *writeQueue) canSend() bool {
 	w := q.cursor
-	return q.ready() && w.link == nil && !q.head.overlooked() &&
+	return q.ready() && w.link == nil && !q.head.overlooked() && !w.awaitsEarlier() &&
 		w.rank-q.head.rank < q.window && w.body.Sequence-q.head.body.Sequence < api.MaxWritesInFlight
 }
 
@@ -156,6 +159,7 @@ func (w *write) transmit(l *link, floor uint64) {
 			Producer: b.Producer, Sequence: b.Sequence, Known: b.Known, Name: b.Name,
 			Events: b.Events, IfNext: b.IfNext, Register: b.Register, IfAbsent: b.IfAbsent,
 			Update: b.Update, Deregister: b.Deregister, Cursor: b.Cursor, IdempotencyKey: b.IdempotencyKey,
+			WaitForKey: b.WaitForKey,
 		}
 		w.body = b
 	}
@@ -190,7 +194,7 @@ func (w *write) onAnswer(r *api.Response) {
 	q, l := w.queue, w.link
 	w.release()
 	q.shard.known = max(q.shard.known, r.Next)
-	if r.Code == api.Code_BUSY || !retryable(r.Code) {
+	if slowsDown(r.Code) || !retryable(r.Code) {
 		q.shard.answered(l.silentSince)
 	}
 	switch {
@@ -201,7 +205,9 @@ func (w *write) onAnswer(r *api.Response) {
 		w.finish(r, nil)
 	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && w.mayBeCleared() && q.producer == nil:
 		w.uncertain = w.uncertain || inconclusive(r.Code)
-		q.stall(w, r)
+		if q.stall(w, r); r.Code == api.Code_AWAIT_KEY {
+			q.endLongWaits()
+		}
 	default:
 		err := answerError(r)
 		ownMayTakeEffect := w.doubtful() && !final(r.Code)
@@ -298,5 +304,6 @@ func (w *write) finish(r *api.Response, err error) {
 		}
 	}
 	q.pump()
+	q.shard.onEnded(w)
 	done(Result{Shard: q.shard.id, Response: r, Sent: w.firstSent, Err: err})
 }

@@ -43,7 +43,12 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 	}
 	token := session.family
 	if key != nil {
-		if status := s.CheckKey(*key, token, events); status != shardlog.KeyNew {
+		status := s.CheckKey(*key, token, events)
+		if status == shardlog.KeyWithoutRoom && w.WaitForKey {
+			session.fail(r, api.Code_AWAIT_KEY, "the shard has no room for more idempotency keys")
+			return
+		}
+		if status != shardlog.KeyNew {
 			s.refuseByKey(session, r, origin, status, answer)
 			return
 		}

@@ -164,6 +164,7 @@ func (u *user) newKeyedWrite() *api.Write {
 	for _, event := range u.events() {
 		w.Events = append(w.Events, []byte(event))
 	}
+	w.WaitForKey = w.IdempotencyKey[len(w.IdempotencyKey)-1]%2 == 0
 	if s.Chance(0.3) {
 		w.IfNext = new(u.streamNext[w.Name])
 	}

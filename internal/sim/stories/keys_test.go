@@ -323,3 +323,45 @@ func TestAFloodOfKeysIsSlowedAndStopsNoRegistration(t *testing.T) {
 	}
 	s.expect(stored >= 30*90, "%d appends were stored in all", stored)
 }
+
+func patientAppend(key string) *api.Write {
+	w := keyedAppend(key, key)
+	w.WaitForKey = true
+	return w
+}
+
+func TestAnAppendThatWaitsForItsKeyHoldsUpOnlyItsStream(t *testing.T) {
+	s := begin(t, sim.Config{Tuning: node.Tuning{MaxKeys: 16, KeyLifetime: 4 * time.Second}})
+	elsewhere := func() *sim.Op {
+		return s.client.Write(&api.Write{Name: "elsewhere", Events: [][]byte{[]byte("once")}, IdempotencyKey: []byte("k")}).Must()
+	}
+	first := elsewhere()
+	var ops []*sim.Op
+	for i := range 20 {
+		w := patientAppend(fmt.Sprint(i))
+		ops = append(ops, s.client.Write(w), s.client.Append(w.Name, s.client.Unique()))
+	}
+	s.Run(time.Second)
+	began, in := s.Now(), &api.Instance{Service: billing, Instance: "a", TtlMs: 60_000}
+	s.client.Write(&api.Write{Name: billing, Register: in}).Must()
+	s.client.Append("elsewhere", s.client.Unique()).Must()
+	s.expectSamePosition(first, elsewhere())
+	s.expect(s.Now()-began < 100*time.Millisecond, "other writes waited for %v", s.Now()-began)
+	s.expect(!ops[len(ops)-1].Done, "the table was never full")
+
+	s.Writer(0).Stop()
+	for _, op := range ops {
+		op.Must() // The checker sees to their order.
+	}
+}
+
+func TestARepeatDoesNotWaitUntilItsOwnKeyHasExpired(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 1, Tuning: node.Tuning{MaxKeys: 2}})
+	s.client.Timeout = 2 * api.KeyLifetime
+	first := s.client.Write(patientAppend("a")).Must()
+	s.client.Write(patientAppend("b")).Must()
+	waiting := s.client.Write(patientAppend("c"))
+	s.Run(time.Second)
+	s.expectSamePosition(first, s.client.Write(patientAppend("a")).Must())
+	s.expectError(waiting, session.ErrKeysFull, session.ErrOutcomeUnknown)
+}
