@@ -87,7 +87,6 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 ### Open
 
 - [bug-abandoned-registration.md](bug-abandoned-registration.md): A registration without an idempotency key, which its caller has given up, can replace the caller's own retry.
-- [bug-bad-inode-and-lost-identity.md](bug-bad-inode-and-lost-identity.md): A node that has lost both identities doesn't start if what it must set aside has a bad inode.
 - [bug-consumer-that-reads-ahead.md](bug-consumer-that-reads-ahead.md): A named watch can skip events that its consumer had read, but not handled, when it crashed.
 - [bug-crowd-of-subscriptions.md](bug-crowd-of-subscriptions.md): One token's subscriptions can make a turn so long that other nodes take the node for silent.
 - [bug-cut-off-in-a-change-of-epoch.md](bug-cut-off-in-a-change-of-epoch.md): Two replicas that are cut off in a change of epoch serve nothing until a link returns.
@@ -121,6 +120,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 
 - [bug-audit-lost-its-frozen-nodes.md](bug-audit-lost-its-frozen-nodes.md): An audit in the background lost two frozen nodes, and nothing said how they had ended.
 - [bug-backlog-ends-as-unknown.md](bug-backlog-ends-as-unknown.md): After a short loss of answers, half of a backlog ended as "outcome unknown".
+- [bug-bad-inode-and-lost-identity.md](bug-bad-inode-and-lost-identity.md): A node that had lost both identities didn't start if what it had to set aside had a bad inode.
 - [bug-bad-inode-stops-a-node.md](bug-bad-inode-stops-a-node.md): A bad inode of a directory, or of an identity that must be written, stopped its node.
 - [bug-busy-stories-on-one-seed.md](bug-busy-stories-on-one-seed.md): The busy stories judged the code by one lucky cluster.
 - [bug-callers-stay-where-they-cannot-be-served.md](bug-callers-stay-where-they-cannot-be-served.md): `cut_off` counted nodes, so it sent callers away from the only ones that could serve them, and kept them at ones that couldn't.

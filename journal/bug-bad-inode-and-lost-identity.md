@@ -1,11 +1,11 @@
-# A node that has lost both identities doesn't start if what it must set aside has a bad inode.
+# A node that had lost both identities didn't start if what it had to set aside had a bad inode.
 
-**Open.**
+**How it showed.** Neither identity could be read, and one of them, or a directory of data, had a bad inode. The node said why it stopped, and nothing was lost.
 
-**How it shows.** Neither identity can be read, and one of them, or a directory of data, has a bad inode. The node says why it stops, and nothing is lost: mend the file system, or replace the disk.
+**Cause.** A new member sets the old one's files aside, and a bad inode can't be renamed. Nor could it be left in place, as [a bad inode alone](bug-bad-inode-stops-a-node.md) is: once the file system was mended, the node would take up the old identity, or another cluster's records.
 
-**Cause.** A new member sets the old one's files aside, and a bad inode can't be renamed.
+**Fix.** The node sets aside what it can, and makes `successor/` its data directory. Every later start uses that if it is there, so what was left behind is never read again. As before, a log that was set aside together with its label is taken back if the node joins that cluster.
 
-**Why it is left.** [The fix for a bad inode alone](bug-bad-inode-stops-a-node.md) takes a directory back once it can be listed. Here that could bring in another cluster's records. No code was tried.
+**Tests.** `TestADiskWithABadInodeAndNoIdentityIsANewMember`, `TestWhatCouldNotBeSetAsideIsNeverTheNewMembers` and `TestANewMemberBesideABadInodeTakesItsClustersLogBack`.
 
-**Test.** `TestADiskWithABadInodeAndNoIdentityIsANewMember`, which is expected to fail.
+**Cost.** A new name in the data directory, which an older version doesn't know: it would start as another member. A log that has the bad inode, or whose label has, is not taken back, and takes room until it is deleted. A bad inode of `successor/` itself stops the node, as one of the data directory does.

@@ -10,4 +10,4 @@
 
 **Tests.** `TestADirectoryThatCannotBeListedIsDamage`, `TestAPowerCutWhileASpareDirectoryIsTakenBackCostsNothing`, `TestAListingThatFailsOnceIsNoDamage` and `TestAnIdentityIsRenewedBesideABadInode`.
 
-**Cost.** The data directory has new names, which an older version ignores. What is in a directory that can't be listed takes room, and is of no use until a start can list it. [A bad inode beside a lost identity](bug-bad-inode-and-lost-identity.md) still stops a node.
+**Cost.** The data directory has new names, which an older version ignores. What is in a directory that can't be listed takes room, and is of no use until a start can list it. [A bad inode beside a lost identity](bug-bad-inode-and-lost-identity.md) has a fix of its own.

@@ -13,7 +13,9 @@ import (
 type env struct {
 	tuning
 	// A write to dir fails if the disk has no room for it. One to patientFS waits.
-	dir       directory
+	dir directory
+	// earlier has the directories of which dir is the successor, if any (orphans.go).
+	earlier   []directory
 	patientFS vfs.FS
 	space     *space
 	logger    *slog.Logger

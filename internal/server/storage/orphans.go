@@ -14,10 +14,14 @@ import (
 // cluster, where the same positions mean other records. So its data is set aside. An
 // empty file, the label, is named for the cluster, and is set aside with the rest. If the
 // node joins that cluster again it takes its log back, and needn't find room for a second copy.
+//
+// A bad inode can't be set aside, and may come back when the file system is mended. So the new
+// member then moves into a subdirectory, which is its data directory from there on.
 
 const (
-	labelPrefix = "cluster-"
-	orphanMark  = ".orphaned-"
+	successorDir = "successor"
+	labelPrefix  = "cluster-"
+	orphanMark   = ".orphaned-"
 )
 
 var dataDirs = []string{raftDir, checkpointsDir, logDir, checkpointsDir + spareSuffix, logDir + spareSuffix}
@@ -36,15 +40,40 @@ func (d directory) label(cluster uint64) error {
 	return d.replace(labelName(cluster), nil)
 }
 
+// inUse returns the data directory's last successor, if it has one, and those that came before.
+// A successor that can't be looked at is an error, since an earlier member must never come back.
+func (d directory) inUse() (last directory, earlier []directory, err error) {
+	for {
+		next := d.sub(successorDir)
+		if _, err := d.fs.Stat(next.path); err != nil {
+			return d, earlier, ignoreMissing(err)
+		}
+		d, earlier = next, append(earlier, d)
+	}
+}
+
+// moveToSuccessor leaves all that is in the directory behind.
+func (e *env) moveToSuccessor() error {
+	next := e.dir.sub(successorDir)
+	e.logger.Error("the old node's files can't all be set aside; working in a subdirectory", "dir", next.path)
+	e.dir, e.earlier = next, append(e.earlier, e.dir)
+	return next.makePrivate()
+}
+
 // setAsideOrphans deletes nothing, since it may be the last copy, or an identity that yet proves readable.
 func setAsideOrphans(e *env, suffix string) error {
 	names, err := e.dir.fs.List(e.dir.path)
 	if err != nil {
 		return err
 	}
+	stuck := false
 	for _, name := range names {
 		isLabel := strings.HasPrefix(name, labelPrefix) && !strings.Contains(name, ".")
 		if !isLabel && !slices.Contains(dataDirs, name) && !slices.Contains(identityNames, name) {
+			continue
+		}
+		if e.dir.isBroken(name) {
+			stuck = true
 			continue
 		}
 		path := e.dir.join(name)
@@ -53,13 +82,24 @@ func setAsideOrphans(e *env, suffix string) error {
 		}
 		e.logger.Error("the data directory has lost its identity; starting as a new node", "set_aside", path+"."+suffix)
 	}
-	return e.dir.sync()
+	if err := e.dir.sync(); err != nil || !stuck {
+		return err
+	}
+	return e.moveToSuccessor()
 }
 
 // reclaim takes back each log of the given cluster that was set aside. What a crash or a
 // lack of room leaves undone, the next Open does.
 func (l *recordLog) reclaim(cluster uint64) error {
-	root := l.env.dir
+	for _, root := range append(slices.Clip(l.earlier), l.env.dir) {
+		if err := l.reclaimIn(root, cluster); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *recordLog) reclaimIn(root directory, cluster uint64) error {
 	names, err := root.fs.List(root.path)
 	for _, name := range names {
 		suffix, ok := strings.CutPrefix(name, labelName(cluster)+orphanMark)
@@ -121,12 +161,20 @@ func (l *recordLog) addFound(f *file) error {
 	return l.load(f)
 }
 
-// orphans lists the directories that have been set aside.
-func (d directory) orphans() []string {
+// orphans lists the directories that have been set aside, or left behind for a successor.
+func (d directory) orphans() (orphans []string) {
 	names, _ := d.fs.List(d.path) // They are only for status.
 	slices.Sort(names)
-	return slices.DeleteFunc(names, func(name string) bool {
-		base, _, found := strings.Cut(name, orphanMark)
-		return !found || !slices.Contains(dataDirs, base)
-	})
+	left := slices.Contains(names, successorDir)
+	for _, name := range names {
+		if base, _, found := strings.Cut(name, orphanMark); (found || left) && slices.Contains(dataDirs, base) {
+			orphans = append(orphans, name)
+		}
+	}
+	if left {
+		for _, name := range d.sub(successorDir).orphans() {
+			orphans = append(orphans, d.fs.PathJoin(successorDir, name))
+		}
+	}
+	return orphans
 }

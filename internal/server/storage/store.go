@@ -15,6 +15,8 @@
 //	raft/                   the epoch store's Raft items, in Pebble
 //	log.spare/, checkpoints.spare/
 //	                        in use while the usual one can't be listed (sparedir.go)
+//	successor/              the data directory of a new member, if the old one's files
+//	                        could not be set aside (orphans.go)
 //	ballast                 space to give back when the disk fills
 //
 // The node's own calls only queue work and read small tables. One goroutine writes
@@ -179,6 +181,9 @@ func (s *Store) closeSpareFiles() {
 }
 
 func (s *Store) load() (err error) {
+	if s.dir, s.earlier, err = s.dir.inUse(); err != nil {
+		return err
+	}
 	if err := s.loadSoundness(); err != nil {
 		return err
 	}

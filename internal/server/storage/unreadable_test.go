@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/disk/disktest"
 )
 
@@ -170,9 +170,6 @@ func TestAnIdentityIsRenewedBesideABadInode(t *testing.T) {
 }
 
 func TestADiskWithABadInodeAndNoIdentityIsANewMember(t *testing.T) {
-	if knownbug.Expect(t, "bad-inode-and-lost-identity", `open data directory .*: bad message`) {
-		return
-	}
 	m, _ := member(t)
 	m.stop()
 	m.flip(identityNames[1], 9)
@@ -180,6 +177,46 @@ func TestADiskWithABadInodeAndNoIdentityIsANewMember(t *testing.T) {
 	if m.start(); !m.store.Identity().New {
 		t.Fatalf("its identity is %+v", m.store.Identity())
 	}
+}
+
+func TestWhatCouldNotBeSetAsideIsNeverTheNewMembers(t *testing.T) {
+	for _, name := range []string{identityNames[0], identityNames[1], logDir, checkpointsDir, raftDir, labelName(5)} {
+		t.Run(name, func(t *testing.T) {
+			m, _ := member(t)
+			m.saveRaft("old")
+			m.stop()
+			for _, other := range identityNames {
+				if other != name {
+					m.flip(other, 9)
+				}
+			}
+			m.wrap = func(fs vfs.FS) vfs.FS { return withBadInode(fs, m.root().join(name)) }
+			m.start()
+			m.await(func(done func()) { m.store.SaveCluster(6, done) })
+			want := disk.Identity{Node: m.store.Identity().Node, Cluster: 6}
+			for range 2 {
+				m.PowerCut()
+				if got := m.store.Identity(); got != want || m.store.Damage() != 0 {
+					t.Fatalf("it is %+v, not %+v, and has damage %d", got, want, m.store.Damage())
+				}
+				if !disktest.Holds(m, nil) || disktest.LoadCheckpoint(t, m, 0) != nil || m.store.RaftLog() != nil {
+					t.Fatal("it has some of the other cluster's data")
+				}
+				m.wrap = nil // The file system is mended.
+			}
+		})
+	}
+}
+
+func TestANewMemberBesideABadInodeTakesItsClustersLogBack(t *testing.T) {
+	m, log := member(t)
+	m.stop()
+	m.flip(identityNames[1], 9)
+	m.wrap = func(fs vfs.FS) vfs.FS { return withBadInode(fs, m.root().join(identityNames[0])) }
+	m.start()
+	m.await(func(done func()) { m.store.SaveCluster(5, done) })
+	m.PowerCut()
+	log.Check(t, m, log.Runs)
 }
 
 func TestALogFileThatCannotBeOpenedLeavesHeld(t *testing.T) {

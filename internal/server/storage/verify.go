@@ -32,11 +32,15 @@ func (d Damage) String() string { return fmt.Sprintf("%s: %v", d.Path, d.Err) }
 // the node had yet to find. Records that the node knew it had lost are absent,
 // but are not damage; nor is the torn batch that a crash leaves.
 func Verify(path string, fsys vfs.FS, visit func(record.ShardID, record.Entry)) ([]Damage, error) {
-	dir := directory{cmp.Or(fsys, vfs.Default), path}
+	root := directory{cmp.Or(fsys, vfs.Default), path}
+	dir, _, err := root.inUse()
+	if err != nil {
+		return nil, err
+	}
 	if _, err := dir.fs.Stat(dir.join(logDir)); err != nil {
 		return nil, fmt.Errorf("not a data directory: %w", err)
 	}
-	lock, err := dir.lock()
+	lock, err := root.lock()
 	if err != nil {
 		return nil, err
 	}
