@@ -88,7 +88,6 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 
 - [bug-abandoned-registration.md](bug-abandoned-registration.md): A registration without an idempotency key, which its caller has given up, can replace the caller's own retry.
 - [bug-consumer-that-reads-ahead.md](bug-consumer-that-reads-ahead.md): A named watch can skip events that its consumer had read, but not handled, when it crashed.
-- [bug-crowd-of-subscriptions.md](bug-crowd-of-subscriptions.md): One token's subscriptions can make a turn so long that other nodes take the node for silent.
 - [bug-cut-off-in-a-change-of-epoch.md](bug-cut-off-in-a-change-of-epoch.md): Two replicas that are cut off in a change of epoch serve nothing until a link returns.
 - [bug-few-clients-that-reach-no-node.md](bug-few-clients-that-reach-no-node.md): Fewer than ten clients that can reach no node lose their leases.
 - [bug-first-silence-taken-for-a-crowd.md](bug-first-silence-taken-for-a-crowd.md): A new cluster holds expiry once if its gRPC callers abandon leases at a high rate.
@@ -131,6 +130,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-client-stays-with-an-unready-node.md](bug-client-stays-with-an-unready-node.md): The Go client stayed with a node that was not ready, where a new connection would have found another.
 - [bug-client-tests-shared-a-port.md](bug-client-tests-shared-a-port.md): The client's tests sometimes lost a port.
 - [bug-command-outlived-its-lock.md](bug-command-outlived-its-lock.md): The command of `register --if-absent` could run on after its lock was free.
+- [bug-crowd-of-subscriptions.md](bug-crowd-of-subscriptions.md): One token's subscriptions could make a turn so long that other nodes took the node for silent.
 - [bug-crowd-of-tls-callers.md](bug-crowd-of-tls-callers.md): With TLS, a crowd of callers that reconnected together never got back in.
 - [bug-cursor-ahead-of-its-consumer.md](bug-cursor-ahead-of-its-consumer.md): A named watch saved its cursor beyond what its consumer had handled.
 - [bug-damaged-file-went-with-released-records.md](bug-damaged-file-went-with-released-records.md): A file that could not be read might be deleted before it was repaired.

@@ -1,13 +1,11 @@
-# One token's subscriptions can make a turn so long that other nodes take the node for silent.
-
-**Open.**
+# One token's subscriptions could make a turn so long that other nodes took the node for silent.
 
 **How it showed.** In an independent review, a read-only token held 260,000 subscriptions in one shard, within its budget, and the shard changed epochs up to three times. No answer was wrong, and appends waited up to 172 ms.
 
-**Causes.** The time of each turn was measured on a busy machine. While the subscriptions were being made, some turns took 10 to 35 ms of CPU. That run moved no shard.
-Two steps also visit every subscription in one turn, whatever the token's allowance. Those that a record is not offered to all fall behind at once, which took 35 to 55 ms. And when the shard moves they are all told at once, which took over 100 ms.
+**Causes.** Two steps visited every subscription in one turn, whatever the token's allowance. Those that a record was not offered to all fell behind at once, which took 35 to 55 ms. And when the shard moved they were all told at once, which took over 100 ms. So did a jump of the shard's state, and the queue for catching up had no bound for those that were ended or backlogged.
 
-**What was tried.** Only the measurements. A limit for each shard was rejected, since one turn can serve many shards. Subscriptions would have to fall behind, and end, in groups that are dealt with over later turns. That changes how a live watch knows its cursor, where a mistake is a gap, and it was not attempted.
-A lower `--max-token-memory` shortens these turns in proportion.
+**Fix.** Each of these is now noted in one step, after which the subscriptions are offered nothing and their cursors stand still. Later turns visit 4,096 each (`watch/chores.go`). Live subscriptions are indexed by filter and by token, so that a token which has spent twice its allowance is passed over without a visit, and others stay live. One that is due a progress mark before its visit first falls behind, so it never claims to be current.
 
-**Test.** `TestATurnVisitsOnlySoManyOfATokensSubscriptions`, in `watch`, is expected to fail. It shows the two steps.
+**Tests.** `TestATurnVisitsOnlySoManyOfATokensSubscriptions` and `TestACrowdMissesNothingThoughItIsVisitedOverManyTurns`, in `watch`.
+
+**Cost.** The last of 260,000 subscriptions hears 64 turns later that its shard has moved, and another token's may wait behind them. When a token is passed over in the middle of a record, those with the same filter that had been offered it catch up from the log too. The allowance is still for each token, and not for the node.

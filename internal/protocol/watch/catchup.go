@@ -17,7 +17,7 @@ import (
 const patience = 50
 
 func (w *Watches) schedule(s *Subscription) {
-	if !s.live && !s.scheduled && !s.ended && s.credit > 0 {
+	if !s.live() && !s.scheduled && !s.over() && s.credit > 0 {
 		s.scheduled = true
 		w.queue = append(w.queue, s)
 	}
@@ -41,7 +41,7 @@ func (w *Watches) catchUp(now time.Duration) (due time.Duration) {
 	if w.pace.advance(now) {
 		w.queue, w.blocked = append(w.queue, w.blocked...), nil
 	}
-	for len(w.queue) > 0 && w.pace.admits() {
+	for visits := 0; len(w.queue) > 0 && visits < visitsPerTurn && w.pace.admits(); visits++ {
 		s := w.queue[0]
 		w.queue[0], w.queue = nil, w.queue[1:]
 		w.serve(s)
@@ -53,7 +53,7 @@ func (w *Watches) catchUp(now time.Duration) (due time.Duration) {
 func (w *Watches) serve(s *Subscription) {
 	w.served = true
 	switch p := w.recent.find(s); {
-	case s.ended:
+	case s.over():
 	case s.conn.Backlogged():
 		if s.passedOver++; s.passedOver < patience {
 			w.blocked = append(w.blocked, s)
@@ -80,7 +80,7 @@ func (w *Watches) read(s *Subscription) {
 		w.recent.add(p)
 	}
 	w.pace.begin(limit)
-	wanted := func() bool { return !s.ended } // Those that wait for the page go on from where it ends.
+	wanted := func() bool { return !s.over() } // Those that wait for the page go on from where it ends.
 	s.hub.log.ReadWhile(q, wanted, func(got record.Page, err error) {
 		w.pace.end(limit, got.Bytes)
 		if p.reading = false; err == nil {
@@ -89,7 +89,7 @@ func (w *Watches) read(s *Subscription) {
 		w.queue, p.waiting = slices.Insert(w.queue, 0, p.waiting...), nil
 		lost, _ := errors.AsType[*shardlog.LostError](err)
 		switch {
-		case s.ended:
+		case s.over():
 		case err == nil:
 			s.deliver(p)
 		case errors.Is(err, shardlog.ErrTrimmed) && s.hub.log.Horizon() <= s.hub.log.Applied():

@@ -85,7 +85,7 @@ func TestAHerdSharesItsPages(t *testing.T) {
 		}
 	}
 	for i, s := range herd {
-		if s.next != uint64(log.length) || !s.sub.live {
+		if s.next != uint64(log.length) || !s.sub.live() {
 			t.Errorf("subscriber %d got to %d", i, s.next)
 		}
 	}

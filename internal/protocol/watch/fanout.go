@@ -2,7 +2,8 @@ package watch
 
 // Records times subscriptions can be any amount of work, and a node whose turn is long is
 // taken for silent. So each token has an allowance for each turn. Subscriptions that it
-// doesn't cover fall behind, and get the same records at the pace of catching up.
+// doesn't cover fall behind, and get the same records at the pace of catching up. That
+// is work too, so beyond a second allowance it is left for later turns.
 const (
 	// workPerTurn is a few milliseconds. Adding a record to a batch counts as 1.
 	workPerTurn = 1 << 18
@@ -47,3 +48,6 @@ func (p *payer) spend(s *Subscription) bool {
 	}
 	return p.work <= workPerTurn
 }
+
+// exhausted reports whether the second allowance is spent too.
+func (p *payer) exhausted(turn uint64) bool { return p.turn == turn && p.work > 2*workPerTurn }

@@ -8,7 +8,7 @@
 // reads for it, a page at a time, until it is live again (catchup.go), and only
 // as fast as the node can spare the time (pace.go). Those that want the same
 // page share it (pages.go). So a slow subscriber costs no memory, and a herd of
-// them gives way to other work.
+// them gives way to other work. No turn visits more than so many (fanout.go, chores.go).
 package watch
 
 import (
@@ -36,48 +36,56 @@ type Log interface {
 type Hub struct {
 	watches *Watches
 	log     Log
-	// next is the cursor of every live subscription.
-	next record.Offset
-	all  list
+	all     list
 	// alike counts them by filter.
 	alike map[record.Filter]int
-	// The live ones are indexed by filter, so that a record wakes only those it matches.
-	streams, services, prefixes map[string]*list
-	whole                       list
+	live  *index
+	// generation rises when all are to end, and subscribed says that there has been a new one since.
+	generation int
+	subscribed bool
 }
 
 // NewHub returns the hub for a shard.
 func (w *Watches) NewHub(log Log) *Hub {
-	return &Hub{
-		watches: w, log: log, alike: map[record.Filter]int{},
-		streams: map[string]*list{}, services: map[string]*list{}, prefixes: map[string]*list{},
-	}
+	return &Hub{watches: w, log: log, alike: map[record.Filter]int{}, live: newIndex()}
 }
 
 // Publish gives a record that has just been applied to the live subscriptions.
 func (h *Hub) Publish(e record.Entry) {
-	h.next = e.Offset + 1
+	x := h.live
+	x.next = e.Offset + 1
 	var entry *api.Entry
-	offer := func(subs *list) {
-		for sub := range subs.each {
+	offer := func(matching []*audience) {
+		for _, a := range slices.Backward(matching) { // The one that is visited may be dropped.
 			if entry == nil {
 				entry = describe(new(api.Entry), e, string(e.Record.Name()))
 			}
-			sub.offer(entry)
+			h.offer(a, entry)
 		}
 	}
 	switch kind := e.Record.Kind(); {
-	case h.all.len() == 0:
+	case x.size == 0:
 	case kind == record.Event:
-		offer(h.streams[string(e.Record.Name())])
-		offer(&h.whole)
+		offer(x.streams[string(e.Record.Name())])
+		offer(x.whole[""])
 	case kind.IsChange():
 		name := e.Record.Name()
-		offer(h.services[string(name)])
-		for length := 0; length <= len(name) && len(h.prefixes) > 0; length++ {
-			offer(h.prefixes[string(name[:length])])
+		offer(x.services[string(name)])
+		for length := 0; length <= len(name) && len(x.prefixes) > 0; length++ {
+			offer(x.prefixes[string(name[:length])])
 		}
-		offer(&h.whole)
+		offer(x.whole[""])
+	}
+}
+
+func (h *Hub) offer(a *audience, e *api.Entry) {
+	for sub := range a.each {
+		if a.payer.exhausted(h.watches.turn) {
+			a.drop(record.Offset(e.Offset))
+			h.watches.addChore(&a.list, (*Subscription).fallBehindIfStranded)
+			return
+		}
+		sub.offer(e)
 	}
 }
 
@@ -110,40 +118,24 @@ func Entries(page record.Page) []*api.Entry {
 // records in between, which live subscriptions must now read for themselves.
 func (h *Hub) Jumped() {
 	h.watches.recent.forget(h)
-	for sub := range h.all.each {
-		if sub.live {
-			sub.fallBehind()
-		}
+	if h.live.size > 0 {
+		h.live = newIndex()
+		h.watches.addChore(&h.all, (*Subscription).fallBehindIfStranded)
+		h.watches.doChores()
 	}
 }
 
-// EndAll ends every subscription with code.
+// EndAll ends every subscription with code. Those that hear it in a later turn get no new records meanwhile.
 func (h *Hub) EndAll(code api.Code) {
 	h.watches.recent.forget(h)
-	for sub := range h.all.each {
-		sub.end(&api.Response{Code: code})
-	}
-}
-
-// index changes the list that subscriptions with a filter are in while they are live.
-func (h *Hub) index(f record.Filter, change func(*list)) {
-	byName := h.streams
-	switch f.Class {
-	case record.All:
-		change(&h.whole)
+	if !h.subscribed {
 		return
-	case record.Prefix:
-		byName = h.prefixes
-	case record.Service:
-		byName = h.services
 	}
-	subs := byName[f.Name]
-	if subs == nil {
-		subs = new(list)
-		byName[f.Name] = subs
-	}
-	change(subs)
-	if subs.len() == 0 {
-		delete(byName, f.Name)
-	}
+	h.live, h.generation, h.subscribed = newIndex(), h.generation+1, false
+	h.watches.addChore(&h.all, func(sub *Subscription) {
+		if !sub.ended {
+			sub.end(&api.Response{Code: code})
+		}
+	})
+	h.watches.doChores()
 }

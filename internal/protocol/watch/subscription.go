@@ -27,9 +27,11 @@ type Subscription struct {
 	filter record.Filter
 	credit int
 
-	// next is the cursor while the subscription is behind.
-	next record.Offset
-	live bool
+	// audience is nil while the subscription is behind, and next is then its cursor.
+	audience *audience
+	next     record.Offset
+	// generation is its hub's when it began.
+	generation int
 	// lastPage is the cost of the last page that it was sent, and passedOver how
 	// often its connection has been backlogged since.
 	lastPage, passedOver int
@@ -41,8 +43,8 @@ type Subscription struct {
 	// scheduled is set while it is queued for a read, or being read for.
 	scheduled bool
 	ended     bool
-	// inAll is its position in the hub's list of all subscriptions, and inIndex in that of the live ones.
-	inAll, inIndex int
+	// inAll is its position in the hub's list of all subscriptions, and inAudience in its audience.
+	inAll, inAudience int
 }
 
 // Subscribe starts a subscription at from, or now if from is nil. The shard's
@@ -50,6 +52,7 @@ type Subscription struct {
 // subscriber's token.
 func (h *Hub) Subscribe(conn Conn, family, id uint64, filter record.Filter, from *uint64, credit int) *Subscription {
 	sub := &Subscription{hub: h, conn: conn, payer: h.watches.join(family), id: id, filter: filter, credit: credit, next: h.log.Applied()}
+	sub.generation, h.subscribed = h.generation, true
 	h.all.add(sub, &sub.inAll)
 	h.alike[filter]++
 	h.watches.count++
@@ -75,20 +78,44 @@ func (s *Subscription) isRegistry() bool {
 
 // goLive is for a subscription whose cursor is where the shard is applied to.
 func (s *Subscription) goLive() {
-	s.live, s.hub.next = true, s.next
-	s.hub.index(s.filter, func(subs *list) { subs.add(s, &s.inIndex) })
+	s.audience, s.hub.live.next = s.hub.live.audienceOf(s), s.next
+	s.audience.add(s, &s.inAudience)
 }
 
-func (s *Subscription) leaveIndex() {
-	s.live, s.next = false, s.hub.next
-	s.hub.index(s.filter, func(subs *list) { subs.remove(s.inIndex) })
+func (s *Subscription) live() bool { return s.audience != nil }
+
+// cursor returns the offset before which it has been offered or sent every matching record.
+func (s *Subscription) cursor() record.Offset {
+	switch a := s.audience; {
+	case a == nil:
+		return s.next
+	case a.dropped:
+		return max(a.missed, s.next) // It may have been offered the record that others missed.
+	default:
+		return a.index.next
+	}
 }
 
-func (s *Subscription) fallBehind() { s.fallBehindAt(s.hub.next) }
+func (s *Subscription) leaveAudience() {
+	a := s.audience
+	s.next, s.audience = s.cursor(), nil
+	if a.remove(s.inAudience); a.len() == 0 {
+		a.drop(s.next)
+	}
+}
+
+// fallBehindIfStranded is for one that counts as live, but may no longer be offered records.
+func (s *Subscription) fallBehindIfStranded() {
+	if a := s.audience; a != nil && (a.dropped || a.index != s.hub.live) {
+		s.fallBehind()
+	}
+}
+
+func (s *Subscription) fallBehind() { s.fallBehindAt(s.cursor()) }
 
 // fallBehindAt leaves the records from next on to be read from the log.
 func (s *Subscription) fallBehindAt(next record.Offset) {
-	s.leaveIndex()
+	s.leaveAudience()
 	s.next = next
 	s.flushTo(next)
 	s.hub.watches.schedule(s)
@@ -103,14 +130,14 @@ func (s *Subscription) offer(e *api.Entry) {
 		s.offered = true
 		s.hub.watches.offered = append(s.hub.watches.offered, s)
 	}
-	s.batch = append(s.batch, e)
+	s.batch, s.next = append(s.batch, e), record.Offset(e.Offset)+1
 	if s.credit -= e.Cost(); s.credit <= 0 || s.conn.Congested() {
 		s.hub.watches.tally(tally.WatcherPaused)
 		s.fallBehind()
 	}
 }
 
-func (s *Subscription) flush() { s.flushTo(s.hub.next) }
+func (s *Subscription) flush() { s.flushTo(s.cursor()) }
 
 func (s *Subscription) flushTo(next record.Offset) {
 	if len(s.batch) > 0 {
@@ -121,19 +148,20 @@ func (s *Subscription) flushTo(next record.Offset) {
 
 // Mark sends a progress mark.
 func (s *Subscription) Mark() {
-	if s.ended {
+	if s.over() {
 		return
 	}
+	s.fallBehindIfStranded()
 	s.flush()
 	s.conn.Send(s.position())
 }
 
 // position returns an answer with the cursor, and how stale a view from there is.
 func (s *Subscription) position() *api.Response {
-	if !s.live {
+	if !s.live() {
 		return &api.Response{Id: s.id, Next: uint64(s.next), StalenessUs: api.UnknownStaleness}
 	}
-	answer := &api.Response{Id: s.id, Next: uint64(s.hub.next), StalenessUs: api.Micros(s.hub.log.Staleness())}
+	answer := &api.Response{Id: s.id, Next: uint64(s.cursor()), StalenessUs: api.Micros(s.hub.log.Staleness())}
 	if s.filter.Class != record.Stream {
 		answer.SetExpiryHeld(s.hub.log.ExpiryHeld())
 	}
@@ -164,13 +192,16 @@ func (s *Subscription) Credit(bytes int) {
 // Ended reports whether the subscription is over.
 func (s *Subscription) Ended() bool { return s.ended }
 
+// over reports whether it has ended, or only waits to be told so.
+func (s *Subscription) over() bool { return s.ended || s.generation != s.hub.generation }
+
 // Cancel ends the subscription without a word.
 func (s *Subscription) Cancel() {
 	if s.ended {
 		return
 	}
-	if s.live {
-		s.leaveIndex()
+	if s.live() {
+		s.leaveAudience()
 	}
 	s.ended, s.batch = true, nil
 	s.hub.all.remove(s.inAll)

@@ -29,6 +29,9 @@ type Watches struct {
 	queue, blocked, stalled []*Subscription
 	pace                    pace
 	recent                  recentPages
+	// chores are done in order. visits counts what they have cost in this turn.
+	chores []chore
+	visits int
 	// served says that one of them has been served since the last Sweep.
 	served bool
 }
@@ -44,7 +47,8 @@ func (w *Watches) Len() int { return w.count }
 // Flush sends the live subscriptions their batches, and reads for those behind.
 // It returns when it has more to do, or 0.
 func (w *Watches) Flush(now, commitWait time.Duration) (next time.Duration) {
-	w.turn++
+	w.doChores()
+	w.turn, w.visits = w.turn+1, 0
 	gap := min(max(commitWait, timing.ShortestBatchGap), timing.LongestBatchGap)
 	if now >= w.heldUntil {
 		w.offered, w.held, w.heldUntil = append(w.offered, w.held...), w.held[:0], now+gap/4
@@ -63,6 +67,9 @@ func (w *Watches) Flush(now, commitWait time.Duration) (next time.Duration) {
 
 	if due := w.catchUp(now); next == 0 || due != 0 && due < next {
 		next = due
+	}
+	if len(w.chores) > 0 && (next == 0 || next > now+timing.CatchUpStep) {
+		next = now + timing.CatchUpStep
 	}
 	return next
 }
