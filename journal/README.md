@@ -95,7 +95,6 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
 - [bug-revoked-token-at-a-node-that-thaws.md](bug-revoked-token-at-a-node-that-thaws.md): A node that thaws serves a revoked token older data.
-- [bug-search-steps-through-epochs.md](bug-search-steps-through-epochs.md): A search for a rare name reads the disk once for each retained epoch of its shard.
 - [bug-starved-supervisor.md](bug-starved-supervisor.md): A command with hundreds of busy workers on one CPU can outlast its `--if-absent` lock.
 - [bug-wiped-founders.md](bug-wiped-founders.md): A wiped zone founded a second, empty cluster, with a clean status.
 
@@ -192,6 +191,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-revoked-token-reads-later-events.md](bug-revoked-token-reads-later-events.md): A node that thawed showed a revoked token an event that was appended after its revocation.
 - [bug-seal-without-an-answer.md](bug-seal-without-an-answer.md): In a one-way partition, a node sealed working shards that it could not close.
 - [bug-sealed-as-a-partition-began.md](bug-sealed-as-a-partition-began.md): A writer sealed working shards just after a partition had taken the epoch store from it.
+- [bug-search-steps-through-epochs.md](bug-search-steps-through-epochs.md): A search for a rare name read the disk once for each retained epoch of its shard.
 - [bug-searches-of-a-long-history.md](bug-searches-of-a-long-history.md): With a day of history, conditional appends failed, and then kept others from reading.
 - [bug-second-copies-were-history.md](bug-second-copies-were-history.md): `--max-bytes` deleted history for records that one disk held twice.
 - [bug-service-without-pods.md](bug-service-without-pods.md): On Kubernetes, two dead voters took every pod out of the Service.

@@ -14,4 +14,4 @@ All 100 appends now succeed. With 100,000 files, one took 67 ms, and 81 ms on a 
 
 **Tests.** `TestASearchForARareNameSkipsMostFiles`, `TestASlowSearchSaysHowFarItHasGot`, `TestAGroupDoesNotSpeakForAFileThatHasChanged` and `TestADamagedGroupHidesNothingAndIsMadeAgain`, and the stories `TestASearchEndsWhenItsCallerHasGone` and `TestALongReadIsAnsweredWithHowFarItHasGot`. The contract of a disk now lets a filtered page stop short, so `disktest` asks for the rest, and compares the whole as before.
 
-**Cost.** A new kind of file, `log/*.names`, which earlier releases ignore: about 3 bytes for each distinct name of a group, not counted by `--max-bytes`. Each sidecar is read once more, at up to 200 MiB/s, so after an upgrade a long log is searched slowly until its groups are made. A search [still takes a step for each epoch](bug-search-steps-through-epochs.md).
+**Cost.** A new kind of file, `log/*.names`, which earlier releases ignore: about 3 bytes for each distinct name of a group, not counted by `--max-bytes`. Each sidecar is read once more, at up to 200 MiB/s, so after an upgrade a long log is searched slowly until its groups are made. A search still [took a step for each epoch](bug-search-steps-through-epochs.md).

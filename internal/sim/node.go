@@ -32,6 +32,8 @@ type Node struct {
 	RanOut int
 	// ReadTime is added to each read of its disk.
 	ReadTime time.Duration
+	// SlowSkims makes a search take a read of its disk for each epoch, as it may if they are large.
+	SlowSkims bool
 	// Searches counts the reads of its disk that had a filter.
 	Searches int
 	// Join and JoinOnly are the flags for the next Start.

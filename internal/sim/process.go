@@ -279,6 +279,9 @@ func (p *process) Perform(q memdisk.Queue, work func() bool, done func()) {
 // Searched implements memdisk.Driver.
 func (p *process) Searched() { p.machine.Searches++ }
 
+// SkimsSlowly implements memdisk.Driver.
+func (p *process) SkimsSlowly() bool { return p.machine.SlowSkims }
+
 func (p *process) finishReady(q memdisk.Queue) {
 	for p.alive() && len(p.ready[q]) > 0 {
 		op := p.ready[q][0]

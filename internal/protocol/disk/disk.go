@@ -107,6 +107,9 @@ type Disk interface {
 	// Read answers q from what is held. Damage that it meets leaves Held, in
 	// whole runs, before done is called.
 	Read(q record.Query, done func(record.Page))
+	// Skim asks q about one stretch after another, and counts those at the front that are wholly
+	// held and have no match. It may stop at any of them, so it says nothing about the next.
+	Skim(q record.Query, stretches []record.Stretch, done func(passed int))
 	// Drop lets the disk delete each shard's records below its floor. floors is
 	// indexed by shard.
 	Drop(floors []Floor)

@@ -133,19 +133,49 @@ func (s *shard) markUnsure(entries []*api.Entry) []*api.Entry {
 func (s *shard) readToStart(session *Session, q record.Query, done func(page record.Page, start record.Offset, err error)) {
 	now := s.node.host.Now
 	end := now() + timing.LongestScan
-	s.ReadWhile(q, func() bool { return session.isOpen() && now() < end }, func(page record.Page, err error) {
+	wanted := func() bool { return session.isOpen() && now() < end }
+	s.ReadWhile(q, wanted, func(page record.Page, err error) {
 		lost, _ := errors.AsType[*shardlog.LostError](err)
 		if !q.Backward || lost == nil || !lost.Accepted {
 			done(page, 0, err)
 			return
 		}
 		// The search begins within the loss, so that it finds unsure records too.
-		s.Newest(q.Filter, page.Next, session.isOpen, func(next record.Offset, unknown error) {
+		s.newestBefore(page.Next, q.Filter, wanted, func(next record.Offset, unknown error) {
 			if unknown != nil || next > 0 {
 				done(page, 0, cmp.Or(unknown, err))
 			} else {
 				done(page, lost.Range.To, nil)
 			}
 		})
+	})
+}
+
+// maxPausedSearches bounds shard.unsearched.
+const maxPausedSearches = 256
+
+// A searchBeforeLoss has its epoch, since a rebuilt map may give the same offsets to other records.
+type searchBeforeLoss struct {
+	epoch  record.Epoch
+	from   record.Offset
+	filter record.Filter
+}
+
+// newestBefore is Newest for what lies before a loss. No page can say how far this search has got.
+// So a long one pauses, its read is told to retry, and whoever next wants it goes on from there.
+func (s *shard) newestBefore(from record.Offset, filter record.Filter, wanted func() bool, done func(record.Offset, error)) {
+	search := searchBeforeLoss{s.Epoch(), from, filter}
+	to, paused := s.unsearched[search]
+	if !paused {
+		to = from
+	}
+	s.Newest(filter, to, wanted, func(next record.Offset, err error) {
+		if errors.Is(err, shardlog.ErrUnfinished) {
+			if s.unsearched == nil || len(s.unsearched) >= maxPausedSearches {
+				s.unsearched = map[searchBeforeLoss]record.Offset{}
+			}
+			s.unsearched[search] = min(next, cmp.Or(s.unsearched[search], next))
+		}
+		done(next, err)
 	})
 }

@@ -32,6 +32,9 @@ type shard struct {
 	// is the last that had a reason.
 	writersWord, lastWarning writersWord
 
+	// unsearched says how far the searches before accepted losses had got when they paused.
+	unsearched map[searchBeforeLoss]record.Offset
+
 	// requests counts those that the shard has served since the last report of load.
 	requests uint64
 

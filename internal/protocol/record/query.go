@@ -59,6 +59,27 @@ func (q Query) Start() Offset {
 	return q.Range.From
 }
 
+// End returns the edge of the range at which reading ends.
+func (q Query) End() Offset {
+	if q.Backward {
+		return q.Range.From
+	}
+	return q.Range.To
+}
+
+// A Stretch is a range of one epoch, in which a search may go on.
+type Stretch struct {
+	_     struct{} `cbor:",toarray"`
+	Epoch Epoch
+	Range Range
+}
+
+// In returns the same query about a stretch.
+func (q Query) In(s Stretch) Query {
+	q.Epoch, q.Range = s.Epoch, s.Range
+	return q
+}
+
 // A Page answers a Query with every matching record between the query's Start
 // and Next, in the order of reading. It stops when it is full, at the far edge
 // of the range, or at a record that the source lacks. A filtered one may also stop
@@ -76,6 +97,9 @@ func (p *Page) Add(e Entry) {
 	p.Entries = append(p.Entries, e)
 	p.Bytes += len(e.Record)
 }
+
+// RulesOut reports whether p shows that nothing in q's whole range matches.
+func (p *Page) RulesOut(q Query) bool { return len(p.Entries) == 0 && p.Next == q.End() }
 
 // Full reports whether p should take no more records for q. An unfiltered
 // forward page may become a copy, so it is never full in the middle of a write.

@@ -30,10 +30,11 @@ func (s *Shard) Read(q record.Query, done func(record.Page, error)) {
 func (s *Shard) ReadWhile(q record.Query, wanted func() bool, done func(record.Page, error)) {
 	q.Shard = s.ID
 	q.MaxRecords, q.MaxBytes = min(q.MaxRecords, s.log.PageRecords), min(q.MaxBytes, pageBytes)
-	s.readOn(q, record.Page{Next: q.Start()}, wanted, done)
+	s.readOn(q, record.Page{Next: q.Start()}, false, wanted, done)
 }
 
-func (s *Shard) readOn(q record.Query, page record.Page, wanted func() bool, done func(record.Page, error)) {
+// readOn takes the next step of a read. barren says that the last one found nothing.
+func (s *Shard) readOn(q record.Query, page record.Page, barren bool, wanted func() bool, done func(record.Page, error)) {
 	fail := func(err error) {
 		if page.Next != q.Start() {
 			err = nil
@@ -47,18 +48,39 @@ func (s *Shard) readOn(q record.Query, page record.Page, wanted func() bool, don
 	case page.Full(q) || step.Range.From >= step.Range.To || page.Next != q.Start() && !wanted():
 		done(page, nil)
 	default:
-		s.fetch(step, func(got record.Page, err error) {
+		var beyond []record.Stretch
+		if q.Filter.Class != record.All && barren {
+			beyond = s.stretchesAfter(step, q)
+		}
+		s.search(step, beyond, func(got record.Page, err error) {
 			if err != nil {
 				fail(s.explain(step, err))
 				return
 			}
+			barren := len(got.Entries) == 0
 			if page.Entries != nil {
 				got.Entries = append(page.Entries, got.Entries...)
 			}
 			got.Bytes += page.Bytes
-			s.readOn(q, got, wanted, done)
+			s.readOn(q, got, barren, wanted, done)
 		})
 	}
+}
+
+// maxStretches bounds the epochs that a search passes over in one step.
+const maxStretches = 256
+
+// stretchesAfter returns the steps that q would take after one. The disk is given the same ranges
+// as those steps would give it, since it may have records of an epoch from beyond its closed end.
+func (s *Shard) stretchesAfter(step, q record.Query) (stretches []record.Stretch) {
+	for len(stretches) < maxStretches {
+		var err error
+		if step, err = s.nextStep(q, record.Page{Next: step.End()}); err != nil || step.Range.From >= step.Range.To {
+			break
+		}
+		stretches = append(stretches, record.Stretch{Epoch: step.Epoch, Range: step.Range})
+	}
+	return stretches
 }
 
 // nextStep returns the part of q that comes next and lies in one segment.

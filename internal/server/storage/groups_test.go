@@ -164,3 +164,25 @@ func TestGroupsHideNoRecordAmongOverlappingSpans(t *testing.T) {
 		m.stop()
 	}
 }
+
+func TestASkimPassesOnlyWhatIsHeldAndLacksTheName(t *testing.T) {
+	var reads atomic.Int64
+	m := withHistory(t, 20, func() { reads.Add(1) })
+	m.tuning.longestSearch = time.Hour
+	m.restart()
+	m.awaitGroups()
+	stretches := make([]record.Stretch, historyFiles+1) // The last is not held.
+	for i := range stretches {
+		stretches[i] = record.Stretch{Epoch: 1, Range: record.Range{From: record.Offset(i), To: record.Offset(i + 1)}}
+	}
+	for name, want := range map[string]int{"new": historyFiles, "stream-0": 0, "stream-333": 333} {
+		reads.Store(0)
+		var passed int
+		m.await(func(done func()) {
+			m.store.Skim(searchFor(record.Stream, name, false), stretches, func(n int) { passed = n; done() })
+		})
+		if passed != want || reads.Load() > historyFiles/4 {
+			t.Errorf("a skim for %s passed %d stretches, not %d, and read %d sidecars", name, passed, want, reads.Load())
+		}
+	}
+}

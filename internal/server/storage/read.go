@@ -37,7 +37,7 @@ func (l *recordLog) read(q record.Query) record.Page {
 	attempts := make(map[*file]int)
 	for {
 		page := record.Page{Next: q.Start()}
-		bad := l.readSpans(q, &page)
+		bad := l.readSpans(q, &page, &search{start: time.Now()})
 		if bad == nil {
 			return page
 		}
@@ -49,20 +49,41 @@ func (l *recordLog) read(q record.Query) record.Page {
 	}
 }
 
-func (l *recordLog) readSpans(q record.Query, page *record.Page) *readFailure {
-	start := time.Now()
+// A search is one job's reading with one filter.
+type search struct {
+	start time.Time
 	// asked is the group that was last asked for the name, and lacked is its answer.
-	var asked *group
-	var lacked bool
-	for width, slow := 1, 0; !page.Full(q) && !l.hasSearchedEnough(q, page, start); {
+	asked  *group
+	lacked bool
+}
+
+// skim implements disk.Disk's Skim. Damage stops it, and is left for the read that follows.
+func (l *recordLog) skim(q record.Query, stretches []record.Stretch) (passed int) {
+	q.MaxRecords = 1
+	job := &search{start: time.Now()}
+	for _, stretch := range stretches {
+		q = q.In(stretch)
+		page := record.Page{Next: q.Start()}
+		if l.readSpans(q, &page, job) != nil || !page.RulesOut(q) {
+			break
+		}
+		if passed++; l.hasSearchedEnough(q, &page, job.start) {
+			break
+		}
+	}
+	return passed
+}
+
+func (l *recordLog) readSpans(q record.Query, page *record.Page, job *search) *readFailure {
+	for width, slow := 1, 0; !page.Full(q) && !l.hasSearchedEnough(q, page, job.start); {
 		s, ok := l.spanAt(q, page.Next)
 		if !ok {
 			break
 		}
-		if q.Filter.Class != record.All && s.group != asked {
-			asked, lacked = s.group, l.lacks(s.group, q.Filter)
+		if q.Filter.Class != record.All && s.group != job.asked {
+			job.asked, job.lacked = s.group, l.lacks(s.group, q.Filter)
 		}
-		if lacked {
+		if job.lacked {
 			page.Next = l.catalog.pass(s, q)
 			continue
 		}

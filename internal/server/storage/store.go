@@ -307,6 +307,14 @@ func (s *Store) Read(q record.Query, done func(record.Page)) {
 	})
 }
 
+// Skim implements disk.Disk.
+func (s *Store) Skim(q record.Query, stretches []record.Stretch, done func(passed int)) {
+	s.readers.submit(func() {
+		passed := s.records.skim(q, stretches)
+		s.deliver(func() { done(passed) })
+	})
+}
+
 // Drop implements disk.Disk.
 func (s *Store) Drop(floors []disk.Floor) {
 	s.records.floors.Store(&floors)

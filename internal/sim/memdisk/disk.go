@@ -36,6 +36,8 @@ type Driver interface {
 	Dropped(record.Run)
 	// Searched is told of each read that has a filter.
 	Searched()
+	// SkimsSlowly makes each skim stop after one stretch.
+	SkimsSlowly() bool
 }
 
 // A Disk implements disk.Disk on an Image, for one boot.
@@ -165,6 +167,22 @@ func (d *Disk) Read(q record.Query, done func(record.Page)) {
 		page = d.image.read(q)
 		return true
 	}, func() { done(page) })
+}
+
+func (d *Disk) Skim(q record.Query, stretches []record.Stretch, done func(passed int)) {
+	if d.driver.Searched(); d.driver.SkimsSlowly() {
+		stretches = stretches[:min(len(stretches), 1)]
+	}
+	passed := 0
+	d.driver.Perform(Reads, func() bool {
+		for ; passed < len(stretches); passed++ {
+			q = q.In(stretches[passed])
+			if page := d.image.read(q); !page.RulesOut(q) {
+				break
+			}
+		}
+		return true
+	}, func() { done(passed) })
 }
 
 // Drop deletes all that it may, at once.

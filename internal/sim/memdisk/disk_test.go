@@ -39,6 +39,7 @@ func (m *machine) Queued(record.Run)       {}
 func (m *machine) Synced(record.Run, bool) {}
 func (m *machine) Dropped(record.Run)      {}
 func (m *machine) Searched()               {}
+func (m *machine) SkimsSlowly() bool       { return false }
 func (m *machine) Now() time.Duration      { return m.now }
 func (m *machine) Disk() disk.Disk         { return m.disk }
 

@@ -126,6 +126,28 @@ func (l *Log) Check(t testing.TB, m Machine, runs []record.Run) {
 		s := segment{q.Shard, q.Epoch}
 		l.checkPage(t, q, search(t, m, q), held[s])
 	}
+	l.checkSkims(t, m, held)
+}
+
+// checkSkims has the disk skim short stretches of any epoch, so that many have no match. It draws
+// its own numbers, so that the runs of a seed don't depend on it.
+func (l *Log) checkSkims(t testing.TB, m Machine, held map[segment]record.Ranges) {
+	t.Helper()
+	own := &Log{rng: rand.New(rand.NewPCG(uint64(len(l.Runs)), 1)), records: l.records}
+	for range 20 {
+		q, stretches := own.query(), make([]record.Stretch, 4)
+		for i := range stretches {
+			epoch := record.Epoch(1 + own.rng.IntN(Epochs))
+			from := record.Offset(own.rng.IntN(len(l.records[segment{q.Shard, epoch}]) + 1))
+			stretches[i] = record.Stretch{Epoch: epoch, Range: record.Range{From: from, To: from + 1 + record.Offset(own.rng.IntN(8))}}
+		}
+		var passed int
+		Await(t, m, func(done func()) { m.Disk().Skim(q, stretches, func(n int) { passed = n; done() }) })
+		for _, stretch := range stretches[:passed] {
+			in := q.In(stretch)
+			l.checkPage(t, in, record.Page{Next: in.End()}, held[segment{q.Shard, in.Epoch}])
+		}
+	}
 }
 
 // search is Read, but goes on with a filtered query that has stopped short, as the protocol does.
