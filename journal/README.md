@@ -94,7 +94,6 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-holders-cut-off-beyond-away-after.md](bug-holders-cut-off-beyond-away-after.md): Holders that are cut off with a node for longer than `--away-after` lose their leases.
 - [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
-- [bug-revoked-token-at-a-node-that-thaws.md](bug-revoked-token-at-a-node-that-thaws.md): A node that thaws serves a revoked token older data.
 - [bug-starved-supervisor.md](bug-starved-supervisor.md): A command with hundreds of busy workers on one CPU can outlast its `--if-absent` lock.
 - [bug-wiped-founders.md](bug-wiped-founders.md): A wiped zone founded a second, empty cluster, with a clean status.
 
@@ -187,6 +186,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-restore-emptied-shards.md](bug-restore-emptied-shards.md): A restore under `--max-bytes` reported success with whole shards empty.
 - [bug-restored-cursors.md](bug-restored-cursors.md): After a restore, a saved cursor could skip events, or keep dead instances, in silence.
 - [bug-revoked-admin-commits.md](bug-revoked-admin-commits.md): A revoked admin could make a new token, or remove a node, through a node that had been frozen.
+- [bug-revoked-token-at-a-node-that-thaws.md](bug-revoked-token-at-a-node-that-thaws.md): A node that thawed served a revoked token older data.
 - [bug-revoked-token-at-a-stranded-writer.md](bug-revoked-token-at-a-stranded-writer.md): A revoked token could still write at a writer that was cut off or frozen while another replica of its shard was down.
 - [bug-revoked-token-reads-later-events.md](bug-revoked-token-reads-later-events.md): A node that thawed showed a revoked token an event that was appended after its revocation.
 - [bug-seal-without-an-answer.md](bug-seal-without-an-answer.md): In a one-way partition, a node sealed working shards that it could not close.

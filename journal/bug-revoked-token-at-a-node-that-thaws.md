@@ -1,11 +1,15 @@
-# A node that thaws serves a revoked token older data
-
-**Open.** A node that was frozen or cut off while a token was revoked gives that token what it already holds, in reads that allow staleness, until the new map reaches it.
+# A node that thawed served a revoked token older data
 
 **How it showed.** The outside check revoked a token while a node was frozen. Just after the thaw, that node answered the token's read. The list of promises excepts only a node that is cut off.
 
 **Cause.** Each node checks tokens against its own copy of the map, and the read came before the news.
 
-**Fix.** None was tried for older data. [Later events](bug-revoked-token-reads-later-events.md) and writes are refused. A node could take no token after a pause until it has caught up, as after a restart. That would cost stale reads at a node that thaws into a partition.
+**Fix.** A node's tokens are good for a second after its last tick, and each request compares that with the clock, since it may be read before any timer runs. After a longer pause the node asks the members for a newer map (`epochstore/thaw.go`). It takes tokens again once most voters, and all that are in reach, have answered that very question.
+Until then the guard lets no token in, by session, gRPC or HTTP. Requests of open sessions are told to try again, and their watches get no older records and no marks. DNS takes no token, and is not affected. Nor is a node's certificate, or a cluster without tokens.
 
-**Tests.** `TestARevokedTokenReadsNothingAtANodeThatThaws` is expected to fail.
+If the voters don't answer for 1.5 s, the node is cut off from them, and goes by its own map and by what the others have said, as any such node does. Waiting for ever would stop shards that work without the epoch store, and end their leases. The 3 s of grace that leases get after a pause outlast the wait.
+
+**Tests.** `TestARevokedTokenReadsNothingAtANodeThatThaws`, `TestReplicasThatThawTogetherDoNotVouchForEachOthersTokens`, `TestAWatchOfARevokedTokenGetsNothingMoreFromANodeThatThaws`, `TestAnswersFromBeforeAPauseDoNotVouchForAToken` and, on real processes, `TestANodeThatThawsTakesNoRevokedToken` fail without the fix.
+`TestANodeThatThawsTakesGoodTokensAgain` and `TestALeaseOutlivesTheWaitOfAWriterThatThawsWithoutVoters` bound its cost.
+
+**Cost.** After a pause of a second or more, a node refuses good tokens too: for a round trip and a tick or two, or for 1.5 s if it has no way to the voters. Each request with a token reads the clock once more. Two messages between nodes have a new field. An older node ignores it, so a thaw beside older voters takes the whole wait.

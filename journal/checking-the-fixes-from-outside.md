@@ -19,7 +19,7 @@ No schedule lost an acknowledged write, gave a wrong read or watch, or ended a l
 - **Promises 36 and 37:** [holders that stay cut off beyond `--away-after`](bug-holders-cut-off-beyond-away-after.md) lost 373 leases.
 
 **Found by the check, and fixed:** [a revoked token read a later event](bug-revoked-token-reads-later-events.md), [an old disk advised a rebuild with no partition](bug-rebuild-beside-a-sound-store.md), and [status passed for two clusters](bug-clean-status-of-two-clusters.md).
-A node that thaws still serves a revoked token older data for a moment, which the list counts against promise 73.
+A node that thawed still served a revoked token older data for a moment, against promise 73. That was [fixed later](bug-revoked-token-at-a-node-that-thaws.md).
 
 **A flaw in the checker.** Its L1 counts from when a holder stopped, and ignores the recorder's own later repeats of a registration, which are renewals. That was reproduced at ad4b8b0 with no fault, and a second review confirmed it. The checker was not changed.
 It fits the one lease that "never expired" in the middle row, but that run's record was deleted, so this is not proved.

@@ -1,8 +1,11 @@
 package test
 
 import (
+	"bufio"
 	"errors"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -94,6 +97,30 @@ func TestAnOldDiskDoesNotBringATokenBack(t *testing.T) {
 	if log, err := os.ReadFile(old.Log); err != nil || strings.Contains(string(log), c.root) {
 		t.Errorf("a token is in the log (%v)", err)
 	}
+}
+
+// The requests wait in the node's sockets, beside the news of the revocation.
+func TestANodeThatThawsTakesNoRevokedToken(t *testing.T) {
+	c := startSecure(t, localcluster.Config{})
+	token, frozen := c.token("leaked", runsAll), c.Node(0)
+	var waiting []net.Conn
+	for range 8 {
+		conn, err := dialTLS(t, frozen.Addr, c.trust())
+		check(t, err)
+		waiting = append(waiting, conn)
+	}
+	frozen.Pause()
+	c.revoke("leaked")
+	for _, conn := range waiting {
+		check(t, errOf(fmt.Fprintf(conn, "GET /metrics HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n\r\n", frozen.Addr, token)))
+	}
+	frozen.Resume()
+	for _, conn := range waiting {
+		if r, err := http.ReadResponse(bufio.NewReader(conn), nil); err == nil && r.StatusCode == http.StatusOK {
+			t.Error("the node took a revoked token")
+		}
+	}
+	eventually(t, "the node takes a good token", func() bool { return c.https(0, c.root, "/metrics", "").StatusCode == http.StatusOK })
 }
 
 // A node that refuses connections may be a writer behind a firewall, which trusts its last confirmation for a while.

@@ -54,6 +54,8 @@ type loop struct {
 	stopped chan struct{}
 	// lastReach is what a turn last found of the node's reach.
 	lastReach atomic.Pointer[timedReach]
+	// tokensGoodUntil is the node's TokensGoodUntil, as of the last turn.
+	tokensGoodUntil atomic.Int64
 	// nextInLine is held by the one round that waits for a turn.
 	nextInLine sync.Mutex
 
@@ -138,6 +140,7 @@ func (l *loop) step() {
 	at := now()
 	l.inTurns += at - began
 	l.noteReach(at)
+	l.tokensGoodUntil.Store(int64(l.node.TokensGoodUntil()))
 
 	switch {
 	case l.node.Err() != nil:
@@ -189,6 +192,9 @@ func (last *timedReach) asOf(at time.Duration) node.Reach {
 	}
 	return node.Reach{Unfit: true} // Its turns have stopped.
 }
+
+// tokensInDoubt is guard.Guard.InDoubt. Any goroutine may call it.
+func (l *loop) tokensInDoubt() bool { return now() >= time.Duration(l.tokensGoodUntil.Load()) }
 
 // clientLag implements node.World. A renewal waits first in its socket, and then in the inbox.
 func (l *loop) clientLag() time.Duration {

@@ -129,6 +129,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	}
 	defer l.poller.Close(flushLimit)
 	l.guard = guard.New(c.Certs == "", c.Limits)
+	l.guard.InDoubt = l.tokensInDoubt
 	store, err := storage.Open(storage.Options{
 		Dir: c.Dir, FS: c.FS, MaxBytes: c.MaxBytes, Log: c.Log,
 		Post: l.inbox.post,

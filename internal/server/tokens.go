@@ -17,6 +17,9 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 	if kept, due := s.loop.node.TokensToKeep(); err != nil && due && r.Tokens.Create == nil && r.Tokens.Revoke == 0 {
 		tokens, err = kept, nil
 	}
+	if s.pass.Serial != 0 && s.loop.tokensInDoubt() {
+		err = guard.ErrBehind
+	}
 	if err != nil {
 		return refuse(api.Code_RETRY, err)
 	}

@@ -76,6 +76,11 @@ func (conn *Conn) Send(r *api.Request) *Call {
 	return conn.calls[r.Id]
 }
 
+// Credit lets the subscription with this id be sent so many more bytes.
+func (conn *Conn) Credit(id uint64, bytes uint32) {
+	conn.link.request(&api.Request{Id: id, Credit: bytes})
+}
+
 // Stall holds up what is sent on the connection, in both directions, until Resume.
 func (conn *Conn) Stall() { conn.stalled = true }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
@@ -10,7 +11,10 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-const tokenRevoked = "the token has been revoked"
+const (
+	tokenRevoked = "the token has been revoked"
+	tokenInDoubt = "this node was paused, and has yet to hear that the token is still good"
+)
 
 // A node that was frozen or cut off may get records before it gets the map, and would show a
 // revoked token what was appended after its revocation. So until a node is known to have the
@@ -80,6 +84,14 @@ func (s *Session) revoked() bool {
 	}
 	tokens := &s.node.host.Map.Tokens
 	return s.token <= tokens.Issued && (tokens.Find(s.token) == nil || slices.Contains(s.node.revocations.heard, s.token))
+}
+
+// TokensGoodUntil returns the time from which no token must be let in, unless the node has had a turn meanwhile.
+func (n *Node) TokensGoodUntil() time.Duration { return n.store.TokensGoodUntil() }
+
+// inDoubt reports whether the session's token may have been revoked while this node was paused.
+func (s *Session) inDoubt() bool {
+	return s.hasToken() && s.node.host.Now() >= s.node.TokensGoodUntil()
 }
 
 // takesToken reports whether the session's token may have a write numbered, and otherwise turns it away.

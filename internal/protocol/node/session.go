@@ -88,8 +88,8 @@ func (s *Session) Send(r *api.Response) {
 	}
 }
 
-// Backlogged implements watch.Conn.
-func (s *Session) Backlogged() bool { return s.conn.Backlogged() }
+// Backlogged implements watch.Conn. It also keeps older records from a token that is in doubt.
+func (s *Session) Backlogged() bool { return s.conn.Backlogged() || s.inDoubt() }
 
 // Congested implements watch.Conn.
 func (s *Session) Congested() bool { return s.conn.Congested() }
@@ -121,6 +121,8 @@ func (s *Session) serve(r *api.Request) {
 			s.routed = max(s.routed, r.RoutesVersion)
 			s.updateRoutes()
 		}
+	case !r.IsFlowControl() && s.inDoubt():
+		s.fail(r, api.Code_RETRY, tokenInDoubt)
 	case r.Admin != nil:
 		s.admin(r)
 	case r.Cancel:

@@ -147,7 +147,7 @@ func (n *Node) markProgress(elapsed time.Duration) {
 func (s *Session) mark(count int) {
 	line := &s.subscriptions.line
 	for range min(count, line.Len()) {
-		if s.Congested() {
+		if s.Congested() || s.inDoubt() {
 			return
 		}
 		sub := line.Front().Value.(*subscription)

@@ -129,9 +129,13 @@ const (
 	FollowerProbeGap = 10 * Sweep
 	// ProbeTimeout is how long a renewal or a read waits for a confirmation.
 	ProbeTimeout = time.Second
-	// TokenTrust is how long after a probe that was confirmed a writer takes the writes of tokens.
+	// TokenTrust is how long after a probe that was confirmed a writer takes the writes of tokens,
+	// and the shortest pause after which a node takes no token until it has asked for a newer map.
 	// A revocation waits at least as long for a node that doesn't answer.
 	TokenTrust = ProbeTimeout
+	// ThawWait is how long that node waits for answers before it counts as cut off. The Grace
+	// that leases get after a pause must outlast it.
+	ThawWait = 1500 * time.Millisecond
 )
 
 // Leases. See registry/doubt.go.

@@ -45,6 +45,7 @@ func TestTheDurationsFitTogether(t *testing.T) {
 		{2 * Sweep, LongestGap, "a healthy writer would doubt itself, and its leases would never run down"},
 		{ProbeGap, Sweep, "a writer would skip the probes of some sweeps"},
 		{LongestGap, ProbeTimeout, "renewals would fail for want of a quorum while their leases still ran down"},
+		{ThawWait + time.Second, Grace, "a writer that thaws could refuse a holder's token until its lease ran out"},
 		{api.MinTTL + ShortTTLExtra, ShortTTL, "the shortest lease would not get all of the extra time"},
 		{ShortTTLExtra + LateAfter + Sweep, promisedExpiry, "a lease could go later than promised, with no warning"},
 

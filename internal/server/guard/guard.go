@@ -25,8 +25,8 @@ import (
 	"github.com/harborline/tideline/internal/access"
 )
 
-// ErrBehind means that the node may have started from an old disk, with tokens
-// that have been revoked since.
+// ErrBehind means that the node may have started from an old disk, or been paused,
+// and so have tokens that have been revoked since.
 var ErrBehind = errors.New("this node can't check tokens until it has caught up with the cluster")
 
 // ErrTooFast is the reason when MayMakeToken says no.
@@ -34,6 +34,10 @@ var ErrTooFast = errors.New("this admin and those that share its budget have mad
 
 // A Guard is safe for concurrent use.
 type Guard struct {
+	// InDoubt reports whether the tokens may be out of date, because the node has not been
+	// running. It is asked for each caller. It must not be replaced once the guard is in use.
+	InDoubt func() bool
+
 	limits Limits
 	// connections and bytes are what all tokens share.
 	connections, bytes *pool
@@ -54,7 +58,7 @@ type Guard struct {
 
 // New returns a guard. An open one gives every right to anyone.
 func New(open bool, l Limits) *Guard {
-	g := &Guard{limits: l.withDefaults(), own: map[string]*Pass{}}
+	g := &Guard{limits: l.withDefaults(), own: map[string]*Pass{}, InDoubt: func() bool { return false }}
 	g.connections, g.bytes = newPool(g.limits.ofNode().Connections), newPool(g.limits.ofNode().Bytes)
 	g.strangers = g.strangerAccount()
 	if open {
@@ -127,7 +131,9 @@ func (g *Guard) Admit(text string) (*Pass, error) {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	token, err := g.tokens.Verify(g.cluster, text)
-	if err == nil {
+	if err == nil && g.InDoubt() {
+		return nil, ErrBehind
+	} else if err == nil {
 		return g.passes[token.Serial], nil
 	}
 	if pass := g.own[string(access.Hash(text))]; pass != nil {

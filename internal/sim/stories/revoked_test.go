@@ -6,7 +6,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim"
@@ -145,9 +144,6 @@ func TestARevokedTokenAppendsNothingAtAConfirmedWriterWithAnOldMap(t *testing.T)
 }
 
 func TestARevokedTokenReadsNothingAtANodeThatThaws(t *testing.T) {
-	if knownbug.Expect(t, "revoked-token-at-a-node-that-thaws", `the revoked token read \[earlier\]`) {
-		return
-	}
 	s := beginApart(t, sim.Config{}).withAdmins()
 	_, frozen, _ := s.cast()
 	s.save("earlier")

@@ -1,0 +1,114 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/timing"
+	"github.com/harborline/tideline/internal/sim"
+)
+
+func staleScan() *api.Request {
+	return &api.Request{Scan: &api.Scan{Filter: sim.Stream(orders), MaxStalenessUs: api.Micros(time.Hour)}}
+}
+
+// revokeDuringPause has some nodes miss a revocation. They hear only each other afterwards.
+func (s *story) revokeDuringPause(frozen ...*sim.Node) {
+	for _, n := range frozen {
+		n.Pause()
+	}
+	s.Isolate(frozen...)
+	s.ChangeTokens(access.Change{Revoke: liveAdmin}, frozen...)
+	s.Run(2 * time.Second)
+	for _, n := range frozen {
+		n.Resume()
+	}
+}
+
+func TestReplicasThatThawTogetherDoNotVouchForEachOthersTokens(t *testing.T) {
+	s := beginApart(t, sim.Config{}).withAdmins()
+	s.WaivePromises() // The checker knows no token's producers.
+	writer, follower, _ := s.cast()
+	thief := s.DialWithToken(writer, liveAdmin, liveAdmin)
+	s.revokeDuringPause(writer, follower)
+	s.Run(timing.ThawWait / 2)
+	for _, r := range []*api.Request{staleScan(), write(1, "stolen"), {Admin: &api.Admin{Status: true}}} {
+		s.expectCode(thief.Send(r), api.Code_RETRY)
+	}
+	s.expectCode(s.Dial(writer).Send(staleScan()), api.Code_OK)
+}
+
+func TestAWatchOfARevokedTokenGetsNothingMoreFromANodeThatThaws(t *testing.T) {
+	s := beginApart(t, sim.Config{}).withAdmins()
+	_, frozen, _ := s.cast()
+	thief := s.DialWithToken(frozen, liveAdmin, liveAdmin)
+	watch := thief.Send(&api.Request{Subscribe: &api.Subscribe{Filter: sim.Stream(orders), Credit: 1}})
+	id := watch.Wait().Id
+	s.save("first", "second")
+	s.Run(time.Second)
+	s.revokeDuringPause(frozen)
+	seen := len(watch.Answers)
+	thief.Credit(id, 1<<20)
+	s.Run(timing.ThawWait / 2)
+	s.expect(len(watch.Answers) == seen, "the revoked token got %v", watch.Answers[seen:])
+}
+
+func TestAnswersFromBeforeAPauseDoNotVouchForAToken(t *testing.T) {
+	s := beginApart(t, sim.Config{}).withAdmins()
+	_, frozen, _ := s.cast()
+	thief := s.DialWithToken(frozen, liveAdmin, liveAdmin)
+	answers := s.overhear(all(to(frozen), standings))
+	frozen.Pause()
+	s.Run(2 * time.Second)
+	frozen.Resume()
+	s.Run(time.Second)
+	earlier := slices.Clone(*answers)
+	s.revokeDuringPause(frozen)
+	s.Run(2 * timing.Tick)
+	s.deliver(earlier, standings)
+	s.Run(2 * timing.Tick)
+	s.expectCode(thief.Send(staleScan()), api.Code_RETRY)
+}
+
+func TestANodeThatThawsTakesGoodTokensAgain(t *testing.T) {
+	for name, wait := range map[string]time.Duration{"in touch": 5 * timing.Tick, "cut off": timing.ThawWait + 2*timing.Tick} {
+		t.Run(name, func(t *testing.T) {
+			s := beginWithAdmins(t, sim.Config{})
+			_, frozen, _ := s.cast()
+			s.save("earlier")
+			s.Run(time.Second)
+			frozen.Pause()
+			s.Run(timing.TokenTrust)
+			if name == "cut off" {
+				s.Isolate(frozen)
+			}
+			frozen.Resume()
+			s.Run(wait)
+			s.expectList(payloads(s.DialWithToken(frozen, liveAdmin, liveAdmin).Send(staleScan()).Wait().Entries), "earlier")
+		})
+	}
+}
+
+func TestALeaseOutlivesTheWaitOfAWriterThatThawsWithoutVoters(t *testing.T) {
+	s := beginApart(t, sim.Config{}).withAdmins()
+	s.WaivePromises() // The checker knows no token's producers.
+	writer, _, _ := s.cast()
+	holder := s.DialWithToken(writer, liveAdmin, liveAdmin)
+	for _, n := range s.Voters() {
+		n.Crash()
+	}
+	s.Run(time.Second)
+	in := &api.Instance{Service: billing, Instance: "a", TtlMs: 1000}
+	registration := write(1, "")
+	registration.Write.Name, registration.Write.Events, registration.Write.Register = billing, nil, in
+	s.expectCode(holder.Send(registration), api.Code_OK)
+	writer.Pause()
+	s.Run(5 * time.Second)
+	writer.Resume()
+	s.Run(timing.ThawWait + time.Second)
+	lookup := holder.Send(&api.Request{Lookup: &api.Lookup{Filter: sim.Service(billing)}}).Wait()
+	s.expect(lookup.Code == api.Code_OK && len(lookup.Snapshot) == 1, "the holder had no time to renew: %v", lookup)
+}
