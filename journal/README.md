@@ -95,7 +95,6 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
 - [bug-starved-supervisor.md](bug-starved-supervisor.md): A command with hundreds of busy workers on one CPU can outlast its `--if-absent` lock.
-- [bug-wiped-founders.md](bug-wiped-founders.md): A wiped zone founded a second, empty cluster, with a clean status.
 
 ### Checks and reviews of the fixes
 
@@ -221,6 +220,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-voter-in-a-crash-loop.md](bug-voter-in-a-crash-loop.md): A voter in a fast crash loop put off every election, and kept its vote.
 - [bug-voters-never-at-rest.md](bug-voters-never-at-rest.md): A slow spare was promoted and demoted for ever, so a dead voter stayed.
 - [bug-vouched-past-a-keeper.md](bug-vouched-past-a-keeper.md): A boot was vouched for past a keeper that it could hear, and a later one inherited a stale farewell.
+- [bug-wiped-founders.md](bug-wiped-founders.md): A wiped zone founded a second, empty cluster, with a clean status.
 - [bug-writers-traded-over-a-broken-link.md](bug-writers-traded-over-a-broken-link.md): When some links failed, two nodes took a working shard from each other without end.
 - [bug-writes-that-were-given-up.md](bug-writes-that-were-given-up.md): A writer went on naming records that an operator had given up.
 - [bug-wrong-node-at-a-name.md](bug-wrong-node-at-a-name.md): A node that answered at another's name was taken as proof that the other's disk was lost.

@@ -34,8 +34,9 @@ func newServeCommand(prepare ...func(*server.Config) error) *cobra.Command {
 		Short: "Run one node",
 		Long: `Run one node. A new cluster forms once all the nodes in the same --join list, at
 least three, have met, each with an empty disk. After that, the same command
-restarts a node, replaces a wiped one, or adds a new one. If the nodes in --join could
-all lose their disks together, as one zone can, add --join-only once it has formed.
+restarts a node, replaces a wiped one, or adds a new one. Nodes that all have the same
+--zone found no cluster, since they may be a wiped zone of one. If the nodes in --join
+could all lose their disks together in some other way, add --join-only once it has formed.
 
 Clients and other nodes both use the --listen port. On SIGTERM or Ctrl-C the node
 hands its shards over before it exits.

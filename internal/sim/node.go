@@ -80,6 +80,9 @@ func (n *Node) String() string { return fmt.Sprint("n", n.index+1) }
 // Zone returns the node's zone, or "".
 func (n *Node) Zone() string { return n.zone }
 
+// SetZone changes the flag for the next Start.
+func (n *Node) SetZone(zone string) { n.zone = zone }
+
 // ID returns the identity on the node's disk, or 0.
 func (n *Node) ID() shardmap.NodeID { return shardmap.NodeID(n.Disk.Identity().Node) }
 

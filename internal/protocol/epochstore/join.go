@@ -17,7 +17,7 @@ import (
 // rest of that cluster time to call.
 func (s *Store) found() {
 	founders := s.founders()
-	if founders == nil {
+	if founders == nil || inOneZone(founders) {
 		s.metAt = 0
 		return
 	}
@@ -58,20 +58,26 @@ func (s *Store) wontFound() string {
 	return ""
 }
 
-// FoundingAdvice warns an operator if the loss of one zone's disks could found a second cluster.
+// inOneZone reports whether all the founders name the same zone. They then found nothing: a zone may lose
+// all its disks and be cut off, and these nodes could not tell that from their first start.
+func inOneZone(founders []shardmap.Member) bool {
+	elsewhere := func(f shardmap.Member) bool { return f.Zone != founders[0].Zone }
+	return len(founders) > 0 && founders[0].Zone != "" && !slices.ContainsFunc(founders, elsewhere)
+}
+
+// FoundingAdvice warns an operator if the cluster has zones, but the nodes in --join are in none.
+// Nothing then says that they won't lose their disks together.
 func (s *Store) FoundingAdvice() string {
-	m := s.host.Map
-	if s.JoinOnly || len(s.Join) < shardmap.Copies || !slices.Contains(s.Join, s.host.From.Addr) {
+	if s.JoinOnly || s.Zone != "" || len(s.Join) < shardmap.Copies || !slices.Contains(s.Join, s.host.From.Addr) {
 		return ""
 	}
-	self, _ := m.Member(s.host.ID())
-	elsewhere := func(n shardmap.Member) bool { return n.Zone != self.Zone }
-	listedElsewhere := func(n shardmap.Member) bool { return elsewhere(n) && slices.Contains(s.Join, n.Addr) }
-	if !slices.ContainsFunc(m.Members, elsewhere) || slices.ContainsFunc(m.Members, listedElsewhere) {
+	hasZone := func(n shardmap.Member) bool { return n.Zone != "" }
+	listedWithZone := func(n shardmap.Member) bool { return hasZone(n) && slices.Contains(s.Join, n.Addr) }
+	if members := s.host.Map.Members; !slices.ContainsFunc(members, hasZone) || slices.ContainsFunc(members, listedWithZone) {
 		return ""
 	}
-	return fmt.Sprintf("--join lists only nodes of zone %q, which would found a second cluster if they lost their disks and were cut off:"+
-		" restart them with --join-only, or list a node of another zone", self.Zone)
+	return "--join lists only nodes without a --zone, which would found a second cluster if they all lost their disks and were cut off:" +
+		" restart them with --join-only, or list a node that has a zone"
 }
 
 func (s *Store) noteRival(a answer) {
@@ -193,6 +199,10 @@ func (s *Store) joinProblem() string {
 	}
 	if len(unwilling) > 0 {
 		return "waiting to join a cluster, since " + strings.Join(unwilling, ", ") + " won't found one: its status says why"
+	}
+	if inOneZone(s.founders()) {
+		return fmt.Sprintf("waiting to join a cluster, and founding none, because all the nodes in --join are in zone %q, and may be the wiped zone of one that is out of reach."+
+			" To found a new cluster, list a node of another zone, or leave out --zone if there is only one", s.Zone)
 	}
 	if len(silent) > 0 {
 		return "not in a cluster yet: waiting to meet " + strings.Join(silent, ", ")

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/overview"
 	"github.com/harborline/tideline/internal/sim"
 )
@@ -85,11 +84,20 @@ func (s *story) wipeTheFounders() (zone []*sim.Node) {
 	return zone
 }
 
+// wipeFoundersWithoutAZone is for the stories of what keeps founders from founding if their zone doesn't.
+func (s *story) wipeFoundersWithoutAZone() []*sim.Node {
+	founders := s.wipeTheFounders()
+	for _, n := range founders {
+		n.SetZone("")
+	}
+	return founders
+}
+
 func TestFoundersThatAClusterIsCallingJoinIt(t *testing.T) {
 	for name, called := range map[string][]int{"all are called": {0, 1, 2}, "only the last is": {2}} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, sim.Config{Nodes: 9, Zones: 3, Shards: 4})
-			zone := s.wipeTheFounders()
+			zone := s.wipeFoundersWithoutAZone()
 			for i, n := range zone {
 				for _, other := range s.Others(zone...) {
 					s.CutOneWay(n, other) // They can't even ask what the call was about.
@@ -108,7 +116,7 @@ func TestFoundersThatAClusterIsCallingJoinIt(t *testing.T) {
 func TestFoundersThatAreCutOffCanBeForbiddenToFound(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 9, Zones: 3})
 	s.expectList(overview.Advice(askAll(s.Nodes...)))
-	zone := s.wipeTheFounders()
+	zone := s.wipeFoundersWithoutAZone()
 	s.Isolate(zone...)
 	for _, n := range zone {
 		n.JoinOnly = n == zone[2]
@@ -136,7 +144,7 @@ func TestFoundersIgnoreTheCallsOfAClusterThatTheyDoNotMean(t *testing.T) {
 
 func TestASecondClusterSaysSoOnceTheFirstCallsIt(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 9, Zones: 3})
-	zone := s.wipeTheFounders()
+	zone := s.wipeFoundersWithoutAZone()
 	s.WaivePromises()
 	s.Isolate(zone...)
 	for _, n := range zone {
@@ -147,11 +155,8 @@ func TestASecondClusterSaysSoOnceTheFirstCallsIt(t *testing.T) {
 	s.untilSaid("second cluster", "--join-only")
 }
 
-// The operator has not taken the advice to add --join-only.
+// The operator has not added --join-only.
 func TestFoundersThatAreWipedAndCutOffFoundNoSecondCluster(t *testing.T) {
-	if knownbug.Expect(t, "wiped-founders", `a second cluster was founded`) {
-		return
-	}
 	s := begin(t, sim.Config{Nodes: 9, Zones: 3})
 	zone := s.wipeTheFounders()
 	s.WaivePromises()
@@ -161,4 +166,19 @@ func TestFoundersThatAreWipedAndCutOffFoundNoSecondCluster(t *testing.T) {
 	}
 	s.expect(!s.Try(5*time.Second, func() bool { return zone[0].Map() != nil }), "a second cluster was founded")
 	s.end("kept")
+}
+
+func TestFoundersThatAreAllInOneZoneSayWhyTheyFoundNothing(t *testing.T) {
+	s := begin(t, sim.Config{Zones: 1, Unfounded: true})
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	s.Run(5 * time.Second)
+	s.expect(s.Map() == nil, "a cluster was founded")
+	s.untilSaid(`in zone "zone0"`, "list a node of another zone", "leave out --zone")
+
+	s.Nodes[2].Crash()
+	s.Nodes[2].SetZone("another")
+	s.Nodes[2].Start()
+	s.Settle()
 }

@@ -182,6 +182,23 @@ func TestFoundersMustAgreeOnWhoTheyAre(t *testing.T) {
 	s.untilSaid("another --join list")
 }
 
+func TestAFounderThatCrashesAsItStartsFoundsOneCluster(t *testing.T) {
+	for delay := time.Duration(0); delay < 4*time.Millisecond; delay += 250 * time.Microsecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			s := begin(t, sim.Config{Unfounded: true})
+			s.Weather.Torn = true
+			for _, n := range s.Nodes {
+				n.Start()
+			}
+			s.Run(delay)
+			s.Nodes[0].Crash()
+			s.Run(time.Second)
+			s.Nodes[0].Start()
+			s.Settle()
+		})
+	}
+}
+
 func TestAFounderThatCrashesAtAnyMomentFoundsOneCluster(t *testing.T) {
 	for delay := time.Duration(0); delay < 4*time.Millisecond; delay += 250 * time.Microsecond {
 		t.Run(delay.String(), func(t *testing.T) {
