@@ -193,6 +193,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-search-steps-through-epochs.md](bug-search-steps-through-epochs.md): A search for a rare name read the disk once for each retained epoch of its shard.
 - [bug-searches-of-a-long-history.md](bug-searches-of-a-long-history.md): With a day of history, conditional appends failed, and then kept others from reading.
 - [bug-second-copies-were-history.md](bug-second-copies-were-history.md): `--max-bytes` deleted history for records that one disk held twice.
+- [bug-second-failed-compaction.md](bug-second-failed-compaction.md): A second failed compaction set a sound Raft log aside before there was another.
 - [bug-service-without-pods.md](bug-service-without-pods.md): On Kubernetes, two dead voters took every pod out of the Service.
 - [bug-short-elements-uncharged.md](bug-short-elements-uncharged.md): Requests made of many short elements held ten or twenty times what they were charged.
 - [bug-slow-registration-hides-a-silence.md](bug-slow-registration-hides-a-silence.md): A registration that was slow to commit was listed late without a warning.

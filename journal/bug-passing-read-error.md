@@ -14,7 +14,7 @@ After a failed read by the scrub, a power cut at any of 16 syncs of the cure lef
 
 **Another way in.** A second independent review failed one read in one of Pebble's compactions. The next save set the log aside, and a power cut at any of 18 syncs left it empty.
 That save now opens the log again, as the scrub's cure does. `TestAPowerCutAfterACompactionFailedToReadCostsNoRaftItem` shows it.
-If a compaction fails again in the same boot the log is still set aside first, since the damage may lie where only a compaction reads (`TestARaftLogWhoseCompactionsKeepFailingIsSetAside`).
+If a compaction fails again in the same boot the log is set aside, [once there is another](bug-second-failed-compaction.md), since the damage may lie where only a compaction reads (`TestARaftLogWhoseCompactionsKeepFailingIsSetAside`).
 
 **A flaky test.** The scrub's test failed once in 60 runs. Its one failed read had gone to a scrub that overlapped a save, and so proved nothing. With a pause of up to 3 ms before the save, that happened 19 times in at most 200 runs.
 Reads now fail until the damage is noted. It passed 200 runs with the pause, wants the same, and still fails without the fix.

@@ -24,6 +24,7 @@ const (
 	logDir         = "log"
 	checkpointsDir = "checkpoints"
 	raftDir        = "raft"
+	nextRaftDir    = "raft.next"
 	tempSuffix     = ".tmp"
 )
 

@@ -24,7 +24,7 @@ const (
 	orphanMark   = ".orphaned-"
 )
 
-var dataDirs = []string{raftDir, checkpointsDir, logDir, checkpointsDir + spareSuffix, logDir + spareSuffix}
+var dataDirs = []string{raftDir, nextRaftDir, checkpointsDir, logDir, checkpointsDir + spareSuffix, logDir + spareSuffix}
 
 func labelName(cluster uint64) string { return fmt.Sprintf("%s%016x", labelPrefix, cluster) }
 

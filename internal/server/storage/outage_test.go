@@ -136,3 +136,47 @@ func TestARaftLogWhoseCompactionsKeepFailingIsSetAside(t *testing.T) {
 		t.Fatalf("the Raft log is %q", m.store.RaftLog())
 	}
 }
+
+// failCompactions has the next save find that a second compaction has failed, in files that are sound.
+func (m *machine) failCompactions() {
+	m.store.raft.db.damaged.Store(true)
+	m.saveRaft("map")
+	m.store.raft.db.damaged.Store(true)
+}
+
+func TestAPowerCutAfterASecondCompactionFailedCostsNoRaftItem(t *testing.T) {
+	var o outage
+	m := newMachine(t, o.of(".sst"))
+	m.failCompactions()
+	o.failed.Store(true)
+	m.await(func(done func()) { m.store.SaveRaft([]byte("newer map"), true, done) })
+	o.wantOneItemAfterEachPowerCut(m)
+}
+
+func TestALackOfRoomAfterASecondCompactionFailedCostsNoRaftItem(t *testing.T) {
+	for n, reached := int64(1), true; reached; n++ {
+		var armed atomic.Bool
+		var seen atomic.Int64
+		m := newMachine(t, injecting(func(op errorfs.Op) error {
+			if armed.Load() && needsRoom(op) && strings.Contains(op.Path, raftDir) && seen.Add(1) >= n {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		m.failCompactions()
+		armed.Store(true)
+		m.store.SaveRaft([]byte("newer map"), true, func() {})
+		m.eventually("the save waits or ends", func() bool { return seen.Load() >= n || len(m.posted) > 0 })
+		_ = m.store.Close() // It fails if the save was waiting.
+		reached = seen.Load() >= n
+		if m.start(); len(m.store.RaftLog()) != 1 { // There is still no room.
+			t.Fatalf("no room from operation %d on left %q", n, m.store.RaftLog())
+		}
+		armed.Store(false)
+		m.saveRaft("entry")
+		if m.restart(); len(m.store.RaftLog()) != 2 {
+			t.Fatalf("no room at operation %d, and then a save, left %q", n, m.store.RaftLog())
+		}
+		m.stop()
+	}
+}

@@ -15,6 +15,8 @@ type guardedDB struct {
 	*env
 	db *pebble.DB
 	fs *pebbleFS
+	// name is that of its directory.
+	name string
 	// readOnly opens the database without writing to the disk.
 	readOnly bool
 	// opened is set once Pebble's Open has returned, and damaged when it meets damage in the background.
@@ -25,13 +27,13 @@ type guardedDB struct {
 	cause   error
 }
 
-func newGuardedDB(e *env, readOnly bool) *guardedDB {
-	g := &guardedDB{env: e, readOnly: readOnly, dead: make(chan struct{})}
+func newGuardedDB(e *env, name string, readOnly bool) *guardedDB {
+	g := &guardedDB{env: e, name: name, readOnly: readOnly, dead: make(chan struct{})}
 	g.fs = &pebbleFS{FS: e.patientFS, dead: g.dead, abandon: g.abandon}
 	return g
 }
 
-func (g *guardedDB) files() directory { return directory{g.fs, g.dir.join(raftDir)} }
+func (g *guardedDB) files() directory { return directory{g.fs, g.dir.join(g.name)} }
 
 func (g *guardedDB) open() error {
 	opened := make(chan *pebble.DB, 1)

@@ -47,7 +47,7 @@ func openRaftLog(e *env) (*raftLog, error) {
 		damage, err = r.open(true)
 	}
 	if err == nil && damage != nil {
-		r.db = newGuardedDB(e, true)
+		r.db = newGuardedDB(e, raftDir, true)
 		err = r.reportDamage(r.dir.join(raftDir), damage)
 	}
 	return r, err
@@ -55,6 +55,11 @@ func openRaftLog(e *env) (*raftLog, error) {
 
 // open loads the items, or says why the files are damaged, or fails.
 func (r *raftLog) open(readOnly bool) (damage, err error) {
+	if !readOnly {
+		if err := r.takeUpNext(); err != nil {
+			return nil, err
+		}
+	}
 	if damage, err = r.tryOpen(readOnly); damage == nil {
 		return nil, err
 	}
@@ -65,10 +70,10 @@ func (r *raftLog) open(readOnly bool) (damage, err error) {
 }
 
 func (r *raftLog) tryOpen(readOnly bool) (damage, err error) {
-	switch err = r.load(readOnly); {
+	switch err = r.load(r.location(), readOnly); {
 	case err != nil && r.db.fs.refusal() != nil:
 		err = r.db.fs.refusal()
-	case err == nil || readOnly && (errors.Is(err, pebble.ErrDBDoesNotExist) || r.dir.sub(raftDir).isMissing()):
+	case err == nil || readOnly && (errors.Is(err, pebble.ErrDBDoesNotExist) || r.dir.sub(r.db.name).isMissing()):
 		err = r.dir.sync() // The files that Pebble found are synced by now, but perhaps not its directory.
 	default:
 		damage, err = err, nil
@@ -79,18 +84,28 @@ func (r *raftLog) tryOpen(readOnly bool) (damage, err error) {
 	return damage, err
 }
 
-// reopen opens the database for writing, or an empty one if that is damaged.
-func (r *raftLog) reopen() error {
+// rewrite opens the database again, or another if that is damaged, and has it hold just these items.
+func (r *raftLog) rewrite(items [][]byte) error {
 	_ = r.db.close() // All that it has confirmed is synced.
 	damage, err := r.open(false)
 	if damage != nil {
-		return r.startAgain(damage)
+		return r.startAgain(damage, items)
+	} else if err != nil {
+		return err
 	}
-	return err
+	return r.commit(items, true)
 }
 
-func (r *raftLog) load(readOnly bool) (err error) {
-	r.db, r.items, r.sum = newGuardedDB(r.env, readOnly), nil, 0
+// location returns the name of the log's directory, which is nextRaftDir from a startAgain to the next opening.
+func (r *raftLog) location() string {
+	if r.dir.sub(raftDir).isMissing() && !r.dir.sub(nextRaftDir).isMissing() {
+		return nextRaftDir
+	}
+	return raftDir
+}
+
+func (r *raftLog) load(name string, readOnly bool) (err error) {
+	r.db, r.items, r.sum = newGuardedDB(r.env, name, readOnly), nil, 0
 	files := r.db.files()
 	err = r.db.do(func(*pebble.DB) error {
 		if !readOnly {
@@ -136,8 +151,9 @@ func readItems(g *guardedDB) ([][]byte, uint32, error) {
 	return items, sum, nil
 }
 
-// startAgain sets a damaged database aside and opens an empty one.
-func (r *raftLog) startAgain(why error) error {
+// startAgain puts a new database with these items in the place of one that seems damaged. That may
+// be sound after all, so it stays until the new one is on the disk, however long that waits for room.
+func (r *raftLog) startAgain(why error, items [][]byte) error {
 	_ = r.db.close() // It is damaged, so it may well complain.
 	r.spared = false
 	path := r.dir.join(raftDir)
@@ -148,10 +164,29 @@ func (r *raftLog) startAgain(why error) error {
 	if r.dir.fs.RemoveAll(aside) != nil { // What can't be read can't always be removed.
 		aside += fmt.Sprintf("-%016x", rand.Uint64())
 	}
+	if err := r.takeUpNext(); err != nil {
+		return err
+	}
+	if err := r.load(nextRaftDir, false); err != nil {
+		return err
+	}
+	if err := r.commit(items, true); err != nil {
+		return err
+	}
 	if err := r.patientFS.Rename(path, aside); ignoreMissing(err) != nil {
 		return err
 	}
-	if err := r.load(false); err != nil {
+	return r.dir.sync()
+}
+
+// takeUpNext gives the log its usual name, or else removes a new one that never took its place.
+func (r *raftLog) takeUpNext() error {
+	next := r.dir.join(nextRaftDir)
+	if r.location() == raftDir {
+		_ = r.dir.fs.RemoveAll(next) // It only takes room.
+		return nil
+	}
+	if err := r.patientFS.Rename(next, r.dir.join(raftDir)); err != nil {
 		return err
 	}
 	return r.dir.sync()
@@ -165,7 +200,7 @@ func (r *raftLog) scrub() error {
 	if synced == nil {
 		return nil
 	}
-	g := newGuardedDB(r.env, true)
+	g := newGuardedDB(r.env, r.location(), true)
 	_, sum, err := readItems(g)
 	_ = g.close() // It has written nothing.
 	if err == nil && sum != *synced {
@@ -178,22 +213,20 @@ func (r *raftLog) scrub() error {
 }
 
 func (r *raftLog) fileNames() []string {
-	names, _ := r.dir.fs.List(r.dir.join(raftDir)) // Pebble meets the same error.
+	names, _ := r.dir.fs.List(r.dir.join(r.location())) // Pebble meets the same error.
 	slices.Sort(names)
 	return names
 }
 
 // rebuild writes the items again. Files that can be read after all stay, so that a crash costs nothing.
-func (r *raftLog) rebuild(why error) error {
+func (r *raftLog) rebuild(why error) error { return r.rebuildFrom(why, r.items) }
+
+func (r *raftLog) rebuildFrom(why error, items [][]byte) error {
 	r.synced.Store(nil)
-	items := r.items
 	if err := r.reportDamage(r.dir.join(raftDir), why); err != nil {
 		return err
 	}
-	if err := r.reopen(); err != nil {
-		return err
-	}
-	return r.commit(items, true)
+	return r.rewrite(items)
 }
 
 func (r *raftLog) snapshot() [][]byte { return slices.Clone(r.items) }
@@ -202,37 +235,28 @@ func (r *raftLog) snapshot() [][]byte { return slices.Clone(r.items) }
 func (r *raftLog) save(items [][]byte, replace bool) error {
 	r.synced.Store(nil)
 	// Just after Open, a compaction may have found no room, and not been allowed to wait.
-	if r.db.readOnly || errors.Is(r.db.fs.refusal(), errGaveUp) {
-		// The items are all written again, in case the files have changed since they were read.
-		if !replace {
-			items, replace = slices.Concat(r.items, items), true
-		}
-		if err := r.reopen(); err != nil {
-			return err
-		}
+	unwritable := r.db.readOnly || errors.Is(r.db.fs.refusal(), errGaveUp)
+	if !unwritable && !r.db.damaged.Load() {
+		return r.commit(items, replace)
 	}
-	if r.db.damaged.Load() {
-		if !replace {
-			items, replace = slices.Concat(r.items, items), true
-		}
-		if err := r.afterFailedCompaction(); err != nil {
-			return err
-		}
+	// The items are all written again, in case the files have changed since they were read.
+	if !replace {
+		items = slices.Concat(r.items, items)
 	}
-	return r.commit(items, replace)
+	if unwritable {
+		return r.rewrite(items)
+	}
+	return r.afterFailedCompaction(items)
 }
 
 // afterFailedCompaction gives the files a second chance, since a read may have failed only for a
 // moment. They get no third: a compaction reads parts of them that an opening doesn't.
-func (r *raftLog) afterFailedCompaction() error {
+func (r *raftLog) afterFailedCompaction(items [][]byte) error {
 	if r.spared {
-		return r.startAgain(pebble.ErrCorruption)
+		return r.startAgain(pebble.ErrCorruption, items)
 	}
 	r.spared = true
-	if err := r.reportDamage(r.dir.join(raftDir), pebble.ErrCorruption); err != nil {
-		return err
-	}
-	return r.reopen()
+	return r.rebuildFrom(pebble.ErrCorruption, items)
 }
 
 func (r *raftLog) commit(items [][]byte, replace bool) error {
