@@ -13,4 +13,6 @@ So it is if the writer dies while its two followers have no such way. Nothing is
 If they went on in the new one and it didn't, another close could win, with the same result. Nor can two followers take over alone: the writer may be alive beside the store, where it ends the epoch by itself and goes on with other followers.
 Asking the store before sealing only moves the moment, since links can fail just after any answer.
 
+The argument holds while only the store fixes an end (rule 6), and a replica answers any seal. It doesn't exclude another protocol, in which two replicas that have answered no rival's seal bind themselves to one close and go on. That promise would have to outlive an old disk, and clients would need routes to an epoch that no map has. We did not try it.
+
 **Test.** `TestTwoReplicasServeThoughTheyAreCutOffInAChangeOfEpoch` is expected to fail.

@@ -12,6 +12,8 @@
 A node now asks every such caller, and lists no loss while one is silent (`TestAnOldDiskHeedsTheCallsOfMembersThatItDoesNotKnow`).
 
 **What can't be fixed.** Suppose that no list names any newer member, and that none can reach these nodes. Then every disk and message in reach is just as it would be if the two voters' disks had been lost on the day of the old copy. No rule can refuse the one and allow the other. Only the operator knows that the members have changed, which is why the command shows them.
+A second look found no way round that. Keeping the retired addresses from being used again would not help, since the members that could refuse are the ones that are cut off, and an empty disk knows nothing of its address's past.
+Status now says no more than the node knows: it lists the members of its map, and says that if there is any other, the store may be sound (`TestTheAdviceToRebuildSaysWhichMembersItAssumes`).
 Making the operator name the lost voters would not help: status prints their addresses, and the disks there really are empty. `TestAnOldDiskThatIsCutOffFromAllNewerMembersRebuildsNothing` is expected to fail.
 
 **Tests.** `TestAnOldDiskRebuildsNothingWhileAListedNodeIsSilent` and `TestARebuildWaitsForEveryAddressAndShowsTheTokensFirst`.

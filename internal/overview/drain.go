@@ -47,7 +47,7 @@ func DrainRemaining(s client.Status, addr string) string {
 		wait("no node can reach the epoch store")
 	}
 	if unaware := unawareOfDrain(s, addr); len(waits) == 0 && len(unaware) > 0 {
-		wait("%s may still take it for a voter: start that, or mend its network or its disk", strings.Join(unaware, " and "))
+		wait("%s may still take it for a voter: start that, mend its network or its disk, or remove it if it is gone for good", strings.Join(unaware, " and "))
 	}
 	behind := func(n *api.NodeStatus) bool {
 		return n.Address != addr && n.MapVersion < newest.MapVersion && IsMember(newest, n.Address)

@@ -145,7 +145,9 @@ func (s *Store) lostProblem() string {
 	if len(c.silent) > 0 {
 		problem += fmt.Sprintf("start %s (with an empty disk if its own is gone) and ", addresses(c.silent))
 	}
-	return problem + "run `tideline accept-loss`, which gives up whatever only they held"
+	// No node can tell that its disk is an old one if it is cut off from all that have joined since.
+	return problem + "run `tideline accept-loss`, which gives up whatever only they held. But if the cluster has a member other than " +
+		addresses(s.host.Map.Members) + ", this node's map is old and the store may be sound: mend the network instead"
 }
 
 func addresses(members []shardmap.Member) string {

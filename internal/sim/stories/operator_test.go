@@ -235,6 +235,12 @@ func TestAnOldDiskThatIsCutOffFromAllNewerMembersRebuildsNothing(t *testing.T) {
 	s.end("acknowledged")
 }
 
+func TestTheAdviceToRebuildSaysWhichMembersItAssumes(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.loseTheQuorum()
+	s.untilSaid("accept-loss", "if the cluster has a member other than n1:7400, n2:7400, n3:7400", "the store may be sound")
+}
+
 // Each node is asked before it has heard of the other removal.
 func TestTwoRemovalsAtOnceDoNotTakeTwoReplicasOfAnOpenEpoch(t *testing.T) {
 	s := beginApart(t, sim.Config{})
