@@ -125,7 +125,11 @@ func TestABackupThatRetentionOvertakesHasTheNewestEvents(t *testing.T) {
 		part, parts = parts[0], parts[1:]
 		return part, nil
 	}, func(*backup.Contents) {})))
-	target.run("restore", file.Name())
+	restore := target.start("restore", file.Name())
+	restore.finish(0)
+	if said := restore.stderr.String(); !strings.Contains(said, "oldest events of 1 shards before the backup") {
+		t.Errorf("the backup lacks events that were retained when it began, and the restore said %q", said)
+	}
 	target.expect("newest", stream, "--last", "1")
 }
 

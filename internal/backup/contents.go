@@ -17,6 +17,8 @@ type Contents struct {
 	Cursors       []*api.BackupPart_SavedCursor
 	// Losses counts the stretches of which the cluster itself had no copy left.
 	Losses int
+	// Overtaken counts the shards whose oldest events retention removed while they were being copied.
+	Overtaken int
 	// Unsure counts the events that may never have been acknowledged. See client.Event.
 	Unsure uint64
 
@@ -30,6 +32,8 @@ type shardContents struct {
 	horizon uint64
 	// wholeFrom is the offset from which no record is missing.
 	wholeFrom uint64
+	// begun is set once a page has given the horizon, and overtaken if that has risen since.
+	begun, overtaken bool
 }
 
 // add counts the next part, and checks that it can come next.
@@ -55,7 +59,11 @@ func (c *Contents) add(part *api.BackupPart) error {
 
 func (c *Contents) addPage(page *api.BackupPart_Page) {
 	shard := &c.shards[page.Shard]
-	shard.horizon = page.Horizon
+	if shard.begun && !shard.overtaken && page.Horizon > shard.horizon {
+		shard.overtaken = true
+		c.Overtaken++
+	}
+	shard.horizon, shard.begun = page.Horizon, shard.begun || page.LostUntil == 0
 	shard.wholeFrom = max(shard.wholeFrom, page.Horizon, page.LostUntil)
 	if page.LostUntil != 0 {
 		c.Losses++

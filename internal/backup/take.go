@@ -93,7 +93,11 @@ const lastTries = 3
 func (t *taking) shards(ctx context.Context) error {
 	shards := make([]takingShard, t.cluster.Shards)
 	for id := range shards {
+		// Every horizon is noted before any copying, so that whatever retention removes meanwhile shows.
 		shards[id] = takingShard{id: uint32(id), end: unknownEnd}
+		if err := t.findEnds(ctx, &shards[id]); err != nil {
+			return fmt.Errorf("reading shard %d: %w", id, err)
+		}
 	}
 	for left := uint64(rounds); left > 0; left-- {
 		for id := range shards {
@@ -123,12 +127,19 @@ func (t *taking) finish(ctx context.Context, s *takingShard) error {
 	return nil
 }
 
-// turn sends a share of what is left of a shard. It rounds down, so that the newest record is in the last.
-func (t *taking) turn(ctx context.Context, s *takingShard, turnsLeft uint64) error {
+func (t *taking) findEnds(ctx context.Context, s *takingShard) error {
 	for s.end == unknownEnd {
 		if err := t.page(ctx, s, 1); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// turn sends a share of what is left of a shard. It rounds down, so that the newest record is in the last.
+func (t *taking) turn(ctx context.Context, s *takingShard, turnsLeft uint64) error {
+	if err := t.findEnds(ctx, s); err != nil {
+		return err
 	}
 	for stop := s.next + (max(s.end, s.next)-s.next)/turnsLeft; s.next < stop; {
 		if err := t.page(ctx, s, int(min(stop-s.next, math.MaxInt32))); err != nil {

@@ -30,7 +30,8 @@ func newBackupCommand() *cobra.Command {
 		Short: "Copy a running cluster's events and saved cursors to a file",
 		Long: `Copy the retained events and the saved cursors to a compressed, checksummed file,
 while the cluster goes on working. It holds every event that was acknowledged
-before the command began. FILE appears only once it is complete and synced.
+before the command began. FILE appears only once it is complete and synced. If
+retention removes some events before they can be copied, the command says so.
 
 Registrations are not copied. See 'tideline restore --help' for what comes back.`,
 		Example: `  tideline backup monday.tlb
@@ -118,13 +119,16 @@ func printContents(out *output, file string, c *backup.Contents) error {
 	if c.Losses > 0 {
 		out.note("Warning: the cluster had lost %d stretches of records, so the backup lacks them too.", c.Losses)
 	}
+	if c.Overtaken > 0 {
+		out.note("Warning: retention removed the oldest events of %d shards before the backup had copied them, so it begins later there.", c.Overtaken)
+	}
 	if c.Unsure > 0 {
 		out.note("Warning: %d events from just before a loss are unsure. They are marked, and a restore must be told to keep or drop them.", c.Unsure)
 	}
 	cluster, began := fmt.Sprintf("%016x", c.Cluster), c.Began.UTC().Format(time.RFC3339)
 	return out.result(map[string]any{
 		"type": "backup", "file": file, "cluster": cluster, "began": began, "shards": c.Shards,
-		"events": c.Events, "bytes": c.Bytes, "cursors": len(c.Cursors), "losses": c.Losses, "unsure_events": c.Unsure,
+		"events": c.Events, "bytes": c.Bytes, "cursors": len(c.Cursors), "losses": c.Losses, "overtaken_shards": c.Overtaken, "unsure_events": c.Unsure,
 	}, "%s holds %d events (%s) and %d saved cursors, from the %d shards of cluster %s at %s",
 		file, c.Events, humanize.IBytes(c.Bytes), len(c.Cursors), c.Shards, cluster, began)
 }
