@@ -91,10 +91,10 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-cut-off-in-a-change-of-epoch.md](bug-cut-off-in-a-change-of-epoch.md): Two replicas that are cut off in a change of epoch serve nothing until a link returns.
 - [bug-few-clients-that-reach-no-node.md](bug-few-clients-that-reach-no-node.md): Fewer than ten clients that can reach no node lose their leases.
 - [bug-first-silence-taken-for-a-crowd.md](bug-first-silence-taken-for-a-crowd.md): A new cluster holds expiry once if its gRPC callers abandon leases at a high rate.
+- [bug-group-unseen-by-a-starved-supervisor.md](bug-group-unseen-by-a-starved-supervisor.md): A process that leaves its group while its supervisor is already starved can outlast an `--if-absent` lock.
 - [bug-holders-cut-off-beyond-away-after.md](bug-holders-cut-off-beyond-away-after.md): Holders that are cut off with a node for longer than `--away-after` lose their leases.
 - [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
-- [bug-starved-supervisor.md](bug-starved-supervisor.md): A command with hundreds of busy workers on one CPU can outlast its `--if-absent` lock.
 
 ### Checks and reviews of the fixes
 
@@ -116,6 +116,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 
 - [bug-audit-lost-its-frozen-nodes.md](bug-audit-lost-its-frozen-nodes.md): An audit in the background lost two frozen nodes, and nothing said how they had ended.
 - [bug-backlog-ends-as-unknown.md](bug-backlog-ends-as-unknown.md): After a short loss of answers, half of a backlog ended as "outcome unknown".
+- [bug-backup-overtaken-in-silence.md](bug-backup-overtaken-in-silence.md): A backup that retention overtook lacked events that were retained when it began, and said nothing.
 - [bug-bad-inode-and-lost-identity.md](bug-bad-inode-and-lost-identity.md): A node that had lost both identities didn't start if what it had to set aside had a bad inode.
 - [bug-bad-inode-stops-a-node.md](bug-bad-inode-stops-a-node.md): A bad inode of a directory, or of an identity that must be written, stopped its node.
 - [bug-busy-stories-on-one-seed.md](bug-busy-stories-on-one-seed.md): The busy stories judged the code by one lucky cluster.
@@ -204,6 +205,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-spare-fails-at-promotion.md](bug-spare-fails-at-promotion.md): A spare that failed as it was given a dead voter's vote stopped the epoch store.
 - [bug-staleness-left-out-the-wait.md](bug-staleness-left-out-the-wait.md): A look-up over gRPC or HTTP said that it was 1 ms stale, when it was 9 s stale.
 - [bug-stand-in-keeps-trimmed-files.md](bug-stand-in-keeps-trimmed-files.md): A stand-in's few records kept all of its trimmed files, so `--max-bytes` capped nothing.
+- [bug-starved-supervisor.md](bug-starved-supervisor.md): A command with hundreds of busy workers on one CPU could outlast its `--if-absent` lock.
 - [bug-stop-beside-a-full-disk.md](bug-stop-beside-a-full-disk.md): A node that was stopped beside a full disk skipped its handover, and lost the leases' timers.
 - [bug-stuck-beside-a-lost-range.md](bug-stuck-beside-a-lost-range.md): Beside a lost range, a conditional append held up its client's others, and ReadLast had no way on.
 - [bug-tenants-cursors-spoiled-a-restore.md](bug-tenants-cursors-spoiled-a-restore.md): One tenant's saved cursors made every restore with a token fail.

@@ -11,5 +11,5 @@ Once the command has started, it moves to a session of its own. That also covers
 
 **Tests.** `TestABusyCommandIsStoppedBeforeItsLockIsFree` (slow) and `TestALockOutlastsItsCommandWhenTheWholeJobIsSignalled`.
 
-**Cost.** None known. A kernel without `/proc/PID/task/*/children` still gets the old search. A supervisor that gets no CPU for a tenth of the TTL is
-as good as frozen, and only the fencing token covers that: it is [still open](bug-starved-supervisor.md).
+**Cost.** None known. A kernel without `/proc/PID/task/*/children` still gets the old search. A supervisor that gets no CPU for a tenth of the TTL was
+as good as frozen, until [the kernel took over](bug-starved-supervisor.md).

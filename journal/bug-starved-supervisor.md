@@ -1,15 +1,21 @@
-# A command with hundreds of busy workers on one CPU can outlast its `--if-absent` lock
+# A command with hundreds of busy workers on one CPU could outlast its `--if-absent` lock
 
-**Open.**
+**How it showed.** With a TTL of 3 s, a frozen holder, and the supervisor on one CPU and in one CPU cgroup with 1,200 workers, the command wrote after its lock was free in six runs of six.
 
-The supervisor that stops the command needs a CPU within a tenth of the TTL. With a TTL of 3 s, a frozen holder, and the supervisor confined to one CPU with the workers,
-the command wrote after its lock was free in none of three runs with 48 workers, one of three with 500, and all three with 1,200.
+**Cause.** The supervisor needed a CPU within a tenth of the TTL. One call to kill a whole process group didn't help, since it needs a CPU too.
 
-Those runs kept the supervisor in its session. Where the kernel shares CPU between sessions, the supervisor's own session protects it, and the one run with 500 passed. The kernel doesn't do that inside a CPU cgroup, as in a container.
+**Fix.** The kernel now does it at the deadline, with no turn of any process (`cli/fuses_linux.go`). A socket can signal a process group when it fails, and a connection that gets no answer fails at a time that we choose.
+The supervisor keeps such a **fuse** for each process group of the command, and moves them at each renewal. It looks for new groups at least once a second.
 
-**What was tried.** We put the command in a process group of its own, and killed that with one call, before any search. With 1,200 workers it still failed in two runs of three.
-Without privileges the supervisor can't raise its priority, and for any margin that it leaves, enough workers outlast it.
+- Without a terminal, the command has a group of its own, which is killed.
+- With one, it stays in the holder's job, so that job control works as before. Others are in that job too, so it is stopped, as by Ctrl-Z. That frees the CPU, and the supervisor kills the command and lets the job go on.
+- Another fuse wakes a supervisor that has been stopped by a signal.
 
-Use a longer TTL, and give the fencing token in `$TIDELINE_INCARNATION` to whatever the lock protects. That holds whatever is starved or frozen.
+We did not lower the command's priority. That would slow every lock's command beside any other work, and enough workers would still outweigh the supervisor.
 
-**Test.** `TestALockOutlastsItsCommandWhenItsSupervisorIsStarved` is expected to fail. So that it fails every time, it stops the supervisor with a signal, and not with load.
+**Tests.** `TestACrowdOfWorkersIsStoppedBeforeItsLockIsFree` (slow) has the real workers. `TestTheKernelEndsACommandWhoseSupervisorNeverRuns` (slow) holds the supervisor with `ptrace`.
+`TestALockOutlastsItsCommandWhenItsSupervisorIsStarved` stops it with a signal.
+
+**Cost.** A socket for each group at each renewal, and a walk over the command's processes each second. Without a terminal, a signal to the holder's group no longer reaches a lock's command directly.
+If the supervisor is late by a fortieth of the TTL, a terminal's whole job is stopped for a moment, and its shell may report that.
+There are no fuses outside Linux, without loopback, or over two hours before the deadline. [A group that the supervisor has never seen](bug-group-unseen-by-a-starved-supervisor.md) has none either.

@@ -12,7 +12,7 @@ Thirteen reproductions of the original bugs were run again, and all passed.
 | A stopped watch skipped the event that its consumer was seen to be busy with. | [fixed](bug-cursor-ahead-of-its-consumer.md) |
 | A slow shard's watches and renewals cost its one read its room beside a dead shard. | [fixed](bug-slow-shard-beside-a-dead-one.md) |
 | A consumer that reads ahead can skip events. | [open](bug-consumer-that-reads-ahead.md) |
-| Hundreds of workers can starve a lock's supervisor. | [open](bug-starved-supervisor.md) |
+| Hundreds of workers can starve a lock's supervisor. | [fixed later](bug-starved-supervisor.md) |
 
 ## Held, by reading
 

@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/localcluster"
 )
 
@@ -45,11 +44,8 @@ func TestALockOutlastsItsCommandWhenTheWholeJobIsSignalled(t *testing.T) {
 	}
 }
 
-// Hundreds of busy workers can keep a supervisor from its CPU for seconds. A signal does that here.
+// A signal keeps the supervisor from its CPU here, and the kernel wakes it at the deadline.
 func TestALockOutlastsItsCommandWhenItsSupervisorIsStarved(t *testing.T) {
-	if knownbug.Expect(t, "starved-supervisor", `the lock is free, and the command still runs`) {
-		return
-	}
 	c := startCluster(t, localcluster.Config{})
 	holder := c.start("register", "locks", "build", "--endpoint", "here:0", "--ttl", "5s", "--if-absent", "--",
 		"sh", "-c", `echo "{\"type\": \"started\", \"offset\": $$, \"epoch\": $PPID}"; exec sleep 120`)

@@ -27,6 +27,9 @@ import (
 // A deadline says when to send SIGTERM and SIGKILL, by systemClock.
 type deadline struct{ Terminate, Kill time.Duration }
 
+// never is the deadline of a command that holds no lock.
+var never = deadline{math.MaxInt64, math.MaxInt64}
+
 // systemClock reads the monotonic clock that all processes share. A deadline on it
 // can't be stretched by a delay on its way to the supervisor, as a duration could.
 func systemClock() time.Duration {
@@ -53,7 +56,7 @@ type deadlineCell struct {
 
 // newDeadlineCell returns a cell whose deadline never comes.
 func newDeadlineCell() *deadlineCell {
-	return &deadlineCell{changed: make(chan struct{}, 1), latest: deadline{math.MaxInt64, math.MaxInt64}}
+	return &deadlineCell{changed: make(chan struct{}, 1), latest: never}
 }
 
 func (c *deadlineCell) set(d deadline) {

@@ -87,6 +87,9 @@ func supervise(ctx context.Context, command []string, deadlines <-chan deadline)
 	go terminateDescendants(s.command) // However long that takes, SIGKILL must not wait for it.
 	s.awaitGrace()
 	killUntil(s.allGone, func() { killDescendants(s.command) })
+	if s.fuses != nil {
+		s.fuses.putOut()
+	}
 	return err
 }
 
@@ -94,6 +97,7 @@ type supervisor struct {
 	deadlines <-chan deadline
 	deadline  deadline // the latest; zero, and so past, once the holder has died
 	command   *os.Process
+	fuses     *fuses        // nil unless the lease is a lock
 	ended     chan error    // gets the command's result
 	allGone   chan struct{} // closed when no descendant is left
 }
@@ -107,11 +111,16 @@ func (s *supervisor) start(command []string) error {
 	child := exec.Command(command[0], command[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
 	child.SysProcAttr = dieWithParent()
+	if s.deadline != never {
+		s.fuses = newFuses(child.SysProcAttr)
+	}
 	if err := child.Start(); err != nil {
 		return err
 	}
-	s.command = child.Process
-	// The command stays in the holder's job, with its terminal, and the supervisor leaves. Or whatever
+	if s.command = child.Process; s.fuses != nil {
+		s.fuses.follow(child.Process.Pid, s.deadline)
+	}
+	// A command with a terminal stays in the holder's job, and the supervisor leaves. Or whatever
 	// stops or kills the job, such as Ctrl-Z, would leave nobody to end the processes outside it.
 	_, _ = syscall.Setsid() // It fails only in a group's leader, which the supervisor never is.
 	go func() {
@@ -127,12 +136,19 @@ func (s *supervisor) start(command []string) error {
 	return nil
 }
 
+// setDeadline leaves the fuses as they are if the holder has died.
+func (s *supervisor) setDeadline(d deadline) {
+	if s.deadline = d; s.fuses != nil && d != (deadline{}) {
+		s.fuses.moveTo(d)
+	}
+}
+
 // awaitEnd waits until the command has ended or must be stopped.
 func (s *supervisor) awaitEnd(ctx context.Context) error {
 	for {
 		select {
-		case s.deadline = <-s.deadlines:
-			if s.deadline == (deadline{}) {
+		case d := <-s.deadlines:
+			if s.setDeadline(d); s.deadline == (deadline{}) {
 				return errors.New("the holder of the lease has died")
 			}
 		case <-time.After(s.deadline.Terminate - systemClock()):
@@ -150,7 +166,8 @@ func (s *supervisor) awaitGrace() {
 	graceEnd := systemClock() + commandGrace
 	for s.deadline != (deadline{}) {
 		select {
-		case s.deadline = <-s.deadlines:
+		case d := <-s.deadlines:
+			s.setDeadline(d)
 		case <-time.After(min(graceEnd, s.deadline.Kill) - systemClock()):
 			return
 		case <-s.allGone:

@@ -1,0 +1,198 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A command's busy workers can keep its supervisor from a CPU for any length of time. So the
+// supervisor also has the kernel signal them at the deadline, which takes no process's turn.
+//
+// Linux has no timer that signals other processes. But a socket can signal a whole process group
+// when it fails, and a connection that gets no answer fails at a time of our choosing. A fuse is
+// such a socket. It calls itself over loopback, and drops what it receives.
+
+const (
+	// longestFuse is well within how long the kernel will try to connect.
+	longestFuse = 2 * time.Hour
+	mostTries   = 127
+	// The search for new process groups is quick at first, when wrappers such as timeout(1) make theirs.
+	firstSearchAfter, searchEvery = 10 * time.Millisecond, time.Second
+)
+
+// A fuse is a socket's descriptor, or noFuse.
+type fuse int
+
+const noFuse fuse = -1
+
+// lightFuse has the kernel send sig to owner, which is a process or the negative of a group, at a time by
+// systemClock, but no sooner than a second from now. Its timers can be late by a sixteenth of the wait.
+func lightFuse(owner int, sig syscall.Signal, at time.Duration) fuse {
+	if at-systemClock() > longestFuse {
+		return noFuse
+	}
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return noFuse
+	}
+	f := fuse(fd)
+	if f.callItself() != nil || f.aim(owner, sig, at) != nil {
+		f.putOut() // The group has gone, or there is no loopback. Then there is still the supervisor.
+		return noFuse
+	}
+	return f
+}
+
+func (f fuse) callItself() error {
+	fd, dropAll := int(f), &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	err := cmp.Or(
+		unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll),
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_SYNCNT, mostTries),
+		unix.Bind(fd, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	self, unnamed := unix.Getsockname(fd)
+	if err := cmp.Or(err, unnamed); err != nil {
+		return err
+	}
+	if err := unix.Connect(fd, self); err != unix.EINPROGRESS || !f.burning() {
+		return errors.New("the call has ended already")
+	}
+	return nil
+}
+
+// aim reads the clock after the call began, from which the timeout counts. So a pause makes it earlier.
+func (f fuse) aim(owner int, sig syscall.Signal, at time.Duration) error {
+	set := func(command, value int) error {
+		_, err := unix.FcntlInt(uintptr(f), command, value)
+		return err
+	}
+	return cmp.Or(
+		unix.SetsockoptInt(int(f), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(max((at-systemClock()).Milliseconds(), 1))),
+		set(unix.F_SETOWN, owner), set(unix.F_SETSIG, int(sig)), set(unix.F_SETFL, unix.O_ASYNC|unix.O_NONBLOCK))
+}
+
+func (f fuse) burning() bool {
+	info, err := unix.GetsockoptTCPInfo(int(f), unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && info.State == unix.BPF_TCP_SYN_SENT
+}
+
+// putOut reports whether that was too late.
+func (f fuse) putOut() (blown bool) {
+	if f == noFuse {
+		return false
+	}
+	defer unix.Close(int(f))
+	return !f.burning()
+}
+
+// fuses keeps one for each process group of the command, and one that wakes a stopped supervisor.
+type fuses struct {
+	// job is the holder's group. Others are in it too, so it is only stopped, as by Ctrl-Z, until the command has gone.
+	job int
+
+	mu         sync.Mutex
+	deadline   deadline
+	waking     fuse
+	groups     map[int]fuse // nil once they have been put out
+	stoppedJob bool
+}
+
+// newFuses must be called while the supervisor is still in the holder's job. It gives the command
+// a group of its own, unless that would take a terminal away from it.
+func newFuses(command *syscall.SysProcAttr) *fuses {
+	terminal, err := os.OpenFile("/dev/tty", os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if command.Setpgid = err != nil; err == nil {
+		terminal.Close()
+	}
+	return &fuses{job: unix.Getpgrp(), waking: noFuse, groups: make(map[int]fuse)}
+}
+
+// follow lights the first fuses, and then looks for other groups until all are put out.
+func (f *fuses) follow(command int, d deadline) {
+	first, _ := unix.Getpgid(command)
+	f.cover(map[int]bool{first: true})
+	f.moveTo(d)
+	go func() {
+		for pause, lit := firstSearchAfter, true; lit; pause = min(2*pause, searchEvery) {
+			time.Sleep(pause)
+			found := map[int]bool{first: true}
+			for pid := range descendants {
+				if group, err := unix.Getpgid(pid); err == nil {
+					found[group] = true
+				}
+			}
+			lit = f.cover(found)
+		}
+	}()
+}
+
+// cover keeps fuses for just these groups, since the id of one that has gone may be given to a stranger.
+func (f *fuses) cover(groups map[int]bool) (lit bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.groups == nil {
+		return false
+	}
+	maps.DeleteFunc(f.groups, func(group int, old fuse) bool {
+		if !groups[group] {
+			f.retire(group, old)
+		}
+		return !groups[group]
+	})
+	for group := range groups {
+		if _, known := f.groups[group]; !known {
+			f.groups[group] = f.light(group)
+		}
+	}
+	return true
+}
+
+// moveTo lights each new fuse before it puts out the old one.
+func (f *fuses) moveTo(d deadline) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.deadline = d
+	for group, old := range f.groups {
+		f.groups[group] = f.light(group)
+		f.retire(group, old)
+	}
+	old := f.waking
+	f.waking = lightFuse(os.Getpid(), syscall.SIGCONT, d.Terminate)
+	old.putOut()
+}
+
+// light leaves the supervisor a moment to be first, so that as a rule the job is not stopped.
+func (f *fuses) light(group int) fuse {
+	if f.deadline == (deadline{}) || group <= 0 {
+		return noFuse
+	}
+	at := f.deadline.Kill + (f.deadline.Kill-f.deadline.Terminate)/6
+	if group == f.job {
+		return lightFuse(-group, syscall.SIGSTOP, at)
+	}
+	return lightFuse(-group, syscall.SIGKILL, at)
+}
+
+func (f *fuses) retire(group int, old fuse) {
+	if old.putOut() && group == f.job {
+		f.stoppedJob = true
+	}
+}
+
+// putOut is for when the command's processes have all gone.
+func (f *fuses) putOut() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for group, old := range f.groups {
+		f.retire(group, old)
+	}
+	if f.groups = nil; f.stoppedJob {
+		_ = syscall.Kill(-f.job, syscall.SIGCONT) // It may have been killed meanwhile.
+	}
+}

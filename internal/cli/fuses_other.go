@@ -1,0 +1,13 @@
+//go:build !linux
+
+package cli
+
+import "syscall"
+
+// Outside Linux only the supervisor stops the command.
+type fuses struct{}
+
+func newFuses(*syscall.SysProcAttr) *fuses { return nil }
+func (*fuses) follow(int, deadline)        {}
+func (*fuses) moveTo(deadline)             {}
+func (*fuses) putOut()                     {}

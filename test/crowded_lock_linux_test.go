@@ -1,0 +1,98 @@
+//go:build slow
+
+package test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+// crowdedJob starts 1,200 workers, which ignore SIGTERM. They wait for the pipe "gate" to be
+// opened, and then compute and each write a file. None gets over a second of CPU.
+const crowdedJob = `sh -c 'mkfifo gate; trap "" TERM; ulimit -t 1
+	for i in $(seq 1200); do (: <gate; while :; do echo; done) >$i.out & echo $! >>workers; done
+	echo $$ >parent; wait'; :`
+
+func TestACrowdOfWorkersIsStoppedBeforeItsLockIsFree(t *testing.T) {
+	c := startCluster(t, localcluster.Config{Args: []string{"--suspicion", "1s"}}) // A node may share the job's CPU.
+	for name, wrapper := range map[string]string{"alone": "", "in-a-group-of-its-own": "timeout 1h "} {
+		t.Run(name, func(t *testing.T) {
+			contain := container(t)
+			l := holdLock(t, c, name, "3s", wrapper+crowdedJob, nil)
+			l.pid(t, "parent")
+			time.Sleep(2 * time.Second) // The supervisor looks for new groups once a second.
+			crowd(t, l.pid(t, "supervisor"), l.dir, contain)
+
+			check(t, l.holder.Process.Signal(syscall.SIGSTOP))
+			l.watch.next("expired")
+			written := func() (total int64) {
+				files, _ := filepath.Glob(l.dir + "/*.out")
+				for _, file := range files {
+					info, err := os.Stat(file)
+					check(t, err)
+					total += info.Size()
+				}
+				return total
+			}
+			before := written()
+			time.Sleep(time.Second)
+			if late := written() - before; before == 0 || late > 0 {
+				t.Errorf("the command wrote %d bytes under its lock, and %d after that was free", before, late)
+			}
+		})
+	}
+}
+
+// crowd moves the workers and their supervisor to one CPU, and lets the workers begin.
+func crowd(t *testing.T, supervisor int, dir string, contain func(pid string)) {
+	var allowed, one unix.CPUSet
+	check(t, unix.SchedGetaffinity(0, &allowed))
+	cpu := 0
+	for !allowed.IsSet(cpu) {
+		cpu++
+	}
+	one.Set(cpu)
+	check(t, exec.Command("taskset", "-apc", strconv.Itoa(cpu), fmt.Sprint(supervisor)).Run())
+	contain(fmt.Sprint(supervisor))
+	workers, err := os.ReadFile(filepath.Join(dir, "workers"))
+	check(t, err)
+	for worker := range strings.FieldsSeq(string(workers)) {
+		pid, _ := strconv.Atoi(worker)
+		check(t, unix.SchedSetaffinity(pid, &one))
+		contain(worker)
+	}
+	gate, err := os.OpenFile(filepath.Join(dir, "gate"), os.O_RDWR, 0)
+	check(t, err)
+	t.Cleanup(func() { gate.Close() })
+}
+
+// container returns a function that moves a process to a new CPU cgroup. Outside one, some kernels share
+// a CPU between sessions, which protects the supervisor. Without the right to make one, it does nothing.
+func container(t *testing.T) func(pid string) {
+	root := "/sys/fs/cgroup/cpu"
+	if _, err := os.Stat(root); err != nil {
+		root = "/sys/fs/cgroup"
+	}
+	dir, err := os.MkdirTemp(root, "tideline-test-")
+	if err != nil {
+		t.Logf("the supervisor may not be starved: %v", err)
+		return func(string) {}
+	}
+	t.Cleanup(func() {
+		for end := time.Now().Add(patience); os.Remove(dir) != nil && time.Now().Before(end); {
+			time.Sleep(100 * time.Millisecond) // Until the workers have gone.
+		}
+	})
+	return func(pid string) { check(t, os.WriteFile(filepath.Join(dir, "cgroup.procs"), []byte(pid), 0)) }
+}

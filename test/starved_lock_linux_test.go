@@ -1,0 +1,152 @@
+//go:build slow
+
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/localcluster"
+)
+
+// starve keeps every thread of a process from running, whatever signals it gets, until release is called.
+func starve(t *testing.T, pid int) (release func()) {
+	held, released := make(chan error), make(chan struct{})
+	go func() {
+		runtime.LockOSThread() // The thread ends with this goroutine, and that lets them go.
+		var err error
+		for seized, more := map[int]bool{}, true; more && err == nil; {
+			more = false
+			threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+			for _, thread := range threads {
+				if id, _ := strconv.Atoi(thread.Name()); !seized[id] {
+					seized[id], more = true, true
+					err = errors.Join(err, unix.PtraceSeize(id), unix.PtraceInterrupt(id))
+				}
+			}
+		}
+		held <- err
+		<-released
+	}()
+	release = sync.OnceFunc(func() { close(released) })
+	t.Cleanup(release)
+	check(t, <-held)
+	return release
+}
+
+// stateOf returns a process's state as ps(1) shows it. One that has gone counts as a zombie, Z.
+func stateOf(pid int) string {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	_, state, _ := strings.Cut(string(stat), ") ")
+	return (state + "Z")[:1]
+}
+
+// A heldLock is a holder in a session of its own, so that the tests' terminal, if any, is not its own.
+type heldLock struct {
+	holder  *exec.Cmd
+	watch   *process
+	dir     string
+	release func()
+}
+
+// holdLock runs a script in a new directory. In it, "worker" runs a process that never ends.
+func holdLock(t *testing.T, c cluster, name, ttl, script string, terminal *os.File) heldLock {
+	l := heldLock{dir: t.TempDir()}
+	l.holder = exec.Command(c.Binary(), "register", name, "lock", "--addr", c.addrs[0], "--timeout", "1m", "--endpoint", "here:0", "--ttl", ttl, "--if-absent",
+		"--", "sh", "-c", `worker() { "$@" sh -c 'echo $$ >worker; exec sleep 120' & wait; }; (sleep 2; echo $PPID >supervisor) & `+script)
+	l.holder.Dir, l.holder.SysProcAttr = l.dir, &syscall.SysProcAttr{Setsid: true, Setctty: terminal != nil}
+	if terminal != nil {
+		l.holder.Stdin = terminal
+	}
+	check(t, l.holder.Start())
+	t.Cleanup(func() {
+		l.holder.Process.Kill()
+		l.holder.Wait()
+	})
+	l.watch = c.in(t).start("watch", "--service", name)
+	l.watch.next("registered")
+	return l
+}
+
+// starveLock gives the supervisor no CPU at all, once it has had two seconds to look round.
+func starveLock(t *testing.T, c cluster, name, script string, terminal *os.File) heldLock {
+	l := holdLock(t, c, name, "8s", script, terminal)
+	l.release = starve(t, l.pid(t, "supervisor"))
+	return l
+}
+
+func (l heldLock) pid(t *testing.T, name string) (pid int) {
+	eventually(t, "the "+name+" runs", func() bool {
+		text, _ := os.ReadFile(filepath.Join(l.dir, name))
+		_, err := fmt.Sscanln(string(text), &pid)
+		return err == nil
+	})
+	return pid
+}
+
+func (l heldLock) expectWorkerToEndFirst(t *testing.T) {
+	worker := l.pid(t, "worker")
+	check(t, l.holder.Process.Kill())
+	l.watch.next("expired")
+	if stateOf(worker) == "S" {
+		t.Error("the lock is free, and the command still runs")
+	}
+}
+
+func TestTheKernelEndsACommandWhoseSupervisorNeverRuns(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	for name, script := range map[string]string{"child": "worker", "daemon": "worker setsid"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			starveLock(t, c, name, script, nil).expectWorkerToEndFirst(t)
+		})
+	}
+	t.Run("terminal", func(t *testing.T) {
+		t.Parallel()
+		keyboard, terminal := openTerminal(t)
+		check(t, errOf(keyboard.WriteString("typed\n")))
+		l := starveLock(t, c, "terminal", "read line; worker", terminal)
+		worker := l.pid(t, "worker")
+		l.watch.next("expired") // The holder was stopped with the job.
+		if stateOf(worker) == "S" {
+			t.Error("the lock is free, and the command still runs")
+		}
+		l.release()
+		eventually(t, "the command and the holder have ended", func() bool { return stateOf(worker)+stateOf(l.holder.Process.Pid) == "ZZ" })
+	})
+}
+
+func openTerminal(t *testing.T) (keyboard, terminal *os.File) {
+	keyboard, err := os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0)
+	check(t, err)
+	t.Cleanup(func() { keyboard.Close() })
+	check(t, unix.IoctlSetPointerInt(int(keyboard.Fd()), unix.TIOCSPTLCK, 0))
+	number, err := unix.IoctlGetUint32(int(keyboard.Fd()), unix.TIOCGPTN)
+	check(t, err)
+	terminal, err = os.OpenFile(fmt.Sprint("/dev/pts/", number), os.O_RDWR|unix.O_NOCTTY, 0)
+	check(t, err)
+	t.Cleanup(func() { terminal.Close() })
+	return keyboard, terminal
+}
+
+func TestALockOutlastsAProcessGroupThatItsStarvedSupervisorHasNeverSeen(t *testing.T) {
+	if knownbug.Expect(t, "group-unseen-by-a-starved-supervisor", `the lock is free, and the command still runs`) {
+		return
+	}
+	l := starveLock(t, startCluster(t, localcluster.Config{}), "late", "until test -e go; do sleep 0.1; done; worker setsid", nil)
+	check(t, os.WriteFile(filepath.Join(l.dir, "go"), nil, 0o600))
+	l.expectWorkerToEndFirst(t)
+}
