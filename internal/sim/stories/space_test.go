@@ -85,6 +85,26 @@ func TestRefillingADiskAtTheLimitOnRetainedBytesCostsNoHistory(t *testing.T) {
 	s.Settle()
 }
 
+func TestAQuietShardsRepairedRecordsDoNotOutlastNewerOnes(t *testing.T) {
+	const quiet, busy = 0, 1
+	s := begin(t, sim.Config{Shards: 2, MaxBytes: 20_000, Tuning: node.Tuning{PageRecords: 8}})
+	write := func(shard record.ShardID, events int) {
+		for range events {
+			s.client.Append(s.NameIn(shard), s.client.Unique()+strings.Repeat(".", 480)).Must()
+		}
+		s.Run(3 * time.Second)
+	}
+	write(quiet, 8)
+	write(busy, 28)
+	s.Nodes[0].Wipe()
+	s.Nodes[0].Start()
+	s.Settle()
+
+	write(busy, 8)
+	s.expect(s.Map().Shards[quiet].Aged > 0, "the limit has not been reached")
+	s.expect(s.Map().Shards[busy].Aged == 0, "%d events were given up, though older ones would have made room", s.Map().Shards[busy].Aged)
+}
+
 func TestANodeWithNoRoomAtAllIsLeftBehindAndComesBack(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 4})
 	writer := s.Writer(0)
