@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -63,6 +64,8 @@ func TestHowLongASilentLeaseLives(t *testing.T) {
 		"nor does a minority":               {ttl, []spell{{api.HoldMinority, 10 * limit}, calm}, ttl + 10*limit},
 		"nor does overload":                 {ttl, []spell{{api.HoldOverloaded, 10 * limit}, calm}, ttl + 10*limit},
 		"nor does a pause":                  {ttl, []spell{{api.HoldPaused, 10 * limit}, calm}, ttl + 10*limit},
+		"nor do doubts that take turns":     {ttl, append(slices.Repeat([]spell{{api.HoldOverloaded, sec}, {api.HoldMinority, sec}}, 300), calm), ttl + 600*sec},
+		"only their breaks count":           {ttl, []spell{{api.HoldMinority, 20 * sec}, {"", sweep}}, ((ttl+timing.Grace)/sweep + 1) * (20*sec + sweep)},
 		"six stalls earn one grace":         {ttl, []spell{{"", 2 * sec}, {api.HoldPaused, sec}}, ttl + 6*sec + timing.Grace},
 		"the rest of a grace is kept": {
 			ttl, []spell{{"", 8 * sec}, {api.HoldPaused, sec}, {"", 2 * sec}, {api.HoldMinority, sec}, calm}, 12*sec + timing.Grace,

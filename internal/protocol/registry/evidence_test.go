@@ -44,6 +44,9 @@ func TestWhichSilencesAreHeld(t *testing.T) {
 	}{
 		"all renew":                        {[][]lease{living}, 0},
 		"ten of many are silent":           {[][]lease{living, fleet(crowd, 10*sec, 6*sec)}, crowd},
+		"most are silent":                  {[][]lease{fleet(49, 10*sec, 0), fleet(51, 10*sec, 6*sec)}, 51},
+		"half are silent":                  {[][]lease{fleet(50, 10*sec, 0), fleet(50, 10*sec, 6*sec)}, 50},
+		"a third, and one with a 1 s TTL":  {[][]lease{fleet(1, sec, sec), fleet(100, 10*sec, 6*sec), fleet(200, 10*sec, 0)}, 101},
 		"too few clients":                  {[][]lease{fleet(crowd-1, 10*sec, 6*sec)}, 0},
 		"one client of many leases":        {[][]lease{fleet(100, 10*sec, 6*sec, oneClient)}, 0},
 		"clients that renew other leases":  {[][]lease{fleet(20, 10*sec, 0, twentyClients), fleet(100, 10*sec, 6*sec, twentyClients)}, 0},
@@ -52,6 +55,13 @@ func TestWhichSilencesAreHeld(t *testing.T) {
 		"one of the crowd was not":         {[][]lease{living, fleet(20, 10*sec, 6*sec), fleet(1, 10*sec, 6*sec, neverRenewed)}, 21},
 		"another tenant's crowd":           {[][]lease{living, fleet(20, 10*sec, 6*sec, otherTenant), fleet(1, 10*sec, 6*sec)}, 20},
 		"long TTLs don't outvote":          {[][]lease{fleet(20, 3*sec, 2*sec), fleet(500, 60*sec, 0)}, 20},
+		"nor do a few that get by":         {[][]lease{fleet(90, 3*sec, 2*sec), fleet(10, 3*sec, 0), fleet(500, 60*sec, 2*sec)}, 90},
+		"nor does a new shard":             {[][]lease{fleet(20, 10*sec, 6*sec), fleet(100, 10*sec, 0, takenOver)}, 20},
+		"all behind a proxy":               {[][]lease{fleet(100, 10*sec, 6*sec, oneProxy)}, 100},
+		"all with a short TTL":             {[][]lease{fleet(20, 3*sec, 2*sec), fleet(500, 60*sec, 2*sec)}, 20},
+		"all for three TTLs":               {[][]lease{fleet(100, 10*sec, 30*sec)}, 100},
+		"all through an outage":            {[][]lease{fleet(100, 10*sec, 70*sec, cutOffAMinute)}, 100},
+		"all for three TTLs after it":      {[][]lease{fleet(100, 10*sec, 90*sec, cutOffAMinute)}, 100},
 		"nobody is heard":                  {[][]lease{fleet(1, 3*sec, 2*sec), fleet(500, 60*sec, 2*sec)}, 1},
 		"a new shard's are not heard":      {[][]lease{fleet(1, 10*sec, 6*sec), fleet(100, 10*sec, 0, takenOver)}, 1},
 		"held leases begin no hold":        {[][]lease{living, fleet(100, 10*sec, 11*sec)}, 0},
@@ -70,6 +80,28 @@ func TestWhichSilencesAreHeld(t *testing.T) {
 			t.Errorf("%s: %d are held, want %d", name, len(held), c.want)
 		}
 	}
+}
+
+func TestAFleetOfLongLeasesIsHeldOnlyUpToTheLimit(t *testing.T) {
+	const ttl, limit, start = time.Hour, 5 * time.Minute, time.Hour
+	l := NewLeases(tableOf(2*crowd, ttl), start, limit)
+	for i := range l.leases {
+		l.leases[i].client.id = uint64(i)
+		l.Renew(l.leases[i].Key, l.leases[i].Incarnation, start, start)
+	}
+	var e Evidence
+	const due = start + ttl + ttl/1000 + limit
+	for now := start; now <= due+2*sweep; now += sweep {
+		e.ProvenAt = now
+		e.Weigh([]*Leases{l}, now)
+		if expired := len(l.Sweep(now, "", &e, 1)); expired > 0 {
+			if now < due || expired != 2*crowd {
+				t.Errorf("%d expired after %v", expired, now-start)
+			}
+			return
+		}
+	}
+	t.Error("they outlive the limit")
 }
 
 // Each lease has a client of its own, as over gRPC, and twenty a second are dropped.

@@ -3,12 +3,13 @@ package registry
 import "testing"
 
 func TestInMinority(t *testing.T) {
-	const cut, now = 100 * sec, 101 * sec
-	// Capitals are near. H is heard, S is silent, D is drained and
+	const cut, now = 1000 * sec, 1001 * sec
+	// Capitals are near. H is heard, S is silent, G is gone for long, D is drained and
 	// silent, and u is far and unheard since the cut, though not yet overdue.
 	kinds := map[rune]Member{
 		'H': {InReach: true, Near: true, HeardAt: now},
-		'S': {Near: true},
+		'S': {Near: true, HeardAt: cut - sec},
+		'G': {Near: true},
 		'D': {Near: true, Drained: true},
 		'h': {InReach: true, HeardAt: now},
 		's': {},
@@ -18,6 +19,8 @@ func TestInMinority(t *testing.T) {
 		"HHH":        false,
 		"HHS":        false,
 		"HHSS":       true,
+		"HHGG":       true,
+		"HHGSS":      true,
 		"HHHDDD":     false,
 		"HHSD":       true,
 		"HHHSssssuu": true,
