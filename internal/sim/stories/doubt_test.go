@@ -45,6 +45,16 @@ func (s *story) expectNoneListed() {
 	s.expect(len(listings) == 0, "%d shards still list a dead instance", len(listings))
 }
 
+// expectHeld wants no lease to have expired, and each listing to give this reason.
+func (s *story) expectHeld(reason api.HoldReason, listings ...*api.Response) {
+	s.t.Helper()
+	s.expect(s.countExpiries() == 0, "%d leases expired", s.countExpiries())
+	s.expect(len(listings) > 0, "no shard serves")
+	for _, l := range listings {
+		s.expect(l.ExpiryHeld && l.ExpiryHeldReason == string(reason), "a look-up warns of %q, want %q", l.ExpiryHeldReason, reason)
+	}
+}
+
 func (s *story) countExpiries() (count int) {
 	for shard := range s.Map().Shards {
 		for _, e := range s.Log(record.ShardID(shard)) {
@@ -104,16 +114,35 @@ func TestAWriterThatKeepsStallingGivesOneGrace(t *testing.T) {
 	s.expectNoneListed()
 }
 
-// With this seed, half of the nodes that one survivor watches closely are in the zone that dies.
-func TestLosingOneZoneOfThreeDoesNotStopExpiry(t *testing.T) {
+// With this seed, half of the nodes that one survivor watches closely are in the leader's zone.
+func beginInZones(t *testing.T, tuning node.Tuning) *story {
 	t.Parallel()
-	s := newStory(t, sim.Config{Nodes: 15, Zones: 3, Shards: 30, Seed: 6})
+	return newStory(t, sim.Config{Nodes: 15, Zones: 3, Shards: 30, Seed: 6, Tuning: tuning})
+}
+
+func (s *story) crashLeadersZone() {
 	zone := slices.Index(s.Nodes, s.Leader()) % 3
 	for i, n := range s.Nodes {
 		if i%3 == zone {
 			n.Crash()
 		}
 	}
+}
+
+func TestLeasesThatFallSilentWithAZoneAreHeldOnlyForAwayAfter(t *testing.T) {
+	const awayAfter = 3 * ttl
+	s := beginInZones(t, node.Tuning{AwayAfter: awayAfter})
+	s.abandonLeases(ttl)
+	s.crashLeadersZone()
+	s.Run(awayAfter - time.Second/2)
+	s.expectHeld(api.HoldAbsentNode, s.listings()...)
+	s.Run(ttl + 3*time.Second/2)
+	s.expectNoneListed()
+}
+
+func TestLosingOneZoneOfThreeDoesNotStopExpiry(t *testing.T) {
+	s := beginInZones(t, node.Tuning{})
+	s.crashLeadersZone()
 	s.Run(2 * time.Second) // Leases that fall silent with the zone are held.
 	s.abandonLeases(ttl)
 	s.Run(ttl + time.Second)
@@ -137,6 +166,25 @@ func TestHalfOfTheNodesDelayExpiryUntilOneIsRemoved(t *testing.T) {
 	}
 
 	s.remove(gone[0])
+	s.Run(ttl + time.Second)
+	s.expectNoneListed()
+}
+
+// With two voters among the dead, nobody can mark them as away or remove them.
+func TestHalfOfTheNodesWithTheVotersDelayExpiryUntilOneIsBack(t *testing.T) {
+	const awayAfter = 15 * time.Second
+	s := begin(t, sim.Config{Nodes: 4, Shards: 12, Tuning: node.Tuning{AwayAfter: awayAfter}})
+	s.abandonLeases(ttl)
+	gone := s.Voters()[:2]
+	for _, n := range gone {
+		n.Crash()
+	}
+	s.Run(2 * ttl)
+	s.expectHeld(api.HoldMinority, s.listings()...)
+	s.Run(2 * awayAfter)
+	s.expectHeld(api.HoldMinority, s.listings()...)
+
+	gone[0].Start()
 	s.Run(ttl + time.Second)
 	s.expectNoneListed()
 }
@@ -354,6 +402,32 @@ func TestHandoversDoNotRenewTheLimitsOnHoldsAndGrace(t *testing.T) {
 		writer.Start()
 	}
 	s.expectReached(tally.TimersAdopted)
+}
+
+// An unread renewal may be waiting all the while. Each writer passes on the time that the lease had left.
+func TestHandoversBetweenOverloadedWritersCostALeaseNoTimeAndGainItNone(t *testing.T) {
+	const awayAfter, grace = 6 * time.Second, 3 * time.Second
+	s := begin(t, sim.Config{Tuning: node.Tuning{AwayAfter: awayAfter}})
+	s.client.Register(billing, "dead", 2*ttl).Must()
+	s.Run(ttl)
+	for began := s.Now(); s.Now()-began < ttl+awayAfter+grace+time.Second; {
+		for _, n := range s.Nodes {
+			n.Overload()
+		}
+		s.Run(3 * time.Second)
+		writer := s.Writer(0)
+		s.expect(writer.Status().ExpiryHeldReason == string(api.HoldOverloaded), "the status doesn't give the reason")
+		writer.Stop()
+		writer.Start()
+	}
+	s.expectReached(tally.TimersAdopted)
+	s.expect(s.countExpiries() == 0, "the lease expired")
+
+	for _, n := range s.Nodes {
+		n.CatchUp()
+	}
+	took := s.untilGone(billing)
+	s.expect(took > grace-100*time.Millisecond && took < ttl+time.Second, "it lived %v after the overload", took)
 }
 
 // A full disk makes a writer hand over at once, between two sweeps. Only a sweep that

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/session"
@@ -181,28 +182,52 @@ func TestANewWriterDoesNotCountFromAnOldRenewal(t *testing.T) {
 	}
 }
 
-func TestTimersFromTwoEpochsAgoAreNotAdopted(t *testing.T) {
-	const ttl = 10 * time.Second
-	s := beginApart(t, sim.Config{})
+// Its holder may be with the old writer.
+func TestALeaseThatANewWriterNeverHearsIsHeldOnlyForAwayAfter(t *testing.T) {
+	const ttl, awayAfter = 10 * time.Second, 20 * time.Second
+	s := begin(t, sim.Config{Drift: 500, Tuning: node.Tuning{AwayAfter: awayAfter}})
 	registration := s.client.Register(billing, "a", ttl).Must()
-	s.Run(ttl / 2)
-	timers := s.Hold(func(m sim.Message) bool { return len(m.Timers) > 0 })
-	s.Writer(0).Stop()
-	timers.Wait()
-	timers.Discard()
-
+	s.Run(ttl - time.Second)
 	s.client.Renew(registration).Must()
-	epoch := s.Epoch(0)
-	killed := s.Writer(0)
-	killed.Kill()
-	s.untilClosed(epoch)
-	killed.Start() // While it is down, the lease is held.
-	late := timers.Caught[0]
-	late.To = s.Writer(0)
-	s.Run(100 * time.Millisecond)
-	s.Deliver(late)
-	took := s.untilGone(billing)
-	s.expect(took > ttl-time.Second, "it lived %v after its renewal", took)
+
+	s.Writer(0).Crash()
+	s.Run(ttl + 2*time.Second)
+	s.expectHeld(api.HoldAbsentNode, s.client.Lookup(0, sim.Service(billing), 0).Must().Response)
+	took := ttl + 2*time.Second + s.untilGone(billing)
+	s.expect(took > awayAfter+ttl-100*time.Millisecond && took < awayAfter+ttl+2*time.Second, "it lived %v after its renewal", took)
+}
+
+func TestTimersFromTwoEpochsAgoAreNotAdopted(t *testing.T) {
+	const ttl, awayAfter = 10 * time.Second, 20 * time.Second
+	for name, held := range map[string]time.Duration{"the killed writer is back": 0, "it stays down": awayAfter} {
+		t.Run(name, func(t *testing.T) {
+			s := beginApart(t, sim.Config{Tuning: node.Tuning{AwayAfter: awayAfter}})
+			registration := s.client.Register(billing, "a", ttl).Must()
+			s.Run(ttl / 2)
+			timers := s.Hold(func(m sim.Message) bool { return len(m.Timers) > 0 })
+			s.Writer(0).Stop()
+			timers.Wait()
+			timers.Discard()
+
+			s.client.Renew(registration).Must()
+			epoch := s.Epoch(0)
+			killed := s.Writer(0)
+			killed.Kill()
+			s.untilClosed(epoch)
+			if held == 0 {
+				killed.Start()
+			}
+			late := timers.Caught[0]
+			late.To = s.Writer(0)
+			s.Run(100 * time.Millisecond)
+			adopted := s.Reached[string(tally.TimersAdopted)]
+			s.Deliver(late)
+			s.Run(10 * time.Millisecond)
+			s.expect(s.Reached[string(tally.TimersAdopted)] == adopted, "the timers were adopted")
+			took := s.untilGone(billing)
+			s.expect(took > held+ttl-time.Second && took < held+ttl+time.Second, "it lived %v after its renewal", took)
+		})
+	}
 }
 
 func TestRollingRestartsDoNotKeepTheDeadAlive(t *testing.T) {
@@ -337,6 +362,35 @@ func TestTheHoldEndsAfterThreeMoreTTLs(t *testing.T) {
 	const grace = 3 * time.Second
 	took := s.untilGone(billing)
 	s.expect(took > 3*ttl && took < 4*ttl+grace+time.Second, "the last lease lived %v", took)
+}
+
+// With no client left to hear, the fault is more likely the writer's.
+func TestTheHoldEndsAfterAwayAfterIfNoClientIsHeard(t *testing.T) {
+	const awayAfter = 6 * ttl
+	for name, meanwhile := range map[string]func(*story){
+		"one writer": func(*story) {},
+		"handovers": func(s *story) {
+			writer := s.Writer(0)
+			writer.Stop()
+			writer.Start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{Tuning: node.Tuning{AwayAfter: awayAfter}})
+			for _, machine := range s.fleet(12) {
+				machine.Cut(s.Nodes...)
+			}
+			began := s.Now()
+			for ; s.Now()-began < awayAfter; s.Run(time.Second) {
+				meanwhile(s)
+			}
+			s.expectHeld(api.HoldMassSilence, s.client.Lookup(0, sim.Service(billing), 0).Must().Response)
+			for ; len(s.client.Discover(billing)) > 0; s.Run(time.Second / 2) {
+				s.expect(s.Now()-began < ttl/2+awayAfter+ttl+time.Second, "the hold outlives its bound")
+				meanwhile(s)
+			}
+		})
+	}
 }
 
 func TestOneMachinesManyLeasesAreNotHeld(t *testing.T) {
