@@ -23,6 +23,8 @@ type lease struct {
 	letGo   time.Duration
 	// heard is the last time at which a renewal may have reached the cluster.
 	heard time.Duration
+	// heldForNode is whether a listing showed it, and warned that a node was out of reach.
+	heldForNode bool
 }
 
 func (l *lease) safeUntil() time.Duration { return l.renewed + l.registration.write.TTL }
@@ -55,6 +57,7 @@ func (c *checker) checkLeases() {
 		}
 	}
 	troubles := c.troubles()
+	c.checkWarnings(leases, troubles)
 	for _, l := range leases {
 		c.checkEnding(l, troubles[l.registration.Name])
 	}

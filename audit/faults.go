@@ -155,7 +155,7 @@ func (s *saboteur) outage() error {
 
 func (s *saboteur) restart(signal syscall.Signal, meanwhile func() error, nodes ...*node) error {
 	if signal != syscall.SIGTERM {
-		defer s.rec.finish(op{Kind: kindFault, Sent: s.rec.now()}, nil)
+		defer s.rec.finish(op{Kind: kindFault, Absent: true, Sent: s.rec.now()}, nil)
 	}
 	if err := s.stop(signal, nodes...); err != nil {
 		return err
@@ -164,7 +164,7 @@ func (s *saboteur) restart(signal syscall.Signal, meanwhile func() error, nodes 
 }
 
 func (s *saboteur) freeze(meanwhile func() error, nodes ...*node) error {
-	defer s.rec.finish(op{Kind: kindFault, Sent: s.rec.now()}, nil)
+	defer s.rec.finish(op{Kind: kindFault, Absent: true, Sent: s.rec.now()}, nil)
 	if len(nodes) > 1 {
 		defer s.rec.finish(op{Kind: kindCut, Sent: s.rec.now()}, nil)
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 )
 
@@ -31,17 +32,24 @@ func (l *load) probe(ctx context.Context, service string) {
 	}
 }
 
+// listenForWarnings looks up one service, so that no other shard's stall can hide its warnings.
+func (l *load) listenForWarnings(ctx context.Context, service string) {
+	for c := l.anyClient(); sleep(ctx, 2*probePause); {
+		l.discover(context.Background(), c, filter{Service: service}, client.DiscoverOptions{})
+	}
+}
+
 // A trouble is a time that may delay the expiries of one service.
 type trouble struct {
 	from, to time.Duration
 	stall    bool // Lease time may have stopped.
-	absence  bool // A node may have been out of reach.
+	absence  bool // A node was out of reach.
 	takeover bool // The shard got a new writer, and not by a planned handover.
 }
 
 // troubles lists each service's, in order. A new writer with no fault and no stall
 // is a planned change, which excuses nothing. A fault that spares the writer
-// excuses only the leases that fell silent with it.
+// excuses only the leases that fell silent with an absent node, and were listed with that warning.
 func (c *checker) troubles() map[string][]trouble {
 	faults := slices.Collect(c.each(kindFault))
 	troubles, last := map[string][]trouble{}, map[string]*op{}
@@ -70,7 +78,9 @@ func (c *checker) troubles() map[string][]trouble {
 	}
 	for service := range last {
 		for _, f := range faults {
-			troubles[service] = append(troubles[service], trouble{from: f.Sent, to: f.Got, absence: true})
+			if f.Absent {
+				troubles[service] = append(troubles[service], trouble{from: f.Sent, to: f.Got, absence: true})
+			}
 			if f.Split {
 				troubles[service] = append(troubles[service], trouble{from: f.Sent, to: f.Got, stall: true})
 			}
@@ -97,7 +107,7 @@ func (c *checker) checkLateness(l *lease, troubles []trouble) {
 			break
 		}
 		if t.absence {
-			if fellSilentWith(t, l.safeUntil()-ttl, troubles) {
+			if l.heldForNode && l.fellSilentWith(t, due, troubles) {
 				due = max(due, t.to+comeBackTakes+max(ttl, quietAfterTrouble))
 			}
 			continue
@@ -121,10 +131,49 @@ func (c *checker) checkLateness(l *lease, troubles []trouble) {
 	}
 }
 
-// fellSilentWith reports whether a lease was last renewed before a node went out of reach, as far
-// as its writer knows. One that takes over during the absence knows of no earlier renewal.
-func fellSilentWith(absence trouble, renewed time.Duration, troubles []trouble) bool {
-	return renewed <= absence.from+noticeTakes || slices.ContainsFunc(troubles, func(t trouble) bool {
-		return t.takeover && t.to > renewed && t.from < absence.to
-	})
+// fellSilentWith reports whether a lease fell silent when a node went out of reach, as far as its
+// writer knows, and missed a renewal before that node was back. It was otherwise due at due.
+func (l *lease) fellSilentWith(absence trouble, due time.Duration, troubles []trouble) bool {
+	ttl := l.registration.write.TTL
+	if absence.to+comeBackTakes < l.renewed+ttl/2 {
+		return false
+	}
+	hadTimeLeft, heardSince := absence.from-noticeTakes <= due-ttl/3, l.renewed > absence.from+noticeTakes
+	for _, t := range troubles {
+		if t.to > l.renewed && t.from < absence.to {
+			// A stall moves the lease's deadline, and a writer that takes over knows of no earlier renewal.
+			hadTimeLeft, heardSince = hadTimeLeft || t.stall || t.takeover, heardSince && !t.takeover
+		}
+	}
+	return hadTimeLeft && !heardSince
+}
+
+// checkWarnings wants a warning on each listing that has a lease late, whatever the cause.
+func (c *checker) checkWarnings(leases map[leaseID]*lease, troubles map[string][]trouble) {
+	for o := range c.each(kindLookUp) {
+		for _, e := range o.Entries {
+			l, i := leases[leaseOf(e)], slices.IndexFunc(o.Spans, func(s span) bool { return s.Shard == e.Shard })
+			if l == nil || i < 0 {
+				continue
+			}
+			if o.Held == api.HoldAbsentNode && o.Filter.Service != "" && o.Got > l.renewed {
+				l.heldForNode = true
+			}
+			ttl, asOf := l.registration.write.TTL, o.Sent-o.Spans[i].Staleness
+			if o.Held == "" && asOf > l.heard+ttl+expirySlack && asOf > l.readBy(troubles[e.Name])+ttl+expirySlack {
+				c.breach("L1", "%+v, with a TTL of %v, was silent from %v, and is listed as of %v without a warning", e, ttl, l.heard, asOf)
+			}
+		}
+	}
+}
+
+// readBy returns when the writer had read a lease's last renewal, which may have waited out a stall.
+func (l *lease) readBy(troubles []trouble) time.Duration {
+	at := l.heard
+	for _, t := range troubles {
+		if t.stall && t.from <= l.heard+probePause {
+			at = max(at, t.to)
+		}
+	}
+	return at
 }

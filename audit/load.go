@@ -76,6 +76,7 @@ func drive(ctx context.Context, rec *recorder, config client.Config, rate int, r
 	var probes sync.WaitGroup
 	for i := range services {
 		probes.Go(func() { l.probe(probing, serviceName(i)) })
+		probes.Go(func() { l.listenForWarnings(probing, serviceName(i)) })
 	}
 	l.work.Wait()
 

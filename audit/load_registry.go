@@ -161,6 +161,9 @@ func (l *load) view(c *client.Client) {
 
 func (l *load) finishLookUp(o op, listing client.Listing, err error) {
 	o.Kind, o.Entries, o.Partial = kindLookUp, l.listed(listing.Instances), len(listing.Missing) > 0
+	if listing.ExpiryHeld {
+		o.Held = listing.ExpiryHeldReason
+	}
 	for _, s := range listing.Shards {
 		o.Spans = append(o.Spans, span{Shard: s.Shard, Next: s.Next, Staleness: min(s.Staleness, listing.Staleness)})
 	}

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 )
 
@@ -70,6 +71,10 @@ type op struct {
 	Reused, Resent bool `json:",omitempty"`
 	// Split says that a fault left a minority that could serve clients.
 	Split bool `json:",omitempty"`
+	// Absent says that a fault put a node out of the others' reach.
+	Absent bool `json:",omitempty"`
+	// Held is the reason that a listing gave, if it warned that it may list the dead.
+	Held api.HoldReason `json:",omitempty"`
 	// IfNext is the offset after the event that an append must follow, or 0 for none.
 	IfNext       *uint64       `json:",omitempty"`
 	TTL          time.Duration `json:",omitempty"`
@@ -232,7 +237,7 @@ func readRecord(path string) ([]op, error) {
 
 // addFaults adds those that someone else injected. Each line of the file has the
 // beginning and end of one, in Unix seconds by the recording machine's clock,
-// and perhaps the word "split".
+// and perhaps the word "absent" or "split".
 func addFaults(ops []op, path string) ([]op, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -248,7 +253,8 @@ func addFaults(ops []op, path string) ([]op, error) {
 		if _, err := fmt.Sscan(line, &began, &ended); err != nil {
 			return nil, fmt.Errorf("%s: %q: %w", path, line, err)
 		}
-		ops = append(ops, op{Kind: kindFault, Sent: since(began), Got: since(ended), Split: strings.Contains(line, "split")})
+		split := strings.Contains(line, "split")
+		ops = append(ops, op{Kind: kindFault, Sent: since(began), Got: since(ended), Split: split, Absent: split || strings.Contains(line, "absent")})
 	}
 	return ops, nil
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 )
 
@@ -30,6 +31,39 @@ func edit(change func(o *op)) func(*op) []op {
 	return func(o *op) []op {
 		change(o)
 		return nil
+	}
+}
+
+// later is after the end of any record.
+const later = 24 * time.Hour
+
+// faultFrom returns a fault that begins so long after lateLease's registration, and ends when that is due.
+func faultFrom(after time.Duration, absent bool) op {
+	return op{Kind: kindFault, Absent: absent, Sent: later + after, Got: later + 10*time.Second}
+}
+
+// lateLease adds a fault, and a silent lease that stays for 3 s after its TTL. Given a warning, a listing has both.
+func lateLease(warning api.HoldReason, fault op) func(*op) []op {
+	return func(o *op) []op {
+		const ttl = 10 * time.Second
+		const gone, listed = later + ttl + 3*time.Second, later + ttl + 2500*time.Millisecond
+		expiry := o.Entries[0]
+		expiry.Instance, expiry.Offset = "late", 1<<40
+		registration := expiry
+		registration.Type = client.Registered
+		registration.Offset--
+		ops := []op{
+			fault,
+			{Kind: kindWrite, Entries: []entry{registration}, TTL: ttl, Sent: later, Got: later},
+			{Kind: kindEntry, Entries: []entry{expiry}, Got: gone},
+		}
+		if warning == "" {
+			return ops
+		}
+		return append(ops, op{
+			Kind: kindLookUp, Filter: filter{Service: expiry.Name}, Entries: []entry{registration}, Held: warning,
+			Spans: []span{{Shard: expiry.Shard, Next: expiry.Offset}}, Sent: listed, Got: listed,
+		})
 	}
 }
 
@@ -66,17 +100,15 @@ var lies = []lie{
 		return []op{{Kind: kindRenew, Entries: o.Entries, Sent: o.Got + 1, Got: o.Got + 2}}
 	}},
 	{"P5c", "a lease ends twice", kindEntry, isExpiry, edit(func(o *op) { o.Entries[0].Offset += 1 << 40 })},
-	{"L1", "a silent lease stays for 3 s too long", kindEntry, isExpiry, func(o *op) []op {
-		const later, ttl = 24 * time.Hour, 10 * time.Second
-		expiry := o.Entries[0]
-		expiry.Instance, expiry.Offset = "late", 1<<40
-		registration := expiry
-		registration.Type = client.Registered
-		registration.Offset--
-		return []op{
-			{Kind: kindWrite, Entries: []entry{registration}, TTL: ttl, Sent: later, Got: later},
-			{Kind: kindEntry, Entries: []entry{expiry}, Got: later + ttl + 3*time.Second},
-		}
+	{"L1", "a silent lease stays for 3 s too long", kindEntry, isExpiry, lateLease("", op{})},
+	{"L1", "a lease is held for a node, and none is absent", kindEntry, isExpiry, lateLease(api.HoldAbsentNode, faultFrom(0, false))},
+	{"L1", "a lease is held for a node that left long after it", kindEntry, isExpiry, lateLease(api.HoldAbsentNode, faultFrom(9*time.Second, true))},
+	{"L1", "a lease is late beside an absent node, for another reason", kindEntry, isExpiry, lateLease(api.HoldBacklog, faultFrom(0, true))},
+	{"L1", "a held lease is listed without a warning", kindEntry, isExpiry, func(o *op) []op {
+		ops := lateLease(api.HoldAbsentNode, faultFrom(0, true))(o)
+		unwarned := ops[len(ops)-1]
+		unwarned.Held = ""
+		return append(ops, unwarned)
 	}},
 	{"L2", "a lease expires under its holder", kindEntry, func(o *op) bool { return isExpiry(o) && o.Entries[0].Instance != "contended" }, func(o *op) []op {
 		return []op{{Kind: kindLetGo, Entries: o.Entries, Sent: o.Got + time.Hour}}
