@@ -165,5 +165,5 @@ func (c *Cluster) patrol() {
 	if faulty || down > 1 {
 		c.disturb()
 	}
-	c.checker.Tick()
+	c.checker.Tick(c.newest)
 }

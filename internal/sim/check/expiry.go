@@ -5,6 +5,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 const (
@@ -28,6 +29,7 @@ type expiry struct {
 	allSilent, longestHold time.Duration
 	// takeovers has, for each shard, the latest epoch that took it from a writer with a full disk.
 	takeovers []epochStart
+	tenures   []tenure // By shard.
 }
 
 // Disturbed notes that faults may hold up expiry until the given time. Every
@@ -42,7 +44,7 @@ func (c *Checker) TakenFromFullDisk(shard record.ShardID, epoch record.Epoch) {
 }
 
 // MassSilence notes that a node holds expiry because many of its clients are silent. That
-// is the only doubt that a calm cluster may have.
+// is the only doubt that a calm cluster may have, and only if they are: see silence.go.
 func (c *Checker) MassSilence() { c.expiry.held = c.ledger.Now() }
 
 // AllSilent notes a mass silence in which a node hears no client at all.
@@ -65,17 +67,19 @@ func (c *Checker) Kept(shard record.ShardID, number uint64, kept bool) {
 	}
 }
 
-// Tick checks what must have happened by now.
-func (c *Checker) Tick() {
-	if c.Waived() {
+// Tick checks what must have happened by now, given the newest map, if there is one.
+func (c *Checker) Tick(m *shardmap.Map) {
+	if c.Waived() || m == nil {
 		return
 	}
+	c.expiry.noteWriters(m)
+	c.expiry.countSilence()
 	for _, l := range c.leases.inOrder {
 		heard, allowed := l.lastHeard(), l.ttl+lateness
-		if c.expiry.held > 0 && c.expiry.held+grace > heard {
+		if held := min(c.expiry.held, l.inCrowd); held > 0 && held+grace > heard {
 			allowed += holdTTLs*l.ttl + grace
 		}
-		if outage := c.expiry.allSilent - max(heard, c.expiry.calm); outage > 0 {
+		if outage := min(c.expiry.allSilent, l.noneHeard) - max(heard, c.expiry.calm); outage > 0 {
 			allowed = max(allowed, min(outage, l.ttl+c.expiry.longestHold)+max(l.ttl, grace)+lateness)
 		}
 		takeover := c.expiry.takeovers[l.registered.shard]

@@ -35,6 +35,8 @@ type lease struct {
 	renewed    time.Duration // When the last acknowledged renewal was sent.
 	heard      time.Duration // When any renewal last reached a node.
 	kept       time.Duration // Since when a steady holder renews it, or 0.
+	// When a crowd of clients was last silent, and when all of its writer's many clients were.
+	inCrowd, noneHeard time.Duration
 }
 
 func (l *lease) String() string {
