@@ -167,12 +167,16 @@ func (c *checker) checkWarnings(leases map[leaseID]*lease, troubles map[string][
 	}
 }
 
-// readBy returns when the writer had read a lease's last renewal, which may have waited out a stall.
+// readBy returns when the writer had read a lease's last renewal, which may have waited
+// out a stall, or in a node that was frozen.
 func (l *lease) readBy(troubles []trouble) time.Duration {
 	at := l.heard
 	for _, t := range troubles {
-		if t.stall && t.from <= l.heard+probePause {
+		switch {
+		case t.stall && t.from <= at+2*probePause: // One probe may time out, and the next go on waiting.
 			at = max(at, t.to)
+		case t.absence && t.from <= l.heard && l.heard <= t.to+comeBackTakes:
+			at = max(at, t.to+comeBackTakes)
 		}
 	}
 	return at
