@@ -54,10 +54,11 @@ type Subscription struct {
 
 	started bool // whether next is known
 	next    uint64
-	asOf    time.Duration // the best of any mark so far, since next only grows
-	held    int           // delivered and not yet consumed
-	credit  int           // what the node may still send; negative if it overdrew
-	missed  int           // sweeps since the last answer that showed progress
+	asOf    time.Duration  // the best of any mark so far, since next only grows
+	warning api.HoldReason // that mark's
+	held    int            // delivered and not yet consumed
+	credit  int            // what the node may still send; negative if it overdrew
+	missed  int            // sweeps since the last answer that showed progress
 	tries   int
 	rest    timer
 }
@@ -174,7 +175,7 @@ func (u *Subscription) advance(r *api.Response) {
 		// The node's figure doesn't count the time since it sent this, which is long
 		// if we were paused. So count from a time that is surely earlier.
 		staleness := Staleness(r)
-		u.asOf = max(u.asOf, u.link.proven-staleness)
+		u.date(r, u.link.proven-staleness)
 		d.AsOf = u.asOf
 		// A subscription that is still catching up states no staleness. That says
 		// nothing against its node, and would be the same at any other.
@@ -186,6 +187,16 @@ func (u *Subscription) advance(r *api.Response) {
 		}
 	}
 	u.deliver(d)
+}
+
+// date takes the time that a mark vouches for. If an earlier mark's is better, this one
+// borrows it, and so must also repeat any warning that was true then.
+func (u *Subscription) date(mark *api.Response, asOf time.Duration) {
+	if asOf >= u.asOf {
+		u.asOf, u.warning = asOf, api.HoldReason(mark.ExpiryHeldReason)
+	} else if !mark.ExpiryHeld {
+		mark.SetExpiryHeld(u.warning)
+	}
 }
 
 // UnknownStaleness stands for no bound at all. It is a century, so that it is true

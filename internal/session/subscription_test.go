@@ -130,6 +130,25 @@ func TestAMarkThatARefusalOvertookDoesNotLookFresh(t *testing.T) {
 	}
 }
 
+func TestAMarkThatIsDatedByAnEarlierOneKeepsItsWarning(t *testing.T) {
+	s := newStory(t)
+	w := s.watch(WatchConfig{})
+	r := s.take("a")
+	warningAfter := func(stalenessUs uint64, reason api.HoldReason) api.HoldReason {
+		mark := &api.Response{Next: 5, StalenessUs: stalenessUs}
+		mark.SetExpiryHeld(reason)
+		s.answer(r, mark)
+		got := (*w.deliveries)[len(*w.deliveries)-1].Response
+		equal(t, "whether it warns", got.ExpiryHeld, got.ExpiryHeldReason != "")
+		return api.HoldReason(got.ExpiryHeldReason)
+	}
+	equal(t, "the first warning", warningAfter(3000, api.HoldNewWriter), api.HoldNewWriter)
+	equal(t, "the warning while it catches up", warningAfter(api.UnknownStaleness, ""), api.HoldNewWriter)
+	equal(t, "the warning of a staler mark", warningAfter(9000, ""), api.HoldNewWriter)
+	equal(t, "the warning of one as fresh", warningAfter(3000, ""), "")
+	equal(t, "the warning while it catches up again", warningAfter(api.UnknownStaleness, ""), "")
+}
+
 func TestAFollowerThatFallsBehindIsLeftForAnother(t *testing.T) {
 	s := newStory(t)
 	s.watch(WatchConfig{Follower: true})
