@@ -50,7 +50,11 @@ func TestAHoldCoversTheGatewayAndShowsEverywhere(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			return response.Body.Close()
+			defer response.Body.Close()
+			if response.StatusCode != http.StatusOK {
+				return fmt.Errorf("a registration over HTTP got %s", response.Status)
+			}
+			return nil
 		})
 	}
 	check(t, calls.Wait())
@@ -60,7 +64,11 @@ func TestAHoldCoversTheGatewayAndShowsEverywhere(t *testing.T) {
 		check(t, err)
 		return listing
 	}
-	for _, in := range discover().Instances {
+	listed := discover().Instances
+	if len(listed) != 12 {
+		t.Fatalf("%d of 12 are listed, %v after the registrations began", len(listed), time.Since(began))
+	}
+	for _, in := range listed {
 		calls.Go(func() error {
 			return errOf(gateway.Renew(deadline(t), &api.LeaseRequest{Service: service, Instance: in.Instance, Incarnation: in.Incarnation}))
 		})
