@@ -101,11 +101,11 @@ var lies = []lie{
 	}},
 	{"P5c", "a lease ends twice", kindEntry, isExpiry, edit(func(o *op) { o.Entries[0].Offset += 1 << 40 })},
 	{"L1", "a silent lease stays for 3 s too long", kindEntry, isExpiry, lateLease("", op{})},
-	{"L1", "a lease is held for a node, and none is absent", kindEntry, isExpiry, lateLease(api.HoldAbsentNode, faultFrom(0, false))},
+	{"L1", "a lease is held for a node, and none is absent", kindEntry, isExpiry, lateLease(api.HoldAbsentNode, faultFrom(time.Second, false))},
 	{"L1", "a lease is held for a node that left long after it", kindEntry, isExpiry, lateLease(api.HoldAbsentNode, faultFrom(9*time.Second, true))},
-	{"L1", "a lease is late beside an absent node, for another reason", kindEntry, isExpiry, lateLease(api.HoldBacklog, faultFrom(0, true))},
+	{"L1", "a lease is late beside an absent node, for another reason", kindEntry, isExpiry, lateLease(api.HoldBacklog, faultFrom(time.Second, true))},
 	{"L1", "a held lease is listed without a warning", kindEntry, isExpiry, func(o *op) []op {
-		ops := lateLease(api.HoldAbsentNode, faultFrom(0, true))(o)
+		ops := lateLease(api.HoldAbsentNode, faultFrom(time.Second, true))(o)
 		unwarned := ops[len(ops)-1]
 		unwarned.Held = ""
 		return append(ops, unwarned)
