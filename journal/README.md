@@ -160,6 +160,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-holders-cut-off-together.md](bug-holders-cut-off-together.md): Holders that were cut off together lost their leases, and a hold could last for ever, for all tenants.
 - [bug-idle-node-seems-busy.md](bug-idle-node-seems-busy.md): An idle node took itself to be busy, so repair ran at an eighth of its rate.
 - [bug-large-answer-asked-for-again.md](bug-large-answer-asked-for-again.md): A large answer on a slow link was abandoned while it was arriving, and asked for again for ever.
+- [bug-last-event-counted-as-handled.md](bug-last-event-counted-as-handled.md): A named watch skipped the event that its consumer died over, if no other followed, and all that waited in a socket.
 - [bug-late-pages.md](bug-late-pages.md): Pages that were late on a slow link were thrown away and asked for again, for ever.
 - [bug-longest-retention.md](bug-longest-retention.md): The longest `--retention` overflowed, and events were deleted after 31 s.
 - [bug-map-with-one-voter.md](bug-map-with-one-voter.md): A rebuilder whose disk went back to the moment of the rebuild elected itself, and panicked.

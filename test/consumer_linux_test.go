@@ -56,6 +56,35 @@ func TestAStoppedWatchRepeatsTheEventThatItsConsumerIsBusyWith(t *testing.T) {
 	c.expectToGoOnWith("s", 0)
 }
 
+// The consumer has read the last event, and no other follows. It outlives the watch, and then dies at work.
+func TestAStoppedWatchRepeatsItsLastEventUnlessItsConsumerCameBack(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	watch, in := c.pipeNumbers("s")
+	for lines := bufio.NewScanner(in); lines.Scan() && lines.Text() != "99"; {
+	}
+	check(t, watch.Process.Signal(syscall.SIGTERM))
+	check(t, watch.Wait())
+	c.run("append", "s", "100")
+	c.expectToGoOnWith("s", 99)
+}
+
+// Some runtimes give a child a pair of sockets in place of a pipe.
+func TestANamedWatchSkipsNothingThatWaitsInASocket(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	check(t, err)
+	in := os.NewFile(uintptr(ends[0]), "in")
+	watch := c.writeNumbers("s", in, os.NewFile(uintptr(ends[1]), "out"))
+	check(t, errOf(io.ReadFull(in, make([]byte, len(numbers(0, 5))))))
+	time.Sleep(time.Second) // Long enough to write all the rest.
+	in.Close()
+	watch.Process.Signal(syscall.SIGINT)
+	watch.Wait()
+	c.expectToGoOnWith("s", 4)
+}
+
 // The consumer queues what it reads, and dies before it has handled any of it.
 func TestANamedWatchSkipsNothingThatItsConsumerHasReadAhead(t *testing.T) {
 	if knownbug.Expect(t, "consumer-that-reads-ahead", `the consumer died at work on 0, and went on with [1-9]`) {
@@ -71,17 +100,21 @@ func TestANamedWatchSkipsNothingThatItsConsumerHasReadAhead(t *testing.T) {
 
 // pipeNumbers starts a named watch that writes the events 0 to 99 into a pipe.
 func (s shell) pipeNumbers(name string) (watch *exec.Cmd, in *os.File) {
-	start := s.run("append", name, "start")[0]
-	s.start("append", name).feed(numbers(0, 100)).finish(0)
 	in, out, err := os.Pipe()
 	check(s.t, err)
+	return s.writeNumbers(name, in, out), in
+}
+
+func (s shell) writeNumbers(name string, in, out *os.File) (watch *exec.Cmd) {
+	start := s.run("append", name, "start")[0]
+	s.start("append", name).feed(numbers(0, 100)).finish(0)
 	s.t.Cleanup(func() { in.Close() })
 	defer out.Close()
 	watch = exec.CommandContext(deadline(s.t), clustertest.Binary(s.t), "watch", "--addr", strings.Join(s.addrs, ","), "--timeout", patience.String(),
 		"--stream", name, "--name", name, "--after", start.Cursor)
 	watch.Stdout = out
 	check(s.t, watch.Start())
-	return watch, in
+	return watch
 }
 
 func (s shell) expectToGoOnWith(name string, unhandled int) {

@@ -9,13 +9,8 @@ import (
 	"github.com/harborline/tideline/client"
 )
 
-const (
-	// handlingTime is how long a consumer must outlive reading an event, if no other follows, for
-	// that to count as handled. Without a limit, retention would overtake a quiet stream's cursor.
-	handlingTime = time.Minute
-	// dyingTime is how long a consumer gets to die of the signal that has stopped the watch.
-	dyingTime = 500 * time.Millisecond
-)
+// lastReadWait is how long a watch that is stopping waits for its consumer to come back.
+const lastReadWait = 3 * time.Second
 
 var errConsumerGone = errors.New("the reader of the output has gone")
 
@@ -23,7 +18,8 @@ var errConsumerGone = errors.New("the reader of the output has gone")
 //
 // What is written to a pipe dies with its reader, in the pipe or in the reader's buffer.
 // So a pipe gets an event only when it is empty, and a reader that comes back for the
-// next one has handled the last. Any other output has an event once it is written.
+// next one has handled the last. Nothing else shows that, however long it has had.
+// Any other output has an event once it is written.
 type consumer struct {
 	// handled is the cursor after all that the consumer is done with.
 	handled client.Cursor
@@ -32,9 +28,10 @@ type consumer struct {
 	out  io.Writer
 	// wrote is set if some of the present event has been written.
 	wrote bool
-	// read is the cursor after all that it has taken from the pipe, last at readAt.
-	read   client.Cursor
-	readAt time.Time
+	// read is the cursor after all that it has taken from the pipe.
+	read client.Cursor
+	// busy is set once it has taken anything, since it may still be at work on the last.
+	busy bool
 }
 
 // newConsumer makes out write through the consumer, if that has a name and reads a pipe.
@@ -47,7 +44,7 @@ func newConsumer(out *output, start client.Cursor, named bool) *consumer {
 }
 
 func (c *consumer) Write(b []byte) (int, error) {
-	if c.pipe != nil && c.pipe.closedWithin(0) {
+	if c.pipe != nil && c.pipe.closed() {
 		return 0, errConsumerGone // SIGPIPE would end the watch before its last save.
 	}
 	c.wrote = true
@@ -64,21 +61,22 @@ func (c *consumer) advance(ctx context.Context, after client.Cursor) error {
 		if err := c.pipe.awaitEmpty(ctx); err != nil {
 			return err
 		}
-		c.handled, c.readAt, c.wrote = c.read, time.Now(), false
-	} else if c.pipe.closedWithin(0) {
+		c.handled, c.busy, c.wrote = c.read, true, false
+	} else if c.pipe.closed() {
 		return errConsumerGone
 	}
-	if c.read = after; time.Since(c.readAt) >= handlingTime {
+	if c.read = after; !c.busy {
 		c.handled = c.read
 	}
 	return nil
 }
 
-// finish leaves the last event to a consumer that outlives the watch, unless that is
-// seen to be busy with it, because the next one is still waiting.
-func (c *consumer) finish() {
-	if c.pipe == nil || c.wrote || c.handled == c.read || c.pipe.closedWithin(dyingTime) {
+// finish offers one more line that is no event, if the output has such lines. A consumer that takes it is done with the last event.
+func (c *consumer) finish(printProgress func(client.Cursor) error) {
+	if c.wrote || c.pipe == nil || c.handled == c.read || printProgress(c.read) != nil {
 		return
 	}
-	c.handled = c.read
+	ctx, cancel := context.WithTimeout(context.Background(), lastReadWait)
+	defer cancel()
+	_ = c.advance(ctx, c.read) // Otherwise the next run repeats that event.
 }

@@ -12,8 +12,14 @@ import (
 // pipePatience is how often a wait for a pipe's reader looks whether it should end.
 const pipePatience = 100 * time.Millisecond
 
-// A pipe is the writing end of one.
-type pipe struct{ fd int }
+const hungUp = unix.POLLERR | unix.POLLHUP
+
+// A pipe is the writing end of one, or of a socket that stands for one.
+type pipe struct {
+	fd int
+	// unread is the request that counts what the reader has yet to take.
+	unread uint
+}
 
 // openPipe returns nil if w is not a pipe.
 func openPipe(w io.Writer) *pipe {
@@ -21,33 +27,38 @@ func openPipe(w io.Writer) *pipe {
 	if !ok {
 		return nil
 	}
+	if domain, err := unix.GetsockoptInt(int(f.Fd()), unix.SOL_SOCKET, unix.SO_DOMAIN); err == nil && domain == unix.AF_UNIX {
+		return &pipe{int(f.Fd()), unix.SIOCOUTQ}
+	}
 	if info, err := f.Stat(); err != nil || info.Mode()&os.ModeNamedPipe == 0 {
 		return nil
 	}
 	// A pipe of one page has room only when it is empty, which poll can wait for.
 	_, _ = unix.FcntlInt(f.Fd(), unix.F_SETPIPE_SZ, os.Getpagesize())
-	return &pipe{int(f.Fd())}
+	return &pipe{int(f.Fd()), unix.TIOCINQ}
 }
 
 // awaitEmpty returns when the reader has taken all that was written.
 func (p *pipe) awaitEmpty(ctx context.Context) error {
-	for {
+	for pause := time.Microsecond; ; pause = min(2*pause, pipePatience) {
 		events := p.poll(unix.POLLOUT, pipePatience)
-		switch unread, err := unix.IoctlGetUint32(p.fd, unix.TIOCINQ); {
+		switch unread, err := unix.IoctlGetUint32(p.fd, p.unread); {
+		case unread == 0 && p.unread == unix.SIOCOUTQ && p.poll(0, 0)&unix.POLLERR != 0:
+			return errConsumerGone // A socket is also emptied by a reader that closes it.
 		case err != nil || unread == 0:
 			return err
-		case events&unix.POLLERR != 0:
+		case events&hungUp != 0:
 			return errConsumerGone
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case events != 0:
-			time.Sleep(time.Millisecond) // The pipe is larger than a page after all.
+			time.Sleep(pause) // It has room for more than was written.
 		}
 	}
 }
 
-// closedWithin reports whether the reader has closed its end, or does within d.
-func (p *pipe) closedWithin(d time.Duration) bool { return p.poll(0, d)&unix.POLLERR != 0 }
+// closed reports whether the reader has closed its end.
+func (p *pipe) closed() bool { return p.poll(0, 0)&hungUp != 0 }
 
 func (p *pipe) poll(events int16, timeout time.Duration) int16 {
 	fds := []unix.PollFd{{Fd: int32(p.fd), Events: events}}

@@ -5,7 +5,6 @@ package cli
 import (
 	"context"
 	"io"
-	"time"
 )
 
 // Outside Linux, a pipe is taken for any other output.
@@ -13,4 +12,4 @@ type pipe struct{}
 
 func openPipe(io.Writer) *pipe                 { return nil }
 func (*pipe) awaitEmpty(context.Context) error { return nil }
-func (*pipe) closedWithin(time.Duration) bool  { return false }
+func (*pipe) closed() bool                     { return false }

@@ -24,6 +24,8 @@ type watchCommand struct {
 	resumed bool
 	// warned is set from a note that expiry is on hold until a progress mark says that it isn't.
 	warned bool
+	// mark is the last progress mark. What it says of staleness is true of any later cursor too.
+	mark client.Event
 }
 
 func newWatchCommand() *cobra.Command {
@@ -42,11 +44,12 @@ live instances. They are printed again after a resync, and replace all earlier
 ones of that shard.
 
 With --name, a restart may repeat events, and skips none. On Linux, a pipe is given
-one event at a time, and that counts as handled when its reader takes the next or,
-if there is none, is still there a minute later or when the watch is stopped. A
-consumer that reads ahead of its work, or through another program, can so skip
-events when it crashes. It should use --json instead, keep the cursor of the last
-line that it has handled, and give that to --after.`,
+one event at a time, and that counts as handled when its reader takes the next line.
+So without --json, which has lines of progress, a restart always repeats the last
+event, or says "resync" if retention has removed it. A consumer that reads ahead of
+its work, or through another program, can skip events when it crashes. It should
+use --json, keep the cursor of the last line that it has handled, and give that to
+--after.`,
 		Example: `  tideline watch --stream orders
   tideline watch --prefix billing/ --json   # the services under billing/
 
@@ -108,7 +111,7 @@ func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 	if ctx.Err() != nil {
 		err = nil
 	}
-	reader.finish()
+	reader.finish(func(cursor client.Cursor) error { return in.out.progress(cursor, w.mark.AsOf, w.mark.ExpiryHeldReason) })
 	return errors.Join(err, saver.save(context.WithoutCancel(ctx), reader.handled))
 }
 
@@ -133,7 +136,7 @@ func (w *watchCommand) print(out *output, e client.Event, before, after client.C
 	}
 	switch e.Type {
 	case client.Progress:
-		w.warned = e.ExpiryHeld
+		w.warned, w.mark = e.ExpiryHeld, e
 		return out.progress(after, e.AsOf, e.ExpiryHeldReason)
 	case client.Snapshot, client.Resync:
 		if w.resumed {
