@@ -26,6 +26,8 @@ It lies above what ad4b8b0 gives, and below what the story gives with its heuris
 One story then lost its limit for seed 0. In `OneNodesStallMakesABusyClusterPatientWithAll`, a cluster moves either no shard or about eight, and 8 of the 20 moved some at ad4b8b0.
 When founders began to wait for a second, the speeds shifted against the story: seed 0 moved eight, and all twenty together 44. Its limit for all twenty came down from 96 to the 64 of ad4b8b0.
 An independent review found why some move. With the turn in which the node wakes, its first stall of 300 ms was a silence of 373 to 384 ms on seed 0, and over 360 ms is an outage, which teaches no patience.
-That story is now `AStallThatIsNearlyAnOutageMakesMostBusyClustersPatient`, with the limit of 64. The old name has a first stall of 200 ms, and wants no epoch on any of the twenty.
+That was [a bug of its own](bug-waking-stall-taught-no-patience.md). With it fixed, the story has its stall of 300 ms and its limit for seed 0 again, and 16 for all twenty.
+
+**Tests.** Those of the table, such as `TestABusyClusterDoesNotIdleASlowNode`, and `TestOneNodesStallMakesABusyClusterPatientWithAll`.
 
 **Cost.** They take about three minutes of CPU, so they moved from `make test` to `make test-slow`.

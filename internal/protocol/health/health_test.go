@@ -92,7 +92,8 @@ func TestWhoIsSlow(t *testing.T) {
 
 func TestPatience(t *testing.T) {
 	for silence, want := range map[time.Duration]struct{ withRoom, without time.Duration }{
-		40 * ms: {}, 100 * ms: {125 * ms, 125 * ms}, 160 * ms: {200 * ms, 480 * ms}, 320 * ms: {360 * ms, 480 * ms}, time.Second: {},
+		40 * ms: {}, 100 * ms: {125 * ms, 125 * ms}, 160 * ms: {200 * ms, 480 * ms}, 320 * ms: {360 * ms, 480 * ms},
+		400 * ms: {0, 480 * ms}, 500 * ms: {}, time.Second: {},
 	} {
 		var p Patience
 		p.Learn(silence, 60*ms)

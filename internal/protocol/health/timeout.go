@@ -67,6 +67,8 @@ type Patience struct {
 	longest time.Duration
 	// recurs is set if the last stall came before an earlier one had faded.
 	recurs bool
+	// waking is its longest recent silence that was a stall only if it ended with a busy node's long turn.
+	waking time.Duration
 }
 
 // Learn takes a silence after which the node was heard again, under the same boot.
@@ -74,6 +76,8 @@ func (p *Patience) Learn(silence, least time.Duration) {
 	if silence > least && silence <= longestStall*least {
 		p.recurs = p.longest > least
 		p.longest = max(p.longest, min(withMargin(silence), longestStall*least))
+	} else if silence > least && silence <= beyondStalls*least {
+		p.waking = max(p.waking, silence)
 	}
 }
 
@@ -82,6 +86,7 @@ func withMargin(stall time.Duration) time.Duration { return stall + stall/4 }
 // Fade lets time pass.
 func (p *Patience) Fade(step time.Duration) {
 	p.longest -= time.Duration(float64(p.longest) * float64(step) / float64(timing.StallMemory))
+	p.waking -= time.Duration(float64(p.waking) * float64(step) / float64(timing.StallMemory))
 }
 
 // WithoutRoom returns the patience where a false alarm would overload the other nodes.
@@ -89,7 +94,7 @@ func (p *Patience) Fade(step time.Duration) {
 // The worst alarm comes just as a stall ends, since appends then wait for the stall and for
 // the failover. So once a stall has lasted two timeouts, the patience outlasts every stall.
 func (p *Patience) WithoutRoom(least time.Duration) time.Duration {
-	if p.longest > withMargin(2*least) {
+	if max(p.longest, p.waking) > withMargin(2*least) {
 		return beyondStalls * least
 	}
 	return p.longest

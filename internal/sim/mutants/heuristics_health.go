@@ -150,7 +150,7 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"beyond-stalls", "a busy cluster waits out most of a stall, and then fails over as well",
 		story("TestABusyClusterOutlastsAStallThatIsLongerThanTheLast"), []Edit{
-			{"protocol/health/timeout.go", "p.longest > withMargin(2*least)", "false"},
+			{"protocol/health/timeout.go", "max(p.longest, p.waking) > withMargin(2*least)", "false"},
 		}},
 	{"late-replacement", "a busy cluster catches up stand-ins just when it lacks a node",
 		story("TestABusyClusterWaitsLongerForAFrozenFollower"), []Edit{

@@ -137,13 +137,13 @@ func epochsAtSecondStall(t *testing.T, first time.Duration) []record.Epoch {
 	})
 }
 
+// With the long turn in which the node wakes, the silence is nearly an outage.
 func TestOneNodesStallMakesABusyClusterPatientWithAll(t *testing.T) {
-	expectTotal(t, "epochs", epochsAtSecondStall(t, 200*time.Millisecond), 0)
+	expectCounts(t, "epochs", epochsAtSecondStall(t, 300*time.Millisecond), 0, 16)
 }
 
-// With the long turn in which the node wakes, this silence may pass for an outage, which teaches no patience.
-func TestAStallThatIsNearlyAnOutageMakesMostBusyClustersPatient(t *testing.T) {
-	expectTotal(t, "epochs", epochsAtSecondStall(t, 300*time.Millisecond), 64)
+func TestAShorterStallMakesEveryBusyClusterPatient(t *testing.T) {
+	expectTotal(t, "epochs", epochsAtSecondStall(t, 200*time.Millisecond), 0)
 }
 
 // The second stall ends just after a timeout that had only been fitted to the first.
