@@ -100,6 +100,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 
 - [checking-the-fixes-from-outside.md](checking-the-fixes-from-outside.md): The promises, checked from outside before and after the fixes.
 - [review-of-callers.md](review-of-callers.md): An independent review of the fixes for callers: sessions, forwarding and the gateway.
+- [review-of-changed-tests.md](review-of-changed-tests.md): Review of the tests that changed with the fixes.
 - [review-of-consumers.md](review-of-consumers.md): Review of the fixes for backups, consumers and locks.
 - [review-of-copies.md](review-of-copies.md): Review of the fixes for copies and `--max-bytes`.
 - [review-of-disks.md](review-of-disks.md): An independent review of the fixes for disks and searches.
@@ -226,6 +227,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-voter-in-a-crash-loop.md](bug-voter-in-a-crash-loop.md): A voter in a fast crash loop put off every election, and kept its vote.
 - [bug-voters-never-at-rest.md](bug-voters-never-at-rest.md): A slow spare was promoted and demoted for ever, so a dead voter stayed.
 - [bug-vouched-past-a-keeper.md](bug-vouched-past-a-keeper.md): A boot was vouched for past a keeper that it could hear, and a later one inherited a stale farewell.
+- [bug-waking-stall-taught-no-patience.md](bug-waking-stall-taught-no-patience.md): A stall that ended with a long turn taught a busy cluster no patience.
 - [bug-wiped-founders.md](bug-wiped-founders.md): A wiped zone founded a second, empty cluster, with a clean status.
 - [bug-writers-traded-over-a-broken-link.md](bug-writers-traded-over-a-broken-link.md): When some links failed, two nodes took a working shard from each other without end.
 - [bug-writes-that-were-given-up.md](bug-writes-that-were-given-up.md): A writer went on naming records that an operator had given up.

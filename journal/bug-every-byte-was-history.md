@@ -26,5 +26,5 @@ Rewriting takes a file's size in memory, and the disk for up to half of the time
 Records past a closed end still count as history. They are at most what one writer had pending.
 An independent review found four more bugs: [second copies](bug-second-copies-were-history.md), [files that a stand-in kept](bug-stand-in-keeps-trimmed-files.md), [crowded zones](bug-heirs-crowd-a-zone.md) and [damaged files that went early](bug-damaged-file-went-with-released-records.md).
 
-**A changed checker.** The simulator's L3 now wants the limit filled on a home of the trimmed shard, by that node's own shards, with each record counted once. It lets a node that is no home drop a record above the horizon if three other disks have had it, and the check of a clean status then still wants three copies.
+**A changed checker.** The simulator's L3 now wants the limit filled on a home of the trimmed shard, by that node's own shards, with each record counted once. It lets a node that is no home drop a record above the horizon only if three homes [hold it at that moment](review-of-changed-tests.md).
 `TestTheLimitLeavesMostOfItselfWhateverHappens` shares its set-up with the new tests, and its limits are the same.

@@ -25,6 +25,8 @@ type process struct {
 	seen      *shardmap.Map // The last map shown to the checkers.
 	confirmed time.Duration // When it last got a Confirm.
 	inflows   map[*Node]*[peer.Lanes]peer.Inflow
+	// assured has what each home last said to this process of its history. See release.go.
+	assured map[homeOf]assurance
 
 	leaving bool
 	paused  bool
@@ -57,6 +59,7 @@ func newProcess(n *Node) *process {
 	c := n.cluster
 	p := &process{cluster: c, machine: n, clock: c.newClock(), flushAt: never, alarmAt: never}
 	p.alarm, p.inflows = p.ring, map[*Node]*[peer.Lanes]peer.Inflow{}
+	p.assured = map[homeOf]assurance{}
 	if c.config.FiniteCPU {
 		p.cpu = &cpu{process: p}
 	}
@@ -123,6 +126,7 @@ func (p *process) send(addr string, lane peer.Lane, e *peer.Envelope) {
 	if p.cpu != nil {
 		p.cpu.owed += sendCost(e)
 	}
+	p.noteAssurances(addr, e)
 	p.cluster.send(p.machine, addr, lane, e)
 }
 
@@ -323,5 +327,5 @@ func (p *process) Synced(run record.Run, backfilled bool) {
 // Dropped implements memdisk.Driver.
 func (p *process) Dropped(run record.Run) {
 	p.cluster.observe(p) // The horizon may have moved in this very turn.
-	p.cluster.checker.Dropped(p.machine.Disk.Serial(), run)
+	p.cluster.checker.Dropped(p.machine.Disk.Serial(), run, p.heldAtHomes(run))
 }

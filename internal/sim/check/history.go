@@ -17,7 +17,7 @@ const copies = 3
 // history checks L3, that no record goes early. The horizon passes a record only
 // once it is older than the retention, or once the records that are at least as new have filled
 // the limit on retained bytes of a home of its shard. Only records of that node's homes count, and
-// each once. No disk drops a record before that, unless its node is no home and three others have had it.
+// each once. No disk drops a record before that, unless its node is no home and three homes hold it.
 type history struct {
 	*ledger
 	// stored has all that each disk has synced, if there is a limit on retained bytes.
@@ -78,8 +78,9 @@ func (c *Checker) Stored(serial uint64, run record.Run, backfilled bool) {
 	h.stored[serial] = append(h.stored[serial], stored)
 }
 
-// Dropped checks a run that the disk with this serial number has deleted.
-func (c *Checker) Dropped(serial uint64, run record.Run) {
+// Dropped checks a run that the disk with this serial number has deleted. atHomes has,
+// for each home on another machine, the offsets of the run's epoch that it holds now.
+func (c *Checker) Dropped(serial uint64, run record.Run, atHomes []record.Ranges) {
 	h := c.history
 	if h.waived {
 		return
@@ -88,8 +89,14 @@ func (c *Checker) Dropped(serial uint64, run record.Run) {
 	spells := h.spells[serial]
 	kept := len(spells) == 0 || spells[len(spells)-1].kept[run.Shard]
 	for offset := max(run.First, horizon); offset < min(run.End(), h.next(run.Shard)); offset++ {
-		if e := h.at(run.Shard, offset); e.Epoch == run.Epoch && (kept || len(e.stored) <= copies) {
-			h.failf("L3", "a disk dropped %v, and the horizon is only at %d", e, horizon)
+		holders := 0
+		for _, held := range atHomes {
+			if held.Has(offset) {
+				holders++
+			}
+		}
+		if e := h.at(run.Shard, offset); e.Epoch == run.Epoch && (kept || holders < copies) {
+			h.failf("L3", "a disk dropped %v, which %d other homes hold, and the horizon is only at %d", e, holders, horizon)
 		}
 	}
 }

@@ -101,6 +101,14 @@ func (im *Image) Intact(shard record.ShardID, epoch record.Epoch) record.Ranges 
 	return intact
 }
 
+// Held is Intact with the damage that no read has met yet.
+func (im *Image) Held(shard record.ShardID, epoch record.Epoch) record.Ranges {
+	return im.find(shard, epoch).held
+}
+
+// DamageFound counts the times that damage has been met.
+func (im *Image) DamageFound() int { return im.damageFound }
+
 // IntactCheckpoint returns the next of a shard's checkpoint, or 0 if there is
 // none that can really be read back.
 func (im *Image) IntactCheckpoint(shard record.ShardID) record.Offset {
