@@ -125,6 +125,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-catching-up-drops-a-warning.md](bug-catching-up-drops-a-warning.md): A view that was catching up listed the dead as fresh, without `expiry_held`.
 - [bug-certificates-end-unannounced.md](bug-certificates-end-unannounced.md): Status said "No problems" until all of a cluster's certificates ended together.
 - [bug-checker-and-probation.md](bug-checker-and-probation.md): `make sim` could fail a correct system, because its wait for repair ignored probation.
+- [bug-checker-missed-an-early-repeat.md](bug-checker-missed-an-early-repeat.md): The simulator's checker didn't count a repeat that arrived before its registration had committed.
 - [bug-clean-status-of-two-clusters.md](bug-clean-status-of-two-clusters.md): `status --check` passed though the nodes in `--addr` were two clusters.
 - [bug-clean-status-with-two-copies.md](bug-clean-status-with-two-copies.md): Status passed while records had only two copies, in three ways.
 - [bug-client-stays-with-an-unready-node.md](bug-client-stays-with-an-unready-node.md): The Go client stayed with a node that was not ready, where a new connection would have found another.

@@ -181,6 +181,7 @@ func (c *Checker) Arrived(r *api.Request) {
 	}
 	if w := r.GetWrite(); hasKey(w) {
 		c.expiry.heard(record.ShardID(r.Shard), c.saved.keys.incarnationOf(w))
+		c.saved.keys.arrived(w)
 	}
 }
 

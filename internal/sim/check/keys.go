@@ -16,11 +16,18 @@ import (
 type keys struct {
 	*ledger
 	decisions map[keyName][]decision // Oldest first.
+	// arrivals has the registrations that have reached a node since their key was last decided.
+	arrivals map[keyName][]arrival
 }
 
 type keyName struct {
 	registration bool
 	name, key    string
+}
+
+type arrival struct {
+	write *api.Write
+	at    time.Duration
 }
 
 type decision struct {
@@ -62,6 +69,19 @@ func (c *keys) committed(w *api.Write, e *entry) {
 		}
 	}
 	c.decisions[keyNameOf(w)] = append(earlier, decision{e, w, code})
+	// Only now is it known which lease the repeats that came meanwhile are for.
+	for _, a := range c.arrivals[keyNameOf(w)] {
+		if c.incarnationOf(a.write) != 0 {
+			e.repeated = a.at
+		}
+	}
+	delete(c.arrivals, keyNameOf(w))
+}
+
+func (c *keys) arrived(w *api.Write) {
+	if w.Register != nil && !c.waived {
+		c.arrivals[keyNameOf(w)] = append(c.arrivals[keyNameOf(w)], arrival{w, c.Now()})
+	}
 }
 
 func (c *keys) answered(shard record.ShardID, w *api.Write, r *api.Response) {
@@ -114,4 +134,5 @@ func (c *keys) refused(w *api.Write) {
 
 func (c *keys) forget(cutoff time.Duration) {
 	maps.DeleteFunc(c.decisions, func(_ keyName, all []decision) bool { return all[len(all)-1].known+c.KeyLifetime < cutoff })
+	maps.DeleteFunc(c.arrivals, func(_ keyName, all []arrival) bool { return all[len(all)-1].at < cutoff })
 }

@@ -64,7 +64,7 @@ func (c *leases) committed(e *entry) {
 		if current != nil {
 			current.ended = e
 		}
-		l := &lease{registered: e, ttl: time.Duration(e.instance.TtlMs) * time.Millisecond, renewed: e.proposed}
+		l := &lease{registered: e, ttl: time.Duration(e.instance.TtlMs) * time.Millisecond, renewed: e.proposed, heard: e.repeated}
 		c.live[name], c.all[incarnation{e.shard, uint64(e.Offset) + 1}] = l, l
 		c.inOrder = append(c.inOrder, l)
 		return

@@ -55,6 +55,8 @@ type entry struct {
 	safe     time.Duration // When the second machine synced it.
 	known    time.Duration // When a node first treated it as committed.
 	trimmed  time.Duration // When a map's horizon first passed it.
+	// repeated is when a repeat of this registration last reached a node before it was committed.
+	repeated time.Duration
 }
 
 func (e *entry) String() string {

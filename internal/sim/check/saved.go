@@ -59,7 +59,7 @@ func newSaved(l *ledger) *saved {
 	return &saved{
 		ledger: l, attempts: map[origin]attempt{}, written: map[origin]*entry{},
 		lastEvent: map[string]record.Offset{}, allowed: map[content]allowance{}, acked: map[line][]*Call{},
-		keys: &keys{l, map[keyName][]decision{}},
+		keys: &keys{l, map[keyName][]decision{}, map[keyName][]arrival{}},
 	}
 }
 

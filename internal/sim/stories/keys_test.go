@@ -165,6 +165,30 @@ func TestLookUpsWarnOfALeaseThatASlowRepeatKeeps(t *testing.T) {
 	s.expect(s.Now()-arrived < 4*time.Second+ttl+2*time.Second, "it went %v after the repeat", s.Now()-arrived)
 }
 
+func TestARepeatEndsASilenceThoughItsFirstHasYetToCommit(t *testing.T) {
+	const ttl = 10 * time.Second
+	s := begin(t, sim.Config{Tuning: node.Tuning{KeyLifetime: time.Hour}})
+	s.save("earlier")
+	held := s.Hold(acks)
+	register := func(producer uint64) *sim.Call {
+		w := keyedRegistration("k", false)
+		w.Register.TtlMs, w.Producer, w.Sequence, w.Floor = uint32(ttl.Milliseconds()), producer, 1, 1
+		return s.Dial(s.Writer(0)).Send(&api.Request{Write: w})
+	}
+	register(7)
+	s.Run(4 * time.Second)
+	repeat, arrived := register(8), s.Now()
+	s.Run(4 * time.Second)
+	held.Release()
+	s.expectCode(repeat, api.Code_OK)
+
+	s.Run(arrived + ttl - time.Second - s.Now())
+	answer := s.Dial(s.Writer(0)).Send(&api.Request{Lookup: &api.Lookup{Filter: sim.Service(billing)}}).Wait()
+	s.expect(len(answer.Snapshot) == 1 && !answer.ExpiryHeld, "within a TTL of the repeat, a look-up gave %v", answer)
+	s.Run(4 * time.Second)
+	s.expectWarnings()
+}
+
 func TestLookUpsWarnOfALeaseWhoseRegistrationWasSlow(t *testing.T) {
 	const ttl = 10 * time.Second
 	s := begin(t, sim.Config{})
