@@ -11,4 +11,12 @@ What was mended:
 - `tideline status`, its JSON, the API (`shards_shortened`) and the status page say of how many shards the limit has shortened the retention. That is not a problem, or `--check` would never again let a rolling restart or the next disk go ahead. The map has a flag for each shard. `TestAShardIsShortenedUntilTheRetentionOvertakesItsLimit` and `TestRepairUnderMaxBytesKeepsTheHistory` show it.
 
 What remains is the bug itself, for whoever sets the flag. `TestOneBusyStreamDoesNotEraseTheOthersHistory` is expected to fail.
-We considered trimming the largest shard first, and did not build it: the limit promises to drop the oldest first, tenants share shards, and one can write to all of them. Only a quota for each token would do, which is out of scope.
+
+**What was tried.** Both candidates were built as prototypes, and neither was kept.
+
+- **Trim the largest shard first**, in the store and in the simulator's disk, with files rewritten to free what was trimmed. The test passed. But with both streams in one shard the quiet event was still erased, since a shard has one horizon, and real tenants share every shard.
+  It also deletes newer records before older ones with no flood at all: `TestTheLimitLeavesMostOfItselfWhateverHappens` failed in all 15 runs with true clocks, where a shard with larger events kept 72 to 90 of its 131. Four more of the store's tests failed.
+- **Refuse a token's events near the limit** once it has its `fairshare`. The test failed, because the busy stream's appends were refused. A cluster with one tenant would stop at its limit, which is what the flag is there to avoid.
+
+**Why no rule keeps both.** In the test, the quiet event is the oldest record, and twice the limit is acknowledged after it. To stay within the limit a node must delete something, and [promise 18](../docs/promises.md) says that the oldest goes first.
+So the event is safe only if the flood is refused. Without the flag it is, by a full disk. To refuse only the flood takes a quota for each token, which is out of scope.

@@ -2,9 +2,11 @@ package test
 
 import (
 	"bufio"
+	"context"
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -13,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harborline/tideline/internal/cli"
 	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
@@ -83,6 +86,42 @@ func TestANamedWatchSkipsNothingThatWaitsInASocket(t *testing.T) {
 	watch.Process.Signal(syscall.SIGINT)
 	watch.Wait()
 	c.expectToGoOnWith("s", 4)
+}
+
+// A cachedFile calls wrote after each write, and knows whether a power cut would take any.
+type cachedFile struct {
+	*os.File
+	wrote    func()
+	unsynced bool
+}
+
+func (f *cachedFile) Write(b []byte) (int, error) {
+	defer f.wrote()
+	f.unsynced = true
+	return f.File.Write(b)
+}
+
+func (f *cachedFile) Sync() error {
+	f.unsynced = false
+	return f.File.Sync()
+}
+
+func TestANamedWatchSyncsItsFileBeforeItsCursorPassesAnEvent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	start := c.run("append", "s", "start")[0]
+	c.run("append", "s", "printed")
+	file, err := os.Create(filepath.Join(t.TempDir(), "events"))
+	check(t, err)
+	defer file.Close()
+	ctx, stop := context.WithCancel(deadline(t))
+	out := &cachedFile{File: file, wrote: stop}
+	args := []string{"watch", "--addr", c.addrs[0], "--timeout", patience.String(), "--stream", "s", "--name", "s", "--after", start.Cursor}
+	if code := cli.Run(ctx, args, nil, out, t.Output()); code != 0 || out.unsynced {
+		t.Errorf("the watch exited %d, and left an event unsynced: %v", code, out.unsynced)
+	}
+	c.run("append", "s", "1")
+	c.expectToGoOnWith("s", 1)
 }
 
 // The consumer queues what it reads, and dies before it has handled any of it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"time"
 
 	"github.com/harborline/tideline/client"
@@ -19,7 +20,7 @@ var errConsumerGone = errors.New("the reader of the output has gone")
 // What is written to a pipe dies with its reader, in the pipe or in the reader's buffer.
 // So a pipe gets an event only when it is empty, and a reader that comes back for the
 // next one has handled the last. Nothing else shows that, however long it has had.
-// Any other output has an event once it is written.
+// Any other output has an event once it is written, and synced if it is a file.
 type consumer struct {
 	// handled is the cursor after all that the consumer is done with.
 	handled client.Cursor
@@ -79,4 +80,19 @@ func (c *consumer) finish(printProgress func(client.Cursor) error) {
 	ctx, cancel := context.WithTimeout(context.Background(), lastReadWait)
 	defer cancel()
 	_ = c.advance(ctx, c.read) // Otherwise the next run repeats that event.
+}
+
+// sync puts what was written to a file on its disk. Otherwise a power cut could take events that a saved cursor has passed.
+func (c *consumer) sync() error {
+	file, ok := c.out.(interface {
+		Stat() (fs.FileInfo, error)
+		Sync() error
+	})
+	if !ok {
+		return nil
+	}
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	return file.Sync()
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,7 +93,8 @@ func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 	}
 	defer f.Close()
 
-	saver, reader := cursorSaver{client: in.client, name: w.name}, newConsumer(in.out, f.Cursor(), w.name != "")
+	reader := newConsumer(in.out, f.Cursor(), w.name != "")
+	saver := cursorSaver{client: in.client, name: w.name, sync: reader.sync}
 	if !w.resumed || w.after != "" {
 		// Unless this is saved, the next run would start somewhere else, and could skip events.
 		if err := saver.save(ctx, reader.handled); err != nil {
@@ -183,14 +185,20 @@ func printSnapshot(out *output, e client.Event, before, after client.Cursor) err
 type cursorSaver struct {
 	client *client.Client
 	name   string
+	sync   func() error
 	saved  client.Cursor
 	tried  time.Time
+	// unsynced is the failure of a sync. The next could succeed without the events that this one lost.
+	unsynced error
 }
 
 func (s *cursorSaver) save(ctx context.Context, cursor client.Cursor) error {
 	defer func() { s.tried = time.Now() }()
 	if s.name == "" || cursor == s.saved {
 		return nil
+	}
+	if s.unsynced = cmp.Or(s.unsynced, s.sync()); s.unsynced != nil {
+		return fmt.Errorf("the cursor %q was not saved: %w", s.name, s.unsynced)
 	}
 	if _, err := s.client.SaveCursor(ctx, s.name, cursor); err != nil {
 		return fmt.Errorf("saving the cursor %q: %w", s.name, err)
