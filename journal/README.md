@@ -90,9 +90,9 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-consumer-that-reads-ahead.md](bug-consumer-that-reads-ahead.md): A named watch can skip events that its consumer had read, but not handled, when it crashed.
 - [bug-cut-off-in-a-change-of-epoch.md](bug-cut-off-in-a-change-of-epoch.md): Two replicas that are cut off in a change of epoch serve nothing until a link returns.
 - [bug-few-clients-that-reach-no-node.md](bug-few-clients-that-reach-no-node.md): Fewer than ten clients that can reach no node lose their leases.
-- [bug-first-silence-taken-for-a-crowd.md](bug-first-silence-taken-for-a-crowd.md): A new cluster holds expiry once if its gRPC callers abandon leases at a high rate.
 - [bug-group-unseen-by-a-starved-supervisor.md](bug-group-unseen-by-a-starved-supervisor.md): A process that leaves its group while its supervisor is already starved can outlast an `--if-absent` lock.
 - [bug-holders-cut-off-beyond-away-after.md](bug-holders-cut-off-beyond-away-after.md): Holders that are cut off with a node for longer than `--away-after` lose their leases.
+- [bug-new-rate-of-silence-is-held.md](bug-new-rate-of-silence-is-held.md): When gRPC callers suddenly abandon many more leases, the dead stay listed until that rate is usual.
 - [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
 
@@ -152,6 +152,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-every-byte-was-history.md](bug-every-byte-was-history.md): `--max-bytes` deleted history on every node for bytes that were no history.
 - [bug-expiry-without-proof.md](bug-expiry-without-proof.md): A writer expired leases without proof that it could have heard their holders.
 - [bug-false-statements.md](bug-false-statements.md): Some statements in the documents and in `deploy/` were false.
+- [bug-first-silence-taken-for-a-crowd.md](bug-first-silence-taken-for-a-crowd.md): A new cluster held expiry once if its gRPC callers abandoned leases at a high rate.
 - [bug-foreign-node-ends-leases.md](bug-foreign-node-ends-leases.md): One node of another cluster could end all of a client's leases.
 - [bug-forwarded-flood.md](bug-forwarded-flood.md): Any token could keep every other tenant's forwarded renewals from being acknowledged.
 - [bug-forwarding-tries-one-way.md](bug-forwarding-tries-one-way.md): A node that forwarded calls tried only one way to the writer, and kept to a dead one for a second.

@@ -10,6 +10,8 @@ The first hold on starved nodes can still outlast six TTLs, since the two TTLs o
 
 An independent review found that this could leave a rack unheld. A surge of long leases kept its age through a doubt. A crowd of shorter ones that came next was then old enough to be usual at its first census, and none of its leases was marked. The census that makes a rate usual now counts as a crowd too, which costs one more sweep of hold (`TestACrowdAfterADoubtIsHeldThoughOneOfLongerLeasesCameBefore`).
 
+A second review found that such a crowd still became the usual number, so that the rack's next outage was not held. A surge's age is now a share of the time that its own TTLs call for (`TestARacksSecondOutageIsHeldThoughASurgeOfLongerLeasesCameBefore`).
+
 **Tests.** `TestBriefDoubtsDoNotKeepARateFromBecomingUsual`, `TestALongDoubtTeachesNothingOfWhatIsUsual`. `TestOutagesBesideAShardThatIsDownDoNotAddUpToAUsualRate` guards the other side.
 
 **Cost.** After a doubt, a crowd must exceed the usual number as it was before, as it must at any other time. Beside a shard that stays down, crowds that are there for over half of the time become usual, though there are calms between them.

@@ -12,4 +12,6 @@ Tests that demanded expiry in a doubt that was still true were replaced. `TestNo
 
 Holds beside an absent node hid the mutants of rules 15a and 15b from their stories, so those have `TestEvenALeaseThatIsNearlyOutSurvivesADoubt`.
 
-**Cost.** With half of the nodes gone for good, nothing expires until an operator removes one. Answers and status say so. Beyond seven nodes, an expiry may come one sweep (100 ms) later, and a writer with a silent lease exchanges up to ten messages a second with each far node. The protocol between nodes has a roll call.
+**Cost.** Two frozen promises conflict here. Promise 36 says that no partition or overload costs a live lease, and counts the old limit of `--away-after` as a breach. Promise 40 says that a silent lease goes within the limits on doubt, of which that was one. A writer in a minority, or with its clients unread, gets the same input whether a holder lives or not, so it can't keep both. It keeps 36: for `minority` and `overloaded`, promise 40 now holds only once the doubt has ended, and answers warn until then.
+
+With half of the nodes gone for good, nothing expires until an operator removes one. Answers and status say so. Beyond seven nodes, an expiry may come one sweep (100 ms) later, and a writer with a silent lease exchanges up to ten messages a second with each far node. The protocol between nodes has a roll call.

@@ -1,17 +1,21 @@
-# A new cluster holds expiry once if its gRPC callers abandon leases at a high rate
+# A new cluster held expiry once if its gRPC callers abandoned leases at a high rate
 
-**Open.**
+**How it showed.** With no fault, writers held expiry for `mass_silence` when the first leases were abandoned. In [a check from outside](checking-the-fixes-from-outside.md), about three clients a second fell silent, and dead leases went up to 41 s late, with the warning. `harborline.json` with `--api grpc` met it from 5% of its scale.
 
-**How it shows.** `harborline.json` with `--api grpc` has no fault, but its writers hold expiry for `mass_silence` when the first executions are abandoned, for six TTLs, or [longer on starved nodes](bug-doubt-began-a-surge-anew.md). The dead are listed late, with the warning, and no live lease is lost. It takes ten instances that fall silent within half a TTL, which that workload has from 5% of its scale. With the Go client no hold begins, since a client that renews other leases is not silent.
+**Cause.** Over gRPC and HTTP each instance is a client. Writers began by taking it that none is usually silent, so the first ten were a crowd. [Judging all writers together](bug-holders-cut-off-together.md) made ten in the whole cluster enough, where it had taken ten on one writer.
 
-**Cause.** Over gRPC and HTTP each instance is a client, and the writers have yet to learn how many are usually silent. A restart of all nodes forgets that too.
+**Fix.** An outage silences its clients at one moment: for each, that lies between its last renewal and when the next was due. Abandonment goes on after that moment, and new clients replace the old. The writer now notes how often each lease is renewed, so that holders which renew at half of their TTL don't blur this.
 
-Such callers also get a hold after all nodes have been starved of CPU. Leases don't age while their writer doubts, so those that were abandoned meanwhile count as falling silent together when it ends. Status then failed for a further 10 to 50 s, with TTLs of 10 s.
+For a tenant's first eight TTLs, and only while it has a newcomer for every two silent clients, a lease is not held with its crowd at once. When it has run out, the clients that fell silent at one moment with it, on all writers, are compared with those that did before and since (`registry/newtenant.go`). If they stand out, it gets its grace and its hold. If not, it expires, and the surge teaches the usual rate. Everywhere else the rule is as it was.
 
-**What was tried.** No change was made, since each that was considered evicts the living. When the first of those leases is due, the writers have seen the same as if a rack whose holders renew at half of their TTL had been cut off. To hold nothing until a rate is learnt would evict such a rack in any cluster where leases are seldom abandoned. [Judging all writers together](bug-holders-cut-off-together.md) made this show at a lower rate: it took ten on one writer before.
+In a model of five writers with 2 to 4 leases abandoned in a second, 11 of 541 starts still had a hold, and none of 53 at 15 and 25 a second. In 8 of the 11, ten or more had by chance fallen silent at one moment, and none before or since, which is just what a rack looks like.
 
-Callers that deregister, rather than fall silent, avoid it.
+**Tests.** `TestSteadySilenceInANewClusterIsNotHeld`, `TestANewTenantsAbandonedLeasesGoOnTime`. `TestANewTenantsRackKeepsItsLeases` guards the other side.
 
-**Test.** `TestSteadySilenceInANewClusterIsNotHeld`, which is expected to fail.
+**Cost.**
 
-**It has become more common.** At 6a1ce2e, [a check from outside](checking-the-fixes-from-outside.md) met it in three runs with no fault, and dead leases went up to 41 s late. The same runs had passed earlier. Judging all writers together is the likely cause, but that was not bisected. That fix stays, since without it a rack of up to 45 clients lost live leases on five nodes.
+- In those first TTLs an abandoned lease may go 700 ms later, and a hold is reported only from when the first lease has run out.
+- A new tenant with newcomers is judged by its rate of silence as an old one is, but from a few seconds' evidence. So a rack that doesn't stand out from that rate loses its leases: one lease that is abandoned in the two seconds after the cut can raise the ten to about twenty. So does a rack that fails little by little while others register. Each sends the cluster just what steady abandonment may, and was kept only because that was.
+- The writers' reports to each other have more fields, which older nodes can't read.
+
+[A rate that begins later is still held](bug-new-rate-of-silence-is-held.md).

@@ -15,6 +15,11 @@ An independent review found that a follower dropped the warning as soon as its w
 
 It also found that the warning left out the padding for clocks, a thousandth of the TTL, so a lease of a day was listed 86 s late without it. That padding keeps a lease from expiring early, and stays. Answers now warn of it with `clock_margin`, which is no problem in status (`TestTheLongestLeaseOutlivesItsTTLOnlyWithAWarning`).
 
-**Tests.** `TestLookUpsWarnOfTheDeadWhileDisksAreStuck`, `TestLookUpsWarnOfTheDeadWhileWritersKeepCrashing`, `TestAFollowerWarnsOfTheDeadHoweverSeldomItsWriterSweeps`, `TestAFullShardsSilentLeasesAreExpiredWithinTwoSeconds`. The simulator's L1 now also fails any linearizable look-up that lists a lease 2.5 s after its TTL without the warning, whatever the faults. That caught four seeds in the first versions of this fix, which trusted any planned handover, and timers that came late.
+**Tests.** `TestLookUpsWarnOfTheDeadWhileDisksAreStuck`, `TestLookUpsWarnOfTheDeadWhileWritersKeepCrashing`, `TestAFollowerWarnsOfTheDeadHoweverSeldomItsWriterSweeps`, `TestAFullShardsSilentLeasesAreExpiredWithinTwoSeconds`. The simulator's L1 now also fails any linearizable look-up that lists a lease 2 s after its TTL without the warning, whatever the faults. That caught four seeds in the first versions of this fix, which trusted any planned handover, and timers that came late.
+
+Promise 40 names two things that may delay an expiry, and the guarantees now name four. The code had the other two when the list was frozen, and each keeps a promise that comes first:
+
+- An expiry that can't be committed can't be reported. A later writer, which lacks the record, would bring the lease back, against promise 35. A registration that is slow to commit gets its TTL from then, since its holder has no incarnation to renew before (36).
+- Clocks may differ in rate by a thousandth. A writer can't tell whether its own is the fast one, so beyond a TTL of about half an hour no moment is both surely after the TTL (34) and surely within 2 s of it.
 
 **Cost.** Answers warn after every failover, for a third of the TTL as a rule, and for a whole one if a lease is dead. Status doesn't list that as a problem, and the alert leaves it out. There are new values of `expiry_held_reason`, and new fields in the timers that nodes hand over.

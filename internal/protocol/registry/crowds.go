@@ -41,14 +41,16 @@ type tenant struct {
 	usual float64
 	// memory is the time that it is a mean over. It goes by the TTLs that were last silent.
 	memory time.Duration
-	// surging is whether that number is a crowd, and surged is for how long it has been seen to be.
+	// surging is whether that number is a crowd, and surged is for how long it has been seen to be,
+	// as a share of the memory at the time. A surge of long leases then adds little to one of short ones.
 	surging bool
-	surged  time.Duration
+	surged  float64
 	weighed time.Duration
 	// Another node's word that it sees a crowd counts until toldUntil, and that it is fresh until toldFreshUntil.
 	toldUntil, toldFreshUntil time.Duration
 	reports                   map[shardmap.NodeID]report
 	census
+	novelty
 }
 
 // A census counts a tenant's clients at one moment. Leases that were never renewed make no
@@ -56,6 +58,9 @@ type tenant struct {
 type census struct {
 	// doubted is how many of the leases are in shards whose writer isn't hearing its holders.
 	leases, doubted int
+	// ttls is the sum of the leases' TTLs, and newcomers is how many are heard and under a TTL old.
+	ttls      float64
+	newcomers int
 	// clients has the first few, up to a crowd, and heard is when any lease was last heard.
 	clients []uint64
 	heard   time.Duration
@@ -90,7 +95,7 @@ func (e *Evidence) tenant(family uint64, now time.Duration) *tenant {
 		if e.tenants == nil {
 			e.tenants = map[uint64]*tenant{}
 		}
-		n = &tenant{weighed: now}
+		n = &tenant{weighed: now, novelty: newNovelty(now)}
 		e.tenants[family] = n
 	}
 	return n
@@ -110,6 +115,7 @@ func (e *Evidence) Weigh(shards []*Leases, now time.Duration) {
 	for family, n := range e.tenants {
 		n.learn(now)
 		n.pool(now)
+		n.mature(now)
 		anyFresh = anyFresh || n.hasFreshCrowd(now)
 		if n.leases == 0 && n.usual < 1 {
 			delete(e.tenants, family)
@@ -142,7 +148,7 @@ func (e *Evidence) listClients(shards []*Leases, now time.Duration) map[client]s
 	suspects := map[client]suspect{}
 	eachLease(shards, func(t *lease, hearing bool) {
 		n := e.tenant(t.client.family, now)
-		n.leases++
+		n.leases, n.ttls = n.leases+1, n.ttls+float64(t.ttl)
 		if !hearing {
 			n.doubted++
 		}
@@ -154,6 +160,8 @@ func (e *Evidence) listClients(shards []*Leases, now time.Duration) map[client]s
 		}
 		if t.missed(now) {
 			suspects[t.client] = suspect{}
+		} else if t.began > 0 && now-t.began < t.ttl {
+			n.newcomers++
 		}
 	})
 	return suspects
@@ -178,6 +186,9 @@ func (e *Evidence) countSilent(shards []*Leases, suspects map[client]suspect, no
 		if !c.straggler && t.inCrowd && t.age(now) < forgottenAfterTTLs*t.ttl {
 			c.straggler, n.stragglers = true, n.stragglers+1
 			n.namedStragglers = name(n.namedStragglers, t.client)
+		}
+		if c.fresh || c.straggler {
+			n.noteSilence(t, c.heard, now)
 		}
 		suspects[t.client] = c
 	})
@@ -204,29 +215,30 @@ func (n *tenant) learn(now time.Duration) {
 	if n.fresh > 0 {
 		n.memory = time.Duration(usualAfterTTLs * n.freshTTLs / fresh)
 	}
-	memory := max(timing.SilenceMemory, n.memory)
+	step := elapsed.Seconds() / max(timing.SilenceMemory, n.memory).Seconds()
 	n.surging = isCrowd(n.fresh, n.usual)
+	n.refuted = n.refuted && n.surging
 	switch {
 	case n.doubted > 0 && n.doubted == n.leases:
 		// Nobody could be counted.
-	case !n.surging:
-		n.usual += (fresh - n.usual) * elapsed.Seconds() / memory.Seconds()
-		n.calm(elapsed)
-	case n.surged > memory:
+	case !n.surging || n.refuted && n.churning:
+		n.usual += (fresh - n.usual) * step
+		n.calm(step)
+	case n.surged > 1:
 		// This census is still a crowd. It may be the first of a new one, if a doubt hid the calm before it.
 		n.usual, n.surged = fresh, 0
 	default:
-		n.surged += elapsed
+		n.surged += step
 	}
 }
 
 // calm ends a surge. A census that left leases out only winds it back, or each brief doubt
 // would begin the surge, and its hold, anew.
-func (n *tenant) calm(elapsed time.Duration) {
+func (n *tenant) calm(step float64) {
 	if n.doubted == 0 {
 		n.surged = 0
 	} else {
-		n.surged = max(n.surged-elapsed, 0)
+		n.surged = max(n.surged-step, 0)
 	}
 }
 

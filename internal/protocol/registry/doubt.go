@@ -112,9 +112,8 @@ func (v verdict) apply(t *timer, own api.HoldReason) (running bool) {
 	case own != "" && t.held < v.limit:
 		t.held += silence
 	default:
-		// A hold begins only when the lease has lost half of its TTL, so its grace is longer.
 		if t.heldLately > timing.LongestGap {
-			t.topUp(v.now, max(timing.Grace, min(t.ttl, v.limit)))
+			t.topUp(v.now, v.graceAfterHold(t))
 		}
 		t.heldLately = 0
 		return true
@@ -122,6 +121,11 @@ func (v verdict) apply(t *timer, own api.HoldReason) (running bool) {
 	t.deadline += silence
 	t.heldLately += silence
 	return false
+}
+
+// graceAfterHold is longer than after other doubts, since a hold begins only when the lease has lost half of its TTL.
+func (v verdict) graceAfterHold(t *timer) time.Duration {
+	return max(timing.Grace, min(t.ttl, v.limit))
 }
 
 // topUp gives a lease what it lacks of a full grace. One that needs little now keeps the rest for later.

@@ -283,3 +283,27 @@ func TestAPauseBeforeASlowRepeatIsNotAddedToItsTTL(t *testing.T) {
 		t.Fatalf("it went %v after the commit", took)
 	}
 }
+
+// A doubt hides the calm after a surge of long leases. The rack's first outage must not be taken for more of that.
+func TestARacksSecondOutageIsHeldThoughASurgeOfLongerLeasesCameBefore(t *testing.T) {
+	const long, short = 60 * sec, 10 * sec
+	var e Evidence
+	now := time.Hour
+	run := func(length time.Duration, shard func() *Leases) {
+		for end := now + length; now < end; now += sweep {
+			e.Weigh([]*Leases{shard(), {leases: silentFleet(now, 20, long, 0)}}, now)
+		}
+	}
+	run(3*short, func() *Leases { return &Leases{leases: silentFleet(now, 20, long, 35*sec)} })
+	run(short, func() *Leases {
+		return &Leases{leases: silentFleet(now, 20, long, 0), doubt: doubt{reason: api.HoldMinority}}
+	})
+	for outage := range 2 {
+		rack := &Leases{leases: silentFleet(now, 20, short, 6*sec)}
+		run(short, func() *Leases { return rack })
+		if slices.ContainsFunc(rack.leases, func(l lease) bool { return e.reasonToHold(&l, now) == "" }) {
+			t.Fatalf("outage %d is not held", outage+1)
+		}
+		run(short, func() *Leases { return &Leases{leases: silentFleet(now, 20, short, 0)} })
+	}
+}

@@ -40,6 +40,8 @@ type lease struct {
 	timer
 	basis  basis
 	client client
+	// began is when this writer registered it, if it did, and interval is the longest that it has seen between renewals.
+	began, interval time.Duration
 }
 
 func newLease(reg *Registration, t timer, b basis) lease {
@@ -102,6 +104,7 @@ func (l *Leases) Applied(e record.Entry, reg *Registration, now time.Duration) {
 	l.remove(reg.follows)
 	if e.Record.Kind() == record.Registered {
 		t := newLease(reg, l.startTimerSince(reg.TTL, cmp.Or(l.arrived[e.Offset], now), now), registered)
+		t.began = now
 		delete(l.arrived, e.Offset)
 		l.add(t)
 		l.warning.note(&t) // It may be late already.
@@ -138,6 +141,7 @@ func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) 
 	t := &l.leases[l.index[incarnation]]
 	if t.basis != guessed {
 		arrived = max(arrived, t.heard)
+		t.interval = max(t.interval, min(arrived-t.heard, t.ttl))
 	}
 	t.timer, t.basis = l.startTimerSince(t.ttl, arrived, now), renewed
 	if Check(l.current(key), incarnation) != api.Code_OK {
@@ -160,7 +164,7 @@ func (l *Leases) Sweep(now time.Duration, reason api.HoldReason, e *Evidence, of
 		if t.heldLately > timing.LongestGap && own != "" {
 			l.warning.holding, l.delayedBy = own, own
 		}
-		if !running || !e.provesSilent(t, now) || len(expiries) == expiriesPerSweep {
+		if !running || !e.provesSilent(t, now) || len(expiries) == expiriesPerSweep || e.reprieves(t, v) {
 			continue
 		}
 		// A record that ends or replaces the lease may be on its way already.

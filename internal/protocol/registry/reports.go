@@ -24,7 +24,7 @@ const (
 // A report is another node's latest word on a tenant.
 type report struct {
 	peer.Silent
-	until time.Duration
+	at time.Duration
 }
 
 // name notes one more client, if the list has room.
@@ -36,13 +36,17 @@ func name(named []uint64, c client) []uint64 {
 }
 
 func (n *tenant) report(family uint64) peer.Silent {
-	return peer.Silent{Family: family, Usual: uint64(1000 * n.usual), Fresh: n.namedFresh, Stragglers: n.namedStragglers}
+	r := peer.Silent{Family: family, Usual: uint64(1000 * n.usual), Fresh: n.namedFresh, Stragglers: n.namedStragglers}
+	if !n.settled {
+		r.New, r.Newcomers, r.Spans = true, uint64(n.newcomers), n.reportedSpans(n.weighed)
+	}
+	return r
 }
 
 // Reports returns what the other nodes need to know of this one's silent clients.
 func (e *Evidence) Reports() (reports []peer.Silent) {
 	for family, n := range e.tenants {
-		if r := n.report(family); len(r.Fresh)+len(r.Stragglers) > 0 || r.Usual >= leastUsual {
+		if r := n.report(family); len(r.Fresh)+len(r.Stragglers)+len(r.Spans) > 0 || r.Usual >= leastUsual {
 			reports = append(reports, r)
 		}
 	}
@@ -59,7 +63,7 @@ func (e *Evidence) Reported(by shardmap.NodeID, r peer.Silent, now time.Duration
 	if n.reports == nil {
 		n.reports = map[shardmap.NodeID]report{}
 	}
-	n.reports[by] = report{r, now + timing.CrowdMemory}
+	n.reports[by] = report{r, now}
 }
 
 // pool looks for a crowd among the silent clients of all the writers.
@@ -69,7 +73,7 @@ func (n *tenant) pool(now time.Duration) {
 	}
 	usual, fresh, stragglers := uint64(1000*n.usual), slices.Clone(n.namedFresh), slices.Clone(n.namedStragglers)
 	for by, r := range n.reports {
-		if now >= r.until {
+		if now-r.at >= timing.CrowdMemory {
 			delete(n.reports, by)
 			continue
 		}

@@ -40,10 +40,12 @@ func (p *pipeline) saveCursor(name string, size int, token uint64) bool {
 	return p.propose(name, token, p.SaveCursor(name, make([]byte, size), token, p.next))
 }
 
-func (p *pipeline) commit(n int) {
+func (p *pipeline) commit(n int) { p.commitAt(n, time.Hour) }
+
+func (p *pipeline) commitAt(n int, now time.Duration) {
 	for _, e := range p.pending[:n] {
 		if reg := p.table.Apply(e.Record); reg != nil {
-			p.Applied(e, reg, time.Hour)
+			p.Applied(e, reg, now)
 		} else {
 			p.CursorApplied(e)
 		}

@@ -193,12 +193,23 @@ func TestAHoldEndsWhenTheHoldersAreBack(t *testing.T) {
 	s.expect(!s.Writer(0).Status().ExpiryHeld, "expiry is still held")
 }
 
-// Each lease has a client of its own, as over gRPC, and ten a second are dropped from the start.
 func TestSteadySilenceInANewClusterIsNotHeld(t *testing.T) {
-	if knownbug.Expect(t, "first-silence-taken-for-a-crowd", `expiry is held for mass_silence`) {
+	newStory(t, sim.Config{}).expectSteadySilenceUnheld()
+}
+
+// Until the first is due, all that reaches the cluster is the same as if a rack were failing little by little.
+func TestSteadySilenceThatBeginsLaterIsNotHeld(t *testing.T) {
+	if knownbug.Expect(t, "new-rate-of-silence-is-held", `expiry is held for mass_silence`) {
 		return
 	}
 	s := newStory(t, sim.Config{})
+	s.machines(1, ttl, 0)
+	s.Run(time.Minute)
+	s.expectSteadySilenceUnheld()
+}
+
+// Each lease has a client of its own, as over gRPC, and ten a second are dropped.
+func (s *story) expectSteadySilenceUnheld() {
 	s.Every(100*time.Millisecond, func() {
 		machine := s.NewClient()
 		machine.Register(billing, machine.Unique(), ttl).Then = func(op *sim.Op) {

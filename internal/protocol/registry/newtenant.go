@@ -1,0 +1,184 @@
+package registry
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// A writer that is new to a tenant has yet to learn how many of its clients are usually silent,
+// so the first ten that are abandoned would pass for a crowd. But an outage silences all of its
+// clients at one moment, and abandonment goes on, while new clients take the place of the old.
+//
+// So while a new tenant has such newcomers, a lease is not held with its crowd until it has run
+// out. By then the silences that began after its own can be seen, and they show the usual rate.
+
+const (
+	// newForTTLs is how long a tenant is new, by the mean TTL of its leases. What is usual is learnt by then.
+	newForTTLs = 4 * usualAfterTTLs
+	// mostSilences bounds the work of a verdict. A tenant with more is no longer taken for new.
+	mostSilences = 1000
+)
+
+// A span is the time in which a client fell silent: after it was last heard, and before its next renewal was due.
+type span struct{ from, by time.Duration }
+
+func (s span) length() time.Duration { return s.by - s.from }
+
+func (s span) overlaps(other span) bool { return s.from <= other.by && other.from <= s.by }
+
+// spanFrom leaves some slack for a renewal that is late.
+func (t *lease) spanFrom(heard time.Duration) span {
+	return span{heard, heard + max(t.interval, t.ttl/3) + max(t.ttl/20, timing.Sweep)}
+}
+
+// A novelty is what a node knows of a tenant only for as long as it is new.
+type novelty struct {
+	since   time.Duration
+	settled bool
+	// silences has the latest of each client. It outlasts the silence, since a crowd may return one by one.
+	silences map[uint64]silence
+	// churning is whether the tenant is new to all of its writers, and has a newcomer for every two silent clients.
+	churning bool
+	// verdicts has those of this sweep, and refuted is whether the last in this surge found no crowd.
+	verdicts map[span]bool
+	refuted  bool
+}
+
+func newNovelty(now time.Duration) novelty {
+	return novelty{since: now, silences: map[uint64]silence{}, verdicts: map[span]bool{}}
+}
+
+type silence struct {
+	span
+	keptUntil time.Duration
+}
+
+func (n *novelty) noteSilence(t *lease, heard, now time.Duration) {
+	if !n.settled {
+		n.silences[t.client.id] = silence{t.spanFrom(heard), now + t.ttl}
+	}
+}
+
+// mature forgets old silences, and decides whether the tenant is still new, and churning.
+func (n *tenant) mature(now time.Duration) {
+	meanTTL := time.Duration(n.ttls / float64(max(n.leases, 1)))
+	n.settled = n.settled || len(n.silences) > mostSilences || now-n.since > newForTTLs*max(meanTTL, timing.SilenceMemory/2)
+	maps.DeleteFunc(n.silences, func(_ uint64, s silence) bool { return n.settled || now > s.keptUntil })
+	clear(n.verdicts)
+
+	newToAll, newcomers, silent := !n.settled, n.newcomers, n.fresh
+	for _, r := range n.reports {
+		newToAll, newcomers, silent = newToAll && r.New, newcomers+int(r.Newcomers), silent+len(r.Fresh)
+	}
+	n.churning = newToAll && newcomers > 0 && 2*newcomers >= silent
+}
+
+// reportedSpans returns a sample, chosen by client and so without regard to time.
+func (n *novelty) reportedSpans(now time.Duration) (spans []peer.Span) {
+	clients := slices.Sorted(maps.Keys(n.silences))
+	for _, id := range clients[:min(len(clients), 2*mostNamed)] {
+		s := n.silences[id]
+		spans = append(spans, peer.Span{Client: id, Ago: now - s.from, Length: s.length()})
+	}
+	return spans
+}
+
+// eachSpan visits those of all the writers, in no order.
+func (n *tenant) eachSpan(visit func(client uint64, s span)) {
+	for id, s := range n.silences {
+		visit(id, s.span)
+	}
+	for _, r := range n.reports {
+		for _, s := range r.Spans {
+			visit(s.Client, span{r.at - s.Ago, r.at - s.Ago + s.Length})
+		}
+	}
+}
+
+// busiestMoment returns when, within own, the most clients may have fallen silent.
+func (n *tenant) busiestMoment(own span) time.Duration {
+	var starts, ends []time.Duration
+	n.eachSpan(func(_ uint64, s span) {
+		if s.overlaps(own) {
+			starts, ends = append(starts, max(s.from, own.from)), append(ends, s.by)
+		}
+	})
+	slices.Sort(starts)
+	slices.Sort(ends)
+	busiest, most := own.from, 0
+	for i, at := range starts {
+		if ended, _ := slices.BinarySearch(ends, at); i+1-ended > most {
+			busiest, most = at, i+1-ended
+		}
+	}
+	return busiest
+}
+
+// fellInCrowd reports whether the clients that fell silent at one moment of own stand out
+// from those that did before and since. Silences that began after the time seen don't show yet.
+func (n *tenant) fellInCrowd(own span, seen time.Duration) bool {
+	at, first := n.busiestMoment(own), own.from
+	together, others := map[uint64]bool{}, map[uint64]time.Duration{}
+	n.eachSpan(func(client uint64, s span) {
+		if first = min(first, s.from); s.overlaps(span{at, at}) {
+			together[client] = true
+		} else {
+			others[client] = max(others[client], s.length())
+		}
+	})
+	var apart time.Duration
+	for client, length := range others {
+		if !together[client] {
+			apart += length
+		}
+	}
+	var usual float64
+	if watched := max(at-own.length()-first, 0) + seen - at; apart > 0 && watched > 0 {
+		// So short a look may have seen too few by chance.
+		few := float64(apart) / float64(own.length())
+		usual = (few + math.Sqrt(few) + 1) * float64(own.length()) / float64(watched)
+	}
+	return isCrowd(len(together), usual)
+}
+
+// verdictOn shares one verdict among the leases that were renewed together.
+func (n *tenant) verdictOn(t *lease, now time.Duration) bool {
+	own := t.spanFrom(t.heard)
+	alike := span{own.from.Truncate(timing.Sweep / 10), own.by.Truncate(timing.Sweep)}
+	if _, ok := n.verdicts[alike]; !ok {
+		n.verdicts[alike] = n.fellInCrowd(own, now-t.ttl/2)
+	}
+	n.refuted = !n.verdicts[alike]
+	return n.verdicts[alike]
+}
+
+// awaitsVerdict reports whether it is still open if the crowd that a lease is marked for is one.
+// A lease that has had a hold or a grace has had its verdict.
+func (e *Evidence) awaitsVerdict(t *lease) bool {
+	if !t.inCrowd || t.held > 0 || t.graced > 0 {
+		return false
+	}
+	n := e.tenants[t.client.family]
+	return n != nil && n.churning
+}
+
+// reprieves reports whether a lease that has run out must stay, for its verdict or by it. The verdict
+// waits for as long as a short lease is kept anyway. It gives the grace, which the hold then keeps whole.
+func (e *Evidence) reprieves(t *lease, v verdict) bool {
+	switch {
+	case !e.awaitsVerdict(t):
+		return false
+	case t.age(v.now) < t.ttl+timing.ShortTTLExtra:
+		return true
+	case !e.tenants[t.client.family].verdictOn(t, v.now):
+		t.inCrowd = false
+		return false
+	}
+	t.topUp(v.now, v.graceAfterHold(&t.timer))
+	return true
+}

@@ -1,0 +1,166 @@
+package registry
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// A newCluster has five writers of a shard each, and holders that are each a client, as over gRPC.
+type newCluster struct {
+	now      time.Duration
+	random   *rand.Rand
+	shards   [5]*pipeline
+	evidence [5]Evidence
+	holders  []*holder
+	named    uint64
+	// abandoned is the share of holders that give up their lease in a second, and start another.
+	abandoned float64
+	// latest is the longest that an abandoned lease has outlived its TTL, and lost is how many others have expired.
+	latest time.Duration
+	lost   int
+	leases map[string]*holder
+}
+
+type holder struct {
+	shard                *pipeline
+	in                   *api.Instance
+	every                time.Duration
+	heard, due           time.Duration
+	cutOffFrom, cutOffTo time.Duration
+	hasGiven, stays      bool
+}
+
+func startCluster(seed uint64, holders int, abandoned float64) *newCluster {
+	c := &newCluster{now: time.Hour, random: rand.New(rand.NewPCG(seed, 1)), abandoned: abandoned, leases: map[string]*holder{}}
+	for i := range c.shards {
+		c.shards[i] = newPipeline()
+	}
+	for range holders {
+		c.add(3 * sec)
+	}
+	return c
+}
+
+// add starts a holder within the given time.
+func (c *newCluster) add(within time.Duration) *holder {
+	c.named++
+	h := &holder{
+		shard: c.shards[c.random.IntN(len(c.shards))], every: 10 * sec / 3, due: c.now + time.Duration(c.random.Int64N(int64(within))),
+		in: &api.Instance{Service: "s", Instance: fmt.Sprint(c.named), TtlMs: 10_000, Holder: c.random.Uint64()},
+	}
+	c.holders, c.leases[h.in.Instance] = append(c.holders, h), h
+	return h
+}
+
+func (c *newCluster) act(h *holder) {
+	switch {
+	case h.hasGiven || c.now < h.due || h.cutOffFrom <= c.now && c.now < h.cutOffTo:
+		return
+	case h.heard == 0:
+		h.in.Incarnation = uint64(h.shard.next) + 1
+		h.shard.propose("s", 0, h.shard.Register(h.in, false, 0, h.shard.next, c.now))
+		h.shard.commitAt(1, c.now)
+	case !h.stays && c.random.Float64() < c.abandoned*h.every.Seconds():
+		h.hasGiven = true
+		c.add(sec)
+		return
+	default:
+		h.shard.Renew(Key{"s", h.in.Instance}, h.in.Incarnation, c.now, c.now)
+	}
+	h.heard, h.due = c.now, c.now+h.every
+}
+
+func (c *newCluster) run(length time.Duration) {
+	for end := c.now + length; c.now < end; c.now += sweep {
+		for _, h := range c.holders {
+			c.act(h)
+		}
+		for i := range c.shards {
+			c.sweep(i)
+		}
+	}
+}
+
+func (c *newCluster) sweep(i int) {
+	e, shard := &c.evidence[i], c.shards[i]
+	e.ProvenAt = c.now
+	e.Weigh([]*Leases{shard.Leases}, c.now)
+	crowds, reports := e.Crowds(), e.Reports()
+	for other := range c.evidence {
+		if other == i {
+			continue
+		}
+		for _, crowd := range crowds {
+			c.evidence[other].Told(crowd, c.now)
+		}
+		for _, report := range reports {
+			c.evidence[other].Reported(shardmap.NodeID(i), report, c.now)
+		}
+	}
+	for _, expiry := range shard.Sweep(c.now, "", e, shard.next) {
+		shard.propose("s", 0, expiry.Change)
+		shard.commitAt(1, c.now)
+		reg, _ := parse(expiry.Data, 0, 0)
+		if h := c.leases[reg.Instance]; h.hasGiven {
+			c.latest = max(c.latest, c.now-h.heard-10*sec)
+		} else {
+			c.lost++
+		}
+	}
+}
+
+// Two to six leases are abandoned in a second, which makes ten to thirty silent at a time.
+func TestANewTenantsAbandonedLeasesGoOnTime(t *testing.T) {
+	for _, holders := range []int{200, 300, 600} {
+		for seed := range uint64(5) {
+			c := startCluster(seed, holders, 0.01)
+			if c.run(100 * sec); c.latest > sec {
+				t.Errorf("with %d holders and seed %d, a lease went %v late", holders, seed, c.latest)
+			}
+		}
+	}
+}
+
+// These clusters are new, and all but the last have newcomers throughout.
+func TestANewTenantsRackKeepsItsLeases(t *testing.T) {
+	for name, r := range map[string]struct {
+		size             int
+		abandoned        float64
+		every, staggered time.Duration
+		newcomers        bool
+		lasts            time.Duration
+	}{
+		"ten clients":                   {10, 0, 10 * sec / 3, 0, true, 28 * sec},
+		"that renew at half of the TTL": {10, 0, 5 * sec, 0, true, 28 * sec},
+		"that return one by one":        {12, 0, 10 * sec / 3, 0, true, 0},
+		"beside abandoned leases":       {60, 0.01, 10 * sec / 3, 0, true, 28 * sec},
+		"that fails little by little":   {30, 0, 10 * sec / 3, 10 * sec, false, 20 * sec},
+	} {
+		for seed := range uint64(10) {
+			c := startCluster(seed, 200, r.abandoned)
+			rack := c.holders[:r.size]
+			for _, h := range rack {
+				h.every, h.stays = r.every, true
+			}
+			c.run(12 * sec)
+			for i, h := range rack {
+				h.cutOffFrom = c.now + r.staggered*time.Duration(i)/time.Duration(r.size)
+				h.cutOffTo = h.cutOffFrom + cmp.Or(r.lasts, 6*sec+time.Duration(i)*sec/2)
+			}
+			for range 200 {
+				if c.run(sec / 5); r.newcomers {
+					c.add(sweep)
+				}
+			}
+			if c.lost > 0 {
+				t.Errorf("%s, seed %d: %d live leases expired", name, seed, c.lost)
+			}
+		}
+	}
+}
