@@ -619,7 +619,11 @@ type Write struct {
 	// of a stored registration renews it, and is NO_LEASE or REPLACED if it has ended.
 	IdempotencyKey []byte `protobuf:"bytes,70,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// With events and a key that has no room: AWAIT_KEY, and not KEYS_FULL.
-	WaitForKey    bool `protobuf:"varint,71,opt,name=wait_for_key,json=waitForKey,proto3" json:"wait_for_key,omitempty"`
+	WaitForKey bool `protobuf:"varint,71,opt,name=wait_for_key,json=waitForKey,proto3" json:"wait_for_key,omitempty"`
+	// With register: like known, but as of this attempt. An attempt that would replace an
+	// incarnation above it gets RETRY, with next. Its caller may have given it up while it
+	// was on its way, and registered anew. One that is still there sends it again.
+	Seen          *uint64 `protobuf:"varint,72,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -757,6 +761,13 @@ func (x *Write) GetWaitForKey() bool {
 		return x.WaitForKey
 	}
 	return false
+}
+
+func (x *Write) GetSeen() uint64 {
+	if x != nil && x.Seen != nil {
+		return *x.Seen
+	}
+	return 0
 }
 
 type Renew struct {
@@ -2757,7 +2768,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"\x80\x04\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\xa2\x04\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -2777,10 +2788,12 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06cursor\x18\r \x01(\fH\x01R\x06cursor\x88\x01\x01\x12'\n" +
 	"\x0fidempotency_key\x18F \x01(\fR\x0eidempotencyKey\x12 \n" +
 	"\fwait_for_key\x18G \x01(\bR\n" +
-	"waitForKeyB\n" +
+	"waitForKey\x12\x17\n" +
+	"\x04seen\x18H \x01(\x04H\x02R\x04seen\x88\x01\x01B\n" +
 	"\n" +
 	"\b_if_nextB\t\n" +
-	"\a_cursor\"_\n" +
+	"\a_cursorB\a\n" +
+	"\x05_seen\"_\n" +
 	"\x05Renew\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +

@@ -4,6 +4,13 @@
 
 **How it showed.** A holder timed out over HTTP at a frozen node, and registered at another. The first node thawed and stored the old request, for 2 holders in 100. The name then belonged to an incarnation that nobody renewed.
 
-**Fixed in part.** On Linux, a node serves no HTTP write whose caller has closed the connection by the time that it is read. `TestANodeThatThawsServesNoWriteWhoseHTTPCallerHasLeft` shows it. The cost is that a caller which closes its sending side early gets `CANCELLED`, as it often did before.
+**Fixed in part.**
 
-**What is left.** A request that the node has already passed on can't be called back, and a partition can hide that its caller has gone: `TestARegistrationThatWasGivenUpDoesNotReplaceItsRetry`. Without a key, the writer sees exactly what it would if a new process had taken the name, which must succeed. No fix was found for that. With a key, as the rules for callers ask, the two calls are one write.
+- On Linux, a node serves no HTTP write whose caller has closed the connection by the time that it is read (`TestANodeThatThawsServesNoWriteWhoseHTTPCallerHasLeft`).
+- A request that was already on its way can't be called back. So each attempt now says how far its sender has seen the shard's log, and the writer turns away one that would replace a later incarnation of another producer. The sender repeats it only if the call is still wanted (`TestARegistrationThatWasGivenUpDoesNotReplaceItsRetry`, `TestANewProcessTakesALiveNameThroughAFailover`). That covers the Go client and the nodes' gateways, whichever way the request was delayed.
+
+**What is left.** The node may not know that its caller has gone: a partition can lose the close, or the request can be served before the close is read. That node then has just what it would from a new process that takes the name, which must succeed. A caller over gRPC or HTTP sends nothing more that could tell them apart, so no fix is possible in the cluster. With a key, as the rules for callers ask, the two calls are one write.
+
+**Test.** `TestARegistrationWhoseCallerLeftUnseenDoesNotReplaceItsRetry`, which is expected to fail.
+
+**Cost.** A caller which closes its sending side early gets `CANCELLED`, as it often did before. Taking a live name may cost one more round trip and 2 ms, and the client's later writes to that shard wait for it. A write has a new field, `seen`. Clients that don't send it are served as before.

@@ -173,6 +173,9 @@ func (w *write) transmit(l *link, floor uint64) {
 	if !w.doubtful() && q.producer == nil {
 		b.Known = q.shard.known
 	}
+	if b.Register != nil {
+		b.Seen = new(q.shard.known)
+	}
 	q.shard.writer().writes++
 	w.counted = true
 	q.s.send(&w.attempt, q.shard.writer(), l, q.shard, &api.Request{Write: b})

@@ -54,6 +54,11 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 		}
 		origin.Token = token // The key counts against this family's share.
 	}
+	if w.Register != nil && !w.IfAbsent && w.Seen != nil && s.leases.Overtook(w.Register, origin.Producer, *w.Seen) {
+		// That may be this caller's own retry. If it still wants this call, its client sends it again.
+		session.Send(&api.Response{Id: id, Code: api.Code_RETRY, Next: uint64(s.Applied()), Message: "the name has just been registered"})
+		return
+	}
 	if code := s.pushBack(w, token); code != api.Code_OK {
 		s.turnAway(session, r, code)
 		return
@@ -66,7 +71,7 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 	var change registry.Change
 	switch {
 	case w.Register != nil:
-		change = s.leases.Register(w.Register, w.IfAbsent, token, s.Next(), arrived)
+		change = s.leases.Register(w.Register, w.IfAbsent, origin.Producer, token, s.Next(), arrived)
 	case w.Update != nil:
 		change = s.leases.Update(w.Update, token, s.Next())
 	case w.Deregister != nil:

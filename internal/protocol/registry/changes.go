@@ -32,6 +32,13 @@ func (l *Leases) current(key Key) *Registration {
 	return l.table.Get(key)
 }
 
+// Overtook reports whether registering in would replace an incarnation that began above the offset
+// seen, and so perhaps after this was sent. A producer's own writes can't overtake each other.
+func (l *Leases) Overtook(in *api.Instance, producer, seen uint64) bool {
+	reg := l.current(Key{in.Service, in.Instance})
+	return reg != nil && reg.Incarnation > seen && reg.Holder != producer
+}
+
 // SaveCursor saves a cursor with the record at offset, or deletes it if data is
 // empty. Here and below, token is the serial of the token that writes.
 func (l *Leases) SaveCursor(name string, data []byte, token uint64, offset record.Offset) Change {
@@ -45,11 +52,11 @@ func (l *Leases) SaveCursor(name string, data []byte, token uint64, offset recor
 }
 
 // Register starts an incarnation with the record at offset.
-func (l *Leases) Register(in *api.Instance, ifAbsent bool, token uint64, offset record.Offset, arrived time.Duration) Change {
+func (l *Leases) Register(in *api.Instance, ifAbsent bool, producer, token uint64, offset record.Offset, arrived time.Duration) Change {
 	if ifAbsent && l.current(Key{in.Service, in.Instance}) != nil {
 		return Change{Refusal: api.Code_CONFLICT}
 	}
-	reg := Registration{Incarnation: uint64(offset) + 1, TTL: time.Duration(in.TtlMs) * time.Millisecond, OnBehalfOf: in.Holder}
+	reg := Registration{Incarnation: uint64(offset) + 1, TTL: time.Duration(in.TtlMs) * time.Millisecond, Holder: producer, OnBehalfOf: in.Holder}
 	change := l.set(record.Registered, in, reg, token, offset)
 	if change.Refusal == api.Code_OK {
 		l.arrived[offset] = arrived
@@ -92,8 +99,8 @@ func (l *Leases) set(kind record.Kind, in *api.Instance, base Registration, toke
 		Service: in.Service, Instance: in.Instance, Incarnation: base.Incarnation, Holder: base.OnBehalfOf,
 		Endpoint: in.Endpoint, Meta: in.Meta, Draining: in.Draining, TtlMs: uint32(base.TTL / time.Millisecond),
 	}
-	data, _ := stored.MarshalVT()   // It can't fail.
-	reg, _ := parse(data, 0, token) // Nor can this, on what was just encoded.
+	data, _ := stored.MarshalVT()             // It can't fail.
+	reg, _ := parse(data, base.Holder, token) // Nor can this, on what was just encoded.
 	replaced := l.current(reg.Key).charge()
 	reg.token = payer(replaced, reg.charge())
 	if !l.reserve(replaced, reg.charge()) {

@@ -33,7 +33,7 @@ func (p *pipeline) propose(name string, token uint64, c Change) bool {
 }
 
 func (p *pipeline) register(in *api.Instance, token uint64) bool {
-	return p.propose(in.Service, token, p.Register(in, false, token, p.next, time.Hour))
+	return p.propose(in.Service, token, p.Register(in, false, 1, token, p.next, time.Hour))
 }
 
 func (p *pipeline) saveCursor(name string, size int, token uint64) bool {

@@ -11,9 +11,6 @@ import (
 
 // The first call has no idempotency key, and its node has passed it on when the caller gives up.
 func TestARegistrationThatWasGivenUpDoesNotReplaceItsRetry(t *testing.T) {
-	if knownbug.Expect(t, "abandoned-registration", "a newer registration has taken the name") {
-		return
-	}
 	s := begin(t, sim.Config{})
 	_, forwarder, _ := s.cast()
 	gateway := s.NewGatewayOf(forwarder)
@@ -26,4 +23,39 @@ func TestARegistrationThatWasGivenUpDoesNotReplaceItsRetry(t *testing.T) {
 	delayed.Release()
 	s.Run(time.Second)
 	s.client.Renew(retry).Must()
+}
+
+// A partition has hidden from the first node that its caller has gone, so the call looks like a new process's.
+func TestARegistrationWhoseCallerLeftUnseenDoesNotReplaceItsRetry(t *testing.T) {
+	if knownbug.Expect(t, "abandoned-registration", "a newer registration has taken the name") {
+		return
+	}
+	s := begin(t, sim.Config{})
+	_, forwarder, _ := s.cast()
+	gateway := s.NewGatewayOf(forwarder)
+	gateway.Append(orders, "connected").Must()
+
+	delayed := s.Hold(all(from(forwarder), inLane(peer.ForwardedWrites)))
+	gateway.Register(billing, "a", time.Minute)
+	s.Run(100 * time.Millisecond)
+	retry := s.client.Register(billing, "a", time.Minute).Must()
+	delayed.Release()
+	s.Run(time.Second)
+	s.client.Renew(retry).Must()
+}
+
+// The new process has not heard of the name's holder, and its first attempt is lost with the writer.
+func TestANewProcessTakesALiveNameThroughAFailover(t *testing.T) {
+	s := begin(t, sim.Config{})
+	successor := s.NewClient()
+	successor.Append(orders, "connected").Must()
+	old := s.client.Register(billing, "a", time.Minute).Must()
+
+	writer := s.Writer(0)
+	writer.Pause()
+	registration := successor.Register(billing, "a", time.Minute)
+	s.Run(10 * time.Millisecond)
+	writer.Crash()
+	successor.Renew(registration.Must()).Must()
+	s.expect(s.client.Renew(old).Wait().Err != nil, "the old holder still has the name")
 }
