@@ -104,6 +104,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-consumers.md](review-of-consumers.md): Review of the fixes for backups, consumers and locks.
 - [review-of-copies.md](review-of-copies.md): Review of the fixes for copies and `--max-bytes`.
 - [review-of-disks.md](review-of-disks.md): An independent review of the fixes for disks and searches.
+- [review-of-lease-tests.md](review-of-lease-tests.md): A review of the lease tests that changed with the holds.
 - [review-of-leases.md](review-of-leases.md): An independent review of the writer's side of leases.
 - [review-of-links.md](review-of-links.md): An independent review of the fixes for broken links, and for answers after a loss.
 - [review-of-security.md](review-of-security.md): An independent review of the fixes to security and limits.
