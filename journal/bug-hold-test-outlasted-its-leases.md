@@ -8,4 +8,4 @@ That run kept no times. An independent review repeated the old test 40 times wit
 
 In one more run the renewals were spread over 4.5 s. That is more than half of the TTL, so the holders never fell silent together, and no hold began.
 
-**Fix.** The registrations go together, and so do the renewals. A refused renewal still fails the test, and now says how long it had been. The TTL and all that the test wants are unchanged, as is the system.
+**Fix.** The registrations go together, and so do the renewals. A refused renewal still fails the test, and now says how long it had been. The TTL and all that the test wants are unchanged, as is the system. Starved in the same way, it passed 6 runs of 6.
