@@ -121,6 +121,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-backup-overtaken-in-silence.md](bug-backup-overtaken-in-silence.md): A backup that retention overtook lacked events that were retained when it began, and said nothing.
 - [bug-bad-inode-and-lost-identity.md](bug-bad-inode-and-lost-identity.md): A node that had lost both identities didn't start if what it had to set aside had a bad inode.
 - [bug-bad-inode-stops-a-node.md](bug-bad-inode-stops-a-node.md): A bad inode of a directory, or of an identity that must be written, stopped its node.
+- [bug-broken-link-cut-timeouts-short.md](bug-broken-link-cut-timeouts-short.md): While two zones had no link, starved nodes were deposed after 60 ms, whatever the timeout.
 - [bug-busy-stories-on-one-seed.md](bug-busy-stories-on-one-seed.md): The busy stories judged the code by one lucky cluster.
 - [bug-callers-stay-where-they-cannot-be-served.md](bug-callers-stay-where-they-cannot-be-served.md): `cut_off` counted nodes, so it sent callers away from the only ones that could serve them, and kept them at ones that couldn't.
 - [bug-catching-up-drops-a-warning.md](bug-catching-up-drops-a-warning.md): A view that was catching up listed the dead as fresh, without `expiry_held`.

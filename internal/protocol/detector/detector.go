@@ -82,6 +82,8 @@ type state struct {
 	jitter    health.Jitter
 	patience  health.Patience
 	suspected bool
+	// suspectsSince has when its heartbeats began to list each node that they list as unheard.
+	suspectsSince map[shardmap.NodeID]time.Duration
 	// stopped is whether it was told to stop, by its own last word or, if it was never heard, another's.
 	stopped bool
 	// far is as of the last tick, and farAt is when it was last true.
@@ -250,9 +252,14 @@ func (d *Detector) overdue(id shardmap.NodeID, allowed time.Duration) bool {
 	return silence > allowed || d.clock-s.beatAt > allowed+timing.SilentLane
 }
 
-// accusers counts the nodes in reach that suspect another.
+// accusers counts the nodes in reach that have come to suspect another since this one last heard it.
+// An older suspicion shows only a broken link, and would cut the timeout short for as long as that lasts.
 func (d *Detector) accusers(id shardmap.NodeID) int {
-	return d.View().Count(func(m *health.Member) bool { return m.Reachable && slices.Contains(m.Unheard, id) })
+	heard := d.state(id).heard
+	return d.View().Count(func(m *health.Member) bool {
+		since, suspects := d.state(m.ID).suspectsSince[id]
+		return m.Reachable && suspects && since >= heard
+	})
 }
 
 // beatsFast reports whether a node has been near for long enough to have learnt that

@@ -118,6 +118,9 @@ func (d *Detector) onHeartbeat(s *state, from peer.Sender, beat peer.Heartbeat) 
 	if beat.Health != s.beat.Health || !slices.Equal(beat.Unheard, s.beat.Unheard) || !sameNodes(beat.Slow, s.beat.Slow) {
 		d.noteChange()
 	}
+	if !slices.Equal(beat.Unheard, s.beat.Unheard) {
+		s.noteSuspects(beat.Unheard, d.clock)
+	}
 	s.beat, s.beatAt, s.heardAt, s.suspected = beat, d.clock, d.host.Now(), false
 	s.stopped = beat.Health.Leaving
 	for _, id := range beat.Stopped {
@@ -129,6 +132,18 @@ func (d *Detector) onHeartbeat(s *state, from peer.Sender, beat peer.Heartbeat) 
 		d.host.To(from.Addr, peer.Replication).Pong = beat.Ping
 	}
 	d.testLanes(s, from.Addr)
+}
+
+func (s *state) noteSuspects(unheard []shardmap.NodeID, now time.Duration) {
+	before := s.suspectsSince
+	s.suspectsSince = map[shardmap.NodeID]time.Duration{}
+	for _, id := range unheard {
+		since, listed := before[id]
+		if !listed {
+			since = now
+		}
+		s.suspectsSince[id] = since
+	}
 }
 
 // yieldsTo reports whether another boot, which has echoed this much, takes the

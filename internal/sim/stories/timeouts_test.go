@@ -33,6 +33,24 @@ func TestNodesThatAllStallInTurnAreWaitedFor(t *testing.T) {
 	s.expect(s.epochs() == before, "%d epochs ended", s.epochs()-before)
 }
 
+// Each node of those zones is suspected by two others all the time, which says nothing of a stall.
+func TestNodesThatAllStallInTurnAreWaitedForWhileTwoZonesHaveNoLink(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 6, Zones: 3, Shards: 12})
+	for _, a := range []*sim.Node{s.Nodes[0], s.Nodes[3]} {
+		for _, b := range []*sim.Node{s.Nodes[1], s.Nodes[4]} {
+			s.Cut(a, b)
+		}
+	}
+	s.Run(30 * time.Second)
+	before := s.epochs()
+	for stall := 20 * time.Millisecond; stall < 200*time.Millisecond; stall += stall / 8 {
+		for _, n := range s.Nodes {
+			s.stall(stall, 30*time.Millisecond, n)
+		}
+	}
+	atMost(s, "epochs", s.epochs()-before, 0)
+}
+
 func TestOneLongOutageDoesNotSlowTheNextFailover(t *testing.T) {
 	s := beginApart(t, sim.Config{})
 	s.Run(20 * time.Second)
