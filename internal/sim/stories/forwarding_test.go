@@ -52,7 +52,17 @@ func TestAClientOfOneNodeKeepsAllItsWorkThroughAFailover(t *testing.T) {
 
 func TestAGatewayWaitsNoLongerForAFailoverThanAClientOfEveryNode(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 5})
-	writer := s.Writer(0)
+	// In about a third of all failovers, a gateway that was told late would lose nothing by it.
+	for range 8 {
+		writer := s.Writer(0)
+		s.compareGatewaysInAFailover(writer)
+		writer.Start()
+		s.AwaitCleanStatus()
+	}
+}
+
+func (s *story) compareGatewaysInAFailover(writer *sim.Node) {
+	s.t.Helper()
 	var gateways []*sim.Client
 	for _, n := range s.Others(writer) {
 		gateways = append(gateways, s.NewGatewayOf(n))
@@ -62,7 +72,7 @@ func TestAGatewayWaitsNoLongerForAFailoverThanAClientOfEveryNode(t *testing.T) {
 	for _, gateway := range gateways {
 		appends = append(appends, gateway.Append(orders, gateway.Unique()))
 	}
-	s.save("direct")
+	s.save(s.client.Unique())
 	saved := s.Now()
 	for _, op := range appends {
 		op.Must()
