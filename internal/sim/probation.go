@@ -59,9 +59,13 @@ func (c *Cluster) AwaitRepair() {
 func (c *Cluster) awaitAfterProbation(what string, pending func(mayBeAway func(shard int) bool) error) {
 	c.t.Helper()
 	began := c.Now()
+	// The last fault may yet drive a shard out: a disk that was stuck takes seconds to be found well.
+	for c.Now() < began+recovery && pending(noShard) != nil {
+		c.Run(50 * time.Millisecond)
+	}
 	allowed := make([]time.Duration, len(c.departures))
-	for id := range allowed {
-		allowed[id] = max(c.departures[id].probation()+recovery, Patience)
+	for id, d := range c.departures {
+		allowed[id] = max(max(d.lastAt-began, 0)+d.probation()+recovery, Patience)
 	}
 	limits := slices.Compact(slices.Sorted(slices.Values(append(allowed, Patience))))
 	for _, limit := range limits {

@@ -8,22 +8,44 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim"
 )
 
 // These stories are about what a clean status promises: three disks have each retained record.
 
-func TestAStandInHoldsTheThirdCopyForAsLongAsAProbationLasts(t *testing.T) {
-	s := begin(t, sim.Config{Nodes: 4})
-	_, _, home := s.cast()
+// driveOut has shard 0 leave a home so many times. The home is then on probation.
+func (s *story) driveOut(home *sim.Node, times int) {
+	s.t.Helper()
 	isReplica := func() bool { return slices.Contains(s.Replicas(0), home) }
-	for range 5 {
+	for range times {
 		s.RunUntil(2*sim.Patience, isReplica)
 		s.Run(5 * time.Second)
 		home.Kill()
 		s.until(func() bool { return !isReplica() })
 		home.Start()
 	}
+}
+
+func TestADepartureJustAfterTheLastFaultEarnsItsProbation(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4})
+	_, _, home := s.cast()
+	s.driveOut(home, 3)
+	s.Settle()
+	s.Run(5 * time.Second)
+	home.Crash()
+	s.Run(timing.ReplaceAfter - time.Second)
+	s.save("before the shard leaves")
+	s.After(2*time.Second, home.Start)
+	began := s.Now()
+	s.SettleAfterProbation()
+	s.expect(s.Now()-began > sim.Patience, "the probation was over after %v", s.Now()-began)
+}
+
+func TestAStandInHoldsTheThirdCopyForAsLongAsAProbationLasts(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4})
+	_, _, home := s.cast()
+	s.driveOut(home, 5)
 	s.save("while it waits")
 	began := s.Now()
 	s.AwaitRepair()
