@@ -127,6 +127,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-catching-up-drops-a-warning.md](bug-catching-up-drops-a-warning.md): A view that was catching up listed the dead as fresh, without `expiry_held`.
 - [bug-certificates-end-unannounced.md](bug-certificates-end-unannounced.md): Status said "No problems" until all of a cluster's certificates ended together.
 - [bug-checker-and-probation.md](bug-checker-and-probation.md): `make sim` could fail a correct system, because its wait for repair ignored probation.
+- [bug-checker-missed-a-late-departure.md](bug-checker-missed-a-late-departure.md): The simulator's wait for a probation left out a departure that came just after the last fault.
 - [bug-checker-missed-an-early-repeat.md](bug-checker-missed-an-early-repeat.md): The simulator's checker didn't count a repeat that arrived before its registration had committed.
 - [bug-clean-status-of-two-clusters.md](bug-clean-status-of-two-clusters.md): `status --check` passed though the nodes in `--addr` were two clusters.
 - [bug-clean-status-with-two-copies.md](bug-clean-status-with-two-copies.md): Status passed while records had only two copies, in three ways.
@@ -198,6 +199,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-revoked-token-at-a-node-that-thaws.md](bug-revoked-token-at-a-node-that-thaws.md): A node that thawed served a revoked token older data.
 - [bug-revoked-token-at-a-stranded-writer.md](bug-revoked-token-at-a-stranded-writer.md): A revoked token could still write at a writer that was cut off or frozen while another replica of its shard was down.
 - [bug-revoked-token-reads-later-events.md](bug-revoked-token-reads-later-events.md): A node that thawed showed a revoked token an event that was appended after its revocation.
+- [bug-routes-at-once-unguarded.md](bug-routes-at-once-unguarded.md): No test noticed when the heuristic `routes-at-once` was switched off.
 - [bug-seal-without-an-answer.md](bug-seal-without-an-answer.md): In a one-way partition, a node sealed working shards that it could not close.
 - [bug-sealed-as-a-partition-began.md](bug-sealed-as-a-partition-began.md): A writer sealed working shards just after a partition had taken the epoch store from it.
 - [bug-search-steps-through-epochs.md](bug-search-steps-through-epochs.md): A search for a rare name read the disk once for each retained epoch of its shard.
@@ -213,6 +215,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-snapshot-overtook-a-change.md](bug-snapshot-overtook-a-change.md): A snapshot could overtake a change of members, and leave Raft with the wrong voters.
 - [bug-spare-fails-at-promotion.md](bug-spare-fails-at-promotion.md): A spare that failed as it was given a dead voter's vote stopped the epoch store.
 - [bug-staleness-left-out-the-wait.md](bug-staleness-left-out-the-wait.md): A look-up over gRPC or HTTP said that it was 1 ms stale, when it was 9 s stale.
+- [bug-stand-in-beyond-its-limit.md](bug-stand-in-beyond-its-limit.md): A stand-in stayed far over its `--max-bytes` for as long as a home was on probation.
 - [bug-stand-in-keeps-trimmed-files.md](bug-stand-in-keeps-trimmed-files.md): A stand-in's few records kept all of its trimmed files, so `--max-bytes` capped nothing.
 - [bug-starved-supervisor.md](bug-starved-supervisor.md): A command with hundreds of busy workers on one CPU could outlast its `--if-absent` lock.
 - [bug-stop-beside-a-full-disk.md](bug-stop-beside-a-full-disk.md): A node that was stopped beside a full disk skipped its handover, and lost the leases' timers.

@@ -34,7 +34,8 @@ type Usage struct {
 	SetAside []string
 	// Limited is set if the log has a limit on retained bytes. NearLimit is set while the log,
 	// with all that is no history, is within an eighth of that or over it.
-	Limited, NearLimit bool
+	// BeyondLimit is set while it is over by more than an eighth.
+	Limited, NearLimit, BeyondLimit bool
 	// Keeps counts the calls of Keep that this Usage goes by.
 	Keeps int
 	// Excess is set while the history is over the limit. History is the intact records, each once, of the shards

@@ -288,7 +288,8 @@ func (n *Node) tick(now time.Duration) {
 }
 
 func (n *Node) health(now time.Duration) peer.Health {
-	h := peer.Health{Full: n.host.Disk.Usage().Full, Leaving: n.toldToStop != 0}
+	usage := n.host.Disk.Usage()
+	h := peer.Health{Full: usage.Full, BeyondLimit: usage.BeyondLimit, Leaving: n.toldToStop != 0}
 	for _, since := range [...]time.Duration{n.log.SyncingSince(), n.store.SavingSince()} {
 		// After a pause of the whole node, a finished sync is just waiting to be noticed.
 		if since != 0 && now-max(since, n.detector.AwakeSince()) > timing.StuckAfter {

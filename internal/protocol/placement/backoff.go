@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/health"
@@ -75,6 +76,9 @@ func (b Backoff) over(now time.Duration) bool {
 // can't be relieved again while it is needed, so it waits the least.
 func (c *Cluster) ProbationLeft(s Shard, m *health.Member) time.Duration {
 	probation := s.Backoff.probation()
+	if c.standInIsBeyondLimit(s) {
+		probation = timing.Probation
+	}
 	left := max(probation-m.WellFor, s.Backoff.struckAt+probation-c.Now)
 	if s.Backoff.strikes == 0 || left <= 0 {
 		return 0
@@ -92,6 +96,14 @@ func (c *Cluster) ProbationLeft(s Shard, m *health.Member) time.Duration {
 		return max(timing.ShortestProbation-heardWellFor, 0)
 	}
 	return max(s.Backoff.doubled(timing.ShortestProbation)-heardWellFor, 0)
+}
+
+// standInIsBeyondLimit reports whether a replica that is no home is well over its limit on retained
+// bytes. It can't drop its copy of the shard until the homes have that, so it can't wait for long.
+func (c *Cluster) standInIsBeyondLimit(s Shard) bool {
+	return slices.ContainsFunc(s.Open().Replicas, func(r shardmap.Replica) bool {
+		return c.Member(r.Node).Said.BeyondLimit && !slices.Contains(s.Homes, r.Node)
+	})
 }
 
 func (c *Cluster) hasServed(s Shard, m *health.Member) bool { return c.ProbationLeft(s, m) == 0 }

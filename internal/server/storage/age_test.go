@@ -35,6 +35,19 @@ func refill(m *machine, ageOf func(offset int) time.Duration) {
 
 func aMinuteEach(offset int) time.Duration { return time.Duration(200-offset) * time.Minute }
 
+func TestALogIsBeyondItsLimitOnlyIfItIsWellOver(t *testing.T) {
+	for events, beyond := range map[int]bool{200: false, 250: true} {
+		m := newMachine(t, func(m *machine) { m.maxBytes = 200 << 10 })
+		for offset := range events {
+			m.appendSynced(kilobyteAt(1, offset))
+		}
+		m.restart()
+		if usage := m.store.Usage(); usage.BeyondLimit != beyond || usage.Excess == nil {
+			t.Errorf("with %d events of a kilobyte, the usage is %+v", events, usage)
+		}
+	}
+}
+
 func TestTheExcessOfARefilledDiskIsItsOldestRecords(t *testing.T) {
 	for name, ageOf := range map[string]func(int) time.Duration{
 		"the peer knows their ages":     aMinuteEach,

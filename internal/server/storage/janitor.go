@@ -50,7 +50,11 @@ func (s *Store) measure() {
 	logBytes, excess := s.records.measure(s.maxBytes)
 	_, checkpointBytes := s.checkpoints.list()
 	nearLimit := s.maxBytes > 0 && logBytes > s.maxBytes-s.maxBytes/8
-	s.space.update(disk.Usage{Bytes: logBytes + checkpointBytes, Limited: s.maxBytes > 0, NearLimit: nearLimit, Keeps: keeps, Excess: excess})
+	beyondLimit := s.maxBytes > 0 && logBytes-logBytes/9 > s.maxBytes
+	s.space.update(disk.Usage{
+		Bytes: logBytes + checkpointBytes, Limited: s.maxBytes > 0, NearLimit: nearLimit, BeyondLimit: beyondLimit,
+		Keeps: keeps, Excess: excess,
+	})
 }
 
 func floorOf(floors []disk.Floor, shard record.ShardID) disk.Floor {

@@ -55,6 +55,7 @@ func (d *Disk) Usage() disk.Usage {
 	u.Tight = u.Low || free < low+low/2
 	u.Limited = limit > 0
 	u.NearLimit = limit > 0 && d.image.logBytes > limit-limit/8
+	u.BeyondLimit = limit > 0 && d.image.logBytes-d.image.logBytes/9 > limit
 
 	now := d.driver.Now()
 	if limit == 0 || d.image.logBytes <= limit {

@@ -77,6 +77,22 @@ func TestAStandInAtItsLimitDropsItsCopyAndNotTheHomes(t *testing.T) {
 	s.expect(s.tail(standIn, epoch) > 0, "the new home lacks the record")
 }
 
+func TestALongProbationDoesNotKeepAStandInBeyondItsLimit(t *testing.T) {
+	const limit = 20_000
+	s := begin(t, sim.Config{Nodes: 4, MaxBytes: limit})
+	writer, a, home := s.cast()
+	standIn := s.Others(writer, a, home)[0]
+	standIn.Volume.MaxBytes = limit / 4
+	s.driveOut(home, 5)
+
+	for range 100 {
+		s.client.Append(orders, s.client.Unique()+strings.Repeat(".", 480)).Must()
+		s.Run(150 * time.Millisecond)
+	}
+	bytes := standIn.Status().DiskBytes
+	s.expect(bytes <= limit/4, "the stand-in's log has %d bytes, and its limit is %d", bytes, limit/4)
+}
+
 func TestOneBusyStreamDoesNotEraseTheOthersHistory(t *testing.T) {
 	if knownbug.Expect(t, "one-tenant-erases-history", `the quiet stream has lost its event`) {
 		return
