@@ -179,6 +179,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-passing-read-error.md](bug-passing-read-error.md): One read that failed threw a sound Raft log away, and two the identity.
 - [bug-paused-caller-blames-the-node.md](bug-paused-caller-blames-the-node.md): A client that was itself paused reported "no answer from" a healthy node.
 - [bug-producer-named-before-its-mark.md](bug-producer-named-before-its-mark.md): A producer that named itself and then waited for its first mark, as the rules say, had its call ended.
+- [bug-pulse-without-slack.md](bug-pulse-without-slack.md): An idle pipeline's pulse came a little less often than every 100 ms.
 - [bug-race-for-serials.md](bug-race-for-serials.md): An admin of a prefix could keep the cluster's admin from making any token.
 - [bug-raft-log-of-another-identity.md](bug-raft-log-of-another-identity.md): A Raft log from a disk's earlier identity made the node panic at every start.
 - [bug-read-skipped-trimmed-events.md](bug-read-skipped-trimmed-events.md): `tideline read --after` skipped trimmed events, and exited 0.

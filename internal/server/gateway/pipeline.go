@@ -145,6 +145,9 @@ func newPipeline(ctx context.Context, g *Gateway, t *tenant) *pipeline {
 	}
 }
 
+// pulseEvery leaves time for a timer that is late, and for the sending.
+const pulseEvery = api.PulseInterval * 3 / 4
+
 // servePipeline sends outcomes and pulses, while another goroutine calls receive for
 // each message. Once that fails, the call ends as soon as every request has its outcome.
 func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) error, receive func(*pipeline) error) error {
@@ -182,7 +185,7 @@ func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) er
 		if err := p.send(results, mark, send); err != nil {
 			return err
 		}
-		pulse.Reset(api.PulseInterval)
+		pulse.Reset(pulseEvery)
 	}
 	if errors.Is(receiveErr, io.EOF) {
 		return nil

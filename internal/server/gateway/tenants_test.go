@@ -123,20 +123,41 @@ func TestATokenHasOneSessionUntilItIsIdleOrRevoked(t *testing.T) {
 	})
 }
 
-func TestATokenWhoseBytesAreUsedUpCanStillRenew(t *testing.T) {
+// openRenewals opens a pipeline to a gateway behind the gate.
+func openRenewals(t *testing.T, gate *guard.Guard) api.Tideline_RenewPipelineClient {
 	g, _ := newGateway(t)
-	gate := guard.New(true, guard.Limits{})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	server := grpc.NewServer(gate.ServerOptions()...)
 	api.RegisterTidelineServer(server, g)
 	go server.Serve(gate.Listen(listener))
-	defer server.Stop()
+	t.Cleanup(server.Stop)
 	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithNoProxy(), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	check(t, err)
-	defer conn.Close()
+	t.Cleanup(func() { conn.Close() })
 	renewals, err := api.NewTidelineClient(conn).RenewPipeline(t.Context())
 	check(t, err)
+	return renewals
+}
+
+// A busy machine delays some pulses, so any ten in a row will do.
+func TestAnIdlePipelinesPulseHasTimeToSpare(t *testing.T) {
+	const pulses = 10
+	renewals := openRenewals(t, guard.New(true, guard.Limits{}))
+	var times []time.Time
+	for i := range 20 * pulses {
+		_, err := renewals.Recv()
+		check(t, err)
+		if times = append(times, time.Now()); i >= pulses && times[i].Sub(times[i-pulses]) < (pulses-1)*api.PulseInterval {
+			return
+		}
+	}
+	t.Errorf("pulses came every %v", time.Since(times[0])/time.Duration(len(times)-1))
+}
+
+func TestATokenWhoseBytesAreUsedUpCanStillRenew(t *testing.T) {
+	gate := guard.New(true, guard.Limits{})
+	renewals := openRenewals(t, gate)
 	message, err := renewals.Recv()
 	check(t, err)
 
