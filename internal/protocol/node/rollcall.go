@@ -20,6 +20,10 @@ type attendance struct {
 	heardAt, askedAt time.Duration
 	// absence is the one under way, or zero.
 	absence registry.Absence
+	// relayed is whether, in that absence, a near member still hears it. Its clients' renewals may then
+	// come by a detour, and fall silent only when that ends too, which is a second absence: stranded.
+	relayed  bool
+	stranded registry.Absence
 	// stuck spans its latest reports that it can't forward renewals. Its clients are as good as cut off then.
 	stuck registry.Absence
 }
@@ -84,8 +88,11 @@ func (n *Node) takeAttendance(now time.Duration) (members []registry.Member, abs
 		members = append(members, registry.Member{InReach: inReach, Near: m.Near, Drained: isDrained, HeardAt: a.heardAt})
 		// A node that was stopped or drained has gone by plan, and has taken no holder with it.
 		unplanned := !isDrained && !m.Stopped
-		if !inReach && unplanned && m.State != shardmap.Away && now-a.absence.By < n.config.Tuning.AwayAfter {
-			absences = append(absences, a.absence)
+		a.followDetour(inReach, !inReach && hasDetour(view, m.ID), now)
+		for _, absence := range []registry.Absence{a.absence, a.stranded} {
+			if absence.By != 0 && unplanned && m.State != shardmap.Away && now-absence.By < n.config.Tuning.AwayAfter {
+				absences = append(absences, absence)
+			}
 		}
 		if a.isStuck(now) {
 			absences = append(absences, a.stuck)
@@ -104,4 +111,22 @@ func (a *attendance) update(m *health.Member, now time.Duration) (inReach bool) 
 		a.absence = registry.Absence{From: a.heardAt, By: now}
 	}
 	return inReach
+}
+
+// hasDetour goes by near members only, since the word of far ones is seconds old.
+func hasDetour(view *health.View, target shardmap.NodeID) bool {
+	return view.Any(func(hop *health.Member) bool {
+		return hop.Near && hop.ID != view.Self && hop.ID != target && relaysTo(hop, target)
+	})
+}
+
+// followDetour begins or ends the second absence. The others took a while to miss the member too.
+func (a *attendance) followDetour(inReach, relayed bool, now time.Duration) {
+	switch {
+	case inReach || relayed:
+		a.stranded = registry.Absence{}
+	case a.relayed:
+		a.stranded = registry.Absence{From: max(a.absence.From, now-timing.RollCallWait), By: now}
+	}
+	a.relayed = relayed
 }

@@ -62,6 +62,23 @@ func TestEvenOneClientThatIsCutOffWithANodeKeepsItsLeases(t *testing.T) {
 	}
 }
 
+// The writer loses that node long before the others do, and its holder's renewals come by a detour meanwhile.
+func TestAHolderThatIsCutOffWithANodeInTwoStepsKeepsItsLease(t *testing.T) {
+	for _, ttl := range []time.Duration{time.Second, ttl} {
+		t.Run(ttl.String(), func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 5})
+			machines, writer, with := s.machines(1, ttl, 0), s.Writer(0), s.Others(s.Replicas(0)...)[0]
+			s.Cut(writer, with)
+			machines[0].Cut(s.Others(with)...)
+			s.Run(10 * time.Second)
+			s.expect(s.countExpiries() == 0 && !writer.Status().ExpiryHeld, "the detour doesn't work")
+			s.Isolate(with)
+			s.cutMachines(machines, 15*time.Second)
+			s.expectNoExpiry()
+		})
+	}
+}
+
 // The holder can't reach the writer, and the only other node that runs hears the writer but can't forward to it.
 func TestAHolderWhoseOnlyForwarderIsStuckKeepsItsLease(t *testing.T) {
 	for _, lost := range []string{"requests", "answers"} {

@@ -1,0 +1,11 @@
+# Holders that were cut off with a node lost their leases if the writer had lost that node earlier
+
+**How it showed.** In a story, the link between a writer and another node failed. A holder that could reach only that node went on renewing by a detour. Ten seconds later the node was cut off from all, and the lease expired.
+
+**Cause.** The writer [holds the leases that fall silent with a node](bug-holders-cut-off-together.md), but only at the moment when it loses that node itself.
+
+**Fix.** When the last of its near members stops hearing a node that it has lost, the writer takes that for a second absence (`node/rollcall.go`).
+
+**Test.** `TestAHolderThatIsCutOffWithANodeInTwoStepsKeepsItsLease`.
+
+**Cost.** A holder that dies between a node's death and the others' noticing it is now held too. Beyond seven nodes they may take over a second, which is also too late for the shortest leases.
