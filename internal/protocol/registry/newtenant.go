@@ -120,14 +120,14 @@ func (n *tenant) busiestMoment(own span) time.Duration {
 }
 
 // fellInCrowd reports whether the clients that fell silent at one moment of own stand out
-// from those that did before and since. Silences that began after the time seen don't show yet.
-func (n *tenant) fellInCrowd(own span, seen time.Duration) bool {
+// from those that did before and since. Only of the silences that began within known are all on record.
+func (n *tenant) fellInCrowd(own, known span) bool {
 	at, first := n.busiestMoment(own), own.from
 	together, others := map[uint64]bool{}, map[uint64]time.Duration{}
 	n.eachSpan(func(client uint64, s span) {
-		if first = min(first, s.from); s.overlaps(span{at, at}) {
+		if first = min(first, max(s.from, known.from)); s.overlaps(span{at, at}) {
 			together[client] = true
-		} else {
+		} else if s.from >= known.from {
 			others[client] = max(others[client], s.length())
 		}
 	})
@@ -138,10 +138,10 @@ func (n *tenant) fellInCrowd(own span, seen time.Duration) bool {
 		}
 	}
 	var usual float64
-	if watched := max(at-own.length()-first, 0) + seen - at; apart > 0 && watched > 0 {
-		// So short a look may have seen too few by chance.
+	if watched := max(at-own.length()-first, 0) + known.by - at; apart > 0 && watched > 0 {
+		// So short a look may have seen too few, by chance or since the rate was still rising.
 		few := float64(apart) / float64(own.length())
-		usual = (few + math.Sqrt(few) + 1) * float64(own.length()) / float64(watched)
+		usual = (few*4/3 + math.Sqrt(few) + 1) * float64(own.length()) / float64(watched)
 	}
 	return isCrowd(len(together), usual)
 }
@@ -151,7 +151,7 @@ func (n *tenant) verdictOn(t *lease, now time.Duration) bool {
 	own := t.spanFrom(t.heard)
 	alike := span{own.from.Truncate(timing.Sweep / 10), own.by.Truncate(timing.Sweep)}
 	if _, ok := n.verdicts[alike]; !ok {
-		n.verdicts[alike] = n.fellInCrowd(own, now-t.ttl/2)
+		n.verdicts[alike] = n.fellInCrowd(own, span{own.from - t.ttl, now - t.ttl/2})
 	}
 	n.refuted = !n.verdicts[alike]
 	return n.verdicts[alike]
