@@ -4,8 +4,8 @@
 
 **Cause.** The writer [holds the leases that fall silent with a node](bug-holders-cut-off-together.md), but only at the moment when it loses that node itself.
 
-**Fix.** When the last of its near members stops hearing a node that it has lost, the writer takes that for a second absence (`node/rollcall.go`).
+**Fix.** When a node that the writer has lost is lost by the last of its partners too, the writer takes that for a second absence (`node/rollcall.go`).
 
 **Test.** `TestAHolderThatIsCutOffWithANodeInTwoStepsKeepsItsLease`.
 
-**Cost.** A holder that dies between a node's death and the others' noticing it is now held too. Beyond seven nodes they may take over a second, which is also too late for the shortest leases.
+**Cost.** A holder that dies between a node's death and the others' noticing it is now held too. Beyond seven nodes their word may take a second, which is also too late for the shortest leases.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/health"
@@ -20,7 +21,7 @@ type attendance struct {
 	heardAt, askedAt time.Duration
 	// absence is the one under way, or zero.
 	absence registry.Absence
-	// relayed is whether, in that absence, a near member still hears it. Its clients' renewals may then
+	// relayed is whether, in that absence, one of its partners still hears it. Its clients' renewals may then
 	// come by a detour, and fall silent only when that ends too, which is a second absence: stranded.
 	relayed  bool
 	stranded registry.Absence
@@ -88,7 +89,7 @@ func (n *Node) takeAttendance(now time.Duration) (members []registry.Member, abs
 		members = append(members, registry.Member{InReach: inReach, Near: m.Near, Drained: isDrained, HeardAt: a.heardAt})
 		// A node that was stopped or drained has gone by plan, and has taken no holder with it.
 		unplanned := !isDrained && !m.Stopped
-		a.followDetour(inReach, !inReach && hasDetour(view, m.ID), now)
+		a.followDetour(inReach, !inReach && n.hasDetour(view, m.ID), now)
 		for _, absence := range []registry.Absence{a.absence, a.stranded} {
 			if absence.By != 0 && unplanned && m.State != shardmap.Away && now-absence.By < n.config.Tuning.AwayAfter {
 				absences = append(absences, absence)
@@ -113,10 +114,19 @@ func (a *attendance) update(m *health.Member, now time.Duration) (inReach bool) 
 	return inReach
 }
 
-// hasDetour goes by near members only, since the word of far ones is seconds old.
-func hasDetour(view *health.View, target shardmap.NodeID) bool {
+// hasDetour goes by the members that have long watched the target closely. In a large
+// cluster the others take seconds to miss it, also if they have just become its partners.
+func (n *Node) hasDetour(view *health.View, target shardmap.NodeID) bool {
+	small, fellowHomes := len(view.Members) <= shardmap.SmallCluster, map[shardmap.NodeID]bool{}
+	for _, s := range n.host.Map.Shards {
+		if !small && slices.Contains(s.Homes, target) {
+			for _, home := range s.Homes {
+				fellowHomes[home] = true
+			}
+		}
+	}
 	return view.Any(func(hop *health.Member) bool {
-		return hop.Near && hop.ID != view.Self && hop.ID != target && relaysTo(hop, target)
+		return (small || fellowHomes[hop.ID]) && hop.ID != view.Self && hop.ID != target && relaysTo(hop, target)
 	})
 }
 

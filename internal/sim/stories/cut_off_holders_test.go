@@ -64,10 +64,10 @@ func TestEvenOneClientThatIsCutOffWithANodeKeepsItsLeases(t *testing.T) {
 
 // The writer loses that node long before the others do, and its holder's renewals come by a detour meanwhile.
 func TestAHolderThatIsCutOffWithANodeInTwoStepsKeepsItsLease(t *testing.T) {
-	for _, ttl := range []time.Duration{time.Second, ttl} {
+	for ttl, config := range map[time.Duration]sim.Config{time.Second: {Nodes: 5}, ttl: {Nodes: 5}, 10 * time.Second: {Nodes: 12, Shards: 12}} {
 		t.Run(ttl.String(), func(t *testing.T) {
-			s := begin(t, sim.Config{Nodes: 5})
-			machines, writer, with := s.machines(1, ttl, 0), s.Writer(0), s.Others(s.Replicas(0)...)[0]
+			s := begin(t, config)
+			machines, writer, with := s.machines(1, ttl, 0), s.Writer(0), s.Others(slices.Concat(s.Replicas(0), s.Voters())...)[0]
 			s.Cut(writer, with)
 			machines[0].Cut(s.Others(with)...)
 			s.Run(10 * time.Second)
