@@ -6,6 +6,8 @@
 
 **Fix.** When a node that the writer has lost is lost by the last of its partners too, the writer takes that for a second absence (`node/rollcall.go`).
 
-**Test.** `TestAHolderThatIsCutOffWithANodeInTwoStepsKeepsItsLease`.
+A node that has just started, or just become its partner, has yet to miss it, so their word doesn't count.
+
+**Tests.** `TestAHolderThatIsCutOffWithANodeInTwoStepsKeepsItsLease`. `TestARestartBesideADeadNodeHoldsNoLease` guards the other side.
 
 **Cost.** A holder that dies between a node's death and the others' noticing it is now held too. Beyond seven nodes their word may take a second, which is also too late for the shortest leases.

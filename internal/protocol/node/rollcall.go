@@ -25,6 +25,9 @@ type attendance struct {
 	// come by a detour, and fall silent only when that ends too, which is a second absence: stranded.
 	relayed  bool
 	stranded registry.Absence
+	// steadySince is when it was last out of reach, or was first heard in this boot.
+	steadySince time.Duration
+	boot        shardmap.Boot
 	// stuck spans its latest reports that it can't forward renewals. Its clients are as good as cut off then.
 	stuck registry.Absence
 }
@@ -89,7 +92,7 @@ func (n *Node) takeAttendance(now time.Duration) (members []registry.Member, abs
 		members = append(members, registry.Member{InReach: inReach, Near: m.Near, Drained: isDrained, HeardAt: a.heardAt})
 		// A node that was stopped or drained has gone by plan, and has taken no holder with it.
 		unplanned := !isDrained && !m.Stopped
-		a.followDetour(inReach, !inReach && n.hasDetour(view, m.ID), now)
+		a.followDetour(inReach, !inReach && n.hasDetour(view, m.ID, now), now)
 		for _, absence := range []registry.Absence{a.absence, a.stranded} {
 			if absence.By != 0 && unplanned && m.State != shardmap.Away && now-absence.By < n.config.Tuning.AwayAfter {
 				absences = append(absences, absence)
@@ -105,6 +108,9 @@ func (n *Node) takeAttendance(now time.Duration) (members []registry.Member, abs
 // update begins or ends the member's absence, and reports whether it is in reach.
 func (a *attendance) update(m *health.Member, now time.Duration) (inReach bool) {
 	inReach = m.Punctual() && (a.askedAt == 0 || now-a.askedAt <= timing.RollCallWait)
+	if !inReach || m.Boot != a.boot {
+		a.steadySince, a.boot = now, m.Boot
+	}
 	switch {
 	case inReach:
 		a.absence = registry.Absence{}
@@ -114,9 +120,12 @@ func (a *attendance) update(m *health.Member, now time.Duration) (inReach bool) 
 	return inReach
 }
 
+// steadyAfterSuspicions is how long a member that has come back may take to miss those that are gone.
+const steadyAfterSuspicions = 40
+
 // hasDetour goes by the members that have long watched the target closely. In a large
 // cluster the others take seconds to miss it, also if they have just become its partners.
-func (n *Node) hasDetour(view *health.View, target shardmap.NodeID) bool {
+func (n *Node) hasDetour(view *health.View, target shardmap.NodeID, now time.Duration) bool {
 	small, fellowHomes := len(view.Members) <= shardmap.SmallCluster, map[shardmap.NodeID]bool{}
 	for _, s := range n.host.Map.Shards {
 		if !small && slices.Contains(s.Homes, target) {
@@ -126,7 +135,8 @@ func (n *Node) hasDetour(view *health.View, target shardmap.NodeID) bool {
 		}
 	}
 	return view.Any(func(hop *health.Member) bool {
-		return (small || fellowHomes[hop.ID]) && hop.ID != view.Self && hop.ID != target && relaysTo(hop, target)
+		steady := now-n.attendanceOf(hop.ID).steadySince > steadyAfterSuspicions*n.config.Tuning.Suspicion
+		return steady && (small || fellowHomes[hop.ID]) && hop.ID != view.Self && hop.ID != target && relaysTo(hop, target)
 	})
 }
 

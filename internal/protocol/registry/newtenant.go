@@ -44,6 +44,9 @@ type novelty struct {
 	silences map[uint64]silence
 	// churning is whether the tenant is new to all of its writers, and has a newcomer for every two silent clients.
 	churning bool
+	// replaced is how many silent clients had a newcomer at the last sweep, and wereReplaced is the same
+	// when a verdict last found no crowd. The last to be abandoned, as the work ends, have none of their own.
+	replaced, wereReplaced int
 	// verdicts has those of this sweep, and refuted is whether the last in this surge found no crowd.
 	verdicts map[span]bool
 	refuted  bool
@@ -75,7 +78,8 @@ func (n *tenant) mature(now time.Duration) {
 	for _, r := range n.reports {
 		newToAll, newcomers, silent = newToAll && r.New, newcomers+int(r.Newcomers), silent+len(r.Fresh)
 	}
-	n.churning = newToAll && newcomers > 0 && 2*newcomers >= silent
+	newcomers = max(newcomers, n.wereReplaced)
+	n.churning, n.replaced = newToAll && newcomers > 0 && 2*newcomers >= silent, min(newcomers, silent)
 }
 
 // reportedSpans returns a sample, chosen by client and so without regard to time.
@@ -123,27 +127,45 @@ func (n *tenant) busiestMoment(own span) time.Duration {
 // from those that did before and since. Only of the silences that began within known are all on record.
 func (n *tenant) fellInCrowd(own, known span) bool {
 	at, first := n.busiestMoment(own), own.from
-	together, others := map[uint64]bool{}, map[uint64]time.Duration{}
+	together, others := map[uint64]bool{}, map[uint64]span{}
 	n.eachSpan(func(client uint64, s span) {
 		if first = min(first, max(s.from, known.from)); s.overlaps(span{at, at}) {
 			together[client] = true
-		} else if s.from >= known.from {
-			others[client] = max(others[client], s.length())
+		} else if last := others[client]; s.from >= known.from {
+			others[client] = span{max(last.from, s.from), max(last.by, s.by)}
 		}
 	})
-	var apart time.Duration
-	for client, length := range others {
-		if !together[client] {
-			apart += length
+	// Time is counted in lengths of own, so that a rate is the number to expect at one moment.
+	unit := float64(own.length())
+	before, since := sample{watched: float64(max(at-own.length()-first, 0)) / unit}, sample{watched: float64(known.by-at) / unit}
+	for client, s := range others {
+		switch {
+		case together[client]:
+		case s.by < at:
+			before.silent += s.length()
+		default:
+			since.silent += s.length()
 		}
 	}
-	var usual float64
-	if watched := max(at-own.length()-first, 0) + known.by - at; apart > 0 && watched > 0 {
+	return isCrowd(len(together), usualOf(before, since, unit))
+}
+
+// A sample is the total length of the spans that began in some time, and how long that was.
+type sample struct {
+	silent  time.Duration
+	watched float64
+}
+
+func usualOf(before, since sample, unit float64) (usual float64) {
+	few, watched := float64(before.silent+since.silent)/unit, before.watched+since.watched
+	if few > 0 && watched > 0 {
 		// So short a look may have seen too few, by chance or since the rate was still rising.
-		few := float64(apart) / float64(own.length())
-		usual = (few*4/3 + math.Sqrt(few) + 1) * float64(own.length()) / float64(watched)
+		usual = (few*4/3 + math.Sqrt(few) + 1) / watched
 	}
-	return isCrowd(len(together), usual)
+	if before.watched >= 1 {
+		usual = max(usual, float64(before.silent)/unit/before.watched) // The rate may have just ended.
+	}
+	return usual
 }
 
 // verdictOn shares one verdict among the leases that were renewed together.
@@ -153,7 +175,9 @@ func (n *tenant) verdictOn(t *lease, now time.Duration) bool {
 	if _, ok := n.verdicts[alike]; !ok {
 		n.verdicts[alike] = n.fellInCrowd(own, span{own.from - t.ttl, now - t.ttl/2})
 	}
-	n.refuted = !n.verdicts[alike]
+	if n.refuted = !n.verdicts[alike]; n.refuted {
+		n.wereReplaced = n.replaced
+	}
 	return n.verdicts[alike]
 }
 

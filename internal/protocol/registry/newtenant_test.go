@@ -164,3 +164,13 @@ func TestANewTenantsRackKeepsItsLeases(t *testing.T) {
 		}
 	}
 }
+
+// No newcomers follow the last of the abandoned leases, which go on time all the same.
+func TestANewTenantsAbandonedLeasesGoOnTimeWhenItsWorkEnds(t *testing.T) {
+	c := startCluster(1, 2000, 0.03)
+	c.run(25 * sec)
+	c.abandoned = 0
+	if c.run(60 * sec); c.latest > sec {
+		t.Errorf("a lease went %v late", c.latest)
+	}
+}

@@ -119,6 +119,20 @@ func TestOnlyLeasesThatFellSilentWithANodeAreHeldAndOnlyUntilItIsAway(t *testing
 	s.expectList(s.client.Discover(billing))
 }
 
+// A node that has just started has yet to miss the dead one, which is no sign of a detour.
+func TestARestartBesideADeadNodeHoldsNoLease(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	idle := s.Others(s.Replicas(0)...)
+	idle[0].Crash()
+	s.Run(2 * ttl)
+	idle[1].Stop()
+	s.Run(time.Second)
+	s.abandonLeases(ttl)
+	idle[1].Start()
+	s.Run(ttl + time.Second)
+	s.expectNoneListed()
+}
+
 func TestAStoppedNodeHoldsNoLeaseEvenAtFarWriters(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 12, Shards: 4})
 	for _, n := range s.Others(s.Voters()...)[:3] {
