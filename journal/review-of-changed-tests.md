@@ -7,7 +7,7 @@ An independent review of the tests and checkers that lost lines after ad4b8b0, a
 | L3, on drops | forbids every release | Had become too loose: any three disks that had ever had the record would do. It now looks on the disks of three homes at the moment of the drop (`sim/release.go`). |
 | `TestOneNodesStallMakesABusyClusterPatientWithAll` | failed | The system [was wrong](bug-waking-stall-taught-no-patience.md), and is fixed. Its stall and its limit are back. |
 | `TestBackupUnderLoadAndRestore`, its client's timeout | passed 5 of 5 | The default timeout is back. |
-| `subscribe` in `budgets_test.go` | passed 5 of 5 | The old form [fails whenever a node stalls](review-of-callers.md), and a client must then ask again. But it had come to forgive any broken channel. Now only one that ends in a silence. |
+| `subscribe` in `budgets_test.go` | passed 5 of 5 | The old form [fails whenever a node stalls](review-of-callers.md), and a client must then ask again. But it had come to forgive any broken channel. Now only what a silence causes. With nodes paused at random it passed 12 of 12. |
 | `TestExcess` | failed 8 of 300 | It counted second copies as history, which [deleted records on every node](bug-second-copies-were-history.md). Its overlapping runs are back as a second case, in which the log may be over its limit by those copies alone. |
 | `TestRenewalsThatWaitOrAreTurnedAwayCountAsLag` | | That lag is now for one tenant, and nothing tested its size. `TestARenewalThatIsTurnedAwayIsLagWithoutBound` does, and fails if it is bounded. |
 | `TestHandlesAreBoundedAndOutliveEviction` | passed | It asked the code for its own limit. Its workload is back, and it works the limit out for itself. |

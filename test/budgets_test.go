@@ -44,7 +44,7 @@ func (c secureCluster) session(addr, token string) net.Conn {
 }
 
 // afterSilence matches what a forwarder says when the writer has stalled, or it has itself.
-var afterSilence = regexp.MustCompile("it is silent|it has closed the channel|is cut off from")
+var afterSilence = regexp.MustCompile("it is silent|it has closed the channel|is cut off from|is trying another way")
 
 // subscribe has a session watch a stream so many times at its writer, with ids from 2. It returns
 // the codes of the first answers. The rest are left unread. Like a client, it asks again when it
