@@ -161,6 +161,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-forwarded-flood.md](bug-forwarded-flood.md): Any token could keep every other tenant's forwarded renewals from being acknowledged.
 - [bug-forwarding-tries-one-way.md](bug-forwarding-tries-one-way.md): A node that forwarded calls tried only one way to the writer, and kept to a dead one for a second.
 - [bug-full-table-of-keys.md](bug-full-table-of-keys.md): At a high rate of idempotency keys, a shard took no keyed append or registration for 50 s at a time.
+- [bug-good-checkpoint-overwritten.md](bug-good-checkpoint-overwritten.md): A damaged checkpoint was set aside over the good one that had replaced it.
 - [bug-half-a-snapshot.md](bug-half-a-snapshot.md): `tideline watch`, resumed inside a snapshot, left dead instances with its consumer.
 - [bug-healthy-watch-loses-its-pulse.md](bug-healthy-watch-loses-its-pulse.md): A healthy watch could go without its pulse.
 - [bug-heirs-crowd-a-zone.md](bug-heirs-crowd-a-zone.md): Under `--max-bytes`, a removal could leave a shard's homes in too few zones for good.
@@ -231,9 +232,11 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-two-new-tests-under-the-race-detector.md](bug-two-new-tests-under-the-race-detector.md): Two new tests depended on a fast machine.
 - [bug-unit-kills-nodes.md](bug-unit-kills-nodes.md): Under the systemd unit, ordinary reads killed a node, and a node that had panicked stayed down.
 - [bug-unread-errors.md](bug-unread-errors.md): A caller with no token could fill a node's memory with gRPC errors that it never read.
+- [bug-unread-records-were-deleted.md](bug-unread-records-were-deleted.md): Retained records that could not be read for a moment might be deleted before their repair.
 - [bug-unreadable-files.md](bug-unreadable-files.md): A file that couldn't be opened or read was not repaired, or kept its node from starting.
 - [bug-unsure-records-read-as-history.md](bug-unsure-records-read-as-history.md): After a rebuild, reads, look-ups and backups passed off a deposed writer's records as history.
 - [bug-unsure-tail-after-a-rebuild.md](bug-unsure-tail-after-a-rebuild.md): After a rebuild, a deposed writer's write was acknowledged, and two holders had the same fencing token.
+- [bug-unsynced-data-directory.md](bug-unsynced-data-directory.md): A power cut could take a whole data directory, if the start that made it had failed.
 - [bug-vacant-homes.md](bug-vacant-homes.md): A new disk that died while joining left shards a copy short, with a clean status.
 - [bug-voter-in-a-crash-loop.md](bug-voter-in-a-crash-loop.md): A voter in a fast crash loop put off every election, and kept its vote.
 - [bug-voters-never-at-rest.md](bug-voters-never-at-rest.md): A slow spare was promoted and demoted for ever, so a dead voter stayed.

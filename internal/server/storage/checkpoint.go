@@ -139,7 +139,8 @@ func (c *checkpoints) setAside(shard record.ShardID, name string, why error) err
 		c.mu.Lock()
 		delete(c.good, shard)
 		c.mu.Unlock()
-		if name == checkpointName(shard) {
+		// A spare that is there already may be the newer one, and good.
+		if name == checkpointName(shard) && c.dir.sub(name+spareSuffix).isMissing() {
 			// If this fails, the damage is only found again.
 			_ = c.dir.fs.Rename(c.dir.join(name), c.dir.join(name+spareSuffix))
 			return c.dir.sync()

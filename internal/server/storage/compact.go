@@ -52,8 +52,9 @@ func (l *recordLog) mostWasteful(limit uint64, floors []disk.Floor) (worst *file
 }
 
 // awaitsRepair reports whether a file's damaged bytes must stay: they may be the last copy, and yet prove readable.
+// One that can't be opened has no known size, and so no bytes that count as damaged.
 func (l *recordLog) awaitsRepair(in *contents) bool {
-	return in.damaged > 0 && l.sound.finding.Load() != 0
+	return (in.damaged > 0 || in.spans == 0) && l.sound.finding.Load() != 0
 }
 
 // waste returns about how much of a file is damaged, or is of shards that are not kept and may go.

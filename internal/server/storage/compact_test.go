@@ -3,8 +3,10 @@ package storage
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -145,5 +147,83 @@ func TestADamagedFileOutlastsReleasedRecordsUntilItIsRepaired(t *testing.T) {
 	// The damage may be found just after the file was chosen.
 	if _, err := log.rewrite(damaged, floors); err != nil || len(log.catalog.list()) != 1 {
 		t.Fatalf("a rewrite left %d files, with error %v", len(log.catalog.list()), err)
+	}
+}
+
+func TestADamagedFileOutlastsItsOwnOlderRecordsUntilItIsRepaired(t *testing.T) {
+	m := newMachine(t, func(m *machine) { m.tuning.tick = time.Hour })
+	retained := kilobyteAt(1, 1)
+	m.appendSynced(kilobyteAt(1, 0))
+	m.appendSynced(retained)
+	m.stop()
+	path := m.files(logDir, logSuffix)[0]
+	intact := m.contents(path)
+	m.flip(path, len(intact)-100)
+	m.start()
+	log := m.store.records
+	damaged := log.catalog.list()[0]
+	log.reindex(damaged, 0, errLogMissing)
+
+	log.drop([]disk.Floor{{Epoch: 1, Offset: 1}})
+	if len(m.files(logDir, logSuffix)) == 0 {
+		t.Fatal("the file is gone, with a retained record that could not be read")
+	}
+	m.overwrite(path, intact)
+	log.scrub(damaged, new(fileReader))
+	disktest.CheckRun(t, m, retained)
+}
+
+func TestADamagedFileGoesWithItsOwnRecordsIfRepairHasNoRoom(t *testing.T) {
+	m := newMachine(t)
+	m.appendSynced(kilobyteAt(1, 0))
+	m.appendSynced(kilobyteAt(1, 1))
+	m.stop()
+	m.flip(m.files(logDir, logSuffix)[0], 100)
+	m.start()
+	m.store.records.reindex(m.store.records.catalog.list()[0], 0, errLogMissing)
+	m.fs.(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 1 << 30})
+	m.store.Drop([]disk.Floor{{Epoch: 1, Offset: 2}})
+	m.eventually("it has gone", func() bool { return len(m.files(logDir, logSuffix)) == 0 })
+}
+
+// The file may be found so just after it was chosen.
+func TestAFileThatCannotBeOpenedIsNotRewrittenAsEmpty(t *testing.T) {
+	var broken atomic.Bool
+	m := newMachine(t, injecting(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, logSuffix) && broken.Load() {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	run := kilobyteAt(1, 0)
+	m.appendSynced(run)
+	log := m.store.records
+	chosen := log.catalog.list()[0]
+	broken.Store(true)
+	log.reindex(chosen, 0, errLogMissing)
+	broken.Store(false)
+
+	_, err := log.rewrite(chosen, nil)
+	m.must(err)
+	log.scrub(chosen, new(fileReader))
+	disktest.CheckRun(t, m, run)
+}
+
+func TestADamagedEndIsRememberedWhenItsSidecarHadToWaitForRoom(t *testing.T) {
+	m := newMachine(t, func(m *machine) { m.tuning.tick = time.Hour })
+	m.appendSynced(kilobyteAt(1, 0))
+	m.appendSynced(kilobyteAt(1, 1))
+	m.stop()
+	path := m.files(logDir, logSuffix)[0]
+	m.flip(path, len(m.contents(path))-100)
+	m.start()
+	log := m.store.records
+	m.store.space.setFull(true)
+	log.reindex(log.catalog.list()[0], 0, errLogMissing)
+	m.store.space.setFull(false)
+	log.saveSidecars()
+
+	if log.drop([]disk.Floor{{Epoch: 1, Offset: 1}}); len(m.files(logDir, logSuffix)) == 0 {
+		t.Fatal("the file is gone, with a retained record that could not be read")
 	}
 }

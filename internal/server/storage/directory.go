@@ -107,6 +107,15 @@ func (d directory) make() error {
 	return parent.sync()
 }
 
+// syncOwnName is for a directory whose maker may not have synced it. The parent may be
+// closed to the node, or be on a file system that takes no syncs, so only the device's error counts.
+func (d directory) syncOwnName() error {
+	if err := d.sub("..").sync(); errors.Is(err, unix.EIO) {
+		return err
+	}
+	return nil
+}
+
 // makePrivate creates a subdirectory if need be. It also closes one that is open to
 // other users, as after a copy, which covers whatever files are in it already.
 func (d directory) makePrivate() error {

@@ -133,6 +133,9 @@ func openIdentity(e *env) (*identity, error) {
 		if err := setAsideOrphans(e, orphanSuffix(id)); err != nil {
 			return nil, err
 		}
+		if err := e.dir.syncOwnName(); err != nil {
+			return nil, err
+		}
 		// A new member has been given nothing that it could have lost.
 		if err := e.clearDamage(e.sound.finding.Load()); err != nil {
 			return nil, err

@@ -225,7 +225,9 @@ func (l *recordLog) saveSidecars() {
 		}
 		f.work.Lock()
 		if f.index != nil && !l.dir.isBroken(f.sidecarName) {
-			l.attempt(func() error { return l.saveSidecar(f, f.index, f.index.End) })
+			var logBytes int64 // More than the index has, if the file's end is damaged.
+			l.catalog.inspect(f, func(c *contents) { logBytes = c.size })
+			l.attempt(func() error { return l.saveSidecar(f, f.index, logBytes) })
 		}
 		f.work.Unlock()
 	}

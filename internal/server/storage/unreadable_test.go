@@ -348,3 +348,55 @@ func TestACheckpointThatCouldNotBeReadIsKept(t *testing.T) {
 		t.Fatal("the checkpoint is gone")
 	}
 }
+
+// A file system that is mended may give the bad inode's name to an empty file.
+func TestADamagedCheckpointIsNotSetAsideOverAGoodOne(t *testing.T) {
+	m, _ := member(t)
+	m.stop()
+	usual := m.files(checkpointsDir, "")[0]
+	m.wrap = func(fs vfs.FS) vfs.FS { return withBadInode(fs, m.root().join(usual)) }
+	m.start()
+	m.await(func(done func()) { m.store.SaveCheckpoint(0, 4, []byte("newer"), done) })
+	m.stop()
+	m.wrap = nil
+	m.overwrite(usual, nil)
+	for range 2 {
+		m.start()
+		if got := disktest.LoadCheckpoint(t, m, 0); string(got) != "newer" {
+			t.Fatalf("the checkpoint is %q", got)
+		}
+		m.stop()
+	}
+}
+
+func TestADirectoryThatAFailedStartMadeOutlastsAPowerCut(t *testing.T) {
+	for _, made := range []string{"", successorDir} {
+		m, _ := member(t)
+		m.stop()
+		bad := m.root().join(identityNames[0])
+		if m.flip(identityNames[1], 9); made == "" {
+			m.dir = "/var/other"
+		}
+		var exists atomic.Bool
+		injecting(func(op errorfs.Op) error {
+			if op.Path == bad || isSync(op) && exists.Load() {
+				return syscall.EIO
+			}
+			if op.Kind == errorfs.OpMkdirAll && op.Path == m.root().join(made) {
+				exists.Store(true)
+			}
+			return nil
+		})(m)
+		if _, err := m.open(); err == nil {
+			t.Fatal("it started though a sync failed")
+		}
+		m.wrap = nil
+		m.start()
+		run := kilobyteAt(9, 0)
+		m.appendSynced(run)
+		m.fs = m.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+		if m.restart(); !disktest.Serves(t, m, run) {
+			t.Errorf("what was synced in %s is gone", m.root().join(made))
+		}
+	}
+}

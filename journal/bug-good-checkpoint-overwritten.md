@@ -1,0 +1,11 @@
+# A damaged checkpoint was set aside over the good one that had replaced it.
+
+**How it showed.** In an independent review, a checkpoint had a bad inode, so the node saved the next under its spare name. The file system was then mended, which left an empty file. The next start had no checkpoint of that shard, and only a peer could supply one.
+
+**Cause.** The spare name has two uses: for a good checkpoint while the usual name is broken, and for a damaged one that is set aside. The second overwrote the first.
+
+**Fix.** A damaged checkpoint stays where it is if there is a spare already. The next save replaces both.
+
+**Test.** `TestADamagedCheckpointIsNotSetAsideOverAGoodOne`.
+
+**Cost.** Until that save, each start finds the damage again.
