@@ -6,6 +6,6 @@
 
 **Fix.** A node says in its heartbeats when its log is over the limit by more than an eighth. While such a node stands in for a shard, that shard's probation is 4 s, however often it has left. Nothing more is deleted, and the soak is unchanged.
 
-**Tests.** `TestALongProbationDoesNotKeepAStandInBeyondItsLimit` failed on all of twenty seeds before, and passes on them. `TestALogIsBeyondItsLimitOnlyIfItIsWellOver` checks the real Store.
+**Tests.** `TestALongProbationDoesNotKeepAStandInBeyondItsLimit` failed on all of twenty seeds before, and passes on them. `TestALogIsBeyondItsLimitOnlyIfItIsWellOver` checks the real Store. The four hours of that seed now pass, with a fullest log of about 57,000 bytes.
 
 **Cost.** Beside a stand-in that is so far over, a node that flaps gets its shards back after 4 s each time, so there are more changes of epoch. While a home is really absent, its stand-in can still be over its limit. Heartbeats have one more optional field.

@@ -47,13 +47,16 @@ type Channels struct {
 	failedAt map[Way]time.Duration
 	// bypassedAt has the members whose lane of renewals has, by address.
 	bypassedAt map[string]time.Duration
+	// losses has the targets for which renewals have lately been lost on the way.
+	losses map[string]losses
 }
 
 // New returns a node's channels, of which there are none yet.
 func New(h *host.Host, accept Accept, inflow Inflow) *Channels {
 	return &Channels{
 		host: h, accept: accept, inflow: inflow, byID: map[uint64]*channel{},
-		failedAt: map[Way]time.Duration{}, bypassedAt: map[string]time.Duration{}, lastTick: h.Now(),
+		failedAt: map[Way]time.Duration{}, bypassedAt: map[string]time.Duration{}, losses: map[string]losses{},
+		lastTick: h.Now(),
 	}
 }
 

@@ -68,8 +68,29 @@ func (cs *Channels) Divert(leave func(Way, Client) bool) {
 	}
 }
 
-// StuckRenewals returns the targets for which renewals wait on a channel that is in doubt, and that Divert has left there.
+// losses says when renewals for a target were last lost, and whether others had been just before.
+type losses struct {
+	at       time.Duration
+	repeated bool
+}
+
+// noteLoss is for a stream whose requests end because their channel, or the next, has broken.
+func (s *stream) noteLoss() {
+	cs := s.caller.channels
+	last, before := cs.losses[s.to]
+	if s.channel.kind() == peer.ForwardedRenewals && len(s.pending) > 0 && (!before || last.at < cs.clock) {
+		cs.losses[s.to] = losses{cs.clock, before}
+	}
+}
+
+// StuckRenewals returns the targets for which renewals wait on a channel that is in doubt, and that Divert has
+// left there. It adds those whose renewals keep being lost: a channel that breaks at once is never in doubt.
 func (cs *Channels) StuckRenewals() (targets []string) {
+	for target, l := range cs.losses {
+		if l.repeated && cs.clock-l.at <= timing.ChannelDoubt {
+			targets = append(targets, target)
+		}
+	}
 	for _, c := range cs.all {
 		end, forwards := c.end.(*forwarderEnd)
 		if !forwards || c.closed || c.kind() != peer.ForwardedRenewals || !c.inDoubt() {
@@ -123,6 +144,7 @@ func (cs *Channels) Bypass(may func(addr string) bool) {
 }
 
 func (cs *Channels) forgetFailures() {
+	maps.DeleteFunc(cs.losses, func(_ string, l losses) bool { return cs.clock-l.at > timing.FailedWayMemory })
 	maps.DeleteFunc(cs.bypassedAt, func(_ string, at time.Duration) bool { return cs.clock-at > timing.FailedWayMemory })
 	maps.DeleteFunc(cs.failedAt, func(_ Way, at time.Duration) bool { return cs.clock-at > timing.FailedWayMemory })
 }

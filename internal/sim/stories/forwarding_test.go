@@ -101,6 +101,25 @@ func TestAClientOfOneNodeKeepsAllItsWorkWhenThatIsCutOffFromTheWriter(t *testing
 	}
 }
 
+// Empty batches get through, so each channel finds its gap and breaks before it is ever in doubt.
+func TestALeaseOutlivesChannelsThatKeepBreaking(t *testing.T) {
+	for _, ttl := range []time.Duration{time.Second, 3 * time.Second, 10 * time.Second} {
+		t.Run(ttl.String(), func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 4})
+			writer, holder := s.Writer(0), s.NewClient()
+			holder.Cut(writer)
+			holder.Keep(holder.Register(billing, "a", ttl).Must())
+			s.Run(3 * time.Second)
+
+			lost := s.Drop(all(to(writer), forwardsMessages))
+			s.Run(2*ttl + 3*time.Second)
+			lost.Discard()
+			s.Run(ttl + 3*time.Second)
+			s.expectList(s.client.Discover(billing), "a")
+		})
+	}
+}
+
 func TestAForwarderThatLosesItsLinkAnswersUnknown(t *testing.T) {
 	s := begin(t, sim.Config{})
 	writer, forwarder, _ := s.cast()

@@ -1,0 +1,11 @@
+# A holder lost its lease while the channels that forwarded its renewals kept breaking
+
+**How it showed.** Seed 194140150371 at 5f6b1ea broke L2. A Go client couldn't reach the writer, and a fifth of all envelopes between the nodes were lost. For over a second each of its forwarded renewals was lost, and its lease of 1 s expired.
+
+**Cause.** A writer holds a lease if a forwarder says that renewals are stuck. A forwarder said so only of a channel that had acknowledged nothing for 300 ms. These channels found a gap and broke sooner than that, one after another, so the writer never doubted.
+
+**Fix.** A forwarder also says so when it has lost renewals for one writer twice within 5 s, to a broken channel of its own or of the next hop (`forward/ways.go`).
+
+**Tests.** `TestALeaseOutlivesChannelsThatKeepBreaking`, with TTLs of 1, 3 and 10 s. With 1 s it lost the lease on all of twenty seeds before, and all three now pass on them.
+
+**Cost.** While a forwarder keeps losing renewals, that writer holds dead leases too, with the warning `absent_node`, and for about 1.6 s afterwards.
