@@ -8,7 +8,7 @@
 
 For a tenant's first eight TTLs, and only while it has a newcomer for every two silent clients, a lease is not held with its crowd at once. When it has run out, the clients that fell silent at one moment with it, on all writers, are compared with those that did before and since (`registry/newtenant.go`). If they stand out, it gets its grace and its hold. If not, it expires, and the surge teaches the usual rate. Everywhere else the rule is as it was.
 
-In a model of five writers with 2 to 4 leases abandoned in a second, and the first version of this fix, 11 of 541 starts still had a hold, and none of 53 at 15 and 25 a second. In 8 of the 11, ten or more had by chance fallen silent at one moment, and none before or since, which is just what a rack looks like.
+In a model of five writers with 2 to 4 leases abandoned in a second, 9 of 541 starts still had a hold, and none of 53 at 15 and 25 a second. In 8 of the 9, ten or more had by chance fallen silent at one moment, and none before or since, which is just what a rack looks like.
 
 At 60 a second, the check from outside still met a hold while the rate was rising, and again as the work ended. The estimate now allows for both. `harborline.json` at 5% over gRPC then had no hold, and silent leases went at most 830 ms late.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** A tenant has had few silent clients, and then ten or more fall silent in every half of a TTL, with no fault. Its writers hold those leases for `mass_silence`, for up to six TTLs, with the warning. No live lease is lost.
 
-Such callers also get a hold after all nodes have been starved of CPU. Leases don't age while their writer doubts, so those that were abandoned meanwhile count as falling silent together when it ends. Status then failed for a further 10 to 50 s, with TTLs of 10 s.
+Such callers also get a hold after all nodes have been starved of CPU. Leases don't age while their writer doubts, so those that were abandoned meanwhile count as falling silent together when it ends. Status then failed for a further 10 to 50 s, with TTLs of 10 s. The same follows a restart of all nodes. And at two to four abandoned leases a second, about one new cluster in sixty has ten of its first fall silent at one moment by chance.
 
 **Cause.** Take two runs that are the same until one moment. In the first, callers then begin to abandon leases. In the second, a rack fails little by little, and the same holders are cut off at the same times. The nodes get the same input in both. Promise 40 wants those leases gone, and promise 38 wants them kept. A live lease comes first.
 
