@@ -218,7 +218,6 @@ func (e *forwarderEnd) take(c *channel, m *peer.Forwarded) {
 	default:
 		if r.Code == api.Code_UNREACHABLE && c.addr != s.to {
 			s.noteFailure()
-			s.noteLoss()
 		}
 		s.finish(r.Id)
 	}
@@ -269,7 +268,6 @@ func (e *forwarderEnd) broken(c *channel, why string) {
 		if c.inDoubt() { // One that has only lost a batch still works, and a longer way would lose more.
 			e.streams[id].noteFailure()
 		}
-		e.streams[id].noteLoss()
 		e.streams[id].abort(message)
 	}
 }

@@ -95,7 +95,7 @@ func (c *channel) receive(b *peer.Batch) {
 		return // It is a repeat.
 	}
 	if b.Number > c.nextIn {
-		c.fail("messages from it were lost")
+		c.lose("messages from it were lost")
 		return
 	}
 	if b.Received > c.sentAcked || b.Received == c.sent {

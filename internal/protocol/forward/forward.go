@@ -74,7 +74,7 @@ func (cs *Channels) Receive(addr string, b *peer.Batch) {
 		c = cs.add(addr, b.Lane, &targetEnd{accept: cs.accept, streams: map[uint64]*remoteStream{}})
 		c.peerID, c.peerClock = b.From, b.SentAt
 	case known && b.Reset:
-		c.fail("it has closed the channel")
+		c.lose("it has closed the channel")
 	case known:
 		c.receive(b)
 	case !b.Reset:

@@ -74,7 +74,17 @@ type losses struct {
 	repeated bool
 }
 
-// noteLoss is for a stream whose requests end because their channel, or the next, has broken.
+// lose fails a channel of which either end has missed a batch. One whose
+// peer has hung up is no such loss: that node may just be restarting.
+func (c *channel) lose(why string) {
+	if end, forwards := c.end.(*forwarderEnd); forwards && !c.closed {
+		for _, s := range end.streams {
+			s.noteLoss()
+		}
+	}
+	c.fail(why)
+}
+
 func (s *stream) noteLoss() {
 	cs := s.caller.channels
 	last, before := cs.losses[s.to]

@@ -120,6 +120,26 @@ func TestALeaseOutlivesChannelsThatKeepBreaking(t *testing.T) {
 	}
 }
 
+// Such a report would have the node hold leases once it writes again.
+func TestANodeThatRestartsIsNotToldThatRenewalsAreStuck(t *testing.T) {
+	s := begin(t, sim.Config{})
+	writer, forwarder, _ := s.cast()
+	in := s.client.Register(billing, "a", time.Minute).Must()
+	conn, renew := s.Dial(forwarder), &api.Renew{Service: billing, Instance: "a", Incarnation: in.Response.Offset + 1}
+	s.expectCode(conn.Send(forwarded(&api.Request{Renew: renew}, writer)), api.Code_OK)
+	reports := s.overhear(func(m sim.Message) bool { return m.RenewalsStuck })
+
+	writer.Terminate()
+	s.until(func() bool { return !writer.Running() })
+	for range 3 {
+		s.expectCode(conn.Send(forwarded(&api.Request{Renew: renew}, writer)), api.Code_UNREACHABLE)
+		s.Run(20 * time.Millisecond)
+	}
+	writer.Start()
+	s.Run(time.Second)
+	s.expect(len(*reports) == 0, "renewals were reported as stuck %d times", len(*reports))
+}
+
 func TestAForwarderThatLosesItsLinkAnswersUnknown(t *testing.T) {
 	s := begin(t, sim.Config{})
 	writer, forwarder, _ := s.cast()
