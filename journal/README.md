@@ -166,6 +166,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-healthy-watch-loses-its-pulse.md](bug-healthy-watch-loses-its-pulse.md): A healthy watch could go without its pulse.
 - [bug-heirs-crowd-a-zone.md](bug-heirs-crowd-a-zone.md): Under `--max-bytes`, a removal could leave a shard's homes in too few zones for good.
 - [bug-hold-test-outlasted-its-leases.md](bug-hold-test-outlasted-its-leases.md): A test of holds made its calls one after another, and outlasted its own leases.
+- [bug-hold-told-late-after-its-verdict.md](bug-hold-told-late-after-its-verdict.md): A hold that had waited for its verdict was told too late.
 - [bug-holders-cut-off-in-two-steps.md](bug-holders-cut-off-in-two-steps.md): Holders that were cut off with a node lost their leases if the writer had lost that node earlier.
 - [bug-holders-cut-off-together.md](bug-holders-cut-off-together.md): Holders that were cut off together lost their leases, and a hold could last for ever, for all tenants.
 - [bug-idle-node-seems-busy.md](bug-idle-node-seems-busy.md): An idle node took itself to be busy, so repair ran at an eighth of its rate.

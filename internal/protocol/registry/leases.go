@@ -161,7 +161,8 @@ func (l *Leases) Sweep(now time.Duration, reason api.HoldReason, e *Evidence, of
 		own := e.reasonToHold(t, now)
 		running := v.apply(&t.timer, own)
 		l.warning.note(t)
-		if t.heldLately > timing.LongestGap && own != "" {
+		// A brief hold is not worth a warning, unless the lease has run out while it waited for its verdict.
+		if own != "" && (t.heldLately > timing.LongestGap || own == api.HoldMassSilence && t.age(now) > t.ttl) {
 			l.warning.holding, l.delayedBy = own, own
 		}
 		if !running || !e.provesSilent(t, now) || len(expiries) == expiriesPerSweep || e.reprieves(t, v) {

@@ -174,3 +174,21 @@ func TestANewTenantsAbandonedLeasesGoOnTimeWhenItsWorkEnds(t *testing.T) {
 		t.Errorf("a lease went %v late", c.latest)
 	}
 }
+
+func TestAHoldThatWaitedForItsVerdictIsToldWithinASecondOfTheTTL(t *testing.T) {
+	c := startCluster(1, 200, 0)
+	c.run(12 * sec)
+	rack := c.holders[:12]
+	for _, h := range rack {
+		h.cutOffFrom, h.cutOffTo = c.now, c.now+time.Minute
+	}
+	for range 150 {
+		c.run(sweep)
+		c.add(sweep)
+		for _, h := range rack {
+			if reason := h.shard.Held(c.now - sweep); c.now-sweep-h.heard >= 11*sec && reason != api.HoldMassSilence {
+				t.Fatalf("a second after its TTL, a lease of a crowd is listed with the warning %q", reason)
+			}
+		}
+	}
+}
