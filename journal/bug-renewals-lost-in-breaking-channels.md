@@ -5,7 +5,7 @@
 **Cause.** A writer holds a lease if a forwarder says that renewals are stuck. A forwarder said so only of a channel that had acknowledged nothing for 300 ms. These channels found a gap and broke sooner than that, one after another, so the writer never doubted.
 
 **Fix.** A forwarder also says so when it has lost renewals for one writer twice within 5 s, because a channel missed a batch (`forward/ways.go`).
-At first every broken channel counted. Seed 194140159272 then broke L1: a node that had restarted by plan was told that renewals were stuck, and held a dead lease.
+At first every broken channel counted. Seeds 194140159272, 194140160618 and 194140162057 then broke L1: a node that had restarted by plan was told that renewals were stuck, and held a dead lease.
 
 **Tests.** `TestALeaseOutlivesChannelsThatKeepBreaking`, with TTLs of 1, 3 and 10 s. With 1 s it lost the lease on all of twenty seeds before, and all three now pass on them. `TestANodeThatRestartsIsNotToldThatRenewalsAreStuck` failed with the first version.
 
