@@ -51,8 +51,21 @@ All of these are safe. Terms start at 1, with a leader. A restart is on the node
 | replaced-disk | 4, 3 | 3 | 1 candidacy, 2 changes, 1 write, 1 rollback, 1 lost disk, an idle learner | 31 M | 32 |
 | two-moves | 5, 3 | 2 | 1 candidacy, 4 changes, idle learners | 0.9 M | 6 |
 | move-and-two-elections | 5, 3 | 3 | 2 candidacies, 3 changes, idle learners | 8 M | 43 |
+| two-spares-and-an-old-disk | 5, 3 | 3 | 1 candidacy, 2 changes, 1 rollback, idle learners | 3 M | 10 |
 
 The largest took under 6 GB. A check uses up two terms, so with three there is room for one whole check, and only if no other voter had left term 1 when it answered the first round. Those searches are the shallowest.
+
+## Five nodes and an old disk
+
+[The demotion that two voters commit](bug-spare-fails-at-promotion.md) had been searched with five nodes, and with an old disk, but not with both. The larger searches don't fit in memory breadth first, so we ran them once with a throwaway explorer that goes depth first and keeps no traces. It finds the violations of two flaws in that world, `skipsCheck` and `newcomerCountsAsStaying`, and counts about as many states in `two-spares-and-an-old-disk` as the real one.
+
+| 5 nodes, 3 voters, 3 terms, 1 rollback, idle learners | states | result |
+| --- | --- | --- |
+| 2 candidacies, 2 changes | 123 M | safe |
+| 1 candidacy, 3 changes | 180 M | no violation, **stopped unfinished** |
+| 1 candidacy, 4 changes | 83 M | no violation, **stopped unfinished** |
+
+So one whole move is covered, and two moves in a row only in part. All 90 other searches of `make model` were run again then, and each ended as expected.
 
 ## Broken rules
 
@@ -100,10 +113,9 @@ Each of these must have a violation, or the model has lost sight of something. T
 - A removed node that runs again, and one that is removed while it is still a running voter.
 - A farewell's ticket. A farewell arrives at once or never, which is what the ticket is there to ensure.
 
-Three searches were too large, and we stopped each after 75 to 90 s and about 18 GB, with no violation so far:
+Two more searches were too large, and we stopped each after 75 to 90 s and about 18 GB, with no violation so far:
 
 - Two checks, a demotion and two candidacies. The one in the table has one candidacy.
-- Five nodes with two changes and a rollback.
 - A keeper that holds its farewell through two changes of voters. That is a flaw, and by our count its trace has about 24 steps and two candidacies, so `two-changes-and-farewells` would not see it either. Only `TestAKeeperForgetsAFarewellWhenTheVotersChange` covers that rule.
 
 States are remembered as 64-bit hashes, so the largest search has about one chance in 10,000 of having skipped one. The counts vary slightly from run to run, because the renaming of nodes merges most equivalent states and not all.

@@ -32,6 +32,7 @@ var realRules = []model.Search{
 	slow("two-changes-and-a-write", world{nodes: 4, voters: 3, terms: 3, learnersIdle: true}, budget{candidacies: 1, changes: 2, writes: 1, rollbacks: 1}),
 	slow("two-moves", world{nodes: 5, voters: 3, terms: 2, learnersIdle: true}, budget{candidacies: 1, changes: 4}),
 	slow("move-and-two-elections", world{nodes: 5, voters: 3, terms: 3, learnersIdle: true}, budget{candidacies: 2, changes: 3}),
+	slow("two-spares-and-an-old-disk", world{nodes: 5, voters: 3, terms: 3, learnersIdle: true}, budget{candidacies: 1, changes: 2, rollbacks: 1}),
 	slow("retired-third-voter", world{nodes: 3, voters: 3, terms: 4, retiring: true}, budget{candidacies: 2, changes: 1, writes: 1, restarts: 1, rollbacks: 1}),
 	slow("retired-fourth-voter", world{nodes: 4, voters: 4, terms: 3, retiring: true}, budget{candidacies: 1, changes: 2, writes: 1, rollbacks: 1}),
 	slow("replaced-and-retired", world{nodes: 4, voters: 3, terms: 3, learnersIdle: true, retiring: true}, budget{candidacies: 1, changes: 2, writes: 1, rollbacks: 1}),
