@@ -104,6 +104,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-changed-tests.md](review-of-changed-tests.md): Review of the tests that changed with the fixes.
 - [review-of-consumers.md](review-of-consumers.md): Review of the fixes for backups, consumers and locks.
 - [review-of-copies.md](review-of-copies.md): Review of the fixes for copies and `--max-bytes`.
+- [review-of-deleting-data.md](review-of-deleting-data.md): An independent review of what deletes data, and of searches.
 - [review-of-disks.md](review-of-disks.md): An independent review of the fixes for disks and searches.
 - [review-of-lease-tests.md](review-of-lease-tests.md): A review of the lease tests that changed with the holds.
 - [review-of-leases.md](review-of-leases.md): An independent review of the writer's side of leases.

@@ -6,6 +6,8 @@
 
 **Fix.** A damaged checkpoint stays where it is if there is a spare already. The next save replaces both.
 
-**Test.** `TestADamagedCheckpointIsNotSetAsideOverAGoodOne`.
+**Another way in.** One failed read sets a good checkpoint aside, and the next save deleted it, even if that was of an older state. A node without a checkpoint saves any that a peer has, even one that is too old to replay from. Now a save reads the spare first, and leaves one that is good and newer for the next start.
 
-**Cost.** Until that save, each start finds the damage again.
+**Tests.** `TestADamagedCheckpointIsNotSetAsideOverAGoodOne` and `TestAnOlderCheckpointDoesNotReplaceOneThatCouldNotBeRead`.
+
+**Cost.** Until that save, each start finds the damage again. Each save tries to open one more file.

@@ -10,6 +10,8 @@
 **Fix.** Until the disk's damage is mended, such a file goes only with a newer one that has history in it. Its own expired records are enough only on a disk that is short of room, since repair may be waiting for that. A file with nothing readable is not rewritten meanwhile, and a late sidecar keeps the file's size.
 With the exception for room taken out, 1,200 runs then lost nothing.
 
-**Tests.** `TestADamagedFileOutlastsItsOwnOlderRecordsUntilItIsRepaired`, `TestAFileThatCannotBeOpenedIsNotRewrittenAsEmpty` and `TestADamagedEndIsRememberedWhenItsSidecarHadToWaitForRoom` each failed before. `TestADamagedFileGoesWithItsOwnRecordsIfRepairHasNoRoom` holds the exception.
+Such records also stayed out of use, through restarts too, until the scrub got to their file, which can take hours. Were that so on every copy, status would meanwhile advise accepting their loss. Each pass of the scrub now begins with those files.
+
+**Tests.** `TestTheScrubBeginsWithFilesThatCouldNotBeRead`, `TestADamagedFileOutlastsItsOwnOlderRecordsUntilItIsRepaired`, `TestAFileThatCannotBeOpenedIsNotRewrittenAsEmpty` and `TestADamagedEndIsRememberedWhenItsSidecarHadToWaitForRoom` each failed before. `TestADamagedFileGoesWithItsOwnRecordsIfRepairHasNoRoom` holds the exception.
 
 **Cost.** A damaged file may stay until the next one expires, or until its repair is done.

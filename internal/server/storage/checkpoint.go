@@ -165,10 +165,17 @@ func (c *checkpoints) save(shard record.ShardID, next record.Offset, data []byte
 		return err
 	}
 	c.remember(shard, checkpointInfo{name, next, len(data)})
-	if name == spare {
+	if name == spare || c.isNewer(spare, shard, next) {
 		return nil
 	}
 	return c.dir.remove(spare)
+}
+
+// isNewer reports whether a file that was set aside can be read after all, and is beyond next.
+// The node may be saving an old one only for want of it, so it stays for the next Open.
+func (c *checkpoints) isNewer(name string, shard record.ShardID, next record.Offset) bool {
+	found, _, err := readCheckpoint(c.dir, name, shard)
+	return err == nil && found > next
 }
 
 // load returns a shard's checkpoint, which it reads through dir, or nil if it can't.

@@ -31,7 +31,7 @@ func (s *Store) runScrub() {
 		}
 		reader := new(fileReader)
 		s.records.scrubGroups(reader)
-		for _, f := range s.records.catalog.list() {
+		for _, f := range s.records.damagedFirst() {
 			// What was just written has had no time to rot.
 			if began.Sub(f.created) >= s.scrubRest && !s.isClosing() {
 				s.records.scrub(f, reader)
@@ -39,6 +39,21 @@ func (s *Store) runScrub() {
 		}
 		rest = max(s.scrubRest, scrubRestFactor*time.Since(began))
 	}
+}
+
+// damagedFirst lists the files, and begins with those whose records may only seem to be lost.
+func (l *recordLog) damagedFirst() []*file {
+	var damaged, others []*file
+	for _, f := range l.catalog.list() {
+		l.catalog.inspect(f, func(c *contents) {
+			if l.awaitsRepair(c) {
+				damaged = append(damaged, f)
+			} else {
+				others = append(others, f)
+			}
+		})
+	}
+	return append(damaged, others...)
 }
 
 // paceScrub accounts for n bytes, and returns false if the Store is closing.

@@ -400,3 +400,59 @@ func TestADirectoryThatAFailedStartMadeOutlastsAPowerCut(t *testing.T) {
 		}
 	}
 }
+
+// A node that has no checkpoint saves any that a peer has, even one that is too old to replay from.
+func TestAnOlderCheckpointDoesNotReplaceOneThatCouldNotBeRead(t *testing.T) {
+	m, _ := member(t)
+	m.stop()
+	var failed atomic.Bool
+	injecting(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, ".ckpt") && !failed.Swap(true) {
+			return syscall.EIO
+		}
+		return nil
+	})(m)
+	m.start()
+	m.await(func(done func()) { m.store.SaveCheckpoint(0, 1, []byte("older"), done) })
+	if m.restart(); string(disktest.LoadCheckpoint(t, m, 0)) != "state" {
+		t.Fatal("the newer checkpoint is gone")
+	}
+	m.await(func(done func()) { m.store.SaveCheckpoint(0, 4, []byte("newer"), done) })
+	if files := m.files(checkpointsDir, ""); len(files) != 1 {
+		t.Fatalf("a newer one has left %v", files)
+	}
+}
+
+// A pass over a large disk takes hours, and meanwhile the cluster may be reporting those records as lost.
+func TestTheScrubBeginsWithFilesThatCouldNotBeRead(t *testing.T) {
+	var broken, watching atomic.Bool
+	var first atomic.Pointer[string]
+	m := newMachine(t, injecting(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpFileReadAt || !strings.HasSuffix(op.Path, logSuffix) {
+			return nil
+		}
+		if broken.Load() {
+			return syscall.EIO
+		}
+		if watching.Load() {
+			first.CompareAndSwap(nil, &op.Path)
+		}
+		return nil
+	}))
+	log := disktest.NewLog(1)
+	log.Fill(t, m, 400)
+	files := m.store.records.catalog.list()
+	last := files[len(files)-1]
+	broken.Store(true)
+	m.store.records.reindex(last, 0, errLogMissing)
+	broken.Store(false)
+	m.stop()
+
+	watching.Store(true)
+	withScrub(m)
+	m.start()
+	m.eventually("all is held again", func() bool { return first.Load() != nil && disktest.Holds(m, log.Runs) })
+	if !strings.HasSuffix(*first.Load(), last.logName) {
+		t.Fatalf("the scrub began with %s, and not with %s", *first.Load(), last.logName)
+	}
+}
