@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bytes"
+	"encoding/hex"
 	"reflect"
 	"testing"
 
@@ -84,4 +85,18 @@ func FuzzDecode(f *testing.F) {
 			t.Fatalf("the envelope doesn't survive encoding: %v", err)
 		}
 	})
+}
+
+// A struct that is encoded as an array can't gain a field within a version.
+func TestWhatOlderNodesOfThisVersionSendCanBeRead(t *testing.T) {
+	sent, err := hex.DecodeString(map[int]string{
+		8: "01020303613a31000000000000a2183a818201f5189f818401028103f6",
+		9: "01020303613a31000000000000a2183a818201f5189f818701028103f6f400f6",
+	}[Version])
+	if err == nil {
+		_, err = Decode(sent)
+	}
+	if err != nil {
+		t.Errorf("a report of silent clients from a node of version %d: %v", Version, err)
+	}
 }
