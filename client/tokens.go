@@ -103,6 +103,8 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 	select {
 	case <-time.After(askedAt + adminTimeout - c.now()):
 		return nil
+	case <-c.closing:
+		return unfinishedChange(ErrClosed)
 	case <-ctx.Done():
 		return unfinishedChange(ctx.Err())
 	}

@@ -4,7 +4,7 @@
 
 **Found and left.** While a member is down, `RevokeToken` [waits two seconds](bug-revoked-token-at-a-stranded-writer.md). No case gave a false success, but:
 
-- The wait ignores `Config.Timeout`: `token revoke --timeout 1s` succeeded after 2.1 s. By reading, it ignores `Close` too. The timeout has since been mended (`TestARevocationKeepsToTheClientsTimeout`, which failed first), and nobody else has reviewed that.
+- The wait ignores `Config.Timeout`: `token revoke --timeout 1s` succeeded after 2.1 s. By reading, it ignores `Close` too. The timeout has since been mended (`TestARevocationKeepsToTheClientsTimeout`, which failed first), and so has [`Close`](bug-revocation-ignored-close.md).
 - A context that ends sooner gives `ErrOutcomeUnknown`, though the token is revoked. A retry says at once that there is no such token, and does not wait out the rest.
 
 The audit gives it ten seconds, and times only the revocations that fail.

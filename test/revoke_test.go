@@ -163,6 +163,29 @@ func TestARevocationKeepsToTheClientsTimeout(t *testing.T) {
 	}
 }
 
+func TestCloseEndsARevocationsLastWait(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, localcluster.Config{})
+	ctx := deadline(t)
+	c.token("writer", runsAll)
+	leader, err := c.Leader(ctx)
+	check(t, err)
+	for _, n := range c.Nodes() {
+		if n != leader {
+			n.Kill()
+			break
+		}
+	}
+	admin, revoked, began := c.connect(c.root), make(chan error, 1), time.Now()
+	go func() { revoked <- admin.RevokeToken(ctx, "writer") }()
+	time.Sleep(time.Second)
+	admin.Close()
+	inTime := time.Since(began) < 2*time.Second // A starved test may be too late to end it.
+	if err := <-revoked; inTime && !errors.Is(err, client.ErrClosed) {
+		t.Errorf("a revocation that had two seconds to wait, and was closed after one, gave %v", err)
+	}
+}
+
 func TestRevokingEndsALease(t *testing.T) {
 	c := startSecure(t, localcluster.Config{})
 	ctx := deadline(t)
