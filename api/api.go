@@ -40,9 +40,11 @@ const (
 	MaxKeyBytes = 255
 	// KeyLifetime is the least time for which a key is kept after its write is committed.
 	KeyLifetime = 2 * time.Minute
+	// KeysKeptFor is longer, since a repeat that is made in time may queue behind appends that wait for room.
+	KeysKeptFor = KeyLifetime + 30*time.Second
 	// MaxShardKeys bounds the keys that one shard keeps, but for a sixteenth more that only
 	// registrations may use. One token gets at most half.
-	MaxShardKeys = 1_600_000
+	MaxShardKeys = 2_000_000
 )
 
 // MaxReadLastBytes bounds the payloads in an answer of the public service's ReadLast.

@@ -62,7 +62,7 @@ type AppendOptions struct {
 	// The client's own retries need no key. With one, a failure is ErrRefused only if it
 	// holds for every call with that key, so most are ErrOutcomeUnknown: call again.
 	//
-	// While the shard has no room for a new key, the append waits for up to 30 s, and later
+	// While the shard has no room for a new key, the append waits for up to 25 s, and later
 	// ones to its stream wait behind it.
 	IdempotencyKey string
 }

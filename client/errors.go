@@ -43,7 +43,7 @@ var (
 	// ErrKeysFull means that the shard, or this token's share of it, has no room for a
 	// new idempotency key until older ones expire. This call stored nothing, but it comes
 	// with ErrOutcomeUnknown, because another call with the key may find room. An append
-	// first waits 30 s for room, unless 1,024 calls of AppendWith are waiting already.
+	// first waits 25 s for room, unless 1,024 calls of AppendWith are waiting already.
 	ErrKeysFull = session.ErrKeysFull
 	// ErrTrimmed means that retention has overtaken a cursor. See GapError and AppendIf.
 	ErrTrimmed = session.ErrTrimmed

@@ -8,4 +8,4 @@
 
 **Tests.** `TestALongProbationDoesNotKeepAStandInBeyondItsLimit` failed on all of twenty seeds before, and passes on them. `TestALogIsBeyondItsLimitOnlyIfItIsWellOver` checks the real Store. The four hours of that seed now pass, with a fullest log of about 57,000 bytes.
 
-**Cost.** Beside a stand-in that is so far over, a node that flaps gets its shards back after 4 s each time, so there are more changes of epoch. While a home is really absent, its stand-in can still be over its limit. Heartbeats have one more optional field.
+**Cost.** Beside a stand-in that is so far over, a node that flaps gets its shards back after 4 s each time, so there are more changes of epoch: [two to five times as many](review-of-watches-keys-and-timeouts.md). While a home is really absent, its stand-in can still be over its limit. Heartbeats have one more optional field.

@@ -4,24 +4,41 @@ import "github.com/harborline/tideline/api"
 
 // An append that waits for room for its idempotency key holds up every write behind it. So
 // such appends have a queue of their own in each shard, under a second producer, and
-// registrations and other streams pass them. Two rules keep a stream's appends in order:
+// registrations and other streams pass them. Three rules keep a stream's appends in order:
 //
 //   - An append joins that queue if its stream has an unfinished append there.
 //   - Nothing is sent from that queue until the earlier writes of the ordinary one have ended.
+//   - An append that has ended may yet arrive. The shard turns it away only once it has numbered
+//     a later write of the same producer. Until then, its stream stays in the same queue.
+
+// maxStrayStreams bounds the streams that the third rule keeps in a patient queue.
+const maxStrayStreams = 4096
 
 // queueFor returns the session's own queue for w, and the producer that it writes as.
 func (s *Session) queueFor(w *api.Write) (*writeQueue, uint64) {
 	sh := &s.shards[s.ShardOf(w.Name)]
 	if w.WaitForKey && sh.patient == nil {
-		sh.patient = &writeQueue{streams: map[string]int{}}
+		sh.patient = &writeQueue{streams: map[string]int{}, strayStreams: map[string]bool{}}
 		sh.patient.init(s, sh)
 	}
-	q := sh.patient
-	if q == nil || len(w.Events) == 0 || (!w.WaitForKey && q.streams[w.Name] == 0) {
+	if !sh.isForPatient(w) {
+		w.WaitForKey = false // It would hold up the registrations.
 		return &sh.writes, s.producer
 	}
-	q.streams[w.Name]++
-	return q, s.producer ^ patientProducerBit
+	sh.patient.streams[w.Name]++
+	return sh.patient, s.producer ^ patientProducerBit
+}
+
+func (sh *shard) isForPatient(w *api.Write) bool {
+	switch q := sh.patient; {
+	case q == nil || len(w.Events) == 0:
+		return false
+	case q.streams[w.Name] > 0 || q.strayStreams[w.Name]:
+		return true
+	default:
+		// The ordinary queue doesn't note which streams have strays.
+		return w.WaitForKey && sh.writes.lastStray == 0 && len(q.strayStreams) < maxStrayStreams
+	}
 }
 
 // patientProducerBit tells the second producer from the first. Both are odd, so neither is 0.
@@ -33,16 +50,58 @@ func (w *write) awaitsEarlier() bool {
 	return w.queue == sh.patient && sh.writes.head != nil && sh.writes.head.order < w.order
 }
 
-// onEnded keeps the patient queue up to date with a write that has left its own.
-func (sh *shard) onEnded(w *write) {
-	switch q, stream := sh.patient, w.body.Name; {
-	case q == nil:
-	case q != w.queue:
-		q.pump()
-	case q.streams[stream] == 1:
+// noteEnd is for a write that is ending, with the answer r or with none.
+func (w *write) noteEnd(r *api.Response) {
+	q, stream := w.queue, w.body.Name
+	switch {
+	case q.producer != nil:
+	case r != nil && numbered(r.Code):
+		if q.lastStray != 0 && q.lastStray < w.body.Sequence {
+			q.lastStray = 0
+			clear(q.strayStreams)
+		}
+	case len(w.body.Events) > 0 && (w.link != nil || w.doubtful()):
+		q.lastStray = max(q.lastStray, w.body.Sequence)
+		if q == q.shard.patient {
+			q.strayStreams[stream] = true
+		} else {
+			q.shard.takeBack(stream)
+		}
+	}
+	if q == q.shard.patient {
+		q.countOut(stream)
+	}
+}
+
+// numbered reports whether code says that the write, or its refusal, is committed.
+func numbered(code api.Code) bool {
+	return code == api.Code_OK || code == api.Code_KEYS_FULL || final(code)
+}
+
+func (q *writeQueue) countOut(stream string) {
+	if q.streams[stream]--; q.streams[stream] == 0 {
 		delete(q.streams, stream)
-	default:
-		q.streams[stream]--
+	}
+}
+
+// takeBack moves a stream's appends from the patient queue to the ordinary one,
+// where an earlier one is ending. None has been sent, since they were waiting for that.
+func (sh *shard) takeBack(stream string) {
+	from, to := sh.patient, &sh.writes
+	if from == nil {
+		return
+	}
+	for next := from.head; from.streams[stream] > 0; {
+		w := next
+		if next = w.next; w.body.Name == stream {
+			from.remove(w)
+			from.countOut(stream)
+			w.body.Producer, w.body.Sequence, w.body.WaitForKey = to.s.producer, to.count+1, false
+			to.push(w)
+		}
+	}
+	if from.head == nil {
+		from.s.timers.stop(&from.rest)
 	}
 }
 

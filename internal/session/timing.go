@@ -1,10 +1,6 @@
 package session
 
-import (
-	"time"
-
-	"github.com/harborline/tideline/api"
-)
+import "time"
 
 // This file holds the client's durations, so that they can be read side by side.
 // timing_test.go checks the relations between them, and with the nodes' in protocol/timing.
@@ -62,9 +58,9 @@ const (
 	busyMax   = 250 * time.Millisecond
 )
 
-// longestKeyWait is well within a key's lifetime. To wait for room is to wait for keys to
-// expire, and a repeat that stood in the queue until its own had would be stored a second time.
-const longestKeyWait = api.KeyLifetime / 4
+// longestKeyWait is less than keys are kept beyond their lifetime. To wait for room is to wait for
+// keys to expire, and a repeat that stood in the queue until its own had would be stored a second time.
+const longestKeyWait = 25 * time.Second
 
 // Writes, leases and watches.
 const (

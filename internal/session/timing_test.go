@@ -45,6 +45,7 @@ func TestTheDurationsFitTheNodes(t *testing.T) {
 	checkRelations(t, []relation{
 		{api.MinTTL/3 + timeToDetour + timing.ChannelKeepalive, api.MinTTL + timing.ShortTTLExtra, "the shortest lease would expire while its holder looked for a detour"},
 		{timing.ShortTTL/3 + timeToDetour + timing.ChannelKeepalive, timing.ShortTTL, "so would the shortest lease that gets no extra time"},
+		{api.KeyLifetime + longestKeyWait + busyMax, api.KeysKeptFor, "a repeat that was made in time could wait until its key had expired"},
 		{timeToDetour + dialTimeout, timing.Grace, "a holder would not find its writer again within a grace, if one dial failed"},
 		{minRenewalWait + redialMax, timing.Grace, "a holder whose renewal was lost would not send another within a grace"},
 		{failover + timing.OthersPushAfter, pingAfter, "every client would look for other ways to a writer that is already being replaced"},

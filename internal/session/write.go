@@ -25,10 +25,7 @@ func (s *Session) Write(w *api.Write, deadline time.Duration, done func(Result))
 
 func (q *writeQueue) start(op *write, deadline time.Duration) Op {
 	s := q.s
-	q.count++
-	s.writes++
-	op.queue, op.rank, op.order, op.began = q, q.count, s.writes, s.watchForStalls()
-	op.owner, op.deadline.fire = op, op.expire
+	op.owner, op.deadline.fire, op.began = op, op.expire, s.watchForStalls()
 	s.timers.set(&op.deadline, deadline)
 	q.push(op)
 	s.markActive(q.shard)
@@ -74,8 +71,11 @@ type writeQueue struct {
 	rest               timer
 	standing
 
-	// streams counts the appends of each stream, only in a shard's patient queue.
-	streams map[string]int
+	// lastStray is the sequence of the last append that has ended and may yet be stored, or 0.
+	lastStray uint64
+	// Only a shard's patient queue has the streams of those, and counts the unfinished appends of each stream.
+	strayStreams map[string]bool
+	streams      map[string]int
 
 	// These are set only in the queue of a Producer.
 	producer    *Producer
@@ -88,6 +88,9 @@ func (q *writeQueue) init(s *Session, sh *shard) {
 }
 
 func (q *writeQueue) push(w *write) {
+	q.count++
+	q.s.writes++
+	w.queue, w.rank, w.order = q, q.count, q.s.writes
 	if w.prev = q.tail; q.tail != nil {
 		q.tail.next = w
 	} else {
@@ -296,6 +299,7 @@ func (w *write) Cancel(cause error) {
 func (w *write) finish(r *api.Response, err error) {
 	q, done := w.queue, w.done
 	w.done = nil
+	w.noteEnd(r)
 	w.release()
 	w.dropStrays()
 	q.s.timers.stop(&w.deadline)
@@ -307,6 +311,8 @@ func (w *write) finish(r *api.Response, err error) {
 		}
 	}
 	q.pump()
-	q.shard.onEnded(w)
+	if q == &q.shard.writes && q.shard.patient != nil {
+		q.shard.patient.pump()
+	}
 	done(Result{Shard: q.shard.id, Response: r, Sent: w.firstSent, Err: err})
 }

@@ -128,7 +128,7 @@ func New(t T, config Config) *Cluster {
 	}
 	c.checker = check.New(check.World{
 		Shards: config.Shards, Retention: config.Retention, MaxBytes: config.MaxBytes, Now: c.Now,
-		KeyLifetime: cmp.Or(config.Tuning.KeyLifetime, api.KeyLifetime),
+		KeyLifetime: cmp.Or(config.Tuning.KeyLifetime, api.KeysKeptFor),
 		Fail:        func(v check.Violation) { c.Failf("%v", v) },
 	})
 	c.Every(250*time.Millisecond, c.patrol)

@@ -22,7 +22,7 @@ const defaultRememberedWrites = 8 * api.MaxWritesInFlight
 // largestCheckpoint bounds a shard's checkpoint: its registry, its remembered writes,
 // its idempotency keys and a few numbers. A replica with a new disk can get the state in no
 // other way, so the declaration below fails to compile unless a peer can send that much.
-// It leaves out the epoch index, which only retention bounds. What is left over holds about 14 million epochs.
+// It leaves out the epoch index, which only retention bounds. What is left over holds about 10 million epochs.
 const largestCheckpoint = api.MaxShardStateBytes + defaultRememberedWrites*shardlog.MaxRememberedWriteBytes +
 	(api.MaxShardKeys+api.MaxShardKeys/shardlog.RegistrationReserve)*shardlog.MaxSavedKeyBytes + 1<<10
 
@@ -82,7 +82,7 @@ func (c Config) withDefaults() Config {
 	t.RepairBytesPerSecond = cmp.Or(t.RepairBytesPerSecond, 64<<20)
 	t.RememberedWrites = cmp.Or(t.RememberedWrites, defaultRememberedWrites)
 	t.MaxKeys = cmp.Or(t.MaxKeys, api.MaxShardKeys)
-	t.KeyLifetime = cmp.Or(t.KeyLifetime, api.KeyLifetime)
+	t.KeyLifetime = cmp.Or(t.KeyLifetime, api.KeysKeptFor)
 	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 4<<20)
 	t.PendingBytes = cmp.Or(t.PendingBytes, 16<<20)
 	t.PageRecords = cmp.Or(t.PageRecords, 2048)

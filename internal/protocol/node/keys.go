@@ -125,4 +125,4 @@ func (s *shard) refuseByKey(session *Session, r *api.Request, origin record.Orig
 }
 
 var keysFullReason = fmt.Sprintf("a shard keeps %d of them for about %v, and a token no more than it leaves free:"+
-	" try again with the same key, and put more events in each append", api.MaxShardKeys, api.KeyLifetime)
+	" try again with the same key, and put more events in each append", api.MaxShardKeys, api.KeysKeptFor)

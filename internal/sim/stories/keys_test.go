@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/session"
 	"github.com/harborline/tideline/internal/sim"
@@ -388,4 +389,49 @@ func TestARepeatDoesNotWaitUntilItsOwnKeyHasExpired(t *testing.T) {
 	s.Run(time.Second)
 	s.expectSamePosition(first, s.client.Write(patientAppend("a")).Must())
 	s.expectError(waiting, session.ErrKeysFull, session.ErrOutcomeUnknown)
+}
+
+func TestALateRepeatThatWaitsBehindANewKeyGetsTheFirstAnswer(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 1, Tuning: node.Tuning{MaxKeys: 2}})
+	s.client.Timeout = api.KeyLifetime
+	first := s.client.Write(patientAppend("a")).Must()
+	s.client.Write(patientAppend("b")).Must()
+	s.Run(api.KeyLifetime - 2*time.Second)
+	s.client.Write(patientAppend("c"))
+	s.Run(time.Second)
+	s.expectSamePosition(first, s.client.Write(patientAppend("a")).Must())
+}
+
+// A forwarder brings the first append late, when its caller has given it up and made another.
+func TestAnAppendThatWasGivenUpIsNotStoredAfterALaterOne(t *testing.T) {
+	plain := func(event string) *api.Write { return &api.Write{Name: orders, Events: [][]byte{[]byte(event)}} }
+	for name, test := range map[string]struct {
+		first, second *api.Write
+		between       time.Duration
+	}{
+		"the first may wait for its key":       {patientAppend("first"), plain("second"), 6 * time.Millisecond},
+		"the second may wait for its key":      {plain("first"), patientAppend("second"), 6 * time.Millisecond},
+		"the second was queued by the timeout": {plain("first"), patientAppend("second"), 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			writer, a, b := s.cast()
+			caller := s.NewClientOf(a, b)
+			caller.Avoid(b)
+			caller.Append(orders, "before").Must()
+			late := s.Hold(all(from(a), on(peer.ForwardedWrites), to(writer)))
+			caller.Timeout = 5 * time.Millisecond
+			first := caller.Write(test.first)
+			s.Run(test.between)
+			caller.Timeout = sim.Patience
+			second := caller.Write(test.second)
+			s.expectError(first, session.ErrTimeout, session.ErrOutcomeUnknown)
+			caller.Mend()
+			caller.Avoid(a)
+			second.Must()
+			late.Release()
+			s.Run(time.Second)
+			s.end("before", "second")
+		})
+	}
 }
