@@ -16,7 +16,7 @@ An independent review of six fixes, and of the tests and checkers that changed n
 - By reading only: [old suspicions](bug-broken-link-cut-timeouts-short.md), [the waking stall](bug-waking-stall-taught-no-patience.md) and [the borrowed warning](bug-catching-up-drops-a-warning.md).
 
 **A cost, measured.** [The short probation beside a stand-in](bug-stand-in-beyond-its-limit.md) does bring some flapping back. One node was killed every 15 s for five minutes, with 12 shards and every log at a limit of 200,000 bytes.
-By reading, the extra changes are of followers: a writer moves home only after the stand-in has gone, and then the whole probation applies.
+By reading, the extra changes are of followers: as a rule a writer moves home only after the stand-in has gone, and then the whole probation applies.
 
 | nodes | epochs without the fix | with it | the fullest log without | with |
 | --- | --- | --- | --- | --- |
