@@ -27,13 +27,22 @@ func (s *story) acceptLoss(unlisted ...*api.Loss) {
 	s.Run(time.Second)
 }
 
-// surviving reads a stream, going on past each loss that a scan reports.
+// surviving is what an ordinary reader gets of a stream. None of its events may be unsure.
 func (s *story) surviving(stream string) (entries []*api.Entry, gaps int) {
+	s.t.Helper()
+	all, _ := s.readPastLosses(stream, true)
+	entries, gaps = s.readPastLosses(stream, false)
+	s.expectList(payloads(all), payloads(entries)...)
+	return entries, gaps
+}
+
+// readPastLosses reads a stream, going on past each loss that a scan reports.
+func (s *story) readPastLosses(stream string, includeUnsure bool) (entries []*api.Entry, gaps int) {
 	s.t.Helper()
 	shard := s.ShardOf(stream)
 	conn := s.Dial(s.Writer(shard))
 	for next := uint64(0); ; {
-		page := conn.Send(&api.Request{Shard: uint32(shard), Scan: &api.Scan{Filter: sim.Stream(stream), From: new(next), IncludeUnsure: true}}).Wait()
+		page := conn.Send(&api.Request{Shard: uint32(shard), Scan: &api.Scan{Filter: sim.Stream(stream), From: new(next), IncludeUnsure: includeUnsure}}).Wait()
 		if page.Code == api.Code_LOST {
 			gaps++
 		} else {

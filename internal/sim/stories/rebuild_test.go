@@ -78,7 +78,7 @@ func TestARebuildKeepsWhatAForgottenCloseDroppedAndTellsItsReaders(t *testing.T)
 	s.until(func() bool { return w.Resyncs > 0 })
 	s.save("after")
 	s.Settle()
-	entries, gaps := s.surviving(orders)
+	entries, gaps := s.readPastLosses(orders, true)
 	s.expectList(payloads(entries), "everywhere", "dropped", "after")
 	kept := entries[1]
 	s.expect(gaps == 1 && kept.Offset == lost.Offset && kept.Epoch < lost.Epoch, "%v is where %v was, and %d losses follow", kept, lost, gaps)

@@ -82,7 +82,7 @@ func TestARebuildAcknowledgesNoRepeatOfAnUnsureWrite(t *testing.T) {
 	s.rebuildFrom(survivor)
 
 	s.expectError(s.NewGatewayOf(survivor).Write(appendOnce("stranded")), session.ErrOutcomeUnknown, session.ErrLost)
-	entries, _ := s.surviving(orders)
+	entries, _ := s.readPastLosses(orders, true)
 	s.expectList(payloads(entries), "everywhere", "stranded")
 }
 
@@ -225,7 +225,7 @@ func TestAReadMeetsALossInPlaceOfUnsureRecords(t *testing.T) {
 	page = s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), From: &gap.Response.Next}).Must().Response
 	s.expectList(payloads(page.Entries), "after")
 
-	entries, _ := s.surviving(orders)
+	entries, _ := s.readPastLosses(orders, true)
 	s.expectList(payloads(entries), "everywhere", "stranded", "after")
 	s.expect(!entries[0].Unsure && entries[1].Unsure && !entries[2].Unsure, "a reader that asks for all gets %v", entries)
 }
