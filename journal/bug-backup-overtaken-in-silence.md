@@ -5,8 +5,9 @@
 **Cause.** The file recorded that a horizon had risen, but nothing reported it. And a shard's horizon was first read only after the earlier shards had had a turn, so a rise before that left no trace.
 
 **Fix.** Every shard's two ends are read before any copying. `backup`, `restore` and `restore --check` say how many shards were overtaken.
-The backup does not fail for it: those events are no longer retained, a second try would lack them too, and a cluster at its limit could then never be backed up. To hold up retention would let a slow reader fill the disks.
+At first that was all. An independent review found that [promise 64](../docs/promises.md) was still broken: the file appeared though it was not complete, and could replace one that was.
+Now `backup` fails, and leaves FILE as it was. What it has copied is kept as `FILE.incomplete`, which can be restored, since a second try may be overtaken too. To hold up retention would let a slow reader fill the disks.
 
-**Test.** `TestABackupThatRetentionOvertakesHasTheNewestEvents` (slow) now demands the warning too.
+**Tests.** `TestAnOvertakenBackupFailsAndReplacesNoCompleteOne`. `TestABackupThatRetentionOvertakesHasTheNewestEvents` (slow) now demands the restore's warning too.
 
-**Cost.** None known.
+**Cost.** A backup fails if a horizon passes what it has yet to copy, even by records that are no events. On a busy cluster at its `--max-bytes` that may be every time.

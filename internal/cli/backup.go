@@ -24,6 +24,9 @@ import (
 	"github.com/harborline/tideline/internal/overview"
 )
 
+// incomplete ends the name of a backup that lacks events which were retained when it began.
+const incomplete = ".incomplete"
+
 func newBackupCommand() *cobra.Command {
 	return clientCommand(&cobra.Command{
 		Use:   "backup FILE",
@@ -31,7 +34,8 @@ func newBackupCommand() *cobra.Command {
 		Long: `Copy the retained events and the saved cursors to a compressed, checksummed file,
 while the cluster goes on working. It holds every event that was acknowledged
 before the command began. FILE appears only once it is complete and synced. If
-retention removes some events before they can be copied, the command says so.
+retention removes some events before they can be copied, the command fails, and
+leaves the rest in FILE.incomplete, which can be restored too.
 
 Registrations are not copied. See 'tideline restore --help' for what comes back.`,
 		Example: `  tideline backup monday.tlb
@@ -50,19 +54,31 @@ func runBackup(ctx context.Context, in invocation) error {
 		return err
 	}
 	defer stop()
+	return saveBackup(in.out, in.args[0], next)
+}
 
+// saveBackup keeps a backup that retention has overtaken, since the next may be overtaken
+// too. But it must neither pass for a complete one nor replace one.
+func saveBackup(out *output, path string, next nextPart) error {
 	var contents *backup.Contents
-	note := in.out.pacedNotes()
-	err = writeAtomically(in.args[0], func(f *os.File) (err error) {
+	note := out.pacedNotes()
+	err := writeAtomically(path, func(f *os.File) (suffix string, err error) {
 		contents, err = backup.Write(f, next, func(c *backup.Contents) {
 			note("Copying: %d events, %s so far", c.Events, humanize.IBytes(c.Bytes))
 		})
-		return err
+		if err == nil && contents.Overtaken > 0 {
+			suffix = incomplete
+		}
+		return suffix, err
 	})
-	if err != nil {
+	switch {
+	case err != nil:
 		return fmt.Errorf("no backup was made: %s", status.Convert(err).Message())
+	case contents.Overtaken > 0:
+		return errors.Join(printContents(out, path+incomplete, contents),
+			fmt.Errorf("retention overtook the backup: try again, or use %s, which has the rest", path+incomplete))
 	}
-	return printContents(in.out, in.args[0], contents)
+	return printContents(out, path, contents)
 }
 
 // nextPart returns the parts of a backup, one at a time.
@@ -133,8 +149,8 @@ func printContents(out *output, file string, c *backup.Contents) error {
 		file, c.Events, humanize.IBytes(c.Bytes), len(c.Cursors), c.Shards, cluster, began)
 }
 
-// writeAtomically leaves at path either what was there, or all that write wrote.
-func writeAtomically(path string, write func(*os.File) error) error {
+// writeAtomically leaves at path either what was there, or all that write wrote. That may add a suffix to path.
+func writeAtomically(path string, write func(*os.File) (suffix string, err error)) error {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is not a regular file", path)
 	}
@@ -145,10 +161,11 @@ func writeAtomically(path string, write func(*os.File) error) error {
 		return err
 	}
 	defer os.Remove(f.Name())
-	if err := cmp.Or(write(f), f.Sync(), f.Close()); err != nil {
+	suffix, err := write(f)
+	if err := cmp.Or(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(f.Name(), path); err != nil {
+	if err := os.Rename(f.Name(), path+suffix); err != nil {
 		return err
 	}
 	d, err := os.Open(dir)
