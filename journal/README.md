@@ -114,6 +114,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-the-last-fixes.md](review-of-the-last-fixes.md): An independent review of the last fixes.
 - [review-of-the-later-fixes.md](review-of-the-later-fixes.md): An independent review of the later fixes.
 - [review-of-the-reviews.md](review-of-the-reviews.md): An independent review of the reviewers' own fixes.
+- [review-of-unsure-records-and-locks.md](review-of-unsure-records-and-locks.md): A review of unsure records, the lock's fuses, named watches and overtaken backups.
 - [review-of-watches-keys-and-timeouts.md](review-of-watches-keys-and-timeouts.md): Review of crowds of watches, waiting keys and timeouts.
 - [what-the-fixes-cost.md](what-the-fixes-cost.md): What the fixes since ad4b8b0 cost at Harborline's load.
 
@@ -163,6 +164,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-forwarded-flood.md](bug-forwarded-flood.md): Any token could keep every other tenant's forwarded renewals from being acknowledged.
 - [bug-forwarding-tries-one-way.md](bug-forwarding-tries-one-way.md): A node that forwarded calls tried only one way to the writer, and kept to a dead one for a second.
 - [bug-full-table-of-keys.md](bug-full-table-of-keys.md): At a high rate of idempotency keys, a shard took no keyed append or registration for 50 s at a time.
+- [bug-fuse-killed-a-healthy-command.md](bug-fuse-killed-a-healthy-command.md): The kernel's deadline for a lock's command ended commands whose lease was sound.
 - [bug-given-up-append-stored-late.md](bug-given-up-append-stored-late.md): An append that had timed out could be stored after its client's next one to that stream.
 - [bug-good-checkpoint-overwritten.md](bug-good-checkpoint-overwritten.md): A damaged checkpoint was set aside over the good one that had replaced it.
 - [bug-half-a-snapshot.md](bug-half-a-snapshot.md): `tideline watch`, resumed inside a snapshot, left dead instances with its consumer.

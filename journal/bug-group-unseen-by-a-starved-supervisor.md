@@ -5,8 +5,19 @@
 The kernel [ends each process group of the command](bug-starved-supervisor.md) at the deadline, but only those that the supervisor has found.
 Killing those gives it back its CPU, and it then kills the rest. So this takes a starvation that outlasts them: other programs' work, or hundreds of busy workers that each made a group of their own after it began.
 
-**What was tried.** The fuses, and the search for groups, which needs a CPU. Without privileges Linux offers nothing else that names all of a command's processes.
-A cgroup needs rights, and a process to write to it at the deadline. A PID namespace ends only when its first process has had a CPU. A filter that holds `setsid` and `setpgid` for the supervisor takes away the command's `sudo`. Those were not built.
+**What was mended.** A supervisor that has the right, as root has, now takes the highest priority (`TestAPrivilegedSupervisorStopsACrowdOfNewGroups`, slow). The command keeps its own.
+
+**What was tried.** In each run 1,200 workers shared one CPU and one cgroup with the supervisor, and each made a session just as the holder was frozen. The TTL was 3 s.
+
+| Besides the fuses | Runs that wrote after the lock was free | |
+| --- | --- | --- |
+| Nothing | 4 of 4 | |
+| The supervisor at nice -20 | 0 of 4 | Kept. It takes a privilege. |
+| The supervisor at a real-time priority | | The kernel refused it in a CPU cgroup, even to root. |
+| The command in a PID namespace, whose first process a fuse kills | 2 of 3 | That process needs a CPU to end the others. |
+| The command at nice 19 | 0 of 3 | Not kept. Every lock's command would get a seventieth of a CPU that it shares with one busy program, and that program would starve the supervisor as before. `-- nice -n 19 COMMAND` does it for one command. |
+
+A cgroup needs rights, and a process to write to it at the deadline. A filter that holds `setsid` and `setpgid` for the supervisor takes away the command's `sudo`. Those two were not built.
 
 Give the fencing token in `$TIDELINE_INCARNATION` to whatever the lock protects.
 

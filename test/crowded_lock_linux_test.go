@@ -20,37 +20,55 @@ import (
 
 // crowdedJob starts 1,200 workers, which ignore SIGTERM. They wait for the pipe "gate" to be
 // opened, and then compute and each write a file. None gets over a second of CPU.
-const crowdedJob = `sh -c 'mkfifo gate; trap "" TERM; ulimit -t 1
-	for i in $(seq 1200); do (: <gate; while :; do echo; done) >$i.out & echo $! >>workers; done
-	echo $$ >parent; wait'; :`
+func crowdedJob(work string) string {
+	return `sh -c 'mkfifo gate; trap "" TERM; ulimit -t 1
+		for i in $(seq 1200); do (: <gate; ` + work + `) >$i.out & echo $! >>workers; done
+		echo $$ >parent; wait'; :`
+}
+
+const compute = "while :; do echo; done"
 
 func TestACrowdOfWorkersIsStoppedBeforeItsLockIsFree(t *testing.T) {
 	c := startCluster(t, localcluster.Config{Args: []string{"--suspicion", "1s"}}) // A node may share the job's CPU.
 	for name, wrapper := range map[string]string{"alone": "", "in-a-group-of-its-own": "timeout 1h "} {
 		t.Run(name, func(t *testing.T) {
-			contain := container(t)
-			l := holdLock(t, c, name, "3s", wrapper+crowdedJob, nil)
-			l.pid(t, "parent")
-			time.Sleep(2 * time.Second) // The supervisor looks for new groups once a second.
-			crowd(t, l.pid(t, "supervisor"), l.dir, contain)
-
-			check(t, l.holder.Process.Signal(syscall.SIGSTOP))
-			l.watch.next("expired")
-			written := func() (total int64) {
-				files, _ := filepath.Glob(l.dir + "/*.out")
-				for _, file := range files {
-					info, err := os.Stat(file)
-					check(t, err)
-					total += info.Size()
-				}
-				return total
-			}
-			before := written()
-			time.Sleep(time.Second)
-			if late := written() - before; before == 0 || late > 0 {
-				t.Errorf("the command wrote %d bytes under its lock, and %d after that was free", before, late)
-			}
+			expectCrowdToEndFirst(t, c, name, "3s", wrapper+crowdedJob(compute), false)
 		})
+	}
+}
+
+// Each worker makes a group of its own once the supervisor has to compete with them, so few groups have a fuse.
+func TestAPrivilegedSupervisorStopsACrowdOfNewGroups(t *testing.T) {
+	c := startCluster(t, localcluster.Config{Args: []string{"--suspicion", "1s"}})
+	expectCrowdToEndFirst(t, c, "groups", "10s", crowdedJob(`exec setsid sh -c "`+compute+`"`), true)
+}
+
+func expectCrowdToEndFirst(t *testing.T, c cluster, name, ttl, script string, privileged bool) {
+	contain := container(t)
+	l := holdLock(t, c, name, ttl, script, nil)
+	l.pid(t, "parent")
+	time.Sleep(2 * time.Second) // The supervisor looks for new groups once a second.
+	supervisor := l.pid(t, "supervisor")
+	if !privileged {
+		check(t, unix.Setpriority(unix.PRIO_PGRP, supervisor, 0))
+	}
+	crowd(t, supervisor, l.dir, contain)
+
+	check(t, l.holder.Process.Signal(syscall.SIGSTOP))
+	l.watch.next("expired")
+	written := func() (total int64) {
+		files, _ := filepath.Glob(l.dir + "/*.out")
+		for _, file := range files {
+			info, err := os.Stat(file)
+			check(t, err)
+			total += info.Size()
+		}
+		return total
+	}
+	before := written()
+	time.Sleep(time.Second)
+	if late := written() - before; before == 0 || late > 0 {
+		t.Errorf("the command wrote %d bytes under its lock, and %d after that was free", before, late)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -61,5 +62,17 @@ func TestALockOutlastsItsCommandWhenItsSupervisorIsStarved(t *testing.T) {
 	watch.next("expired")
 	if syscall.Kill(command, 0) == nil {
 		t.Error("the lock is free, and the command still runs")
+	}
+}
+
+// A group's leader can't make a session. So setsid(1) would fork, and the command would seem to have finished.
+func TestALocksCommandCanMakeASession(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	holder := exec.CommandContext(deadline(t), c.Binary(), "register", "locks", "build", "--addr", c.addrs[0], "--timeout", "1m", "--endpoint", "here:0", "--ttl", "1m", "--if-absent",
+		"--", "setsid", "sh", "-c", "sleep 0.5; echo finished")
+	holder.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // It has no terminal.
+	if said, err := holder.CombinedOutput(); err != nil || !strings.Contains(string(said), "finished") {
+		t.Errorf("the holder said %q, and ended with %v", said, err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -127,6 +128,23 @@ func TestTheKernelEndsACommandWhoseSupervisorNeverRuns(t *testing.T) {
 		l.release()
 		eventually(t, "the command and the holder have ended", func() bool { return stateOf(worker)+stateOf(l.holder.Process.Pid) == "ZZ" })
 	})
+}
+
+// A process that is being traced can't finish dying. One that belongs to another user can't be killed at all.
+func TestALockIsKeptWhileItsCommandIsSlowToDie(t *testing.T) {
+	t.Parallel()
+	_, terminal := openTerminal(t)
+	l := holdLock(t, startCluster(t, localcluster.Config{}), "slow", "8s", "worker", terminal)
+	worker := l.pid(t, "worker")
+	release := starve(t, worker)
+	check(t, l.holder.Process.Signal(syscall.SIGTERM))
+	eventually(t, "the worker is killed", func() bool { return stateOf(worker) == "Z" })
+	time.Sleep(9 * time.Second) // Every deadline from before has passed.
+	if stateOf(l.holder.Process.Pid) == "T" {
+		t.Error("the holder was stopped, though it had renewed in time")
+	}
+	release()
+	l.watch.next("deregistered")
 }
 
 func openTerminal(t *testing.T) (keyboard, terminal *os.File) {

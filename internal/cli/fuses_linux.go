@@ -20,9 +20,9 @@ import (
 // such a socket. It calls itself over loopback, and drops what it receives.
 
 const (
-	// longestFuse is well within how long the kernel will try to connect.
-	longestFuse = 2 * time.Hour
-	mostTries   = 127
+	// longestFuse is well within how long the kernel will try to connect, with so many tries so far apart.
+	longestFuse             = 2 * time.Hour
+	mostTries, longestPause = 127, 2 * time.Minute
 	// The search for new process groups is quick at first, when wrappers such as timeout(1) make theirs.
 	firstSearchAfter, searchEvery = 10 * time.Millisecond, time.Second
 )
@@ -52,8 +52,13 @@ func lightFuse(owner int, sig syscall.Signal, at time.Duration) fuse {
 
 func (f fuse) callItself() error {
 	fd, dropAll := int(f), &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	// A kernel that lacks this option lacks the sysctl that shortens the pauses too.
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(longestPause.Milliseconds()))
 	err := cmp.Or(
 		unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll),
+		// A firewall's refusal by ICMP would get past the filter, and end the call. It is ignored if it quotes too low a TTL.
+		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TTL, 64),
+		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MINTTL, 255),
 		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_SYNCNT, mostTries),
 		unix.Bind(fd, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
 	self, unnamed := unix.Getsockname(fd)
@@ -104,32 +109,52 @@ type fuses struct {
 }
 
 // newFuses must be called while the supervisor is still in the holder's job. It gives the command
-// a group of its own, unless that would take a terminal away from it.
+// a new group, unless that would take a terminal away from it.
 func newFuses(command *syscall.SysProcAttr) *fuses {
-	terminal, err := os.OpenFile("/dev/tty", os.O_RDONLY|unix.O_NONBLOCK, 0)
-	if command.Setpgid = err != nil; err == nil {
+	if terminal, err := os.OpenFile("/dev/tty", os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
 		terminal.Close()
+	} else {
+		command.Setpgid, command.Pgid = true, newGroup()
 	}
 	return &fuses{job: unix.Getpgrp(), waking: noFuse, groups: make(map[int]fuse)}
 }
 
+// newGroup returns a group whose only member is a dead child, or 0. The command must not lead
+// its group, or it could make no session, and setsid(1) would fork and seem to have finished.
+func newGroup() int {
+	leader, err := syscall.ForkExec("/proc/self/exe", []string{"tideline", "version"}, &syscall.ProcAttr{Sys: &syscall.SysProcAttr{Setpgid: true}})
+	if err == nil {
+		_ = syscall.Kill(leader, syscall.SIGKILL) // It would exit by itself too.
+	}
+	return leader
+}
+
 // follow lights the first fuses, and then looks for other groups until all are put out.
-func (f *fuses) follow(command int, d deadline) {
-	first, _ := unix.Getpgid(command)
-	f.cover(map[int]bool{first: true})
+func (f *fuses) follow(command *os.Process, d deadline) {
+	f.cover(groupsOf(command))
 	f.moveTo(d)
 	go func() {
 		for pause, lit := firstSearchAfter, true; lit; pause = min(2*pause, searchEvery) {
 			time.Sleep(pause)
-			found := map[int]bool{first: true}
+			groups := groupsOf(command)
 			for pid := range descendants {
 				if group, err := unix.Getpgid(pid); err == nil {
-					found[group] = true
+					groups[group] = true
 				}
 			}
-			lit = f.cover(found)
+			lit = f.cover(groups)
 		}
 	}()
+}
+
+// groupsOf returns the group that a process is in, and the one that it may make. A fuse can wait
+// for that. Once the process has gone it has none, since its id may be a stranger's.
+func groupsOf(p *os.Process) map[int]bool {
+	group, err := unix.Getpgid(p.Pid)
+	if err != nil || errors.Is(p.Signal(syscall.Signal(0)), os.ErrProcessDone) {
+		return map[int]bool{}
+	}
+	return map[int]bool{group: true, p.Pid: true}
 }
 
 // cover keeps fuses for just these groups, since the id of one that has gone may be given to a stranger.

@@ -2,12 +2,15 @@
 
 package cli
 
-import "syscall"
+import (
+	"os"
+	"syscall"
+)
 
 // Outside Linux only the supervisor stops the command.
 type fuses struct{}
 
-func newFuses(*syscall.SysProcAttr) *fuses { return nil }
-func (*fuses) follow(int, deadline)        {}
-func (*fuses) moveTo(deadline)             {}
-func (*fuses) putOut()                     {}
+func newFuses(*syscall.SysProcAttr) *fuses  { return nil }
+func (*fuses) follow(*os.Process, deadline) {}
+func (*fuses) moveTo(deadline)              {}
+func (*fuses) putOut()                      {}

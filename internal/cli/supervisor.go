@@ -24,6 +24,8 @@ const (
 	commandGrace = 10 * time.Second
 	// killAgainAfter paces the search for processes that were forked during a kill.
 	killAgainAfter = 20 * time.Millisecond
+	// highestPriority is a nice value.
+	highestPriority = -20
 )
 
 var errLeaseAtRisk = errors.New("stopped, because the lease was not renewed in time and could have been lost")
@@ -86,6 +88,11 @@ func supervise(ctx context.Context, command []string, deadlines <-chan deadline)
 	err := s.awaitEnd(ctx)
 	go terminateDescendants(s.command) // However long that takes, SIGKILL must not wait for it.
 	s.awaitGrace()
+	go func() { // A process may be slow to die, and no fuse must stop the holder's renewals meanwhile.
+		for d := range deadlines {
+			s.setDeadline(d)
+		}
+	}()
 	killUntil(s.allGone, func() { killDescendants(s.command) })
 	if s.fuses != nil {
 		s.fuses.putOut()
@@ -118,11 +125,15 @@ func (s *supervisor) start(command []string) error {
 		return err
 	}
 	if s.command = child.Process; s.fuses != nil {
-		s.fuses.follow(child.Process.Pid, s.deadline)
+		s.fuses.follow(child.Process, s.deadline)
 	}
 	// A command with a terminal stays in the holder's job, and the supervisor leaves. Or whatever
 	// stops or kills the job, such as Ctrl-Z, would leave nobody to end the processes outside it.
 	_, _ = syscall.Setsid() // It fails only in a group's leader, which the supervisor never is.
+	if s.fuses != nil {
+		// With the right to, it outweighs a busy command, and so finds the groups that have no fuse yet.
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, os.Getpid(), highestPriority)
+	}
 	go func() {
 		defer close(s.allGone)
 		commandPID := child.Process.Pid

@@ -1,0 +1,75 @@
+//go:build slow
+
+package cli
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// ownNetwork moves the test's thread, and the programs that it starts, to a new network, and runs a script there.
+func ownNetwork(t *testing.T, script string) {
+	runtime.LockOSThread() // The thread ends with the test.
+	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+		t.Fatal(os.NewSyscallError("unshare", err))
+	}
+	if said, err := exec.Command("sh", "-ec", "ip link set lo up; "+script).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+}
+
+// outlast lights a fuse for an hour, and returns when that has made so many tries.
+func outlast(t *testing.T, tries uint8) *unix.TCPInfo {
+	f := lightFuse(os.Getpid(), syscall.SIGCONT, systemClock()+time.Hour)
+	defer f.putOut()
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		info, err := unix.GetsockoptTCPInfo(int(f), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil || !f.burning() {
+			t.Fatalf("the fuse has blown an hour early, or was never lit: %v", err)
+		}
+		if info.Retransmits >= tries {
+			return info
+		}
+	}
+	t.Fatal("the fuse makes no tries")
+	return nil
+}
+
+func TestAFirewallDoesNotBlowAFuse(t *testing.T) {
+	for _, hook := range []string{"input", "output"} {
+		for _, verdict := range []string{"drop", "reject", "reject with tcp reset"} {
+			t.Run(hook+" "+verdict, func(t *testing.T) {
+				t.Parallel()
+				ownNetwork(t, fmt.Sprintf("nft 'table ip t { chain c { type filter hook %s priority 0; tcp flags syn %s; }; }'", hook, verdict))
+				outlast(t, 2)
+			})
+		}
+	}
+}
+
+// With pauses of a second, a fuse would use up its tries in two minutes. Older kernels lack these settings.
+func TestAFusesPausesGrowWhateverTheMachinesSettings(t *testing.T) {
+	t.Parallel()
+	ownNetwork(t, "cd /proc/sys/net/ipv4; echo 1000 >tcp_rto_max_ms || :; echo 0 >tcp_syn_linear_timeouts || :")
+	if pause := time.Duration(outlast(t, 2).Rto) * time.Microsecond; pause < 2*time.Second {
+		t.Errorf("after two tries the pause is only %v", pause)
+	}
+}
+
+func TestNoFuseIsAimedAtAStrangerWithTheCommandsID(t *testing.T) {
+	command := exec.Command("true")
+	if err := command.Run(); err != nil {
+		t.Fatal(err)
+	}
+	command.Process.Pid = os.Getpid()
+	if groups := groupsOf(command.Process); len(groups) > 0 {
+		t.Errorf("a command that has gone has the groups %v", groups)
+	}
+}
