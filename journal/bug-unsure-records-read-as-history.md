@@ -10,6 +10,6 @@ They may have been acknowledged, so they are not given up: a read that asks gets
 An unsure update ends its registration. An unsure saved cursor is kept, since its consumer did get that far, and an unsure removal ends a lease as the loss itself may.
 
 **Tests.** `TestAReadMeetsALossInPlaceOfUnsureRecords`, `TestALookUpListsNoUnsureUpdate` and `TestABackwardReadDoesNotTakeAStreamOfUnsureEventsForANewOne`.
-`TestUnsureEventsAreGivenOnlyToThoseWhoAsk` (slow) has the commands, HTTP and backups. Two older stories that expect an unsure record now ask for it. The others' `surviving` is an ordinary read, and demands that none is unsure.
+`TestUnsureEventsAreGivenOnlyToThoseWhoAsk` (slow) has the commands, HTTP and backups. Three older stories that expect unsure records now ask for them. The others' `surviving` is an ordinary read, and demands that none is unsure.
 
 **Cost.** Acknowledged events that are unsure, up to 30 s of them if every survivor restarted, take a flag to read, and `ReadLast` doesn't give them. A scan, a read, an entry and an event have a new field.

@@ -33,7 +33,7 @@
 
 | | |
 | --- | --- |
-| The stories' `surviving` | Weakened. It asked for unsure records for all its callers, so a story would have passed if its acknowledged events had become unreadable by default. It is an ordinary read again. Only the three stories that expect such a record ask for it. |
+| The stories' `surviving` | Weakened. It asked for unsure records for all its callers, so a story would have passed if its acknowledged events had become unreadable by default. It is an ordinary read again. Only the four stories that expect such records ask for them. `TestARebuildAfterRandomFaultsHidesNoLoss` is one, since its survivors restart, and it now also demands that an ordinary read gives exactly the unmarked events. |
 | `TestABackupThatRetentionOvertakesHasTheNewestEvents` | Stricter. |
 | `TestALockOutlastsItsCommandWhenItsSupervisorIsStarved` | Only its mark was removed. It shows just the fuse that wakes the supervisor, and the slow tests show the others. |
 | `pipeNumbers` | Split in two, and unchanged in what it does. |

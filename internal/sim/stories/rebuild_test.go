@@ -320,7 +320,9 @@ func TestARebuildAfterRandomFaultsHidesNoLoss(t *testing.T) {
 func (s *story) expectKeptOrDeclared(shard record.ShardID, events []*api.Entry) {
 	s.t.Helper()
 	next := s.client.Append(s.NameIn(shard), "after").Must().Response
-	entries, _ := s.surviving(s.NameIn(shard))
+	entries, _ := s.readPastLosses(s.NameIn(shard), true)
+	sure, _ := s.readPastLosses(s.NameIn(shard), false)
+	s.expectList(payloads(sure), payloads(slices.DeleteFunc(slices.Clone(entries), (*api.Entry).GetUnsure))...)
 	info := s.Map().Shards[shard]
 	for _, was := range events {
 		s.expect(next.Offset > was.Offset && next.Epoch >= was.Epoch, "%v came after %v", next, was)
