@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -70,7 +71,11 @@ func (r *raftLog) open(readOnly bool) (damage, err error) {
 }
 
 func (r *raftLog) tryOpen(readOnly bool) (damage, err error) {
-	switch err = r.load(r.location(), readOnly); {
+	name, damage := r.location()
+	if damage != nil {
+		return damage, nil
+	}
+	switch err = r.load(name, readOnly); {
 	case err != nil && r.db.fs.refusal() != nil:
 		err = r.db.fs.refusal()
 	case err == nil || readOnly && (errors.Is(err, pebble.ErrDBDoesNotExist) || r.dir.sub(r.db.name).isMissing()):
@@ -97,11 +102,16 @@ func (r *raftLog) rewrite(items [][]byte) error {
 }
 
 // location returns the name of the log's directory, which is nextRaftDir from a startAgain to the next opening.
-func (r *raftLog) location() string {
-	if r.dir.sub(raftDir).isMissing() && !r.dir.sub(nextRaftDir).isMissing() {
-		return nextRaftDir
+// If it fails, the log may be in either.
+func (r *raftLog) location() (string, error) {
+	if r.dir.sub(nextRaftDir).isMissing() {
+		return raftDir, nil
 	}
-	return raftDir
+	_, err := r.dir.fs.Stat(r.dir.join(raftDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nextRaftDir, nil
+	}
+	return raftDir, err
 }
 
 func (r *raftLog) load(name string, readOnly bool) (err error) {
@@ -182,7 +192,10 @@ func (r *raftLog) startAgain(why error, items [][]byte) error {
 // takeUpNext gives the log its usual name, or else removes a new one that never took its place.
 func (r *raftLog) takeUpNext() error {
 	next := r.dir.join(nextRaftDir)
-	if r.location() == raftDir {
+	switch name, unsure := r.location(); {
+	case unsure != nil:
+		return nil // Either name will do.
+	case name == raftDir:
 		_ = r.dir.fs.RemoveAll(next) // It only takes room.
 		return nil
 	}
@@ -200,7 +213,8 @@ func (r *raftLog) scrub() error {
 	if synced == nil {
 		return nil
 	}
-	g := newGuardedDB(r.env, r.location(), true)
+	name, _ := r.location() // The wrong one looks like damage, whose cure costs nothing.
+	g := newGuardedDB(r.env, name, true)
 	_, sum, err := readItems(g)
 	_ = g.close() // It has written nothing.
 	if err == nil && sum != *synced {
@@ -213,7 +227,8 @@ func (r *raftLog) scrub() error {
 }
 
 func (r *raftLog) fileNames() []string {
-	names, _ := r.dir.fs.List(r.dir.join(r.location())) // Pebble meets the same error.
+	name, _ := r.location()
+	names, _ := r.dir.fs.List(r.dir.join(name)) // Pebble meets the same errors.
 	slices.Sort(names)
 	return names
 }
