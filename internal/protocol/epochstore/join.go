@@ -65,16 +65,22 @@ func inOneZone(founders []shardmap.Member) bool {
 	return len(founders) > 0 && founders[0].Zone != "" && !slices.ContainsFunc(founders, elsewhere)
 }
 
-// FoundingAdvice warns an operator if the cluster has zones, but the nodes in --join are in none.
-// Nothing then says that they won't lose their disks together.
+// FoundingAdvice warns an operator if the nodes in --join are all in one zone of several, or in none, and
+// this one has no --zone. Only that flag would keep them from founding, since their zone goes with their disks.
 func (s *Store) FoundingAdvice() string {
+	m := s.host.Map
 	if s.JoinOnly || s.Zone != "" || len(s.Join) < shardmap.Copies || !slices.Contains(s.Join, s.host.From.Addr) {
 		return ""
 	}
-	hasZone := func(n shardmap.Member) bool { return n.Zone != "" }
-	listedWithZone := func(n shardmap.Member) bool { return hasZone(n) && slices.Contains(s.Join, n.Addr) }
-	if members := s.host.Map.Members; !slices.ContainsFunc(members, hasZone) || slices.ContainsFunc(members, listedWithZone) {
+	self, _ := m.Member(s.host.ID())
+	elsewhere := func(n shardmap.Member) bool { return n.Zone != self.Zone }
+	listedElsewhere := func(n shardmap.Member) bool { return elsewhere(n) && slices.Contains(s.Join, n.Addr) }
+	switch {
+	case !slices.ContainsFunc(m.Members, elsewhere) || slices.ContainsFunc(m.Members, listedElsewhere):
 		return ""
+	case self.Zone != "":
+		return fmt.Sprintf("--join lists only nodes of zone %[1]q, which would found a second cluster if they lost their disks and were cut off:"+
+			" restart this node with --zone %[1]q, or with --join-only", self.Zone)
 	}
 	return "--join lists only nodes without a --zone, which would found a second cluster if they all lost their disks and were cut off:" +
 		" restart them with --join-only, or list a node that has a zone"

@@ -182,3 +182,19 @@ func TestFoundersThatAreAllInOneZoneSayWhyTheyFoundNothing(t *testing.T) {
 	s.Nodes[2].Start()
 	s.Settle()
 }
+
+// A member keeps its zone without the flag, but an empty disk doesn't.
+func TestStatusWarnsOfFoundersOfOneZoneThatNoLongerNameIt(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 9, Zones: 3})
+	zone := s.wipeTheFounders()
+	for _, n := range zone {
+		n.Start()
+	}
+	s.Settle()
+	s.expectList(overview.Advice(askAll(s.Nodes...)))
+	zone[0].Stop()
+	zone[0].SetZone("")
+	zone[0].Start()
+	s.Settle()
+	s.expect(len(zone[0].Status().Advice) == 1, "status advises %q", zone[0].Status().Advice)
+}
