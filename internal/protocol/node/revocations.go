@@ -94,6 +94,20 @@ func (s *Session) inDoubt() bool {
 	return s.hasToken() && s.node.host.Now() >= s.node.TokensGoodUntil()
 }
 
+// mayShow reports whether the session's token may have what the shard holds here, without a new confirmation.
+// A node that has neither a recent one nor a way to the epoch store would not have heard of a revocation.
+func (s *shard) mayShow(session *Session) bool {
+	return !session.hasToken() || s.Staleness() <= timing.TokenTrust || s.node.store.Available()
+}
+
+// A tokensWatch is the connection of a token's subscription. It holds back older records unless the shard may show them.
+type tokensWatch struct {
+	*Session
+	shard *shard
+}
+
+func (w tokensWatch) Backlogged() bool { return w.Session.Backlogged() || !w.shard.mayShow(w.Session) }
+
 // takesToken reports whether the session's token may have a write numbered, and otherwise turns it away.
 // Afterwards it is too late: a follower must take a record to take any later one, whatever it knows.
 func (s *shard) takesToken(session *Session, r *api.Request) bool {

@@ -58,7 +58,11 @@ func (s *shard) subscribe(session *Session, r *api.Request) {
 	}
 	when(session, r, 0, func() {
 		if session.awaitsSubscription(r.Id) && s.withinLog(session, r, m.GetFrom()) {
-			session.subscribed(r.Id, s.hub.Subscribe(session, session.family, r.Id, filterOf(m.Filter), m.From, int(m.Credit)))
+			var conn watch.Conn = session
+			if session.hasToken() {
+				conn = tokensWatch{session, s}
+			}
+			session.subscribed(r.Id, s.hub.Subscribe(conn, session.family, r.Id, filterOf(m.Filter), m.From, int(m.Credit)))
 		}
 	})
 }

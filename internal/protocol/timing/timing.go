@@ -134,7 +134,7 @@ const (
 	// A revocation waits at least as long for a node that doesn't answer.
 	TokenTrust = ProbeTimeout
 	// ThawWait is how long that node waits for answers before it counts as cut off. The Grace
-	// that leases get after a pause must outlast it.
+	// that leases get after a pause must outlast it, since their renewals may come through that node.
 	ThawWait = 1500 * time.Millisecond
 )
 

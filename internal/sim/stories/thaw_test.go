@@ -87,9 +87,26 @@ func TestANodeThatThawsTakesGoodTokensAgain(t *testing.T) {
 			}
 			frozen.Resume()
 			s.Run(wait)
-			s.expectList(payloads(s.DialWithToken(frozen, liveAdmin, liveAdmin).Send(staleScan()).Wait().Entries), "earlier")
+			conn := s.DialWithToken(frozen, liveAdmin, liveAdmin)
+			s.expectCode(conn.Send(&api.Request{Admin: &api.Admin{Status: true}}), api.Code_OK)
+			if name == "in touch" { // Alone, it shows no token any records.
+				s.expectList(payloads(conn.Send(staleScan()).Wait().Entries), "earlier")
+			}
 		})
 	}
+}
+
+func TestANodeThatThawsWithoutVotersShowsGoodTokensAShardThatWorks(t *testing.T) {
+	s := beginApart(t, sim.Config{}).withAdmins()
+	writer, frozen, _ := s.cast()
+	s.save("earlier")
+	s.Isolate(writer, frozen)
+	s.Run(time.Second)
+	frozen.Pause()
+	s.Run(timing.TokenTrust)
+	frozen.Resume()
+	s.Run(timing.ThawWait + 2*timing.Tick)
+	s.expectList(payloads(s.DialWithToken(frozen, liveAdmin, liveAdmin).Send(staleScan()).Wait().Entries), "earlier")
 }
 
 func TestALeaseOutlivesTheWaitOfAWriterThatThawsWithoutVoters(t *testing.T) {
@@ -97,7 +114,7 @@ func TestALeaseOutlivesTheWaitOfAWriterThatThawsWithoutVoters(t *testing.T) {
 	s.WaivePromises() // The checker knows no token's producers.
 	writer, _, _ := s.cast()
 	holder := s.DialWithToken(writer, liveAdmin, liveAdmin)
-	for _, n := range s.Voters() {
+	for _, n := range s.Voters()[:2] { // With half of the nodes down, expiry would be held anyway.
 		n.Crash()
 	}
 	s.Run(time.Second)
@@ -111,4 +128,35 @@ func TestALeaseOutlivesTheWaitOfAWriterThatThawsWithoutVoters(t *testing.T) {
 	s.Run(timing.ThawWait + time.Second)
 	lookup := holder.Send(&api.Request{Lookup: &api.Lookup{Filter: sim.Service(billing)}}).Wait()
 	s.expect(lookup.Code == api.Code_OK && len(lookup.Snapshot) == 1, "the holder had no time to renew: %v", lookup)
+}
+
+// A lease gets one grace between two renewals, and each pause begins another wait.
+func TestALeaseOutlivesTheWaitsOfAWriterThatIsPausedAgainAndAgain(t *testing.T) {
+	s := beginApart(t, sim.Config{}).withAdmins()
+	s.WaivePromises() // The checker knows no token's producers.
+	writer, _, _ := s.cast()
+	holder := s.DialWithToken(writer, liveAdmin, liveAdmin)
+	for _, n := range s.Voters()[:2] {
+		n.Crash()
+	}
+	s.Run(10 * time.Second)
+	registration := write(1, "")
+	registration.Write.Name, registration.Write.Events = billing, nil
+	registration.Write.Register = &api.Instance{Service: billing, Instance: "a", TtlMs: 1000}
+	incarnation := holder.Send(registration).Wait().Offset + 1
+	renew := func() *sim.Call {
+		return holder.Send(&api.Request{Renew: &api.Renew{Service: billing, Instance: "a", Incarnation: incarnation}})
+	}
+	s.expectCode(renew(), api.Code_OK)
+	for range 10 {
+		writer.Pause()
+		s.Run(timing.TokenTrust)
+		writer.Resume()
+		for range 4 {
+			renew()
+			s.Run(timing.ThawWait / 5)
+		}
+	}
+	s.Run(timing.ThawWait / 2)
+	s.expectCode(renew(), api.Code_OK)
 }

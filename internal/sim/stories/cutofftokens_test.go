@@ -1,0 +1,97 @@
+package stories
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/sim"
+)
+
+// revokeDuringCut has some nodes miss a revocation, and runs until the client that revokes would return.
+func (s *story) revokeDuringCut(cutOff ...*sim.Node) {
+	s.Isolate(cutOff...)
+	s.until(func() bool { return s.Leader() != nil && !slices.Contains(cutOff, s.Leader()) })
+	s.ChangeTokens(access.Change{Revoke: liveAdmin}, cutOff...)
+	s.Run(2 * time.Second)
+}
+
+func staleLookup() *api.Request {
+	return &api.Request{Lookup: &api.Lookup{Filter: sim.Service(billing), MaxStalenessUs: api.Micros(time.Hour)}}
+}
+
+func TestARevokedTokenReadsNothingAtANodeThatIsCutOff(t *testing.T) {
+	for i := range 3 { // One writes the shard, and one leads the epoch store.
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			s := beginWithAdmins(t, sim.Config{})
+			n := s.Nodes[i]
+			thief := s.DialWithToken(n, liveAdmin, liveAdmin)
+			watch := thief.Send(&api.Request{Subscribe: &api.Subscribe{Filter: sim.Stream(orders), Credit: 1}})
+			id := watch.Wait().Id
+			s.save("first", "second")
+			s.Run(time.Second)
+			s.revokeDuringCut(n)
+			seen := len(watch.Answers)
+
+			thief.Credit(id, 1<<20)
+			s.expectCode(thief.Send(staleScan()), api.Code_RETRY)
+			s.expectCode(thief.Send(staleLookup()), api.Code_RETRY)
+			for _, answer := range watch.Answers[seen:] {
+				s.expectList(payloads(answer.Entries))
+			}
+			s.expectList(payloads(s.Dial(n).Send(staleScan()).Wait().Entries), "first", "second")
+		})
+	}
+}
+
+func TestAGoodTokensWatchGoesOnAfterItsNodeWasCutOff(t *testing.T) {
+	s := beginApart(t, sim.Config{}).withAdmins()
+	_, n, down := s.cast()
+	conn := s.DialWithToken(n, liveAdmin, liveAdmin)
+	watch := conn.Send(&api.Request{Subscribe: &api.Subscribe{Filter: sim.Stream(orders), Credit: 1}})
+	id := watch.Wait().Id
+	s.save("first", "second")
+	s.Run(time.Second)
+	for _, voter := range s.Voters() { // So that the node stays a replica.
+		voter.Crash()
+	}
+	s.Isolate(n, down)
+	s.Run(3 * time.Second)
+	conn.Credit(id, 1<<20)
+	s.Run(3 * time.Second)
+	s.Heal()
+	s.Run(2 * time.Second)
+	var got []string
+	for _, answer := range watch.Answers {
+		got = append(got, payloads(answer.Entries)...)
+	}
+	s.expectList(got, "first", "second")
+}
+
+func TestATokenReadsAShardWithoutAQuorumAtANodeThatReachesTheEpochStore(t *testing.T) {
+	s := beginApart(t, sim.Config{}).withAdmins()
+	writer, n, other := s.cast()
+	s.save("earlier")
+	s.Run(time.Second)
+	writer.Crash()
+	other.Crash()
+	s.Run(5 * time.Second)
+	s.expectList(payloads(s.DialWithToken(n, liveAdmin, liveAdmin).Send(staleScan()).Wait().Entries), "earlier")
+}
+
+func TestARevokedTokenReadsNothingAtReplicasThatAreCutOffTogether(t *testing.T) {
+	if knownbug.Expect(t, "revoked-token-at-nodes-that-are-cut-off", `the revoked token read \[earlier\]`) {
+		return
+	}
+	s := beginApart(t, sim.Config{}).withAdmins()
+	writer, follower, _ := s.cast()
+	s.save("earlier")
+	thief := s.DialWithToken(writer, liveAdmin, liveAdmin)
+	s.revokeDuringCut(writer, follower)
+	entries := thief.Send(staleScan()).Wait().Entries
+	s.expect(len(entries) == 0, "the revoked token read %v", payloads(entries))
+}
