@@ -112,6 +112,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-leases.md](review-of-leases.md): An independent review of the writer's side of leases.
 - [review-of-links.md](review-of-links.md): An independent review of the fixes for broken links, and for answers after a loss.
 - [review-of-security.md](review-of-security.md): An independent review of the fixes to security and limits.
+- [review-of-thaws-founders-and-the-raft-log.md](review-of-thaws-founders-and-the-raft-log.md): A review of thaws, founders and the Raft log.
 - [review-of-the-epoch-store.md](review-of-the-epoch-store.md): An independent review of the epoch store's fixes.
 - [review-of-the-last-fixes.md](review-of-the-last-fixes.md): An independent review of the last fixes.
 - [review-of-the-later-fixes.md](review-of-the-later-fixes.md): An independent review of the later fixes.
