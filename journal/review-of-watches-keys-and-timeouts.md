@@ -12,8 +12,9 @@ An independent review of six fixes, and of the tests and checkers that changed n
 **What held.**
 
 - [Crowds of subscriptions](bug-crowd-of-subscriptions.md). 500 seeds passed with one visit and two allowances of one message in a turn. So did 3,000 random runs of two hubs and three tokens with tiny allowances, with jumps, endings, credit and congestion. They wanted no gap or repeat, no mark that falsely claims to be current, everyone live or told in the end, and nothing left over.
-- The session protocol stays at version 2. By reading, each side ignores the other's new fields, and a new code goes only to a client that asks for it. An older node or client keeps its own bugs: an older `restore` ignores the marks of unsure events.
-- By reading only: [old suspicions](bug-broken-link-cut-timeouts-short.md), [the waking stall](bug-waking-stall-taught-no-patience.md) and [the borrowed warning](bug-catching-up-drops-a-warning.md).
+- The session protocol stays at version 2. An append, its repeat and a read worked between the command line of 272d62b and the present nodes, which refused a node of 272d62b. By reading, each side ignores the other's new fields, and a new code goes only to a client that asks for it. An older node or client keeps its own bugs: an older `restore` ignores the marks of unsure events.
+- [Old suspicions](bug-broken-link-cut-timeouts-short.md). With two zones that had no link, a crash in either still cost appends about 70 ms, as at 272d62b.
+- By reading only: [the waking stall](bug-waking-stall-taught-no-patience.md) and [the borrowed warning](bug-catching-up-drops-a-warning.md).
 
 **A cost, measured.** [The short probation beside a stand-in](bug-stand-in-beyond-its-limit.md) does bring some flapping back. One node was killed every 15 s for five minutes, with 12 shards and every log at a limit of 200,000 bytes.
 By reading, the extra changes are of followers: as a rule a writer moves home only after the stand-in has gone, and then the whole probation applies.
@@ -32,5 +33,6 @@ By reading, the extra changes are of followers: as a rule a writer moves home on
 | The wait for a probation | Looser than at both, in one way: a departure in the first 5 s counts, which can double that shard's limit. The old count was wrong, since the documented probation follows that departure too. Later departures earn nothing, and all else still has 30 s. |
 | Gateways in eight failovers | Stricter: the same limit, eight times. |
 | Tests that demand again what had been let go | Stricter than at 272d62b. `TestExcess` still allows for second copies, and `subscribe` for a silence, which ad4b8b0 did not. Both are right to. |
+| L1, for a repeat that comes before its registration commits | Looser than at 272d62b only by that repeat, which the guarantee counts as a renewal. |
 | `knownbug.Expect` | Stricter. |
 | Exits in the audit, the bench and chaos | Stricter: each exit is reported. |
