@@ -424,11 +424,17 @@ func (c *Cluster) noteUnplannedChanges(m *shardmap.Map) {
 		if w := open.Writer().Node; c.newest.Has(w) && !m.Has(w) {
 			c.disturb()
 		}
-		if open.Epoch == was.Epoch || open.Writer().Node == was.Writer().Node || open.Reason != shardmap.WriterDiskFull {
-			continue
-		}
-		if former := c.NodeOf(was.Writer().Node); former != nil && former.Running() && former.process.disk.ReportedFull() {
+		switch {
+		case open.Epoch == was.Epoch:
+		case open.Reason == shardmap.WriterDiskFull && open.Writer().Node != was.Writer().Node && c.isFull(was.Writer()):
 			c.checker.TakenFromFullDisk(record.ShardID(id), open.Epoch)
+		case open.Reason == shardmap.FollowerDiskFull && slices.ContainsFunc(was.Replicas[1:], c.isFull):
+			c.checker.ClosedForFullFollower(record.ShardID(id), was.Epoch)
 		}
 	}
+}
+
+func (c *Cluster) isFull(r shardmap.Replica) bool {
+	n := c.NodeOf(r.Node)
+	return n != nil && n.Running() && n.process.disk.ReportedFull()
 }

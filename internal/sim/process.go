@@ -147,6 +147,9 @@ func (p *process) receive(m Message) {
 				p.cluster.checker.Arrived(forwarded.Request)
 			}
 		}
+		for _, seal := range m.Seals {
+			p.cluster.checker.Sealing(seal.Shard, seal.Epoch)
+		}
 		p.node.Receive(m.Envelope)
 	}
 	if p.cpu != nil {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -171,4 +173,32 @@ func TestEvenALeaseThatIsNearlyOutSurvivesADoubt(t *testing.T) {
 			s.NewClient().Renew(registration).Must()
 		})
 	}
+}
+
+// No script strikes here, so the checkers take the cluster for calm. A disk fills by itself, and
+// the epoch store is slow to replace that follower, as when it must first find another leader.
+func TestALeaseThatRunsOutWhileAFullFollowerIsReplacedGetsOnlyTheGrace(t *testing.T) {
+	storeIsSlow := false
+	s := begin(t, sim.Config{Nodes: 4, Tamper: func(e *peer.Envelope) *peer.Envelope {
+		if !storeIsSlow {
+			return e
+		}
+		without := *e
+		without.Raft = nil
+		return &without
+	}})
+	s.Run(10 * time.Second)
+	s.client.Register(billing, "dead", time.Second).Must()
+	s.Run(time.Second)
+
+	_, follower, _ := s.cast()
+	epoch := s.Epoch(0)
+	follower.Volume.Foreign, storeIsSlow = follower.Volume.Free(follower.Disk)-64<<10, true
+	s.Run(time.Second / 2)
+	storeIsSlow = false
+	s.untilClosed(epoch)
+	s.Run(time.Second)
+	s.expectList(s.client.Discover(billing), "dead")
+	s.Run(timing.Grace - time.Second/2)
+	s.expectList(s.client.Discover(billing))
 }

@@ -1,0 +1,11 @@
+# The simulator called a cluster calm while it replaced a follower whose disk had filled.
+
+**How it showed.** Seed 565802986071 failed L1, at 272d62b with the watches' allowances cut to almost nothing. A 1 s lease was due to go at 4.245 s. At 4.219 a disk filled by itself, on a follower that also led the epoch store. The writer sealed its epoch, and the store took 389 ms to close it, since the old leader campaigned just after it had voted for its successor. So the writer was in doubt for over 300 ms, warned of it, and gave the lease its grace, all as [promised](../docs/guarantees.md#when-a-writer-is-in-doubt).
+
+**Cause.** The checker was wrong. It knew that a writer's disk can fill with no script's help, but not a follower's.
+
+**Fix.** If an epoch is closed for a follower's full disk, and that simulated disk did say that it was full, L1 allows that shard's leases the time between the first seal and the next epoch. It allows the grace only if that took 200 ms or more, which a sweep can count as 300. The usual replacement takes a few milliseconds, and gains as much.
+
+**Test.** `TestALeaseThatRunsOutWhileAFullFollowerIsReplacedGetsOnlyTheGrace` fails L1 with the old checker, and passes 20 seeds with the new. The seed passes with only this change.
+
+**Cost.** None to the system, which is unchanged.
