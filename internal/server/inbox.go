@@ -28,6 +28,8 @@ const (
 	replication
 	// reads come before writes, so that discovery and watches go on under overload.
 	reads
+	// subscriptions has those that begin and end. They come through lines: see subscribing.go.
+	subscriptions
 	// forwardedReads and forwardedWrites have other nodes' batches of requests and answers.
 	forwardedReads
 	forwardedWrites
@@ -47,6 +49,7 @@ var limits = [classes]struct{ queued, turn int }{
 	renewals:        {8 << 20, 512 << 10},
 	replication:     {32 << 20, 2 << 20},
 	reads:           {32 << 20, 128 << 10},
+	subscriptions:   {32 << 20, subscriptionsPerTurn * inputOverhead},
 	changes:         {16 << 20, 128 << 10},
 	appends:         {16 << 20, 768 << 10},
 	forwardedReads:  {64 << 20, 512 << 10},
@@ -71,6 +74,8 @@ type input struct {
 	// payer is whose share of the queue it takes. A peer's is fairshare.NoToken.
 	payer  uint64
 	weight int
+	// surcharge counts towards a turn's limit as weight does, but takes no room in the queue.
+	surcharge int
 	// queuedAt is set in the class of renewals.
 	queuedAt time.Duration
 }
@@ -92,12 +97,14 @@ type inbox struct {
 	mu     sync.Mutex
 	queues [classes][]input
 	queued [classes]fairshare.Account
+	// lines has, by payer, the subscriptions that are charged to their class and not yet in its queue.
+	lines map[uint64]*line
 	// refusedAt has the families of tokens that have lately had a renewal turned away, and when.
 	refusedAt map[uint64]time.Duration
 }
 
 func newInbox(paced func() bool) *inbox {
-	return &inbox{ready: make(chan struct{}, 1), paced: paced, refusedAt: map[uint64]time.Duration{}}
+	return &inbox{ready: make(chan struct{}, 1), paced: paced, lines: map[uint64]*line{}, refusedAt: map[uint64]time.Duration{}}
 }
 
 // post queues a call. It never blocks.
@@ -118,9 +125,16 @@ func (b *inbox) push(c class, in input) {
 // refused first, and leave room for those who send little.
 func (b *inbox) offer(c class, in input, size int) bool {
 	in.weight = min(size+inputOverhead, limits[c].queued/2)
+	if c == forwardedReads {
+		in.surcharge = subscriptionsIn(in.envelope) * (limits[c].turn / subscriptionsPerTurn)
+	}
+	room := limits[c].queued
+	if in.request.GetSubscribe() != nil {
+		room -= room / 4 // The rest is for cancellations, which can't be refused.
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !b.queued[c].Fits(in.payer, in.weight, limits[c].queued) {
+	if !b.queued[c].Fits(in.payer, in.weight, room) {
 		if c == renewals {
 			b.noteRefusal(in)
 		}
@@ -129,7 +143,11 @@ func (b *inbox) offer(c class, in input, size int) bool {
 	if c == renewals {
 		in.queuedAt = now()
 	}
-	b.queues[c] = append(b.queues[c], in)
+	if c == subscriptions {
+		b.joinLine(in)
+	} else {
+		b.queues[c] = append(b.queues[c], in)
+	}
 	b.queued[c].Add(in.payer, in.weight)
 	return true
 }
@@ -184,7 +202,7 @@ func (b *inbox) take(batch []input) []input {
 	for c, queue := range b.queues {
 		n, taken := 0, 0
 		for ; n < len(queue) && taken < limits[c].turn; n++ {
-			taken += queue[n].weight
+			taken += queue[n].weight + queue[n].surcharge
 			b.queued[c].Add(queue[n].payer, -queue[n].weight)
 		}
 		batch = append(batch, queue[:n]...)

@@ -128,6 +128,7 @@ func (l *loop) takeTurn() {
 // step is the turn itself.
 func (l *loop) step() {
 	began := now()
+	l.inbox.release(began)
 	l.batch = l.inbox.take(l.batch[:0])
 	for i := range l.batch {
 		l.handle(&l.batch[i])

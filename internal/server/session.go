@@ -131,6 +131,8 @@ func classOf(r *api.Request) class {
 	switch {
 	case r.Renew != nil || r.Ping || r.Hello != nil:
 		return renewals
+	case r.Subscribe != nil || r.Cancel:
+		return subscriptions
 	case r.Write == nil:
 		return reads
 	case len(r.Write.Events) == 0:
