@@ -119,6 +119,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-the-reviews.md](review-of-the-reviews.md): An independent review of the reviewers' own fixes.
 - [review-of-unsure-records-and-locks.md](review-of-unsure-records-and-locks.md): A review of unsure records, the lock's fuses, named watches and overtaken backups.
 - [review-of-watches-keys-and-timeouts.md](review-of-watches-keys-and-timeouts.md): Review of crowds of watches, waiting keys and timeouts.
+- [starved-generators.md](starved-generators.md): Two starved runs of the bench failed through their own callers.
 - [what-the-fixes-cost.md](what-the-fixes-cost.md): What the fixes since ad4b8b0 cost at Harborline's load.
 
 ### Fixed

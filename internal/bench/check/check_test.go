@@ -302,6 +302,16 @@ func TestSkewExcusesOnlyWhatItCanExplain(t *testing.T) {
 	}
 }
 
+// The bench's own process may be what was late, and the client's error then says so.
+func TestARequestThatEndsLateIsCountedWithItsError(t *testing.T) {
+	s := &story{}
+	late := s.fail(Unknown, 0, 1*sec)
+	late.Got, late.Text = time.Minute, "this process was paused"
+	s.shuffled(t, func(r Result) bool {
+		return r.Violations == 1 && strings.HasSuffix(r.Examples[0].Detail, late.Text)
+	})
+}
+
 func TestALostLeaseIsCountedWhetherOrNotItsHolderRanLate(t *testing.T) {
 	for tried, late := range map[time.Duration]int{14 * sec: 0, 16 * sec: 1} {
 		s := &story{}

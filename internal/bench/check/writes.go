@@ -87,7 +87,8 @@ func (c *Checker) claim(s *shard, offset uint64, e *entry) {
 func (c *Checker) checkDeadline(r *history.Record, began time.Duration) {
 	timeout := cmp.Or(r.Timeout, c.config.Timeout)
 	if r.Got-began > timeout+deadlineSlack {
-		c.found("P4e", "a request to shard %d, sent at %v with %v to run, ended only at %v", r.Shard, began, timeout, r.Got)
+		c.found("P4e", "a request to shard %d, sent at %v with %v to run, ended only at %v, with %s",
+			r.Shard, began, timeout, r.Got, cmp.Or(r.Text, "an answer"))
 	}
 }
 
