@@ -148,6 +148,7 @@ func TestLookUpsWarnOfALeaseThatASlowRepeatKeeps(t *testing.T) {
 	first.Register.TtlMs, repeat.Register.TtlMs = uint32(ttl.Milliseconds()), uint32(ttl.Milliseconds())
 	repeat.Producer, repeat.Sequence, repeat.Floor = 7, 1, 1
 	s.client.Write(first).Must()
+	s.Run(100 * time.Millisecond) // A follower that had yet to sync it would be left behind, which ends the epoch.
 
 	for _, n := range s.Nodes {
 		n.StallDisk()
