@@ -216,7 +216,9 @@ func (e *forwarderEnd) take(c *channel, m *peer.Forwarded) {
 			r = aged(r, c.channels.host.Now()-m.MadeAfter)
 		}
 	default:
-		if r.Code == api.Code_UNREACHABLE && c.addr != s.to {
+		if r.Code != api.Code_UNREACHABLE {
+			s.noteAnswer()
+		} else if c.addr != s.to {
 			s.noteFailure()
 		}
 		s.finish(r.Id)

@@ -49,6 +49,8 @@ type Channels struct {
 	bypassedAt map[string]time.Duration
 	// losses has the targets for which renewals have lately been lost on the way.
 	losses map[string]losses
+	// droppedAt has those for which renewals have just been ended unanswered, and none has been answered since.
+	droppedAt map[string]time.Duration
 }
 
 // New returns a node's channels, of which there are none yet.
@@ -56,7 +58,7 @@ func New(h *host.Host, accept Accept, inflow Inflow) *Channels {
 	return &Channels{
 		host: h, accept: accept, inflow: inflow, byID: map[uint64]*channel{},
 		failedAt: map[Way]time.Duration{}, bypassedAt: map[string]time.Duration{}, losses: map[string]losses{},
-		lastTick: h.Now(),
+		droppedAt: map[string]time.Duration{}, lastTick: h.Now(),
 	}
 }
 

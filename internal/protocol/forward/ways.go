@@ -62,6 +62,7 @@ func (cs *Channels) Divert(leave func(Way, Client) bool) {
 		for _, id := range slices.Sorted(maps.Keys(end.streams)) {
 			if s := end.streams[id]; len(s.pending) > 0 && leave(s.way(), s.caller.client) {
 				s.noteFailure()
+				s.noteDrop()
 				s.abort(cs.host.From.Addr + " is trying another way to " + s.to)
 			}
 		}
@@ -80,6 +81,7 @@ func (c *channel) lose(why string) {
 	if end, forwards := c.end.(*forwarderEnd); forwards && !c.closed {
 		for _, s := range end.streams {
 			s.noteLoss()
+			s.noteDrop()
 		}
 	}
 	c.fail(why)
@@ -93,9 +95,30 @@ func (s *stream) noteLoss() {
 	}
 }
 
+// noteDrop comes before renewals are ended because their way has failed. If their holder has gone on to
+// another node, nothing is sent again. It may fare no better there, and no node would see two failures.
+func (s *stream) noteDrop() {
+	if cs := s.caller.channels; s.channel.kind() == peer.ForwardedRenewals && len(s.pending) > 0 {
+		cs.droppedAt[s.to] = cs.clock
+	}
+}
+
+// noteAnswer takes an answer that came from the target.
+func (s *stream) noteAnswer() {
+	if s.channel.kind() == peer.ForwardedRenewals {
+		delete(s.caller.channels.droppedAt, s.to)
+	}
+}
+
 // StuckRenewals returns the targets for which renewals wait on a channel that is in doubt, and that Divert has
 // left there. It adds those whose renewals keep being lost: a channel that breaks at once is never in doubt.
+// And it adds those whose renewals were dropped, unless one has got through in the time that a retry needs.
 func (cs *Channels) StuckRenewals() (targets []string) {
+	for target, at := range cs.droppedAt {
+		if cs.clock-at > timing.ChannelKeepalive {
+			targets = append(targets, target)
+		}
+	}
 	for target, l := range cs.losses {
 		if l.repeated && cs.clock-l.at <= timing.ChannelDoubt {
 			targets = append(targets, target)
@@ -107,13 +130,13 @@ func (cs *Channels) StuckRenewals() (targets []string) {
 			continue
 		}
 		for _, s := range end.streams {
-			if len(s.pending) > 0 && !slices.Contains(targets, s.to) {
+			if len(s.pending) > 0 {
 				targets = append(targets, s.to)
 			}
 		}
 	}
 	slices.Sort(targets)
-	return targets
+	return slices.Compact(targets)
 }
 
 // standIn carries renewals to a member whose own lane for them is dead. It may be dead from
@@ -148,12 +171,15 @@ func (cs *Channels) Bypass(may func(addr string) bool) {
 		}
 		cs.bypassedAt[c.addr] = cs.clock
 		for _, id := range slices.Sorted(maps.Keys(end.streams)) {
+			end.streams[id].noteDrop()
 			end.streams[id].abort(cs.host.From.Addr + " is trying another lane to " + c.addr)
 		}
 	}
 }
 
 func (cs *Channels) forgetFailures() {
+	const dropMemory = timing.ChannelKeepalive + timing.ChannelDoubt
+	maps.DeleteFunc(cs.droppedAt, func(_ string, at time.Duration) bool { return cs.clock-at > dropMemory })
 	maps.DeleteFunc(cs.losses, func(_ string, l losses) bool { return cs.clock-l.at > timing.FailedWayMemory })
 	maps.DeleteFunc(cs.bypassedAt, func(_ string, at time.Duration) bool { return cs.clock-at > timing.FailedWayMemory })
 	maps.DeleteFunc(cs.failedAt, func(_ Way, at time.Duration) bool { return cs.clock-at > timing.FailedWayMemory })

@@ -65,6 +65,38 @@ func TestAGatewayFindsAnotherWayInTimeForTheShortestLease(t *testing.T) {
 	}
 }
 
+// The holder has moved on before each node finds that its way has failed, so none fails twice, or tries another way.
+func TestALeaseOutlivesAHoldersRoundOfGatewaysThatEachFailOnce(t *testing.T) {
+	for name, lost := range map[string]match{"lost batches": forwardsMessages, "dead lanes": inLane(peer.ForwardedRenewals)} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 14})
+			writer := s.Writer(0)
+			var gateways []*sim.Client
+			for _, n := range append(s.Others(writer), writer) {
+				gateways = append(gateways, s.NewGatewayOf(n))
+			}
+			s.KeepThrough(gateways, gateways[0].Register(billing, "a", time.Second).Must())
+			s.Run(time.Second)
+
+			s.Drop(all(to(writer), lost))
+			s.Run(10 * time.Second)
+			s.expectList(gateways[len(gateways)-1].Discover(billing), "a")
+		})
+	}
+}
+
+// The forwarder tries the dead lane again every few seconds, and a hold each time would keep the dead listed.
+func TestRenewalsThatFindAnotherWayAreNotReportedAsStuck(t *testing.T) {
+	s := begin(t, sim.Config{})
+	writer, forwarder, _ := s.cast()
+	gateway := s.NewGatewayOf(forwarder)
+	gateway.Keep(gateway.Register(billing, "a", time.Second).Must())
+	reports := s.overhear(func(m sim.Message) bool { return m.RenewalsStuck })
+	s.Drop(all(from(forwarder), to(writer), inLane(peer.ForwardedRenewals)))
+	s.Run(20 * time.Second)
+	s.expect(len(*reports) == 0, "renewals were reported as stuck %d times", len(*reports))
+}
+
 func TestAGatewayGoesRoundADeadLaneOfWritesOrReads(t *testing.T) {
 	s := begin(t, sim.Config{})
 	writer, forwarder, _ := s.cast()
