@@ -94,6 +94,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-holders-cut-off-beyond-away-after.md](bug-holders-cut-off-beyond-away-after.md): Holders that are cut off with a node for longer than `--away-after` lose their leases.
 - [bug-new-rate-of-silence-is-held.md](bug-new-rate-of-silence-is-held.md): When gRPC callers suddenly abandon many more leases, the dead stay listed until that rate is usual.
 - [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
+- [bug-reacting-lengthens-waits.md](bug-reacting-lengthens-waits.md): On noisy or busy machines, reacting to a late node can make appends wait longer.
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
 - [bug-revoked-token-at-nodes-that-are-cut-off.md](bug-revoked-token-at-nodes-that-are-cut-off.md): Nodes that are cut off during a revocation still serve that token.
 
@@ -206,6 +207,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-removed-unbeknown.md](bug-removed-unbeknown.md): A voter could be removed unbeknown to another, and its address and one old disk then forked the map.
 - [bug-renew-many-holds-up-a-stop.md](bug-renew-many-holds-up-a-stop.md): A node that was serving `RenewMany` took 30 s to exit after SIGTERM.
 - [bug-renewal-keeps-to-a-link-that-looks-well.md](bug-renewal-keeps-to-a-link-that-looks-well.md): The Go client lost leases while it kept to a link that looked well.
+- [bug-renewals-dropped-once-at-each-gateway.md](bug-renewals-dropped-once-at-each-gateway.md): A holder lost its lease when one gateway after another dropped a single renewal.
 - [bug-renewals-lost-in-breaking-channels.md](bug-renewals-lost-in-breaking-channels.md): A holder lost its lease while the channels that forwarded its renewals kept breaking.
 - [bug-repaired-page-passes-for-new.md](bug-repaired-page-passes-for-new.md): Under `--max-bytes`, old records that repair had copied passed for new, and newer ones were deleted first.
 - [bug-repeats-of-a-pending-write.md](bug-repeats-of-a-pending-write.md): Repeats of an uncommitted write took memory without bound, and then overflowed the stack.

@@ -4,7 +4,7 @@ These were made within 75 minutes on one machine of 32 cores, which other work k
 
 | run | commit | result |
 | --- | --- | --- |
-| 49,000 new seeds, from 194140127001 | see below | **10 failed.** Nine are mended, and one is not traced. |
+| 50,000 new seeds: 49,000 from 194140127001, and 1,000 from 88203524318 | see below | **10 failed.** All are traced and mended. |
 | 1,500 seeds that all have `--max-bytes` | 1a79498's change on 61af8a7 | One failed, [in the checker](bug-checker-missed-an-early-repeat.md). |
 | `make heuristics` | 272d62b | 124 were caught, and [one was unguarded](bug-routes-at-once-unguarded.md). That one is caught now. |
 | `make chaos`, twice 14 minutes | 272d62b | All 22 seeds passed, with 438 faults. Of 1,110,863 appends, 183 were not acknowledged, in a seed where full disks may refuse them. |
@@ -28,11 +28,12 @@ The code changed meanwhile, and each batch took what was newest.
 | 5f6b1ea | 10,000 | 194140150371: [a live lease was lost](bug-renewals-lost-in-breaking-channels.md). |
 | 944c17f | 6,000 | 194140157099: [a hold was told late](bug-hold-told-late-after-its-verdict.md). |
 | 1e3792c, or its change on fdb7804 | 4,000 | 194140160197: that late hold again. 194140159272, 194140160618 and 194140162057: [the first fix for the lost lease](bug-renewals-lost-in-breaking-channels.md) held dead leases after a planned restart. |
-| 22aea79 | 13,000 | **194140175487 breaks L2: a live lease was lost. It is not traced or fixed, and has no test but the seed at that commit.** |
+| 22aea79 | 13,000 | 194140175487: [a live lease was lost](bug-renewals-dropped-once-at-each-gateway.md), by a holder that went from gateway to gateway. |
+| 07a3f62 | 1,000 | None. |
 
 ## The sweep
 
-It is not a test of the promises, and no append failed in it. On seeds 1 to 3, these cells were over 1.25 times the control. The other columns say on how many of three sets of seeds each failed.
+This is [an open bug](bug-reacting-lengthens-waits.md). The sweep is not a test of the promises, and no append failed in it. On seeds 1 to 3, these cells were over 1.25 times the control. The other columns say on how many of three sets of seeds each failed.
 
 | cell | figure | the control's | ad4b8b0 | 272d62b |
 | --- | --- | --- | --- | --- |

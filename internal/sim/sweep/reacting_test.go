@@ -1,0 +1,24 @@
+//go:build slow
+
+package sweep
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/harborline/tideline/internal/knownbug"
+)
+
+// Any change to the protocol plays a seed differently, so one set of seeds could pass by luck.
+func TestReactingToStallsMakesNoWaitMuchLonger(t *testing.T) {
+	if knownbug.Expect(t, "reacting-lengthens-waits", `FAIL (p99|longest|p99, longest)\n`) {
+		return
+	}
+	const sets = 12
+	for set := range uint64(sets) {
+		var report strings.Builder
+		if err := Compare(&report, 1+set*seedsPerCell, "3n-0z-load50-stall60s-slowdisk"); err != nil {
+			t.Fatalf("%v:\n%s", err, &report)
+		}
+	}
+}
