@@ -424,17 +424,19 @@ func (c *Cluster) noteUnplannedChanges(m *shardmap.Map) {
 		if w := open.Writer().Node; c.newest.Has(w) && !m.Has(w) {
 			c.disturb()
 		}
+		wasFull := func(r shardmap.Replica) bool { return c.wasFull(r, record.ShardID(id), was.Epoch) }
 		switch {
 		case open.Epoch == was.Epoch:
-		case open.Reason == shardmap.WriterDiskFull && open.Writer().Node != was.Writer().Node && c.isFull(was.Writer()):
+		case open.Reason == shardmap.WriterDiskFull && open.Writer().Node != was.Writer().Node && wasFull(was.Writer()):
 			c.checker.TakenFromFullDisk(record.ShardID(id), open.Epoch)
-		case open.Reason == shardmap.FollowerDiskFull && slices.ContainsFunc(was.Replicas[1:], c.isFull):
+		case open.Reason == shardmap.FollowerDiskFull && slices.ContainsFunc(was.Replicas[1:], wasFull):
 			c.checker.ClosedForFullFollower(record.ShardID(id), was.Epoch)
 		}
 	}
 }
 
-func (c *Cluster) isFull(r shardmap.Replica) bool {
+// wasFull reports whether a replica's disk is full, or was when the epoch was sealed. Room that comes later doesn't undo a seal.
+func (c *Cluster) wasFull(r shardmap.Replica, shard record.ShardID, epoch record.Epoch) bool {
 	n := c.NodeOf(r.Node)
-	return n != nil && n.Running() && n.process.disk.ReportedFull()
+	return n != nil && n.Running() && (n.process.disk.ReportedFull() || n.process.sealedFull[shard] == epoch)
 }

@@ -27,6 +27,8 @@ type process struct {
 	inflows   map[*Node]*[peer.Lanes]peer.Inflow
 	// assured has what each home last said to this process of its history. See release.go.
 	assured map[homeOf]assurance
+	// sealedFull has each shard's latest epoch that it was asked to seal while its disk was full.
+	sealedFull map[record.ShardID]record.Epoch
 
 	leaving bool
 	paused  bool
@@ -59,7 +61,7 @@ func newProcess(n *Node) *process {
 	c := n.cluster
 	p := &process{cluster: c, machine: n, clock: c.newClock(), flushAt: never, alarmAt: never}
 	p.alarm, p.inflows = p.ring, map[*Node]*[peer.Lanes]peer.Inflow{}
-	p.assured = map[homeOf]assurance{}
+	p.assured, p.sealedFull = map[homeOf]assurance{}, map[record.ShardID]record.Epoch{}
 	if c.config.FiniteCPU {
 		p.cpu = &cpu{process: p}
 	}
@@ -149,6 +151,9 @@ func (p *process) receive(m Message) {
 		}
 		for _, seal := range m.Seals {
 			p.cluster.checker.Sealing(seal.Shard, seal.Epoch)
+			if p.disk.ReportedFull() {
+				p.sealedFull[seal.Shard] = max(p.sealedFull[seal.Shard], seal.Epoch)
+			}
 		}
 		p.node.Receive(m.Envelope)
 	}

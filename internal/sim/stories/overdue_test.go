@@ -178,6 +178,11 @@ func TestEvenALeaseThatIsNearlyOutSurvivesADoubt(t *testing.T) {
 // No script strikes here, so the checkers take the cluster for calm. A disk fills by itself, and
 // the epoch store is slow to replace that follower, as when it must first find another leader.
 func TestALeaseThatRunsOutWhileAFullFollowerIsReplacedGetsOnlyTheGrace(t *testing.T) {
+	t.Run("it stays full", func(t *testing.T) { replaceAFullFollowerSlowly(t, false) })
+	t.Run("it gets room meanwhile", func(t *testing.T) { replaceAFullFollowerSlowly(t, true) })
+}
+
+func replaceAFullFollowerSlowly(t *testing.T, getsRoom bool) {
 	storeIsSlow := false
 	s := begin(t, sim.Config{Nodes: 4, Tamper: func(e *peer.Envelope) *peer.Envelope {
 		if !storeIsSlow {
@@ -194,7 +199,11 @@ func TestALeaseThatRunsOutWhileAFullFollowerIsReplacedGetsOnlyTheGrace(t *testin
 	_, follower, _ := s.cast()
 	epoch := s.Epoch(0)
 	follower.Volume.Foreign, storeIsSlow = follower.Volume.Free(follower.Disk)-64<<10, true
-	s.Run(time.Second / 2)
+	s.Run(time.Second / 4)
+	if getsRoom {
+		follower.Volume.Foreign = 0
+	}
+	s.Run(time.Second / 4)
 	storeIsSlow = false
 	s.untilClosed(epoch)
 	s.Run(time.Second)
