@@ -97,6 +97,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-reacting-lengthens-waits.md](bug-reacting-lengthens-waits.md): On noisy or busy machines, reacting to a late node can make appends wait longer.
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
 - [bug-revoked-token-at-nodes-that-are-cut-off.md](bug-revoked-token-at-nodes-that-are-cut-off.md): Nodes that are cut off during a revocation still serve that token.
+- [bug-subscriptions-on-a-starved-node.md](bug-subscriptions-on-a-starved-node.md): On a machine with no CPU to spare, one token's subscriptions can still cost a node its shards.
 
 ### Checks and reviews of the fixes
 
@@ -241,6 +242,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-starved-supervisor.md](bug-starved-supervisor.md): A command with hundreds of busy workers on one CPU could outlast its `--if-absent` lock.
 - [bug-stop-beside-a-full-disk.md](bug-stop-beside-a-full-disk.md): A node that was stopped beside a full disk skipped its handover, and lost the leases' timers.
 - [bug-stuck-beside-a-lost-range.md](bug-stuck-beside-a-lost-range.md): Beside a lost range, a conditional append held up its client's others, and ReadLast had no way on.
+- [bug-subscriptions-made-at-full-speed.md](bug-subscriptions-made-at-full-speed.md): A node made one token's subscriptions as fast as it could, and was found slow.
 - [bug-tenants-cursors-spoiled-a-restore.md](bug-tenants-cursors-spoiled-a-restore.md): One tenant's saved cursors made every restore with a token fail.
 - [bug-test-took-retry-for-a-refusal.md](bug-test-took-retry-for-a-refusal.md): A test of budgets took "try again" for a refusal.
 - [bug-the-dead-listed-without-a-warning.md](bug-the-dead-listed-without-a-warning.md): Dead instances were listed long after their TTL, without `expiry_held`.

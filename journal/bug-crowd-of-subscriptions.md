@@ -8,8 +8,8 @@
 
 **Tests.** `TestATurnVisitsOnlySoManyOfATokensSubscriptions` and `TestACrowdMissesNothingThoughItIsVisitedOverManyTurns`, in `watch`.
 
-With the allowances cut to almost nothing, so that the simulator reaches these steps, 2,999 of 3,000 seeds passed. The other failed over a lease that expired late beside a disk that had filled.
+With the allowances cut to almost nothing, so that the simulator reaches these steps, 2,999 of 3,000 seeds passed. The other showed [a fault of the checker](bug-full-follower-was-no-fault.md).
 
-**What is left.** The review's own test passed 4 times in 6, on a machine with a load average of 180 to 1,100, and other tenants' appends waited up to 81 ms. The old code passed its one run there too. In the two failures the node was found slow. Its longest turns, 20 ms of CPU in a run that timed them, came while the subscriptions were being made, at over 100,000 a second. A token's rate of requests has [no quota](../docs/security.md#what-tokens-dont-protect).
+**What was left.** The review's own test passed 4 times in 6, on a machine with a load average of 180 to 1,100, and other tenants' appends waited up to 81 ms. The old code passed its one run there too. In the two failures the node was found slow. Its longest turns, 20 ms of CPU in a run that timed them, came while the subscriptions were being made, at over 100,000 a second. They are now [paced](bug-subscriptions-made-at-full-speed.md).
 
 **Cost.** The last of 260,000 subscriptions hears 64 turns later that its shard has moved, and another token's may wait behind them. When a token is passed over in the middle of a record, those with the same filter that had been offered it catch up from the log too. The allowance is still for each token, and not for the node.
