@@ -9,4 +9,6 @@ At first every broken channel counted. Seeds 194140159272, 194140160618 and 1941
 
 **Tests.** `TestALeaseOutlivesChannelsThatKeepBreaking`, with TTLs of 1, 3 and 10 s. With 1 s it lost the lease on all of twenty seeds before, and all three now pass on them. `TestANodeThatRestartsIsNotToldThatRenewalsAreStuck` failed with the first version.
 
+**A second way in.** In a check from outside, a node's outgoing link was slowed to 2 Mbit/s, and a lease of 1 s that was renewed through it expired. Its heartbeats still arrived, and its links for renewals were down. Staged as a story, the forwarder left each way as soon as that was in doubt, and so reported nothing until it had tried them all. It now reports a renewal that it has dropped, unless another is soon answered. `TestALeaseOutlivesAForwarderThatTriesOneWayAfterAnother` lost the lease on all of ten seeds before, and passes on twenty. The logs of the real run fit this cause, and don't prove it.
+
 **Cost.** While a forwarder keeps losing renewals, that writer holds dead leases too, with the warning `absent_node`, and for about 1.6 s afterwards.

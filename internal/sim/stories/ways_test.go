@@ -156,3 +156,28 @@ func TestALargeAnswerCrossesASlowLinkBetweenNodes(t *testing.T) {
 	}
 	atMost(s, "bytes of answers", sent, instances*instanceBytes*11/10)
 }
+
+// Heartbeats get out of the gateway's node, but no forwarded request does, as when its link is slow and
+// loses packets. Each way is left as soon as it is in doubt, and a short lease doesn't outlast trying them all.
+func TestALeaseOutlivesAForwarderThatTriesOneWayAfterAnother(t *testing.T) {
+	for _, nodes := range []int{5, 9} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: nodes})
+			_, forwarder, _ := s.cast()
+			holder := s.NewGatewayOf(forwarder)
+			holder.Keep(holder.Register(billing, "a", time.Second).Must())
+			s.Run(3 * time.Second)
+
+			lost := s.Drop(func(m sim.Message) bool {
+				if m.From == forwarder {
+					m.Batches = nil
+				}
+				return false
+			})
+			s.Run(8 * time.Second)
+			lost.Discard()
+			s.Run(4 * time.Second)
+			s.expectList(s.client.Discover(billing), "a")
+		})
+	}
+}
