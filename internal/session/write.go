@@ -51,7 +51,13 @@ type write struct {
 	// write can't be called refused, unless a final answer says so.
 	uncertain bool
 	strays    []*stray
+	// overtaken is how often a registration was turned away for a later one of its name.
+	overtaken int
 }
+
+// mostOvertaken is when a registration stops giving way. A name that others keep
+// registering would hold it up for ever, and with it the rest of its queue.
+const mostOvertaken = 3
 
 // A writeQueue holds one producer's unfinished writes to a shard, in order of sequence:
 //
@@ -176,7 +182,7 @@ func (w *write) transmit(l *link, floor uint64) {
 	if !w.doubtful() && q.producer == nil {
 		b.Known = q.shard.known
 	}
-	if b.Register != nil {
+	if b.Register != nil && w.overtaken < mostOvertaken {
 		b.Seen = new(q.shard.known)
 	}
 	q.shard.writer().writes++
@@ -211,6 +217,9 @@ func (w *write) onAnswer(r *api.Response) {
 		w.finish(r, nil)
 	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && w.mayBeCleared() && q.producer == nil:
 		w.uncertain = w.uncertain || inconclusive(r.Code)
+		if r.Code == api.Code_RETRY && w.body.Seen != nil && r.Next > *w.body.Seen {
+			w.overtaken++
+		}
 		if q.stall(w, r); r.Code == api.Code_AWAIT_KEY {
 			q.endLongWaits()
 		}

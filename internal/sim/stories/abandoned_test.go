@@ -59,3 +59,19 @@ func TestANewProcessTakesALiveNameThroughAFailover(t *testing.T) {
 	successor.Renew(registration.Must()).Must()
 	s.expect(s.client.Renew(old).Wait().Err != nil, "the old holder still has the name")
 }
+
+// The gateway's later writes to the shard wait for the registration.
+func TestARegistrationIsNotOvertakenForEver(t *testing.T) {
+	s := begin(t, sim.Config{})
+	_, forwarder, _ := s.cast()
+	gateway := s.NewGatewayOf(forwarder)
+	s.client.Register(billing, "a", time.Minute).Must()
+
+	registration, later := gateway.Register(billing, "a", time.Minute), gateway.Append(orders, "later")
+	for began := s.Now(); !later.Done; s.Run(time.Millisecond) {
+		s.expect(s.Now()-began < time.Second, "an append has waited a second behind the registration")
+		s.client.Register(billing, "a", time.Minute)
+	}
+	registration.Must()
+	later.Must()
+}
