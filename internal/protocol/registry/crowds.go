@@ -89,13 +89,14 @@ func (n *tenant) allSilent(t *lease, now time.Duration) bool {
 	return len(n.clients) == crowd && now-n.heard > t.ttl/2
 }
 
-func (e *Evidence) tenant(family uint64, now time.Duration) *tenant {
+// tenant begins a record if there is none. A tenant whose leases came from another writer is not new.
+func (e *Evidence) tenant(family uint64, now time.Duration, isNew bool) *tenant {
 	n := e.tenants[family]
 	if n == nil {
 		if e.tenants == nil {
 			e.tenants = map[uint64]*tenant{}
 		}
-		n = &tenant{weighed: now, novelty: newNovelty(now)}
+		n = &tenant{weighed: now, novelty: newNovelty(now, isNew)}
 		e.tenants[family] = n
 	}
 	return n
@@ -147,7 +148,7 @@ type suspect struct {
 func (e *Evidence) listClients(shards []*Leases, now time.Duration) map[client]suspect {
 	suspects := map[client]suspect{}
 	eachLease(shards, func(t *lease, hearing bool) {
-		n := e.tenant(t.client.family, now)
+		n := e.tenant(t.client.family, now, t.began > 0)
 		n.leases, n.ttls = n.leases+1, n.ttls+float64(t.ttl)
 		if !hearing {
 			n.doubted++
@@ -285,6 +286,6 @@ func (e *Evidence) Bequeath(shard *Leases) (shares []peer.Usual) {
 // Inherit takes what another node's Bequeath has returned.
 func (e *Evidence) Inherit(shares []peer.Usual, now time.Duration) {
 	for _, share := range shares {
-		e.tenant(share.Family, now).usual += float64(share.Thousandths) / 1000
+		e.tenant(share.Family, now, false).usual += float64(share.Thousandths) / 1000
 	}
 }

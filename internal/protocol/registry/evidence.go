@@ -58,8 +58,10 @@ func (e *Evidence) reasonToHold(t *lease, now time.Duration) api.HoldReason {
 	case n != nil && n.allSilent(t, now):
 		e.allSilent = true
 		return api.HoldMassSilence
-	case n != nil && t.inCrowd && n.holdsCrowd(now) && !e.awaitsVerdict(t):
-		return api.HoldMassSilence
+	case n != nil && t.inCrowd && n.holdsCrowd(now):
+		if t.awaited = e.awaitsVerdict(t); !t.awaited {
+			return api.HoldMassSilence
+		}
 	}
 	return ""
 }

@@ -165,7 +165,13 @@ func (l *Leases) Sweep(now time.Duration, reason api.HoldReason, e *Evidence, of
 		if own != "" && (t.heldLately > timing.LongestGap || own == api.HoldMassSilence && t.age(now) > t.ttl) {
 			l.warning.holding, l.delayedBy = own, own
 		}
-		if !running || !e.provesSilent(t, now) || len(expiries) == expiriesPerSweep || e.reprieves(t, v) {
+		if !running || !e.provesSilent(t, now) || len(expiries) == expiriesPerSweep {
+			continue
+		}
+		if e.reprieves(t, v) {
+			if t.deadline > now { // It has a crowd's grace, which no hold may follow.
+				l.warning.holding, l.delayedBy = api.HoldMassSilence, api.HoldMassSilence
+			}
 			continue
 		}
 		// A record that ends or replaces the lease may be on its way already.

@@ -16,10 +16,13 @@ import (
 //
 // So while a new tenant has such newcomers, a lease is not held with its crowd until it has run
 // out. By then the silences that began after its own can be seen, and they show the usual rate.
+// So short a look can take a rack for that rate. A tenant is therefore new for no longer than it must be.
 
 const (
 	// newForTTLs is how long a tenant is new, by the mean TTL of its leases. What is usual is learnt by then.
 	newForTTLs = 4 * usualAfterTTLs
+	// With fewer than fewSilences on record after quietAfterTTLs, it has shown its usual rate: next to none.
+	quietAfterTTLs, fewSilences = 1.5, crowd / 2
 	// mostSilences bounds the work of a verdict. A tenant with more is no longer taken for new.
 	mostSilences = 1000
 )
@@ -31,9 +34,13 @@ func (s span) length() time.Duration { return s.by - s.from }
 
 func (s span) overlaps(other span) bool { return s.from <= other.by && other.from <= s.by }
 
-// spanFrom leaves some slack for a renewal that is late.
+// spanFrom takes it that a holder renews at a third of the TTL or at half, and leaves some slack for a renewal that is late.
 func (t *lease) spanFrom(heard time.Duration) span {
-	return span{heard, heard + max(t.interval, t.ttl/3) + max(t.ttl/20, timing.Sweep)}
+	interval := max(t.interval, t.ttl/3)
+	if interval > t.ttl*2/5 {
+		interval = max(interval, t.ttl/2)
+	}
+	return span{heard, heard + interval + max(t.ttl/20, timing.Sweep)}
 }
 
 // A novelty is what a node knows of a tenant only for as long as it is new.
@@ -52,8 +59,8 @@ type novelty struct {
 	refuted  bool
 }
 
-func newNovelty(now time.Duration) novelty {
-	return novelty{since: now, silences: map[uint64]silence{}, verdicts: map[span]bool{}}
+func newNovelty(now time.Duration, isNew bool) novelty {
+	return novelty{since: now, settled: !isNew, silences: map[uint64]silence{}, verdicts: map[span]bool{}}
 }
 
 type silence struct {
@@ -61,16 +68,18 @@ type silence struct {
 	keptUntil time.Duration
 }
 
+// noteSilence passes over a renewal that may merely be late, which would pass for an abandoned lease.
 func (n *novelty) noteSilence(t *lease, heard, now time.Duration) {
-	if !n.settled {
-		n.silences[t.client.id] = silence{t.spanFrom(heard), now + t.ttl}
+	if s := t.spanFrom(heard); !n.settled && now > s.by {
+		n.silences[t.client.id] = silence{s, now + t.ttl}
 	}
 }
 
 // mature forgets old silences, and decides whether the tenant is still new, and churning.
 func (n *tenant) mature(now time.Duration) {
 	meanTTL := time.Duration(n.ttls / float64(max(n.leases, 1)))
-	n.settled = n.settled || len(n.silences) > mostSilences || now-n.since > newForTTLs*max(meanTTL, timing.SilenceMemory/2)
+	n.settled = n.settled || len(n.silences) > mostSilences || now-n.since > newForTTLs*max(meanTTL, timing.SilenceMemory/2) ||
+		float64(now-n.since) > quietAfterTTLs*float64(max(meanTTL, timing.SilenceMemory)) && n.isQuiet()
 	maps.DeleteFunc(n.silences, func(_ uint64, s silence) bool { return n.settled || now > s.keptUntil })
 	clear(n.verdicts)
 
@@ -80,6 +89,14 @@ func (n *tenant) mature(now time.Duration) {
 	}
 	newcomers = max(newcomers, n.wereReplaced)
 	n.churning, n.replaced = newToAll && newcomers > 0 && 2*newcomers >= silent, min(newcomers, silent)
+}
+
+func (n *tenant) isQuiet() bool {
+	silences := len(n.silences)
+	for _, r := range n.reports {
+		silences += len(r.Spans)
+	}
+	return silences < fewSilences
 }
 
 // reportedSpans returns a sample, chosen by client and so without regard to time.
@@ -196,13 +213,17 @@ func (e *Evidence) awaitsVerdict(t *lease) bool {
 func (e *Evidence) reprieves(t *lease, v verdict) bool {
 	switch {
 	case !e.awaitsVerdict(t):
-		return false
+		if !t.awaited {
+			return false
+		}
+		// No verdict will come, and the crowd may be too small by now for the hold that it missed.
 	case t.age(v.now) < t.ttl+timing.ShortTTLExtra:
 		return true
 	case !e.tenants[t.client.family].verdictOn(t, v.now):
-		t.inCrowd = false
+		t.inCrowd, t.awaited = false, false
 		return false
 	}
+	t.awaited = false
 	t.topUp(v.now, v.graceAfterHold(&t.timer))
 	return true
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
@@ -190,5 +191,124 @@ func TestAHoldThatWaitedForItsVerdictIsToldWithinASecondOfTheTTL(t *testing.T) {
 				t.Fatalf("a second after its TTL, a lease of a crowd is listed with the warning %q", reason)
 			}
 		}
+	}
+}
+
+// lostOfARack cuts a rack off for 25 s, over the given time, while others register. It returns how many leases it loses.
+func (c *newCluster) lostOfARack(size int, staggered time.Duration) int {
+	for i, h := range c.holders[:size] {
+		h.cutOffFrom, h.cutOffTo = c.now+staggered*time.Duration(i)/time.Duration(size), c.now+25*sec
+	}
+	for range 150 {
+		c.run(sec / 5)
+		c.add(sweep)
+	}
+	return c.lost
+}
+
+func TestAYoungTenantThatHasBeenQuietKeepsItsRack(t *testing.T) {
+	for seed := range uint64(5) {
+		c := startCluster(seed, 100, 0)
+		c.run(15 * sec)
+		if lost := c.lostOfARack(20, 3*sec); lost > 0 {
+			t.Errorf("seed %d: a rack that failed over 3 s lost %d leases", seed, lost)
+		}
+		c = startCluster(seed, 100, 0)
+		c.run(15 * sec)
+		c.holders[99].hasGiven, c.holders[98].cutOffFrom, c.holders[98].cutOffTo = true, c.now+5*sec, never
+		if lost := c.lostOfARack(12, 0); lost > 1 {
+			t.Errorf("seed %d: a rack beside two dead holders lost %d leases", seed, lost-1)
+		}
+	}
+}
+
+func TestATenantIsNotNewToWritersThatHaveRestarted(t *testing.T) {
+	for seed := range uint64(5) {
+		c := startCluster(seed, 100, 0)
+		c.run(100 * sec)
+		for i, shard := range c.shards {
+			shard.Leases, c.evidence[i] = NewLeases(shard.Leases.table, c.now, shard.doubt.limit), Evidence{}
+		}
+		c.run(5 * sec)
+		if lost := c.lostOfARack(20, 3*sec); lost > 0 {
+			t.Errorf("seed %d: %d live leases expired", seed, lost)
+		}
+	}
+}
+
+// Holders that renew at half of the TTL seem silent for a moment whenever they are late.
+func TestLateRenewalsAreNotANewTenantsUsualSilence(t *testing.T) {
+	for seed := range uint64(5) {
+		c := startCluster(seed, 100, 0)
+		for _, h := range c.holders {
+			h.every = 5*sec + 2*sweep
+		}
+		c.run(9 * sec)
+		if lost := c.lostOfARack(12, 0); lost > 0 {
+			t.Errorf("seed %d: %d live leases expired", seed, lost)
+		}
+	}
+}
+
+func TestARackThatFailsLittleByLittleInATenantsFirstSecondsKeepsItsLeases(t *testing.T) {
+	if knownbug.Expect(t, "rack-in-a-tenants-first-seconds", "live leases expired") {
+		return
+	}
+	c := startCluster(1, 100, 0)
+	c.run(7 * sec)
+	if lost := c.lostOfARack(30, 4*sec); lost > 0 {
+		t.Errorf("%d live leases expired", lost)
+	}
+}
+
+// The tenant stops being new while the leases await their verdict, and when too few are still silent to be a crowd.
+func TestALeaseThatAwaitedAVerdictInVainGetsItsGrace(t *testing.T) {
+	c := startCluster(1, 100, 0)
+	c.run(8 * sec)
+	for i, h := range c.holders[:12] {
+		h.cutOffFrom, h.cutOffTo = c.now, c.now+6*sec+time.Duration(i/6)*6*sec
+	}
+	for i := range 100 {
+		c.run(sec / 5)
+		c.add(sweep)
+		for w := range c.evidence {
+			if n := c.evidence[w].tenants[c.shards[w].leases[0].client.family]; i == 32 {
+				n.settled = true
+			}
+		}
+	}
+	if c.lost > 0 {
+		t.Errorf("%d live leases expired", c.lost)
+	}
+}
+
+// The tenant is not new. Six of the twelve have a TTL of a minute.
+func TestARackKeepsItsShortLeasesBesideLongOnes(t *testing.T) {
+	if knownbug.Expect(t, "few-clients-that-reach-no-node", "live leases expired") {
+		return
+	}
+	c := startCluster(1, 100, 0)
+	for _, h := range c.holders[:6] {
+		h.in.TtlMs, h.every = 60_000, 20*sec
+	}
+	c.run(105 * sec)
+	if lost := c.lostOfARack(12, 0); lost > 0 {
+		t.Errorf("%d live leases expired", lost)
+	}
+}
+
+// Half of the crowd is back before the verdict, so no hold follows it.
+func TestTheGraceOfAVerdictIsToldAsAMassSilence(t *testing.T) {
+	c := startCluster(1, 100, 0)
+	c.run(8 * sec)
+	for i, h := range c.holders[:12] {
+		h.cutOffFrom, h.cutOffTo = c.now, c.now+6*sec+time.Duration(i/6)*time.Minute
+	}
+	for range 80 {
+		c.run(sec / 5)
+		c.add(sweep)
+	}
+	if reason := c.holders[11].shard.Held(c.now - sweep); c.lost > 0 || reason != api.HoldMassSilence {
+		t.Errorf("%d leases expired, and the warning is %q", c.lost, reason)
 	}
 }
