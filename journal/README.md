@@ -206,6 +206,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-reads-hold-more-than-their-price.md](bug-reads-hold-more-than-their-price.md): Watches, look-ups and renewals could hold far more memory than they were charged.
 - [bug-rebuild-reused-offsets.md](bug-rebuild-reused-offsets.md): A rebuild could give out offsets again, or lower ones.
 - [bug-register-gave-up.md](bug-register-gave-up.md): `register` stopped a healthy service after one failed try at registering again.
+- [bug-release-was-never-taken-back.md](bug-release-was-never-taken-back.md): A node that was no home could delete its copy long after a home had lost its own.
 - [bug-removal-of-last-copies.md](bug-removal-of-last-copies.md): `node remove` dropped running nodes that held the last copies.
 - [bug-removed-unbeknown.md](bug-removed-unbeknown.md): A voter could be removed unbeknown to another, and its address and one old disk then forked the map.
 - [bug-renew-many-holds-up-a-stop.md](bug-renew-many-holds-up-a-stop.md): A node that was serving `RenewMany` took 30 s to exit after SIGTERM.
@@ -223,6 +224,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-revoked-token-at-a-node-that-thaws.md](bug-revoked-token-at-a-node-that-thaws.md): A node that thawed served a revoked token older data.
 - [bug-revoked-token-at-a-stranded-writer.md](bug-revoked-token-at-a-stranded-writer.md): A revoked token could still write at a writer that was cut off or frozen while another replica of its shard was down.
 - [bug-revoked-token-reads-later-events.md](bug-revoked-token-reads-later-events.md): A node that thawed showed a revoked token an event that was appended after its revocation.
+- [bug-rewrite-left-its-temporary-file.md](bug-rewrite-left-its-temporary-file.md): A rewrite whose rename found no room left its temporary file until the next start.
 - [bug-routes-at-once-unguarded.md](bug-routes-at-once-unguarded.md): No test noticed when the heuristic `routes-at-once` was switched off.
 - [bug-seal-without-an-answer.md](bug-seal-without-an-answer.md): In a one-way partition, a node sealed working shards that it could not close.
 - [bug-sealed-as-a-partition-began.md](bug-sealed-as-a-partition-began.md): A writer sealed working shards just after a partition had taken the epoch store from it.
@@ -255,6 +257,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-unread-errors.md](bug-unread-errors.md): A caller with no token could fill a node's memory with gRPC errors that it never read.
 - [bug-unread-records-were-deleted.md](bug-unread-records-were-deleted.md): Retained records that could not be read for a moment might be deleted before their repair.
 - [bug-unreadable-files.md](bug-unreadable-files.md): A file that couldn't be opened or read was not repaired, or kept its node from starting.
+- [bug-unreadable-was-taken-for-lost.md](bug-unreadable-was-taken-for-lost.md): Records that could not be read for a while were reported as lost, and `accept-loss` would give them up.
 - [bug-unsure-records-read-as-history.md](bug-unsure-records-read-as-history.md): After a rebuild, reads, look-ups and backups passed off a deposed writer's records as history.
 - [bug-unsure-tail-after-a-rebuild.md](bug-unsure-tail-after-a-rebuild.md): After a rebuild, a deposed writer's write was acknowledged, and two holders had the same fencing token.
 - [bug-unsynced-data-directory.md](bug-unsynced-data-directory.md): A power cut could take a whole data directory, if the start that made it had failed.

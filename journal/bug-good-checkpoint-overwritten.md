@@ -8,6 +8,8 @@
 
 **Another way in.** One failed read sets a good checkpoint aside, and the next save deleted it, even if that was of an older state. A node without a checkpoint saves any that a peer has, even one that is too old to replay from. Now a save reads the spare first, and leaves one that is good and newer for the next start.
 
-**Tests.** `TestADamagedCheckpointIsNotSetAsideOverAGoodOne` and `TestAnOlderCheckpointDoesNotReplaceOneThatCouldNotBeRead`.
+**Two more,** found by [the next review](review-of-unread-records.md). The save still deleted a spare that could not yet be read. And it overwrote a good checkpoint that had stayed under the usual name since there was a spare already. Now, until the disk's damage is mended, a file whose read fails counts as newer, and a save first moves such a one to the spare name.
+
+**Tests.** `TestADamagedCheckpointIsNotSetAsideOverAGoodOne`, `TestAnOlderCheckpointDoesNotReplaceOneThatCouldNotBeRead` and `TestAnOlderCheckpointDoesNotReplaceOneThatStillCannotBeRead`.
 
 **Cost.** Until that save, each start finds the damage again. Each save tries to open one more file.

@@ -7,11 +7,11 @@
 - A file that can't be opened has no known size, so it had no damaged bytes. If it was found so just after it was chosen for a rewrite, it was replaced by nothing.
 - A sidecar that had waited for room gave its file the size of the readable part, so a damaged end was forgotten.
 
-**Fix.** Until the disk's damage is mended, such a file goes only with a newer one that has history in it. Its own expired records are enough only on a disk that is short of room, since repair may be waiting for that. A file with nothing readable is not rewritten meanwhile, and a late sidecar keeps the file's size.
+**Fix.** Until the disk's damage is mended, such a file goes only with a newer one that has history in it. Its own expired records are enough only on a disk that is so short of room that repair is waiting. A file with nothing readable is not rewritten meanwhile, and a late sidecar keeps the file's size.
 With the exception for room taken out, 1,200 runs then lost nothing.
 
 Such records also stayed out of use, through restarts too, until the scrub got to their file, which can take hours. Were that so on every copy, status would meanwhile advise accepting their loss. Each pass of the scrub now begins with those files.
 
-**Tests.** `TestTheScrubBeginsWithFilesThatCouldNotBeRead`, `TestADamagedFileOutlastsItsOwnOlderRecordsUntilItIsRepaired`, `TestAFileThatCannotBeOpenedIsNotRewrittenAsEmpty` and `TestADamagedEndIsRememberedWhenItsSidecarHadToWaitForRoom` each failed before. `TestADamagedFileGoesWithItsOwnRecordsIfRepairHasNoRoom` holds the exception.
+**Tests.** `TestTheScrubBeginsWithFilesThatCouldNotBeRead`, `TestADamagedFileOutlastsItsOwnOlderRecordsUntilItIsRepaired`, `TestAFileThatCannotBeOpenedIsNotRewrittenAsEmpty` and `TestADamagedEndIsRememberedWhenItsSidecarHadToWaitForRoom` each failed before. `TestADamagedFileGoesWithItsOwnRecordsIfRepairHasNoRoom` holds the exception. That began at first while repair still had room, which `TestADamagedFileStaysWhileItsRepairStillHasRoom` showed.
 
-**Cost.** A damaged file may stay until the next one expires, or until its repair is done.
+**Cost.** A damaged file may stay until the next one expires, or until its repair is done. With every file damaged and no repair, a log reached 1.9 times its `--max-bytes` before they went.

@@ -19,7 +19,7 @@ It read the changes since ad4b8b0 to the log's storage, searches, release, reten
 | `TestASearchPassesOverEpochsThatLackItsName`, `TestADiskWithABadInodeAndNoIdentityIsANewMember` | No longer expected to fail, and they want the same. |
 | `disktest`'s `Check` | Stricter: it also checks skims. |
 
-**Still in doubt.**
+**Still in doubt** at the time. [The next review](review-of-unread-records.md) took up all three.
 - If reads fail for a while on every copy, and writes don't, status reports a loss that is none. A log file comes back only with the scrub's next pass, and a checkpoint only at the next start. So a restart mends both, but accepting the loss first makes it real.
 - A release is not taken back. A real disk may delete the records much later, without asking the homes again.
 - A rewrite whose rename finds no room leaves its temporary file until the next start.

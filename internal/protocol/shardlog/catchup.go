@@ -87,7 +87,7 @@ func (s *Shard) takeFetched(c *decodedCheckpoint, unfetched, unusable error) {
 	case errors.Is(unfetched, errNowhere):
 		s.state.askedPeers = true
 		if from < replayFrom && !s.givenUp(from) {
-			s.log.noteLoss(s.ID, record.Range{From: from, To: replayFrom})
+			s.log.noteLoss(s.ID, 0, record.Range{From: from, To: replayFrom})
 		}
 	default:
 		// The log will do instead, unless a silent peer may have what it lacks.

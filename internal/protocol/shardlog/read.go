@@ -133,7 +133,7 @@ func (s *Shard) explain(q record.Query, err error) error {
 	case lost.Range.From < horizon:
 		return ErrTrimmed
 	}
-	s.log.noteLoss(s.ID, lost.Range)
+	s.log.noteLoss(s.ID, q.Epoch, lost.Range)
 	return err
 }
 

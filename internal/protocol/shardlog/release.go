@@ -6,12 +6,15 @@ import (
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // A disk also has records of shards that its node doesn't keep: it was a stand-in, or a
 // home before a change. Those are nobody's history, so they must move no horizon. But they
 // share files with records that a limit on retained bytes has to free. So a node near
 // its limit releases its own copy of the closed epochs, once all three homes say that they have them.
+// The disk may get round to deleting them only much later. So the node goes on asking, and takes
+// the release back while the homes don't say so again.
 
 // keeps reports whether this node is a home of the shard, or will be once the map knows that it is back.
 func (s *Shard) keeps() bool { return s.isHome() || s.Info().AwaitsReturnOf(s.log.ID()) }
@@ -50,13 +53,22 @@ func (s *Shard) reviewRelease(usage disk.Usage) {
 	switch {
 	case s.keeps() && s.released > 0:
 		s.released, s.inventory = 0, inventory{}
-	case !s.keeps() && usage.NearLimit && s.released < s.segment.Start:
+	case !s.keeps() && usage.NearLimit && s.releaseIsDue():
 		s.holders = nil
 		for _, home := range s.Info().Homes {
 			e := s.log.ToNode(home, peer.Bulk)
 			e.HistoryAsks = append(e.HistoryAsks, s.at())
 		}
 	}
+}
+
+func (s *Shard) releaseIsDue() bool {
+	return s.released < s.segment.Start || s.released > s.Horizon() && s.log.Now()-s.releasedAt >= timing.ReleaseRenewal
+}
+
+// releaseHolds reports whether the disk may drop the released records now.
+func (s *Shard) releaseHolds() bool {
+	return !s.keeps() && s.log.Now()-s.releasedAt < timing.ReleaseLifetime
 }
 
 // onHistoryAsk answers only if this node is a home that lacks nothing before the epoch.
@@ -77,6 +89,6 @@ func (s *Shard) onHistoryHeld(from peer.Sender, at peer.At) {
 	s.holders = append(s.holders, from.Node)
 	homes := s.Info().Homes
 	if len(homes) == shardmap.Copies && !slices.ContainsFunc(homes, func(home shardmap.NodeID) bool { return !slices.Contains(s.holders, home) }) {
-		s.released = s.segment.Start
+		s.released, s.releasedAt = s.segment.Start, s.log.Now()
 	}
 }

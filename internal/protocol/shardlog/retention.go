@@ -104,7 +104,7 @@ func (l *Log) logExcess(reports []shardmap.Progress, now time.Duration) {
 // floor returns where the records begin that this node must keep.
 func (s *Shard) floor() disk.Floor {
 	floor := disk.Floor{Offset: s.Horizon()}
-	if !s.keeps() {
+	if s.releaseHolds() {
 		floor.Offset = max(floor.Offset, s.released)
 	}
 	// A replica needs the records after its own checkpoint. Any other node would begin from a peer's.

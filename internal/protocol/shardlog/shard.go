@@ -57,6 +57,8 @@ type Shard struct {
 	// holders has those that have said so of the epochs before the open one. See release.go.
 	released record.Offset
 	holders  []shardmap.NodeID
+	// releasedAt is when the homes last all said so.
+	releasedAt time.Duration
 }
 
 // Info returns the map's entry for the shard.

@@ -19,12 +19,14 @@ import (
 
 type seenLoss struct {
 	shardmap.Loss
+	// in is the epoch of the records, or 0 if it is a checkpoint that is gone.
+	in record.Epoch
 	at time.Duration
 	// boots are the members' at that time. One that starts again may bring a copy back.
 	boots []shardmap.Boot
 }
 
-func (l *Log) noteLoss(shard record.ShardID, r record.Range) {
+func (l *Log) noteLoss(shard record.ShardID, in record.Epoch, r record.Range) {
 	loss := shardmap.Loss{Shard: shard, Range: r}
 	if i := slices.IndexFunc(l.losses, func(s seenLoss) bool { return s.Loss == loss }); i >= 0 {
 		l.losses[i].at, l.losses[i].boots = l.Now(), l.boots()
@@ -32,7 +34,7 @@ func (l *Log) noteLoss(shard record.ShardID, r record.Range) {
 	}
 	l.Log.Error("every copy of some records is gone", "shard", shard, "from", r.From, "to", r.To)
 	l.forgetLosses()
-	l.losses = append(l.losses, seenLoss{loss, l.Now(), l.boots()})
+	l.losses = append(l.losses, seenLoss{loss, in, l.Now(), l.boots()})
 }
 
 func (l *Log) boots() (boots []shardmap.Boot) {
@@ -44,7 +46,9 @@ func (l *Log) boots() (boots []shardmap.Boot) {
 
 func (l *Log) forgetLosses() {
 	l.losses = slices.DeleteFunc(l.losses, func(s seenLoss) bool {
-		return l.Now()-s.at > timing.LossMemory || l.Map.Accepted(s.Loss) || !slices.Equal(s.boots, l.boots())
+		// The disk may have read the records after all, or repair may have brought them from one that has.
+		found := s.in != 0 && l.Disk.Held(s.Shard, s.in).Overlaps(s.Range)
+		return found || l.Now()-s.at > timing.LossMemory || l.Map.Accepted(s.Loss) || !slices.Equal(s.boots, l.boots())
 	})
 }
 

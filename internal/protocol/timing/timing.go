@@ -300,6 +300,10 @@ const (
 	// LongestMarkGap is the most time between a node's looks at whether horizons can move.
 	// It keeps a node that is over its limit on retained bytes from waiting long.
 	LongestMarkGap = time.Second
+	// A node that is no home may drop its copy for ReleaseLifetime after the homes said that they
+	// have the records. It asks again after ReleaseRenewal, which leaves time for a lost answer.
+	ReleaseRenewal  = 2 * LongestMarkGap
+	ReleaseLifetime = ReleaseRenewal + 3*LongestMarkGap
 	// CheckpointAfter is how long a shard's changes may go without a checkpoint. A restart
 	// then need not search the log for the scattered records of a quiet shard.
 	CheckpointAfter = 30 * time.Second

@@ -17,7 +17,7 @@ import (
 const checkpointFormat = "%05d.ckpt"
 
 // A shard's file has a spare name. A damaged one is moved there, so that it is found only
-// once, but is taken back by an Open that can read it after all. A good one is saved
+// once, but is taken back if it can be read after all. A good one is saved
 // there while the usual name is broken.
 const spareSuffix = ".spare"
 
@@ -135,6 +135,9 @@ func (c *checkpoints) takeUp(name string) error {
 
 // setAside forgets a checkpoint that can't be read, so that the node saves another.
 func (c *checkpoints) setAside(shard record.ShardID, name string, why error) error {
+	if err := c.checkDevice(why); err != nil {
+		return err
+	}
 	return c.cureDamage(c.dir.join(name), why, func() error {
 		c.mu.Lock()
 		delete(c.good, shard)
@@ -160,22 +163,31 @@ func (c *checkpoints) save(shard record.ShardID, next record.Offset, data []byte
 	spare := name + spareSuffix
 	if c.dir.isBroken(name) {
 		name = spare
+	} else if c.wouldOverwriteNewer(shard, next) && !c.mayBeNewer(spare, shard, next) {
+		_ = c.dir.fs.Rename(c.dir.join(name), c.dir.join(spare)) // If this fails, the save still matters more.
 	}
 	if err := c.dir.replace(name, encodeCheckpoint(shard, next, data)); err != nil {
 		return err
 	}
 	c.remember(shard, checkpointInfo{name, next, len(data)})
-	if name == spare || c.isNewer(spare, shard, next) {
+	if name == spare || c.mayBeNewer(spare, shard, next) {
 		return nil
 	}
 	return c.dir.remove(spare)
 }
 
-// isNewer reports whether a file that was set aside can be read after all, and is beyond next.
-// The node may be saving an old one only for want of it, so it stays for the next Open.
-func (c *checkpoints) isNewer(name string, shard record.ShardID, next record.Offset) bool {
+// wouldOverwriteNewer reports whether damage has left what may be beyond next under the usual name.
+func (c *checkpoints) wouldOverwriteNewer(shard record.ShardID, next record.Offset) bool {
+	name := checkpointName(shard)
+	known, _ := c.info(shard)
+	return c.sound.finding.Load() != 0 && (known.name != name || known.next > next) && c.mayBeNewer(name, shard, next)
+}
+
+// mayBeNewer reports whether a file that was set aside is beyond next, or may prove so before the
+// disk's damage is mended. The node may be saving an old one only for want of it, so it stays.
+func (c *checkpoints) mayBeNewer(name string, shard record.ShardID, next record.Offset) bool {
 	found, _, err := readCheckpoint(c.dir, name, shard)
-	return err == nil && found > next
+	return err == nil && found > next || isFailedRead(err) && c.sound.finding.Load() != 0
 }
 
 // load returns a shard's checkpoint, which it reads through dir, or nil if it can't.

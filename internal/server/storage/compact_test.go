@@ -227,3 +227,22 @@ func TestADamagedEndIsRememberedWhenItsSidecarHadToWaitForRoom(t *testing.T) {
 		t.Fatal("the file is gone, with a retained record that could not be read")
 	}
 }
+
+// Each try has a new name, so they would add up.
+func TestARewriteWhoseRenameFindsNoRoomLeavesNoFile(t *testing.T) {
+	m := newMachine(t, injecting(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRename && strings.HasSuffix(op.Path, logSuffix+tempSuffix) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	run := kilobyteAt(1, 0)
+	m.appendSynced(run)
+	m.restart()
+	_, err := m.store.records.rewrite(m.store.records.catalog.list()[0], nil)
+	m.must(err)
+	if left := m.files(logDir, tempSuffix); len(left) > 0 {
+		t.Fatalf("it left %v", left)
+	}
+	disktest.CheckRun(t, m, run)
+}

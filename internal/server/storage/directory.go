@@ -227,12 +227,12 @@ func (d directory) replace(name string, contents []byte) error {
 	if _, err = f.Write(contents); err == nil {
 		err = f.SyncData()
 	}
-	if err := errors.Join(err, f.Close()); err != nil {
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = d.fs.Rename(temp, d.join(name))
+	}
+	if err != nil {
 		// On a full disk, the part that was written holds room that others need.
 		return errors.Join(err, d.remove(name+tempSuffix))
-	}
-	if err := d.fs.Rename(temp, d.join(name)); err != nil {
-		return err
 	}
 	if err = d.sync(); isNoRoom(err) {
 		// The new file can be written again if it found no room, but a directory

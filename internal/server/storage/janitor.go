@@ -86,7 +86,7 @@ func (l *recordLog) drop(floors []disk.Floor) {
 	// What could not be read may yet prove readable, so it goes only together with history that is
 	// no older. Records of shards that are not kept may go at any age, and say nothing of it. Nor do
 	// a file's own, which may be older. They count only when its repair may be waiting for room.
-	went, kept, aged, tight := 0, l.keptShards(), false, l.space.usage().Tight
+	went, kept, aged, low := 0, l.keptShards(), false, l.space.usage().Low
 	for _, f := range slices.Backward(l.catalog.list()) {
 		if l.isActive(f) {
 			continue
@@ -97,7 +97,7 @@ func (l *recordLog) drop(floors []disk.Floor) {
 			readable = c.spans > 0 && !l.awaitsRepair(c)
 			isHistory = slices.ContainsFunc(c.parts, func(p part) bool { return kept.has(p.shard) })
 		})
-		goes := !l.catalog.anySpan(f, needed) && (readable || aged || isHistory && tight)
+		goes := !l.catalog.anySpan(f, needed) && (readable || aged || isHistory && low)
 		if goes && !l.isClosing() {
 			went, aged = went+1, aged || isHistory
 			l.attempt(func() error { return l.delete(f, went <= gentleFiles) })

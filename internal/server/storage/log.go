@@ -165,6 +165,9 @@ func (l *recordLog) load(f *file) error {
 	if scanErr != nil && !isDamage(scanErr) {
 		return scanErr
 	}
+	if err := l.checkDevice(scanErr); err != nil {
+		return err
+	}
 	save := func() error { return l.saveSidecar(f, index, size) }
 	// After a crash, a missing sidecar and a torn last batch are to be expected.
 	switch {
@@ -249,6 +252,15 @@ func (l *recordLog) reindex(f *file, generation int, why error) {
 		l.logger.Warn("cannot check a log file", "error", err)
 		return
 	}
+	if err := l.checkDevice(err); err != nil {
+		l.fail(err)
+		return
+	}
+	l.takeScan(f, index, size, why)
+}
+
+// takeScan needs f's work lock.
+func (l *recordLog) takeScan(f *file, index *logfile.Index, size int64, why error) {
 	f.generation++
 	l.attempt(func() error {
 		return l.cureDamage(l.dir.join(f.logName), why, func() error { return l.saveSidecar(f, index, size) })

@@ -33,7 +33,8 @@
 // (reindex, in log.go). What is lost thereby leaves Held, and the node copies it
 // from a peer like anything else that it lacks. Nothing is mended in place, and
 // a restart never appends to an old file. That there was damage is remembered
-// until the node has made up for it (damage.go).
+// until the node has made up for it (damage.go), and meanwhile the file is tried
+// again (reread.go).
 //
 // A write or sync that fails stops the Store for good. The kernel may have
 // dropped the dirty pages, so a second sync that succeeded would prove nothing.
@@ -170,6 +171,7 @@ func open(o Options, t tuning) (*Store, error) {
 	s.backfiller = startPool(1)
 	s.background.Go(s.runJanitor)
 	s.background.Go(s.runScrub)
+	s.background.Go(s.runRereader)
 	s.background.Go(s.records.runGrouper)
 	return s, nil
 }

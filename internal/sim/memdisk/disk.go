@@ -185,8 +185,11 @@ func (d *Disk) Skim(q record.Query, stretches []record.Stretch, done func(passed
 	}, func() { done(passed) })
 }
 
-// Drop deletes all that it may, at once.
+// Drop deletes all that it may at once, or nothing.
 func (d *Disk) Drop(floors []disk.Floor) {
+	if d.volume.PutsOffDrops {
+		return
+	}
 	for _, run := range d.image.drop(floors) {
 		d.driver.Dropped(run)
 	}

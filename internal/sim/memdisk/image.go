@@ -171,6 +171,15 @@ func (im *Image) TakeRaftLog(other *Image) {
 	im.raft, im.raftBytes = slices.Clone(other.raft), other.raftBytes
 }
 
+// RegainRecords adds the runs of another image, as when files prove readable after all.
+func (im *Image) RegainRecords(other *Image) {
+	for _, e := range other.epochs {
+		for _, run := range e.runs {
+			im.store(run.Run, run.written)
+		}
+	}
+}
+
 // Scrub forgets whatever is damaged, as if it had all been read.
 func (im *Image) Scrub() {
 	for _, e := range im.epochs {

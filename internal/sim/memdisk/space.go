@@ -28,6 +28,8 @@ type Volume struct {
 	Foreign uint64
 	// MaxBytes is the node's limit on retained bytes, or 0.
 	MaxBytes uint64
+	// PutsOffDrops keeps all records, as a real disk does while their files have others that are needed.
+	PutsOffDrops bool
 }
 
 // Reserve returns the free room below which the disk is full.

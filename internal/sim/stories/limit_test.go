@@ -126,3 +126,28 @@ func TestAFormerHomeCopiesAgainWhatItHasReleased(t *testing.T) {
 	s.until(func() bool { return s.tail(spare, epoch) == 5 })
 	s.end(events...)
 }
+
+func TestAReleaseIsTakenBackIfAHomeLosesTheRecords(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4, MaxBytes: 20_000})
+	writer, a, home := s.cast()
+	standIn := s.Others(writer, a, home)[0]
+	home.Kill()
+	s.until(func() bool { return slices.Contains(s.Replicas(0), standIn) })
+	events, epoch := s.saveMany(5), s.Epoch(0)
+	home.Start()
+	s.SettleAfterProbation()
+	standIn.Volume.MaxBytes, standIn.Volume.PutsOffDrops = 1, true
+	s.Run(5 * time.Second)
+
+	repair := s.Drop(all(to(home), fetched))
+	home.Disk.DamageRuns(s.Rand, 1)
+	home.Disk.Scrub()
+	s.Run(10 * time.Second)
+	standIn.Volume.PutsOffDrops = false
+	s.Run(5 * time.Second)
+	s.expect(s.tail(standIn, epoch) == 5, "the stand-in has dropped a third copy")
+
+	repair.Discard()
+	s.until(func() bool { return s.tail(standIn, epoch) == 0 })
+	s.end(events...)
+}

@@ -262,6 +262,17 @@ func TestALossThatWasNotNamedIsNotGivenUp(t *testing.T) {
 	s.expect(len(s.Map().Shards[0].Lost) == 0, "a loss that the operator never saw was given up")
 }
 
+func TestARecordThatARunningNodeCanReadAgainIsNotGivenUp(t *testing.T) {
+	s := begin(t, sim.Config{})
+	_, holder, _ := s.cast()
+	intact := s.loseARecord(holder)
+	late := s.LossAccepted()
+
+	holder.Disk.RegainRecords(intact)
+	s.expectError(s.client.Admin(holder, late), session.ErrTimeout)
+	s.end("lost")
+}
+
 func TestARecordThatIsFoundAgainIsNotGivenUp(t *testing.T) {
 	s := begin(t, sim.Config{})
 	writer, holder, _ := s.cast()

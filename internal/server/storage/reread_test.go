@@ -1,0 +1,166 @@
+package storage
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/disk/disktest"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// failingReads fails, while broken is set, the reads of the files with that in their names.
+func failingReads(name string, broken *atomic.Bool) func(*machine) {
+	return injecting(func(op errorfs.Op) error {
+		if broken.Load() && isRead(op) && strings.Contains(op.Path, name) {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+// withOneScrub leaves the scrub's second pass as far off as it is on a large disk.
+func withOneScrub(m *machine) { m.tuning.scrubDelay, m.tuning.scrubRest = time.Millisecond, time.Hour }
+
+func queryOf(run record.Run) record.Query {
+	return record.Query{Shard: run.Shard, Epoch: run.Epoch, Range: record.Range{From: run.First, To: run.End()}, MaxRecords: 1, MaxBytes: 1}
+}
+
+// If it went on, it would tell its peers that it has no copy, and they might all be saying so.
+func TestADeviceThatCanReadNothingStopsTheStoreAndCostsNothing(t *testing.T) {
+	run := kilobyteAt(1, 0)
+	for name, read := range map[string]func(*Store){
+		"records":    func(s *Store) { s.records.read(queryOf(run)) },
+		"checkpoint": func(s *Store) { s.checkpoints.load(s.checkpoints.dir, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var broken atomic.Bool
+			m := newMachine(t, failingReads("", &broken))
+			m.appendSynced(run)
+			m.await(func(done func()) { m.store.SaveCheckpoint(0, 1, []byte("state"), done) })
+			broken.Store(true)
+			read(m.store)
+			if len(m.store.Held(run.Shard, run.Epoch)) == 0 || m.store.Checkpointed(0) != 1 {
+				t.Error("it says that it has no copy")
+			}
+			if m.store.Close() == nil {
+				t.Error("it went on")
+			}
+			broken.Store(false)
+			if m.start(); m.store.Damage() != 0 || !disktest.Serves(t, m, run) || m.store.Checkpointed(0) != 1 {
+				t.Error("the next start lacks something")
+			}
+		})
+	}
+}
+
+func TestRecordsThatCouldNotBeReadComeBackWithoutTheScrub(t *testing.T) {
+	for _, room := range []uint64{50 << 30, 1 << 20} {
+		var broken atomic.Bool
+		m := newMachine(t, withOneScrub, failingReads(logSuffix, &broken))
+		run := kilobyteAt(1, 0)
+		m.appendSynced(run)
+		m.fs.(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: room})
+		m.store.space.poll()
+		broken.Store(true)
+		if m.store.records.read(queryOf(run)); len(m.store.Held(run.Shard, run.Epoch)) > 0 {
+			t.Fatal("what can't be read counts as a copy")
+		}
+		broken.Store(false)
+		m.eventually("the records are held again", func() bool { return disktest.Holds(m, []record.Run{run}) })
+		disktest.CheckRun(t, m, run)
+	}
+}
+
+func TestACheckpointThatCouldNotBeReadComesBackWithoutARestart(t *testing.T) {
+	var broken atomic.Bool
+	m := newMachine(t, withOneScrub, failingReads(".ckpt", &broken))
+	m.await(func(done func()) { m.store.SaveCheckpoint(0, 3, []byte("state"), done) })
+	broken.Store(true)
+	if disktest.LoadCheckpoint(t, m, 0); m.store.Checkpointed(0) != 0 {
+		t.Fatal("what can't be read counts as a copy")
+	}
+	broken.Store(false)
+	m.eventually("it has the checkpoint again", func() bool { return m.store.Checkpointed(0) == 3 })
+}
+
+func TestAnOlderCheckpointDoesNotReplaceOneThatStillCannotBeRead(t *testing.T) {
+	for _, hasSpare := range []bool{false, true} {
+		var broken atomic.Bool
+		m := newMachine(t, failingReads(".ckpt", &broken))
+		m.await(func(done func()) { m.store.SaveCheckpoint(0, 3, []byte("state"), done) })
+		if hasSpare {
+			m.must(m.store.checkpoints.dir.replace(checkpointName(0)+spareSuffix, nil))
+		}
+		broken.Store(true)
+		disktest.LoadCheckpoint(t, m, 0)
+		for next := range record.Offset(2) {
+			m.await(func(done func()) { m.store.SaveCheckpoint(0, 1+next, []byte("older"), done) })
+		}
+		broken.Store(false)
+		if m.restart(); string(disktest.LoadCheckpoint(t, m, 0)) != "state" {
+			t.Errorf("the newer checkpoint is gone (with a spare: %v)", hasSpare)
+		}
+	}
+}
+
+func TestACheckpointThatCanNeverBeReadGoesOnceTheDiskIsMended(t *testing.T) {
+	var broken atomic.Bool
+	m := newMachine(t, failingReads(".ckpt", &broken))
+	m.await(func(done func()) { m.store.SaveCheckpoint(0, 3, []byte("state"), done) })
+	broken.Store(true)
+	disktest.LoadCheckpoint(t, m, 0)
+	m.await(func(done func()) { m.store.ClearDamage(m.store.Damage(), done) })
+	m.await(func(done func()) { m.store.SaveCheckpoint(0, 4, []byte("newer"), done) })
+	if files := m.files(checkpointsDir, ""); len(files) != 1 {
+		t.Fatalf("a newer one has left %v", files)
+	}
+}
+
+func TestADamagedFileStaysWhileItsRepairStillHasRoom(t *testing.T) {
+	m := newMachine(t, func(m *machine) { m.tuning.tick = time.Hour })
+	m.appendSynced(kilobyteAt(1, 0))
+	m.appendSynced(kilobyteAt(1, 1))
+	m.stop()
+	path := m.files(logDir, logSuffix)[0]
+	m.flip(path, len(m.contents(path))-100)
+	m.fs.(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 2 << 30})
+	m.start()
+	log := m.store.records
+	log.reindex(log.catalog.list()[0], 0, errLogMissing)
+	if usage := m.store.Usage(); !usage.Tight || usage.Low {
+		t.Fatalf("the usage is %+v", usage)
+	}
+	if log.drop([]disk.Floor{{Epoch: 1, Offset: 1}}); len(m.files(logDir, logSuffix)) == 0 {
+		t.Fatal("the file is gone, with a retained record that could not be read")
+	}
+}
+
+func TestAFileThatStaysDamagedIsNoNewFinding(t *testing.T) {
+	var broken atomic.Bool
+	m := newMachine(t, failingReads(logSuffix, &broken))
+	good := kilobyteAt(1, 0)
+	m.appendSynced(good)
+	m.appendSynced(kilobyteAt(1, 1))
+	m.stop()
+	path := m.files(logDir, logSuffix)[0]
+	m.flip(path, len(m.contents(path))-100)
+	m.start()
+	log := m.store.records
+	damaged := log.catalog.list()[0]
+	log.reindex(damaged, 0, errLogMissing)
+	finding := m.store.Damage()
+	for _, fails := range []bool{false, true, false} {
+		broken.Store(fails)
+		if log.reread(damaged); m.store.Damage() != finding {
+			t.Fatal("it was found again")
+		}
+	}
+	disktest.CheckRun(t, m, good)
+}
