@@ -11,6 +11,6 @@
 
 A file that still fails, on a device that reads others, can't be told from one with bad sectors. It is reported as lost, and only the operator can decide. A node that gets no copy of its own remembers the loss for 5 s more.
 
-**Tests.** `TestADeviceThatCanReadNothingStopsTheStoreAndCostsNothing`, `TestRecordsThatCouldNotBeReadComeBackWithoutTheScrub`, `TestACheckpointThatCouldNotBeReadComesBackWithoutARestart` and `TestARecordThatARunningNodeCanReadAgainIsNotGivenUp` each failed before.
+**Tests.** `TestADeviceThatCanReadNothingStopsTheStoreAndCostsNothing`, `TestRecordsThatCouldNotBeReadComeBackWithoutTheScrub`, `TestACheckpointThatCouldNotBeReadComesBackWithoutARestart` and `TestARecordThatARunningNodeCanReadAgainIsNotGivenUp` each failed before. With the three real nodes, the loss was gone after a second.
 
 **Cost.** If all reads fail under every node, the cluster now stops until they work again, though it could have taken appends. A damaged disk reads its damaged files for up to a fifth of the time, until its repair is done.

@@ -12,7 +12,7 @@ It took 3f7a8d2 and fc3815b, and the three doubts of [their author](review-of-de
 **What held.**
 - Three real nodes without privileges founded a cluster, and restarted, under a parent directory that was unreadable, read-only, or both. In the last two the data directory was a mount.
 - With every log file damaged, in part or wholly, and no repair, the files went once a newer one expired. Until then the log grew to 1.9 times its limit.
-- The first reproductions, at fc3815b: all 18 for real disks that run without a flag, and the 8 for the log that are about storage.
+- The first reproductions, at fc3815b: all 18 for real disks that run without a flag, and the 8 for the log that are about storage. Those 18 passed again with the fixes.
 
 **Still in doubt.**
 - A disk so short of room that repair waits deletes a damaged file once its readable records have expired. The rest may be newer.
