@@ -31,6 +31,13 @@ The code changed meanwhile, and each batch took what was newest.
 | 22aea79 | 13,000 | 194140175487: [a live lease was lost](bug-renewals-dropped-once-at-each-gateway.md), by a holder that went from gateway to gateway. |
 | 07a3f62 | 1,000 | None. |
 
+6,000 more were played with the fix for that last lease. Two broke L1, and do so at 07a3f62 too.
+
+| commit | seeds | failures |
+| --- | --- | --- |
+| 9d0251a's change on 07a3f62 | 2,000 | 624032392782, in the checker: [a full disk got room before its epoch closed](bug-full-follower-was-no-fault.md). |
+| 6a0654c | 4,000 | 165421892931: a new tenant's crowd earned its grace and then shrank below ten, so no hold was told. [A later fix](bug-rack-in-a-tenants-first-seconds.md) tells it, and the seed passes with only those lines. |
+
 ## The sweep
 
 This is [an open bug](bug-reacting-lengthens-waits.md). The sweep is not a test of the promises, and no append failed in it. On seeds 1 to 3, these cells were over 1.25 times the control. The other columns say on how many of three sets of seeds each failed.
