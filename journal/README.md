@@ -268,6 +268,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-vouched-past-a-keeper.md](bug-vouched-past-a-keeper.md): A boot was vouched for past a keeper that it could hear, and a later one inherited a stale farewell.
 - [bug-waking-stall-taught-no-patience.md](bug-waking-stall-taught-no-patience.md): A stall that ended with a long turn taught a busy cluster no patience.
 - [bug-wiped-founders.md](bug-wiped-founders.md): A wiped zone founded a second, empty cluster, with a clean status.
+- [bug-write-just-after-a-rebuild.md](bug-write-just-after-a-rebuild.md): A write that began just after a rebuild ended as unknown.
 - [bug-writers-traded-over-a-broken-link.md](bug-writers-traded-over-a-broken-link.md): When some links failed, two nodes took a working shard from each other without end.
 - [bug-writes-that-were-given-up.md](bug-writes-that-were-given-up.md): A writer went on naming records that an operator had given up.
 - [bug-wrong-node-at-a-name.md](bug-wrong-node-at-a-name.md): A node that answered at another's name was taken as proof that the other's disk was lost.

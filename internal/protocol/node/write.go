@@ -37,6 +37,11 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 	if !s.takesToken(session, r) {
 		return
 	}
+	if s.WillEndOnAGuess() {
+		// Numbered now, it would be unsure, and its outcome unknown for good.
+		session.fail(r, api.Code_RETRY, "the shard is about to go on after a loss")
+		return
+	}
 	if !s.HasRoomToRemember(attempt) {
 		session.fail(r, api.Code_RETRY, "the shard has too many writes whose answers have not been heard")
 		return

@@ -31,8 +31,13 @@ type recovery struct {
 	evidence  Evidence
 }
 
+// WillEndOnAGuess reports whether the epoch is abandoned, and no replica has lately confirmed that it is open.
+func (s *Shard) WillEndOnAGuess() bool {
+	return s.Info().IsAbandoned() && s.Staleness() >= timing.RebuildDelay
+}
+
 func (s *Shard) startRecovery(reason shardmap.Reason, writer shardmap.NodeID) {
-	confirmed := s.Info().IsAbandoned() && s.Staleness() < timing.RebuildDelay
+	confirmed := s.Info().IsAbandoned() && !s.WillEndOnAGuess()
 	s.recovery = &recovery{reason: reason, writer: writer, confirmed: confirmed, began: s.log.Now()}
 	if !slices.Contains(s.log.recovering, s) {
 		s.log.recovering = append(s.log.recovering, s)

@@ -151,6 +151,31 @@ func TestTheFirstWriteAfterALossSurvivesABrokenConnection(t *testing.T) {
 	op.Must()
 }
 
+// The shards' epochs end some time after the operator has the answer.
+func TestAWriteThatBeginsAsSoonAsTheStoreIsRebuiltIsStored(t *testing.T) {
+	for name, wrote := range map[string]bool{"the writer is left": true, "a follower is left": false} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			survivor, follower, _ := s.cast()
+			if !wrote {
+				survivor = follower
+			}
+			s.save("before")
+			s.Run(time.Second)
+			s.WaivePromises()
+			replaceDisks(s.Others(survivor)...)
+			s.untilSaid("lost its quorum for good")
+
+			newcomer := s.NewClientOf(survivor)
+			newcomer.Admin(survivor, s.LossAccepted()).Must()
+			newcomer.Append(orders, "after").Must()
+			s.Settle()
+			entries, _ := s.surviving(orders)
+			s.expectList(payloads(entries), "before", "after")
+		})
+	}
+}
+
 func TestVotersDisksThatArePutBackInTimeLoseNothing(t *testing.T) {
 	s := begin(t, sim.Config{})
 	_, disks := s.loseTheQuorum()
