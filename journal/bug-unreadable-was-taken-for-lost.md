@@ -9,7 +9,9 @@
 - Until its damage is mended, a disk tries its damaged log files and checkpoints again and again, a second or more apart (`storage/reread.go`).
 - A node looks on its own disk before it lists or accepts a loss of records.
 
-A file that still fails, on a device that reads others, can't be told from one with bad sectors. It is reported as lost, and only the operator can decide. A node that gets no copy of its own remembers the loss for 5 s more.
+A file that still fails, on a device that reads others, can't be told from one with bad sectors. It is reported as lost, and only the operator can decide.
+
+**Another way in,** found by [a later review](review-of-unread-records.md#a-second-review). A node remembered a loss for 5 s, and accepted it though a peer had the records again, or though it or a peer had the checkpoint again. Now a node that is told to accept a loss first asks every member once more, and gives up only what none has. That costs one round of questions, and such a loss can't be accepted while a member is silent. Status may still list it for those 5 s. `TestARecordThatAPeerCanReadAgainIsNotGivenUp` and `TestACheckpointThatARunningNodeCanReadAgainIsNotGivenUp` failed before.
 
 **Tests.** `TestADeviceThatCanReadNothingStopsTheStoreAndCostsNothing`, `TestRecordsThatCouldNotBeReadComeBackWithoutTheScrub`, `TestACheckpointThatCouldNotBeReadComesBackWithoutARestart` and `TestARecordThatARunningNodeCanReadAgainIsNotGivenUp` each failed before. With the three real nodes, the loss was gone after a second.
 

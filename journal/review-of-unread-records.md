@@ -18,3 +18,20 @@ It took 3f7a8d2 and fc3815b, and the three doubts of [their author](review-of-de
 - A disk so short of room that repair waits deletes a damaged file once its readable records have expired. The rest may be newer.
 - A file of which nothing can be read goes only with a newer one. A disk that is full of such files may have no room to begin one. This was not tried.
 - A node that is no home has nothing to repair, so it soon counts as mended. It then leaves its unreadable files to the scrub.
+
+## A second review
+
+It took 73aecb6 and 283cf66, which changed no existing test, and two of their doubts.
+
+**Found.**
+- Fixed: [a loss that a node only remembered was accepted](bug-unreadable-was-taken-for-lost.md), though the records or the checkpoint were back.
+- Open: [a checkpoint that comes back after its loss was accepted](bug-checkpoint-back-after-accept-loss.md) leaves the replicas with different registries.
+- Open: [unreadable files hold the room that their repair needs](bug-unreadable-files-hold-the-room.md).
+
+**What held.**
+- One bad log file did not stop a store, even when the check of the device met `EMFILE` or `ENOMEM` (`TestOneBadFileDoesNotStopTheStore`). A passing error that fails every read during that check does stop it, as intended.
+- In stories, a checkpoint that came back under a running node restored its shard, on 10 seeds.
+- The four stories of stand-ins and releases passed on 10 seeds, so a release that lapses still frees room there. No real disk was tried.
+- 283cf66 was read, and its test rerun ten times. No new fault was tried on it.
+
+**Still in doubt.** A file that comes back between a node's last question and the map's change is still given up. The first and third doubts above were not tried.

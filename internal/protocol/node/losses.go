@@ -8,7 +8,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
-// A loss is given up only if the operator names it and this node still sees it.
+// A loss is given up only if the operator names it and this node then finds no copy.
 // The node remembers nothing of the request. It says "try again" until the map has
 // the loss, so the client's retries make up for a lost proposal or a restart.
 
@@ -51,8 +51,9 @@ func (s *Session) giveUpRecords(r *api.Request) {
 		return
 	}
 	seen := slices.DeleteFunc(n.log.Losses(), func(l shardmap.Loss) bool { return !slices.Contains(left, l) })
-	if len(seen) > 0 {
-		s.propose(shardmap.Command{Losses: seen, UnixSeconds: r.Admin.UnixSeconds})
-	}
+	unixSeconds := r.Admin.UnixSeconds
+	n.log.ConfirmLosses(seen, func(confirmed []shardmap.Loss) {
+		s.propose(shardmap.Command{Losses: confirmed, UnixSeconds: unixSeconds})
+	})
 	s.fail(r, api.Code_RETRY, "the map does not have every loss yet")
 }

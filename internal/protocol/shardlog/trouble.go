@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -66,6 +67,42 @@ func (l *Log) Losses() (losses []shardmap.Loss) {
 		}
 	}
 	return losses
+}
+
+// ConfirmLosses asks every member again, since a disk may have read a file after all. It then
+// calls done, perhaps at once, with those of the losses that are still real, unless there are none.
+func (l *Log) ConfirmLosses(losses []shardmap.Loss, done func([]shardmap.Loss)) {
+	var confirmed []shardmap.Loss
+	left := len(losses)
+	for _, loss := range losses {
+		l.confirmLoss(loss, func(gone bool) {
+			if gone {
+				confirmed = append(confirmed, loss)
+			}
+			if left--; left == 0 && len(confirmed) > 0 {
+				done(confirmed)
+			}
+		})
+	}
+}
+
+func (l *Log) confirmLoss(loss shardmap.Loss, done func(gone bool)) {
+	s := l.shards[loss.Shard]
+	switch i := slices.IndexFunc(l.losses, func(seen seenLoss) bool { return seen.Loss == loss }); {
+	case i < 0:
+		done(loss.Epoch != 0) // An epoch's unknown end is not remembered, but worked out each time.
+	case l.losses[i].in == 0:
+		l.fetchCheckpoint(s, s.Horizon(), func(_ []byte, err error) {
+			hasOwn := s.state.unusableOwn == nil && l.Disk.Checkpointed(s.ID) > loss.Range.From
+			done(errors.Is(err, errNowhere) && s.state.applied <= loss.Range.From && !hasOwn)
+		})
+	default:
+		q := record.Query{Shard: s.ID, Epoch: l.losses[i].in, Range: loss.Range, MaxRecords: 1, MaxBytes: 1}
+		s.fetchFromPeers(peer.Fetch{Query: q}, func(_ peer.Fetched, err error) {
+			lost, ok := errors.AsType[*LostError](err)
+			done(ok && lost.Range == q.Range && !l.Disk.Held(s.ID, q.Epoch).Overlaps(q.Range))
+		})
+	}
 }
 
 // stalled reports whether this node is recovering the shard and can't yet choose an end.

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"path"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -10,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/disk/disktest"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -139,6 +142,65 @@ func TestADamagedFileStaysWhileItsRepairStillHasRoom(t *testing.T) {
 	}
 	if log.drop([]disk.Floor{{Epoch: 1, Offset: 1}}); len(m.files(logDir, logSuffix)) == 0 {
 		t.Fatal("the file is gone, with a retained record that could not be read")
+	}
+}
+
+func TestUnreadableFilesLeaveRoomForTheirOwnRepair(t *testing.T) {
+	if knownbug.Expect(t, "unreadable-files-hold-the-room", "repair waits for the room") {
+		return
+	}
+	var broken atomic.Bool
+	m := newMachine(t, func(m *machine) { m.tuning.tick = time.Hour }, failingReads(logSuffix, &broken))
+	for offset := range 100 {
+		m.appendSynced(kilobyteAt(1, offset))
+	}
+	log := m.store.records
+	broken.Store(true)
+	for _, f := range log.catalog.list() {
+		log.reindex(f, 0, syscall.EIO)
+	}
+	// Half of the records have expired. Their room would do for the rest.
+	floors := []disk.Floor{{Epoch: 1, Offset: 50}}
+	const capacity = 125 << 10
+	for range 10 {
+		free := uint64(capacity)
+		for _, name := range m.files(logDir, logSuffix) {
+			free -= uint64(len(m.contents(name)))
+		}
+		m.fs.(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: capacity, AvailBytes: free})
+		m.store.measure()
+		log.drop(floors)
+		log.compact(1, floors)
+	}
+	if m.store.Usage().Low {
+		t.Fatal("repair waits for the room of the files that wait for repair")
+	}
+}
+
+func TestOneBadFileDoesNotStopTheStore(t *testing.T) {
+	for name, others := range map[string]error{"alone": nil, "with no descriptors": syscall.EMFILE, "with no memory": syscall.ENOMEM} {
+		t.Run(name, func(t *testing.T) {
+			var broken atomic.Bool
+			var refusals atomic.Int32
+			m := newMachine(t, injecting(func(op errorfs.Op) error {
+				switch {
+				case broken.Load() && isRead(op) && strings.HasSuffix(op.Path, logSuffix):
+					return syscall.EIO
+				case broken.Load() && op.Kind == errorfs.OpOpen && slices.Contains(identityNames[:], path.Base(op.Path)) && refusals.Add(1) < 10:
+					return others
+				}
+				return nil
+			}))
+			run := kilobyteAt(1, 0)
+			m.appendSynced(run)
+			broken.Store(true)
+			if m.store.records.read(queryOf(run)); refusals.Load() == 0 {
+				t.Fatal("the device was not checked")
+			}
+			m.appendSynced(kilobyteAt(1, 1))
+			broken.Store(false)
+			m.restart()
+		})
 	}
 }
 

@@ -180,6 +180,11 @@ func (im *Image) RegainRecords(other *Image) {
 	}
 }
 
+// RegainCheckpoint takes a shard's checkpoint from another image, as when its file proves readable after all.
+func (im *Image) RegainCheckpoint(other *Image, shard record.ShardID) {
+	im.checkpoints[shard] = other.checkpoints[shard]
+}
+
 // Scrub forgets whatever is damaged, as if it had all been read.
 func (im *Image) Scrub() {
 	for _, e := range im.epochs {

@@ -1,11 +1,13 @@
 package stories
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/session"
 	"github.com/harborline/tideline/internal/sim"
 	"github.com/harborline/tideline/internal/sim/memdisk"
@@ -271,6 +273,75 @@ func TestARecordThatARunningNodeCanReadAgainIsNotGivenUp(t *testing.T) {
 	holder.Disk.RegainRecords(intact)
 	s.expectError(s.client.Admin(holder, late), session.ErrTimeout)
 	s.end("lost")
+}
+
+func TestARecordThatAPeerCanReadAgainIsNotGivenUp(t *testing.T) {
+	s := begin(t, sim.Config{})
+	writer, holder, _ := s.cast()
+	intact := s.loseARecord(holder)
+	s.until(func() bool { return len(writer.Status().Losses) > 0 })
+	late := s.LossAccepted()
+
+	holder.Disk.RegainRecords(intact)
+	s.expectError(s.client.Admin(writer, late), session.ErrTimeout)
+	s.end("lost")
+}
+
+func TestACheckpointThatARunningNodeCanReadAgainIsNotGivenUp(t *testing.T) {
+	for name, i := range map[string]int{"its own": 0, "a peer's": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{Retention: 5 * time.Second})
+			s.client.Register(billing, "old", time.Hour).Must()
+			s.untilTrimmed()
+			s.WaivePromises()
+			asked, holder := s.Nodes[0], s.Nodes[i]
+			intact := holder.Disk.Clone()
+			for _, n := range s.Nodes {
+				n.Crash()
+				n.Disk.DamageCheckpoint(0)
+				n.Start()
+			}
+			s.expectStopped()
+			s.until(func() bool { return len(asked.Status().Losses) > 0 })
+			late := s.LossAccepted()
+
+			holder.Disk.RegainCheckpoint(intact, 0)
+			s.expectError(s.client.Admin(asked, late), session.ErrTimeout)
+			s.expectList(s.client.Discover(billing), "old")
+		})
+	}
+}
+
+func TestACheckpointThatComesBackAfterItWasGivenUpSplitsNoRegistry(t *testing.T) {
+	if knownbug.Expect(t, "checkpoint-back-after-accept-loss", "the replicas list different instances") {
+		return
+	}
+	s := begin(t, sim.Config{Retention: 5 * time.Second})
+	s.client.Register(billing, "old", time.Hour).Must()
+	s.untilTrimmed()
+	s.client.Register(billing, "new", time.Hour).Must()
+	s.Run(2 * time.Second)
+	s.WaivePromises()
+	holder := s.Nodes[0]
+	intact := holder.Disk.Clone()
+	for _, n := range s.Nodes {
+		n.Crash()
+		n.Disk.DamageCheckpoint(0)
+		n.Start()
+	}
+	s.untilSaid("shard 0", "accept-loss")
+	s.acceptLoss()
+	s.expectList(s.client.Discover(billing), "new")
+
+	holder.Crash()
+	holder.Disk.RegainCheckpoint(intact, 0)
+	holder.Start()
+	s.Run(10 * time.Second)
+	listsOld := func(n *sim.Node) bool {
+		answer := s.Dial(n).Send(&api.Request{Lookup: &api.Lookup{Filter: sim.Service(billing)}}).Wait()
+		return bytes.Contains(bytes.Join(answer.Snapshot, nil), []byte("old"))
+	}
+	s.expect(listsOld(holder) == listsOld(s.Nodes[1]), "the replicas list different instances")
 }
 
 func TestARecordThatIsFoundAgainIsNotGivenUp(t *testing.T) {
