@@ -120,6 +120,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-security.md](review-of-security.md): An independent review of the fixes to security and limits.
 - [review-of-thaws-founders-and-the-raft-log.md](review-of-thaws-founders-and-the-raft-log.md): A review of thaws, founders and the Raft log.
 - [review-of-the-epoch-store.md](review-of-the-epoch-store.md): An independent review of the epoch store's fixes.
+- [review-of-the-last-fixes-to-sessions.md](review-of-the-last-fixes-to-sessions.md): An independent review of the last fixes to sessions.
 - [review-of-the-last-fixes.md](review-of-the-last-fixes.md): An independent review of the last fixes.
 - [review-of-the-later-fixes.md](review-of-the-later-fixes.md): An independent review of the later fixes.
 - [review-of-the-reviews.md](review-of-the-reviews.md): An independent review of the reviewers' own fixes.
@@ -131,6 +132,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 
 ### Fixed
 
+- [bug-appends-never-waited-again.md](bug-appends-never-waited-again.md): After an outage, a client's keyed appends to new streams never again waited for room.
 - [bug-audit-lost-its-frozen-nodes.md](bug-audit-lost-its-frozen-nodes.md): An audit in the background lost two frozen nodes, and nothing said how they had ended.
 - [bug-backlog-ends-as-unknown.md](bug-backlog-ends-as-unknown.md): After a short loss of answers, half of a backlog ended as "outcome unknown".
 - [bug-backup-overtaken-in-silence.md](bug-backup-overtaken-in-silence.md): A backup that retention overtook lacked events that were retained when it began, and said nothing.

@@ -8,4 +8,4 @@
 
 **Tests.** `TestAnAppendThatWasGivenUpIsNotStoredAfterALaterOne` and `TestAStreamKeepsTheOrderOfItsCallsWhicheverOfThemTimeOut`. Both failed before. The second also failed with each of four parts of the fix taken out.
 
-**Cost.** After an ordinary append times out, its client's keyed appends to that shard may not wait for room until another write there has its answer, as a rule for one round trip. If the table is full just then, they get `ErrKeysFull`. So it is too while 4,096 streams of a shard have keyed appends at large.
+**Cost.** After an ordinary append times out, its client's keyed appends to that shard may not wait for room until another write there has its answer, as a rule for one round trip. If the table is full just then, they get `ErrKeysFull`. So it is too while 4,096 streams of a shard have keyed appends at large, for all but [one new stream at a time](bug-appends-never-waited-again.md).

@@ -11,7 +11,8 @@ import "github.com/harborline/tideline/api"
 //   - An append that has ended may yet arrive. The shard turns it away only once it has numbered
 //     a later write of the same producer. Until then, its stream stays in the same queue.
 
-// maxStrayStreams bounds the streams that the third rule keeps in a patient queue.
+// maxStrayStreams bounds the streams that the third rule keeps in a patient queue. Beyond
+// it the queue takes one new stream at a time, since only an answer of its own frees the rest.
 const maxStrayStreams = 4096
 
 // queueFor returns the session's own queue for w, and the producer that it writes as.
@@ -37,7 +38,7 @@ func (sh *shard) isForPatient(w *api.Write) bool {
 		return true
 	default:
 		// The ordinary queue doesn't note which streams have strays.
-		return w.WaitForKey && sh.writes.lastStray == 0 && len(q.strayStreams) < maxStrayStreams
+		return w.WaitForKey && sh.writes.lastStray == 0 && (len(q.strayStreams) < maxStrayStreams || q.head == nil)
 	}
 }
 

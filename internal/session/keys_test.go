@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -57,5 +58,35 @@ func TestAStreamKeepsTheOrderOfItsCallsWhicheverOfThemTimeOut(t *testing.T) {
 		for unfinished > 0 {
 			step()
 		}
+	}
+}
+
+func TestAppendsWaitForTheirKeysAgainAfterAnOutageOfManyStreams(t *testing.T) {
+	s, streams := newStory(t), 0
+	toNewStream := func(within time.Duration) *ending {
+		streams++
+		e := new(ending)
+		s.Write(&api.Write{Name: strconv.Itoa(streams), Events: [][]byte{{1}}, IdempotencyKey: []byte{1}, WaitForKey: true}, s.now+within, e.record)
+		return e
+	}
+	for range 2 * maxStrayStreams / 64 {
+		for range 64 {
+			toNewStream(ms)
+		}
+		s.pass(ms)
+		s.takeAll("a")
+	}
+	if noted := len(s.shards[0].patient.strayStreams); noted < maxStrayStreams || noted > maxStrayStreams+64 {
+		t.Fatalf("%d streams are noted", noted)
+	}
+	for range 2 {
+		e := toNewStream(time.Minute)
+		s.say(s.take("a"), api.Code_OK)
+		s.ended(e)
+	}
+	toNewStream(time.Minute)
+	toNewStream(time.Minute)
+	for _, r := range s.takeN("a", 2) {
+		equal(t, "WaitForKey", r.Write.WaitForKey, true)
 	}
 }

@@ -217,7 +217,8 @@ func (w *write) onAnswer(r *api.Response) {
 		w.finish(r, nil)
 	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && w.mayBeCleared() && q.producer == nil:
 		w.uncertain = w.uncertain || inconclusive(r.Code)
-		if r.Code == api.Code_RETRY && w.body.Seen != nil && r.Next > *w.body.Seen {
+		// One that had to follow another write gets the same answer if it was only out of turn.
+		if r.Code == api.Code_RETRY && w.body.After == 0 && w.body.Seen != nil && r.Next > *w.body.Seen {
 			w.overtaken++
 		}
 		if q.stall(w, r); r.Code == api.Code_AWAIT_KEY {

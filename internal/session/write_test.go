@@ -272,3 +272,19 @@ func TestAFloodOfOneShardDoesNotHoldUpAnother(t *testing.T) {
 	}
 	t.Errorf("the other shard's write is still waiting after %d of the flood", most)
 }
+
+// An answer to a write that is out of turn also says how far the log has come.
+func TestARegistrationThatWasOnlyOutOfTurnStillGivesWay(t *testing.T) {
+	s := newStory(t)
+	s.append(time.Minute)
+	s.Write(&api.Write{Name: "billing", Register: &api.Instance{}}, s.now+time.Minute, func(Result) {})
+	for next := range uint64(2 * mostOvertaken) {
+		sent := s.takeN("a", 2)
+		if sent[1].Write.Seen == nil {
+			t.Fatalf("attempt %d would replace its caller's retry", next+1)
+		}
+		s.say(sent[0], api.Code_BUSY)
+		s.answer(sent[1], &api.Response{Code: api.Code_RETRY, Next: next + 1})
+		s.pass(busyMax)
+	}
+}

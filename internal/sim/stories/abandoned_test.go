@@ -75,3 +75,30 @@ func TestARegistrationIsNotOvertakenForEver(t *testing.T) {
 	registration.Must()
 	later.Must()
 }
+
+// The call has stopped giving way, and its fourth attempt is on its way when the caller gives up.
+func TestARegistrationThatWasOvertakenThriceAndGivenUpDoesNotReplaceItsRetry(t *testing.T) {
+	if knownbug.Expect(t, "abandoned-registration", "a newer registration has taken the name") {
+		return
+	}
+	s := begin(t, sim.Config{})
+	_, forwarder, _ := s.cast()
+	gateway := s.NewGatewayOf(forwarder)
+	gateway.Append(orders, "connected").Must()
+
+	attempts := all(from(forwarder), inLane(peer.ForwardedWrites))
+	delayed := s.Hold(attempts)
+	gateway.Timeout = 300 * time.Millisecond
+	first := gateway.Register(billing, "a", time.Minute)
+	for range 3 {
+		s.Run(30 * time.Millisecond)
+		s.client.Register(billing, "a", time.Minute).Must()
+		delayed.Release()
+		delayed = s.Hold(attempts)
+	}
+	s.expect(first.Wait().Err != nil, "the first call was not given up")
+	retry := s.client.Register(billing, "a", time.Minute).Must()
+	delayed.Release()
+	s.Run(time.Second)
+	s.client.Renew(retry).Must()
+}
