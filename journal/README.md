@@ -198,6 +198,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-misspelt-query.md](bug-misspelt-query.md): HTTP ignored a misspelt cursor, and started now.
 - [bug-new-bytes-under-an-old-version.md](bug-new-bytes-under-an-old-version.md): Nodes that could not read each other's envelopes had the same version.
 - [bug-no-room-taken-for-damage.md](bug-no-room-taken-for-damage.md): A start on a nearly full disk threw a sound Raft log away as damage, or never ended.
+- [bug-older-restore-ignores-unsure-marks.md](bug-older-restore-ignores-unsure-marks.md): An older `restore` took a backup's unsure events for ordinary history.
 - [bug-orphaned-data.md](bug-orphaned-data.md): Data that was set aside after a lost identity took the room for its own repair.
 - [bug-overloaded-callers-collapse.md](bug-overloaded-callers-collapse.md): Overloaded gRPC callers collapsed: almost no append got through.
 - [bug-page-cache-taken-for-the-disk.md](bug-page-cache-taken-for-the-disk.md): Records that only the page cache had counted as a copy, and the scrub never reached the device.

@@ -38,3 +38,11 @@
 | `TestALockOutlastsItsCommandWhenItsSupervisorIsStarved` | Only its mark was removed. It shows just the fuse that wakes the supervisor, and the slow tests show the others. |
 | `pipeNumbers` | Split in two, and unchanged in what it does. |
 | `TestACrowdOfWorkersIsStoppedBeforeItsLockIsFree` | Changed by this review: it takes away the supervisor's new priority, so that it still tries the fuses. |
+
+## An independent review of this review's fixes
+
+- With a short retention and steady appends, [most backups now failed](bug-backup-overtaken-in-silence.md). Fixed. At a `--max-bytes` of 32 MiB, 6 of 30 were overtaken, and all 6 still failed.
+- [An older `restore` ignored the unsure marks](bug-older-restore-ignores-unsure-marks.md). Fixed.
+- The lock held. Under a supervisor at nice -20 the command has nice 0, and the group's dead leader is reaped. An exit status, a fatal signal and a missing program are each reported, and 60 commands that ended at once all succeeded.
+  The race detector found nothing in eight locks whose processes had to be killed. By reading, only the new goroutine uses the deadline once it has begun.
+- By reading, `surviving` and `expectKeptOrDeclared` are stricter than before. `TestACrowdOfWorkersIsStoppedBeforeItsLockIsFree` is as strict: it gives the supervisor the priority that it had, and keeps its workload, TTL and assertion.

@@ -19,6 +19,8 @@ import (
 const (
 	formatName = "tideline backup "
 	formatLine = formatName + "1\n"
+	// unsureLine keeps a backup's unsure events from a reader that would ignore their marks.
+	unsureLine = formatName + "2\n"
 )
 
 // MaxPartBytes is well above the largest page that a node returns.
@@ -53,6 +55,15 @@ func Write(w io.Writer, next func() (*api.BackupPart, error), progress func(*Con
 		progress(contents)
 	}
 	return contents, compressed.Close()
+}
+
+// SetVersion mends the first line of a file that Write has made, if its contents need a later version.
+func SetVersion(w io.WriterAt, contents *Contents) error {
+	if contents.Unsure == 0 {
+		return nil
+	}
+	_, err := w.WriteAt([]byte(unsureLine), 0)
+	return err
 }
 
 // Verify reads a whole file, and says what it holds. It calls progress after each part.
@@ -105,7 +116,7 @@ func open(r io.Reader) (*zstd.Decoder, error) {
 	switch version, ours := strings.CutPrefix(string(line), formatName); {
 	case !ours:
 		return nil, errors.New("this is not a file made by `tideline backup`")
-	case string(line) != formatLine:
+	case string(line) != formatLine && string(line) != unsureLine:
 		return nil, fmt.Errorf("the backup's format is version %.8q: use a newer tideline", strings.TrimSpace(version))
 	}
 	return zstd.NewReader(file)

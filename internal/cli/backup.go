@@ -24,7 +24,7 @@ import (
 	"github.com/harborline/tideline/internal/overview"
 )
 
-// incomplete ends the name of a backup that lacks events which were retained when it began.
+// incomplete ends the name of a backup that may lack events which are younger than the retention.
 const incomplete = ".incomplete"
 
 func newBackupCommand() *cobra.Command {
@@ -34,8 +34,9 @@ func newBackupCommand() *cobra.Command {
 		Long: `Copy the retained events and the saved cursors to a compressed, checksummed file,
 while the cluster goes on working. It holds every event that was acknowledged
 before the command began. FILE appears only once it is complete and synced. If
-retention removes some events before they can be copied, the command fails, and
-leaves the rest in FILE.incomplete, which can be restored too.
+--max-bytes removes some events before they can be copied, the command fails, and
+leaves the rest in FILE.incomplete, which can be restored too. If some outlive
+the retention before they can be copied, it warns.
 
 Registrations are not copied. See 'tideline restore --help' for what comes back.`,
 		Example: `  tideline backup monday.tlb
@@ -54,27 +55,34 @@ func runBackup(ctx context.Context, in invocation) error {
 		return err
 	}
 	defer stop()
-	return saveBackup(in.out, in.args[0], next)
+	return saveBackup(in.out, in.args[0], next, func() []*api.NodeStatus {
+		s, _ := in.client.Status(ctx) // With no node's word, an overtaken backup is incomplete.
+		return s.Nodes
+	})
 }
 
-// saveBackup keeps a backup that retention has overtaken, since the next may be overtaken
+// saveBackup keeps a backup that a limit has overtaken, since the next may be overtaken
 // too. But it must neither pass for a complete one nor replace one.
-func saveBackup(out *output, path string, next nextPart) error {
+func saveBackup(out *output, path string, next nextPart, nodes func() []*api.NodeStatus) error {
 	var contents *backup.Contents
+	complete := true
 	note := out.pacedNotes()
 	err := writeAtomically(path, func(f *os.File) (suffix string, err error) {
 		contents, err = backup.Write(f, next, func(c *backup.Contents) {
 			note("Copying: %d events, %s so far", c.Events, humanize.IBytes(c.Bytes))
 		})
-		if err == nil && contents.Overtaken > 0 {
-			suffix = incomplete
+		if err != nil {
+			return "", err
 		}
-		return suffix, err
+		if contents.Overtaken > 0 && !contents.Complete(nodes()) {
+			complete, suffix = false, incomplete
+		}
+		return suffix, backup.SetVersion(f, contents)
 	})
 	switch {
 	case err != nil:
 		return fmt.Errorf("no backup was made: %s", status.Convert(err).Message())
-	case contents.Overtaken > 0:
+	case !complete:
 		return errors.Join(printContents(out, path+incomplete, contents),
 			fmt.Errorf("retention overtook the backup: try again, or use %s, which has the rest", path+incomplete))
 	}
