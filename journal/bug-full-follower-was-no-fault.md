@@ -6,7 +6,9 @@
 
 **Fix.** If an epoch is closed for a follower's full disk, and that simulated disk did say that it was full, L1 allows that shard's leases the time between the first seal and the next epoch. It allows the grace only if that took 200 ms or more, which a sweep can count as 300. The usual replacement takes a few milliseconds, and gains as much.
 At first the disk had to be full still when the epoch closed. In seed 624032392782 at 07a3f62 it was given room 2 ms after the seal, the close took 447 ms, and L1 failed in the same way. So a disk that was full when its node was asked to seal that epoch counts too, for a writer as for a follower.
+A review then ran the same story for a writer, and one seed of sixty failed L1. The full writer had finished a follower's seal, so the map gave the reason `left sealed`. That reason now counts too, if the writer changed and its disk did say that it was full.
 
 **Test.** `TestALeaseThatRunsOutWhileAFullFollowerIsReplacedGetsOnlyTheGrace` fails L1 with the old checker, and passes 20 seeds with the new. Its case in which the disk gets room failed on all twenty with the first version. Each seed passes with its change.
+The writer's side has `TestALeaseThatRunsOutWhileAFullWriterIsReplacedGetsOnlyTheGrace` and `TestALeaseGetsOnlyTheGraceIfAFullWriterFinishesItsOwnReplacement`.
 
 **Cost.** None to the system, which is unchanged.

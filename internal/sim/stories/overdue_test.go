@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim"
 )
@@ -178,11 +179,43 @@ func TestEvenALeaseThatIsNearlyOutSurvivesADoubt(t *testing.T) {
 // No script strikes here, so the checkers take the cluster for calm. A disk fills by itself, and
 // the epoch store is slow to replace that follower, as when it must first find another leader.
 func TestALeaseThatRunsOutWhileAFullFollowerIsReplacedGetsOnlyTheGrace(t *testing.T) {
-	t.Run("it stays full", func(t *testing.T) { replaceAFullFollowerSlowly(t, false) })
-	t.Run("it gets room meanwhile", func(t *testing.T) { replaceAFullFollowerSlowly(t, true) })
+	t.Run("it stays full", func(t *testing.T) { replaceAFullReplicaSlowly(t, 1, false) })
+	t.Run("it gets room meanwhile", func(t *testing.T) { replaceAFullReplicaSlowly(t, 1, true) })
 }
 
-func replaceAFullFollowerSlowly(t *testing.T, getsRoom bool) {
+// The next writer gets no timers, since that change wasn't planned.
+func TestALeaseThatRunsOutWhileAFullWriterIsReplacedGetsOnlyTheGrace(t *testing.T) {
+	t.Run("it stays full", func(t *testing.T) { replaceAFullReplicaSlowly(t, 0, false) })
+	t.Run("it gets room meanwhile", func(t *testing.T) { replaceAFullReplicaSlowly(t, 0, true) })
+}
+
+// The follower that begins the change hears no answers, so the epoch is closed as one that was left sealed.
+func TestALeaseGetsOnlyTheGraceIfAFullWriterFinishesItsOwnReplacement(t *testing.T) {
+	var awaited shardmap.NodeID // No seal is answered until this node sends one. A Drop would count as a fault.
+	s := begin(t, sim.Config{Nodes: 4, Tamper: func(e *peer.Envelope) *peer.Envelope {
+		if e.From.Node == awaited && len(e.Seals) > 0 {
+			awaited = 0
+		}
+		if awaited == 0 {
+			return e
+		}
+		without := *e
+		without.Sealed = nil
+		return &without
+	}})
+	s.Run(10 * time.Second)
+	s.client.Register(billing, "dead", time.Second).Must()
+	s.Run(time.Second / 2)
+
+	writer, epoch := s.Writer(0), s.Epoch(0)
+	writer.Volume.Foreign, awaited = writer.Volume.Free(writer.Disk)-64<<10, writer.ID()
+	s.untilClosed(epoch)
+	open := s.Map().Shards[0].Open()
+	s.expect(open.Reason == shardmap.LeftSealed && s.Writer(0) != writer, "%v writes, for the reason %v", s.Writer(0), open.Reason)
+	atMost(s, "dead lease's stay", s.untilGone(billing), timing.Grace+time.Second/2)
+}
+
+func replaceAFullReplicaSlowly(t *testing.T, replica int, getsRoom bool) {
 	storeIsSlow := false
 	s := begin(t, sim.Config{Nodes: 4, Tamper: func(e *peer.Envelope) *peer.Envelope {
 		if !storeIsSlow {
@@ -196,12 +229,12 @@ func replaceAFullFollowerSlowly(t *testing.T, getsRoom bool) {
 	s.client.Register(billing, "dead", time.Second).Must()
 	s.Run(time.Second)
 
-	_, follower, _ := s.cast()
+	full := s.Replicas(0)[replica]
 	epoch := s.Epoch(0)
-	follower.Volume.Foreign, storeIsSlow = follower.Volume.Free(follower.Disk)-64<<10, true
+	full.Volume.Foreign, storeIsSlow = full.Volume.Free(full.Disk)-64<<10, true
 	s.Run(time.Second / 4)
 	if getsRoom {
-		follower.Volume.Foreign = 0
+		full.Volume.Foreign = 0
 	}
 	s.Run(time.Second / 4)
 	storeIsSlow = false
