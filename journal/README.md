@@ -94,6 +94,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-group-unseen-by-a-starved-supervisor.md](bug-group-unseen-by-a-starved-supervisor.md): A process that leaves its group while its supervisor is already starved can outlast an `--if-absent` lock.
 - [bug-holders-cut-off-beyond-away-after.md](bug-holders-cut-off-beyond-away-after.md): Holders that are cut off with a node for longer than `--away-after` lose their leases.
 - [bug-new-rate-of-silence-is-held.md](bug-new-rate-of-silence-is-held.md): When gRPC callers suddenly abandon many more leases, the dead stay listed until that rate is usual.
+- [bug-new-tenants-dead-leases-are-held.md](bug-new-tenants-dead-leases-are-held.md): A new tenant's abandoned leases are held if its holders start together, or after a brief pause.
 - [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
 - [bug-rack-in-a-tenants-first-seconds.md](bug-rack-in-a-tenants-first-seconds.md): A rack that fails in a tenant's first seconds can pass for abandoned leases.
 - [bug-reacting-lengthens-waits.md](bug-reacting-lengthens-waits.md): On noisy or busy machines, reacting to a late node can make appends wait longer.
@@ -120,6 +121,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-security.md](review-of-security.md): An independent review of the fixes to security and limits.
 - [review-of-thaws-founders-and-the-raft-log.md](review-of-thaws-founders-and-the-raft-log.md): A review of thaws, founders and the Raft log.
 - [review-of-the-epoch-store.md](review-of-the-epoch-store.md): An independent review of the epoch store's fixes.
+- [review-of-the-last-fixes-to-leases.md](review-of-the-last-fixes-to-leases.md): A review of the last fixes to leases.
 - [review-of-the-last-fixes-to-sessions.md](review-of-the-last-fixes-to-sessions.md): An independent review of the last fixes to sessions.
 - [review-of-the-last-fixes.md](review-of-the-last-fixes.md): An independent review of the last fixes.
 - [review-of-the-later-fixes.md](review-of-the-later-fixes.md): An independent review of the later fixes.

@@ -312,3 +312,30 @@ func TestTheGraceOfAVerdictIsToldAsAMassSilence(t *testing.T) {
 		t.Errorf("%d leases expired, and the warning is %q", c.lost, reason)
 	}
 }
+
+// A lease that has had a grace gets no verdict, and is held with what passes for a crowd.
+func TestANewTenantsAbandonedLeasesGoSoonAfterABriefPause(t *testing.T) {
+	if knownbug.Expect(t, "new-tenants-dead-leases-are-held", "a lease went .* late") {
+		return
+	}
+	c := startCluster(1, 1000, 0.015)
+	c.run(13 * sec)
+	c.now += 4 * sweep
+	if c.run(85 * sec); c.latest > 5*sec {
+		t.Errorf("a lease went %v late", c.latest)
+	}
+}
+
+// They renew in step, so those that give up fall silent in waves.
+func TestAbandonedLeasesGoOnTimeIfANewTenantsHoldersStartTogether(t *testing.T) {
+	if knownbug.Expect(t, "new-tenants-dead-leases-are-held", "a lease went .* late") {
+		return
+	}
+	c := startCluster(1, 0, 0.015)
+	for range 1000 {
+		c.add(sec)
+	}
+	if c.run(85 * sec); c.latest > 2*sec {
+		t.Errorf("a lease went %v late", c.latest)
+	}
+}
