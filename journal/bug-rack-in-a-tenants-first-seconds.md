@@ -17,6 +17,8 @@ With TTLs of 10 s, 4 of 288 racks that were cut off 13 or 18 s after the tenant 
 
 **What is left.** In those first seconds, a rack that fails little by little sends the cluster just what the first abandoned leases do, until after they are due to be gone. The same goes for a small rack beside leases that have been abandoned from the start. Asking for two silences beside the crowd before it is refuted saved a third of these racks, and gave one calm start in twenty a hold.
 
+**Why the rule stays.** Undoing it (`churning` always false) would keep these racks, and bring back a hold of 40 s or more in every new cluster whose gRPC callers abandon leases, with no fault at all. We judged that worse than a loss which needs a rack to fail in those few seconds. That is an exception to putting a live lease first.
+
 **Test.** `TestARackThatFailsLittleByLittleInATenantsFirstSecondsKeepsItsLeases`, which is expected to fail.
 
 **Cost.** A tenant that begins to abandon leases only after a quiet start, or whose writers have restarted, [gets a hold](bug-new-rate-of-silence-is-held.md) as any other does.
