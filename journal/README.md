@@ -87,6 +87,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 ### Open
 
 - [bug-abandoned-registration.md](bug-abandoned-registration.md): A registration without an idempotency key, which its caller has given up, can replace the caller's own retry.
+- [bug-backup-lacks-events-that-age-out.md](bug-backup-lacks-events-that-age-out.md): A backup can succeed without events that outlive the retention while it copies.
 - [bug-checkpoint-back-after-accept-loss.md](bug-checkpoint-back-after-accept-loss.md): A checkpoint that comes back after its loss was accepted leaves the replicas with different registries.
 - [bug-consumer-that-reads-ahead.md](bug-consumer-that-reads-ahead.md): A named watch can skip events that its consumer had read, but not handled, when it crashed.
 - [bug-cut-off-in-a-change-of-epoch.md](bug-cut-off-in-a-change-of-epoch.md): Two replicas that are cut off in a change of epoch serve nothing until a link returns.
@@ -95,6 +96,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-holders-cut-off-beyond-away-after.md](bug-holders-cut-off-beyond-away-after.md): Holders that are cut off with a node for longer than `--away-after` lose their leases.
 - [bug-new-rate-of-silence-is-held.md](bug-new-rate-of-silence-is-held.md): When gRPC callers suddenly abandon many more leases, the dead stay listed until that rate is usual.
 - [bug-new-tenants-dead-leases-are-held.md](bug-new-tenants-dead-leases-are-held.md): A new tenant's abandoned leases are held if its holders start together, or after a brief pause.
+- [bug-one-line-for-all-new-watches.md](bug-one-line-for-all-new-watches.md): Without tokens, one client's flood of subscriptions holds up everyone's new watches.
 - [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
 - [bug-rack-in-a-tenants-first-seconds.md](bug-rack-in-a-tenants-first-seconds.md): A rack that fails in a tenant's first seconds can pass for abandoned leases.
 - [bug-reacting-lengthens-waits.md](bug-reacting-lengthens-waits.md): On noisy or busy machines, reacting to a late node can make appends wait longer.

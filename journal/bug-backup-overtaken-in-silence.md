@@ -10,7 +10,7 @@ Now `backup` fails, and leaves FILE as it was. What it has copied is kept as `FI
 
 That made a new bug. A horizon that follows the retention moves all the time, and with `--retention 10s` and steady appends 10 of 12 backups were overtaken, and so failed.
 Now `backup` asks the nodes when it has finished copying. It succeeds, with the warning, if for each overtaken shard a node knows of the new horizon and says that no limit has shortened its retention. On the same cluster 10 of 10 then succeeded, of which 8 were overtaken.
-So the retained events of promise 64 are those that the retention still keeps when the copying ends. One that ages out meanwhile may be missing.
+An event that ages out during the copying may so be missing. That breaks promise 64, and is [an open bug](bug-backup-lacks-events-that-age-out.md).
 
 **Tests.** `TestABackupNeedsNoEventsThatHaveOutlivedTheRetention`. `TestAnOvertakenBackupFailsAndReplacesNoCompleteOne`. `TestABackupThatRetentionOvertakesHasTheNewestEvents` (slow) now demands the restore's warning too.
 

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/server/guard"
 )
 
 var aSubscription, aCancellation = &api.Request{Subscribe: &api.Subscribe{}}, &api.Request{Cancel: true}
@@ -104,5 +106,52 @@ func TestAFullLineHasRoomForCancellationsAndEmptiesBeforeItsClientGivesUp(t *tes
 	}
 	if taken != waiting+10_000 {
 		t.Errorf("%d of %d were taken", taken, waiting+10_000)
+	}
+}
+
+// offerWithoutToken offers a request as a session of a node without tokens does.
+func offerWithoutToken(b *inbox, s *session, r *api.Request) bool {
+	return b.offer(classOf(r), input{session: s, request: r, payer: payerOf(new(guard.Pass))}, weightOf(r, r.SizeVT()))
+}
+
+// flooded returns an inbox that has been offered more of one session's subscriptions than it has room for.
+func flooded(flooder *session) *inbox {
+	b := newInbox(unpaced)
+	for offerWithoutToken(b, flooder, aSubscription) {
+	}
+	return b
+}
+
+func TestWithoutTokensOneClientsSubscriptionsHoldUpNoOthers(t *testing.T) {
+	if knownbug.Expect(t, "one-line-for-all-new-watches", `another client's subscription (was turned away|waited for over a second)`) {
+		return
+	}
+	b, at, other := flooded(new(session)), now(), new(session)
+	wanted := &api.Request{Subscribe: &api.Subscribe{}}
+	if !offerWithoutToken(b, other, wanted) {
+		t.Error("another client's subscription was turned away")
+	}
+	taken := takeAll(t, b, at)
+	if !offerWithoutToken(b, other, wanted) {
+		t.Fatal("the line has moved, and has no room")
+	}
+	for tenths := range time.Duration(10) {
+		taken = append(taken, takeAll(t, b, at+(tenths+1)*time.Second/10)...)
+	}
+	if !slices.Contains(taken, wanted) {
+		t.Error("another client's subscription waited for over a second")
+	}
+}
+
+// A cancellation that finds no room closes its session.
+func TestAClientCanCancelACrowdOfWatchesBehindAFullLine(t *testing.T) {
+	if knownbug.Expect(t, "one-line-for-all-new-watches", `no room after \d+ cancellations`) {
+		return
+	}
+	b, other := flooded(new(session)), new(session)
+	for i := range 20_000 {
+		if !offerWithoutToken(b, other, aCancellation) {
+			t.Fatalf("there was no room after %d cancellations", i)
+		}
 	}
 }
