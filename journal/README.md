@@ -104,6 +104,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-revoked-token-at-nodes-that-are-cut-off.md](bug-revoked-token-at-nodes-that-are-cut-off.md): Nodes that are cut off during a revocation still serve that token.
 - [bug-subscriptions-on-a-starved-node.md](bug-subscriptions-on-a-starved-node.md): On a machine with no CPU to spare, one token's subscriptions can still cost a node its shards.
 - [bug-unreadable-files-hold-the-room.md](bug-unreadable-files-hold-the-room.md): On a nearly full disk, log files that can't be read hold the room that their repair needs.
+- [bug-unusable-checkpoint-outlasts-accept-loss.md](bug-unusable-checkpoint-outlasts-accept-loss.md): A shard whose last checkpoint can't be decoded stays down after `accept-loss`.
 
 ### Checks and reviews of the fixes
 
@@ -124,6 +125,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-thaws-founders-and-the-raft-log.md](review-of-thaws-founders-and-the-raft-log.md): A review of thaws, founders and the Raft log.
 - [review-of-the-epoch-store.md](review-of-the-epoch-store.md): An independent review of the epoch store's fixes.
 - [review-of-the-last-fixes-to-leases.md](review-of-the-last-fixes-to-leases.md): A review of the last fixes to leases.
+- [review-of-the-last-fixes-to-losses.md](review-of-the-last-fixes-to-losses.md): An independent review of the last fixes to losses.
 - [review-of-the-last-fixes-to-sessions.md](review-of-the-last-fixes-to-sessions.md): An independent review of the last fixes to sessions.
 - [review-of-the-last-fixes.md](review-of-the-last-fixes.md): An independent review of the last fixes.
 - [review-of-the-later-fixes.md](review-of-the-later-fixes.md): An independent review of the later fixes.
@@ -136,6 +138,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 
 ### Fixed
 
+- [bug-accept-loss-piled-up-questions.md](bug-accept-loss-piled-up-questions.md): While a member was slow, each retry of `accept-loss` asked everyone about every loss again.
 - [bug-appends-never-waited-again.md](bug-appends-never-waited-again.md): After an outage, a client's keyed appends to new streams never again waited for room.
 - [bug-audit-lost-its-frozen-nodes.md](bug-audit-lost-its-frozen-nodes.md): An audit in the background lost two frozen nodes, and nothing said how they had ended.
 - [bug-backlog-ends-as-unknown.md](bug-backlog-ends-as-unknown.md): After a short loss of answers, half of a backlog ended as "outcome unknown".

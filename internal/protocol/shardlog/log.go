@@ -115,6 +115,8 @@ type Log struct {
 	excessLog excessLog
 	keeping   keeping
 	losses    []seenLoss
+	// unconfirmed counts the losses that ConfirmLosses is still asking about.
+	unconfirmed int
 
 	checkpointSender checkpointSender
 	// producerSeed keys the hash of every shard's producerTable and keyTable.

@@ -71,15 +71,19 @@ func (l *Log) Losses() (losses []shardmap.Loss) {
 
 // ConfirmLosses asks every member again, since a disk may have read a file after all. It then
 // calls done, perhaps at once, with those of the losses that are still real, unless there are none.
+// It does nothing while an earlier call awaits answers, or a slow member would be asked again with each retry.
 func (l *Log) ConfirmLosses(losses []shardmap.Loss, done func([]shardmap.Loss)) {
+	if l.unconfirmed > 0 {
+		return
+	}
 	var confirmed []shardmap.Loss
-	left := len(losses)
+	l.unconfirmed = len(losses)
 	for _, loss := range losses {
 		l.confirmLoss(loss, func(gone bool) {
 			if gone {
 				confirmed = append(confirmed, loss)
 			}
-			if left--; left == 0 && len(confirmed) > 0 {
+			if l.unconfirmed--; l.unconfirmed == 0 && len(confirmed) > 0 {
 				done(confirmed)
 			}
 		})

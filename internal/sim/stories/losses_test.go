@@ -287,6 +287,25 @@ func TestARecordThatAPeerCanReadAgainIsNotGivenUp(t *testing.T) {
 	s.end("lost")
 }
 
+func TestRetriesOfAcceptLossDoNotPileUpQuestions(t *testing.T) {
+	s := begin(t, sim.Config{})
+	asked, slow, _ := s.cast()
+	s.loseARecord(asked)
+	questions := 0
+	s.Drop(func(m sim.Message) bool {
+		for _, f := range m.Fetches {
+			if m.To == slow && f.Query.MaxBytes == 1 {
+				questions++
+			}
+		}
+		return false
+	})
+	s.delay(400*time.Millisecond, all(to(slow), func(m sim.Message) bool { return len(m.Fetches) > 0 }))
+	s.client.Admin(asked, s.LossAccepted()).Must()
+	// A retry may come between the first answer and the map's change.
+	s.expect(questions == 1 || questions == 2, "a member was asked %d times", questions)
+}
+
 func TestACheckpointThatARunningNodeCanReadAgainIsNotGivenUp(t *testing.T) {
 	for name, i := range map[string]int{"its own": 0, "a peer's": 1} {
 		t.Run(name, func(t *testing.T) {
@@ -342,6 +361,28 @@ func TestACheckpointThatComesBackAfterItWasGivenUpSplitsNoRegistry(t *testing.T)
 		return bytes.Contains(bytes.Join(answer.Snapshot, nil), []byte("old"))
 	}
 	s.expect(listsOld(holder) == listsOld(s.Nodes[1]), "the replicas list different instances")
+}
+
+func TestAShardGoesOnOnceItsLastCheckpointIsGivenUpAsUnusable(t *testing.T) {
+	if knownbug.Expect(t, "unusable-checkpoint-outlasts-accept-loss", "the loss was accepted, and the shard is still down") {
+		return
+	}
+	s := begin(t, sim.Config{Retention: 5 * time.Second})
+	s.client.Register(billing, "old", time.Hour).Must()
+	s.untilTrimmed()
+	s.WaivePromises()
+	for _, n := range s.Nodes {
+		if n.Crash(); n == s.Nodes[0] {
+			n.Disk.GarbleCheckpoint(0)
+		} else {
+			n.Disk.DamageCheckpoint(0)
+		}
+		n.Start()
+	}
+	s.untilSaid("shard 0", "accept-loss")
+	s.acceptLoss()
+	s.expect(len(s.Map().Shards[0].Lost) == 1, "nothing was given up")
+	s.expect(s.client.Append(orders, "after").Wait().Err == nil, "the loss was accepted, and the shard is still down")
 }
 
 func TestARecordThatIsFoundAgainIsNotGivenUp(t *testing.T) {
