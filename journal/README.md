@@ -88,6 +88,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 
 - [bug-abandoned-registration.md](bug-abandoned-registration.md): A registration without an idempotency key, which its caller has given up, can replace the caller's own retry.
 - [bug-backup-lacks-events-that-age-out.md](bug-backup-lacks-events-that-age-out.md): A backup can succeed without events that outlive the retention while it copies.
+- [bug-brief-stall-refuses-a-pipeline.md](bug-brief-stall-refuses-a-pipeline.md): A writer that is slow for half a second has a busy pipeline's next appends refused.
 - [bug-checkpoint-back-after-accept-loss.md](bug-checkpoint-back-after-accept-loss.md): A checkpoint that comes back after its loss was accepted leaves the replicas with different registries.
 - [bug-consumer-that-reads-ahead.md](bug-consumer-that-reads-ahead.md): A named watch can skip events that its consumer had read, but not handled, when it crashed.
 - [bug-cut-off-in-a-change-of-epoch.md](bug-cut-off-in-a-change-of-epoch.md): Two replicas that are cut off in a change of epoch serve nothing until a link returns.

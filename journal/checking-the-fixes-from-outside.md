@@ -11,6 +11,8 @@ It read no implementation. The machine was shared, at a load average of 40 to 23
 
 No schedule lost an acknowledged write, gave a wrong read or watch, or ended a lease early.
 
+[A second check](#the-second-check) came after more fixes.
+
 **Still broken at 6a1ce2e**
 
 - **Promise 40.** In those three runs, with no fault, the new cluster held expiry for 40 to 46 s, with the warning, and dead leases went up to 41 s late. That is [the first silence taken for a crowd](bug-first-silence-taken-for-a-crowd.md).
@@ -25,3 +27,23 @@ A node that thawed still served a revoked token older data for a moment, against
 It fits the one lease that "never expired" in the middle row, but that run's record was deleted, so this is not proved.
 
 **Not checked:** promises 56 and 69, the resolver, reloading certificates, clock jumps and delay. Promises 54, 68 and 71 were checked only in part.
+
+## The second check
+
+Another independent check ran all 23 schedules, at load averages of 30 to 1,500. It added TLS and tokens under faults, new certificates, delay, jumps of the wall clock, the resolver, budgets and 20,000 TLS connections.
+
+| commit | of 23 schedules | which failed |
+| --- | --- | --- |
+| 272d62b | 22 passed | The herd, by promise 40. A new seed of the random one lost a live lease on a slow link (36), and pulses came just later than 100 ms (47). |
+| fc3815b | 20 passed | Partitions lost four live leases on a slow link. Trim met the checker's flaw above, and passes with [its patch](outside-checker.patch). In processes, the checker's own shell hung up on a frozen node. |
+
+No schedule lost an acknowledged write, gave a wrong read or watch, or ended a lease early. The loss on a slow link was [fixed later](bug-renewals-dropped-once-at-each-gateway.md), and had not come back at e8066e7, though it showed in only some runs before.
+
+In the checker's own cases:
+
+- Promises 36 and 37 still break for [holders that stay cut off beyond `--away-after`](bug-holders-cut-off-beyond-away-after.md).
+- Promise 73 broke at fc3815b for a node that thawed cut off. That is [fixed in part](bug-revoked-token-at-nodes-that-are-cut-off.md).
+- A wiped zone no longer founds a second cluster. Three wiped founders without a zone, beside frozen members, still do, which is beyond the fault model.
+- After a power cut of all nodes, expiry was [held until the record ended](bug-new-rate-of-silence-is-held.md).
+
+Promises 52, 54, 68 and 71 were checked only in part, 56 only by the project's own bench, and the README's other known issues were not staged.

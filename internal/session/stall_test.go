@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 )
 
 // newSharedStory has two shards, whose writer answers only what the test does.
@@ -58,6 +59,21 @@ func TestWorkWithinItsAllowanceOutlastsAStall(t *testing.T) {
 	all := s.useUpAllowances()
 	s.pass(10 * time.Second)
 	equal(t, "the number that ended", countEnded(all), 0)
+}
+
+// The allowance is there to leave room for other shards' work, and there is none.
+func TestAWriterThatIsBrieflySlowCostsAFullPipelineOnlyTime(t *testing.T) {
+	if knownbug.Expect(t, "brief-stall-refuses-a-pipeline", `the next append was refused: .*too many calls are waiting`) {
+		return
+	}
+	s, _, _ := newSharedStory(t)
+	for range 3 * api.MaxManyRequests {
+		s.append(time.Minute)
+	}
+	s.pass(700 * ms)
+	if err := s.AdmitWrite(&api.Write{Name: "orders"}); err != nil {
+		t.Errorf("the next append was %v", err)
+	}
 }
 
 func TestAFailoverEndsNoWorkHoweverMuchWaits(t *testing.T) {
