@@ -95,11 +95,9 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-few-clients-that-reach-no-node.md](bug-few-clients-that-reach-no-node.md): Fewer than ten clients that can reach no node lose their leases.
 - [bug-group-unseen-by-a-starved-supervisor.md](bug-group-unseen-by-a-starved-supervisor.md): A process that leaves its group while its supervisor is already starved can outlast an `--if-absent` lock.
 - [bug-holders-cut-off-beyond-away-after.md](bug-holders-cut-off-beyond-away-after.md): Holders that are cut off with a node for longer than `--away-after` lose their leases.
-- [bug-new-rate-of-silence-is-held.md](bug-new-rate-of-silence-is-held.md): When gRPC callers suddenly abandon many more leases, the dead stay listed until that rate is usual.
-- [bug-new-tenants-dead-leases-are-held.md](bug-new-tenants-dead-leases-are-held.md): A new tenant's abandoned leases are held if its holders start together, or after a brief pause.
+- [bug-new-rate-of-silence-is-held.md](bug-new-rate-of-silence-is-held.md): When gRPC callers begin to abandon many leases, as in a new cluster, the dead stay listed until that rate is usual.
 - [bug-one-line-for-all-new-watches.md](bug-one-line-for-all-new-watches.md): Without tokens, one client's flood of subscriptions holds up everyone's new watches.
 - [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
-- [bug-rack-in-a-tenants-first-seconds.md](bug-rack-in-a-tenants-first-seconds.md): A rack that fails in a tenant's first seconds can pass for abandoned leases.
 - [bug-reacting-lengthens-waits.md](bug-reacting-lengthens-waits.md): On noisy or busy machines, reacting to a late node can make appends wait longer.
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
 - [bug-revoked-token-at-nodes-that-are-cut-off.md](bug-revoked-token-at-nodes-that-are-cut-off.md): Nodes that are cut off during a revocation still serve that token.
@@ -180,7 +178,6 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-every-byte-was-history.md](bug-every-byte-was-history.md): `--max-bytes` deleted history on every node for bytes that were no history.
 - [bug-expiry-without-proof.md](bug-expiry-without-proof.md): A writer expired leases without proof that it could have heard their holders.
 - [bug-false-statements.md](bug-false-statements.md): Some statements in the documents and in `deploy/` were false.
-- [bug-first-silence-taken-for-a-crowd.md](bug-first-silence-taken-for-a-crowd.md): A new cluster held expiry once if its gRPC callers abandoned leases at a high rate.
 - [bug-foreign-node-ends-leases.md](bug-foreign-node-ends-leases.md): One node of another cluster could end all of a client's leases.
 - [bug-forwarded-flood.md](bug-forwarded-flood.md): Any token could keep every other tenant's forwarded renewals from being acknowledged.
 - [bug-forwarding-tries-one-way.md](bug-forwarding-tries-one-way.md): A node that forwarded calls tried only one way to the writer, and kept to a dead one for a second.
@@ -215,6 +212,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-producer-named-before-its-mark.md](bug-producer-named-before-its-mark.md): A producer that named itself and then waited for its first mark, as the rules say, had its call ended.
 - [bug-pulse-without-slack.md](bug-pulse-without-slack.md): An idle pipeline's pulse came a little less often than every 100 ms.
 - [bug-race-for-serials.md](bug-race-for-serials.md): An admin of a prefix could keep the cluster's admin from making any token.
+- [bug-rack-in-a-tenants-first-seconds.md](bug-rack-in-a-tenants-first-seconds.md): A rack that failed in a tenant's first seconds could pass for abandoned leases.
 - [bug-raft-log-of-another-identity.md](bug-raft-log-of-another-identity.md): A Raft log from a disk's earlier identity made the node panic at every start.
 - [bug-read-skipped-trimmed-events.md](bug-read-skipped-trimmed-events.md): `tideline read --after` skipped trimmed events, and exited 0.
 - [bug-reads-hold-more-than-their-price.md](bug-reads-hold-more-than-their-price.md): Watches, look-ups and renewals could hold far more memory than they were charged.

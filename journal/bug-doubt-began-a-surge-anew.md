@@ -1,6 +1,6 @@
 # Each brief doubt made a writer begin to learn the usual silence anew, so a hold could go on and on
 
-**How it showed.** Callers on pipelines abandoned 30 leases a second, with TTLs of 10 s, while all nodes were starved of CPU for 20 s. [The hold of a new cluster](bug-first-silence-taken-for-a-crowd.md), which should end within six TTLs, lasted 69 to 92 s. In two runs it ended six TTLs after a writer's pause or lost quorum, and not after its own beginning.
+**How it showed.** Callers on pipelines abandoned 30 leases a second, with TTLs of 10 s, while all nodes were starved of CPU for 20 s. [The hold of a new cluster](bug-new-rate-of-silence-is-held.md), which should end within six TTLs, lasted 69 to 92 s. In two runs it ended six TTLs after a writer's pause or lost quorum, and not after its own beginning.
 
 **Cause.** A writer counts no silent client in a shard that it doubts, and it took that count of none for a calm. A rate becomes usual after two TTLs without a calm, so with a doubt every 15 s it never did, and each dead lease could be held until `--away-after`. A long doubt also made the writer forget the rate that it had learnt.
 

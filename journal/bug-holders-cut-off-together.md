@@ -34,7 +34,7 @@ These demanded the old behaviour, and were changed:
 - A holder that dies up to two thirds of a TTL before a node does stays listed, with the warning, until that node is back or `--away-after` has passed, and then for a TTL. Its lock stays taken. In the shards that the node wrote, so does any lease that the new writer never hears.
 - That holds even if only the link between that node and the writer has failed. When two zones of three lost their link and 16 holders died at that moment, 8 to 14 were still listed a minute later, with the warning. The hold was not lifted for a node that others still hear: their heartbeats don't show that its clients' renewals get through, and it can't tell the writer if they don't.
 - Ten clients that really die together stay for about four TTLs, and for `--away-after` if they were all of their tenant's.
-- A writer that starts with no history, and whose gRPC callers drop leases at a high rate, held them for up to six TTLs, until it had learnt that rate. [That was fixed later](bug-first-silence-taken-for-a-crowd.md). With the Go client, at 5% of its scale and with 40% of its leases, no hold began, and silent leases went at most 403 ms late. On `failover.json` at 2%, none began in a calm period, where they went at most 115 ms late, and 20 s late beside a fault.
+- A writer that starts with no history, and whose gRPC callers drop leases at a high rate, held them for up to six TTLs, until it had learnt that rate. [That is still open](bug-new-rate-of-silence-is-held.md). With the Go client, at 5% of its scale and with 40% of its leases, no hold began, and silent leases went at most 403 ms late. On `failover.json` at 2%, none began in a calm period, where they went at most 115 ms late, and 20 s late beside a fault.
 - Where ten clients or more renew seldom, a short lease that dies is held until one of them is heard, and then has its grace.
 - A sweep of 12,000 leases takes about 0.5 ms (`BenchmarkSweep`, on a busy machine), where it took 63 µs.
 - Nodes tell each other of crowds, of renewals that are stuck, and of members that were stopped. A writer that has or usually has silent clients sends each member a report in every sweep.

@@ -15,7 +15,7 @@ No schedule lost an acknowledged write, gave a wrong read or watch, or ended a l
 
 **Still broken at 6a1ce2e**
 
-- **Promise 40.** In those three runs, with no fault, the new cluster held expiry for 40 to 46 s, with the warning, and dead leases went up to 41 s late. That is [the first silence taken for a crowd](bug-first-silence-taken-for-a-crowd.md).
+- **Promise 40.** In those three runs, with no fault, the new cluster held expiry for 40 to 46 s, with the warning, and dead leases went up to 41 s late. That is [the first silence taken for a crowd](bug-new-rate-of-silence-is-held.md).
   None of these failed at ad4b8b0 or in the middle row, so one of the fixes has made it worse. It was not bisected.
 - **Promises 3, 4, 5, 25, 34, 36, 45 and 49,** in a case of the checker's own: [wiped founders that are cut off](bug-wiped-founders.md) formed a second cluster, and 3,510 of 11,672 acknowledged appends were not at their positions in the first. With `--join-only` the case passes.
 - **Promises 36 and 37:** [holders that stay cut off beyond `--away-after`](bug-holders-cut-off-beyond-away-after.md) lost 373 leases.

@@ -10,7 +10,7 @@ It attacked the fixes for [expiry without proof](bug-expiry-without-proof.md), [
 - A connection that fell silent after a read had filled the buffer held its tenant's leases without limit.
 - No test needed `short-ttl-extra`. One does now.
 
-**Fixed later.** [A new cluster held once](bug-first-silence-taken-for-a-crowd.md) under gRPC callers that abandon many leases.
+**Still open.** [A new cluster holds once](bug-new-rate-of-silence-is-held.md) under gRPC callers that abandon many leases.
 
 **What held.** Reading found no way for a lease to expire early, or for an expiry to be undone. The earlier reproductions pass. So did `make demo`, two schedules of `make chaos`, and `failover.json` at 2%, which held nothing in its calm periods. With 1,500 connections that were always ready, the poller never claimed to have read past an unread frame, in 500,000 frames, and the shared lag stayed under 140 ms.
 

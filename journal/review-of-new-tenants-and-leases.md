@@ -4,7 +4,7 @@ An independent review attacked these fixes with a model of five writers, with st
 
 ## Found
 
-- **The rule for new tenants lost racks that had been held before it**, for eight TTLs and again after a restart. It is [narrowed, and still open](bug-rack-in-a-tenants-first-seconds.md).
+- **The rule for new tenants lost racks that had been held before it**, for eight TTLs and again after a restart. It was narrowed, and [later undone](bug-rack-in-a-tenants-first-seconds.md).
 - **A forwarder that tried one way after another told the writer nothing**, and a lease of 1 s expired. [Fixed](bug-renewals-lost-in-breaking-channels.md).
 - **A registration could be overtaken for ever**, and held up its gateway's writes to the shard. [Fixed](bug-abandoned-registration.md).
 - **A rack with very different TTLs loses its short leases**, with or without the new rule. It is the same as [fewer than ten clients](bug-few-clients-that-reach-no-node.md), and now has a test.

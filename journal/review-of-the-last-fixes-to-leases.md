@@ -4,7 +4,7 @@ An independent review attacked 7535e10, 9d0251a and abcab20 with stories and the
 
 ## Found
 
-- [A new tenant's abandoned leases are held](bug-new-tenants-dead-leases-are-held.md) if its holders start together, or after a pause of 400 ms. Open. Either may explain the one real run in which 51 leases went late, but that was not shown. That hold began 0.3 s after some handovers, and a handover caused none in twenty runs of the model.
+- [A new tenant's abandoned leases are held](bug-new-rate-of-silence-is-held.md) if its holders start together, or after a pause of 400 ms. Open. Either may explain the one real run in which 51 leases went late, but that was not shown. That hold began 0.3 s after some handovers, and a handover caused none in twenty runs of the model.
 - L1 raised [a false alarm](bug-full-follower-was-no-fault.md) when a full writer finished a follower's seal. Fixed, in the checker.
 
 ## Held

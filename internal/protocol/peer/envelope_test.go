@@ -90,8 +90,9 @@ func FuzzDecode(f *testing.F) {
 // A struct that is encoded as an array can't gain a field within a version.
 func TestWhatOlderNodesOfThisVersionSendCanBeRead(t *testing.T) {
 	sent, err := hex.DecodeString(map[int]string{
-		8: "01020303613a31000000000000a2183a818201f5189f818401028103f6",
-		9: "01020303613a31000000000000a2183a818201f5189f818701028103f6f400f6",
+		8:  "01020303613a31000000000000a2183a818201f5189f818401028103f6",
+		9:  "01020303613a31000000000000a2183a818201f5189f818701028103f6f400f6",
+		10: "01020303613a31000000000000a2183a818201f5189f818401028103f6",
 	}[Version])
 	if err == nil {
 		_, err = Decode(sent)

@@ -50,7 +50,6 @@ type tenant struct {
 	toldUntil, toldFreshUntil time.Duration
 	reports                   map[shardmap.NodeID]report
 	census
-	novelty
 }
 
 // A census counts a tenant's clients at one moment. Leases that were never renewed make no
@@ -58,9 +57,6 @@ type tenant struct {
 type census struct {
 	// doubted is how many of the leases are in shards whose writer isn't hearing its holders.
 	leases, doubted int
-	// ttls is the sum of the leases' TTLs, and newcomers is how many are heard and under a TTL old.
-	ttls      float64
-	newcomers int
 	// clients has the first few, up to a crowd, and heard is when any lease was last heard.
 	clients []uint64
 	heard   time.Duration
@@ -89,14 +85,13 @@ func (n *tenant) allSilent(t *lease, now time.Duration) bool {
 	return len(n.clients) == crowd && now-n.heard > t.ttl/2
 }
 
-// tenant begins a record if there is none. A tenant whose leases came from another writer is not new.
-func (e *Evidence) tenant(family uint64, now time.Duration, isNew bool) *tenant {
+func (e *Evidence) tenant(family uint64, now time.Duration) *tenant {
 	n := e.tenants[family]
 	if n == nil {
 		if e.tenants == nil {
 			e.tenants = map[uint64]*tenant{}
 		}
-		n = &tenant{weighed: now, novelty: newNovelty(now, isNew)}
+		n = &tenant{weighed: now}
 		e.tenants[family] = n
 	}
 	return n
@@ -116,7 +111,6 @@ func (e *Evidence) Weigh(shards []*Leases, now time.Duration) {
 	for family, n := range e.tenants {
 		n.learn(now)
 		n.pool(now)
-		n.mature(now)
 		anyFresh = anyFresh || n.hasFreshCrowd(now)
 		if n.leases == 0 && n.usual < 1 {
 			delete(e.tenants, family)
@@ -148,8 +142,8 @@ type suspect struct {
 func (e *Evidence) listClients(shards []*Leases, now time.Duration) map[client]suspect {
 	suspects := map[client]suspect{}
 	eachLease(shards, func(t *lease, hearing bool) {
-		n := e.tenant(t.client.family, now, t.began > 0)
-		n.leases, n.ttls = n.leases+1, n.ttls+float64(t.ttl)
+		n := e.tenant(t.client.family, now)
+		n.leases++
 		if !hearing {
 			n.doubted++
 		}
@@ -161,8 +155,6 @@ func (e *Evidence) listClients(shards []*Leases, now time.Duration) map[client]s
 		}
 		if t.missed(now) {
 			suspects[t.client] = suspect{}
-		} else if t.began > 0 && now-t.began < t.ttl {
-			n.newcomers++
 		}
 	})
 	return suspects
@@ -187,9 +179,6 @@ func (e *Evidence) countSilent(shards []*Leases, suspects map[client]suspect, no
 		if !c.straggler && t.inCrowd && t.age(now) < forgottenAfterTTLs*t.ttl {
 			c.straggler, n.stragglers = true, n.stragglers+1
 			n.namedStragglers = name(n.namedStragglers, t.client)
-		}
-		if c.fresh || c.straggler {
-			n.noteSilence(t, c.heard, now)
 		}
 		suspects[t.client] = c
 	})
@@ -218,11 +207,10 @@ func (n *tenant) learn(now time.Duration) {
 	}
 	step := elapsed.Seconds() / max(timing.SilenceMemory, n.memory).Seconds()
 	n.surging = isCrowd(n.fresh, n.usual)
-	n.refuted = n.refuted && n.surging
 	switch {
 	case n.doubted > 0 && n.doubted == n.leases:
 		// Nobody could be counted.
-	case !n.surging || n.refuted && n.churning:
+	case !n.surging:
 		n.usual += (fresh - n.usual) * step
 		n.calm(step)
 	case n.surged > 1:
@@ -286,6 +274,6 @@ func (e *Evidence) Bequeath(shard *Leases) (shares []peer.Usual) {
 // Inherit takes what another node's Bequeath has returned.
 func (e *Evidence) Inherit(shares []peer.Usual, now time.Duration) {
 	for _, share := range shares {
-		e.tenant(share.Family, now, false).usual += float64(share.Thousandths) / 1000
+		e.tenant(share.Family, now).usual += float64(share.Thousandths) / 1000
 	}
 }

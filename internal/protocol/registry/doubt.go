@@ -43,8 +43,6 @@ type timer struct {
 	cutOff time.Duration
 	// inCrowd is set if the silence had begun when a crowd of its tenant's clients fell silent.
 	inCrowd bool
-	// awaited is set if the lease would have been held with that crowd, but for a verdict. See newtenant.go.
-	awaited bool
 }
 
 func startTimer(ttl, now time.Duration) timer {

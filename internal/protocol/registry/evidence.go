@@ -9,7 +9,7 @@ import (
 )
 
 // This file decides which leases to hold (see doubt.go), and up to when silence is proved.
-// members.go, crowds.go and newtenant.go have the parts that take some judgement.
+// members.go and crowds.go have the parts that take some judgement.
 
 // Evidence is what a node knows of the silences in all the shards that it writes. The zero
 // value has no grounds for a hold, and proves nothing.
@@ -59,9 +59,7 @@ func (e *Evidence) reasonToHold(t *lease, now time.Duration) api.HoldReason {
 		e.allSilent = true
 		return api.HoldMassSilence
 	case n != nil && t.inCrowd && n.holdsCrowd(now):
-		if t.awaited = e.awaitsVerdict(t); !t.awaited {
-			return api.HoldMassSilence
-		}
+		return api.HoldMassSilence
 	}
 	return ""
 }

@@ -40,8 +40,6 @@ type lease struct {
 	timer
 	basis  basis
 	client client
-	// began is when this writer registered it, if it did, and interval is the longest that it has seen between renewals.
-	began, interval time.Duration
 }
 
 func newLease(reg *Registration, t timer, b basis) lease {
@@ -104,7 +102,6 @@ func (l *Leases) Applied(e record.Entry, reg *Registration, now time.Duration) {
 	l.remove(reg.follows)
 	if e.Record.Kind() == record.Registered {
 		t := newLease(reg, l.startTimerSince(reg.TTL, cmp.Or(l.arrived[e.Offset], now), now), registered)
-		t.began = now
 		delete(l.arrived, e.Offset)
 		l.add(t)
 		l.warning.note(&t) // It may be late already.
@@ -141,7 +138,6 @@ func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) 
 	t := &l.leases[l.index[incarnation]]
 	if t.basis != guessed {
 		arrived = max(arrived, t.heard)
-		t.interval = max(t.interval, min(arrived-t.heard, t.ttl))
 	}
 	t.timer, t.basis = l.startTimerSince(t.ttl, arrived, now), renewed
 	if Check(l.current(key), incarnation) != api.Code_OK {
@@ -161,17 +157,11 @@ func (l *Leases) Sweep(now time.Duration, reason api.HoldReason, e *Evidence, of
 		own := e.reasonToHold(t, now)
 		running := v.apply(&t.timer, own)
 		l.warning.note(t)
-		// A brief hold is not worth a warning, unless the lease has run out while it waited for its verdict.
+		// A brief hold is not worth a warning, unless the lease is past its TTL already.
 		if own != "" && (t.heldLately > timing.LongestGap || own == api.HoldMassSilence && t.age(now) > t.ttl) {
 			l.warning.holding, l.delayedBy = own, own
 		}
 		if !running || !e.provesSilent(t, now) || len(expiries) == expiriesPerSweep {
-			continue
-		}
-		if e.reprieves(t, v) {
-			if t.deadline > now { // It has a crowd's grace, which no hold may follow.
-				l.warning.holding, l.delayedBy = api.HoldMassSilence, api.HoldMassSilence
-			}
 			continue
 		}
 		// A record that ends or replaces the lease may be on its way already.

@@ -36,17 +36,13 @@ func name(named []uint64, c client) []uint64 {
 }
 
 func (n *tenant) report(family uint64) peer.Silent {
-	r := peer.Silent{Family: family, Usual: uint64(1000 * n.usual), Fresh: n.namedFresh, Stragglers: n.namedStragglers}
-	if !n.settled {
-		r.New, r.Newcomers, r.Spans = true, uint64(n.newcomers), n.reportedSpans(n.weighed)
-	}
-	return r
+	return peer.Silent{Family: family, Usual: uint64(1000 * n.usual), Fresh: n.namedFresh, Stragglers: n.namedStragglers}
 }
 
 // Reports returns what the other nodes need to know of this one's silent clients.
 func (e *Evidence) Reports() (reports []peer.Silent) {
 	for family, n := range e.tenants {
-		if r := n.report(family); len(r.Fresh)+len(r.Stragglers)+len(r.Spans) > 0 || r.Usual >= leastUsual {
+		if r := n.report(family); len(r.Fresh)+len(r.Stragglers) > 0 || r.Usual >= leastUsual {
 			reports = append(reports, r)
 		}
 	}

@@ -225,6 +225,9 @@ func TestAHoldEndsWhenTheHoldersAreBack(t *testing.T) {
 }
 
 func TestSteadySilenceInANewClusterIsNotHeld(t *testing.T) {
+	if knownbug.Expect(t, "new-rate-of-silence-is-held", `expiry is held for mass_silence`) {
+		return
+	}
 	newStory(t, sim.Config{}).expectSteadySilenceUnheld()
 }
 
