@@ -8,7 +8,7 @@ work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
 source=$PWD/internal/server/storage/append.go
-sed 's/l\.output\.SyncData()/error(nil)/' "$source" >"$work/append.go"
+sed 's/h\.output\.SyncData()/error(nil)/' "$source" >"$work/append.go"
 if cmp -s "$source" "$work/append.go"; then
 	echo "$source no longer syncs where this script expects" >&2
 	exit 1
