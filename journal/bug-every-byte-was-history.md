@@ -20,7 +20,7 @@ Without a limit, a join beyond seven nodes still gives other nodes new homes, wh
 | `TestReleasedRecordsLeaveTheirFilesThroughAnyPowerCut`, `TestDamagedBytesLeaveTheirFilesOnceTheyAreRepaired` | The log gets back under its limit, and loses nothing. |
 | `TestUnderALimitOnlyTheNodeThatJoinsGetsNewHomes`, `TestAnAbsenceOrANewDiskGivesNoOtherNodeNewHomes` | Placement, on random clusters of up to 16. |
 
-**Cost.** The log is over its limit by its waste until the homes have those records, and by a stand-in's open epoch until that closes. A disk with more damage than spare room can't finish its repair until old files go, and is better replaced.
+**Cost.** The log is over its limit by its waste until the homes have those records, and by a stand-in's open epoch until that closes. A disk with more damage than spare room can't finish its repair until old files go, and is better replaced. There promise 53 (damage is repaired) gives way to 18 (history stays), since the room used to come from deleting history on every node.
 Rewriting takes a file's size in memory, and the disk for up to half of the time. A large cluster that has had a limit loses its bound of six partners when it grows or shrinks. There are two new messages, and a flag in the map.
 
 Records past a closed end still count as history. They are at most what one writer had pending.

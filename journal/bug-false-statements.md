@@ -11,5 +11,7 @@ Each was found by trying a document as it was written.
 | The Dockerfile's comment left out two settings that a node needs. | | It names them. | |
 | api.md gave a limit of 2,048 watches over HTTP, which the code doesn't have. | | It points to the budget. | |
 | findings.md said that two findings were not mended, and there were eight. | | It names them. | |
+| `make nosync` failed at once. | It looked for the log's sync under an older name. | It has the new one. | `make nosync` itself |
+| The steps of a rebuild failed on a cluster with tokens. | That `accept-loss` now takes only a node's certificate. | They name `--certs`. | |
 
 **Cost.** None.

@@ -19,4 +19,4 @@ If a compaction fails again in the same boot the log is set aside, [once there i
 **A flaky test.** The scrub's test failed once in 60 runs. Its one failed read had gone to a scrub that overlapped a save, and so proved nothing. With a pause of up to 3 ms before the save, that happened 19 times in at most 200 runs.
 Reads now fail until the damage is noted. It passed 200 runs with the pause, wants the same, and still fails without the fix.
 
-**Cost.** A node that can read nothing stops, where it would have become a new member. Storage that fails for both identities, works for the test, and fails for both again is still believed.
+**Cost.** A node that can read nothing stops, where it would have become a new member. Promises 53 (damage is repaired from a peer) and 3 (nothing saved is lost) conflict there, since it can't tell a dead disk from a fault under every node. It keeps 3. Storage that fails for both identities, works for the test, and fails for both again is still believed.

@@ -16,4 +16,4 @@ Or the revocation could wait for every node. It could then not finish while any 
 `TestANodeThatThawsTakesGoodTokensAgain` wanted a token's stale read to be answered by a node that was alone, which is this bug. There it now asks for status, after the same wait, and the last of those three has the read.
 `TestARevokedTokenReadsNothingAtReplicasThatAreCutOffTogether` is expected to fail.
 
-**Cost.** A node with no way to the epoch store or to a shard's other replicas, such as the last of three, answers no good token's reads of that shard either. Its open watches and Views keep what they have. DNS, a node's certificate and a cluster without tokens are not affected.
+**Cost.** A node with no way to the epoch store or to a shard's other replicas, such as the last of three, answers no good token's reads of that shard either. Promises 46 (any node takes any request) and 73 conflict there, since the node can't tell a good token from a revoked one. A right answer comes first, so it keeps 73. Its open watches and Views keep what they have. DNS, a node's certificate and a cluster without tokens are not affected.

@@ -3,6 +3,7 @@ package shardmap
 import (
 	"testing"
 
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -35,6 +36,19 @@ func TestARebuildGoesOnAboveTheLossesThatItHasForgotten(t *testing.T) {
 }
 
 // The surviving map has the first rebuild, and lacks the epochs that were opened after it.
+func TestARebuildGoesOnAboveOneThatItHasForgottenThoughItsClockIsBehind(t *testing.T) {
+	if knownbug.Expect(t, "second-rebuild-with-a-wrong-clock", `offset \d+ came after`) {
+		return
+	}
+	const day = 1_800_000_000
+	stale := Found(1, []Member{{ID: 1, Addr: "a"}, {ID: 2, Addr: "b"}, {ID: 3, Addr: "c"}}, 1, Settings{})
+	first := guess(stale.Rebuild(1, nil, Order{UnixSeconds: day}), day).Shards[0].Open()
+	second := guess(stale.Rebuild(1, nil, Order{UnixSeconds: day - 60}), day-60).Shards[0].Open()
+	if second.Start <= first.Start {
+		t.Errorf("offset %d came after %d", second.Start, first.Start)
+	}
+}
+
 func TestASecondRebuildReusesNoPositionThoughItsClockIsNoLater(t *testing.T) {
 	const day = 1_800_000_000
 	stale := Found(1, []Member{{ID: 1, Addr: "a"}, {ID: 2, Addr: "b"}, {ID: 3, Addr: "c"}}, 1, Settings{})

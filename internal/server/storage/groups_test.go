@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/disk/disktest"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -30,6 +31,20 @@ func withHistory(t *testing.T, groupFiles int, onRead func()) *machine {
 	}
 	m.eventually("every file has a sidecar", func() bool { return len(m.files(logDir, sidecarSuffix)) == historyFiles })
 	return m
+}
+
+func TestAStartDoesNotReadTheIndexOfEveryFile(t *testing.T) {
+	if knownbug.Expect(t, "start-grows-with-the-history", `a start read sidecars`) {
+		return
+	}
+	var reads atomic.Int32
+	m := withHistory(t, 16, func() { reads.Add(1) })
+	m.awaitGroups()
+	m.stop()
+	reads.Store(0)
+	if m.start(); reads.Load() >= historyFiles {
+		t.Errorf("a start read sidecars %d times, for %d files", reads.Load(), historyFiles)
+	}
 }
 
 func (m *machine) awaitGroups() {

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -159,6 +160,18 @@ func TestOnlyTheSlowestOfTwoSlowNodesIsRelieved(t *testing.T) {
 	s.Run(15 * time.Second)
 	s.expect(len(s.writtenBy(slowest)) == 0, "the slowest node still writes")
 	s.expect(len(s.writtenBy(slow)) > 0, "two nodes are without writers")
+}
+
+func TestTwoSlowNodesAreRelievedIfTheOthersHaveRoom(t *testing.T) {
+	if knownbug.Expect(t, "second-slow-node-keeps-its-shards", `a slow node still writes`) {
+		return
+	}
+	s := begin(t, sim.Config{Nodes: 7, Shards: 20})
+	s.trickle()
+	slow := s.Nodes[:2]
+	s.delay(55*time.Millisecond, from(slow...))
+	s.Run(15 * time.Second)
+	s.expect(len(s.writtenBy(slow[0]))+len(s.writtenBy(slow[1])) == 0, "a slow node still writes")
 }
 
 func TestAProbationEndsWhenAnotherNodeFails(t *testing.T) {

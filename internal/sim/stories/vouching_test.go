@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -44,6 +45,30 @@ func TestVouchingEndsTheWaitAfterAPowerCut(t *testing.T) {
 			s.expect(slices.Contains(s.client.Read(orders), "before"), "an event is gone")
 		})
 	}
+}
+
+func TestTwoNodesOfThreeServeAfterAPowerCut(t *testing.T) {
+	if knownbug.Expect(t, "restart-waits-for-an-absent-node", `two nodes of three run, and take no append`) {
+		return
+	}
+	s := begin(t, sim.Config{})
+	s.save("before")
+	s.cutPower(s.Nodes[0])
+	s.expect(s.client.Append(orders, "after").Wait().Err == nil, "two nodes of three run, and take no append")
+}
+
+func TestTheStoreOutlivesACrashBesideAStalledVoter(t *testing.T) {
+	if knownbug.Expect(t, "restart-waits-for-an-absent-node", `two voters of three work, and end no epoch`) {
+		return
+	}
+	s := begin(t, sim.Config{})
+	_, restarted, stalled := s.castVoters()
+	stalled.StallDisk()
+	restarted.Restart()
+	epoch := s.Epoch(0)
+	s.Seal(0)
+	s.Run(10 * time.Second)
+	s.expect(s.Epoch(0) > epoch, "two voters of three work, and end no epoch")
 }
 
 func TestVouchingHoldsForOneBoot(t *testing.T) {
