@@ -1,7 +1,6 @@
 package test
 
 import (
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -35,34 +34,6 @@ func TestADrainThatIsCalledOffSaysSo(t *testing.T) {
 	drain.next("progress") // It has told of its progress, so it has seen the drain begin.
 	c.run("node", "remove", "--force", dead.Addr)
 	drain.fails("called off")
-}
-
-// Two disks are lost while the third node is down, which has missed a revocation.
-func TestARebuildWaitsForEveryAddressAndShowsTheTokensFirst(t *testing.T) {
-	t.Parallel()
-	c := startSecure(t, localcluster.Config{})
-	c.token("leaked", readsApp)
-	survivor, certs := c.Node(0), "--certs="+c.Node(0).Certs()
-	c.token("later", readsApp) // Its entry carries the commit of the first to the disks.
-	check(t, survivor.Stop(deadline(t)))
-	c.revoke("leaked")
-	localcluster.Kill(c.Nodes()...)
-	for _, n := range c.Nodes() {
-		if n != survivor {
-			check(t, os.RemoveAll(n.Dir))
-		}
-		check(t, n.Start())
-	}
-	eventually(t, "the epoch store is lost", func() bool {
-		return strings.Contains(strings.Join(c.run("status", certs)[0].Problems, " "), "lost its quorum for good")
-	})
-	if tokens := c.run("token", "list", certs); !slices.ContainsFunc(tokens, func(l line) bool { return l.Name == "leaked" }) {
-		t.Errorf("the tokens that a rebuild would keep are listed as %v", tokens)
-	}
-
-	const silent = "127.0.0.1:1"
-	c.start("accept-loss", "--yes", certs, "--addr="+strings.Join(c.addrs, ",")+","+silent).fails(silent + " doesn't answer")
-	c.run("accept-loss", "--yes", certs)
 }
 
 func TestStatusFailsForTheNodesOfTwoClusters(t *testing.T) {

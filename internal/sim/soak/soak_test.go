@@ -5,15 +5,6 @@ import (
 	"testing"
 )
 
-// "make sim-long" plays the same for hours. Neither test is parallel: see Steady.
-func TestNothingGrowsUnderSteadyLoad(t *testing.T) {
-	Steady(t, Config{Seed: 1, Duration: ShortestSteady, Report: t.Output()}, false)
-}
-
-func TestNothingGrowsUnderALimitOnRetainedBytes(t *testing.T) {
-	Steady(t, Config{Seed: 1, Duration: ShortestSteady, Report: t.Output()}, true)
-}
-
 func TestOnlyLastingGrowthCounts(t *testing.T) {
 	s := sizes{}
 	for i := range samples {

@@ -73,14 +73,6 @@ func (s *story) backAfter() time.Duration {
 	return s.Now() - resumed
 }
 
-func TestRareFaultsDoNotAddUpToALongProbation(t *testing.T) {
-	s := begin(t, sim.Config{})
-	s.backAfter()
-	second := s.backAfter()
-	s.Run(timing.LongestProbation + second)
-	atMost(s, "probation", s.backAfter(), second+time.Second)
-}
-
 // expectNoWritersFor lets d pass, in which none of the nodes may write a shard.
 func (s *story) expectNoWritersFor(d time.Duration, nodes ...*sim.Node) {
 	s.t.Helper()

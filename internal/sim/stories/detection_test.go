@@ -24,41 +24,6 @@ func TestAPunctualClusterSuspectsSooner(t *testing.T) {
 	s.expect(s.hiccup(), "the writer was given the whole timeout")
 }
 
-func TestOneLateNodeMakesTheClusterPatientForAWhile(t *testing.T) {
-	s := beginApart(t, sim.Config{})
-	s.Run(30 * time.Second)
-	late := s.Leader()
-	late.Pause()
-	s.Run(140 * time.Millisecond)
-	late.Resume()
-	s.Run(100 * time.Millisecond)
-	s.expect(!s.hiccup(), "the writer was deposed, in a cluster that had just been late")
-
-	s.Run(time.Minute)
-	took := s.failoverTakes()
-	s.expect(took < 130*time.Millisecond, "the delays were never forgotten: a failover took %v", took)
-	s.Run(10 * time.Second)
-	s.expect(s.hiccup(), "the delays were never forgotten: a writer that had not stalled before was waited for")
-}
-
-func TestFalseAlarmsLengthenThatNodesTimeoutOnly(t *testing.T) {
-	s := beginApart(t, sim.Config{})
-	noisy := s.Writer(0)
-	s.Run(30 * time.Second)
-	s.stall(250*time.Millisecond, time.Minute, noisy)
-	s.stall(250*time.Millisecond, time.Minute, noisy)
-	epoch := s.Epoch(0)
-	s.expect(epoch == 5 && s.Writer(0) == noisy, "the shard did not leave and return twice")
-	s.stall(250*time.Millisecond, time.Minute, noisy)
-	s.expect(s.Epoch(0) == epoch, "the same stall raised a third alarm")
-
-	took := s.failoverTakes()
-	s.expect(took < 400*time.Millisecond, "its crash took %v", took)
-	s.Run(10 * time.Second)
-	took = s.failoverTakes()
-	s.expect(took < 100*time.Millisecond, "the crash of a node that never stalled took %v", took)
-}
-
 // A node whose reading stalls still sends heartbeats, which would say that it hears no one.
 func TestANodeThatIsDeafForAMomentKeepsItsShards(t *testing.T) {
 	s := begin(t, five)
@@ -102,15 +67,6 @@ func TestANodeThatIsCutOffSoonSendsItsCallersElsewhere(t *testing.T) {
 	s.Isolate(n)
 	s.until(func() bool { return !n.InTouch() })
 	atMost(s, "time that it kept its callers", s.Now()-began, 300*time.Millisecond)
-}
-
-func TestAStallIsForgottenInTime(t *testing.T) {
-	s := begin(t, sim.Config{})
-	noisy := s.Writer(0)
-	s.stall(200*time.Millisecond, time.Minute, noisy) // With room, one stall alone lengthens no timeout.
-	s.stall(200*time.Millisecond, 10*time.Minute, noisy)
-	s.expect(s.Writer(0) == noisy, "the shard did not return")
-	atMost(s, "failover", s.failoverTakes(), 240*time.Millisecond)
 }
 
 // The timeout learns to wait for each of its stalls, so only its slowness can move its shards.

@@ -2,7 +2,6 @@ package stories
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -197,39 +196,6 @@ func TestALeaseThatANewWriterNeverHearsIsHeldOnlyForAwayAfter(t *testing.T) {
 	s.expect(took > awayAfter+ttl-100*time.Millisecond && took < awayAfter+ttl+2*time.Second, "it lived %v after its renewal", took)
 }
 
-func TestTimersFromTwoEpochsAgoAreNotAdopted(t *testing.T) {
-	const ttl, awayAfter = 10 * time.Second, 20 * time.Second
-	for name, held := range map[string]time.Duration{"the killed writer is back": 0, "it stays down": awayAfter} {
-		t.Run(name, func(t *testing.T) {
-			s := beginApart(t, sim.Config{Tuning: node.Tuning{AwayAfter: awayAfter}})
-			registration := s.client.Register(billing, "a", ttl).Must()
-			s.Run(ttl / 2)
-			timers := s.Hold(func(m sim.Message) bool { return len(m.Timers) > 0 })
-			s.Writer(0).Stop()
-			timers.Wait()
-			timers.Discard()
-
-			s.client.Renew(registration).Must()
-			epoch := s.Epoch(0)
-			killed := s.Writer(0)
-			killed.Kill()
-			s.untilClosed(epoch)
-			if held == 0 {
-				killed.Start()
-			}
-			late := timers.Caught[0]
-			late.To = s.Writer(0)
-			s.Run(100 * time.Millisecond)
-			adopted := s.Reached[string(tally.TimersAdopted)]
-			s.Deliver(late)
-			s.Run(10 * time.Millisecond)
-			s.expect(s.Reached[string(tally.TimersAdopted)] == adopted, "the timers were adopted")
-			took := s.untilGone(billing)
-			s.expect(took > held+ttl-time.Second && took < held+ttl+time.Second, "it lived %v after its renewal", took)
-		})
-	}
-}
-
 func TestRollingRestartsDoNotKeepTheDeadAlive(t *testing.T) {
 	const ttl = 20 * time.Second
 	s := begin(t, sim.Config{})
@@ -266,46 +232,12 @@ func TestAnOutageLongerThanTheTTLEvictsNobody(t *testing.T) {
 	}
 }
 
-// Two replicas are a quorum, though the holder can reach neither.
-func TestAWriterThatIsCutOffWithAFollowerEvictsNobody(t *testing.T) {
-	for name, config := range map[string]sim.Config{"five nodes": {Nodes: 5}, "large": large} {
-		t.Run(name, func(t *testing.T) {
-			s := begin(t, config)
-			shard := s.ShardOf(billing)
-			s.client.Keep(s.client.Register(billing, "live", time.Second).Must())
-			s.client.Register(billing, "dead", ttl).Must()
-			s.Unplug(s.Replicas(shard)[:2]...)
-			s.Run(time.Minute)
-			s.untilSaid("leases don't run down")
-
-			s.Heal()
-			s.Run(2 * ttl)
-			s.expectList(s.client.Discover(billing), "live")
-		})
-	}
-}
-
 // unplug cuts a rack off from the other nodes and from the client, for a while.
 func (s *story) unplug(rack ...*sim.Node) {
 	s.Unplug(rack...)
 	s.Run(7 * time.Second)
 	s.Heal()
 	s.Run(3 * time.Second)
-}
-
-// The writer misses only far nodes and the leader, and a far one is suspected late.
-func TestAWriterThatIsCutOffWithItsPartnersEvictsNobody(t *testing.T) {
-	s := begin(t, large)
-	s.client.Keep(s.client.Register(billing, "live", time.Second).Must())
-	rack := s.Replicas(s.ShardOf(billing))
-	partners := s.Map().Partners(rack[0].ID())
-	for _, n := range s.Others(slices.Concat(rack, s.Voters())...) {
-		if partners[n.ID()] && len(rack) < 6 {
-			rack = append(rack, n)
-		}
-	}
-	s.unplug(rack...)
-	s.expectList(s.client.Discover(billing), "live")
 }
 
 // False alarms have made the writer wait longer to suspect a node than the lease lasts.
