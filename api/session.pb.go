@@ -1130,7 +1130,11 @@ type Admin struct {
 	Losses      []*Loss `protobuf:"bytes,7,rep,name=losses,proto3" json:"losses,omitempty"`
 	// Vouches that the disk of the node that is asked is not an old copy. It is the
 	// boot in that node's status, and the answer is CONFLICT if it has restarted since.
-	VouchForBoot  uint64 `protobuf:"fixed64,65,opt,name=vouch_for_boot,json=vouchForBoot,proto3" json:"vouch_for_boot,omitempty"`
+	VouchForBoot uint64 `protobuf:"fixed64,65,opt,name=vouch_for_boot,json=vouchForBoot,proto3" json:"vouch_for_boot,omitempty"`
+	// Proposes to take or renew a hold on retention, or to release it. It is any number that
+	// the caller has drawn. The answer is RETRY until the node's map has the change.
+	Hold          uint64 `protobuf:"fixed64,8,opt,name=hold,proto3" json:"hold,omitempty"`
+	ReleaseHold   bool   `protobuf:"varint,9,opt,name=release_hold,json=releaseHold,proto3" json:"release_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1226,6 +1230,20 @@ func (x *Admin) GetVouchForBoot() uint64 {
 		return x.VouchForBoot
 	}
 	return 0
+}
+
+func (x *Admin) GetHold() uint64 {
+	if x != nil {
+		return x.Hold
+	}
+	return 0
+}
+
+func (x *Admin) GetReleaseHold() bool {
+	if x != nil {
+		return x.ReleaseHold
+	}
+	return false
 }
 
 // Tokens is answered with the node's tokens. Any node takes it. A change is only
@@ -2828,7 +2846,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\rR\x06creditB\a\n" +
-	"\x05_from\"\x99\x02\n" +
+	"\x05_from\"\xd0\x02\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
@@ -2840,7 +2858,9 @@ const file_api_session_proto_rawDesc = "" +
 	"keepTokens\x12!\n" +
 	"\funix_seconds\x18\x06 \x01(\x03R\vunixSeconds\x12)\n" +
 	"\x06losses\x18\a \x03(\v2\x11.tideline.v1.LossR\x06losses\x12$\n" +
-	"\x0evouch_for_boot\x18A \x01(\x06R\fvouchForBoot\"L\n" +
+	"\x0evouch_for_boot\x18A \x01(\x06R\fvouchForBoot\x12\x12\n" +
+	"\x04hold\x18\b \x01(\x06R\x04hold\x12!\n" +
+	"\frelease_hold\x18\t \x01(\bR\vreleaseHold\"L\n" +
 	"\x06Tokens\x12*\n" +
 	"\x06create\x18\x01 \x01(\v2\x12.tideline.v1.TokenR\x06create\x12\x16\n" +
 	"\x06revoke\x18\x02 \x01(\x04R\x06revoke\"O\n" +

@@ -6,12 +6,11 @@
 
 **Fix.** Every shard's two ends are read before any copying. `backup`, `restore` and `restore --check` say how many shards were overtaken.
 At first that was all. An independent review found that [promise 64](../docs/promises.md) was still broken: the file appeared though it was not complete, and could replace one that was.
-Now `backup` fails, and leaves FILE as it was. What it has copied is kept as `FILE.incomplete`, which can be restored, since a second try may be overtaken too. To hold up retention would let a slow reader fill the disks.
+Now `backup` fails, and leaves FILE as it was. What it has copied is kept as `FILE.incomplete`, which can be restored, since a second try may be overtaken too.
 
 That made a new bug. A horizon that follows the retention moves all the time, and with `--retention 10s` and steady appends 10 of 12 backups were overtaken, and so failed.
-Now `backup` asks the nodes when it has finished copying. It succeeds, with the warning, if for each overtaken shard a node knows of the new horizon and says that no limit has shortened its retention. On the same cluster 10 of 10 then succeeded, of which 8 were overtaken.
-An event that ages out during the copying may so be missing. That breaks promise 64, and is [an open bug](bug-backup-lacks-events-that-age-out.md).
+For a while `backup` then succeeded, with a warning, if the events had only aged. That broke promise 64 again, and [now it holds up retention](bug-backup-lacks-events-that-age-out.md) instead.
 
-**Tests.** `TestABackupNeedsNoEventsThatHaveOutlivedTheRetention`. `TestAnOvertakenBackupFailsAndReplacesNoCompleteOne`. `TestABackupThatRetentionOvertakesHasTheNewestEvents` (slow) now demands the restore's warning too.
+**Tests.** `TestAnOvertakenBackupFailsAndReplacesNoCompleteOne`. `TestABackupThatRetentionOvertakesHasTheNewestEvents` (slow) now demands the restore's warning too.
 
 **Cost.** A backup fails if `--max-bytes` moves a horizon past what it has yet to copy, even by records that are no events. On a busy cluster at its `--max-bytes` that may be every time.

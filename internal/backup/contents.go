@@ -2,7 +2,6 @@ package backup
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -35,23 +34,6 @@ type shardContents struct {
 	wholeFrom uint64
 	// begun is set once a page has given the horizon, and overtaken if that has risen since.
 	begun, overtaken bool
-}
-
-// Complete reports whether the backup lacks only events that have outlived the retention. Those
-// go all the time, so it would be no use to demand them. It takes a node's word for each shard
-// that was overtaken: that it knows of the new horizon, and no limit has put that ahead of the retention.
-func (c *Contents) Complete(nodes []*api.NodeStatus) bool {
-	for id, shard := range c.shards {
-		aged := func(node *api.NodeStatus) bool {
-			return node.Cluster == c.Cluster && slices.ContainsFunc(node.Shards, func(s *api.ShardStatus) bool {
-				return int(s.Shard) == id && s.Horizon >= shard.horizon && !s.Shortened
-			})
-		}
-		if shard.overtaken && !slices.ContainsFunc(nodes, aged) {
-			return false
-		}
-	}
-	return true
 }
 
 // add counts the next part, and checks that it can come next.

@@ -1,7 +1,7 @@
 // Package backup copies a running cluster's events and saved cursors to a file,
 // and from there into a new cluster.
 //
-// Both are done with the ordinary client, so the protocol knows nothing of them.
+// Both are done with the ordinary client, so the protocol knows only of a hold on retention.
 // Take reads each shard as any reader would, and Restore appends what was read.
 // A restored event therefore has a new position, in a cluster with a new id. Every
 // cursor names its cluster, so one from before the restore is refused, and can
@@ -37,6 +37,8 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 	if err != nil {
 		return err
 	}
+	release := c.HoldRetention(ctx)
+	defer release()
 	t := taking{client: c, cluster: cluster, send: send}
 	header := &api.BackupPart_Header{Cluster: cluster.ID, Shards: uint32(cluster.Shards), UnixMs: time.Now().UnixMilli()}
 	if err := send(&api.BackupPart{Part: &api.BackupPart_Header_{Header: header}}); err != nil {

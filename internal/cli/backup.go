@@ -24,7 +24,7 @@ import (
 	"github.com/harborline/tideline/internal/overview"
 )
 
-// incomplete ends the name of a backup that may lack events which are younger than the retention.
+// incomplete ends the name of a backup that lacks events which were retained when it began.
 const incomplete = ".incomplete"
 
 func newBackupCommand() *cobra.Command {
@@ -34,9 +34,9 @@ func newBackupCommand() *cobra.Command {
 		Long: `Copy the retained events and the saved cursors to a compressed, checksummed file,
 while the cluster goes on working. It holds every event that was acknowledged
 before the command began. FILE appears only once it is complete and synced. If
---max-bytes removes some events before they can be copied, the command fails, and
-leaves the rest in FILE.incomplete, which can be restored too. If some outlive
-the retention before they can be copied, it warns.
+events are removed before they can be copied, as by --max-bytes, the command fails,
+and leaves the rest in FILE.incomplete, which can be restored too. It holds up
+retention while it runs, so that events don't age out meanwhile.
 
 Registrations are not copied. See 'tideline restore --help' for what comes back.`,
 		Example: `  tideline backup monday.tlb
@@ -55,17 +55,13 @@ func runBackup(ctx context.Context, in invocation) error {
 		return err
 	}
 	defer stop()
-	return saveBackup(in.out, in.args[0], next, func() []*api.NodeStatus {
-		s, _ := in.client.Status(ctx) // With no node's word, an overtaken backup is incomplete.
-		return s.Nodes
-	})
+	return saveBackup(in.out, in.args[0], next)
 }
 
-// saveBackup keeps a backup that a limit has overtaken, since the next may be overtaken
+// saveBackup keeps a backup that retention has overtaken, since the next may be overtaken
 // too. But it must neither pass for a complete one nor replace one.
-func saveBackup(out *output, path string, next nextPart, nodes func() []*api.NodeStatus) error {
+func saveBackup(out *output, path string, next nextPart) error {
 	var contents *backup.Contents
-	complete := true
 	note := out.pacedNotes()
 	err := writeAtomically(path, func(f *os.File) (suffix string, err error) {
 		contents, err = backup.Write(f, next, func(c *backup.Contents) {
@@ -74,15 +70,15 @@ func saveBackup(out *output, path string, next nextPart, nodes func() []*api.Nod
 		if err != nil {
 			return "", err
 		}
-		if contents.Overtaken > 0 && !contents.Complete(nodes()) {
-			complete, suffix = false, incomplete
+		if contents.Overtaken > 0 {
+			suffix = incomplete
 		}
 		return suffix, backup.SetVersion(f, contents)
 	})
 	switch {
 	case err != nil:
 		return fmt.Errorf("no backup was made: %s", status.Convert(err).Message())
-	case !complete:
+	case contents.Overtaken > 0:
 		return errors.Join(printContents(out, path+incomplete, contents),
 			fmt.Errorf("retention overtook the backup: try again, or use %s, which has the rest", path+incomplete))
 	}

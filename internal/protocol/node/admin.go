@@ -21,6 +21,8 @@ func (s *Session) admin(r *api.Request) {
 		s.acceptLoss(r)
 	case n.log == nil || !n.store.Available():
 		s.fail(r, api.Code_RETRY, n.store.Problem())
+	case m.Hold != 0:
+		s.changeHold(r, shardmap.HoldChange{ID: m.Hold, Release: m.ReleaseHold})
 	case m.Drain != "":
 		s.changeMember(r, m.Drain, shardmap.Drain, fmt.Sprintf("fewer than %d nodes that are not away would be left: add or start one first", shardmap.Copies))
 	default:
@@ -46,6 +48,19 @@ func (s *Session) vouch(r *api.Request) {
 			h.Log.Warn("an operator has vouched for this node's disk, until the node next restarts")
 		}
 		h.Vouched = true
+		s.Send(&api.Response{Id: r.Id})
+	}
+}
+
+// changeHold succeeds once no horizon can move for the records' age, so that the holder can then note them.
+func (s *Session) changeHold(r *api.Request, c shardmap.HoldChange) {
+	switch m := s.node.host.Map; {
+	case !m.Made(c):
+		s.propose(shardmap.Command{Hold: &c})
+		s.fail(r, api.Code_RETRY, "the map does not have the change yet")
+	case !c.Release && m.HorizonsLag():
+		s.fail(r, api.Code_RETRY, "some records that have aged out are yet to be trimmed")
+	default:
 		s.Send(&api.Response{Id: r.Id})
 	}
 }

@@ -44,9 +44,9 @@ func (m *Map) AgeStep() time.Duration {
 	return min(max(m.Settings.Retention/marksPerRetention, timing.ShortestAgeStep), timing.LongestAgeStep)
 }
 
-// Aging reports whether any mark is waiting to grow old.
+// Aging reports whether any mark or hold is waiting to grow old.
 func (m *Map) Aging() bool {
-	return slices.ContainsFunc(m.Shards, func(s *Shard) bool { return len(s.Marks) > 0 })
+	return len(m.Holds) > 0 || slices.ContainsFunc(m.Shards, func(s *Shard) bool { return len(s.Marks) > 0 })
 }
 
 // Wants reports whether p is worth proposing.
@@ -61,7 +61,7 @@ func (m *Map) needsMark(s *Shard, commit record.Offset) bool {
 		return commit > s.Aged
 	}
 	last := s.Marks[len(s.Marks)-1]
-	return commit > last.Offset && m.Age-last.Age >= m.Settings.Retention/marksPerRetention
+	return commit > last.Offset && m.Age-last.Age >= max(m.Settings.Retention, m.heldFor())/marksPerRetention
 }
 
 func (m *Map) progress(p Progress) {
@@ -83,9 +83,14 @@ func (m *Map) advance(a Advance) {
 		return
 	}
 	m.Age += m.AgeStep()
+	m.dropLapsedHolds()
+	m.ageOut()
+}
+
+func (m *Map) ageOut() {
 	// A mark may have been left just before a step, so one step doesn't count.
 	// The retention stays out of this sum, which it could overflow.
-	counted := m.Age - m.AgeStep() - timing.CursorSlack
+	counted := m.Age - m.AgeStep() - timing.CursorSlack - m.heldFor()
 	for id := range m.Shards {
 		for len(m.Shards[id].Marks) > 0 && counted-m.Shards[id].Marks[0].Age >= m.Settings.Retention {
 			s := m.edit(record.ShardID(id))

@@ -297,6 +297,10 @@ const (
 	// The map's age grows in steps of a fraction of the retention, within these limits.
 	ShortestAgeStep = 250 * time.Millisecond
 	LongestAgeStep  = 30 * time.Second
+	// HoldLifetime is how long a backup's hold on retention outlasts its last renewal.
+	HoldLifetime = 30 * time.Second
+	// A hold keeps events longer by at most a quarter of the retention, or by LeastHoldLimit if that is more.
+	LeastHoldLimit = 10 * time.Minute
 	// LongestMarkGap is the most time between a node's looks at whether horizons can move.
 	// It keeps a node that is over its limit on retained bytes from waiting long.
 	LongestMarkGap = time.Second
