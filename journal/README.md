@@ -270,6 +270,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-tokens-before-a-rebuild.md](bug-tokens-before-a-rebuild.md): Tokens could not be listed before a rebuild, when the documents say to check them.
 - [bug-two-new-tests-under-the-race-detector.md](bug-two-new-tests-under-the-race-detector.md): Two new tests depended on a fast machine.
 - [bug-unit-kills-nodes.md](bug-unit-kills-nodes.md): Under the systemd unit, ordinary reads killed a node, and a node that had panicked stayed down.
+- [bug-unprivileged-supervisor-outweighed.md](bug-unprivileged-supervisor-outweighed.md): A busy command outweighed an unprivileged supervisor, and so outlasted its lock or was ended for nothing.
 - [bug-unread-errors.md](bug-unread-errors.md): A caller with no token could fill a node's memory with gRPC errors that it never read.
 - [bug-unread-records-were-deleted.md](bug-unread-records-were-deleted.md): Retained records that could not be read for a moment might be deleted before their repair.
 - [bug-unreadable-files.md](bug-unreadable-files.md): A file that couldn't be opened or read was not repaired, or kept its node from starting.

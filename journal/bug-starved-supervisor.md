@@ -11,7 +11,7 @@ The supervisor keeps such a **fuse** for each process group of the command, and 
 - With one, it stays in the holder's job, so that job control works as before. Others are in that job too, so it is stopped, as by Ctrl-Z. That frees the CPU, and the supervisor kills the command and lets the job go on.
 - Another fuse wakes a supervisor that has been stopped by a signal.
 
-We did not lower the command's priority. That would slow every lock's command beside any other work, and enough workers would still outweigh the supervisor.
+At first we did not lower the command's priority, since that slows it beside other work. [Now we do](bug-unprivileged-supervisor-outweighed.md), if the supervisor can't raise its own.
 
 The first fuses [could end a healthy command](bug-fuse-killed-a-healthy-command.md).
 
@@ -19,7 +19,7 @@ The first fuses [could end a healthy command](bug-fuse-killed-a-healthy-command.
 `TestALockOutlastsItsCommandWhenItsSupervisorIsStarved` stops it with a signal.
 
 **Cost.** A fuse can't know of a renewal that a starved supervisor has yet to read. With 500 or 600 busy workers on the one CPU of an unprivileged holder, and a TTL of 10 s, the command was ended in five runs of six though its lease held, and in none at ad4b8b0.
-Neither a thread of its own for the search nor doing without the search ended that. A longer TTL leaves more time.
+Neither a thread of its own for the search nor doing without the search ended that. Lowering the command's priority did.
 A socket for each group at each renewal, and a walk over the command's processes each second. Without a terminal, a signal to the holder's group no longer reaches a lock's command directly.
 If the supervisor is late by a fortieth of the TTL, a terminal's whole job is stopped for a moment, and its shell may report that.
 There are no fuses outside Linux, without loopback, or over two hours before the deadline. [A group that the supervisor has never seen](bug-group-unseen-by-a-starved-supervisor.md) has none either.

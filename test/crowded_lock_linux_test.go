@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -43,16 +44,44 @@ func TestAPrivilegedSupervisorStopsACrowdOfNewGroups(t *testing.T) {
 	expectCrowdToEndFirst(t, c, "groups", "10s", crowdedJob(`exec setsid sh -c "`+compute+`"`), true)
 }
 
-func expectCrowdToEndFirst(t *testing.T, c cluster, name, ttl, script string, privileged bool) {
+// dropPrivilege keeps the processes that this test goes on to start from raising their priority.
+func dropPrivilege(t *testing.T) {
+	runtime.LockOSThread() // The thread ends with the test.
+	if err := unix.Prctl(unix.PR_CAPBSET_DROP, unix.CAP_SYS_NICE, 0, 0, 0); os.Getuid() == 0 {
+		check(t, err)
+	}
+}
+
+func TestAnUnprivilegedSupervisorStopsACrowdOfNewGroups(t *testing.T) {
+	c := startCluster(t, localcluster.Config{Args: []string{"--suspicion", "1s"}})
+	dropPrivilege(t)
+	expectCrowdToEndFirst(t, c, "groups", "10s", crowdedJob(`exec setsid sh -c "`+compute+`"`), true)
+}
+
+// The holder shares the workers' CPU too, as in a small container.
+func TestACrowdOfWorkersKeepsALockWhoseLeaseIsRenewed(t *testing.T) {
+	c := startCluster(t, localcluster.Config{Args: []string{"--suspicion", "1s"}})
+	contain := container(t)
+	dropPrivilege(t)
+	l := holdLock(t, c, "busy", "10s", crowdedJob(compute), nil)
+	parent := l.pid(t, "parent")
+	crowd(t, l.dir, contain, l.pid(t, "supervisor"), l.holder.Process.Pid)
+	time.Sleep(25 * time.Second)
+	if stateOf(parent) != "S" {
+		t.Error("the command was ended, though nothing had failed")
+	}
+}
+
+func expectCrowdToEndFirst(t *testing.T, c cluster, name, ttl, script string, keepPriority bool) {
 	contain := container(t)
 	l := holdLock(t, c, name, ttl, script, nil)
 	l.pid(t, "parent")
 	time.Sleep(2 * time.Second) // The supervisor looks for new groups once a second.
 	supervisor := l.pid(t, "supervisor")
-	if !privileged {
+	if !keepPriority {
 		check(t, unix.Setpriority(unix.PRIO_PGRP, supervisor, 0))
 	}
-	crowd(t, supervisor, l.dir, contain)
+	crowd(t, l.dir, contain, supervisor)
 
 	check(t, l.holder.Process.Signal(syscall.SIGSTOP))
 	l.watch.next("expired")
@@ -72,8 +101,8 @@ func expectCrowdToEndFirst(t *testing.T, c cluster, name, ttl, script string, pr
 	}
 }
 
-// crowd moves the workers and their supervisor to one CPU, and lets the workers begin.
-func crowd(t *testing.T, supervisor int, dir string, contain func(pid string)) {
+// crowd moves the workers and some other processes to one CPU, and lets the workers begin.
+func crowd(t *testing.T, dir string, contain func(pid string), others ...int) {
 	var allowed, one unix.CPUSet
 	check(t, unix.SchedGetaffinity(0, &allowed))
 	cpu := 0
@@ -81,8 +110,10 @@ func crowd(t *testing.T, supervisor int, dir string, contain func(pid string)) {
 		cpu++
 	}
 	one.Set(cpu)
-	check(t, exec.Command("taskset", "-apc", strconv.Itoa(cpu), fmt.Sprint(supervisor)).Run())
-	contain(fmt.Sprint(supervisor))
+	for _, pid := range others {
+		check(t, exec.Command("taskset", "-apc", strconv.Itoa(cpu), fmt.Sprint(pid)).Run())
+		contain(fmt.Sprint(pid))
+	}
 	workers, err := os.ReadFile(filepath.Join(dir, "workers"))
 	check(t, err)
 	for worker := range strings.FieldsSeq(string(workers)) {

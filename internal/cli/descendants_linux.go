@@ -8,10 +8,14 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
+
+// These are nice values.
+const highestPriority, lowestPriority = -20, 19
 
 // adoptOrphans makes this process the parent of any descendant whose own parent
 // exits, so that not even a daemon gets out of its reach. A process group would
@@ -22,6 +26,32 @@ func adoptOrphans() error {
 
 // dieWithParent covers the case that the holder and the supervisor are both killed.
 func dieWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
+
+// outweighDescendants gets this process a CPU beside a busy command, to move the fuses and to find
+// the groups that have none. It must lead its group. Without the right to raise its own priority it
+// lowers theirs. New ones inherit that, but one that is just being forked is missed, so it looks again.
+func outweighDescendants() {
+	if unix.Setpriority(unix.PRIO_PGRP, os.Getpid(), highestPriority) == nil {
+		return
+	}
+	go func() {
+		for pause := firstSearchAfter; pause < 2*searchEvery; pause *= 2 {
+			for pid := range descendants {
+				lowerPriority(pid)
+			}
+			time.Sleep(pause)
+		}
+	}()
+}
+
+func lowerPriority(pid int) {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid)) // It may have exited.
+	for _, thread := range threads {
+		if id, err := strconv.Atoi(thread.Name()); err == nil {
+			_ = unix.Setpriority(unix.PRIO_PROCESS, id, lowestPriority) // Or it may be another user's.
+		}
+	}
+}
 
 // terminateDescendants sends SIGTERM to every descendant of this process. It finds them
 // all first, or it would also hit the processes that they start in order to tidy up.

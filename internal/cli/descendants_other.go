@@ -13,6 +13,8 @@ func adoptOrphans() error { return nil }
 
 func dieWithParent() *syscall.SysProcAttr { return nil }
 
+func outweighDescendants() {}
+
 func terminateDescendants(command *os.Process) {
 	_ = command.Signal(syscall.SIGTERM) // It may have exited.
 }

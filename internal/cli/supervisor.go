@@ -24,8 +24,6 @@ const (
 	commandGrace = 10 * time.Second
 	// killAgainAfter paces the search for processes that were forked during a kill.
 	killAgainAfter = 20 * time.Millisecond
-	// highestPriority is a nice value.
-	highestPriority = -20
 )
 
 var errLeaseAtRisk = errors.New("stopped, because the lease was not renewed in time and could have been lost")
@@ -131,8 +129,7 @@ func (s *supervisor) start(command []string) error {
 	// stops or kills the job, such as Ctrl-Z, would leave nobody to end the processes outside it.
 	_, _ = syscall.Setsid() // It fails only in a group's leader, which the supervisor never is.
 	if s.fuses != nil {
-		// With the right to, it outweighs a busy command, and so finds the groups that have no fuse yet.
-		_ = syscall.Setpriority(syscall.PRIO_PGRP, os.Getpid(), highestPriority)
+		outweighDescendants()
 	}
 	go func() {
 		defer close(s.allGone)
