@@ -15,4 +15,4 @@ A backup that can get no hold within 5 s begins anyway, and goes on asking. One 
 **Changed tests.** `TestAnOvertakenBackupFailsAndReplacesNoCompleteOne` is again as it was before 5b97caf, and covers any cause. `TestABackupNeedsNoEventsThatHaveOutlivedTheRetention` is gone, since it demanded the bug.
 
 **Cost.** Logs grow while a backup runs, by at most the time above, and a full disk waits so much longer for retention. Backups that overlap without a break count as one against that bound.
-A backup takes about 0.2 s longer, or up to 10 s while the epoch store is down. The map, its commands and the admin request have new fields, so the peer protocol is at version 10. The Go client has `HoldRetention`.
+A backup waits for the epoch store at its start and its end, for up to 5 s each if that is down. The map, its commands and the admin request have new fields, so the peer protocol is at version 10. The Go client has `HoldRetention`.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
@@ -295,6 +296,35 @@ func TestAQuietShardDoesNotKeepTheLogOverItsLimit(t *testing.T) {
 	}
 	if lost := h.horizons[1].Offset; lost > 82 {
 		t.Fatalf("the quiet shard has lost %d records of 100, and the limit has room for about 21", lost)
+	}
+}
+
+// As above. The quiet shard's 100 kB and the busy one's 50 fit the limit together, so neither should lose any more.
+func TestTheLimitLeavesMostOfItselfThoughAnotherNodeTrims(t *testing.T) {
+	if knownbug.Expect(t, "limit-leaves-too-little", `the limit took \d+ records of the quiet shard`) {
+		return
+	}
+	const limit = 256 << 10
+	m := newMachine(t, func(m *machine) { m.tuning.fileBytes, m.tuning.tick = limit/16, time.Hour })
+	h := &history{machine: m}
+	for offset := range 1000 {
+		m.appendSynced(kilobyteAt(1, offset))
+		if offset%10 == 0 {
+			quiet := kilobyteAt(1, offset/10)
+			quiet.Shard = 1
+			m.appendSynced(quiet)
+		}
+		h.horizons[0] = h.horizons[0].Raise(1, record.Offset(max(offset-50, 0)))
+		h.drop()
+		m.store.records.compactAt = time.Time{}
+		m.store.records.compact(limit, h.horizons[:])
+		_, excess := m.store.records.measure(limit)
+		for shard, floor := range excess {
+			h.horizons[shard] = h.horizons[shard].Raise(floor.Epoch, floor.Offset)
+		}
+	}
+	if lost := h.horizons[1].Offset; lost > 0 {
+		t.Errorf("the limit took %d records of the quiet shard", lost)
 	}
 }
 

@@ -93,6 +93,26 @@ func TestALongProbationDoesNotKeepAStandInBeyondItsLimit(t *testing.T) {
 	s.expect(bytes <= limit/4, "the stand-in's log has %d bytes, and its limit is %d", bytes, limit/4)
 }
 
+func TestAStandInKeepsToItsLimitWhileAHomeIsDown(t *testing.T) {
+	if knownbug.Expect(t, "stand-in-for-an-absent-home", `the stand-in's log has \d+ bytes`) {
+		return
+	}
+	const limit = 20_000
+	s := begin(t, sim.Config{Nodes: 4, MaxBytes: limit})
+	writer, a, home := s.cast()
+	standIn := s.Others(writer, a, home)[0]
+	standIn.Volume.MaxBytes = limit / 4
+	home.Kill()
+	s.until(func() bool { return slices.Contains(s.Replicas(0), standIn) })
+
+	for range 100 {
+		s.client.Append(orders, s.client.Unique()+strings.Repeat(".", 480)).Must()
+		s.Run(150 * time.Millisecond)
+	}
+	bytes := standIn.Status().DiskBytes
+	s.expect(bytes <= limit/4*5/4, "the stand-in's log has %d bytes, and its limit is %d", bytes, limit/4)
+}
+
 func TestOneBusyStreamDoesNotEraseTheOthersHistory(t *testing.T) {
 	if knownbug.Expect(t, "one-tenant-erases-history", `the quiet stream has lost its event`) {
 		return
