@@ -87,7 +87,6 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 ### Open
 
 - [bug-abandoned-registration.md](bug-abandoned-registration.md): A registration without an idempotency key, which its caller has given up, can replace the caller's own retry.
-- [bug-brief-stall-refuses-a-pipeline.md](bug-brief-stall-refuses-a-pipeline.md): A writer that is slow for half a second has a busy pipeline's next appends refused.
 - [bug-checkpoint-back-after-accept-loss.md](bug-checkpoint-back-after-accept-loss.md): A checkpoint that comes back after its loss was accepted leaves the replicas with different registries.
 - [bug-consumer-that-reads-ahead.md](bug-consumer-that-reads-ahead.md): A named watch can skip events that its consumer had read, but not handled, when it crashed.
 - [bug-cut-off-in-a-change-of-epoch.md](bug-cut-off-in-a-change-of-epoch.md): Two replicas that are cut off in a change of epoch serve nothing until a link returns.
@@ -150,6 +149,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-backup-overtaken-in-silence.md](bug-backup-overtaken-in-silence.md): A backup that retention overtook lacked events that were retained when it began, and said nothing.
 - [bug-bad-inode-and-lost-identity.md](bug-bad-inode-and-lost-identity.md): A node that had lost both identities didn't start if what it had to set aside had a bad inode.
 - [bug-bad-inode-stops-a-node.md](bug-bad-inode-stops-a-node.md): A bad inode of a directory, or of an identity that must be written, stopped its node.
+- [bug-brief-stall-refuses-a-pipeline.md](bug-brief-stall-refuses-a-pipeline.md): A writer that was slow for half a second had a busy pipeline's next appends refused.
 - [bug-broken-link-cut-timeouts-short.md](bug-broken-link-cut-timeouts-short.md): While two zones had no link, starved nodes were deposed after 60 ms, whatever the timeout.
 - [bug-busy-stories-on-one-seed.md](bug-busy-stories-on-one-seed.md): The busy stories judged the code by one lucky cluster.
 - [bug-callers-stay-where-they-cannot-be-served.md](bug-callers-stay-where-they-cannot-be-served.md): `cut_off` counted nodes, so it sent callers away from the only ones that could serve them, and kept them at ones that couldn't.

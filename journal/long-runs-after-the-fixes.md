@@ -73,7 +73,7 @@ The shard had its next epoch after 360 ms, which is the longest timeout for a no
 | A lease of 1 s was kept for 2.07 s among forced seals. | With a seal every 0.1 to 1 s added to the scenario, 30 of 79 seeds failed so. In the one that we traced, each forced seal left the shard sealed for 0.3 s or more, in which its leases did not run down. The checker had taken that for calm. With each seal counted as a fault, 600 seeds passed. So it was the staging. |
 | A node exited with status 1 on a starved host. | Probably [for want of descriptors](budgets.md#relays-to-a-silent-node), which is [fixed](bug-disk-out-of-descriptors.md). Its log is gone, so that isn't proven. No node exited by itself in the runs above. |
 | A test of restarts failed at a load average near 100. | Unexplained, and we don't know which test. The ten in `restart_test.go` and `vouch_test.go` passed 23 rounds in a review, and one more here at a load average of about 600. |
-| `TestPipelines` had appends refused, three times, at load averages of 100 to 370. | That is [an open bug](bug-brief-stall-refuses-a-pipeline.md), which ad4b8b0 has too. |
+| `TestPipelines` had appends refused, three times, at load averages of 100 to 370. | That was [a bug](bug-brief-stall-refuses-a-pipeline.md) that ad4b8b0 has too, since fixed. |
 | A soak lost 9 leases. | [Its generator was dropping packets](reacting.md#an-hour-without-faults). Not proven, and not tried again. |
 | A starved run over gRPC lost 13. | [Its generator was 7 s or more late](review-of-producers-and-the-gateway.md#with-the-collector-back). Not tried again. |
 | A starved audit with TLS lost 46, just after all nodes restarted. | It fits [a crowd of TLS callers](bug-crowd-of-tls-callers.md), or the audit's own lateness. The one audit with TLS above lost none, but was not held to a few cores. |

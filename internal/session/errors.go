@@ -34,6 +34,9 @@ var (
 	ErrKeysFull  = errors.New("the shard has no room for more idempotency keys")
 	ErrStalled   = errors.New("the shard doesn't answer, and too many calls are waiting for it already: try again later")
 
+	// ErrJustStalled is ErrStalled for a write whose shard may only be slow.
+	ErrJustStalled = fmt.Errorf("%w", ErrStalled)
+
 	errForgotten = errors.New("the shard no longer remembers whether an earlier attempt took effect")
 )
 

@@ -25,7 +25,8 @@ type shard struct {
 	surveyAt time.Duration
 	// storedAt is when a write was last acknowledged.
 	storedAt time.Duration
-	// answeredAt and stalled are for stall.go.
+	// These are for stall.go. stalledAt is when it first stalled after an answer.
+	stalledAt  time.Duration
 	answeredAt time.Duration
 	stalled    bool
 }

@@ -28,7 +28,8 @@ const (
 )
 
 // With these weights, each allowance is about a quarter of what a node lets one token have under way.
-var stallAllowance = [workKinds]int{writeWork: 2048, renewalWork: 2048, readWork: 64}
+// That of writes is less than a pipeline's window, which one dead shard must not fill.
+var stallAllowance = [workKinds]int{writeWork: 3072, renewalWork: 2048, readWork: 64}
 
 const (
 	writeBytesPerWeight = 32 << 10
@@ -75,11 +76,19 @@ func (c *call) weight() (workKind, int) {
 
 // AdmitWrite returns an error if w must not be passed to Write, because its shard has stalled.
 func (s *Session) AdmitWrite(w *api.Write) error {
-	if !s.stalls.bounded || !s.shards[s.ShardOf(w.Name)].stalled || s.stalls.take(writeWork, writeWeight(w)) {
+	if !s.stalls.bounded {
 		return nil
 	}
+	sh := &s.shards[s.ShardOf(w.Name)]
+	if !sh.stalled || s.stalls.take(writeWork, writeWeight(w)) {
+		return nil
+	}
+	cause := ErrStalled
+	if s.world.Now()-sh.stalledAt < briefStall {
+		cause = ErrJustStalled
+	}
 	// With a key, another call may still take effect.
-	return &Error{Outcome: outcome(len(w.IdempotencyKey) > 0), Cause: ErrStalled}
+	return &Error{Outcome: outcome(len(w.IdempotencyKey) > 0), Cause: cause}
 }
 
 // admitCall cuts a new call short if its shard has stalled, and there is no room for it.
@@ -129,6 +138,9 @@ func (s *Session) checkStalls() {
 		}
 		if sh.stalled {
 			stalled = append(stalled, sh)
+			if sh.stalledAt <= sh.answeredAt {
+				sh.stalledAt = now
+			}
 		}
 	}
 	for _, sh := range stalled {

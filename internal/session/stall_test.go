@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 )
 
 // newSharedStory has two shards, whose writer answers only what the test does.
@@ -63,9 +62,6 @@ func TestWorkWithinItsAllowanceOutlastsAStall(t *testing.T) {
 
 // The allowance is there to leave room for other shards' work, and there is none.
 func TestAWriterThatIsBrieflySlowCostsAFullPipelineOnlyTime(t *testing.T) {
-	if knownbug.Expect(t, "brief-stall-refuses-a-pipeline", `the next append was refused: .*too many calls are waiting`) {
-		return
-	}
 	s, _, _ := newSharedStory(t)
 	for range 3 * api.MaxManyRequests {
 		s.append(time.Minute)
@@ -74,6 +70,21 @@ func TestAWriterThatIsBrieflySlowCostsAFullPipelineOnlyTime(t *testing.T) {
 	if err := s.AdmitWrite(&api.Write{Name: "orders"}); err != nil {
 		t.Errorf("the next append was %v", err)
 	}
+}
+
+// Otherwise a caller that keeps opening pipelines would be held up on each.
+func TestAStallIsBriefOnlyAtFirstAndAgainAfterAnAnswer(t *testing.T) {
+	s, _, _ := newSharedStory(t)
+	brief := func() bool { return errors.Is(s.AdmitWrite(&api.Write{Name: "orders"}), ErrJustStalled) }
+	s.useUpAllowances()
+	equal(t, "whether a new stall is brief", brief(), true)
+	s.pass(briefStall)
+	equal(t, "whether it still is", brief(), false)
+	s.takeAll("a")
+	s.renewOrders()
+	s.say(s.take("a"), api.Code_OK)
+	s.pass(stallAfter + stallCheck)
+	equal(t, "whether the next one is", brief(), true)
 }
 
 func TestAFailoverEndsNoWorkHoweverMuchWaits(t *testing.T) {

@@ -72,6 +72,8 @@ const (
 	// ordinary failover. The session looks for that every stallCheck. See stall.go.
 	stallAfter = 500 * time.Millisecond
 	stallCheck = 100 * time.Millisecond
+	// briefStall is how long a stalled shard may only be slow. On a starved machine a full pipeline can take several seconds.
+	briefStall = 10 * time.Second
 	// A renewal gets its lease's interval before a new one replaces it, within these bounds.
 	minRenewalWait = time.Second
 	maxRenewalWait = 30 * time.Second

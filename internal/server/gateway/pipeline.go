@@ -36,6 +36,8 @@ const (
 	maxRenewals = 1 << 16
 	// longestTimeout also bounds how long requests can outlast their call.
 	longestTimeout = 30 * time.Second
+	// stallRetry is how often an append is tried while its shard has stalled and has no room for it.
+	stallRetry = 20 * time.Millisecond
 )
 
 var (
@@ -116,6 +118,8 @@ type pipeline struct {
 	producer *producer
 	marks    chan []byte
 	marking  sync.Once
+	// starting has the appends of the message that is being started.
+	starting []*api.AppendRequest
 
 	mu      sync.Mutex // guards the rest
 	started uint64
@@ -238,11 +242,8 @@ func startAll[Request any](p *pipeline, requests []Request, timeoutMs uint32, st
 func appendSize(r *api.AppendRequest) int { return r.SizeVT() + eventOverhead*len(r.Events) }
 
 func (p *pipeline) startAppend(ctx context.Context, r *api.AppendRequest) {
-	p.start(r, false, func(finish func(*client.Ack, error)) {
-		done := func(ack client.Ack, err error) { finish(&ack, err) }
-		if err := p.client.AppendAsyncWith(ctx, r.Stream, appendOptions(r), done, r.Events...); err != nil {
-			done(client.Ack{}, err)
-		}
+	p.start(ctx, r, false, func(done func(client.Ack, error)) error {
+		return p.client.AppendAsyncWith(ctx, r.Stream, appendOptions(r), done, r.Events...)
 	})
 }
 
@@ -272,17 +273,57 @@ func (p *pipeline) number(name string, size int) result {
 	return r
 }
 
-// start numbers an append and charges for it. submit must have finish called once.
-func (p *pipeline) start(a *api.AppendRequest, resent bool, submit func(finish func(*client.Ack, error))) {
+// start numbers an append and charges for it. submit must have done called once, or return an error.
+func (p *pipeline) start(ctx context.Context, a *api.AppendRequest, resent bool, submit func(done func(client.Ack, error)) error) {
 	r := p.number(a.Stream, appendSize(a))
 	if err := p.budget.Take(r.bytes); err != nil {
 		p.finish(r, nil, notSent(err, resent))
 		return
 	}
-	submit(func(ack *client.Ack, err error) {
+	done := func(ack client.Ack, err error) {
 		p.budget.Give(r.bytes)
-		p.finish(r, ack, err)
-	})
+		p.finish(r, &ack, err)
+	}
+	err := submit(done)
+	if p.worthWaiting(r.shard, err) {
+		err = p.outwaitStall(ctx, r.shard, err, func() error { return submit(done) })
+	}
+	if err != nil {
+		done(client.Ack{}, err)
+	}
+}
+
+// worthWaiting reports whether an append that got err should wait for room. A writer that is only slow
+// then holds the caller back, as a full window does. But that holds up the call's other shards too. So
+// it waits in vain only once, and not for a shard beyond reach if it has had work for others.
+func (p *pipeline) worthWaiting(shard uint32, err error) bool {
+	if !errors.Is(err, session.ErrJustStalled) {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	inTheWay := len(p.needs.shards) > 1 && slices.Contains(p.gateway.reach().Beyond, shard)
+	return !inTheWay && !p.needs.shards[shard].unmet
+}
+
+// outwaitStall repeats an append that got err, and returns its last error. The rest of
+// its message is charged for meanwhile, and keeps at least half of its time.
+func (p *pipeline) outwaitStall(ctx context.Context, shard uint32, err error, again func() error) error {
+	held := 0
+	for _, a := range p.starting {
+		held += appendSize(a) + requestOverhead
+	}
+	if p.budget.Take(held) != nil {
+		return err
+	}
+	defer p.budget.Give(held)
+	deadline, _ := ctx.Deadline()
+	end := time.Now().Add(time.Until(deadline) / 2)
+	for p.worthWaiting(shard, err) && time.Until(end) > stallRetry {
+		time.Sleep(stallRetry)
+		err = again()
+	}
+	return err
 }
 
 // finish runs among the client's callbacks, which a token's callers share, so it never waits.

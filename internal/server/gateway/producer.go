@@ -35,6 +35,8 @@ func (p *pipeline) startAppends(r *api.AppendManyRequest) error {
 	if err := p.readNumbering(r); err != nil {
 		return toStatus(p.ctx, err)
 	}
+	p.starting = r.Appends
+	defer func() { p.starting = nil }()
 	if p.producer == nil {
 		return startAll(p, r.Appends, r.TimeoutMs, p.startAppend)
 	}
@@ -94,11 +96,8 @@ func checkUnnumbered(appends ...*api.AppendRequest) error {
 }
 
 func (p *pipeline) startNumbered(ctx context.Context, r *api.AppendRequest, n client.Numbering) {
-	p.start(r, n.Resent, func(finish func(*client.Ack, error)) {
-		done := func(ack client.Ack, err error) { finish(&ack, err) }
-		if err := p.producer.AppendAsync(ctx, r.Stream, n, appendOptions(r), done, r.Events...); err != nil {
-			finish(nil, err)
-		}
+	p.start(ctx, r, n.Resent, func(done func(client.Ack, error)) error {
+		return p.producer.AppendAsync(ctx, r.Stream, n, appendOptions(r), done, r.Events...)
 	})
 }
 
