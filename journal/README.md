@@ -90,6 +90,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-checkpoint-back-after-accept-loss.md](bug-checkpoint-back-after-accept-loss.md): A checkpoint that comes back after its loss was accepted leaves the replicas with different registries.
 - [bug-consumer-that-reads-ahead.md](bug-consumer-that-reads-ahead.md): A named watch can skip events that its consumer had read, but not handled, when it crashed.
 - [bug-cut-off-in-a-change-of-epoch.md](bug-cut-off-in-a-change-of-epoch.md): Two replicas that are cut off in a change of epoch serve nothing until a link returns.
+- [bug-detour-by-a-node-that-just-came-back.md](bug-detour-by-a-node-that-just-came-back.md): A holder loses its lease if its last detour ends just after that node came back.
 - [bug-few-clients-that-reach-no-node.md](bug-few-clients-that-reach-no-node.md): Fewer than ten clients that can reach no node lose their leases.
 - [bug-group-unseen-by-a-starved-supervisor.md](bug-group-unseen-by-a-starved-supervisor.md): A process that leaves its group while its supervisor is already starved can outlast an `--if-absent` lock.
 - [bug-holders-cut-off-beyond-away-after.md](bug-holders-cut-off-beyond-away-after.md): Holders that are cut off with a node for longer than `--away-after` lose their leases.
@@ -173,6 +174,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-dead-lane-of-renewals.md](bug-dead-lane-of-renewals.md): A gateway's holder lost its lease when the writer's lane of renewals was dead from every node.
 - [bug-dead-lanes.md](bug-dead-lanes.md): One dead lane between two nodes stopped a shard, and nothing named it.
 - [bug-dead-shard-fills-the-pace.md](bug-dead-shard-fills-the-pace.md): Appends to a dead shard held up its writer's other shards at a gateway.
+- [bug-deaf-node-passed-for-a-detour.md](bug-deaf-node-passed-for-a-detour.md): A holder lost its lease when its node, which had lost the writer, stopped hearing the others.
 - [bug-decoding-bomb.md](bug-decoding-bomb.md): One request of 1 MiB, from any token, made a node allocate gigabytes.
 - [bug-dial-takes-any-certificate.md](bug-dial-takes-any-certificate.md): A node that dialled another took any certificate for that host, and not only a node's.
 - [bug-dials-use-up-descriptors.md](bug-dials-use-up-descriptors.md): A node that had lost touch with many peers used up its descriptors on dials.
@@ -215,6 +217,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-overloaded-callers-collapse.md](bug-overloaded-callers-collapse.md): Overloaded gRPC callers collapsed: almost no append got through.
 - [bug-page-cache-taken-for-the-disk.md](bug-page-cache-taken-for-the-disk.md): Records that only the page cache had counted as a copy, and the scrub never reached the device.
 - [bug-passing-read-error.md](bug-passing-read-error.md): One read that failed threw a sound Raft log away, and two the identity.
+- [bug-patient-node-shows-a-revoked-token.md](bug-patient-node-shows-a-revoked-token.md): With a long `--suspicion`, a node that was cut off alone showed records to a revoked token.
 - [bug-paused-caller-blames-the-node.md](bug-paused-caller-blames-the-node.md): A client that was itself paused reported "no answer from" a healthy node.
 - [bug-producer-named-before-its-mark.md](bug-producer-named-before-its-mark.md): A producer that named itself and then waited for its first mark, as the rules say, had its call ended.
 - [bug-pulse-without-slack.md](bug-pulse-without-slack.md): An idle pipeline's pulse came a little less often than every 100 ms.

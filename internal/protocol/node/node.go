@@ -278,7 +278,7 @@ func (n *Node) tick(now time.Duration) {
 		n.lastSweep = now
 		n.watches.Sweep()
 		n.renewFullDiskAllowance()
-		n.reportStuckRenewals()
+		n.reportStuckRenewals(now)
 		n.sweepLeases(now)
 		n.balance(now)
 		for _, s := range n.shards {

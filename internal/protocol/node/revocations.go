@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -96,8 +97,12 @@ func (s *Session) inDoubt() bool {
 
 // mayShow reports whether the session's token may have what the shard holds here, without a new confirmation.
 // A node that has neither a recent one nor a way to the epoch store would not have heard of a revocation.
+// With a long --suspicion, it would also be too slow to notice that it has lost that way.
 func (s *shard) mayShow(session *Session) bool {
-	return !session.hasToken() || s.Staleness() <= timing.TokenTrust || s.node.store.Available()
+	if !session.hasToken() || s.Staleness() <= timing.TokenTrust {
+		return true
+	}
+	return s.node.store.Available() && health.LongestSilence(s.node.config.Tuning.Suspicion, false) <= timing.TokenTrust
 }
 
 // A tokensWatch is the connection of a token's subscription. It holds back older records unless the shard may show them.

@@ -51,6 +51,11 @@ func (n *Node) notePresent(e *peer.Envelope) {
 		}
 		a.stuck.By = a.heardAt
 	}
+	for _, target := range e.StuckFor {
+		if target != n.host.ID() && n.detector.View().Reachable(target) {
+			n.host.ToNode(target, peer.Control).RenewalsStuck = true
+		}
+	}
 	if e.RollCall {
 		n.host.To(e.From.Addr, peer.Control).Present = true
 	}
@@ -62,9 +67,23 @@ func (a *attendance) isStuck(now time.Duration) bool {
 }
 
 // reportStuckRenewals uses the control lane, which may work where that of renewals doesn't.
-func (n *Node) reportStuckRenewals() {
-	for _, target := range n.channels.StuckRenewals() {
-		n.host.To(target, peer.Control).RenewalsStuck = true
+// The others pass it on to those that are out of reach, since they may still hear this node.
+func (n *Node) reportStuckRenewals(now time.Duration) {
+	targets := n.channels.StuckRenewals()
+	var beyond []shardmap.NodeID
+	for _, m := range n.host.Map.Members {
+		// After a pause it turns tokens away at the door, and can't tell whom their renewals were for.
+		if m.ID != n.host.ID() && (slices.Contains(targets, m.Addr) || now >= n.TokensGoodUntil()) {
+			n.host.To(m.Addr, peer.Control).RenewalsStuck = true
+			if !n.detector.View().Reachable(m.ID) {
+				beyond = append(beyond, m.ID)
+			}
+		}
+	}
+	for _, m := range n.host.Map.Members {
+		if m.ID != n.host.ID() && len(beyond) > 0 {
+			n.host.To(m.Addr, peer.Control).StuckFor = beyond
+		}
 	}
 }
 

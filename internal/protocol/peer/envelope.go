@@ -85,9 +85,11 @@ type Envelope struct {
 	RollCall bool `cbor:"56,keyasint,omitempty"`
 	Present  bool `cbor:"57,keyasint,omitempty"`
 	// RenewalsStuck says that the sender has renewals for the receiver, and no way to forward them.
-	RenewalsStuck bool     `cbor:"59,keyasint,omitempty"`
-	Crowds        []Crowd  `cbor:"58,keyasint,omitempty"`
-	Silent        []Silent `cbor:"159,keyasint,omitempty"`
+	// StuckFor asks the receiver to say so to members that the sender can't reach.
+	RenewalsStuck bool              `cbor:"59,keyasint,omitempty"`
+	StuckFor      []shardmap.NodeID `cbor:"177,keyasint,omitempty"`
+	Crowds        []Crowd           `cbor:"58,keyasint,omitempty"`
+	Silent        []Silent          `cbor:"159,keyasint,omitempty"`
 
 	// The epoch store.
 	Ask       *Ask       `cbor:"3,keyasint,omitempty"`

@@ -79,6 +79,47 @@ func TestAHolderThatIsCutOffWithANodeInTwoStepsKeepsItsLease(t *testing.T) {
 	}
 }
 
+// behindACut starts a holder whose only node has lost its link to the writer, so that its renewals take a detour.
+func (s *story) behindACut(ttl time.Duration) (machines []*sim.Client, with *sim.Node, hops []*sim.Node) {
+	machines, with = s.machines(1, ttl, 0), s.Others(s.Replicas(0)...)[0]
+	s.Cut(s.Writer(0), with)
+	machines[0].Cut(s.Others(with)...)
+	s.Run(max(ttl, 3*time.Second))
+	return machines, with, s.Others(with, s.Writer(0))
+}
+
+// The others go on hearing that node, so nothing that they say of it shows that the detour has ended.
+func TestAHolderWhoseNodeLosesTheWriterAndThenHearsNobodyKeepsItsLease(t *testing.T) {
+	for _, ttl := range []time.Duration{time.Second, ttl, 10 * time.Second} {
+		t.Run(ttl.String(), func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 5})
+			machines, with, hops := s.behindACut(ttl)
+			for _, hop := range hops {
+				s.CutOneWay(hop, with)
+			}
+			s.cutMachines(machines, 25*time.Second)
+			s.expectNoExpiry()
+		})
+	}
+}
+
+func TestAHolderWhoseLastDetourHadJustRestartedKeepsItsLease(t *testing.T) {
+	if knownbug.Expect(t, "detour-by-a-node-that-just-came-back", "1 live leases expired") {
+		return
+	}
+	s := begin(t, sim.Config{Nodes: 5})
+	machines, with, hops := s.behindACut(time.Second)
+	for _, hop := range hops[1:] {
+		s.Cut(with, hop)
+	}
+	s.Run(4 * time.Second)
+	hops[0].Restart()
+	s.Run(2 * time.Second)
+	s.Isolate(with)
+	s.cutMachines(machines, 15*time.Second)
+	s.expectNoExpiry()
+}
+
 // The holder can't reach the writer, and the only other node that runs hears the writer but can't forward to it.
 func TestAHolderWhoseOnlyForwarderIsStuckKeepsItsLease(t *testing.T) {
 	for _, lost := range []string{"requests", "answers"} {

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -46,6 +47,18 @@ func TestARevokedTokenReadsNothingAtANodeThatIsCutOff(t *testing.T) {
 			s.expectList(payloads(s.Dial(n).Send(staleScan()).Wait().Entries), "first", "second")
 		})
 	}
+}
+
+// It takes longer than a revocation waits to miss the epoch store.
+func TestARevokedTokenReadsNothingAtAPatientNodeThatIsCutOff(t *testing.T) {
+	s := beginApart(t, sim.Config{Tuning: node.Tuning{Suspicion: time.Second}}).withAdmins()
+	_, n, _ := s.cast()
+	thief := s.DialWithToken(n, liveAdmin, liveAdmin)
+	s.save("earlier")
+	s.Run(time.Second)
+	s.expectList(payloads(thief.Send(staleScan()).Wait().Entries), "earlier")
+	s.revokeDuringCut(n)
+	s.expectCode(thief.Send(staleScan()), api.Code_RETRY)
 }
 
 func TestAGoodTokensWatchGoesOnAfterItsNodeWasCutOff(t *testing.T) {

@@ -160,3 +160,27 @@ func TestALeaseOutlivesTheWaitsOfAWriterThatIsPausedAgainAndAgain(t *testing.T) 
 	s.Run(timing.ThawWait / 2)
 	s.expectCode(renew(), api.Code_OK)
 }
+
+// The gateway's guard turns its caller away during each wait, so no renewal is sent then.
+func TestALeaseOutlivesTheWaitsOfAGatewayThatIsPausedAgainAndAgain(t *testing.T) {
+	for _, pause := range []time.Duration{timing.TokenTrust, 3 * time.Second} {
+		t.Run(pause.String(), func(t *testing.T) {
+			s := beginApart(t, sim.Config{}).withAdmins()
+			_, gateway, _ := s.cast()
+			for _, n := range s.Voters()[:2] {
+				n.Crash()
+			}
+			s.Run(10 * time.Second)
+			holder := s.NewGatewayOf(gateway)
+			registration := holder.Register(billing, "a", time.Second).Must()
+			for range 10 {
+				gateway.Pause()
+				s.Run(pause)
+				gateway.Resume()
+				s.Run(timing.ThawWait - timing.Sweep)
+			}
+			s.Run(2 * timing.Sweep)
+			holder.Renew(registration).Must()
+		})
+	}
+}
