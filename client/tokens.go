@@ -39,7 +39,7 @@ type Token struct {
 func (c *Client) CreateToken(ctx context.Context, name string, rights Rights) (text string, err error) {
 	token := access.Token{Name: name, Rights: access.Rights(rights)}
 	skip := uint64(1)
-	err = c.changeTokens(ctx, func(lists []*api.TokenList) (*api.Tokens, error) {
+	err = c.changeTokens(ctx, func(lists []*api.TokenList, _ []string) (*api.Tokens, error) {
 		made := func(l *api.TokenList) bool {
 			return slices.ContainsFunc(l.Tokens, func(t *api.Token) bool { return bytes.Equal(t.Hash, token.Hash) })
 		}
@@ -71,14 +71,17 @@ func (c *Client) runsCluster(l *api.TokenList) bool {
 
 // RevokeToken ends a token, and its open watches and connections. It returns once
 // every node that answers has stopped taking it, and any other has had two seconds to.
+// While a shard's writer and one of its followers can't be reached, even by another node, they
+// may go on taking it. The call waits for them, and at its deadline gives ErrOutcomeUnknown.
 func (c *Client) RevokeToken(ctx context.Context, name string) error {
 	ctx, cancel := c.until(ctx, c.deadline(ctx))
 	defer cancel()
 	var serial uint64
 	var askedAt time.Duration
 	var anyAbsent bool
-	err := c.changeTokens(ctx, func(lists []*api.TokenList) (*api.Tokens, error) {
-		anyAbsent = len(lists) < len(c.nodes())
+	var reached []uint32
+	err := c.changeTokens(ctx, func(lists []*api.TokenList, absent []string) (*api.Tokens, error) {
+		anyAbsent = len(absent) > 0
 		if serial == 0 {
 			tokens := newestList(lists).Tokens
 			i := slices.IndexFunc(tokens, func(t *api.Token) bool { return t.Name == name })
@@ -93,7 +96,16 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 				return &api.Tokens{Revoke: serial}, nil
 			}
 		}
-		return nil, nil
+		shards := slices.DeleteFunc(c.shardsServedBy(absent), func(shard uint32) bool { return slices.Contains(reached, shard) })
+		if len(shards) == 0 {
+			return nil, nil
+		}
+		if err := c.reachWriters(ctx, shards); err != nil {
+			return nil, err
+		}
+		// A writer that has just come back may have answered by itself, with an old map.
+		reached, askedAt = append(reached, shards...), c.now()
+		return &api.Tokens{Revoke: serial}, nil
 	})
 	if err != nil || !anyAbsent {
 		return err
@@ -110,9 +122,40 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 	}
 }
 
+// shardsServedBy returns the shards that these nodes could serve if they were cut off together.
+func (c *Client) shardsServedBy(nodes []string) (shards []uint32) {
+	among := func(addr string) bool { return slices.Contains(nodes, addr) }
+	for shard := range uint32(c.cluster.Shards) {
+		_, r := c.Route(shard)
+		if len(r) > 0 && among(r[0]) && (len(r) == 1 || slices.ContainsFunc(r[1:], among)) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// reachWriters waits until each shard has a writer that answers. One that answers
+// through another node is in touch with the cluster, and so hears of a revocation.
+func (c *Client) reachWriters(ctx context.Context, shards []uint32) error {
+	results, err := c.awaitAll(ctx, len(shards), func(i int, done func(session.Result)) session.Op {
+		return c.session.Ping(shards[i], c.deadline(ctx), done)
+	})
+	if err != nil {
+		return unfinishedChange(err)
+	}
+	for _, r := range results {
+		if r.Err != nil {
+			_, replicas := c.Route(r.Shard)
+			return &session.Error{Outcome: ErrOutcomeUnknown, Cause: errors.Unwrap(r.Err), Detail: fmt.Sprintf(
+				"the nodes that answer have revoked the token, but those of %v that don't may serve it shard %d until they are back", replicas, r.Shard)}
+		}
+	}
+	return nil
+}
+
 // Tokens lists the tokens that this client could revoke, oldest first.
 func (c *Client) Tokens(ctx context.Context) (tokens []Token, err error) {
-	err = c.changeTokens(ctx, func(lists []*api.TokenList) (*api.Tokens, error) {
+	err = c.changeTokens(ctx, func(lists []*api.TokenList, _ []string) (*api.Tokens, error) {
 		for _, t := range newestList(lists).Tokens {
 			tokens = append(tokens, Token{t.Name, t.Serial, Rights{t.Read, t.Write, t.Admin}})
 		}
@@ -131,9 +174,9 @@ func newestList(lists []*api.TokenList) *api.TokenList {
 	})
 }
 
-// changeTokens asks all nodes for their tokens, and gives next the lists of those
-// that answer. It sends what next returns along with the following round, until that is nil.
-func (c *Client) changeTokens(ctx context.Context, next func([]*api.TokenList) (*api.Tokens, error)) error {
+// changeTokens asks all nodes for their tokens, and gives next the lists of those that answer, and
+// the others' addresses. It sends what next returns along with the following round, until that is nil.
+func (c *Client) changeTokens(ctx context.Context, next func([]*api.TokenList, []string) (*api.Tokens, error)) error {
 	deadline, err := c.begin(ctx)
 	if err != nil {
 		return err
@@ -142,7 +185,7 @@ func (c *Client) changeTokens(ctx context.Context, next func([]*api.TokenList) (
 	defer cancel()
 	_, own := access.Parse(c.config.Token)
 	for request := new(api.Tokens); ; {
-		lists, err := c.askForTokens(ctx, request)
+		lists, absent, err := c.askForTokens(ctx, request)
 		// A token that revokes itself is denied from then on, by one node after another.
 		if errors.Is(err, ErrDenied) && request.Revoke != 0 && request.Revoke == own {
 			if len(lists) == 0 {
@@ -152,7 +195,7 @@ func (c *Client) changeTokens(ctx context.Context, next func([]*api.TokenList) (
 			return err
 		}
 		if len(lists) > 0 && ctx.Err() == nil {
-			if request, err = next(lists); request == nil {
+			if request, err = next(lists, absent); request == nil {
 				return err
 			}
 		}
@@ -171,17 +214,20 @@ func unfinishedChange(cause error) error {
 	return &session.Error{Outcome: ErrOutcomeUnknown, Cause: cause, Detail: "not every node has made the change; see the cluster's status"}
 }
 
-func (c *Client) askForTokens(ctx context.Context, request *api.Tokens) (lists []*api.TokenList, refusal error) {
+func (c *Client) askForTokens(ctx context.Context, request *api.Tokens) (lists []*api.TokenList, absent []string, refusal error) {
 	nodes := c.nodes()
 	results, err := c.awaitAll(ctx, len(nodes), func(i int, done func(session.Result)) session.Op {
 		return c.session.Tokens(nodes[i], request, c.now()+adminTimeout, done)
 	})
-	for _, r := range results {
+	for i, r := range results {
 		if list := r.Response.GetTokens(); list != nil {
 			lists = append(lists, list)
-		} else if err == nil || errors.Is(r.Err, ErrInvalid) || errors.Is(r.Err, ErrDenied) {
+			continue
+		}
+		absent = append(absent, nodes[i])
+		if err == nil || errors.Is(r.Err, ErrInvalid) || errors.Is(r.Err, ErrDenied) {
 			err = r.Err
 		}
 	}
-	return lists, err
+	return lists, absent, err
 }

@@ -241,6 +241,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-restart-beside-a-stalled-voter.md](bug-restart-beside-a-stalled-voter.md): A clean restart beside a voter that had just stalled or frozen stopped the epoch store.
 - [bug-restore-emptied-shards.md](bug-restore-emptied-shards.md): A restore under `--max-bytes` reported success with whole shards empty.
 - [bug-restored-cursors.md](bug-restored-cursors.md): After a restore, a saved cursor could skip events, or keep dead instances, in silence.
+- [bug-revocation-confirmed-too-soon.md](bug-revocation-confirmed-too-soon.md): `token revoke` succeeded though two absent replicas could go on serving the token.
 - [bug-revocation-ignored-close.md](bug-revocation-ignored-close.md): A revocation went on waiting after its client was closed.
 - [bug-revoked-admin-commits.md](bug-revoked-admin-commits.md): A revoked admin could make a new token, or remove a node, through a node that had been frozen.
 - [bug-revoked-token-at-a-node-that-thaws.md](bug-revoked-token-at-a-node-that-thaws.md): A node that thawed served a revoked token older data.

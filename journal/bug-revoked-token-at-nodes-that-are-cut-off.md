@@ -1,6 +1,6 @@
 # Nodes that are cut off during a revocation still serve that token
 
-**Open.** Two replicas that are cut off together serve their shard to a revoked token. A node that is cut off alone still gives it status, metrics, routes and progress marks, but no records.
+**Open.** Two replicas that are cut off together serve their shard to a revoked token, though the revocation [is then not confirmed](bug-revocation-confirmed-too-soon.md). A node that is cut off alone still gives it status, metrics, routes and progress marks, but no records.
 
 **How it showed.** The outside check revoked a token while a node was frozen, and thawed that node with the others out of reach. After 1.5 s it answered the token's reads that allowed staleness. So did a node that was cut off without a pause.
 
@@ -10,10 +10,11 @@
 Otherwise a read waits for a confirmation, as one that allows no staleness does, and a watch that is behind gets no more pages. Renewals needed a confirmation already, so this costs no lease.
 
 **What can't be fixed.** Nodes that are cut off see the same disks and messages whether or not a token is revoked on the other side. So they serve the revoked token, or refuse every good one too. Promise 44 has a shard serve while two of its replicas can talk, and promise 59 has status work with no quorum.
-Or the revocation could wait for every node. It could then not finish while any node was down, and those nodes would serve the token all the same. The three promises can't all hold, and 73 gives way.
+Or the revocation could wait for every node, as it now does for such a pair. That would keep the letter of promise 73, but no revocation could be confirmed while one node was down, and that node would serve the token all the same.
+An independent review checked the rest for a node that is alone. It can't tell its case from being the last of three, where promise 59 wants status for a good token. Metrics say no more than status does. Routes are how a client that knows only that node finds the others, and its marks name offsets from before the cut.
 
 **Tests.** `TestARevokedTokenReadsNothingAtANodeThatIsCutOff` fails without the fix. `TestAGoodTokensWatchGoesOnAfterItsNodeWasCutOff`, `TestATokenReadsAShardWithoutAQuorumAtANodeThatReachesTheEpochStore` and `TestANodeThatThawsWithoutVotersShowsGoodTokensAShardThatWorks` bound its cost.
 `TestANodeThatThawsTakesGoodTokensAgain` wanted a token's stale read to be answered by a node that was alone, which is this bug. There it now asks for status, after the same wait, and the last of those three has the read.
-`TestARevokedTokenReadsNothingAtReplicasThatAreCutOffTogether` is expected to fail.
+`TestARevokedTokenReadsNothingAtReplicasThatAreCutOffTogether` and `TestARevokedTokenGetsNoStatusFromANodeThatIsCutOff` are expected to fail.
 
 **Cost.** A node with no way to the epoch store or to a shard's other replicas, such as the last of three, answers no good token's reads of that shard either. Promises 46 (any node takes any request) and 73 conflict there, since the node can't tell a good token from a revoked one. A right answer comes first, so it keeps 73. Its open watches and Views keep what they have. DNS, a node's certificate and a cluster without tokens are not affected.

@@ -2,12 +2,14 @@ package test
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -140,6 +142,53 @@ func TestARevocationOutlastsTheTrustOfANodeThatRefusesConnections(t *testing.T) 
 	if took := time.Since(began); took < timing.TokenTrust {
 		t.Errorf("the revocation returned after %v", took)
 	}
+}
+
+// For all that the client can tell, those two are cut off together, and serve their shard to the token.
+func TestARevocationIsNotConfirmedWhileAWriterAndItsFollowerAreAbsent(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, localcluster.Config{Nodes: 5})
+	c.token("leaked", runsAll)
+	writer, follower := c.pairWithoutMostVoters()
+	follower.Pause() // First, or it would take over between the two signals.
+	localcluster.Kill(writer, follower)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if err := c.admin.RevokeToken(ctx, "leaked"); err == nil {
+		t.Error("the revocation was confirmed")
+	}
+}
+
+// pairWithoutMostVoters returns a shard's writer and one of its followers, without which the epoch store goes on.
+func (c secureCluster) pairWithoutMostVoters() (writer, follower *localcluster.Node) {
+	eventually(c.t, "a writer and its follower hold at most one of three votes", func() bool {
+		status, err := c.admin.Status(deadline(c.t))
+		check(c.t, err)
+		var voters []string
+		for _, m := range status.Nodes[0].Members {
+			if m.Voter {
+				voters = append(voters, m.Address)
+			}
+		}
+		for shard := range uint32(shards) {
+			_, r := c.admin.Route(shard)
+			if len(voters) == 3 && len(r) == 3 && !(slices.Contains(voters, r[0]) && slices.Contains(voters, r[1])) {
+				writer, follower = c.Node(slices.Index(c.addrs, r[0])), c.Node(slices.Index(c.addrs, r[1]))
+			}
+		}
+		return writer != nil
+	})
+	return writer, follower
+}
+
+func TestAClientThatReachesOneNodeRevokesAToken(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, localcluster.Config{})
+	c.token("leaked", runsAll)
+	admin, err := client.New(client.Config{Addrs: c.addrs[:1], OnlyAddrs: true, TLS: c.trust, Token: c.root, Timeout: patience})
+	check(t, err)
+	defer admin.Close()
+	check(t, admin.RevokeToken(t.Context(), "leaked"))
 }
 
 // It must wait two seconds for the node that is down, so it can't succeed in one.

@@ -30,7 +30,8 @@ use --certs with any node's directory instead.`,
 			Use:   "revoke NAME",
 			Short: "End a token, and the watches that it has open",
 			Long: `End a token, and the watches and connections that it has open. This returns once
-every node that answers has stopped taking it. Tokens that it created go on.`,
+every node that answers has stopped taking it. It fails if a shard's writer and one of
+its followers stay out of reach, since they may still take it. Tokens that it created go on.`,
 			Args: arguments(1, 1),
 		}, revokeToken),
 	)

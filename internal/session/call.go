@@ -17,6 +17,11 @@ func (s *Session) Scan(shard uint32, sc *api.Scan, deadline time.Duration, done 
 	return s.start(&call{shard: &s.shards[shard], choice: readChoice(sc.MaxStalenessUs), scan: sc, done: done}, deadline)
 }
 
+// Ping waits for an answer from a shard's writer, by any way.
+func (s *Session) Ping(shard uint32, deadline time.Duration, done func(Result)) Op {
+	return s.start(&call{shard: &s.shards[shard], ping: true, done: done}, deadline)
+}
+
 // Admin sends a to one node, which need not have joined a cluster yet. It fails
 // before the deadline if that node refuses connections.
 func (s *Session) Admin(addr string, a *api.Admin, deadline time.Duration, done func(Result)) Op {

@@ -127,7 +127,7 @@ func (s *Session) Mark(done func(Mark)) {
 	for i := range s.shards {
 		if sh := &s.shards[i]; now >= sh.surveyAt {
 			v.unanswered++
-			s.start(&call{shard: sh, ping: true, done: s.onSurveyed}, now+surveyPatience)
+			s.Ping(sh.id, now+surveyPatience, s.onSurveyed)
 		}
 	}
 	if v.unanswered == 0 {

@@ -13,7 +13,7 @@ import (
 	"github.com/harborline/tideline/internal/sim"
 )
 
-// revokeDuringCut has some nodes miss a revocation, and runs until the client that revokes would return.
+// revokeDuringCut has some nodes miss a revocation, and runs for as long as the client that revokes waits for one.
 func (s *story) revokeDuringCut(cutOff ...*sim.Node) {
 	s.Isolate(cutOff...)
 	s.until(func() bool { return s.Leader() != nil && !slices.Contains(cutOff, s.Leader()) })
@@ -107,4 +107,14 @@ func TestARevokedTokenReadsNothingAtReplicasThatAreCutOffTogether(t *testing.T) 
 	s.revokeDuringCut(writer, follower)
 	entries := thief.Send(staleScan()).Wait().Entries
 	s.expect(len(entries) == 0, "the revoked token read %v", payloads(entries))
+}
+
+func TestARevokedTokenGetsNoStatusFromANodeThatIsCutOff(t *testing.T) {
+	if knownbug.Expect(t, "revoked-token-at-nodes-that-are-cut-off", "the revoked token got the status") {
+		return
+	}
+	s := beginWithAdmins(t, sim.Config{})
+	thief := s.DialWithToken(s.Nodes[0], liveAdmin, liveAdmin)
+	s.revokeDuringCut(s.Nodes[0])
+	s.expect(thief.Send(&api.Request{Admin: &api.Admin{Status: true}}).Wait().Status == nil, "the revoked token got the status")
 }

@@ -1,0 +1,12 @@
+# `token revoke` succeeded though two absent replicas could go on serving the token
+
+**How it showed.** An independent review checked the argument that [nothing can be done about such a pair](bug-revoked-token-at-nodes-that-are-cut-off.md). They can't be stopped, but the command need not say that they have been. With a shard's writer and a follower gone, it did after two seconds.
+
+**Cause.** The client gave every absent node two seconds, which is enough only for one that is alone.
+
+**Fix.** If a shard's writer and one of its followers don't answer, the client waits until that shard's writer answers a ping, directly or through another node, and then asks all nodes again. At its deadline the outcome is unknown, and the error names the replicas.
+
+**Tests.** `TestARevocationIsNotConfirmedWhileAWriterAndItsFollowerAreAbsent`. `TestAClientThatReachesOneNodeRevokesAToken` bounds the cost.
+
+**Cost.** The command fails while such a pair is down, though the token is revoked at every other node, and a repeat then finds no such token. A client that reaches only one node takes one more round, 8 s in all.
+A token that revokes itself is denied before it can ask, so its revocation is confirmed as before.
