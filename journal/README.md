@@ -87,7 +87,6 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 ### Open
 
 - [bug-abandoned-registration.md](bug-abandoned-registration.md): A registration without an idempotency key, which its caller has given up, can replace the caller's own retry.
-- [bug-checkpoint-back-after-accept-loss.md](bug-checkpoint-back-after-accept-loss.md): A checkpoint that comes back after its loss was accepted leaves the replicas with different registries.
 - [bug-consumer-that-reads-ahead.md](bug-consumer-that-reads-ahead.md): A named watch can skip events that its consumer had read, but not handled, when it crashed.
 - [bug-cut-off-in-a-change-of-epoch.md](bug-cut-off-in-a-change-of-epoch.md): Two replicas that are cut off in a change of epoch serve nothing until a link returns.
 - [bug-detour-by-a-node-that-just-came-back.md](bug-detour-by-a-node-that-just-came-back.md): A holder loses its lease if its last detour ends just after that node came back.
@@ -108,7 +107,6 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-start-grows-with-the-history.md](bug-start-grows-with-the-history.md): A node's restart and its memory grow with the history that it retains.
 - [bug-subscriptions-on-a-starved-node.md](bug-subscriptions-on-a-starved-node.md): On a machine with no CPU to spare, one token's subscriptions can still cost a node its shards.
 - [bug-unreadable-files-hold-the-room.md](bug-unreadable-files-hold-the-room.md): On a nearly full disk, log files that can't be read hold the room that their repair needs.
-- [bug-unusable-checkpoint-outlasts-accept-loss.md](bug-unusable-checkpoint-outlasts-accept-loss.md): A shard whose last checkpoint can't be decoded stays down after `accept-loss`.
 
 ### Checks and reviews of the fixes
 
@@ -160,6 +158,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-checker-and-probation.md](bug-checker-and-probation.md): `make sim` could fail a correct system, because its wait for repair ignored probation.
 - [bug-checker-missed-a-late-departure.md](bug-checker-missed-a-late-departure.md): The simulator's wait for a probation left out a departure that came just after the last fault.
 - [bug-checker-missed-an-early-repeat.md](bug-checker-missed-an-early-repeat.md): The simulator's checker didn't count a repeat that arrived before its registration had committed.
+- [bug-checkpoint-back-after-accept-loss.md](bug-checkpoint-back-after-accept-loss.md): A checkpoint that came back after its loss was accepted left the replicas with different registries.
 - [bug-clean-status-of-two-clusters.md](bug-clean-status-of-two-clusters.md): `status --check` passed though the nodes in `--addr` were two clusters.
 - [bug-clean-status-with-two-copies.md](bug-clean-status-with-two-copies.md): Status passed while records had only two copies, in three ways.
 - [bug-client-stays-with-an-unready-node.md](bug-client-stays-with-an-unready-node.md): The Go client stayed with a node that was not ready, where a new connection would have found another.
@@ -285,6 +284,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-unsure-records-read-as-history.md](bug-unsure-records-read-as-history.md): After a rebuild, reads, look-ups and backups passed off a deposed writer's records as history.
 - [bug-unsure-tail-after-a-rebuild.md](bug-unsure-tail-after-a-rebuild.md): After a rebuild, a deposed writer's write was acknowledged, and two holders had the same fencing token.
 - [bug-unsynced-data-directory.md](bug-unsynced-data-directory.md): A power cut could take a whole data directory, if the start that made it had failed.
+- [bug-unusable-checkpoint-outlasts-accept-loss.md](bug-unusable-checkpoint-outlasts-accept-loss.md): A shard whose last checkpoint couldn't be decoded stayed down after `accept-loss`.
 - [bug-vacant-homes.md](bug-vacant-homes.md): A new disk that died while joining left shards a copy short, with a clean status.
 - [bug-voter-in-a-crash-loop.md](bug-voter-in-a-crash-loop.md): A voter in a fast crash loop put off every election, and kept its vote.
 - [bug-voters-never-at-rest.md](bug-voters-never-at-rest.md): A slow spare was promoted and demoted for ever, so a dead voter stayed.

@@ -1,11 +1,11 @@
-# A shard whose last checkpoint can't be decoded stays down after `accept-loss`.
+# A shard whose last checkpoint couldn't be decoded stayed down after `accept-loss`.
 
-**Open.**
+**How it showed.** In a story, two copies of a shard's checkpoint were damaged. The third passed its checksum but couldn't be decoded, as if another release had written it. Status said to run that release, but that node also advised `accept-loss`. The loss was accepted, and the shard stayed down.
 
-**How it shows.** In a story, two copies of a shard's checkpoint are damaged. The third passes its checksum but can't be decoded, as if another release had written it. Status says to run that release, but that node also advises `accept-loss`. The loss is accepted, and the shard stays down. It goes on once that node's disk is replaced.
+**Cause.** The holder found no copy at its peers, so it reported a loss. The others were sent its copy each time that they asked, and a writer skips a loss only once every member has said that it has none.
 
-**Cause.** The holder finds no copy at its peers, so it reports a loss. The others are sent its copy each time that they ask, and a writer skips a loss only once every member has said that it has none.
+**Fix.** A node that is asked for a state beyond an accepted loss says that it has none if it can't decode its own checkpoint. Before a replica saves the new state, it renames the old file to `checkpoints/SHARD.ckpt.given-up`.
 
-**What was tried.** No fix. Skipping the loss would overwrite a checkpoint that the right release could still read. Not reporting it would leave no way on but an empty disk, if no release can.
+**Tests.** `TestAShardGoesOnOnceItsLastCheckpointIsGivenUpAsUnusable`, which was expected to fail and now passes as it was, `TestAnUnusableCheckpointThatWasGivenUpIsKept` and `TestARetiredCheckpointIsKeptButNotUsed`.
 
-**Test.** `TestAShardGoesOnOnceItsLastCheckpointIsGivenUpAsUnusable`, a story, is expected to fail.
+**Cost.** That file takes room until an operator deletes it, at most one for each shard.

@@ -121,6 +121,9 @@ type Disk interface {
 	// SaveCheckpoint atomically replaces a shard's checkpoint with one that
 	// covers the records below next. A shard has one save under way at most.
 	SaveCheckpoint(shard record.ShardID, next record.Offset, data []byte, done func())
+	// RetireCheckpoint leaves the shard without a checkpoint, but keeps the file for an operator
+	// if it can. It counts as a save.
+	RetireCheckpoint(shard record.ShardID, done func())
 	// LoadCheckpoint gives the shard's checkpoint, or nil if it has no good one.
 	LoadCheckpoint(shard record.ShardID, done func(data []byte))
 	// Checkpointed returns the next of the shard's synced checkpoint, or 0 if

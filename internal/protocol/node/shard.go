@@ -76,6 +76,9 @@ func (s *shard) Apply(e record.Entry) {
 // Disown implements shardlog.App. An incarnation is only an offset, so a forgotten epoch may have given it out too.
 func (s *shard) Disown(offsets record.Ranges) { s.table.Disown(offsets) }
 
+// Abandon implements shardlog.App. Watchers subscribe again, and are then told if their copies have diverged.
+func (s *shard) Abandon() { s.hub.EndAll(api.Code_MOVED) }
+
 // Checkpoint implements shardlog.App.
 func (s *shard) Checkpoint() (encode func() []byte) { return s.table.Capture() }
 

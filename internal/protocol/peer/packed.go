@@ -34,7 +34,7 @@ func (e *Envelope) pack(b []byte) []byte {
 	}
 	b = pack(b, uint64(len(e.Confirms)))
 	for _, m := range e.Confirms {
-		b = pack(m.Probe.pack(b), uint64(m.Applied), uint64(m.Saved), bit(m.Ready))
+		b = pack(m.Probe.pack(b), uint64(m.Applied), uint64(m.Saved), bit(m.Ready), uint64(m.ForkedIn))
 	}
 	b = pack(b, uint64(len(e.Batches)))
 	for i := range e.Batches {
@@ -89,7 +89,7 @@ func (e *Envelope) unpack(b []byte) (rest []byte, err error) {
 	})
 	e.Probes = list(u, (*unpacker).probe)
 	e.Confirms = list(u, func(u *unpacker) Confirm {
-		return Confirm{Probe: u.probe(), Applied: u.offset(), Saved: u.offset(), Ready: u.number() != 0}
+		return Confirm{Probe: u.probe(), Applied: u.offset(), Saved: u.offset(), Ready: u.number() != 0, ForkedIn: record.Epoch(u.number())}
 	})
 	e.Batches = list(u, (*unpacker).batch)
 	e.Timers = list(u, (*unpacker).timers)

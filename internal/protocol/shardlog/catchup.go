@@ -56,6 +56,9 @@ func (s *Shard) loadOwn(c *decodedCheckpoint, unusable error) {
 		s.log.Count(tally.CheckpointLoaded)
 		return
 	}
+	if s.overruled(c) {
+		unusable = errOverruled
+	}
 	s.state.unusableOwn, s.state.index = unusable, epochIndex{}
 	s.state.loaded, s.state.producers = true, newProducers(0, s.log.producerSeed)
 }
@@ -118,28 +121,11 @@ func (s *Shard) replay() {
 	})
 }
 
-// givenUp reports whether an operator has accepted the loss of an offset.
-func (s *Shard) givenUp(offset record.Offset) bool { return s.Info().Lost.Has(offset) }
-
-// skipLoss goes on past records that were given up. Only the writer does, and
-// its followers take its checkpoint, so that they all agree on what is left.
-// Idempotency keys from before the loss stay true, so they are kept. Those of the lost
-// records are gone with them, and a retry stores such a write anew.
-func (s *Shard) skipLoss() {
-	s.state.askedPeers = false
-	if s.writer != nil {
-		s.state.applied = min(s.Info().Lost.Reach(s.state.applied), s.window.start)
-		s.state.producers = newProducers(s.state.applied, s.log.producerSeed)
-		s.reindex(s.state.applied)
-		s.state.savedAt, s.state.forked = 0, s.segment.Start
-		s.app.Disown(s.Info().Unsure)
-		encode := s.app.Checkpoint()
-		s.restoreApp(encode())
-	}
-}
-
 // arrive tells the App, once in each epoch, that the state has caught up.
 func (s *Shard) arrive() {
+	if s.tentative() {
+		s.proposeFork()
+	}
 	// A writer whose state is past its epoch's start has been deposed.
 	if s.caughtUp || !s.Ready() || s.writer != nil && s.state.applied != s.segment.Start {
 		return

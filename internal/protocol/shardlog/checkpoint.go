@@ -38,13 +38,14 @@ type checkpoint struct {
 	Forked    record.Offset `cbor:"7,keyasint,omitempty"`
 	Index     epochIndex    `cbor:"8,keyasint"`
 	Keys      []savedKeys   `cbor:"70,keyasint,omitempty"`
+	ForkedIn  record.Epoch  `cbor:"71,keyasint,omitempty"`
 }
 
 // checkpoint captures the state, and calls done once that is encoded. The largest state
 // takes longer to encode or decode than a node may be silent, so neither is done in a turn.
 func (s *Shard) checkpoint(done func(data []byte)) {
 	c := checkpoint{
-		Format: checkpointFormat, Next: s.state.applied, Epoch: s.segment.Epoch, Forked: s.state.forked,
+		Format: checkpointFormat, Next: s.state.applied, Epoch: s.segment.Epoch, Forked: s.state.forked, ForkedIn: s.state.forkedIn,
 		Index: s.state.index, Producers: s.state.producers.encode(), Keys: s.state.keys.save(),
 	}
 	encodeApp := s.app.Checkpoint()
@@ -69,7 +70,7 @@ func (s *Shard) saveIfDue(now time.Duration) bool {
 	st, saved := &s.state, s.log.Disk.Checkpointed(s.ID)
 	// An unusable checkpoint is replaced as soon as the state has come as far as it had.
 	replace := st.unusableOwn != nil && st.applied >= saved
-	if !st.loaded || st.saving || (st.applied <= saved && !replace) {
+	if !st.loaded || s.tentative() || st.saving || (st.applied <= saved && !replace) {
 		return false
 	}
 	big := st.unsavedBytes >= max(s.log.CheckpointBytes, checkpointRatio*st.savedBytes)
@@ -79,11 +80,17 @@ func (s *Shard) saveIfDue(now time.Duration) bool {
 	if !big && !old && !replace && saved >= max(s.Info().Aged, s.Info().Start()) {
 		return false
 	}
-	next := st.applied
+	// After a fork, the unusable one may have what the state lacks.
+	next, retire := st.applied, st.unusableOwn != nil && st.forkedIn != 0
 	st.saving, st.savedAt, st.unsavedBytes = true, now, 0
 	s.checkpoint(func(data []byte) {
 		st.savedBytes = len(data)
-		s.log.Disk.SaveCheckpoint(s.ID, next, data, func() { st.saving, st.unusableOwn = false, nil })
+		save := func() { s.log.Disk.SaveCheckpoint(s.ID, next, data, func() { st.saving, st.unusableOwn = false, nil }) }
+		if retire {
+			s.log.Disk.RetireCheckpoint(s.ID, save)
+		} else {
+			save()
+		}
 	})
 	return true
 }
@@ -131,7 +138,7 @@ func (s *Shard) copyCheckpoint(save func(next record.Offset, data []byte)) {
 
 // canCopy reports whether there is a checkpoint, and this node may still use it without taking up its state.
 func (s *Shard) canCopy(c *decodedCheckpoint) bool {
-	return c != nil && !s.isReplica && c.Epoch <= s.segment.Epoch
+	return c != nil && !s.isReplica && c.Epoch <= s.segment.Epoch && !s.overruled(c)
 }
 
 func (s *Shard) saveCopy(next record.Offset, data []byte) {
@@ -188,12 +195,13 @@ func decodeCheckpoint(data []byte, app App, seed uint64) (c *decodedCheckpoint, 
 
 // restore takes up a checkpoint if there is one and it is ahead of the state, and reports whether it did.
 func (s *Shard) restore(c *decodedCheckpoint) bool {
-	if c == nil || c.Epoch > s.segment.Epoch || c.Next <= s.state.applied {
+	if c == nil || c.Epoch > s.segment.Epoch || c.Next <= s.state.applied || s.overruled(c) {
 		return false
 	}
 	c.restoreApp()
 	s.state.applied, s.state.index = c.Next, c.Index
 	s.commit, s.state.forked = max(s.commit, c.Next), c.Forked
+	s.state.forkedIn, s.state.skippedTo = c.ForkedIn, 0
 	s.state.loaded, s.state.producers = true, c.producers
 	s.state.keys, s.state.keysTickedAt = c.keys, s.log.Now()
 	s.state.savedAt, s.state.savedBytes, s.state.unsavedBytes = s.log.Now(), c.bytes, 0

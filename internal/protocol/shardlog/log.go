@@ -24,7 +24,8 @@
 // finds records wherever they are, for read.go and for repair.go, which keeps
 // history on the homes. epochs.go says which epoch an offset is in. retention.go moves the horizon,
 // release.go gives up copies that are no longer needed, and trouble.go tells an
-// operator what is lost or awaited. sendcheckpoint.go gives peers a shard's state.
+// operator what is lost or awaited. sendcheckpoint.go gives peers a shard's state,
+// and fork.go goes on after a loss.
 //
 // The package is a state machine, used only in the node's turns. It knows nothing
 // of what records mean.
@@ -52,6 +53,8 @@ type App interface {
 	Decode([]byte) (restore func(), err error)
 	// Disown takes back what the records at these offsets have granted. Others may hold the same.
 	Disown(record.Ranges)
+	// Abandon says that the state is about to be replaced by one that may not follow from it.
+	Abandon()
 	// Changed says that the shard has a new epoch, or has caught up with it.
 	Changed()
 }
@@ -100,6 +103,7 @@ type Log struct {
 	// closes have been waiting to be proposed since closesSince.
 	closes      []shardmap.Close
 	closesSince time.Duration
+	forks       []shardmap.Fork
 
 	pendingBytes, unsyncedBytes int
 	// keptBytes is how much the windows hold on to for followers that are behind.
@@ -144,8 +148,11 @@ func New(c Config, h *host.Host, d *detector.Detector, store EpochStore, newApp 
 // MapChanged follows the host's map.
 func (l *Log) MapChanged() {
 	for _, s := range l.shards {
+		changed := s.followFork()
 		if open := s.Info().Open(); open.Epoch != s.segment.Epoch {
 			s.enter(open)
+		} else if changed {
+			s.catchUp()
 		}
 	}
 	l.logEnded()
@@ -249,6 +256,7 @@ func (l *Log) sweep(now time.Duration) {
 func (l *Log) Flush() time.Duration {
 	l.storeAndSend()
 	l.proposeCloses()
+	l.proposeForks()
 	return l.sendProbes()
 }
 

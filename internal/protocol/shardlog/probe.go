@@ -108,6 +108,7 @@ func (s *Shard) onProbe(from peer.Sender, probe peer.Probe) {
 			e := s.log.To(from.Addr, peer.Control)
 			e.Confirms = append(e.Confirms, peer.Confirm{
 				Probe: probe, Applied: s.state.applied, Saved: s.log.Disk.Checkpointed(s.ID), Ready: s.Ready(),
+				ForkedIn: s.Info().Fork.Epoch,
 			})
 		}
 	}
@@ -127,7 +128,7 @@ func (s *Shard) onConfirm(from peer.Sender, c peer.Confirm) {
 		f.ready, f.saved = c.Ready, c.Saved
 		fresh.claim = claim{max(c.Probe.Stamp, fresh.claim.at), s.commit}
 		s.settleFreshness()
-	} else if from.Replica() == s.segment.Writer() {
+	} else if from.Replica() == s.segment.Writer() && c.ForkedIn <= s.Info().Fork.Epoch {
 		// Always chasing the newest claim could leave a busy follower short of it for ever.
 		if fresh.claim.at <= fresh.at || s.state.applied >= c.Applied {
 			fresh.claim = claim{c.Probe.Stamp, c.Applied}

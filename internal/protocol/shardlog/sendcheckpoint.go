@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // A node with a new disk asks for the checkpoints of all its shards at once. Making
@@ -67,11 +68,28 @@ func (c *checkpointSender) answer(r checkpointRequest) {
 	}
 	c.preparing++
 	switch {
-	case s.state.loaded && s.state.applied > past:
+	case s.state.loaded && !s.tentative() && s.state.applied > past:
 		s.checkpoint(reply)
 	case s.log.Disk.Checkpointed(s.ID) > past:
-		s.log.Disk.LoadCheckpoint(s.ID, reply)
+		s.loadToSend(past, reply)
 	default:
 		reply(nil)
 	}
+}
+
+// loadToSend gives the checkpoint on the disk, unless that went with an accepted loss. A writer
+// goes on without lost records only once every member has said that it has no state beyond them.
+func (s *Shard) loadToSend(past record.Offset, reply func(data []byte)) {
+	s.log.Disk.LoadCheckpoint(s.ID, func(data []byte) {
+		if s.Info().Fork.Epoch == 0 && !s.givenUp(past) {
+			reply(data)
+			return
+		}
+		s.decodeCheckpoint(data, func(c *decodedCheckpoint, unusable error) {
+			if s.overruled(c) || unusable != nil && s.givenUp(past) {
+				data = nil
+			}
+			reply(data)
+		})
+	})
 }

@@ -93,7 +93,7 @@ func (s *Shard) Serving() bool { return s.writer != nil && s.caughtUp && s.open(
 
 // Ready reports whether this node is a replica whose state has reached the open epoch.
 func (s *Shard) Ready() bool {
-	return s.isReplica && s.state.loaded && s.state.applied >= s.segment.Start
+	return s.isReplica && s.state.loaded && !s.tentative() && s.state.applied >= s.segment.Start
 }
 
 // open reports whether this node is an unsealed replica of the open epoch.

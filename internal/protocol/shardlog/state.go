@@ -25,7 +25,7 @@ type state struct {
 	askedPeers bool
 	// stalled is why the last fetch in catching up got nothing, or nil.
 	stalled error
-	// unusableOwn is why the checkpoint on this node's disk can't be decoded, until
+	// unusableOwn is why the checkpoint on this node's disk can't be used, until
 	// another has replaced it. unusableFetched is the same for the last one from a
 	// peer, and unusableFetches counts those, until the state has caught up.
 	unusableOwn, unusableFetched error
@@ -33,6 +33,9 @@ type state struct {
 	// forked is where the log ended when the state last skipped lost records, or 0.
 	// Up to there, a copy of the state that was made before may differ from it.
 	forked record.Offset
+	// forkedIn is the epoch in which it did. skippedTo is where that took it, until the map has the fork.
+	forkedIn  record.Epoch
+	skippedTo record.Offset
 
 	saving                   bool
 	savedAt                  time.Duration

@@ -18,6 +18,7 @@ type Command struct {
 	Tokens   *access.Change `cbor:"6,keyasint,omitempty"`
 	Reorders []Reorder      `cbor:"7,keyasint,omitempty"`
 	Hold     *HoldChange    `cbor:"64,keyasint,omitempty"`
+	Forks    []Fork         `cbor:"8,keyasint,omitempty"`
 	// By is the serial of the token that asked for the command, or 0 if a node did. See Heeds.
 	By uint64 `cbor:"20,keyasint,omitempty"`
 	// UnixSeconds is the clock of the operator who accepted Losses. See rebuild.go.
@@ -90,6 +91,9 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	}
 	for _, loss := range c.Losses {
 		next.accept(loss, c.UnixSeconds)
+	}
+	for _, f := range c.Forks {
+		next.fork(f)
 	}
 	for _, r := range c.Reorders {
 		next.reorder(r)

@@ -71,6 +71,8 @@ type Shard struct {
 	// Unsure is the last records of such epochs, which were not known to be committed. They may have been
 	// acknowledged, so they are kept. Or a forgotten close dropped them, and other writes had their offsets.
 	Unsure record.Ranges `cbor:"32,keyasint,omitempty"`
+	// Fork is the last time that the shard's state went on without lost records, if it ever did.
+	Fork Fork `cbor:"33,keyasint,omitzero"`
 }
 
 // Open returns the open segment.

@@ -21,6 +21,9 @@ const checkpointFormat = "%05d.ckpt"
 // there while the usual name is broken.
 const spareSuffix = ".spare"
 
+// A retired file is never read again, and is left for an operator to delete.
+const retiredSuffix = ".given-up"
+
 func checkpointName(shard record.ShardID) string { return fmt.Sprintf(checkpointFormat, shard) }
 
 func parseCheckpointName(name string) (shard record.ShardID, ok bool) {
@@ -174,6 +177,19 @@ func (c *checkpoints) save(shard record.ShardID, next record.Offset, data []byte
 		return nil
 	}
 	return c.dir.remove(spare)
+}
+
+func (c *checkpoints) retire(shard record.ShardID) error {
+	c.fileLock(shard).Lock()
+	defer c.fileLock(shard).Unlock()
+	known, ok := c.info(shard)
+	if !ok || c.dir.fs.Rename(c.dir.join(known.name), c.dir.join(checkpointName(shard)+retiredSuffix)) != nil {
+		return nil // The next save replaces it, which matters more.
+	}
+	c.mu.Lock()
+	delete(c.good, shard)
+	c.mu.Unlock()
+	return c.dir.sync()
 }
 
 // wouldOverwriteNewer reports whether damage has left what may be beyond next under the usual name.

@@ -113,6 +113,18 @@ func TestAnOlderCheckpointDoesNotReplaceOneThatStillCannotBeRead(t *testing.T) {
 	}
 }
 
+func TestARetiredCheckpointIsKeptButNotUsed(t *testing.T) {
+	m := newMachine(t)
+	m.await(func(done func()) { m.store.SaveCheckpoint(0, 3, []byte("given up"), done) })
+	m.await(func(done func()) { m.store.RetireCheckpoint(0, done) })
+	m.await(func(done func()) { m.store.SaveCheckpoint(0, 2, []byte("state"), done) })
+	m.restart()
+	kept := m.files(checkpointsDir, retiredSuffix)
+	if got := disktest.LoadCheckpoint(t, m, 0); string(got) != "state" || len(kept) != 1 || m.store.Damage() != 0 {
+		t.Fatalf("the checkpoint is %q, the damage is %d, and %v are kept", got, m.store.Damage(), kept)
+	}
+}
+
 func TestACheckpointThatCanNeverBeReadGoesOnceTheDiskIsMended(t *testing.T) {
 	var broken atomic.Bool
 	m := newMachine(t, failingReads(".ckpt", &broken))

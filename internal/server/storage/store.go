@@ -330,6 +330,11 @@ func (s *Store) SaveCheckpoint(shard record.ShardID, next record.Offset, data []
 	})
 }
 
+// RetireCheckpoint implements disk.Disk.
+func (s *Store) RetireCheckpoint(shard record.ShardID, done func()) {
+	s.write(s.checkpointers, done, func() error { return s.checkpoints.retire(shard) })
+}
+
 // LoadCheckpoint implements disk.Disk.
 func (s *Store) LoadCheckpoint(shard record.ShardID, done func(data []byte)) {
 	s.checkpointers.submit(func() {

@@ -199,6 +199,13 @@ func (d *Disk) SaveCheckpoint(shard record.ShardID, next record.Offset, data []b
 	d.save(Small, uint64(len(data)), func() { d.image.saveCheckpoint(shard, checkpoint{next: next, data: data}) }, done)
 }
 
+func (d *Disk) RetireCheckpoint(shard record.ShardID, done func()) {
+	d.save(Small, 0, func() {
+		d.image.saveCheckpoint(shard, checkpoint{})
+		d.image.Retired++
+	}, done)
+}
+
 func (d *Disk) LoadCheckpoint(shard record.ShardID, done func(data []byte)) {
 	var data []byte
 	d.driver.Perform(Reads, func() bool {

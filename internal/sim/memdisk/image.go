@@ -31,7 +31,9 @@ type Image struct {
 	epochs      []*storedEpoch // In the order of their first runs.
 	index       map[epochKey]*storedEpoch
 	checkpoints map[record.ShardID]checkpoint
-	raft        [][]byte
+	// Retired counts the checkpoints that were kept for an operator.
+	Retired int
+	raft    [][]byte
 	// damageFound counts the times that a read or a scrub has met damage, or the node has
 	// marked some. damageCleared is what it was at the last ClearDamage.
 	damageFound, damageCleared int

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/session"
 	"github.com/harborline/tideline/internal/sim"
 	"github.com/harborline/tideline/internal/sim/memdisk"
@@ -332,9 +331,6 @@ func TestACheckpointThatARunningNodeCanReadAgainIsNotGivenUp(t *testing.T) {
 }
 
 func TestACheckpointThatComesBackAfterItWasGivenUpSplitsNoRegistry(t *testing.T) {
-	if knownbug.Expect(t, "checkpoint-back-after-accept-loss", "the replicas list different instances") {
-		return
-	}
 	s := begin(t, sim.Config{Retention: 5 * time.Second})
 	s.client.Register(billing, "old", time.Hour).Must()
 	s.untilTrimmed()
@@ -364,9 +360,6 @@ func TestACheckpointThatComesBackAfterItWasGivenUpSplitsNoRegistry(t *testing.T)
 }
 
 func TestAShardGoesOnOnceItsLastCheckpointIsGivenUpAsUnusable(t *testing.T) {
-	if knownbug.Expect(t, "unusable-checkpoint-outlasts-accept-loss", "the loss was accepted, and the shard is still down") {
-		return
-	}
 	s := begin(t, sim.Config{Retention: 5 * time.Second})
 	s.client.Register(billing, "old", time.Hour).Must()
 	s.untilTrimmed()

@@ -1,0 +1,74 @@
+package shardlog
+
+import (
+	"errors"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// A state that skips lost records differs from one that has applied them, and such a one may
+// yet come back on an old disk. So the map says which is the shard's: see shardmap.Fork.
+//
+// Only the writer skips, and its state is then tentative: it is not saved, sent or answered
+// from. Once it has caught up, the writer has the map record the fork, and serves. No sooner,
+// since it may meet a loss that nobody has accepted, which a returning checkpoint must still mend.
+
+var errOverruled = errors.New("it is from before a loss was accepted")
+
+// givenUp reports whether an operator has accepted the loss of an offset.
+func (s *Shard) givenUp(offset record.Offset) bool { return s.Info().Lost.Has(offset) }
+
+// skipLoss goes on past records that were given up. Followers take the writer's checkpoint instead.
+// Idempotency keys from before the loss stay true, so they are kept. Those of the lost
+// records are gone with them, and a retry stores such a write anew.
+func (s *Shard) skipLoss() {
+	s.state.askedPeers = false
+	if s.writer != nil {
+		s.app.Abandon()
+		s.state.applied = min(s.Info().Lost.Reach(s.state.applied), s.window.start)
+		s.state.producers = newProducers(s.state.applied, s.log.producerSeed)
+		s.reindex(s.state.applied)
+		s.state.savedAt, s.state.forked = 0, s.segment.Start
+		s.state.forkedIn, s.state.skippedTo = s.segment.Epoch, s.state.applied
+		s.app.Disown(s.Info().Unsure)
+		encode := s.app.Checkpoint()
+		s.restoreApp(encode())
+	}
+}
+
+// tentative reports whether the state has skipped a loss, and the map doesn't say so yet.
+func (s *Shard) tentative() bool { return s.state.skippedTo != 0 }
+
+// proposeFork queues the state's fork for the next flush. Each sweep repeats it until the map has it.
+func (s *Shard) proposeFork() {
+	s.log.forks = append(s.log.forks, shardmap.Fork{Shard: s.ID, Epoch: s.state.forkedIn, At: s.state.skippedTo})
+}
+
+func (l *Log) proposeForks() {
+	if len(l.forks) > 0 {
+		l.store.Propose(shardmap.Command{Forks: l.forks})
+		l.forks = nil
+	}
+}
+
+// followFork makes the state agree with a new map, and reports whether it must then go on catching up.
+func (s *Shard) followFork() bool {
+	st, info := &s.state, s.Info()
+	switch {
+	case s.tentative() && st.forkedIn == info.Fork.Epoch:
+		st.skippedTo = 0
+	case s.tentative() && st.forkedIn != info.Open().Epoch, info.Fork.Overrules(st.applied, st.forkedIn):
+		s.app.Abandon()
+		s.dropState()
+		s.caughtUp = false
+	default:
+		return false
+	}
+	return true
+}
+
+// overruled reports whether there is a checkpoint, and it is not of the state that the shard went on with.
+func (s *Shard) overruled(c *decodedCheckpoint) bool {
+	return c != nil && s.Info().Fork.Overrules(c.Next, c.ForkedIn)
+}

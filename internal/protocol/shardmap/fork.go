@@ -1,0 +1,26 @@
+package shardmap
+
+import "github.com/harborline/tideline/internal/protocol/record"
+
+// A Fork says that the writer of an epoch found no state that had applied some lost records,
+// and went on without them. At is the offset after them. From there on, only states that
+// descend from that writer's are the shard's.
+//
+// A shard needs only its latest fork, since an earlier state can't get to At by replaying.
+type Fork struct {
+	Shard record.ShardID `cbor:"1,keyasint"`
+	Epoch record.Epoch   `cbor:"2,keyasint"`
+	At    record.Offset  `cbor:"3,keyasint"`
+}
+
+// Overrules reports whether a state at next, whose own latest fork was in the given epoch, is void.
+func (f Fork) Overrules(next record.Offset, forkedIn record.Epoch) bool {
+	return next >= f.At && forkedIn < f.Epoch
+}
+
+// fork takes f only while its epoch is open. The next writer may be serving from another state.
+func (m *Map) fork(f Fork) {
+	if m.HasShard(f.Shard) && m.Shards[f.Shard].Open().Epoch == f.Epoch {
+		m.edit(f.Shard).Fork = f
+	}
+}
