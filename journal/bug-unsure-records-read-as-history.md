@@ -11,5 +11,6 @@ An unsure update ends its registration. An unsure saved cursor is kept, since it
 
 **Tests.** `TestAReadMeetsALossInPlaceOfUnsureRecords`, `TestALookUpListsNoUnsureUpdate` and `TestABackwardReadDoesNotTakeAStreamOfUnsureEventsForANewOne`.
 `TestUnsureEventsAreGivenOnlyToThoseWhoAsk` (slow) has the commands, HTTP and backups. Three older stories that expect unsure records now ask for them. The others' `surviving` is an ordinary read, and demands that none is unsure.
+That let `TestARebuildAfterRandomFaultsHidesNoLoss` and `TestARebuildKeepsWhatAForgottenCloseDroppedAndTellsItsReaders` pass however much was marked. They now also demand that an ordinary read gets what a running survivor had applied and holds. Both fail if the mark begins at offset 0, at the epoch's start, or one record too early.
 
 **Cost.** Acknowledged events that are unsure, up to 30 s of them if every survivor restarted, take a flag to read, and `ReadLast` doesn't give them. A scan, a read, an entry and an event have a new field.

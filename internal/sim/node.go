@@ -8,6 +8,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim/memdisk"
@@ -106,6 +107,9 @@ func (n *Node) Vouching() *api.Admin { return &api.Admin{VouchForBoot: n.Status(
 
 // Map returns a running node's map, or nil if it has none.
 func (n *Node) Map() *shardmap.Map { return n.process.node.Map() }
+
+// Applied returns the offset that the running node's state of a shard is at.
+func (n *Node) Applied(shard record.ShardID) record.Offset { return n.process.node.Applied(shard) }
 
 // Start starts a process, unless one runs.
 func (n *Node) Start() {

@@ -83,6 +83,8 @@ func TestARebuildKeepsWhatAForgottenCloseDroppedAndTellsItsReaders(t *testing.T)
 	kept := entries[1]
 	s.expect(gaps == 1 && kept.Offset == lost.Offset && kept.Epoch < lost.Epoch, "%v is where %v was, and %d losses follow", kept, lost, gaps)
 	s.expectList(w.Events(), "lost", "after")
+	sure, _ := s.readPastLosses(orders, false)
+	s.expectList(payloads(sure), "everywhere", "after")
 }
 
 // A close that was meant for the old store is late, and reaches the new one.
@@ -320,9 +322,14 @@ func TestARebuildAfterRandomFaultsHidesNoLoss(t *testing.T) {
 			s.WaivePromises()
 			voters := s.Voters()
 			s.Rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+			safe := make([][]*api.Entry, len(acknowledged))
 			for _, n := range s.Others(voters[:2]...) {
 				if s.Chance(0.5) {
 					n.Restart()
+					continue
+				}
+				for shard, events := range acknowledged {
+					safe[shard] = append(safe[shard], appliedAndHeld(n, record.ShardID(shard), events)...)
 				}
 			}
 			replaceDisks(voters[:2]...)
@@ -335,8 +342,31 @@ func TestARebuildAfterRandomFaultsHidesNoLoss(t *testing.T) {
 			s.Settle()
 			for shard, events := range acknowledged {
 				s.expectKeptOrDeclared(record.ShardID(shard), events)
+				s.expectStillSure(record.ShardID(shard), safe[shard])
 			}
 		})
+	}
+}
+
+// appliedAndHeld leaves out the events that a node has only by way of a peer's checkpoint, or not at all.
+func appliedAndHeld(n *sim.Node, shard record.ShardID, events []*api.Entry) []*api.Entry {
+	return slices.DeleteFunc(slices.Clone(events), func(e *api.Entry) bool {
+		offset := record.Offset(e.Offset)
+		return offset >= n.Applied(shard) || !n.Disk.Intact(shard, record.Epoch(e.Epoch)).Has(offset)
+	})
+}
+
+// expectStillSure checks that an ordinary reader gets each of the events,
+// and that nothing is unsure in an epoch that the rebuilt map knew to be closed.
+func (s *story) expectStillSure(shard record.ShardID, events []*api.Entry) {
+	s.t.Helper()
+	sure, _ := s.readPastLosses(s.NameIn(shard), false)
+	for _, was := range events {
+		s.expect(slices.Contains(payloads(sure), string(was.Data)), "%v is not read, though a survivor had applied it", was)
+	}
+	entries, _ := s.readPastLosses(s.NameIn(shard), true)
+	for _, e := range entries {
+		s.expect(!e.Unsure || record.Epoch(e.Epoch) == s.Map().Shards[shard].RebuiltIn, "%v is not of the epoch that was open", e)
 	}
 }
 
