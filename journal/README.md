@@ -91,6 +91,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-cut-off-in-a-change-of-epoch.md](bug-cut-off-in-a-change-of-epoch.md): Two replicas that are cut off in a change of epoch serve nothing until a link returns.
 - [bug-detour-by-a-node-that-just-came-back.md](bug-detour-by-a-node-that-just-came-back.md): A holder loses its lease if its last detour ends just after that node came back.
 - [bug-few-clients-that-reach-no-node.md](bug-few-clients-that-reach-no-node.md): Fewer than ten clients that can reach no node lose their leases.
+- [bug-founders-of-one-zone.md](bug-founders-of-one-zone.md): Nodes that all name the same `--zone` found no cluster.
 - [bug-group-unseen-by-a-starved-supervisor.md](bug-group-unseen-by-a-starved-supervisor.md): A process that leaves its group while its supervisor is already starved can outlast an `--if-absent` lock.
 - [bug-holders-cut-off-beyond-away-after.md](bug-holders-cut-off-beyond-away-after.md): Holders that are cut off with a node for longer than `--away-after` lose their leases.
 - [bug-limit-leaves-too-little.md](bug-limit-leaves-too-little.md): `--max-bytes` can leave less than three quarters of the limit, when another node trims some of the same files.
@@ -107,6 +108,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-start-grows-with-the-history.md](bug-start-grows-with-the-history.md): A node's restart and its memory grow with the history that it retains.
 - [bug-subscriptions-on-a-starved-node.md](bug-subscriptions-on-a-starved-node.md): On a machine with no CPU to spare, one token's subscriptions can still cost a node its shards.
 - [bug-unreadable-files-hold-the-room.md](bug-unreadable-files-hold-the-room.md): On a nearly full disk, log files that can't be read hold the room that their repair needs.
+- [bug-wiped-founders-without-a-zone.md](bug-wiped-founders-without-a-zone.md): Founders without a `--zone` that are all wiped and cut off found a second cluster.
 
 ### Checks and reviews of the fixes
 

@@ -11,7 +11,7 @@
 Such founders have the same disks, flags and messages as at their first start, so whatever founds then founds again, and only refusing both is sound. Founding needs every node in `--join`, and the model lets three disks go at once only if they are of one zone. So **founders that all name the same zone found nothing**, and say why.
 We didn't choose to refuse the third zone's nodes instead. That would leave a cluster with most of its copies in one zone, and would not cover a `--join` list that is changed later.
 
-What is left is the loss of all the founders' disks at once when they are of several zones, or of none. That is beyond the fault model, and docs/guarantees.md says so. Status advises `--join-only` if the founders have no zone and other members do.
+What is left is the loss of all the founders' disks at once when they are of several zones, or of none. The first is beyond the fault model. The second is [an open bug](bug-wiped-founders-without-a-zone.md), and [so is the refusal](bug-founders-of-one-zone.md). Status advises `--join-only` if the founders have no zone and other members do.
 An independent review found that it no longer warned of founders of one zone that had been restarted without `--zone`. They keep their zone until their disks are lost, and would then found. It warns of those again (`TestStatusWarnsOfFoundersOfOneZoneThatNoLongerNameIt`).
 
 **Tests.** `TestFoundersThatAreWipedAndCutOffFoundNoSecondCluster`, which was expected to fail and now passes as it was, and `TestFoundersThatAreAllInOneZoneSayWhyTheyFoundNothing`.

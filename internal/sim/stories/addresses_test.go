@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/overview"
 	"github.com/harborline/tideline/internal/sim"
 )
@@ -145,6 +146,34 @@ func TestFoundersThatAreWipedAndCutOffFoundNoSecondCluster(t *testing.T) {
 	}
 	s.expect(!s.Try(5*time.Second, func() bool { return zone[0].Map() != nil }), "a second cluster was founded")
 	s.end("kept")
+}
+
+func TestFoundersWithoutAZoneThatAreWipedAndCutOffFoundNoSecondCluster(t *testing.T) {
+	if knownbug.Expect(t, "wiped-founders-without-a-zone", "a second cluster was founded") {
+		return
+	}
+	s := begin(t, sim.Config{Nodes: 9, Zones: 3})
+	zone := s.wipeFoundersWithoutAZone()
+	for _, n := range zone {
+		n.Start() // They join again, and are now members without a zone.
+	}
+	s.Settle()
+	s.WaivePromises()
+	s.Isolate(zone...)
+	replaceDisks(zone...)
+	s.expect(!s.Try(5*time.Second, func() bool { return zone[0].Map() != nil }), "a second cluster was founded")
+	s.end("kept")
+}
+
+func TestFoundersThatAreAllInOneZoneFoundACluster(t *testing.T) {
+	if knownbug.Expect(t, "founders-of-one-zone", "no cluster was founded") {
+		return
+	}
+	s := begin(t, sim.Config{Zones: 1, Unfounded: true})
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	s.expect(s.Try(time.Minute, func() bool { return s.Map() != nil }), "no cluster was founded")
 }
 
 func TestFoundersThatAreAllInOneZoneSayWhyTheyFoundNothing(t *testing.T) {
