@@ -21,7 +21,7 @@ Of 150 runs of tests and scripts, 144 passed and 6 failed. Three of the passes p
 | --- | --- |
 | Two zones lose their link, with real processes | **A bug that was left**, and [is now fixed](bug-broken-link-cut-timeouts-short.md): on starved nodes, writers still changed without end. The script also wants instances gone that died at the moment of the cut. In seven runs of seven, some were still listed after a minute, with the warning, [held for the absent nodes](bug-holders-cut-off-together.md). |
 | [A crowd of TLS callers](bug-crowd-of-tls-callers.md) | Only 47 of 3,000 were back after 45 s, at a load average of about 300. At about 200, all were within 15 s. These callers don't back off, as the rules now ask. |
-| [A wiped zone](bug-wiped-founders.md), with real processes | One node never came up, before any fault, and the script keeps no logs. On other ports it passed, and so did the story. |
+| [A wiped zone](bug-wiped-founders.md), with real processes | One node never came up, before any fault, and the script keeps no logs. On other ports it passed, and so did the story. It had drawn its ports unchecked, from the range that other tests were using, but a clash is unproven. Sixty later foundings of five nodes, on ports of their own, all came up. |
 | [A drained voter's address](bug-removed-unbeknown.md), as a story | Its drain now rightly never ends, and the removal is refused. If the disk is wiped all the same, that is a second bad disk, and the map forks. With real processes it passes. |
 | [An overloaded forwarder](bug-callers-stay-where-they-cannot-be-served.md) | It wants the node to keep its callers, which was the bug. A holder that stays in spite of `cut_off` does lose its lease. The story in which it leaves passes. |
 | [A join gives other nodes new homes](bug-every-byte-was-history.md) | It does in a cluster that has never had a limit, which deletes nothing. With a limit in the map, it passes. |
