@@ -51,13 +51,7 @@ type write struct {
 	// write can't be called refused, unless a final answer says so.
 	uncertain bool
 	strays    []*stray
-	// overtaken is how often a registration was turned away for a later one of its name.
-	overtaken int
 }
-
-// mostOvertaken is when a registration stops giving way. A name that others keep
-// registering would hold it up for ever, and with it the rest of its queue.
-const mostOvertaken = 3
 
 // A writeQueue holds one producer's unfinished writes to a shard, in order of sequence:
 //
@@ -182,7 +176,7 @@ func (w *write) transmit(l *link, floor uint64) {
 	if !w.doubtful() && q.producer == nil {
 		b.Known = q.shard.known
 	}
-	if b.Register != nil && w.overtaken < mostOvertaken {
+	if b.Register != nil {
 		b.Seen = new(q.shard.known)
 	}
 	q.shard.writer().writes++
@@ -217,10 +211,6 @@ func (w *write) onAnswer(r *api.Response) {
 		w.finish(r, nil)
 	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && w.mayBeCleared() && q.producer == nil:
 		w.uncertain = w.uncertain || inconclusive(r.Code)
-		// One that had to follow another write gets the same answer if it was only out of turn.
-		if r.Code == api.Code_RETRY && w.body.After == 0 && w.body.Seen != nil && r.Next > *w.body.Seen {
-			w.overtaken++
-		}
 		if q.stall(w, r); r.Code == api.Code_AWAIT_KEY {
 			q.endLongWaits()
 		}
@@ -233,6 +223,12 @@ func (w *write) onAnswer(r *api.Response) {
 	}
 }
 
+// overtaken reports whether a registration gave way to one that the session now knows of. The name is
+// kept for it meanwhile. One that had to follow another write gets the same answer if it was only out of turn.
+func (w *write) overtaken(r *api.Response) bool {
+	return r.Code == api.Code_RETRY && w.body.After == 0 && w.body.Seen != nil && r.Next > *w.body.Seen
+}
+
 // stall goes back to a write that was turned away.
 func (q *writeQueue) stall(w *write, r *api.Response) {
 	if q.rewind(w) {
@@ -241,7 +237,7 @@ func (q *writeQueue) stall(w *write, r *api.Response) {
 			w.node.onBusy()
 		}
 		// There is nothing to wait for if the next attempt will differ from this one.
-		news := w.epoch < q.shard.epoch || (r.Code == api.Code_FORGOTTEN && !w.doubtful() && q.shard.known > w.body.Known)
+		news := w.epoch < q.shard.epoch || (r.Code == api.Code_FORGOTTEN && !w.doubtful() && q.shard.known > w.body.Known) || w.overtaken(r)
 		if !news {
 			q.tries++
 			q.s.backOff(&q.rest, r.Code, q.tries)

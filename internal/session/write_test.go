@@ -278,7 +278,7 @@ func TestARegistrationThatWasOnlyOutOfTurnStillGivesWay(t *testing.T) {
 	s := newStory(t)
 	s.append(time.Minute)
 	s.Write(&api.Write{Name: "billing", Register: &api.Instance{}}, s.now+time.Minute, func(Result) {})
-	for next := range uint64(2 * mostOvertaken) {
+	for next := range uint64(6) {
 		sent := s.takeN("a", 2)
 		if sent[1].Write.Seen == nil {
 			t.Fatalf("attempt %d would replace its caller's retry", next+1)

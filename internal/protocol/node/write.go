@@ -59,9 +59,7 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 		}
 		origin.Token = token // The key counts against this family's share.
 	}
-	if w.Register != nil && !w.IfAbsent && w.Seen != nil && s.leases.Overtook(w.Register, origin.Producer, *w.Seen) {
-		// That may be this caller's own retry. If it still wants this call, its client sends it again.
-		session.Send(&api.Response{Id: id, Code: api.Code_RETRY, Next: uint64(s.Applied()), Message: "the name has just been registered"})
+	if w.Register != nil && !w.IfAbsent && w.Seen != nil && s.givesWay(session, r, origin.Producer) {
 		return
 	}
 	if code := s.pushBack(w, token); code != api.Code_OK {
@@ -102,6 +100,20 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 	}
 	origin.Token = token
 	s.Append([]record.Record{record.NewKeyed(change.Kind, w.Name, origin, key, false, change.Data)}, answer)
+}
+
+// givesWay reports whether it has turned a registration away for another of the same name.
+func (s *shard) givesWay(session *Session, r *api.Request, producer uint64) bool {
+	switch w := r.Write; {
+	case s.leases.Claimed(w.Register, producer):
+		session.fail(r, api.Code_RETRY, "another registration of the name goes first")
+	case s.leases.Overtook(w.Register, producer, *w.Seen, s.node.host.Now()):
+		// That may be this caller's own retry. If it still wants this call, its client sends it again.
+		session.Send(&api.Response{Id: r.Id, Code: api.Code_RETRY, Next: uint64(s.Applied()), Message: "the name has just been registered"})
+	default:
+		return false
+	}
+	return true
 }
 
 func (s *shard) appendEvents(w *api.Write, origin record.Origin, key *record.Key, answer func(shardlog.Outcome)) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // This file turns a client's write into the record for it. The writer judges
@@ -32,11 +33,31 @@ func (l *Leases) current(key Key) *Registration {
 	return l.table.Get(key)
 }
 
+// A claim keeps a name for the next attempt of a registration that was overtaken.
+type claim struct {
+	producer uint64
+	until    time.Duration
+}
+
+// Claimed reports whether the name is kept for another producer.
+func (l *Leases) Claimed(in *api.Instance, producer uint64) bool {
+	c, ok := l.claims[Key{in.Service, in.Instance}]
+	return ok && c.producer != producer
+}
+
 // Overtook reports whether registering in would replace an incarnation that began above the offset
 // seen, and so perhaps after this was sent. A producer's own writes can't overtake each other.
-func (l *Leases) Overtook(in *api.Instance, producer, seen uint64) bool {
-	reg := l.current(Key{in.Service, in.Instance})
-	return reg != nil && reg.Incarnation > seen && reg.Holder != producer
+// If so, the producer claims the name, or others that keep registering it would hold it up for ever.
+func (l *Leases) Overtook(in *api.Instance, producer, seen uint64, now time.Duration) bool {
+	key := Key{in.Service, in.Instance}
+	if reg := l.current(key); reg == nil || reg.Incarnation <= seen || reg.Holder == producer {
+		delete(l.claims, key)
+		return false
+	}
+	if _, ok := l.claims[key]; !ok {
+		l.claims[key] = claim{producer, now + timing.LongestClaim}
+	}
+	return true
 }
 
 // SaveCursor saves a cursor with the record at offset, or deletes it if data is

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +19,7 @@ const expiriesPerSweep = 4096
 type Leases struct {
 	table    *Table
 	proposed map[Key]proposal
+	claims   map[Key]claim
 	// arrived has when each registration that is not committed yet reached the writer.
 	arrived map[record.Offset]time.Duration
 	// projected is the room that the table will use. See room.go.
@@ -61,7 +63,8 @@ const (
 // the grace, until Adopt knows better. doubtLimit is the limit of doubt.go.
 func NewLeases(table *Table, now, doubtLimit time.Duration) *Leases {
 	l := &Leases{
-		table: table, proposed: map[Key]proposal{}, arrived: map[record.Offset]time.Duration{}, doubt: doubt{limit: doubtLimit, judged: now},
+		table: table, doubt: doubt{limit: doubtLimit, judged: now},
+		proposed: map[Key]proposal{}, claims: map[Key]claim{}, arrived: map[record.Offset]time.Duration{},
 		leases: make([]lease, 0, table.byAge.live), index: make(map[uint64]int, table.byAge.live),
 	}
 	for reg := range table.byAge.all {
@@ -150,6 +153,7 @@ func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) 
 // holder can reach it, if it has one. It returns the expiry of each lease that the evidence
 // proves to have run out, which the caller must append at offset and the offsets after it.
 func (l *Leases) Sweep(now time.Duration, reason api.HoldReason, e *Evidence, offset record.Offset) (expiries []Expiry) {
+	maps.DeleteFunc(l.claims, func(_ Key, c claim) bool { return now >= c.until })
 	v := l.judge(now, reason)
 	l.warning = noWarning()
 	for i := range l.leases {

@@ -163,6 +163,9 @@ const (
 	// RollCallWait is how long a member may leave a roll call unanswered before it is out of reach.
 	// The shortest lease must outlast half of its TTL, this, and a sweep or two.
 	RollCallWait = 500 * time.Millisecond
+	// LongestClaim is how long a name is kept for a registration that was overtaken. It outlasts
+	// a round trip and a client's longest pause between tries.
+	LongestClaim = 500 * time.Millisecond
 )
 
 // QuietProducer is how long the unsettled writes of a producer that has stopped writing count

@@ -76,11 +76,8 @@ func TestARegistrationIsNotOvertakenForEver(t *testing.T) {
 	later.Must()
 }
 
-// The call has stopped giving way, and its fourth attempt is on its way when the caller gives up.
+// The call's fourth attempt is on its way when the caller gives up.
 func TestARegistrationThatWasOvertakenThriceAndGivenUpDoesNotReplaceItsRetry(t *testing.T) {
-	if knownbug.Expect(t, "abandoned-registration", "a newer registration has taken the name") {
-		return
-	}
 	s := begin(t, sim.Config{})
 	_, forwarder, _ := s.cast()
 	gateway := s.NewGatewayOf(forwarder)
@@ -101,4 +98,40 @@ func TestARegistrationThatWasOvertakenThriceAndGivenUpDoesNotReplaceItsRetry(t *
 	delayed.Release()
 	s.Run(time.Second)
 	s.client.Renew(retry).Must()
+}
+
+// Each that succeeds overtakes all the others.
+func TestManyClientsThatRegisterOneNameAtOnceAllSucceed(t *testing.T) {
+	s := begin(t, sim.Config{})
+	var clients []*sim.Client
+	for range 40 {
+		clients = append(clients, s.NewClient())
+		clients[len(clients)-1].Append(orders, "connected").Must()
+	}
+	var calls []*sim.Op
+	for _, c := range clients {
+		calls = append(calls, c.Register(billing, "a", time.Minute))
+	}
+	began := s.Now()
+	for _, call := range calls {
+		call.Must()
+	}
+	s.expect(s.Now()-began < time.Second, "they took %v", s.Now()-began)
+}
+
+func TestAnOvertakenRegistrationThatIsNotSentAgainKeepsTheNameOnlyBriefly(t *testing.T) {
+	s := begin(t, sim.Config{})
+	_, forwarder, _ := s.cast()
+	gateway := s.NewGatewayOf(forwarder)
+	gateway.Append(orders, "connected").Must()
+
+	delayed := s.Hold(all(from(forwarder), inLane(peer.ForwardedWrites)))
+	gateway.Timeout = 100 * time.Millisecond
+	gateway.Register(billing, "a", time.Minute).Wait()
+	s.client.Register(billing, "a", time.Minute).Must()
+	delayed.Release()
+	s.Run(10 * time.Millisecond)
+	began := s.Now()
+	s.client.Register(billing, "a", time.Minute).Must()
+	s.expect(s.Now()-began < time.Second, "the next registration took %v", s.Now()-began)
 }
