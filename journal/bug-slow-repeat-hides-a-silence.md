@@ -9,4 +9,4 @@ A first attempt changed the checker instead, to count from the answer. An indepe
 A second review found that the wait then aged the lease, so that it was not held with its crowd, and that a pause could count twice. The wait now counts as time in which the holder could not be heard. It also found that [a slow first registration](bug-slow-registration-hides-a-silence.md) had the same gap.
 
 **Tests.** `TestLookUpsWarnOfALeaseThatASlowRepeatKeeps`, `TestALeaseThatASlowRepeatRenewedIsHeldWithItsCrowd`, `TestAPauseBeforeASlowRepeatIsNotAddedToItsTTL`, and seed 605.
-The first of them failed on 10 of 60 other seeds, by its staging: the disks stalled before one follower had synced the first registration, so it was left behind, the epoch ended, and the repeat was rightly answered `INTERRUPTED`. It now lets that follower sync, and asserts what it did before. It passes on 100 seeds, and fails on all of twenty if the silence runs from the commit.
+The first of them failed on 10 of 60 other seeds: the disks stalled before one follower had synced the first registration, so it was left behind, the epoch ended, and the repeat was rightly answered `INTERRUPTED`, which a client sends again. A wait of 100 ms hid those runs. The test now plays both. With no wait it takes `INTERRUPTED` only if the epoch ended for that reason, and asks all the rest even then. With the wait it asks for `OK`. Both pass on 31 seeds, and fail if the silence runs from the commit.

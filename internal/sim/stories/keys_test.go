@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/session"
 	"github.com/harborline/tideline/internal/sim"
@@ -142,13 +143,18 @@ func TestADeposedWriterDoesNotAcknowledgeARepeatedRegistration(t *testing.T) {
 
 // A repeat renews when it commits, but its holder has been silent since it arrived.
 func TestLookUpsWarnOfALeaseThatASlowRepeatKeeps(t *testing.T) {
+	t.Run("straight after the first", func(t *testing.T) { repeatSlowly(t, 0) })
+	t.Run("once every follower has the first", func(t *testing.T) { repeatSlowly(t, 100*time.Millisecond) })
+}
+
+func repeatSlowly(t *testing.T, after time.Duration) {
 	const ttl = 10 * time.Second
 	s := begin(t, sim.Config{Tuning: node.Tuning{KeyLifetime: time.Hour}})
 	first, repeat := keyedRegistration("k", false), keyedRegistration("k", false)
 	first.Register.TtlMs, repeat.Register.TtlMs = uint32(ttl.Milliseconds()), uint32(ttl.Milliseconds())
 	repeat.Producer, repeat.Sequence, repeat.Floor = 7, 1, 1
 	s.client.Write(first).Must()
-	s.Run(100 * time.Millisecond) // A follower that had yet to sync it would be left behind, which ends the epoch.
+	s.Run(after)
 
 	for _, n := range s.Nodes {
 		n.StallDisk()
@@ -159,7 +165,13 @@ func TestLookUpsWarnOfALeaseThatASlowRepeatKeeps(t *testing.T) {
 	for _, n := range s.Nodes {
 		n.ResumeDisk()
 	}
-	s.expectCode(call, api.Code_OK)
+	// A follower that had yet to sync the first has been left behind, and the end of that epoch may interrupt the repeat.
+	if after == 0 && call.Wait().Code == api.Code_INTERRUPTED {
+		reason := s.Map().Shards[0].Open().Reason
+		s.expect(reason == shardmap.FollowerLeftBehind, "the repeat was interrupted for the reason %v", reason)
+	} else {
+		s.expectCode(call, api.Code_OK)
+	}
 
 	s.Run(arrived + ttl + 3*time.Second - s.Now())
 	s.expectWarnings()
