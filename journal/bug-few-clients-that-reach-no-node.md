@@ -10,6 +10,8 @@
 
 It also covers a rack of ten or more whose TTLs differ widely. Its short leases run out while fewer than ten of its clients have missed a renewal. So may the first leases of a rack of just ten that fails over some seconds.
 
+Promise 38 has no such exceptions, nor these two. A lease that was never renewed makes no client count, or every caller that registers and never means to renew would cause a hold. And each tenant is counted by itself, or one token could make up clients and keep another's dead.
+
 A Go holder's `Lease` stops saying that it is held before it can have expired. The holder can register again once it is back, as `tideline register` does. A longer TTL rides out a longer cut.
 
-**Test.** `TestNineClientsThatCanReachNoNodeKeepTheirLeases` and `TestARackKeepsItsShortLeasesBesideLongOnes`, which are expected to fail.
+**Test.** `TestNineClientsThatCanReachNoNodeKeepTheirLeases`, `TestARackKeepsItsShortLeasesBesideLongOnes`, `TestARackWithinTheUsualRateOfSilenceKeepsItsLeases`, `TestARackWhoseLeasesWereNeverRenewedKeepsThem` and `TestARackOfTwoTenantsKeepsItsLeases`, which are expected to fail.

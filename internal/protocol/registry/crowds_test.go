@@ -31,6 +31,7 @@ type newCluster struct {
 type holder struct {
 	shard                *pipeline
 	in                   *api.Instance
+	token                uint64
 	every                time.Duration
 	heard, due           time.Duration
 	cutOffFrom, cutOffTo time.Duration
@@ -65,7 +66,7 @@ func (c *newCluster) act(h *holder) {
 		return
 	case h.heard == 0:
 		h.in.Incarnation = uint64(h.shard.next) + 1
-		h.shard.propose("s", 0, h.shard.Register(h.in, false, 1, 0, h.shard.next, c.now))
+		h.shard.propose("s", h.token, h.shard.Register(h.in, false, 1, h.token, h.shard.next, c.now))
 		h.shard.commitAt(1, c.now)
 	case !h.stays && c.random.Float64() < c.abandoned*h.every.Seconds():
 		h.hasGiven = true
@@ -341,5 +342,45 @@ func TestAbandonedLeasesGoOnTimeIfANewTenantsHoldersStartTogether(t *testing.T) 
 	}
 	if c.run(85 * sec); c.latest > 2*sec {
 		t.Errorf("a lease went %v late", c.latest)
+	}
+}
+
+// About thirty other clients are silent at any time.
+func TestARackWithinTheUsualRateOfSilenceKeepsItsLeases(t *testing.T) {
+	if knownbug.Expect(t, "few-clients-that-reach-no-node", "live leases expired") {
+		return
+	}
+	c := startCluster(1, 600, 0.01)
+	for _, h := range c.holders[:12] {
+		h.stays = true
+	}
+	c.run(150 * sec)
+	if lost := c.lostOfARack(12, 0); lost > 0 {
+		t.Errorf("%d live leases expired", lost)
+	}
+}
+
+func TestARackWhoseLeasesWereNeverRenewedKeepsThem(t *testing.T) {
+	if knownbug.Expect(t, "few-clients-that-reach-no-node", "live leases expired") {
+		return
+	}
+	c := startCluster(1, 100, 0)
+	c.run(3 * sec)
+	if lost := c.lostOfARack(30, 0); lost > 0 {
+		t.Errorf("%d live leases expired", lost)
+	}
+}
+
+func TestARackOfTwoTenantsKeepsItsLeases(t *testing.T) {
+	if knownbug.Expect(t, "few-clients-that-reach-no-node", "live leases expired") {
+		return
+	}
+	c := startCluster(1, 100, 0)
+	for i, h := range c.holders {
+		h.token = uint64(i % 2)
+	}
+	c.run(30 * sec)
+	if lost := c.lostOfARack(16, 0); lost > 0 {
+		t.Errorf("%d live leases expired", lost)
 	}
 }

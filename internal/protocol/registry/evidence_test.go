@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 )
 
 // silentFleet returns leases of a client each, whose silences are spread evenly over a third of the TTL.
@@ -305,5 +306,19 @@ func TestARacksSecondOutageIsHeldThoughASurgeOfLongerLeasesCameBefore(t *testing
 			t.Fatalf("outage %d is not held", outage+1)
 		}
 		run(short, func() *Leases { return &Leases{leases: silentFleet(now, 20, short, 0)} })
+	}
+}
+
+func TestADeadLeaseWithATTLOfAnHourGoesOnTime(t *testing.T) {
+	if knownbug.Expect(t, "dead-leases-outlive-their-bound", "the dead lease is still listed") {
+		return
+	}
+	const ttl, start = time.Hour, time.Hour
+	l := NewLeases(tableOf(1, ttl), start, time.Minute)
+	l.Renew(l.leases[0].Key, 1, start, start)
+	for now := start; len(l.Sweep(now, "", &Evidence{ProvenAt: now}, 1)) == 0; now += sweep {
+		if now > start+ttl+2*sec {
+			t.Fatal("the dead lease is still listed")
+		}
 	}
 }
