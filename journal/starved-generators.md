@@ -15,4 +15,16 @@ The machine was busy throughout, so no process had all the CPU that it wanted.
 
 **The leases.** With only the generator starved, 16 lost leases had 241 failed tries from 25 s into their silence. Of those, 218 were never sent, for want of a connection. The other 23 ended with the client's word that its process was short of CPU. In the first run the three had last been renewed within 18 µs, as one client's are, and were held for 50 s. That is more than the [three TTLs](../docs/guarantees.md#when-a-writer-is-in-doubt) promised to holders that reach no node.
 
+**The 495.** The history was not kept, but the callers' own notes of their late renewals were. They name 293 leases that were refused as ended, on 88 of the 1,500 machines, 25 to 106 s after their last acknowledged renewal was sent. So none was lost at its TTL, and the nodes' logs show a hold throughout. The five that the report lists began their renewals within 2 s of when they were due, but those tries ran for 30 s with no answer. Of the 839 failed tries of the 293, 769 ended because the caller had heard no pulse from a node. These holders kept trying, but got no connection to work for longer than a hold lasts.
+
+The records don't say which end was too slow to connect, since both were starved. So the workload was run again over gRPC with TLS, starving one side at a time for 105 s, on a busy machine:
+
+| what was starved most | live leases lost |
+| --- | --- |
+| The nodes, all on one core, with a tenth of the appends and watchers | none |
+| The nodes, all on two cores | none |
+| The generator, on two cores | 2,198 |
+
+That points at the holders, and does not prove it of each of the 495. To the cluster, a starved holder is [one that reaches no node](bug-few-clients-that-reach-no-node.md). In the last run some went at their TTL, probably because so much silence had become the usual rate. By reading the code, handshakes that wait at a node are no reason for doubt, so a few holders that can't get in for three TTLs could lose their leases. No run has shown that.
+
 **What changed.** Both still fail or mark a run, since a caller did wait too long, and an excuse could hide a node's fault. A P4e finding now gives the request's error, so that the next one says how it ended (`TestARequestThatEndsLateIsCountedWithItsError`).
