@@ -192,7 +192,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-foreign-node-ends-leases.md](bug-foreign-node-ends-leases.md): One node of another cluster could end all of a client's leases.
 - [bug-forwarded-flood.md](bug-forwarded-flood.md): Any token could keep every other tenant's forwarded renewals from being acknowledged.
 - [bug-forwarding-tries-one-way.md](bug-forwarding-tries-one-way.md): A node that forwarded calls tried only one way to the writer, and kept to a dead one for a second.
-- [bug-full-follower-was-no-fault.md](bug-full-follower-was-no-fault.md): The simulator called a cluster calm while it replaced a follower whose disk had filled.
+- [bug-full-follower-was-no-fault.md](bug-full-follower-was-no-fault.md): A leader whose disk filled deposed its own successor, and the simulator's checker had been made to excuse that.
 - [bug-full-table-of-keys.md](bug-full-table-of-keys.md): At a high rate of idempotency keys, a shard took no keyed append or registration for 50 s at a time.
 - [bug-fuse-killed-a-healthy-command.md](bug-fuse-killed-a-healthy-command.md): The kernel's deadline for a lock's command ended commands whose lease was sound.
 - [bug-given-up-append-stored-late.md](bug-given-up-append-stored-late.md): An append that had timed out could be stored after its client's next one to that stream.

@@ -8,7 +8,7 @@
 
 **Tests.** `TestATurnVisitsOnlySoManyOfATokensSubscriptions` and `TestACrowdMissesNothingThoughItIsVisitedOverManyTurns`, in `watch`.
 
-With the allowances cut to almost nothing, so that the simulator reaches these steps, 2,999 of 3,000 seeds passed. The other showed [a fault of the checker](bug-full-follower-was-no-fault.md).
+With the allowances cut to almost nothing, so that the simulator reaches these steps, 2,999 of 3,000 seeds passed. The other showed [a spoiled election](bug-full-follower-was-no-fault.md).
 
 **What was left.** The review's own test passed 4 times in 6, on a machine with a load average of 180 to 1,100, and other tenants' appends waited up to 81 ms. The old code passed its one run there too. In the two failures the node was found slow. Its longest turns, 20 ms of CPU in a run that timed them, came while the subscriptions were being made, at over 100,000 a second. They are now [paced](bug-subscriptions-made-at-full-speed.md).
 

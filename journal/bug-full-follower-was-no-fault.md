@@ -1,14 +1,15 @@
-# The simulator called a cluster calm while it replaced a follower whose disk had filled.
+# A leader whose disk filled deposed its own successor, and the simulator's checker had been made to excuse that
 
-**How it showed.** Seed 565802986071 failed L1, at 272d62b with the watches' allowances cut to almost nothing. A 1 s lease was due to go at 4.245 s. At 4.219 a disk filled by itself, on a follower that also led the epoch store. The writer sealed its epoch, and the store took 389 ms to close it, since the old leader campaigned just after it had voted for its successor. So the writer was in doubt for over 300 ms, warned of it, and gave the lease its grace, all as [promised](../docs/guarantees.md#when-a-writer-is-in-doubt).
+**How it showed.** Seeds 565802986071 and 624032392782 failed L1. A disk filled by itself, on a follower that also led the epoch store. The writer sealed its epoch, and the store took 389 and 447 ms to close it. That doubt earned a dead lease the grace.
+At first the checker was changed to excuse the time in which a full follower is replaced, and the system was left alone.
 
-**Cause.** The checker was wrong. It knew that a writer's disk can fill with no script's help, but not a follower's.
+**Cause.** The old leader stood for election just after it had voted for its successor, for two reasons. A winner takes a moment to say that it leads, and a voter that had not been looking for a leader took that moment for a vacancy. And a voter that is unwell leaves an election to the others for 200 ms, but a leader still counted those from before its own election.
 
-**Fix.** If an epoch is closed for a follower's full disk, and that simulated disk did say that it was full, L1 allows that shard's leases the time between the first seal and the next epoch. It allows the grace only if that took 200 ms or more, which a sweep can count as 300. The usual replacement takes a few milliseconds, and gains as much.
-At first the disk had to be full still when the epoch closed. In seed 624032392782 at 07a3f62 it was given room 2 ms after the seal, the close took 447 ms, and L1 failed in the same way. So a disk that was full when its node was asked to seal that epoch counts too, for a writer as for a follower.
-A review then ran the same story for a writer, and one seed of sixty failed L1. The full writer had finished a follower's seal, so the map gave the reason `left sealed`. That reason now counts too, if the writer changed and its disk did say that it was full.
+**Fix.** A voter leaves the candidate that it has voted for 150 ms to say that it leads, and a leader forgets when there last was none (`epochstore/campaign.go`). The excuse for a full follower is gone from L1.
 
-**Test.** `TestALeaseThatRunsOutWhileAFullFollowerIsReplacedGetsOnlyTheGrace` fails L1 with the old checker, and passes 20 seeds with the new. Its case in which the disk gets room failed on all twenty with the first version. Each seed passes with its change.
-The writer's side has `TestALeaseThatRunsOutWhileAFullWriterIsReplacedGetsOnlyTheGrace` and `TestALeaseGetsOnlyTheGraceIfAFullWriterFinishesItsOwnReplacement`.
+**Test.** `TestALeaderWhoseDiskFillsLeavesTheElectionToItsSuccessor` failed on all of twenty seeds before, and passes on them. In 600 calm clusters that were set up for this, L1 failed once without the fix and never with it. The second seed passes with the fix alone, but that proves little, since its run differs from an earlier election on. The first was not played again.
 
-**Cost.** None to the system, which is unchanged.
+**Cost.** If a candidate fails just as it wins, a voter may stand up to 150 ms later.
+
+**The checker now.** `TestALeaseThatRunsOutWhileAFullFollowerIsReplacedGetsOnlyTheGrace` withholds Raft's messages for half a second, so it now tells the checkers of a fault. Its own checks are the same.
+L1 still excuses a change of *writer* for a full disk, as it did at ad4b8b0 and as [the guarantees](../docs/guarantees.md#leases) do. That includes a disk that was full at the seal but has room by the close, and a full writer that finishes a follower's seal: see `TestALeaseThatRunsOutWhileAFullWriterIsReplacedGetsOnlyTheGrace` and `TestALeaseGetsOnlyTheGraceIfAFullWriterFinishesItsOwnReplacement`.

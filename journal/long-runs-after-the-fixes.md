@@ -35,7 +35,7 @@ The code changed meanwhile, and each batch took what was newest.
 
 | commit | seeds | failures |
 | --- | --- | --- |
-| 9d0251a's change on 07a3f62 | 2,000 | 624032392782, in the checker: [a full disk got room before its epoch closed](bug-full-follower-was-no-fault.md). |
+| 9d0251a's change on 07a3f62 | 2,000 | 624032392782: [a full leader deposed its successor](bug-full-follower-was-no-fault.md). |
 | 6a0654c | 4,000 | 165421892931: a new tenant's crowd earned its grace and then shrank below ten, so no hold was told. A later fix told it, and the seed passed with only those lines. The rule that gave that grace [is now gone](bug-rack-in-a-tenants-first-seconds.md). |
 
 ## The sweep

@@ -424,15 +424,10 @@ func (c *Cluster) noteUnplannedChanges(m *shardmap.Map) {
 		if w := open.Writer().Node; c.newest.Has(w) && !m.Has(w) {
 			c.disturb()
 		}
-		wasFull := func(r shardmap.Replica) bool { return c.wasFull(r, record.ShardID(id), was.Epoch) }
 		// The full writer may itself finish the seal that a follower began.
 		relieved := open.Reason == shardmap.WriterDiskFull || open.Reason == shardmap.LeftSealed
-		switch {
-		case open.Epoch == was.Epoch:
-		case relieved && open.Writer().Node != was.Writer().Node && wasFull(was.Writer()):
+		if relieved && open.Writer().Node != was.Writer().Node && c.wasFull(was.Writer(), record.ShardID(id), was.Epoch) {
 			c.checker.TakenFromFullDisk(record.ShardID(id), open.Epoch)
-		case open.Reason == shardmap.FollowerDiskFull && slices.ContainsFunc(was.Replicas[1:], wasFull):
-			c.checker.ClosedForFullFollower(record.ShardID(id), was.Epoch)
 		}
 	}
 }

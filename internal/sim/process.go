@@ -150,7 +150,6 @@ func (p *process) receive(m Message) {
 			}
 		}
 		for _, seal := range m.Seals {
-			p.cluster.checker.Sealing(seal.Shard, seal.Epoch)
 			if p.disk.ReportedFull() {
 				p.sealedFull[seal.Shard] = max(p.sealedFull[seal.Shard], seal.Epoch)
 			}

@@ -12,7 +12,10 @@ import (
 
 // campaign stands for election when it is this voter's turn and there is no leader.
 func (s *Store) campaign(now time.Duration) {
-	voters := s.log.applied.VoterList()
+	voters, term := s.log.applied.VoterList(), s.raft.BasicStatus().GetTerm()
+	if leader := s.Leader(); leader != 0 && s.view().Member(leader).Said.Term >= term {
+		s.winnerDue = 0
+	}
 	// While another voter follows a leader, the trouble is this node's own link.
 	if !s.isVoter(s.log.applied) || s.behind || s.Leader() != 0 || slices.ContainsFunc(voters, s.isLed) {
 		s.campaignAt, s.leaderlessAt = 0, 0
@@ -26,9 +29,8 @@ func (s *Store) campaign(now time.Duration) {
 		s.campaignAt = 0
 		return
 	}
-	term := s.raft.BasicStatus().GetTerm()
 	if s.campaignAt == 0 {
-		s.campaignAt, s.electionTerm, s.electionTime, s.patientUntil = now, term, timing.CampaignRetry, 0
+		s.campaignAt, s.electionTerm, s.electionTime, s.patientUntil = max(now, s.winnerDue), term, timing.CampaignRetry, 0
 		for _, voter := range voters {
 			if voter.ID < s.host.ID() && s.view().Reachable(voter.ID) && !s.givesWay(voter.ID) {
 				s.campaignAt += timing.CampaignStagger

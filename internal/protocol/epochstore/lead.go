@@ -99,7 +99,7 @@ func (s *Store) lead() {
 		s.campaign(now)
 		return
 	}
-	s.campaignAt = 0
+	s.campaignAt, s.leaderlessAt = 0, 0
 	if now-s.lastTick >= timing.RaftTick {
 		s.lastTick = now
 		s.raft.Tick()

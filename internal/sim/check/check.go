@@ -78,7 +78,7 @@ func New(w World) *Checker {
 	c.store = &store{l, map[uint64]storeEntry{}}
 	c.watches = &watches{l, c.reads}
 	c.history = &history{l, map[uint64][]*storedRun{}, map[uint64][]spell{}}
-	c.expiry = &expiry{leases: c.leases, takeovers: make([]epochStart, w.Shards), stops: make([]stop, w.Shards), tenures: make([]tenure, w.Shards)}
+	c.expiry = &expiry{leases: c.leases, takeovers: make([]epochStart, w.Shards), tenures: make([]tenure, w.Shards)}
 	l.onCommit = func(e *entry) {
 		c.saved.committed(e)
 		c.leases.committed(e)

@@ -14,8 +14,6 @@ const (
 	// A mass silence may add holdTTLs, and then the grace.
 	holdTTLs = 3
 	grace    = 3 * time.Second
-	// A doubt of over 300 ms earns the grace too. It is counted from the sweep before it began.
-	shortestGraced = 200 * time.Millisecond
 	// unwarned is how long after its TTL a silent lease may be listed without a warning, whatever the faults.
 	unwarned = 2 * time.Second
 )
@@ -32,23 +30,6 @@ type expiry struct {
 	// takeovers has, for each shard, the latest epoch that took it from a writer with a full disk.
 	takeovers []epochStart
 	tenures   []tenure // By shard.
-	stops     []stop   // By shard.
-}
-
-// A stop is the time between two epochs of a shard.
-type stop struct {
-	// sealed is the latest epoch that a replica has been asked to seal, and sealedAt when one first was.
-	sealed   record.Epoch
-	sealedAt time.Duration
-	// from and to bound the latest stop that a follower's full disk caused.
-	from, to time.Duration
-}
-
-// excuses reports whether the writer's doubt during the stop explains a lease that is so much
-// too late. Its timer stood still, and only a stop that can count as a long doubt earns the grace.
-func (s stop) excuses(heard, late, now time.Duration) bool {
-	length := s.to - s.from
-	return heard < s.to && (late <= length || length >= shortestGraced && now-s.to <= grace+lateness)
 }
 
 // Disturbed notes that faults may hold up expiry until the given time. Every
@@ -60,24 +41,6 @@ func (c *Checker) Disturbed(until time.Duration) { c.expiry.calm = max(c.expiry.
 // the shard's earlier leases may start their TTL afresh, and have at least the grace.
 func (c *Checker) TakenFromFullDisk(shard record.ShardID, epoch record.Epoch) {
 	c.expiry.takeovers[shard] = epochStart{epoch: epoch, opened: c.ledger.Now()}
-}
-
-// Sealing notes that a replica is being asked to seal an epoch.
-func (c *Checker) Sealing(shard record.ShardID, epoch record.Epoch) {
-	if int(shard) >= len(c.expiry.stops) {
-		return
-	}
-	if s := &c.expiry.stops[shard]; epoch > s.sealed {
-		s.sealed, s.sealedAt = epoch, c.ledger.Now()
-	}
-}
-
-// ClosedForFullFollower notes that an epoch has just been closed to replace a follower whose
-// disk is full. That isn't planned either, but the writer stays, and keeps its timers.
-func (c *Checker) ClosedForFullFollower(shard record.ShardID, epoch record.Epoch) {
-	if s := &c.expiry.stops[shard]; s.sealed == epoch {
-		s.from, s.to = s.sealedAt, c.ledger.Now()
-	}
 }
 
 // MassSilence notes that a node holds expiry because many of its clients are silent. That
@@ -121,9 +84,7 @@ func (c *Checker) Tick(m *shardmap.Map) {
 		}
 		takeover := c.expiry.takeovers[l.registered.shard]
 		restarted := l.registered.Epoch < takeover.epoch && c.ledger.Now()-takeover.opened <= max(allowed, grace+lateness)
-		silent := c.ledger.Now() - max(heard, c.expiry.calm)
-		stopped := c.expiry.stops[l.registered.shard].excuses(heard, silent-allowed, c.ledger.Now())
-		if l.ended == nil && silent > allowed && !restarted && !stopped {
+		if silent := c.ledger.Now() - max(heard, c.expiry.calm); l.ended == nil && silent > allowed && !restarted {
 			c.ledger.failf("L1", "%v is live after %v of silence in a calm cluster", l, silent)
 		}
 	}

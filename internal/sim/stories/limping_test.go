@@ -374,3 +374,31 @@ func TestANodeThatIsStillMarkedAwayHasABacklog(t *testing.T) {
 	unheard.Discard()
 	s.Settle()
 }
+
+// The old leader is no longer one once it has voted, and the winner has yet to say that it leads.
+func TestALeaderWhoseDiskFillsLeavesTheElectionToItsSuccessor(t *testing.T) {
+	for name, c := range map[string]struct{ getsRoom, missesVote bool }{
+		"it stays full": {}, "it gets room as it votes": {getsRoom: true}, "it misses the vote": {missesVote: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 5})
+			for range 5 {
+				leader := s.Leader()
+				watch := s.Drop(func(m sim.Message) bool {
+					if c.getsRoom && raftOfType(raftpb.MsgPreVote)(m) {
+						leader.ResumeDisk()
+					}
+					return c.missesVote && m.To == leader && raftOfType(raftpb.MsgVote)(m)
+				})
+				clear(s.Reached)
+				leader.FillDisk()
+				s.Run(100 * time.Millisecond)
+				s.expect(s.Leader() != nil, "the epoch store has no leader")
+				atMost(s, "campaigns", s.Reached[string(tally.Campaigned)], 1)
+				watch.Discard()
+				leader.ResumeDisk()
+				s.SettleAfterProbation()
+			}
+		})
+	}
+}

@@ -176,14 +176,14 @@ func TestEvenALeaseThatIsNearlyOutSurvivesADoubt(t *testing.T) {
 	}
 }
 
-// No script strikes here, so the checkers take the cluster for calm. A disk fills by itself, and
-// the epoch store is slow to replace that follower, as when it must first find another leader.
+// The epoch store is out of reach for half a second, so the writer is in doubt between two epochs.
 func TestALeaseThatRunsOutWhileAFullFollowerIsReplacedGetsOnlyTheGrace(t *testing.T) {
 	t.Run("it stays full", func(t *testing.T) { replaceAFullReplicaSlowly(t, 1, false) })
 	t.Run("it gets room meanwhile", func(t *testing.T) { replaceAFullReplicaSlowly(t, 1, true) })
 }
 
-// The next writer gets no timers, since that change wasn't planned.
+// No script strikes here, so the checkers take the cluster for calm. The disk fills by itself, and
+// the next writer may start the TTL afresh, since that change wasn't planned.
 func TestALeaseThatRunsOutWhileAFullWriterIsReplacedGetsOnlyTheGrace(t *testing.T) {
 	t.Run("it stays full", func(t *testing.T) { replaceAFullReplicaSlowly(t, 0, false) })
 	t.Run("it gets room meanwhile", func(t *testing.T) { replaceAFullReplicaSlowly(t, 0, true) })
@@ -231,7 +231,11 @@ func replaceAFullReplicaSlowly(t *testing.T, replica int, getsRoom bool) {
 
 	full := s.Replicas(0)[replica]
 	epoch := s.Epoch(0)
-	full.Volume.Foreign, storeIsSlow = full.Volume.Free(full.Disk)-64<<10, true
+	if storeIsSlow = true; full == s.Writer(0) {
+		full.Volume.Foreign = full.Volume.Free(full.Disk) - 64<<10
+	} else {
+		full.TakeRoom(64 << 10) // The checkers can't see what Tamper does, and L1 excuses no full follower.
+	}
 	s.Run(time.Second / 4)
 	if getsRoom {
 		full.Volume.Foreign = 0
