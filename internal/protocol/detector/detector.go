@@ -127,6 +127,7 @@ func (d *Detector) Tick() {
 	step := min(elapsed, timing.LongestTick)
 	d.clock, d.lastTick = d.clock+step, now
 	d.noteLate(d.state(d.host.ID()), elapsed-timing.Tick)
+	d.state(d.host.ID()).patience.Learn(elapsed, d.Suspicion) // Its own stalls count like those that it sees.
 	d.measureLoad(elapsed)
 	d.testDisk(now)
 

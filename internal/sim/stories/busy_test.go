@@ -139,7 +139,7 @@ func epochsAtSecondStall(t *testing.T, first time.Duration) []record.Epoch {
 
 // With the long turn in which the node wakes, the silence is nearly an outage.
 func TestOneNodesStallMakesABusyClusterPatientWithAll(t *testing.T) {
-	expectCounts(t, "epochs", epochsAtSecondStall(t, 300*time.Millisecond), 0, 16)
+	expectTotal(t, "epochs", epochsAtSecondStall(t, 300*time.Millisecond), 0)
 }
 
 func TestAShorterStallMakesEveryBusyClusterPatient(t *testing.T) {
