@@ -222,6 +222,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-passing-read-error.md](bug-passing-read-error.md): One read that failed threw a sound Raft log away, and two the identity.
 - [bug-patient-node-shows-a-revoked-token.md](bug-patient-node-shows-a-revoked-token.md): With a long `--suspicion`, a node that was cut off alone showed records to a revoked token.
 - [bug-paused-caller-blames-the-node.md](bug-paused-caller-blames-the-node.md): A client that was itself paused reported "no answer from" a healthy node.
+- [bug-paused-stand-in-trusted-old-answers.md](bug-paused-stand-in-trusted-old-answers.md): A stand-in that had been paused dropped its copy on old answers, and the checker forgave too much of such drops.
 - [bug-producer-named-before-its-mark.md](bug-producer-named-before-its-mark.md): A producer that named itself and then waited for its first mark, as the rules say, had its call ended.
 - [bug-pulse-without-slack.md](bug-pulse-without-slack.md): An idle pipeline's pulse came a little less often than every 100 ms.
 - [bug-race-for-serials.md](bug-race-for-serials.md): An admin of a prefix could keep the cluster's admin from making any token.

@@ -20,7 +20,7 @@ By reading, the others are as strict or stricter. `TestRestoreHidesNoGap` and `T
 `AwaitRepair` gives a home on probation longer for the open epoch only. The audit's check of lateness excuses a lease that fell silent with a node, as [the hold](bug-holders-cut-off-together.md) requires.
 
 **What L3 still forgives.** Damage that nothing has met, and harm to a home's disk after it answered, since no node can know of either. A home that has answered also counts if the map has moved on, while it has the records.
-Without those, 3 of 600 seeds failed with a limit on every node. With them, 4,000 such seeds passed, those included. Mutants 11c and 11d are caught.
+Without those, 3 of 600 seeds failed with a limit on every node. The second has [since been narrowed](bug-paused-stand-in-trusted-old-answers.md). With them, 4,000 such seeds passed, those included. Mutants 11c and 11d are caught.
 
 **Three commits that had only been read.** Each was undone, and its test failed.
 

@@ -2,15 +2,19 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/sim/memdisk"
 )
 
-// A node that is no home may drop a record that three homes hold, and the checker looks on their
-// disks at that moment. It forgives only what no node can know of: damage that nothing has met yet,
-// and harm to a disk since its node last said that it had the records.
+// A node that is no home, and has been near its limit on retained bytes, may drop a record that three
+// homes hold. The checker looks on their disks at that moment. It forgives only what no node can know
+// of: damage that nothing has met yet, and harm to a home that had the record when it said so just now.
+
+// trusted is how long a node may act on a home's word: 5 s, by a clock that may be slow.
+const trusted = 5*time.Second + 5*time.Millisecond
 
 type homeOf struct {
 	node  *Node
@@ -21,6 +25,7 @@ type homeOf struct {
 type assurance struct {
 	before      record.Epoch
 	disk        *memdisk.Image
+	held        map[record.Epoch]record.Ranges
 	damageFound int
 }
 
@@ -30,24 +35,31 @@ func (n *Node) harmedSince(a assurance) bool {
 
 func (p *process) noteAssurances(addr string, e *peer.Envelope) {
 	for _, at := range e.HistoryHeld {
-		if asker := p.cluster.nodeAt(addr); asker != nil && asker.process != nil {
-			asker.process.assured[homeOf{p.machine, at.Shard}] = assurance{at.Epoch, p.machine.Disk, p.machine.Disk.DamageFound()}
+		if asker, d := p.cluster.nodeAt(addr), p.machine.Disk; asker != nil && asker.process != nil {
+			asker.process.assured[homeOf{p.machine, at.Shard}] = assurance{at.Epoch, d, d.HeldOfShard(at.Shard), d.DamageFound()}
 		}
 	}
 }
 
-// heldAtHomes returns what each other home holds of a run's epoch. A home that has
-// answered this node counts even if the map has moved on since, for as long as it has the records.
+func (p *process) hearAssurances(m Message) {
+	for _, at := range m.HistoryHeld {
+		p.assuredAt[homeOf{m.From, at.Shard}] = p.cluster.Now()
+	}
+}
+
+// heldAtHomes returns what each other home holds of a run's epoch, if this node has had a reason to release
+// it. A home that has answered this node counts even if the map has moved on since, for as long as it has the records.
 func (p *process) heldAtHomes(run record.Run) (held []record.Ranges) {
 	c := p.cluster
-	if c.checker.Waived() {
+	if c.checker.Waived() || !p.disk.WasNearLimit() {
 		return nil
 	}
 	for _, n := range c.Others(p.machine) {
-		said := p.assured[homeOf{n, run.Shard}]
+		home := homeOf{n, run.Shard}
+		said, justNow := p.assured[home], c.Now()-p.assuredAt[home] <= trusted
 		switch answered := run.Epoch < said.before; {
-		case answered && n.harmedSince(said):
-			held = append(held, record.Ranges{{From: run.First, To: run.End()}})
+		case answered && justNow && n.harmedSince(said):
+			held = append(held, said.held[run.Epoch])
 		case answered || slices.Contains(c.newest.Shards[run.Shard].Homes, n.ID()):
 			held = append(held, n.Disk.Held(run.Shard, run.Epoch))
 		}

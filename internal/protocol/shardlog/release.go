@@ -54,7 +54,7 @@ func (s *Shard) reviewRelease(usage disk.Usage) {
 	case s.keeps() && s.released > 0:
 		s.released, s.inventory = 0, inventory{}
 	case !s.keeps() && usage.NearLimit && s.releaseIsDue():
-		s.holders = nil
+		s.holders, s.askedAt = nil, s.log.Now()
 		for _, home := range s.Info().Homes {
 			e := s.log.ToNode(home, peer.Bulk)
 			e.HistoryAsks = append(e.HistoryAsks, s.at())
@@ -89,6 +89,6 @@ func (s *Shard) onHistoryHeld(from peer.Sender, at peer.At) {
 	s.holders = append(s.holders, from.Node)
 	homes := s.Info().Homes
 	if len(homes) == shardmap.Copies && !slices.ContainsFunc(homes, func(home shardmap.NodeID) bool { return !slices.Contains(s.holders, home) }) {
-		s.released, s.releasedAt = s.segment.Start, s.log.Now()
+		s.released, s.releasedAt = s.segment.Start, s.askedAt
 	}
 }

@@ -57,8 +57,9 @@ type Shard struct {
 	// holders has those that have said so of the epochs before the open one. See release.go.
 	released record.Offset
 	holders  []shardmap.NodeID
-	// releasedAt is when the homes last all said so.
-	releasedAt time.Duration
+	// askedAt is when the homes were last asked, and releasedAt when they last were and all said so.
+	// Answers may wait for long to be read, so their age counts from the question.
+	askedAt, releasedAt time.Duration
 }
 
 // Info returns the map's entry for the shard.

@@ -17,7 +17,7 @@ const copies = 3
 // history checks L3, that no record goes early. The horizon passes a record only
 // once it is older than the retention, or once the records that are at least as new have filled
 // the limit on retained bytes of a home of its shard. Only records of that node's homes count, and
-// each once. No disk drops a record before that, unless its node is no home and three homes hold it.
+// each once. No disk drops a record before that, unless its node is no home and near its own limit, and three homes hold it.
 type history struct {
 	*ledger
 	// stored has all that each disk has synced, if there is a limit on retained bytes.
@@ -80,6 +80,7 @@ func (c *Checker) Stored(serial uint64, run record.Run, backfilled bool) {
 
 // Dropped checks a run that the disk with this serial number has deleted. atHomes has,
 // for each home on another machine, the offsets of the run's epoch that it holds now.
+// It is empty if the disk has not been near a limit on retained bytes.
 func (c *Checker) Dropped(serial uint64, run record.Run, atHomes []record.Ranges) {
 	h := c.history
 	if h.waived {

@@ -58,6 +58,8 @@ type Disk struct {
 	kept     []bool        // What Keep was last given.
 	usage    disk.Usage    // As last reported.
 	measured time.Duration // When usage.Excess was worked out.
+
+	wasNearLimit bool
 }
 
 type save struct {

@@ -108,6 +108,17 @@ func (im *Image) Held(shard record.ShardID, epoch record.Epoch) record.Ranges {
 	return im.find(shard, epoch).held
 }
 
+// HeldOfShard returns a copy of Held for each of a shard's epochs.
+func (im *Image) HeldOfShard(shard record.ShardID) map[record.Epoch]record.Ranges {
+	held := map[record.Epoch]record.Ranges{}
+	for _, e := range im.epochs {
+		if e.shard == shard {
+			held[e.epoch] = slices.Clone(e.held)
+		}
+	}
+	return held
+}
+
 // DamageFound counts the times that damage has been met.
 func (im *Image) DamageFound() int { return im.damageFound }
 

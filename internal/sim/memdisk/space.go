@@ -57,6 +57,7 @@ func (d *Disk) Usage() disk.Usage {
 	u.Tight = u.Low || free < low+low/2
 	u.Limited = limit > 0
 	u.NearLimit = limit > 0 && d.image.logBytes > limit-limit/8
+	d.wasNearLimit = d.wasNearLimit || u.NearLimit
 	u.BeyondLimit = limit > 0 && d.image.logBytes-d.image.logBytes/9 > limit
 
 	now := d.driver.Now()
@@ -76,6 +77,9 @@ func (d *Disk) Keep(shards []bool) {
 
 // ReportedFull reports whether Usage last called the disk full. Unlike Usage, it changes nothing.
 func (d *Disk) ReportedFull() bool { return d.usage.Full }
+
+// WasNearLimit reports whether Usage has ever said NearLimit since the disk was opened.
+func (d *Disk) WasNearLimit() bool { return d.wasNearLimit }
 
 // excess returns the floors that would drop the oldest runs of the kept shards, until those are
 // within limit. A record that is held twice counts in the run that was stored last.

@@ -143,6 +143,12 @@ var All = []Mutant{
 	{"11d", "a node drops its copy of records that a home has yet to get", []Edit{
 		{"protocol/shardlog/release.go", "len(gaps) == 0 && !more", "len(gaps) >= 0 || more"},
 	}},
+	{"11e", "a node that is far below its limit on retained bytes drops its copy of records that the homes have", []Edit{
+		{"protocol/shardlog/release.go", "usage.NearLimit", "usage.Limited"},
+	}},
+	{"11f", "a node drops its copy on the strength of what the homes said long ago", []Edit{
+		{"protocol/shardlog/release.go", " && s.log.Now()-s.releasedAt < timing.ReleaseLifetime", ""},
+	}},
 	{"12a", "a renewal is acknowledged without a second replica", []Edit{
 		{"protocol/node/leases.go", "s.confirm(session, m.SizeVT(), func(ok bool) {", "func(answer func(bool)) { answer(true) }(func(ok bool) {"},
 	}},

@@ -24,6 +24,8 @@ var Stories = map[string]Test{
 	"8m":  story("TestALateAnswerToTheFirstRoundHidesNoCommit"),
 	"8n":  story("TestTheSpareDoesNotHelpToCommitADemotionEarly"),
 	"11d": story("TestAStandInAtItsLimitDropsItsCopyAndNotTheHomes"),
+	"11e": story("TestAStandInFarBelowItsLimitKeepsItsCopy"),
+	"11f": story("TestAReleaseIsTakenBackIfAHomeLosesTheRecords"),
 	"12a": story("TestADeposedWriterAcknowledgesNoRenewal"),
 	"13":  story("TestALeaseWhoseExpiryIsOnItsWayIsNotRenewed"),
 	"15a": story("TestEvenALeaseThatIsNearlyOutSurvivesADoubt"),

@@ -171,3 +171,43 @@ func TestAReleaseIsTakenBackIfAHomeLosesTheRecords(t *testing.T) {
 	s.until(func() bool { return s.tail(standIn, epoch) == 0 })
 	s.end(events...)
 }
+
+// standInOnce has the fourth node stand in for a home for five events, and returns it and their epoch.
+func (s *story) standInOnce() (*sim.Node, record.Epoch) {
+	s.t.Helper()
+	writer, a, home := s.cast()
+	standIn := s.Others(writer, a, home)[0]
+	home.Kill()
+	s.until(func() bool { return slices.Contains(s.Replicas(0), standIn) })
+	s.saveMany(5)
+	epoch := s.Epoch(0)
+	home.Start()
+	s.SettleAfterProbation()
+	return standIn, epoch
+}
+
+// It is the checkers that judge this.
+func TestAStandInFarBelowItsLimitKeepsItsCopy(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4, MaxBytes: 20_000})
+	s.standInOnce()
+	s.Run(5 * time.Second)
+}
+
+func TestAStandInThatWasPausedDoesNotActOnOldAnswers(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4, MaxBytes: 20_000})
+	standIn, epoch := s.standInOnce()
+	answers := s.Hold(func(m sim.Message) bool { return len(m.HistoryHeld) > 0 })
+	standIn.Volume.MaxBytes = 1
+	s.until(func() bool { return len(answers.Caught) == 3 })
+	standIn.Pause()
+	answers.Release()
+
+	_, _, home := s.cast()
+	s.Drop(all(to(home), fetched))
+	home.Disk.DamageRuns(s.Rand, 1)
+	home.Disk.Scrub()
+	s.Run(10 * time.Second)
+	standIn.Resume()
+	s.Run(5 * time.Second)
+	s.expect(s.tail(standIn, epoch) == 5, "the stand-in has dropped a third copy")
+}

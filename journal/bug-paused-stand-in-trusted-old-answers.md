@@ -1,0 +1,14 @@
+# A stand-in that had been paused dropped its copy on old answers, and the checker forgave too much of such drops
+
+**How it showed.** L3 let any node that is no home drop a record that three homes held, even one far below its `--max-bytes`. It also counted a home that was harmed after it had answered, however long ago that was, and whether or not it had had the record.
+A story for that showed a fault of the system. A stand-in was paused for 10 s with the homes' answers unread, and one home lost the records meanwhile. The stand-in then dropped what was by now the third copy.
+
+**Cause.** The 5 s for which a release holds counted from when the last answer was read.
+
+**Fix.** They count from the question (`shardlog/release.go`). L3 allows a drop only on a disk that has been near its limit. It counts a harmed home only for records that its disk had when it answered, and only for 5 s after the answer was read (`sim/release.go`).
+
+**Tests.** `TestAStandInThatWasPausedDoesNotActOnOldAnswers` failed on all of twenty seeds before, and passes on them. L3 catches the new mutants 11e, with `TestAStandInFarBelowItsLimitKeepsItsCopy`, and 11f. The old L3 missed both.
+
+**Cost.** None that matters: a release holds for a round trip less.
+
+**What is left.** An answer doesn't name its question, so one that arrives after the next question passes for new. The homes had the records when they said so, so that is no worse than a disk that fails just after the drop, which leaves two copies.
