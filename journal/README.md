@@ -97,7 +97,6 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-holders-cut-off-beyond-away-after.md](bug-holders-cut-off-beyond-away-after.md): Holders that are cut off with a node for longer than `--away-after` lose their leases.
 - [bug-limit-leaves-too-little.md](bug-limit-leaves-too-little.md): `--max-bytes` can leave less than three quarters of the limit, when another node trims some of the same files.
 - [bug-new-rate-of-silence-is-held.md](bug-new-rate-of-silence-is-held.md): When gRPC callers begin to abandon many leases, as in a new cluster, the dead stay listed until that rate is usual.
-- [bug-one-line-for-all-new-watches.md](bug-one-line-for-all-new-watches.md): Without tokens, one client's flood of subscriptions holds up everyone's new watches.
 - [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
 - [bug-reacting-lengthens-waits.md](bug-reacting-lengthens-waits.md): On noisy or busy machines, reacting to a late node can make appends wait longer.
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
@@ -216,6 +215,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-new-bytes-under-an-old-version.md](bug-new-bytes-under-an-old-version.md): Nodes that could not read each other's envelopes had the same version.
 - [bug-no-room-taken-for-damage.md](bug-no-room-taken-for-damage.md): A start on a nearly full disk threw a sound Raft log away as damage, or never ended.
 - [bug-older-restore-ignores-unsure-marks.md](bug-older-restore-ignores-unsure-marks.md): An older `restore` took a backup's unsure events for ordinary history.
+- [bug-one-line-for-all-new-watches.md](bug-one-line-for-all-new-watches.md): Without tokens, one client's flood of subscriptions held up everyone's new watches.
 - [bug-orphaned-data.md](bug-orphaned-data.md): Data that was set aside after a lost identity took the room for its own repair.
 - [bug-overloaded-callers-collapse.md](bug-overloaded-callers-collapse.md): Overloaded gRPC callers collapsed: almost no append got through.
 - [bug-own-stall-taught-no-patience.md](bug-own-stall-taught-no-patience.md): In a busy cluster, a node that had stalled was the only one to learn no patience from it.

@@ -17,4 +17,4 @@ The review's test was run on old and new code at the same time, on 32 cores with
 
 [The other two](bug-subscriptions-on-a-starved-node.md) are an open bug.
 
-**Cost.** A token's crowd of watchers begins more slowly. In one run each, one Go client's 19,200 subscriptions on three nodes took 0.35 s instead of 0.31, and 224,000 took 5.1 s instead of 3.0. Without tokens, all clients share one line. A gRPC or HTTP watch waits in its own node's. Forwarded reads still wait behind forwarded subscriptions. The new class can hold 32 MiB.
+**Cost.** A token's crowd of watchers begins more slowly. In one run each, one Go client's 19,200 subscriptions on three nodes took 0.35 s instead of 0.31, and 224,000 took 5.1 s instead of 3.0. Without tokens, all clients share one line, in which they [now take turns](bug-one-line-for-all-new-watches.md). A gRPC or HTTP watch waits in its own node's. Forwarded reads still wait behind forwarded subscriptions. The new class can hold 32 MiB.

@@ -97,6 +97,8 @@ type inbox struct {
 	mu     sync.Mutex
 	queues [classes][]input
 	queued [classes]fairshare.Account
+	// cancelling is charged for cancellations, in place of their class.
+	cancelling fairshare.Account
 	// lines has, by payer, the subscriptions that are charged to their class and not yet in its queue.
 	lines map[uint64]*line
 	// refusedAt has the families of tokens that have lately had a renewal turned away, and when.
@@ -128,13 +130,10 @@ func (b *inbox) offer(c class, in input, size int) bool {
 	if c == forwardedReads {
 		in.surcharge = subscriptionsIn(in.envelope) * (limits[c].turn / subscriptionsPerTurn)
 	}
-	room := limits[c].queued
-	if in.request.GetSubscribe() != nil {
-		room -= room / 4 // The rest is for cancellations, which can't be refused.
-	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !b.queued[c].Fits(in.payer, in.weight, room) {
+	account, room := b.roomFor(c, &in)
+	if !account.Fits(in.payer, in.weight, room) || (c == subscriptions && !in.request.Cancel && !b.sessionFits(in)) {
 		if c == renewals {
 			b.noteRefusal(in)
 		}
@@ -148,8 +147,16 @@ func (b *inbox) offer(c class, in input, size int) bool {
 	} else {
 		b.queues[c] = append(b.queues[c], in)
 	}
-	b.queued[c].Add(in.payer, in.weight)
+	account.Add(in.payer, in.weight)
 	return true
+}
+
+// roomFor returns the account that an input is charged to, and its limit.
+func (b *inbox) roomFor(c class, in *input) (*fairshare.Account, int) {
+	if c == subscriptions && in.request.Cancel {
+		return &b.cancelling, cancellationBytes
+	}
+	return &b.queued[c], limits[c].queued
 }
 
 // noteRefusal notes whose renewals an input had. It needs b.mu.
@@ -203,7 +210,8 @@ func (b *inbox) take(batch []input) []input {
 		n, taken := 0, 0
 		for ; n < len(queue) && taken < limits[c].turn; n++ {
 			taken += queue[n].weight + queue[n].surcharge
-			b.queued[c].Add(queue[n].payer, -queue[n].weight)
+			account, _ := b.roomFor(class(c), &queue[n])
+			account.Add(queue[n].payer, -queue[n].weight)
 		}
 		batch = append(batch, queue[:n]...)
 		clear(queue[:n])

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/server/guard"
 )
@@ -123,9 +122,6 @@ func flooded(flooder *session) *inbox {
 }
 
 func TestWithoutTokensOneClientsSubscriptionsHoldUpNoOthers(t *testing.T) {
-	if knownbug.Expect(t, "one-line-for-all-new-watches", `another client's subscription (was turned away|waited for over a second)`) {
-		return
-	}
 	b, at, other := flooded(new(session)), now(), new(session)
 	wanted := &api.Request{Subscribe: &api.Subscribe{}}
 	if !offerWithoutToken(b, other, wanted) {
@@ -145,13 +141,74 @@ func TestWithoutTokensOneClientsSubscriptionsHoldUpNoOthers(t *testing.T) {
 
 // A cancellation that finds no room closes its session.
 func TestAClientCanCancelACrowdOfWatchesBehindAFullLine(t *testing.T) {
-	if knownbug.Expect(t, "one-line-for-all-new-watches", `no room after \d+ cancellations`) {
-		return
-	}
 	b, other := flooded(new(session)), new(session)
 	for i := range 20_000 {
 		if !offerWithoutToken(b, other, aCancellation) {
 			t.Fatalf("there was no room after %d cancellations", i)
 		}
+	}
+}
+
+// The crowd is as many watches as a token may have.
+func TestAClientCanCancelAllItsWatchesAtOnceAndHoldsUpNoOthers(t *testing.T) {
+	const crowd = 1 << 18
+	b, at, leaving := newInbox(unpaced), now(), new(session)
+	cancellation := &api.Request{Id: 1 << 20, Shard: 100, To: "192.168.100.100:7400", Cancel: true}
+	for i := range crowd {
+		if !offerWithoutToken(b, leaving, cancellation) {
+			t.Fatalf("there was no room after %d cancellations", i)
+		}
+	}
+	b.release(at)
+	offerMany(t, b, 2, aSubscription, 1)
+	if !offerWithoutToken(b, new(session), aSubscription) {
+		t.Fatal("another client's subscription was turned away")
+	}
+	taken := takeAll(t, b, at)
+	if len(taken) != crowd+2 || slices.Contains(taken[1000:], aSubscription) {
+		t.Errorf("%d were taken, or a subscription was not among the first thousand", len(taken))
+	}
+	if b.release(at + time.Minute); len(b.lines) > 0 || b.cancelling.Total() > 0 {
+		t.Error("the token is still charged")
+	}
+}
+
+func TestATokensSessionsShareItsPaceAndEachKeepsItsOrder(t *testing.T) {
+	const sessions, each = 10, 1000
+	b, at := newInbox(unpaced), now()
+	for shard := range uint32(sessions) {
+		s := new(session)
+		for id := range uint64(each) {
+			offerWithoutToken(b, s, &api.Request{Shard: shard, Id: 2 * id, Subscribe: &api.Subscribe{}})
+			offerWithoutToken(b, s, &api.Request{Shard: shard, Id: 2*id + 1, Cancel: true})
+		}
+	}
+	var next [sessions]uint64
+	began := 0
+	for _, r := range takeAll(t, b, at) {
+		if r.Id != next[r.Shard] {
+			t.Fatalf("{%v} came in place of request %d", r, next[r.Shard])
+		}
+		if next[r.Shard]++; !r.Cancel {
+			began++
+		}
+	}
+	if began != 4096 || slices.Max(next[:])-slices.Min(next[:]) > 2 {
+		t.Errorf("%d began at once, and the sessions got as far as %v", began, next)
+	}
+}
+
+// Otherwise the rest would go at one turn's worth in each tick.
+func TestALineThatIsDueAsksForAnotherTurn(t *testing.T) {
+	b := newInbox(unpaced)
+	offerMany(t, b, 1, aCancellation, 1000)
+	turns := 0
+	for b.wake(); len(b.ready) > 0; turns++ {
+		<-b.ready
+		b.release(now())
+		b.take(nil)
+	}
+	if left := len(takeAll(t, b, now())); left > 0 {
+		t.Errorf("%d were left after %d turns", left, turns)
 	}
 }
