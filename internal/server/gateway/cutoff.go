@@ -72,12 +72,12 @@ func (n *needs) cutOff(reach node.Reach, now time.Time) bool {
 
 // misleads reports whether e is a progress mark that would keep a watcher at a node where nothing
 // will come. A deposed writer goes on marking. Silence sends the watcher to another node.
-func misleads(e client.Event, r *api.WatchRequest, reach node.Reach) bool {
+func misleads(e client.Event, r *api.WatchRequest, shards int, reach node.Reach) bool {
 	if e.Type != client.Progress || e.Staleness <= api.ProgressInterval {
 		return false
 	}
 	if _, isPrefix := r.Source.(*api.WatchRequest_Prefix); isPrefix {
-		return !reach.InTouch() // Otherwise it keeps its pulse while some shards are down.
+		return len(reach.Beyond) == shards // Otherwise it keeps its pulse while some shards are down.
 	}
-	return reach.Unfit || slices.Contains(reach.Beyond, e.Shard)
+	return slices.Contains(reach.Beyond, e.Shard)
 }

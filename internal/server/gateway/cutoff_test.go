@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 )
 
@@ -40,4 +41,18 @@ func TestACallerStaysForAsLongAsItsWorkGetsDone(t *testing.T) {
 			t.Errorf("%s: the caller stayed for %v, want %v", name, stayed, c.stays)
 		}
 	}
+}
+
+func TestANodeThatHasLostMostOfTheClusterSaysSoToEveryCaller(t *testing.T) {
+	if knownbug.Expect(t, "minority-keeps-the-callers-it-serves", `a caller that is being served was not told`) {
+		return
+	}
+	began := time.Now()
+	n := newNeeds(began)
+	for now := began; now.Sub(began) < time.Minute; now = now.Add(api.PulseInterval) {
+		if n.servedAt = now; n.cutOff(node.Reach{Minority: true}, now) {
+			return
+		}
+	}
+	t.Error("a caller that is being served was not told in a minute")
 }

@@ -78,6 +78,10 @@ func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest, called time.Ti
 		return err
 	}
 	defer g.leave(t)
+	cluster, err := t.client.Cluster(ctx)
+	if err != nil {
+		return err
+	}
 	f, err := feed.Open(ctx, t.client, toSource(r), client.WatchOptions{After: client.Cursor(r.After), BufferBytes: watchBufferBytes})
 	if err != nil {
 		return err
@@ -89,7 +93,7 @@ func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest, called time.Ti
 		if err != nil {
 			return err
 		}
-		if misleads(e, r, g.reach()) {
+		if misleads(e, r, cluster.Shards, g.reach()) {
 			continue
 		}
 		event := fromEvent(e, f.Cursor())

@@ -45,6 +45,12 @@ func openAppends(t *testing.T, silence time.Duration, reach node.Reach) api.Tide
 		return slowConn{fakeConn{new(fakeNode), make(chan *api.Response, 4*windowRequests)}, time.Now().Add(silence)}
 	}, func() node.Reach { return reach })
 	t.Cleanup(g.Close)
+	appends, err := serveInMemory(t, g).AppendPipeline(t.Context())
+	check(t, err)
+	return appends
+}
+
+func serveInMemory(t *testing.T, g *Gateway) api.TidelineClient {
 	gate, listener := guard.New(true, guard.Limits{}), bufconn.Listen(1<<20)
 	server := grpc.NewServer(gate.ServerOptions()...)
 	api.RegisterTidelineServer(server, g)
@@ -54,9 +60,7 @@ func openAppends(t *testing.T, silence time.Duration, reach node.Reach) api.Tide
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
 	check(t, err)
 	t.Cleanup(func() { conn.Close() })
-	appends, err := api.NewTidelineClient(conn).AppendPipeline(t.Context())
-	check(t, err)
-	return appends
+	return api.NewTidelineClient(conn)
 }
 
 // The fourth and later messages come once the shard has stalled, and are more than may wait for it.

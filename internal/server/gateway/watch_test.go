@@ -6,8 +6,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/server/guard"
 	"github.com/harborline/tideline/internal/session"
 )
 
@@ -38,4 +43,64 @@ func TestANewPrefixWatchBeginsWhileAShardIsDown(t *testing.T) {
 			t.Errorf("got %v and %v, want the snapshot of the shard that works", e, err)
 		}
 	})
+}
+
+// A deposedConn's node has two shards. It goes on marking both, and vouches for neither.
+type deposedConn struct {
+	halfDeadConn
+	ctx context.Context
+}
+
+func (c deposedConn) Send(r *api.Request) {
+	if r.Subscribe == nil {
+		c.halfDeadConn.Send(r)
+		return
+	}
+	c.answers <- &api.Response{Id: r.Id, Restart: api.Restart_RESTART_FIRST, StalenessUs: api.Micros(time.Minute)}
+	go func() {
+		for time.Sleep(api.ProgressInterval); c.ctx.Err() == nil; time.Sleep(api.ProgressInterval) {
+			c.answers <- &api.Response{Id: r.Id, StalenessUs: api.Micros(time.Minute)}
+		}
+	}()
+}
+
+func TestAStaleWatchLosesItsPulseOnlyIfAllItsShardsAreBeyondReach(t *testing.T) {
+	second, prefix := &api.WatchRequest_Shard{Shard: 1}, new(api.WatchRequest_Prefix)
+	for name, c := range map[string]struct {
+		request *api.WatchRequest
+		reach   node.Reach
+		pulse   bool
+	}{
+		"its shard":             {&api.WatchRequest{Source: second}, node.Reach{Minority: true, Beyond: []uint32{1}}, false},
+		"another shard":         {&api.WatchRequest{Source: second}, node.Reach{Beyond: []uint32{0}}, true},
+		"none, at a slow node":  {&api.WatchRequest{Source: second}, node.Reach{Unfit: true}, true},
+		"all of a prefix's":     {&api.WatchRequest{Source: prefix}, node.Reach{Unfit: true, Beyond: []uint32{0, 1}}, false},
+		"one of a prefix's two": {&api.WatchRequest{Source: prefix}, node.Reach{Minority: true, Beyond: []uint32{0}}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const watchFor = 11 * time.Second
+				ctx, cancel := context.WithTimeout(t.Context(), watchFor)
+				defer cancel()
+				g := New(nodeAddr, func(*guard.Pass) session.LocalConn {
+					return deposedConn{halfDeadConn{fakeConn{new(fakeNode), make(chan *api.Response, 16)}}, ctx}
+				}, func() node.Reach { return c.reach })
+				defer g.Close()
+				stream, err := serveInMemory(t, g).Watch(ctx, c.request)
+				check(t, err)
+				pulses := 0
+				for ctx.Err() == nil {
+					if e, err := stream.Recv(); e.GetType() == api.Event_PROGRESS {
+						pulses++
+					} else if status.Code(err) != codes.DeadlineExceeded {
+						check(t, err)
+					}
+				}
+				if (c.pulse && pulses < 5) || (!c.pulse && pulses > 0) {
+					t.Errorf("there were %d pulses in %v", pulses, watchFor)
+				}
+				time.Sleep(api.ProgressInterval) // Until the marking has stopped.
+			})
+		})
+	}
 }
