@@ -7,6 +7,7 @@
 **Fix.** A token's sessions take turns in its line, under the one pace, and each keeps its own order. A session may hold no more of the token's room than it leaves free. Cancellations have room of their own, in which a token can cancel all its 262,144 watches at once. The lines feed the inbox one turn's worth at a time, so that those don't hold up other tokens.
 
 **Tests.** `TestWithoutTokensOneClientsSubscriptionsHoldUpNoOthers`, `TestAClientCanCancelACrowdOfWatchesBehindAFullLine`, `TestAClientCanCancelAllItsWatchesAtOnceAndHoldsUpNoOthers` and `TestATokensSessionsShareItsPaceAndEachKeepsItsOrder`, in `server`. All four failed before.
+On three real nodes, one client made 224,000 subscriptions and cancelled them. In three runs each, another client's longest wait for a new watch was 0.11 to 0.28 s, where it had been 0.75 to 1.17 s.
 
 **Cost.** Cancellations can hold 160 MiB more. A token's full line takes 4 s instead of 3. One session gets Busy beyond about 32,000 waiting subscriptions, where it was 46,000.
 
