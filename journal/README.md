@@ -96,7 +96,6 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-founders-of-one-zone.md](bug-founders-of-one-zone.md): Nodes that all name the same `--zone` found no cluster.
 - [bug-group-unseen-by-a-starved-supervisor.md](bug-group-unseen-by-a-starved-supervisor.md): A process that leaves its group while its supervisor is already starved can outlast an `--if-absent` lock.
 - [bug-holders-cut-off-beyond-away-after.md](bug-holders-cut-off-beyond-away-after.md): Holders that are cut off with a node for longer than `--away-after` lose their leases.
-- [bug-limit-leaves-too-little.md](bug-limit-leaves-too-little.md): `--max-bytes` can leave less than three quarters of the limit, when another node trims some of the same files.
 - [bug-minority-keeps-the-callers-it-serves.md](bug-minority-keeps-the-callers-it-serves.md): A node that has lost most of the cluster doesn't say `cut_off` to a caller that it is serving.
 - [bug-new-rate-of-silence-is-held.md](bug-new-rate-of-silence-is-held.md): When gRPC callers begin to abandon many leases, as in a new cluster, the dead stay listed until that rate is usual.
 - [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
@@ -211,6 +210,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-last-event-counted-as-handled.md](bug-last-event-counted-as-handled.md): A named watch skipped the event that its consumer died over, if no other followed, and all that waited in a socket.
 - [bug-late-pages.md](bug-late-pages.md): Pages that were late on a slow link were thrown away and asked for again, for ever.
 - [bug-late-repeat-outwaited-its-key.md](bug-late-repeat-outwaited-its-key.md): A repeat that was made within two minutes could wait until its key had expired, and be stored twice.
+- [bug-limit-leaves-too-little.md](bug-limit-leaves-too-little.md): `--max-bytes` could leave less than three quarters of the limit, when another node trimmed some of the same files.
 - [bug-longest-retention.md](bug-longest-retention.md): The longest `--retention` overflowed, and events were deleted after 31 s.
 - [bug-map-with-one-voter.md](bug-map-with-one-voter.md): A rebuilder whose disk went back to the moment of the rebuild elected itself, and panicked.
 - [bug-misspelt-query.md](bug-misspelt-query.md): HTTP ignored a misspelt cursor, and started now.

@@ -18,6 +18,7 @@ A review of ad4b8b0 listed the sentences that had been added to excuse a failure
 | A drained voter counts as the one bad disk. | `TestAVoterIsNotRemovedUnbeknownToAnother` |
 | Only the log warns of a certificate's end. | `TestStatusNamesACertificateThatIsNearItsEnd` |
 | The systemd unit was untried, and killed nodes. | `TestANodeMakesOnlyTheSystemCallsThatItsUnitAllows` |
+| `--max-bytes` may leave under three quarters, to free files that are partly trimmed. | `TestTheLimitLeavesMostOfItselfThoughAnotherNodeTrims` |
 | A second rebuild may reuse positions even by a right clock. | `TestARebuildGoesOnAboveTheLossesThatItHasForgotten` |
 
 ## Known issues, each with a test that is expected to fail
@@ -25,7 +26,7 @@ A review of ad4b8b0 listed the sentences that had been added to excuse a failure
 | the limit | promise |
 | --- | --- |
 | [A second rebuild needs a right clock](bug-second-rebuild-with-a-wrong-clock.md). | 62 |
-| [One tenant can erase the others' history](bug-one-tenant-erases-history.md), and `--max-bytes` [can leave under three quarters](bug-limit-leaves-too-little.md). | 18, 68 |
+| [One tenant can erase the others' history](bug-one-tenant-erases-history.md). | 18, 68 |
 | [Fewer than ten clients that reach no node](bug-few-clients-that-reach-no-node.md) lose their leases. A soak's 9 lost leases fit this, which is unproven. | 38 |
 | [A hold ends at `--away-after`](bug-holders-cut-off-beyond-away-after.md). | 37 |
 | [An abandoned registration](bug-abandoned-registration.md) can replace its retry. | 36 |

@@ -42,8 +42,7 @@ type Usage struct {
 	// that the node keeps, since all nodes follow a trim, and nothing else on one disk may cost them
 	// theirs. Excess has, for each such shard, the floor that Drop needs to get back under the limit, by
 	// giving up the records that are oldest by Age. However wrong the ages are, these
-	// floors leave three quarters of the limit, even if the log then stays over it,
-	// except to free files of which a quarter is already trimmed.
+	// floors leave three quarters of the limit, even if the log then stays over it.
 	Excess map[record.ShardID]Floor
 }
 

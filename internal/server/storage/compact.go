@@ -13,26 +13,38 @@ import (
 // Damaged bytes, and the records of shards that the node doesn't keep, move no horizon
 // (excess.go). So they would hold the log over its limit for as long as the history
 // that shares their files is retained. Instead, such a file is written again without them.
+// So is one that is largely trimmed, since to trim the rest could leave too little history.
 
-// leastWaste is the share of a file that is worth writing the rest again for.
-const leastWaste = 1.0 / 64
+const (
+	// leastWaste is the share of a file that is worth writing the rest again for.
+	leastWaste = 1.0 / 64
+	// leastTrimmed is that share for trimmed records. With less in every file, an Excess has history to spare.
+	leastTrimmed = 1 - leastKept
+	// usualTrimmed is the share of the limit that trimmed records may take before any file is
+	// rewritten for them. Replicas' files end at different records, so the oldest always has some.
+	usualTrimmed = leastTrimmed / 2
+)
 
-// compact frees the most wasteful file's waste, if the log is over a limit other than 0. It
+// compact frees a file's waste, if the log is over a limit other than 0, and reports whether it has. It
 // then rests for as long as that took, which leaves the disk to appends half of the time.
-func (l *recordLog) compact(limit uint64, floors []disk.Floor) {
+func (l *recordLog) compact(limit uint64, floors []disk.Floor) bool {
 	began := time.Now()
 	if limit == 0 || began.Before(l.compactAt) {
-		return
+		return false
 	}
 	defer func() { l.compactAt = time.Now().Add(time.Since(began)) }()
-	if f := l.mostWasteful(limit, floors); f != nil && !l.isClosing() {
-		if generation, err := l.rewrite(f, floors); isDamage(err) {
-			l.reindex(f, generation, err)
-		}
+	files := l.wasteful(limit, floors)
+	if files == nil || l.isClosing() {
+		return false
 	}
+	if f, generation, err := l.rewrite(floors, files...); isDamage(err) {
+		l.reindex(f, generation, err)
+	}
+	return files[0].deleted // Only the janitor sets it.
 }
 
-func (l *recordLog) mostWasteful(limit uint64, floors []disk.Floor) (worst *file) {
+// wasteful returns the files to rewrite next, as one.
+func (l *recordLog) wasteful(limit uint64, floors []disk.Floor) []*file {
 	files, size := l.catalog.list(), uint64(0)
 	for _, f := range files {
 		l.catalog.inspect(f, func(c *contents) { size += uint64(c.size) })
@@ -40,8 +52,48 @@ func (l *recordLog) mostWasteful(limit uint64, floors []disk.Floor) (worst *file
 	if size <= limit {
 		return nil
 	}
+	files = slices.DeleteFunc(files, l.isActive)
+	if f := l.mostWasteful(files, floors); f != nil {
+		return []*file{f}
+	}
+	return l.oldestTrimmed(files, limit, floors)
+}
+
+// oldestTrimmed returns the first file that is largely trimmed, after the one before it if that
+// is small. Each would otherwise leave a small file, for as long as a quiet shard's records are retained.
+func (l *recordLog) oldestTrimmed(files []*file, limit uint64, floors []disk.Floor) []*file {
+	trimmed, total, kept := make(map[*file]float64), 0.0, l.keptShards()
+	for shard, floor := range floors {
+		if kept.has(record.ShardID(shard)) {
+			l.catalog.between(record.ShardID(shard), disk.Floor{}, floor, func(f *file, bytes float64) bool {
+				trimmed[f], total = trimmed[f]+bytes, total+bytes
+				return true
+			})
+		}
+	}
+	if total < usualTrimmed*float64(limit) {
+		return nil
+	}
+	var small []*file
+	for _, f := range files {
+		var size float64
+		var sound bool
+		l.catalog.inspect(f, func(c *contents) { size, sound = float64(c.size), c.spans > 0 && !l.awaitsRepair(c) })
+		switch {
+		case sound && trimmed[f] >= leastTrimmed*size:
+			return append(small, f)
+		case sound && size < leastTrimmed*float64(l.fileBytes):
+			small = []*file{f}
+		default:
+			small = nil
+		}
+	}
+	return nil
+}
+
+func (l *recordLog) mostWasteful(files []*file, floors []disk.Floor) (worst *file) {
 	kept, most := l.keptShards(), leastWaste
-	for _, f := range slices.DeleteFunc(files, l.isActive) {
+	for _, f := range files {
 		l.catalog.inspect(f, func(c *contents) {
 			if share := c.waste(kept, floors) / float64(max(c.size, 1)); share >= most && !l.awaitsRepair(c) {
 				worst, most = f, share
@@ -81,46 +133,60 @@ func (in *contents) waste(kept keptShards, floors []disk.Floor) float64 {
 	return float64(in.damaged) + in.room(released+trimmed)
 }
 
-// rewrite replaces a closed file by one of the same age, with only the records that the floors
-// need. A crash may leave both, but never neither. It returns an error if it can't read f.
-func (l *recordLog) rewrite(f *file, floors []disk.Floor) (generation int, err error) {
-	f.work.Lock()
-	defer f.work.Unlock()
-	var want logfile.Extent
+// rewrite replaces some neighbouring closed files by one of the first's age, with only the records that
+// the floors need. A crash may leave both, but never neither. If it can't read a file, it returns that.
+func (l *recordLog) rewrite(floors []disk.Floor, files ...*file) (unread *file, generation int, err error) {
+	var intact int64
 	var awaitsRepair bool
-	l.catalog.inspect(f, func(c *contents) { want, awaitsRepair = c.Extent, l.awaitsRepair(c) })
+	for _, f := range files {
+		f.work.Lock()
+		defer f.work.Unlock()
+		l.catalog.inspect(f, func(c *contents) { intact, awaitsRepair = intact+c.Intact, awaitsRepair || l.awaitsRepair(c) })
+	}
 	if awaitsRepair {
-		return f.generation, nil // The damage was found after the file was chosen.
+		return nil, 0, nil // The damage was found after the file was chosen.
 	}
-	if free, err := l.dir.fs.GetDiskUsage(l.dir.path); err == nil && free.AvailBytes < uint64(2*want.Intact)+maxLastRoom {
-		return f.generation, nil
+	if free, err := l.dir.fs.GetDiskUsage(l.dir.path); err == nil && free.AvailBytes < uint64(2*intact)+maxLastRoom {
+		return nil, 0, nil
 	}
-	fresh := newFile(fileID{f.number, rand.Uint64()})
-	fresh.backfilled = f.backfilled
-	data, index := make([]byte, 0, want.Intact), new(logfile.Index)
-	if want.Intact > 0 {
-		r, size, err := l.dir.open(f.logName)
-		if err != nil {
-			return f.generation, err
-		}
-		defer r.Close()
-		found := logfile.Scan(r, size, f.salt, func(b logfile.Batch) {
+	fresh := newFile(fileID{files[0].number, rand.Uint64()})
+	fresh.backfilled = files[0].backfilled
+	data, index := make([]byte, 0, intact), new(logfile.Index)
+	for _, f := range files {
+		err := l.readIntact(f, func(b logfile.Batch) {
 			if runs := neededRuns(b, floors); len(runs) > 0 {
 				batch := logfile.Encode(nil, fresh.salt, index.End, runs)
 				index.Add(batch, nil)
 				data = append(data, batch.Bytes...)
 			}
 		})
-		if found != want {
-			return f.generation, logfile.ErrDamaged
+		if err != nil {
+			return f, f.generation, err
 		}
 	}
-	l.attempt(func() error { return l.swap(f, fresh, data, index) })
-	return f.generation, nil
+	l.attempt(func() error { return l.swap(files, fresh, data, index) })
+	return nil, 0, nil
 }
 
-// swap syncs fresh before it deletes old. Without room for that, it leaves old as it is.
-func (l *recordLog) swap(old, fresh *file, data []byte, index *logfile.Index) error {
+// readIntact visits a file's batches, and fails unless they are all that the catalog knows of.
+func (l *recordLog) readIntact(f *file, visit func(logfile.Batch)) error {
+	var want logfile.Extent
+	if l.catalog.inspect(f, func(c *contents) { want = c.Extent }); want.Intact == 0 {
+		return nil
+	}
+	r, size, err := l.dir.open(f.logName)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	if logfile.Scan(r, size, f.salt, visit) != want {
+		return logfile.ErrDamaged
+	}
+	return nil
+}
+
+// swap syncs fresh before it deletes the old files. Without room for that, it leaves them as they are.
+func (l *recordLog) swap(old []*file, fresh *file, data []byte, index *logfile.Index) error {
 	if len(data) > 0 {
 		if err := l.dir.replace(fresh.logName, data); isNoRoom(err) {
 			return nil
@@ -134,7 +200,12 @@ func (l *recordLog) swap(old, fresh *file, data []byte, index *logfile.Index) er
 			return err
 		}
 	}
-	return l.delete(old, true)
+	for _, f := range old {
+		if err := l.delete(f, true); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // neededRuns returns a batch's records that are not below their floors. They alias the batch.

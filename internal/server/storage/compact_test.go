@@ -73,6 +73,82 @@ func TestReleasedRecordsLeaveTheirFilesThroughAnyPowerCut(t *testing.T) {
 	}
 }
 
+// fillBesideAQuietShard writes 8 times the limit to shard 0, and a hundredth of that to shard 1, whose runs it returns.
+func fillBesideAQuietShard(m *machine, each func(busy disk.Floor)) (quiet []record.Run) {
+	for offset := range 8 * compactLimit >> 10 {
+		m.appendSynced(kilobyteAt(1, offset))
+		if offset%2 == 0 {
+			run := record.Run{Shard: 1, Epoch: 1, First: record.Offset(len(quiet))}
+			run.Records = append(run.Records, record.New(record.Event, "s", record.Origin{}, false, nil))
+			m.appendSynced(run)
+			quiet = append(quiet, run)
+		}
+		each(disk.Floor{Epoch: 1, Offset: record.Offset(max(offset-10, 0))})
+	}
+	return quiet
+}
+
+// Another node trims the busy shard. The janitor lags behind the appends, which must cost no history either.
+func TestAQuietShardsRecordsAreGatheredIntoFewFiles(t *testing.T) {
+	m := newMachine(t, func(m *machine) { m.maxBytes, m.tuning.fileBytes = compactLimit, compactLimit/16 })
+	quiet := fillBesideAQuietShard(m, func(busy disk.Floor) {
+		m.store.Drop([]disk.Floor{busy, {}})
+		if excess := m.store.Usage().Excess; excess[1] != (disk.Floor{}) {
+			t.Fatalf("the excess is %v", excess)
+		}
+	})
+	m.eventually("the log fits", func() bool { size, _ := m.store.records.measure(0); return size <= compactLimit })
+	m.restart()
+	if files := len(m.files(logDir, logSuffix)); files > 4*16 {
+		t.Errorf("the log has %d files", files)
+	}
+	for _, run := range quiet {
+		disktest.CheckRun(t, m, run)
+	}
+}
+
+func TestAQuietShardsRecordsAreGatheredThroughAnyPowerCut(t *testing.T) {
+	var mem *vfs.MemFS
+	var armed atomic.Bool
+	var mu sync.Mutex
+	var cuts []vfs.FS
+	m := newMachine(t, func(m *machine) {
+		mem, m.tuning.fileBytes, m.tuning.tick = m.fs.(*vfs.MemFS), compactLimit/16, time.Hour
+	}, injecting(func(op errorfs.Op) error {
+		if armed.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			mu.Lock()
+			defer mu.Unlock()
+			cuts = append(cuts, mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(uint64(len(cuts)), 0))}))
+		}
+		return nil
+	}))
+	floors := make([]disk.Floor, 2)
+	quiet := fillBesideAQuietShard(m, func(busy disk.Floor) { floors[0] = busy })
+	m.restart()
+	log := m.store.records
+	before := len(log.catalog.list())
+	armed.Store(true)
+	for range 2 {
+		log.compactAt = time.Time{}
+		log.compact(compactLimit, floors)
+	}
+	armed.Store(false)
+	if after := len(log.catalog.list()); after != before-1 {
+		t.Fatalf("%d files have become %d", before, after)
+	}
+	m.stop()
+	for _, fs := range append(cuts, mem) {
+		after := newMachine(t, func(m *machine) { m.fs = fs })
+		for _, run := range quiet[:10] {
+			disktest.CheckRun(t, after, run)
+		}
+		if after.store.Damage() != 0 {
+			t.Fatal("a power cut has left damage")
+		}
+		after.stop()
+	}
+}
+
 func TestDamagedBytesLeaveTheirFilesOnceTheyAreRepaired(t *testing.T) {
 	m := newMachine(t, func(m *machine) { m.maxBytes = compactLimit })
 	run := kilobyteAt(1, 0)
@@ -145,7 +221,7 @@ func TestADamagedFileOutlastsReleasedRecordsUntilItIsRepaired(t *testing.T) {
 		t.Fatalf("%d files are left, and not just the damaged one", len(log.catalog.list()))
 	}
 	// The damage may be found just after the file was chosen.
-	if _, err := log.rewrite(damaged, floors); err != nil || len(log.catalog.list()) != 1 {
+	if _, _, err := log.rewrite(floors, damaged); err != nil || len(log.catalog.list()) != 1 {
 		t.Fatalf("a rewrite left %d files, with error %v", len(log.catalog.list()), err)
 	}
 }
@@ -203,7 +279,7 @@ func TestAFileThatCannotBeOpenedIsNotRewrittenAsEmpty(t *testing.T) {
 	log.reindex(chosen, 0, errLogMissing)
 	broken.Store(false)
 
-	_, err := log.rewrite(chosen, nil)
+	_, _, err := log.rewrite(nil, chosen)
 	m.must(err)
 	log.scrub(chosen, new(fileReader))
 	disktest.CheckRun(t, m, run)
@@ -239,7 +315,7 @@ func TestARewriteWhoseRenameFindsNoRoomLeavesNoFile(t *testing.T) {
 	run := kilobyteAt(1, 0)
 	m.appendSynced(run)
 	m.restart()
-	_, err := m.store.records.rewrite(m.store.records.catalog.list()[0], nil)
+	_, _, err := m.store.records.rewrite(nil, m.store.records.catalog.list()[0])
 	m.must(err)
 	if left := m.files(logDir, tempSuffix); len(left) > 0 {
 		t.Fatalf("it left %v", left)

@@ -11,13 +11,11 @@ import (
 // say which to try first. What a file costs is worked out from offsets, which can't be
 // wrong, and one that costs too much waits until the records before its own have gone.
 //
-// A file that frees more than it costs, by a margin, may always go. Other nodes move
-// horizons too, so a quiet shard could otherwise keep any number of files whose other
-// records are trimmed.
+// Other nodes move horizons too, so a quiet shard can keep any number of files whose other
+// records are trimmed. Those are no reason to trim more: they are rewritten (compact.go).
 
 const (
-	// leastKept is the share of the limit that an Excess leaves. To leave less, a file
-	// must cost no more than this share of its own size.
+	// leastKept is the share of the limit that an Excess leaves.
 	leastKept = 0.75
 	// firstReach is how many files, itself included, a file may cost records from, as long
 	// as any such file is left. That keeps a small shard from losing all of its history.
@@ -118,7 +116,7 @@ func (t *trim) giveUp(files []*file, reach int) (left []*file) {
 			return append(left, files[i:]...)
 		}
 		size, needs := t.needs(f)
-		cost, affordable := t.cost(needs, reach, max(t.spare, leastKept*float64(size)))
+		cost, affordable := t.cost(needs, reach, max(t.spare, 0))
 		if !affordable {
 			left = append(left, f)
 			continue

@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
@@ -293,6 +292,8 @@ func TestAQuietShardDoesNotKeepTheLogOverItsLimit(t *testing.T) {
 			h.horizons[shard] = h.horizons[shard].Raise(floor.Epoch, floor.Offset)
 		}
 		h.drop()
+		m.store.records.compactAt = time.Time{}
+		m.store.records.compact(limit, h.horizons[:])
 	}
 	if lost := h.horizons[1].Offset; lost > 82 {
 		t.Fatalf("the quiet shard has lost %d records of 100, and the limit has room for about 21", lost)
@@ -301,9 +302,6 @@ func TestAQuietShardDoesNotKeepTheLogOverItsLimit(t *testing.T) {
 
 // As above. The quiet shard's 100 kB and the busy one's 50 fit the limit together, so neither should lose any more.
 func TestTheLimitLeavesMostOfItselfThoughAnotherNodeTrims(t *testing.T) {
-	if knownbug.Expect(t, "limit-leaves-too-little", `the limit took \d+ records of the quiet shard`) {
-		return
-	}
 	const limit = 256 << 10
 	m := newMachine(t, func(m *machine) { m.tuning.fileBytes, m.tuning.tick = limit/16, time.Hour })
 	h := &history{machine: m}

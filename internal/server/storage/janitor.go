@@ -33,7 +33,10 @@ func (s *Store) runJanitor() {
 		}
 		if floors := s.records.floors.Load(); floors != nil {
 			s.records.drop(*floors)
-			s.records.compact(s.maxBytes, *floors)
+			if s.records.compact(s.maxBytes, *floors) {
+				// One file a tick would not keep up with the appends.
+				time.AfterFunc(time.Until(s.records.compactAt), s.janitorWake.notify)
+			}
 		}
 		s.records.saveSidecars()
 		s.measure()
