@@ -8,4 +8,4 @@
 
 **Tests.** `TestALongProbationDoesNotKeepAStandInBeyondItsLimit` failed on all of twenty seeds before, and passes on them. `TestALogIsBeyondItsLimitOnlyIfItIsWellOver` checks the real Store. The four hours of that seed now pass, with a fullest log of about 57,000 bytes.
 
-**Cost.** Beside a stand-in that is so far over, a node that flaps gets its shards back after 4 s each time, so there are more changes of epoch: [two to five times as many](review-of-watches-keys-and-timeouts.md). While a home is really absent, its stand-in can still be over its limit. Heartbeats have one more optional field.
+**Cost.** Beside a stand-in that is so far over, a node that flaps gets its shards back after 4 s each time, so there are more changes of epoch: [two to five times as many](review-of-watches-keys-and-timeouts.md), and in later runs up to seven. Those were six simulated runs on 4, 5 and 7 nodes, with every log at its limit and one node down for 5 s of every 15: 172 to 369 epochs in five minutes, against 28 to 54. Writers changed exactly as often as without the fix, and no append waited over 50 ms. While a home is really absent, its stand-in can still be over its limit. Heartbeats have one more optional field.
