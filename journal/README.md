@@ -279,6 +279,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-subscriptions-made-at-full-speed.md](bug-subscriptions-made-at-full-speed.md): A node made one token's subscriptions as fast as it could, and was found slow.
 - [bug-tenants-cursors-spoiled-a-restore.md](bug-tenants-cursors-spoiled-a-restore.md): One tenant's saved cursors made every restore with a token fail.
 - [bug-test-took-retry-for-a-refusal.md](bug-test-took-retry-for-a-refusal.md): A test of budgets took "try again" for a refusal.
+- [bug-thaw-held-unrelated-leases.md](bug-thaw-held-unrelated-leases.md): A node that thawed made writers hold leases that had nothing to do with it.
 - [bug-the-dead-listed-without-a-warning.md](bug-the-dead-listed-without-a-warning.md): Dead instances were listed long after their TTL, without `expiry_held`.
 - [bug-timeout-beyond-its-limit.md](bug-timeout-beyond-its-limit.md): After links had blinked, a silent node was waited for up to 3 s, where the documents say 480 ms.
 - [bug-tokens-before-a-rebuild.md](bug-tokens-before-a-rebuild.md): Tokens could not be listed before a rebuild, when the documents say to check them.

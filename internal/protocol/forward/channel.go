@@ -60,6 +60,8 @@ type channel struct {
 	sentAt, heardAt, peerClock time.Duration
 	// movedAt is when the other end last showed that it gets what this one sends.
 	movedAt time.Duration
+	// flushedAt is when it last sent, on the node's own clock. Until lapsedUntil, the other end is expected to have closed it.
+	flushedAt, lapsedUntil time.Duration
 	// batchAt is when a whole batch last came, and pieces is the lane's count of parts of one. See arriving.go.
 	batchAt time.Duration
 	pieces  uint64
@@ -135,6 +137,10 @@ func (c *channel) flush() {
 		return
 	}
 	h := c.channels.host
+	if c.flushedAt != 0 && h.Now()-c.flushedAt > timing.ChannelSilence {
+		c.lapsedUntil = c.channels.clock + timing.ChannelDoubt
+	}
+	c.flushedAt = h.Now()
 	e := h.To(c.addr, c.lane)
 	e.Batches = append(e.Batches, peer.Batch{
 		Lane: c.lane, From: c.id, To: c.peerID, Number: c.nextOut, Received: c.received, SentAt: h.Now(), Messages: messages,

@@ -76,9 +76,10 @@ type losses struct {
 }
 
 // lose fails a channel of which either end has missed a batch. One whose
-// peer has hung up is no such loss: that node may just be restarting.
+// peer has hung up is no such loss: that node may just be restarting. Nor is one that lapsed
+// while this node was paused. The writers missed the node then, and held its holders' leases.
 func (c *channel) lose(why string) {
-	if end, forwards := c.end.(*forwarderEnd); forwards && !c.closed {
+	if end, forwards := c.end.(*forwarderEnd); forwards && !c.closed && c.channels.clock >= c.lapsedUntil {
 		for _, s := range end.streams {
 			s.noteLoss()
 			s.noteDrop()

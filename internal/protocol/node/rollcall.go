@@ -70,10 +70,14 @@ func (a *attendance) isStuck(now time.Duration) bool {
 // The others pass it on to those that are out of reach, since they may still hear this node.
 func (n *Node) reportStuckRenewals(now time.Duration) {
 	targets := n.channels.StuckRenewals()
+	// After a pause it turns tokens away at the door, and can't tell whom their renewals were for.
+	// That is usually over by the next sweep, and no holder is the worse for it.
+	waiting := now >= n.TokensGoodUntil()
+	keepsWaiting := waiting && n.doubts.wasWaiting
+	n.doubts.wasWaiting = waiting
 	var beyond []shardmap.NodeID
 	for _, m := range n.host.Map.Members {
-		// After a pause it turns tokens away at the door, and can't tell whom their renewals were for.
-		if m.ID != n.host.ID() && (slices.Contains(targets, m.Addr) || now >= n.TokensGoodUntil()) {
+		if m.ID != n.host.ID() && (slices.Contains(targets, m.Addr) || keepsWaiting) {
 			n.host.To(m.Addr, peer.Control).RenewalsStuck = true
 			if !n.detector.View().Reachable(m.ID) {
 				beyond = append(beyond, m.ID)

@@ -184,3 +184,27 @@ func TestALeaseOutlivesTheWaitsOfAGatewayThatIsPausedAgainAndAgain(t *testing.T)
 		})
 	}
 }
+
+// A renewal waits in the node through its pause, and nobody sends it again. The dead lease was last heard long after that began.
+func TestANodeThatThawsHoldsNoLeaseThatWasHeardWithoutIt(t *testing.T) {
+	const ttl = 10 * time.Second
+	for name, start := range map[string]func(*testing.T, sim.Config) *story{"no tokens": begin, "tokens": beginWithAdmins} {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, sim.Config{Nodes: 5})
+			frozen := s.Others(s.Replicas(0)...)[0]
+			conn := s.Dial(frozen)
+			renew := func() *sim.Call {
+				return conn.Send(forwarded(&api.Request{Renew: &api.Renew{Service: billing, Instance: "other", Incarnation: 1}}, s.Writer(0)))
+			}
+			renew().Wait()
+			frozen.Pause()
+			renew()
+			s.Run(5 * time.Second)
+			s.client.Register(billing, "dead", ttl).Must()
+			s.Run(ttl/2 - time.Second/2)
+			frozen.Resume()
+			s.Run(ttl/2 + time.Second)
+			s.expectList(s.client.Discover(billing))
+		})
+	}
+}
