@@ -9,4 +9,4 @@
 **Test.** `TestARackThatFailsLittleByLittleInATenantsFirstSecondsKeepsItsLeases` failed before. The other tests of a new tenant's racks stay as they were, but that `TestTheRestOfACrowdThatIsHalfBackGetsItsGrace` no longer sets a field of the rule.
 `TestOneTenantCannotHoldAnothersExpiry` has its steady flood again.
 
-**Cost.** That hold is back, with the warning: a new cluster whose gRPC or HTTP callers abandon two or more leases a second lists them for a minute or two. Three tests that passed are now expected to fail. The writers' reports lost three fields, so the peer protocol is at version 10.
+**Cost.** That hold is back, with the warning: a new cluster whose gRPC or HTTP callers abandon two or more leases a second lists them for a minute or two. The check from outside fails on it again in its calm schedule, where leases went up to 38 s late, and in that of the herd. With the Go client, `harborline.json` and `failover.json` had no `mass_silence` while they ran, with all of their leases and a fiftieth of their appends, and silent leases went at most 413 ms late when calm. Three tests that passed are now expected to fail. The writers' reports lost three fields, so the peer protocol is at version 10.

@@ -6,6 +6,6 @@
 
 **Fix.** A channel on which the node sent nothing for over a second is expected to break, and its loss in the next 300 ms is not reported (`forward/channel.go`). The wait is reported only if two sweeps in a row find it (`node/rollcall.go`). Holders that had only that node fell silent when it froze, and are held as before.
 
-**Test.** `TestANodeThatThawsHoldsNoLeaseThatWasHeardWithoutIt` failed on twenty seeds without either part, and passes on them now.
+**Test.** `TestANodeThatThawsHoldsNoLeaseThatWasHeardWithoutIt` failed on twenty seeds without either part, and passes on them now. The audit then passed with the same seed, with and without `-tls`, though a seed does not fix its timing.
 
 **Cost.** A renewal that reaches a node just as it thaws can be dropped once with no report, and its holder must send it again.
