@@ -123,6 +123,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-copies.md](review-of-copies.md): Review of the fixes for copies and `--max-bytes`.
 - [review-of-deleting-data.md](review-of-deleting-data.md): An independent review of what deletes data, and of searches.
 - [review-of-disks.md](review-of-disks.md): An independent review of the fixes for disks and searches.
+- [review-of-holds-and-priorities.md](review-of-holds-and-priorities.md): A review of backups' holds, of a lock's priority, and of two open bugs of `--max-bytes`.
 - [review-of-lease-tests.md](review-of-lease-tests.md): A review of the lease tests that changed with the holds.
 - [review-of-leases.md](review-of-leases.md): An independent review of the writer's side of leases.
 - [review-of-links.md](review-of-links.md): An independent review of the fixes for broken links, and for answers after a loss.
