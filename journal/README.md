@@ -98,6 +98,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-holders-cut-off-beyond-away-after.md](bug-holders-cut-off-beyond-away-after.md): Holders that are cut off with a node for longer than `--away-after` lose their leases.
 - [bug-minority-keeps-the-callers-it-serves.md](bug-minority-keeps-the-callers-it-serves.md): A node that has lost most of the cluster doesn't say `cut_off` to a caller that it is serving.
 - [bug-new-rate-of-silence-is-held.md](bug-new-rate-of-silence-is-held.md): When gRPC callers begin to abandon many leases, as in a new cluster, the dead stay listed until that rate is usual.
+- [bug-new-watch-silent-behind-a-crowd.md](bug-new-watch-silent-behind-a-crowd.md): A new gRPC or HTTP watch can be silent for over 5 s behind its token's other new watches.
 - [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
 - [bug-reacting-lengthens-waits.md](bug-reacting-lengthens-waits.md): On noisy or busy machines, reacting to a late node can make appends wait longer.
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
@@ -140,6 +141,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-the-reviews.md](review-of-the-reviews.md): An independent review of the reviewers' own fixes.
 - [review-of-unread-records.md](review-of-unread-records.md): An independent review of the fixes for records that could not be read.
 - [review-of-unsure-records-and-locks.md](review-of-unsure-records-and-locks.md): A review of unsure records, the lock's fuses, named watches and overtaken backups.
+- [review-of-waiting-pipelines-and-turns.md](review-of-waiting-pipelines-and-turns.md): An independent review of pipelines that wait, of subscriptions that take turns, and of a watch's pulse.
 - [review-of-watches-keys-and-timeouts.md](review-of-watches-keys-and-timeouts.md): Review of crowds of watches, waiting keys and timeouts.
 - [starved-generators.md](starved-generators.md): Two starved runs of the bench failed through their own callers.
 - [what-the-fixes-cost.md](what-the-fixes-cost.md): What the fixes since ad4b8b0 cost at Harborline's load.
@@ -299,6 +301,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-voter-in-a-crash-loop.md](bug-voter-in-a-crash-loop.md): A voter in a fast crash loop put off every election, and kept its vote.
 - [bug-voters-never-at-rest.md](bug-voters-never-at-rest.md): A slow spare was promoted and demoted for ever, so a dead voter stayed.
 - [bug-vouched-past-a-keeper.md](bug-vouched-past-a-keeper.md): A boot was vouched for past a keeper that it could hear, and a later one inherited a stale farewell.
+- [bug-waiting-pipelines-took-the-room.md](bug-waiting-pipelines-took-the-room.md): Pipelines that waited for a stalled shard could take their token's room, and fail its renewals.
 - [bug-waking-stall-taught-no-patience.md](bug-waking-stall-taught-no-patience.md): A stall that ended with a long turn taught a busy cluster no patience.
 - [bug-watch-silenced-while-its-shards-answer.md](bug-watch-silenced-while-its-shards-answer.md): A watch over gRPC or HTTP could lose its pulse while its node heard from its shards.
 - [bug-wiped-founders.md](bug-wiped-founders.md): A wiped zone founded a second, empty cluster, with a clean status.

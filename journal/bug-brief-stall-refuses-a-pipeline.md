@@ -10,4 +10,4 @@ In the same setting on a busier machine, the old code failed 30 of 80 runs, and 
 
 **Tests.** `TestAPipelineWaitsForAWriterThatIsSlowButNotForOneThatIsDead`, `TestAStallIsBriefOnlyAtFirstAndAgainAfterAnAnswer` and `TestAWriterThatIsBrieflySlowCostsAFullPipelineOnlyTime`. The last needs only the larger allowance. It and `TestPipelines` are unchanged.
 
-**Cost.** Once the allowance is used up, a pipeline's appends to other shards can wait for up to 10 s, once in each stall: if the stalled shard seems within reach, or the pipeline has had none for another before. Stalled shards may hold 96 MiB of a token's bytes, where it was 64, and for those 10 s one message of each pipeline. Single calls and renewals are turned away as before.
+**Cost.** Once the allowance is used up, a pipeline's appends to other shards can wait for up to 10 s, once in each stall: if the stalled shard seems within reach, or the pipeline has had none for another before. Stalled shards may hold 96 MiB of a token's bytes, where it was 64, and for those 10 s [32 MiB more](bug-waiting-pipelines-took-the-room.md) of messages that wait. Single calls and renewals are turned away as before.

@@ -11,4 +11,4 @@ On three real nodes, one client made 224,000 subscriptions and cancelled them. I
 
 **Cost.** Cancellations can hold 160 MiB more. A token's full line takes 4 s instead of 3. One session gets Busy beyond about 32,000 waiting subscriptions, where it was 46,000.
 
-A token's gRPC and HTTP callers at a node are one session, so their new watches still wait for each other, for about 2 s if the line has no others. A session is still closed if its token has over 300,000 cancellations waiting, or fewer while other tokens have crowds of them too.
+A token's gRPC and HTTP callers at a node are one session, so their new watches still wait for each other, which is [an open bug](bug-new-watch-silent-behind-a-crowd.md). A session is still closed if its token has over 300,000 cancellations waiting, or fewer while other tokens have crowds of them too.

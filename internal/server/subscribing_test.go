@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/server/guard"
 )
@@ -211,4 +212,31 @@ func TestALineThatIsDueAsksForAnotherTurn(t *testing.T) {
 	if left := len(takeAll(t, b, now())); left > 0 {
 		t.Errorf("%d were left after %d turns", left, turns)
 	}
+}
+
+// The gateway's session is such a one. After 6 to 8 s it would give the subscription up, and join the line again.
+func TestASessionWithManySubscriptionsIsNotOvertakenForLong(t *testing.T) {
+	if knownbug.Expect(t, "new-watch-silent-behind-a-crowd", `a subscription was still in line after 5 s`) {
+		return
+	}
+	b, at, deep := newInbox(unpaced), now(), new(session)
+	for range 30_000 {
+		offerWithoutToken(b, deep, aSubscription)
+	}
+	last := &api.Request{Subscribe: &api.Subscribe{}}
+	if !offerWithoutToken(b, deep, last) {
+		t.Fatal("the line had no room")
+	}
+	others := []*session{new(session), new(session), new(session), new(session)}
+	for tenths := range time.Duration(50) {
+		for _, s := range others {
+			for range 400 {
+				offerWithoutToken(b, s, aSubscription)
+			}
+		}
+		if slices.Contains(takeAll(t, b, at+tenths*time.Second/10), last) {
+			return
+		}
+	}
+	t.Error("a subscription was still in line after 5 s")
 }

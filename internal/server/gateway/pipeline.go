@@ -36,8 +36,12 @@ const (
 	maxRenewals = 1 << 16
 	// longestTimeout also bounds how long requests can outlast their call.
 	longestTimeout = 30 * time.Second
-	// stallRetry is how often an append is tried while its shard has stalled and has no room for it.
-	stallRetry = 20 * time.Millisecond
+	// An append whose stalled shard has no room for it is tried again after a pause, which doubles
+	// between these bounds. Each try copies its events.
+	stallRetryMin, stallRetryMax = 20 * time.Millisecond, 160 * time.Millisecond
+	// maxWaitingBytes bounds the messages that wait so in all of a token's pipelines.
+	// Without it they could take all the room for its requests, large renewals included.
+	maxWaitingBytes = 32 << 20
 )
 
 var (
@@ -295,15 +299,17 @@ func (p *pipeline) start(ctx context.Context, a *api.AppendRequest, resent bool,
 
 // worthWaiting reports whether an append that got err should wait for room. A writer that is only slow
 // then holds the caller back, as a full window does. But that holds up the call's other shards too. So
-// it waits in vain only once, and not for a shard beyond reach if it has had work for others.
+// it waits in vain only once, and not for a shard beyond reach if it has work for others, or has had.
 func (p *pipeline) worthWaiting(shard uint32, err error) bool {
 	if !errors.Is(err, session.ErrJustStalled) {
 		return false
 	}
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	inTheWay := len(p.needs.shards) > 1 && slices.Contains(p.gateway.reach().Beyond, shard)
-	return !inTheWay && !p.needs.shards[shard].unmet
+	unmet, shared := p.needs.shards[shard].unmet, len(p.needs.shards) > 1
+	p.mu.Unlock()
+	forAnother := func(a *api.AppendRequest) bool { return p.cluster.ShardOf(a.Stream) != shard }
+	beyond := slices.Contains(p.gateway.reach().Beyond, shard)
+	return !unmet && !(beyond && (shared || slices.ContainsFunc(p.starting, forAnother)))
 }
 
 // outwaitStall repeats an append that got err, and returns its last error. The rest of
@@ -313,14 +319,21 @@ func (p *pipeline) outwaitStall(ctx context.Context, shard uint32, err error, ag
 	for _, a := range p.starting {
 		held += appendSize(a) + requestOverhead
 	}
-	if p.budget.Take(held) != nil {
+	defer p.tenant.waitingBytes.Add(-int64(held))
+	if p.tenant.waitingBytes.Add(int64(held)) > maxWaitingBytes || p.budget.Take(held) != nil {
 		return err
 	}
 	defer p.budget.Give(held)
 	deadline, _ := ctx.Deadline()
 	end := time.Now().Add(time.Until(deadline) / 2)
-	for p.worthWaiting(shard, err) && time.Until(end) > stallRetry {
-		time.Sleep(stallRetry)
+	for pause := stallRetryMin; p.worthWaiting(shard, err) && time.Until(end) > pause; pause = min(2*pause, stallRetryMax) {
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+		if p.lapsed() {
+			<-ctx.Done() // Then no more of the message can start. After a freeze, its timer may be yet to fire.
+		}
 		err = again()
 	}
 	return err

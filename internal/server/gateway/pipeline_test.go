@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,17 +43,21 @@ func (c slowConn) Send(r *api.Request) {
 
 // openAppends opens a pipeline in memory, to a node whose writer is silent at first.
 func openAppends(t *testing.T, silence time.Duration, reach node.Reach) api.Tideline_AppendPipelineClient {
-	g := New(nodeAddr, func(*guard.Pass) session.LocalConn {
-		return slowConn{fakeConn{new(fakeNode), make(chan *api.Response, 4*windowRequests)}, time.Now().Add(silence)}
-	}, func() node.Reach { return reach })
-	t.Cleanup(g.Close)
-	appends, err := serveInMemory(t, g).AppendPipeline(t.Context())
+	appends, err := serveInMemory(t, slowGateway(t, silence, reach)).AppendPipeline(t.Context())
 	check(t, err)
 	return appends
 }
 
-func serveInMemory(t *testing.T, g *Gateway) api.TidelineClient {
-	gate, listener := guard.New(true, guard.Limits{}), bufconn.Listen(1<<20)
+func slowGateway(t *testing.T, silence time.Duration, reach node.Reach) *Gateway {
+	g := New(nodeAddr, func(*guard.Pass) session.LocalConn {
+		return slowConn{fakeConn{new(fakeNode), make(chan *api.Response, 4*windowRequests)}, time.Now().Add(silence)}
+	}, func() node.Reach { return reach })
+	t.Cleanup(g.Close)
+	return g
+}
+
+func serveInMemory(t *testing.T, g api.TidelineServer) api.TidelineClient {
+	gate, listener := guard.New(true, guard.Limits{Bytes: guard.MinBytes}), bufconn.Listen(1<<20)
 	server := grpc.NewServer(gate.ServerOptions()...)
 	api.RegisterTidelineServer(server, g)
 	go server.Serve(gate.Listen(listener))
@@ -119,6 +125,118 @@ func TestAPipelineWaitsForAWriterThatIsSlowButNotForOneThatIsDead(t *testing.T) 
 			})
 		}
 	}
+}
+
+// stallOrders has more appends wait for the shard of "orders" than may, and returns once it has stalled.
+func stallOrders(t *testing.T, c api.TidelineClient) {
+	for range 4 {
+		sendOnNewCall(t, c, numberedAppends("", 0))
+	}
+	time.Sleep(time.Second)
+}
+
+func sendOnNewCall(t *testing.T, c api.TidelineClient, m *api.AppendManyRequest) api.Tideline_AppendPipelineClient {
+	call, err := c.AppendPipeline(t.Context())
+	check(t, err)
+	check(t, call.Send(m))
+	synctest.Wait()
+	return call
+}
+
+// soundStream returns one of the other shard.
+func soundStream() (name string) {
+	for name = "a"; api.ShardOf(name, 2) == api.ShardOf("orders", 2); {
+		name += "a"
+	}
+	return name
+}
+
+// Together the messages are more than the token may have under way.
+func TestPipelinesThatWaitLeaveRoomForRenewalsAndForOtherShards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := serveInMemory(t, slowGateway(t, time.Minute, node.Reach{}))
+		stallOrders(t, c)
+		for count := api.MaxManyRequests; count > 0; count -= 5 {
+			m := numberedAppends("", 0)
+			m.Appends = m.Appends[:count]
+			sendOnNewCall(t, c, m)
+		}
+		lease := &api.LeaseRequest{Service: soundStream(), Instance: strings.Repeat("i", 40), Incarnation: 1}
+		if _, err := c.RenewMany(t.Context(), &api.RenewManyRequest{Leases: slices.Repeat([]*api.LeaseRequest{lease}, api.MaxManyRequests)}); err != nil {
+			t.Errorf("renewals got %v", err)
+		}
+		if _, err := c.Append(t.Context(), &api.AppendRequest{Stream: soundStream(), Events: slices.Repeat([][]byte{{1}}, api.MaxBatchEvents)}); err != nil {
+			t.Errorf("an append to the other shard got %v", err)
+		}
+	})
+}
+
+// Such is the first message of a caller that has just moved.
+func TestAShardBeyondReachHoldsUpNoOtherInItsMessage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := serveInMemory(t, slowGateway(t, time.Minute, node.Reach{Beyond: []uint32{api.ShardOf("orders", 2)}}))
+		stallOrders(t, c)
+		m, began := numberedAppends("", 0), time.Now()
+		m.Appends[1].Stream = soundStream()
+		for call := sendOnNewCall(t, c, m); ; {
+			got, err := call.Recv()
+			check(t, err)
+			if slices.ContainsFunc(got.Outcomes, func(o *api.Outcome) bool { return o.Write != nil }) {
+				break
+			}
+		}
+		if waited := time.Since(began); waited > api.PulseInterval {
+			t.Errorf("the append to the other shard took %v", waited)
+		}
+	})
+}
+
+// A pulseless gateway sends nothing on a pipeline, as if it were frozen.
+type pulseless struct{ *Gateway }
+
+type pulselessStream struct {
+	api.Tideline_AppendPipelineServer
+}
+
+func (g pulseless) AppendPipeline(s api.Tideline_AppendPipelineServer) error {
+	return g.Gateway.AppendPipeline(pulselessStream{s})
+}
+
+func (s pulselessStream) Send(*api.Outcomes) error {
+	<-s.Context().Done()
+	return s.Context().Err()
+}
+
+// Its caller has sent them elsewhere, perhaps longer ago than their keys are kept.
+func TestAPipelineThatLapsesWhileItWaitsStoresNoMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stored atomic.Bool
+		g := New(nodeAddr, func(*guard.Pass) session.LocalConn {
+			return spiedConn{slowConn{fakeConn{new(fakeNode), make(chan *api.Response, 4*windowRequests)}, time.Now().Add(8 * time.Second)}, &stored}
+		}, func() node.Reach { return node.Reach{} })
+		defer g.Close()
+		c := serveInMemory(t, pulseless{g})
+		stallOrders(t, c)
+		m := numberedAppends("", 0)
+		m.Appends[0].IdempotencyKey, m.Appends[1].IdempotencyKey, m.Appends[1].Stream = "first", "second", soundStream()
+		sendOnNewCall(t, c, m)
+		if time.Sleep(time.Minute); stored.Load() {
+			t.Error("an append was sent to its shard after the lapse")
+		}
+	})
+}
+
+// A spiedConn notes whether it has had a write with a key.
+type spiedConn struct {
+	slowConn
+	keyed *atomic.Bool
+}
+
+func (c spiedConn) Send(r *api.Request) {
+	if len(r.Write.GetIdempotencyKey()) > 0 {
+		c.keyed.Store(true)
+	}
+	c.slowConn.Send(r)
 }
 
 // numberedAppends returns a full message, which follows so many appends. It has no numbers without a producer.

@@ -22,6 +22,8 @@ type tenant struct {
 	client *client.Client
 	// renewals counts those in flight in all its pipelines.
 	renewals atomic.Int64
+	// waitingBytes is the size of their messages that wait for room at a stalled shard.
+	waitingBytes atomic.Int64
 
 	// The gateway's lock guards the rest.
 	calls int

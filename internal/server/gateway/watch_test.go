@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/guard"
 	"github.com/harborline/tideline/internal/session"
@@ -103,4 +104,35 @@ func TestAStaleWatchLosesItsPulseOnlyIfAllItsShardsAreBeyondReach(t *testing.T) 
 			})
 		})
 	}
+}
+
+// A crowdedConn's node is well, but its line for the token's subscriptions is full.
+type crowdedConn struct{ fakeConn }
+
+func (c crowdedConn) Send(r *api.Request) {
+	if r.Subscribe == nil {
+		c.fakeConn.Send(r)
+		return
+	}
+	c.answers <- &api.Response{Id: r.Id, Code: api.Code_BUSY}
+}
+
+func TestANewWatchBehindItsTokensCrowdIsNotSilent(t *testing.T) {
+	if knownbug.Expect(t, "new-watch-silent-behind-a-crowd", `the watch was silent for over 5 s`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		g := New(nodeAddr, func(*guard.Pass) session.LocalConn {
+			return crowdedConn{fakeConn{new(fakeNode), make(chan *api.Response, 16)}}
+		}, func() node.Reach { return node.Reach{} })
+		defer g.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+		defer cancel()
+		stream, err := serveInMemory(t, g).Watch(ctx, &api.WatchRequest{Source: &api.WatchRequest_Stream{Stream: "orders"}})
+		check(t, err)
+		began := time.Now()
+		if stream.Recv(); time.Since(began) > 5*time.Second { // A refusal would do too.
+			t.Error("the watch was silent for over 5 s")
+		}
+	})
 }
