@@ -32,6 +32,7 @@ A review of ad4b8b0 listed the sentences that had been added to excuse a failure
 | [An abandoned registration](bug-abandoned-registration.md) can replace its retry. | 36 |
 | [After a power cut or a crash, the rest wait](bug-restart-waits-for-an-absent-node.md) for an absent node or a stalled voter, or for `vouch`. A clean stop avoids that only on conditions. | 44, 50 |
 | [Subscriptions can move a starved node's shards](bug-subscriptions-on-a-starved-node.md). | 68 |
+| [Dead instances stay listed without limit](bug-dead-leases-outlive-their-bound.md) while a writer is overloaded or in a minority. | 40 |
 | [Of two slow machines, one is relieved](bug-second-slow-node-keeps-its-shards.md). | 51 |
 | [A long history makes a restart slow](bug-start-grows-with-the-history.md). | 54 |
 
@@ -49,14 +50,13 @@ A review of ad4b8b0 listed the sentences that had been added to excuse a failure
 
 | the limit | kept | gives way |
 | --- | --- | --- |
-| [Dead instances stay listed](bug-expiry-without-proof.md), with a warning, while a writer is in doubt. | 36 | 40 |
 | [A node that is alone shows a token no records](bug-revoked-token-at-nodes-that-are-cut-off.md), however stale they may be. | 73 | 46 |
 | [A node that can read nothing stops](bug-passing-read-error.md), and isn't repaired. | 3 | 53 |
 | [Repair waits](bug-every-byte-was-history.md) if a full log has more damage than the disk has room. | 18 | 53 |
 
-## Slow, and within the promises
+## Slow or not built, and within the promises
 
-These have no test that is expected to fail. Each could perhaps be made quicker.
+These have no test that is expected to fail, and no proof that they must be so.
 
 | the limit | what allows it |
 | --- | --- |
@@ -64,3 +64,4 @@ These have no test that is expected to fail. Each could perhaps be made quicker.
 | With no CPU to spare, a silent follower keeps its place for 20 s. | The shard serves meanwhile (44), and the follower then goes (51). |
 | A node that loses packets is not relieved. | A review dropped 5 to 50% of one node's. No append failed, no lease was lost, and waits stayed under a second (44). |
 | After an accepted loss, a watcher can get a second resync. | It is told, and gets a true snapshot (62). |
+| An operator can't cancel a drain. | No promise has that. One that can't end is called off. |
