@@ -124,6 +124,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-copies.md](review-of-copies.md): Review of the fixes for copies and `--max-bytes`.
 - [review-of-deleting-data.md](review-of-deleting-data.md): An independent review of what deletes data, and of searches.
 - [review-of-disks.md](review-of-disks.md): An independent review of the fixes for disks and searches.
+- [review-of-forks.md](review-of-forks.md): An independent review of forks, after an accepted loss.
 - [review-of-holds-and-priorities.md](review-of-holds-and-priorities.md): A review of backups' holds, of a lock's priority, and of two open bugs of `--max-bytes`.
 - [review-of-lease-tests.md](review-of-lease-tests.md): A review of the lease tests that changed with the holds.
 - [review-of-leases.md](review-of-leases.md): An independent review of the writer's side of leases.
@@ -194,6 +195,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-expiry-without-proof.md](bug-expiry-without-proof.md): A writer expired leases without proof that it could have heard their holders.
 - [bug-false-statements.md](bug-false-statements.md): Some statements in the documents and in `deploy/` were false.
 - [bug-foreign-node-ends-leases.md](bug-foreign-node-ends-leases.md): One node of another cluster could end all of a client's leases.
+- [bug-fork-past-a-silent-peer.md](bug-fork-past-a-silent-peer.md): A writer that had missed its peers once went on without a lost record, and voided their states, which had it.
 - [bug-forwarded-flood.md](bug-forwarded-flood.md): Any token could keep every other tenant's forwarded renewals from being acknowledged.
 - [bug-forwarding-tries-one-way.md](bug-forwarding-tries-one-way.md): A node that forwarded calls tried only one way to the writer, and kept to a dead one for a second.
 - [bug-full-follower-was-no-fault.md](bug-full-follower-was-no-fault.md): A leader whose disk filled deposed its own successor, and the simulator's checker had been made to excuse that.
@@ -298,6 +300,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-unsynced-data-directory.md](bug-unsynced-data-directory.md): A power cut could take a whole data directory, if the start that made it had failed.
 - [bug-unusable-checkpoint-outlasts-accept-loss.md](bug-unusable-checkpoint-outlasts-accept-loss.md): A shard whose last checkpoint couldn't be decoded stayed down after `accept-loss`.
 - [bug-vacant-homes.md](bug-vacant-homes.md): A new disk that died while joining left shards a copy short, with a clean status.
+- [bug-void-checkpoint-counted-as-saved.md](bug-void-checkpoint-counted-as-saved.md): A checkpoint from before an accepted loss counted as a saved copy, and on an idle shard could stay for good.
 - [bug-voter-in-a-crash-loop.md](bug-voter-in-a-crash-loop.md): A voter in a fast crash loop put off every election, and kept its vote.
 - [bug-voters-never-at-rest.md](bug-voters-never-at-rest.md): A slow spare was promoted and demoted for ever, so a dead voter stayed.
 - [bug-vouched-past-a-keeper.md](bug-vouched-past-a-keeper.md): A boot was vouched for past a keeper that it could hear, and a later one inherited a stale farewell.

@@ -14,7 +14,7 @@ Comparing with the writer alone would not do, since the node with the old checkp
 - Subscriptions at a node whose state skips or is dropped are ended. They resume, and get their resync from the state that counts.
 
 **Tests.** `TestACheckpointThatComesBackAfterItWasGivenUpSplitsNoRegistry`, which was expected to fail and now passes as it was, `TestAWriterThatFindsACheckpointWhichWasGivenUpDoesNotServeFromIt`, `TestAShardGoesOnIfOnlyCheckpointsThatWereGivenUpAreLeft`, `TestAnEarlierLossGivesUpNoLaterCheckpoint`, `TestNobodyAnswersFromAForkThatTheMapLacks` and `TestAFollowerThatHasNotHeardOfAForkAnswersNothing`.
-They caught each of nine mutations of the fix. None was tried for the ending of subscriptions.
+They caught each of nine mutations of the fix. [An independent review](review-of-forks.md) found two bugs in it, and added `TestAWatcherIsToldNothingOfAForkThatTheMapLacks` and `TestLossesInARowCostOnlyWhatWasAcceptedAndOldDisksCostNothing` (slow).
 
 **Cost.** The peer protocol is version 10, so nodes of version 9 can't run beside these. The map, its commands and checkpoints have a new optional field each, and older disks are read as they are. A loss that was skipped before the upgrade has no fork, and is not guarded.
 After a loss or a rebuild, a shard serves one commit of the epoch store later, and needs that store until then. A node decodes a checkpoint from its disk before sending it, if the shard has ever forked.

@@ -54,6 +54,7 @@ func (s *Shard) suspend() (resume func(step func())) {
 func (s *Shard) loadOwn(c *decodedCheckpoint, unusable error) {
 	if s.restore(c) {
 		s.log.Count(tally.CheckpointLoaded)
+		s.state.savedFork = c.ForkedIn
 		return
 	}
 	if s.overruled(c) {
@@ -110,7 +111,8 @@ func (s *Shard) replay() {
 	q := record.Query{Range: record.Range{From: from, To: s.window.start}, MaxRecords: s.log.PageRecords, MaxBytes: pageBytes}
 	s.Read(q, func(page record.Page, err error) {
 		resume(func() {
-			s.state.askedPeers, s.state.stalled = s.state.askedPeers && err == nil, err
+			// A loss is skipped only just after every member has said that it has no state beyond it.
+			s.state.askedPeers, s.state.stalled = s.state.askedPeers && err == nil && !s.givenUp(page.Next), err
 			for _, e := range page.Entries {
 				if e.Offset == s.state.applied {
 					segment, _, _ := info.Segment(e.Epoch)

@@ -69,7 +69,8 @@ func (c *checkpoint) encode() []byte {
 func (s *Shard) saveIfDue(now time.Duration) bool {
 	st, saved := &s.state, s.log.Disk.Checkpointed(s.ID)
 	// An unusable checkpoint is replaced as soon as the state has come as far as it had.
-	replace := st.unusableOwn != nil && st.applied >= saved
+	// So is any from before a fork, which the disk may have found again.
+	replace := (st.unusableOwn != nil || st.savedFork < st.forkedIn) && st.applied >= saved
 	if !st.loaded || s.tentative() || st.saving || (st.applied <= saved && !replace) {
 		return false
 	}
@@ -81,11 +82,13 @@ func (s *Shard) saveIfDue(now time.Duration) bool {
 		return false
 	}
 	// After a fork, the unusable one may have what the state lacks.
-	next, retire := st.applied, st.unusableOwn != nil && st.forkedIn != 0
+	next, fork, retire := st.applied, st.forkedIn, st.unusableOwn != nil && st.forkedIn != 0
 	st.saving, st.savedAt, st.unsavedBytes = true, now, 0
 	s.checkpoint(func(data []byte) {
 		st.savedBytes = len(data)
-		save := func() { s.log.Disk.SaveCheckpoint(s.ID, next, data, func() { st.saving, st.unusableOwn = false, nil }) }
+		save := func() {
+			s.log.Disk.SaveCheckpoint(s.ID, next, data, func() { st.saving, st.unusableOwn, st.savedFork = false, nil, fork })
+		}
 		if retire {
 			s.log.Disk.RetireCheckpoint(s.ID, save)
 		} else {
@@ -93,6 +96,14 @@ func (s *Shard) saveIfDue(now time.Duration) bool {
 		}
 	})
 	return true
+}
+
+// saved returns how far a replica's checkpoint has come, or 0 if it may not be one to start from.
+func (s *Shard) saved() record.Offset {
+	if s.state.unusableOwn != nil || s.state.savedFork < s.Info().Fork.Epoch {
+		return 0
+	}
+	return s.log.Disk.Checkpointed(s.ID)
 }
 
 // lacksCheckpoint reports whether this node is a home that could not replay the log from its checkpoint.

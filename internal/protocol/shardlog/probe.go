@@ -107,7 +107,7 @@ func (s *Shard) onProbe(from peer.Sender, probe peer.Probe) {
 		if ok {
 			e := s.log.To(from.Addr, peer.Control)
 			e.Confirms = append(e.Confirms, peer.Confirm{
-				Probe: probe, Applied: s.state.applied, Saved: s.log.Disk.Checkpointed(s.ID), Ready: s.Ready(),
+				Probe: probe, Applied: s.state.applied, Saved: s.saved(), Ready: s.Ready(),
 				ForkedIn: s.Info().Fork.Epoch,
 			})
 		}

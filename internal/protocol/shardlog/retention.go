@@ -29,7 +29,7 @@ func (l *Log) moveHorizons(now time.Duration) {
 	floors := make([]disk.Floor, len(l.shards))
 	var reports []shardmap.Progress
 	for _, s := range l.shards {
-		saved := l.Disk.Checkpointed(s.ID)
+		saved := s.saved()
 		floors[s.ID] = s.floor()
 		report := shardmap.Progress{Shard: s.ID}
 		if current {

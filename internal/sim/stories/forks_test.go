@@ -7,7 +7,11 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
+	"github.com/harborline/tideline/internal/session"
 	"github.com/harborline/tideline/internal/sim"
 	"github.com/harborline/tideline/internal/sim/memdisk"
 )
@@ -187,4 +191,100 @@ func TestAnUnusableCheckpointThatWasGivenUpIsKept(t *testing.T) {
 	s.Settle()
 	s.expectList(s.client.Discover(billing), "new")
 	s.expect(holder.Disk.Retired == 1, "%d checkpoints were kept", holder.Disk.Retired)
+}
+
+func asksForCheckpoint(m sim.Message) bool {
+	return slices.ContainsFunc(m.Fetches, func(f peer.Fetch) bool { return f.Checkpoint })
+}
+
+// The record was given up, but every state has its effect. Then one checkpoint is lost, and one question to each peer.
+func TestAWriterThatMissedItsPeersOnceAsksAgainBeforeItForks(t *testing.T) {
+	s := begin(t, sim.Config{Tuning: node.Tuning{PageRecords: 4}})
+	s.saveMany(6)
+	s.Run(time.Second)
+	old := s.client.Register(billing, "old", time.Hour).Must().Response
+	s.Run(2 * time.Second)
+	s.WaivePromises()
+	for _, n := range s.Nodes {
+		n.Disk.DamageRun(0, s.Epoch(0), record.Offset(old.Offset))
+	}
+	s.expectError(s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), From: &old.Offset}), session.ErrLost)
+	s.acceptLoss()
+	s.Run(timing.CheckpointAfter)
+	s.Settle()
+
+	writer, asked := s.Writer(0), 0
+	s.Drop(all(from(writer), asksForCheckpoint, func(sim.Message) bool {
+		asked++
+		return asked <= 2
+	}))
+	writer.Disk.DamageCheckpoint(0)
+	for _, n := range s.Nodes {
+		n.Restart()
+	}
+	s.Settle()
+	s.expect(asked >= 2, "the writer asked %d times", asked)
+	s.expectList(s.client.Discover(billing), "old")
+}
+
+// The writer's disk can read its checkpoint again just too late. That is as far on as the state is.
+func TestACheckpointThatComesBackDuringAForkIsReplaced(t *testing.T) {
+	s := begin(t, sim.Config{Retention: 20 * time.Second})
+	s.client.Register(billing, "old", time.Hour).Must()
+	s.until(func() bool { return s.Map().Shards[0].Horizon > 0 })
+	s.client.Register(billing, "new", time.Hour).Must()
+	s.until(func() bool { return s.Writer(0).Disk.IntactCheckpoint(0) == s.Writer(0).Applied(0) })
+	s.WaivePromises()
+	intact := s.damageTheCheckpoints()
+	s.partWriterFromLeader()
+	dropped := s.Drop(forks)
+	s.untilSaid("shard 0", "accept-loss")
+	s.acceptLoss()
+	writer := s.Writer(0)
+	writer.Disk.RegainCheckpoint(intact, 0)
+	dropped.Release()
+	s.expectList(s.client.Discover(billing), "new")
+
+	s.until(func() bool { return s.Map().Shards[0].Horizon == writer.Applied(0) })
+	for _, n := range s.Nodes {
+		if n.Crash(); n != writer {
+			n.Disk.DamageCheckpoint(0)
+		}
+		n.Start()
+	}
+	s.expectList(s.client.Discover(billing), "new")
+}
+
+func TestAWatcherIsToldNothingOfAForkThatTheMapLacks(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.client.Register(billing, "a", time.Hour).Must()
+	w := s.client.Watch(sim.Service(billing))
+	s.Run(time.Second)
+	s.WaivePromises()
+	survivor := s.Writer(0)
+	replaceDisks(s.Others(survivor)...)
+	s.untilSaid("lost its quorum for good")
+	s.client.Admin(survivor, s.LossAccepted())
+	s.until(func() bool { return w.Resyncs > 0 })
+	s.expect(s.Map().Shards[0].Fork.Epoch != 0, "the watcher has a state that may yet be dropped")
+}
+
+// The horizon may pass only what two replicas have saved.
+func TestACheckpointThatWasGivenUpIsNoSavedCopy(t *testing.T) {
+	s := begin(t, sim.Config{Retention: 5 * time.Second})
+	s.client.Register(billing, "old", time.Hour).Must()
+	s.untilTrimmed()
+	s.WaivePromises()
+	intact := s.damageTheCheckpoints()
+	s.acceptLoss()
+	s.Settle()
+
+	_, holder, _ := s.cast()
+	s.Drop(all(from(holder), asksForCheckpoint))
+	restartWithCheckpoint(holder, intact)
+	confirms := s.overhear(all(from(holder), func(m sim.Message) bool { return len(m.Confirms) > 0 }))
+	s.until(func() bool { return len(*confirms) > 10 })
+	for _, m := range *confirms {
+		s.expect(m.Confirms[0].Saved == 0, "it claims to have saved the state at %d", m.Confirms[0].Saved)
+	}
 }
