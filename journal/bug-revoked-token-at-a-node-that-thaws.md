@@ -12,7 +12,7 @@ If the voters don't answer for 1.5 s, the node is cut off from them, and goes by
 **A bug of the fix.** It relied on the 3 s of grace after a pause to outlast the wait. But a lease gets one grace between two renewals, and each pause begins another wait. An independent review paused a writer for a second again and again while two voters were down, and a holder that kept renewing lost its lease.
 The wait now counts as part of the pause, so no lease runs down in it (`TestALeaseOutlivesTheWaitsOfAWriterThatIsPausedAgainAndAgain`). The dead are listed for that much longer, with a warning.
 A later review found the same loss at a gateway, whose guard turns a gRPC or HTTP holder away during each wait. The writer heard the gateway, so the lease ran down.
-A node that waits now tells every member that its renewals are stuck (`TestALeaseOutlivesTheWaitsOfAGatewayThatIsPausedAgainAndAgain`). So with tokens, leases that fall silent around such a wait are held until 1.3 s after it, [if it outlasts a sweep](bug-thaw-held-unrelated-leases.md).
+A node that waits now says so, in a new field that an older node ignores. The leases that fell silent with it, [and no others](bug-thaw-held-unrelated-leases.md), stay held until 300 ms after the wait (`TestALeaseOutlivesTheWaitsOfAGatewayThatIsPausedAgainAndAgain`).
 
 **Tests.** `TestARevokedTokenReadsNothingAtANodeThatThaws`, `TestReplicasThatThawTogetherDoNotVouchForEachOthersTokens`, `TestAWatchOfARevokedTokenGetsNothingMoreFromANodeThatThaws`, `TestAnswersFromBeforeAPauseDoNotVouchForAToken` and, on real processes, `TestANodeThatThawsTakesNoRevokedToken` fail without the fix.
 `TestANodeThatThawsTakesGoodTokensAgain` and `TestALeaseOutlivesTheWaitOfAWriterThatThawsWithoutVoters` bound its cost.

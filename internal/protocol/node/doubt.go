@@ -23,8 +23,6 @@ type doubts struct {
 	roll       map[shardmap.NodeID]*attendance
 	minority   registry.MinorityTest
 	evidence   registry.Evidence
-	// wasWaiting is whether the node was turning tokens away at the last sweep.
-	wasWaiting bool
 	// reason is the last sweep's reason for doubt in all of the node's shards, if any.
 	reason api.HoldReason
 	// logged is what the log last said expiry was held for, and heldAt when it last was held.

@@ -278,7 +278,8 @@ func (n *Node) tick(now time.Duration) {
 		n.lastSweep = now
 		n.watches.Sweep()
 		n.renewFullDiskAllowance()
-		n.reportStuckRenewals(now)
+		n.reportStuckRenewals()
+		n.reportThaw(now)
 		n.sweepLeases(now)
 		n.balance(now)
 		for _, s := range n.shards {

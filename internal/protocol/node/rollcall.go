@@ -21,6 +21,8 @@ type attendance struct {
 	heardAt, askedAt time.Duration
 	// absence is the one under way, or zero.
 	absence registry.Absence
+	// thawedAt is the earliest that it may end, since the member takes no token yet.
+	thawedAt time.Duration
 	// relayed is whether, in that absence, one of its partners still hears it. Its clients' renewals may then
 	// come by a detour, and fall silent only when that ends too, which is a second absence: stranded.
 	relayed  bool
@@ -45,6 +47,9 @@ func (n *Node) attendanceOf(id shardmap.NodeID) *attendance {
 func (n *Node) notePresent(e *peer.Envelope) {
 	a := n.attendanceOf(e.From.Node)
 	a.heardAt, a.askedAt = n.host.Now(), 0
+	if e.Thawing {
+		a.thawedAt = a.heardAt + timing.LongestGap
+	}
 	if e.RenewalsStuck {
 		if !a.isStuck(a.heardAt) {
 			a.stuck.From = a.heardAt - timing.ChannelDoubt
@@ -68,16 +73,11 @@ func (a *attendance) isStuck(now time.Duration) bool {
 
 // reportStuckRenewals uses the control lane, which may work where that of renewals doesn't.
 // The others pass it on to those that are out of reach, since they may still hear this node.
-func (n *Node) reportStuckRenewals(now time.Duration) {
+func (n *Node) reportStuckRenewals() {
 	targets := n.channels.StuckRenewals()
-	// After a pause it turns tokens away at the door, and can't tell whom their renewals were for.
-	// That is usually over by the next sweep, and no holder is the worse for it.
-	waiting := now >= n.TokensGoodUntil()
-	keepsWaiting := waiting && n.doubts.wasWaiting
-	n.doubts.wasWaiting = waiting
 	var beyond []shardmap.NodeID
 	for _, m := range n.host.Map.Members {
-		if m.ID != n.host.ID() && (slices.Contains(targets, m.Addr) || keepsWaiting) {
+		if slices.Contains(targets, m.Addr) {
 			n.host.To(m.Addr, peer.Control).RenewalsStuck = true
 			if !n.detector.View().Reachable(m.ID) {
 				beyond = append(beyond, m.ID)
@@ -87,6 +87,15 @@ func (n *Node) reportStuckRenewals(now time.Duration) {
 	for _, m := range n.host.Map.Members {
 		if m.ID != n.host.ID() && len(beyond) > 0 {
 			n.host.To(m.Addr, peer.Control).StuckFor = beyond
+		}
+	}
+}
+
+// reportThaw has the others go on holding the leases that fell silent with this node, while it turns their tokens away.
+func (n *Node) reportThaw(now time.Duration) {
+	for _, m := range n.host.Map.Members {
+		if m.ID != n.host.ID() && now >= n.TokensGoodUntil() {
+			n.host.To(m.Addr, peer.Control).Thawing = true
 		}
 	}
 }
@@ -115,7 +124,7 @@ func (n *Node) takeAttendance(now time.Duration) (members []registry.Member, abs
 		members = append(members, registry.Member{InReach: inReach, Near: m.Near, Drained: isDrained, HeardAt: a.heardAt})
 		// A node that was stopped or drained has gone by plan, and has taken no holder with it.
 		unplanned := !isDrained && !m.Stopped
-		a.followDetour(inReach, !inReach && n.hasDetour(view, m.ID, now), now)
+		a.followDetour(a.absence.By == 0, !inReach && n.hasDetour(view, m.ID, now), now)
 		for _, absence := range []registry.Absence{a.absence, a.stranded} {
 			if absence.By != 0 && unplanned && m.State != shardmap.Away && now-absence.By < n.config.Tuning.AwayAfter {
 				absences = append(absences, absence)
@@ -135,9 +144,9 @@ func (a *attendance) update(m *health.Member, now time.Duration) (inReach bool) 
 		a.steadySince, a.boot = now, m.Boot
 	}
 	switch {
-	case inReach:
+	case inReach && now >= a.thawedAt:
 		a.absence = registry.Absence{}
-	case a.absence.By == 0:
+	case !inReach && a.absence.By == 0:
 		a.absence = registry.Absence{From: a.heardAt, By: now}
 	}
 	return inReach
@@ -164,9 +173,9 @@ func (n *Node) hasDetour(view *health.View, target shardmap.NodeID, now time.Dur
 }
 
 // followDetour begins or ends the second absence. The others took a while to miss the member too.
-func (a *attendance) followDetour(inReach, relayed bool, now time.Duration) {
+func (a *attendance) followDetour(back, relayed bool, now time.Duration) {
 	switch {
-	case inReach || relayed:
+	case back || relayed:
 		a.stranded = registry.Absence{}
 	case a.relayed:
 		a.stranded = registry.Absence{From: max(a.absence.From, now-timing.RollCallWait), By: now}

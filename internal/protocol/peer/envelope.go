@@ -84,6 +84,8 @@ type Envelope struct {
 	// A RollCall is answered at once by Present. See node/rollcall.go.
 	RollCall bool `cbor:"56,keyasint,omitempty"`
 	Present  bool `cbor:"57,keyasint,omitempty"`
+	// Thawing says that the sender has been paused, and takes no token yet.
+	Thawing bool `cbor:"178,keyasint,omitempty"`
 	// RenewalsStuck says that the sender has renewals for the receiver, and no way to forward them.
 	// StuckFor asks the receiver to say so to members that the sender can't reach.
 	RenewalsStuck bool              `cbor:"59,keyasint,omitempty"`

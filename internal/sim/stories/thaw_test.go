@@ -208,3 +208,16 @@ func TestANodeThatThawsHoldsNoLeaseThatWasHeardWithoutIt(t *testing.T) {
 		})
 	}
 }
+
+func TestALongWaitAfterAThawHoldsNoLeaseThatWasHeardWithoutThatNode(t *testing.T) {
+	s := beginApart(t, sim.Config{}).withAdmins()
+	_, frozen, _ := s.cast()
+	frozen.Pause()
+	s.Run(2 * ttl)
+	s.client.Register(billing, "dead", ttl).Must()
+	s.Run(ttl * 5 / 8)
+	s.Drop(all(to(frozen), standings))
+	frozen.Resume()
+	s.Run(ttl*3/8 + time.Second)
+	s.expect(s.countExpiries() == 1, "the lease was held")
+}
