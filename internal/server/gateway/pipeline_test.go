@@ -31,7 +31,7 @@ func (c slowConn) Send(r *api.Request) {
 	switch wait := time.Until(c.until); {
 	case r.Hello != nil:
 		c.answers <- &api.Response{Id: r.Id, Routes: &api.Routes{
-			Cluster: 1, Version: 1, ShardCount: 2, MaxEventBytes: 1, Nodes: []string{nodeAddr},
+			Cluster: 1, Version: 1, ShardCount: 2, MaxEventBytes: 1 << 20, Nodes: []string{nodeAddr},
 			Shards: []*api.Route{{Epoch: 1, Replicas: []uint32{0}}, {Shard: 1, Epoch: 1, Replicas: []uint32{0}}},
 		}}
 	case r.Write.GetName() == "orders" && wait > 0:
@@ -169,6 +169,43 @@ func TestPipelinesThatWaitLeaveRoomForRenewalsAndForOtherShards(t *testing.T) {
 			t.Errorf("an append to the other shard got %v", err)
 		}
 	})
+}
+
+// They come before the shard counts as stalled, and are more than the token may have under way.
+func TestAppendsThatADeadShardHoldsLeaveRoomForRenewals(t *testing.T) {
+	for name, fill := range map[string]func(*testing.T, api.TidelineClient){
+		"on pipelines": func(t *testing.T, c api.TidelineClient) {
+			for range 70 {
+				sendOnNewCall(t, c, numberedAppends("", 0))
+			}
+		},
+		"in single calls": func(t *testing.T, c api.TidelineClient) {
+			for range 1700 {
+				go c.Append(t.Context(), &api.AppendRequest{Stream: "orders", Events: [][]byte{make([]byte, 40<<10)}})
+				synctest.Wait()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := serveInMemory(t, slowGateway(t, time.Minute, node.Reach{}))
+				fill(t, c)
+				time.Sleep(20 * time.Second)
+				lease := &api.LeaseRequest{Service: soundStream(), Instance: strings.Repeat("i", 100), Incarnation: 1}
+				m := &api.RenewManyRequest{Leases: slices.Repeat([]*api.LeaseRequest{lease}, api.MaxManyRequests)}
+				renewals, err := c.RenewPipeline(t.Context())
+				check(t, err)
+				renewals.Send(m) // If it fails, Recv says why.
+				for left := len(m.Leases); left > 0; {
+					got, err := renewals.Recv()
+					check(t, err)
+					left -= len(got.Outcomes)
+				}
+				_, err = c.RenewMany(t.Context(), m)
+				check(t, err)
+			})
+		})
+	}
 }
 
 // Such is the first message of a caller that has just moved.

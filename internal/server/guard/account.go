@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harborline/tideline/api"
 )
 
 // This file has the size of every budget. docs/limits.md lists them for users.
@@ -97,6 +99,17 @@ func (a *Account) NewWaitingHold(use Use, evict func()) *Hold {
 func (a *Account) newDeferrableHold(evict func()) *Hold {
 	h := a.NewHold(Answers, evict)
 	h.deferrable = true
+	return h
+}
+
+// newRequestHold is NewHold for a request. Appends that wait for a dead shard keep their room
+// for longer than a lease lasts, so they leave some for other requests, such as many renewals.
+func (a *Account) newRequestHold(request any, evict func()) *Hold {
+	h := a.NewHold(Requests, evict)
+	switch request.(type) {
+	case *api.AppendRequest, *api.AppendManyRequest:
+		h.spare = a.bytes.useLimit / 16
+	}
 	return h
 }
 

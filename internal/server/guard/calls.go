@@ -40,13 +40,13 @@ func (g *Guard) Enter(conn *Conn, header string) (*Pass, error) {
 }
 
 // HoldRequest charges the memory of a request that is about to be served. The error
-// has a gRPC code. See Quota.NewHold for evict.
-func (a *Account) HoldRequest(bytes int, evict func()) (release func(), err error) {
+// has a gRPC code. request is nil if it has yet to be decoded. See Quota.NewHold for evict.
+func (a *Account) HoldRequest(request any, bytes int, evict func()) (release func(), err error) {
 	if bytes <= freeBytes {
 		return func() {}, nil
 	}
-	hold := a.acquire(Requests, bytes, evict)
-	if hold == nil {
+	hold := a.newRequestHold(request, evict)
+	if !hold.Take(bytes) {
 		return nil, errTooManyBytes
 	}
 	return hold.Close, nil

@@ -176,7 +176,7 @@ func (c *call) admitRequest(request any) (release func(), err error) {
 	if m, ok := request.(generatedMessage); ok {
 		bytes = m.SizeVT() + ElementBytes(request)
 	}
-	return c.pass.HoldRequest(bytes, c.evict)
+	return c.pass.HoldRequest(request, bytes, c.evict)
 }
 
 func checkUnary(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {

@@ -50,11 +50,11 @@ func (s pipelineStream) RecvMsg(request any) error {
 		return status.Errorf(codes.ResourceExhausted, "a message of %d bytes is over the limit of %d", size, api.MaxRequestBytes)
 	}
 	if size > freeBytes {
-		partial := s.call.pass.acquire(Requests, int(size), s.call.evict)
-		if partial == nil {
-			return errTooManyBytes
+		release, err := s.call.pass.HoldRequest(request, int(size), s.call.evict)
+		if err != nil {
+			return err
 		}
-		defer partial.Close()
+		defer release()
 		timeout := time.AfterFunc(RequestTimeout, func() { s.call.cancel(context.DeadlineExceeded) })
 		defer timeout.Stop()
 	}
@@ -72,14 +72,14 @@ func (s pipelineStream) RecvMsg(request any) error {
 	return s.call.pass.Allow(request)
 }
 
-// InFlight charges the caller of one gRPC call for the many requests in it. Those can
+// InFlight charges the caller of one gRPC call for the many appends in it. Those can
 // outlast the call, so each is given back by itself.
 type InFlight struct{ hold *Hold }
 
 // NewInFlight takes the context of the call.
 func NewInFlight(ctx context.Context) InFlight {
 	c := ctx.Value(callKey{}).(*call)
-	return InFlight{c.pass.NewHold(Requests, c.evict)}
+	return InFlight{c.pass.newRequestHold(new(api.AppendRequest), c.evict)}
 }
 
 // Take charges a request's bytes, or returns an error with a gRPC code.

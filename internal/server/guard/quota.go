@@ -127,6 +127,8 @@ type Hold struct {
 	waits bool
 	// deferrable is set if it can't grow while others of its use have over half of their limit.
 	deferrable bool
+	// spare is how much of its use's limit it must leave to other holds.
+	spare int
 
 	size   int
 	closed bool
@@ -195,13 +197,14 @@ func (h *Hold) resize(newSize func(size int) int) bool {
 // makeRoom closes other holds until h can grow, and reports whether it now can.
 func (h *Hold) makeRoom(growth int) (evicted []*Hold, ok bool) {
 	q, p, u := h.quota, h.quota.pool, &h.quota.byUse[h.use]
-	if h.size+growth > min(q.limitOf(h.use), p.limit) {
+	limit := q.limitOf(h.use) - h.spare
+	if h.size+growth > min(limit, p.limit) {
 		return nil, false
 	}
 	for {
 		var victim *Hold
 		switch {
-		case u.used+growth > q.limitOf(h.use), h.deferrable && u.used-h.size > q.useLimit/2:
+		case u.used+growth > limit, h.deferrable && u.used-h.size > q.useLimit/2:
 			victim = q.stalled(h.use)
 		case q.used+growth > q.limit:
 			victim = q.anyStalled()

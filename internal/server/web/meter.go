@@ -112,7 +112,7 @@ func (c *conn) readRequest(w http.ResponseWriter, r *http.Request, pass *guard.P
 		return nil, nil, status.Error(codes.Canceled, "the caller has closed its connection")
 	}
 	ctx, cancel := context.WithCancel(r.Context())
-	releaseBytes, err := pass.HoldRequest(copies*c.arrived()+elementBytes*bytes.Count(body, []byte(",")), cancel)
+	releaseBytes, err := pass.HoldRequest(nil, copies*c.arrived()+elementBytes*bytes.Count(body, []byte(",")), cancel)
 	if err != nil {
 		cancel()
 		return nil, nil, err
