@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -73,6 +74,7 @@ func (c *Client) runsCluster(l *api.TokenList) bool {
 // every node that answers has stopped taking it, and any other has had two seconds to.
 // While a shard's writer and one of its followers can't be reached, even by another node, they
 // may go on taking it. The call waits for them, and at its deadline gives ErrOutcomeUnknown.
+// A token that revokes itself waits only two seconds for them.
 func (c *Client) RevokeToken(ctx context.Context, name string) error {
 	ctx, cancel := c.until(ctx, c.deadline(ctx))
 	defer cancel()
@@ -80,6 +82,7 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 	var askedAt time.Duration
 	var anyAbsent bool
 	var reached []uint32
+	var doubt error
 	err := c.changeTokens(ctx, func(lists []*api.TokenList, absent []string) (*api.Tokens, error) {
 		anyAbsent = len(absent) > 0
 		if serial == 0 {
@@ -89,6 +92,11 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 				return nil, invalid("there is no token named %q that this one may revoke", name)
 			}
 			serial = tokens[i].Serial
+			// A token that revokes itself can ask nothing afterwards, and must not put that off for long.
+			_, own := access.Parse(c.config.Token)
+			if shards := c.shardsServedBy(absent); own == serial && len(shards) > 0 {
+				doubt = c.reachWriters(ctx, shards, c.now()+adminTimeout)
+			}
 		}
 		for _, l := range lists {
 			if l.Issued < serial || slices.ContainsFunc(l.Tokens, func(t *api.Token) bool { return t.Serial == serial }) {
@@ -100,14 +108,14 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 		if len(shards) == 0 {
 			return nil, nil
 		}
-		if err := c.reachWriters(ctx, shards); err != nil {
+		if err := c.reachWriters(ctx, shards, c.deadline(ctx)); err != nil {
 			return nil, err
 		}
 		// A writer that has just come back may have answered by itself, with an old map.
 		reached, askedAt = append(reached, shards...), c.now()
 		return &api.Tokens{Revoke: serial}, nil
 	})
-	if err != nil || !anyAbsent {
+	if err = cmp.Or(err, doubt); err != nil || !anyAbsent {
 		return err
 	}
 	// A node that refuses connections gets as long as a silent one. It may be a writer
@@ -136,9 +144,9 @@ func (c *Client) shardsServedBy(nodes []string) (shards []uint32) {
 
 // reachWriters waits until each shard has a writer that answers. One that answers
 // through another node is in touch with the cluster, and so hears of a revocation.
-func (c *Client) reachWriters(ctx context.Context, shards []uint32) error {
+func (c *Client) reachWriters(ctx context.Context, shards []uint32, deadline time.Duration) error {
 	results, err := c.awaitAll(ctx, len(shards), func(i int, done func(session.Result)) session.Op {
-		return c.session.Ping(shards[i], c.deadline(ctx), done)
+		return c.session.Ping(shards[i], deadline, done)
 	})
 	if err != nil {
 		return unfinishedChange(err)

@@ -9,4 +9,6 @@
 **Tests.** `TestARevocationIsNotConfirmedWhileAWriterAndItsFollowerAreAbsent`. `TestAClientThatReachesOneNodeRevokesAToken` bounds the cost.
 
 **Cost.** The command fails while such a pair is down, though the token is revoked at every other node, and a repeat then finds no such token. A client that reaches only one node takes one more round, 8 s in all.
-A token that revokes itself is denied before it can ask, so its revocation is confirmed as before.
+
+**A token that revokes itself** is denied before it can ask, so its revocation was still confirmed. It now pings those writers first, for at most two seconds, revokes itself in any case, and gives an unknown outcome if one didn't answer.
+The first test has that case too, which failed before. `TestATokenRevokesItselfThroughAllNodesOrOne` bounds the cost.

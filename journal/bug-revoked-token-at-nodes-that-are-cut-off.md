@@ -1,6 +1,6 @@
 # Nodes that are cut off during a revocation still serve that token
 
-**Open.** Two replicas that are cut off together serve their shard to a revoked token, though the revocation [is then not confirmed](bug-revocation-confirmed-too-soon.md). A node that is cut off alone still gives it status, metrics, routes and progress marks, but no records.
+**Open.** Two replicas that are cut off together serve their shard to a revoked token, and store its writes, though the revocation [is then not confirmed](bug-revocation-confirmed-too-soon.md). A node that is cut off alone still gives it status, metrics, routes and progress marks, but no records.
 
 **How it showed.** The outside check revoked a token while a node was frozen, and thawed that node with the others out of reach. After 1.5 s it answered the token's reads that allowed staleness. So did a node that was cut off without a pause.
 

@@ -149,6 +149,7 @@ func TestARevocationIsNotConfirmedWhileAWriterAndItsFollowerAreAbsent(t *testing
 	t.Parallel()
 	c := startSecure(t, localcluster.Config{Nodes: 5})
 	c.token("leaked", runsAll)
+	own := c.connect(c.token("own", runsAll))
 	writer, follower := c.pairWithoutMostVoters()
 	follower.Pause() // First, or it would take over between the two signals.
 	localcluster.Kill(writer, follower)
@@ -156,6 +157,12 @@ func TestARevocationIsNotConfirmedWhileAWriterAndItsFollowerAreAbsent(t *testing
 	defer cancel()
 	if err := c.admin.RevokeToken(ctx, "leaked"); err == nil {
 		t.Error("the revocation was confirmed")
+	}
+	if err := own.RevokeToken(deadline(t), "own"); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Errorf("a token that revoked itself got %v", err)
+	}
+	if _, err := own.Tokens(deadline(t)); !errors.Is(err, client.ErrDenied) {
+		t.Errorf("afterwards that token got %v", err)
 	}
 }
 
@@ -189,6 +196,16 @@ func TestAClientThatReachesOneNodeRevokesAToken(t *testing.T) {
 	check(t, err)
 	defer admin.Close()
 	check(t, admin.RevokeToken(t.Context(), "leaked"))
+}
+
+func TestATokenRevokesItselfThroughAllNodesOrOne(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, localcluster.Config{})
+	check(t, c.connect(c.token("first", runsAll)).RevokeToken(deadline(t), "first"))
+	own, err := client.New(client.Config{Addrs: c.addrs[:1], OnlyAddrs: true, TLS: c.trust, Token: c.token("own", runsAll), Timeout: patience})
+	check(t, err)
+	defer own.Close()
+	check(t, own.RevokeToken(t.Context(), "own"))
 }
 
 // It must wait two seconds for the node that is down, so it can't succeed in one.
