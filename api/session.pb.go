@@ -2121,7 +2121,9 @@ type NodeStatus struct {
 	// What an operator should change, though nothing is wrong yet.
 	Advice []string `protobuf:"bytes,131,rep,name=advice,proto3" json:"advice,omitempty"`
 	// Whether a limit has chosen records to remove, as far as this node knows, that can still be read.
-	Trimming      bool `protobuf:"varint,140,opt,name=trimming,proto3" json:"trimming,omitempty"`
+	Trimming bool `protobuf:"varint,140,opt,name=trimming,proto3" json:"trimming,omitempty"`
+	// The time of day on this node's machine, or 0. It is only to check an operator's clock by.
+	UnixSeconds   int64 `protobuf:"varint,141,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2364,6 +2366,13 @@ func (x *NodeStatus) GetTrimming() bool {
 		return x.Trimming
 	}
 	return false
+}
+
+func (x *NodeStatus) GetUnixSeconds() int64 {
+	if x != nil {
+		return x.UnixSeconds
+	}
+	return 0
 }
 
 type MemberStatus struct {
@@ -2944,7 +2953,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\x04R\x05start\"\xe3\b\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\"\x87\t\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -2982,7 +2991,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x11saved_map_version\x18\x81\x01 \x01(\x04R\x0fsavedMapVersion\x12&\n" +
 	"\x0erebuild_awaits\x18\x82\x01 \x03(\tR\rrebuildAwaits\x12\x17\n" +
 	"\x06advice\x18\x83\x01 \x03(\tR\x06advice\x12\x1b\n" +
-	"\btrimming\x18\x8c\x01 \x01(\bR\btrimming\x1a;\n" +
+	"\btrimming\x18\x8c\x01 \x01(\bR\btrimming\x12\"\n" +
+	"\funix_seconds\x18\x8d\x01 \x01(\x03R\vunixSeconds\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa7\x02\n" +

@@ -133,7 +133,8 @@ type LossOptions struct {
 // AcceptLoss gives up losses that Status has listed, so that their shards can go on,
 // and returns when the cluster has agreed to all of them. One that no node lists
 // any more is not given up, and the call then ends with ErrOutcomeUnknown. Rebuilding
-// the epoch store takes a node's certificate, and a token gets ErrDenied.
+// the epoch store takes a node's certificate, and a token gets ErrDenied. New positions
+// go on from this machine's time of day, so first compare that with the nodes' in Status.
 func (c *Client) AcceptLoss(ctx context.Context, losses []*api.Loss, options LossOptions) error {
 	deadline, err := c.begin(ctx)
 	if err != nil {

@@ -22,6 +22,16 @@ func TestStatusFindsEveryMemberFromOneAddress(t *testing.T) {
 	}
 }
 
+func TestStatusHasEachNodesTimeOfDay(t *testing.T) {
+	ctx, c := connect(t, client.Config{})
+	before := time.Now().Unix()
+	for _, n := range must(c.Status(ctx)).Nodes {
+		if n.UnixSeconds < before || n.UnixSeconds > time.Now().Unix() {
+			t.Errorf("%s says %d just after %d", n.Address, n.UnixSeconds, before)
+		}
+	}
+}
+
 func TestAChangeThatTheClusterWillNotMakeIsAnError(t *testing.T) {
 	ctx, c := connect(t, client.Config{})
 	wantError(t, c.Drain(ctx, nodes[0]), client.ErrInvalid) // Only two would be left.

@@ -96,6 +96,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-founders-of-one-zone.md](bug-founders-of-one-zone.md): Nodes that all name the same `--zone` found no cluster.
 - [bug-group-unseen-by-a-starved-supervisor.md](bug-group-unseen-by-a-starved-supervisor.md): A process that leaves its group while its supervisor is already starved can outlast an `--if-absent` lock.
 - [bug-holders-cut-off-beyond-away-after.md](bug-holders-cut-off-beyond-away-after.md): Holders that are cut off with a node for longer than `--away-after` lose their leases.
+- [bug-lossy-node-keeps-its-shards.md](bug-lossy-node-keeps-its-shards.md): A node that loses packets keeps its shards, though the others have room.
 - [bug-minority-keeps-the-callers-it-serves.md](bug-minority-keeps-the-callers-it-serves.md): A node that has lost most of the cluster doesn't say `cut_off` to a caller that it is serving.
 - [bug-new-rate-of-silence-is-held.md](bug-new-rate-of-silence-is-held.md): When gRPC callers begin to abandon many leases, as in a new cluster, the dead stay listed until that rate is usual.
 - [bug-new-watch-silent-behind-a-crowd.md](bug-new-watch-silent-behind-a-crowd.md): A new gRPC or HTTP watch can be silent for over 5 s behind its token's other new watches.
@@ -104,7 +105,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
 - [bug-restart-waits-for-an-absent-node.md](bug-restart-waits-for-an-absent-node.md): After a power cut or a crash, two nodes of three wait for the third.
 - [bug-revoked-token-at-nodes-that-are-cut-off.md](bug-revoked-token-at-nodes-that-are-cut-off.md): Nodes that are cut off during a revocation still serve that token.
-- [bug-second-rebuild-with-a-wrong-clock.md](bug-second-rebuild-with-a-wrong-clock.md): A second rebuild from the same old map, by a clock that is behind, gives out lower offsets.
+- [bug-second-rebuild-with-a-wrong-clock.md](bug-second-rebuild-with-a-wrong-clock.md): A second rebuild from the same old map, when most clocks are behind the first, gives out lower offsets.
 - [bug-second-slow-node-keeps-its-shards.md](bug-second-slow-node-keeps-its-shards.md): Of two nodes that are slow at once, one keeps its shards though the others have room.
 - [bug-stand-in-for-an-absent-home.md](bug-stand-in-for-an-absent-home.md): A stand-in's log grows beyond its `--max-bytes` while a home is down.
 - [bug-start-grows-with-the-history.md](bug-start-grows-with-the-history.md): A node's restart and its memory grow with the history that it retains.
@@ -139,6 +140,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-the-last-fixes-to-sessions.md](review-of-the-last-fixes-to-sessions.md): An independent review of the last fixes to sessions.
 - [review-of-the-last-fixes.md](review-of-the-last-fixes.md): An independent review of the last fixes.
 - [review-of-the-later-fixes.md](review-of-the-later-fixes.md): An independent review of the later fixes.
+- [review-of-the-open-bugs.md](review-of-the-open-bugs.md): An independent review of the reasons for leaving bugs open.
 - [review-of-the-reviews.md](review-of-the-reviews.md): An independent review of the reviewers' own fixes.
 - [review-of-unread-records.md](review-of-unread-records.md): An independent review of the fixes for records that could not be read.
 - [review-of-unsure-records-and-locks.md](review-of-unsure-records-and-locks.md): A review of unsure records, the lock's fuses, named watches and overtaken backups.

@@ -17,7 +17,7 @@ Killing those gives it back its CPU, and it then kills the rest. So this takes a
 | The command in a PID namespace, whose first process a fuse kills | 2 of 3 | That process needs a CPU to end the others. |
 | The command at nice 19 | 0 of 3 | Kept, where there is no privilege. Other programs can starve the supervisor as before. |
 
-A cgroup needs rights, and a process to write to it at the deadline. A filter that holds `setsid` and `setpgid` for the supervisor takes away the command's `sudo`. Those two were not built.
+A cgroup needs rights, and a process to write to it at the deadline. A filter that holds `setsid` and `setpgid` for the supervisor takes away the command's `sudo`. Those two were not built. The filter needs no CPU to hold a process, so it would probably close the hole: nothing here shows that no fix is possible.
 
 Give the fencing token in `$TIDELINE_INCARNATION` to whatever the lock protects.
 

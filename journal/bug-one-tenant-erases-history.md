@@ -19,4 +19,4 @@ What remains is the bug itself, for whoever sets the flag. `TestOneBusyStreamDoe
 - **Refuse a token's events near the limit** once it has its `fairshare`. The test failed, because the busy stream's appends were refused. A cluster with one tenant would stop at its limit, which is what the flag is there to avoid.
 
 **Why no rule keeps both.** In the test, the quiet event is the oldest record, and twice the limit is acknowledged after it. To stay within the limit a node must delete something, and [promise 18](../docs/promises.md) says that the oldest goes first.
-So the event is safe only if the flood is refused. Without the flag it is, by a full disk. To refuse only the flood takes a quota for each token, which is out of scope.
+So the event is safe only if the flood is refused. Without the flag it is, by a full disk. To refuse only the flood takes a quota for each token, which is out of scope. A quota that the operator sets has not been tried, and nothing here shows that it would fail.

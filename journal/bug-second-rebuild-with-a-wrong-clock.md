@@ -1,14 +1,22 @@
-# A second rebuild from the same old map, by a clock that is behind, gives out lower offsets
+# A second rebuild from the same old map, when most clocks are behind the first, gives out lower offsets
 
 **Open.**
 
 **How it shows.** Two voters' disks are lost, and the epoch store is rebuilt. Later two are lost again, and the survivor is on a disk from before the first rebuild. If the clock of the machine that runs `accept-loss` is then behind the time of the first, offsets and incarnations go on below those given out since, or repeat them. Promise 62 says that none is reused.
 
-**Cause.** The survivor has no trace of the first rebuild. Only the time of day keeps the second above it.
+**Cause.** The survivor has no trace of the first rebuild. Only the time of day keeps the second above it, and nothing checked that.
 
-**Why no fix keeps them rising.** The second rebuild has the disk that the first had, and an earlier time. The first could have been run at that time too, and must then have left room above itself. So nothing tells a rebuild which of the two it is, and the cluster has no other memory.
-A random jump would make a repeat unlikely. But the second would then be the lower in half of all cases, even by a right clock.
+**What was mended.** Each node's status has its time of day. `accept-loss` refuses if most nodes are over 30 s ahead of its own clock, or most are that far behind, since a first rebuild by a clock that is ahead does the same harm. So one wrong machine neither causes this nor holds up a recovery.
+The tests are `TestNoLossIsAcceptedByAClockThatMostNodesContradict` and `TestStatusHasEachNodesTimeOfDay`. Once, by hand, we set the command's clock back by a minute, and it refused to rebuild a real cluster.
+The cost is a field in the status, and an operator who may have to set a clock first.
 
-**What was tried.** [A map that has the earlier rebuild](bug-rebuild-reused-offsets.md) needs no clock.
+**What remains.** The command's clock and those of half the nodes are wrong together, or two rebuilds are within about a minute. A program that calls `AcceptLoss` itself must compare the clocks itself.
+
+**Why nothing in the cluster can tell then.** The second rebuild has the disk that the first had, and an earlier time on every clock. The first could have been run at that time too, and must then have left room above itself. So no rule keeps offsets rising.
+
+- The dates of the survivor's files are from before the first rebuild, so they contradict only a clock that is further back still.
+- A random jump would make a repeat unlikely, but can't make the second the higher. Offsets that go back are the harm: a cursor skips the new events, and a fence takes an old holder for the newest. It was not built.
+
+[A map that has the earlier rebuild](bug-rebuild-reused-offsets.md) needs no clock.
 
 **Test.** `TestARebuildGoesOnAboveOneThatItHasForgottenThoughItsClockIsBehind` is expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** At most one node in ten is relieved, and one in a small cluster (`View.Budget`). That budget came after [a busy cluster had relieved one healthy node after another](reacting.md), and collapsed.
 
+The one that is not relieved may even be given a shard, since homes are ordered by load alone.
+
 **What was tried.** Without the budget, the test below passes. But `HasRoom` reckons only with one more node's work, and several can be relieved in one step, so that would bring the risk of a collapse back. A rule that reckons with all of them was not tried.
 
 **Test.** `TestTwoSlowNodesAreRelievedIfTheOthersHaveRoom` is expected to fail. `TestOnlyTheSlowestOfTwoSlowNodesIsRelieved` guards the budget, so a fix must restage it on a busy cluster.

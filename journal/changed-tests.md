@@ -253,7 +253,7 @@ Counts are of story seeds 1 to 200. None of the failures broke a promise.
 | `TestCheckpointsOfManyShardsAreSentAFewAtATime` failed on 7 | It counted an envelope's answers as checkpoints. In the seed that we traced, one of the two was a page of records. | It counts checkpoints, and passes on all. Without the pace it fails on 20 of 20, as it did before. |
 | `TestAStandInDoesNotWaitForALimpingSource` failed on 8 | The mean time of syncs is damped, so with four syncs a second the verdict took 4.3 s in one seed and 5.4 s in another. The stand-in chose its source after 5.2 s. | None. We made it wait for the verdict, but an independent review found that this raised its limit from about 5.2 s to 33 s, so the story is as it was. |
 | `TestAWriterCannotReviveAnEpochThatTheMapHasForgotten` fails on 5 | Both of the sleeper's followers had been restarted. It wakes to their closed links, and seals its epoch before anyone tells it to, so the story misses its branch. | None. Without the check of that branch, it passes on all. |
-| `TestTwoNodesThatAreAboutAsSlowDoNotTakeTurns` fails on 21 of seeds 0 to 39, the same at ad4b8b0 and b68258c | It wants no epoch to end after 9 s. On those seeds a follower or a writer moves once more, at 12 or 14 s, and then nothing does. | None. |
+| `TestTwoNodesThatAreAboutAsSlowDoNotTakeTurns` fails on 21 of seeds 0 to 39, the same at ad4b8b0 and b68258c | It wants no epoch to end after 9 s. On those seeds a follower or a writer moves once more, at 12 or 14 s, and then nothing does. That follows the first ordering of homes by load. | [The nodes turn slow after that](review-of-the-open-bugs.md), and it passes on all. |
 | `TestOneLateNodeMakesTheClusterPatientForAWhile` fails on none | The failover that was near its limit of 130 ms now takes 61 to 71 ms. | None. |
 
 The same review found the change to `TestCheckpointsOfManyShardsAreSentAFewAtATime` as strict as before.

@@ -25,7 +25,7 @@ A review of ad4b8b0 listed the sentences that had been added to excuse a failure
 
 | the limit | promise |
 | --- | --- |
-| [A second rebuild needs a right clock](bug-second-rebuild-with-a-wrong-clock.md). | 62 |
+| [A second rebuild needs most clocks to be right](bug-second-rebuild-with-a-wrong-clock.md). | 62 |
 | [One tenant can erase the others' history](bug-one-tenant-erases-history.md). | 18, 68 |
 | [Fewer than ten clients that reach no node](bug-few-clients-that-reach-no-node.md) lose their leases. A soak's 9 lost leases fit this, which is unproven. | 38 |
 | [A hold ends at `--away-after`](bug-holders-cut-off-beyond-away-after.md). | 37 |
@@ -34,6 +34,7 @@ A review of ad4b8b0 listed the sentences that had been added to excuse a failure
 | [Subscriptions can move a starved node's shards](bug-subscriptions-on-a-starved-node.md). | 68 |
 | [Dead instances stay listed without limit](bug-dead-leases-outlive-their-bound.md) while a writer is overloaded or in a minority. | 40 |
 | [Of two slow machines, one is relieved](bug-second-slow-node-keeps-its-shards.md). | 51 |
+| [A node that loses packets is not relieved](bug-lossy-node-keeps-its-shards.md). | 51 |
 | [A long history makes a restart slow](bug-start-grows-with-the-history.md). | 54 |
 
 ## No fix is possible
@@ -62,6 +63,5 @@ These have no test that is expected to fail, and no proof that they must be so.
 | --- | --- |
 | A silent lease takes 2 s to go, and not one. A slow or full writer's successor may start its TTL afresh. A crowd's short leases are held as long as its longest. | 40 says 2 s, and excepts an unplanned change of writer and a doubt. |
 | With no CPU to spare, a silent follower keeps its place for 20 s. | The shard serves meanwhile (44), and the follower then goes (51). |
-| A node that loses packets is not relieved. | A review dropped 5 to 50% of one node's. No append failed, no lease was lost, and waits stayed under a second (44). |
-| After an accepted loss, a watcher can get a second resync. | It is told, and gets a true snapshot (62). |
+| After an accepted loss, a watcher can get a second resync. | It is told, and gets a true snapshot (62). 30 would forbid it, but holds only for one bad disk at a time. |
 | An operator can't cancel a drain. | No promise has that. One that can't end is called off. |

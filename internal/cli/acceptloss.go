@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -35,6 +36,9 @@ lost their disks with empty ones, and so must every node in --addr and --join. L
 that you know of in --addr. The map may lack a revocation, so a rebuild revokes every
 token. To keep them, check "tideline token list" and add --keep-tokens.
 In a cluster with tokens, a rebuild takes --certs.
+
+New offsets go on from this machine's time of day. The command refuses if the
+clocks of most nodes differ from that.
 
 Without --yes it only lists what would be given up.`,
 		Example: `  tideline accept-loss
@@ -80,10 +84,12 @@ func acceptLoss(ctx context.Context, in invocation, yes bool, options client.Los
 	if slices.ContainsFunc(losses, (*api.Loss).GetEpochStore) {
 		in.out.note(rebuildWarning, strings.Join(overview.Members(status), ", "))
 	}
-	switch {
+	switch why := overview.ClockRefusal(status, time.Now()); {
 	case len(listed) == 0:
 		in.out.note("No node reports a loss, so there is nothing to accept.")
 		return nil
+	case why != "":
+		return fmt.Errorf("nothing was changed: %s", why)
 	case !yes:
 		return errors.New("nothing was changed: add --yes to give these records up for good")
 	}

@@ -22,6 +22,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -183,6 +184,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		Log:    c.Log,
 
 		Problems: c.certProblems, ClientLag: l.clientLag, RenewalLag: l.renewalLag, InTurns: l.timeInTurns, Background: l.background,
+		UnixSeconds: func() int64 { return time.Now().Unix() },
 	})
 	port, err := openPort(c, listener, l, peers, store)
 	if err != nil {

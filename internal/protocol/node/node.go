@@ -66,8 +66,9 @@ type Node struct {
 	onTokens    func(cluster uint64, tokens access.Tokens)
 	tokensOf    *shardmap.Map
 	revocations revocations
-	// worldsProblems is World.Problems.
+	// worldsProblems is World.Problems, and unixSeconds is World.UnixSeconds.
 	worldsProblems func() []string
+	unixSeconds    func() int64
 	// budgetOf is World.Budget.
 	budgetOf func(family uint64, evict func()) Budget
 	// onForwarded is World.Forwarded.
@@ -99,7 +100,7 @@ type Node struct {
 // New boots a node.
 func New(given Config, w World) *Node {
 	c := given.withDefaults()
-	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, budgetOf: w.Budget, worldsProblems: w.Problems, onForwarded: w.Forwarded, counters: map[string]uint64{}, lastComplained: w.Now()}
+	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, budgetOf: w.Budget, worldsProblems: w.Problems, unixSeconds: w.UnixSeconds, onForwarded: w.Forwarded, counters: map[string]uint64{}, lastComplained: w.Now()}
 	n.snapshotBytes, n.reach = map[uint64]int{}, Reach{Unfit: true}
 	n.revocations.mapVersions = map[string]uint64{}
 	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Count: func(b tally.Branch) {

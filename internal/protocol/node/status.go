@@ -41,6 +41,9 @@ func (n *Node) Status() *api.NodeStatus {
 		},
 	}
 	maps.Copy(status.Counters, n.counters)
+	if n.unixSeconds != nil {
+		status.UnixSeconds = n.unixSeconds()
+	}
 	m := n.host.Map
 	if m == nil {
 		return status

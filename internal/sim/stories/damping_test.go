@@ -35,6 +35,7 @@ func TestWhenMostNodesAreSlowNoneIsBlamed(t *testing.T) {
 
 func TestTwoNodesThatAreAboutAsSlowDoNotTakeTurns(t *testing.T) {
 	s := begin(t, five)
+	s.Run(16 * time.Second) // Until the homes are first ordered by load, which moves a shard whose first home is relieved.
 	s.delay(30*time.Millisecond, from(s.Nodes[0]))
 	s.delay(35*time.Millisecond, all(from(s.Nodes[1]), func(sim.Message) bool { return s.Now()/(8*time.Second)%2 == 1 }))
 	s.delay(25*time.Millisecond, from(s.Nodes[1]))

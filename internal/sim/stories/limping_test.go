@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/sim"
@@ -122,6 +123,22 @@ func TestTwoSlowNodesAreRelievedIfTheOthersHaveRoom(t *testing.T) {
 	s.delay(55*time.Millisecond, from(slow...))
 	s.Run(15 * time.Second)
 	s.expect(len(s.writtenBy(slow[0]))+len(s.writtenBy(slow[1])) == 0, "a slow node still writes")
+}
+
+// TCP turns packet loss into stalls of one connection at a time, each for a retransmission timeout.
+func TestANodeThatLosesPacketsIsRelieved(t *testing.T) {
+	if knownbug.Expect(t, "lossy-node-keeps-its-shards", `a lossy node still writes`) {
+		return
+	}
+	s := begin(t, five)
+	s.trickle()
+	lossy := s.Nodes[0]
+	s.Every(400*time.Millisecond, func() {
+		connection := all(from(lossy), to(s.Others(lossy)[s.Rand.IntN(len(s.Nodes)-1)]), on(peer.Replication))
+		s.After(200*time.Millisecond, s.Hold(connection).Release)
+	})
+	s.Run(10 * time.Second)
+	s.expect(s.mostWrittenIn(10*time.Second, lossy) == 0, "a lossy node still writes")
 }
 
 func TestAProbationEndsWhenAnotherNodeFails(t *testing.T) {
