@@ -110,9 +110,6 @@ var lies = []lie{
 		unwarned.Held = ""
 		return append(ops, unwarned)
 	}},
-	{"L2", "a lease expires under its holder", kindEntry, func(o *op) bool { return isExpiry(o) && o.Entries[0].Instance != "contended" }, func(o *op) []op {
-		return []op{{Kind: kindLetGo, Entries: o.Entries, Sent: o.Got + time.Hour}}
-	}},
 	{"L3", "a current watcher is told to resync", kindEntry, isAppend, edit(func(o *op) {
 		o.Kind, o.Spans, o.Entries = kindResync, []span{{Shard: o.Entries[0].Shard, Next: o.Entries[0].Offset + 1}}, nil
 	})},
@@ -128,6 +125,19 @@ var lies = []lie{
 	{"D9", "a repeat with a key is refused", kindRepeat, hasEntries, edit(func(o *op) { o.Error, o.Refused = "aborted", true })},
 	{"D9", "a key is taken for other events", kindWrite, func(o *op) bool { return o.Key != "" }, edit(func(o *op) { o.Reused = true })},
 	{"D10", "a resent append gets no verdict", kindWrite, isResent, edit(func(o *op) { o.Error, o.Got = "unknown", o.Sent })},
+}
+
+// holderLie needs a lease whose registration was acknowledged, since nobody holds any other.
+func holderLie(ops []op) lie {
+	held := map[leaseID]bool{}
+	for _, o := range ops {
+		if o.Kind == kindWrite && o.ok() && o.Entries[0].Type == client.Registered && o.Entries[0].Instance != "contended" {
+			held[leaseOf(o.Entries[0])] = true
+		}
+	}
+	return lie{"L2", "a lease expires under its holder", kindEntry, func(o *op) bool { return isExpiry(o) && held[leaseOf(o.Entries[0])] }, func(o *op) []op {
+		return []op{{Kind: kindLetGo, Entries: o.Entries, Sent: o.Got + time.Hour}}
+	}}
 }
 
 func isGuestWrite(o *op) bool { return o.Token != "" }
@@ -162,9 +172,9 @@ func liesFor(ops []op) []lie {
 	case has(kindLoss):
 		return slices.Concat(lossLies, tokenLies)
 	case has(kindGrant):
-		return slices.Concat(lies, tokenLies)
+		return slices.Concat(lies, []lie{holderLie(ops)}, tokenLies)
 	}
-	return lies
+	return slices.Concat(lies, []lie{holderLie(ops)})
 }
 
 // tamper tells each lie by itself, and fails unless the checker finds a new breach

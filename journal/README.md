@@ -154,6 +154,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-accept-loss-piled-up-questions.md](bug-accept-loss-piled-up-questions.md): While a member was slow, each retry of `accept-loss` asked everyone about every loss again.
 - [bug-appends-never-waited-again.md](bug-appends-never-waited-again.md): After an outage, a client's keyed appends to new streams never again waited for room.
 - [bug-appends-took-the-room-of-renewals.md](bug-appends-took-the-room-of-renewals.md): Appends that waited for a dead shard could take their token's room, and fail its renewals.
+- [bug-audit-lied-about-a-lease-without-a-holder.md](bug-audit-lied-about-a-lease-without-a-holder.md): The audit failed its own check, by a lie about a lease that nobody held.
 - [bug-audit-lost-its-frozen-nodes.md](bug-audit-lost-its-frozen-nodes.md): An audit in the background lost two frozen nodes, and nothing said how they had ended.
 - [bug-backlog-ends-as-unknown.md](bug-backlog-ends-as-unknown.md): After a short loss of answers, half of a backlog ended as "outcome unknown".
 - [bug-backup-lacks-events-that-age-out.md](bug-backup-lacks-events-that-age-out.md): A backup could succeed without events that outlived the retention while it copied.
