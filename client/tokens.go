@@ -142,23 +142,31 @@ func (c *Client) shardsServedBy(nodes []string) (shards []uint32) {
 	return shards
 }
 
-// reachWriters waits until each shard has a writer that answers. One that answers
-// through another node is in touch with the cluster, and so hears of a revocation.
+// reachWriters waits until each shard has a writer that answers, and is not cut off, so that it
+// hears of a revocation. An answer alone doesn't show that: its forwarder may be cut off with it.
 func (c *Client) reachWriters(ctx context.Context, shards []uint32, deadline time.Duration) error {
-	results, err := c.awaitAll(ctx, len(shards), func(i int, done func(session.Result)) session.Op {
-		return c.session.Ping(shards[i], deadline, done)
-	})
-	if err != nil {
-		return unfinishedChange(err)
-	}
-	for _, r := range results {
-		if r.Err != nil {
+	for {
+		results, err := c.awaitAll(ctx, len(shards), func(i int, done func(session.Result)) session.Op {
+			return c.session.Ping(shards[i], deadline, done)
+		})
+		if err != nil {
+			return unfinishedChange(err)
+		}
+		i := slices.IndexFunc(results, func(r session.Result) bool { return r.Err != nil || r.Response.CutOff })
+		if i < 0 {
+			return nil
+		}
+		if r := results[i]; r.Err != nil || c.now()+adminInterval >= deadline {
 			_, replicas := c.Route(r.Shard)
-			return &session.Error{Outcome: ErrOutcomeUnknown, Cause: errors.Unwrap(r.Err), Detail: fmt.Sprintf(
+			return &session.Error{Outcome: ErrOutcomeUnknown, Cause: cmp.Or(errors.Unwrap(r.Err), context.DeadlineExceeded), Detail: fmt.Sprintf(
 				"the nodes that answer have revoked the token, but those of %v that don't may serve it shard %d until they are back", replicas, r.Shard)}
 		}
+		select {
+		case <-time.After(adminInterval):
+		case <-ctx.Done():
+			return unfinishedChange(ctx.Err())
+		}
 	}
-	return nil
 }
 
 // Tokens lists the tokens that this client could revoke, oldest first.

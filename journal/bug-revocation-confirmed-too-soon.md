@@ -12,3 +12,7 @@
 
 **A token that revokes itself** is denied before it can ask, so its revocation was still confirmed. It now pings those writers first, for at most two seconds, revokes itself in any case, and gives an unknown outcome if one didn't answer.
 The first test has that case too, which failed before. `TestATokenRevokesItselfThroughAllNodesOrOne` bounds the cost.
+
+**A forwarder that was cut off too.** On five real nodes, the pair was cut off with a third node, which had restarted and so gave no list. The operator reached that one, and it forwarded the pings. The command succeeded, and the pair stored the token's appends.
+A writer's answer now counts only if it doesn't say `cut_off` (`TestARevocationWaitsForAWriterThatSaysThatItIsCutOff`, which failed before), and that case fails as it should. It rests on the writer missing most nodes or some shard, which on the larger side of a cluster with very few shards it may not.
+So a client that reaches neither a writer nor its follower by itself also fails while any shard is down. One that reaches a single node took 8.6 s in three runs, and in a fourth ran out of the default 10 s, with the token revoked: give it a longer `--timeout`.

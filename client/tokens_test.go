@@ -1,0 +1,59 @@
+package client_test
+
+import (
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/session"
+)
+
+// A forwarder is the only node in reach, and has one token. The writer of
+// the one shard answers pings through it, and says at first that it is cut off.
+type forwarder struct {
+	answers     chan *api.Response
+	cutOffUntil time.Time
+	revoked     bool
+}
+
+func (f *forwarder) Send(r *api.Request) {
+	answer := &api.Response{Id: r.Id, CutOff: r.To != "" && time.Now().Before(f.cutOffUntil)}
+	switch {
+	case r.Hello != nil:
+		answer.Routes = &api.Routes{
+			Cluster: 1, Version: 1, ShardCount: 1, Nodes: []string{"writer:1", "follower:1", "forwarder:1"},
+			Shards: []*api.Route{{Epoch: 1, Replicas: []uint32{0, 1, 2}}},
+		}
+	case r.Tokens != nil:
+		answer.Tokens = &api.TokenList{Issued: 1}
+		if f.revoked = f.revoked || r.Tokens.Revoke == 1; !f.revoked {
+			answer.Tokens.Tokens = []*api.Token{{Name: "leaked", Serial: 1}}
+		}
+	}
+	f.answers <- answer
+}
+
+func (f *forwarder) Receive() ([]*api.Response, error) {
+	if answer, open := <-f.answers; open {
+		return []*api.Response{answer}, nil
+	}
+	return nil, io.EOF
+}
+
+func (f *forwarder) Close() { close(f.answers) }
+
+// Whoever forwards to it may be cut off too, and give no list because it has restarted.
+func TestARevocationWaitsForAWriterThatSaysThatItIsCutOff(t *testing.T) {
+	for cutOffFor, want := range map[time.Duration]error{6 * time.Second: nil, time.Hour: client.ErrOutcomeUnknown} {
+		synctest.Test(t, func(t *testing.T) {
+			c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 20 * time.Second}, func() session.LocalConn {
+				return &forwarder{answers: make(chan *api.Response, 16), cutOffUntil: time.Now().Add(cutOffFor)}
+			}))
+			defer c.Close()
+			wantError(t, c.RevokeToken(t.Context(), "leaked"), want)
+		})
+	}
+}
