@@ -25,6 +25,6 @@ The records don't say which end was too slow to connect, since both were starved
 | The nodes, all on two cores | none |
 | The generator, on two cores | 2,198 |
 
-That points at the holders, and does not prove it of each of the 495. To the cluster, a starved holder is [one that reaches no node](bug-few-clients-that-reach-no-node.md). In the last run some went at their TTL, probably because so much silence had become the usual rate. By reading the code, handshakes that wait at a node are no reason for doubt, so a few holders that can't get in for three TTLs could lose their leases. No run has shown that.
+That points at the holders, and does not prove it of each of the 495. To the cluster, a starved holder is [one that reaches no node](bug-few-clients-that-reach-no-node.md). In the last run some went at their TTL, probably because so much silence had become the usual rate. Handshakes that waited at a node were no reason for doubt then, which [could cost a lease](bug-holder-waits-for-a-handshake.md). Whether it did in these runs is not known.
 
 **What changed.** Both still fail or mark a run, since a caller did wait too long, and an excuse could hide a node's fault. A P4e finding now gives the request's error, so that the next one says how it ended (`TestARequestThatEndsLateIsCountedWithItsError`).

@@ -47,6 +47,8 @@ type loop struct {
 	poller *poller.Poller
 	guard  *guard.Guard
 	timer  *time.Timer
+	// handshakeLag is the port's. It is set before the first turn.
+	handshakeLag func() time.Duration
 	// ended takes the first reason to stop, which is nil after a handover.
 	ended  chan error
 	ending atomic.Bool
@@ -70,6 +72,7 @@ type loop struct {
 func newLoop(log *slog.Logger) (l *loop, err error) {
 	l = &loop{log: log, timer: time.NewTimer(0), ended: make(chan error, 1), stopped: make(chan struct{})}
 	l.lastReach.Store(new(timedReach))
+	l.handshakeLag = func() time.Duration { return 0 }
 	l.inbox = newInbox(func() bool { return l.poller.Paced() })
 	l.poller, err = poller.New(l.afterReading)
 	return l, err
@@ -202,7 +205,7 @@ func (l *loop) clientLag() time.Duration {
 	return max(l.poller.Lag(), l.inbox.renewalLag(now()))
 }
 
-// renewalLag implements node.World.
+// renewalLag implements node.World. A caller that waits for a handshake may be any tenant's holder.
 func (l *loop) renewalLag() (shared time.Duration, byFamily map[uint64]time.Duration) {
 	byFamily = map[uint64]time.Duration{}
 	for payer, lag := range l.poller.RenewalLags() {
@@ -215,7 +218,7 @@ func (l *loop) renewalLag() (shared time.Duration, byFamily map[uint64]time.Dura
 	for _, family := range l.inbox.turnedAway(now()) {
 		byFamily[family] = math.MaxInt64
 	}
-	return max(shared, l.inbox.renewalLag(now())), byFamily
+	return max(shared, l.inbox.renewalLag(now()), l.handshakeLag()), byFamily
 }
 
 // background implements node.World.

@@ -58,7 +58,7 @@ func openPort(c Config, listener net.Listener, l *loop, peers *transport.Peers, 
 		c.Log.Warn("the limit on open files leaves room for fewer clients than --max-connections: raise it with ulimit -n", "connections", room)
 	}
 	mux := transport.NewMux(l.guard.Listen(poller.Listener{Listener: listener}), c.Log)
-	mux.TLS = c.serverTLS
+	mux.TLS, l.handshakeLag = c.serverTLS, mux.HandshakeLag
 	mux.Handle(transport.PeerPreamble, l.admitPeers(peers.Serve))
 	mux.Handle(api.SessionPreamble, l.serveSession)
 	grpcListener := mux.Listen(transport.HTTP2Preamble)

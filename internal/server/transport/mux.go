@@ -46,6 +46,9 @@ func NewMux(listener net.Listener, log *slog.Logger) *Mux {
 	return &Mux{listener: listener, log: log, computing: &turnstile{free: max(runtime.GOMAXPROCS(0)/4, 1)}}
 }
 
+// HandshakeLag returns how long callers have been waiting for the node to compute a handshake.
+func (m *Mux) HandshakeLag() time.Duration { return m.computing.lag() }
+
 // Handle gives handle the connections that begin with preamble, each on its own
 // goroutine. The first route that matches wins, so the empty preamble goes last.
 // Unless handle keeps it (see Conn.Keep), a connection is closed when handle

@@ -3,6 +3,7 @@ package transport
 import (
 	"container/list"
 	"sync"
+	"time"
 )
 
 // A turnstile has the tokens with which handshakes compute. Callers give up soon, so in a crowd the
@@ -11,8 +12,13 @@ import (
 type turnstile struct {
 	mu   sync.Mutex
 	free int
-	// Each line has a chan struct{} for each handshake, the newest first.
+	// Each line has a waiter for each handshake, the newest first.
 	lines [ranks]list.List
+}
+
+type waiter struct {
+	turn  chan struct{}
+	since time.Time
 }
 
 // A rank names a line. They are served in this order.
@@ -35,7 +41,7 @@ func (t *turnstile) join(r rank) (turn chan struct{}, leave func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	turn, line := make(chan struct{}), &t.lines[r]
-	place := line.PushFront(turn)
+	place := line.PushFront(waiter{turn, time.Now()})
 	t.admit()
 	return turn, func() {
 		t.mu.Lock()
@@ -50,6 +56,18 @@ func (t *turnstile) join(r rank) (turn chan struct{}, leave func()) {
 	}
 }
 
+// lag returns the longest that a handshake has been waiting. Those that drag have only themselves to blame.
+func (t *turnstile) lag() (longest time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for r := range dragging {
+		if oldest := t.lines[r].Back(); oldest != nil {
+			longest = max(longest, time.Since(oldest.Value.(waiter).since))
+		}
+	}
+	return longest
+}
+
 func (t *turnstile) release() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -60,7 +78,7 @@ func (t *turnstile) release() {
 func (t *turnstile) admit() {
 	for r := range ranks {
 		for line := &t.lines[r]; t.free > 0 && line.Len() > 0; t.free-- {
-			close(line.Remove(line.Front()).(chan struct{}))
+			close(line.Remove(line.Front()).(waiter).turn)
 		}
 	}
 }

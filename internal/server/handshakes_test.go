@@ -1,0 +1,76 @@
+package server
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/server/certs"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newIdentity(t *testing.T) *certs.Identity {
+	authority, err := certs.OpenAuthority(t.TempDir())
+	check(t, err)
+	dir := t.TempDir()
+	check(t, authority.Issue(dir, []string{"127.0.0.1"}, time.Hour))
+	id, err := certs.Load(dir)
+	check(t, err)
+	return id
+}
+
+// The nodes are well, except that the handshakes of a crowd get no CPU for longer than the TTL.
+func TestAHolderThatWaitsForAHandshakeKeepsItsLease(t *testing.T) {
+	const ttl = 3 * time.Second
+	id, computing, fed := newIdentity(t), make(chan struct{}, 1000), make(chan struct{})
+	starved := id.Server().Clone()
+	starved.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if hello.ServerName == "crowd" {
+			computing <- struct{}{}
+			select {
+			case <-fed:
+			case <-t.Context().Done():
+			}
+		}
+		return nil, nil
+	}
+	addrs := []string{freeAddr(t), freeAddr(t), freeAddr(t)}
+	for _, addr := range addrs {
+		config, result := Config{
+			Dir: t.TempDir(), Listen: addr, Log: slog.New(slog.DiscardHandler), Node: node.Config{Join: addrs, Shards: 1},
+			serverTLS: func() *tls.Config { return starved }, clientTLS: id.Client,
+		}, make(chan error)
+		go func() { result <- Run(t.Context(), config) }()
+		t.Cleanup(func() { check(t, <-result) })
+	}
+	connect := func() *client.Client {
+		c, err := client.New(client.Config{Addrs: addrs, TLS: id.Client, Timeout: time.Minute})
+		check(t, err)
+		t.Cleanup(func() { c.Close() })
+		return c
+	}
+	ack, err := connect().RegisterOnce(t.Context(), client.Instance{Service: "s", Name: "a", TTL: ttl}, false)
+	check(t, err)
+
+	tokens := max(runtime.GOMAXPROCS(0)/4, 1)
+	for _, addr := range addrs {
+		for range tokens {
+			go tls.Dial("tcp", addr, &tls.Config{ServerName: "crowd"})
+		}
+	}
+	for range tokens * len(addrs) {
+		<-computing
+	}
+	time.AfterFunc(ttl+2*time.Second, func() { close(fed) })
+	check(t, connect().Renew(t.Context(), "s", "a", ack.Incarnation()))
+}
