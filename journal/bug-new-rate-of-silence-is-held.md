@@ -4,7 +4,7 @@
 
 **How it shows.** Over gRPC and HTTP each instance is a client. A tenant is new, or has had few silent clients, and then ten or more fall silent in every half of a TTL, with no fault. Its writers hold those leases for `mass_silence`, with the warning. No live lease is lost.
 
-In [a check from outside](checking-the-fixes-from-outside.md), about three clients a second fell silent, and dead leases went up to 41 s late. With 6,000 leases they went up to 60 s late. `harborline.json` with `--api grpc` meets it from 5% of its scale. In a model of five writers with TTLs of 10 s they go up to 55 s late, or 80 to 111 s if all the holders started within a second, and so fall silent in waves.
+In [a check from outside](checking-the-fixes-from-outside.md), about three clients a second fell silent, and dead leases went up to 41 s late. With 6,000 leases they went up to 60 s late. `harborline.json` with `--api grpc` meets it from 5% of its scale. Since those runs, [each lease's share in a hold is limited](bug-later-crowds-kept-the-dead.md): in a model of five writers with TTLs of 10 s they go up to 40 s late, also if all the holders started within a second, and so fall silent in waves.
 
 Such callers also get a hold after all nodes have been starved of CPU, or restarted. Leases don't age while their writer doubts or is down, so those that were abandoned meanwhile count as falling silent together when that ends. After a power cut of all nodes, that hold lasted 41 s.
 

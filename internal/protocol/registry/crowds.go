@@ -27,6 +27,9 @@ const (
 	crowdDeviations, crowdMargin = 5, 3
 	// forgottenAfterTTLs is how many of its TTLs a silence in a crowd keeps that crowd held.
 	forgottenAfterTTLs = 3
+	// heldForTTLs is how long a lease may be silent and still share that hold. Later crowds would keep it
+	// for ever. It is one more, since an outage's silences begin up to a TTL apart.
+	heldForTTLs = forgottenAfterTTLs + 1
 	// usualAfterTTLs is how long clients must go on falling silent for that to be the usual rate.
 	// An outage silences all of its clients within one TTL.
 	usualAfterTTLs = 2
@@ -65,6 +68,8 @@ type census struct {
 	freshTTLs float64
 	// stragglers is how many are still silent, of those that were when a crowd was found.
 	stragglers int
+	// longest is the longest TTL that is silent and not yet forgotten, and longestElsewhere is the same of the other writers.
+	longest, longestElsewhere time.Duration
 	// The rest is for reports.go: some of each kind by name, and whether all writers together have a crowd of them.
 	namedFresh, namedStragglers []uint64
 	freshInAll, stragglersInAll bool
@@ -77,6 +82,11 @@ func (n *tenant) hasFreshCrowd(now time.Duration) bool {
 // holdsCrowd reports whether the leases that fell silent in a crowd are still held.
 func (n *tenant) holdsCrowd(now time.Duration) bool {
 	return n.hasFreshCrowd(now) || n.stragglers >= crowd || n.stragglersInAll || now < n.toldUntil
+}
+
+// hasOutlasted reports whether a lease has been silent for too long to belong to any crowd that is still held.
+func (n *tenant) hasOutlasted(t *lease, now time.Duration) bool {
+	return t.age(now) >= heldForTTLs*max(t.ttl, n.longest, n.longestElsewhere)
 }
 
 // allSilent reports whether the tenant has many clients, and none was heard in the time
@@ -175,6 +185,9 @@ func (e *Evidence) countSilent(shards []*Leases, suspects map[client]suspect, no
 		if !c.fresh && t.age(now) <= term(t.ttl) {
 			c.fresh, n.fresh, n.freshTTLs = true, n.fresh+1, n.freshTTLs+float64(t.ttl)
 			n.namedFresh = name(n.namedFresh, t.client)
+		}
+		if t.age(now) < forgottenAfterTTLs*t.ttl {
+			n.longest = max(n.longest, t.ttl)
 		}
 		if !c.straggler && t.inCrowd && t.age(now) < forgottenAfterTTLs*t.ttl {
 			c.straggler, n.stragglers = true, n.stragglers+1

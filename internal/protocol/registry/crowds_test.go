@@ -384,3 +384,34 @@ func TestARackOfTwoTenantsKeepsItsLeases(t *testing.T) {
 		t.Errorf("%d live leases expired", lost)
 	}
 }
+
+// Twenty more are abandoned together every two TTLs, so there is always a crowd.
+func TestLaterCrowdsDoNotKeepTheDeadOfAnEarlierOne(t *testing.T) {
+	c := startCluster(1, 200, 0)
+	for wave := range 6 {
+		c.run(20 * sec)
+		for _, h := range c.holders[20*wave:][:20] {
+			h.hasGiven = true
+		}
+	}
+	if c.run(sec); c.latest > 41*sec {
+		t.Errorf("a lease went %v late", c.latest)
+	}
+}
+
+func TestARacksShortLeasesAreHeldAsLongAsItsLongOnesAtAnotherWriter(t *testing.T) {
+	c := startCluster(1, 0, 0)
+	for i := range 100 {
+		h := c.add(3 * sec)
+		if h.shard = c.shards[i%2]; i%2 == 0 {
+			h.in.TtlMs, h.every = 30_000, 10*sec
+		}
+	}
+	c.run(30 * sec)
+	for _, h := range c.holders[:40] {
+		h.cutOffFrom, h.cutOffTo = c.now, c.now+90*sec
+	}
+	if c.run(120 * sec); c.lost > 0 {
+		t.Errorf("%d live leases expired", c.lost)
+	}
+}

@@ -58,7 +58,7 @@ func (e *Evidence) reasonToHold(t *lease, now time.Duration) api.HoldReason {
 	case n != nil && n.allSilent(t, now):
 		e.allSilent = true
 		return api.HoldMassSilence
-	case n != nil && t.inCrowd && n.holdsCrowd(now):
+	case n != nil && t.inCrowd && n.holdsCrowd(now) && !n.hasOutlasted(t, now):
 		return api.HoldMassSilence
 	}
 	return ""

@@ -36,7 +36,7 @@ func name(named []uint64, c client) []uint64 {
 }
 
 func (n *tenant) report(family uint64) peer.Silent {
-	return peer.Silent{Family: family, Usual: uint64(1000 * n.usual), Fresh: n.namedFresh, Stragglers: n.namedStragglers}
+	return peer.Silent{Family: family, Usual: uint64(1000 * n.usual), Fresh: n.namedFresh, Stragglers: n.namedStragglers, LongestTTL: n.longest}
 }
 
 // Reports returns what the other nodes need to know of this one's silent clients.
@@ -74,6 +74,7 @@ func (n *tenant) pool(now time.Duration) {
 			continue
 		}
 		usual, fresh, stragglers = usual+r.Usual, append(fresh, r.Fresh...), append(stragglers, r.Stragglers...)
+		n.longestElsewhere = max(n.longestElsewhere, r.LongestTTL)
 	}
 	n.freshInAll = isCrowd(countDistinct(fresh), float64(usual)/1000)
 	n.stragglersInAll = countDistinct(stragglers) >= crowd
