@@ -201,6 +201,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-foreign-node-ends-leases.md](bug-foreign-node-ends-leases.md): One node of another cluster could end all of a client's leases.
 - [bug-fork-past-a-silent-peer.md](bug-fork-past-a-silent-peer.md): A writer that had missed its peers once went on without a lost record, and voided their states, which had it.
 - [bug-forwarded-flood.md](bug-forwarded-flood.md): Any token could keep every other tenant's forwarded renewals from being acknowledged.
+- [bug-forwarder-paused-again-and-again.md](bug-forwarder-paused-again-and-again.md): A holder lost its lease when its only node was paused again soon after a thaw.
 - [bug-forwarding-tries-one-way.md](bug-forwarding-tries-one-way.md): A node that forwarded calls tried only one way to the writer, and kept to a dead one for a second.
 - [bug-full-follower-was-no-fault.md](bug-full-follower-was-no-fault.md): A leader whose disk filled deposed its own successor, and the simulator's checker had been made to excuse that.
 - [bug-full-table-of-keys.md](bug-full-table-of-keys.md): At a high rate of idempotency keys, a shard took no keyed append or registration for 50 s at a time.
@@ -212,6 +213,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-heirs-crowd-a-zone.md](bug-heirs-crowd-a-zone.md): Under `--max-bytes`, a removal could leave a shard's homes in too few zones for good.
 - [bug-hold-test-outlasted-its-leases.md](bug-hold-test-outlasted-its-leases.md): A test of holds made its calls one after another, and outlasted its own leases.
 - [bug-hold-told-late-after-its-verdict.md](bug-hold-told-late-after-its-verdict.md): A hold that had waited for its verdict was told too late.
+- [bug-holder-waits-for-a-handshake.md](bug-holder-waits-for-a-handshake.md): A holder that had to reconnect lost its lease while its TLS handshake waited.
 - [bug-holders-cut-off-in-two-steps.md](bug-holders-cut-off-in-two-steps.md): Holders that were cut off with a node lost their leases if the writer had lost that node earlier.
 - [bug-holders-cut-off-together.md](bug-holders-cut-off-together.md): Holders that were cut off together lost their leases, and a hold could last for ever, for all tenants.
 - [bug-idle-node-seems-busy.md](bug-idle-node-seems-busy.md): An idle node took itself to be busy, so repair ran at an eighth of its rate.
@@ -219,6 +221,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-last-event-counted-as-handled.md](bug-last-event-counted-as-handled.md): A named watch skipped the event that its consumer died over, if no other followed, and all that waited in a socket.
 - [bug-late-pages.md](bug-late-pages.md): Pages that were late on a slow link were thrown away and asked for again, for ever.
 - [bug-late-repeat-outwaited-its-key.md](bug-late-repeat-outwaited-its-key.md): A repeat that was made within two minutes could wait until its key had expired, and be stored twice.
+- [bug-later-crowds-kept-the-dead.md](bug-later-crowds-kept-the-dead.md): Each new crowd kept the dead of all earlier ones.
 - [bug-limit-leaves-too-little.md](bug-limit-leaves-too-little.md): `--max-bytes` could leave less than three quarters of the limit, when another node trimmed some of the same files.
 - [bug-longest-retention.md](bug-longest-retention.md): The longest `--retention` overflowed, and events were deleted after 31 s.
 - [bug-map-with-one-voter.md](bug-map-with-one-voter.md): A rebuilder whose disk went back to the moment of the rebuild elected itself, and panicked.

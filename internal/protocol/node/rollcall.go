@@ -22,7 +22,8 @@ type attendance struct {
 	// absence is the one under way, or zero.
 	absence registry.Absence
 	// thawedAt is the earliest that it may end, since the member takes no token yet.
-	thawedAt time.Duration
+	thawedAt   time.Duration
+	wasInReach bool
 	// relayed is whether, in that absence, one of its partners still hears it. Its clients' renewals may then
 	// come by a detour, and fall silent only when that ends too, which is a second absence: stranded.
 	relayed  bool
@@ -32,6 +33,8 @@ type attendance struct {
 	boot        shardmap.Boot
 	// stuck spans its latest reports that it can't forward renewals. Its clients are as good as cut off then.
 	stuck registry.Absence
+	// backAt is when it last came back from an absence that its channels could not outlast.
+	backAt time.Duration
 }
 
 func (n *Node) attendanceOf(id shardmap.NodeID) *attendance {
@@ -145,11 +148,26 @@ func (a *attendance) update(m *health.Member, now time.Duration) (inReach bool) 
 	}
 	switch {
 	case inReach && now >= a.thawedAt:
-		a.absence = registry.Absence{}
+		a.endAbsence(now)
 	case !inReach && a.absence.By == 0:
 		a.absence = registry.Absence{From: a.heardAt, By: now}
+	case !inReach && a.wasInReach:
+		a.absence.By = now // It has gone again before the last absence ended, and may have forwarded renewals meanwhile.
 	}
+	a.wasInReach = inReach
 	return inReach
+}
+
+// endAbsence takes a member that is heard only for moments, between long absences, to be stuck.
+// It has no time to forward renewals, and each of those moments would use up some of a lease.
+func (a *attendance) endAbsence(now time.Duration) {
+	if a.absence.By != 0 && now-a.absence.From > timing.ChannelSilence {
+		if a.backAt != 0 && a.absence.From-a.backAt < timing.ChannelSilence {
+			a.stuck = registry.Absence{From: a.absence.From, By: now}
+		}
+		a.backAt = now
+	}
+	a.absence = registry.Absence{}
 }
 
 // steadyAfterSuspicions is how long a member that has come back may take to miss those that are gone.

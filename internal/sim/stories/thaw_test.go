@@ -221,3 +221,37 @@ func TestALongWaitAfterAThawHoldsNoLeaseThatWasHeardWithoutThatNode(t *testing.T
 	s.Run(ttl*3/8 + time.Second)
 	s.expect(s.countExpiries() == 1, "the lease was held")
 }
+
+// The node runs long enough to be heard, and too briefly to open a new channel for its holder's renewals.
+func TestALeaseOutlivesAForwarderThatRunsOnlyForMoments(t *testing.T) {
+	for pause, run := range map[time.Duration]time.Duration{1100 * time.Millisecond: 100 * time.Microsecond, 3 * time.Second: 250 * time.Millisecond} {
+		t.Run(pause.String(), func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 5})
+			forwarder := s.Others(s.Replicas(0)...)[0]
+			gateway := s.NewGatewayOf(forwarder)
+			s.KeepThrough([]*sim.Client{gateway}, gateway.Register(billing, "a", time.Second).Must())
+			for began := s.Now(); s.Now()-began < time.Minute; s.Run(run) {
+				forwarder.Pause()
+				s.Run(pause)
+				forwarder.Resume()
+			}
+			s.expectNoExpiry()
+		})
+	}
+}
+
+// A renewal gets through between the two pauses, so the lease did not fall silent with the first.
+func TestALeaseOutlivesAForwarderThatIsPausedAgainJustAfterItsWait(t *testing.T) {
+	s := beginWithAdmins(t, sim.Config{Nodes: 5})
+	forwarder := s.Others(s.Replicas(0)...)[0]
+	machines := s.machines(1, time.Second, 0)
+	machines[0].Cut(s.Others(forwarder)...)
+	s.Run(3 * time.Second)
+	forwarder.Pause()
+	s.Run(1150 * time.Millisecond)
+	forwarder.Resume()
+	s.Run(200 * time.Millisecond)
+	forwarder.Pause()
+	s.cutMachines(machines, 5*time.Second)
+	s.expectNoExpiry()
+}
