@@ -89,6 +89,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-abandoned-registration.md](bug-abandoned-registration.md): A registration without an idempotency key, which its caller has given up, can replace the caller's own retry.
 - [bug-admins-cursors-take-all-the-room.md](bug-admins-cursors-take-all-the-room.md): The saved cursors of an admin over all names can take the other tokens' room in a shard.
 - [bug-consumer-that-reads-ahead.md](bug-consumer-that-reads-ahead.md): A named watch can skip events that its consumer had read, but not handled, when it crashed.
+- [bug-contested-name-holds-up-a-gateway.md](bug-contested-name-holds-up-a-gateway.md): While many clients fight over one name, a registration of it holds up its gateway's writes for seconds.
 - [bug-cut-off-in-a-change-of-epoch.md](bug-cut-off-in-a-change-of-epoch.md): Two replicas that are cut off in a change of epoch serve nothing until a link returns.
 - [bug-dead-leases-outlive-their-bound.md](bug-dead-leases-outlive-their-bound.md): In four cases a dead lease stays listed, with the warning, for longer than promise 40 allows.
 - [bug-detour-by-a-node-that-just-came-back.md](bug-detour-by-a-node-that-just-came-back.md): A holder loses its lease if its last detour ends just after that node came back.
@@ -121,6 +122,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [rerunning-the-first-reproductions.md](rerunning-the-first-reproductions.md): The reproductions that first showed the bugs, run again.
 - [review-of-callers.md](review-of-callers.md): An independent review of the fixes for callers: sessions, forwarding and the gateway.
 - [review-of-changed-tests.md](review-of-changed-tests.md): Review of the tests that changed with the fixes.
+- [review-of-claims-thaws-and-crowds.md](review-of-claims-thaws-and-crowds.md): A review of claims on names, thaws and crowds.
 - [review-of-consumers.md](review-of-consumers.md): Review of the fixes for backups, consumers and locks.
 - [review-of-copies.md](review-of-copies.md): Review of the fixes for copies and `--max-bytes`.
 - [review-of-deleting-data.md](review-of-deleting-data.md): An independent review of what deletes data, and of searches.

@@ -3,7 +3,7 @@
 **How it showed.** An independent review paused a forwarder twice or more, in stories with a TTL of 1 s. The holder could reach no other node.
 
 - With tokens, a second pause within 300 ms of the thaw lost the lease, in 27 of 32 timings.
-- With or without, the lease was lost after 11 to 50 pauses of 1.1 or 3 s, if no renewal got through between them.
+- With or without, the lease was lost after 10 to 40 pauses of 1.1 or 3 s, if no renewal got through between them.
 
 **Cause.** The first came with [the fix that prolongs a thawed node's absence](bug-thaw-held-unrelated-leases.md). A renewal got through before that absence ended, so it didn't cover the lease, and no second absence began.
 In the second, each thaw ended the absence, and the lease ran down until the writer missed the node again. A silence gets only one grace. Reports of stuck renewals had covered some of these runs, until they were no longer made after a thaw.

@@ -415,3 +415,14 @@ func TestARacksShortLeasesAreHeldAsLongAsItsLongOnesAtAnotherWriter(t *testing.T
 		t.Errorf("%d live leases expired", c.lost)
 	}
 }
+
+func TestOneTenantsCrowdHoldsNoLeaseOfAnother(t *testing.T) {
+	c := startCluster(1, 100, 0)
+	victim := c.holders[99]
+	victim.token = 1
+	c.run(15 * sec)
+	victim.hasGiven = true
+	if lost := c.lostOfARack(30, 0); lost > 0 || c.latest > sec {
+		t.Errorf("the crowd lost %d leases, and the other tenant's went %v late", lost, c.latest)
+	}
+}

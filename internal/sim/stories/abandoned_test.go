@@ -135,3 +135,25 @@ func TestAnOvertakenRegistrationThatIsNotSentAgainKeepsTheNameOnlyBriefly(t *tes
 	s.client.Register(billing, "a", time.Minute).Must()
 	s.expect(s.Now()-began < time.Second, "the next registration took %v", s.Now()-began)
 }
+
+// Each of the others registers again as soon as it has its answer, so the name is nearly always kept for one of them.
+func TestAGatewaysWritesDoNotWaitLongBehindARegistrationOfAContestedName(t *testing.T) {
+	if knownbug.Expect(t, "contested-name-holds-up-a-gateway", "an append waited .* behind the registration") {
+		return
+	}
+	s := begin(t, sim.Config{})
+	_, forwarder, _ := s.cast()
+	gateway := s.NewGatewayOf(forwarder)
+	for range 100 {
+		rival := s.NewClient()
+		var again func(*sim.Op)
+		again = func(*sim.Op) { rival.Register(billing, "a", time.Minute).Then = again }
+		again(nil)
+	}
+	for range 20 {
+		s.Run(100 * time.Millisecond)
+		gateway.Register(billing, "a", time.Minute)
+		later := gateway.Append(orders, gateway.Unique())
+		s.expect(s.Try(time.Second, func() bool { return later.Done }), "an append waited a second behind the registration")
+	}
+}
