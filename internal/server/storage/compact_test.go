@@ -226,6 +226,31 @@ func TestADamagedFileOutlastsReleasedRecordsUntilItIsRepaired(t *testing.T) {
 	}
 }
 
+// Another node's limit trims a busy shard, which says nothing of a quiet one's records.
+func TestADamagedFileOutlastsAnotherShardsNewerRecordsUntilItIsRepaired(t *testing.T) {
+	m := newMachine(t, func(m *machine) { m.tuning.tick = time.Hour })
+	quiet := kilobyteAt(1, 0)
+	quiet.Shard = 1
+	m.appendSynced(quiet)
+	m.restart()
+	m.appendSynced(kilobyteAt(1, 0))
+	m.stop()
+	path := m.files(logDir, logSuffix)[0]
+	intact := m.contents(path)
+	m.flip(path, 100)
+	m.start()
+	log := m.store.records
+	damaged := log.catalog.list()[0]
+	log.reindex(damaged, 0, errLogMissing)
+
+	if log.drop([]disk.Floor{{Epoch: 1, Offset: 1}, {}}); !slices.Equal(log.catalog.list(), []*file{damaged}) {
+		t.Fatalf("%d files are left, and not just the damaged one", len(log.catalog.list()))
+	}
+	m.overwrite(path, intact)
+	log.scrub(damaged, new(fileReader))
+	disktest.CheckRun(t, m, quiet)
+}
+
 func TestADamagedFileOutlastsItsOwnOlderRecordsUntilItIsRepaired(t *testing.T) {
 	m := newMachine(t, func(m *machine) { m.tuning.tick = time.Hour })
 	retained := kilobyteAt(1, 1)

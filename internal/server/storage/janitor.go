@@ -86,23 +86,33 @@ func (l *recordLog) drop(floors []disk.Floor) {
 		}
 	}
 
-	// What could not be read may yet prove readable, so it goes only together with history that is
-	// no older. Records of shards that are not kept may go at any age, and say nothing of it. Nor do
-	// a file's own, which may be older. They count only when its repair may be waiting for room.
-	went, kept, aged, low := 0, l.keptShards(), false, l.space.usage().Low
+	// What could not be read may yet prove readable, so it goes only together with history that is no
+	// older: that of every kept shard, since another node's limit trims only some. Records of shards
+	// that are not kept may go at any age, and say nothing of it. Nor do a file's own, which may be
+	// older. They count, as do any one shard's, only when its repair may be waiting for room.
+	went, kept, low := 0, l.keptShards(), l.space.usage().Low
+	aged, all := make(map[record.ShardID]bool), kept.among(len(floors))
 	for _, f := range slices.Backward(l.catalog.list()) {
 		if l.isActive(f) {
 			continue
 		}
 		f.work.Lock()
-		var readable, isHistory bool
+		var readable, awaitsRepair bool
+		var parts []part
 		l.catalog.inspect(f, func(c *contents) {
-			readable = c.spans > 0 && !l.awaitsRepair(c)
-			isHistory = slices.ContainsFunc(c.parts, func(p part) bool { return kept.has(p.shard) })
+			awaitsRepair, parts = l.awaitsRepair(c), c.parts
+			readable = c.spans > 0 && !awaitsRepair
 		})
-		goes := !l.catalog.anySpan(f, needed) && (readable || aged || isHistory && low)
+		isHistory := slices.ContainsFunc(parts, func(p part) bool { return kept.has(p.shard) })
+		isOlder := len(aged) > 0 && (len(aged) == all || !awaitsRepair || low)
+		goes := !l.catalog.anySpan(f, needed) && (readable || isOlder || isHistory && low)
 		if goes && !l.isClosing() {
-			went, aged = went+1, aged || isHistory
+			went++
+			for _, p := range parts {
+				if kept.has(p.shard) {
+					aged[p.shard] = true
+				}
+			}
 			l.attempt(func() error { return l.delete(f, went <= gentleFiles) })
 		}
 		f.work.Unlock()
