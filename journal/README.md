@@ -111,7 +111,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-stand-in-for-an-absent-home.md](bug-stand-in-for-an-absent-home.md): A stand-in's log grows beyond its `--max-bytes` while a home is down.
 - [bug-start-grows-with-the-history.md](bug-start-grows-with-the-history.md): A node's restart and its memory grow with the history that it retains.
 - [bug-subscriptions-on-a-starved-node.md](bug-subscriptions-on-a-starved-node.md): On a machine with no CPU to spare, one token's subscriptions can still cost a node its shards.
-- [bug-unreadable-files-hold-the-room.md](bug-unreadable-files-hold-the-room.md): On a nearly full disk, log files that can't be read hold the room that their repair needs.
+- [bug-unreadable-files-hold-the-room.md](bug-unreadable-files-hold-the-room.md): On a nearly full disk, log files that can't be read hold the room that their repair needs, if the node has restarted since.
 - [bug-wiped-founders-without-a-zone.md](bug-wiped-founders-without-a-zone.md): Founders without a `--zone` that are all wiped and cut off found a second cluster.
 
 ### Checks and reviews of the fixes

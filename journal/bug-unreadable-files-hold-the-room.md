@@ -1,4 +1,4 @@
-# On a nearly full disk, log files that can't be read hold the room that their repair needs.
+# On a nearly full disk, log files that can't be read hold the room that their repair needs, if the node has restarted since.
 
 **Open.**
 
@@ -6,6 +6,8 @@
 
 **Cause.** Until the damage is mended, a file of which nothing can be read goes only with a newer one, since it may [yet prove to be the last copy](bug-unread-records-were-deleted.md). Mending it takes repair, and repair waits for room.
 
-**What was tried.** No fix. Deleting such a file for room would bring back that worse bug. The disk would have to be told that the other homes hold all that this one lacks, and it has no call for that. The test will need that call too.
+**What is fixed.** When the Store finds damage in a file that was whole, it remembers where each shard's records in it ended. While repair waits for room, the file goes once all of those have expired. That costs a small table in memory for each damaged file.
 
-**Test.** `TestUnreadableFilesLeaveRoomForTheirOwnRepair` is expected to fail.
+**What is left.** The file's new sidecar lists only what can be read, so a restart forgets the rest. The sidecar would need a new format. Deleting such a file for room would bring back the worse bug.
+
+**Tests.** `TestUnreadableFilesLeaveRoomForTheirOwnRepair` failed before. It now also checks that the retained records come back. `TestUnreadableFilesLeaveRoomForTheirOwnRepairAfterARestart` is expected to fail.

@@ -90,6 +90,7 @@ func (l *recordLog) drop(floors []disk.Floor) {
 	// older: that of every kept shard, since another node's limit trims only some. Records of shards
 	// that are not kept may go at any age, and say nothing of it. Nor do a file's own, which may be
 	// older. They count, as do any one shard's, only when its repair may be waiting for room.
+	// So does what the file was known to have before its damage.
 	went, kept, low := 0, l.keptShards(), l.space.usage().Low
 	aged, all := make(map[record.ShardID]bool), kept.among(len(floors))
 	for _, f := range slices.Backward(l.catalog.list()) {
@@ -105,7 +106,7 @@ func (l *recordLog) drop(floors []disk.Floor) {
 		})
 		isHistory := slices.ContainsFunc(parts, func(p part) bool { return kept.has(p.shard) })
 		isOlder := len(aged) > 0 && (len(aged) == all || !awaitsRepair || low)
-		goes := !l.catalog.anySpan(f, needed) && (readable || isOlder || isHistory && low)
+		goes := !l.catalog.anySpan(f, needed) && (readable || isOlder || low && (isHistory || f.endsBelow(floors)))
 		if goes && !l.isClosing() {
 			went++
 			for _, p := range parts {

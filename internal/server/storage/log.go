@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
@@ -56,6 +57,8 @@ type file struct {
 	// generation counts the times that the file's spans were found wrong.
 	generation int
 	deleted    bool
+	// ends has each shard's last epoch and end in the file, from before this boot found it damaged. It may be nil.
+	ends map[record.ShardID]disk.Floor
 }
 
 func newFile(id fileID) *file {
@@ -261,10 +264,33 @@ func (l *recordLog) reindex(f *file, generation int, why error) {
 
 // takeScan needs f's work lock.
 func (l *recordLog) takeScan(f *file, index *logfile.Index, size int64, why error) {
+	l.rememberEnds(f)
 	f.generation++
 	l.attempt(func() error {
 		return l.cureDamage(l.dir.join(f.logName), why, func() error { return l.saveSidecar(f, index, size) })
 	})
+}
+
+// rememberEnds keeps what a scan is about to lose, unless the catalog lacks some of the file already.
+func (l *recordLog) rememberEnds(f *file) {
+	var whole bool
+	if l.catalog.inspect(f, func(c *contents) { whole = c.spans > 0 && c.damaged == 0 }); !whole {
+		return
+	}
+	f.ends = make(map[record.ShardID]disk.Floor)
+	for shard, e := range l.catalog.spansOf(f) {
+		f.ends[shard] = disk.Floor{Epoch: max(f.ends[shard].Epoch, e.epoch), Offset: max(f.ends[shard].Offset, e.end())}
+	}
+}
+
+// endsBelow reports whether all that a damaged file ever had is known to be below the floors. It needs f's work lock.
+func (f *file) endsBelow(floors []disk.Floor) bool {
+	for shard, end := range f.ends {
+		if !floorOf(floors, shard).Above(end.Epoch, end.Offset) {
+			return false
+		}
+	}
+	return f.ends != nil
 }
 
 // uncacheLog makes later reads see what a scan does, in case the damage is only in memory.

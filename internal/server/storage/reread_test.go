@@ -158,9 +158,17 @@ func TestADamagedFileStaysWhileItsRepairStillHasRoom(t *testing.T) {
 }
 
 func TestUnreadableFilesLeaveRoomForTheirOwnRepair(t *testing.T) {
+	checkRoomForUnreadableFiles(t, func(*machine) {})
+}
+
+func TestUnreadableFilesLeaveRoomForTheirOwnRepairAfterARestart(t *testing.T) {
 	if knownbug.Expect(t, "unreadable-files-hold-the-room", "repair waits for the room") {
 		return
 	}
+	checkRoomForUnreadableFiles(t, (*machine).restart)
+}
+
+func checkRoomForUnreadableFiles(t *testing.T, meanwhile func(*machine)) {
 	var broken atomic.Bool
 	m := newMachine(t, func(m *machine) { m.tuning.tick = time.Hour }, failingReads(logSuffix, &broken))
 	for offset := range 100 {
@@ -171,6 +179,8 @@ func TestUnreadableFilesLeaveRoomForTheirOwnRepair(t *testing.T) {
 	for _, f := range log.catalog.list() {
 		log.reindex(f, 0, syscall.EIO)
 	}
+	meanwhile(m)
+	log = m.store.records
 	// Half of the records have expired. Their room would do for the rest.
 	floors := []disk.Floor{{Epoch: 1, Offset: 50}}
 	const capacity = 125 << 10
@@ -186,6 +196,13 @@ func TestUnreadableFilesLeaveRoomForTheirOwnRepair(t *testing.T) {
 	}
 	if m.store.Usage().Low {
 		t.Fatal("repair waits for the room of the files that wait for repair")
+	}
+	broken.Store(false)
+	for _, f := range log.catalog.list() {
+		log.reread(f)
+	}
+	for offset := 50; offset < 100; offset++ {
+		disktest.CheckRun(t, m, kilobyteAt(1, offset))
 	}
 }
 
