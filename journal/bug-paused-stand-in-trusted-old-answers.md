@@ -5,10 +5,13 @@ A story for that showed a fault of the system. A stand-in was paused for 10 s wi
 
 **Cause.** The 5 s for which a release holds counted from when the last answer was read.
 
-**Fix.** They count from the question (`shardlog/release.go`). L3 allows a drop only on a disk that has been near its limit. It counts a harmed home only for records that its disk had when it answered, and only for 5 s after the answer was read (`sim/release.go`).
+**Fix.** They count from the question (`shardlog/release.go`). L3 allows a drop only on a disk that has been near its limit. It counts a harmed home only for records that its disk had when it answered, and only for 5 s after it answered (`sim/release.go`).
 
 **Tests.** `TestAStandInThatWasPausedDoesNotActOnOldAnswers` failed on all of twenty seeds before, and passes on them. L3 catches the new mutants 11e, with `TestAStandInFarBelowItsLimitKeepsItsCopy`, and 11f. The old L3 missed both.
 
 **Cost.** None that matters: a release holds for a round trip less.
 
-**What is left.** An answer doesn't name its question, so one that arrives after the next question passes for new. The homes had the records when they said so, so that is no worse than a disk that fails just after the drop, which leaves two copies.
+**Fixed again.** At first an answer didn't name its question. An independent review had the stand-in ask again as it woke, before it read the old answers. They passed for new, and it dropped the third copy as before. L3 forgave that, since it too counted from the reading.
+An answer now returns its question's time. The test's case "it has asked again by then" failed first, and both cases pass on twenty seeds. That changes two messages of the peer protocol's version 10.
+
+**What is left.** The time is on the clock of the boot that asked. An answer that reached a later boot in the same epoch could pass for newer than it is. That was read, and not staged.

@@ -25,10 +25,8 @@ type process struct {
 	seen      *shardmap.Map // The last map shown to the checkers.
 	confirmed time.Duration // When it last got a Confirm.
 	inflows   map[*Node]*[peer.Lanes]peer.Inflow
-	// assured has what each home last said to this process of its history, and assuredAt
-	// when it last heard that. See release.go.
-	assured   map[homeOf]assurance
-	assuredAt map[homeOf]time.Duration
+	// assured has what each home last said to this process of its history. See release.go.
+	assured map[homeOf]assurance
 	// sealedFull has each shard's latest epoch that it was asked to seal while its disk was full.
 	sealedFull map[record.ShardID]record.Epoch
 
@@ -63,8 +61,7 @@ func newProcess(n *Node) *process {
 	c := n.cluster
 	p := &process{cluster: c, machine: n, clock: c.newClock(), flushAt: never, alarmAt: never}
 	p.alarm, p.inflows = p.ring, map[*Node]*[peer.Lanes]peer.Inflow{}
-	p.assured, p.assuredAt = map[homeOf]assurance{}, map[homeOf]time.Duration{}
-	p.sealedFull = map[record.ShardID]record.Epoch{}
+	p.assured, p.sealedFull = map[homeOf]assurance{}, map[record.ShardID]record.Epoch{}
 	if c.config.FiniteCPU {
 		p.cpu = &cpu{process: p}
 	}
@@ -157,7 +154,6 @@ func (p *process) receive(m Message) {
 				p.sealedFull[seal.Shard] = max(p.sealedFull[seal.Shard], seal.Epoch)
 			}
 		}
-		p.hearAssurances(m)
 		p.node.Receive(m.Envelope)
 	}
 	if p.cpu != nil {

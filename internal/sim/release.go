@@ -23,6 +23,7 @@ type homeOf struct {
 
 // An assurance is the state of a home's disk when it said that it had a shard's history before an epoch.
 type assurance struct {
+	at          time.Duration
 	before      record.Epoch
 	disk        *memdisk.Image
 	held        map[record.Epoch]record.Ranges
@@ -34,16 +35,11 @@ func (n *Node) harmedSince(a assurance) bool {
 }
 
 func (p *process) noteAssurances(addr string, e *peer.Envelope) {
-	for _, at := range e.HistoryHeld {
+	for _, ask := range e.HistoryHeld {
+		at := ask.At
 		if asker, d := p.cluster.nodeAt(addr), p.machine.Disk; asker != nil && asker.process != nil {
-			asker.process.assured[homeOf{p.machine, at.Shard}] = assurance{at.Epoch, d, d.HeldOfShard(at.Shard), d.DamageFound()}
+			asker.process.assured[homeOf{p.machine, at.Shard}] = assurance{p.cluster.Now(), at.Epoch, d, d.HeldOfShard(at.Shard), d.DamageFound()}
 		}
-	}
-}
-
-func (p *process) hearAssurances(m Message) {
-	for _, at := range m.HistoryHeld {
-		p.assuredAt[homeOf{m.From, at.Shard}] = p.cluster.Now()
 	}
 }
 
@@ -55,10 +51,9 @@ func (p *process) heldAtHomes(run record.Run) (held []record.Ranges) {
 		return nil
 	}
 	for _, n := range c.Others(p.machine) {
-		home := homeOf{n, run.Shard}
-		said, justNow := p.assured[home], c.Now()-p.assuredAt[home] <= trusted
+		said := p.assured[homeOf{n, run.Shard}]
 		switch answered := run.Epoch < said.before; {
-		case answered && justNow && n.harmedSince(said):
+		case answered && c.Now()-said.at <= trusted && n.harmedSince(said):
 			held = append(held, said.held[run.Epoch])
 		case answered || slices.Contains(c.newest.Shards[run.Shard].Homes, n.ID()):
 			held = append(held, n.Disk.Held(run.Shard, run.Epoch))

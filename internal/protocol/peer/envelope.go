@@ -125,9 +125,9 @@ type Envelope struct {
 	Fetches []Fetch   `cbor:"18,keyasint,omitempty"`
 	Fetched []Fetched `cbor:"19,keyasint,omitempty"`
 
-	// HistoryAsks asks a home whether it has all that is retained before an epoch, and HistoryHeld says yes.
-	HistoryAsks []At `cbor:"130,keyasint,omitempty"`
-	HistoryHeld []At `cbor:"131,keyasint,omitempty"`
+	// HistoryAsks asks a home whether it has all that is retained before an epoch, and HistoryHeld returns it as a yes.
+	HistoryAsks []Probe `cbor:"130,keyasint,omitempty"`
+	HistoryHeld []Probe `cbor:"131,keyasint,omitempty"`
 }
 
 // Encode appends the envelope's bytes to dst: the packed messages, and then the

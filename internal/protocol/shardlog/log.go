@@ -194,10 +194,10 @@ func (l *Log) Receive(e *peer.Envelope) {
 		l.onFetched(e.From, m)
 	}
 	for _, m := range e.HistoryAsks {
-		l.with(m.Shard, func(s *Shard) { s.onHistoryAsk(e.From, m) })
+		l.with(m.At.Shard, func(s *Shard) { s.onHistoryAsk(e.From, m) })
 	}
 	for _, m := range e.HistoryHeld {
-		l.with(m.Shard, func(s *Shard) { s.onHistoryHeld(e.From, m) })
+		l.with(m.At.Shard, func(s *Shard) { s.onHistoryHeld(e.From, m) })
 	}
 }
 

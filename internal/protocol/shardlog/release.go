@@ -57,7 +57,7 @@ func (s *Shard) reviewRelease(usage disk.Usage) {
 		s.holders, s.askedAt = nil, s.log.Now()
 		for _, home := range s.Info().Homes {
 			e := s.log.ToNode(home, peer.Bulk)
-			e.HistoryAsks = append(e.HistoryAsks, s.at())
+			e.HistoryAsks = append(e.HistoryAsks, peer.Probe{At: s.at(), Stamp: s.askedAt})
 		}
 	}
 }
@@ -72,21 +72,21 @@ func (s *Shard) releaseHolds() bool {
 }
 
 // onHistoryAsk answers only if this node is a home that lacks nothing before the epoch.
-func (s *Shard) onHistoryAsk(from peer.Sender, at peer.At) {
-	if !s.isHome() || s.segment.Epoch < at.Epoch || s.lacksCheckpoint() {
+func (s *Shard) onHistoryAsk(from peer.Sender, ask peer.Probe) {
+	if !s.isHome() || s.segment.Epoch < ask.At.Epoch || s.lacksCheckpoint() {
 		return
 	}
 	if gaps, more := s.gaps(); len(gaps) == 0 && !more {
 		e := s.log.To(from.Addr, peer.Bulk)
-		e.HistoryHeld = append(e.HistoryHeld, at)
+		e.HistoryHeld = append(e.HistoryHeld, ask)
 	}
 }
 
-func (s *Shard) onHistoryHeld(from peer.Sender, at peer.At) {
-	if at != s.at() || s.keeps() || s.log.keeping.shards == nil || s.log.keeping.shards[s.ID] || slices.Contains(s.holders, from.Node) {
+func (s *Shard) onHistoryHeld(from peer.Sender, ask peer.Probe) {
+	if ask.At != s.at() || s.keeps() || s.log.keeping.shards == nil || s.log.keeping.shards[s.ID] || slices.Contains(s.holders, from.Node) {
 		return
 	}
-	s.holders = append(s.holders, from.Node)
+	s.holders, s.askedAt = append(s.holders, from.Node), min(s.askedAt, ask.Stamp)
 	homes := s.Info().Homes
 	if len(homes) == shardmap.Copies && !slices.ContainsFunc(homes, func(home shardmap.NodeID) bool { return !slices.Contains(s.holders, home) }) {
 		s.released, s.releasedAt = s.segment.Start, s.askedAt

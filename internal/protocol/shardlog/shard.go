@@ -57,8 +57,8 @@ type Shard struct {
 	// holders has those that have said so of the epochs before the open one. See release.go.
 	released record.Offset
 	holders  []shardmap.NodeID
-	// askedAt is when the homes were last asked, and releasedAt when they last were and all said so.
-	// Answers may wait for long to be read, so their age counts from the question.
+	// Answers may wait for long to be read, so their age counts from their questions. askedAt is the
+	// time of the oldest that holders have answered, and releasedAt the same when all last had.
 	askedAt, releasedAt time.Duration
 }
 

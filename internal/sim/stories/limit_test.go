@@ -194,13 +194,20 @@ func TestAStandInFarBelowItsLimitKeepsItsCopy(t *testing.T) {
 }
 
 func TestAStandInThatWasPausedDoesNotActOnOldAnswers(t *testing.T) {
+	t.Run("it reads them as it wakes", func(t *testing.T) { pauseAStandInThatHasAsked(t, false) })
+	t.Run("it has asked again by then", func(t *testing.T) { pauseAStandInThatHasAsked(t, true) })
+}
+
+func pauseAStandInThatHasAsked(t *testing.T, asksAgain bool) {
 	s := begin(t, sim.Config{Nodes: 4, MaxBytes: 20_000})
 	standIn, epoch := s.standInOnce()
 	answers := s.Hold(func(m sim.Message) bool { return len(m.HistoryHeld) > 0 })
 	standIn.Volume.MaxBytes = 1
 	s.until(func() bool { return len(answers.Caught) == 3 })
 	standIn.Pause()
-	answers.Release()
+	if !asksAgain {
+		answers.Release()
+	}
 
 	_, _, home := s.cast()
 	s.Drop(all(to(home), fetched))
@@ -208,6 +215,10 @@ func TestAStandInThatWasPausedDoesNotActOnOldAnswers(t *testing.T) {
 	home.Disk.Scrub()
 	s.Run(10 * time.Second)
 	standIn.Resume()
+	if asksAgain {
+		s.until(func() bool { return len(answers.Caught) > 3 })
+		answers.Release()
+	}
 	s.Run(5 * time.Second)
 	s.expect(s.tail(standIn, epoch) == 5, "the stand-in has dropped a third copy")
 }
