@@ -124,10 +124,13 @@ func (d *Detector) Tick() {
 	if elapsed > health.OneLate*d.Suspicion {
 		d.awakeSince = now
 	}
+	// Its own stalls count like those that it sees. Before its first tick it only waited to become a member.
+	if d.clock > 0 {
+		d.state(d.host.ID()).patience.Learn(elapsed, d.Suspicion)
+	}
 	step := min(elapsed, timing.LongestTick)
 	d.clock, d.lastTick = d.clock+step, now
 	d.noteLate(d.state(d.host.ID()), elapsed-timing.Tick)
-	d.state(d.host.ID()).patience.Learn(elapsed, d.Suspicion) // Its own stalls count like those that it sees.
 	d.measureLoad(elapsed)
 	d.testDisk(now)
 

@@ -146,6 +146,16 @@ func TestAShorterStallMakesEveryBusyClusterPatient(t *testing.T) {
 	expectTotal(t, "epochs", epochsAtSecondStall(t, 200*time.Millisecond), 0)
 }
 
+// Founding takes a second, which is as long as a stall may be with this suspicion.
+func TestTheWaitToBecomeAMemberTeachesNoPatience(t *testing.T) {
+	const suspicion = 200 * time.Millisecond
+	s := beginBusy(t, 0, 75, node.Tuning{Suspicion: suspicion})
+	epoch, paused := s.Epoch(0), s.Now()
+	s.Writer(0).Pause()
+	s.untilClosed(epoch)
+	atMost(s.story, "failover", s.Now()-paused, 4*suspicion)
+}
+
 // The second stall ends just after a timeout that had only been fitted to the first.
 func TestABusyClusterOutlastsAStallThatIsLongerThanTheLast(t *testing.T) {
 	epochs := onBusyClusters(t, 75, node.Tuning{}, func(s *busyStory) record.Epoch {
