@@ -127,6 +127,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-copies.md](review-of-copies.md): Review of the fixes for copies and `--max-bytes`.
 - [review-of-deleting-data.md](review-of-deleting-data.md): An independent review of what deletes data, and of searches.
 - [review-of-disks.md](review-of-disks.md): An independent review of the fixes for disks and searches.
+- [review-of-elections-and-releases.md](review-of-elections-and-releases.md): An independent review of elections, patience, releases and forks.
 - [review-of-forks.md](review-of-forks.md): An independent review of forks, after an accepted loss.
 - [review-of-holds-and-priorities.md](review-of-holds-and-priorities.md): A review of backups' holds, of a lock's priority, and of two open bugs of `--max-bytes`.
 - [review-of-lease-tests.md](review-of-lease-tests.md): A review of the lease tests that changed with the holds.

@@ -31,3 +31,6 @@ An independent review attacked these fixes with a model of five writers, with st
 
 Its L1 was unsound. Its recorder repeats some registrations after abandoning them. A repeat is a renewal, so its P5a wanted such a lease kept while its L1 wanted it gone when the record ended.
 [outside-checker.patch](outside-checker.patch) passes over a lease only if an acknowledged repeat, sent before the lease was overdue, left it less than L1's own allowance. That is as strict. On three new records it removed four false alarms, and kept all 51 real failures.
+
+The patch also mends the checker's self-test, which spoils a good record in many ways. One spoil added a renewal half a TTL after a lease was abandoned. If that lease went over half a TTL late, as promise 40 allows, the spoiled record broke no promise, and the self-test reported a miss. The renewal is now within half a TTL of the expiry. No check changes.
+An independent review found that as strict. The record with the miss went from 54 of 55 to 55, and another stayed at 55. Three weakenings of P5a were noticed by the same spoils before and after.

@@ -27,7 +27,7 @@ func TestVotersStandOneAfterAnother(t *testing.T) {
 		s.until(func() bool { return s.Leader() != nil })
 		campaigns += s.Reached[string(tally.Campaigned)]
 		leader.Start()
-		s.Settle()
+		s.SettleAfterProbation() // The leader may be the shard's writer every time.
 	}
 	atMost(s, "campaigns", campaigns, elections)
 }
