@@ -134,7 +134,7 @@ type LossOptions struct {
 // and returns when the cluster has agreed to all of them. One that no node lists
 // any more is not given up, and the call then ends with ErrOutcomeUnknown. Rebuilding
 // the epoch store takes a node's certificate, and a token gets ErrDenied. New positions
-// go on from this machine's time of day, so first compare that with the nodes' in Status.
+// go on from this machine's time of day, so it fails with ErrInvalid if most nodes contradict that.
 func (c *Client) AcceptLoss(ctx context.Context, losses []*api.Loss, options LossOptions) error {
 	deadline, err := c.begin(ctx)
 	if err != nil {
@@ -142,8 +142,15 @@ func (c *Client) AcceptLoss(ctx context.Context, losses []*api.Loss, options Los
 	}
 	ctx, cancel := c.until(ctx, deadline)
 	defer cancel()
-	accept := &api.Admin{AcceptLoss: true, Losses: losses, KeepTokens: options.KeepTokens, UnixSeconds: time.Now().Unix()}
-	for ctx.Err() == nil {
+	status, err := c.Status(ctx)
+	now := c.timeOfDay()
+	if errors.Is(err, ErrDenied) || errors.Is(err, ErrClosed) {
+		return err
+	} else if why := clockRefusal(status, now); why != "" {
+		return invalid("%s", why)
+	}
+	accept := &api.Admin{AcceptLoss: true, Losses: losses, KeepTokens: options.KeepTokens, UnixSeconds: now.Unix()}
+	for err == nil && ctx.Err() == nil {
 		// Only a node that sees a loss proposes it, but any can tell that the map has it.
 		results, err := c.ask(ctx, deadline, c.nodes(), accept)
 		if err != nil || slices.ContainsFunc(results, func(r session.Result) bool { return r.Err == nil }) {
@@ -157,7 +164,34 @@ func (c *Client) AcceptLoss(ctx context.Context, losses []*api.Loss, options Los
 		case <-ctx.Done():
 		}
 	}
-	return &session.Error{Outcome: ErrOutcomeUnknown, Cause: ctx.Err(), Detail: "the cluster has not agreed to every loss; see its status"}
+	return &session.Error{Outcome: ErrOutcomeUnknown, Cause: cmp.Or(ctx.Err(), err), Detail: "the cluster has not agreed to every loss; see its status"}
+}
+
+// clockSlack is how far clocks may differ. It also covers the time that a status takes.
+const clockSlack = 30 * time.Second
+
+// clockRefusal says why no loss may be accepted by a clock that shows now, or returns "".
+// New positions go on from that time. If it is behind, they may be below those of an earlier
+// loss that the map has forgotten, and if it is ahead, those of a later loss may be below them.
+// Most nodes must agree against it, so that one wrong machine can't hold up a recovery.
+func clockRefusal(s Status, now time.Time) string {
+	var ahead, behind, all int
+	for _, n := range s.Nodes {
+		if n.UnixSeconds == 0 {
+			continue
+		}
+		all++
+		if lead := time.Unix(n.UnixSeconds, 0).Sub(now); lead > clockSlack {
+			ahead++
+		} else if lead < -clockSlack {
+			behind++
+		}
+	}
+	if 2*max(ahead, behind) <= all {
+		return ""
+	}
+	return fmt.Sprintf("this machine's clock shows %s, and those of most nodes differ from it by over %v."+
+		" New offsets and incarnations go on from the time of day, so set right whichever are wrong", now.UTC().Format(time.RFC3339), clockSlack)
 }
 
 // Vouch tells a node, as Status described it, that its disk is not an old copy and has lost

@@ -32,6 +32,38 @@ func TestStatusHasEachNodesTimeOfDay(t *testing.T) {
 	}
 }
 
+func TestNoLossIsAcceptedByAClockThatMostNodesContradict(t *testing.T) {
+	const now = 1_800_000_000
+	for _, c := range []struct {
+		clocks  []int64
+		refused bool
+	}{
+		{[]int64{now + 60, now + 60, now}, true},
+		{[]int64{now - 60, now - 86400, now}, true},
+		{[]int64{now + 1<<40, 0, 0}, true},
+		{[]int64{now + 30, now + 30, now + 30}, false},
+		{[]int64{now + 86400, now - 86400, now}, false},
+		{[]int64{now + 86400, now}, false},
+		{[]int64{0, 0, 0}, false},
+	} {
+		var s client.Status
+		for _, clock := range c.clocks {
+			s.Nodes = append(s.Nodes, &api.NodeStatus{UnixSeconds: clock})
+		}
+		if why := client.ClockRefusal(s, time.Unix(now, 0)); (why != "") != c.refused {
+			t.Errorf("with clocks of %v, the refusal is %q", c.clocks, why)
+		}
+	}
+}
+
+func TestAcceptLossChecksItsClockAgainstTheNodes(t *testing.T) {
+	ctx, c := connect(t, client.Config{})
+	for shift, want := range map[time.Duration]error{-time.Hour: client.ErrInvalid, 0: nil, time.Hour: client.ErrInvalid} {
+		c.ShiftClock(shift)
+		wantError(t, c.AcceptLoss(ctx, nil, client.LossOptions{}), want)
+	}
+}
+
 func TestAChangeThatTheClusterWillNotMakeIsAnError(t *testing.T) {
 	ctx, c := connect(t, client.Config{})
 	wantError(t, c.Drain(ctx, nodes[0]), client.ErrInvalid) // Only two would be left.

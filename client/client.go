@@ -45,6 +45,7 @@ import (
 type Client struct {
 	config       Config
 	born         time.Time           // the zero of the session's clock
+	timeOfDay    func() time.Time    // only for AcceptLoss
 	pending      *semaphore.Weighted // bytes of appends that have not ended
 	awaitingKeys *semaphore.Weighted // see maxAwaitingKeys
 	ready        chan struct{}       // closed when the first routes arrive
@@ -73,6 +74,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{
 		config:       config,
 		born:         time.Now(),
+		timeOfDay:    time.Now,
 		pending:      semaphore.NewWeighted(int64(config.MaxPendingBytes)),
 		awaitingKeys: semaphore.NewWeighted(maxAwaitingKeys),
 		ready:        make(chan struct{}),

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -84,12 +83,10 @@ func acceptLoss(ctx context.Context, in invocation, yes bool, options client.Los
 	if slices.ContainsFunc(losses, (*api.Loss).GetEpochStore) {
 		in.out.note(rebuildWarning, strings.Join(overview.Members(status), ", "))
 	}
-	switch why := overview.ClockRefusal(status, time.Now()); {
+	switch {
 	case len(listed) == 0:
 		in.out.note("No node reports a loss, so there is nothing to accept.")
 		return nil
-	case why != "":
-		return fmt.Errorf("nothing was changed: %s", why)
 	case !yes:
 		return errors.New("nothing was changed: add --yes to give these records up for good")
 	}

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
@@ -49,31 +48,4 @@ func RebuildRefusal(s client.Status) string {
 		}
 	}
 	return ""
-}
-
-// clockSlack is how far clocks may differ. It also covers the time that a status takes.
-const clockSlack = 30 * time.Second
-
-// ClockRefusal says why no loss may be accepted by a clock that shows now, or returns "".
-// New positions go on from that time. If it is behind, they may be below those of an earlier
-// loss that the map has forgotten, and if it is ahead, those of a later loss may be below them.
-// Most nodes must agree against it, so that one wrong machine can't hold up a recovery.
-func ClockRefusal(s client.Status, now time.Time) string {
-	var ahead, behind, all int
-	for _, n := range s.Nodes {
-		if n.UnixSeconds == 0 {
-			continue
-		}
-		all++
-		if lead := time.Unix(n.UnixSeconds, 0).Sub(now); lead > clockSlack {
-			ahead++
-		} else if lead < -clockSlack {
-			behind++
-		}
-	}
-	if 2*max(ahead, behind) <= all {
-		return ""
-	}
-	return fmt.Sprintf("this machine's clock shows %s, and those of most nodes differ from it by over %v."+
-		" New offsets and incarnations go on from the time of day, so set right whichever are wrong", now.UTC().Format(time.RFC3339), clockSlack)
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
@@ -174,30 +173,6 @@ func TestALossOfTheEpochStoreIsNotBelievedOnAnOldMap(t *testing.T) {
 
 	stale.MapVersion, stale.Cluster = 3, 8
 	expectProblems(t, s, "not all of one cluster", "e: lost its quorum for good")
-}
-
-func TestNoLossIsAcceptedByAClockThatMostNodesContradict(t *testing.T) {
-	const now = 1_800_000_000
-	for _, c := range []struct {
-		clocks  []int64
-		refused bool
-	}{
-		{[]int64{now + 60, now + 60, now}, true},
-		{[]int64{now - 60, now - 86400, now}, true},
-		{[]int64{now + 1<<40, 0, 0}, true},
-		{[]int64{now + 30, now + 30, now + 30}, false},
-		{[]int64{now + 86400, now - 86400, now}, false},
-		{[]int64{now + 86400, now}, false},
-		{[]int64{0, 0, 0}, false},
-	} {
-		var s client.Status
-		for _, clock := range c.clocks {
-			s.Nodes = append(s.Nodes, &api.NodeStatus{UnixSeconds: clock})
-		}
-		if why := ClockRefusal(s, time.Unix(now, 0)); (why != "") != c.refused {
-			t.Errorf("with clocks of %v, the refusal is %q", c.clocks, why)
-		}
-	}
 }
 
 func TestASecondClusterOrStoreIsAProblem(t *testing.T) {
