@@ -137,6 +137,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-security.md](review-of-security.md): An independent review of the fixes to security and limits.
 - [review-of-ten-fixes-and-the-gateway.md](review-of-ten-fixes-and-the-gateway.md): An independent review of ten fixes, the gateway and revocations.
 - [review-of-thaws-founders-and-the-raft-log.md](review-of-thaws-founders-and-the-raft-log.md): A review of thaws, founders and the Raft log.
+- [review-of-the-clock-check.md](review-of-the-clock-check.md): An independent review of the check on an operator's clock, two stories, and the known issues.
 - [review-of-the-epoch-store.md](review-of-the-epoch-store.md): An independent review of the epoch store's fixes.
 - [review-of-the-last-fixes-to-leases.md](review-of-the-last-fixes-to-leases.md): A review of the last fixes to leases.
 - [review-of-the-last-fixes-to-losses.md](review-of-the-last-fixes-to-losses.md): An independent review of the last fixes to losses.

@@ -6,11 +6,11 @@
 
 **Cause.** The survivor has no trace of the first rebuild. Only the time of day keeps the second above it, and nothing checked that.
 
-**What was mended.** Each node's status has its time of day. `accept-loss` refuses if most nodes are over 30 s ahead of its own clock, or most are that far behind, since a first rebuild by a clock that is ahead does the same harm. So one wrong machine neither causes this nor holds up a recovery.
-The tests are `TestNoLossIsAcceptedByAClockThatMostNodesContradict` and `TestStatusHasEachNodesTimeOfDay`. Once, by hand, we set the command's clock back by a minute, and it refused to rebuild a real cluster.
-The cost is a field in the status, and an operator who may have to set a clock first.
+**What was mended.** Each node's status has its time of day. `AcceptLoss`, and so `accept-loss --yes`, refuses if most nodes that answer are over 30 s ahead of its own clock, or most are that far behind, since a first rebuild by a clock that is ahead does the same harm. So one wrong machine neither causes this nor holds up a recovery.
+The tests are `TestAcceptLossChecksItsClockAgainstTheNodes`, which fails without the refusal, `TestNoLossIsAcceptedByAClockThatMostNodesContradict` and `TestStatusHasEachNodesTimeOfDay`. At first only the command checked, and [a review](review-of-the-clock-check.md) moved that into the client.
+The cost is a field in the status, one more status within the call's time limit (2 s if a node is silent), and an operator who may have to set a clock first.
 
-**What remains.** The command's clock and those of half the nodes are wrong together, or two rebuilds are within about a minute. A program that calls `AcceptLoss` itself must compare the clocks itself.
+**What remains.** The command's clock and those of half the nodes that answer are wrong together, or two rebuilds are within about a minute.
 
 **Why nothing in the cluster can tell then.** The second rebuild has the disk that the first had, and an earlier time on every clock. The first could have been run at that time too, and must then have left room above itself. So no rule keeps offsets rising.
 
