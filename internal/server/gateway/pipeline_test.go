@@ -165,7 +165,7 @@ func TestPipelinesThatWaitLeaveRoomForRenewalsAndForOtherShards(t *testing.T) {
 		if _, err := c.RenewMany(t.Context(), &api.RenewManyRequest{Leases: slices.Repeat([]*api.LeaseRequest{lease}, api.MaxManyRequests)}); err != nil {
 			t.Errorf("renewals got %v", err)
 		}
-		if _, err := c.Append(t.Context(), &api.AppendRequest{Stream: soundStream(), Events: slices.Repeat([][]byte{{1}}, api.MaxBatchEvents)}); err != nil {
+		if _, err := c.Append(t.Context(), &api.AppendRequest{Stream: soundStream(), Events: slices.Repeat([][]byte{make([]byte, 100)}, api.MaxBatchEvents)}); err != nil {
 			t.Errorf("an append to the other shard got %v", err)
 		}
 	})
