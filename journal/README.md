@@ -135,6 +135,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-links.md](review-of-links.md): An independent review of the fixes for broken links, and for answers after a loss.
 - [review-of-new-tenants-and-leases.md](review-of-new-tenants-and-leases.md): A review of the rule for new tenants, and of the latest fixes to leases.
 - [review-of-revocations-and-waiting-appends.md](review-of-revocations-and-waiting-appends.md): An independent review of confirmed revocations, and of appends that wait.
+- [review-of-rewriting-trimmed-files.md](review-of-rewriting-trimmed-files.md): A review of the rewriting of trimmed log files.
 - [review-of-security.md](review-of-security.md): An independent review of the fixes to security and limits.
 - [review-of-ten-fixes-and-the-gateway.md](review-of-ten-fixes-and-the-gateway.md): An independent review of ten fixes, the gateway and revocations.
 - [review-of-thaws-founders-and-the-raft-log.md](review-of-thaws-founders-and-the-raft-log.md): A review of thaws, founders and the Raft log.
@@ -273,6 +274,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-revoked-token-at-a-stranded-writer.md](bug-revoked-token-at-a-stranded-writer.md): A revoked token could still write at a writer that was cut off or frozen while another replica of its shard was down.
 - [bug-revoked-token-reads-later-events.md](bug-revoked-token-reads-later-events.md): A node that thawed showed a revoked token an event that was appended after its revocation.
 - [bug-rewrite-left-its-temporary-file.md](bug-rewrite-left-its-temporary-file.md): A rewrite whose rename found no room left its temporary file until the next start.
+- [bug-rewriting-fell-behind.md](bug-rewriting-fell-behind.md): A log could grow without end under `--max-bytes`, when rewriting its trimmed files fell behind the appends.
 - [bug-routes-at-once-unguarded.md](bug-routes-at-once-unguarded.md): No test noticed when the heuristic `routes-at-once` was switched off.
 - [bug-seal-without-an-answer.md](bug-seal-without-an-answer.md): In a one-way partition, a node sealed working shards that it could not close.
 - [bug-sealed-as-a-partition-began.md](bug-sealed-as-a-partition-began.md): A writer sealed working shards just after a partition had taken the epoch store from it.

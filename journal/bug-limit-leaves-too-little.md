@@ -12,5 +12,5 @@ A first try left a small file for each that was ever written: 625 where there sh
 
 **Changed test.** `TestAQuietShardDoesNotKeepTheLogOverItsLimit` plays the janitor's part, and left out the rewriting, so only the bug could meet its bound. It now rewrites too. Its assertions are the same.
 
-**Cost.** Such a node reads its files once more, and writes what is retained in them again, at up to half of the disk's time. Its log is over the limit while that lags behind the appends.
-A rewrite needs free room of twice its files. Without that, as when another program has taken the reserve, they stay until the retention or the limit has trimmed the rest.
+**Cost.** Such a node reads its files once more, and writes what is retained in them again, at up to half of the disk's time. Its log is over the limit while that [lags behind the appends](bug-rewriting-fell-behind.md).
+A rewrite needs free room of twice its largest file. Without that, as when another program has taken the reserve, they stay until the retention or the limit has trimmed the rest.

@@ -59,8 +59,7 @@ func (l *recordLog) wasteful(limit uint64, floors []disk.Floor) []*file {
 	return l.oldestTrimmed(files, limit, floors)
 }
 
-// oldestTrimmed returns the first file that is largely trimmed, after the one before it if that
-// is small. Each would otherwise leave a small file, for as long as a quiet shard's records are retained.
+// oldestTrimmed returns the first files that are largely trimmed, if trimmed records take more room than usual.
 func (l *recordLog) oldestTrimmed(files []*file, limit uint64, floors []disk.Floor) []*file {
 	trimmed, total, kept := make(map[*file]float64), 0.0, l.keptShards()
 	for shard, floor := range floors {
@@ -74,21 +73,37 @@ func (l *recordLog) oldestTrimmed(files []*file, limit uint64, floors []disk.Flo
 	if total < usualTrimmed*float64(limit) {
 		return nil
 	}
-	var small []*file
+	return l.gather(files, trimmed)
+}
+
+// gather takes the first file that is largely trimmed, after the one before it if that is small. Each would
+// otherwise leave a small file, for as long as a quiet shard's records are retained. While little is left of
+// them it takes the next such files too, since a rewrite for each would not keep up with the appends.
+func (l *recordLog) gather(files []*file, trimmed map[*file]float64) (chosen []*file) {
+	var read, left float64
+	small := leastTrimmed * float64(l.fileBytes)
 	for _, f := range files {
 		var size float64
 		var sound bool
 		l.catalog.inspect(f, func(c *contents) { size, sound = float64(c.size), c.spans > 0 && !l.awaitsRepair(c) })
 		switch {
 		case sound && trimmed[f] >= leastTrimmed*size:
-			return append(small, f)
-		case sound && size < leastTrimmed*float64(l.fileBytes):
-			small = []*file{f}
+			chosen, read, left = append(chosen, f), read+size, left+size-trimmed[f]
+			if read >= float64(l.gatherBytes) || left >= small {
+				return chosen
+			}
+		case read > 0:
+			return chosen
+		case sound && size < small:
+			chosen, left = []*file{f}, size
 		default:
-			small = nil
+			chosen, left = nil, 0
 		}
 	}
-	return nil
+	if read == 0 {
+		return nil
+	}
+	return chosen
 }
 
 func (l *recordLog) mostWasteful(files []*file, floors []disk.Floor) (worst *file) {
@@ -136,22 +151,22 @@ func (in *contents) waste(kept keptShards, floors []disk.Floor) float64 {
 // rewrite replaces some neighbouring closed files by one of the first's age, with only the records that
 // the floors need. A crash may leave both, but never neither. If it can't read a file, it returns that.
 func (l *recordLog) rewrite(floors []disk.Floor, files ...*file) (unread *file, generation int, err error) {
-	var intact int64
+	var largest int64 // About the most that is left, since gather takes many only if little is.
 	var awaitsRepair bool
 	for _, f := range files {
 		f.work.Lock()
 		defer f.work.Unlock()
-		l.catalog.inspect(f, func(c *contents) { intact, awaitsRepair = intact+c.Intact, awaitsRepair || l.awaitsRepair(c) })
+		l.catalog.inspect(f, func(c *contents) { largest, awaitsRepair = max(largest, c.Intact), awaitsRepair || l.awaitsRepair(c) })
 	}
 	if awaitsRepair {
 		return nil, 0, nil // The damage was found after the file was chosen.
 	}
-	if free, err := l.dir.fs.GetDiskUsage(l.dir.path); err == nil && free.AvailBytes < uint64(2*intact)+maxLastRoom {
+	if free, err := l.dir.fs.GetDiskUsage(l.dir.path); err == nil && free.AvailBytes < uint64(2*largest)+maxLastRoom {
 		return nil, 0, nil
 	}
 	fresh := newFile(fileID{files[0].number, rand.Uint64()})
 	fresh.backfilled = files[0].backfilled
-	data, index := make([]byte, 0, intact), new(logfile.Index)
+	data, index := make([]byte, 0, largest), new(logfile.Index)
 	for _, f := range files {
 		err := l.readIntact(f, func(b logfile.Batch) {
 			if runs := neededRuns(b, floors); len(runs) > 0 {
@@ -201,7 +216,7 @@ func (l *recordLog) swap(old []*file, fresh *file, data []byte, index *logfile.I
 		}
 	}
 	for _, f := range old {
-		if err := l.delete(f, true); err != nil {
+		if err := l.delete(f, len(old) <= gentleFiles); err != nil {
 			return err
 		}
 	}

@@ -108,12 +108,27 @@ func TestAQuietShardsRecordsAreGatheredIntoFewFiles(t *testing.T) {
 }
 
 func TestAQuietShardsRecordsAreGatheredThroughAnyPowerCut(t *testing.T) {
+	if before, after := gatherThroughPowerCuts(t, 0); after != before-1 {
+		t.Fatalf("%d files have become %d", before, after)
+	}
+}
+
+// A rewrite costs several syncs however small its files are, so one for each would not keep up with the appends.
+func TestABacklogOfTrimmedFilesIsGatheredManyAtATime(t *testing.T) {
+	if before, after := gatherThroughPowerCuts(t, compactLimit/2); after > before-10 {
+		t.Fatalf("%d files have become %d", before, after)
+	}
+}
+
+// gatherThroughPowerCuts returns how many files the log has before and after two rewrites.
+func gatherThroughPowerCuts(t *testing.T, gatherBytes int64) (before, after int) {
 	var mem *vfs.MemFS
 	var armed atomic.Bool
 	var mu sync.Mutex
 	var cuts []vfs.FS
 	m := newMachine(t, func(m *machine) {
 		mem, m.tuning.fileBytes, m.tuning.tick = m.fs.(*vfs.MemFS), compactLimit/16, time.Hour
+		m.tuning.gatherBytes = gatherBytes
 	}, injecting(func(op errorfs.Op) error {
 		if armed.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			mu.Lock()
@@ -126,27 +141,26 @@ func TestAQuietShardsRecordsAreGatheredThroughAnyPowerCut(t *testing.T) {
 	quiet := fillBesideAQuietShard(m, func(busy disk.Floor) { floors[0] = busy })
 	m.restart()
 	log := m.store.records
-	before := len(log.catalog.list())
+	before = len(log.catalog.list())
 	armed.Store(true)
 	for range 2 {
 		log.compactAt = time.Time{}
 		log.compact(compactLimit, floors)
 	}
 	armed.Store(false)
-	if after := len(log.catalog.list()); after != before-1 {
-		t.Fatalf("%d files have become %d", before, after)
-	}
+	after = len(log.catalog.list())
 	m.stop()
 	for _, fs := range append(cuts, mem) {
-		after := newMachine(t, func(m *machine) { m.fs = fs })
-		for _, run := range quiet[:10] {
-			disktest.CheckRun(t, after, run)
+		m := newMachine(t, func(m *machine) { m.fs = fs })
+		for _, run := range quiet {
+			disktest.CheckRun(t, m, run)
 		}
-		if after.store.Damage() != 0 {
+		if m.store.Damage() != 0 {
 			t.Fatal("a power cut has left damage")
 		}
-		after.stop()
+		m.stop()
 	}
+	return before, after
 }
 
 func TestDamagedBytesLeaveTheirFilesOnceTheyAreRepaired(t *testing.T) {

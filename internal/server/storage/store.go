@@ -79,6 +79,8 @@ type Options struct {
 // tuning holds the sizes and times that tests shrink.
 type tuning struct {
 	fileBytes int64
+	// gatherBytes is how much a rewrite reads before it takes no more files.
+	gatherBytes int64
 	// minFileAge keeps Drop from cutting the log into tiny files.
 	minFileAge time.Duration
 	// tick paces the janitor, and bounds the wait of a run that no Sync follows.
@@ -107,6 +109,7 @@ var defaultTuning = tuning{
 
 	longestSearch: 20 * time.Millisecond,
 	groupFiles:    256,
+	gatherBytes:   256 << 20,
 }
 
 // A Store is an open data directory. Besides the methods of disk.Disk, which
