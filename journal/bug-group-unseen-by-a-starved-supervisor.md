@@ -17,8 +17,36 @@ Killing those gives it back its CPU, and it then kills the rest. So this takes a
 | The command in a PID namespace, whose first process a fuse kills | 2 of 3 | That process needs a CPU to end the others. |
 | The command at nice 19 | 0 of 3 | Kept, where there is no privilege. Other programs can starve the supervisor as before. |
 
-A cgroup needs rights, and a process to write to it at the deadline. A filter that holds `setsid` and `setpgid` for the supervisor takes away the command's `sudo`. Those two were not built. The filter needs no CPU to hold a process, so it would probably close the hole: nothing here shows that no fix is possible.
+A cgroup needs rights, and a process to write to it at the deadline. That was not built.
+
+**A filter of system calls was built, and not kept.** Where it could be installed it closed the hole, but it made healthy commands fail.
+
+The thread that starts the command took a seccomp filter with user notification, which held each `setsid` and `setpgid`. The supervisor found the id of the group to be made, among the caller and its children, lit a fuse for it, and let the call go on. Within a second of the deadline, which is too late for a fuse, it waited for a renewal first. The search spared the new fuses. That came to about 180 lines.
+
+Until the supervisor has picked up a held call, a signal interrupts it, and it fails with `EINTR` unless the handler has `SA_RESTART`. These calls never fail so otherwise, and programs don't try again. The flag `WAIT_KILLABLE_RECV` was set, but it covers only the time after that. A second version therefore let a `setpgid` through if it named a process, as a shell's does for its child.
+
+These runs were on Linux 7.3, with 32 cores and a load average of about 160. Nothing was frozen or killed in those of the last four rows.
+
+| | No filter | Every call held | Second version |
+| --- | --- | --- | --- |
+| A session made beside a supervisor that never runs | outlasts the lock | is held, and killed in time | is held, and killed in time |
+| A job of `bash` with `set -m`, just before the supervisor is starved | not run | killed in time | **outlasts the lock** |
+| `dash` with `set -m` at a terminal, 1,200 pipelines: runs with errors | 0 of 5 | **5 of 5** | 0 of 3 |
+| `bash`, likewise | 0 of 2 | 0 of 2 | not run |
+| `setpgid(0, 0)` in C as a child exits, with a handler for `SIGCHLD`: failures in 500 | 0, 0 | **8, 10** | **2** |
+| Python's `os.setpgrp()`, likewise | 0 | **3** | **4** |
+
+In each of those five runs `dash` said "Cannot set tty process group" several times, and in three of them a pipeline's last process ran in the shell's own group. Probably `SIGCHLD` interrupted the shell's call for the first process, so that the next had no group to join.
+
+- **Privilege.** The kernel wants `CAP_SYS_ADMIN` or `no_new_privs`. Under the latter, setuid and setgid programs lose their rights: `passwd -S` gave a wrong answer, and `sudo` would fail. So the supervisor did not set it, and an ordinary user still had the bug. One who had set it got the filter.
+- **Refusals.** With `EINVAL` injected, the command ran as it does today. A filter that is there already may kill a process that asks for another, so the supervisor did not ask under one, and the command ran. That leaves the bug in most containers, and in the inner of two nested locks, which otherwise worked.
+- **Orphans.** When the holder and the supervisor were both killed, a survivor's `setsid` failed with `ENOSYS`.
+- **What worked.** The right group got its fuse after a 32-bit call, a call from a second thread, and one in a PID namespace. Python's `subprocess` with new sessions and groups had no failure in 600, nor `timeout` with `setsid` in 1,000. The lock's other tests passed with the first version as root, and so did those that were run with `no_new_privs` and without `CAP_SYS_ADMIN` and `CAP_SYS_NICE`, which were all but two of the crowds.
+- **Cost.** A held call took about 60 µs instead of 0.2, and a fork with a new session 1.4 ms instead of 0.7. `getppid` was no slower.
+
+So the filter would mostly serve root outside a container, whose supervisor has the highest priority already, and its commands could fail with no fault at all. The second version fails less and closes less. One that holds only `setsid` was not built: it would miss `timeout` and every shell's jobs. Nothing here shows that no fix is possible.
 
 Give the fencing token in `$TIDELINE_INCARNATION` to whatever the lock protects.
 
 **Test.** `TestALockOutlastsAProcessGroupThatItsStarvedSupervisorHasNeverSeen` (slow) is expected to fail. It gives the supervisor no CPU at all, which no priority can mend.
+With the filter it still failed, with "gave up waiting until the worker runs": its worker says who it is only after `setsid`, which was held. The table's first row is from a copy whose worker says so first (`sh -c 'echo $$ >worker; exec setsid sleep 120'`). Any fix that holds the call needs that change.

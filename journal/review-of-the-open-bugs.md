@@ -6,7 +6,7 @@
 | [A consumer that reads ahead](bug-consumer-that-reads-ahead.md) | The proof holds. No fix is left to try. |
 | [A rebuild beside a sound store](bug-rebuild-beside-a-sound-store.md) | Likewise. |
 | [One tenant erases history](bug-one-tenant-erases-history.md) | Two attempts failed. A quota that the operator sets is untried, and is a new feature. |
-| [A group that the supervisor hasn't seen](bug-group-unseen-by-a-starved-supervisor.md) | Attempts failed. A filter of system calls is untried, and would break `sudo` in the command. |
+| [A group that the supervisor hasn't seen](bug-group-unseen-by-a-starved-supervisor.md) | Attempts failed. A filter of system calls was untried then. It has since been built, and made healthy commands fail. |
 | [The wait for an absent node](bug-restart-waits-for-an-absent-node.md) | The proof holds for a node that is absent. It doesn't cover a stalled voter, for which a first trial in the model found no violation. |
 
 Of [the seven limits that were said to break no promise](limits-after-failures.md), six don't. [Packet loss on one node](bug-lossy-node-keeps-its-shards.md) had been held against promise 44 alone. It breaks 51, and is now an open bug.
