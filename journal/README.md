@@ -92,7 +92,6 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-contested-name-holds-up-a-gateway.md](bug-contested-name-holds-up-a-gateway.md): While many clients fight over one name, a registration of it holds up its gateway's writes for seconds.
 - [bug-cut-off-in-a-change-of-epoch.md](bug-cut-off-in-a-change-of-epoch.md): Two replicas that are cut off in a change of epoch serve nothing until a link returns.
 - [bug-dead-leases-outlive-their-bound.md](bug-dead-leases-outlive-their-bound.md): In four cases a dead lease stays listed, with the warning, for longer than promise 40 allows.
-- [bug-detour-by-a-node-that-just-came-back.md](bug-detour-by-a-node-that-just-came-back.md): A holder loses its lease if its last detour ends just after that node came back.
 - [bug-few-clients-that-reach-no-node.md](bug-few-clients-that-reach-no-node.md): Fewer than ten clients that can reach no node lose their leases.
 - [bug-founders-of-one-zone.md](bug-founders-of-one-zone.md): Nodes that all name the same `--zone` found no cluster.
 - [bug-group-unseen-by-a-starved-supervisor.md](bug-group-unseen-by-a-starved-supervisor.md): A process that leaves its group while its supervisor is already starved can outlast an `--if-absent` lock.
@@ -194,6 +193,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-dead-shard-fills-the-pace.md](bug-dead-shard-fills-the-pace.md): Appends to a dead shard held up its writer's other shards at a gateway.
 - [bug-deaf-node-passed-for-a-detour.md](bug-deaf-node-passed-for-a-detour.md): A holder lost its lease when its node, which had lost the writer, stopped hearing the others.
 - [bug-decoding-bomb.md](bug-decoding-bomb.md): One request of 1 MiB, from any token, made a node allocate gigabytes.
+- [bug-detour-by-a-node-that-just-came-back.md](bug-detour-by-a-node-that-just-came-back.md): A holder lost its lease if its last detour ended just after that node came back.
 - [bug-dial-takes-any-certificate.md](bug-dial-takes-any-certificate.md): A node that dialled another took any certificate for that host, and not only a node's.
 - [bug-dials-use-up-descriptors.md](bug-dials-use-up-descriptors.md): A node that had lost touch with many peers used up its descriptors on dials.
 - [bug-disk-out-of-descriptors.md](bug-disk-out-of-descriptors.md): A node's files took more than their share of its descriptors, and it exited when it found none.

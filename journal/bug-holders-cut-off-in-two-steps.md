@@ -6,7 +6,7 @@
 
 **Fix.** When a node that the writer has lost is lost by the last of its partners too, the writer takes that for a second absence (`node/rollcall.go`).
 
-A node that has just started, or just become its partner, has yet to miss it, so their word doesn't count.
+A node that has just started, or just become its partner, has yet to miss it, so their word doesn't count, [unless someone really hears the node](bug-detour-by-a-node-that-just-came-back.md).
 
 **Tests.** `TestAHolderThatIsCutOffWithANodeInTwoStepsKeepsItsLease`. `TestARestartBesideADeadNodeHoldsNoLease` guards the other side.
 

@@ -5,7 +5,7 @@ It covered b4916e9, 341a606, eb93b75, 5d118e5, 40947fb, 1a79498, 9162822, bf5c0d
 **Found.**
 
 - Fixed: [a node that hears nobody passed for a detour](bug-deaf-node-passed-for-a-detour.md), which 5d118e5 had left.
-- Open: [a detour by a node that has just come back goes unseen](bug-detour-by-a-node-that-just-came-back.md).
+- Open then, and since fixed: [a detour by a node that has just come back goes unseen](bug-detour-by-a-node-that-just-came-back.md).
 - Fixed: a gateway that was [paused again and again without voters](bug-revoked-token-at-a-node-that-thaws.md) cost its caller a lease. The first fix [held other leases too](bug-thaw-held-unrelated-leases.md), and broke L1 in the audit with TLS.
 - Fixed: [with a long `--suspicion`, a lone node showed records to a revoked token](bug-patient-node-shows-a-revoked-token.md).
 - Fixed: [a revocation was confirmed though two absent replicas could serve the token](bug-revocation-confirmed-too-soon.md). The argument that nothing more can be done holds for [what such nodes serve](bug-revoked-token-at-nodes-that-are-cut-off.md).

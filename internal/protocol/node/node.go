@@ -281,6 +281,7 @@ func (n *Node) tick(now time.Duration) {
 		n.renewFullDiskAllowance()
 		n.reportStuckRenewals()
 		n.reportThaw(now)
+		n.reportHeard(now)
 		n.sweepLeases(now)
 		n.balance(now)
 		for _, s := range n.shards {

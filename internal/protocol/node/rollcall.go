@@ -28,6 +28,8 @@ type attendance struct {
 	// come by a detour, and fall silent only when that ends too, which is a second absence: stranded.
 	relayed  bool
 	stranded registry.Absence
+	// witnessedAt is when another member last said that it has really heard it.
+	witnessedAt time.Duration
 	// steadySince is when it was last out of reach, or was first heard in this boot.
 	steadySince time.Duration
 	boot        shardmap.Boot
@@ -62,6 +64,11 @@ func (n *Node) notePresent(e *peer.Envelope) {
 	for _, target := range e.StuckFor {
 		if target != n.host.ID() && n.detector.View().Reachable(target) {
 			n.host.ToNode(target, peer.Control).RenewalsStuck = true
+		}
+	}
+	for _, id := range e.Hears {
+		if heard := n.doubts.roll[id]; heard != nil {
+			heard.witnessedAt = a.heardAt
 		}
 	}
 	if e.RollCall {
@@ -99,6 +106,28 @@ func (n *Node) reportThaw(now time.Duration) {
 	for _, m := range n.host.Map.Members {
 		if m.ID != n.host.ID() && now >= n.TokensGoodUntil() {
 			n.host.To(m.Addr, peer.Control).Thawing = true
+		}
+	}
+}
+
+// reportHeard tells each end of a failed link that the other still runs. See hasDetour.
+func (n *Node) reportHeard(now time.Duration) {
+	heard := func(id shardmap.NodeID) bool {
+		a := n.doubts.roll[id]
+		return id != n.host.ID() && a != nil && a.heardAt != 0 && now-a.heardAt < timing.LongestGap
+	}
+	tell := func(to, of shardmap.NodeID) {
+		e := n.host.ToNode(to, peer.Control)
+		e.Hears = append(e.Hears, of)
+	}
+	view := n.detector.View()
+	for i := range view.Members {
+		m := &view.Members[i]
+		for _, id := range m.Unheard {
+			if heard(m.ID) && heard(id) && !view.Member(id).IsFormer() {
+				tell(m.ID, id)
+				tell(id, m.ID)
+			}
 		}
 	}
 }
@@ -175,7 +204,10 @@ const steadyAfterSuspicions = 40
 
 // hasDetour goes by the members that have long watched the target closely. In a large
 // cluster the others take seconds to miss it, also if they have just become its partners.
+// One that has just come back seems to hear even the dead, so it counts only if the target is known to run.
 func (n *Node) hasDetour(view *health.View, target shardmap.NodeID, now time.Duration) bool {
+	witnessedAt := n.attendanceOf(target).witnessedAt
+	runs := witnessedAt != 0 && now-witnessedAt < timing.LongestGap
 	small, fellowHomes := len(view.Members) <= shardmap.SmallCluster, map[shardmap.NodeID]bool{}
 	for _, s := range n.host.Map.Shards {
 		if !small && slices.Contains(s.Homes, target) {
@@ -186,7 +218,7 @@ func (n *Node) hasDetour(view *health.View, target shardmap.NodeID, now time.Dur
 	}
 	return view.Any(func(hop *health.Member) bool {
 		steady := now-n.attendanceOf(hop.ID).steadySince > steadyAfterSuspicions*n.config.Tuning.Suspicion
-		return steady && (small || fellowHomes[hop.ID]) && hop.ID != view.Self && hop.ID != target && relaysTo(hop, target)
+		return (steady || runs) && (small || fellowHomes[hop.ID]) && hop.ID != view.Self && hop.ID != target && relaysTo(hop, target)
 	})
 }
 

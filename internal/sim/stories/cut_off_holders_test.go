@@ -70,9 +70,6 @@ func TestAHolderWhoseNodeLosesTheWriterAndThenHearsNobodyKeepsItsLease(t *testin
 }
 
 func TestAHolderWhoseLastDetourHadJustRestartedKeepsItsLease(t *testing.T) {
-	if knownbug.Expect(t, "detour-by-a-node-that-just-came-back", "1 live leases expired") {
-		return
-	}
 	s := begin(t, sim.Config{Nodes: 5})
 	machines, with, hops := s.behindACut(time.Second)
 	for _, hop := range hops[1:] {
