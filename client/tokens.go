@@ -108,7 +108,8 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 		if len(shards) == 0 {
 			return nil, nil
 		}
-		if err := c.reachWriters(ctx, shards, c.deadline(ctx)); err != nil {
+		// Shards that turn up after the first pings have moved since the revocation, and need no further round.
+		if err := c.reachWriters(ctx, shards, c.deadline(ctx)); err != nil || len(reached) > 0 {
 			return nil, err
 		}
 		// A writer that has just come back may have answered by itself, with an old map.

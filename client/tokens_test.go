@@ -57,3 +57,41 @@ func TestARevocationWaitsForAWriterThatSaysThatItIsCutOff(t *testing.T) {
 		})
 	}
 }
+
+// A mover is a forwarder that also writes a second shard, which moves away after six seconds.
+// As at a real node, the answer to the first request for a revocation still lists the token.
+type mover struct {
+	forwarder
+	movesAt  time.Time
+	proposed bool
+}
+
+func (m *mover) Send(r *api.Request) {
+	routes := &api.Routes{
+		Cluster: 1, Version: 1, ShardCount: 2, Nodes: []string{"writer:1", "follower:1", "forwarder:1"},
+		Shards: []*api.Route{{Epoch: 1, Replicas: []uint32{0, 1, 2}}, {Shard: 1, Epoch: 1, Replicas: []uint32{2, 1, 0}}},
+	}
+	if r.Hello != nil {
+		m.answers <- &api.Response{Id: r.Id, Routes: routes}
+		return
+	}
+	if time.Now().After(m.movesAt) {
+		routes.Version, routes.Shards[1] = 2, &api.Route{Shard: 1, Epoch: 2, Replicas: []uint32{0, 1, 2}}
+		m.answers <- &api.Response{Routes: routes}
+	}
+	if r.Tokens.GetRevoke() != 0 && !m.proposed {
+		m.proposed, r = true, &api.Request{Id: r.Id, Tokens: new(api.Tokens)}
+	}
+	m.forwarder.Send(r)
+}
+
+// Each round waits two seconds for the nodes that are out of reach, and the command's default timeout has room for four.
+func TestAFailoverCostsARevocationThroughOneNodeNoFurtherRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 10 * time.Second}, func() session.LocalConn {
+			return &mover{forwarder: forwarder{answers: make(chan *api.Response, 16)}, movesAt: time.Now().Add(6 * time.Second)}
+		}))
+		defer c.Close()
+		wantError(t, c.RevokeToken(t.Context(), "leaked"), nil)
+	})
+}
