@@ -88,6 +88,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 
 - [bug-abandoned-registration.md](bug-abandoned-registration.md): A registration without an idempotency key, which its caller has given up, can replace the caller's own retry.
 - [bug-admins-cursors-take-all-the-room.md](bug-admins-cursors-take-all-the-room.md): The saved cursors of an admin over all names can take the other tokens' room in a shard.
+- [bug-command-that-becomes-another-user.md](bug-command-that-becomes-another-user.md): A process that becomes another user can outlast an `--if-absent` lock.
 - [bug-consumer-that-reads-ahead.md](bug-consumer-that-reads-ahead.md): A named watch can skip events that its consumer had read, but not handled, when it crashed.
 - [bug-contested-name-holds-up-a-gateway.md](bug-contested-name-holds-up-a-gateway.md): While many clients fight over one name, a registration of it holds up its gateway's writes for seconds.
 - [bug-cut-off-in-a-change-of-epoch.md](bug-cut-off-in-a-change-of-epoch.md): Two replicas that are cut off in a change of epoch serve nothing until a link returns.
@@ -129,6 +130,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-elections-and-releases.md](review-of-elections-and-releases.md): An independent review of elections, patience, releases and forks.
 - [review-of-forks.md](review-of-forks.md): An independent review of forks, after an accepted loss.
 - [review-of-holds-and-priorities.md](review-of-holds-and-priorities.md): A review of backups' holds, of a lock's priority, and of two open bugs of `--max-bytes`.
+- [review-of-late-revocations-and-other-users.md](review-of-late-revocations-and-other-users.md): An independent review of slow revocations, room for renewals, and a lock's other users.
 - [review-of-lease-tests.md](review-of-lease-tests.md): A review of the lease tests that changed with the holds.
 - [review-of-leases.md](review-of-leases.md): An independent review of the writer's side of leases.
 - [review-of-links.md](review-of-links.md): An independent review of the fixes for broken links, and for answers after a loss.

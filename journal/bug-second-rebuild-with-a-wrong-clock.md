@@ -8,7 +8,7 @@
 
 **What was mended.** Each node's status has its time of day. `AcceptLoss`, and so `accept-loss --yes`, refuses if most nodes that answer are over 30 s ahead of its own clock, or most are that far behind, since a first rebuild by a clock that is ahead does the same harm. So one wrong machine neither causes this nor holds up a recovery.
 The tests are `TestAcceptLossChecksItsClockAgainstTheNodes`, which fails without the refusal, `TestNoLossIsAcceptedByAClockThatMostNodesContradict` and `TestStatusHasEachNodesTimeOfDay`. At first only the command checked, and [a review](review-of-the-clock-check.md) moved that into the client.
-The cost is a field in the status, one more status within the call's time limit (2 s if a node is silent), and an operator who may have to set a clock first.
+The cost is a field in the status, one more status within the call's time limit (2 s if a node is silent, so that a limit of 2 s or less then accepts nothing), and an operator who may have to set a clock first.
 
 **What remains.** The command's clock and those of half the nodes that answer are wrong together, or two rebuilds are within about a minute.
 

@@ -63,10 +63,11 @@ type heldLock struct {
 }
 
 // holdLock runs a script in a new directory. In it, "worker" runs a process that never ends.
-func holdLock(t *testing.T, c cluster, name, ttl, script string, terminal *os.File) heldLock {
+func holdLock(t *testing.T, c cluster, name, ttl, script string, terminal *os.File, wrapper ...string) heldLock {
 	l := heldLock{dir: t.TempDir()}
-	l.holder = exec.Command(c.Binary(), "register", name, "lock", "--addr", c.addrs[0], "--timeout", "1m", "--endpoint", "here:0", "--ttl", ttl, "--if-absent",
+	args := append(wrapper, c.Binary(), "register", name, "lock", "--addr", c.addrs[0], "--timeout", "1m", "--endpoint", "here:0", "--ttl", ttl, "--if-absent",
 		"--", "sh", "-c", `worker() { "$@" sh -c 'echo $$ >worker; exec sleep 120' & wait; }; (sleep 2; echo $PPID >supervisor) & `+script)
+	l.holder = exec.Command(args[0], args[1:]...)
 	l.holder.Dir, l.holder.SysProcAttr = l.dir, &syscall.SysProcAttr{Setsid: true, Setctty: terminal != nil}
 	if terminal != nil {
 		l.holder.Stdin = terminal
@@ -166,5 +167,19 @@ func TestALockOutlastsAProcessGroupThatItsStarvedSupervisorHasNeverSeen(t *testi
 	}
 	l := starveLock(t, startCluster(t, localcluster.Config{}), "late", "until test -e go; do sleep 0.1; done; worker setsid", nil)
 	check(t, os.WriteFile(filepath.Join(l.dir, "go"), nil, 0o600))
+	l.expectWorkerToEndFirst(t)
+}
+
+// The holder may change its user and use the test's files, but not signal others. The first stands in for sudo.
+func TestALockOutlastsAProcessThatHasBecomeAnotherUser(t *testing.T) {
+	if knownbug.Expect(t, "command-that-becomes-another-user", `the lock is free, and the command still runs`) {
+		return
+	}
+	const rights = "+setuid,+dac_override"
+	l := holdLock(t, startCluster(t, localcluster.Config{}), "other", "8s", "worker setpriv --reuid 65533", nil,
+		"setpriv", "--reuid", "65534", "--inh-caps", rights, "--ambient-caps", rights)
+	worker, err := os.FindProcess(l.pid(t, "worker"))
+	check(t, err)
+	defer worker.Kill()
 	l.expectWorkerToEndFirst(t)
 }
