@@ -8,7 +8,7 @@ An independent review of d32db8d, 4e4110b, 022e974, 204161d and fab63a4, by stor
 - [Waiting TLS handshakes](bug-holder-waits-for-a-handshake.md) cost a live lease.
 - [Later crowds kept the dead](bug-later-crowds-kept-the-dead.md) of earlier ones.
 
-It also fixed [the detour by a node that had just come back](bug-detour-by-a-node-that-just-came-back.md).
+It also fixed [the detour by a node that had just come back](bug-detour-by-a-node-that-just-came-back.md). A run of the audit found [a warning with the wrong reason](bug-change-of-epoch-hid-a-holds-reason.md), which is fixed too.
 
 **Found, and open.** [A contested name holds up a gateway's writes](bug-contested-name-holds-up-a-gateway.md).
 

@@ -322,3 +322,22 @@ func TestADeadLeaseWithATTLOfAnHourGoesOnTime(t *testing.T) {
 		}
 	}
 }
+
+// The node is back after four sweeps, which ends the epoch. The lease is late because of the hold's grace.
+func TestAChangeOfEpochDoesNotHideWhyALeaseIsLate(t *testing.T) {
+	p, now := newPipeline(), time.Hour
+	p.propose("s", 0, p.Register(&api.Instance{Service: "s", Instance: "a", TtlMs: 10_000}, false, 1, 0, p.next, now))
+	p.commitAt(1, now)
+	run := func(length time.Duration, reason api.HoldReason, absences ...Absence) {
+		for end := now + length; now < end; now += sweep {
+			p.Sweep(now, reason, &Evidence{ProvenAt: now, Absences: absences}, p.next)
+		}
+	}
+	run(5*sec+sweep, "")
+	run(4*sweep, "", Absence{now, now})
+	run(sweep, api.HoldNoQuorum)
+	run(7*sec, "")
+	if reason := p.Held(now - sweep); reason != api.HoldAbsentNode {
+		t.Errorf("the warning is %q", reason)
+	}
+}

@@ -185,7 +185,10 @@ type Expiry struct {
 
 func (l *Leases) judge(now time.Duration, reason api.HoldReason) verdict {
 	v := l.doubt.judge(now, reason)
-	l.delayedBy = cmp.Or(v.reason, l.delayedBy)
+	// The moment between two epochs explains no lateness, so it must not hide what does.
+	if v.reason != api.HoldNoQuorum || l.doubt.lasted > timing.LongestGap || l.delayedBy == "" {
+		l.delayedBy = cmp.Or(v.reason, l.delayedBy)
+	}
 	return v
 }
 
