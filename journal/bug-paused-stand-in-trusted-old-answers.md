@@ -14,4 +14,4 @@ A story for that showed a fault of the system. A stand-in was paused for 10 s wi
 **Fixed again.** At first an answer didn't name its question. An independent review had the stand-in ask again as it woke, before it read the old answers. They passed for new, and it dropped the third copy as before. L3 forgave that, since it too counted from the reading.
 An answer now returns its question's time. The test's case "it has asked again by then" failed first, and both cases pass on twenty seeds. That changes two messages of the peer protocol's version 10.
 
-**What is left.** The time is on the clock of the boot that asked. An answer that reached a later boot in the same epoch could pass for newer than it is. That was read, and not staged.
+**And again.** That time is on the clock of the boot that asked. A second review delivered old answers to a later boot, which took them for new and dropped the third copy. The two messages now name the boot too. `TestAStandInThatHasRestartedDoesNotActOnOldAnswers` failed on all of six seeds before, and passes on twenty.

@@ -128,8 +128,8 @@ type Envelope struct {
 	Fetched []Fetched `cbor:"19,keyasint,omitempty"`
 
 	// HistoryAsks asks a home whether it has all that is retained before an epoch, and HistoryHeld returns it as a yes.
-	HistoryAsks []Probe `cbor:"130,keyasint,omitempty"`
-	HistoryHeld []Probe `cbor:"131,keyasint,omitempty"`
+	HistoryAsks []HistoryAsk `cbor:"130,keyasint,omitempty"`
+	HistoryHeld []HistoryAsk `cbor:"131,keyasint,omitempty"`
 }
 
 // Encode appends the envelope's bytes to dst: the packed messages, and then the

@@ -57,7 +57,7 @@ func (s *Shard) reviewRelease(usage disk.Usage) {
 		s.holders, s.askedAt = nil, s.log.Now()
 		for _, home := range s.Info().Homes {
 			e := s.log.ToNode(home, peer.Bulk)
-			e.HistoryAsks = append(e.HistoryAsks, peer.Probe{At: s.at(), Stamp: s.askedAt})
+			e.HistoryAsks = append(e.HistoryAsks, peer.HistoryAsk{At: s.at(), Boot: s.log.From.Boot, Stamp: s.askedAt})
 		}
 	}
 }
@@ -72,7 +72,7 @@ func (s *Shard) releaseHolds() bool {
 }
 
 // onHistoryAsk answers only if this node is a home that lacks nothing before the epoch.
-func (s *Shard) onHistoryAsk(from peer.Sender, ask peer.Probe) {
+func (s *Shard) onHistoryAsk(from peer.Sender, ask peer.HistoryAsk) {
 	if !s.isHome() || s.segment.Epoch < ask.At.Epoch || s.lacksCheckpoint() {
 		return
 	}
@@ -82,7 +82,10 @@ func (s *Shard) onHistoryAsk(from peer.Sender, ask peer.Probe) {
 	}
 }
 
-func (s *Shard) onHistoryHeld(from peer.Sender, ask peer.Probe) {
+func (s *Shard) onHistoryHeld(from peer.Sender, ask peer.HistoryAsk) {
+	if ask.Boot != s.log.From.Boot {
+		return // Its time is on another clock.
+	}
 	if ask.At != s.at() || s.keeps() || s.log.keeping.shards == nil || s.log.keeping.shards[s.ID] || slices.Contains(s.holders, from.Node) {
 		return
 	}

@@ -222,3 +222,30 @@ func pauseAStandInThatHasAsked(t *testing.T, asksAgain bool) {
 	s.Run(5 * time.Second)
 	s.expect(s.tail(standIn, epoch) == 5, "the stand-in has dropped a third copy")
 }
+
+// A new boot has a new clock, on which the time of an old question may look recent.
+func TestAStandInThatHasRestartedDoesNotActOnOldAnswers(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4, MaxBytes: 20_000})
+	standIn, epoch := s.standInOnce()
+	answers := s.Hold(func(m sim.Message) bool { return len(m.HistoryHeld) > 0 })
+	standIn.Volume.MaxBytes = 1
+	s.until(func() bool { return len(answers.Caught) == 3 })
+
+	_, _, home := s.cast()
+	s.Drop(all(to(home), fetched))
+	home.Disk.DamageRuns(s.Rand, 1)
+	home.Disk.Scrub()
+	old := slices.Clone(answers.Caught)
+	for range 10 { // Each boot's clock starts anywhere.
+		standIn.Kill()
+		s.Run(10 * time.Second)
+		standIn.Start()
+		caught := len(answers.Caught)
+		s.until(func() bool { return len(answers.Caught) > caught })
+		for _, m := range old {
+			s.Deliver(m)
+		}
+		s.Run(5 * time.Second)
+		s.expect(s.tail(standIn, epoch) == 5, "the stand-in has dropped a third copy")
+	}
+}
