@@ -150,6 +150,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-the-open-bugs.md](review-of-the-open-bugs.md): An independent review of the reasons for leaving bugs open.
 - [review-of-the-reviews.md](review-of-the-reviews.md): An independent review of the reviewers' own fixes.
 - [review-of-unread-records.md](review-of-unread-records.md): An independent review of the fixes for records that could not be read.
+- [review-of-unreadable-files-and-old-answers.md](review-of-unreadable-files-and-old-answers.md): An independent review of unreadable files, and of a stand-in's old answers.
 - [review-of-unsure-records-and-locks.md](review-of-unsure-records-and-locks.md): A review of unsure records, the lock's fuses, named watches and overtaken backups.
 - [review-of-waiting-pipelines-and-turns.md](review-of-waiting-pipelines-and-turns.md): An independent review of pipelines that wait, of subscriptions that take turns, and of a watch's pulse.
 - [review-of-watches-keys-and-timeouts.md](review-of-watches-keys-and-timeouts.md): Review of crowds of watches, waiting keys and timeouts.

@@ -4,8 +4,10 @@
 
 **Cause.** Such a file went with any newer file that had history in it. But another node's `--max-bytes` trims only that node's shards, and the newer file may have no others.
 
-**Fix.** Until the damage is mended, the file goes only together with newer files that have records of every shard that the node keeps. On a disk so short of room that repair is waiting, one shard's are still enough. The same test then lost nothing in 50 runs with failed reads.
+**Fix.** At first the file went only together with newer files that had records of every shard that the node keeps. The same test then lost nothing in 50 runs with failed reads.
+But a second review had it deleted with a backfilled file, which comes after the live one that was being written, though that goes on to newer records.
+Now no other file counts. Until the damage is mended, the file goes only if [all that it had is known to have expired](bug-unreadable-files-hold-the-room.md). On a disk so short of room that repair is waiting, its own or a newer file's expired history is still enough.
 
-**Test.** `TestADamagedFileOutlastsAnotherShardsNewerRecordsUntilItIsRepaired`, in `storage`, failed before.
+**Tests.** `TestADamagedFileOutlastsAnotherShardsNewerRecordsUntilItIsRepaired` and `TestAnUnreadableFileOutlastsOlderRecordsThatWereBackfilled`, in `storage`, each failed before its fix.
 
-**Cost.** On a node with an idle shard, a damaged file stays until its repair is done, though its records may have expired.
+**Cost.** A file that was damaged before the node started stays until the node's repair is done, though its records may have expired.

@@ -32,16 +32,6 @@ func (k keptShards) has(shard record.ShardID) bool {
 	return k.calls == 0 || int(shard) < len(k.shards) && k.shards[shard]
 }
 
-// among counts those of the first n shards that are kept.
-func (k keptShards) among(n int) (count int) {
-	for shard := range record.ShardID(n) {
-		if k.has(shard) {
-			count++
-		}
-	}
-	return count
-}
-
 func (l *recordLog) keptShards() keptShards {
 	if kept := l.kept.Load(); kept != nil {
 		return *kept

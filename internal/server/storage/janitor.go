@@ -86,34 +86,25 @@ func (l *recordLog) drop(floors []disk.Floor) {
 		}
 	}
 
-	// What could not be read may yet prove readable, so it goes only together with history that is no
-	// older: that of every kept shard, since another node's limit trims only some. Records of shards
-	// that are not kept may go at any age, and say nothing of it. Nor do a file's own, which may be
-	// older. They count, as do any one shard's, only when its repair may be waiting for room.
-	// So does what the file was known to have before its damage.
-	went, kept, low := 0, l.keptShards(), l.space.usage().Low
-	aged, all := make(map[record.ShardID]bool), kept.among(len(floors))
+	// What could not be read may yet prove readable, so it stays until the damage is mended, unless all
+	// that the file had is known to be below the floors. Other records say too little of it: another node's
+	// limit trims only some shards, and backfilled files are only roughly in order. So history that goes,
+	// the file's own or a newer one's, takes it along only when its repair may be waiting for room.
+	went, kept, aged, low := 0, l.keptShards(), false, l.space.usage().Low
 	for _, f := range slices.Backward(l.catalog.list()) {
 		if l.isActive(f) {
 			continue
 		}
 		f.work.Lock()
-		var readable, awaitsRepair bool
-		var parts []part
+		var readable, awaitsRepair, isHistory bool
 		l.catalog.inspect(f, func(c *contents) {
-			awaitsRepair, parts = l.awaitsRepair(c), c.parts
+			awaitsRepair = l.awaitsRepair(c)
 			readable = c.spans > 0 && !awaitsRepair
+			isHistory = slices.ContainsFunc(c.parts, func(p part) bool { return kept.has(p.shard) })
 		})
-		isHistory := slices.ContainsFunc(parts, func(p part) bool { return kept.has(p.shard) })
-		isOlder := len(aged) > 0 && (len(aged) == all || !awaitsRepair || low)
-		goes := !l.catalog.anySpan(f, needed) && (readable || isOlder || low && (isHistory || f.endsBelow(floors)))
-		if goes && !l.isClosing() {
-			went++
-			for _, p := range parts {
-				if kept.has(p.shard) {
-					aged[p.shard] = true
-				}
-			}
+		mayGo := readable || f.endsBelow(floors) || aged && !awaitsRepair || low && (aged || isHistory)
+		if mayGo && !l.catalog.anySpan(f, needed) && !l.isClosing() {
+			went, aged = went+1, aged || isHistory
 			l.attempt(func() error { return l.delete(f, went <= gentleFiles) })
 		}
 		f.work.Unlock()

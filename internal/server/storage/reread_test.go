@@ -157,6 +157,58 @@ func TestADamagedFileStaysWhileItsRepairStillHasRoom(t *testing.T) {
 	}
 }
 
+// A backfilled file comes after the live one that was being written, though that went on to newer records.
+func TestAnUnreadableFileOutlastsOlderRecordsThatWereBackfilled(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		var broken atomic.Bool
+		m := newMachine(t, func(m *machine) { m.tuning.tick = time.Hour }, failingReads(logSuffix, &broken))
+		retained := kilobyteAt(1, 2)
+		m.appendSynced(kilobyteAt(1, 0))
+		m.backfill(kilobyteAt(1, 1), 0)
+		m.appendSynced(retained)
+		m.restart()
+		broken.Store(true)
+		if m.store.records.read(queryOf(retained)); restarts {
+			m.restart()
+		}
+		log := m.store.records
+		log.drop([]disk.Floor{{Epoch: 1, Offset: 2}})
+		broken.Store(false)
+		files := log.catalog.list()
+		if len(files) != 1 {
+			t.Errorf("%d files are left, and not just the unreadable one (after a restart: %v)", len(files), restarts)
+			continue
+		}
+		log.reread(files[0])
+		disktest.CheckRun(t, m, retained)
+	}
+}
+
+func TestAFileThatIsDamagedTwiceIsNotJudgedByWhatTheFirstTimeLeft(t *testing.T) {
+	m := newMachine(t, func(m *machine) { m.tuning.tick = time.Hour })
+	m.appendSynced(kilobyteAt(1, 0))
+	m.appendSynced(kilobyteAt(1, 1))
+	log, path := m.store.records, m.files(logDir, logSuffix)[0]
+	for generation, pos := range []int{len(m.contents(path)) - 100, 100} {
+		m.flip(path, pos)
+		log.reindex(log.catalog.list()[0], generation, errLogMissing)
+	}
+	if log.drop([]disk.Floor{{Epoch: 1, Offset: 1}}); len(m.files(logDir, logSuffix)) == 0 {
+		t.Fatal("the file is gone, with a retained record that could not be read")
+	}
+}
+
+func TestAnUnreadableFileGoesOnceAllThatItHadHasExpired(t *testing.T) {
+	var broken atomic.Bool
+	m := newMachine(t, failingReads(logSuffix, &broken))
+	run := kilobyteAt(1, 0)
+	m.appendSynced(run)
+	broken.Store(true)
+	m.store.records.read(queryOf(run))
+	m.store.Drop([]disk.Floor{{Epoch: 1, Offset: 1}})
+	m.eventually("it has gone", func() bool { return len(m.files(logDir, logSuffix)) == 0 })
+}
+
 func TestUnreadableFilesLeaveRoomForTheirOwnRepair(t *testing.T) {
 	checkRoomForUnreadableFiles(t, func(*machine) {})
 }
