@@ -110,6 +110,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-second-slow-node-keeps-its-shards.md](bug-second-slow-node-keeps-its-shards.md): Of two nodes that are slow at once, one keeps its shards though the others have room.
 - [bug-stand-in-for-an-absent-home.md](bug-stand-in-for-an-absent-home.md): A stand-in's log grows beyond its `--max-bytes` while a home is down.
 - [bug-start-grows-with-the-history.md](bug-start-grows-with-the-history.md): A node's restart and its memory grow with the history that it retains.
+- [bug-strangers-keep-the-dead.md](bug-strangers-keep-the-dead.md): Strangers that keep TLS handshakes waiting keep every tenant's dead leases listed.
 - [bug-subscriptions-on-a-starved-node.md](bug-subscriptions-on-a-starved-node.md): On a machine with no CPU to spare, one token's subscriptions can still cost a node its shards.
 - [bug-unreadable-files-hold-the-room.md](bug-unreadable-files-hold-the-room.md): On a nearly full disk, log files that can't be read hold the room that their repair needs, if the node has restarted since.
 - [bug-wiped-founders-without-a-zone.md](bug-wiped-founders-without-a-zone.md): Founders without a `--zone` that are all wiped and cut off found a second cluster.
@@ -146,6 +147,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-the-last-fixes-to-losses.md](review-of-the-last-fixes-to-losses.md): An independent review of the last fixes to losses.
 - [review-of-the-last-fixes-to-sessions.md](review-of-the-last-fixes-to-sessions.md): An independent review of the last fixes to sessions.
 - [review-of-the-last-fixes.md](review-of-the-last-fixes.md): An independent review of the last fixes.
+- [review-of-the-last-lease-fixes.md](review-of-the-last-lease-fixes.md): A review of the last fixes to leases.
 - [review-of-the-later-fixes.md](review-of-the-later-fixes.md): An independent review of the later fixes.
 - [review-of-the-open-bugs.md](review-of-the-open-bugs.md): An independent review of the reasons for leaving bugs open.
 - [review-of-the-reviews.md](review-of-the-reviews.md): An independent review of the reviewers' own fixes.
@@ -198,6 +200,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-deaf-node-passed-for-a-detour.md](bug-deaf-node-passed-for-a-detour.md): A holder lost its lease when its node, which had lost the writer, stopped hearing the others.
 - [bug-decoding-bomb.md](bug-decoding-bomb.md): One request of 1 MiB, from any token, made a node allocate gigabytes.
 - [bug-detour-by-a-node-that-just-came-back.md](bug-detour-by-a-node-that-just-came-back.md): A holder lost its lease if its last detour ended just after that node came back.
+- [bug-detour-to-a-node-without-shards.md](bug-detour-to-a-node-without-shards.md): Beyond seven nodes, a holder lost its lease when a node that has no shard was cut off in two steps.
 - [bug-dial-takes-any-certificate.md](bug-dial-takes-any-certificate.md): A node that dialled another took any certificate for that host, and not only a node's.
 - [bug-dials-use-up-descriptors.md](bug-dials-use-up-descriptors.md): A node that had lost touch with many peers used up its descriptors on dials.
 - [bug-disk-out-of-descriptors.md](bug-disk-out-of-descriptors.md): A node's files took more than their share of its descriptors, and it exited when it found none.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/certs"
 )
@@ -29,9 +30,9 @@ func newIdentity(t *testing.T) *certs.Identity {
 	return id
 }
 
-// The nodes are well, except that the handshakes of a crowd get no CPU for longer than the TTL.
-func TestAHolderThatWaitsForAHandshakeKeepsItsLease(t *testing.T) {
-	const ttl = 3 * time.Second
+// starvable starts three nodes. They are well, except that starve has a crowd take all of
+// their turns for handshakes, and get no CPU for the given time.
+func starvable(t *testing.T) (connect func() *client.Client, starve func(time.Duration)) {
 	id, computing, fed := newIdentity(t), make(chan struct{}, 1000), make(chan struct{})
 	starved := id.Server().Clone()
 	starved.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -53,24 +54,47 @@ func TestAHolderThatWaitsForAHandshakeKeepsItsLease(t *testing.T) {
 		go func() { result <- Run(t.Context(), config) }()
 		t.Cleanup(func() { check(t, <-result) })
 	}
-	connect := func() *client.Client {
+	connect = func() *client.Client {
 		c, err := client.New(client.Config{Addrs: addrs, TLS: id.Client, Timeout: time.Minute})
 		check(t, err)
 		t.Cleanup(func() { c.Close() })
 		return c
 	}
+	return connect, func(length time.Duration) {
+		tokens := max(runtime.GOMAXPROCS(0)/4, 1)
+		for _, addr := range addrs {
+			for range tokens {
+				go tls.Dial("tcp", addr, &tls.Config{ServerName: "crowd"})
+			}
+		}
+		for range tokens * len(addrs) {
+			<-computing
+		}
+		time.AfterFunc(length, func() { close(fed) })
+	}
+}
+
+func TestAHolderThatWaitsForAHandshakeKeepsItsLease(t *testing.T) {
+	const ttl = 3 * time.Second
+	connect, starve := starvable(t)
 	ack, err := connect().RegisterOnce(t.Context(), client.Instance{Service: "s", Name: "a", TTL: ttl}, false)
 	check(t, err)
-
-	tokens := max(runtime.GOMAXPROCS(0)/4, 1)
-	for _, addr := range addrs {
-		for range tokens {
-			go tls.Dial("tcp", addr, &tls.Config{ServerName: "crowd"})
-		}
-	}
-	for range tokens * len(addrs) {
-		<-computing
-	}
-	time.AfterFunc(ttl+2*time.Second, func() { close(fed) })
+	starve(ttl + 2*time.Second)
 	check(t, connect().Renew(t.Context(), "s", "a", ack.Incarnation()))
+}
+
+// The caller that waits is not the holder, but the nodes can't know that before its handshake.
+func TestADeadLeaseGoesOnTimeThoughStrangersKeepHandshakesWaiting(t *testing.T) {
+	if knownbug.Expect(t, "strangers-keep-the-dead", "a dead lease is still listed") {
+		return
+	}
+	const ttl = 3 * time.Second
+	connect, starve := starvable(t)
+	_, err := connect().RegisterOnce(t.Context(), client.Instance{Service: "s", Name: "a", TTL: ttl}, false)
+	check(t, err)
+	starve(ttl + 2*time.Second)
+	list, err := connect().Discover(t.Context(), "s", client.DiscoverOptions{})
+	if check(t, err); len(list.Instances) > 0 {
+		t.Error("a dead lease is still listed 2 s after its TTL")
+	}
 }

@@ -216,6 +216,9 @@ func (n *Node) hasDetour(view *health.View, target shardmap.NodeID, now time.Dur
 			}
 		}
 	}
+	if !small && len(fellowHomes) == 0 {
+		return runs // It is home to no shard, so it has no partners.
+	}
 	return view.Any(func(hop *health.Member) bool {
 		steady := now-n.attendanceOf(hop.ID).steadySince > steadyAfterSuspicions*n.config.Tuning.Suspicion
 		return (steady || runs) && (small || fellowHomes[hop.ID]) && hop.ID != view.Self && hop.ID != target && relaysTo(hop, target)

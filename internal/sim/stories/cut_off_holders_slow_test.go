@@ -85,3 +85,16 @@ func TestHoldersThatStayCutOffWithANodeKeepTheirLeases(t *testing.T) {
 	s.cutMachines(machines, 3*awayAfter, s.Others(with)...)
 	s.expectNoExpiry()
 }
+
+// With one shard, most of these nodes are home to none, so nobody watches them closely.
+func TestAHolderThatIsCutOffInTwoStepsWithANodeThatHasNoShardKeepsItsLease(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 12})
+	machines, with := s.machines(1, ttl, 0), s.Others(slices.Concat(s.Replicas(0), s.Voters())...)[0]
+	s.Cut(s.Writer(0), with)
+	machines[0].Cut(s.Others(with)...)
+	s.Run(10 * time.Second)
+	s.expect(s.countExpiries() == 0 && !s.Writer(0).Status().ExpiryHeld, "the detour doesn't work")
+	s.Isolate(with)
+	s.cutMachines(machines, 15*time.Second)
+	s.expectNoExpiry()
+}
