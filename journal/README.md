@@ -191,6 +191,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-crowd-of-tls-callers.md](bug-crowd-of-tls-callers.md): With TLS, a crowd of callers that reconnected together never got back in.
 - [bug-cursor-ahead-of-its-consumer.md](bug-cursor-ahead-of-its-consumer.md): A named watch saved its cursor beyond what its consumer had handled.
 - [bug-cursor-ahead-of-its-file.md](bug-cursor-ahead-of-its-file.md): A named watch into a file saved its cursor beyond what the file's disk had.
+- [bug-damaged-file-went-for-room.md](bug-damaged-file-went-for-room.md): On a nearly full disk, a file that could not be read was deleted with its retained records.
 - [bug-damaged-file-went-with-another-shard.md](bug-damaged-file-went-with-another-shard.md): A file that could not be read was deleted when another node's limit trimmed a busy shard.
 - [bug-damaged-file-went-with-released-records.md](bug-damaged-file-went-with-released-records.md): A file that could not be read might be deleted before it was repaired.
 - [bug-damaged-leftover-checkpoint.md](bug-damaged-leftover-checkpoint.md): One damaged checkpoint that nothing replaced made `vouch` useless after every power cut.

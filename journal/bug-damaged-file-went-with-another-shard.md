@@ -6,7 +6,7 @@
 
 **Fix.** At first the file went only together with newer files that had records of every shard that the node keeps. The same test then lost nothing in 50 runs with failed reads.
 But a second review had it deleted with a backfilled file, which comes after the live one that was being written, though that goes on to newer records.
-Now no other file counts. Until the damage is mended, the file goes only if [all that it had is known to have expired](bug-unreadable-files-hold-the-room.md). On a disk so short of room that repair is waiting, its own or a newer file's expired history is still enough.
+Now no other file counts. Until the damage is mended, the file goes only if [all that it had is known to have expired](bug-unreadable-files-hold-the-room.md). An exception for a disk that is short of room [went later](bug-damaged-file-went-for-room.md).
 
 **Tests.** `TestADamagedFileOutlastsAnotherShardsNewerRecordsUntilItIsRepaired` and `TestAnUnreadableFileOutlastsOlderRecordsThatWereBackfilled`, in `storage`, each failed before its fix.
 

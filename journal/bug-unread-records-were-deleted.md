@@ -14,4 +14,4 @@ Such records also stayed out of use, through restarts too, until the scrub got t
 
 **Tests.** `TestTheScrubBeginsWithFilesThatCouldNotBeRead`, `TestADamagedFileOutlastsItsOwnOlderRecordsUntilItIsRepaired`, `TestAFileThatCannotBeOpenedIsNotRewrittenAsEmpty` and `TestADamagedEndIsRememberedWhenItsSidecarHadToWaitForRoom` each failed before. `TestADamagedFileGoesWithItsOwnRecordsIfRepairHasNoRoom` holds the exception. That began at first while repair still had room, which `TestADamagedFileStaysWhileItsRepairStillHasRoom` showed.
 
-**Cost.** A damaged file may stay until the next one expires, or until its repair is done. A [later fix](bug-damaged-file-went-with-another-shard.md) keeps it for longer. With every file damaged and no repair, a log reached 1.9 times its `--max-bytes` before they went.
+**Cost.** A damaged file may stay until the next one expires, or until its repair is done. A [later fix](bug-damaged-file-went-with-another-shard.md) keeps it for longer, and [another](bug-damaged-file-went-for-room.md) ends the exception for room. With every file damaged and no repair, a log reached 1.9 times its `--max-bytes` before they went.

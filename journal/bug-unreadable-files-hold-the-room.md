@@ -4,7 +4,7 @@
 
 **How it shows.** In a test of the store, no log file can be read, and half of their records have expired. The disk stays too short of room for repair. The peers' two copies are untouched.
 
-**Cause.** Until the damage is mended, a file of which nothing can be read goes only with a newer one, and only for lack of room, since it may [yet prove to be the last copy](bug-unread-records-were-deleted.md). Mending it takes repair, and repair waits for room.
+**Cause.** Until the damage is mended, a file that can't be read stays, since it may [yet prove to be the last copy](bug-unread-records-were-deleted.md). Mending it takes repair, and repair waits for room.
 
 **What is fixed.** When the Store finds damage in a file that was whole, it remembers where each shard's records in it ended. The file goes once all of those have expired. That costs a small table in memory for each damaged file.
 

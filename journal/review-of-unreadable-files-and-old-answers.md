@@ -5,7 +5,7 @@
 **What held.** What the Store remembers of a damaged file errs only towards keeping it. No test noticed when it remembered a file that was damaged already, so `TestAFileThatIsDamagedTwiceIsNotJudgedByWhatTheFirstTimeLeft` is new. With the fix, 32 random runs of the real Store, with power cuts, failed reads, backfills and rewrites, lost nothing.
 The tests of the four changes under review each fail with their fix undone.
 
-**Left.** On a disk so short of room that repair is waiting, a damaged file still goes with its own or a newer file's expired history, though it may have a retained record. That is [a choice](bug-unread-records-were-deleted.md), and costs one copy.
+**Left.** On a disk so short of room that repair is waiting, a damaged file still goes with its own or a newer file's expired history, though it may have a retained record. That was [a choice](bug-unread-records-were-deleted.md), which cost one copy, and has [since been undone](bug-damaged-file-went-for-room.md).
 
 **Changed tests and checkers.**
 

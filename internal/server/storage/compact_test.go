@@ -266,6 +266,11 @@ func TestADamagedFileOutlastsAnotherShardsNewerRecordsUntilItIsRepaired(t *testi
 }
 
 func TestADamagedFileOutlastsItsOwnOlderRecordsUntilItIsRepaired(t *testing.T) {
+	t.Run("with room", func(t *testing.T) { checkDamagedFileOutlastsOlderRecords(t, 50<<30) })
+	t.Run("while repair waits for room", func(t *testing.T) { checkDamagedFileOutlastsOlderRecords(t, 1<<30) })
+}
+
+func checkDamagedFileOutlastsOlderRecords(t *testing.T, free uint64) {
 	m := newMachine(t, func(m *machine) { m.tuning.tick = time.Hour })
 	retained := kilobyteAt(1, 1)
 	m.appendSynced(kilobyteAt(1, 0))
@@ -278,6 +283,8 @@ func TestADamagedFileOutlastsItsOwnOlderRecordsUntilItIsRepaired(t *testing.T) {
 	log := m.store.records
 	damaged := log.catalog.list()[0]
 	log.reindex(damaged, 0, errLogMissing)
+	m.fs.(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: free})
+	m.store.measure()
 
 	log.drop([]disk.Floor{{Epoch: 1, Offset: 1}})
 	if len(m.files(logDir, logSuffix)) == 0 {

@@ -88,9 +88,8 @@ func (l *recordLog) drop(floors []disk.Floor) {
 
 	// What could not be read may yet prove readable, so it stays until the damage is mended, unless all
 	// that the file had is known to be below the floors. Other records say too little of it: another node's
-	// limit trims only some shards, and backfilled files are only roughly in order. So history that goes,
-	// the file's own or a newer one's, takes it along only when its repair may be waiting for room.
-	went, kept, aged, low := 0, l.keptShards(), false, l.space.usage().Low
+	// limit trims only some shards, and backfilled files are only roughly in order.
+	went, kept, aged := 0, l.keptShards(), false
 	for _, f := range slices.Backward(l.catalog.list()) {
 		if l.isActive(f) {
 			continue
@@ -102,7 +101,7 @@ func (l *recordLog) drop(floors []disk.Floor) {
 			readable = c.spans > 0 && !awaitsRepair
 			isHistory = slices.ContainsFunc(c.parts, func(p part) bool { return kept.has(p.shard) })
 		})
-		mayGo := readable || f.endsBelow(floors) || aged && !awaitsRepair || low && (aged || isHistory)
+		mayGo := readable || f.endsBelow(floors) || aged && !awaitsRepair
 		if mayGo && !l.catalog.anySpan(f, needed) && !l.isClosing() {
 			went, aged = went+1, aged || isHistory
 			l.attempt(func() error { return l.delete(f, went <= gentleFiles) })
