@@ -54,8 +54,9 @@ func (f fuse) callItself() error {
 	fd, dropAll := int(f), &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 	// A kernel that lacks this option lacks the sysctl that shortens the pauses too.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(longestPause.Milliseconds()))
+	// Newer kernels want a privilege for this. The least TTL below drops the call's own packets too.
+	_ = unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll)
 	err := cmp.Or(
-		unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll),
 		// A firewall's refusal by ICMP would get past the filter, and end the call. It is ignored if it quotes too low a TTL.
 		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TTL, 64),
 		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MINTTL, 255),

@@ -54,6 +54,21 @@ func TestAFirewallDoesNotBlowAFuse(t *testing.T) {
 	}
 }
 
+// Newer kernels let only a privileged process give a TCP socket a filter.
+func TestAFuseNeedsNoPrivilege(t *testing.T) {
+	for _, verdict := range []string{"accept", "drop", "reject", "reject with tcp reset"} {
+		t.Run(verdict, func(t *testing.T) {
+			t.Parallel()
+			ownNetwork(t, fmt.Sprintf("nft 'table ip t { chain c { type filter hook input priority 0; tcp flags syn %s; }; }'", verdict))
+			var none [2]unix.CapUserData
+			if err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0]); err != nil {
+				t.Fatal(err)
+			}
+			outlast(t, 2)
+		})
+	}
+}
+
 // With pauses of a second, a fuse would use up its tries in two minutes. Older kernels lack these settings.
 func TestAFusesPausesGrowWhateverTheMachinesSettings(t *testing.T) {
 	t.Parallel()
