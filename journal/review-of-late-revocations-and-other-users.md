@@ -15,3 +15,6 @@ It covered c190ab8, 7460fa2, 0ecea44, f884c85 and 8f2ff4c. The test of each fail
 - `holderLie` is right. L2 judges only leases whose registration was acknowledged, so the old lie could be no breach. L2 is unchanged, and a record with no place for the lie still fails.
 - `TestPipelinesThatWaitLeaveRoomForRenewalsAndForOtherShards` is as strict. It fails without the bound of 32 MiB.
 - `TestARevocationIsNotConfirmedWhileAWriterAndItsFollowerAreAbsent` only gained assertions. Each of its two revocations fails it when that one's fix is undone.
+
+**As an ordinary user,** on two cores, one test of `./test` failed in four runs of four: [a lock had no fuses](bug-no-fuses-for-an-ordinary-user.md). With that fixed, `./test` and `./internal/cli` passed three times.
+`TestRegisterStopsItsCommandWhenItCannotRenew` had failed once elsewhere, at a load average of 550, when its command got no turn between SIGTERM and SIGKILL. It passed all 21 of these runs, at a load of about 100.
