@@ -108,8 +108,9 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 		if len(shards) == 0 {
 			return nil, nil
 		}
-		// Shards that turn up after the first pings have moved since the revocation, and need no further round.
-		if err := c.reachWriters(ctx, shards, c.deadline(ctx)); err != nil || len(reached) > 0 {
+		// Shards that turn up after the first pings have moved, and need no further round if their writers answer at once.
+		pingedAt := c.now()
+		if err := c.reachWriters(ctx, shards, c.deadline(ctx)); err != nil || len(reached) > 0 && c.now()-pingedAt < adminInterval {
 			return nil, err
 		}
 		// A writer that has just come back may have answered by itself, with an old map.

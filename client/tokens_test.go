@@ -64,6 +64,8 @@ type mover struct {
 	forwarder
 	movesAt  time.Time
 	proposed bool
+	// backAt is until when the second shard's new writer is cut off.
+	backAt time.Time
 }
 
 func (m *mover) Send(r *api.Request) {
@@ -79,6 +81,9 @@ func (m *mover) Send(r *api.Request) {
 		routes.Version, routes.Shards[1] = 2, &api.Route{Shard: 1, Epoch: 2, Replicas: []uint32{0, 1, 2}}
 		m.answers <- &api.Response{Routes: routes}
 	}
+	if r.Ping && r.Shard == 1 {
+		m.cutOffUntil = m.backAt
+	}
 	if r.Tokens.GetRevoke() != 0 && !m.proposed {
 		m.proposed, r = true, &api.Request{Id: r.Id, Tokens: new(api.Tokens)}
 	}
@@ -93,5 +98,20 @@ func TestAFailoverCostsARevocationThroughOneNodeNoFurtherRound(t *testing.T) {
 		}))
 		defer c.Close()
 		wantError(t, c.RevokeToken(t.Context(), "leaked"), nil)
+	})
+}
+
+// The client may hear late of a move that came before the revocation, so that writer may come back with an old map.
+func TestARevocationGivesTimeToANewWriterThatHasJustComeBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		movesAt, backAt := time.Now().Add(6*time.Second), time.Now().Add(12*time.Second)
+		c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 20 * time.Second}, func() session.LocalConn {
+			return &mover{forwarder: forwarder{answers: make(chan *api.Response, 16)}, movesAt: movesAt, backAt: backAt}
+		}))
+		defer c.Close()
+		wantError(t, c.RevokeToken(t.Context(), "leaked"), nil)
+		if had := time.Since(backAt); had < 2*time.Second {
+			t.Fatalf("the writer had %v to hear of the revocation", had)
+		}
 	})
 }

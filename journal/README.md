@@ -138,6 +138,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-new-tenants-and-leases.md](review-of-new-tenants-and-leases.md): A review of the rule for new tenants, and of the latest fixes to leases.
 - [review-of-revocations-and-waiting-appends.md](review-of-revocations-and-waiting-appends.md): An independent review of confirmed revocations, and of appends that wait.
 - [review-of-rewriting-trimmed-files.md](review-of-rewriting-trimmed-files.md): A review of the rewriting of trimmed log files.
+- [review-of-room-boots-and-late-moves.md](review-of-room-boots-and-late-moves.md): An independent review of damaged files on a full disk, old boots' answers, and moves during a revocation.
 - [review-of-security.md](review-of-security.md): An independent review of the fixes to security and limits.
 - [review-of-ten-fixes-and-the-gateway.md](review-of-ten-fixes-and-the-gateway.md): An independent review of ten fixes, the gateway and revocations.
 - [review-of-thaws-founders-and-the-raft-log.md](review-of-thaws-founders-and-the-raft-log.md): A review of thaws, founders and the Raft log.

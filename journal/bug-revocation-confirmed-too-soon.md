@@ -18,4 +18,6 @@ A writer's answer now counts only if it doesn't say `cut_off` (`TestARevocationW
 So a client that reaches neither a writer nor its follower by itself also fails while any shard is down. One that reaches a single node took 8.6 s in three runs, and in a fourth ran out of the default 10 s, with the token revoked.
 
 **A failover cost another round.** In that fourth run the nodes' logs show a false alarm during the last round, which moved a shard away from the one node in reach. The client pinged the new writer, and began a fifth round of two seconds.
-Such a writer got its shard after the revocation, so the client now pings it and asks no more. `TestAFailoverCostsARevocationThroughOneNodeNoFurtherRound` failed before, with the same error, and the real case passed afterwards in its one run. It still takes 8.6 s, so over a slow link give it a longer `--timeout`.
+The client now pings such a writer, and asks no more if it answers at once. `TestAFailoverCostsARevocationThroughOneNodeNoFurtherRound` failed before, with the same error, and the real case passed afterwards in its one run. It still takes 8.6 s, so over a slow link give it a longer `--timeout`.
+
+At first it asked no more however long the ping took. But a client may hear late of a move that came before the revocation, and the command then succeeded just as that writer came back, perhaps with an old map. `TestARevocationGivesTimeToANewWriterThatHasJustComeBack` failed before. A failover whose ping takes over 100 ms costs the round again.

@@ -12,6 +12,6 @@ With the exception for room taken out, 1,200 runs then lost nothing.
 
 Such records also stayed out of use, through restarts too, until the scrub got to their file, which can take hours. Were that so on every copy, status would meanwhile advise accepting their loss. Each pass of the scrub now begins with those files.
 
-**Tests.** `TestTheScrubBeginsWithFilesThatCouldNotBeRead`, `TestADamagedFileOutlastsItsOwnOlderRecordsUntilItIsRepaired`, `TestAFileThatCannotBeOpenedIsNotRewrittenAsEmpty` and `TestADamagedEndIsRememberedWhenItsSidecarHadToWaitForRoom` each failed before. `TestADamagedFileGoesWithItsOwnRecordsIfRepairHasNoRoom` holds the exception. That began at first while repair still had room, which `TestADamagedFileStaysWhileItsRepairStillHasRoom` showed.
+**Tests.** `TestTheScrubBeginsWithFilesThatCouldNotBeRead`, `TestADamagedFileOutlastsItsOwnOlderRecordsUntilItIsRepaired`, `TestAFileThatCannotBeOpenedIsNotRewrittenAsEmpty` and `TestADamagedEndIsRememberedWhenItsSidecarHadToWaitForRoom` each failed before. `TestADamagedFileGoesWithItsOwnRecordsIfRepairHasNoRoom` held the exception. That began at first while repair still had room, which `TestADamagedFileStaysWhileItsRepairStillHasRoom` showed.
 
 **Cost.** A damaged file may stay until the next one expires, or until its repair is done. A [later fix](bug-damaged-file-went-with-another-shard.md) keeps it for longer, and [another](bug-damaged-file-went-for-room.md) ends the exception for room. With every file damaged and no repair, a log reached 1.9 times its `--max-bytes` before they went.
