@@ -279,6 +279,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-restored-cursors.md](bug-restored-cursors.md): After a restore, a saved cursor could skip events, or keep dead instances, in silence.
 - [bug-revocation-confirmed-too-soon.md](bug-revocation-confirmed-too-soon.md): `token revoke` succeeded though two absent replicas could go on serving the token.
 - [bug-revocation-ignored-close.md](bug-revocation-ignored-close.md): A revocation went on waiting after its client was closed.
+- [bug-revocation-went-by-old-routes.md](bug-revocation-went-by-old-routes.md): `token revoke` succeeded without a shard's writer and its new follower.
 - [bug-revoked-admin-commits.md](bug-revoked-admin-commits.md): A revoked admin could make a new token, or remove a node, through a node that had been frozen.
 - [bug-revoked-token-at-a-node-that-thaws.md](bug-revoked-token-at-a-node-that-thaws.md): A node that thawed served a revoked token older data.
 - [bug-revoked-token-at-a-stranded-writer.md](bug-revoked-token-at-a-stranded-writer.md): A revoked token could still write at a writer that was cut off or frozen while another replica of its shard was down.

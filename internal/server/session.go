@@ -181,6 +181,7 @@ func (s *session) handle(r *api.Request) {
 	case r.To != "" && (r.Tokens != nil || r.Hello != nil):
 		s.Send(&api.Response{Id: r.Id, Code: api.Code_INVALID, Message: "this request can't be forwarded"})
 	case r.Tokens != nil:
+		s.opened().UpdateRoutes() // By these a revocation tells whether the absent nodes could serve a shard.
 		s.Send(s.manageTokens(r))
 	default:
 		s.opened().Handle(r)

@@ -82,14 +82,14 @@ func (r *routes) pushBy(at time.Duration) { r.pushAt = min(cmp.Or(r.pushAt, at),
 func (n *Node) pushRoutes(now time.Duration) {
 	r := &n.routes
 	for _, s := range r.misled {
-		s.updateRoutes()
+		s.UpdateRoutes()
 	}
 	r.misled = nil
 	if r.eagerHave < r.changedAt {
 		r.eagerHave = r.changedAt
 		for _, s := range n.sessions {
 			if s.eager {
-				s.updateRoutes()
+				s.UpdateRoutes()
 			}
 		}
 	}
@@ -105,14 +105,14 @@ func (n *Node) pushRoutes(now time.Duration) {
 	}
 	for _, s := range n.sessions {
 		if !s.quiet {
-			s.updateRoutes()
+			s.UpdateRoutes()
 		}
 	}
 	r.moved, r.pushAt, r.pushedAt = false, 0, now
 }
 
-// updateRoutes sends what has changed since the session was last told.
-func (s *Session) updateRoutes() {
+// UpdateRoutes sends what has changed since the session was last told.
+func (s *Session) UpdateRoutes() {
 	if r := &s.node.routes; s.routed != 0 && s.routed < r.changedAt {
 		s.Send(r.since(s.routed))
 		s.routed = r.noted.Version

@@ -119,7 +119,7 @@ func (s *Session) serve(r *api.Request) {
 	case r.Ping:
 		if s.Send(&api.Response{Id: r.Id, Next: s.node.reached(r), CutOff: !s.node.reach.Whole()}); s.quiet {
 			s.routed = max(s.routed, r.RoutesVersion)
-			s.updateRoutes()
+			s.UpdateRoutes()
 		}
 	case !r.IsFlowControl() && s.inDoubt():
 		s.fail(r, api.Code_RETRY, tokenInDoubt)

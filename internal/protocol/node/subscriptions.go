@@ -136,7 +136,7 @@ func (n *Node) markProgress(elapsed time.Duration) {
 			m.left = s.subscriptions.line.Len()
 			m.owed--
 			if !s.quiet {
-				s.updateRoutes()
+				s.UpdateRoutes()
 			}
 		}
 		marks := min(m.left, marksTogether)
