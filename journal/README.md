@@ -101,6 +101,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-minority-keeps-the-callers-it-serves.md](bug-minority-keeps-the-callers-it-serves.md): A node that has lost most of the cluster doesn't say `cut_off` to a caller that it is serving.
 - [bug-new-rate-of-silence-is-held.md](bug-new-rate-of-silence-is-held.md): When gRPC callers begin to abandon many leases, as in a new cluster, the dead stay listed until that rate is usual.
 - [bug-new-watch-silent-behind-a-crowd.md](bug-new-watch-silent-behind-a-crowd.md): A new gRPC or HTTP watch can be silent for over 5 s behind its token's other new watches.
+- [bug-no-fuse-where-the-ttl-is-raised.md](bug-no-fuse-where-the-ttl-is-raised.md): An ordinary user's lock has no fuses where packets on loopback have a TTL of 255.
 - [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
 - [bug-reacting-lengthens-waits.md](bug-reacting-lengthens-waits.md): On noisy or busy machines, reacting to a late node can make appends wait longer.
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
@@ -130,6 +131,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [review-of-disks.md](review-of-disks.md): An independent review of the fixes for disks and searches.
 - [review-of-elections-and-releases.md](review-of-elections-and-releases.md): An independent review of elections, patience, releases and forks.
 - [review-of-forks.md](review-of-forks.md): An independent review of forks, after an accepted loss.
+- [review-of-fuses-routes-and-what-was-removed.md](review-of-fuses-routes-and-what-was-removed.md): An independent review of three late fixes, and of what tests and documents lost since b68258c.
 - [review-of-holds-and-priorities.md](review-of-holds-and-priorities.md): A review of backups' holds, of a lock's priority, and of two open bugs of `--max-bytes`.
 - [review-of-late-revocations-and-other-users.md](review-of-late-revocations-and-other-users.md): An independent review of slow revocations, room for renewals, and a lock's other users.
 - [review-of-lease-tests.md](review-of-lease-tests.md): A review of the lease tests that changed with the holds.

@@ -8,4 +8,4 @@
 
 **Tests.** `TestAFuseNeedsNoPrivilege` (slow) failed before. The test above now passes for an ordinary user too.
 
-**Cost.** Without the filter, a reset with a TTL of 255 would get through. So on a machine with that default TTL, a firewall that begins to reset calls on loopback could end a healthy command. That was not tried.
+**Cost.** Without the filter, a reset with a TTL of 255 would get through. That leaves [an open bug](bug-no-fuse-where-the-ttl-is-raised.md).

@@ -13,8 +13,11 @@ Otherwise a read waits for a confirmation, as one that allows no staleness does,
 Or the revocation could wait for every node, as it now does for such a pair. That would keep the letter of promise 73, but no revocation could be confirmed while one node was down, and that node would serve the token all the same.
 An independent review checked the rest for a node that is alone. It can't tell its case from being the last of three, where promise 59 wants status for a good token. Metrics say no more than status does. Routes are how a client that knows only that node finds the others, and its marks name offsets from before the cut.
 
+**The revocation can still be confirmed** if the two are on the larger side, without the epoch store, and have every shard there. Their writer then doesn't say `cut_off`. The client must reach neither of them, and only such nodes of that side as forward its ping but give no list of tokens, as after a restart.
+A story shows that answer of the writer, on each of twenty seeds. The whole command was not staged. No fix was tried: `cut_off` also steers other clients, so the answer would need a field of its own.
+
 **Tests.** `TestARevokedTokenReadsNothingAtANodeThatIsCutOff` fails without the fix. `TestAGoodTokensWatchGoesOnAfterItsNodeWasCutOff`, `TestATokenReadsAShardWithoutAQuorumAtANodeThatReachesTheEpochStore` and `TestANodeThatThawsWithoutVotersShowsGoodTokensAShardThatWorks` bound its cost.
 `TestANodeThatThawsTakesGoodTokensAgain` wanted a token's stale read to be answered by a node that was alone, which is this bug. There it now asks for status, after the same wait, and the last of those three has the read.
-`TestARevokedTokenReadsNothingAtReplicasThatAreCutOffTogether` and `TestARevokedTokenGetsNoStatusFromANodeThatIsCutOff` are expected to fail.
+`TestARevokedTokenReadsNothingAtReplicasThatAreCutOffTogether`, `TestARevokedTokenGetsNoStatusFromANodeThatIsCutOff` and `TestAWriterThatMissesARevocationSaysThatItIsCutOffThoughItHearsMostNodes` are expected to fail.
 
 **Cost.** A node with no way to the epoch store or to a shard's other replicas, such as the last of three, answers no good token's reads of that shard either. Promises 46 (any node takes any request) and 73 conflict there, since the node can't tell a good token from a revoked one. A right answer comes first, so it keeps 73. Its open watches and Views keep what they have. DNS, a node's certificate and a cluster without tokens are not affected.

@@ -6,6 +6,6 @@
 A nearly full Store with one damaged file got its room back as other files expired, and took its repair, with or without a restart. The tests of full and damaged disks passed on real nodes.
 The four changes under review each have a test that fails with the fix undone.
 
-**Doubt.** A revocation goes by the client's routes, which hear late of a handover. If the new writer and a follower then begin to refuse connections, the client may not know that they share a shard. That was read, and not staged.
+**Doubt.** A revocation goes by the client's routes, which hear late of a handover. If the new writer and a follower then begin to refuse connections, the client may not know that they share a shard. That was read, and [staged and fixed later](bug-revocation-went-by-old-routes.md).
 
 **Changed tests.** `TestADamagedFileOutlastsItsOwnOlderRecordsUntilItIsRepaired` is stricter: it has its old case and a second. No other was changed.

@@ -10,8 +10,11 @@ import (
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harborline/tideline/internal/knownbug"
 )
 
 // ownNetwork moves the test's thread, and the programs that it starts, to a new network, and runs a script there.
@@ -87,4 +90,28 @@ func TestNoFuseIsAimedAtAStrangerWithTheCommandsID(t *testing.T) {
 	if groups := groupsOf(command.Process); len(groups) > 0 {
 		t.Errorf("a command that has gone has the groups %v", groups)
 	}
+}
+
+// refuseFilters has any kernel refuse this thread a socket filter, as newer ones refuse an ordinary user.
+func refuseFilters(t *testing.T) {
+	const load, unless, answer = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, unix.BPF_RET | unix.BPF_K
+	const call, thirdArgument = 0, 32
+	rules := []unix.SockFilter{
+		{Code: load, K: call}, {Code: unless, K: unix.SYS_SETSOCKOPT, Jf: 3},
+		{Code: load, K: thirdArgument}, {Code: unless, K: unix.SO_ATTACH_FILTER, Jf: 1},
+		{Code: answer, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EPERM)}, {Code: answer, K: unix.SECCOMP_RET_ALLOW},
+	}
+	program := unix.SockFprog{Len: uint16(len(rules)), Filter: &rules[0]}
+	if _, _, err := unix.Syscall(unix.SYS_PRCTL, unix.PR_SET_SECCOMP, unix.SECCOMP_MODE_FILTER, uintptr(unsafe.Pointer(&program))); err != 0 {
+		t.Fatal(os.NewSyscallError("prctl", err))
+	}
+}
+
+func TestAFuseWithoutAFilterBurnsThoughAFirewallRaisesItsTTL(t *testing.T) {
+	if knownbug.Expect(t, "no-fuse-where-the-ttl-is-raised", "the fuse has blown an hour early, or was never lit") {
+		return
+	}
+	ownNetwork(t, "nft 'table ip t { chain c { type filter hook output priority 0; ip ttl set 255; }; }'")
+	refuseFilters(t)
+	outlast(t, 2)
 }

@@ -118,3 +118,17 @@ func TestARevokedTokenGetsNoStatusFromANodeThatIsCutOff(t *testing.T) {
 	s.revokeDuringCut(s.Nodes[0])
 	s.expect(thief.Send(&api.Request{Admin: &api.Admin{Status: true}}).Wait().Status == nil, "the revoked token got the status")
 }
+
+// A client that reaches neither replica confirms a revocation on that word, which any node on their side may forward.
+func TestAWriterThatMissesARevocationSaysThatItIsCutOffThoughItHearsMostNodes(t *testing.T) {
+	if knownbug.Expect(t, "revoked-token-at-nodes-that-are-cut-off", "the writer takes the revoked token, and doesn't say that it is cut off") {
+		return
+	}
+	s := beginApart(t, sim.Config{}).withAdmins()
+	writer := s.Writer(0)
+	thief := s.DialWithToken(writer, liveAdmin, liveAdmin)
+	s.revokeDuringCut(s.Others(s.Voters()[:2]...)...)
+	takes := thief.Send(staleScan()).Wait().Code == api.Code_OK
+	cutOff := s.Dial(writer).Send(&api.Request{Ping: true}).Wait().CutOff
+	s.expect(cutOff || !takes, "the writer takes the revoked token, and doesn't say that it is cut off")
+}
