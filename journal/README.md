@@ -121,6 +121,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [checking-the-fixes-from-outside.md](checking-the-fixes-from-outside.md): The promises, checked from outside before and after the fixes.
 - [limits-after-failures.md](limits-after-failures.md): The limits that the documents gained after a failure, and what became of each.
 - [long-runs-after-the-fixes.md](long-runs-after-the-fixes.md): The long runs, after the fixes.
+- [long-runs-after-the-third-fixes.md](long-runs-after-the-third-fixes.md): The long runs, after the third set of fixes.
 - [rerunning-the-first-reproductions.md](rerunning-the-first-reproductions.md): The reproductions that first showed the bugs, run again.
 - [review-of-callers.md](review-of-callers.md): An independent review of the fixes for callers: sessions, forwarding and the gateway.
 - [review-of-changed-tests.md](review-of-changed-tests.md): Review of the tests that changed with the fixes.
