@@ -47,3 +47,32 @@ In the checker's own cases:
 - After a power cut of all nodes, expiry was [held until the record ended](bug-new-rate-of-silence-is-held.md).
 
 Promises 52, 54, 68 and 71 were checked only in part, 56 only by the project's own bench, and the README's other known issues were not staged.
+
+## The third check
+
+A third independent check ran all 23 schedules on two commits, and staged about half of the README's known issues from outside.
+
+| commit | of 23 schedules | which failed |
+| --- | --- | --- |
+| 6c964ca | 20 passed | Trim, repair and the herd, by promise 40. |
+| f5bec60 | 21 passed | Calm and trim, by promise 40. Trim also met the checker's flaw above. |
+
+Those failures are [the hold in a new cluster](bug-new-rate-of-silence-is-held.md), which came back when [the rule that hid it](bug-rack-in-a-tenants-first-seconds.md) was undone. It shows in some runs and not in others. The checker's test of itself begins with the calm schedule, so it failed on both commits. By hand, on the first record, it caught 51 of its 52 lies, and the other can't be judged on a record that already has late leases.
+No schedule lost an acknowledged write, gave a wrong read or watch, or ended a lease early.
+
+Five cases that failed at b68258c pass at f5bec60: [a checkpoint that comes back](bug-checkpoint-back-after-accept-loss.md), [a backup under a short retention](bug-backup-lacks-events-that-age-out.md), a rack in a tenant's first seconds, [a pipeline through a pause](bug-brief-stall-refuses-a-pipeline.md), and [a flood of subscriptions](bug-one-line-for-all-new-watches.md).
+
+These promises broke at f5bec60, each by a known issue:
+
+| promise | how |
+| --- | --- |
+| 36, 37 | [Holders were cut off beyond `--away-after`](bug-holders-cut-off-beyond-away-after.md). |
+| 40 | The hold above, which also follows a power cut of all nodes. |
+| 44 | [A node restarted beside a dead one](bug-restart-waits-for-an-absent-node.md). |
+| 47 | [A minority's node never said `cut_off`](bug-minority-keeps-the-callers-it-serves.md). |
+| 49 | [Founders of one zone](bug-founders-of-one-zone.md) formed no cluster. |
+| 68 | [An admin's cursors](bug-admins-cursors-take-all-the-room.md) filled a shard. |
+| 73 | [A node that was cut off alone](bug-revoked-token-at-nodes-that-are-cut-off.md) gave a revoked token its status and metrics. |
+
+Promises 51 and 54 were checked only in part, and 56 only by [the project's own bench](what-the-fixes-cost.md). Known issues that were not staged break others.
+Two runs on a crowded machine missed a limit, and neither is traced. At b68258c, an append waited 11.7 s beside 20,000 returning TLS watchers, against 10 s. At 6c964ca, the bench's generator ran 5 s late, and 125 watchers were still owed 885 deliveries when it ended.

@@ -1,7 +1,37 @@
 # What the fixes since ad4b8b0 cost at Harborline's load
 
-`tideline bench` ran ad4b8b0 and a later commit in turn, three times each, on one 32-thread virtual machine that ran nothing else. The commits after those are not measured.
-All twelve runs acknowledged every append, broke no promise and lost no live lease.
+`tideline bench` ran ad4b8b0 and a later commit in turn, three times each, on one 32-thread virtual machine that ran nothing else.
+In both series, all twelve runs acknowledged every append, broke no promise and lost no live lease.
+
+## The latest series
+
+The only later change to the program is in requests for tokens, which these workloads don't make.
+
+| failover.json | ad4b8b0 | f5bec60 |
+| --- | --- | --- |
+| longest append wait, ms: a silent node | 524, 146, 237 | 199, 156, 185 |
+| the leader frozen | 176, 184, 148 | 184, **231**, 178 |
+| SIGKILL | 148, 189, 170 | 196, 174, 146 |
+| SIGTERM | 159, 81, 81 | 144, 106, 92 |
+| calm p99, ms | 106, 33, 27 | 37, 44, 28 |
+| server cores | 9.73, 9.89, 9.80 | **10.16, 10.25, 10.21** |
+| server memory, MB | 4,295, 4,777, 4,669 | 4,382, 4,397, 4,070 |
+| latest expiry when calm, ms after the TTL | 223, 151, 141 | 242, 244, 146 |
+| latest expiry at any time, s | 10.3, 10.3, 10.2 | **22.1, 22.3, 22.2** |
+| waiting for the host's CPU, s | 267, 36, 5 | 63, 14, 4 |
+
+| harborline.json | ad4b8b0 | 199813f |
+| --- | --- | --- |
+| longest append wait, ms | 301, 131, 130 | 173, 184, 200 |
+| p99, ms | 77, 40, 29 | 37, 33, 39 |
+| server cores | 10.04, 9.88, 9.92 | **10.22, 10.33, 10.07** |
+| server memory, MB | 2,841, 2,873, 2,880 | **2,921, 2,923, 2,924** |
+| latest expiry, ms after the TTL | 172, 156, 137 | 151, 147, 149 |
+| waiting for the host's CPU, s | 196, 59, 15 | 31, 25, 49 |
+
+The fixes cost 4% more CPU in failover.json, and about 3% more CPU and 2% more memory in harborline.json. Dead leases stay through a 12 s fault and a TTL more. The ranges of the waits overlap.
+
+## An earlier series
 
 | failover.json | ad4b8b0 | 07a3f62 |
 | --- | --- | --- |
