@@ -1481,7 +1481,10 @@ type Response struct {
 	// behind, or can't reach some shard. Another may do better.
 	CutOff bool `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// With id 0: the session's forwarded answers are held up by large ones, which are still arriving.
-	Arriving      bool `protobuf:"varint,91,opt,name=arriving,proto3" json:"arriving,omitempty"`
+	Arriving bool `protobuf:"varint,91,opt,name=arriving,proto3" json:"arriving,omitempty"`
+	// With the answer to a ping: the node has no way to the epoch store, so it would not hear
+	// of a revocation. That is no reason to leave it, since its shards may all work.
+	NoStore       bool `protobuf:"varint,92,opt,name=no_store,json=noStore,proto3" json:"no_store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1673,6 +1676,13 @@ func (x *Response) GetCutOff() bool {
 func (x *Response) GetArriving() bool {
 	if x != nil {
 		return x.Arriving
+	}
+	return false
+}
+
+func (x *Response) GetNoStore() bool {
+	if x != nil {
+		return x.NoStore
 	}
 	return false
 }
@@ -2882,7 +2892,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04read\x18\x04 \x03(\tR\x04read\x12\x14\n" +
 	"\x05write\x18\x05 \x03(\tR\x05write\x12\x14\n" +
-	"\x05admin\x18\x06 \x03(\tR\x05admin\"\xc3\x06\n" +
+	"\x05admin\x18\x06 \x03(\tR\x05admin\"\xde\x06\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -2909,7 +2919,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06status\x18\x12 \x01(\v2\x17.tideline.v1.NodeStatusR\x06status\x12.\n" +
 	"\x06tokens\x18\x18 \x01(\v2\x16.tideline.v1.TokenListR\x06tokens\x12\x17\n" +
 	"\acut_off\x18Z \x01(\bR\x06cutOff\x12\x1a\n" +
-	"\barriving\x18[ \x01(\bR\barriving\x1a:\n" +
+	"\barriving\x18[ \x01(\bR\barriving\x12\x19\n" +
+	"\bno_store\x18\\ \x01(\bR\anoStore\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xf1\x01\n" +

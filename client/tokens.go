@@ -144,8 +144,8 @@ func (c *Client) shardsServedBy(nodes []string) (shards []uint32) {
 	return shards
 }
 
-// reachWriters waits until each shard has a writer that answers, and is not cut off, so that it
-// hears of a revocation. An answer alone doesn't show that: its forwarder may be cut off with it.
+// reachWriters waits until each shard has a writer that answers, and is not cut off from the others or the epoch
+// store, so that it hears of a revocation. An answer alone doesn't show that: its forwarder may be cut off with it.
 func (c *Client) reachWriters(ctx context.Context, shards []uint32, deadline time.Duration) error {
 	for {
 		results, err := c.awaitAll(ctx, len(shards), func(i int, done func(session.Result)) session.Op {
@@ -154,7 +154,7 @@ func (c *Client) reachWriters(ctx context.Context, shards []uint32, deadline tim
 		if err != nil {
 			return unfinishedChange(err)
 		}
-		i := slices.IndexFunc(results, func(r session.Result) bool { return r.Err != nil || r.Response.CutOff })
+		i := slices.IndexFunc(results, func(r session.Result) bool { return r.Err != nil || r.Response.CutOff || r.Response.NoStore })
 		if i < 0 {
 			return nil
 		}

@@ -58,6 +58,29 @@ func TestARevocationWaitsForAWriterThatSaysThatItIsCutOff(t *testing.T) {
 	}
 }
 
+// A bystander is a forwarder whose writer hears most nodes, so that it lacks only the epoch store.
+type bystander struct{ forwarder }
+
+func (b *bystander) Receive() ([]*api.Response, error) {
+	answers, err := b.forwarder.Receive()
+	for _, answer := range answers {
+		answer.NoStore, answer.CutOff = answer.CutOff, false
+	}
+	return answers, err
+}
+
+func TestARevocationWaitsForAWriterWithoutTheEpochStore(t *testing.T) {
+	for cutOffFor, want := range map[time.Duration]error{6 * time.Second: nil, time.Hour: client.ErrOutcomeUnknown} {
+		synctest.Test(t, func(t *testing.T) {
+			c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 20 * time.Second}, func() session.LocalConn {
+				return &bystander{forwarder{answers: make(chan *api.Response, 16), cutOffUntil: time.Now().Add(cutOffFor)}}
+			}))
+			defer c.Close()
+			wantError(t, c.RevokeToken(t.Context(), "leaked"), want)
+		})
+	}
+}
+
 // A mover is a forwarder that also writes a second shard, which moves away after six seconds.
 // As at a real node, the answer to the first request for a revocation still lists the token.
 type mover struct {

@@ -14,7 +14,7 @@
 The first test has that case too, which failed before. `TestATokenRevokesItselfThroughAllNodesOrOne` bounds the cost.
 
 **A forwarder that was cut off too.** On five real nodes, the pair was cut off with a third node, which had restarted and so gave no list. The operator reached that one, and it forwarded the pings. The command succeeded, and the pair stored the token's appends.
-A writer's answer now counts only if it doesn't say `cut_off` (`TestARevocationWaitsForAWriterThatSaysThatItIsCutOff`, which failed before), and that case fails as it should. It rests on the writer missing most nodes or some shard, which on the larger side of a cluster with very few shards it may not.
+A writer's answer now counts only if it doesn't say `cut_off` (`TestARevocationWaitsForAWriterThatSaysThatItIsCutOff`, which failed before), and that case fails as it should. It rests on the writer missing most nodes or some shard, which on the larger side of a cluster with very few shards it may not, so it must [not say `no_store`](bug-revoked-token-at-nodes-that-are-cut-off.md) either.
 So a client that reaches neither a writer nor its follower by itself also fails while any shard is down. One that reaches a single node took 8.6 s in three runs, and in a fourth ran out of the default 10 s, with the token revoked.
 
 **A failover cost another round.** In that fourth run the nodes' logs show a false alarm during the last round, which moved a shard away from the one node in reach. The client pinged the new writer, and began a fifth round of two seconds.

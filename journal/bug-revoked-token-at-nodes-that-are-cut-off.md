@@ -13,11 +13,17 @@ Otherwise a read waits for a confirmation, as one that allows no staleness does,
 Or the revocation could wait for every node, as it now does for such a pair. That would keep the letter of promise 73, but no revocation could be confirmed while one node was down, and that node would serve the token all the same.
 An independent review checked the rest for a node that is alone. It can't tell its case from being the last of three, where promise 59 wants status for a good token. Metrics say no more than status does. Routes are how a client that knows only that node finds the others, and its marks name offsets from before the cut.
 
-**The revocation can still be confirmed** if the two are on the larger side, without the epoch store, and have every shard there. Their writer then doesn't say `cut_off`. The client must reach neither of them, and only such nodes of that side as forward its ping but give no list of tokens, as after a restart.
-A story shows that answer of the writer, on each of twenty seeds. The whole command was not staged. No fix was tried: `cut_off` also steers other clients, so the answer would need a field of its own.
+**Fixed: the revocation was confirmed** if the two were on the larger side, without the epoch store, and had every shard there. Their writer then doesn't say `cut_off`. The client had to reach neither of them, and only such nodes of that side as forward its ping but give no list of tokens, as after a restart.
+Since `cut_off` also steers other clients, the answer to a ping has a new field, `no_store`, which only a revocation reads. The client waits while a writer says either.
+`TestAWriterThatMissesARevocationSaysThatItIsCutOffThoughItHearsMostNodes` demanded `cut_off`. With the same staging it now demands `no_store`, and also no `cut_off`, and that `no_store` ends with the split. It and `TestARevocationWaitsForAWriterWithoutTheEpochStore` failed before. The whole command was not staged.
+A first draft crashed a node that had no map yet (`TestANodeWithoutAMapAnswersAPing`).
+That cost a field in the session protocol, whose version is the same. A client that reaches neither a writer nor its follower by itself now also waits, or fails, while that writer has no epoch store.
+
+**It can still be confirmed right after the split**, before the writer has noticed it. In one story each, that took 0.15 s, and 2 s with a `--suspicion` of 1 s. By the client's code, it pings that soon only if the absent nodes refuse its calls, or the suspicion is long. The whole command was not staged.
+No fix was tried for this. The ping could name the token, and the writer say whether it still takes it.
 
 **Tests.** `TestARevokedTokenReadsNothingAtANodeThatIsCutOff` fails without the fix. `TestAGoodTokensWatchGoesOnAfterItsNodeWasCutOff`, `TestATokenReadsAShardWithoutAQuorumAtANodeThatReachesTheEpochStore` and `TestANodeThatThawsWithoutVotersShowsGoodTokensAShardThatWorks` bound its cost.
 `TestANodeThatThawsTakesGoodTokensAgain` wanted a token's stale read to be answered by a node that was alone, which is this bug. There it now asks for status, after the same wait, and the last of those three has the read.
-`TestARevokedTokenReadsNothingAtReplicasThatAreCutOffTogether`, `TestARevokedTokenGetsNoStatusFromANodeThatIsCutOff` and `TestAWriterThatMissesARevocationSaysThatItIsCutOffThoughItHearsMostNodes` are expected to fail.
+`TestARevokedTokenReadsNothingAtReplicasThatAreCutOffTogether`, `TestARevokedTokenGetsNoStatusFromANodeThatIsCutOff` and `TestAWriterThatMissesARevocationSaysSoRightAfterTheSplit` are expected to fail.
 
 **Cost.** A node with no way to the epoch store or to a shard's other replicas, such as the last of three, answers no good token's reads of that shard either. Promises 46 (any node takes any request) and 73 conflict there, since the node can't tell a good token from a revoked one. A right answer comes first, so it keeps 73. Its open watches and Views keep what they have. DNS, a node's certificate and a cluster without tokens are not affected.

@@ -117,7 +117,8 @@ func (s *Session) serve(r *api.Request) {
 	case r.Hello != nil:
 		s.hello(r)
 	case r.Ping:
-		if s.Send(&api.Response{Id: r.Id, Next: s.node.reached(r), CutOff: !s.node.reach.Whole()}); s.quiet {
+		noStore := s.node.host.Map == nil || !s.node.store.Available()
+		if s.Send(&api.Response{Id: r.Id, Next: s.node.reached(r), CutOff: !s.node.reach.Whole(), NoStore: noStore}); s.quiet {
 			s.routed = max(s.routed, r.RoutesVersion)
 			s.UpdateRoutes()
 		}

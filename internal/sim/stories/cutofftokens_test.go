@@ -121,14 +121,40 @@ func TestARevokedTokenGetsNoStatusFromANodeThatIsCutOff(t *testing.T) {
 
 // A client that reaches neither replica confirms a revocation on that word, which any node on their side may forward.
 func TestAWriterThatMissesARevocationSaysThatItIsCutOffThoughItHearsMostNodes(t *testing.T) {
-	if knownbug.Expect(t, "revoked-token-at-nodes-that-are-cut-off", "the writer takes the revoked token, and doesn't say that it is cut off") {
-		return
-	}
 	s := beginApart(t, sim.Config{}).withAdmins()
 	writer := s.Writer(0)
 	thief := s.DialWithToken(writer, liveAdmin, liveAdmin)
 	s.revokeDuringCut(s.Others(s.Voters()[:2]...)...)
 	takes := thief.Send(staleScan()).Wait().Code == api.Code_OK
-	cutOff := s.Dial(writer).Send(&api.Request{Ping: true}).Wait().CutOff
-	s.expect(cutOff || !takes, "the writer takes the revoked token, and doesn't say that it is cut off")
+	pong := s.Dial(writer).Send(&api.Request{Ping: true}).Wait()
+	s.expect(pong.NoStore || !takes, "the writer takes the revoked token, and doesn't say that it is cut off from the epoch store")
+	s.expect(!pong.CutOff, "the writer sends other clients away, though its shards work")
+	s.Heal()
+	s.Run(2 * time.Second)
+	s.expect(!s.Dial(writer).Send(&api.Request{Ping: true}).Wait().NoStore, "the writer still holds up revocations")
+}
+
+func TestANodeWithoutAMapAnswersAPing(t *testing.T) {
+	s := begin(t, sim.Config{Unfounded: true})
+	s.Nodes[0].Start()
+	s.Run(time.Second)
+	s.expect(s.Dial(s.Nodes[0]).Send(&api.Request{Ping: true}).Wait().NoStore, "it claims a way to the epoch store")
+}
+
+// A client whose calls to the absent nodes are refused pings the writer this soon.
+func TestAWriterThatMissesARevocationSaysSoRightAfterTheSplit(t *testing.T) {
+	if knownbug.Expect(t, "revoked-token-at-nodes-that-are-cut-off", "the writer takes the revoked token, and has yet to notice the split") {
+		return
+	}
+	s := beginApart(t, sim.Config{Tuning: node.Tuning{Suspicion: time.Second}}).withAdmins()
+	writer, leader := s.Writer(0), s.Leader()
+	thief := s.DialWithToken(writer, liveAdmin, liveAdmin)
+	voter := slices.DeleteFunc(s.Voters(), func(n *sim.Node) bool { return n == leader })[0]
+	larger := s.Others(leader, voter)
+	s.Isolate(larger...)
+	s.ChangeTokens(access.Change{Revoke: liveAdmin}, larger...)
+	s.Run(100 * time.Millisecond)
+	pong := s.Dial(writer).Send(&api.Request{Ping: true}).Wait()
+	takes := thief.Send(staleScan()).Wait().Code == api.Code_OK
+	s.expect(pong.CutOff || pong.NoStore || !takes, "the writer takes the revoked token, and has yet to notice the split")
 }
