@@ -20,7 +20,8 @@ A first draft crashed a node that had no map yet (`TestANodeWithoutAMapAnswersAP
 That cost a field in the session protocol, whose version is the same. A client that reaches neither a writer nor its follower by itself now also waits, or fails, while that writer has no epoch store.
 
 **It can still be confirmed right after the split**, before the writer has noticed it. In one story each, that took 0.15 s, and 2 s with a `--suspicion` of 1 s. By the client's code, it pings that soon only if the absent nodes refuse its calls, or the suspicion is long. The whole command was not staged.
-No fix was tried for this. The ping could name the token, and the writer say whether it still takes it.
+No fix was tried for this. The ping could name the token, and the writer say whether it still takes it. That could only be added to `no_store`: a token that revokes itself pings first, when every writer still takes it and has a current map.
+An independent review found the changed story as strict. It passes on twenty seeds, and fails if `no_store` is never said, or always. In 30 staged splits with the default suspicion, the writer said one of the two from 0.14 s on, also while the voter on its side restarted.
 
 **Tests.** `TestARevokedTokenReadsNothingAtANodeThatIsCutOff` fails without the fix. `TestAGoodTokensWatchGoesOnAfterItsNodeWasCutOff`, `TestATokenReadsAShardWithoutAQuorumAtANodeThatReachesTheEpochStore` and `TestANodeThatThawsWithoutVotersShowsGoodTokensAShardThatWorks` bound its cost.
 `TestANodeThatThawsTakesGoodTokensAgain` wanted a token's stale read to be answered by a node that was alone, which is this bug. There it now asks for status, after the same wait, and the last of those three has the read.
