@@ -8,4 +8,4 @@
 
 **Tests.** `TestAFuseNeedsNoPrivilege` (slow) failed before. The test above now passes for an ordinary user too.
 
-**Cost.** Without the filter, a reset with a TTL of 255 would get through. That leaves [an open bug](bug-no-fuse-where-the-ttl-is-raised.md).
+**Cost.** Without the filter, a reset with a TTL of 255 would get through. That left [another bug](bug-no-fuse-where-the-ttl-is-raised.md).

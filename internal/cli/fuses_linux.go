@@ -17,7 +17,7 @@ import (
 //
 // Linux has no timer that signals other processes. But a socket can signal a whole process group
 // when it fails, and a connection that gets no answer fails at a time of our choosing. A fuse is
-// such a socket. It calls itself over loopback, and drops what it receives.
+// such a socket. It makes a call over loopback, and drops what it receives.
 
 const (
 	// longestFuse is well within how long the kernel will try to connect, with so many tries so far apart.
@@ -32,6 +32,8 @@ type fuse int
 
 const noFuse fuse = -1
 
+var loopback = [4]byte{127, 0, 0, 1}
+
 // lightFuse has the kernel send sig to owner, which is a process or the negative of a group, at a time by
 // systemClock, but no sooner than a second from now. Its timers can be late by a sixteenth of the wait.
 func lightFuse(owner int, sig syscall.Signal, at time.Duration) fuse {
@@ -43,33 +45,43 @@ func lightFuse(owner int, sig syscall.Signal, at time.Duration) fuse {
 		return noFuse
 	}
 	f := fuse(fd)
-	if f.callItself() != nil || f.aim(owner, sig, at) != nil {
+	if f.call() != nil || f.aim(owner, sig, at) != nil {
 		f.putOut() // The group has gone, or there is no loopback. Then there is still the supervisor.
 		return noFuse
 	}
 	return f
 }
 
-func (f fuse) callItself() error {
+func (f fuse) call() error {
 	fd, dropAll := int(f), &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 	// A kernel that lacks this option lacks the sysctl that shortens the pauses too.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(longestPause.Milliseconds()))
-	// Newer kernels want a privilege for this. The least TTL below drops the call's own packets too.
-	_ = unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll)
+	// Newer kernels want a privilege for this. Failing a key too, the least TTL below drops the call's own packets.
+	keyed := unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll) != nil && f.demandKey() == nil
 	err := cmp.Or(
 		// A firewall's refusal by ICMP would get past the filter, and end the call. It is ignored if it quotes too low a TTL.
 		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TTL, 64),
 		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MINTTL, 255),
 		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_SYNCNT, mostTries),
-		unix.Bind(fd, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
-	self, unnamed := unix.Getsockname(fd)
+		unix.Bind(fd, &unix.SockaddrInet4{Addr: loopback}))
+	callee, unnamed := unix.Getsockname(fd)
 	if err := cmp.Or(err, unnamed); err != nil {
 		return err
 	}
-	if err := unix.Connect(fd, self); err != unix.EINPROGRESS || !f.burning() {
+	if keyed { // It would accept its own signature, so it calls a port where nobody can listen.
+		callee = &unix.SockaddrInet4{Addr: loopback}
+	}
+	if err := unix.Connect(fd, callee); err != unix.EINPROGRESS || !f.burning() {
 		return errors.New("the call has ended already")
 	}
 	return nil
+}
+
+// demandKey drops every answer that is not signed, whatever its TTL. The key need be no secret.
+func (f fuse) demandKey() error {
+	key := unix.TCPMD5Sig{Addr: unix.SockaddrStorage{Family: unix.AF_INET}, Keylen: 1}
+	copy(key.Addr.Data[2:], loopback[:]) // The port comes first.
+	return unix.SetsockoptTCPMD5Sig(int(f), unix.IPPROTO_TCP, unix.TCP_MD5SIG, &key)
 }
 
 // aim reads the clock after the call began, from which the timeout counts. So a pause makes it earlier.

@@ -93,12 +93,14 @@ func TestNoFuseIsAimedAtAStrangerWithTheCommandsID(t *testing.T) {
 }
 
 // refuseFilters has any kernel refuse this thread a socket filter, as newer ones refuse an ordinary user.
-func refuseFilters(t *testing.T) {
+func refuseFilters(t *testing.T) { refuseOption(t, unix.SO_ATTACH_FILTER) }
+
+func refuseOption(t *testing.T, option uint32) {
 	const load, unless, answer = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, unix.BPF_RET | unix.BPF_K
 	const call, thirdArgument = 0, 32
 	rules := []unix.SockFilter{
 		{Code: load, K: call}, {Code: unless, K: unix.SYS_SETSOCKOPT, Jf: 3},
-		{Code: load, K: thirdArgument}, {Code: unless, K: unix.SO_ATTACH_FILTER, Jf: 1},
+		{Code: load, K: thirdArgument}, {Code: unless, K: option, Jf: 1},
 		{Code: answer, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EPERM)}, {Code: answer, K: unix.SECCOMP_RET_ALLOW},
 	}
 	program := unix.SockFprog{Len: uint16(len(rules)), Filter: &rules[0]}
@@ -108,10 +110,40 @@ func refuseFilters(t *testing.T) {
 }
 
 func TestAFuseWithoutAFilterBurnsThoughAFirewallRaisesItsTTL(t *testing.T) {
-	if knownbug.Expect(t, "no-fuse-where-the-ttl-is-raised", "the fuse has blown an hour early, or was never lit") {
+	ownNetwork(t, "nft 'table ip t { chain c { type filter hook output priority 0; ip ttl set 255; }; }'")
+	refuseFilters(t)
+	outlast(t, 2)
+}
+
+func TestAFuseWithoutAFilterIgnoresAResetWithTheHighestTTL(t *testing.T) {
+	t.Parallel()
+	ownNetwork(t, "echo 255 >/proc/sys/net/ipv4/ip_default_ttl; nft 'table ip t { chain c { type filter hook input priority 0; tcp flags syn reject with tcp reset; }; }'")
+	refuseFilters(t)
+	outlast(t, 2)
+}
+
+func TestAFuseNeedsNeitherFilterNorKey(t *testing.T) {
+	t.Parallel()
+	ownNetwork(t, ":")
+	refuseFilters(t)
+	refuseOption(t, unix.TCP_MD5SIG)
+	outlast(t, 2)
+}
+
+func TestAFuseWithNeitherFilterNorKeyBurnsThoughAFirewallRaisesItsTTL(t *testing.T) {
+	if knownbug.Expect(t, "fuse-that-relies-on-the-ttl", "the fuse has blown an hour early, or was never lit") {
 		return
 	}
 	ownNetwork(t, "nft 'table ip t { chain c { type filter hook output priority 0; ip ttl set 255; }; }'")
 	refuseFilters(t)
+	refuseOption(t, unix.TCP_MD5SIG)
+	outlast(t, 2)
+}
+
+func TestARefusalThatQuotesARaisedTTLDoesNotBlowAFuse(t *testing.T) {
+	if knownbug.Expect(t, "fuse-that-relies-on-the-ttl", "the fuse has blown an hour early, or was never lit") {
+		return
+	}
+	ownNetwork(t, "nft 'table ip t { chain c { type filter hook output priority 0; tcp flags syn ip ttl set 255 reject; }; }'")
 	outlast(t, 2)
 }
