@@ -12,3 +12,4 @@ Where that rule came first, the fuse was not lit, and nothing said so. The super
 **Cost.** A firewall's log may show calls to 127.0.0.1:0.
 
 **Review.** An independent review lit fuses of 1.2 to 140 s with no privilege, on Linux 7.3, under nine settings of sysctls, firewalls and refused keys: none blew early, none was over 0.2 s late, and the kernel logged nothing about them.
+In that review `TestTheKernelEndsACommandWhoseSupervisorNeverRuns/terminal` failed once, as root. It fails in the same way if `starve` is given the main thread, which Go never ends, so that the supervisor is never let go. The tests now keep that thread from it.

@@ -22,6 +22,9 @@ import (
 	"github.com/harborline/tideline/internal/localcluster"
 )
 
+// Go never ends its main thread, so starve must not be given that one. This keeps it for the main goroutine.
+func init() { runtime.LockOSThread() }
+
 // starve keeps every thread of a process from running, whatever signals it gets, until release is called.
 func starve(t *testing.T, pid int) (release func()) {
 	held, released := make(chan error), make(chan struct{})
