@@ -76,3 +76,4 @@ These promises broke at f5bec60, each by a known issue:
 
 Promises 51 and 54 were checked only in part, and 56 only by [the project's own bench](what-the-fixes-cost.md). Known issues that were not staged break others.
 Two runs on a crowded machine missed a limit, and neither is traced. At b68258c, an append waited 11.7 s beside 20,000 returning TLS watchers, against 10 s. At 6c964ca, the bench's generator ran 5 s late, and 125 watchers were still owed 885 deliveries when it ended.
+Three small fixes came after f5bec60, and the schedules did not run on them: [two](bug-revocation-went-by-old-routes.md) [to revocations](bug-revoked-token-at-nodes-that-are-cut-off.md), and [one to a lock's fuses](bug-no-fuse-where-the-ttl-is-raised.md).

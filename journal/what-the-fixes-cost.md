@@ -5,7 +5,7 @@ In both series, all twelve runs acknowledged every append, broke no promise and 
 
 ## The latest series
 
-The only later change to the program is in requests for tokens, which these workloads don't make.
+The program has changed since only in revocations, the answer to a ping, and a lock's fuses.
 
 | failover.json | ad4b8b0 | f5bec60 |
 | --- | --- | --- |
