@@ -13,6 +13,9 @@ test:
 
 # test-slow runs the tests that take long or need root, or those whose names match TESTS.
 # They need the outside programs that .ci/run installs.
+# The build tags slow and tools add these tests and those of test-tools. They are off so that
+# `make test` is quick and needs only Go: use them before a change lands. Their gain wasn't
+# measured, and no journal entry weighs them.
 test-slow:
 	@test/slow.sh '$(TESTS)'
 
@@ -105,6 +108,9 @@ measure: build
 	go run ./test/measure $(if $(GB),-gb $(GB)) $(WHAT)
 
 # nosync shows that a build which skips fsync fails the power cut test.
+# That build loses acknowledged writes, so it exists only here: run this after changing how
+# the log syncs or how a power cut is staged. The gain wasn't measured
+# (journal/faults-without-root.md).
 nosync:
 	test/nosync.sh
 

@@ -58,6 +58,9 @@ func runCommand(ctx context.Context, args []string) error {
 	size := flags.Int("nodes", 5, "the size of the cluster")
 	rate := flags.Int("rate", 2000, "pipelined appends a second")
 	retention := flags.Duration("retention", 24*time.Hour, "the cluster's retention")
+	// These three extend the audit to tokens, to a zone's loss, and to a loss beyond the fault model.
+	// Off, since each needs a cluster set up for it: use one after changing what it covers. Their
+	// gains weren't measured (journal/independent-check.md).
 	secure := flags.Bool("tls", false, "use TLS, and check tokens too")
 	zones := flags.Bool("zones", false, "use three zones, and begin by wiping one")
 	loss := flags.Bool("loss", false, "instead of the faults, lose two disks of three, with TLS")

@@ -127,6 +127,9 @@ func isRemoved(m *api.MemberStatus) bool { return m == nil }
 type LossOptions struct {
 	// KeepTokens spares the tokens if the epoch store is rebuilt. All are revoked
 	// otherwise, since the lost disks alone may have known that one was.
+	//
+	// It saves handing out new tokens, and is off because a revoked one could work again: set it only
+	// after checking the list. The gain wasn't measured (journal/rebuilding-the-epoch-store.md).
 	KeepTokens bool
 }
 

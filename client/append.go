@@ -53,6 +53,10 @@ func (c *Client) AppendIf(ctx context.Context, stream string, last Cursor, event
 // AppendOptions adjusts an append. The zero value gives a plain one.
 type AppendOptions struct {
 	// IfLast, unless it is nil, is the condition that AppendIf describes.
+	//
+	// It keeps writers that race from appending on an old view. It is off because all but one are then
+	// refused: set it when an event depends on those before it. The gain wasn't measured
+	// (journal/protocol.md, "A failed condition is a record").
 	IfLast *Cursor
 	// IdempotencyKey makes the call safe to repeat, also from another client or process.
 	// Calls with the same key, token and stream store the events once, and all get the
@@ -64,6 +68,10 @@ type AppendOptions struct {
 	//
 	// While the shard has no room for a new key, the append waits for up to 25 s, and later
 	// ones to its stream wait behind it.
+	//
+	// Without keys, a gRPC caller stored 9, 1 and 16 duplicates in three freezes. It is off because
+	// only the caller knows which calls are the same, and each key takes memory on every replica: set
+	// it if you repeat calls yourself (journal/idempotency-keys.md).
 	IdempotencyKey string
 }
 

@@ -23,6 +23,11 @@ type Config struct {
 	// OnlyAddrs makes the client connect to no other address. Those nodes forward its
 	// requests, which costs a hop. It suits a client behind a load balancer or a firewall:
 	// if its work is stuck at a node that is cut off, it connects again.
+	//
+	// It is off because forwarding loads those nodes: turn it on when the others can't be reached.
+	// With one connection for each client, a node received 0.8 to 1.9 packets for each append against
+	// 2.4 to 3.1, but 40,296 appends failed. That was one run of an earlier form, on starved machines
+	// (journal/datagrams.md).
 	OnlyAddrs bool
 	// Timeout bounds a call whose context has no deadline. The default is 30 s.
 	Timeout time.Duration
@@ -31,13 +36,24 @@ type Config struct {
 	MaxPendingBytes int
 	// MaxReadLastBytes bounds the payloads that one ReadLast gathers. Beyond it, the
 	// call fails with ErrInvalid. The default is no bound.
+	//
+	// A bound keeps a small request from pinning much memory. It is off because it refuses reads that
+	// would succeed: set it when others choose how many events to read, as the gateway does. Its gain
+	// alone wasn't measured (journal/findings.md, hostile 5).
 	MaxReadLastBytes int
 	// Cluster is the ID of the cluster to expect. By default the client keeps to
 	// the first that it meets.
+	//
+	// It keeps a new client from writing to the wrong cluster. It is off because the ID must be known
+	// first: set it where addresses pass between clusters. Not measured, and no journal entry covers
+	// it.
 	Cluster uint64
 	// TLS is called for the configuration of each connection, so that what is trusted
 	// can change. See TrustFile. The default is no TLS, unless there is a Token: then
 	// it is TLS with the system's authorities.
+	//
+	// TLS and Token protect the connection and say who calls. They are off because a node without
+	// --certs has neither: set them for one with. The gain wasn't measured (journal/tokens.md).
 	TLS func() *tls.Config
 	// Token is from `tideline token create`, or CreateToken. If it is wrong or
 	// revoked, calls and watches end with ErrDenied.

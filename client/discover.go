@@ -16,11 +16,17 @@ import (
 type DiscoverOptions struct {
 	// MaxStaleness lets any replica answer that is at most this far behind. By
 	// default each shard's answer is linearizable.
+	//
+	// For what it gains and when to set it, see ReadOptions.MaxStaleness.
 	MaxStaleness time.Duration
 	// Meta keeps only the instances that have all of these keys and values.
 	Meta map[string]string
 	// AllowPartial lets DiscoverPrefix return, at its deadline, what the shards
 	// that could be reached have said. See Listing.Missing.
+	//
+	// It keeps one dead shard from failing the whole look-up. It is off because a missing instance
+	// then looks like a dead one: set it only if you heed Missing. Not measured, and no journal entry
+	// weighs it; journal/ways-in.md says why DNS and Prometheus do without.
 	AllowPartial bool
 }
 

@@ -39,6 +39,8 @@ type LeaseStatus struct {
 // LeaseOptions adjusts Register. The zero value is fine.
 type LeaseOptions struct {
 	// IfAbsent refuses with ErrConflict if the instance is live, instead of replacing it.
+	//
+	// For what it gains and when to set it, see RegisterOptions.IfAbsent.
 	IfAbsent bool
 	// RenewEvery must be less than the TTL. The default is a third of it. A renewal
 	// may go early, to share a packet with those of the client's other leases.

@@ -74,10 +74,18 @@ func (c *Client) RegisterOnce(ctx context.Context, in Instance, ifAbsent bool) (
 // RegisterOptions adjusts RegisterWith. The zero value is fine.
 type RegisterOptions struct {
 	// IfAbsent refuses with ErrConflict if the instance is live, instead of replacing it.
+	//
+	// It makes the name a lock. It is off because a restarted instance would be refused until its old
+	// lease ended: set it when only one may hold the name. The gain wasn't measured
+	// (journal/protocol.md, "A failed condition is a record").
 	IfAbsent bool
 	// Holder is for a proxy, which registers for many others. It is any name that tells
 	// them apart, such as the caller's address. The cluster holds expiry when many
 	// holders fall silent together, and would otherwise take them all for one.
+	//
+	// With a holder for each instance, a proxy's outage left 300 of 300 leases, against 0. It is off
+	// because a machine that dies with many holders keeps their leases for longer: set it only in a
+	// proxy (journal/gateway.md).
 	Holder string
 	// IdempotencyKey is as in AppendOptions. A repeat is a Renew of the first call's
 	// incarnation, and returns that call's Ack. If it is refused with ErrNoLease or

@@ -25,6 +25,10 @@ type WatchOptions struct {
 	After Cursor
 	// Follower watches a replica other than the writer, where one can be reached.
 	// That takes load off the writer, and delivers a little later.
+	//
+	// It is off because it saved no CPU that could be seen, and the p99 of delivery was 6 to 9 ms
+	// beyond the acknowledgement's, against about 1 ms. Set it for a shard with more watchers than its
+	// writer can feed. That gain wasn't measured (journal/who-serves-watches.md).
 	Follower bool
 	// BufferBytes is roughly how much is fetched ahead of Next. The default is 4 MiB.
 	// A watch that is behind gains at most this much in each round trip.

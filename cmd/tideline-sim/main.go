@@ -28,8 +28,17 @@ func main() {
 	count := flag.Uint64("seeds", 10_000, "how many seeds to play")
 	first := flag.Uint64("first", 1+rand.Uint64N(1e12), "the first of the seeds; random by default")
 	failures := flag.Int("failures", 10, "stop after this many failures")
+	// Shows that the simulator notices a broken rule. Off, since it builds wrong code on purpose, once
+	// for each mutant: use it after changing a rule or a checker. The first 32 were all caught, the
+	// slowest by seed 1,295 (journal/simulator.md).
 	mutants := flag.String("mutants", "", "hunt the mutants whose names match this pattern")
+	// Shows that each heuristic has a test that needs it: 13 could once be switched off with no test
+	// failing. Off, since it builds once for each: use it after changing one (journal/heuristics.md).
 	heuristics := flag.String("heuristics", "", "switch off the heuristics whose names match this pattern, and want their tests to fail")
+	// These four find what a short seed can't: state that grows, and reactions that do more harm than
+	// the fault. Off, since they take long: use the first two after changing what a node keeps
+	// (journal/long-runs.md), and the others after changing the rule of health (journal/sweep.md).
+	// Their gain is the bugs in those entries, and wasn't measured otherwise.
 	long := flag.Duration("long", 0, "play steady load for this long, from -seed or -first, and want nothing to grow")
 	flap := flag.Duration("flap", 0, "have a node flap for this long, from -seed or -first, and want the map to stay small")
 	noisy := flag.Duration("noisy", 0, "have every node stall now and then for this long, from -seed or 1, and want little harm")

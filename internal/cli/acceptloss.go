@@ -44,7 +44,11 @@ Without --yes it only lists what would be given up.`,
   tideline accept-loss --yes`,
 		Args: arguments(0, 0),
 	}, func(ctx context.Context, in invocation) error { return acceptLoss(ctx, in, yes, options) })
+	// Lets shards that lost every copy of some records go on. Off, since acknowledged writes may be
+	// given up for good: give it once no lost disk can come back. The gain wasn't measured
+	// (journal/rebuilding-the-epoch-store.md).
 	cmd.Flags().BoolVar(&yes, "yes", false, "really give them up")
+	// For what this gains and when to use it, see client.LossOptions.KeepTokens.
 	cmd.Flags().BoolVar(&options.KeepTokens, "keep-tokens", false, "keep the tokens in a rebuild, though one may have been revoked")
 	withoutEnv(cmd, "yes")
 	withoutEnv(cmd, "keep-tokens")

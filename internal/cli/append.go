@@ -38,7 +38,11 @@ it safe to run the command itself again, give it an --idempotency-key.`,
   printf 'open\npay\nclose\n' | tideline append orders/17 --batch --if-empty`,
 		Args: arguments(1, 2),
 	}, a.run)
+	// Stores all of the lines or none. Off, since it must wait for the end of the input, and fit one
+	// request: use it for events that make sense only together. Not measured, and no journal entry
+	// covers it.
 	cmd.Flags().BoolVar(&a.batch, "batch", false, "append all of standard input as one atomic batch")
+	// For what this and the next two gain and when to use them, see client.AppendOptions.
 	cmd.Flags().StringVar(&a.ifLast, "if-last", "", "append only if `CURSOR` is that of the stream's last event (implies --batch)")
 	cmd.Flags().BoolVar(&a.ifEmpty, "if-empty", false, "append only if the stream has no retained event (implies --batch)")
 	cmd.Flags().StringVar(&a.key, "idempotency-key", "",

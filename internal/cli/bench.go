@@ -50,13 +50,24 @@ workloads/README.md describes the files and the report.`,
 	f.SortFlags = false
 	f.Float64Var(&c.Scale, "scale", 1, "multiply the rates, registrations, watchers and machines")
 	b.verdict.add(cmd)
+	// grpc checks the way in that other languages take. It is not the default, since Harborline's load
+	// costs more that way: 3.3 server cores against 2.2, at scale 0.02. Use it after a change to the
+	// gateway or to pipelines (journal/pipelines.md).
 	f.StringVar(&b.api, "api", "go", "how the clients reach the cluster: go for the Go client, or grpc for the public gRPC service")
 	f.StringVar(&b.addr, "addr", "", "use the running cluster at `HOST:PORT,...`")
 	b.credentials.add(cmd)
+	// Puts TLS and tokens under the load and the faults. Off, as it is for a node: turn it on to judge
+	// a cluster that will use --certs. No journal entry covers it, or compares a run with it to one
+	// without.
 	f.BoolVar(&c.Secure, "secure", false, "turn on TLS and tokens in the bench's own cluster")
 	f.StringVar(&c.Dir, "data", "", "keep the data and logs of the bench's own cluster in `DIR`")
 	f.StringVar(&b.nodeFlags, "node-flags", "", "more `FLAGS` for each of its nodes, like '--pprof --log-level debug'")
+	// Finds records that repair left with fewer than three copies, which no client can see. Off unless
+	// an event calls for it, since it reads every disk: turn it on after a change to repair. Not
+	// measured, and no journal entry covers it.
 	f.BoolVar(&c.VerifyCopies, "verify-copies", false, "count each record's copies on disk at the end (default: if an event harms a disk or changes the members)")
+	// This and the next measure client.WatchOptions.Follower and client.ReadOptions.MaxStaleness,
+	// which say what they gain. They are off as they are there.
 	f.BoolVar(&c.Followers, "followers", false, "watch replicas other than the writer")
 	f.DurationVar(&c.MaxStaleness, "max-staleness", 0, "let any replica answer look-ups and replays, if it is at most this stale")
 	f.IntVar(&c.Workers, "workers", 0, "how many processes play the clients (default: as many as they need)")

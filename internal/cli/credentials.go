@@ -15,6 +15,7 @@ import (
 type credentialFlags struct{ ca, token, tokenFile, certs string }
 
 func (f *credentialFlags) add(cmd *cobra.Command) {
+	// For when to use this and the token's flags, see client.Config.TLS and Token.
 	cmd.Flags().StringVar(&f.ca, "ca", "", "use TLS, and trust the authority in `FILE` (default with a token: the system's)")
 	cmd.Flags().StringVar(&f.token, "token", "", "present `TOKEN`; other users can see a flag, so prefer TIDELINE_TOKEN")
 	cmd.Flags().StringVar(&f.tokenFile, "token-file", "", "present the token in `FILE`")

@@ -64,6 +64,9 @@ doesn't answer, and says what to avoid until that one is back.`,
 		Example: "  tideline node remove 10.0.0.4:7400",
 		Args:    arguments(1, 1),
 	}, func(ctx context.Context, in invocation) error { return removeNode(ctx, in, force) })
+	// Removes a node that may hold a shard's last copy. Off, since that can lose acknowledged writes:
+	// use it only when the disk is gone for good. The gain wasn't measured
+	// (journal/bug-removal-of-last-copies.md).
 	cmd.Flags().BoolVar(&force, "force", false, "its disk is lost: remove it even if that may lose acknowledged writes")
 	withoutEnv(cmd, "force")
 	return cmd

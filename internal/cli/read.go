@@ -52,8 +52,10 @@ knows whether they were acknowledged. They count as gone, unless you give
 	cmd.Flags().Uint32Var(&r.shard, "shard", 0, "read all of shard `N`, in place of a stream")
 	cmd.Flags().UintVar(&r.last, "last", 0, "print only the stream's newest `N` events")
 	cmd.Flags().UintVar(&r.limit, "limit", 0, "stop after `N` events")
+	// For what this gains and when to use it, see client.ReadOptions.MaxStaleness.
 	cmd.Flags().DurationVar(&r.maxStaleness, "max-staleness", 0, "let any replica answer that is at most this stale (default: linearizable)")
 	cmd.Flags().BoolVarP(&r.verbose, "verbose", "v", false, "print each event's shard/epoch/offset and stream")
+	// For what this gains and when to use it, see client.ReadOptions.IncludeUnsure.
 	cmd.Flags().BoolVar(&r.unsure, "include-unsure", false, "also print the events before a loss that may never have been acknowledged")
 	for _, other := range []string{"after", "shard", "limit", "include-unsure"} {
 		cmd.MarkFlagsMutuallyExclusive("last", other)

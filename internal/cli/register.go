@@ -64,6 +64,9 @@ raise priorities, COMMAND runs at nice 19, so that it can't delay its own end.`,
 	cmd.Flags().StringVar(&r.instance.Endpoint, "endpoint", "", "where the instance is reached, as `HOST:PORT` (required)")
 	cmd.Flags().DurationVar(&r.instance.TTL, "ttl", 10*time.Second, "how long the lease outlives its last renewal")
 	cmd.Flags().StringArrayVar(&r.meta, "meta", nil, "metadata, as `KEY=VALUE`; may be repeated")
+	// Makes the registration a lock, whose command is stopped before the lease can end. Off, since an
+	// outage of the cluster then stops the command too: use it for a job of which only one may run.
+	// The gain wasn't measured (journal/stopping-a-locks-command.md).
 	cmd.Flags().BoolVar(&r.ifAbsent, "if-absent", false, "fail if the instance is live, instead of replacing it")
 	cobra.CheckErr(cmd.MarkFlagRequired("endpoint"))
 	return cmd

@@ -74,15 +74,34 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.StringVar(&c.Dir, "data", "", "keep the node's data in `DIR` (required)")
 	f.StringVar(&c.Listen, "listen", "", "listen on `HOST:PORT` (required)")
 	f.StringVar(&s.join, "join", "", "the founding nodes or, later, any members, as `HOST:PORT,...` (required)")
+	// Keeps founders that are all wiped and cut off from founding a second, empty cluster. Off, since
+	// a new cluster could not form: turn it on once it has, above all if the founders have no zone.
+	// The gain is safety, and wasn't measured (journal/bug-wiped-founders-without-a-zone.md).
 	f.BoolVar(&c.Node.JoinOnly, "join-only", false, "never found a cluster, even if all the nodes in --join have empty disks")
 	f.StringVar(&c.Advertise, "advertise", "", "the `HOST:PORT` at which others reach this node (default: --listen)")
+	// Encrypts the port and gives each caller only its token's rights. Off, since certificates must be
+	// made first: turn it on for any node beyond loopback. Checking a request's rights takes 27 to 33
+	// ns (journal/tokens.md). The gain wasn't measured, and no entry compares TLS with none.
 	f.StringVar(&c.Certs, "certs", "", "use TLS and require tokens, with this node's `DIR` from 'tideline certs'")
+	// Spares a trial cluster its certificates. Off, since whoever can connect then has every right:
+	// turn it on only where the whole network is trusted. Not measured, and no journal entry covers
+	// it.
 	f.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback without --certs: whoever can connect can do anything")
+	// Lets HTTP callers reach a node without TLS by another name. Empty, since answering to any name
+	// lets a web site in by DNS rebinding: list the names that are yours, such as a load balancer's.
+	// Not measured (journal/findings.md, hostile 13).
 	f.StringSliceVar(&c.HTTPHosts, "http-host", nil, "without --certs, also answer HTTP requests for the host `NAME,...`")
+	// Keeps a shard's copies in different zones, so that losing one zone takes only one. Empty, since
+	// a node can't know what fails with it: set it where racks or zones fail apart. Founders that all
+	// name the same zone found nothing. The gain wasn't measured (journal/bug-wiped-founders.md).
 	f.StringVar(&c.Node.Zone, "zone", "", "the node's failure zone; a shard's copies go to different ones")
 	f.IntVar(&c.Node.Shards, "shards", node.DefaultShards, "how many shards a new cluster has, for good")
 	f.DurationVar(&c.Node.Retention, "retention", timing.Retention, "how long a new cluster keeps events")
 	f.Var(&s.maxEventBytes, "max-event-bytes", "the largest event that a new cluster takes")
+	// Keeps taking events where a full disk would refuse them, by deleting the oldest early. Off,
+	// since one tenant can then erase the others' history: 400 MB under a limit of 128MiB did, a
+	// minute into a retention of 24 h. Set it only if new events matter more than old ones. The gain
+	// wasn't measured (journal/bug-one-tenant-erases-history.md).
 	f.Var(&s.maxBytes, "max-bytes", "shorten retention to keep this node's log under a size, like 500GiB (default: no limit)")
 	f.DurationVar(&c.Node.Tuning.Suspicion, "suspicion", 0, "the shortest silence after which a node's shards move; it grows by itself while nodes are late (default 60ms)")
 	f.DurationVar(&c.Node.Tuning.AwayAfter, "away-after", 0, "how long a node may be gone before its history is copied elsewhere, and the longest that expiry is held (default 5m)")
@@ -90,9 +109,15 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.IntVar(&c.Limits.Connections, "max-connections", guard.DefaultLimits.Connections, "the most connections of one token")
 	s.tokenMemory = byteSize(guard.DefaultLimits.Bytes)
 	f.Var(&s.tokenMemory, "max-token-memory", "the most memory for one token's calls, watches, requests and answers; all tokens may have twice that")
+	// With --dns-prefix, lets programs that know only DNS find live instances. Off, since DNS takes no
+	// token: turn it on for such programs, and only for prefixes that anyone who reaches the port may
+	// see. The gain wasn't measured (journal/ways-in.md).
 	f.StringVar(&c.DNS.Listen, "dns-listen", "", "answer DNS queries for live instances on `HOST:PORT` (default: off)")
 	f.StringSliceVar(&c.DNS.Prefixes, "dns-prefix", nil, "publish in DNS the services whose names start with `PREFIX,...`")
 	f.StringVar(&c.DNS.Domain, "dns-domain", "tideline.", "the `DOMAIN` under which DNS has the services")
+	// Shows where a running node's time and memory go. Off, since it exposes the process and a profile
+	// takes CPU: turn it on to look into a slow or large node. Not measured, and no journal entry
+	// covers it.
 	f.BoolVar(&c.Profiling, "pprof", false, "serve Go's profiles at /debug/pprof/, to admins")
 	f.StringVar(&s.logLevel, "log-level", "info", "debug, info, warn or error")
 	f.StringVar(&s.logFormat, "log-format", "text", "text or json")

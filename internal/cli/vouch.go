@@ -39,6 +39,10 @@ Without --yes it only lists the nodes that would be vouched for.`,
   tideline vouch --yes`,
 		Args: arguments(0, 0),
 	}, func(ctx context.Context, in invocation) error { return vouch(ctx, in, yes) })
+	// Ends restarted nodes' wait for absent ones: every shard served 44 to 122 ms later, in three
+	// single runs. Off, since vouching for an old disk can lose acknowledged writes: give it only if
+	// no disk is an old copy or has lost data, and the absent nodes are stopped
+	// (journal/shortening-rule-8.md).
 	cmd.Flags().BoolVar(&yes, "yes", false, "really vouch for them")
 	withoutEnv(cmd, "yes")
 	return cmd

@@ -44,6 +44,10 @@ func Tune(room int, period time.Duration) (stop func()) {
 		room = int(min(uint64(room), limit/8))
 	}
 	pages := reserve(3 * room)
+	// Either variable hands the collector back to Go, which can save memory. Leave them unset unless
+	// memory is short: with Go's defaults and no huge pages, five nodes took 1.5 to 1.6 GB against 2.9
+	// to 3.0, but a failover's longest wait was 177 to 757 ms against 181 to 195. The two were not
+	// separated there (journal/cost-of-a-round.md).
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return func() {}
 	}

@@ -20,6 +20,8 @@ const (
 // TuneRuntime sets up Go's runtime for a process that is one node, unless the
 // environment has. Call the result when the node has stopped.
 func TuneRuntime() (release func()) {
+	// The variable overrides maxThreads, which says why it is best left unset. Set it to give a node
+	// fewer threads, or to try more. No journal entry measures the gain of more.
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
 		runtime.GOMAXPROCS(maxThreads)
 	}

@@ -35,6 +35,9 @@ import (
 )
 
 // Config describes one node.
+//
+// What the switches here and in Node gain, and when to use them, is said at their flags in
+// cli/serve.go.
 type Config struct {
 	// Dir is the data directory. It is created if it is missing.
 	Dir string
@@ -64,6 +67,10 @@ type Config struct {
 	// The rest is where tests put faults under a real node.
 
 	// FS replaces the file system.
+	//
+	// This and the next two let the bench cut power and links without root. They are unset in a real
+	// node, which should meet only real faults. The gain wasn't measured
+	// (journal/faults-without-root.md).
 	FS vfs.FS
 	// Control is applied to the listener and to each dialled socket.
 	Control func(network, address string, c syscall.RawConn) error

@@ -67,6 +67,10 @@ type Config struct {
 	// Token goes in each Hello.
 	Token string
 	// BoundStalledWork is for a node's own gateway, whose callers share one session with that node. See stall.go.
+	//
+	// It keeps a dead shard's calls from crowding out the others. It is off because it fails calls
+	// that could have waited: set it only where callers share a session. Its gain alone wasn't
+	// measured (journal/gateway.md).
 	BoundStalledWork bool
 }
 

@@ -43,6 +43,10 @@ type T interface {
 
 // Config describes a cluster. The zero value is three nodes and one shard, on a
 // network that loses nothing.
+//
+// Its faults and limits, such as Drift, Tamper and MaxBytes, are off so that a story meets only
+// what it is about: set one to test what handles it. Their gains weren't measured, and no journal
+// entry weighs them one by one.
 type Config struct {
 	Seed      uint64
 	Nodes     int
@@ -57,6 +61,10 @@ type Config struct {
 	// Drift is the most by which a clock runs fast or slow, in parts per million.
 	Drift int
 	// FiniteCPU makes a node's work take time, so that load makes it late: see cpu.go.
+	//
+	// It showed a collapse that no test had: a p99 of 8.2 s against the control's 16 ms. It is off
+	// because its costs are guesses: set it to compare a rule of health with its control
+	// (journal/sweep.md).
 	FiniteCPU bool
 	// Tamper, if set, returns the envelope that travels in place of the one that a node sent.
 	Tamper func(*peer.Envelope) *peer.Envelope

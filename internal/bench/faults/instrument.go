@@ -22,6 +22,10 @@ const (
 )
 
 // diskMode says how much of a node's use of its disk must be watched.
+//
+// Any mode but the plain one lets a fault reach the node's files. It is off because it adds to the
+// work that is timed, and the injector sets it when the events need it. The gain wasn't measured
+// (journal/faults-without-root.md).
 type diskMode string
 
 const (
