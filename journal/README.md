@@ -182,6 +182,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-catching-up-drops-a-warning.md](bug-catching-up-drops-a-warning.md): A view that was catching up listed the dead as fresh, without `expiry_held`.
 - [bug-certificates-end-unannounced.md](bug-certificates-end-unannounced.md): Status said "No problems" until all of a cluster's certificates ended together.
 - [bug-change-of-epoch-hid-a-holds-reason.md](bug-change-of-epoch-hid-a-holds-reason.md): A lease that was late because of an absent node was listed with the reason `no_quorum`.
+- [bug-chaos-passed-stuck-watchers.md](bug-chaos-passed-stuck-watchers.md): `make chaos` would pass a seed whose watchers never caught up.
 - [bug-checker-and-probation.md](bug-checker-and-probation.md): `make sim` could fail a correct system, because its wait for repair ignored probation.
 - [bug-checker-missed-a-late-departure.md](bug-checker-missed-a-late-departure.md): The simulator's wait for a probation left out a departure that came just after the last fault.
 - [bug-checker-missed-an-early-repeat.md](bug-checker-missed-an-early-repeat.md): The simulator's checker didn't count a repeat that arrived before its registration had committed.

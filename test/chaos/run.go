@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/bench/check"
 	"github.com/harborline/tideline/internal/bench/faults"
 	"github.com/harborline/tideline/internal/bench/report"
 	"github.com/harborline/tideline/internal/bench/workload"
@@ -84,6 +85,7 @@ func runBench(ctx context.Context, binary, dir string, w *workload.Workload) (su
 
 // judge checks what the bench leaves to its caller. No episode outlasts a client's
 // patience, so every append must succeed, unless full disks may have refused it.
+// Nothing excuses a watcher that never caught up, or a resync within the retention.
 func judge(w *workload.Workload, r *report.Report) (summary string, err error) {
 	var longestWait float64
 	var excused int64
@@ -95,6 +97,11 @@ func judge(w *workload.Workload, r *report.Report) (summary string, err error) {
 			excused += int64(second.AppendsDue)
 		default:
 			err = fmt.Errorf("an append that was due at %d s failed", second.At)
+		}
+	}
+	for _, clause := range []string{check.NeedlessResync, check.StuckWatcher} {
+		if n := r.ByClause[clause]; n > 0 {
+			err = errors.Join(err, fmt.Errorf("watchers were not served: %d findings of %s", n, clause))
 		}
 	}
 	summary = fmt.Sprintf("%d of %d appends acked, within %.0f ms; %d live leases lost; %d records in three copies",

@@ -2,9 +2,11 @@ package main
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/bench/check"
 	"github.com/harborline/tideline/internal/bench/report"
 	"github.com/harborline/tideline/internal/bench/workload"
 )
@@ -63,6 +65,26 @@ func TestOnlyAFullDiskWithASecondFaultExcusesAFailedAppend(t *testing.T) {
 		}
 		if got, want := mayEverRefuse(w), c.last > 0; got != want {
 			t.Errorf("%s: whether the racing clients may be refused is %t", name, got)
+		}
+	}
+}
+
+func TestASeedFailsIfAWatcherWasNotServed(t *testing.T) {
+	w := newWorkload(1, time.Minute)
+	if _, err := judge(w, &report.Report{AppendsDue: 100, AppendsAcked: 100, Resyncs: 1}); err != nil {
+		t.Errorf("the only resync was beyond the retention, and the verdict is %v", err)
+	}
+	for name, c := range map[string]struct {
+		clause      string
+		undelivered int64
+	}{
+		"never caught up":             {check.StuckWatcher, 7},
+		"never got anything":          {check.StuckWatcher, 0},
+		"resync within the retention": {check.NeedlessResync, 0},
+	} {
+		r := &report.Report{AppendsDue: 100, AppendsAcked: 100, Undelivered: c.undelivered, ByClause: map[string]int{c.clause: 1}}
+		if _, err := judge(w, r); err == nil || !strings.Contains(err.Error(), c.clause) {
+			t.Errorf("%s: the verdict is %v, want a failure that names %s", name, err, c.clause)
 		}
 	}
 }
