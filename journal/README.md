@@ -266,6 +266,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-rack-in-a-tenants-first-seconds.md](bug-rack-in-a-tenants-first-seconds.md): A rack that failed in a tenant's first seconds could pass for abandoned leases.
 - [bug-raft-log-of-another-identity.md](bug-raft-log-of-another-identity.md): A Raft log from a disk's earlier identity made the node panic at every start.
 - [bug-read-skipped-trimmed-events.md](bug-read-skipped-trimmed-events.md): `tideline read --after` skipped trimmed events, and exited 0.
+- [bug-read-stated-its-first-pages-staleness.md](bug-read-stated-its-first-pages-staleness.md): `tideline read --max-staleness` could state a fresher replica's staleness than that of the one that ended the read.
 - [bug-reads-hold-more-than-their-price.md](bug-reads-hold-more-than-their-price.md): Watches, look-ups and renewals could hold far more memory than they were charged.
 - [bug-rebuild-reused-offsets.md](bug-rebuild-reused-offsets.md): A rebuild could give out offsets again, or lower ones.
 - [bug-register-gave-up.md](bug-register-gave-up.md): `register` stopped a healthy service after one failed try at registering again.

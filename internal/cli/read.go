@@ -108,7 +108,7 @@ func printReadEnd(out *output, last client.Page) error {
 
 // printPages reads as far as the log reached when it began, or a busy stream
 // would keep it for ever. It returns the last page, with the staleness and
-// the horizon of the first, which hold for the whole read.
+// the horizon that hold for the whole read.
 func (r *readCommand) printPages(out *output, read func(client.ReadOptions) (client.Page, error)) (client.Page, error) {
 	options := client.ReadOptions{After: client.Cursor(r.after), Limit: int(r.limit), MaxStaleness: r.maxStaleness, IncludeUnsure: r.unsure}
 	var first *client.Page
@@ -131,7 +131,11 @@ func (r *readCommand) printPages(out *output, read func(client.ReadOptions) (cli
 			options.Limit -= len(page.Events)
 		}
 		if !page.More || page.Next >= first.End || r.limit > 0 && options.Limit <= 0 {
-			page.AsOf = first.AsOf
+			// Each page may come from another replica. If one that is behind the first has
+			// ended the read, only its own staleness is true of what was printed.
+			if page.More || page.Next >= first.End {
+				page.AsOf = first.AsOf
+			}
 			page.Horizon, page.StartMayBeTrimmed = first.Horizon, first.StartMayBeTrimmed
 			return page, nil
 		}
