@@ -166,6 +166,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 ### Fixed
 
 - [bug-accept-loss-piled-up-questions.md](bug-accept-loss-piled-up-questions.md): While a member was slow, each retry of `accept-loss` asked everyone about every loss again.
+- [bug-append-stored-half-its-input.md](bug-append-stored-half-its-input.md): On Ctrl-C or a read error, `tideline append` could store half a batch or half a line.
 - [bug-appends-never-waited-again.md](bug-appends-never-waited-again.md): After an outage, a client's keyed appends to new streams never again waited for room.
 - [bug-appends-took-the-room-of-renewals.md](bug-appends-took-the-room-of-renewals.md): Appends that waited for a dead shard could take their token's room, and fail its renewals.
 - [bug-audit-lied-about-a-lease-without-a-holder.md](bug-audit-lied-about-a-lease-without-a-holder.md): The audit failed its own check, by a lie about a lease that nobody held.

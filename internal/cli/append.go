@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -70,7 +71,7 @@ func (a *appendCommand) run(ctx context.Context, in invocation) (err error) {
 	case len(in.args) == 2:
 		events = [][]byte{[]byte(in.args[1])}
 	case a.batch || options != client.AppendOptions{}:
-		if events, err = readBatch(in.InOrStdin()); err != nil {
+		if events, err = readBatch(ctx, in.InOrStdin()); err != nil {
 			return err
 		}
 	default:
@@ -100,9 +101,43 @@ func printAck(out *output, ack client.Ack) error {
 	return out.result(line, "shard %d epoch %d offset %d cursor %s", ack.Shard, ack.Epoch, ack.Offset, line.Cursor)
 }
 
-// eachLine calls f with each line of r, which is valid only during the call.
-func eachLine(r io.Reader, f func(line []byte) error) error {
-	lines := bufio.NewScanner(r)
+var errInterrupted = errors.New("interrupted before the end of standard input")
+
+// The end of the input waits so many pauses for an interrupt. They are many and short,
+// so that a stall of the whole process uses up only one.
+const (
+	interruptPauses = 10
+	interruptPause  = 5 * time.Millisecond
+)
+
+// An interruptible input fails, in place of ending, if an interrupt comes with its end. Ctrl-C
+// also ends the program that writes to a pipe, and the pipe can say so before ctx does.
+type interruptible struct {
+	ctx   context.Context
+	input io.Reader
+}
+
+func (r interruptible) Read(p []byte) (int, error) {
+	n, err := r.input.Read(p)
+	if err != io.EOF {
+		return n, err
+	}
+	for range interruptPauses {
+		time.Sleep(interruptPause)
+		if r.ctx.Err() != nil {
+			return n, errInterrupted
+		}
+	}
+	return n, io.EOF
+}
+
+// eachLine calls f with each line of r, which is valid only during the call. A last
+// line without a newline counts only if r came to its end, since it may be half of one.
+func eachLine(ctx context.Context, r io.Reader, f func(line []byte) error) error {
+	lines := bufio.NewScanner(interruptible{ctx, r})
+	lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
+		return bufio.ScanLines(data, atEOF && lines.Err() == nil)
+	})
 	lines.Buffer(make([]byte, 64<<10), api.MaxBatchBytes+len("\r\n"))
 	for lines.Scan() {
 		if err := f(lines.Bytes()); err != nil {
@@ -115,9 +150,9 @@ func eachLine(r io.Reader, f func(line []byte) error) error {
 	return lines.Err()
 }
 
-func readBatch(r io.Reader) (events [][]byte, err error) {
+func readBatch(ctx context.Context, r io.Reader) (events [][]byte, err error) {
 	size := 0
-	err = eachLine(r, func(line []byte) error {
+	err = eachLine(ctx, r, func(line []byte) error {
 		if size += len(line); size > api.MaxBatchBytes || len(events) == api.MaxBatchEvents {
 			return fmt.Errorf("a batch has at most %d events and %d bytes: split it", api.MaxBatchEvents, api.MaxBatchBytes)
 		}
@@ -142,7 +177,7 @@ func appendLines(ctx context.Context, in invocation, stream string) error {
 	sent := make(chan chan outcome, pipelinedLines)
 	finished := make(chan error, 1)
 	go func() {
-		finished <- eachLine(in.InOrStdin(), func(line []byte) error {
+		finished <- eachLine(sending, in.InOrStdin(), func(line []byte) error {
 			return sendLine(sending, in.client, stream, line, sent)
 		})
 	}()
@@ -173,7 +208,7 @@ func appendLines(ctx context.Context, in invocation, stream string) error {
 		case inputErr = <-finished:
 			reading = false
 		case <-sending.Done():
-			inputErr, reading = errors.New("interrupted before the end of standard input"), false
+			inputErr, reading = errInterrupted, false
 		}
 	}
 	for len(sent) > 0 {

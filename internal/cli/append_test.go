@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+)
+
+func linesOf(ctx context.Context, r io.Reader) (lines []string, err error) {
+	err = eachLine(ctx, r, func(line []byte) error {
+		lines = append(lines, string(line))
+		return nil
+	})
+	return lines, err
+}
+
+func TestALastLineNeedsNoNewline(t *testing.T) {
+	lines, err := linesOf(t.Context(), iotest.DataErrReader(strings.NewReader("a\r\n\nb")))
+	if err != nil || !slices.Equal(lines, []string{"a", "", "b"}) {
+		t.Errorf("got %q and %v", lines, err)
+	}
+}
+
+func TestALineThatAReadErrorCutShortIsNotAppended(t *testing.T) {
+	reset := errors.New("reset")
+	input := io.MultiReader(strings.NewReader("pay 100\npay 1"), iotest.ErrReader(reset))
+	lines, err := linesOf(t.Context(), iotest.DataErrReader(input))
+	if !errors.Is(err, reset) || !slices.Equal(lines, []string{"pay 100"}) {
+		t.Errorf("got %q and %v", lines, err)
+	}
+}
+
+func TestAnInputThatEndsJustAheadOfAnInterruptIsNotWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		interruptedSoon := func() context.Context {
+			ctx, cancel := context.WithCancel(t.Context())
+			time.AfterFunc(20*time.Millisecond, cancel)
+			return ctx
+		}
+		if events, err := readBatch(interruptedSoon(), strings.NewReader("open\npay\n")); err == nil {
+			t.Errorf("%q passed for a whole batch", events)
+		}
+		lines, err := linesOf(interruptedSoon(), strings.NewReader("pay 100\npay 1"))
+		if err == nil || !slices.Equal(lines, []string{"pay 100"}) {
+			t.Errorf("got %q and %v", lines, err)
+		}
+	})
+}
