@@ -237,6 +237,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-holder-waits-for-a-handshake.md](bug-holder-waits-for-a-handshake.md): A holder that had to reconnect lost its lease while its TLS handshake waited.
 - [bug-holders-cut-off-in-two-steps.md](bug-holders-cut-off-in-two-steps.md): Holders that were cut off with a node lost their leases if the writer had lost that node earlier.
 - [bug-holders-cut-off-together.md](bug-holders-cut-off-together.md): Holders that were cut off together lost their leases, and a hold could last for ever, for all tenants.
+- [bug-idle-connection-lost-its-list.md](bug-idle-connection-lost-its-list.md): A resolver's connection that gRPC had put to sleep had no list if it woke in an outage.
 - [bug-idle-node-seems-busy.md](bug-idle-node-seems-busy.md): An idle node took itself to be busy, so repair ran at an eighth of its rate.
 - [bug-large-answer-asked-for-again.md](bug-large-answer-asked-for-again.md): A large answer on a slow link was abandoned while it was arriving, and asked for again for ever.
 - [bug-last-event-counted-as-handled.md](bug-last-event-counted-as-handled.md): A named watch skipped the event that its consumer died over, if no other followed, and all that waited in a socket.

@@ -7,6 +7,9 @@
 // The connection follows a watch, so it moves off an instance as soon as that
 // expires, deregisters or starts to drain. Calls under way there may finish. While
 // the registry can't be reached, the connection keeps the last list that it had.
+// So does one that gRPC had put to sleep for being idle. To that end, a service stays
+// watched after its connections have gone, until the client is closed. This holds for
+// the 1,024 services that the process left last.
 //
 // Calls go to the instances in turn. For another policy, give both
 // grpc.WithDisableServiceConfig and grpc.WithDefaultServiceConfig.
@@ -29,6 +32,8 @@ const (
 	roundRobin = `{"loadBalancingConfig": [{"round_robin": {}}]}`
 	// retryInterval is the pause before a watch that failed is started again.
 	retryInterval = time.Second
+	// firstListWait is how long a connection waits for a new view, if there is a kept one.
+	firstListWait = 200 * time.Millisecond
 )
 
 // New returns a builder of resolvers that use c, which must outlive them.
@@ -43,18 +48,19 @@ func (b builder) Build(target resolver.Target, conn resolver.ClientConn, _ resol
 		return nil, fmt.Errorf("the target is %q: use %s:///SERVICE, with three slashes", target.String(), Scheme)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	f := &follower{client: b.client, service: target.Endpoint(), conn: conn, cancel: cancel, done: make(chan struct{})}
+	f := &follower{source: source{b.client, target.Endpoint()}, conn: conn, cancel: cancel, done: make(chan struct{})}
 	go f.run(ctx)
 	return f, nil
 }
 
 // A follower tells one gRPC connection about one service.
 type follower struct {
-	client  *client.Client
-	service string
-	conn    resolver.ClientConn
-	cancel  context.CancelFunc
-	done    chan struct{}
+	source
+	conn   resolver.ClientConn
+	cancel context.CancelFunc
+	done   chan struct{}
+	// told says that the connection has had a list.
+	told bool
 }
 
 func (f *follower) run(ctx context.Context) {
@@ -72,21 +78,14 @@ func (f *follower) run(ctx context.Context) {
 
 // follow passes on each list of instances, until the view or ctx ends.
 func (f *follower) follow(ctx context.Context) error {
-	view, err := f.client.View(ctx, f.service)
+	view, err := f.open(ctx)
 	if err != nil {
 		return err
 	}
-	defer view.Close()
+	defer kept.add(f.source, view)
 	for view.Err() == nil {
 		changed := view.Changed()
-		state := resolver.State{ServiceConfig: f.conn.ParseServiceConfig(roundRobin)}
-		for _, in := range view.Listing().Instances {
-			if !in.Draining && in.Endpoint != "" {
-				state.Endpoints = append(state.Endpoints, resolver.Endpoint{Addresses: []resolver.Address{{Addr: in.Endpoint}}})
-			}
-		}
-		// An error only asks for a new list, and the view will bring one when there is one.
-		_ = f.conn.UpdateState(state)
+		f.tell(view)
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -94,6 +93,35 @@ func (f *follower) follow(ctx context.Context) error {
 		}
 	}
 	return view.Err()
+}
+
+// open returns a new view, which unlike a kept one has every registration that was made before
+// the connection. If it is slow to come, the connection has the kept one's list meanwhile.
+func (f *follower) open(ctx context.Context) (*client.View, error) {
+	if last := kept.find(f.source); last != nil && !f.told {
+		soon, cancel := context.WithTimeout(ctx, firstListWait)
+		defer cancel()
+		if view, err := f.client.View(soon, f.service); err == nil || ctx.Err() != nil {
+			return view, err
+		}
+		// An empty list would fail calls that can wait for a registration which it lacks.
+		if len(last.Listing().Instances) > 0 {
+			f.tell(last)
+		}
+	}
+	return f.client.View(ctx, f.service)
+}
+
+func (f *follower) tell(view *client.View) {
+	state := resolver.State{ServiceConfig: f.conn.ParseServiceConfig(roundRobin)}
+	for _, in := range view.Listing().Instances {
+		if !in.Draining && in.Endpoint != "" {
+			state.Endpoints = append(state.Endpoints, resolver.Endpoint{Addresses: []resolver.Address{{Addr: in.Endpoint}}})
+		}
+	}
+	// An error only asks for a new list, and the view will bring one when there is one.
+	_ = f.conn.UpdateState(state)
+	f.told = true
 }
 
 // ResolveNow has nothing to do, since the list is always current.

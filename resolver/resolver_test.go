@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
@@ -88,4 +89,35 @@ func TestCallsFollowTheRegistry(t *testing.T) {
 
 	localcluster.Kill(cluster.Nodes()...)
 	awaitCallsTo(t, conn, staying)
+}
+
+func TestAConnectionThatWakesInAnOutageHasTheLastList(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{Shards: 1})
+	c, err := client.New(client.Config{Addrs: cluster.Addrs(), Timeout: time.Minute})
+	check(t, err)
+	defer c.Close()
+	conn, err := grpc.NewClient("tideline:///payments/api", grpc.WithResolvers(resolver.New(c)),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithIdleTimeout(200*time.Millisecond))
+	check(t, err)
+	defer conn.Close()
+	awaitSleep := func() {
+		for state := conn.GetState(); state != connectivity.Idle; state = conn.GetState() {
+			conn.WaitForStateChange(t.Context(), state)
+		}
+	}
+
+	old, oldLease := instance(t, c, time.Hour)
+	awaitCallsTo(t, conn, old)
+	awaitSleep()
+
+	// The list changes while the connection sleeps.
+	_, err = oldLease.Update(t.Context(), old, nil, true)
+	check(t, err)
+	current, _ := instance(t, c, time.Hour)
+	time.Sleep(time.Second)
+
+	localcluster.Kill(cluster.Nodes()...)
+	awaitCallsTo(t, conn, current)
+	awaitSleep()
+	awaitCallsTo(t, conn, current)
 }
