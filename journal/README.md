@@ -213,6 +213,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-disk-out-of-descriptors.md](bug-disk-out-of-descriptors.md): A node's files took more than their share of its descriptors, and it exited when it found none.
 - [bug-dns-escaped-names.md](bug-dns-escaped-names.md): DNS said that a service had no instances if its name had a character such as `@`.
 - [bug-dns-header-alone.md](bug-dns-header-alone.md): Twelve bytes over UDP stopped any node that served DNS.
+- [bug-dns-read-every-dot-as-a-slash.md](bug-dns-read-every-dot-as-a-slash.md): DNS gave an empty list, or another service's, for a service with a dot in its name.
 - [bug-doubt-began-a-surge-anew.md](bug-doubt-began-a-surge-anew.md): Each brief doubt made a writer begin to learn the usual silence anew, so a hold could go on and on.
 - [bug-drain-beside-a-dead-node.md](bug-drain-beside-a-dead-node.md): A drain beside a dead node never ended, or was called off in silence.
 - [bug-ended-calls-uncharged.md](bug-ended-calls-uncharged.md): A caller with no token could still fill a node's memory, through gRPC calls that had ended.
@@ -237,6 +238,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-holder-waits-for-a-handshake.md](bug-holder-waits-for-a-handshake.md): A holder that had to reconnect lost its lease while its TLS handshake waited.
 - [bug-holders-cut-off-in-two-steps.md](bug-holders-cut-off-in-two-steps.md): Holders that were cut off with a node lost their leases if the writer had lost that node earlier.
 - [bug-holders-cut-off-together.md](bug-holders-cut-off-together.md): Holders that were cut off together lost their leases, and a hold could last for ever, for all tenants.
+- [bug-http-ignored-a-meta-filter.md](bug-http-ignored-a-meta-filter.md): HTTP ignored a `meta` filter whose key had a bracket, and listed every instance.
 - [bug-idle-connection-lost-its-list.md](bug-idle-connection-lost-its-list.md): A resolver's connection that gRPC had put to sleep had no list if it woke in an outage.
 - [bug-idle-node-seems-busy.md](bug-idle-node-seems-busy.md): An idle node took itself to be busy, so repair ran at an eighth of its rate.
 - [bug-large-answer-asked-for-again.md](bug-large-answer-asked-for-again.md): A large answer on a slow link was abandoned while it was arriving, and asked for again for ever.
@@ -263,6 +265,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-paused-caller-blames-the-node.md](bug-paused-caller-blames-the-node.md): A client that was itself paused reported "no answer from" a healthy node.
 - [bug-paused-stand-in-trusted-old-answers.md](bug-paused-stand-in-trusted-old-answers.md): A stand-in that had been paused dropped its copy on old answers, and the checker forgave too much of such drops.
 - [bug-producer-named-before-its-mark.md](bug-producer-named-before-its-mark.md): A producer that named itself and then waited for its first mark, as the rules say, had its call ended.
+- [bug-prometheus-label-flapped.md](bug-prometheus-label-flapped.md): A Prometheus label changed at random when two keys of the metadata shared it.
 - [bug-pulse-without-slack.md](bug-pulse-without-slack.md): An idle pipeline's pulse came a little less often than every 100 ms.
 - [bug-race-for-serials.md](bug-race-for-serials.md): An admin of a prefix could keep the cluster's admin from making any token.
 - [bug-rack-in-a-tenants-first-seconds.md](bug-rack-in-a-tenants-first-seconds.md): A rack that failed in a tenant's first seconds could pass for abandoned leases.
@@ -314,6 +317,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-stand-in-keeps-trimmed-files.md](bug-stand-in-keeps-trimmed-files.md): A stand-in's few records kept all of its trimmed files, so `--max-bytes` capped nothing.
 - [bug-starved-supervisor.md](bug-starved-supervisor.md): A command with hundreds of busy workers on one CPU could outlast its `--if-absent` lock.
 - [bug-stop-beside-a-full-disk.md](bug-stop-beside-a-full-disk.md): A node that was stopped beside a full disk skipped its handover, and lost the leases' timers.
+- [bug-stray-comma-published-every-service.md](bug-stray-comma-published-every-service.md): An empty element of `--dns-prefix` published every service.
 - [bug-stuck-beside-a-lost-range.md](bug-stuck-beside-a-lost-range.md): Beside a lost range, a conditional append held up its client's others, and ReadLast had no way on.
 - [bug-subscriptions-made-at-full-speed.md](bug-subscriptions-made-at-full-speed.md): A node made one token's subscriptions as fast as it could, and was found slow.
 - [bug-tenants-cursors-spoiled-a-restore.md](bug-tenants-cursors-spoiled-a-restore.md): One tenant's saved cursors made every restore with a token fail.

@@ -37,9 +37,10 @@ func TestBadUsageExits2AndSaysWhatIsWrong(t *testing.T) {
 		"node drain":                            "HOST:PORT",
 		"dev --nodes 2":                         "at least 3",
 		"serve --data d --listen a:1":           "join",
-		"serve --data d --listen a:1 --join a:1 --shards 0":                    "--shards",
-		"serve --data d --listen a:1 --join a:1 --max-bytes lots":              "--max-bytes",
-		"serve --data d --listen a:1 --join a:1 --repair-rate 8EiB --shards 0": "--repair-rate",
+		"serve --data d --listen a:1 --join a:1 --dns-listen a:2 --dns-prefix web/,": "--dns-prefix",
+		"serve --data d --listen a:1 --join a:1 --shards 0":                          "--shards",
+		"serve --data d --listen a:1 --join a:1 --max-bytes lots":                    "--max-bytes",
+		"serve --data d --listen a:1 --join a:1 --repair-rate 8EiB --shards 0":       "--repair-rate",
 	} {
 		if code, output := run(t, line); code != 2 || !strings.Contains(output, want) {
 			t.Errorf("tideline %s: exit %d, want 2 and %q in:\n%s", line, code, want, output)

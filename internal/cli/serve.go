@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -156,6 +157,8 @@ func (s *serveCommand) build(logTo io.Writer) (c server.Config, err error) {
 		return c, usagef("--max-event-bytes must be from 1 to %s", humanize.IBytes(api.MaxBatchBytes))
 	case (c.DNS.Listen == "") != (len(c.DNS.Prefixes) == 0):
 		return c, usagef("--dns-listen and --dns-prefix go together: DNS publishes only the prefixes that you name")
+	case slices.Contains(c.DNS.Prefixes, ""):
+		return c, usagef("--dns-prefix has an empty prefix, which would publish every service: look for a stray comma")
 	case c.Node.Tuning.Suspicion < 0 || c.Node.Tuning.AwayAfter < 0:
 		return c, usagef("--suspicion and --away-after must be positive")
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -29,9 +30,14 @@ const (
 	// addressLabel and an address in hexadecimal make a name for that address,
 	// since an SRV record can point only to a name.
 	addressLabel = "ip--"
+	// maxServices bounds the look-ups for one query. It covers five labels beyond a prefix.
+	maxServices = 16
 )
 
-var errNotPublished = errors.New("the name is not under a published prefix")
+var (
+	errNotPublished = errors.New("the name is not under a published prefix")
+	errAmbiguous    = errors.New("the name may be that of more than one service")
+)
 
 // A zone turns queries into look-ups.
 type zone struct {
@@ -81,14 +87,14 @@ func (z *zone) records(ctx context.Context, q dns.Question) ([]dns.RR, error) {
 		return addressRecords(q, []netip.Addr{addr}), nil
 	}
 
-	service := serviceIn(labels)
-	if service == "" || !slices.ContainsFunc(z.prefixes, func(prefix string) bool { return strings.HasPrefix(service, prefix) }) {
+	services := z.servicesIn(labels)
+	if len(services) == 0 {
 		return nil, errNotPublished
 	}
 	if q.Qtype != dns.TypeSRV && q.Qtype != dns.TypeA && q.Qtype != dns.TypeAAAA {
 		return nil, nil
 	}
-	endpoints, err := z.endpoints(ctx, service)
+	endpoints, err := z.endpoints(ctx, services)
 	if err != nil {
 		return nil, err
 	}
@@ -99,17 +105,40 @@ func (z *zone) records(ctx context.Context, q dns.Question) ([]dns.RR, error) {
 	return addressRecords(q, addrs), err
 }
 
-// serviceIn reads a service's name from the labels before the domain. It ignores
-// a leading _port._tcp, which many programs add to an SRV query.
-func serviceIn(labels []string) string {
+// servicesIn returns the published services that the labels before the domain may name, since a
+// dot stands for a slash or for itself. The one with only slashes is first, and it stops at one more
+// than maxServices. It ignores a leading _port._tcp, which many programs add to an SRV query.
+func (z *zone) servicesIn(labels []string) (services []string) {
 	if len(labels) > 2 && strings.HasPrefix(labels[0], "_") && (labels[1] == "_tcp" || labels[1] == "_udp") {
 		labels = labels[2:]
 	}
-	var parts []string
-	for _, label := range slices.Backward(labels) {
-		parts = append(parts, unescape(label))
+	var texts []string
+	for _, label := range labels {
+		texts = append(texts, unescape(label))
 	}
-	return strings.Join(parts, "/")
+	// extend goes on from the start of a service's name, with a part made of the last labels.
+	var extend func(start string, labels []string)
+	extend = func(start string, labels []string) {
+		for i := len(labels) - 1; i >= 0 && len(services) <= maxServices; i-- {
+			switch name := start + strings.Join(labels[i:], "."); {
+			case i == 0 && z.publishes(name):
+				services = append(services, name)
+			case i > 0 && z.publishesUnder(name+"/"):
+				extend(name+"/", labels[:i])
+			}
+		}
+	}
+	extend("", texts)
+	return services
+}
+
+func (z *zone) publishes(service string) bool {
+	return slices.ContainsFunc(z.prefixes, func(prefix string) bool { return strings.HasPrefix(service, prefix) })
+}
+
+// publishesUnder reports whether any name that begins with start is published.
+func (z *zone) publishesUnder(start string) bool {
+	return z.publishes(start) || slices.ContainsFunc(z.prefixes, func(prefix string) bool { return strings.HasPrefix(prefix, start) })
 }
 
 // unescape returns the bytes that a label had in the packet. Package dns writes those
@@ -136,15 +165,15 @@ func addressIn(labels []string) (netip.Addr, bool) {
 
 // endpoints returns those of the instances that take new work, shuffled, because
 // most programs use only the first.
-func (z *zone) endpoints(ctx context.Context, service string) ([]string, error) {
+func (z *zone) endpoints(ctx context.Context, services []string) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	listing, err := z.freshListing(ctx, service)
+	instances, err := z.freshInstances(ctx, services)
 	if err != nil {
 		return nil, err
 	}
 	var endpoints []string
-	for _, in := range listing.Instances {
+	for _, in := range instances {
 		if !in.Draining && in.Endpoint != "" {
 			endpoints = append(endpoints, in.Endpoint)
 		}
@@ -155,16 +184,40 @@ func (z *zone) endpoints(ctx context.Context, service string) ([]string, error) 
 	return endpoints, nil
 }
 
-// freshListing asks again if an answer has grown too stale on its way, since DNS can't say so.
-func (z *zone) freshListing(ctx context.Context, service string) (*api.DiscoverResponse, error) {
-	request := &api.DiscoverRequest{Source: &api.DiscoverRequest_Service{Service: service}, MaxStalenessMs: uint32(maxStaleness.Milliseconds())}
-	for {
-		listing, err := z.registry.Discover(ctx, request)
-		if err != nil || listing.StalenessMs <= uint64(maxStaleness.Milliseconds()) {
-			return listing, err
+// freshInstances asks again if an answer has grown too stale on its way, since DNS can't say so.
+func (z *zone) freshInstances(ctx context.Context, services []string) ([]*api.Registration, error) {
+	for allowed := maxStaleness; ; allowed = 0 {
+		instances, asOf, err := z.instances(ctx, services, allowed)
+		if err != nil || time.Since(asOf) <= maxStaleness {
+			return instances, err
 		}
-		request.MaxStalenessMs = 0
 	}
+}
+
+// instances returns those of the one service that has any, and the time of the stalest answer.
+func (z *zone) instances(ctx context.Context, services []string, allowed time.Duration) (found []*api.Registration, asOf time.Time, err error) {
+	asOf = time.Now()
+	for _, service := range services[:min(len(services), maxServices)] {
+		listing, err := z.registry.Discover(ctx, &api.DiscoverRequest{
+			Source: &api.DiscoverRequest_Service{Service: service}, MaxStalenessMs: uint32(allowed.Milliseconds()),
+		})
+		if err != nil {
+			return nil, asOf, err
+		}
+		if at := time.Now().Add(-time.Duration(min(listing.StalenessMs, math.MaxInt32)) * time.Millisecond); at.Before(asOf) {
+			asOf = at
+		}
+		if len(listing.Instances) > 0 {
+			if found != nil {
+				return nil, asOf, errAmbiguous
+			}
+			found = listing.Instances
+		}
+	}
+	if found == nil && len(services) > maxServices {
+		return nil, asOf, errAmbiguous
+	}
+	return found, asOf, nil
 }
 
 func (z *zone) serviceRecords(q dns.Question, endpoints []string) (records []dns.RR, err error) {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/miekg/dns"
 	"google.golang.org/grpc"
@@ -39,12 +41,16 @@ func testZone() zone {
 		"app/api": {
 			{Endpoint: "10.0.0.1:80"}, {Endpoint: "10.0.0.1:81"}, {Endpoint: "[::2]:82"}, {Endpoint: "10.0.0.3:80", Draining: true}, {},
 		},
-		"app/named": {{Endpoint: "10.0.0.1:80"}, {Endpoint: "db.example:5432"}},
-		"app/odd":   {{Endpoint: "10.0.0.1:80"}, {Endpoint: "https://db.example/"}},
-		"app/v1.2":  instances(1),
-		"app/large": instances(100),
-		"app/huge":  instances(5000),
-		"secret":    instances(1),
+		"app/named":           {{Endpoint: "10.0.0.1:80"}, {Endpoint: "db.example:5432"}},
+		"app/odd":             {{Endpoint: "10.0.0.1:80"}, {Endpoint: "https://db.example/"}},
+		"app/v1.2":            instances(1),
+		"app/eu/shop":         instances(1),
+		"app/shop.eu":         instances(2),
+		"app/a.b/c.d":         instances(1),
+		"app/1/2/3/4/5/6/7/8": instances(1),
+		"app/large":           instances(100),
+		"app/huge":            instances(5000),
+		"secret":              instances(1),
 	}}
 	return z
 }
@@ -67,6 +73,16 @@ func TestAnswers(t *testing.T) {
 		{`v1\.2.app.tideline.`, dns.TypeA, "NOERROR 10.0.0.0"},
 		{"nobody.app.tideline.", dns.TypeA, "NOERROR "},
 		{"api.app.tideline.", dns.TypeTXT, "NOERROR "},
+
+		// A dot stands for a slash, or for itself.
+		{"v1.2.app.tideline.", dns.TypeA, "NOERROR 10.0.0.0"},
+		{"c.d.a.b.app.tideline.", dns.TypeA, "NOERROR 10.0.0.0"},
+		{"8.7.6.5.4.3.2.1.app.tideline.", dns.TypeA, "NOERROR 10.0.0.0"},
+		{"v1.3.app.tideline.", dns.TypeA, "NOERROR "},
+		{"shop.eu.app.tideline.", dns.TypeA, "SERVFAIL "},
+		{`shop\.eu.app.tideline.`, dns.TypeA, "NOERROR 10.0.0.0, 10.0.0.1"},
+		{strings.Repeat("a.", 100) + "app.tideline.", dns.TypeA, "SERVFAIL "},
+		{strings.Repeat("a.", 100) + "tideline.", dns.TypeA, "REFUSED "},
 
 		// Never a short list.
 		{"down.app.tideline.", dns.TypeA, "SERVFAIL "},
@@ -175,4 +191,29 @@ func TestAnAnswerThatAgedOnItsWayIsNotGiven(t *testing.T) {
 	if reply := z.reply(t.Context(), new(dns.Msg).SetQuestion("api.app.tideline.", dns.TypeA), true); reply.Rcode != dns.RcodeSuccess || len(reply.Answer) > 0 {
 		t.Errorf("got %v", reply)
 	}
+}
+
+// A slowRegistry takes a second over its second answer. By then, the instance in its first has gone.
+type slowRegistry struct {
+	api.TidelineClient
+	asked int
+}
+
+func (r *slowRegistry) Discover(context.Context, *api.DiscoverRequest, ...grpc.CallOption) (*api.DiscoverResponse, error) {
+	switch r.asked++; r.asked {
+	case 1:
+		return &api.DiscoverResponse{Instances: instances(1), StalenessMs: 500}, nil
+	case 2:
+		time.Sleep(time.Second)
+	}
+	return &api.DiscoverResponse{}, nil
+}
+
+func TestAnAnswerThatAgedWhileAnotherServiceWasLookedUpIsNotGiven(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		z := zone{domain: "tideline.", prefixes: []string{"app/"}, registry: new(slowRegistry)}
+		if reply := z.reply(t.Context(), new(dns.Msg).SetQuestion("a.b.app.tideline.", dns.TypeA), true); reply.Rcode != dns.RcodeSuccess || len(reply.Answer) > 0 {
+			t.Errorf("got %v", reply)
+		}
+	})
 }

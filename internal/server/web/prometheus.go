@@ -2,8 +2,10 @@ package web
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -59,8 +61,12 @@ func labelsOf(in *api.Registration) map[string]string {
 		prefix + "instance": in.Instance,
 		prefix + "draining": strconv.FormatBool(in.Draining),
 	}
-	for key, value := range in.Meta {
-		labels[prefix+"meta_"+notInLabelNames.ReplaceAllString(key, "_")] = value
+	// Of keys that share a label, the one that is spelt like it has it, or else the first.
+	for _, key := range slices.Sorted(maps.Keys(in.Meta)) {
+		name := notInLabelNames.ReplaceAllString(key, "_")
+		if _, taken := labels[prefix+"meta_"+name]; !taken || name == key {
+			labels[prefix+"meta_"+name] = in.Meta[key]
+		}
 	}
 	return labels
 }

@@ -53,7 +53,10 @@ func checkQuery(r *http.Request) error {
 
 // hasField takes a field's name, in either spelling, or a map's name and a key in brackets.
 func hasField(request proto.Message, key string) bool {
-	name, _, bracketed := strings.Cut(key, "[")
+	name, mapKey, bracketed := strings.Cut(key, "[")
+	if strings.ContainsAny(mapKey, "[\n") {
+		return false // The routes' parser would take it for an unknown field, and ignore it.
+	}
 	fields := request.ProtoReflect().Descriptor().Fields()
 	field := fields.ByTextName(name)
 	if field == nil {

@@ -101,6 +101,9 @@ func TestFailures(t *testing.T) {
 		{"POST /v1/renewal", "{}", nil, 404, "UNIMPLEMENTED"},
 		{"GET /v1/watch?shard=x", "", nil, 400, "INVALID_ARGUMENT"},
 		{"GET /v1/prometheus?prefix=&allow_partial=true", "", nil, 400, "partial"},
+		{"GET /v1/discover?service=a&meta[tags[0]]=x", "", nil, 400, "takes no field"},
+		{"GET /v1/prometheus?service=a&meta[a%0Ab]=x", "", nil, 400, "takes no field"},
+		{"GET /v1/discover?service=a&meta[a.b]c]=x", "", nil, 400, "trimmed"},
 		{"GET /debug/pprof/", "", nil, 404, ""},
 	} {
 		if code, body := do(h, c.route, c.body, c.headers...); code != c.code || !strings.Contains(body, c.want) {
@@ -155,6 +158,15 @@ func TestHealthChecks(t *testing.T) {
 		readyz, _ := do(h, "GET /readyz", "")
 		if healthz != c.healthz || readyz != c.readyz {
 			t.Errorf("a %s node answered %d and %d, want %d and %d", name, healthz, readyz, c.healthz, c.readyz)
+		}
+	}
+}
+
+func TestKeysThatShareAPrometheusLabelAlwaysGiveItTheSameValue(t *testing.T) {
+	in := &api.Registration{Meta: map[string]string{"a-b": "first", "a.b": "", "c.d": "", "c_d": "exact", "c~d": ""}}
+	for range 100 {
+		if labels := labelsOf(in); labels["__meta_tideline_meta_a_b"] != "first" || labels["__meta_tideline_meta_c_d"] != "exact" {
+			t.Fatal(labels)
 		}
 	}
 }
