@@ -213,7 +213,7 @@ func (c *Client) Vouch(ctx context.Context, node *api.NodeStatus) error {
 }
 
 // propose asks one node after another for a change to the member at addr, until
-// made reports it. made gets nil if there is no such member.
+// made reports it of a current map. made gets nil if there is no such member.
 func (c *Client) propose(ctx context.Context, addr string, change *api.Admin, made func(*api.MemberStatus) bool) error {
 	if err := checkAddr(addr); err != nil {
 		return invalid("%v", err)
@@ -224,8 +224,14 @@ func (c *Client) propose(ctx context.Context, addr string, change *api.Admin, ma
 	}
 	ctx, cancel := c.until(ctx, deadline)
 	defer cancel()
-	if nodes := c.nodes(); !slices.Contains(nodes, addr) {
-		return invalid("%s is not a member: use one of %v", addr, nodes)
+	if !slices.Contains(c.nodes(), addr) {
+		_, _ = c.survey(ctx, deadline) // The first node to answer may have an old map.
+	}
+	c.mu.Lock()
+	members, listedAt := c.session.Nodes(), c.session.NodesVersion()
+	c.mu.Unlock()
+	if !slices.Contains(members, addr) {
+		return invalid("%s is not a member: use one of %v", addr, members)
 	}
 	patientUntil := min(c.now()+conflictPatience, deadline-adminTimeout)
 	for try := 0; ctx.Err() == nil; try++ {
@@ -235,19 +241,23 @@ func (c *Client) propose(ctx context.Context, addr string, change *api.Admin, ma
 			continue // It is the likeliest to be dead.
 		}
 		err := c.askOne(ctx, deadline, node, change).Err
-		if errors.Is(err, ErrClosed) {
+		if errors.Is(err, ErrClosed) || errors.Is(err, ErrDenied) {
 			return err
 		}
 		select {
 		case <-time.After(adminInterval):
 		case <-ctx.Done():
 		}
-		// Look even after a refusal, which may only mean that an earlier proposal got there.
-		members := c.askOne(ctx, deadline, node, &api.Admin{Status: true}).Response.GetStatus().GetMembers()
-		if len(members) > 0 && made(findMember(members, addr)) {
-			return nil
+		if err != nil && !errors.Is(err, ErrInvalid) && !errors.Is(err, ErrConflict) {
+			continue // It may have no way to the epoch store, and then its map can be of any age.
 		}
-		if errors.Is(err, ErrInvalid) || errors.Is(err, ErrDenied) || errors.Is(err, ErrConflict) && c.now() >= patientUntil {
+		// Look even after a refusal, which may only mean that an earlier proposal got there.
+		status := c.askOne(ctx, deadline, node, &api.Admin{Status: true}).Response.GetStatus()
+		switch {
+		case status == nil || status.MapVersion < listedAt: // A map from before the member joined lacks it too.
+		case made(findMember(status.Members, addr)):
+			return nil
+		case errors.Is(err, ErrInvalid) || errors.Is(err, ErrConflict) && c.now() >= patientUntil:
 			return err
 		}
 	}

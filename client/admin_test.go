@@ -4,10 +4,12 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/session"
 )
 
 func TestStatusFindsEveryMemberFromOneAddress(t *testing.T) {
@@ -92,5 +94,47 @@ func TestStatusStillAsksAnAddressThatIsNoMember(t *testing.T) {
 	must(c.Cluster(ctx)) // It knows the members now.
 	if status := must(c.Status(ctx)); status.Silent[stranger] == nil {
 		t.Errorf("only %v were silent", status.Silent)
+	}
+}
+
+// A laggard is the only node in reach. Its routes are of version 5 and list two
+// members. It takes no change, and the map in its status lacks the second.
+type laggard struct {
+	forwarder
+	refusal    api.Code
+	mapVersion uint64
+}
+
+func (l *laggard) Send(r *api.Request) {
+	answer := &api.Response{Id: r.Id}
+	switch {
+	case r.Hello != nil:
+		answer.Routes = &api.Routes{Cluster: 1, Version: 5, ShardCount: 1, Nodes: []string{"old:1", "new:1"}}
+	case r.Admin.GetStatus():
+		answer.Status = &api.NodeStatus{MapVersion: l.mapVersion, Members: []*api.MemberStatus{{Address: "old:1"}}}
+	case r.Admin != nil:
+		answer.Code = l.refusal
+	}
+	l.answers <- answer
+}
+
+func TestOnlyACurrentMapShowsThatAMemberWasDrainedOrRemoved(t *testing.T) {
+	for _, c := range []struct {
+		refusal    api.Code
+		mapVersion uint64
+		want       error
+	}{
+		{api.Code_INVALID, 4, client.ErrOutcomeUnknown},
+		{api.Code_RETRY, 6, client.ErrOutcomeUnknown}, // It is cut off, and the member may have joined again.
+		{api.Code_INVALID, 6, nil},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			admin := must(client.NewLocal(client.Config{Addrs: []string{"old:1"}}, func() session.LocalConn {
+				return &laggard{forwarder{answers: make(chan *api.Response, 16)}, c.refusal, c.mapVersion}
+			}))
+			defer admin.Close()
+			wantError(t, admin.Drain(t.Context(), "new:1"), c.want)
+			wantError(t, admin.Remove(t.Context(), "new:1"), c.want)
+		})
 	}
 }

@@ -277,6 +277,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-register-gave-up.md](bug-register-gave-up.md): `register` stopped a healthy service after one failed try at registering again.
 - [bug-release-was-never-taken-back.md](bug-release-was-never-taken-back.md): A node that was no home could delete its copy long after a home had lost its own.
 - [bug-removal-of-last-copies.md](bug-removal-of-last-copies.md): `node remove` dropped running nodes that held the last copies.
+- [bug-removed-by-an-old-map.md](bug-removed-by-an-old-map.md): `node remove` said "is removed" on the word of a map from before the member had joined.
 - [bug-removed-unbeknown.md](bug-removed-unbeknown.md): A voter could be removed unbeknown to another, and its address and one old disk then forked the map.
 - [bug-renew-many-holds-up-a-stop.md](bug-renew-many-holds-up-a-stop.md): A node that was serving `RenewMany` took 30 s to exit after SIGTERM.
 - [bug-renewal-keeps-to-a-link-that-looks-well.md](bug-renewal-keeps-to-a-link-that-looks-well.md): The Go client lost leases while it kept to a link that looked well.

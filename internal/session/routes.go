@@ -58,6 +58,9 @@ func (s *Session) Nodes() []string {
 	return addresses(s.members)
 }
 
+// NodesVersion returns the version of the map that Nodes lists the members of.
+func (s *Session) NodesVersion() uint64 { return s.version }
+
 // Seeds returns the addresses that the session was given.
 func (s *Session) Seeds() []string { return addresses(s.seeds) }
 
