@@ -105,6 +105,28 @@ func TestAQuietShardsRepairedRecordsDoNotOutlastNewerOnes(t *testing.T) {
 	s.expect(s.Map().Shards[busy].Aged == 0, "%d events were given up, though older ones would have made room", s.Map().Shards[busy].Aged)
 }
 
+func TestRecordsThatWereRepairedBeforeThereWasALimitDoNotOutlastNewerOnes(t *testing.T) {
+	const quiet, busy = 0, 1
+	s := begin(t, sim.Config{Shards: 2, Tuning: node.Tuning{PageRecords: 8}})
+	s.WaivePromises() // The checker knows of no limit.
+	write := func(shard record.ShardID, events int) {
+		for range events {
+			s.client.Append(s.NameIn(shard), s.client.Unique()+strings.Repeat(".", 480)).Must()
+		}
+		s.Run(3 * time.Second)
+	}
+	write(quiet, 8)
+	write(busy, 28)
+	s.Nodes[0].Wipe()
+	s.Nodes[0].Start()
+	s.Settle()
+
+	s.Nodes[0].Volume.MaxBytes = 20_000
+	write(busy, 8)
+	s.expect(s.Map().Shards[busy].Aged == 0, "%d events were given up, though older ones would have made room", s.Map().Shards[busy].Aged)
+	s.expect(s.Map().Shards[quiet].Aged > 0, "the limit has not been reached")
+}
+
 func TestANodeWithNoRoomAtAllIsLeftBehindAndComesBack(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 4})
 	writer := s.Writer(0)
