@@ -254,6 +254,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-no-fuse-where-the-ttl-is-raised.md](bug-no-fuse-where-the-ttl-is-raised.md): An ordinary user's lock had no fuses where packets on loopback have a TTL of 255.
 - [bug-no-fuses-for-an-ordinary-user.md](bug-no-fuses-for-an-ordinary-user.md): On a newer kernel an ordinary user's lock had no fuses, so its command could outlast it.
 - [bug-no-room-taken-for-damage.md](bug-no-room-taken-for-damage.md): A start on a nearly full disk threw a sound Raft log away as damage, or never ended.
+- [bug-old-log-under-new-rules.md](bug-old-log-under-new-rules.md): A directory from before the fixes was taken, and its Raft log replayed by other rules.
 - [bug-older-restore-ignores-unsure-marks.md](bug-older-restore-ignores-unsure-marks.md): An older `restore` took a backup's unsure events for ordinary history.
 - [bug-one-line-for-all-new-watches.md](bug-one-line-for-all-new-watches.md): Without tokens, one client's flood of subscriptions held up everyone's new watches.
 - [bug-orphaned-data.md](bug-orphaned-data.md): Data that was set aside after a lost identity took the room for its own repair.

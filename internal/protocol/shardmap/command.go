@@ -66,7 +66,9 @@ type Loss struct {
 	Range record.Range   `cbor:"3,keyasint"`
 }
 
-// Apply returns the map after the Raft entry at index, which holds c.
+// Apply returns the map after the Raft entry at index, which holds c. Each node replays its log
+// from a snapshot of its own, so a change to what an entry does needs a new version of the
+// data directory's format, and of the peer protocol.
 func (m *Map) Apply(index, term uint64, c Command) *Map {
 	next := *m
 	next.Version, next.Term = index, term

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,6 +36,20 @@ func TestOpenRefuses(t *testing.T) {
 	m.overwrite("thesis.txt", []byte("the only copy"))
 	if _, err := m.open(); !errors.Is(err, ErrForeign) || len(m.files(".", "")) != 1 {
 		t.Errorf("someone else's directory gave %v, and holds %v", err, m.files(".", ""))
+	}
+}
+
+// Its Raft log would be replayed by other rules than made it, and nodes would come to different maps.
+func TestADirectoryOfTheFirstFormatIsRefusedAndLeftAsItIs(t *testing.T) {
+	m := newMachine(t, onRealDisk)
+	m.stop()
+	for _, name := range identityNames {
+		first := le.AppendUint32([]byte(identityMagic), 1)
+		m.overwrite(name, logfile.Seal(le.AppendUint64(le.AppendUint64(first, 7), 9), 0, 0))
+	}
+	before := m.files(".", "")
+	if _, err := m.open(); !errors.Is(err, ErrVersion) || !slices.Equal(m.files(".", ""), before) {
+		t.Errorf("it gave %v, and holds %v instead of %v", err, m.files(".", ""), before)
 	}
 }
 

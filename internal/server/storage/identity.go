@@ -20,12 +20,12 @@ import (
 //
 //	"tideline" | format version (4) | node (8) | cluster (8) | checksum (4)
 //
-// The version covers every file in the directory. All versions begin and end in
-// this way, and the checksum is tested first, so that a flipped bit is taken for
-// damage and not for a newer format.
+// The version covers every file in the directory, and the rules by which the Raft log
+// is replayed. All versions begin and end in this way, and the checksum is tested
+// first, so that a flipped bit is taken for damage and not for a newer format.
 const (
 	identityMagic = "tideline"
-	formatVersion = 1
+	formatVersion = 2
 )
 
 // identityNames are the two copies. They are written in this order, so the first
