@@ -1484,7 +1484,9 @@ type Response struct {
 	Arriving bool `protobuf:"varint,91,opt,name=arriving,proto3" json:"arriving,omitempty"`
 	// With the answer to a ping: the node has no way to the epoch store, so it would not hear
 	// of a revocation. That is no reason to leave it, since its shards may all work.
-	NoStore       bool `protobuf:"varint,92,opt,name=no_store,json=noStore,proto3" json:"no_store,omitempty"`
+	NoStore bool `protobuf:"varint,92,opt,name=no_store,json=noStore,proto3" json:"no_store,omitempty"`
+	// With a scan's LOST: an operator has given those records up.
+	LossAccepted  bool `protobuf:"varint,95,opt,name=loss_accepted,json=lossAccepted,proto3" json:"loss_accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1683,6 +1685,13 @@ func (x *Response) GetArriving() bool {
 func (x *Response) GetNoStore() bool {
 	if x != nil {
 		return x.NoStore
+	}
+	return false
+}
+
+func (x *Response) GetLossAccepted() bool {
+	if x != nil {
+		return x.LossAccepted
 	}
 	return false
 }
@@ -2892,7 +2901,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04read\x18\x04 \x03(\tR\x04read\x12\x14\n" +
 	"\x05write\x18\x05 \x03(\tR\x05write\x12\x14\n" +
-	"\x05admin\x18\x06 \x03(\tR\x05admin\"\xde\x06\n" +
+	"\x05admin\x18\x06 \x03(\tR\x05admin\"\x83\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -2920,7 +2929,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06tokens\x18\x18 \x01(\v2\x16.tideline.v1.TokenListR\x06tokens\x12\x17\n" +
 	"\acut_off\x18Z \x01(\bR\x06cutOff\x12\x1a\n" +
 	"\barriving\x18[ \x01(\bR\barriving\x12\x19\n" +
-	"\bno_store\x18\\ \x01(\bR\anoStore\x1a:\n" +
+	"\bno_store\x18\\ \x01(\bR\anoStore\x12#\n" +
+	"\rloss_accepted\x18_ \x01(\bR\flossAccepted\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xf1\x01\n" +

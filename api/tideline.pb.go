@@ -2777,9 +2777,11 @@ type BackupPart_Page struct {
 	// it has overtaken the backup, and the shard's earlier pages are void.
 	Horizon uint64 `protobuf:"varint,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// If not 0, every copy is gone of some records just below this offset.
-	LostUntil     uint64 `protobuf:"varint,4,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostUntil uint64 `protobuf:"varint,4,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
+	// No operator has accepted that loss. The records may come back, and the backup is not complete.
+	LossUnaccepted bool `protobuf:"varint,5,opt,name=loss_unaccepted,json=lossUnaccepted,proto3" json:"loss_unaccepted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupPart_Page) Reset() {
@@ -2838,6 +2840,13 @@ func (x *BackupPart_Page) GetLostUntil() uint64 {
 		return x.LostUntil
 	}
 	return 0
+}
+
+func (x *BackupPart_Page) GetLossUnaccepted() bool {
+	if x != nil {
+		return x.LossUnaccepted
+	}
+	return false
 }
 
 type BackupPart_End struct {
@@ -3090,7 +3099,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x0f\n" +
-	"\rBackupRequest\"\xe3\x04\n" +
+	"\rBackupRequest\"\x8c\x05\n" +
 	"\n" +
 	"BackupPart\x128\n" +
 	"\x06header\x18\x01 \x01(\v2\x1e.tideline.v1.BackupPart.HeaderH\x00R\x06header\x12=\n" +
@@ -3106,13 +3115,14 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x17\n" +
 	"\x04next\x18\x03 \x01(\x04H\x00R\x04next\x88\x01\x01\x12\x1c\n" +
 	"\tovertaken\x18\x04 \x01(\bR\tovertakenB\a\n" +
-	"\x05_next\x1a\x81\x01\n" +
+	"\x05_next\x1a\xaa\x01\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
 	"\x06events\x18\x02 \x03(\v2\x12.tideline.v1.EventR\x06events\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x04R\ahorizon\x12\x1d\n" +
 	"\n" +
-	"lost_until\x18\x04 \x01(\x04R\tlostUntil\x1a\x1d\n" +
+	"lost_until\x18\x04 \x01(\x04R\tlostUntil\x12'\n" +
+	"\x0floss_unaccepted\x18\x05 \x01(\bR\x0elossUnaccepted\x1a\x1d\n" +
 	"\x03End\x12\x16\n" +
 	"\x06events\x18\x01 \x01(\x04R\x06eventsB\x06\n" +
 	"\x04part2\xd9\b\n" +

@@ -64,7 +64,9 @@ type GapError struct {
 	Next uint64
 	// Resume is the oldest cursor past the gap.
 	Resume Cursor
-	cause  error
+	// Unaccepted marks a loss that no operator has accepted, so the records may yet come back.
+	Unaccepted bool
+	cause      error
 }
 
 func (e *GapError) Error() string {

@@ -143,7 +143,7 @@ func (c *Client) read(ctx context.Context, deadline time.Duration, shard uint32,
 			return Page{}, err
 		}
 		if p, _ := parseCursor(o.After); p.missed.concerns(filter) {
-			return Page{}, &GapError{shard, from, c.cluster.CursorAt(shard, from), errMissed}
+			return Page{}, &GapError{shard, from, c.cluster.CursorAt(shard, from), false, errMissed}
 		}
 		scan.From = &from
 	}
@@ -163,12 +163,12 @@ func (c *Client) scan(ctx context.Context, deadline time.Duration, shard uint32,
 	r := result.Response
 	switch {
 	case errors.Is(result.Err, ErrTrimmed):
-		return Page{}, &GapError{shard, r.Horizon, c.cluster.CursorAt(shard, r.Horizon), result.Err}
+		return Page{}, &GapError{shard, r.Horizon, c.cluster.CursorAt(shard, r.Horizon), false, result.Err}
 	case errors.Is(result.Err, ErrLost) && scan.Backward:
 		// A read fails only if it gets nowhere, so the loss ends where this one began.
-		return Page{}, &GapError{shard, r.End, c.cluster.CursorAt(shard, r.End), result.Err}
+		return Page{}, &GapError{shard, r.End, c.cluster.CursorAt(shard, r.End), !r.LossAccepted, result.Err}
 	case errors.Is(result.Err, ErrLost):
-		return Page{}, &GapError{shard, r.Next, c.cluster.CursorAt(shard, r.Next), result.Err}
+		return Page{}, &GapError{shard, r.Next, c.cluster.CursorAt(shard, r.Next), !r.LossAccepted, result.Err}
 	case result.Err != nil:
 		return Page{}, result.Err
 	}

@@ -174,6 +174,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-backlog-ends-as-unknown.md](bug-backlog-ends-as-unknown.md): After a short loss of answers, half of a backlog ended as "outcome unknown".
 - [bug-backup-lacks-events-that-age-out.md](bug-backup-lacks-events-that-age-out.md): A backup could succeed without events that outlived the retention while it copied.
 - [bug-backup-overtaken-in-silence.md](bug-backup-overtaken-in-silence.md): A backup that retention overtook lacked events that were retained when it began, and said nothing.
+- [bug-backup-passed-over-a-loss.md](bug-backup-passed-over-a-loss.md): `backup` succeeded beside a loss that nobody had accepted, and replaced the last copy.
 - [bug-bad-inode-and-lost-identity.md](bug-bad-inode-and-lost-identity.md): A node that had lost both identities didn't start if what it had to set aside had a bad inode.
 - [bug-bad-inode-stops-a-node.md](bug-bad-inode-stops-a-node.md): A bad inode of a directory, or of an identity that must be written, stopped its node.
 - [bug-brief-stall-refuses-a-pipeline.md](bug-brief-stall-refuses-a-pipeline.md): A writer that was slow for half a second had a busy pipeline's next appends refused.

@@ -15,8 +15,9 @@ type Contents struct {
 	// Events counts the events, and Bytes their payloads.
 	Events, Bytes uint64
 	Cursors       []*api.BackupPart_SavedCursor
-	// Losses counts the stretches of which the cluster itself had no copy left.
-	Losses int
+	// Losses counts the stretches of which the cluster itself had no copy left,
+	// and Unaccepted those of them that no operator had given up.
+	Losses, Unaccepted int
 	// Overtaken counts the shards whose oldest events retention removed while they were being copied.
 	Overtaken int
 	// Unsure counts the events that may never have been acknowledged. See client.Event.
@@ -67,6 +68,9 @@ func (c *Contents) addPage(page *api.BackupPart_Page) {
 	shard.wholeFrom = max(shard.wholeFrom, page.Horizon, page.LostUntil)
 	if page.LostUntil != 0 {
 		c.Losses++
+	}
+	if page.LossUnaccepted {
+		c.Unaccepted++
 	}
 	for _, e := range page.Events {
 		c.Events++

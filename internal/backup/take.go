@@ -165,7 +165,7 @@ func (t *taking) page(ctx context.Context, s *takingShard, limit int) error {
 			s.end = unknownEnd
 		}
 	case gap != nil:
-		s.next, part.LostUntil = gap.Next, gap.Next
+		s.next, part.LostUntil, part.LossUnaccepted = gap.Next, gap.Next, gap.Unaccepted
 	case err != nil:
 		return err
 	case s.end == unknownEnd:

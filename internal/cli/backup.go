@@ -34,9 +34,10 @@ func newBackupCommand() *cobra.Command {
 		Long: `Copy the retained events and the saved cursors to a compressed, checksummed file,
 while the cluster goes on working. It holds every event that was acknowledged
 before the command began. FILE appears only once it is complete and synced. If
-events are removed before they can be copied, as by --max-bytes, the command fails,
-and leaves the rest in FILE.incomplete, which can be restored too. It holds up
-retention while it runs, so that events don't age out meanwhile.
+events are removed before they can be copied, as by --max-bytes, or are lost and
+nobody has accepted that, the command fails, and leaves the rest in FILE.incomplete,
+which can be restored too. It holds up retention while it runs, so that events
+don't age out meanwhile.
 
 Registrations are not copied. See 'tideline restore --help' for what comes back.`,
 		Example: `  tideline backup monday.tlb
@@ -58,7 +59,7 @@ func runBackup(ctx context.Context, in invocation) error {
 	return saveBackup(in.out, in.args[0], next)
 }
 
-// saveBackup keeps a backup that retention has overtaken, since the next may be overtaken
+// saveBackup keeps a backup that lacks events, since the next may lack them
 // too. But it must neither pass for a complete one nor replace one.
 func saveBackup(out *output, path string, next nextPart) error {
 	var contents *backup.Contents
@@ -70,7 +71,7 @@ func saveBackup(out *output, path string, next nextPart) error {
 		if err != nil {
 			return "", err
 		}
-		if contents.Overtaken > 0 {
+		if contents.Overtaken > 0 || contents.Unaccepted > 0 {
 			suffix = incomplete
 		}
 		return suffix, backup.SetVersion(f, contents)
@@ -78,6 +79,9 @@ func saveBackup(out *output, path string, next nextPart) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("no backup was made: %s", status.Convert(err).Message())
+	case contents.Unaccepted > 0:
+		return errors.Join(printContents(out, path+incomplete, contents),
+			fmt.Errorf("the cluster can't read some records, and nobody has accepted that loss: see `tideline status`, and keep your earlier backups. %s has the rest", path+incomplete))
 	case contents.Overtaken > 0:
 		return errors.Join(printContents(out, path+incomplete, contents),
 			fmt.Errorf("retention overtook the backup: try again, or use %s, which has the rest", path+incomplete))

@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/backup"
+	"github.com/harborline/tideline/internal/session"
 )
 
 func TestAnOvertakenBackupFailsAndReplacesNoCompleteOne(t *testing.T) {
@@ -42,6 +44,53 @@ func TestAnOvertakenBackupFailsAndReplacesNoCompleteOne(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupThatMeetsALossFailsUntilThatIsAccepted(t *testing.T) {
+	for accepted, saved := range map[bool]string{false: "backup" + incomplete, true: "backup"} {
+		c, err := client.NewLocal(client.Config{Addrs: []string{"node:1"}}, func() session.LocalConn {
+			return &lossyNode{answers: make(chan *api.Response, 16), accepted: accepted}
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		next, stop, _ := partsFromClient(t.Context(), invocation{client: c})
+		defer stop()
+		dir := t.TempDir()
+		err = saveBackup(&output{stdout: io.Discard, stderr: io.Discard}, filepath.Join(dir, "backup"), next)
+		if files, _ := os.ReadDir(dir); (err == nil) != accepted || len(files) != 1 || files[0].Name() != saved {
+			t.Errorf("with accepted %v, it left %v and gave %v", accepted, files, err)
+		}
+	}
+}
+
+// A lossyNode has one shard, and has lost the first of its two records.
+type lossyNode struct {
+	answers  chan *api.Response
+	accepted bool
+}
+
+func (n *lossyNode) Send(r *api.Request) {
+	answer := &api.Response{Id: r.Id}
+	switch {
+	case r.Hello != nil:
+		answer.Routes = &api.Routes{Cluster: 1, Version: 1, ShardCount: 1, Nodes: []string{"node:1"}, Shards: []*api.Route{{Epoch: 1, Replicas: []uint32{0}}}}
+	case r.Scan != nil && r.Scan.GetFrom() == 0:
+		answer.Code, answer.Next, answer.End, answer.LossAccepted = api.Code_LOST, 1, 2, n.accepted
+	case r.Scan != nil:
+		answer.Next, answer.End = 2, 2
+	}
+	n.answers <- answer
+}
+
+func (n *lossyNode) Receive() ([]*api.Response, error) {
+	if answer, open := <-n.answers; open {
+		return []*api.Response{answer}, nil
+	}
+	return nil, io.EOF
+}
+
+func (n *lossyNode) Close() { close(n.answers) }
 
 // backupOf returns the parts of a backup whose only shard has one event.
 func backupOf(e *api.Event) nextPart {

@@ -107,9 +107,9 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 		}
 		switch lost, _ := errors.AsType[*shardlog.LostError](err); {
 		case lost != nil && m.Backward:
-			answer.Code, answer.Message, answer.Next = api.Code_LOST, err.Error(), uint64(lost.Range.From)
+			answer.Code, answer.Message, answer.Next, answer.LossAccepted = api.Code_LOST, err.Error(), uint64(lost.Range.From), lost.Accepted
 		case lost != nil:
-			answer.Code, answer.Message, answer.Next = api.Code_LOST, err.Error(), uint64(lost.Range.To)
+			answer.Code, answer.Message, answer.Next, answer.LossAccepted = api.Code_LOST, err.Error(), uint64(lost.Range.To), lost.Accepted
 		case errors.Is(err, shardlog.ErrTrimmed) && m.From != nil:
 			answer.Code = api.Code_TRIMMED
 		case err != nil:

@@ -68,6 +68,27 @@ func replaceDisks(nodes ...*sim.Node) {
 	}
 }
 
+func TestAReadSaysWhetherALossWasAccepted(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.WaivePromises()
+	for _, event := range []string{"first", "lost", "third"} {
+		s.save(event)
+		s.Run(time.Second)
+	}
+	for _, n := range s.Nodes {
+		n.Disk.DamageRun(0, s.Epoch(0), 1)
+	}
+	isAccepted := func() bool {
+		read := s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), From: new(uint64(1))})
+		s.expectError(read, session.ErrLost)
+		return read.Response.LossAccepted
+	}
+	s.expect(!isAccepted(), "a loss is said to be accepted before it is")
+	s.acceptLoss()
+	s.Settle()
+	s.expect(isAccepted(), "an accepted loss is not said to be")
+}
+
 func TestEveryCopyOfARecordIsLost(t *testing.T) {
 	s := begin(t, sim.Config{})
 	s.WaivePromises()
