@@ -365,7 +365,9 @@ type Request struct {
 	// The address of the member that this request is for, if the session is with another.
 	// The node forwards it with the session's token, and passes the answers on. The credit
 	// and cancel of such a subscription name the same member. Not for hello or tokens.
-	To            string `protobuf:"bytes,22,opt,name=to,proto3" json:"to,omitempty"`
+	To string `protobuf:"bytes,22,opt,name=to,proto3" json:"to,omitempty"`
+	// With ping: the serial of a token, for token_revoked in the answer. It takes an admin's right.
+	TokenSerial   *uint64 `protobuf:"varint,23,opt,name=token_serial,json=tokenSerial,proto3,oneof" json:"token_serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -510,6 +512,13 @@ func (x *Request) GetTo() string {
 		return x.To
 	}
 	return ""
+}
+
+func (x *Request) GetTokenSerial() uint64 {
+	if x != nil && x.TokenSerial != nil {
+		return *x.TokenSerial
+	}
+	return 0
 }
 
 // Hello opens a session. The answer carries all the routes, or RETRY from a
@@ -1482,9 +1491,8 @@ type Response struct {
 	CutOff bool `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// With id 0: the session's forwarded answers are held up by large ones, which are still arriving.
 	Arriving bool `protobuf:"varint,91,opt,name=arriving,proto3" json:"arriving,omitempty"`
-	// With the answer to a ping: the node has no way to the epoch store, so it would not hear
-	// of a revocation. That is no reason to leave it, since its shards may all work.
-	NoStore bool `protobuf:"varint,92,opt,name=no_store,json=noStore,proto3" json:"no_store,omitempty"`
+	// With the answer to a ping that has a token_serial: the node knows that this token is revoked.
+	TokenRevoked bool `protobuf:"varint,93,opt,name=token_revoked,json=tokenRevoked,proto3" json:"token_revoked,omitempty"`
 	// With a scan's LOST: an operator has given those records up.
 	LossAccepted  bool `protobuf:"varint,95,opt,name=loss_accepted,json=lossAccepted,proto3" json:"loss_accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1682,9 +1690,9 @@ func (x *Response) GetArriving() bool {
 	return false
 }
 
-func (x *Response) GetNoStore() bool {
+func (x *Response) GetTokenRevoked() bool {
 	if x != nil {
-		return x.NoStore
+		return x.TokenRevoked
 	}
 	return false
 }
@@ -2792,7 +2800,7 @@ var File_api_session_proto protoreflect.FileDescriptor
 
 const file_api_session_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/session.proto\x12\vtideline.v1\"\x9f\x04\n" +
+	"\x11api/session.proto\x12\vtideline.v1\"\xd8\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -2810,7 +2818,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05admin\x18\r \x01(\v2\x12.tideline.v1.AdminR\x05admin\x12+\n" +
 	"\x06tokens\x18\x14 \x01(\v2\x13.tideline.v1.TokensR\x06tokens\x12%\n" +
 	"\x0eroutes_version\x18\x15 \x01(\x04R\rroutesVersion\x12\x0e\n" +
-	"\x02to\x18\x16 \x01(\tR\x02to\"Q\n" +
+	"\x02to\x18\x16 \x01(\tR\x02to\x12&\n" +
+	"\ftoken_serial\x18\x17 \x01(\x04H\x00R\vtokenSerial\x88\x01\x01B\x0f\n" +
+	"\r_token_serial\"Q\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
@@ -2901,7 +2911,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04read\x18\x04 \x03(\tR\x04read\x12\x14\n" +
 	"\x05write\x18\x05 \x03(\tR\x05write\x12\x14\n" +
-	"\x05admin\x18\x06 \x03(\tR\x05admin\"\x83\a\n" +
+	"\x05admin\x18\x06 \x03(\tR\x05admin\"\x93\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -2928,12 +2938,12 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06status\x18\x12 \x01(\v2\x17.tideline.v1.NodeStatusR\x06status\x12.\n" +
 	"\x06tokens\x18\x18 \x01(\v2\x16.tideline.v1.TokenListR\x06tokens\x12\x17\n" +
 	"\acut_off\x18Z \x01(\bR\x06cutOff\x12\x1a\n" +
-	"\barriving\x18[ \x01(\bR\barriving\x12\x19\n" +
-	"\bno_store\x18\\ \x01(\bR\anoStore\x12#\n" +
+	"\barriving\x18[ \x01(\bR\barriving\x12#\n" +
+	"\rtoken_revoked\x18] \x01(\bR\ftokenRevoked\x12#\n" +
 	"\rloss_accepted\x18_ \x01(\bR\flossAccepted\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xf1\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\\\x10]\"\xf1\x01\n" +
 	"\x05Entry\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.tideline.v1.Entry.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -3175,6 +3185,7 @@ func file_api_session_proto_init() {
 	if File_api_session_proto != nil {
 		return
 	}
+	file_api_session_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[2].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[6].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[7].OneofWrappers = []any{}

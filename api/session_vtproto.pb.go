@@ -50,6 +50,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TokenSerial != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TokenSerial))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.To) > 0 {
 		i -= len(m.To)
 		copy(dAtA[i:], m.To)
@@ -1027,9 +1034,9 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
-	if m.NoStore {
+	if m.TokenRevoked {
 		i--
-		if m.NoStore {
+		if m.TokenRevoked {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1037,7 +1044,7 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x5
 		i--
-		dAtA[i] = 0xe0
+		dAtA[i] = 0xe8
 	}
 	if m.Arriving {
 		i--
@@ -2329,6 +2336,9 @@ func (m *Request) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TokenSerial != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.TokenSerial))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2744,7 +2754,7 @@ func (m *Response) SizeVT() (n int) {
 	if m.Arriving {
 		n += 3
 	}
-	if m.NoStore {
+	if m.TokenRevoked {
 		n += 3
 	}
 	if m.LossAccepted {
@@ -3666,6 +3676,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.To = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenSerial", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TokenSerial = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6362,9 +6392,9 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Arriving = bool(v != 0)
-		case 92:
+		case 93:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NoStore", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenRevoked", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -6381,7 +6411,7 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.NoStore = bool(v != 0)
+			m.TokenRevoked = bool(v != 0)
 		case 95:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LossAccepted", wireType)
@@ -9688,6 +9718,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.To = stringValue
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenSerial", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TokenSerial = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12429,9 +12479,9 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Arriving = bool(v != 0)
-		case 92:
+		case 93:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NoStore", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenRevoked", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -12448,7 +12498,7 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.NoStore = bool(v != 0)
+			m.TokenRevoked = bool(v != 0)
 		case 95:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LossAccepted", wireType)

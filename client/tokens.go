@@ -74,7 +74,7 @@ func (c *Client) runsCluster(l *api.TokenList) bool {
 // every node that answers has stopped taking it, and any other has had two seconds to.
 // While a shard's writer and one of its followers can't be reached, even by another node, they
 // may go on taking it. The call waits for them, and at its deadline gives ErrOutcomeUnknown.
-// A token that revokes itself waits only two seconds for them.
+// A token that revokes itself can ask nothing afterwards, so it gives that if any two nodes don't answer it directly.
 func (c *Client) RevokeToken(ctx context.Context, name string) error {
 	ctx, cancel := c.until(ctx, c.deadline(ctx))
 	defer cancel()
@@ -82,7 +82,6 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 	var askedAt time.Duration
 	var anyAbsent bool
 	var reached []uint32
-	var doubt error
 	err := c.changeTokens(ctx, func(lists []*api.TokenList, absent []string) (*api.Tokens, error) {
 		anyAbsent = len(absent) > 0
 		if serial == 0 {
@@ -92,11 +91,8 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 				return nil, invalid("there is no token named %q that this one may revoke", name)
 			}
 			serial = tokens[i].Serial
-			// A token that revokes itself can ask nothing afterwards, and must not put that off for long.
-			_, own := access.Parse(c.config.Token)
-			if shards := c.shardsServedBy(absent); own == serial && len(shards) > 0 {
-				doubt = c.reachWriters(ctx, shards, c.now()+adminTimeout)
-			}
+			// The first answers to a revocation still have the token, so they are not worth a wait for silent nodes.
+			_, _, _ = c.askForTokens(ctx, &api.Tokens{Revoke: serial}, adminInterval)
 		}
 		for _, l := range lists {
 			if l.Issued < serial || slices.ContainsFunc(l.Tokens, func(t *api.Token) bool { return t.Serial == serial }) {
@@ -105,19 +101,24 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 			}
 		}
 		shards := slices.DeleteFunc(c.shardsServedBy(absent), func(shard uint32) bool { return slices.Contains(reached, shard) })
+		// A token that has revoked itself can ask nothing more, not even for the latest routes.
+		if c.presents(serial) && (len(absent) > 1 || len(shards) > 0) {
+			return nil, &session.Error{Outcome: ErrOutcomeUnknown, Cause: errors.New("the token has revoked itself, and so can't ask further"), Detail: fmt.Sprintf(
+				"the nodes that answer have revoked it, but %v don't answer, and may serve it until they hear of that", absent)}
+		}
 		if len(shards) == 0 {
 			return nil, nil
 		}
 		// Shards that turn up after the first pings have moved, and need no further round if their writers answer at once.
 		pingedAt := c.now()
-		if err := c.reachWriters(ctx, shards, c.deadline(ctx)); err != nil || len(reached) > 0 && c.now()-pingedAt < adminInterval {
+		if err := c.awaitWriters(ctx, shards, serial); err != nil || len(reached) > 0 && c.now()-pingedAt < adminInterval {
 			return nil, err
 		}
-		// A writer that has just come back may have answered by itself, with an old map.
+		// A writer may only just have heard, and its follower trusts the last confirmation from before.
 		reached, askedAt = append(reached, shards...), c.now()
 		return &api.Tokens{Revoke: serial}, nil
 	})
-	if err = cmp.Or(err, doubt); err != nil || !anyAbsent {
+	if err != nil || !anyAbsent {
 		return err
 	}
 	// A node that refuses connections gets as long as a silent one. It may be a writer
@@ -144,17 +145,18 @@ func (c *Client) shardsServedBy(nodes []string) (shards []uint32) {
 	return shards
 }
 
-// reachWriters waits until each shard has a writer that answers, and is not cut off from the others or the epoch
-// store, so that it hears of a revocation. An answer alone doesn't show that: its forwarder may be cut off with it.
-func (c *Client) reachWriters(ctx context.Context, shards []uint32, deadline time.Duration) error {
+// awaitWriters waits until each shard's writer says that it knows of the token's revocation. Nothing
+// less shows that: it may be cut off together with its forwarder, and have yet to notice.
+func (c *Client) awaitWriters(ctx context.Context, shards []uint32, serial uint64) error {
+	deadline := c.deadline(ctx)
 	for {
 		results, err := c.awaitAll(ctx, len(shards), func(i int, done func(session.Result)) session.Op {
-			return c.session.Ping(shards[i], deadline, done)
+			return c.session.PingAboutToken(shards[i], serial, deadline, done)
 		})
 		if err != nil {
 			return unfinishedChange(err)
 		}
-		i := slices.IndexFunc(results, func(r session.Result) bool { return r.Err != nil || r.Response.CutOff || r.Response.NoStore })
+		i := slices.IndexFunc(results, func(r session.Result) bool { return r.Err != nil || !r.Response.TokenRevoked })
 		if i < 0 {
 			return nil
 		}
@@ -193,7 +195,7 @@ func newestList(lists []*api.TokenList) *api.TokenList {
 }
 
 // changeTokens asks all nodes for their tokens, and gives next the lists of those that answer, and
-// the others' addresses. It sends what next returns along with the following round, until that is nil.
+// the addresses of those that don't. It sends what next returns along with the following round, until that is nil.
 func (c *Client) changeTokens(ctx context.Context, next func([]*api.TokenList, []string) (*api.Tokens, error)) error {
 	deadline, err := c.begin(ctx)
 	if err != nil {
@@ -201,18 +203,14 @@ func (c *Client) changeTokens(ctx context.Context, next func([]*api.TokenList, [
 	}
 	ctx, cancel := c.until(ctx, deadline)
 	defer cancel()
-	_, own := access.Parse(c.config.Token)
 	for request := new(api.Tokens); ; {
-		lists, absent, err := c.askForTokens(ctx, request)
+		lists, absent, err := c.askForTokens(ctx, request, adminTimeout)
 		// A token that revokes itself is denied from then on, by one node after another.
-		if errors.Is(err, ErrDenied) && request.Revoke != 0 && request.Revoke == own {
-			if len(lists) == 0 {
-				return nil
-			}
-		} else if errors.Is(err, ErrInvalid) || errors.Is(err, ErrDenied) || errors.Is(err, ErrClosed) {
+		done := errors.Is(err, ErrDenied) && c.presents(request.Revoke)
+		if !done && (errors.Is(err, ErrInvalid) || errors.Is(err, ErrDenied) || errors.Is(err, ErrClosed)) {
 			return err
 		}
-		if len(lists) > 0 && ctx.Err() == nil {
+		if (done || len(lists) > 0) && ctx.Err() == nil {
 			if request, err = next(lists, absent); request == nil {
 				return err
 			}
@@ -228,21 +226,29 @@ func (c *Client) changeTokens(ctx context.Context, next func([]*api.TokenList, [
 	}
 }
 
+// presents reports whether this client's own token has that serial.
+func (c *Client) presents(serial uint64) bool {
+	_, own := access.Parse(c.config.Token)
+	return own != 0 && serial == own
+}
+
 func unfinishedChange(cause error) error {
 	return &session.Error{Outcome: ErrOutcomeUnknown, Cause: cause, Detail: "not every node has made the change; see the cluster's status"}
 }
 
-func (c *Client) askForTokens(ctx context.Context, request *api.Tokens) (lists []*api.TokenList, absent []string, refusal error) {
+func (c *Client) askForTokens(ctx context.Context, request *api.Tokens, patience time.Duration) (lists []*api.TokenList, absent []string, refusal error) {
 	nodes := c.nodes()
 	results, err := c.awaitAll(ctx, len(nodes), func(i int, done func(session.Result)) session.Op {
-		return c.session.Tokens(nodes[i], request, c.now()+adminTimeout, done)
+		return c.session.Tokens(nodes[i], request, c.now()+patience, done)
 	})
 	for i, r := range results {
 		if list := r.Response.GetTokens(); list != nil {
 			lists = append(lists, list)
 			continue
 		}
-		absent = append(absent, nodes[i])
+		if !errors.Is(r.Err, ErrDenied) {
+			absent = append(absent, nodes[i])
+		}
 		if err == nil || errors.Is(r.Err, ErrInvalid) || errors.Is(r.Err, ErrDenied) {
 			err = r.Err
 		}

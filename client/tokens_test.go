@@ -12,7 +12,7 @@ import (
 )
 
 // A forwarder is the only node in reach, and has one token. The writer of
-// the one shard answers pings through it, and says at first that it is cut off.
+// the one shard answers pings through it, and at first is cut off, and so misses a revocation.
 type forwarder struct {
 	answers     chan *api.Response
 	cutOffUntil time.Time
@@ -22,6 +22,8 @@ type forwarder struct {
 func (f *forwarder) Send(r *api.Request) {
 	answer := &api.Response{Id: r.Id, CutOff: r.To != "" && time.Now().Before(f.cutOffUntil)}
 	switch {
+	case r.Ping:
+		answer.TokenRevoked = f.revoked && r.GetTokenSerial() == 1 && !answer.CutOff
 	case r.Hello != nil:
 		answer.Routes = &api.Routes{
 			Cluster: 1, Version: 1, ShardCount: 1, Nodes: []string{"writer:1", "follower:1", "forwarder:1"},
@@ -58,18 +60,18 @@ func TestARevocationWaitsForAWriterThatSaysThatItIsCutOff(t *testing.T) {
 	}
 }
 
-// A bystander is a forwarder whose writer hears most nodes, so that it lacks only the epoch store.
+// A bystander is a forwarder whose writer never says that it is cut off: it hears most nodes, or has yet to notice.
 type bystander struct{ forwarder }
 
 func (b *bystander) Receive() ([]*api.Response, error) {
 	answers, err := b.forwarder.Receive()
 	for _, answer := range answers {
-		answer.NoStore, answer.CutOff = answer.CutOff, false
+		answer.CutOff = false
 	}
 	return answers, err
 }
 
-func TestARevocationWaitsForAWriterWithoutTheEpochStore(t *testing.T) {
+func TestARevocationWaitsForAWriterThatHasNotNoticedASplit(t *testing.T) {
 	for cutOffFor, want := range map[time.Duration]error{6 * time.Second: nil, time.Hour: client.ErrOutcomeUnknown} {
 		synctest.Test(t, func(t *testing.T) {
 			c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 20 * time.Second}, func() session.LocalConn {
@@ -81,11 +83,11 @@ func TestARevocationWaitsForAWriterWithoutTheEpochStore(t *testing.T) {
 	}
 }
 
-// A mover is a forwarder that also writes a second shard, which moves away after six seconds.
+// A mover is a forwarder that also writes a second shard, which moves away once the first one's writer has been asked about the token.
 // As at a real node, the answer to the first request for a revocation still lists the token.
 type mover struct {
 	forwarder
-	movesAt  time.Time
+	moved    bool
 	proposed bool
 	// backAt is until when the second shard's new writer is cut off.
 	backAt time.Time
@@ -100,10 +102,11 @@ func (m *mover) Send(r *api.Request) {
 		m.answers <- &api.Response{Id: r.Id, Routes: routes}
 		return
 	}
-	if time.Now().After(m.movesAt) {
+	if m.moved {
 		routes.Version, routes.Shards[1] = 2, &api.Route{Shard: 1, Epoch: 2, Replicas: []uint32{0, 1, 2}}
 		m.answers <- &api.Response{Routes: routes}
 	}
+	m.moved = m.moved || r.TokenSerial != nil
 	if r.Ping && r.Shard == 1 {
 		m.cutOffUntil = m.backAt
 	}
@@ -113,11 +116,11 @@ func (m *mover) Send(r *api.Request) {
 	m.forwarder.Send(r)
 }
 
-// Each round waits two seconds for the nodes that are out of reach, and the command's default timeout has room for four.
+// Each round waits two seconds for the nodes that are out of reach. One finds the token, one finds it gone, and one follows the pings.
 func TestAFailoverCostsARevocationThroughOneNodeNoFurtherRound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 10 * time.Second}, func() session.LocalConn {
-			return &mover{forwarder: forwarder{answers: make(chan *api.Response, 16)}, movesAt: time.Now().Add(6 * time.Second)}
+		c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 7 * time.Second}, func() session.LocalConn {
+			return &mover{forwarder: forwarder{answers: make(chan *api.Response, 16)}}
 		}))
 		defer c.Close()
 		wantError(t, c.RevokeToken(t.Context(), "leaked"), nil)
@@ -127,9 +130,9 @@ func TestAFailoverCostsARevocationThroughOneNodeNoFurtherRound(t *testing.T) {
 // The client may hear late of a move that came before the revocation, so that writer may come back with an old map.
 func TestARevocationGivesTimeToANewWriterThatHasJustComeBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		movesAt, backAt := time.Now().Add(6*time.Second), time.Now().Add(12*time.Second)
+		backAt := time.Now().Add(12 * time.Second)
 		c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 20 * time.Second}, func() session.LocalConn {
-			return &mover{forwarder: forwarder{answers: make(chan *api.Response, 16)}, movesAt: movesAt, backAt: backAt}
+			return &mover{forwarder: forwarder{answers: make(chan *api.Response, 16)}, backAt: backAt}
 		}))
 		defer c.Close()
 		wantError(t, c.RevokeToken(t.Context(), "leaked"), nil)

@@ -292,6 +292,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-restart-beside-a-stalled-voter.md](bug-restart-beside-a-stalled-voter.md): A clean restart beside a voter that had just stalled or frozen stopped the epoch store.
 - [bug-restore-emptied-shards.md](bug-restore-emptied-shards.md): A restore under `--max-bytes` reported success with whole shards empty.
 - [bug-restored-cursors.md](bug-restored-cursors.md): After a restore, a saved cursor could skip events, or keep dead instances, in silence.
+- [bug-revocation-confirmed-right-after-a-split.md](bug-revocation-confirmed-right-after-a-split.md): `token revoke` succeeded right after a split, before a writer that had missed it noticed.
 - [bug-revocation-confirmed-too-soon.md](bug-revocation-confirmed-too-soon.md): `token revoke` succeeded though two absent replicas could go on serving the token.
 - [bug-revocation-ignored-close.md](bug-revocation-ignored-close.md): A revocation went on waiting after its client was closed.
 - [bug-revocation-went-by-old-routes.md](bug-revocation-went-by-old-routes.md): `token revoke` succeeded without a shard's writer and its new follower.

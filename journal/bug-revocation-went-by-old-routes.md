@@ -8,4 +8,6 @@
 
 **Test.** `TestARevocationIsNotConfirmedWhileAWriterAndItsNewFollowerAreAbsent` (slow) failed in six runs of eight before, and in none of eight afterwards.
 
+It was later staged on seven real nodes with a real split, once each way. Before the fix an idle client had its revocation confirmed, and the pair stored the token's append. Now the call fails.
+
 **Cost.** At most one more message to such a client for each change of routes. No format changed.

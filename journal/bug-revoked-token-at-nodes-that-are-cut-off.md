@@ -14,17 +14,12 @@ Or the revocation could wait for every node, as it now does for such a pair. Tha
 An independent review checked the rest for a node that is alone. It can't tell its case from being the last of three, where promise 59 wants status for a good token. Metrics say no more than status does. Routes are how a client that knows only that node finds the others, and its marks name offsets from before the cut.
 
 **Fixed: the revocation was confirmed** if the two were on the larger side, without the epoch store, and had every shard there. Their writer then doesn't say `cut_off`. The client had to reach neither of them, and only such nodes of that side as forward its ping but give no list of tokens, as after a restart.
-Since `cut_off` also steers other clients, the answer to a ping has a new field, `no_store`, which only a revocation reads. The client waits while a writer says either.
-`TestAWriterThatMissesARevocationSaysThatItIsCutOffThoughItHearsMostNodes` demanded `cut_off`. With the same staging it now demands `no_store`, and also no `cut_off`, and that `no_store` ends with the split. It and `TestARevocationWaitsForAWriterWithoutTheEpochStore` failed before. The whole command was not staged.
-A first draft crashed a node that had no map yet (`TestANodeWithoutAMapAnswersAPing`).
-That cost a field in the session protocol, whose version is the same. A client that reaches neither a writer nor its follower by itself now also waits, or fails, while that writer has no epoch store.
-
-**It can still be confirmed right after the split**, before the writer has noticed it. In one story each, that took 0.15 s, and 2 s with a `--suspicion` of 1 s. By the client's code, it pings that soon only if the absent nodes refuse its calls, or the suspicion is long. The whole command was not staged.
-No fix was tried for this. The ping could name the token, and the writer say whether it still takes it. That could only be added to `no_store`: a token that revokes itself pings first, when every writer still takes it and has a current map.
-An independent review found the changed story as strict. It passes on twenty seeds, and fails if `no_store` is never said, or always. In 30 staged splits with the default suspicion, the writer said one of the two from 0.14 s on, also while the voter on its side restarted.
+Since `cut_off` also steers other clients, the answer to a ping got a new field, `no_store`, and the client waited while a writer said either. A first draft crashed a node that had no map yet (`TestANodeWithoutAMapAnswersAPing`).
+That left a gap [right after the split](bug-revocation-confirmed-right-after-a-split.md), whose fix has replaced the field.
+The whole command was staged later, on seven real nodes, three seconds after such a split. Before `no_store` it succeeded, and the pair stored the token's append. With the field, and with what replaced it, it failed as it should. Each was run once.
 
 **Tests.** `TestARevokedTokenReadsNothingAtANodeThatIsCutOff` fails without the fix. `TestAGoodTokensWatchGoesOnAfterItsNodeWasCutOff`, `TestATokenReadsAShardWithoutAQuorumAtANodeThatReachesTheEpochStore` and `TestANodeThatThawsWithoutVotersShowsGoodTokensAShardThatWorks` bound its cost.
 `TestANodeThatThawsTakesGoodTokensAgain` wanted a token's stale read to be answered by a node that was alone, which is this bug. There it now asks for status, after the same wait, and the last of those three has the read.
-`TestARevokedTokenReadsNothingAtReplicasThatAreCutOffTogether`, `TestARevokedTokenGetsNoStatusFromANodeThatIsCutOff` and `TestAWriterThatMissesARevocationSaysSoRightAfterTheSplit` are expected to fail.
+`TestARevokedTokenReadsNothingAtReplicasThatAreCutOffTogether` and `TestARevokedTokenGetsNoStatusFromANodeThatIsCutOff` are expected to fail.
 
 **Cost.** A node with no way to the epoch store or to a shard's other replicas, such as the last of three, answers no good token's reads of that shard either. Promises 46 (any node takes any request) and 73 conflict there, since the node can't tell a good token from a revoked one. A right answer comes first, so it keeps 73. Its open watches and Views keep what they have. DNS, a node's certificate and a cluster without tokens are not affected.

@@ -3,7 +3,7 @@
 **The fixes** were f47a661, 7216998 and f5bec60. Each one's test failed with the fix undone. The change to `node/rollcall.go` was otherwise only read.
 
 - Fixed: [a revocation went by old routes](bug-revocation-went-by-old-routes.md). Since a node's list now comes with its routes, a writer that the client hears of later should have got its shard after the revocation. So one that comes back within 100 ms of its ping was not staged.
-- Fixed later, except right after the split: [a writer on the larger side](bug-revoked-token-at-nodes-that-are-cut-off.md) may not say that it is cut off.
+- Fixed later: [a writer on the larger side](bug-revoked-token-at-nodes-that-are-cut-off.md) may not say that it is cut off.
 - Fixed later, but for [two cases](bug-fuse-that-relies-on-the-ttl.md): [no fuse where the TTL is raised](bug-no-fuse-where-the-ttl-is-raised.md).
 
 **Tests.** A script compared the 1,306 test functions of b68258c, and their helpers, with those of f5bec60. 49 tests moved to files with the tag `slow`, all of which `make test-slow` finds. Four names went. These had no verdict, or none by name:

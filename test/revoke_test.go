@@ -198,6 +198,7 @@ func TestAClientThatReachesOneNodeRevokesAToken(t *testing.T) {
 	check(t, admin.RevokeToken(t.Context(), "leaked"))
 }
 
+// Through one node it can't learn that the others have heard. They may have been cut off just before the revocation.
 func TestATokenRevokesItselfThroughAllNodesOrOne(t *testing.T) {
 	t.Parallel()
 	c := startSecure(t, localcluster.Config{})
@@ -205,7 +206,12 @@ func TestATokenRevokesItselfThroughAllNodesOrOne(t *testing.T) {
 	own, err := client.New(client.Config{Addrs: c.addrs[:1], OnlyAddrs: true, TLS: c.trust, Token: c.token("own", runsAll), Timeout: patience})
 	check(t, err)
 	defer own.Close()
-	check(t, own.RevokeToken(t.Context(), "own"))
+	if err := own.RevokeToken(t.Context(), "own"); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Errorf("through one node it got %v", err)
+	}
+	if _, err := own.Tokens(t.Context()); !errors.Is(err, client.ErrDenied) {
+		t.Errorf("afterwards that token got %v", err)
+	}
 }
 
 // It must wait two seconds for the node that is down, so it can't succeed in one.

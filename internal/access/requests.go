@@ -25,7 +25,7 @@ func (r *Rights) Request(q *api.Request) (err error) {
 	if q.Admin != nil && err == nil {
 		err = r.Need(Admin, "")
 	}
-	if q.Tokens != nil && err == nil {
+	if (q.Tokens != nil || q.TokenSerial != nil) && err == nil {
 		err = r.needSomeAdmin() // The rest depends on the token: see Manage.
 	}
 	return err

@@ -233,7 +233,10 @@ func (s *Session) endWork(cause error) {
 		}
 	}
 	for _, t := range s.allTasks() {
-		t.end(cause)
+		// A token that has revoked itself must learn which nodes deny it, so each speaks for itself.
+		if c, ok := t.(*call); !ok || c.tokens == nil || s.closed {
+			t.end(cause)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -79,12 +80,15 @@ func (n *Node) liveTokens() access.Tokens {
 }
 
 // revoked reports whether this node knows that the session's token is revoked.
-func (s *Session) revoked() bool {
-	if !s.hasToken() {
+func (s *Session) revoked() bool { return s.node.knowsRevoked(s.token) }
+
+// knowsRevoked is false for a token that this node has yet to hear of, which its next map may have live.
+func (n *Node) knowsRevoked(serial uint64) bool {
+	if serial == fairshare.NoToken || n.host.Map == nil {
 		return false
 	}
-	tokens := &s.node.host.Map.Tokens
-	return s.token <= tokens.Issued && (tokens.Find(s.token) == nil || slices.Contains(s.node.revocations.heard, s.token))
+	tokens := &n.host.Map.Tokens
+	return serial <= tokens.Issued && (tokens.Find(serial) == nil || slices.Contains(n.revocations.heard, serial))
 }
 
 // TokensGoodUntil returns the time from which no token must be let in, unless the node has had a turn meanwhile.

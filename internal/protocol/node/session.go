@@ -117,8 +117,8 @@ func (s *Session) serve(r *api.Request) {
 	case r.Hello != nil:
 		s.hello(r)
 	case r.Ping:
-		noStore := s.node.host.Map == nil || !s.node.store.Available()
-		if s.Send(&api.Response{Id: r.Id, Next: s.node.reached(r), CutOff: !s.node.reach.Whole(), NoStore: noStore}); s.quiet {
+		revoked := s.node.knowsRevoked(r.GetTokenSerial())
+		if s.Send(&api.Response{Id: r.Id, Next: s.node.reached(r), CutOff: !s.node.reach.Whole(), TokenRevoked: revoked}); s.quiet {
 			s.routed = max(s.routed, r.RoutesVersion)
 			s.UpdateRoutes()
 		}
