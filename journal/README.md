@@ -107,7 +107,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
 - [bug-restart-waits-for-an-absent-node.md](bug-restart-waits-for-an-absent-node.md): After a power cut or a crash, two nodes of three wait for the third.
 - [bug-revoked-token-at-nodes-that-are-cut-off.md](bug-revoked-token-at-nodes-that-are-cut-off.md): Nodes that are cut off during a revocation still serve that token.
-- [bug-second-rebuild-with-a-wrong-clock.md](bug-second-rebuild-with-a-wrong-clock.md): A second rebuild from the same old map, when most clocks are behind the first, gives out lower offsets.
+- [bug-second-rebuild-with-a-wrong-clock.md](bug-second-rebuild-with-a-wrong-clock.md): A second rebuild from the same old map, when the command's clock and half the nodes' are wrong together, gives out lower offsets.
 - [bug-second-slow-node-keeps-its-shards.md](bug-second-slow-node-keeps-its-shards.md): Of two nodes that are slow at once, one keeps its shards though the others have room.
 - [bug-stand-in-for-an-absent-home.md](bug-stand-in-for-an-absent-home.md): A stand-in's log grows beyond its `--max-bytes` while a home is down.
 - [bug-start-grows-with-the-history.md](bug-start-grows-with-the-history.md): A node's restart and its memory grow with the history that it retains.

@@ -1,4 +1,4 @@
-# A second rebuild from the same old map, when most clocks are behind the first, gives out lower offsets
+# A second rebuild from the same old map, when the command's clock and half the nodes' are wrong together, gives out lower offsets
 
 **Open.**
 

@@ -25,7 +25,7 @@ A review of ad4b8b0 listed the sentences that had been added to excuse a failure
 
 | the limit | promise |
 | --- | --- |
-| [A second rebuild needs most clocks to be right](bug-second-rebuild-with-a-wrong-clock.md). | 62 |
+| [A second rebuild needs the command's clock, or most nodes', to be right](bug-second-rebuild-with-a-wrong-clock.md). | 62 |
 | [One tenant can erase the others' history](bug-one-tenant-erases-history.md). | 18, 68 |
 | [Fewer than ten clients that reach no node](bug-few-clients-that-reach-no-node.md) lose their leases. A soak's 9 lost leases fit this, which is unproven. | 38 |
 | [A hold ends at `--away-after`](bug-holders-cut-off-beyond-away-after.md). | 37 |
