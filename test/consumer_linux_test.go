@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -86,6 +87,25 @@ func TestANamedWatchSkipsNothingThatWaitsInASocket(t *testing.T) {
 	watch.Process.Signal(syscall.SIGINT)
 	watch.Wait()
 	c.expectToGoOnWith("s", 4)
+}
+
+func TestANamedWatchRefusesANetworkSocket(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer listener.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	check(t, err)
+	defer conn.Close()
+	out, err := conn.(*net.TCPConn).File()
+	check(t, err)
+	defer out.Close()
+	var complaint strings.Builder
+	args := []string{"watch", "--addr", c.addrs[0], "--timeout", patience.String(), "--stream", "s", "--name", "s"}
+	if code := cli.Run(deadline(t), args, nil, out, &complaint); code != 2 || !strings.Contains(complaint.String(), "--after") {
+		t.Errorf("the watch exited %d, and said %q", code, &complaint)
+	}
 }
 
 // A cachedFile calls wrote after each write, and knows whether a power cut would take any.

@@ -38,6 +38,16 @@ func openPipe(w io.Writer) *pipe {
 	return &pipe{int(f.Fd()), unix.TIOCINQ}
 }
 
+// isNetworkSocket reports whether w is a socket that can't show what its reader has taken.
+func isNetworkSocket(w io.Writer) bool {
+	f, ok := w.(*os.File)
+	if !ok {
+		return false
+	}
+	domain, err := unix.GetsockoptInt(int(f.Fd()), unix.SOL_SOCKET, unix.SO_DOMAIN)
+	return err == nil && domain != unix.AF_UNIX
+}
+
 // awaitEmpty returns when the reader has taken all that was written.
 func (p *pipe) awaitEmpty(ctx context.Context) error {
 	for pause := time.Microsecond; ; pause = min(2*pause, pipePatience) {

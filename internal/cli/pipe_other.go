@@ -11,5 +11,6 @@ import (
 type pipe struct{}
 
 func openPipe(io.Writer) *pipe                 { return nil }
+func isNetworkSocket(io.Writer) bool           { return false }
 func (*pipe) awaitEmpty(context.Context) error { return nil }
 func (*pipe) closed() bool                     { return false }

@@ -50,7 +50,7 @@ So without --json, which has lines of progress, a restart always repeats the las
 event, or says "resync" if retention has removed it. A consumer that reads ahead of
 its work, or through another program, can skip events when it crashes. It should
 use --json, keep the cursor of the last line that it has handled, and give that to
---after.`,
+--after. So must one at the far end of a network socket, where --name is refused.`,
 		Example: `  tideline watch --stream orders
   tideline watch --prefix billing/ --json   # the services under billing/
 
@@ -82,6 +82,11 @@ func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 		Shard:   ifGiven(in.Command, "shard", &w.shard),
 	}
 	w.verbose = w.verbose || source.Shard != nil
+
+	if w.name != "" && isNetworkSocket(in.out.stdout) {
+		return usagef("--name could skip events, since the output is a network socket, which doesn't show what its reader has taken: " +
+			"use --json, and give --after the cursor of the last line that the reader has handled")
+	}
 
 	after := client.Cursor(w.after)
 	if w.name != "" && after == "" {
