@@ -149,6 +149,22 @@ func TestATrimmedReadSaysWhereHistoryBegins(t *testing.T) {
 	if e.Type != client.Resync || e.Offset < gap.Next {
 		t.Errorf("history begins at %d, and a watch from before that began with %+v", gap.Next, e)
 	}
+	// It is a place in the log, from which a watch of the registry would lack its snapshot.
+	_, err := c.WatchService(ctx, "orders", client.WatchOptions{After: gap.Resume})
+	wantError(t, err, client.ErrBadCursor)
+}
+
+func TestAShardsReadStopsAtItsLimitWithinABatch(t *testing.T) {
+	ctx, c := connect(t, client.Config{})
+	ack := must(c.Append(ctx, newName(), []byte("a"), []byte("b"), []byte("c"), []byte("d")))
+	after := must(c.Cluster(ctx)).CursorAt(ack.Shard, ack.Offset)
+	for _, want := range [][]string{{"a", "b"}, {"c", "d"}} {
+		page := must(c.ReadShard(ctx, ack.Shard, client.ReadOptions{After: after, Limit: 2}))
+		if got := payloads(page.Events); !slices.Equal(got, want) || want[0] == "a" && !page.More {
+			t.Fatalf("read %q, want %q; more is %v", got, want, page.More)
+		}
+		after = page.Cursor()
+	}
 }
 
 func TestAWriterThatCannotBeReachedIsReachedThroughAnotherNode(t *testing.T) {

@@ -143,13 +143,16 @@ func (c *Client) read(ctx context.Context, deadline time.Duration, shard uint32,
 			return Page{}, err
 		}
 		if p, _ := parseCursor(o.After); p.missed.concerns(filter) {
-			return Page{}, &GapError{shard, from, c.cluster.CursorAt(shard, from), false, errMissed}
+			return Page{}, &GapError{shard, from, c.logCursor(shard, from), false, errMissed}
 		}
 		scan.From = &from
 	}
 	page, err := c.scan(ctx, deadline, shard, scan)
 	if err != nil {
 		return Page{}, err
+	}
+	if o.Limit > 0 && len(page.Events) > o.Limit { // A node ends a whole shard's page only after a whole batch.
+		page.Events, page.Next = page.Events[:o.Limit], page.Events[o.Limit].Offset
 	}
 	page.Next = max(page.Next, scan.GetFrom()) // A replica that is behind must not move the cursor back.
 	page.More = page.Next < page.End
@@ -163,12 +166,12 @@ func (c *Client) scan(ctx context.Context, deadline time.Duration, shard uint32,
 	r := result.Response
 	switch {
 	case errors.Is(result.Err, ErrTrimmed):
-		return Page{}, &GapError{shard, r.Horizon, c.cluster.CursorAt(shard, r.Horizon), false, result.Err}
+		return Page{}, &GapError{shard, r.Horizon, c.logCursor(shard, r.Horizon), false, result.Err}
 	case errors.Is(result.Err, ErrLost) && scan.Backward:
 		// A read fails only if it gets nowhere, so the loss ends where this one began.
-		return Page{}, &GapError{shard, r.End, c.cluster.CursorAt(shard, r.End), !r.LossAccepted, result.Err}
+		return Page{}, &GapError{shard, r.End, c.logCursor(shard, r.End), !r.LossAccepted, result.Err}
 	case errors.Is(result.Err, ErrLost):
-		return Page{}, &GapError{shard, r.Next, c.cluster.CursorAt(shard, r.Next), !r.LossAccepted, result.Err}
+		return Page{}, &GapError{shard, r.Next, c.logCursor(shard, r.Next), !r.LossAccepted, result.Err}
 	case result.Err != nil:
 		return Page{}, result.Err
 	}
@@ -184,6 +187,11 @@ func (c *Client) scan(ctx context.Context, deadline time.Duration, shard uint32,
 		}
 	}
 	return page, nil
+}
+
+// logCursor is CursorAt for a read. A watch of the registry refuses it, since it would lack its snapshot.
+func (c *Client) logCursor(shard uint32, next uint64) Cursor {
+	return cursorAt(c.cluster.ID, logSource, shard, next)
 }
 
 func limit(n int) uint32            { return uint32(min(max(n, 0), math.MaxInt32)) }

@@ -229,6 +229,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-full-follower-was-no-fault.md](bug-full-follower-was-no-fault.md): A leader whose disk filled deposed its own successor, and the simulator's checker had been made to excuse that.
 - [bug-full-table-of-keys.md](bug-full-table-of-keys.md): At a high rate of idempotency keys, a shard took no keyed append or registration for 50 s at a time.
 - [bug-fuse-killed-a-healthy-command.md](bug-fuse-killed-a-healthy-command.md): The kernel's deadline for a lock's command ended commands whose lease was sound.
+- [bug-gap-cursor-resumed-a-service-watch.md](bug-gap-cursor-resumed-a-service-watch.md): A service's watch took the resume cursor of a stream's read, and gave no snapshot.
 - [bug-given-up-append-stored-late.md](bug-given-up-append-stored-late.md): An append that had timed out could be stored after its client's next one to that stream.
 - [bug-good-checkpoint-overwritten.md](bug-good-checkpoint-overwritten.md): A damaged checkpoint was set aside over the good one that had replaced it.
 - [bug-half-a-snapshot.md](bug-half-a-snapshot.md): `tideline watch`, resumed inside a snapshot, left dead instances with its consumer.
@@ -311,6 +312,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-second-copies-were-history.md](bug-second-copies-were-history.md): `--max-bytes` deleted history for records that one disk held twice.
 - [bug-second-failed-compaction.md](bug-second-failed-compaction.md): A second failed compaction set a sound Raft log aside before there was another.
 - [bug-service-without-pods.md](bug-service-without-pods.md): On Kubernetes, two dead voters took every pod out of the Service.
+- [bug-shard-read-passed-its-limit.md](bug-shard-read-passed-its-limit.md): A shard's read returned a whole batch beyond its limit.
 - [bug-short-elements-uncharged.md](bug-short-elements-uncharged.md): Requests made of many short elements held ten or twenty times what they were charged.
 - [bug-slow-registration-hides-a-silence.md](bug-slow-registration-hides-a-silence.md): A registration that was slow to commit was listed late without a warning.
 - [bug-slow-repeat-hides-a-silence.md](bug-slow-repeat-hides-a-silence.md): A repeat that was slow to commit kept a dead lease listed without a warning.
