@@ -1,7 +1,10 @@
 package web
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -22,7 +25,7 @@ var queries = map[string]proto.Message{
 	"/v1/status":      new(api.StatusRequest),
 }
 
-// withStrictQuery refuses a query with anything in it that its route would ignore.
+// withStrictQuery refuses a query, or the body of a GET, with anything that its route would ignore.
 // With a misspelt cursor, a watch would otherwise start now, and skip events in silence.
 func withStrictQuery(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -42,6 +45,12 @@ func checkQuery(r *http.Request) error {
 	request := queries[r.URL.Path]
 	if request == nil && r.Method != http.MethodPost {
 		return nil // It has no route, and is told so.
+	}
+	if request != nil && r.Method != http.MethodPost {
+		body, err := io.ReadAll(r.Body) // It has been read once, within its limit.
+		if body = bytes.TrimSpace(body); err != nil || len(body) > 0 && string(body) != "{}" {
+			return errors.New("this route takes its fields in the query, not in a body")
+		}
 	}
 	for key := range query {
 		if request == nil || !hasField(request, key) {

@@ -104,6 +104,9 @@ func TestFailures(t *testing.T) {
 		{"GET /v1/discover?service=a&meta[tags[0]]=x", "", nil, 400, "takes no field"},
 		{"GET /v1/prometheus?service=a&meta[a%0Ab]=x", "", nil, 400, "takes no field"},
 		{"GET /v1/discover?service=a&meta[a.b]c]=x", "", nil, 400, "trimmed"},
+		{"GET /v1/watch?stream=a", `{"after": "cursor"}`, nil, 400, "not in a body"},
+		{"GET /v1/read?stream=a", `{"after": "cursor"}`, nil, 400, "not in a body"},
+		{"GET /v1/read?stream=a", "{}\n", nil, 400, "trimmed"},
 		{"GET /debug/pprof/", "", nil, 404, ""},
 	} {
 		if code, body := do(h, c.route, c.body, c.headers...); code != c.code || !strings.Contains(body, c.want) {
