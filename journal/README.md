@@ -272,6 +272,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-producer-named-before-its-mark.md](bug-producer-named-before-its-mark.md): A producer that named itself and then waited for its first mark, as the rules say, had its call ended.
 - [bug-prometheus-label-flapped.md](bug-prometheus-label-flapped.md): A Prometheus label changed at random when two keys of the metadata shared it.
 - [bug-pulse-without-slack.md](bug-pulse-without-slack.md): An idle pipeline's pulse came a little less often than every 100 ms.
+- [bug-python-example-reported-a-false-loss.md](bug-python-example-reported-a-false-loss.md): The Python example reported a loss after its stream had been quiet.
 - [bug-race-for-serials.md](bug-race-for-serials.md): An admin of a prefix could keep the cluster's admin from making any token.
 - [bug-rack-in-a-tenants-first-seconds.md](bug-rack-in-a-tenants-first-seconds.md): A rack that failed in a tenant's first seconds could pass for abandoned leases.
 - [bug-raft-log-of-another-identity.md](bug-raft-log-of-another-identity.md): A Raft log from a disk's earlier identity made the node panic at every start.

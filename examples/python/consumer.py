@@ -25,6 +25,8 @@ TTL_SECONDS = 6
 CALL_SECONDS = TTL_SECONDS / 6
 # A watch hears something every 2 seconds, so a longer silence means a dead node.
 WATCH_SECONDS = 5
+# How often the cursor of a quiet stream is saved, so that retention doesn't overtake it.
+SAVE_SECONDS = 5
 # These may pass, as may any error with a status of 500 or more.
 PASSING_CODES = {"ABORTED", "CANCELLED", "RESOURCE_EXHAUSTED"}
 
@@ -105,10 +107,19 @@ def main():
     # The thread moves between nodes by itself, or both threads would move on for one failure.
     threading.Thread(target=stay_registered, args=(Tideline(addrs), name, f"pid-{os.getpid()}"), daemon=True).start()
 
+    saved_at = time.monotonic()
+
     def handle(event):
-        # A crash between these two lines handles the event again: at least once.
-        print(base64.b64decode(event["data"]).decode(errors="replace"), flush=True)
+        nonlocal saved_at
+        if event["type"] == "APPENDED":
+            print(base64.b64decode(event["data"]).decode(errors="replace"), flush=True)
+        elif event["type"] == "RESYNC":
+            print("retention removed events that were never handled", flush=True)
+        elif time.monotonic() < saved_at + SAVE_SECONDS:
+            return
+        # A crash just here handles the event again: at least once.
         tideline.call("save-cursor", {"name": name, "cursor": event["cursor"]})
+        saved_at = time.monotonic()
 
     after = tideline.call("load-cursor", name=name)["cursor"]
     if not after:  # A first run begins with the oldest retained event.
@@ -117,10 +128,7 @@ def main():
             handle(event)
         after = page["cursor"]
     for event in tideline.watch(after, stream=args.stream):
-        if event["type"] == "APPENDED":
-            handle(event)
-        elif event["type"] == "RESYNC":
-            print("retention removed events that were never handled", flush=True)
+        handle(event)
 
 
 if __name__ == "__main__":

@@ -72,6 +72,25 @@ func TestPythonExampleGoesOnWhereItStopped(t *testing.T) {
 	}
 }
 
+// Otherwise retention would overtake the saved cursor, and the next run would report a loss.
+func TestPythonExampleMovesItsCursorWhileItsStreamIsQuiet(t *testing.T) {
+	c := startCluster(t)
+	cluster, err := c.client.Cluster(t.Context())
+	check(t, err)
+	neighbour := "n"
+	for cluster.ShardOf(neighbour) != cluster.ShardOf("orders") {
+		neighbour += "n"
+	}
+	c.append("orders", "order 1")
+	await(t, start(t, "python3", "examples/python/consumer.py", "--addr", c.addr, "orders").output, "order 1\n")
+	other := c.append(neighbour, "other")
+	await(t, func() string {
+		saved, _ := c.client.LoadCursor(t.Context(), "consumers/orders")
+		_, next, _ := cluster.Locate(saved)
+		return fmt.Sprint(next > other.Offset)
+	}, "true")
+}
+
 // A proxy turns away the first two calls of each route, as a node does at a limit.
 func TestPythonExampleRepeatsACallThatIsTurnedAway(t *testing.T) {
 	c := startCluster(t)
