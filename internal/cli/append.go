@@ -31,7 +31,9 @@ func newAppendCommand() *cobra.Command {
 		Long: `Append an event to a stream or, without PAYLOAD, one event for each line of
 standard input, in order. Each is reported once two nodes have synced it to disk.
 Retries through a failover are automatic, and never make a second copy. To make
-it safe to run the command itself again, give it an --idempotency-key.`,
+it safe to run the command itself again, give it an --idempotency-key.
+
+A line ends with LF or CRLF, which is not part of its event.`,
 		Example: `  tideline append orders '{"id": 17}'
   tail -f access.log | tideline append logs/web
 
