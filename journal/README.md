@@ -95,7 +95,6 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-dead-leases-outlive-their-bound.md](bug-dead-leases-outlive-their-bound.md): In four cases a dead lease stays listed, with the warning, for longer than promise 40 allows.
 - [bug-few-clients-that-reach-no-node.md](bug-few-clients-that-reach-no-node.md): Fewer than ten clients that can reach no node lose their leases.
 - [bug-founders-of-one-zone.md](bug-founders-of-one-zone.md): Nodes that all name the same `--zone` found no cluster.
-- [bug-fuse-that-relies-on-the-ttl.md](bug-fuse-that-relies-on-the-ttl.md): A firewall that raises the TTL on loopback to 255 still defeats a fuse in two cases.
 - [bug-group-unseen-by-a-starved-supervisor.md](bug-group-unseen-by-a-starved-supervisor.md): A process that leaves its group while its supervisor is already starved can outlast an `--if-absent` lock.
 - [bug-holders-cut-off-beyond-away-after.md](bug-holders-cut-off-beyond-away-after.md): Holders that are cut off with a node for longer than `--away-after` lose their leases.
 - [bug-lossy-node-keeps-its-shards.md](bug-lossy-node-keeps-its-shards.md): A node that loses packets keeps its shards, though the others have room.
@@ -229,6 +228,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-full-follower-was-no-fault.md](bug-full-follower-was-no-fault.md): A leader whose disk filled deposed its own successor, and the simulator's checker had been made to excuse that.
 - [bug-full-table-of-keys.md](bug-full-table-of-keys.md): At a high rate of idempotency keys, a shard took no keyed append or registration for 50 s at a time.
 - [bug-fuse-killed-a-healthy-command.md](bug-fuse-killed-a-healthy-command.md): The kernel's deadline for a lock's command ended commands whose lease was sound.
+- [bug-fuse-that-relies-on-the-ttl.md](bug-fuse-that-relies-on-the-ttl.md): A lock's command ran without a fuse, or was killed by one, under a firewall that raises the TTL.
 - [bug-gap-cursor-resumed-a-service-watch.md](bug-gap-cursor-resumed-a-service-watch.md): A service's watch took the resume cursor of a stream's read, and gave no snapshot.
 - [bug-given-up-append-stored-late.md](bug-given-up-append-stored-late.md): An append that had timed out could be stored after its client's next one to that stream.
 - [bug-good-checkpoint-overwritten.md](bug-good-checkpoint-overwritten.md): A damaged checkpoint was set aside over the good one that had replaced it.

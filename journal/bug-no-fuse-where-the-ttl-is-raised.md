@@ -7,7 +7,7 @@ Where that rule came first, the fuse was not lit, and nothing said so. The super
 
 **Fix.** A fuse that is refused its filter takes a TCP MD5 key, which needs no privilege, so the kernel drops every answer that is not signed. It would accept its own signature, so it calls port 0, where nobody can listen. With a filter, or with neither, it calls itself as before.
 
-**Tests.** `TestAFuseWithoutAFilterBurnsThoughAFirewallRaisesItsTTL` and `TestAFuseWithoutAFilterIgnoresAResetWithTheHighestTTL` (slow) failed before. So did `TestALockOutlastsItsCommandWhenItsSupervisorIsStarved`, run by hand as an ordinary user under such a rule. Fuses of 3 s were also lit in nine kinds of network, with the filter and without, one with a rule that came later. They blew on time in eight. The ninth, and a kernel that refuses the key too, are [an open bug](bug-fuse-that-relies-on-the-ttl.md).
+**Tests.** `TestAFuseWithoutAFilterBurnsThoughAFirewallRaisesItsTTL` and `TestAFuseWithoutAFilterIgnoresAResetWithTheHighestTTL` (slow) failed before. So did `TestALockOutlastsItsCommandWhenItsSupervisorIsStarved`, run by hand as an ordinary user under such a rule. Fuses of 3 s were also lit in nine kinds of network, with the filter and without, one with a rule that came later. They blew on time in eight. The ninth, and a kernel that refuses the key too, were [another bug](bug-fuse-that-relies-on-the-ttl.md), whose fix replaced the key.
 
 **Cost.** A firewall's log may show calls to 127.0.0.1:0.
 

@@ -22,4 +22,4 @@ The first fuses [could end a healthy command](bug-fuse-killed-a-healthy-command.
 Neither a thread of its own for the search nor doing without the search ended that. Lowering the command's priority did.
 A socket for each group at each renewal, and a walk over the command's processes each second. Without a terminal, a signal to the holder's group no longer reaches a lock's command directly.
 If the supervisor is late by a fortieth of the TTL, a terminal's whole job is stopped for a moment, and its shell may report that.
-There are no fuses outside Linux, without loopback, or over two hours before the deadline. [A group that the supervisor has never seen](bug-group-unseen-by-a-starved-supervisor.md) has none either.
+There are no fuses outside Linux. Without loopback [the command is not run](bug-fuse-that-relies-on-the-ttl.md). [A group that the supervisor has never seen](bug-group-unseen-by-a-starved-supervisor.md) has no fuse.

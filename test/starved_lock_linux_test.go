@@ -3,6 +3,7 @@
 package test
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -149,6 +150,38 @@ func TestALockIsKeptWhileItsCommandIsSlowToDie(t *testing.T) {
 	}
 	release()
 	l.watch.next("deregistered")
+}
+
+// The supervisor is run by hand, since a holder without a network would get no lock.
+func TestACommandIsNotStartedIfTheKernelCouldNotEndIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	deadlinesIn, deadlinesOut, err := os.Pipe()
+	check(t, err)
+	defer deadlinesIn.Close()
+	defer deadlinesOut.Close()
+	var now unix.Timespec
+	check(t, unix.ClockGettime(unix.CLOCK_MONOTONIC, &now))
+	inAnHour := time.Duration(now.Nano()) + time.Hour
+	check(t, binary.Write(deadlinesOut, binary.NativeEndian, []time.Duration{inAnHour, inAnHour}))
+	supervisor := exec.CommandContext(deadline(t), "sh", "-c", `exec "$0" supervise echo ran 4>&1`, c.Binary())
+	supervisor.ExtraFiles, supervisor.SysProcAttr = []*os.File{deadlinesIn}, &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNET}
+	if said, err := supervisor.CombinedOutput(); !strings.HasPrefix(string(said), "not started: can't set the kernel's timer") {
+		t.Errorf("without loopback the supervisor said %q, and ended with %v", said, err)
+	}
+}
+
+func TestACommandIsStoppedOnceTheKernelsDeadlineCannotBeMoved(t *testing.T) {
+	t.Parallel()
+	l := holdLock(t, startCluster(t, localcluster.Config{}), "full", "8s", "echo $$ >worker; exec sleep 120", nil, "sh", "-c", `exec "$@" 2>said`, "sh")
+	check(t, unix.Prlimit(l.pid(t, "supervisor"), unix.RLIMIT_NOFILE, &unix.Rlimit{}, nil)) // It can open no socket.
+	eventually(t, "the holder says why it has stopped the command", func() bool {
+		said, _ := os.ReadFile(filepath.Join(l.dir, "said"))
+		return strings.Contains(string(said), "stopped: can't set the kernel's timer")
+	})
+	if stateOf(l.pid(t, "worker")) != "Z" {
+		t.Error("the command still runs")
+	}
 }
 
 func openTerminal(t *testing.T) (keyboard, terminal *os.File) {

@@ -3,7 +3,9 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
+	"math"
 	"os"
 	"sync"
 	"syscall"
@@ -17,10 +19,11 @@ import (
 //
 // Linux has no timer that signals other processes. But a socket can signal a whole process group
 // when it fails, and a connection that gets no answer fails at a time of our choosing. A fuse is
-// such a socket. It makes a call over loopback, and drops what it receives.
+// such a socket. It calls itself over loopback, drops the first answer, and then leaves the network.
 
 const (
 	// longestFuse is well within how long the kernel will try to connect, with so many tries so far apart.
+	// A later deadline gets a fuse of this length, which is replaced when half has burnt.
 	longestFuse             = 2 * time.Hour
 	mostTries, longestPause = 127, 2 * time.Minute
 	// The search for new process groups is quick at first, when wrappers such as timeout(1) make theirs.
@@ -32,56 +35,67 @@ type fuse int
 
 const noFuse fuse = -1
 
-var loopback = [4]byte{127, 0, 0, 1}
+// undeliverable is an IP option with room for one timestamp, and a full count of those that had no room.
+// The sender takes the room, so the count overflows on arrival, and the packet is discarded (RFC 791).
+const undeliverable = "\x44\x08\x05\xf0\x00\x00\x00\x00"
+
+var (
+	loopback    = [4]byte{127, 0, 0, 1}
+	errAnswered = errors.New("a firewall answers calls on loopback with a TTL of 255")
+)
 
 // lightFuse has the kernel send sig to owner, which is a process or the negative of a group, at a time by
 // systemClock, but no sooner than a second from now. Its timers can be late by a sixteenth of the wait.
-func lightFuse(owner int, sig syscall.Signal, at time.Duration) fuse {
-	if at-systemClock() > longestFuse {
-		return noFuse
-	}
+// An owner that has gone needs no fuse.
+func lightFuse(owner int, sig syscall.Signal, at time.Duration) (fuse, error) {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return noFuse
+		return noFuse, err
 	}
 	f := fuse(fd)
-	if f.call() != nil || f.aim(owner, sig, at) != nil {
-		f.putOut() // The group has gone, or there is no loopback. Then there is still the supervisor.
-		return noFuse
+	if err = f.call(); err == nil {
+		err = f.aim(owner, sig, at)
 	}
-	return f
+	if err == nil {
+		return f, nil
+	}
+	if f.putOut(); err == unix.ESRCH {
+		return noFuse, nil
+	}
+	return noFuse, err
 }
 
 func (f fuse) call() error {
 	fd, dropAll := int(f), &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 	// A kernel that lacks this option lacks the sysctl that shortens the pauses too.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(longestPause.Milliseconds()))
-	// Newer kernels want a privilege for this. Failing a key too, the least TTL below drops the call's own packets.
-	keyed := unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll) != nil && f.demandKey() == nil
+	if unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll) != nil { // Newer kernels want a privilege.
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_IP, unix.IP_OPTIONS, undeliverable)
+	}
 	err := cmp.Or(
-		// A firewall's refusal by ICMP would get past the filter, and end the call. It is ignored if it quotes too low a TTL.
+		// This drops answers too, and ICMP, which gets past a filter, unless a firewall raises their TTL.
 		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TTL, 64),
 		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MINTTL, 255),
 		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_SYNCNT, mostTries),
 		unix.Bind(fd, &unix.SockaddrInet4{Addr: loopback}))
-	callee, unnamed := unix.Getsockname(fd)
+	self, unnamed := unix.Getsockname(fd)
 	if err := cmp.Or(err, unnamed); err != nil {
 		return err
 	}
-	if keyed { // It would accept its own signature, so it calls a port where nobody can listen.
-		callee = &unix.SockaddrInet4{Addr: loopback}
+	if err := unix.Connect(fd, self); err != unix.EINPROGRESS {
+		return cmp.Or(err, errAnswered)
 	}
-	if err := unix.Connect(fd, callee); err != unix.EINPROGRESS || !f.burning() {
-		return errors.New("the call has ended already")
+	// On a device that doesn't exist, the socket sends and receives nothing more, but its timer runs on.
+	// Before Linux 5.7 that takes a privilege. Then ICMP that got through once would end the next try.
+	if unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, math.MaxInt32) != nil {
+		if refusal, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR); refusal != 0 {
+			return errAnswered
+		}
+	}
+	if !f.burning() {
+		return errAnswered
 	}
 	return nil
-}
-
-// demandKey drops every answer that is not signed, whatever its TTL. The key need be no secret.
-func (f fuse) demandKey() error {
-	key := unix.TCPMD5Sig{Addr: unix.SockaddrStorage{Family: unix.AF_INET}, Keylen: 1}
-	copy(key.Addr.Data[2:], loopback[:]) // The port comes first.
-	return unix.SetsockoptTCPMD5Sig(int(f), unix.IPPROTO_TCP, unix.TCP_MD5SIG, &key)
 }
 
 // aim reads the clock after the call began, from which the timeout counts. So a pause makes it earlier.
@@ -91,7 +105,7 @@ func (f fuse) aim(owner int, sig syscall.Signal, at time.Duration) error {
 		return err
 	}
 	return cmp.Or(
-		unix.SetsockoptInt(int(f), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(max((at-systemClock()).Milliseconds(), 1))),
+		unix.SetsockoptInt(int(f), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(max(min(at-systemClock(), longestFuse).Milliseconds(), 1))),
 		set(unix.F_SETOWN, owner), set(unix.F_SETSIG, int(sig)), set(unix.F_SETFL, unix.O_ASYNC|unix.O_NONBLOCK))
 }
 
@@ -116,20 +130,23 @@ type fuses struct {
 
 	mu         sync.Mutex
 	deadline   deadline
+	litAt      time.Duration
 	waking     fuse
 	groups     map[int]fuse // nil once they have been put out
 	stoppedJob bool
 }
 
-// newFuses must be called while the supervisor is still in the holder's job. It gives the command
-// a new group, unless that would take a terminal away from it.
-func newFuses(command *syscall.SysProcAttr) *fuses {
+// newFuses lights the first ones. It must be called while the supervisor is still in the holder's job.
+// It gives the command a new group, unless that would take a terminal away from it.
+func newFuses(command *syscall.SysProcAttr, d deadline) (*fuses, error) {
+	f := &fuses{job: unix.Getpgrp(), waking: noFuse, groups: make(map[int]fuse)}
 	if terminal, err := os.OpenFile("/dev/tty", os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
 		terminal.Close()
-	} else {
-		command.Setpgid, command.Pgid = true, newGroup()
+		f.groups[f.job] = noFuse
+	} else if command.Setpgid, command.Pgid = true, newGroup(); command.Pgid != 0 {
+		f.groups[command.Pgid] = noFuse
 	}
-	return &fuses{job: unix.Getpgrp(), waking: noFuse, groups: make(map[int]fuse)}
+	return f, f.moveTo(d)
 }
 
 // newGroup returns a group whose only member is a dead child, or 0. The command must not lead
@@ -142,10 +159,9 @@ func newGroup() int {
 	return leader
 }
 
-// follow lights the first fuses, and then looks for other groups until all are put out.
-func (f *fuses) follow(command *os.Process, d deadline) {
+// follow looks for the command's groups until all fuses are put out.
+func (f *fuses) follow(command *os.Process) {
 	f.cover(groupsOf(command))
-	f.moveTo(d)
 	go func() {
 		for pause, lit := firstSearchAfter, true; lit; pause = min(2*pause, searchEvery) {
 			time.Sleep(pause)
@@ -184,31 +200,50 @@ func (f *fuses) cover(groups map[int]bool) (lit bool) {
 		return !groups[group]
 	})
 	for group := range groups {
-		if _, known := f.groups[group]; !known {
-			f.groups[group] = f.light(group)
+		if old, known := f.groups[group]; !known || old == noFuse {
+			f.groups[group], _ = f.light(group) // If that goes on failing, so does moveTo.
 		}
+	}
+	if systemClock()-f.litAt > longestFuse/2 {
+		_ = f.relight() // The next search tries again.
 	}
 	return true
 }
 
-// moveTo lights each new fuse before it puts out the old one.
-func (f *fuses) moveTo(d deadline) {
+// moveTo may have moved only some if it fails. Then the old deadline still holds.
+func (f *fuses) moveTo(d deadline) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.deadline = d
+	if err := f.relight(); err != nil {
+		return fmt.Errorf("can't set the kernel's timer for the lock, which is a TCP socket on 127.0.0.1: %w", err)
+	}
+	return nil
+}
+
+// relight lights each new fuse before it puts out the old one.
+func (f *fuses) relight() error {
+	began := systemClock()
 	for group, old := range f.groups {
-		f.groups[group] = f.light(group)
+		lit, err := f.light(group)
+		if err != nil {
+			return err
+		}
+		f.groups[group] = lit
 		f.retire(group, old)
 	}
-	old := f.waking
-	f.waking = lightFuse(os.Getpid(), syscall.SIGCONT, d.Terminate)
-	old.putOut()
+	lit, err := lightFuse(os.Getpid(), syscall.SIGCONT, f.deadline.Terminate)
+	if err == nil {
+		f.waking.putOut()
+		f.waking, f.litAt = lit, began
+	}
+	return err
 }
 
 // light leaves the supervisor a moment to be first, so that as a rule the job is not stopped.
-func (f *fuses) light(group int) fuse {
-	if f.deadline == (deadline{}) || group <= 0 {
-		return noFuse
+func (f *fuses) light(group int) (fuse, error) {
+	if group == 0 {
+		return noFuse, errors.New("it can't reach a job outside this PID namespace, so run tideline under setsid")
 	}
 	at := f.deadline.Kill + (f.deadline.Kill-f.deadline.Terminate)/6
 	if group == f.job {

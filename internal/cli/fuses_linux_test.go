@@ -13,8 +13,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/harborline/tideline/internal/knownbug"
 )
 
 // ownNetwork moves the test's thread, and the programs that it starts, to a new network, and runs a script there.
@@ -30,7 +28,10 @@ func ownNetwork(t *testing.T, script string) {
 
 // outlast lights a fuse for an hour, and returns when that has made so many tries.
 func outlast(t *testing.T, tries uint8) *unix.TCPInfo {
-	f := lightFuse(os.Getpid(), syscall.SIGCONT, systemClock()+time.Hour)
+	f, err := lightFuse(os.Getpid(), syscall.SIGCONT, systemClock()+time.Hour)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer f.putOut()
 	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
 		info, err := unix.GetsockoptTCPInfo(int(f), unix.IPPROTO_TCP, unix.TCP_INFO)
@@ -131,19 +132,65 @@ func TestAFuseNeedsNeitherFilterNorKey(t *testing.T) {
 }
 
 func TestAFuseWithNeitherFilterNorKeyBurnsThoughAFirewallRaisesItsTTL(t *testing.T) {
-	if knownbug.Expect(t, "fuse-that-relies-on-the-ttl", "the fuse has blown an hour early, or was never lit") {
-		return
-	}
+	t.Parallel()
 	ownNetwork(t, "nft 'table ip t { chain c { type filter hook output priority 0; ip ttl set 255; }; }'")
 	refuseFilters(t)
 	refuseOption(t, unix.TCP_MD5SIG)
 	outlast(t, 2)
 }
 
+const raiseAndReject = "table ip t { chain c { type filter hook output priority 0; tcp flags syn ip ttl set 255 reject; }; }"
+
 func TestARefusalThatQuotesARaisedTTLDoesNotBlowAFuse(t *testing.T) {
-	if knownbug.Expect(t, "fuse-that-relies-on-the-ttl", "the fuse has blown an hour early, or was never lit") {
-		return
-	}
-	ownNetwork(t, "nft 'table ip t { chain c { type filter hook output priority 0; tcp flags syn ip ttl set 255 reject; }; }'")
+	t.Parallel()
+	ownNetwork(t, "nft '"+raiseAndReject+"'")
 	outlast(t, 2)
+}
+
+func TestAFuseBlowsOnTimeThoughAFirewallBeginsToRefuseIt(t *testing.T) {
+	t.Parallel()
+	ownNetwork(t, ":")
+	refuseFilters(t)
+	victim := exec.Command("sleep", "60")
+	if err := victim.Start(); err != nil {
+		t.Fatal(err)
+	}
+	at := systemClock() + 4*time.Second
+	f, err := lightFuse(victim.Process.Pid, syscall.SIGKILL, at)
+	if err != nil {
+		t.Error(err)
+	}
+	defer f.putOut()
+	if said, err := exec.Command("nft", raiseAndReject).CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, said)
+	}
+	if err := victim.Wait(); err == nil || systemClock() < at-100*time.Millisecond {
+		t.Errorf("the process ended with %v, %v before its deadline", err, at-systemClock())
+	}
+}
+
+// A kernel before 5.7 doesn't let an ordinary user choose a socket's device.
+func TestAFuseThatARefusalWouldBlowIsNotLit(t *testing.T) {
+	t.Parallel()
+	ownNetwork(t, "nft '"+raiseAndReject+"'")
+	refuseOption(t, unix.SO_BINDTOIFINDEX)
+	if f, err := lightFuse(os.Getpid(), syscall.SIGCONT, systemClock()+time.Hour); err != errAnswered {
+		f.putOut()
+		t.Errorf("got %v, want %v", err, errAnswered)
+	}
+}
+
+func TestADistantDeadlineHasAFuseThatIsReplacedInTime(t *testing.T) {
+	f, day := fuses{waking: noFuse, groups: map[int]fuse{}}, systemClock()+24*time.Hour
+	if err := f.moveTo(deadline{day, day}); err != nil {
+		t.Fatal(err)
+	}
+	first := f.waking
+	if ms, err := unix.GetsockoptInt(int(first), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT); int64(ms) != longestFuse.Milliseconds() {
+		t.Errorf("the fuse is %d ms long: %v", ms, err)
+	}
+	f.litAt -= longestFuse * 2 / 3
+	if f.cover(nil); f.waking == first || f.waking.putOut() {
+		t.Error("a fuse that has mostly burnt was not replaced")
+	}
 }

@@ -10,7 +10,7 @@ import (
 // Outside Linux only the supervisor stops the command.
 type fuses struct{}
 
-func newFuses(*syscall.SysProcAttr) *fuses  { return nil }
-func (*fuses) follow(*os.Process, deadline) {}
-func (*fuses) moveTo(deadline)              {}
-func (*fuses) putOut()                      {}
+func newFuses(*syscall.SysProcAttr, deadline) (*fuses, error) { return nil, nil }
+func (*fuses) follow(*os.Process)                             {}
+func (*fuses) moveTo(deadline) error                          { return nil }
+func (*fuses) putOut()                                        {}

@@ -103,6 +103,7 @@ type supervisor struct {
 	deadline  deadline // the latest; zero, and so past, once the holder has died
 	command   *os.Process
 	fuses     *fuses        // nil unless the lease is a lock
+	unlit     error         // why the fuses could not follow the last renewal
 	ended     chan error    // gets the command's result
 	allGone   chan struct{} // closed when no descendant is left
 }
@@ -117,13 +118,15 @@ func (s *supervisor) start(command []string) error {
 	child.Stdin, child.Stdout, child.Stderr = os.Stdin, os.Stdout, os.Stderr
 	child.SysProcAttr = dieWithParent()
 	if s.deadline != never {
-		s.fuses = newFuses(child.SysProcAttr)
+		if s.fuses, s.unlit = newFuses(child.SysProcAttr, s.deadline); s.unlit != nil {
+			return fmt.Errorf("not started: %w", s.unlit)
+		}
 	}
 	if err := child.Start(); err != nil {
 		return err
 	}
 	if s.command = child.Process; s.fuses != nil {
-		s.fuses.follow(child.Process, s.deadline)
+		s.fuses.follow(child.Process)
 	}
 	// A command with a terminal stays in the holder's job, and the supervisor leaves. Or whatever
 	// stops or kills the job, such as Ctrl-Z, would leave nobody to end the processes outside it.
@@ -144,11 +147,14 @@ func (s *supervisor) start(command []string) error {
 	return nil
 }
 
-// setDeadline leaves the fuses as they are if the holder has died.
+// setDeadline leaves the fuses as they are if the holder has died. A renewal that they can't follow doesn't count.
 func (s *supervisor) setDeadline(d deadline) {
-	if s.deadline = d; s.fuses != nil && d != (deadline{}) {
-		s.fuses.moveTo(d)
+	if s.fuses != nil && d != (deadline{}) {
+		if s.unlit = s.fuses.moveTo(d); s.unlit != nil {
+			return
+		}
 	}
+	s.deadline = d
 }
 
 // awaitEnd waits until the command has ended or must be stopped.
@@ -160,6 +166,9 @@ func (s *supervisor) awaitEnd(ctx context.Context) error {
 				return errors.New("the holder of the lease has died")
 			}
 		case <-time.After(s.deadline.Terminate - systemClock()):
+			if s.unlit != nil {
+				return fmt.Errorf("stopped: %w", s.unlit)
+			}
 			return errLeaseAtRisk
 		case <-ctx.Done():
 			return errors.New("stopped by a signal")
