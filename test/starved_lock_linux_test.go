@@ -206,14 +206,58 @@ func TestALockOutlastsAProcessGroupThatItsStarvedSupervisorHasNeverSeen(t *testi
 	l.expectWorkerToEndFirst(t)
 }
 
-// The holder may change its user and use the test's files, but not signal others. The first stands in for sudo.
+// asOrdinaryUser is a wrapper for holdLock that runs a script as root first. The holder may then change
+// its user and read the test's files, but not signal others or write to their cgroups. The first stands in for sudo.
+func asOrdinaryUser(script, moreRights string) []string {
+	rights := "+setuid,+dac_read_search" + moreRights
+	return []string{"sh", "-ec", script + `; chmod 777 .; exec "$@"`, "sh", "setpriv", "--reuid", "65534", "--inh-caps", rights, "--ambient-caps", rights}
+}
+
+// delegate gives that user a new cgroup, as systemd's Delegate=yes does, and returns a wrapper that runs there.
+// On a machine that refuses, the user gets the right to signal others instead.
+func delegate(t *testing.T) (wrapper []string) {
+	cgroups, _ := os.ReadFile("/proc/self/cgroup")
+	_, own, _ := strings.Cut("\n"+string(cgroups), "\n0::")
+	own, _, _ = strings.Cut(own, "\n")
+	for _, root := range []string{"/sys/fs/cgroup/unified", "/sys/fs/cgroup"} {
+		dir, err := os.MkdirTemp(root+own, "tideline-test-")
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() {
+			eventually(t, "the cgroup is empty, and has none below it", func() bool { return os.Remove(dir) == nil })
+		})
+		if errOf(os.Stat(dir+"/cgroup.kill")) == nil && exec.Command("sh", "-ec", `echo $$ >"$0"/cgroup.procs; chown 65534 "$0" "$0"/cgroup.procs`, dir).Run() == nil {
+			return asOrdinaryUser(fmt.Sprintf("echo $$ >'%s/cgroup.procs'", dir), "")
+		}
+	}
+	t.Log("no cgroup can be delegated here, so the holder has CAP_KILL")
+	return asOrdinaryUser(":", ",+kill")
+}
+
+func TestAHolderThatOwnsItsCgroupEndsAProcessThatHasBecomeAnotherUser(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	for name, script := range map[string]string{
+		"daemon":  "worker setsid setpriv --reuid 65533",
+		"command": `exec setpriv --reuid 65533 sh -c 'echo $$ >worker; exec sleep 120'`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := holdLock(t, c, name, "8s", script, nil, delegate(t)...)
+			worker, err := os.FindProcess(l.pid(t, "worker"))
+			check(t, err)
+			defer worker.Kill()
+			l.expectWorkerToEndFirst(t)
+		})
+	}
+}
+
 func TestALockOutlastsAProcessThatHasBecomeAnotherUser(t *testing.T) {
 	if knownbug.Expect(t, "command-that-becomes-another-user", `the lock is free, and the command still runs`) {
 		return
 	}
-	const rights = "+setuid,+dac_override"
-	l := holdLock(t, startCluster(t, localcluster.Config{}), "other", "8s", "worker setpriv --reuid 65533", nil,
-		"setpriv", "--reuid", "65534", "--inh-caps", rights, "--ambient-caps", rights)
+	l := holdLock(t, startCluster(t, localcluster.Config{}), "other", "8s", "worker setpriv --reuid 65533", nil, asOrdinaryUser(":", "")...)
 	worker, err := os.FindProcess(l.pid(t, "worker"))
 	check(t, err)
 	defer worker.Kill()

@@ -69,8 +69,11 @@ func signalAll(sig syscall.Signal, command *os.Process, pids iter.Seq[int]) {
 		_ = command.Signal(sig) // It may have exited, as may those below.
 	}
 	for pid := range pids {
-		if command == nil || pid != command.Pid {
-			_ = syscall.Kill(pid, sig)
+		if command != nil && pid == command.Pid && sig != syscall.SIGKILL {
+			continue // A second one might mean more to it than the first.
+		}
+		if syscall.Kill(pid, sig) == syscall.EPERM && sig == syscall.SIGKILL {
+			killByCgroup(pid)
 		}
 	}
 }

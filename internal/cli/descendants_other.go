@@ -15,6 +15,8 @@ func dieWithParent() *syscall.SysProcAttr { return nil }
 
 func outweighDescendants() {}
 
+func removeKillingCgroup() {}
+
 func terminateDescendants(command *os.Process) {
 	_ = command.Signal(syscall.SIGTERM) // It may have exited.
 }

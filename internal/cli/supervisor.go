@@ -195,6 +195,7 @@ func (s *supervisor) awaitGrace() {
 
 // killUntil calls kill again and again until gone is closed.
 func killUntil(gone <-chan struct{}, kill func()) {
+	defer removeKillingCgroup()
 	for pause := time.Duration(0); ; pause = killAgainAfter {
 		select {
 		case <-gone:
