@@ -5,7 +5,7 @@
 The kernel [ends each process group of the command](bug-starved-supervisor.md) at the deadline, but only those that the supervisor has found.
 Killing those gives it back its CPU, and it then kills the rest. So this takes a starvation that outlasts them: other programs' work. A kernel that shares the CPU between sessions ignores niceness between them, so hundreds of workers that each make a session may do it too, though in two runs they didn't.
 
-**What was mended.** A supervisor that has the right, as root has, now takes the highest priority (`TestAPrivilegedSupervisorStopsACrowdOfNewGroups`, slow). The command keeps its own. Any other [lowers the command's](bug-unprivileged-supervisor-outweighed.md).
+**What was mended.** A supervisor that has the right, as root has, now takes the highest priority (`TestAPrivilegedSupervisorStopsACrowdOfNewGroups`, slow). The command keeps its own. Any other [lowers the command's](bug-unprivileged-supervisor-outweighed.md), and asks for the shortest time slice, which since Linux 6.12 gets it a CPU sooner behind any program (`TestAnUnprivilegedSupervisorTakesShortTurns`, slow).
 
 **What was tried.** In each run 1,200 workers shared one CPU and one cgroup with the supervisor, and each made a session just as the holder was frozen. The TTL was 3 s.
 
@@ -17,7 +17,18 @@ Killing those gives it back its CPU, and it then kills the rest. So this takes a
 | The command in a PID namespace, whose first process a fuse kills | 2 of 3 | That process needs a CPU to end the others. |
 | The command at nice 19 | 0 of 3 | Kept, where there is no privilege. Other programs can starve the supervisor as before. |
 
-A cgroup needs rights, and a process to write to it at the deadline. That was not built.
+**A cgroup was built, and not kept.** The command started in a new one, and the supervisor wrote to its `cgroup.kill` at the deadline. But that write needs a CPU, and a cgroup has no timer, so the test below still failed.
+In these runs 1,200 busy processes of another program shared the CPU of a supervisor that could not raise its priority. The worker made a session as the holder was frozen, and the TTL was 3 s. With 10 s, none of four runs of each was late.
+
+| | Workers that ran over 3 s after that | The longest |
+| --- | --- | --- |
+| Neither | 15 of 16 | 13.7 s |
+| The cgroup | 10 of 16 | 10.0 s |
+| Time slices of 0.1 ms, which were kept | 1 of 16 | 5.2 s |
+| Both | 0 of 16 | 2.7 s |
+
+The last two are too close to tell apart. A cgroup also needs rights, and a command in a new one no longer finds its limits of memory and CPU there.
+A process that did nothing but that write was 0.9 to 4.1 s late in ten tries, and up to 0.7 s with short slices.
 
 **A filter of system calls was built, and not kept.** Where it could be installed it closed the hole, but it made healthy commands fail.
 
@@ -44,7 +55,11 @@ In each of those five runs `dash` said "Cannot set tty process group" several ti
 - **What worked.** The right group got its fuse after a 32-bit call, a call from a second thread, and one in a PID namespace. Python's `subprocess` with new sessions and groups had no failure in 600, nor `timeout` with `setsid` in 1,000. The lock's other tests passed with the first version as root, and so did those that were run with `no_new_privs` and without `CAP_SYS_ADMIN` and `CAP_SYS_NICE`, which were all but two of the crowds.
 - **Cost.** A held call took about 60 µs instead of 0.2, and a fork with a new session 1.4 ms instead of 0.7. `getppid` was no slower.
 
-So the filter would mostly serve root outside a container, whose supervisor has the highest priority already, and its commands could fail with no fault at all. The second version fails less and closes less. One that holds only `setsid` was not built: it would miss `timeout` and every shell's jobs. Nothing here shows that no fix is possible.
+So the filter would mostly serve root outside a container, whose supervisor has the highest priority already, and its commands could fail with no fault at all. The second version fails less and closes less.
+
+**A filter that holds only `setsid` was built too, and has both faults.** A session made beside a supervisor that never runs was held, and killed in time, but a job under `timeout` outlasted the lock. And with no fault, `setsid` in C as a child exits, with a handler for `SIGCHLD`, failed 148 and 161 times in 2,000, against none without the filter.
+
+We know of no fix that is left to try. With no process running, the kernel signals only a process or a group that was named beforehand. So a new group must either be held up or refused, which breaks healthy commands, or be found by a process, which needs a CPU.
 
 Give the fencing token in `$TIDELINE_INCARNATION` to whatever the lock protects.
 

@@ -58,6 +58,25 @@ func TestAnUnprivilegedSupervisorStopsACrowdOfNewGroups(t *testing.T) {
 	expectCrowdToEndFirst(t, c, "groups", "10s", crowdedJob(`exec setsid sh -c "`+compute+`"`), true)
 }
 
+// With ordinary turns it waits for seconds behind other programs. A kernel that has no such setting reports 0.
+func TestAnUnprivilegedSupervisorTakesShortTurns(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	dropPrivilege(t)
+	l := holdLock(t, c, "turns", "1m", "worker", nil)
+	turnOf := func(pid int) time.Duration {
+		attr, err := unix.SchedGetAttr(pid, 0)
+		check(t, err)
+		return time.Duration(attr.Runtime)
+	}
+	if turn := turnOf(l.pid(t, "supervisor")); turn > 100*time.Microsecond {
+		t.Errorf("the supervisor's turns last %v", turn)
+	}
+	if turn, usual := turnOf(l.pid(t, "worker")), turnOf(0); turn != usual {
+		t.Errorf("the command's turns last %v, and others' %v", turn, usual)
+	}
+}
+
 // The holder shares the workers' CPU too, as in a small container.
 func TestACrowdOfWorkersKeepsALockWhoseLeaseIsRenewed(t *testing.T) {
 	c := startCluster(t, localcluster.Config{Args: []string{"--suspicion", "1s"}})

@@ -17,6 +17,9 @@ import (
 // These are nice values.
 const highestPriority, lowestPriority = -20, 19
 
+// shortestTurn is the least time slice that the scheduler grants.
+const shortestTurn = 100 * time.Microsecond
+
 // adoptOrphans makes this process the parent of any descendant whose own parent
 // exits, so that not even a daemon gets out of its reach. A process group would
 // miss daemons, and would take the terminal away from the command.
@@ -34,6 +37,7 @@ func outweighDescendants() {
 	if unix.Setpriority(unix.PRIO_PGRP, os.Getpid(), highestPriority) == nil {
 		return
 	}
+	takeShortTurns()
 	go func() {
 		for pause := firstSearchAfter; pause < 2*searchEvery; pause *= 2 {
 			for pid := range descendants {
@@ -44,13 +48,31 @@ func outweighDescendants() {
 	}()
 }
 
+// takeShortTurns gets this process its share of a CPU sooner, whichever programs it waits behind.
+// It needs no privilege, and does nothing before Linux 6.12. New threads inherit it.
+func takeShortTurns() {
+	for _, thread := range threadsOf(os.Getpid()) {
+		if attr, err := unix.SchedGetAttr(thread, 0); err == nil {
+			attr.Runtime = uint64(shortestTurn)
+			_ = unix.SchedSetAttr(thread, attr, 0)
+		}
+	}
+}
+
 func lowerPriority(pid int) {
+	for _, thread := range threadsOf(pid) {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, thread, lowestPriority) // It may be another user's.
+	}
+}
+
+func threadsOf(pid int) (ids []int) {
 	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid)) // It may have exited.
 	for _, thread := range threads {
 		if id, err := strconv.Atoi(thread.Name()); err == nil {
-			_ = unix.Setpriority(unix.PRIO_PROCESS, id, lowestPriority) // Or it may be another user's.
+			ids = append(ids, id)
 		}
 	}
+	return ids
 }
 
 // terminateDescendants sends SIGTERM to every descendant of this process. It finds them
