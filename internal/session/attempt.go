@@ -125,7 +125,7 @@ func inconclusive(code api.Code) bool {
 // backOff arms rest for work whose attempts have been turned away so many times.
 func (s *Session) backOff(rest *timer, code api.Code, tries int) {
 	step, limit := retryStep, retryMax
-	if slowsDown(code) {
+	if slowsDown(code) || code == api.Code_FULL {
 		step, limit = busyStep, busyMax
 	} else if tries >= triesBeforeWidening {
 		s.widen()

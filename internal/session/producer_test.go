@@ -32,3 +32,20 @@ func TestAProducerThatIsAbandonedSendsNothingMore(t *testing.T) {
 	p.Abandon(ErrClosed)
 	equal(t, "the writes sent since", len(s.takeAll("a")), 0)
 }
+
+// "Unknown" would settle its sequence, so its caller could never learn what became of it.
+func TestAResentWriteWaitsForRoomOnAFullDisk(t *testing.T) {
+	s := newStory(t)
+	p, resent, fresh := s.Producer(7), new(ending), new(ending)
+	p.Write(&api.Write{Name: "orders", Events: [][]byte{{1}}}, Numbering{Sequence: 1, Mark: Mark{0}, Resent: true}, s.now+time.Minute, resent.record)
+	for range 20 {
+		s.say(s.await("a", time.Second), api.Code_FULL)
+		equal(t, "the times that it has ended", resent.times, 0)
+	}
+	s.say(s.await("a", time.Second), api.Code_OK)
+	s.ended(resent)
+
+	p.Write(&api.Write{Name: "orders", Events: [][]byte{{2}}}, Numbering{Sequence: 2, Mark: Mark{0}}, s.now+time.Minute, fresh.record)
+	s.say(s.take("a"), api.Code_FULL)
+	s.ended(fresh, ErrRefused, ErrFull)
+}

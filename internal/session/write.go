@@ -209,7 +209,7 @@ func (w *write) onAnswer(r *api.Response) {
 		q.shard.storedAt = l.silentSince
 		q.tries, q.last, q.window = 0, nil, min(q.window+1, api.MaxWritesInFlight)
 		w.finish(r, nil)
-	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && w.mayBeCleared() && q.producer == nil:
+	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && w.mayBeCleared() && q.producer == nil, w.awaitsRoom(r):
 		w.uncertain = w.uncertain || inconclusive(r.Code)
 		if q.stall(w, r); r.Code == api.Code_AWAIT_KEY {
 			q.endLongWaits()
@@ -221,6 +221,12 @@ func (w *write) onAnswer(r *api.Response) {
 		err.Outcome = outcome(ownMayTakeEffect || othersMayTakeEffect)
 		w.finish(r, err)
 	}
+}
+
+// awaitsRoom reports whether w outwaits a full disk. A caller's write that is in doubt does, since
+// "unknown" would settle its sequence. The session's own would hold up the registry's writes.
+func (w *write) awaitsRoom(r *api.Response) bool {
+	return r.Code == api.Code_FULL && w.queue.producer != nil && w.doubtful()
 }
 
 // overtaken reports whether a registration gave way to one that the session now knows of. The name is
