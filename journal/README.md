@@ -87,6 +87,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 ### Open
 
 - [bug-abandoned-registration.md](bug-abandoned-registration.md): A registration without an idempotency key, which its caller has given up, can replace the caller's own retry.
+- [bug-abandoned-update.md](bug-abandoned-update.md): An update or a saved cursor that its gRPC or HTTP caller has given up can undo a later one.
 - [bug-admins-cursors-take-all-the-room.md](bug-admins-cursors-take-all-the-room.md): The saved cursors of an admin over all names can take the other tokens' room in a shard.
 - [bug-command-that-becomes-another-user.md](bug-command-that-becomes-another-user.md): A process that becomes another user can outlast an `--if-absent` lock.
 - [bug-consumer-that-reads-ahead.md](bug-consumer-that-reads-ahead.md): A named watch can skip events that its consumer had read, but not handled, when it crashed.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/sim"
@@ -42,6 +43,26 @@ func TestARegistrationWhoseCallerLeftUnseenDoesNotReplaceItsRetry(t *testing.T) 
 	delayed.Release()
 	s.Run(time.Second)
 	s.client.Renew(retry).Must()
+}
+
+// The first node has passed the update on when its caller gives up.
+func TestAnUpdateThatWasGivenUpDoesNotUndoALaterOne(t *testing.T) {
+	if knownbug.Expect(t, "abandoned-update", "the update that was given up came after the later one") {
+		return
+	}
+	s := begin(t, sim.Config{})
+	_, forwarder, _ := s.cast()
+	gateway := s.NewGatewayOf(forwarder)
+	registration := gateway.Register(billing, "a", time.Minute).Must()
+
+	delayed := s.Hold(all(from(forwarder), inLane(peer.ForwardedWrites)))
+	gateway.Timeout = 100 * time.Millisecond
+	gateway.Update(registration).Wait()
+	later := s.client.Update(registration).Must()
+	delayed.Release()
+	s.Run(time.Second)
+	changes := s.client.ReadAll(0, &api.Filter{Kind: api.Filter_SHARD})
+	s.expect(changes[len(changes)-1].Offset == later.Response.Offset, "the update that was given up came after the later one")
 }
 
 // The new process has not heard of the name's holder, and its first attempt is lost with the writer.
