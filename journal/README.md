@@ -254,6 +254,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-longest-retention.md](bug-longest-retention.md): The longest `--retention` overflowed, and events were deleted after 31 s.
 - [bug-map-with-one-voter.md](bug-map-with-one-voter.md): A rebuilder whose disk went back to the moment of the rebuild elected itself, and panicked.
 - [bug-misspelt-query.md](bug-misspelt-query.md): HTTP ignored a misspelt cursor, and started now.
+- [bug-named-watch-joined-half-a-line.md](bug-named-watch-joined-half-a-line.md): A named watch joined an event to half a line that it had left in its file.
 - [bug-named-watch-skipped-over-tcp.md](bug-named-watch-skipped-over-tcp.md): A named watch whose output was a TCP socket skipped events.
 - [bug-new-bytes-under-an-old-version.md](bug-new-bytes-under-an-old-version.md): Nodes that could not read each other's envelopes had the same version.
 - [bug-no-fuse-where-the-ttl-is-raised.md](bug-no-fuse-where-the-ttl-is-raised.md): An ordinary user's lock had no fuses where packets on loopback have a TTL of 255.

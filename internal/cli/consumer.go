@@ -3,8 +3,10 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"time"
 
 	"github.com/harborline/tideline/client"
@@ -27,6 +29,9 @@ type consumer struct {
 
 	pipe *pipe // nil for any other output
 	out  io.Writer
+	file outputFile // nil unless the output is a regular file
+	// midLine is set while the file ends in half a line from an earlier run, as after a power cut.
+	midLine bool
 	// wrote is set if some of the present event has been written.
 	wrote bool
 	// read is the cursor after all that it has taken from the pipe.
@@ -35,11 +40,25 @@ type consumer struct {
 	busy bool
 }
 
+// An outputFile is the part of an os.File that a consumer needs.
+type outputFile interface {
+	io.Seeker
+	Fd() uintptr
+	Stat() (fs.FileInfo, error)
+	Sync() error
+	Truncate(int64) error
+}
+
 // newConsumer makes out write through the consumer, if that has a name and reads a pipe.
 func newConsumer(out *output, start client.Cursor, named bool) *consumer {
 	c := &consumer{handled: start, read: start, out: out.stdout}
 	if named {
 		c.pipe, out.stdout = openPipe(c.out), c
+		if file, ok := c.out.(outputFile); ok {
+			if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+				c.file, c.midLine = file, endsMidLine(file, info.Size())
+			}
+		}
 	}
 	return c
 }
@@ -48,8 +67,42 @@ func (c *consumer) Write(b []byte) (int, error) {
 	if c.pipe != nil && c.pipe.closed() {
 		return 0, errConsumerGone // SIGPIPE would end the watch before its last save.
 	}
+	if c.midLine {
+		if _, err := io.WriteString(c.out, "\n"); err != nil {
+			return 0, err
+		}
+		c.midLine = false
+	}
 	c.wrote = true
-	return c.out.Write(b)
+	n, err := c.out.Write(b)
+	if err != nil && n > 0 && c.file != nil {
+		return 0, errors.Join(err, c.takeBack(int64(n)))
+	}
+	return n, err
+}
+
+// takeBack removes what a failed write left of a line, unless another program has written after it.
+func (c *consumer) takeBack(n int64) error {
+	start, err := c.file.Seek(-n, io.SeekCurrent)
+	if err != nil {
+		return err
+	}
+	if info, err := c.file.Stat(); err != nil || info.Size() != start+n {
+		return err
+	}
+	return c.file.Truncate(start)
+}
+
+// endsMidLine is false if it can't tell. The file is open only for writing, and Linux can open it again.
+func endsMidLine(file outputFile, size int64) bool {
+	again, err := os.Open(fmt.Sprint("/proc/self/fd/", file.Fd()))
+	if err != nil {
+		return false
+	}
+	defer again.Close()
+	var last [1]byte
+	_, err = again.ReadAt(last[:], size-1)
+	return err == nil && last[0] != '\n'
 }
 
 // advance follows the printing of an event, and waits until the consumer has read it.
