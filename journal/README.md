@@ -350,6 +350,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-unsure-tail-after-a-rebuild.md](bug-unsure-tail-after-a-rebuild.md): After a rebuild, a deposed writer's write was acknowledged, and two holders had the same fencing token.
 - [bug-unsynced-data-directory.md](bug-unsynced-data-directory.md): A power cut could take a whole data directory, if the start that made it had failed.
 - [bug-unusable-checkpoint-outlasts-accept-loss.md](bug-unusable-checkpoint-outlasts-accept-loss.md): A shard whose last checkpoint couldn't be decoded stayed down after `accept-loss`.
+- [bug-updated-leases-counted-as-one-client.md](bug-updated-leases-counted-as-one-client.md): Leases that one tool had updated counted as one client, so a rack outage evicted them all.
 - [bug-vacant-homes.md](bug-vacant-homes.md): A new disk that died while joining left shards a copy short, with a clean status.
 - [bug-void-checkpoint-counted-as-saved.md](bug-void-checkpoint-counted-as-saved.md): A checkpoint from before an accepted loss counted as a saved copy, and on an idle shard could stay for good.
 - [bug-voter-in-a-crash-loop.md](bug-voter-in-a-crash-loop.md): A voter in a fast crash loop put off every election, and kept its vote.

@@ -15,6 +15,8 @@ import (
 type savedTable struct {
 	Registrations []savedRegistration `cbor:"45,keyasint,omitempty"`
 	Cursors       []savedCursor       `cbor:"46,keyasint,omitempty"`
+	// Families has the registrations that are charged to another family than the one that made them.
+	Families []savedFamily `cbor:"47,keyasint,omitempty"`
 
 	// Checkpoints of format 2 have these instead. They are read and never written.
 	OldRegistrations []oldRegistration `cbor:"1,keyasint,omitempty"`
@@ -25,6 +27,11 @@ type savedRegistration struct {
 	_             struct{} `cbor:",toarray"`
 	Holder, Token uint64
 	Data          []byte
+}
+
+type savedFamily struct {
+	_                   struct{} `cbor:",toarray"`
+	Incarnation, Family uint64
 }
 
 type savedCursor struct {
@@ -53,6 +60,9 @@ func (t *Table) Capture() (encode func() []byte) {
 		saved := savedTable{Registrations: make([]savedRegistration, 0, len(registrations)), Cursors: make([]savedCursor, 0, len(cursors))}
 		for _, reg := range registrations {
 			saved.Registrations = append(saved.Registrations, savedRegistration{Holder: reg.Holder, Token: reg.token, Data: reg.Data})
+			if reg.family != reg.token {
+				saved.Families = append(saved.Families, savedFamily{Incarnation: reg.Incarnation, Family: reg.family})
+			}
 		}
 		for _, name := range slices.Sorted(maps.Keys(cursors)) {
 			saved.Cursors = append(saved.Cursors, savedCursor{Name: name, Token: cursors[name].token, Data: cursors[name].data})
@@ -84,11 +94,18 @@ func Decode(b []byte) (*Table, error) {
 	for _, c := range saved.Cursors {
 		t.setCursor(c.Name, cursor{c.Data, c.Token})
 	}
+	families := make(map[uint64]uint64, len(saved.Families))
+	for _, f := range saved.Families {
+		families[f.Incarnation] = f.Family
+	}
 	registrations := make([]*Registration, 0, len(saved.Registrations))
 	for _, s := range saved.Registrations {
 		reg, err := parse(s.Data, s.Holder, s.Token)
 		if err != nil {
 			return nil, err
+		}
+		if family, ok := families[reg.Incarnation]; ok {
+			reg.family = family
 		}
 		t.put(reg)
 		registrations = append(registrations, reg)

@@ -51,7 +51,7 @@ func (e *Evidence) reasonToHold(t *lease, now time.Duration) api.HoldReason {
 		return ""
 	}
 	switch n := e.tenants[t.client.family]; {
-	case e.Lags[t.client.family] > timing.LongestLag:
+	case e.lag(t) > timing.LongestLag:
 		return api.HoldOverloaded
 	case slices.ContainsFunc(e.Absences, func(a Absence) bool { return a.covers(t) }):
 		return api.HoldAbsentNode
@@ -66,5 +66,10 @@ func (e *Evidence) reasonToHold(t *lease, now time.Duration) api.HoldReason {
 
 // provesSilent reports whether a lease ran out while the node could have heard its holder.
 func (e *Evidence) provesSilent(t *lease, now time.Duration) bool {
-	return t.deadline <= e.ProvenAt && now-t.deadline >= e.Lags[t.client.family]
+	return t.deadline <= e.ProvenAt && now-t.deadline >= e.lag(t)
+}
+
+// lag returns how far the node is behind on the requests that may hold a lease's renewal.
+func (e *Evidence) lag(t *lease) time.Duration {
+	return max(e.Lags[t.client.family], e.Lags[t.renewer])
 }

@@ -42,10 +42,12 @@ type lease struct {
 	timer
 	basis  basis
 	client client
+	// renewer is the family of the token that last renewed it, which needn't be its client's.
+	renewer uint64
 }
 
 func newLease(reg *Registration, t timer, b basis) lease {
-	return lease{Registration: reg, timer: t, basis: b, client: client{reg.token, cmp.Or(reg.OnBehalfOf, reg.Holder)}}
+	return lease{Registration: reg, timer: t, basis: b, renewer: reg.family, client: client{reg.family, cmp.Or(reg.OnBehalfOf, reg.Holder)}}
 }
 
 // A basis says what a lease's timer was started by.
@@ -147,6 +149,11 @@ func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) 
 		return api.Code_RETRY
 	}
 	return api.Code_OK
+}
+
+// RenewedBy notes the family of the token whose renewal Renew has just taken.
+func (l *Leases) RenewedBy(incarnation, family uint64) {
+	l.leases[l.index[incarnation]].renewer = family
 }
 
 // Sweep accounts for the time since the last sweep, given the writer's reason to doubt that any

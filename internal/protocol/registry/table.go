@@ -30,6 +30,8 @@ type Registration struct {
 	TTL         time.Duration
 	// Holder is the producer that registered it, and OnBehalfOf is api.Instance.Holder.
 	Holder, OnBehalfOf uint64
+	// family is that of the token that registered it. An update changes neither this nor the holder.
+	family uint64
 	// Data is the encoded api.Instance.
 	Data []byte
 
@@ -65,7 +67,7 @@ func parse(data []byte, holder, token uint64) (*Registration, error) {
 	}
 	return &Registration{
 		Key: Key{in.Service, in.Instance}, Incarnation: in.Incarnation, TTL: time.Duration(in.TtlMs) * time.Millisecond,
-		Holder: holder, OnBehalfOf: in.Holder, Data: data, token: token, size: size,
+		Holder: holder, OnBehalfOf: in.Holder, family: token, Data: data, token: token, size: size,
 	}, nil
 }
 
@@ -139,6 +141,9 @@ func (t *Table) Apply(r record.Record) *Registration {
 	}
 	if live := t.Get(reg.Key); live != nil {
 		reg.follows = live.Incarnation
+		if r.Kind() == record.Updated {
+			reg.Holder, reg.family = live.Holder, live.family
+		}
 		t.byAge.remove(live.Incarnation)
 	}
 	if r.Kind() == record.Registered || r.Kind() == record.Updated {

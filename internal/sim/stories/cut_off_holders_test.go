@@ -243,3 +243,20 @@ func TestNineClientsThatCanReachNoNodeKeepTheirLeases(t *testing.T) {
 	s.cutMachines(s.machines(30, ttl, 0)[:9], 3*ttl, s.Nodes...)
 	s.expectNoExpiry()
 }
+
+func TestARackKeepsItsLeasesThoughOneToolHasUpdatedThemAll(t *testing.T) {
+	s := begin(t, sim.Config{})
+	var machines []*sim.Client
+	for range 12 {
+		machine := s.NewClient()
+		registration := machine.Register(billing, machine.Unique(), ttl).Must()
+		machine.Keep(registration)
+		s.client.Update(registration).Must()
+		machines = append(machines, machine)
+	}
+	writer := s.Writer(0)
+	writer.Stop()
+	s.Run(ttl)
+	s.cutMachines(machines, 2*ttl, s.Nodes...)
+	s.expectNoExpiry()
+}
