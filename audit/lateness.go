@@ -17,6 +17,8 @@ const (
 	expirySlack       = 2 * time.Second
 	// A node is missed within noticeTakes of a fault's start, and is heard within comeBackTakes of its end.
 	noticeTakes, comeBackTakes = time.Second, time.Second
+	// A lease that falls silent within partitionSpread of that is taken to be with the node.
+	partitionSpread = 20 * time.Second
 )
 
 // A probe that waits for as long as the pause between probes has met a stall.
@@ -138,7 +140,7 @@ func (l *lease) fellSilentWith(absence trouble, due time.Duration, troubles []tr
 	if absence.to+comeBackTakes < l.renewed+ttl/2 {
 		return false
 	}
-	hadTimeLeft, heardSince := absence.from-noticeTakes <= due-ttl/3, l.renewed > absence.from+noticeTakes
+	hadTimeLeft, heardSince := absence.from-noticeTakes <= due-ttl/3, l.renewed > absence.from+noticeTakes+partitionSpread
 	for _, t := range troubles {
 		if t.to > l.renewed && t.from < absence.to {
 			// A stall moves the lease's deadline, and a writer that takes over knows of no earlier renewal.

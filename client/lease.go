@@ -42,7 +42,8 @@ type LeaseOptions struct {
 	//
 	// For what it gains and when to set it, see RegisterOptions.IfAbsent.
 	IfAbsent bool
-	// RenewEvery must be less than the TTL. The default is a third of it. A renewal
+	// RenewEvery must be less than the TTL. The default is a third of it, and a
+	// longer one counts as that, since the cluster takes a slower holder for a silent one. A renewal
 	// may go early, to share a packet with those of the client's other leases.
 	RenewEvery time.Duration
 	// OnChange is a callback for each change of State.

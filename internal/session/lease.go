@@ -43,7 +43,8 @@ func (s LeaseState) String() string { return [...]string{"held", "at risk", "end
 type LeaseConfig struct {
 	Renew *api.Renew
 	TTL   time.Duration
-	// Interval is the most time between renewals, or 0 for a third of the TTL.
+	// Interval is the most time between renewals, or 0. Writers judge a silence by
+	// a renewal every third of the TTL (see registry/doubt.go), so it is never more than that.
 	Interval time.Duration
 	// Sent is when the registration was sent. It counts as the first renewal.
 	Sent time.Duration
@@ -92,7 +93,7 @@ type Lease struct {
 // Keep renews a lease until it is gone or stopped. notify is called for each
 // acknowledged renewal and each change of state.
 func (s *Session) Keep(config LeaseConfig, notify func(LeaseStatus)) *Lease {
-	if config.Interval <= 0 {
+	if config.Interval <= 0 || config.Interval > config.TTL/3 {
 		config.Interval = config.TTL / 3
 	}
 	l := &Lease{s: s, config: config, notify: notify}

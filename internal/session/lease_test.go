@@ -191,3 +191,13 @@ func TestALeaseEndsWhenItsTokenIsRevoked(t *testing.T) {
 	equal(t, "the state", lease.Status().State, Ended)
 	equal(t, "whether it was denied", errors.Is(lease.Status().Err, ErrDenied), true)
 }
+
+// A writer takes a lease for silent after half of its TTL, and for past help after two thirds.
+func TestALeaseIsRenewedEveryThirdOfItsTTLAtLeast(t *testing.T) {
+	s := newStory(t)
+	renew := &api.Renew{Service: "billing", Instance: "7", Incarnation: 1}
+	s.Keep(LeaseConfig{Renew: renew, TTL: ttl, Interval: ttl - time.Second, Sent: s.now}, func(LeaseStatus) {})
+	for range 4 {
+		s.say(s.await("a", ttl/3), api.Code_OK)
+	}
+}

@@ -32,10 +32,10 @@ type Evidence struct {
 // An Absence began between From and By.
 type Absence struct{ From, By time.Duration }
 
-// covers reports whether a lease fell silent when the member went out of reach. Its holder may
-// then be with that member. One that had missed two renewals by then had other trouble.
+// covers reports whether a lease fell silent when the member went out of reach, or soon after. Its holder
+// may then be with that member. One that had missed two renewals by then had other trouble.
 func (a Absence) covers(t *lease) bool {
-	notHeardSince := t.basis == guessed || t.heard <= a.By+timing.LongestGap
+	notHeardSince := t.basis == guessed || t.heard <= a.By+timing.PartitionSpread
 	return notHeardSince && t.deadline-a.From > t.ttl/3
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -107,19 +108,19 @@ func TestAHolderWhoseOnlyForwarderIsStuckKeepsItsLease(t *testing.T) {
 }
 
 func TestOnlyLeasesThatFellSilentWithANodeAreHeldAndOnlyUntilItIsAway(t *testing.T) {
-	const awayAfter = 20 * time.Second
+	const awayAfter = timing.PartitionSpread + 20*time.Second
 	s := begin(t, sim.Config{Nodes: 5, Tuning: node.Tuning{AwayAfter: awayAfter}})
 	s.client.Register(billing, "before", ttl).Must()
 	s.Run(ttl - time.Second)
 	s.client.Register(billing, "with", ttl).Must()
 	s.Others(s.Replicas(0)...)[0].Crash()
-	s.Run(time.Second)
+	s.Run(timing.PartitionSpread + time.Second)
 	s.client.Register(billing, "after", ttl).Must()
 	s.Run(ttl + time.Second)
 	s.expectList(s.client.Discover(billing), "with")
 	s.expectWarnings()
 
-	s.Run(awayAfter)
+	s.Run(awayAfter - timing.PartitionSpread)
 	s.expectList(s.client.Discover(billing))
 }
 
@@ -128,7 +129,7 @@ func TestARestartBesideADeadNodeHoldsNoLease(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 5})
 	idle := s.Others(s.Replicas(0)...)
 	idle[0].Crash()
-	s.Run(2 * ttl)
+	s.Run(timing.PartitionSpread + 2*ttl)
 	idle[1].Stop()
 	s.Run(time.Second)
 	s.abandonLeases(ttl)
@@ -259,4 +260,31 @@ func TestARackKeepsItsLeasesThoughOneToolHasUpdatedThemAll(t *testing.T) {
 	s.Run(ttl)
 	s.cutMachines(machines, 2*ttl, s.Nodes...)
 	s.expectNoExpiry()
+}
+
+// loseANodeAndThenTheWay cuts a node off. So much later, a holder is left with only that node.
+func (s *story) loseANodeAndThenTheWay(ttl, later time.Duration) {
+	machines, with := s.machines(1, ttl, 0), s.Others(s.Writer(0))[0]
+	s.Isolate(with)
+	s.Run(later)
+	s.cutMachines(machines, 25*time.Second, s.Others(with)...)
+	s.expectNoExpiry()
+}
+
+func TestAHolderThatFollowsANodeIntoAPartitionKeepsItsLease(t *testing.T) {
+	for _, ttl := range []time.Duration{time.Second, 10 * time.Second} {
+		for _, later := range []time.Duration{5 * time.Second, 19 * time.Second} {
+			t.Run(ttl.String()+"/"+later.String(), func(t *testing.T) {
+				begin(t, sim.Config{}).loseANodeAndThenTheWay(ttl, later)
+			})
+		}
+	}
+}
+
+// All that reaches the writer is the same as if the node had died, and the holder half a minute later.
+func TestAHolderThatFollowsANodeIntoAPartitionMuchLaterKeepsItsLease(t *testing.T) {
+	if knownbug.Expect(t, "holders-cut-off-long-after-a-node", `: 1 live leases expired`) {
+		return
+	}
+	newStory(t, sim.Config{}).loseANodeAndThenTheWay(ttl, 30*time.Second)
 }

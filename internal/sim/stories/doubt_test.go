@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -132,7 +133,7 @@ func (s *story) crashLeadersZone() {
 func TestLosingOneZoneOfThreeDoesNotStopExpiry(t *testing.T) {
 	s := beginInZones(t, node.Tuning{})
 	s.crashLeadersZone()
-	s.Run(2 * time.Second) // Leases that fall silent with the zone are held.
+	s.Run(timing.PartitionSpread + 2*time.Second) // Leases that fall silent with the zone, or soon after, are held.
 	s.abandonLeases(ttl)
 	s.Run(ttl + time.Second)
 	s.expectNoneListed()

@@ -213,7 +213,7 @@ func TestALongWaitAfterAThawHoldsNoLeaseThatWasHeardWithoutThatNode(t *testing.T
 	s := beginApart(t, sim.Config{}).withAdmins()
 	_, frozen, _ := s.cast()
 	frozen.Pause()
-	s.Run(2 * ttl)
+	s.Run(timing.PartitionSpread + 2*ttl)
 	s.client.Register(billing, "dead", ttl).Must()
 	s.Run(ttl * 5 / 8)
 	s.Drop(all(to(frozen), standings))
