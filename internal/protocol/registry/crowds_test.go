@@ -426,3 +426,72 @@ func TestOneTenantsCrowdHoldsNoLeaseOfAnother(t *testing.T) {
 		t.Errorf("the crowd lost %d leases, and the other tenant's went %v late", lost, c.latest)
 	}
 }
+
+// amongLongLeases starts sixty holders that renew a TTL of five minutes in step, and one with the usual TTL.
+func amongLongLeases() (c *newCluster, short *holder) {
+	c = startCluster(1, 0, 0)
+	for range 60 {
+		h := c.add(sweep)
+		h.shard, h.in.TtlMs, h.every = c.shards[0], 300_000, 100*sec
+	}
+	short = c.add(sweep)
+	short.shard = c.shards[0]
+	c.run(105 * sec)
+	return c, short
+}
+
+func TestADeadLeaseAmongLongOnesIsHeldOnlyUntilOneIsHeard(t *testing.T) {
+	c, short := amongLongLeases()
+	short.hasGiven = true
+	c.run(96*sec + 10*sec)
+	if reason := short.shard.Held(c.now - sweep); short.shard.Len() != 60 || reason != "" {
+		t.Errorf("a TTL after the others were heard, %d leases are listed, with the warning %q", short.shard.Len(), reason)
+	}
+}
+
+// Until the others are due, all that reaches the cluster is the same as if every client were cut off.
+func TestADeadLeaseAmongLongOnesGoesOnTime(t *testing.T) {
+	if knownbug.Expect(t, "dead-lease-among-long-ones", "a lease went .* late") {
+		return
+	}
+	c, short := amongLongLeases()
+	short.hasGiven = true
+	if c.run(20 * sec); c.latest > 2*sec {
+		t.Errorf("a lease went %v late", c.latest)
+	}
+}
+
+func TestAShortLeaseAmongLongOnesSurvivesALongOutageOfAllClients(t *testing.T) {
+	c, _ := amongLongLeases()
+	for _, h := range c.holders {
+		h.cutOffFrom, h.cutOffTo = c.now, c.now+4*time.Minute
+	}
+	if c.run(5 * time.Minute); c.lost > 0 {
+		t.Errorf("%d live leases expired", c.lost)
+	}
+}
+
+// The others get through for a moment in between. They are too few for a crowd, or the last of them has a long TTL.
+func TestAHolderThatMissesTheGapBetweenTwoOutagesKeepsItsLease(t *testing.T) {
+	for clients, lastTTL := range map[int]uint32{crowd: 10_000, 30: 300_000} {
+		c := startCluster(1, clients, 0)
+		for _, h := range c.holders {
+			h.shard = c.shards[0]
+		}
+		unlucky, last := c.holders[0], c.holders[clients-1]
+		last.in.TtlMs = lastTTL
+		c.run(20 * sec)
+		for _, h := range c.holders {
+			h.cutOffFrom, h.cutOffTo = c.now, c.now+time.Minute
+		}
+		unlucky.cutOffTo += 25 * sec
+		last.cutOffTo += sec
+		c.run(62 * sec)
+		for _, h := range c.holders[1:] {
+			h.cutOffFrom, h.cutOffTo = c.now, unlucky.cutOffTo
+		}
+		if c.run(time.Minute); c.lost > 0 {
+			t.Errorf("with a last TTL of %d ms, %d live leases expired", lastTTL, c.lost)
+		}
+	}
+}
