@@ -142,6 +142,8 @@ type Disk interface {
 	// ClearDamage. Each finding gives it a new value. What a crash leaves half written
 	// is not damage.
 	Damage() uint64
+	// LostRecords reports whether some of that damage was to the log of records.
+	LostRecords() bool
 	// MarkDamaged is a finding by the protocol. It is synced before any later SaveRaft is.
 	MarkDamaged()
 	// ClearDamage makes Damage 0, if it still has the given value and there is room to

@@ -16,7 +16,7 @@ import (
 // shardmap/rebuild.go makes safe to go on from. Two stores must never run side
 // by side, so this takes proof, not patience:
 //
-//   - a voter is lost only if an empty disk answers at its address;
+//   - a voter is lost only if an empty disk answers at its address, or it says that it is blank;
 //   - every other member must answer too, since one may have a newer map;
 //   - so must any other node that has called or that their --join lists name, since the map may
 //     be from an old disk, and lack the members that have the real store; and
@@ -24,7 +24,7 @@ import (
 
 // A census sorts the members by who has lately answered at their addresses.
 type census struct {
-	lost, silent []shardmap.Member
+	lost, blank, silent []shardmap.Member
 	// rebuilder is the surviving member that would rebuild the store.
 	rebuilder shardmap.NodeID
 	// noQuorum means that the voters that aren't lost are no majority.
@@ -52,7 +52,11 @@ func (s *Store) census() census {
 			c.silent = append(c.silent, member)
 		}
 	}
-	c.noQuorum = 2*left <= voters
+	isSilent := func(m shardmap.Member) bool { return slices.Contains(c.silent, m) }
+	if blank := s.blankQuorum(); !slices.ContainsFunc(blank, isSilent) {
+		c.blank = blank
+	}
+	c.noQuorum = 2*(left-len(c.blank)) <= voters
 	return c
 }
 
@@ -116,6 +120,7 @@ func (s *Store) Rebuild(order shardmap.Order, done func()) bool {
 	s.host.Log.Warn("rebuilding the epoch store", "map", s.host.Map.Version, "lost", addresses(c.lost))
 	m := s.host.Map.Rebuild(s.host.ID(), c.lost, order).WithVoters(s.successors(c.lost))
 	// Raft sends nothing until the log has been saved.
+	s.excuseBlank(m.Version)
 	s.log.begin(m, func() {
 		s.publish(m)
 		done()
@@ -139,9 +144,12 @@ func (s *Store) lostProblem() string {
 	if silent := s.silentOutsiders(); len(silent) > 0 {
 		return fmt.Sprintf("the disks of the voters at %s are gone, but %s, which has called or is in a --join list, may have a newer map with other voters:"+
 			" start that, or mend the network. If it is gone for good, start a node with an empty disk there, or take it off the lists",
-			addresses(c.lost), strings.Join(silent, " and "))
+			addresses(slices.Concat(c.lost, c.blank)), strings.Join(silent, " and "))
 	}
-	problem := fmt.Sprintf("the epoch store has lost its quorum for good, with the disks of %s: put those back if they exist, or else ", addresses(c.lost))
+	problem := fmt.Sprintf("the epoch store has lost its quorum for good, with the disks of %s: put those back if they exist, or else ", addresses(slices.Concat(c.lost, c.blank)))
+	if len(c.blank) > 0 {
+		problem += fmt.Sprintf("keep %s running (don't wipe a disk that has lost only its Raft log) and ", addresses(c.blank))
+	}
 	if len(c.silent) > 0 {
 		problem += fmt.Sprintf("start %s (with an empty disk if its own is gone) and ", addresses(c.silent))
 	}

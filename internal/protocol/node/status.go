@@ -79,6 +79,9 @@ func (n *Node) Status() *api.NodeStatus {
 			status.Problems = append(status.Problems, holdProblem(reason))
 		}
 	}
+	if status.DiskDamaged && len(status.Problems) == 0 {
+		status.Problems = append(status.Problems, "the disk has lost data, and the other nodes have yet to make up for all of it")
+	}
 	status.Cluster, status.MapVersion, status.Leader = m.Cluster, m.Version, m.Addr(n.store.Leader())
 	records, shards := n.log.RepairBacklog()
 	status.RepairBacklog, status.RepairShards = records, uint32(shards)

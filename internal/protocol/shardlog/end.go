@@ -67,7 +67,7 @@ func ChooseEnd(segment shardmap.Segment, committed record.Offset, replies []Repl
 	// Replicas store records in order, so a record after a gap shows that a disk is damaged.
 	damaged := held.End() > tail.To
 
-	var certain, lost, awaited int
+	var certain, lost, spoiled, awaited int
 	var fromWriter bool
 	for _, replica := range segment.Replicas {
 		reply := replyOf(replies, replica.Node)
@@ -81,6 +81,8 @@ func ChooseEnd(segment shardmap.Segment, committed record.Offset, replies []Repl
 			fromWriter = fromWriter || replica == segment.Writer()
 		case reply.Trusted && !damaged:
 			certain++
+		case reply.LostRecords:
+			spoiled++ // It leaves no gap if it has lost this shard's last records.
 		}
 	}
 	switch {
@@ -90,7 +92,7 @@ func ChooseEnd(segment shardmap.Segment, committed record.Offset, replies []Repl
 		return tail, TheWriter
 	case awaited > 0:
 		return tail, Incomplete
-	case lost == 0 || (lost == 1 && !damaged):
+	case lost+spoiled < 2 && (lost == 0 || !damaged):
 		// Any gap is on the only bad disk. The good ones lack its records, so none was committed.
 		return tail, EveryDisk
 	case damaged:

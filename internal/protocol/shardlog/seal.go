@@ -51,6 +51,7 @@ func (s *Shard) onSeal(from peer.Sender, at peer.At) {
 			Trusted: s.log.DiskTrusted(),
 			Damaged: s.log.DiskDamaged(),
 		}
+		sealed.LostRecords = s.log.Disk.LostRecords()
 		sealed.Sure = current || s.foundEpoch != 0 && s.foundEpoch <= at.Epoch
 		if s.isReplica && at == s.at() {
 			sealed.Tail, sealed.Commit = s.tail, max(sealed.Commit, s.commit)
@@ -86,14 +87,15 @@ func (s *Shard) findEpoch(done func()) {
 
 // HoldsItsOpenEpochs reports whether the disk has all that this node has synced of the
 // open epochs, so that its answer to a seal would hide nothing. That can't be known of
-// an epoch whose replica was an earlier boot.
+// an epoch whose replica was an earlier boot. No end is chosen below what the map knows to
+// be committed, so a gap there hides nothing. One whose loss was accepted is never filled.
 func (l *Log) HoldsItsOpenEpochs() bool {
 	for _, s := range l.shards {
 		open := s.Info().Open()
 		if _, named := open.On(l.ID()); !named {
 			continue
 		}
-		synced := record.Range{From: max(open.Start, s.Horizon()), To: s.synced}
+		synced := record.Range{From: max(open.Start, s.Info().Committed()), To: s.synced}
 		if !s.isReplica || len(l.Disk.Held(s.ID, open.Epoch).Gaps(synced)) > 0 {
 			return false
 		}

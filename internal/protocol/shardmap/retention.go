@@ -105,10 +105,11 @@ func (m *Map) ageOut() {
 // every disk has lost records below it, that is reported as a loss instead of
 // their offsets being given out again.
 func (s *Shard) Committed() record.Offset {
+	known := max(s.Aged, s.Saved, s.Lost.End())
 	if len(s.Marks) == 0 {
-		return max(s.Aged, s.Saved)
+		return known
 	}
-	return max(s.Aged, s.Saved, s.Marks[len(s.Marks)-1].Offset)
+	return max(known, s.Marks[len(s.Marks)-1].Offset)
 }
 
 func (s *Shard) moveHorizon() {

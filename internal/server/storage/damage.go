@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -33,13 +34,18 @@ func isUnreadable(err error) bool { return isDamage(err) || errors.Is(err, fs.Er
 // Curing damage erases the evidence of it, and a later boot would take what the disk
 // lacks as never written. So the directory has an empty file that says that it is sound,
 // and loses that file before any cure. It is this way round because a full disk can
-// still remove a file.
-const soundName = "sound"
+// still remove a file. A second file says the same of the log alone.
+const (
+	soundName    = "sound"
+	soundLogName = "sound.log"
+)
 
 // soundness is what a Store knows of damage, from this boot and earlier ones.
 type soundness struct {
 	// finding is 0 while the disk is sound, and otherwise the latest value of findings.
 	finding, findings atomic.Uint64
+	// inLog is set if one of them was in the log.
+	inLog atomic.Bool
 	// changing keeps clearDamage apart from a cure.
 	changing sync.Mutex
 }
@@ -51,7 +57,10 @@ func (e *env) loadSoundness() error {
 	_, err := e.dir.fs.Stat(e.dir.join(soundName))
 	if isDamage(err) {
 		e.sound.note()
-		return nil
+		if _, err = e.dir.fs.Stat(e.dir.join(soundLogName)); isDamage(err) {
+			e.sound.inLog.Store(true)
+			return nil
+		}
 	}
 	return err
 }
@@ -72,6 +81,12 @@ func (e *env) cureDamage(path string, why error, cure func() error) error {
 	// Until the cure has shown what is lost, the node may think that nothing is, and ask
 	// for the damage to be cleared. A second finding makes that request out of date.
 	defer e.sound.note()
+	if strings.HasPrefix(path, e.dir.join(logDir)) {
+		e.sound.inLog.Store(true)
+		if err := e.dir.remove(soundLogName); err != nil {
+			return err
+		}
+	}
 	if err := e.removeSoundFile(); err != nil {
 		return err
 	}
@@ -93,12 +108,15 @@ func (e *env) clearDamage(finding uint64) error {
 		return nil
 	}
 	var err error
-	if !e.dir.isBroken(soundName) {
-		err = e.dir.replace(soundName, nil)
+	for _, name := range []string{soundLogName, soundName} {
+		if err == nil && !e.dir.isBroken(name) {
+			err = e.dir.replace(name, nil)
+		}
 	}
 	if isNoRoom(err) {
 		return nil // The node will ask again.
 	} else if err == nil {
+		e.sound.inLog.Store(false)
 		e.sound.finding.CompareAndSwap(finding, 0)
 	}
 	return err

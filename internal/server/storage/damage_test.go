@@ -354,6 +354,9 @@ func TestDamageIsRememberedBeforeItsEvidenceIsErased(t *testing.T) {
 				if m.start(); m.store.Damage() == 0 {
 					t.Fatalf("a power cut at step %d of %d hid the damage", i, len(images))
 				}
+				if lost := m.store.LostRecords(); lost != strings.HasPrefix(name, "a log file") {
+					t.Fatalf("after a power cut at step %d of %d, LostRecords is %v", i, len(images), lost)
+				}
 				m.stop()
 			}
 		})

@@ -363,6 +363,9 @@ func (s *Store) Usage() disk.Usage { return s.space.usage() }
 // Damage implements disk.Disk.
 func (s *Store) Damage() uint64 { return s.sound.finding.Load() }
 
+// LostRecords implements disk.Disk.
+func (s *Store) LostRecords() bool { return s.sound.inLog.Load() }
+
 // MarkDamaged implements disk.Disk.
 func (s *Store) MarkDamaged() {
 	s.sound.note()

@@ -244,6 +244,8 @@ func (d *Disk) Damage() uint64 {
 	return 0
 }
 
+func (d *Disk) LostRecords() bool { return d.image.lostRecords }
+
 // MarkDamaged puts off the sync for as long as it may.
 func (d *Disk) MarkDamaged() { d.marks++ }
 
@@ -253,7 +255,7 @@ func (d *Disk) ClearDamage(finding uint64, done func()) {
 	d.save(Small, 0, func() {
 		if d.Damage() == finding {
 			d.syncMarks()
-			d.image.damageCleared = d.image.damageFound
+			d.image.damageCleared, d.image.lostRecords = d.image.damageFound, false
 		}
 	}, done)
 }

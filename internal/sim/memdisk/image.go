@@ -37,6 +37,8 @@ type Image struct {
 	// damageFound counts the times that a read or a scrub has met damage, or the node has
 	// marked some. damageCleared is what it was at the last ClearDamage.
 	damageFound, damageCleared int
+	// lostRecords is set if any of the damage since then was to records.
+	lostRecords bool
 
 	logBytes, checkpointBytes, raftBytes uint64
 }
@@ -198,12 +200,16 @@ func (im *Image) RegainCheckpoint(other *Image, shard record.ShardID) {
 	im.checkpoints[shard] = other.checkpoints[shard]
 }
 
+func (im *Image) noteLostRuns(n int) {
+	im.damageFound, im.lostRecords = im.damageFound+n, im.lostRecords || n > 0
+}
+
 // Scrub forgets whatever is damaged, as if it had all been read.
 func (im *Image) Scrub() {
 	for _, e := range im.epochs {
 		before := len(e.runs)
 		im.remove(e, func(run storedRun) bool { return run.damaged })
-		im.damageFound += before - len(e.runs)
+		im.noteLostRuns(before - len(e.runs))
 	}
 	for shard, c := range im.checkpoints {
 		if c.damaged {
@@ -334,6 +340,6 @@ func (im *Image) read(q record.Query) record.Page {
 		}
 		page.Next = next
 	}
-	im.damageFound += runs - len(e.runs)
+	im.noteLostRuns(runs - len(e.runs))
 	return page
 }

@@ -112,18 +112,16 @@ func TestADamagedNodeThatLeadsServesItsPeersCopies(t *testing.T) {
 	s.expectReached(tally.FetchedFromPeer, tally.Repaired)
 }
 
-func TestDifferentDamageOnEveryReplicaHeals(t *testing.T) {
-	s := begin(t, sim.Config{})
+// leaveOneCopyOfEach saves nine events, and calls before as it damages each node's disk.
+// Only one copy of each record is left, and no two neighbours are on one disk.
+func (s *story) leaveOneCopyOfEach(before func(*sim.Node)) (events []string) {
 	epoch := s.Epoch(0)
-	var events []string
 	for range 9 {
 		events = append(events, s.saveMany(1)...)
 		s.Run(10 * time.Millisecond) // Each gets a batch of its own on each disk.
 	}
-
-	// Only one copy of each record is left, and no two neighbours are on one disk.
 	for i, n := range s.Nodes {
-		n.Crash()
+		before(n)
 		for offset := range events {
 			if offset%3 != i {
 				n.Disk.DamageRun(0, epoch, record.Offset(offset))
@@ -131,8 +129,31 @@ func TestDifferentDamageOnEveryReplicaHeals(t *testing.T) {
 		}
 		n.Disk.Scrub()
 	}
-	s.end(events...)
+	return events
+}
+
+func TestDifferentDamageOnEveryReplicaHeals(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.end(s.leaveOneCopyOfEach(func(*sim.Node) {})...)
 	s.expectReached(tally.Repaired)
+}
+
+// These disks are just as they would be if two of them had also lost a tenth event.
+func TestDifferentDamageOnEveryCrashedReplicaIsReportedAndLosesNoRecord(t *testing.T) {
+	s := begin(t, sim.Config{})
+	events := s.leaveOneCopyOfEach((*sim.Node).Crash)
+	s.WaivePromises()
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	s.untilSaid("too many disks of epoch 1 are lost or damaged, and with them any records from offset 9 on")
+	s.acceptLoss()
+	s.Settle()
+	entries, _ := s.surviving(orders)
+	s.expectList(payloads(entries), events...)
+	for _, n := range s.Nodes {
+		s.expect(len(n.Disk.Intact(0, 1).Gaps(record.Range{To: 9})) == 0, "%v was not repaired", n)
+	}
 }
 
 func TestANodeThatLosesItsMapDeletesNothing(t *testing.T) {

@@ -1,0 +1,122 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/internal/sim"
+)
+
+// twoBadDisks gives a story a second bad disk, first as an empty one, and then as one that is damaged like the first.
+func twoBadDisks(t *testing.T, damage func(*story, *sim.Node), play func(s *story, spoil func(first, second *sim.Node))) {
+	for name, wiped := range map[string]bool{"the second is empty": true, "both are damaged": false} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			play(s, func(first, second *sim.Node) {
+				s.WaivePromises()
+				first.Crash()
+				if damage(s, first); wiped {
+					second.Wipe()
+				} else {
+					second.Crash()
+					damage(s, second)
+				}
+				first.Start()
+				second.Start()
+			})
+		})
+	}
+}
+
+func TestVotersThatHaveLostTheirRaftLogsDoNotGoOnFromAnOldMap(t *testing.T) {
+	loseRaftLog := func(_ *story, n *sim.Node) { n.Disk.DamageRaftLog(1 << 20) }
+	twoBadDisks(t, loseRaftLog, func(s *story, spoil func(first, second *sim.Node)) {
+		writer, a, stale := s.cast()
+		s.save("everywhere")
+		s.Run(50 * time.Millisecond)
+		s.closeWithout(stale)
+		last := s.client.Append(orders, "lost").Must().Response
+		spoil(writer, a)
+		s.Heal()
+		s.expectStopped()
+		writer.Restart() // Its log has a map again, but not the entries that it lost.
+		s.expectStopped()
+		s.untilSaid("the epoch store has lost its quorum for good", "don't wipe")
+
+		s.acceptLoss()
+		next := s.client.Append(orders, "after").Must().Response
+		s.expect(next.Epoch > last.Epoch && next.Offset > last.Offset, "%v came after %v", next, last)
+		s.Settle()
+		entries, gaps := s.surviving(orders)
+		s.expectList(payloads(entries), "everywhere", "after")
+		s.expect(gaps == 1, "a reader met %d losses", gaps)
+	})
+}
+
+func TestAnEpochWhoseLastRecordIsDamagedOnItsTwoDisksEndsOnlyAsALoss(t *testing.T) {
+	damageLast := func(s *story, n *sim.Node) {
+		n.Disk.DamageRun(0, 1, 1)
+		n.Disk.Scrub()
+	}
+	twoBadDisks(t, damageLast, func(s *story, spoil func(first, second *sim.Node)) {
+		writer, a, third := s.cast()
+		s.save("everywhere")
+		s.Run(50 * time.Millisecond)
+		third.Crash()
+		last := s.client.Append(orders, "lost").Must().Response
+		s.expect(last.Epoch == 1 && last.Offset == 1, "it went to %v", last)
+		spoil(writer, a)
+		third.Start()
+		s.expectStopped()
+		s.untilSaid("too many disks of epoch 1 are lost or damaged")
+
+		s.acceptLoss()
+		next := s.client.Append(orders, "after").Must().Response
+		s.expect(next.Offset > last.Offset, "%v came after %v", next, last)
+		s.Settle()
+		_, gaps := s.readPastLosses(orders, true)
+		s.expect(gaps == 1, "a reader met %d losses", gaps)
+	})
+}
+
+// The lost record is the epoch's last, and no checkpoint or mark has passed it yet.
+func TestAnAcceptedLossIsNeitherReportedAgainNorWrittenOverAfterARestart(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.WaivePromises()
+	s.save("first")
+	s.Run(5 * time.Second)
+	s.save("lost")
+	s.Run(time.Second)
+	for _, n := range s.Nodes {
+		n.Disk.DamageRun(0, s.Epoch(0), 1)
+		n.Disk.Scrub()
+	}
+	s.untilSaid("every copy of offsets 1 to 1 is gone")
+	s.acceptLoss()
+	s.RunUntil(5*time.Second, func() bool { return len(s.StatusProblems()) == 0 })
+	for _, n := range s.Nodes {
+		n.Crash()
+	}
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	next := s.client.Append(orders, "next").Must().Response
+	s.expect(next.Offset == 2, "it went on at %d", next.Offset)
+	entries, _ := s.surviving(orders)
+	s.expectList(payloads(entries), "first", "next")
+}
+
+// Damage that status had left out would count against the next bad disk.
+func TestStatusListsADiskUntilItsDamageIsForgotten(t *testing.T) {
+	s := begin(t, sim.Config{})
+	n := s.Nodes[0]
+	s.save("first")
+	s.Settle()
+	n.Disk.DamageRun(0, s.Epoch(0), 0)
+	n.Disk.Scrub()
+	s.until(func() bool {
+		status := n.Status()
+		s.expect(!status.DiskDamaged || len(status.Problems) > 0, "it lists no problem")
+		return !status.DiskDamaged
+	})
+}
