@@ -139,6 +139,8 @@ func (n *Node) markProgress(elapsed time.Duration) {
 				s.UpdateRoutes()
 			}
 		}
+		// Its subscriptions may have ended, or it may have, and marks that are charged must be real.
+		m.left = min(m.left, n.sessions[m.session].subscriptions.line.Len())
 		marks := min(m.left, marksTogether)
 		n.sessions[m.session].mark(marks)
 		m.left -= marks

@@ -9,6 +9,28 @@ import (
 	"github.com/harborline/tideline/internal/sim"
 )
 
+// It leaves in the middle of its own marks, which take most of a round.
+func TestACrowdThatLeavesSlowsNoOtherWatchsMarks(t *testing.T) {
+	s := begin(t, sim.Config{})
+	crowd := s.NewClient()
+	var watches []*sim.Watch
+	for range 3000 {
+		watches = append(watches, crowd.Watch(sim.Stream(orders)))
+	}
+	s.Run(time.Second)
+	quiet := s.Dial(s.Writer(0)).Send(watchOrders())
+	s.Run(4 * time.Second)
+	for _, w := range watches {
+		w.Cancel()
+	}
+	crowd.Close()
+
+	for range 8 {
+		marks := len(quiet.Answers)
+		s.RunUntil(2*api.ProgressInterval, func() bool { return len(quiet.Answers) > marks })
+	}
+}
+
 func TestAPrefixWatchThatEndsStopsNoOtherWatchsMarks(t *testing.T) {
 	const shards = 256
 	s := begin(t, sim.Config{Shards: shards})
