@@ -95,6 +95,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-cut-off-in-a-change-of-epoch.md](bug-cut-off-in-a-change-of-epoch.md): Two replicas that are cut off in a change of epoch serve nothing until a link returns.
 - [bug-dead-lease-among-long-ones.md](bug-dead-lease-among-long-ones.md): A dead lease among long ones stays listed until one of them is renewed.
 - [bug-dead-leases-outlive-their-bound.md](bug-dead-leases-outlive-their-bound.md): In four cases a dead lease stays listed, with the warning, for longer than promise 40 allows.
+- [bug-drained-nodes-wait-for-each-other.md](bug-drained-nodes-wait-for-each-other.md): Two drained nodes that were stopped together can't be removed until one is started.
 - [bug-few-clients-that-reach-no-node.md](bug-few-clients-that-reach-no-node.md): Fewer than ten clients that can reach no node lose their leases.
 - [bug-founders-of-one-zone.md](bug-founders-of-one-zone.md): Nodes that all name the same `--zone` found no cluster.
 - [bug-group-unseen-by-a-starved-supervisor.md](bug-group-unseen-by-a-starved-supervisor.md): A process that leaves its group while its supervisor is already starved can outlast an `--if-absent` lock.
@@ -168,6 +169,8 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 ### Fixed
 
 - [bug-accept-loss-piled-up-questions.md](bug-accept-loss-piled-up-questions.md): While a member was slow, each retry of `accept-loss` asked everyone about every loss again.
+- [bug-accepted-loss-written-over.md](bug-accepted-loss-written-over.md): After a restart, new events could be stored at offsets whose loss had been accepted.
+- [bug-another-cluster-at-retired-addresses.md](bug-another-cluster-at-retired-addresses.md): A member exited, and never started again, once its retired founders' addresses served another cluster.
 - [bug-append-stored-half-its-input.md](bug-append-stored-half-its-input.md): On Ctrl-C or a read error, `tideline append` could store half a batch or half a line.
 - [bug-appends-never-waited-again.md](bug-appends-never-waited-again.md): After an outage, a client's keyed appends to new streams never again waited for room.
 - [bug-appends-took-the-room-of-renewals.md](bug-appends-took-the-room-of-renewals.md): Appends that waited for a dead shard could take their token's room, and fail its renewals.
@@ -204,6 +207,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-damaged-file-went-with-another-shard.md](bug-damaged-file-went-with-another-shard.md): A file that could not be read was deleted when another node's limit trimmed a busy shard.
 - [bug-damaged-file-went-with-released-records.md](bug-damaged-file-went-with-released-records.md): A file that could not be read might be deleted before it was repaired.
 - [bug-damaged-leftover-checkpoint.md](bug-damaged-leftover-checkpoint.md): One damaged checkpoint that nothing replaced made `vouch` useless after every power cut.
+- [bug-damaged-tail-on-two-disks.md](bug-damaged-tail-on-two-disks.md): An epoch was closed without its last records, though two of its disks were known to be bad.
 - [bug-dead-lane-of-renewals.md](bug-dead-lane-of-renewals.md): A gateway's holder lost its lease when the writer's lane of renewals was dead from every node.
 - [bug-dead-lanes.md](bug-dead-lanes.md): One dead lane between two nodes stopped a shard, and nothing named it.
 - [bug-dead-lease-held-again-and-again.md](bug-dead-lease-held-again-and-again.md): A dead lease among long ones was held again after each of their renewals.
@@ -257,6 +261,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-limit-leaves-too-little.md](bug-limit-leaves-too-little.md): `--max-bytes` could leave less than three quarters of the limit, when another node trimmed some of the same files.
 - [bug-longest-retention.md](bug-longest-retention.md): The longest `--retention` overflowed, and events were deleted after 31 s.
 - [bug-map-with-one-voter.md](bug-map-with-one-voter.md): A rebuilder whose disk went back to the moment of the rebuild elected itself, and panicked.
+- [bug-marks-slow-after-a-crowd-left.md](bug-marks-slow-after-a-crowd-left.md): After a client with many watches had left, the others' progress marks came only every 8 s.
 - [bug-misspelt-query.md](bug-misspelt-query.md): HTTP ignored a misspelt cursor, and started now.
 - [bug-named-watch-joined-half-a-line.md](bug-named-watch-joined-half-a-line.md): A named watch joined an event to half a line that it had left in its file.
 - [bug-named-watch-skipped-over-tcp.md](bug-named-watch-skipped-over-tcp.md): A named watch whose output was a TCP socket skipped events.
@@ -343,6 +348,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-the-dead-listed-without-a-warning.md](bug-the-dead-listed-without-a-warning.md): Dead instances were listed long after their TTL, without `expiry_held`.
 - [bug-timeout-beyond-its-limit.md](bug-timeout-beyond-its-limit.md): After links had blinked, a silent node was waited for up to 3 s, where the documents say 480 ms.
 - [bug-tokens-before-a-rebuild.md](bug-tokens-before-a-rebuild.md): Tokens could not be listed before a rebuild, when the documents say to check them.
+- [bug-two-lost-raft-logs.md](bug-two-lost-raft-logs.md): Two voters that knew their Raft logs to be lost went on from an old map, in silence.
 - [bug-two-new-tests-under-the-race-detector.md](bug-two-new-tests-under-the-race-detector.md): Two new tests depended on a fast machine.
 - [bug-unit-kills-nodes.md](bug-unit-kills-nodes.md): Under the systemd unit, ordinary reads killed a node, and a node that had panicked stayed down.
 - [bug-unprivileged-supervisor-outweighed.md](bug-unprivileged-supervisor-outweighed.md): A busy command outweighed an unprivileged supervisor, and so outlasted its lock or was ended for nothing.

@@ -171,7 +171,7 @@ func (s *Store) checkCluster() {
 	var theirs uint64
 	for _, addr := range s.Join {
 		a, ok := s.answers[addr]
-		if addr == s.host.From.Addr || ok && a.from.Node == s.host.ID() {
+		if addr == s.host.From.Addr || ok && a.from.Node == s.host.ID() || s.isGivenUp(addr) {
 			continue
 		}
 		others++
@@ -184,6 +184,16 @@ func (s *Store) checkCluster() {
 			" But if those nodes were wiped and have founded a new cluster, keep this directory: wipe them again, and start them with --join-only",
 			s.host.Disk.Identity().Cluster, theirs)
 	}
+}
+
+// isGivenUp reports whether an operator has removed the last member at addr, which is then anybody's.
+func (s *Store) isGivenUp(addr string) bool {
+	m := s.host.Map
+	if m == nil {
+		return false
+	}
+	_, taken := m.MemberAt(addr)
+	return m.Knows(addr) && !taken && !slices.Contains(m.Vacancies(), addr)
 }
 
 func (s *Store) joinProblem() string {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/overview"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -19,6 +21,52 @@ func (s *story) retire(n *sim.Node) {
 	s.Run(5 * time.Second)
 	n.Stop()
 	s.remove(n)
+}
+
+func TestAnotherClusterAtTheRetiredFoundersAddressesStopsNoMember(t *testing.T) {
+	s := begin(t, sim.Config{})
+	founders := slices.Clone(s.Nodes)
+	member, _, _ := s.AddNode(), s.AddNode(), s.AddNode()
+	s.Settle()
+	for _, n := range founders {
+		s.retire(n)
+	}
+	s.WaivePromises() // The checkers know of one cluster.
+	other := sim.New(t, sim.Config{Seed: ^*seed})
+	for i, n := range founders {
+		n.Disk = other.Nodes[i].Disk
+		n.Start()
+	}
+	s.Isolate(append(founders, member)...)
+	s.Run(10 * time.Second)
+	s.expect(member.Running(), "it stopped with %v", member.Err)
+	s.Heal()
+	member.Restart()
+	s.Run(10 * time.Second)
+	s.expect(member.Running() && member.Status().Ready, "it is not back: %v", member.Err)
+}
+
+func TestTwoDrainedVotersThatWereStoppedTogetherCanBeRemoved(t *testing.T) {
+	if knownbug.Expect(t, "drained-nodes-wait-for-each-other", "may still take") {
+		return
+	}
+	s := begin(t, sim.Config{Nodes: 5})
+	_, p, q := s.castVoters()
+	s.drain(p)
+	s.drain(q)
+	s.until(func() bool {
+		status := askAll(s.Nodes...)
+		return overview.DrainRemaining(status, p.Addr)+overview.DrainRemaining(status, q.Addr) == ""
+	})
+	p.Stop()
+	q.Stop()
+	s.Run(5 * time.Second)
+	var err error
+	for range 10 {
+		err = s.client.Admin(s.Leader(), &api.Admin{Remove: p.Addr}).Wait().Err
+		s.Run(100 * time.Millisecond)
+	}
+	s.expect(!s.Map().Has(p.ID()), "the removal gives %v", err)
 }
 
 // The empty disks stand for both of the other voters that x knows of, so it asks nobody.
