@@ -114,6 +114,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-second-slow-node-keeps-its-shards.md](bug-second-slow-node-keeps-its-shards.md): Of two nodes that are slow at once, one keeps its shards though the others have room.
 - [bug-stand-in-for-an-absent-home.md](bug-stand-in-for-an-absent-home.md): A stand-in's log grows beyond its `--max-bytes` while a home is down.
 - [bug-start-grows-with-the-history.md](bug-start-grows-with-the-history.md): A node's restart and its memory grow with the history that it retains.
+- [bug-stopped-watchers-hold-the-room.md](bug-stopped-watchers-hold-the-room.md): gRPC or HTTP watchers that stop reading can hold up their token's other watches and reads for seconds.
 - [bug-strangers-keep-the-dead.md](bug-strangers-keep-the-dead.md): Strangers that keep TLS handshakes waiting keep every tenant's dead leases listed.
 - [bug-subscriptions-on-a-starved-node.md](bug-subscriptions-on-a-starved-node.md): On a machine with no CPU to spare, one token's subscriptions can still cost a node its shards.
 - [bug-unreadable-files-hold-the-room.md](bug-unreadable-files-hold-the-room.md): On a nearly full disk, log files that can't be read hold the room that their repair needs, if the node has restarted since.
