@@ -5,7 +5,10 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"os"
+	"os/signal"
 	"slices"
+	"syscall"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -52,7 +55,11 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
       --join 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400`,
 		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			config, err := s.build(cmd.ErrOrStderr())
+			// Go ends a program that writes to a broken standard error, unless it takes this signal.
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+			log := newLogWriter(cmd.ErrOrStderr())
+			defer log.flush()
+			config, err := s.build(log)
 			if err != nil {
 				return err
 			}
