@@ -254,12 +254,14 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-http-ignored-the-body-of-a-get.md](bug-http-ignored-the-body-of-a-get.md): HTTP ignored the body of a GET.
 - [bug-idle-connection-lost-its-list.md](bug-idle-connection-lost-its-list.md): A resolver's connection that gRPC had put to sleep had no list if it woke in an outage.
 - [bug-idle-node-seems-busy.md](bug-idle-node-seems-busy.md): An idle node took itself to be busy, so repair ran at an eighth of its rate.
+- [bug-keyed-call-waited-out-a-freeze.md](bug-keyed-call-waited-out-a-freeze.md): A node that was frozen for three minutes stored keyed appends a second time.
 - [bug-large-answer-asked-for-again.md](bug-large-answer-asked-for-again.md): A large answer on a slow link was abandoned while it was arriving, and asked for again for ever.
 - [bug-last-event-counted-as-handled.md](bug-last-event-counted-as-handled.md): A named watch skipped the event that its consumer died over, if no other followed, and all that waited in a socket.
 - [bug-late-pages.md](bug-late-pages.md): Pages that were late on a slow link were thrown away and asked for again, for ever.
 - [bug-late-repeat-outwaited-its-key.md](bug-late-repeat-outwaited-its-key.md): A repeat that was made within two minutes could wait until its key had expired, and be stored twice.
 - [bug-later-crowds-kept-the-dead.md](bug-later-crowds-kept-the-dead.md): Each new crowd kept the dead of all earlier ones.
 - [bug-limit-leaves-too-little.md](bug-limit-leaves-too-little.md): `--max-bytes` could leave less than three quarters of the limit, when another node trimmed some of the same files.
+- [bug-log-reader-stops-a-node.md](bug-log-reader-stops-a-node.md): A node died, or froze, with the program that read its log.
 - [bug-longest-retention.md](bug-longest-retention.md): The longest `--retention` overflowed, and events were deleted after 31 s.
 - [bug-map-with-one-voter.md](bug-map-with-one-voter.md): A rebuilder whose disk went back to the moment of the rebuild elected itself, and panicked.
 - [bug-marks-slow-after-a-crowd-left.md](bug-marks-slow-after-a-crowd-left.md): After a client with many watches had left, the others' progress marks came only every 8 s.

@@ -43,7 +43,7 @@ A review of ad4b8b0 listed the sentences that had been added to excuse a failure
 | --- | --- |
 | `vouch` needs the operator's word that no disk has lost data. | A last write that was synced and then lost leaves the same bytes as one that a power cut interrupted. |
 | A node that is removed undrained or by force counts as the bad disk, and must be stopped. | Its copies are gone. And to the others, one that runs on out of reach is the same as one that has stopped. |
-| An attempt that arrives after its key has expired is a new write. | Messages may be late without bound, and a table that forgot no key would grow without bound. The request says nothing of when it was sent. |
+| An attempt that arrives after its key has expired is a new write. | Messages may be late without bound, and a table that forgot no key would grow without bound. The request says nothing of when it was sent. [A node that thaws](bug-keyed-call-waited-out-a-freeze.md) does know. |
 | A retry may end as "unknown" if the shard has forgotten it. | Likewise. A backlog [no longer causes that](bug-backlog-ends-as-unknown.md). |
 | Losing every copy of a checkpoint loses the older records. | Only the ends of the epochs tell a record from one that was never committed, and they were there. It takes three bad disks, and is reported. |
 

@@ -37,6 +37,7 @@ type Gateway struct {
 	watching, stopping context.Context
 	endWatches, stop   context.CancelFunc
 	keeping            sync.WaitGroup
+	thaw               thaw
 
 	mu      sync.Mutex
 	tenants map[*guard.Pass]*tenant
@@ -47,6 +48,8 @@ func New(addr string, dial func(*guard.Pass) session.LocalConn, reach func() nod
 	g := &Gateway{addr: addr, dial: dial, reach: reach, tenants: map[*guard.Pass]*tenant{}}
 	g.watching, g.endWatches = context.WithCancel(context.Background())
 	g.stopping, g.stop = context.WithCancel(context.Background())
+	g.thaw.ranAt = time.Now()
+	g.keeping.Go(func() { g.thaw.watch(g.stopping) })
 	return g
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -19,7 +20,7 @@ const watchBufferBytes = 64 << 10
 
 // Append implements api.TidelineServer.
 func (g *Gateway) Append(ctx context.Context, r *api.AppendRequest) (*api.WriteResponse, error) {
-	if err := checkUnnumbered(r); err != nil {
+	if err := cmp.Or(checkUnnumbered(r), g.thaw.admit(r.IdempotencyKey)); err != nil {
 		return nil, err
 	}
 	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {

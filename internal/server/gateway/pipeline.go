@@ -61,6 +61,11 @@ func (g *Gateway) AppendPipeline(stream api.Tideline_AppendPipelineServer) error
 		if p.lapsed() {
 			return errLapsed
 		}
+		for _, a := range r.Appends {
+			if err := g.thaw.admit(a.GetIdempotencyKey()); err != nil {
+				return err
+			}
+		}
 		return p.startAppends(r)
 	})
 }

@@ -10,6 +10,9 @@ import (
 // Register implements api.TidelineServer. The gateway never renews for a caller:
 // a lease must say that its holder is alive, not that a node is.
 func (g *Gateway) Register(ctx context.Context, r *api.RegisterRequest) (*api.RegisterResponse, error) {
+	if err := g.thaw.admit(r.IdempotencyKey); err != nil {
+		return nil, err
+	}
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.RegisterResponse, error) {
 		options := client.RegisterOptions{IfAbsent: r.IfAbsent, Holder: holderOf(r.Registration), IdempotencyKey: r.IdempotencyKey}
 		ack, err := c.RegisterWith(ctx, toInstance(r.Registration), options)
