@@ -147,7 +147,8 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		return err
 	}
 	defer func() {
-		if closeErr := store.Close(); err == nil {
+		// Nobody was told that a write which the stop cuts short is saved, so the node has not failed.
+		if closeErr := store.Close(); err == nil && !storage.GaveUp(closeErr) {
 			err = closeErr
 		}
 	}()

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -73,4 +75,42 @@ func TestAFailedSyncStopsItsNodeAndNotTheCluster(t *testing.T) {
 		t.Errorf("the node stopped with %v", err)
 	}
 	write()
+}
+
+func TestANodeWhoseDiskHasNoRoomStopsWithoutAnError(t *testing.T) {
+	var full atomic.Bool
+	var refusals atomic.Int64
+	filling := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "/log/") {
+			refusals.Add(1)
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	addrs := []string{freeAddr(t), freeAddr(t), freeAddr(t)}
+	for i, fs := range []vfs.FS{filling, nil, nil} {
+		config := Config{
+			Dir: t.TempDir(), Listen: addrs[i], FS: fs, Log: slog.New(slog.DiscardHandler),
+			Node: node.Config{Join: addrs, Shards: 2},
+		}
+		result := make(chan error, 1)
+		go func() { result <- Run(t.Context(), config) }()
+		t.Cleanup(func() {
+			if err := <-result; err != nil {
+				t.Errorf("node %d: %v", i, err)
+			}
+		})
+	}
+
+	c, err := client.New(client.Config{Addrs: addrs, Timeout: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	full.Store(true)
+	for end := time.Now().Add(time.Minute); refusals.Load() == 0; {
+		if _, err := c.Append(t.Context(), "s", []byte("x")); time.Now().After(end) {
+			t.Fatalf("the node has written nothing, and the last append gave %v", err)
+		}
+	}
 }

@@ -27,8 +27,11 @@ const (
 // errGaveUp marks a call that would have waited for room or a descriptor, had the node been running.
 var errGaveUp = errors.New("gave up waiting")
 
+// GaveUp reports whether Close's error is only that it ended such a wait.
+func GaveUp(err error) bool { return errors.Is(err, errGaveUp) }
+
 func ignoreGaveUp(err error) error {
-	if errors.Is(err, errGaveUp) {
+	if GaveUp(err) {
 		return nil
 	}
 	return err
