@@ -49,3 +49,31 @@ func TestAResentWriteWaitsForRoomOnAFullDisk(t *testing.T) {
 	s.say(s.take("a"), api.Code_FULL)
 	s.ended(fresh, ErrRefused, ErrFull)
 }
+
+func TestNewAppendsDoNotWaitForRoomBehindAResentOne(t *testing.T) {
+	s := newStory(t)
+	p := s.Producer(7)
+	var ends [3 * windowAfterStall]ending
+	write := func(from, to int) {
+		for i := from; i < to; i++ {
+			n := Numbering{Sequence: 1 + uint64(i), Mark: Mark{0}, Resent: i < 2}
+			p.Write(&api.Write{Name: "orders", Events: [][]byte{{1}}}, n, s.now+time.Minute, ends[i].record)
+		}
+	}
+	turnAway := func() {
+		s.pass(2 * busyStep)
+		sent := s.takeAll("a")
+		s.say(sent[0], api.Code_FULL)
+		for _, r := range sent[1:] {
+			s.say(r, api.Code_RETRY)
+		}
+	}
+	write(0, 4)
+	turnAway()
+	write(4, len(ends))
+	turnAway()
+	for i := 2; i < len(ends); i++ {
+		s.ended(&ends[i], ErrRefused, ErrFull)
+	}
+	equal(t, "the resent writes that have ended", ends[0].times+ends[1].times, 0)
+}

@@ -213,6 +213,8 @@ func (w *write) onAnswer(r *api.Response) {
 		w.uncertain = w.uncertain || inconclusive(r.Code)
 		if q.stall(w, r); r.Code == api.Code_AWAIT_KEY {
 			q.endLongWaits()
+		} else if q.producer != nil && q.last != nil && q.last.Code == api.Code_FULL {
+			q.refuseNewAppends(w, r.Code == api.Code_FULL)
 		}
 	default:
 		err := answerError(r)
@@ -224,9 +226,24 @@ func (w *write) onAnswer(r *api.Response) {
 }
 
 // awaitsRoom reports whether w outwaits a full disk. A caller's write that is in doubt does, since
-// "unknown" would settle its sequence. The session's own would hold up the registry's writes.
+// "unknown" would settle its sequence. The session's own would hold up the registry's writes,
+// so it waits only while an old writer's answer may yet clear it.
 func (w *write) awaitsRoom(r *api.Response) bool {
-	return r.Code == api.Code_FULL && w.queue.producer != nil && w.doubtful()
+	return r.Code == api.Code_FULL && w.doubtful() && (w.queue.producer != nil || w.mayBeCleared())
+}
+
+// refuseNewAppends ends w, and perhaps those after it, unless they are in doubt or in flight. They queue behind
+// a write that awaits room, and would meanwhile hold their token's budget, which the registry needs.
+func (q *writeQueue) refuseNewAppends(w *write, andLater bool) {
+	writes := []*write{w}
+	for w = w.next; w != nil && andLater; w = w.next {
+		writes = append(writes, w)
+	}
+	for _, w := range writes {
+		if len(w.body.Events) > 0 && w.link == nil && !w.doubtful() {
+			w.Cancel(ErrFull)
+		}
+	}
 }
 
 // overtaken reports whether a registration gave way to one that the session now knows of. The name is

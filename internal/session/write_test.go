@@ -206,6 +206,20 @@ func TestTheOldWritersLateAnswerSettlesAForgottenWrite(t *testing.T) {
 	}
 }
 
+func TestTheOldWritersLateAnswerSettlesAWriteThatFindsTheDisksFull(t *testing.T) {
+	for late, want := range map[api.Code]error{api.Code_MOVED: ErrRefused, api.Code_FULL: ErrRefused, api.Code_INTERRUPTED: ErrOutcomeUnknown} {
+		s := newStory(t)
+		e := s.append(time.Minute)
+		old := s.take("a")
+		s.failOver("b")
+		s.say(s.take("b"), api.Code_FULL)
+		equal(t, "the times that it has ended", e.times, 0)
+		s.say(old, late)
+		s.say(s.await("b", time.Second), api.Code_FULL)
+		s.ended(e, want, ErrFull)
+	}
+}
+
 func TestCloseEndsEverything(t *testing.T) {
 	s := newStory(t)
 	sent := s.append(time.Minute)
