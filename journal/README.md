@@ -110,6 +110,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
 - [bug-restart-waits-for-an-absent-node.md](bug-restart-waits-for-an-absent-node.md): After a power cut or a crash, two nodes of three wait for the third.
 - [bug-revoked-token-at-nodes-that-are-cut-off.md](bug-revoked-token-at-nodes-that-are-cut-off.md): Nodes that are cut off during a revocation still serve that token.
+- [bug-rot-unseen-until-the-scrub.md](bug-rot-unseen-until-the-scrub.md): Status passes beside damage that the scrub has yet to reach.
 - [bug-second-rebuild-with-a-wrong-clock.md](bug-second-rebuild-with-a-wrong-clock.md): A second rebuild from the same old map, when the command's clock and half the nodes' are wrong together, gives out lower offsets.
 - [bug-second-slow-node-keeps-its-shards.md](bug-second-slow-node-keeps-its-shards.md): Of two nodes that are slow at once, one keeps its shards though the others have room.
 - [bug-stand-in-for-an-absent-home.md](bug-stand-in-for-an-absent-home.md): A stand-in's log grows beyond its `--max-bytes` while a home is down.
@@ -195,6 +196,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-checker-missed-a-late-departure.md](bug-checker-missed-a-late-departure.md): The simulator's wait for a probation left out a departure that came just after the last fault.
 - [bug-checker-missed-an-early-repeat.md](bug-checker-missed-an-early-repeat.md): The simulator's checker didn't count a repeat that arrived before its registration had committed.
 - [bug-checkpoint-back-after-accept-loss.md](bug-checkpoint-back-after-accept-loss.md): A checkpoint that came back after its loss was accepted left the replicas with different registries.
+- [bug-clean-status-before-a-check.md](bug-clean-status-before-a-check.md): Status passed before a restarted node had checked log files that changed while it was stopped.
 - [bug-clean-status-of-two-clusters.md](bug-clean-status-of-two-clusters.md): `status --check` passed though the nodes in `--addr` were two clusters.
 - [bug-clean-status-with-two-copies.md](bug-clean-status-with-two-copies.md): Status passed while records had only two copies, in three ways.
 - [bug-client-stays-with-an-unready-node.md](bug-client-stays-with-an-unready-node.md): The Go client stayed with a node that was not ready, where a new connection would have found another.

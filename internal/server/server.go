@@ -79,7 +79,7 @@ type Config struct {
 
 	// serverTLS and clientTLS come from Certs, and are nil without.
 	serverTLS, clientTLS func() *tls.Config
-	// certProblems is node.World.Problems.
+	// certProblems is for node.World.Problems.
 	certProblems func() []string
 }
 
@@ -191,7 +191,13 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		Budget: l.forwardedBudget,
 		Log:    c.Log,
 
-		Problems: c.certProblems, ClientLag: l.clientLag, RenewalLag: l.renewalLag, InTurns: l.timeInTurns, Background: l.background,
+		ClientLag: l.clientLag, RenewalLag: l.renewalLag, InTurns: l.timeInTurns, Background: l.background,
+		Problems: func() []string {
+			if c.certProblems == nil {
+				return store.Problems()
+			}
+			return append(store.Problems(), c.certProblems()...)
+		},
 		UnixSeconds: func() int64 { return time.Now().Unix() },
 	})
 	port, err := openPort(c, listener, l, peers, store)

@@ -90,6 +90,16 @@ func (d directory) lock() (io.Closer, error) {
 	return lock, nil
 }
 
+// isReal reports whether the directory is the operating system's, and not in a test's memory.
+func (d directory) isReal() bool {
+	f, err := d.fs.OpenDir(d.path)
+	if err != nil {
+		return true
+	}
+	defer f.Close()
+	return f.Fd() != vfs.InvalidFd
+}
+
 // make creates the directory and its parents, and syncs the names that it adds.
 func (d directory) make() error {
 	if _, err := d.fs.Stat(d.path); !errors.Is(err, fs.ErrNotExist) {

@@ -17,11 +17,13 @@ type env struct {
 	// earlier has the directories of which dir is the successor, if any (orphans.go).
 	earlier   []directory
 	patientFS vfs.FS
-	space     *space
-	logger    *slog.Logger
-	post      func(func())
-	onFail    func(error)
-	closing   chan struct{}
+	// hasFileTimes is unset if the files are not the operating system's (startcheck.go).
+	hasFileTimes bool
+	space        *space
+	logger       *slog.Logger
+	post         func(func())
+	onFail       func(error)
+	closing      chan struct{}
 	// running is unset inside Open and RenewIdentity, while the node isn't running.
 	running atomic.Bool
 

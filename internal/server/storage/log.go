@@ -46,6 +46,8 @@ type file struct {
 	created time.Time
 	// backfilled is set if this boot began the file for repair.
 	backfilled bool
+	// believed is set if load took the sidecar at its word, and saw no reason to doubt it.
+	believed bool
 	// contents belongs to the catalog's lock.
 	contents *contents
 
@@ -89,6 +91,7 @@ type recordLog struct {
 	dir     directory
 	catalog catalog
 	handles handles
+	doubted doubted
 	// floors is what Drop was last given.
 	floors atomic.Pointer[[]disk.Floor]
 	kept   atomic.Pointer[keptShards]
@@ -114,6 +117,7 @@ func openLog(e *env) (*recordLog, error) {
 	}
 	l := &recordLog{env: e, dir: dir}
 	l.catalog.init()
+	l.doubted.wake = newSignal()
 	l.handles = handles{dir: l.dir, mapAfter: l.mapAfter, open: make(map[string]*handle)}
 	// Backfilled records are only roughly in order of age, so smaller files keep
 	// them from outstaying their copies on the peers.
@@ -135,6 +139,7 @@ func openLog(e *env) (*recordLog, error) {
 	if err := inParallel(l.catalog.list(), l.load); err != nil {
 		return nil, err
 	}
+	l.doubtNewest()
 	return l, e.emptySpare(dir, l.reclaimFrom)
 }
 
@@ -161,6 +166,9 @@ func (l *recordLog) load(f *file) error {
 		err = fmt.Errorf("cut short, from %d bytes to %d", sum.End, size)
 	}
 	if err == nil {
+		if f.believed = l.hasStamp(f, l.stampFor(f)); !f.believed {
+			defer l.doubted.add(f)
+		}
 		l.catalog.replace(f, sum, size)
 		return nil
 	}
@@ -204,6 +212,7 @@ func (l *recordLog) saveSidecar(f *file, index *logfile.Index, logBytes int64) e
 		b, sum := index.Sidecar(f.salt)
 		err := l.dir.replace(f.sidecarName, b)
 		if err == nil {
+			l.setStamp(f, l.stampFor(f))
 			l.useIndex(f, nil, sum, logBytes)
 		}
 		if !isNoRoom(err) && !isNoDescriptor(err) {

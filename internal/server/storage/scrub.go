@@ -58,31 +58,49 @@ func (l *recordLog) damagedFirst() []*file {
 
 // paceScrub accounts for n bytes, and returns false if the Store is closing.
 func (e *env) paceScrub(n int) bool {
-	e.scrubbedBytes.Add(uint64(n))
-	return e.sleep(time.Duration(n) * time.Second / scrubBytesPerSecond)
+	return e.countScrubbed(n) && e.sleep(time.Duration(n)*time.Second/scrubBytesPerSecond)
 }
 
-// scrub checks that a file still has the batches that the catalog expects.
-func (l *recordLog) scrub(f *file, reader *fileReader) {
+// countScrubbed is paceScrub at full speed.
+func (e *env) countScrubbed(n int) bool {
+	e.scrubbedBytes.Add(uint64(n))
+	return !e.isClosing()
+}
+
+func (l *recordLog) scrub(f *file, reader *fileReader) { l.check(f, reader, l.paceScrub) }
+
+// check sees that a file still has the batches that the catalog expects. It reports
+// whether the catalog is now known to be right about it.
+func (l *recordLog) check(f *file, reader *fileReader, pace func(n int) bool) (checked bool) {
+	stamp := l.stampFor(f) // The check says nothing of a later change.
 	var want logfile.Extent
 	f.work.Lock()
 	generation, saved := f.generation, f.index == nil
 	l.catalog.inspect(f, func(c *contents) { want = c.Extent })
 	f.work.Unlock()
 
-	err := l.scrubBatches(f, reader, want, saved)
+	err := l.scrubBatches(f, reader, want, saved, pace)
 	if err == nil && saved {
 		var size int64
 		_, size, err = reader.checkSidecar(l.dir.onDevice(), f)
-		l.paceScrub(int(size))
+		pace(int(size))
 	}
 	if isUnreadable(err) && !l.isClosing() {
 		l.reindex(f, generation, err)
 	}
+	f.work.Lock()
+	defer f.work.Unlock()
+	if f.deleted || f.generation != generation {
+		return true
+	}
+	if err == nil && saved && !l.isClosing() {
+		l.setStamp(f, stamp)
+	}
+	return err == nil
 }
 
 // scrubBatches opens the file by name, since a handle would outlive its removal.
-func (l *recordLog) scrubBatches(f *file, reader *fileReader, want logfile.Extent, whole bool) error {
+func (l *recordLog) scrubBatches(f *file, reader *fileReader, want logfile.Extent, whole bool, pace func(n int) bool) error {
 	r, size, err := l.dir.onDevice().open(f.logName)
 	if err != nil {
 		if want.Intact == 0 {
@@ -94,7 +112,7 @@ func (l *recordLog) scrubBatches(f *file, reader *fileReader, want logfile.Exten
 	if !whole {
 		size = min(size, want.End)
 	}
-	return compareExtents(reader.Scan(pacedReader{r, l.env}, size, f.salt, func(logfile.Batch) {}), want)
+	return compareExtents(reader.Scan(pacedReader{r, l.env, pace}, size, f.salt, func(logfile.Batch) {}), want)
 }
 
 func compareExtents(found, want logfile.Extent) error {
@@ -104,10 +122,11 @@ func compareExtents(found, want logfile.Extent) error {
 	return nil
 }
 
-// A pacedReader reads at the scrub's rate, and not at all once the Store is closing.
+// A pacedReader reads at the rate that pace allows, and not at all once the Store is closing.
 type pacedReader struct {
-	r   io.ReaderAt
-	env *env
+	r    io.ReaderAt
+	env  *env
+	pace func(n int) bool
 }
 
 func (p pacedReader) ReadAt(b []byte, pos int64) (int, error) {
@@ -115,6 +134,6 @@ func (p pacedReader) ReadAt(b []byte, pos int64) (int, error) {
 		return 0, io.ErrClosedPipe
 	}
 	n, err := p.r.ReadAt(b, pos)
-	p.env.paceScrub(n)
+	p.pace(n)
 	return n, err
 }

@@ -28,7 +28,8 @@
 // items have goroutines of their own, so neither waits for the log. Package logfile has
 // the formats.
 //
-// Damage to the log has one cure, whether Open, a read or the scrub finds it:
+// Damage to the log has one cure, whether Open, a read, the scrub or the check
+// after a start (startcheck.go) finds it:
 // scan the file again, and let the batches that still check out be its index
 // (reindex, in log.go). What is lost thereby leaves Held, and the node copies it
 // from a peer like anything else that it lacks. Nothing is mended in place, and
@@ -86,6 +87,8 @@ type tuning struct {
 	// tick paces the janitor, and bounds the wait of a run that no Sync follows.
 	tick                  time.Duration
 	scrubDelay, scrubRest time.Duration
+	// startCheckBytes is how much of the newest log each start checks.
+	startCheckBytes int64
 	// A span that takes slowSpan to search was probably not in the page cache.
 	slowSpan time.Duration
 	// A search says how far it has got after longestSearch.
@@ -110,6 +113,8 @@ var defaultTuning = tuning{
 	longestSearch: 20 * time.Millisecond,
 	groupFiles:    256,
 	gatherBytes:   256 << 20,
+
+	startCheckBytes: 256 << 20,
 }
 
 // A Store is an open data directory. Besides the methods of disk.Disk, which
@@ -160,6 +165,7 @@ func open(o Options, t tuning) (*Store, error) {
 	if s.lock, err = s.dir.claim(); err != nil {
 		return nil, err
 	}
+	s.hasFileTimes = s.dir.isReal()
 	s.space.poll() // What load writes depends on whether the disk is full.
 	if err := s.load(); err != nil {
 		s.lock.Close()
@@ -173,6 +179,7 @@ func open(o Options, t tuning) (*Store, error) {
 	s.metadata = startPool(1)
 	s.backfiller = startPool(1)
 	s.background.Go(s.runJanitor)
+	s.background.Go(s.runStartCheck)
 	s.background.Go(s.runScrub)
 	s.background.Go(s.runRereader)
 	s.background.Go(s.records.runGrouper)
