@@ -248,6 +248,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-heirs-crowd-a-zone.md](bug-heirs-crowd-a-zone.md): Under `--max-bytes`, a removal could leave a shard's homes in too few zones for good.
 - [bug-hold-test-outlasted-its-leases.md](bug-hold-test-outlasted-its-leases.md): A test of holds made its calls one after another, and outlasted its own leases.
 - [bug-hold-told-late-after-its-verdict.md](bug-hold-told-late-after-its-verdict.md): A hold that had waited for its verdict was told too late.
+- [bug-holder-and-supervisor-killed-together.md](bug-holder-and-supervisor-killed-together.md): When both of a lock's `tideline` processes were killed, the command's children ran on.
 - [bug-holder-waits-for-a-handshake.md](bug-holder-waits-for-a-handshake.md): A holder that had to reconnect lost its lease while its TLS handshake waited.
 - [bug-holders-cut-off-in-two-steps.md](bug-holders-cut-off-in-two-steps.md): Holders that were cut off with a node lost their leases if the writer had lost that node earlier.
 - [bug-holders-cut-off-together.md](bug-holders-cut-off-together.md): Holders that were cut off together lost their leases, and a hold could last for ever, for all tenants.

@@ -6,6 +6,6 @@
 
 **Fix.** It leaves those out.
 
-**Test.** `TestAnotherClusterAtTheRetiredFoundersAddressesStopsNoMember`.
+**Test.** `TestAnotherClusterAtTheRetiredFoundersAddressesStopsNoMember`. With the tester's script no node exits.
 
 **Cost.** A directory that is started by mistake beside another cluster at its own retired addresses waits for its members, where it used to say that it is the wrong one. A node that has lost its Raft log has no map, and still needs the right `--join`.

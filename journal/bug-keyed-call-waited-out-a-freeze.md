@@ -6,6 +6,6 @@
 
 **Fix.** After a freeze of over 20 s, a node answers keyed calls with `UNAVAILABLE` for its next 5 s of running.
 
-**Test.** `TestANodeThatWasLongFrozenStoresNoKeyedCallThatHadWaited` (slow).
+**Test.** `TestANodeThatWasLongFrozenStoresNoKeyedCallThatHadWaited` (slow). The tester's script now stores none twice.
 
 **Cost.** Fresh keyed calls are turned away at that node for those 5 s too. A call that the network holds for minutes is still a new write, and so is one that was read before the freeze and has a timeout longer than it.

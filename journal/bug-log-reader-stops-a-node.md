@@ -6,6 +6,6 @@
 
 **Fix.** `serve` takes the signal. A goroutine writes the log, and a node waits at most 10 ms for a line, and not at all behind one that is late.
 
-**Test.** `TestANodeOutlivesTheReaderOfItsLog`.
+**Test.** `TestANodeOutlivesTheReaderOfItsLog`. The tester's script passes, in both forms.
 
 **Cost.** Beyond 4,096 waiting lines the rest are dropped, and a line of plain text then says how many. A crash loses those that wait.

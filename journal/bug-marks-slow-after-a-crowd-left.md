@@ -6,6 +6,6 @@
 
 **Fix.** It charges for no more marks than the session has watches.
 
-**Test.** `TestACrowdThatLeavesSlowsNoOtherWatchsMarks`.
+**Test.** `TestACrowdThatLeavesSlowsNoOtherWatchsMarks`. In the check's own case the longest silence is now 2.1 s.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** The format is 2, so a node refuses the old directory, and leaves it as it is.
 
-**Test.** `TestADirectoryOfTheFirstFormatIsRefusedAndLeftAsItIs`. No test notices a later change to those rules: a comment at `Map.Apply` says what it needs.
+**Test.** `TestADirectoryOfTheFirstFormatIsRefusedAndLeftAsItIs`. The tester's old directories are now refused. No test notices a later change to those rules: a comment at `Map.Apply` says what it needs.
 
 **Cost.** No cluster from before this can be upgraded in place, even one that would have replayed alike. It takes a backup and a restore.

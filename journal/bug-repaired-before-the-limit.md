@@ -6,6 +6,6 @@
 
 **Fix.** It always asks.
 
-**Test.** `TestRecordsThatWereRepairedBeforeThereWasALimitDoNotOutlastNewerOnes` gave up 12 of the newer events before.
+**Test.** `TestRecordsThatWereRepairedBeforeThereWasALimitDoNotOutlastNewerOnes` gave up 12 of the newer events before. With the tester's script all the old events now go first.
 
 **Cost.** One more round trip for each gap that is repaired.

@@ -135,6 +135,26 @@ func TestTheKernelEndsACommandWhoseSupervisorNeverRuns(t *testing.T) {
 	})
 }
 
+func TestTheKernelEndsACommandWhoseHolderAndSupervisorAreKilledTogether(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	for name, script := range map[string]string{"child": "worker", "daemon": "worker setsid", "terminal": "trap '' HUP; worker"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var terminal *os.File
+			if name == "terminal" {
+				_, terminal = openTerminal(t)
+			}
+			l := holdLock(t, c, name, "8s", script, terminal)
+			supervisor := l.pid(t, "supervisor")
+			check(t, l.holder.Process.Signal(syscall.SIGSTOP)) // So that it does nothing in between.
+			eventually(t, "the holder has stopped", func() bool { return stateOf(l.holder.Process.Pid) == "T" })
+			check(t, syscall.Kill(supervisor, syscall.SIGKILL))
+			l.expectWorkerToEndFirst(t)
+		})
+	}
+}
+
 // A process that is being traced can't finish dying. One that belongs to another user can't be killed at all.
 func TestALockIsKeptWhileItsCommandIsSlowToDie(t *testing.T) {
 	t.Parallel()

@@ -133,13 +133,14 @@ type fuses struct {
 	litAt      time.Duration
 	waking     fuse
 	groups     map[int]fuse // nil once they have been put out
+	tripwires  tripwires
 	stoppedJob bool
 }
 
 // newFuses lights the first ones. It must be called while the supervisor is still in the holder's job.
 // It gives the command a new group, unless that would take a terminal away from it.
 func newFuses(command *syscall.SysProcAttr, d deadline) (*fuses, error) {
-	f := &fuses{job: unix.Getpgrp(), waking: noFuse, groups: make(map[int]fuse)}
+	f := &fuses{job: unix.Getpgrp(), waking: noFuse, groups: make(map[int]fuse), tripwires: tripwires{}}
 	if terminal, err := os.OpenFile("/dev/tty", os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
 		terminal.Close()
 		f.groups[f.job] = noFuse
@@ -161,17 +162,20 @@ func newGroup() int {
 
 // follow looks for the command's groups until all fuses are put out.
 func (f *fuses) follow(command *os.Process) {
-	f.cover(groupsOf(command))
+	f.cover(groupsOf(command), nil)
 	go func() {
 		for pause, lit := firstSearchAfter, true; lit; pause = min(2*pause, searchEvery) {
 			time.Sleep(pause)
 			groups := groupsOf(command)
+			var inJob []int
 			for pid := range descendants {
 				if group, err := unix.Getpgid(pid); err == nil {
-					groups[group] = true
+					if groups[group] = true; group == f.job {
+						inJob = append(inJob, pid)
+					}
 				}
 			}
-			lit = f.cover(groups)
+			lit = f.cover(groups, inJob)
 		}
 	}()
 }
@@ -187,7 +191,8 @@ func groupsOf(p *os.Process) map[int]bool {
 }
 
 // cover keeps fuses for just these groups, since the id of one that has gone may be given to a stranger.
-func (f *fuses) cover(groups map[int]bool) (lit bool) {
+// Each has a tripwire too, but for the job, where the command's processes have one each.
+func (f *fuses) cover(groups map[int]bool, inJob []int) (lit bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.groups == nil {
@@ -199,11 +204,16 @@ func (f *fuses) cover(groups map[int]bool) (lit bool) {
 		}
 		return !groups[group]
 	})
+	owners := inJob
 	for group := range groups {
 		if old, known := f.groups[group]; !known || old == noFuse {
 			f.groups[group], _ = f.light(group) // If that goes on failing, so does moveTo.
 		}
+		if group != f.job {
+			owners = append(owners, -group)
+		}
 	}
+	f.tripwires.cover(owners)
 	if systemClock()-f.litAt > longestFuse/2 {
 		_ = f.relight() // The next search tries again.
 	}
@@ -265,6 +275,7 @@ func (f *fuses) putOut() {
 	for group, old := range f.groups {
 		f.retire(group, old)
 	}
+	f.tripwires.cover(nil)
 	if f.groups = nil; f.stoppedJob {
 		_ = syscall.Kill(-f.job, syscall.SIGCONT) // It may have been killed meanwhile.
 	}

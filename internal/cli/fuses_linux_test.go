@@ -190,7 +190,7 @@ func TestADistantDeadlineHasAFuseThatIsReplacedInTime(t *testing.T) {
 		t.Errorf("the fuse is %d ms long: %v", ms, err)
 	}
 	f.litAt -= longestFuse * 2 / 3
-	if f.cover(nil); f.waking == first || f.waking.putOut() {
+	if f.cover(nil, nil); f.waking == first || f.waking.putOut() {
 		t.Error("a fuse that has mostly burnt was not replaced")
 	}
 }
