@@ -632,6 +632,7 @@ type Write struct {
 	// With register: like known, but as of this attempt. An attempt that would replace an
 	// incarnation above it gets RETRY, with next. Its caller may have given it up while it
 	// was on its way, and registered anew. One that is still there sends it again.
+	// An update or a cursor likewise gives way to a later change of the same name.
 	Seen          *uint64 `protobuf:"varint,72,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

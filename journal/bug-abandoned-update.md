@@ -4,10 +4,15 @@
 
 **How it showed.** An independent tester of the registry found it. A node was frozen just as ten updates were sent to it. Their callers timed out, repeated them at another node, and then drained their instances there. The first node thawed, the old updates were stored, and those instances were no longer draining: from 0 to 30 of 100, on a busy machine. Saved cursors take the same way, but were not run.
 
-**Cause.** It seems that the node had already taken the call when it froze, and passed it on when it thawed. With the calls sent 300 ms after the freeze, none of 300 was undone. The writer can't tell such a write from a new one: only a [registration](bug-abandoned-registration.md) says how far its sender has seen the log.
+**Cause.** It seems that the node had already taken the call when it froze, and passed it on when it thawed. With the calls sent 300 ms after the freeze, none of 300 was undone. The writer couldn't tell such a write from a new one: only a [registration](bug-abandoned-registration.md) said how far its sender has seen the log.
 
 **What was tried.** The first guess was that the thawed node served the call before it read the cancellation behind it. So for half a second after a pause, it held each such call for 100 ms. Four runs still had 2 to 11 of 100 undone, and that was not kept.
 
-**What is left to try.** Updates and saved cursors could give way as registrations do. The writer would then need to know the offset and the producer of each one's last change.
+**Fixed in part.** Updates and saved cursors now give way as registrations do. The writer remembers the last change of each of its latest 1,024 names or more, and turns away an attempt whose sender had not seen it. The sender repeats it only if the call is still wanted (`registry/overwrites.go`).
+`TestAnUpdateThatWasGivenUpDoesNotUndoALaterOne` and `TestASavedCursorThatWasGivenUpDoesNotUndoALaterOne` failed before, and `TestASavedCursorIsNotOvertakenForEver` guards it. The tester's script then had 0 of 200 undone, against 20 of 100 just before.
 
-**Test.** `TestAnUpdateThatWasGivenUpDoesNotUndoALaterOne`, which is expected to fail.
+**Cost.** A write may take one more round trip if another client or node has just written that name, and those that contend for one name go one at a time.
+
+**What is left.** If the network holds a request up, and loses the close behind it, the node has just what it would from a new call, which must succeed. So no fix is possible in the cluster, as for a registration. Only a key or a condition from the caller could tell them apart, and these calls take neither.
+
+**Test.** `TestAnUpdateWhoseCallerLeftUnseenDoesNotUndoALaterOne`, which is expected to fail.

@@ -176,7 +176,7 @@ func (w *write) transmit(l *link, floor uint64) {
 	if !w.doubtful() && q.producer == nil {
 		b.Known = q.shard.known
 	}
-	if b.Register != nil {
+	if b.Register != nil || b.Update != nil || b.Cursor != nil {
 		b.Seen = new(q.shard.known)
 	}
 	q.shard.writer().writes++
@@ -246,7 +246,7 @@ func (q *writeQueue) refuseNewAppends(w *write, andLater bool) {
 	}
 }
 
-// overtaken reports whether a registration gave way to one that the session now knows of. The name is
+// overtaken reports whether a registry write gave way to one that the session now knows of. The name is
 // kept for it meanwhile. One that had to follow another write gets the same answer if it was only out of turn.
 func (w *write) overtaken(r *api.Response) bool {
 	return r.Code == api.Code_RETRY && w.body.After == 0 && w.body.Seen != nil && r.Next > *w.body.Seen

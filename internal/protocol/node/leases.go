@@ -87,6 +87,7 @@ func (s *shard) passOnLeases() {
 
 func (s *shard) takeUpLeases() {
 	s.leases, s.leasesEpoch = registry.NewLeases(s.table, s.node.host.Now(), s.node.config.Tuning.AwayAfter), s.Epoch()
+	s.leases.ForgetOverwrites(s.Applied())
 	s.writingSince, s.timersDue = s.Epoch(), 0
 	if s.Info().Open().Reason.IsHandover() && s.writersWord.reason == "" && s.writersWord.epoch+1 == s.Epoch() {
 		s.timersDue = s.writersWord.at + timing.LongestGap

@@ -62,6 +62,10 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 	if w.Register != nil && !w.IfAbsent && w.Seen != nil && s.givesWay(session, r, origin.Producer) {
 		return
 	}
+	target, overwrites := targetOf(w)
+	if overwrites && w.Seen != nil && s.waitsFor(target, session, r, origin.Producer) {
+		return
+	}
 	if code := s.pushBack(w, token); code != api.Code_OK {
 		s.turnAway(session, r, code)
 		return
@@ -94,6 +98,8 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 	}
 	if change.Refusal != api.Code_OK {
 		change.Kind, change.Data = record.Refused, []byte{byte(change.Refusal)}
+	} else if overwrites {
+		s.leases.NoteOverwrite(target, origin.Producer, s.Next())
 	}
 	if change.Refusal == api.Code_STATE_FULL {
 		key = nil // The key stays free, so that a repeat succeeds once there is room.
@@ -114,6 +120,27 @@ func (s *shard) givesWay(session *Session, r *api.Request, producer uint64) bool
 		return false
 	}
 	return true
+}
+
+func targetOf(w *api.Write) (t registry.Target, overwrites bool) {
+	switch {
+	case w.Update != nil:
+		return registry.InstanceTarget(w.Update.Service, w.Update.Instance), true
+	case w.Cursor != nil:
+		return registry.CursorTarget(w.Name), true
+	}
+	return t, false
+}
+
+// waitsFor is givesWay for an update or a saved cursor.
+func (s *shard) waitsFor(t registry.Target, session *Session, r *api.Request, producer uint64) bool {
+	claimed, overtaken := s.leases.MustWait(t, producer, *r.Write.Seen, s.node.host.Now())
+	if claimed {
+		session.fail(r, api.Code_RETRY, "another write to the name goes first")
+	} else if overtaken {
+		session.Send(&api.Response{Id: r.Id, Code: api.Code_RETRY, Next: uint64(s.Applied()), Message: "the name may just have been written"})
+	}
+	return claimed || overtaken
 }
 
 func (s *shard) appendEvents(w *api.Write, origin record.Origin, key *record.Key, answer func(shardlog.Outcome)) {

@@ -20,6 +20,8 @@ type Leases struct {
 	table    *Table
 	proposed map[Key]proposal
 	claims   map[Key]claim
+	// overwrites has the latest updates and saved cursors. See overwrites.go.
+	overwrites overwrites
 	// arrived has when each registration that is not committed yet reached the writer.
 	arrived map[record.Offset]time.Duration
 	// projected is the room that the table will use. See room.go.

@@ -1,12 +1,14 @@
 package stories
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -47,9 +49,6 @@ func TestARegistrationWhoseCallerLeftUnseenDoesNotReplaceItsRetry(t *testing.T) 
 
 // The first node has passed the update on when its caller gives up.
 func TestAnUpdateThatWasGivenUpDoesNotUndoALaterOne(t *testing.T) {
-	if knownbug.Expect(t, "abandoned-update", "the update that was given up came after the later one") {
-		return
-	}
 	s := begin(t, sim.Config{})
 	_, forwarder, _ := s.cast()
 	gateway := s.NewGatewayOf(forwarder)
@@ -63,6 +62,64 @@ func TestAnUpdateThatWasGivenUpDoesNotUndoALaterOne(t *testing.T) {
 	s.Run(time.Second)
 	changes := s.client.ReadAll(0, &api.Filter{Kind: api.Filter_SHARD})
 	s.expect(changes[len(changes)-1].Offset == later.Response.Offset, "the update that was given up came after the later one")
+}
+
+func TestASavedCursorThatWasGivenUpDoesNotUndoALaterOne(t *testing.T) {
+	for name, others := range map[string]int{"at once": 0, "when the writer has forgotten the name": 2100} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			_, forwarder, _ := s.cast()
+			gateway := s.NewGatewayOf(forwarder)
+			gateway.Append(orders, "connected").Must()
+			save := func(c *sim.Client, name, cursor string) *sim.Op {
+				return c.Write(&api.Write{Name: name, Cursor: []byte(cursor)})
+			}
+
+			delayed := s.Hold(all(from(forwarder), inLane(peer.ForwardedWrites)))
+			gateway.Timeout = 100 * time.Millisecond
+			save(gateway, "reader", "old").Wait()
+			later := save(s.client, "reader", "new")
+			for i := range others {
+				later = save(s.client, fmt.Sprint("other", i), "new")
+			}
+			later.Must()
+			delayed.Release()
+			s.Run(time.Second)
+			s.expect(s.Writer(0).Applied(0) == record.Offset(later.Response.Offset+1), "the cursor that was given up came after the later one")
+		})
+	}
+}
+
+func TestASavedCursorIsNotOvertakenForEver(t *testing.T) {
+	s := begin(t, sim.Config{})
+	_, forwarder, _ := s.cast()
+	save := func(c *sim.Client) *sim.Op { return c.Write(&api.Write{Name: "reader", Cursor: []byte("here")}) }
+	save(s.client).Must()
+	rare := save(s.NewGatewayOf(forwarder))
+	for began := s.Now(); !rare.Done; s.Run(time.Millisecond) {
+		s.expect(s.Now()-began < time.Second, "it has waited a second")
+		save(s.client)
+	}
+	rare.Must()
+}
+
+// A partition has hidden from the first node that its caller has gone, so the call looks like a new one.
+func TestAnUpdateWhoseCallerLeftUnseenDoesNotUndoALaterOne(t *testing.T) {
+	if knownbug.Expect(t, "abandoned-update", "the update that was given up came after the later one") {
+		return
+	}
+	s := begin(t, sim.Config{})
+	_, forwarder, _ := s.cast()
+	gateway := s.NewGatewayOf(forwarder)
+	registration := gateway.Register(billing, "a", time.Minute).Must()
+
+	delayed := s.Hold(all(from(forwarder), inLane(peer.ForwardedWrites)))
+	gateway.Update(registration)
+	s.Run(100 * time.Millisecond)
+	later := s.client.Update(registration).Must()
+	delayed.Release()
+	s.Run(time.Second)
+	s.expect(s.Writer(0).Applied(0) == record.Offset(later.Response.Offset+1), "the update that was given up came after the later one")
 }
 
 // The new process has not heard of the name's holder, and its first attempt is lost with the writer.
