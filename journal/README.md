@@ -202,6 +202,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-client-stays-with-an-unready-node.md](bug-client-stays-with-an-unready-node.md): The Go client stayed with a node that was not ready, where a new connection would have found another.
 - [bug-client-tests-shared-a-port.md](bug-client-tests-shared-a-port.md): The client's tests sometimes lost a port.
 - [bug-command-outlived-its-lock.md](bug-command-outlived-its-lock.md): The command of `register --if-absent` could run on after its lock was free.
+- [bug-crash-broke-up-a-crowd.md](bug-crash-broke-up-a-crowd.md): A writer's crash during a rack outage evicted holders that were being held as a crowd.
 - [bug-crowd-of-subscriptions.md](bug-crowd-of-subscriptions.md): One token's subscriptions could make a turn so long that other nodes took the node for silent.
 - [bug-crowd-of-tls-callers.md](bug-crowd-of-tls-callers.md): With TLS, a crowd of callers that reconnected together never got back in.
 - [bug-cursor-ahead-of-its-consumer.md](bug-cursor-ahead-of-its-consumer.md): A named watch saved its cursor beyond what its consumer had handled.
@@ -252,6 +253,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-holder-waits-for-a-handshake.md](bug-holder-waits-for-a-handshake.md): A holder that had to reconnect lost its lease while its TLS handshake waited.
 - [bug-holders-cut-off-in-two-steps.md](bug-holders-cut-off-in-two-steps.md): Holders that were cut off with a node lost their leases if the writer had lost that node earlier.
 - [bug-holders-cut-off-together.md](bug-holders-cut-off-together.md): Holders that were cut off together lost their leases, and a hold could last for ever, for all tenants.
+- [bug-holders-cut-off-with-a-drained-node.md](bug-holders-cut-off-with-a-drained-node.md): Holders that were cut off with a drained node lost their leases.
 - [bug-holders-that-follow-a-node.md](bug-holders-that-follow-a-node.md): Holders lost their leases if they were cut off a moment after their node, or renewed seldom.
 - [bug-http-ignored-a-meta-filter.md](bug-http-ignored-a-meta-filter.md): HTTP ignored a `meta` filter whose key had a bracket, and listed every instance.
 - [bug-http-ignored-the-body-of-a-get.md](bug-http-ignored-the-body-of-a-get.md): HTTP ignored the body of a GET.

@@ -8,7 +8,7 @@
 
 **What was tried.** Wherever the two runs do differ, the leases are [now held](bug-holders-cut-off-together.md): if a node goes out of reach too, if ten or more clients of the tenant fall silent on all the writers together, or if none of its ten or more is heard. A lower number would only move the line, and keep more of the dead. The same argument covers a crowd that is within the usual rate of silence, and one that stays away for longer than its hold.
 
-It also covers a rack of ten or more whose TTLs differ widely. Its short leases run out while fewer than ten of its clients have missed a renewal. So may the first leases of a rack of just ten that fails over some seconds.
+It also covers a rack of ten or more whose TTLs differ widely. Its short leases run out while fewer than ten of its clients have missed a renewal. So may the first leases of a rack of just ten that fails over some seconds, or whose silence a writer forgets by crashing before the crowd has been seen.
 
 Promise 38 has no such exceptions, nor these two. A lease that was never renewed makes no client count, or every caller that registers and never means to renew would cause a hold. And each tenant is counted by itself, or one token could make up clients and keep another's dead.
 

@@ -154,8 +154,8 @@ func (n *Node) takeAttendance(now time.Duration) (members []registry.Member, abs
 		a, isDrained := n.attendanceOf(m.ID), drained(n.host.Map, m.Member)
 		inReach := a.update(m, now)
 		members = append(members, registry.Member{InReach: inReach, Near: m.Near, Drained: isDrained, HeardAt: a.heardAt})
-		// A node that was stopped or drained has gone by plan, and has taken no holder with it.
-		unplanned := !isDrained && !m.Stopped
+		// A node that was stopped has gone by plan, and has taken no holder with it. A drained one still has clients.
+		unplanned := !m.Stopped
 		a.followDetour(a.absence.By == 0, !inReach && n.hasDetour(view, m.ID, now), now)
 		for _, absence := range []registry.Absence{a.absence, a.stranded} {
 			if absence.By != 0 && unplanned && m.State != shardmap.Away && now-absence.By < n.config.Tuning.AwayAfter {

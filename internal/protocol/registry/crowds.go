@@ -74,11 +74,16 @@ type census struct {
 	// The rest is for reports.go: some of each kind by name, and whether all writers together have a crowd of them.
 	namedFresh, namedStragglers []uint64
 	freshInAll, stragglersInAll bool
+	// stragglersElsewhere is whether another writer has any.
+	stragglersElsewhere bool
 }
 
 func (n *tenant) hasFreshCrowd(now time.Duration) bool {
 	return n.surging || n.freshInAll || now < n.toldFreshUntil
 }
+
+// hasStragglers reports whether some of a crowd are still silent, though they may be too few to be held.
+func (n *tenant) hasStragglers() bool { return n.stragglers > 0 || n.stragglersElsewhere }
 
 // holdsCrowd reports whether the leases that fell silent in a crowd are still held.
 func (n *tenant) holdsCrowd(now time.Duration) bool {
@@ -122,16 +127,16 @@ func (e *Evidence) Weigh(shards []*Leases, now time.Duration) {
 	if e.anyMissed {
 		e.countSilent(shards, missed, now)
 	}
-	anyFresh := false
+	anyToJoin := false
 	for family, n := range e.tenants {
 		n.learn(now)
 		n.pool(now)
-		anyFresh = anyFresh || n.hasFreshCrowd(now)
+		anyToJoin = anyToJoin || n.hasFreshCrowd(now) || n.hasStragglers()
 		if n.leases == 0 && n.usual < 1 {
 			delete(e.tenants, family)
 		}
 	}
-	if anyFresh {
+	if anyToJoin {
 		e.markCrowds(shards, now)
 	}
 }
@@ -207,9 +212,15 @@ func (e *Evidence) countSilent(shards []*Leases, suspects map[client]suspect, no
 
 // markCrowds also marks leases that have missed no renewal yet, since they may be cut off
 // too. Those that aren't lose the mark when they are renewed.
+//
+// A writer that crashes takes its marks with it. So a lease that the next one never hears joins what is left of a crowd.
 func (e *Evidence) markCrowds(shards []*Leases, now time.Duration) {
 	eachLease(shards, func(t *lease, _ bool) {
-		if e.tenants[t.client.family].hasFreshCrowd(now) && t.age(now) <= term(t.ttl) {
+		n := e.tenants[t.client.family]
+		if t.age(now) > term(t.ttl) {
+			return
+		}
+		if n.hasFreshCrowd(now) || t.basis == guessed && t.missed(now) && n.hasStragglers() {
 			t.inCrowd = true
 		}
 	})

@@ -495,3 +495,25 @@ func TestAHolderThatMissesTheGapBetweenTwoOutagesKeepsItsLease(t *testing.T) {
 		}
 	}
 }
+
+// No writer has ten of the rack's clients, and nor have the four that don't crash.
+func TestACrowdIsStillHeldAfterOneOfItsWritersHasCrashed(t *testing.T) {
+	for crashAt := 8 * sec; crashAt < 28*sec; crashAt += 2 * sec {
+		c := startCluster(1, 100, 0)
+		rack := c.holders[:11]
+		for i, h := range rack {
+			h.shard = c.shards[i%len(c.shards)]
+		}
+		c.run(20 * sec)
+		for _, h := range rack {
+			h.cutOffFrom, h.cutOffTo = c.now, c.now+29*sec
+		}
+		c.run(crashAt)
+		crashed := c.shards[0]
+		crashed.Leases, c.evidence[0] = NewLeases(crashed.Leases.table, c.now, crashed.doubt.limit), Evidence{}
+		rack[0].hasGiven = true
+		if c.run(50 * sec); c.lost > 0 || crashed.Leases.table.Get(Key{"s", rack[0].in.Instance}) != nil {
+			t.Errorf("with a crash after %v, %d live leases expired, and a dead one was %v late", crashAt, c.lost, c.latest)
+		}
+	}
+}

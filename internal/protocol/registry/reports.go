@@ -74,6 +74,7 @@ func (n *tenant) pool(now time.Duration) {
 			continue
 		}
 		usual, fresh, stragglers = usual+r.Usual, append(fresh, r.Fresh...), append(stragglers, r.Stragglers...)
+		n.stragglersElsewhere = n.stragglersElsewhere || len(r.Stragglers) > 0
 		n.longestElsewhere = max(n.longestElsewhere, r.LongestTTL)
 	}
 	n.freshInAll = isCrowd(countDistinct(fresh), float64(usual)/1000)

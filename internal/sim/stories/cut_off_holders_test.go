@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/sim"
 )
@@ -287,4 +289,29 @@ func TestAHolderThatFollowsANodeIntoAPartitionMuchLaterKeepsItsLease(t *testing.
 		return
 	}
 	newStory(t, sim.Config{}).loseANodeAndThenTheWay(ttl, 30*time.Second)
+}
+
+func TestAHolderThatIsCutOffWithADrainedNodeKeepsItsLease(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4})
+	drained := s.Others(s.Voters()...)[0]
+	s.insist(&api.Admin{Drain: drained.Addr}, func() bool { return s.state(drained) == shardmap.Draining })
+	s.Settle()
+	machines := s.machines(1, ttl, 0)
+	s.Isolate(drained)
+	s.cutMachines(machines, 3*ttl, s.Others(drained)...)
+	s.expectNoExpiry()
+}
+
+// All that reaches the writer is the same as if the holder had died while the node was stopped.
+func TestAHolderWhoseNodeStartsInsideAPartitionKeepsItsLease(t *testing.T) {
+	if knownbug.Expect(t, "holders-cut-off-long-after-a-node", `: 1 live leases expired`) {
+		return
+	}
+	s := newStory(t, sim.Config{})
+	machines, with := s.machines(1, ttl, 0), s.Others(s.Writer(0))[0]
+	with.Stop()
+	s.Isolate(with)
+	with.Start()
+	s.cutMachines(machines, 3*ttl, s.Others(with)...)
+	s.expectNoExpiry()
 }
