@@ -211,6 +211,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-damaged-file-went-with-another-shard.md](bug-damaged-file-went-with-another-shard.md): A file that could not be read was deleted when another node's limit trimmed a busy shard.
 - [bug-damaged-file-went-with-released-records.md](bug-damaged-file-went-with-released-records.md): A file that could not be read might be deleted before it was repaired.
 - [bug-damaged-leftover-checkpoint.md](bug-damaged-leftover-checkpoint.md): One damaged checkpoint that nothing replaced made `vouch` useless after every power cut.
+- [bug-damaged-sidecar-was-a-loss.md](bug-damaged-sidecar-was-a-loss.md): A damaged sidecar counted as lost records, and two of them stopped every shard.
 - [bug-damaged-tail-on-two-disks.md](bug-damaged-tail-on-two-disks.md): An epoch was closed without its last records, though two of its disks were known to be bad.
 - [bug-dead-lane-of-renewals.md](bug-dead-lane-of-renewals.md): A gateway's holder lost its lease when the writer's lane of renewals was dead from every node.
 - [bug-dead-lanes.md](bug-dead-lanes.md): One dead lane between two nodes stopped a shard, and nothing named it.
@@ -303,6 +304,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-release-was-never-taken-back.md](bug-release-was-never-taken-back.md): A node that was no home could delete its copy long after a home had lost its own.
 - [bug-removal-of-last-copies.md](bug-removal-of-last-copies.md): `node remove` dropped running nodes that held the last copies.
 - [bug-removed-by-an-old-map.md](bug-removed-by-an-old-map.md): `node remove` said "is removed" on the word of a map from before the member had joined.
+- [bug-removed-log-directory.md](bug-removed-log-directory.md): A node did not notice that `log/` was gone.
 - [bug-removed-unbeknown.md](bug-removed-unbeknown.md): A voter could be removed unbeknown to another, and its address and one old disk then forked the map.
 - [bug-renew-many-holds-up-a-stop.md](bug-renew-many-holds-up-a-stop.md): A node that was serving `RenewMany` took 30 s to exit after SIGTERM.
 - [bug-renewal-keeps-to-a-link-that-looks-well.md](bug-renewal-keeps-to-a-link-that-looks-well.md): The Go client lost leases while it kept to a link that looked well.

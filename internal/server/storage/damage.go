@@ -72,6 +72,7 @@ func (e *env) reportDamage(path string, why error) error {
 }
 
 // cureDamage reports damage, and then runs cure, which must not wait for room.
+// The path is a sidecar's only if its log file has lost nothing.
 func (e *env) cureDamage(path string, why error, cure func() error) error {
 	e.damage.Add(1)
 	e.logger.Warn("found damage on the disk", "file", path, "error", why)
@@ -81,7 +82,7 @@ func (e *env) cureDamage(path string, why error, cure func() error) error {
 	// Until the cure has shown what is lost, the node may think that nothing is, and ask
 	// for the damage to be cleared. A second finding makes that request out of date.
 	defer e.sound.note()
-	if strings.HasPrefix(path, e.dir.join(logDir)) {
+	if strings.HasPrefix(path, e.dir.join(logDir)) && !strings.HasSuffix(path, sidecarSuffix) {
 		e.sound.inLog.Store(true)
 		if err := e.dir.remove(soundLogName); err != nil {
 			return err

@@ -130,7 +130,7 @@ func openLog(e *env) (*recordLog, error) {
 		if id, ok := parseFileName(name, logSuffix); ok {
 			l.catalog.addFile(newFile(id))
 		} else if isOrphanSidecar(name, names) {
-			if err := l.cureDamage(l.dir.join(name), errLogMissing, func() error { return l.dir.remove(name) }); err != nil {
+			if err := l.cureDamage(l.dir.join(strings.TrimSuffix(name, sidecarSuffix)+logSuffix), errLogMissing, func() error { return l.dir.remove(name) }); err != nil {
 				return nil, err
 			}
 		}
@@ -162,7 +162,8 @@ func (l *recordLog) load(f *file) error {
 	reader := fileReaders.Get().(*fileReader)
 	defer fileReaders.Put(reader)
 	sum, err := reader.summary(l.dir, f)
-	if err == nil && size < sum.End {
+	cutShort := err == nil && size < sum.End
+	if cutShort {
 		err = fmt.Errorf("cut short, from %d bytes to %d", sum.End, size)
 	}
 	if err == nil {
@@ -182,6 +183,8 @@ func (l *recordLog) load(f *file) error {
 	save := func() error { return l.saveSidecar(f, index, size) }
 	// After a crash, a missing sidecar and a torn last batch are to be expected.
 	switch {
+	case !errors.Is(err, fs.ErrNotExist) && !cutShort && scanErr == nil && size > 0 && index.Intact == size:
+		return l.cureDamage(l.dir.join(f.sidecarName), err, save)
 	case !errors.Is(err, fs.ErrNotExist):
 		return l.cureDamage(l.dir.join(f.logName), err, save)
 	case scanErr != nil || index.Intact < index.End:
@@ -275,8 +278,14 @@ func (l *recordLog) reindex(f *file, generation int, why error) {
 func (l *recordLog) takeScan(f *file, index *logfile.Index, size int64, why error) {
 	l.rememberEnds(f)
 	f.generation++
+	damaged := f.logName
+	l.catalog.inspect(f, func(c *contents) {
+		if c.Extent == index.Extent && index.Intact == index.End {
+			damaged = f.sidecarName // Or a read failed, but only once.
+		}
+	})
 	l.attempt(func() error {
-		return l.cureDamage(l.dir.join(f.logName), why, func() error { return l.saveSidecar(f, index, size) })
+		return l.cureDamage(l.dir.join(damaged), why, func() error { return l.saveSidecar(f, index, size) })
 	})
 }
 

@@ -146,14 +146,14 @@ func (m *machine) eventually(what string, cond func() bool) {
 
 func (m *machine) root() directory { return directory{m.fs, m.dir} }
 
-// files returns the paths, from the data directory, of a subdirectory's files.
+// files returns the paths, from the data directory, of a subdirectory's files, but for the log's marker.
 func (m *machine) files(sub, suffix string) (paths []string) {
 	names, err := m.fs.List(m.root().join(sub))
 	if err != nil {
 		m.t.Fatal(err)
 	}
 	for _, name := range names {
-		if strings.HasSuffix(name, suffix) {
+		if strings.HasSuffix(name, suffix) && name != markerName {
 			paths = append(paths, m.fs.PathJoin(sub, name))
 		}
 	}

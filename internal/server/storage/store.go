@@ -11,6 +11,8 @@
 //	log/N-SALT.log          records of all shards; N orders the files by their records' age
 //	log/N-SALT.idx          the sidecar: the index of a closed log file
 //	log/N-SALT.names        a filter of the names in a group of log files (groups.go)
+//	log/marker, log-has-marker
+//	                        show that log/ has not been emptied (marker.go)
 //	checkpoints/SHARD.ckpt  each shard's checkpoint, and perhaps a spare (checkpoint.go)
 //	raft/                   the epoch store's Raft items, in Pebble
 //	log.spare/, checkpoints.spare/
@@ -202,8 +204,18 @@ func (s *Store) load() (err error) {
 	if s.identity, err = openIdentity(s.env); err != nil {
 		return err
 	}
+	if s.Identity().Cluster != 0 {
+		if err := s.checkLogDirectory(); err != nil {
+			return err
+		}
+	}
 	if s.records, err = openLog(s.env); err != nil {
 		return err
+	}
+	if s.records.dir.path == s.dir.join(logDir) { // Otherwise it can't be listed, and is left alone.
+		if err := s.markLogDirectory(); err != nil {
+			return err
+		}
 	}
 	if err := s.records.reclaim(s.Identity().Cluster); err != nil {
 		return err

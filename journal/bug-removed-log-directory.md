@@ -1,0 +1,13 @@
+# A node did not notice that `log/` was gone
+
+**How it showed.** An independent review of [the fix for two damaged disks](bug-damaged-tail-on-two-disks.md) removed `log/` on the only two nodes that had some acknowledged events. Status passed, reads left those events out, and new appends got their offsets.
+
+**Cause.** A start made the directory again, with no finding.
+
+**Fix.** For a member, a missing `log/` is a loss of records. So is one that has been emptied, which an empty file in it shows (`storage/marker.go`). A log file that is removed with its sidecar, or before it has one, is still not noticed at a start: that disk is like an old copy.
+
+**Tests.** `TestRecordsThatGoWithTheirSidecarAreALoss` failed before, in both cases. `TestALogFromBeforeItsMarkersIsNoLoss` is for older directories.
+
+**A changed test.** The storage tests' list of a directory's files leaves out the marker, since three wait for `log/` to hold nothing else.
+
+**Cost.** Two empty files in the data directory.
