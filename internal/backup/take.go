@@ -22,6 +22,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -44,9 +45,18 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 	if err := send(&api.BackupPart{Part: &api.BackupPart_Header_{Header: header}}); err != nil {
 		return err
 	}
+	firstPages, err := t.horizons(ctx)
+	if err != nil {
+		return err
+	}
 	// Cursors go first, so that none points past the events that are read afterwards.
 	if err := t.cursors(ctx); err != nil {
 		return fmt.Errorf("reading the saved cursors: %w", err)
+	}
+	for _, page := range firstPages {
+		if err := send(&api.BackupPart{Part: &api.BackupPart_Page_{Page: page}}); err != nil {
+			return err
+		}
 	}
 	if err := t.shards(ctx); err != nil {
 		return err
@@ -59,6 +69,29 @@ type taking struct {
 	cluster client.Cluster
 	send    func(*api.BackupPart) error
 	events  uint64
+}
+
+// horizons notes where each shard begins, so that whatever retention removes from then on shows.
+// It asks all at once, since one that is down would keep the others' from being noted in time.
+func (t *taking) horizons(ctx context.Context) (pages []*api.BackupPart_Page, _ error) {
+	horizons, errs := make([]uint64, t.cluster.Shards), make([]error, t.cluster.Shards)
+	var reading sync.WaitGroup
+	for id := range horizons {
+		reading.Go(func() {
+			page, err := t.client.ReadShard(ctx, uint32(id), client.ReadOptions{Limit: 1, IncludeUnsure: true})
+			horizons[id], errs[id] = page.Horizon, err
+		})
+	}
+	reading.Wait()
+	for id, err := range errs {
+		if _, gap := errors.AsType[*client.GapError](err); gap {
+			continue // It begins with a loss, and its first page will say where.
+		} else if err != nil {
+			return nil, fmt.Errorf("reading shard %d: %w", id, err)
+		}
+		pages = append(pages, &api.BackupPart_Page{Shard: uint32(id), Horizon: horizons[id]})
+	}
+	return pages, nil
 }
 
 func (t *taking) cursors(ctx context.Context) error {
@@ -95,7 +128,6 @@ const lastTries = 3
 func (t *taking) shards(ctx context.Context) error {
 	shards := make([]takingShard, t.cluster.Shards)
 	for id := range shards {
-		// Every horizon is noted before any copying, so that whatever retention removes meanwhile shows.
 		shards[id] = takingShard{id: uint32(id), end: unknownEnd}
 		if err := t.findEnds(ctx, &shards[id]); err != nil {
 			return fmt.Errorf("reading shard %d: %w", id, err)

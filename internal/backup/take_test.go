@@ -1,0 +1,57 @@
+package backup
+
+import (
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/session"
+)
+
+// A trimmingNode has one shard of two records. It loses the first to its limit at a time,
+// and gives the saved cursors only after that, as if they had waited for a shard that was down.
+type trimmingNode struct {
+	answers chan *api.Response
+	trimsAt time.Time
+}
+
+func (n *trimmingNode) Send(r *api.Request) {
+	answer, trimmed := &api.Response{Id: r.Id}, time.Now().After(n.trimsAt)
+	switch {
+	case r.Hello != nil:
+		answer.Routes = &api.Routes{Cluster: 1, Version: 1, ShardCount: 1, Nodes: []string{"node:1"}, Shards: []*api.Route{{Epoch: 1, Replicas: []uint32{0}}}}
+	case r.Lookup != nil && !trimmed:
+		answer.Code = api.Code_RETRY
+	case r.Scan != nil:
+		if answer.Next, answer.End = 2, 2; trimmed {
+			answer.Horizon = 1
+		}
+	}
+	n.answers <- answer
+}
+
+func (n *trimmingNode) Receive() ([]*api.Response, error) {
+	if answer, open := <-n.answers; open {
+		return []*api.Response{answer}, nil
+	}
+	return nil, io.EOF
+}
+
+func (n *trimmingNode) Close() { close(n.answers) }
+
+func TestWhatIsTrimmedWhileABackupWaitsForTheCursorsHasOvertakenIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, err := client.NewLocal(client.Config{Addrs: []string{"node:1"}}, func() session.LocalConn {
+			return &trimmingNode{make(chan *api.Response, 16), time.Now().Add(time.Second)}
+		})
+		check(t, err)
+		defer c.Close()
+		var contents Contents
+		if check(t, Take(t.Context(), c, contents.add)); contents.Overtaken != 1 {
+			t.Error("the backup passes for complete")
+		}
+	})
+}
