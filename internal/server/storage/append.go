@@ -141,6 +141,7 @@ func (a *appender) writeTestBlock() {
 		return
 	}
 	defer f.Close()
+	setMode(f, fileMode)
 	if _, err := f.WriteAt(make([]byte, 4096), 0); err == nil {
 		_ = f.SyncData()
 	}

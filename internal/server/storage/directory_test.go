@@ -58,6 +58,7 @@ func TestOnlyTheNodesUserCanReadItsData(t *testing.T) {
 	m.await(func(done func()) { m.store.SaveRaft([]byte("tokens"), false, done) })
 	m.await(func(done func()) { m.store.SaveCheckpoint(0, 3, []byte("state"), done) })
 	disktest.NewLog(1).Fill(t, m, 50)
+	m.store.appender.writeTestBlock()
 	m.must(os.Chmod(m.root().join(logDir), 0o755)) // As a careless copy leaves it.
 	m.restart()
 	m.must(filepath.Walk(m.dir, func(path string, info fs.FileInfo, err error) error {
