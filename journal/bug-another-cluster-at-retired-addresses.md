@@ -4,8 +4,9 @@
 
 **Cause.** A node stops if most of the nodes in `--join` are of another cluster, since its directory is then the wrong one. That counted addresses which its own map had given up.
 
-**Fix.** It leaves those out.
+**Fix.** Another cluster there no longer counts against the directory, nor does any while the node has no map to judge by.
+A first version left such addresses out of the total too, so that one foreign answer became a majority. An independent tester of the fix found that, and the node without a map.
 
 **Test.** `TestAnotherClusterAtTheRetiredFoundersAddressesStopsNoMember`. With the tester's script no node exits.
 
-**Cost.** A directory that is started by mistake beside another cluster at its own retired addresses waits for its members, where it used to say that it is the wrong one. A node that has lost its Raft log has no map, and still needs the right `--join`.
+**Cost.** A directory that is started by mistake beside another cluster at its own retired addresses waits for its members, where it used to say that it is the wrong one. A node that was down while the founders retired still needs the right `--join`.

@@ -171,11 +171,11 @@ func (s *Store) checkCluster() {
 	var theirs uint64
 	for _, addr := range s.Join {
 		a, ok := s.answers[addr]
-		if addr == s.host.From.Addr || ok && a.from.Node == s.host.ID() || s.isGivenUp(addr) {
+		if addr == s.host.From.Addr || ok && a.from.Node == s.host.ID() {
 			continue
 		}
 		others++
-		if ok && s.foreign(a.from) {
+		if ok && s.foreign(a.from) && s.mayBeOurs(addr) {
 			foreign, theirs = foreign+1, a.from.Cluster
 		}
 	}
@@ -186,14 +186,15 @@ func (s *Store) checkCluster() {
 	}
 }
 
-// isGivenUp reports whether an operator has removed the last member at addr, which is then anybody's.
-func (s *Store) isGivenUp(addr string) bool {
+// mayBeOurs is false if an operator has removed the last member at addr, which is then anybody's.
+// A node that has lost its map can't tell, and waits for its cluster to call.
+func (s *Store) mayBeOurs(addr string) bool {
 	m := s.host.Map
 	if m == nil {
 		return false
 	}
 	_, taken := m.MemberAt(addr)
-	return m.Knows(addr) && !taken && !slices.Contains(m.Vacancies(), addr)
+	return taken || !m.Knows(addr) || slices.Contains(m.Vacancies(), addr)
 }
 
 func (s *Store) joinProblem() string {

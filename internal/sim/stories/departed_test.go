@@ -24,26 +24,45 @@ func (s *story) retire(n *sim.Node) {
 }
 
 func TestAnotherClusterAtTheRetiredFoundersAddressesStopsNoMember(t *testing.T) {
-	s := begin(t, sim.Config{})
-	founders := slices.Clone(s.Nodes)
-	member, _, _ := s.AddNode(), s.AddNode(), s.AddNode()
-	s.Settle()
-	for _, n := range founders {
-		s.retire(n)
+	for name, c := range map[string]struct {
+		retired, foreign int
+		losesRaftLog     bool
+	}{
+		"at all three":                 {retired: 3},
+		"at one that is not removed":   {retired: 2, foreign: 2},
+		"and it has lost its Raft log": {retired: 3, losesRaftLog: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			founders := slices.Clone(s.Nodes)
+			member, _, _ := s.AddNode(), s.AddNode(), s.AddNode()
+			s.Settle()
+			for _, n := range founders[:c.retired] {
+				s.retire(n)
+			}
+			s.WaivePromises() // The checkers know of one cluster.
+			other := sim.New(t, sim.Config{Seed: ^*seed})
+			for i, n := range founders[c.foreign:] {
+				if n.Running() {
+					n.Stop()
+				}
+				n.Disk = other.Nodes[c.foreign+i].Disk
+				n.Start()
+			}
+			s.Run(10 * time.Second)
+			s.Isolate(append(founders, member)...)
+			s.Run(10 * time.Second)
+			s.expect(member.Running(), "it stopped with %v", member.Err)
+			if member.Crash(); c.losesRaftLog {
+				member.Disk.DamageRaftLog(1 << 20)
+			}
+			member.Start()
+			s.Run(time.Second)
+			s.Heal()
+			s.Run(10 * time.Second)
+			s.expect(member.Running() && member.Status().Ready, "it is not back: %v", member.Err)
+		})
 	}
-	s.WaivePromises() // The checkers know of one cluster.
-	other := sim.New(t, sim.Config{Seed: ^*seed})
-	for i, n := range founders {
-		n.Disk = other.Nodes[i].Disk
-		n.Start()
-	}
-	s.Isolate(append(founders, member)...)
-	s.Run(10 * time.Second)
-	s.expect(member.Running(), "it stopped with %v", member.Err)
-	s.Heal()
-	member.Restart()
-	s.Run(10 * time.Second)
-	s.expect(member.Running() && member.Status().Ready, "it is not back: %v", member.Err)
 }
 
 func TestTwoDrainedVotersThatWereStoppedTogetherCanBeRemoved(t *testing.T) {
