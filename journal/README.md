@@ -108,6 +108,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
 - [bug-reacting-lengthens-waits.md](bug-reacting-lengthens-waits.md): On noisy or busy machines, reacting to a late node can make appends wait longer.
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
+- [bug-rebuild-gives-up-intact-events.md](bug-rebuild-gives-up-intact-events.md): A rebuild gives up the events of epochs that its map lacks, even if two disks still have them.
 - [bug-restart-waits-for-an-absent-node.md](bug-restart-waits-for-an-absent-node.md): After a power cut or a crash, two nodes of three wait for the third.
 - [bug-revoked-token-at-nodes-that-are-cut-off.md](bug-revoked-token-at-nodes-that-are-cut-off.md): Nodes that are cut off during a revocation still serve that token.
 - [bug-rot-unseen-until-the-scrub.md](bug-rot-unseen-until-the-scrub.md): Status passes beside damage that the scrub has yet to reach.
@@ -182,6 +183,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-backup-lacks-events-that-age-out.md](bug-backup-lacks-events-that-age-out.md): A backup could succeed without events that outlived the retention while it copied.
 - [bug-backup-overtaken-in-silence.md](bug-backup-overtaken-in-silence.md): A backup that retention overtook lacked events that were retained when it began, and said nothing.
 - [bug-backup-passed-over-a-loss.md](bug-backup-passed-over-a-loss.md): `backup` succeeded beside a loss that nobody had accepted, and replaced the last copy.
+- [bug-backup-trimmed-while-it-waited.md](bug-backup-trimmed-while-it-waited.md): A backup that waited for one shard passed for complete, though others had been trimmed meanwhile.
 - [bug-bad-inode-and-lost-identity.md](bug-bad-inode-and-lost-identity.md): A node that had lost both identities didn't start if what it had to set aside had a bad inode.
 - [bug-bad-inode-stops-a-node.md](bug-bad-inode-stops-a-node.md): A bad inode of a directory, or of an identity that must be written, stopped its node.
 - [bug-brief-stall-refuses-a-pipeline.md](bug-brief-stall-refuses-a-pipeline.md): A writer that was slow for half a second had a busy pipeline's next appends refused.
@@ -354,6 +356,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-stuck-beside-a-lost-range.md](bug-stuck-beside-a-lost-range.md): Beside a lost range, a conditional append held up its client's others, and ReadLast had no way on.
 - [bug-subscriptions-made-at-full-speed.md](bug-subscriptions-made-at-full-speed.md): A node made one token's subscriptions as fast as it could, and was found slow.
 - [bug-tenants-cursors-spoiled-a-restore.md](bug-tenants-cursors-spoiled-a-restore.md): One tenant's saved cursors made every restore with a token fail.
+- [bug-test-block-not-private.md](bug-test-block-not-private.md): The file that times an idle disk was not private.
 - [bug-test-took-retry-for-a-refusal.md](bug-test-took-retry-for-a-refusal.md): A test of budgets took "try again" for a refusal.
 - [bug-thaw-held-unrelated-leases.md](bug-thaw-held-unrelated-leases.md): A node that thawed made writers hold leases that had nothing to do with it.
 - [bug-the-dead-listed-without-a-warning.md](bug-the-dead-listed-without-a-warning.md): Dead instances were listed long after their TTL, without `expiry_held`.

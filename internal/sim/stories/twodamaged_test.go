@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -51,6 +52,31 @@ func TestVotersThatHaveLostTheirRaftLogsDoNotGoOnFromAnOldMap(t *testing.T) {
 		s.expectList(payloads(entries), "everywhere", "after")
 		s.expect(gaps == 1, "a reader met %d losses", gaps)
 	})
+}
+
+func TestARebuildKeepsTheEventsOfAnEpochThatItsMapLacks(t *testing.T) {
+	if knownbug.Expect(t, "rebuild-gives-up-intact-events", "it is on two disks, and can't be read") {
+		return
+	}
+	s := begin(t, sim.Config{})
+	writer, a, stale := s.cast()
+	s.save("everywhere")
+	s.Run(50 * time.Millisecond)
+	s.closeWithout(stale)
+	s.save("intact")
+	s.WaivePromises()
+	for _, n := range []*sim.Node{writer, a} {
+		n.Crash()
+		n.Disk.DamageRaftLog(1 << 20)
+	}
+	writer.Start()
+	a.Start()
+	s.Heal()
+	s.untilSaid("the epoch store has lost its quorum for good")
+	s.acceptLoss()
+	s.Settle()
+	entries, _ := s.readPastLosses(orders, true)
+	s.expect(len(entries) == 2, "it is on two disks, and can't be read")
 }
 
 func TestAnEpochWhoseLastRecordIsDamagedOnItsTwoDisksEndsOnlyAsALoss(t *testing.T) {
