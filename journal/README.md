@@ -301,6 +301,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-read-skipped-trimmed-events.md](bug-read-skipped-trimmed-events.md): `tideline read --after` skipped trimmed events, and exited 0.
 - [bug-read-stated-its-first-pages-staleness.md](bug-read-stated-its-first-pages-staleness.md): `tideline read --max-staleness` could state a fresher replica's staleness than that of the one that ended the read.
 - [bug-reads-hold-more-than-their-price.md](bug-reads-hold-more-than-their-price.md): Watches, look-ups and renewals could hold far more memory than they were charged.
+- [bug-rebuild-forgot-the-last-close.md](bug-rebuild-forgot-the-last-close.md): A rebuild gave up an epoch that had begun within a second of a power cut, though every disk had it.
 - [bug-rebuild-reused-offsets.md](bug-rebuild-reused-offsets.md): A rebuild could give out offsets again, or lower ones.
 - [bug-register-gave-up.md](bug-register-gave-up.md): `register` stopped a healthy service after one failed try at registering again.
 - [bug-release-was-never-taken-back.md](bug-release-was-never-taken-back.md): A node that was no home could delete its copy long after a home had lost its own.

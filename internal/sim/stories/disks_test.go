@@ -149,8 +149,9 @@ func TestDifferentDamageOnEveryCrashedReplicaIsReportedAndLosesNoRecord(t *testi
 	s.untilSaid("too many disks of epoch 1 are lost or damaged, and with them any records from offset 9 on")
 	s.acceptLoss()
 	s.Settle()
-	entries, _ := s.surviving(orders)
+	entries, gaps := s.surviving(orders)
 	s.expectList(payloads(entries), events...)
+	s.expect(gaps == 1, "a reader met %d losses", gaps)
 	for _, n := range s.Nodes {
 		s.expect(len(n.Disk.Intact(0, 1).Gaps(record.Range{To: 9})) == 0, "%v was not repaired", n)
 	}

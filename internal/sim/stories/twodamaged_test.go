@@ -54,6 +54,30 @@ func TestVotersThatHaveLostTheirRaftLogsDoNotGoOnFromAnOldMap(t *testing.T) {
 	})
 }
 
+func TestARebuildKeepsAnEpochThatBeganJustBeforeThePowerFailed(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("old")
+	epoch := s.Epoch(0)
+	s.Seal(0)
+	s.untilClosed(epoch)
+	s.save("new")
+	s.Run(100 * time.Millisecond)
+	s.WaivePromises()
+	for i, n := range s.Nodes {
+		if n.Crash(); i > 0 {
+			n.Disk.DamageRaftLog(1 << 20)
+		}
+	}
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	s.untilSaid("the epoch store has lost its quorum for good")
+	s.acceptLoss()
+	s.Settle()
+	entries, _ := s.readPastLosses(orders, true)
+	s.expectList(payloads(entries), "old", "new")
+}
+
 func TestARebuildKeepsTheEventsOfAnEpochThatItsMapLacks(t *testing.T) {
 	if knownbug.Expect(t, "rebuild-gives-up-intact-events", "it is on two disks, and can't be read") {
 		return
