@@ -8,6 +8,7 @@
 
 **Tests.** `TestRecordsThatGoWithTheirSidecarAreALoss` failed before, in both cases. `TestALogFromBeforeItsMarkersIsNoLoss` is for older directories.
 
-**A changed test.** The storage tests' list of a directory's files leaves out the marker, since three wait for `log/` to hold nothing else.
+**Changed tests.** `TestLosingEveryCopyIsReportedUntilAccepted` accepted as soon as one loss was reported. That was the only one while open epochs ended in silence. It now demands each shard's open epoch as well as the event, and then accepts once.
+The storage tests' list of a directory's files leaves out the marker, since three wait for `log/` to hold nothing else.
 
 **Cost.** Two empty files in the data directory.

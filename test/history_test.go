@@ -54,7 +54,16 @@ func TestLosingEveryCopyIsReportedUntilAccepted(t *testing.T) {
 		check(t, n.Start())
 	}
 	reported := func() bool { return strings.Contains(fmt.Sprint(c.run("status")[0].Problems), "accept-loss") }
-	eventually(t, "status reports the loss", reported)
+	// Each shard's open epoch may have had records too, and the command gives up only what has been reported.
+	eventually(t, "status reports every shard's loss", func() bool {
+		problems := fmt.Sprint(c.run("status")[0].Problems)
+		for shard := range shards {
+			if !strings.Contains(problems, fmt.Sprintf("shard %d: too many disks", shard)) {
+				return false
+			}
+		}
+		return strings.Contains(problems, "every copy of offsets 0 to 0 is gone") && reported()
+	})
 	c.start("accept-loss").fails("--yes")
 	c.run("accept-loss", "--yes")
 	eventually(t, "the loss is accepted", func() bool { return !reported() })
