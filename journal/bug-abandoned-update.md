@@ -11,8 +11,11 @@
 **Fixed in part.** Updates and saved cursors now give way as registrations do. The writer remembers the last change of each of its latest 1,024 names or more, and turns away an attempt whose sender had not seen it. The sender repeats it only if the call is still wanted (`registry/overwrites.go`).
 `TestAnUpdateThatWasGivenUpDoesNotUndoALaterOne` and `TestASavedCursorThatWasGivenUpDoesNotUndoALaterOne` failed before, and `TestASavedCursorIsNotOvertakenForEver` guards it. The tester's script then had 0 of 200 undone, against 20 of 100 just before.
 
-**Cost.** A write may take one more round trip if another client or node has just written that name, and those that contend for one name go one at a time.
+An independent tester of that fix found that one pause still undid up to 154 of 160, if the caller's connection carried other calls: the node sent the write again before it had read the cancellation. Registrations fared the same.
+So for 2 s after a freeze, a node answers `UNAVAILABLE` to a registration, an update or a saved cursor whose timeout is no longer than that freeze (`gateway/thaw.go`). `TestANodeThatThawsOverwritesNothingForACallThatMayHaveTimedOut` failed before, and four of the tester's cases then had 0 of 160.
 
-**What is left.** If the network holds a request up, and loses the close behind it, the node has just what it would from a new call, which must succeed. So no fix is possible in the cluster, as for a registration. Only a key or a condition from the caller could tell them apart, and these calls take neither.
+**Cost.** Fresh calls with such a timeout are turned away there too. A write may take one more round trip if another client or node has just written that name, and those that contend for one name go one at a time.
+
+**What is left.** If the network holds a request up, or a freeze holds one whose timeout the node was not told, and the close behind it is lost or late, the node has just what it would from a new call, which must succeed. So no fix is possible in the cluster, as for a registration. Only a key or a condition from the caller could tell them apart, and these calls take neither.
 
 **Test.** `TestAnUpdateWhoseCallerLeftUnseenDoesNotUndoALaterOne`, which is expected to fail.

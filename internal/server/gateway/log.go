@@ -109,6 +109,9 @@ func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest, called time.Ti
 
 // SaveCursor implements api.TidelineServer.
 func (g *Gateway) SaveCursor(ctx context.Context, r *api.SaveCursorRequest) (*api.WriteResponse, error) {
+	if err := g.thaw.admitOverwrite(ctx); err != nil {
+		return nil, err
+	}
 	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
 		return c.SaveCursor(ctx, r.Name, client.Cursor(r.Cursor))
 	})

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/harborline/tideline/api"
@@ -10,7 +11,7 @@ import (
 // Register implements api.TidelineServer. The gateway never renews for a caller:
 // a lease must say that its holder is alive, not that a node is.
 func (g *Gateway) Register(ctx context.Context, r *api.RegisterRequest) (*api.RegisterResponse, error) {
-	if err := g.thaw.admit(r.IdempotencyKey); err != nil {
+	if err := cmp.Or(g.thaw.admit(r.IdempotencyKey), g.thaw.admitOverwrite(ctx)); err != nil {
 		return nil, err
 	}
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.RegisterResponse, error) {
@@ -36,6 +37,9 @@ func (g *Gateway) Renew(ctx context.Context, r *api.LeaseRequest) (*api.RenewRes
 
 // Update implements api.TidelineServer.
 func (g *Gateway) Update(ctx context.Context, r *api.UpdateRequest) (*api.WriteResponse, error) {
+	if err := g.thaw.admitOverwrite(ctx); err != nil {
+		return nil, err
+	}
 	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
 		return c.Update(ctx, toInstance(r.Registration))
 	})

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -9,52 +10,86 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// A call doesn't say when it was sent, and its timeout begins when it is read. So one that has lain
-// in a frozen node's socket may be stored after its key has expired, and so for a second time.
+// A call doesn't say when it was sent, and its timeout begins when it is read. So one that has lain in a
+// frozen node's socket may be stored after its key has expired, or over what its caller has written since.
 
 const (
 	// longFreeze is less than the time by which keys outlast the two minutes that callers are promised.
 	longFreeze = 20 * time.Second
-	// thawFor is the running time in which a node is taken to have read what was waiting.
-	thawFor  = 5 * time.Second
-	thawTick = time.Second
+	// A node is taken to have read what was waiting once it has run for thawFor, or longThawFor after a long freeze.
+	thawFor, longThawFor = 2 * time.Second, 5 * time.Second
+	thawTick             = 50 * time.Millisecond
 )
 
-var errThawing = status.Error(codes.Unavailable, "the node was frozen, and can't tell how old this call is: repeat it with the same key")
+var errThawing = status.Error(codes.Unavailable, "the node was frozen, and can't tell how old this call is: repeat it if it is still wanted")
 
-// A thaw knows whether the process has just been frozen for long.
+// A thaw knows for how long the process has just been frozen.
 type thaw struct {
-	mu    sync.Mutex
-	ranAt time.Time
-	left  time.Duration
+	mu      sync.Mutex
+	ticks   int
+	ranAt   time.Time
+	freezes []freeze
 }
 
-// watch counts ticks, and not the clock, so that a further stall uses up only one.
+// A freeze counts until a tick, and not a time, so that a further stall uses up only one.
+type freeze struct {
+	length time.Duration
+	until  int
+}
+
 func (t *thaw) watch(ctx context.Context) {
 	for ticks := time.Tick(thawTick); ; {
 		select {
 		case <-ticks:
+			t.tick()
 		case <-ctx.Done():
 			return
 		}
-		t.mu.Lock()
-		if t.left = max(t.left-thawTick, 0); time.Since(t.ranAt) >= longFreeze {
-			t.left = thawFor
-		}
-		t.ranAt = time.Now()
-		t.mu.Unlock()
 	}
 }
 
-// admit turns away a call with a key that may have waited through a freeze.
-func (t *thaw) admit(key string) error {
-	if key == "" {
-		return nil
-	}
+func (t *thaw) tick() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.left > 0 || time.Since(t.ranAt) >= longFreeze {
+	t.ticks++
+	t.freezes = slices.DeleteFunc(t.freezes, func(f freeze) bool { return f.until <= t.ticks })
+	now := time.Now()
+	switch gap := now.Sub(t.ranAt); {
+	case gap >= longFreeze:
+		t.freezes = append(t.freezes, freeze{gap, t.ticks + int(longThawFor/thawTick)})
+	case gap > 2*thawTick:
+		t.freezes = append(t.freezes, freeze{gap, t.ticks + int(thawFor/thawTick)})
+	}
+	t.ranAt = now
+}
+
+// waited returns how long a call that is read now may have lain unread.
+func (t *thaw) waited() (longest time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if gap := time.Since(t.ranAt); gap > 2*thawTick {
+		longest = gap // The next tick is yet to note it.
+	}
+	for _, f := range t.freezes {
+		longest = max(longest, f.length)
+	}
+	return longest
+}
+
+// admit turns away a call whose key may have expired.
+func (t *thaw) admit(key string) error {
+	if key != "" && t.waited() >= longFreeze {
 		return errThawing
+	}
+	return nil
+}
+
+// admitOverwrite turns away a call that may have timed out at its caller, who may have written the same name since.
+func (t *thaw) admitOverwrite(ctx context.Context) error {
+	if deadline, ok := ctx.Deadline(); ok {
+		if waited := t.waited(); waited > 0 && time.Until(deadline) <= waited {
+			return errThawing
+		}
 	}
 	return nil
 }
