@@ -356,6 +356,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-stray-comma-published-every-service.md](bug-stray-comma-published-every-service.md): An empty element of `--dns-prefix` published every service.
 - [bug-stuck-beside-a-lost-range.md](bug-stuck-beside-a-lost-range.md): Beside a lost range, a conditional append held up its client's others, and ReadLast had no way on.
 - [bug-subscriptions-made-at-full-speed.md](bug-subscriptions-made-at-full-speed.md): A node made one token's subscriptions as fast as it could, and was found slow.
+- [bug-supervisor-short-of-descriptors-or-ports.md](bug-supervisor-short-of-descriptors-or-ports.md): A lock's supervisor ran out of descriptors or ports and stopped a healthy command, and had too few tripwires.
 - [bug-tenants-cursors-spoiled-a-restore.md](bug-tenants-cursors-spoiled-a-restore.md): One tenant's saved cursors made every restore with a token fail.
 - [bug-test-block-not-private.md](bug-test-block-not-private.md): The file that times an idle disk was not private.
 - [bug-test-took-retry-for-a-refusal.md](bug-test-took-retry-for-a-refusal.md): A test of budgets took "try again" for a refusal.

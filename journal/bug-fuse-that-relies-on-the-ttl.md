@@ -19,7 +19,7 @@ Fuses of 5 s were lit on Linux 7.3 in 72 settings: with and without privilege, t
 
 **Fuses that need no network were tried.** A helper that is killed by its own POSIX timer closes a pipe, which signals the group. But it needs a CPU to die: beside 1,200 busy processes it was 0.9 to 4.2 s late, in ten tries. A `perf_event` clock for a whole CPU was refused to an ordinary user, and one for a process stands still while that waits.
 
-**Cost.** A lock's command doesn't run in those four settings, where the key could serve, nor without loopback, nor where a sandbox lacks these socket options, nor at a terminal whose job is outside the PID namespace. One with more process groups than the supervisor may have descriptors is stopped. With a TTL of over two hours, a supervisor that is frozen for an hour may have its command ended early.
+**Cost.** A lock's command doesn't run in those four settings, where the key could serve, nor without loopback, nor where a sandbox lacks these socket options, nor at a terminal whose job is outside the PID namespace. One with more process groups than the supervisor may have descriptors [was stopped at first](bug-supervisor-short-of-descriptors-or-ports.md). With a TTL of over two hours, a supervisor that is frozen for an hour may have its command ended early.
 Before Linux 5.7 an ordinary user can't choose a socket's device. The second firewall then gets a refusal, or still kills the command if it is set up while a fuse burns. No such kernel was run: the test refuses the option.
 
 **Tests.** All are slow. `TestAFuseWithNeitherFilterNorKeyBurnsThoughAFirewallRaisesItsTTL`, `TestARefusalThatQuotesARaisedTTLDoesNotBlowAFuse`, `TestACommandIsNotStartedIfTheKernelCouldNotEndIt` and `TestACommandIsStoppedOnceTheKernelsDeadlineCannotBeMoved` failed before.

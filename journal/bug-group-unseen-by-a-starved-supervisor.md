@@ -5,6 +5,8 @@
 The kernel [ends each process group of the command](bug-starved-supervisor.md) at the deadline, but only those that the supervisor has found.
 Killing those gives it back its CPU, and it then kills the rest. So this takes a starvation that outlasts them: other programs' work. A kernel that shares the CPU between sessions ignores niceness between them, so hundreds of workers that each make a session may do it too, though in two runs they didn't.
 
+**A group that the supervisor has no descriptors for is in the same position.** A fuse takes one and a tripwire two, so [under a hard limit of 1,024](bug-supervisor-short-of-descriptors-or-ports.md) about 320 groups have both, and about 920 a fuse. At a terminal each process of the job needs a tripwire. The supervisor still ends the rest, but not while it is frozen or starved, or if it is killed with the holder. A higher `ulimit -Hn` avoids that.
+
 **What was mended.** A supervisor that has the right, as root has, now takes the highest priority (`TestAPrivilegedSupervisorStopsACrowdOfNewGroups`, slow). The command keeps its own. Any other [lowers the command's](bug-unprivileged-supervisor-outweighed.md), and asks for the shortest time slice, which since Linux 6.12 gets it a CPU sooner behind any program (`TestAnUnprivilegedSupervisorTakesShortTurns`, slow).
 
 **What was tried.** In each run 1,200 workers shared one CPU and one cgroup with the supervisor, and each made a session just as the holder was frozen. The TTL was 3 s.

@@ -4,8 +4,8 @@
 
 **Cause.** Only the command itself dies with its parent, and the fuses go out with the supervisor.
 
-**Fix.** The supervisor keeps a pipe for each of the command's groups, whose closing has the kernel kill that group. At a terminal the command shares the holder's job with others, so each of its processes there has one.
+**Fix.** The supervisor keeps a pair of sockets for each of the command's groups, whose closing has the kernel kill that group. At a terminal the command shares the holder's job with others, so each of its processes there has one.
 
 **Test.** `TestTheKernelEndsACommandWhoseHolderAndSupervisorAreKilledTogether` (slow). With the tester's script the loop now ends.
 
-**Cost.** Two descriptors for each, and at most 256 are covered. The supervisor looks for new ones once a second, so [one that it has not seen](bug-group-unseen-by-a-starved-supervisor.md) still escapes.
+**Cost.** Two descriptors for each, as far as [the limit allows](bug-supervisor-short-of-descriptors-or-ports.md). The supervisor looks for new ones once a second, so [one that it has not seen](bug-group-unseen-by-a-starved-supervisor.md) still escapes.

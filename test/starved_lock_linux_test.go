@@ -283,3 +283,53 @@ func TestALockOutlastsAProcessThatHasBecomeAnotherUser(t *testing.T) {
 	defer worker.Kill()
 	l.expectWorkerToEndFirst(t)
 }
+
+// inSessions is a script that starts so many idle workers, each in its own session, and lets the supervisor look round.
+func inSessions(workers int) string {
+	return fmt.Sprintf("for i in $(seq %d); do setsid sleep 120 & echo $! >>workers; done; sleep 3; ", workers)
+}
+
+func TestACommandWithMoreGroupsThanItsSupervisorHasDescriptorsRunsOn(t *testing.T) {
+	t.Parallel()
+	l := holdLock(t, startCluster(t, localcluster.Config{}), "many", "8s", inSessions(150)+"worker", nil, "sh", "-c", `ulimit -n 128; exec "$@"`, "sh")
+	worker, supervisor := l.pid(t, "worker"), l.pid(t, "supervisor")
+	for range 90 { // By the end, every deadline from before has passed.
+		if open, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", supervisor)); len(open) > 120 {
+			t.Fatalf("the supervisor has used %d of its 128 descriptors", len(open))
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	if stateOf(worker) == "Z" {
+		t.Fatal("the command was ended, though its lease was renewed")
+	}
+	starve(t, supervisor) // The first groups have kept their fuses.
+	l.expectWorkerToEndFirst(t)
+}
+
+func TestTheKernelEndsHundredsOfGroupsWhoseHolderAndSupervisorAreKilledTogether(t *testing.T) {
+	t.Parallel()
+	l := holdLock(t, startCluster(t, localcluster.Config{}), "hundreds", "8s", inSessions(300)+"worker", nil)
+	l.pid(t, "worker")
+	check(t, l.holder.Process.Signal(syscall.SIGSTOP))
+	eventually(t, "the holder has stopped", func() bool { return stateOf(l.holder.Process.Pid) == "T" })
+	workers, err := os.ReadFile(filepath.Join(l.dir, "workers"))
+	check(t, err)
+	var all []*os.Process
+	for id := range strings.FieldsSeq(string(workers)) {
+		pid, _ := strconv.Atoi(id)
+		worker, err := os.FindProcess(pid)
+		check(t, err)
+		all = append(all, worker)
+	}
+	check(t, syscall.Kill(l.pid(t, "supervisor"), syscall.SIGKILL))
+	l.expectWorkerToEndFirst(t)
+	left := 0
+	for _, worker := range all {
+		if stateOf(worker.Pid) == "S" && worker.Kill() == nil {
+			left++
+		}
+	}
+	if left > 0 {
+		t.Errorf("the lock is free, and %d of %d workers still run", left, len(all))
+	}
+}

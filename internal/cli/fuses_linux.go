@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -28,6 +29,8 @@ const (
 	mostTries, longestPause = 127, 2 * time.Minute
 	// The search for new process groups is quick at first, when wrappers such as timeout(1) make theirs.
 	firstSearchAfter, searchEvery = 10 * time.Millisecond, time.Second
+	// spareDescriptors are for the supervisor's own use: to search for processes, and to move a fuse.
+	spareDescriptors = 32
 )
 
 // A fuse is a socket's descriptor, or noFuse.
@@ -40,8 +43,10 @@ const noFuse fuse = -1
 const undeliverable = "\x44\x08\x05\xf0\x00\x00\x00\x00"
 
 var (
-	loopback    = [4]byte{127, 0, 0, 1}
-	errAnswered = errors.New("a firewall answers calls on loopback with a TTL of 255")
+	loopback = [4]byte{127, 0, 0, 1}
+	// quietLoopback has ports of its own, for when other programs have taken all of loopback's.
+	quietLoopback = [4]byte{127, 84, 76, 1}
+	errAnswered   = errors.New("a firewall answers calls on loopback with a TTL of 255")
 )
 
 // lightFuse has the kernel send sig to owner, which is a process or the negative of a group, at a time by
@@ -77,7 +82,7 @@ func (f fuse) call() error {
 		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TTL, 64),
 		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MINTTL, 255),
 		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_SYNCNT, mostTries),
-		unix.Bind(fd, &unix.SockaddrInet4{Addr: loopback}))
+		f.bind())
 	self, unnamed := unix.Getsockname(fd)
 	if err := cmp.Or(err, unnamed); err != nil {
 		return err
@@ -96,6 +101,14 @@ func (f fuse) call() error {
 		return errAnswered
 	}
 	return nil
+}
+
+func (f fuse) bind() error {
+	err := unix.Bind(int(f), &unix.SockaddrInet4{Addr: loopback})
+	if err == unix.EADDRINUSE && unix.Bind(int(f), &unix.SockaddrInet4{Addr: quietLoopback}) == nil {
+		return nil
+	}
+	return err
 }
 
 // aim reads the clock after the call began, from which the timeout counts. So a pause makes it earlier.
@@ -127,6 +140,8 @@ func (f fuse) putOut() (blown bool) {
 type fuses struct {
 	// job is the holder's group. Others are in it too, so it is only stopped, as by Ctrl-Z, until the command has gone.
 	job int
+	// room is how many descriptors the groups' fuses and the tripwires may have together.
+	room int
 
 	mu         sync.Mutex
 	deadline   deadline
@@ -140,7 +155,7 @@ type fuses struct {
 // newFuses lights the first ones. It must be called while the supervisor is still in the holder's job.
 // It gives the command a new group, unless that would take a terminal away from it.
 func newFuses(command *syscall.SysProcAttr, d deadline) (*fuses, error) {
-	f := &fuses{job: unix.Getpgrp(), waking: noFuse, groups: make(map[int]fuse), tripwires: tripwires{}}
+	f := &fuses{job: unix.Getpgrp(), room: freeDescriptors(), waking: noFuse, groups: make(map[int]fuse), tripwires: tripwires{}}
 	if terminal, err := os.OpenFile("/dev/tty", os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
 		terminal.Close()
 		f.groups[f.job] = noFuse
@@ -148,6 +163,14 @@ func newFuses(command *syscall.SysProcAttr, d deadline) (*fuses, error) {
 		f.groups[command.Pgid] = noFuse
 	}
 	return f, f.moveTo(d)
+}
+
+// freeDescriptors is never too few for the command's first groups. If those can't be had, it doesn't run.
+func freeDescriptors() int {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It can't fail.
+	open, _ := os.ReadDir("/proc/self/fd")
+	return max(int(min(limit.Cur, math.MaxInt32))-len(open)-spareDescriptors, 8)
 }
 
 // newGroup returns a group whose only member is a dead child, or 0. The command must not lead
@@ -192,6 +215,7 @@ func groupsOf(p *os.Process) map[int]bool {
 
 // cover keeps fuses for just these groups, since the id of one that has gone may be given to a stranger.
 // Each has a tripwire too, but for the job, where the command's processes have one each.
+// If room is short, fuses come before all but a few tripwires, and only the supervisor ends what has neither.
 func (f *fuses) cover(groups map[int]bool, inJob []int) (lit bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -204,16 +228,20 @@ func (f *fuses) cover(groups map[int]bool, inJob []int) (lit bool) {
 		}
 		return !groups[group]
 	})
-	owners := inJob
-	for group := range groups {
-		if old, known := f.groups[group]; !known || old == noFuse {
-			f.groups[group], _ = f.light(group) // If that goes on failing, so does moveTo.
-		}
+	// The command's own groups are the first after the supervisor's id, even when ids have wrapped round.
+	self, owners, mostFuses := os.Getpid(), inJob, f.room-f.room/16
+	ordered := slices.SortedFunc(maps.Keys(groups), func(a, b int) int { return cmp.Compare(uint(a-self), uint(b-self)) })
+	for _, group := range ordered {
 		if group != f.job {
 			owners = append(owners, -group)
 		}
 	}
-	f.tripwires.cover(owners)
+	f.tripwires.cover(owners[:min(len(owners), (f.room-min(len(groups), mostFuses))/2)])
+	for _, group := range ordered {
+		if old, known := f.groups[group]; old == noFuse || !known && len(f.groups) < mostFuses {
+			f.groups[group], _ = f.light(group) // If that goes on failing, so does moveTo.
+		}
+	}
 	if systemClock()-f.litAt > longestFuse/2 {
 		_ = f.relight() // The next search tries again.
 	}
@@ -253,7 +281,7 @@ func (f *fuses) relight() error {
 // light leaves the supervisor a moment to be first, so that as a rule the job is not stopped.
 func (f *fuses) light(group int) (fuse, error) {
 	if group == 0 {
-		return noFuse, errors.New("it can't reach a job outside this PID namespace, so run tideline under setsid")
+		return noFuse, errors.New("it can't reach a job outside this PID namespace, so run tideline under setsid or script")
 	}
 	at := f.deadline.Kill + (f.deadline.Kill-f.deadline.Terminate)/6
 	if group == f.job {

@@ -4,6 +4,7 @@ package cli
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"runtime"
@@ -192,5 +193,41 @@ func TestADistantDeadlineHasAFuseThatIsReplacedInTime(t *testing.T) {
 	f.litAt -= longestFuse * 2 / 3
 	if f.cover(nil, nil); f.waking == first || f.waking.putOut() {
 		t.Error("a fuse that has mostly burnt was not replaced")
+	}
+}
+
+func TestAFuseIsLitThoughAnotherProgramHasEveryPort(t *testing.T) {
+	t.Parallel()
+	ownNetwork(t, "echo 40000 40003 >/proc/sys/net/ipv4/ip_local_port_range")
+	for port := 40000; port <= 40003; port++ {
+		taken, err := net.Listen("tcp4", fmt.Sprint("127.0.0.1:", port))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer taken.Close()
+	}
+	outlast(t, 2)
+}
+
+func TestAReaderOfTheSupervisorsDescriptorsTripsNoWire(t *testing.T) {
+	victim := exec.Command("sleep", "60")
+	if err := victim.Start(); err != nil {
+		t.Fatal(err)
+	}
+	w, err := setTripwire(victim.Process.Pid)
+	if err != nil {
+		t.Error(err)
+	} else {
+		for _, end := range w {
+			if fd, err := unix.Open(fmt.Sprint("/proc/self/fd/", end), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err == nil {
+				_, _ = unix.Read(fd, make([]byte, 1))
+				unix.Close(fd)
+			}
+		}
+		w.remove()
+	}
+	_ = victim.Process.Signal(syscall.SIGTERM)
+	if err := victim.Wait(); fmt.Sprint(err) != "signal: terminated" {
+		t.Errorf("the process ended with %v before it was asked to", err)
 	}
 }

@@ -8,13 +8,14 @@ import (
 )
 
 // A fuse goes out with the supervisor, and the holder may be killed together with that. A tripwire
-// is for that case. It is a pipe, of which each end sends SIGKILL when the other is closed. Only
-// the supervisor has it open, so the kernel closes the two, one after the other, when that dies.
+// is for that case. It is a pair of sockets, of which each sends SIGKILL when the other is closed. Only
+// the supervisor has them open, so the kernel closes the two, one after the other, when that dies.
+// A pipe could be opened through /proc, and a mere read would trip it.
 type tripwire [2]int
 
 // setTripwire takes a process, or the negative of a group.
 func setTripwire(owner int) (w tripwire, err error) {
-	if err := unix.Pipe2(w[:], unix.O_CLOEXEC); err != nil {
+	if w, err = unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0); err != nil {
 		return w, err
 	}
 	for _, end := range w {
@@ -32,15 +33,12 @@ func setTripwire(owner int) (w tripwire, err error) {
 
 func (w tripwire) remove() {
 	for _, end := range w {
-		_, _ = unix.FcntlInt(uintptr(end), unix.F_SETFL, 0) // It can't fail on a pipe that is open.
+		_, _ = unix.FcntlInt(uintptr(end), unix.F_SETFL, 0) // It can't fail on a socket that is open.
 	}
 	for _, end := range w {
 		unix.Close(end)
 	}
 }
-
-// mostTripwires leaves descriptors for the fuses.
-const mostTripwires = 256
 
 // tripwires has one for each owner.
 type tripwires map[int]tripwire
@@ -56,7 +54,7 @@ func (t tripwires) cover(owners []int) {
 		delete(t, owner)
 	}
 	for _, owner := range owners {
-		if _, known := t[owner]; !known && len(t) < mostTripwires {
+		if _, known := t[owner]; !known {
 			if w, err := setTripwire(owner); err == nil {
 				t[owner] = w
 			}
