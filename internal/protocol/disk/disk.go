@@ -21,6 +21,8 @@ type Identity struct {
 // Usage says how much room the disk has.
 type Usage struct {
 	Bytes uint64
+	// ReadingFor is how long the oldest read that has begun has been under way.
+	ReadingFor time.Duration
 	// Full is set while only the room kept for the map and the registry is left.
 	Full bool
 	// Low is set well before Full, and whenever Full is. Repair waits meanwhile, so

@@ -299,6 +299,8 @@ func (n *Node) health(now time.Duration) peer.Health {
 			h.Stuck = true
 		}
 	}
+	// A disk can fail to read while it still syncs, as when it retries a bad sector.
+	h.Stuck = h.Stuck || min(usage.ReadingFor, now-n.detector.AwakeSince()) > timing.ReadStuckAfter
 	n.store.Describe(&h)
 	return h
 }

@@ -71,7 +71,7 @@ func (n *Node) Status() *api.NodeStatus {
 	}
 	view := n.detector.View()
 	if view.Member(view.Self).Said.Stuck {
-		status.Problems = append(status.Problems, "the disk is taking over a second to sync, so work is moving to other nodes")
+		status.Problems = append(status.Problems, "the disk is taking over a second to sync, or several to read, so work is moving to other nodes")
 	}
 	if reason := n.expiryHeld(); reason != "" {
 		status.ExpiryHeld, status.ExpiryHeldReason = true, string(reason)

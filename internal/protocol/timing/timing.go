@@ -44,6 +44,8 @@ const (
 	LaneTest = 200 * time.Millisecond
 	// StuckAfter is how long one sync may take before a node says that its disk is stuck.
 	StuckAfter = time.Second
+	// ReadStuckAfter is the same for a read. No append waits for one, and a cold one can be slow.
+	ReadStuckAfter = 3 * StuckAfter
 	// SlowDiskMargin is how much longer than the others' a node's syncs may always take.
 	SlowDiskMargin = 10 * time.Millisecond
 	// UselessSync is the mean time of a slow disk's syncs above which it counts as stuck. If

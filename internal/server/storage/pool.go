@@ -3,12 +3,16 @@ package storage
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // A pool starts jobs in order on a fixed number of goroutines. Its queue has no
 // bound, because a turn of the node may not block; the node bounds what it asks.
 type pool struct {
 	workers sync.WaitGroup
+	// began has when each worker's job began, or nil.
+	began []atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	ready   sync.Cond
@@ -17,16 +21,28 @@ type pool struct {
 }
 
 func startPool(workers int) *pool {
-	p := new(pool)
+	p := &pool{began: make([]atomic.Pointer[time.Time], workers)}
 	p.ready.L = &p.mu
-	for range workers {
+	for i := range workers {
 		p.workers.Go(func() {
 			for job := p.take(); job != nil; job = p.take() {
+				p.began[i].Store(new(time.Now()))
 				job()
+				p.began[i].Store(nil)
 			}
 		})
 	}
 	return p
+}
+
+// longestJob returns for how long the oldest running job has run.
+func (p *pool) longestJob() (longest time.Duration) {
+	for i := range p.began {
+		if at := p.began[i].Load(); at != nil {
+			longest = max(longest, time.Since(*at))
+		}
+	}
+	return longest
 }
 
 func (p *pool) submit(job func()) {

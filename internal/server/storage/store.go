@@ -377,7 +377,11 @@ func (s *Store) SaveRaft(item []byte, replace bool, done func()) {
 }
 
 // Usage implements disk.Disk. It is up to a tick out of date.
-func (s *Store) Usage() disk.Usage { return s.space.usage() }
+func (s *Store) Usage() disk.Usage {
+	usage := s.space.usage()
+	usage.ReadingFor = s.readers.longestJob()
+	return usage
+}
 
 // Damage implements disk.Disk.
 func (s *Store) Damage() uint64 { return s.sound.finding.Load() }
