@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/harborline/tideline/api"
@@ -11,7 +10,7 @@ import (
 // Register implements api.TidelineServer. The gateway never renews for a caller:
 // a lease must say that its holder is alive, not that a node is.
 func (g *Gateway) Register(ctx context.Context, r *api.RegisterRequest) (*api.RegisterResponse, error) {
-	if err := cmp.Or(g.thaw.admit(r.IdempotencyKey), g.thaw.admitOverwrite(ctx)); err != nil {
+	if err := g.thaw.admitRegistration(ctx, r.IdempotencyKey); err != nil {
 		return nil, err
 	}
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.RegisterResponse, error) {

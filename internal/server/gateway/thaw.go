@@ -16,7 +16,8 @@ import (
 const (
 	// longFreeze is less than the time by which keys outlast the two minutes that callers are promised.
 	longFreeze = 20 * time.Second
-	// A node is taken to have read what was waiting once it has run for thawFor, or longThawFor after a long freeze.
+	// A node is taken to have read what was waiting once it has run for longThawFor. The registry's writes
+	// are turned away only for thawFor, since a repeated registration may have to renew a lease within its grace.
 	thawFor, longThawFor = 2 * time.Second, 5 * time.Second
 	thawTick             = 50 * time.Millisecond
 )
@@ -31,10 +32,10 @@ type thaw struct {
 	freezes []freeze
 }
 
-// A freeze counts until a tick, and not a time, so that a further stall uses up only one.
+// A freeze is dated by a tick, and not a time, so that a further stall uses up only one.
 type freeze struct {
 	length time.Duration
-	until  int
+	tick   int
 }
 
 func (t *thaw) watch(ctx context.Context) {
@@ -52,33 +53,36 @@ func (t *thaw) tick() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.ticks++
-	t.freezes = slices.DeleteFunc(t.freezes, func(f freeze) bool { return f.until <= t.ticks })
+	t.freezes = slices.DeleteFunc(t.freezes, func(f freeze) bool { return !t.isWithin(f, longThawFor) })
 	now := time.Now()
-	switch gap := now.Sub(t.ranAt); {
-	case gap >= longFreeze:
-		t.freezes = append(t.freezes, freeze{gap, t.ticks + int(longThawFor/thawTick)})
-	case gap > 2*thawTick:
-		t.freezes = append(t.freezes, freeze{gap, t.ticks + int(thawFor/thawTick)})
+	if gap := now.Sub(t.ranAt); gap > 2*thawTick {
+		t.freezes = append(t.freezes, freeze{gap, t.ticks})
 	}
 	t.ranAt = now
 }
 
-// waited returns how long a call that is read now may have lain unread.
-func (t *thaw) waited() (longest time.Duration) {
+func (t *thaw) isWithin(f freeze, ran time.Duration) bool {
+	return time.Duration(t.ticks-f.tick)*thawTick < ran
+}
+
+// waited returns how long a call that is read now may have lain unread, if all are read within ran.
+func (t *thaw) waited(ran time.Duration) (longest time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if gap := time.Since(t.ranAt); gap > 2*thawTick {
 		longest = gap // The next tick is yet to note it.
 	}
 	for _, f := range t.freezes {
-		longest = max(longest, f.length)
+		if t.isWithin(f, ran) {
+			longest = max(longest, f.length)
+		}
 	}
 	return longest
 }
 
-// admit turns away a call whose key may have expired.
+// admit turns away an append whose key may have expired.
 func (t *thaw) admit(key string) error {
-	if key != "" && t.waited() >= longFreeze {
+	if key != "" && t.waited(longThawFor) >= longFreeze {
 		return errThawing
 	}
 	return nil
@@ -87,9 +91,17 @@ func (t *thaw) admit(key string) error {
 // admitOverwrite turns away a call that may have timed out at its caller, who may have written the same name since.
 func (t *thaw) admitOverwrite(ctx context.Context) error {
 	if deadline, ok := ctx.Deadline(); ok {
-		if waited := t.waited(); waited > 0 && time.Until(deadline) <= waited {
+		if waited := t.waited(thawFor); waited > 0 && time.Until(deadline) <= waited {
 			return errThawing
 		}
 	}
 	return nil
+}
+
+// admitRegistration applies both rules.
+func (t *thaw) admitRegistration(ctx context.Context, key string) error {
+	if key != "" && t.waited(thawFor) >= longFreeze {
+		return errThawing
+	}
+	return t.admitOverwrite(ctx)
 }

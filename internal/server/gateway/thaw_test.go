@@ -1,0 +1,31 @@
+package gateway
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// A holder may renew by repeating its registration, and every node may have been frozen.
+func TestANodeThatThawsTakesRegistrationsAgainWithinALeasesGrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		thaw := thaw{ranAt: time.Now().Add(-time.Minute)}
+		go thaw.watch(t.Context())
+		admit := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			return thaw.admitRegistration(ctx, "key")
+		}
+		if admit() == nil {
+			t.Error("it takes one that may have waited")
+		}
+		time.Sleep(timing.Grace * 3 / 4)
+		check(t, admit())
+		if thaw.admit("key") == nil {
+			t.Error("it already takes appends that may have waited")
+		}
+	})
+}
