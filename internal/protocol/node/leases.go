@@ -72,6 +72,7 @@ func (s *shard) passOnLeases() {
 	if s.IsWriter() && s.Epoch() == s.leasesEpoch+1 && s.Applied() == s.Info().Open().Start {
 		s.leasesEpoch = s.Epoch()
 		s.leases.ForgetProposals()
+		s.leases.ForgetOverwrites(s.Applied())
 		return
 	}
 	s.hearWriter(writersWord{reason: s.ExpiryHeld(), at: s.node.host.Now()}) // Until the next writer speaks.

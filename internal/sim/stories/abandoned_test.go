@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -88,6 +89,30 @@ func TestASavedCursorThatWasGivenUpDoesNotUndoALaterOne(t *testing.T) {
 			s.expect(s.Writer(0).Applied(0) == record.Offset(later.Response.Offset+1), "the cursor that was given up came after the later one")
 		})
 	}
+}
+
+// The same writer goes on in a new epoch, which has dropped the last save.
+func TestASaveThatWasDroppedOvertakesNobody(t *testing.T) {
+	s := begin(t, sim.Config{})
+	writer := s.Writer(0)
+	s.save("first")
+	epoch, tail := s.Epoch(0), s.tail(writer, s.Epoch(0))
+	held := s.Hold(all(from(writer), records))
+	save := write(1, "")
+	save.Write.Name, save.Write.Events, save.Write.Cursor = "reader", nil, []byte("dropped")
+	s.Dial(writer).Send(save)
+	s.until(func() bool { return s.tail(writer, epoch) > tail })
+	held.Discard()
+	dropped := s.Drop(all(from(writer), records))
+	open := s.Map().Shards[0].Open()
+	// Either follower might have proposed this, having sealed the other.
+	closing := shardmap.Command{Closes: []shardmap.Close{{Epoch: epoch, End: tail, Replicas: open.Replicas}}}
+	follower := s.NodeOf(open.Replicas[1].Node)
+	sender := peer.Sender{Cluster: s.Map().Cluster, Node: follower.ID(), Boot: open.Replicas[1].Boot, Addr: follower.Addr}
+	s.Deliver(sim.Message{From: follower, To: s.Leader(), Lane: peer.Control, Envelope: &peer.Envelope{From: sender, Proposals: []peer.Proposal{{Command: closing}}}})
+	s.untilClosed(epoch)
+	dropped.Release()
+	s.client.Write(&api.Write{Name: "reader", Cursor: []byte("kept")}).Must()
 }
 
 func TestASavedCursorIsNotOvertakenForEver(t *testing.T) {
