@@ -64,7 +64,8 @@ type AppendOptions struct {
 	// the call is refused with ErrKeyReused. It has at most api.MaxKeyBytes.
 	//
 	// The client's own retries need no key. With one, a failure is ErrRefused only if it
-	// holds for every call with that key, so most are ErrOutcomeUnknown: call again.
+	// holds for every call with that key, so most are ErrOutcomeUnknown: call again. The
+	// call ends after 30 s whatever its deadline, or it might outlast the key.
 	//
 	// While the shard has no room for a new key, the append waits for up to 25 s, and later
 	// ones to its stream wait behind it.

@@ -260,9 +260,11 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-holders-that-follow-a-node.md](bug-holders-that-follow-a-node.md): Holders lost their leases if they were cut off a moment after their node, or renewed seldom.
 - [bug-http-ignored-a-meta-filter.md](bug-http-ignored-a-meta-filter.md): HTTP ignored a `meta` filter whose key had a bracket, and listed every instance.
 - [bug-http-ignored-the-body-of-a-get.md](bug-http-ignored-the-body-of-a-get.md): HTTP ignored the body of a GET.
+- [bug-hung-reads-kept-their-shards.md](bug-hung-reads-kept-their-shards.md): A disk whose reads hung kept its shards, and status listed no problem.
 - [bug-idle-connection-lost-its-list.md](bug-idle-connection-lost-its-list.md): A resolver's connection that gRPC had put to sleep had no list if it woke in an outage.
 - [bug-idle-node-seems-busy.md](bug-idle-node-seems-busy.md): An idle node took itself to be busy, so repair ran at an eighth of its rate.
 - [bug-keyed-call-waited-out-a-freeze.md](bug-keyed-call-waited-out-a-freeze.md): A node that was frozen for three minutes stored keyed appends a second time.
+- [bug-keyed-write-outlasted-its-key.md](bug-keyed-write-outlasted-its-key.md): A keyed write with a long timeout was stored a second time after an outage of three minutes.
 - [bug-large-answer-asked-for-again.md](bug-large-answer-asked-for-again.md): A large answer on a slow link was abandoned while it was arriving, and asked for again for ever.
 - [bug-last-event-counted-as-handled.md](bug-last-event-counted-as-handled.md): A named watch skipped the event that its consumer died over, if no other followed, and all that waited in a socket.
 - [bug-late-pages.md](bug-late-pages.md): Pages that were late on a slow link were thrown away and asked for again, for ever.

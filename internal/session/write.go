@@ -18,6 +18,10 @@ const windowAfterStall = 16
 // Writes to one shard that succeed are numbered in the order of the calls, except as
 // keys.go says. The queue has no bound of its own: the driver must limit what it submits.
 func (s *Session) Write(w *api.Write, deadline time.Duration, done func(Result)) Op {
+	if len(w.IdempotencyKey) > 0 {
+		// Another call may have stored it, and an attempt after its key has expired would store it again.
+		deadline = min(deadline, s.world.Now()+api.KeysKeptFor-api.KeyLifetime)
+	}
 	q, producer := s.queueFor(w)
 	w.Producer, w.Sequence = producer, q.count+1
 	return q.start(&write{body: w, done: done}, deadline)

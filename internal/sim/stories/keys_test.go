@@ -415,6 +415,21 @@ func TestALateRepeatThatWaitsBehindANewKeyGetsTheFirstAnswer(t *testing.T) {
 	s.expectSamePosition(first, s.client.Write(patientAppend("a")).Must())
 }
 
+// The first call's node is cut off for longer than keys are kept, and its caller would wait still longer.
+func TestAKeyedWriteIsNotSentAgainOnceItsKeyMayHaveExpired(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 1})
+	_, far, _ := s.cast()
+	gateway := s.NewGatewayOf(far)
+	gateway.Append(orders, "connected").Must()
+	s.Isolate(far)
+	gateway.Timeout = 10 * time.Minute
+	first := gateway.Write(patientAppend("a"))
+	s.client.Write(patientAppend("a")).Must()
+	s.Run(api.KeysKeptFor + 35*time.Second)
+	s.Heal()
+	s.expectError(first, session.ErrOutcomeUnknown)
+}
+
 // A forwarder brings the first append late, when its caller has given it up and made another.
 func TestAnAppendThatWasGivenUpIsNotStoredAfterALaterOne(t *testing.T) {
 	plain := func(event string) *api.Write { return &api.Write{Name: orders, Events: [][]byte{[]byte(event)}} }
