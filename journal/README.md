@@ -108,7 +108,6 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
 - [bug-reacting-lengthens-waits.md](bug-reacting-lengthens-waits.md): On noisy or busy machines, reacting to a late node can make appends wait longer.
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
-- [bug-rebuild-gives-up-intact-events.md](bug-rebuild-gives-up-intact-events.md): A rebuild gives up the events of epochs that its map lacks, even if two disks still have them.
 - [bug-restart-waits-for-an-absent-node.md](bug-restart-waits-for-an-absent-node.md): After a power cut or a crash, two nodes of three wait for the third.
 - [bug-revoked-token-at-nodes-that-are-cut-off.md](bug-revoked-token-at-nodes-that-are-cut-off.md): Nodes that are cut off during a revocation still serve that token.
 - [bug-rot-unseen-until-the-scrub.md](bug-rot-unseen-until-the-scrub.md): Status passes beside damage that the scrub has yet to reach.
@@ -304,6 +303,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-read-stated-its-first-pages-staleness.md](bug-read-stated-its-first-pages-staleness.md): `tideline read --max-staleness` could state a fresher replica's staleness than that of the one that ended the read.
 - [bug-reads-hold-more-than-their-price.md](bug-reads-hold-more-than-their-price.md): Watches, look-ups and renewals could hold far more memory than they were charged.
 - [bug-rebuild-forgot-the-last-close.md](bug-rebuild-forgot-the-last-close.md): A rebuild gave up an epoch that had begun within a second of a power cut, though every disk had it.
+- [bug-rebuild-gives-up-intact-events.md](bug-rebuild-gives-up-intact-events.md): A rebuild gave up the events of epochs that its map lacked, even if two disks still had them.
 - [bug-rebuild-reused-offsets.md](bug-rebuild-reused-offsets.md): A rebuild could give out offsets again, or lower ones.
 - [bug-register-gave-up.md](bug-register-gave-up.md): `register` stopped a healthy service after one failed try at registering again.
 - [bug-release-was-never-taken-back.md](bug-release-was-never-taken-back.md): A node that was no home could delete its copy long after a home had lost its own.

@@ -4,7 +4,7 @@
 
 **Cause.** Only a replaced disk counted as a lost voter. One that had lost its Raft log was taken for a witness in the restart check.
 
-**Fix.** Such a voter says that it is *blank*. While the blank and the replaced make up a quorum, none of them votes, and status says that the store is lost. `accept-loss` rebuilds it, and keeps the blank nodes (`epochstore/blank.go`) and [most of their records](bug-rebuild-gives-up-intact-events.md).
+**Fix.** Such a voter says that it is *blank*. While the blank and the replaced make up a quorum, none of them votes, and status says that the store is lost. `accept-loss` rebuilds it, and keeps the blank nodes (`epochstore/blank.go`) and [their records](bug-rebuild-gives-up-intact-events.md).
 The model has one bad disk at a time, so it never reaches this rule, and was not changed.
 
 **Test.** `TestVotersThatHaveLostTheirRaftLogsDoNotGoOnFromAnOldMap`. With the tester's script the loss is now reported, and one damaged log still costs nothing.

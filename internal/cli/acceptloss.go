@@ -34,7 +34,8 @@ from the newest map that is left. Every member must be running for that, those t
 lost their disks with empty ones, and so must every node in --addr and --join. List all
 that you know of in --addr. The map may lack a revocation, so a rebuild revokes every
 token. To keep them, check "tideline token list" and add --keep-tokens.
-In a cluster with tokens, a rebuild takes --certs.
+In a cluster with tokens, a rebuild takes --certs. Records that the members' disks have
+are kept, but those not known to be committed take "tideline read --include-unsure".
 
 New offsets go on from this machine's time of day. The command refuses if the
 clocks of most nodes differ from that.
@@ -102,7 +103,7 @@ func acceptLoss(ctx context.Context, in invocation, yes bool, options client.Los
 }
 
 func describeLoss(l *api.Loss, options client.LossOptions) string {
-	const shards = "every shard that is out of service: whatever was written after the last record that is left"
+	const shards = "every shard that is out of service: whatever no member's disk still has (the last records that are left may become unsure)"
 	switch {
 	case l.EpochStore && options.KeepTokens:
 		return shards + "; and the last changes to the tokens, so a revoked one may work again"

@@ -106,6 +106,8 @@ type Disk interface {
 	// Held returns the offsets of an epoch that are synced and not known to be
 	// damaged. The caller may keep the result.
 	Held(shard record.ShardID, epoch record.Epoch) record.Ranges
+	// HeldFrom is Held for an epoch and all later ones, in order.
+	HeldFrom(shard record.ShardID, epoch record.Epoch) []record.Stretch
 	// Read answers q from what is held. Damage that it meets leaves Held, in
 	// whole runs, before done is called.
 	Read(q record.Query, done func(record.Page))

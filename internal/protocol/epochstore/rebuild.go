@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -117,8 +118,12 @@ func (s *Store) Rebuild(order shardmap.Order, done func()) bool {
 	if !s.Lost() || len(c.silent) > 0 || c.rebuilder != s.host.ID() || s.log.savingSince != 0 || s.Retiring() {
 		return false
 	}
+	held, complete := s.heldByMembers(c.lost)
+	if !complete {
+		return false
+	}
 	s.host.Log.Warn("rebuilding the epoch store", "map", s.host.Map.Version, "lost", addresses(c.lost))
-	m := s.host.Map.Rebuild(s.host.ID(), c.lost, order).WithVoters(s.successors(c.lost))
+	m := s.host.Map.Rebuild(s.host.ID(), c.lost, order).WithFound(held).WithVoters(s.successors(c.lost))
 	// Raft sends nothing until the log has been saved.
 	s.excuseBlank(m.Version)
 	s.log.begin(m, func() {
@@ -128,6 +133,33 @@ func (s *Store) Rebuild(order shardmap.Order, done func()) bool {
 	s.behind = false
 	s.startRaft(m.Term)
 	return true
+}
+
+// heldFrom returns what this node's disk holds of each shard, from that shard's epoch on.
+func (s *Store) heldFrom(epochs []record.Epoch) (held [][]record.Stretch) {
+	for id, epoch := range epochs {
+		held = append(held, s.host.Disk.HeldFrom(record.ShardID(id), epoch))
+	}
+	return held
+}
+
+// heldByMembers returns what the disks that are left hold of the map's open epochs and of any
+// later ones, if all have said. An answer for an older map of this node's has no less.
+func (s *Store) heldByMembers(lost []shardmap.Member) (held [][]record.Stretch, complete bool) {
+	held = s.heldFrom(s.host.Map.OpenEpochs())
+	for _, member := range s.host.Map.Members {
+		if member.ID == s.host.ID() || slices.Contains(lost, member) {
+			continue
+		}
+		theirs := s.answers[member.Addr].Held
+		if len(theirs) != len(held) {
+			return nil, false
+		}
+		for id := range held {
+			held[id] = append(held[id], theirs[id]...)
+		}
+	}
+	return held, true
 }
 
 // successors returns the empty disks that have answered at the addresses of these members.
@@ -154,7 +186,7 @@ func (s *Store) lostProblem() string {
 		problem += fmt.Sprintf("start %s (with an empty disk if its own is gone) and ", addresses(c.silent))
 	}
 	// No node can tell that its disk is an old one if it is cut off from all that have joined since.
-	return problem + "run `tideline accept-loss`, which gives up whatever only they held. But if the cluster has a member other than " +
+	return problem + "run `tideline accept-loss`, which gives up whatever no member's disk still has. But if the cluster has a member other than " +
 		addresses(s.host.Map.Members) + ", this node's map is old and the store may be sound: mend the network instead"
 }
 

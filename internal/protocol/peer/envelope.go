@@ -21,7 +21,7 @@ import (
 )
 
 // Version is the version of the protocol between nodes. A node takes no link of another.
-const Version = 11
+const Version = 12
 
 const (
 	// MaxEnvelopeBytes bounds an encoded envelope. The largest hold a checkpoint.

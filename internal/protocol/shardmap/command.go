@@ -120,13 +120,15 @@ func (m *Map) close(c Close) {
 	}
 	s := m.edit(c.Shard)
 	if m.endsOnAGuess(s) && !c.Confirmed {
-		lost := record.Range{From: c.End, To: m.afterGuess(c.End)}
-		s.Lost = slices.Clone(s.Lost).Add(lost)
+		last, end := c.Epoch, c.End
 		if s.RebuiltIn == c.Epoch {
-			s.Unsure = slices.Clone(s.Unsure).Add(record.Range{From: max(c.Sure, open.Start), To: c.End})
+			last, end = s.keepUnsure(c)
 		}
-		c.End, c.Epoch = lost.To, max(c.Epoch+guessedEpochs, record.Epoch(m.Floor))
+		lost := record.Range{From: end, To: m.afterGuess(max(end, c.End))}
+		s.Lost = slices.Clone(s.Lost).Add(lost)
+		c.End, c.Epoch = lost.To, max(last+guessedEpochs, record.Epoch(m.Floor))
 	}
+	s.Found = nil
 	s.Add(Segment{
 		Epoch: c.Epoch + 1, Start: c.End, Replicas: c.Replicas, WriterAddr: m.Addr(c.Replicas[0].Node), Reason: c.Reason,
 	}, s.Horizon)

@@ -38,8 +38,9 @@ func floorAt(unixSeconds int64) uint64 {
 // m may be stale: the lost voters may have closed any epoch that it shows as
 // open, and opened others. So every open epoch is abandoned. Unless its replicas
 // can prove that it is still open, it ends on a guess, which tells readers of a
-// loss and skips every epoch and offset that may have been used. Any token
-// may have been revoked, so all are, unless the operator vouches for them.
+// loss and skips every epoch and offset that may have been used. WithFound keeps
+// what is left of those. Any token may have been revoked, so all are, unless the
+// operator vouches for them.
 func (m *Map) Rebuild(voter NodeID, lost []Member, order Order) *Map {
 	next := *m
 	if next.Floor = floorAt(order.UnixSeconds); next.Floor <= m.Floor {

@@ -17,7 +17,7 @@ type Replica struct {
 type Segment struct {
 	Epoch record.Epoch  `cbor:"1,keyasint"`
 	Start record.Offset `cbor:"2,keyasint"`
-	// Replicas has the writer first. Only epoch 0 has none.
+	// Replicas has the writer first. Only epoch 0 has none, and those that a rebuild has found.
 	Replicas []Replica `cbor:"3,keyasint"`
 	// WriterAddr outlives the writer's membership, for the answers to retries.
 	WriterAddr string `cbor:"4,keyasint"`
@@ -68,7 +68,9 @@ type Shard struct {
 	Abandoned record.Epoch `cbor:"8,keyasint,omitempty"`
 	// RebuiltIn is the epoch that was open when the map was last rebuilt. The lost store may have closed it.
 	RebuiltIn record.Epoch `cbor:"31,keyasint,omitempty"`
-	// Unsure is the last records of such epochs, which were not known to be committed. They may have been
+	// Found is what the members' disks then held of that epoch and later ones, until it is closed. See found.go.
+	Found []record.Stretch `cbor:"34,keyasint,omitempty"`
+	// Unsure is the records of such epochs that were not known to be committed. They may have been
 	// acknowledged, so they are kept. Or a forgotten close dropped them, and other writes had their offsets.
 	Unsure record.Ranges `cbor:"32,keyasint,omitempty"`
 	// Fork is the last time that the shard's state went on without lost records, if it ever did.

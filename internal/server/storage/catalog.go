@@ -84,6 +84,19 @@ func (c *catalog) held(shard record.ShardID, epoch record.Epoch) record.Ranges {
 	return c.shard(shard).held(epoch)
 }
 
+func (c *catalog) heldFrom(shard record.ShardID, epoch record.Epoch) (held []record.Stretch) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	list := c.shard(shard)
+	for i := list.from(position{epoch, 0}); i < list.entries.len(); i = list.afterEpoch(epoch) {
+		epoch = list.entries.at(i).epoch
+		for _, r := range list.held(epoch) {
+			held = append(held, record.Stretch{Epoch: epoch, Range: r})
+		}
+	}
+	return held
+}
+
 // shard returns a shard's list, which it makes if need be, and brings up to date.
 func (c *catalog) shard(id record.ShardID) *spanList {
 	if c.shards[id] == nil {

@@ -323,6 +323,11 @@ func (s *Store) Held(shard record.ShardID, epoch record.Epoch) record.Ranges {
 	return s.records.catalog.held(shard, epoch)
 }
 
+// HeldFrom implements disk.Disk.
+func (s *Store) HeldFrom(shard record.ShardID, epoch record.Epoch) []record.Stretch {
+	return s.records.catalog.heldFrom(shard, epoch)
+}
+
 // Read implements disk.Disk.
 func (s *Store) Read(q record.Query, done func(record.Page)) {
 	s.readers.submit(func() {

@@ -2,6 +2,7 @@ package memdisk
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -158,6 +159,18 @@ func (d *Disk) AdvanceClock(to time.Duration) { d.image.ClockAhead += max(to-d.C
 
 func (d *Disk) Held(shard record.ShardID, epoch record.Epoch) record.Ranges {
 	return slices.Clone(d.image.find(shard, epoch).held)
+}
+
+func (d *Disk) HeldFrom(shard record.ShardID, from record.Epoch) (held []record.Stretch) {
+	byEpoch := d.image.HeldOfShard(shard)
+	for _, epoch := range slices.Sorted(maps.Keys(byEpoch)) {
+		for _, r := range byEpoch[epoch] {
+			if epoch >= from {
+				held = append(held, record.Stretch{Epoch: epoch, Range: r})
+			}
+		}
+	}
+	return held
 }
 
 func (d *Disk) Read(q record.Query, done func(record.Page)) {

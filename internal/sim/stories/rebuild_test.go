@@ -357,7 +357,7 @@ func appliedAndHeld(n *sim.Node, shard record.ShardID, events []*api.Entry) []*a
 }
 
 // expectStillSure checks that an ordinary reader gets each of the events,
-// and that nothing is unsure in an epoch that the rebuilt map knew to be closed.
+// and that nothing is unsure in an epoch that the rebuilt map knew to be closed, or that came after the rebuild.
 func (s *story) expectStillSure(shard record.ShardID, events []*api.Entry) {
 	s.t.Helper()
 	sure, _ := s.readPastLosses(s.NameIn(shard), false)
@@ -366,7 +366,8 @@ func (s *story) expectStillSure(shard record.ShardID, events []*api.Entry) {
 	}
 	entries, _ := s.readPastLosses(s.NameIn(shard), true)
 	for _, e := range entries {
-		s.expect(!e.Unsure || record.Epoch(e.Epoch) == s.Map().Shards[shard].RebuiltIn, "%v is not of the epoch that was open", e)
+		doubtful := record.Epoch(e.Epoch) >= s.Map().Shards[shard].RebuiltIn && e.Epoch < s.Map().Floor
+		s.expect(!e.Unsure || doubtful, "%v is not of the epoch that was open, or a forgotten one", e)
 	}
 }
 

@@ -1,10 +1,10 @@
 package stories
 
 import (
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -48,9 +48,11 @@ func TestVotersThatHaveLostTheirRaftLogsDoNotGoOnFromAnOldMap(t *testing.T) {
 		next := s.client.Append(orders, "after").Must().Response
 		s.expect(next.Epoch > last.Epoch && next.Offset > last.Offset, "%v came after %v", next, last)
 		s.Settle()
-		entries, gaps := s.surviving(orders)
+		entries, gaps := s.readPastLosses(orders, false)
 		s.expectList(payloads(entries), "everywhere", "after")
 		s.expect(gaps == 1, "a reader met %d losses", gaps)
+		entries, _ = s.readPastLosses(orders, true)
+		s.expectList(payloads(entries), "everywhere", "lost", "after")
 	})
 }
 
@@ -79,15 +81,12 @@ func TestARebuildKeepsAnEpochThatBeganJustBeforeThePowerFailed(t *testing.T) {
 }
 
 func TestARebuildKeepsTheEventsOfAnEpochThatItsMapLacks(t *testing.T) {
-	if knownbug.Expect(t, "rebuild-gives-up-intact-events", "it is on two disks, and can't be read") {
-		return
-	}
 	s := begin(t, sim.Config{})
 	writer, a, stale := s.cast()
 	s.save("everywhere")
 	s.Run(50 * time.Millisecond)
 	s.closeWithout(stale)
-	s.save("intact")
+	was := s.client.Append(orders, "intact").Must().Response
 	s.WaivePromises()
 	for _, n := range []*sim.Node{writer, a} {
 		n.Crash()
@@ -101,6 +100,8 @@ func TestARebuildKeepsTheEventsOfAnEpochThatItsMapLacks(t *testing.T) {
 	s.Settle()
 	entries, _ := s.readPastLosses(orders, true)
 	s.expect(len(entries) == 2, "it is on two disks, and can't be read")
+	kept := entries[1]
+	s.expect(kept.Unsure && kept.Epoch == was.Epoch && kept.Offset == was.Offset, "%v is kept as %v", was, kept)
 }
 
 func TestAnEpochWhoseLastRecordIsDamagedOnItsTwoDisksEndsOnlyAsALoss(t *testing.T) {
@@ -168,5 +169,31 @@ func TestStatusListsADiskUntilItsDamageIsForgotten(t *testing.T) {
 		status := n.Status()
 		s.expect(!status.DiskDamaged || len(status.Problems) > 0, "it lists no problem")
 		return !status.DiskDamaged
+	})
+}
+
+func TestWhatARebuildFindsIsNeitherListedNorWatched(t *testing.T) {
+	loseRaftLog := func(_ *story, n *sim.Node) { n.Disk.DamageRaftLog(1 << 20) }
+	twoBadDisks(t, loseRaftLog, func(s *story, spoil func(first, second *sim.Node)) {
+		writer, a, stale := s.cast()
+		s.save("everywhere")
+		s.Run(50 * time.Millisecond)
+		w := s.NewClientOf(stale).Watch(sim.Stream(orders))
+		s.Run(50 * time.Millisecond)
+		s.closeWithout(stale)
+		s.save("found")
+		first := s.client.Register(billing, "a", time.Hour).Must().Response
+		spoil(writer, a)
+		s.Heal()
+		s.untilSaid("the epoch store has lost its quorum for good")
+		s.acceptLoss()
+		s.save("after")
+
+		listed := s.client.Lookup(0, sim.Service(billing), 0).Must().Response.Snapshot
+		s.expect(len(listed) == 0, "%d instances are listed", len(listed))
+		second := s.client.Register(billing, "a", ttl).Must().Response
+		s.expect(second.Offset > first.Offset, "%v came after %v", second, first)
+		s.until(func() bool { return slices.Contains(w.Events(), "after") })
+		s.expect(w.Resyncs > 0 && !slices.Contains(w.Events(), "found"), "the watcher got %q and %d resyncs", w.Events(), w.Resyncs)
 	})
 }

@@ -98,6 +98,16 @@ func Holds(m Machine, runs []record.Run) bool {
 		if !slices.Equal(m.Disk().Held(s.shard, s.epoch), want[s]) {
 			return false
 		}
+		var fromHere []record.Stretch
+		for later := s; later.epoch <= Epochs; later.epoch++ {
+			for _, r := range want[later] {
+				fromHere = append(fromHere, record.Stretch{Epoch: later.epoch, Range: r})
+			}
+		}
+		beyond := func(h record.Stretch) bool { return h.Epoch > Epochs } // These are a test's own.
+		if !slices.Equal(slices.DeleteFunc(m.Disk().HeldFrom(s.shard, s.epoch), beyond), fromHere) {
+			return false
+		}
 	}
 	return true
 }
