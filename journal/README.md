@@ -316,6 +316,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-renewals-dropped-once-at-each-gateway.md](bug-renewals-dropped-once-at-each-gateway.md): A holder lost its lease when one gateway after another dropped a single renewal.
 - [bug-renewals-lost-in-breaking-channels.md](bug-renewals-lost-in-breaking-channels.md): A holder lost its lease while the channels that forwarded its renewals kept breaking.
 - [bug-repaired-before-the-limit.md](bug-repaired-before-the-limit.md): A `--max-bytes` that was first given after a repair deleted newer events, and kept the oldest.
+- [bug-repaired-loss-found-again.md](bug-repaired-loss-found-again.md): A loss that had been repaired was found again at the next start, and one more bad disk then stopped every shard.
 - [bug-repaired-page-passes-for-new.md](bug-repaired-page-passes-for-new.md): Under `--max-bytes`, old records that repair had copied passed for new, and newer ones were deleted first.
 - [bug-repeats-of-a-pending-write.md](bug-repeats-of-a-pending-write.md): Repeats of an uncommitted write took memory without bound, and then overflowed the stack.
 - [bug-replicas-far-from-the-store.md](bug-replicas-far-from-the-store.md): When many links failed, two replicas that could talk stayed down, though some way to the epoch store was left.

@@ -109,6 +109,9 @@ func (e *env) clearDamage(finding uint64) error {
 		return nil
 	}
 	var err error
+	if log := e.dir.sub(logDir); e.sound.inLog.Load() && !log.isMissing() && log.listingDamage() == nil {
+		err = e.markLogDirectory() // It may have been emptied under this boot, and the next would find that again.
+	}
 	for _, name := range []string{soundLogName, soundName} {
 		if err == nil && !e.dir.isBroken(name) {
 			err = e.dir.replace(name, nil)

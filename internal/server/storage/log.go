@@ -130,7 +130,7 @@ func openLog(e *env) (*recordLog, error) {
 		if id, ok := parseFileName(name, logSuffix); ok {
 			l.catalog.addFile(newFile(id))
 		} else if isOrphanSidecar(name, names) {
-			if err := l.cureDamage(l.dir.join(strings.TrimSuffix(name, sidecarSuffix)+logSuffix), errLogMissing, func() error { return l.dir.remove(name) }); err != nil {
+			if err := l.removeOrphanSidecar(name); err != nil {
 				return nil, err
 			}
 		}
@@ -144,6 +144,16 @@ func openLog(e *env) (*recordLog, error) {
 }
 
 var errLogMissing = errors.New("its log file is missing")
+
+// removeOrphanSidecar reports the loss of its log file, unless an earlier boot has, and so left it empty.
+func (l *recordLog) removeOrphanSidecar(name string) error {
+	id, _ := parseFileName(name, sidecarSuffix)
+	f, remove := newFile(id), func() error { return l.dir.remove(name) }
+	if sum, err := new(fileReader).summary(l.dir, f); err == nil && sum.End == 0 {
+		return remove()
+	}
+	return l.cureDamage(l.dir.join(f.logName), errLogMissing, remove)
+}
 
 // isOrphanSidecar reports whether name is a sidecar whose log file isn't in sorted.
 func isOrphanSidecar(name string, sorted []string) bool {

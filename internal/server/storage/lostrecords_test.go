@@ -57,3 +57,25 @@ func TestALogFromBeforeItsMarkersIsNoLoss(t *testing.T) {
 		t.Fatal("it counts as damage")
 	}
 }
+
+func TestALossThatWasMadeUpForIsNotFoundAgain(t *testing.T) {
+	for name, marker := range map[string]bool{"one file": false, "with the marker": true} {
+		t.Run(name, func(t *testing.T) {
+			m, logs := stoppedWithALog(t)
+			withScrub(m)
+			m.start()
+			m.await(func(done func()) { m.store.SaveCluster(7, done) })
+			if marker {
+				m.must(m.root().sub(logDir).remove(markerName))
+			}
+			m.must(m.root().remove(logs[0]))
+			m.eventually("it is found", m.store.LostRecords)
+			for m.store.Damage() != 0 {
+				m.await(func(done func()) { m.store.ClearDamage(m.store.Damage(), done) })
+			}
+			if m.restart(); m.store.Damage() != 0 {
+				t.Fatal("the damage is found again after it was made up for")
+			}
+		})
+	}
+}
