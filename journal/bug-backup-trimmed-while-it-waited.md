@@ -5,6 +5,7 @@
 **Cause.** It noted the shards' horizons one after another, and only after it had every shard's saved cursors.
 
 **Fix.** It notes them first, and all at once.
+An independent tester of the fix found that a backup then failed if over 16 shards were down for a moment, since a node lets only so many reads wait. The others now try again for 30 s (`TestABackupOutwaitsManyShardsThatAreDownAsItBegins`).
 
 **Test.** `TestWhatIsTrimmedWhileABackupWaitsForTheCursorsHasOvertakenIt`. With the tester's script the backup now fails.
 

@@ -27,6 +27,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/session"
 )
 
 // rounds is how many turns each shard has. The last holds every shard's newest records.
@@ -78,8 +79,7 @@ func (t *taking) horizons(ctx context.Context) (pages []*api.BackupPart_Page, _ 
 	var reading sync.WaitGroup
 	for id := range horizons {
 		reading.Go(func() {
-			page, err := t.client.ReadShard(ctx, uint32(id), client.ReadOptions{Limit: 1, IncludeUnsure: true})
-			horizons[id], errs[id] = page.Horizon, err
+			horizons[id], errs[id] = t.horizon(ctx, uint32(id))
 		})
 	}
 	reading.Wait()
@@ -92,6 +92,18 @@ func (t *taking) horizons(ctx context.Context) (pages []*api.BackupPart_Page, _ 
 		pages = append(pages, &api.BackupPart_Page{Shard: uint32(id), Horizon: horizons[id]})
 	}
 	return pages, nil
+}
+
+// A node lets only a few reads wait for shards that are down. The others try again for as long as those wait.
+const stalledPatience, stalledRest = 30 * time.Second, 250 * time.Millisecond
+
+func (t *taking) horizon(ctx context.Context, shard uint32) (uint64, error) {
+	for began := time.Now(); ; time.Sleep(stalledRest) {
+		page, err := t.client.ReadShard(ctx, shard, client.ReadOptions{Limit: 1, IncludeUnsure: true})
+		if !errors.Is(err, session.ErrStalled) || time.Since(began) > stalledPatience {
+			return page.Horizon, err
+		}
+	}
 }
 
 func (t *taking) cursors(ctx context.Context) error {

@@ -55,3 +55,33 @@ func TestWhatIsTrimmedWhileABackupWaitsForTheCursorsHasOvertakenIt(t *testing.T)
 		}
 	})
 }
+
+// A sleepingNode has many empty shards, and until a time it answers no read.
+type sleepingNode struct {
+	trimmingNode
+	wakesAt time.Time
+}
+
+func (n *sleepingNode) Send(r *api.Request) {
+	answer := &api.Response{Id: r.Id}
+	if r.Hello != nil {
+		answer.Routes = &api.Routes{Cluster: 1, Version: 1, ShardCount: 64, Nodes: []string{"node:1"}}
+		for shard := range uint32(64) {
+			answer.Routes.Shards = append(answer.Routes.Shards, &api.Route{Shard: shard, Epoch: 1, Replicas: []uint32{0}})
+		}
+	} else if r.Scan != nil && time.Now().Before(n.wakesAt) {
+		answer.Code = api.Code_RETRY
+	}
+	n.answers <- answer
+}
+
+func TestABackupOutwaitsManyShardsThatAreDownAsItBegins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, err := client.NewLocal(client.Config{Addrs: []string{"node:1"}}, func() session.LocalConn {
+			return &sleepingNode{trimmingNode{answers: make(chan *api.Response, 1024)}, time.Now().Add(5 * time.Second)}
+		})
+		check(t, err)
+		defer c.Close()
+		check(t, Take(t.Context(), c, new(Contents).add))
+	})
+}
