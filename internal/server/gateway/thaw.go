@@ -98,10 +98,13 @@ func (t *thaw) admitOverwrite(ctx context.Context) error {
 	return nil
 }
 
-// admitRegistration applies both rules.
+// admitRegistration spares one with a key after a short freeze. Its retries are the same write, and may be renewals.
 func (t *thaw) admitRegistration(ctx context.Context, key string) error {
-	if key != "" && t.waited(thawFor) >= longFreeze {
+	if key == "" {
+		return t.admitOverwrite(ctx)
+	}
+	if t.waited(thawFor) >= longFreeze {
 		return errThawing
 	}
-	return t.admitOverwrite(ctx)
+	return nil
 }

@@ -29,3 +29,13 @@ func TestANodeThatThawsTakesRegistrationsAgainWithinALeasesGrace(t *testing.T) {
 		}
 	})
 }
+
+// With the shortest TTL, a holder's timeout is shorter than the pause, and it has no time to wait.
+func TestABriefFreezeTurnsAwayNoRepeatOfARegistration(t *testing.T) {
+	thaw := thaw{ranAt: time.Now().Add(-time.Second)}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second/6)
+	defer cancel()
+	if check(t, thaw.admitRegistration(ctx, "key")); thaw.admitRegistration(ctx, "") == nil {
+		t.Error("it takes one without a key, which may replace its own retry")
+	}
+}
