@@ -11,6 +11,6 @@
 
 Checkpoints, the Raft log and the identity were read at each start already. [Damage that no time shows](bug-rot-unseen-until-the-scrub.md) is still open.
 
-**Tests.** `TestALogFileThatChangedDuringAStopIsAProblemUntilItsDamageIsKnown`, `TestEachStartChecksTheNewestLogFiles`, `TestACheckThatAStopCutsShortGoesOnAtTheNextStart` and `TestASoundCopyIsCheckedOnceAndIsNotDamaged` fail without the check. On three real nodes, the tester's event is now read back.
+**Tests.** `TestALogFileThatChangedDuringAStopIsAProblemUntilItsDamageIsKnown`, `TestEachStartChecksTheNewestLogFiles`, `TestACheckThatAStopCutsShortGoesOnAtTheNextStart` and `TestASoundCopyIsCheckedOnceAndIsNotDamaged` fail without the check, and `TestStatusListsANodeUntilItHasCheckedItsLog` (slow) follows it into status. On three real nodes, the tester's event is now read back.
 
 **Cost.** Each start reads up to 256 MiB more, beside its other work: with a log of 1 GiB, status passed 0.4 to 0.6 s after a start, instead of 0.1 to 0.2. The whole log is read once, as fast as the disk allows, after a copy, a `chown -R`, a backup by hard links, or an upgrade from a version without stamps. The node serves and is ready meanwhile, but `status --check` fails.

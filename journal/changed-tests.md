@@ -254,6 +254,7 @@ Counts are of story seeds 1 to 200. None of the failures broke a promise.
 | `TestAStandInDoesNotWaitForALimpingSource` failed on 8 | The mean time of syncs is damped, so with four syncs a second the verdict took 4.3 s in one seed and 5.4 s in another. The stand-in chose its source after 5.2 s. | None. We made it wait for the verdict, but an independent review found that this raised its limit from about 5.2 s to 33 s, so the story is as it was. |
 | `TestAWriterCannotReviveAnEpochThatTheMapHasForgotten` fails on 5 | Both of the sleeper's followers had been restarted. It wakes to their closed links, and seals its epoch before anyone tells it to, so the story misses its branch. | None. Without the check of that branch, it passes on all. |
 | `TestTwoNodesThatAreAboutAsSlowDoNotTakeTurns` fails on 21 of seeds 0 to 39, the same at ad4b8b0 and b68258c | It wants no epoch to end after 9 s. On those seeds a follower or a writer moves once more, at 12 or 14 s, and then nothing does. That follows the first ordering of homes by load. | [The nodes turn slow after that](review-of-the-open-bugs.md), and it passes on all. |
+| `TestARolledBackVoterElectsNoStaleLeader` fails on 7 of seeds 0 to 30, since [a close's commit is saved at once](bug-rebuild-forgot-the-last-close.md) | In the seed that we traced, the absent voter had saved that commit. It hands its map to the rolled-back one, which is then rightly elected with the commit. The story wants no leader at all. | None. On its own seed it still reaches the withheld vote. |
 | `TestOneLateNodeMakesTheClusterPatientForAWhile` fails on none | The failover that was near its limit of 130 ms now takes 61 to 71 ms. | None. |
 
 The same review found the change to `TestCheckpointsOfManyShardsAreSentAFewAtATime` as strict as before.

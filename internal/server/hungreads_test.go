@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/overview"
 	"github.com/harborline/tideline/internal/protocol/node"
@@ -66,4 +68,57 @@ func TestShardsLeaveADiskWhoseReadsHang(t *testing.T) {
 			t.Fatalf("status lists %q", problems)
 		}
 	}
+}
+
+func TestStatusListsANodeUntilItHasCheckedItsLog(t *testing.T) {
+	t.Parallel()
+	addrs, dir := []string{freeAddr(t), freeAddr(t), freeAddr(t)}, t.TempDir()
+	run := func(addr, dir string, fs vfs.FS) (stop func()) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() {
+			_ = Run(ctx, Config{Dir: dir, Listen: addr, FS: fs, Log: slog.New(slog.DiscardHandler), Node: node.Config{Join: addrs, Shards: 1}})
+		})
+		t.Cleanup(running.Wait)
+		return func() { cancel(); running.Wait() }
+	}
+	stop := run(addrs[0], dir, nil)
+	run(addrs[1], t.TempDir(), nil)
+	run(addrs[2], t.TempDir(), nil)
+	c, err := client.New(client.Config{Addrs: addrs, Timeout: time.Minute})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	await := func(what string, holds func(*api.StatusResponse) bool) {
+		for end := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+			if status, _ := c.Status(t.Context()); holds(overview.Summarize(status)) {
+				return
+			} else if time.Now().After(end) {
+				t.Fatalf("gave up waiting until %s: %v", what, overview.Summarize(status))
+			}
+		}
+	}
+	if _, err := c.Append(t.Context(), "s", []byte("x")); err != nil {
+		t.Fatal(err)
+	}
+	await("every node has a log", func(s *api.StatusResponse) bool {
+		return len(s.Nodes) == 3 && !slices.ContainsFunc(s.Nodes, func(n *api.NodeSummary) bool { return n.DiskBytes == 0 })
+	})
+	stop()
+
+	hanging, resume := context.WithCancel(t.Context())
+	defer resume()
+	run(addrs[0], dir, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "/log/") && strings.HasSuffix(op.Path, ".log") {
+			<-hanging.Done()
+		}
+		return nil
+	})))
+	isChecking := func(s *api.StatusResponse) bool {
+		return strings.Contains(strings.Join(s.Problems, " "), "still checking its log")
+	}
+	await("the check is listed", isChecking)
+	resume()
+	await("it has ended", func(s *api.StatusResponse) bool { return !isChecking(s) })
 }
