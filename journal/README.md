@@ -93,7 +93,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-consumer-that-reads-ahead.md](bug-consumer-that-reads-ahead.md): A named watch can skip events that its consumer had read, but not handled, when it crashed.
 - [bug-contested-name-holds-up-a-gateway.md](bug-contested-name-holds-up-a-gateway.md): While many clients fight over one name, a registration of it holds up its gateway's writes for seconds.
 - [bug-cut-off-in-a-change-of-epoch.md](bug-cut-off-in-a-change-of-epoch.md): Two replicas that are cut off in a change of epoch serve nothing until a link returns.
-- [bug-dead-lease-among-long-ones.md](bug-dead-lease-among-long-ones.md): A dead lease among long ones stays listed until one of them is renewed.
+- [bug-dead-lease-among-long-ones.md](bug-dead-lease-among-long-ones.md): A dead lease among long ones stays listed for up to `--away-after`.
 - [bug-dead-leases-outlive-their-bound.md](bug-dead-leases-outlive-their-bound.md): In four cases a dead lease stays listed, with the warning, for longer than promise 40 allows.
 - [bug-drained-nodes-wait-for-each-other.md](bug-drained-nodes-wait-for-each-other.md): Two drained nodes that were stopped together can't be removed until one is started.
 - [bug-few-clients-that-reach-no-node.md](bug-few-clients-that-reach-no-node.md): Fewer than ten clients that can reach no node lose their leases.
@@ -216,7 +216,6 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-damaged-tail-on-two-disks.md](bug-damaged-tail-on-two-disks.md): An epoch was closed without its last records, though two of its disks were known to be bad.
 - [bug-dead-lane-of-renewals.md](bug-dead-lane-of-renewals.md): A gateway's holder lost its lease when the writer's lane of renewals was dead from every node.
 - [bug-dead-lanes.md](bug-dead-lanes.md): One dead lane between two nodes stopped a shard, and nothing named it.
-- [bug-dead-lease-held-again-and-again.md](bug-dead-lease-held-again-and-again.md): A dead lease among long ones was held again after each of their renewals.
 - [bug-dead-shard-fills-the-pace.md](bug-dead-shard-fills-the-pace.md): Appends to a dead shard held up its writer's other shards at a gateway.
 - [bug-deaf-node-passed-for-a-detour.md](bug-deaf-node-passed-for-a-detour.md): A holder lost its lease when its node, which had lost the writer, stopped hearing the others.
 - [bug-decoding-bomb.md](bug-decoding-bomb.md): One request of 1 MiB, from any token, made a node allocate gigabytes.

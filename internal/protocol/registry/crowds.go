@@ -61,9 +61,8 @@ type census struct {
 	// doubted is how many of the leases are in shards whose writer isn't hearing its holders.
 	leases, doubted int
 	// clients has the first few, up to a crowd, and heard is when any lease was last heard.
-	// missedAt is when the first of those that were heard then will have missed a renewal.
-	clients         []uint64
-	heard, missedAt time.Duration
+	clients []uint64
+	heard   time.Duration
 	// fresh is how many have been silent for under a term, and freshTTLs is the sum of those TTLs.
 	fresh     int
 	freshTTLs float64
@@ -97,12 +96,8 @@ func (n *tenant) hasOutlasted(t *lease, now time.Duration) bool {
 
 // allSilent reports whether the tenant has many clients, and none was heard in the time
 // that it takes a lease to miss a renewal. Those with a long TTL can show no more than that.
-//
-// Once one has been heard while the lease was missing, their silence counts only if they are overdue
-// themselves. Otherwise each gap between their renewals would hold it again.
 func (n *tenant) allSilent(t *lease, now time.Duration) bool {
-	heardWithoutIt := t.age(n.heard) > term(t.ttl)-t.ttl/2
-	return len(n.clients) == crowd && now-n.heard > t.ttl/2 && (!heardWithoutIt || now > n.missedAt || n.holdsCrowd(now))
+	return len(n.clients) == crowd && now-n.heard > t.ttl/2
 }
 
 func (e *Evidence) tenant(family uint64, now time.Duration) *tenant {
@@ -167,11 +162,8 @@ func (e *Evidence) listClients(shards []*Leases, now time.Duration) map[client]s
 		if !hearing {
 			n.doubted++
 		}
-		if t.basis != guessed && t.heard >= n.heard {
-			if missedAt := t.heard + t.ttl/2; t.heard > n.heard || missedAt < n.missedAt {
-				n.missedAt = missedAt
-			}
-			n.heard = t.heard
+		if t.basis != guessed {
+			n.heard = max(n.heard, t.heard)
 		}
 		if hearing && t.basis != registered && len(n.clients) < crowd && !slices.Contains(n.clients, t.client.id) {
 			n.clients = append(n.clients, t.client.id)
