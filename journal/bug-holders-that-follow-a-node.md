@@ -11,3 +11,5 @@
 **Tests.** `TestAHolderThatFollowsANodeIntoAPartitionKeepsItsLease` and `TestALeaseIsRenewedEveryThirdOfItsTTLAtLeast`.
 
 Four stories wanted a lease to go on time that fell silent 1 to 9 s after a node, which is just what a holder in the second step looks like. They now drop it 20 s later, and allow it no more time than before: `TestOnlyLeasesThatFellSilentWithANodeAreHeldAndOnlyUntilItIsAway`, `TestARestartBesideADeadNodeHoldsNoLease`, `TestLosingOneZoneOfThreeDoesNotStopExpiry` and `TestALongWaitAfterAThawHoldsNoLeaseThatWasHeardWithoutThatNode`. The audit's L1 allows for the same 20 s.
+
+An independent review found that two checks had become weaker by that. The zone story no longer met the few seconds in which a writer might take itself for a minority, so `TestLosingOneZoneOfThreeMakesNoMinority` has its old timing. And no fault of the audit lasts 20 s, so its runs don't check that a lease heard long after a node went is not held. The stories do, and `TestANodeThatLeftLongBeforeALeaseFellSilentExcusesNoLateness` checks that clause of L1.
