@@ -321,6 +321,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-replicas-far-from-the-store.md](bug-replicas-far-from-the-store.md): When many links failed, two replicas that could talk stayed down, though some way to the epoch store was left.
 - [bug-resent-append-unknown-on-a-full-disk.md](bug-resent-append-unknown-on-a-full-disk.md): A resent append was "unknown" at once while a disk was nearly full.
 - [bug-restart-beside-a-stalled-voter.md](bug-restart-beside-a-stalled-voter.md): A clean restart beside a voter that had just stalled or frozen stopped the epoch store.
+- [bug-restart-renewed-an-absence.md](bug-restart-renewed-an-absence.md): Beside a node that had long gone, each restart held dead leases again.
 - [bug-restore-emptied-shards.md](bug-restore-emptied-shards.md): A restore under `--max-bytes` reported success with whole shards empty.
 - [bug-restored-cursors.md](bug-restored-cursors.md): After a restore, a saved cursor could skip events, or keep dead instances, in silence.
 - [bug-revocation-confirmed-right-after-a-split.md](bug-revocation-confirmed-right-after-a-split.md): `token revoke` succeeded right after a split, before a writer that had missed it noticed.

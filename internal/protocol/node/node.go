@@ -282,6 +282,7 @@ func (n *Node) tick(now time.Duration) {
 		n.reportStuckRenewals()
 		n.reportThaw(now)
 		n.reportHeard(now)
+		n.reportLost(now)
 		n.sweepLeases(now)
 		n.balance(now)
 		for _, s := range n.shards {

@@ -30,6 +30,9 @@ type attendance struct {
 	stranded registry.Absence
 	// witnessedAt is when another member last said that it has really heard it.
 	witnessedAt time.Duration
+	// lostBy is the latest that another member has lost it, if one has told this node so.
+	lostBy time.Duration
+	told   bool
 	// steadySince is when it was last out of reach, or was first heard in this boot.
 	steadySince time.Duration
 	boot        shardmap.Boot
@@ -69,6 +72,11 @@ func (n *Node) notePresent(e *peer.Envelope) {
 	for _, id := range e.Hears {
 		if heard := n.doubts.roll[id]; heard != nil {
 			heard.witnessedAt = a.heardAt
+		}
+	}
+	for _, lost := range e.Lost {
+		if gone, by := n.doubts.roll[lost.Node], a.heardAt-lost.For; gone != nil && (!gone.told || by > gone.lostBy) {
+			gone.lostBy, gone.told = by, true
 		}
 	}
 	if e.RollCall {
@@ -132,6 +140,49 @@ func (n *Node) reportHeard(now time.Duration) {
 	}
 }
 
+// reportLost dates the absences for members that have just started, which would take them all to be new.
+// If this node can only guess too, it first leaves the others time to say.
+func (n *Node) reportLost(now time.Duration) {
+	var lost []peer.Lost
+	view := n.detector.View()
+	for i := range view.Members {
+		m := &view.Members[i]
+		a := n.attendanceOf(m.ID)
+		if a.absence.By == 0 || m.Stopped || m.State == shardmap.Away || a.isGuessed() && now-a.absence.By < timing.PartitionSpread {
+			continue
+		}
+		by := a.dated(drained(n.host.Map, m.Member)).By
+		if a.relayed {
+			by = now
+		} else if a.stranded.By != 0 {
+			by = max(by, a.stranded.By)
+		}
+		lost = append(lost, peer.Lost{Node: m.ID, For: now - by})
+	}
+	for _, m := range n.host.Map.Members {
+		if a := n.attendanceOf(m.ID); len(lost) > 0 && m.ID != n.host.ID() && a.wasInReach && now-a.steadySince < timing.PartitionSpread {
+			n.host.To(m.Addr, peer.Control).Lost = lost
+		}
+	}
+}
+
+// isGuessed reports whether the member went before this node started, and nobody has said when.
+func (a *attendance) isGuessed() bool { return a.heardAt == 0 && !a.told }
+
+// dated returns the absence under way. If it began before this node started, the others know better when.
+// If none does, a drained member is taken to have gone long before: it may stay switched off for good.
+func (a *attendance) dated(isDrained bool) registry.Absence {
+	absence := a.absence
+	switch {
+	case absence.By == 0 || a.heardAt != 0:
+	case a.told:
+		absence.By = min(absence.By, a.lostBy)
+	case isDrained:
+		absence.By -= timing.PartitionSpread
+	}
+	return absence
+}
+
 func (n *Node) callRoll(now time.Duration) {
 	for _, m := range n.host.Map.Members {
 		a := n.attendanceOf(m.ID)
@@ -157,7 +208,7 @@ func (n *Node) takeAttendance(now time.Duration) (members []registry.Member, abs
 		// A node that was stopped has gone by plan, and has taken no holder with it. A drained one still has clients.
 		unplanned := !m.Stopped
 		a.followDetour(a.absence.By == 0, !inReach && n.hasDetour(view, m.ID, now), now)
-		for _, absence := range []registry.Absence{a.absence, a.stranded} {
+		for _, absence := range []registry.Absence{a.dated(isDrained), a.stranded} {
 			if absence.By != 0 && unplanned && m.State != shardmap.Away && now-absence.By < n.config.Tuning.AwayAfter {
 				absences = append(absences, absence)
 			}

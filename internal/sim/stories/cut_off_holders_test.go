@@ -2,6 +2,7 @@ package stories
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -313,5 +314,97 @@ func TestAHolderWhoseNodeStartsInsideAPartitionKeepsItsLease(t *testing.T) {
 	s.Isolate(with)
 	with.Start()
 	s.cutMachines(machines, 3*ttl, s.Others(with)...)
+	s.expectNoExpiry()
+}
+
+// restartInTurn stops and starts each of the nodes, and leaves it time to take its shards back.
+func (s *story) restartInTurn(nodes ...*sim.Node) {
+	for _, n := range nodes {
+		n.Stop()
+		n.Start()
+		s.Run(4 * time.Second)
+	}
+}
+
+// restartTogether leaves none of the nodes with anything that the others had in memory.
+func (s *story) restartTogether(nodes ...*sim.Node) {
+	for _, n := range nodes {
+		n.Stop()
+	}
+	s.Run(5 * time.Second)
+	for _, n := range nodes {
+		n.Start()
+	}
+	s.Run(8 * time.Second)
+}
+
+func (s *story) drainOne() *sim.Node {
+	drained := s.Others(s.Voters()...)[0]
+	s.insist(&api.Admin{Drain: drained.Addr}, func() bool { return s.state(drained) == shardmap.Draining })
+	s.Settle()
+	return drained
+}
+
+func TestRestartsLongAfterANodeHasGoneHoldNoLease(t *testing.T) {
+	expectExpiry := func(s *story) {
+		s.abandonLeases(ttl)
+		s.Run(ttl + 2*time.Second)
+		s.expectNoneListed()
+	}
+	for _, how := range []string{"crashed", "drained and crashed"} {
+		t.Run(how, func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 4})
+			gone := s.Others(s.Voters()...)[0]
+			if how != "crashed" {
+				s.drainOne()
+			}
+			gone.Crash()
+			s.Run(2 * timing.PartitionSpread)
+			s.restartInTurn(s.Others(gone)...)
+			expectExpiry(s)
+		})
+	}
+	t.Run("drained and stopped before all the others", func(t *testing.T) {
+		s := begin(t, sim.Config{Nodes: 4})
+		gone := s.drainOne()
+		gone.Stop()
+		s.restartTogether(s.Others(gone)...)
+		expectExpiry(s)
+	})
+}
+
+// No writer has heard that node since it started. The holder is cut off before the restarts, or after them.
+func TestAHolderThatIsCutOffWithANodeKeepsItsLeaseThroughRestarts(t *testing.T) {
+	for _, how := range []string{"at once", "later", "drained, at once", "drained, later"} {
+		t.Run(how, func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 4})
+			with := s.Others(s.Voters()...)[0]
+			if strings.HasPrefix(how, "drained") {
+				s.drainOne()
+			}
+			machines := s.machines(1, ttl, 0)
+			s.Isolate(with)
+			if strings.HasSuffix(how, "at once") {
+				machines[0].Cut(s.Others(with)...)
+				s.Run(2 * timing.PartitionSpread)
+			}
+			s.Run(time.Second)
+			s.restartInTurn(s.Others(with)...)
+			s.cutMachines(machines, 30*time.Second, s.Others(with)...)
+			s.expectNoExpiry()
+		})
+	}
+}
+
+// All that reaches the writer is the same as if the node had been switched off long ago, and the holder had died.
+func TestAHolderThatFollowsADrainedNodeAfterAllOthersRestartedKeepsItsLease(t *testing.T) {
+	if knownbug.Expect(t, "holders-cut-off-long-after-a-node", `: 1 live leases expired`) {
+		return
+	}
+	s := newStory(t, sim.Config{Nodes: 4})
+	with := s.drainOne()
+	s.Isolate(with)
+	s.restartTogether(s.Others(with)...)
+	s.cutMachines(s.machines(1, ttl, 0), 3*ttl, s.Others(with)...)
 	s.expectNoExpiry()
 }
