@@ -4,8 +4,10 @@
 
 **Cause.** Which leases belong to a crowd is in the writer's memory, and only a fresh crowd takes leases in. So those of the crashed writer never joined again. They also no longer counted, and with fewer than ten left the hold ended for all.
 
-**Fix.** While any writer has a silent member of a crowd, a lease that a new writer has not heard for half its TTL joins that crowd (`registry/crowds.go`). The others' grace bridges that time.
+**Fix.** While any writer has a silent member of a crowd, a lease that a new writer has not heard joins that crowd, and counts towards it (`registry/crowds.go`).
 
-**Cost.** A dead lease that a new writer never hears may share such a hold, for up to four TTLs from the change of writer.
+At first it joined only after half of its TTL. An independent tester of that fix crashed three nodes 4 s apart, which kept the count under ten, and up to three leases were lost in 4 runs of 14.
 
-**Test.** `TestACrowdIsStillHeldAfterOneOfItsWritersHasCrashed`.
+**Cost.** A dead lease that a new writer never hears may share such a hold, for up to four TTLs from the change of writer. Live leases count too until they are heard, so a crash can bring a hold back for that long.
+
+**Tests.** `TestACrowdIsStillHeldAfterOneOfItsWritersHasCrashed` and `TestACrowdIsStillHeldAfterAllOfItsWritersHaveCrashedInTurn`.

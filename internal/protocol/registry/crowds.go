@@ -145,7 +145,10 @@ func eachLease(shards []*Leases, visit func(t *lease, hearing bool)) {
 	}
 }
 
-// A suspect is a client with a lease that has missed a renewal.
+// rejoined reports whether a lease that this writer has never heard is taken to be in a crowd.
+func (t *lease) rejoined() bool { return t.basis == guessed && t.inCrowd }
+
+// A suspect is a client with a lease that has missed a renewal, or has rejoined a crowd.
 type suspect struct {
 	// heard is when any of its leases was last heard.
 	heard time.Duration
@@ -168,7 +171,7 @@ func (e *Evidence) listClients(shards []*Leases, now time.Duration) map[client]s
 		if hearing && t.basis != registered && len(n.clients) < crowd && !slices.Contains(n.clients, t.client.id) {
 			n.clients = append(n.clients, t.client.id)
 		}
-		if t.missed(now) {
+		if t.missed(now) || t.rejoined() {
 			suspects[t.client] = suspect{}
 		}
 	})
@@ -183,11 +186,11 @@ func (e *Evidence) countSilent(shards []*Leases, suspects map[client]suspect, no
 		}
 	})
 	eachLease(shards, func(t *lease, hearing bool) {
-		if !hearing || t.basis == registered || !t.missed(now) || now-suspects[t.client].heard <= t.ttl/2 {
+		if !hearing || t.basis == registered || !t.missed(now) && !t.rejoined() || now-suspects[t.client].heard <= t.ttl/2 {
 			return
 		}
 		c, n := suspects[t.client], e.tenants[t.client.family]
-		if !c.fresh && t.age(now) <= term(t.ttl) {
+		if !c.fresh && t.missed(now) && t.age(now) <= term(t.ttl) {
 			c.fresh, n.fresh, n.freshTTLs = true, n.fresh+1, n.freshTTLs+float64(t.ttl)
 			n.namedFresh = name(n.namedFresh, t.client)
 		}
@@ -205,14 +208,15 @@ func (e *Evidence) countSilent(shards []*Leases, suspects map[client]suspect, no
 // markCrowds also marks leases that have missed no renewal yet, since they may be cut off
 // too. Those that aren't lose the mark when they are renewed.
 //
-// A writer that crashes takes its marks with it. So a lease that the next one never hears joins what is left of a crowd.
+// A writer that crashes takes its marks with it. So a lease that the next one never hears joins what is left of a crowd,
+// and counts at once: the next crash may come before it has missed a renewal.
 func (e *Evidence) markCrowds(shards []*Leases, now time.Duration) {
 	eachLease(shards, func(t *lease, _ bool) {
 		n := e.tenants[t.client.family]
 		if t.age(now) > term(t.ttl) {
 			return
 		}
-		if n.hasFreshCrowd(now) || t.basis == guessed && t.missed(now) && n.hasStragglers() {
+		if n.hasFreshCrowd(now) || t.basis == guessed && n.hasStragglers() {
 			t.inCrowd = true
 		}
 	})

@@ -543,3 +543,27 @@ func TestShortLeasesInARackOfLongOnesSurviveThoughAnotherClientIsHeard(t *testin
 		}
 	}
 }
+
+func TestACrowdIsStillHeldAfterAllOfItsWritersHaveCrashedInTurn(t *testing.T) {
+	for _, apart := range []time.Duration{2 * sec, 3 * sec, 4 * sec} {
+		for first := 8 * sec; first < 16*sec; first += sec {
+			c := startCluster(1, 100, 0)
+			rack := c.holders[:12]
+			for i, h := range rack {
+				h.shard = c.shards[i%3]
+			}
+			c.run(20 * sec)
+			for _, h := range rack {
+				h.cutOffFrom, h.cutOffTo = c.now, c.now+29*sec
+			}
+			c.run(first)
+			for i, crashed := range c.shards[:3] {
+				crashed.Leases, c.evidence[i] = NewLeases(crashed.Leases.table, c.now, crashed.doubt.limit), Evidence{}
+				c.run(apart)
+			}
+			if c.run(40 * sec); c.lost > 0 {
+				t.Errorf("with crashes %v apart from %v on, %d live leases expired", apart, first, c.lost)
+			}
+		}
+	}
+}
