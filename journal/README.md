@@ -329,6 +329,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-revocation-ignored-close.md](bug-revocation-ignored-close.md): A revocation went on waiting after its client was closed.
 - [bug-revocation-went-by-old-routes.md](bug-revocation-went-by-old-routes.md): `token revoke` succeeded without a shard's writer and its new follower.
 - [bug-revoked-admin-commits.md](bug-revoked-admin-commits.md): A revoked admin could make a new token, or remove a node, through a node that had been frozen.
+- [bug-revoked-crowd-was-held.md](bug-revoked-crowd-was-held.md): The leases of a revoked token were held as a crowd.
 - [bug-revoked-token-at-a-node-that-thaws.md](bug-revoked-token-at-a-node-that-thaws.md): A node that thawed served a revoked token older data.
 - [bug-revoked-token-at-a-stranded-writer.md](bug-revoked-token-at-a-stranded-writer.md): A revoked token could still write at a writer that was cut off or frozen while another replica of its shard was down.
 - [bug-revoked-token-reads-later-events.md](bug-revoked-token-reads-later-events.md): A node that thawed showed a revoked token an event that was appended after its revocation.

@@ -42,6 +42,7 @@ func (n *Node) findDoubt(now time.Duration) api.HoldReason {
 	lag, lags := n.doubts.renewalLag()
 	e := &n.doubts.evidence
 	e.ProvenAt, e.Lags, e.Absences = min(now-lag, registry.MostHeardSince(members, now)), lags, absences
+	e.Revoked = n.revokedFamilies()
 	e.Weigh(written, now)
 	n.announceSilence(e.Crowds(), e.Reports())
 	if e.AnyMissed() {

@@ -91,6 +91,21 @@ func (n *Node) knowsRevoked(serial uint64) bool {
 	return serial <= tokens.Issued && (tokens.Find(serial) == nil || slices.Contains(n.revocations.heard, serial))
 }
 
+// revokedFamilies returns a test of whether the map has no token left of a family. Such a family never gets another.
+func (n *Node) revokedFamilies() func(family uint64) bool {
+	tokens := &n.host.Map.Tokens
+	var live map[uint64]bool // Most sweeps never ask.
+	return func(family uint64) bool {
+		if live == nil {
+			live = map[uint64]bool{fairshare.NoToken: true}
+			for _, token := range tokens.Live {
+				live[token.Family()] = true
+			}
+		}
+		return family <= tokens.Issued && !live[family]
+	}
+}
+
 // TokensGoodUntil returns the time from which no token must be let in, unless the node has had a turn meanwhile.
 func (n *Node) TokensGoodUntil() time.Duration { return n.store.TokensGoodUntil() }
 

@@ -567,3 +567,31 @@ func TestACrowdIsStillHeldAfterAllOfItsWritersHaveCrashedInTurn(t *testing.T) {
 		}
 	}
 }
+
+// Holders that have gone on with another family's token can still come back. A new writer can't know that they haven't.
+func TestASilentCrowdIsNotHeldIfItsFamilyIsRevoked(t *testing.T) {
+	const revoked, live = 0, 1
+	for _, tc := range []struct {
+		renewer   uint64
+		newWriter bool
+		listed    int
+	}{{revoked, false, 0}, {live, false, 12}, {live, true, 12}} {
+		c := startCluster(1, 12, 0)
+		l := c.shards[0]
+		for _, h := range c.holders {
+			h.shard = l
+		}
+		c.run(20 * sec)
+		for _, h := range c.holders {
+			l.RenewedBy(h.in.Incarnation, tc.renewer)
+			h.hasGiven = true
+		}
+		if tc.newWriter {
+			l.Leases = NewLeases(l.Leases.table, c.now, l.doubt.limit)
+		}
+		c.evidence[0].Revoked = func(family uint64) bool { return family == revoked }
+		if c.run(12 * sec); l.Len() != tc.listed {
+			t.Errorf("%+v: %d leases are listed", tc, l.Len())
+		}
+	}
+}

@@ -21,6 +21,8 @@ type Evidence struct {
 	Lags map[uint64]time.Duration
 	// Absences has one for each member that is out of reach, or can't forward its clients' renewals.
 	Absences []Absence
+	// Revoked, if set, reports whether every token of a family is revoked.
+	Revoked func(family uint64) bool
 
 	tenants map[uint64]*tenant
 	// anyMissed is whether the last Weigh found a lease that had missed a renewal.
@@ -55,6 +57,8 @@ func (e *Evidence) reasonToHold(t *lease, now time.Duration) api.HoldReason {
 		return api.HoldOverloaded
 	case slices.ContainsFunc(e.Absences, func(a Absence) bool { return a.covers(t) }):
 		return api.HoldAbsentNode
+	case e.Revoked != nil && t.renewedHere && e.Revoked(t.renewer) && e.Revoked(t.client.family):
+		return "" // Its crowd is silent because it is turned away.
 	case n != nil && n.allSilent(t, now):
 		e.allSilent = true
 		return api.HoldMassSilence

@@ -45,7 +45,9 @@ type lease struct {
 	basis  basis
 	client client
 	// renewer is the family of the token that last renewed it, which needn't be its client's.
-	renewer uint64
+	// That is only assumed until renewedHere, since no writer passes it on.
+	renewer     uint64
+	renewedHere bool
 }
 
 func newLease(reg *Registration, t timer, b basis) lease {
@@ -155,7 +157,8 @@ func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) 
 
 // RenewedBy notes the family of the token whose renewal Renew has just taken.
 func (l *Leases) RenewedBy(incarnation, family uint64) {
-	l.leases[l.index[incarnation]].renewer = family
+	t := &l.leases[l.index[incarnation]]
+	t.renewer, t.renewedHere = family, true
 }
 
 // Sweep accounts for the time since the last sweep, given the writer's reason to doubt that any
