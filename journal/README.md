@@ -274,6 +274,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-map-with-one-voter.md](bug-map-with-one-voter.md): A rebuilder whose disk went back to the moment of the rebuild elected itself, and panicked.
 - [bug-marks-slow-after-a-crowd-left.md](bug-marks-slow-after-a-crowd-left.md): After a client with many watches had left, the others' progress marks came only every 8 s.
 - [bug-misspelt-query.md](bug-misspelt-query.md): HTTP ignored a misspelt cursor, and started now.
+- [bug-move-hid-a-lost-replica.md](bug-move-hid-a-lost-replica.md): Status passed during a planned move of an epoch that had lost a replica.
 - [bug-named-watch-joined-half-a-line.md](bug-named-watch-joined-half-a-line.md): A named watch joined an event to half a line that it had left in its file.
 - [bug-named-watch-skipped-over-tcp.md](bug-named-watch-skipped-over-tcp.md): A named watch whose output was a TCP socket skipped events.
 - [bug-new-bytes-under-an-old-version.md](bug-new-bytes-under-an-old-version.md): Nodes that could not read each other's envelopes had the same version.

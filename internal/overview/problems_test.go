@@ -105,6 +105,16 @@ func TestAPlannedMoveIsNoProblem(t *testing.T) {
 	expectProblems(t, s)
 }
 
+// If one more of its disks were lost before the move ended, so might its last records be.
+func TestAMoveHidesNoEpochThatHasLostAReplica(t *testing.T) {
+	for _, replicas := range [][]string{{"a", "b"}, {"removed", "a", "b"}} {
+		s := fiveInThreeZones()
+		shard := s.Nodes[0].Shards[0]
+		shard.Serving, shard.InSync, shard.Moving, shard.Segments[0].Replicas = false, nil, true, replicas
+		expectProblems(t, s, "1 of 1 shards have no writer")
+	}
+}
+
 func TestAHomeWithAnOldMapIsNotTakenAtItsWord(t *testing.T) {
 	s := fiveInThreeZones()
 	s.Nodes[0].MapVersion++

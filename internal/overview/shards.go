@@ -3,6 +3,7 @@ package overview
 import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
 // OpenSegment returns a shard's open epoch, or nil.
@@ -41,7 +42,8 @@ func Shards(s client.Status) []*api.ShardSummary {
 // shardStates is Shards without the epochs.
 func shardStates(s client.Status) []*api.ShardSummary {
 	var shards []*api.ShardSummary
-	for i, shard := range Newest(s).Shards {
+	newest := Newest(s)
+	for i, shard := range newest.Shards {
 		state := &api.ShardSummary{Shard: shard.Shard, Homes: shard.Homes, Horizon: shard.Horizon}
 		for _, n := range s.Nodes {
 			if i >= len(n.Shards) {
@@ -59,6 +61,9 @@ func shardStates(s client.Status) []*api.ShardSummary {
 				state.Moving = true
 			}
 		}
+		// A move is no problem only while the open epoch can still lose a disk.
+		replicas := OpenSegment(shard).GetReplicas()
+		state.Moving = state.Moving && len(replicas) >= shardmap.Copies && IsMember(newest, replicas[0])
 		shards = append(shards, state)
 	}
 	return shards
