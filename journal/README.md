@@ -238,6 +238,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-forwarded-flood.md](bug-forwarded-flood.md): Any token could keep every other tenant's forwarded renewals from being acknowledged.
 - [bug-forwarder-paused-again-and-again.md](bug-forwarder-paused-again-and-again.md): A holder lost its lease when its only node was paused again soon after a thaw.
 - [bug-forwarding-tries-one-way.md](bug-forwarding-tries-one-way.md): A node that forwarded calls tried only one way to the writer, and kept to a dead one for a second.
+- [bug-frozen-forwarder-stored-keyed-writes-again.md](bug-frozen-forwarder-stored-keyed-writes-again.md): A forwarder that was frozen for three minutes stored a Go client's keyed writes a second time.
 - [bug-full-follower-was-no-fault.md](bug-full-follower-was-no-fault.md): A leader whose disk filled deposed its own successor, and the simulator's checker had been made to excuse that.
 - [bug-full-table-of-keys.md](bug-full-table-of-keys.md): At a high rate of idempotency keys, a shard took no keyed append or registration for 50 s at a time.
 - [bug-fuse-killed-a-healthy-command.md](bug-fuse-killed-a-healthy-command.md): The kernel's deadline for a lock's command ended commands whose lease was sound.

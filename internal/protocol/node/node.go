@@ -93,6 +93,8 @@ type Node struct {
 	clearingDamage bool
 	// toldToStop is when Leave was called, or 0.
 	toldToStop time.Duration
+	// thawLeft is thawLeftAt(lastTick).
+	thawLeft time.Duration
 
 	lastTick, lastSweep, lastComplained time.Duration
 }
@@ -250,6 +252,7 @@ func (n *Node) dispatch(addr string, lane peer.Lane, e *peer.Envelope) {
 
 func (n *Node) tick(now time.Duration) {
 	n.waited.due = true
+	n.thawLeft = n.thawLeftAt(now)
 	if now-n.lastComplained >= timing.ProblemLogGap {
 		n.lastComplained = now
 		for _, problem := range n.problems() {

@@ -105,6 +105,8 @@ func (s *Session) fail(r *api.Request, code api.Code, message string) {
 func (s *Session) Handle(r *api.Request) {
 	switch {
 	case s.closed:
+	case s.node.mayHaveOutlastedItsKey(r.Write):
+		s.fail(r, api.Code_RETRY, tooOldToTell)
 	case r.To != "" && r.To != s.node.config.Addr:
 		s.forward(r)
 	default:

@@ -23,6 +23,16 @@ const (
 	LongestTick = 30 * time.Millisecond
 )
 
+// Keyed writes that may have waited out a freeze. See node/thaw.go.
+const (
+	// LongFreeze is less than the time by which keys outlast the two minutes that callers are promised.
+	LongFreeze = 20 * time.Second
+	// AppendsThawFor is how long a node must run before it is taken to have read what was waiting.
+	AppendsThawFor = 5 * time.Second
+	// RegistrationsThawFor is less, since a repeated registration may have to renew a lease within its grace.
+	RegistrationsThawFor = 2 * time.Second
+)
+
 // Judging a node. See package health.
 const (
 	// Suspicion is the default for the shortest silence after which a node is suspected.

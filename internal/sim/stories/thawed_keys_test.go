@@ -1,0 +1,48 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/sim"
+)
+
+func TestAForwarderThatWasLongFrozenPassesOnNoKeyedWriteThatHadWaited(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 1})
+	writer, forwarder, _ := s.cast()
+	conn := s.Dial(forwarder)
+	conn.Send(&api.Request{Ping: true}).Wait()
+	send := func(w *api.Write) *sim.Call {
+		w.Producer, w.Sequence, w.Floor = s.Rand.Uint64()|1, 1, 1
+		return conn.Send(&api.Request{To: writer.Addr, Write: w})
+	}
+	forwarder.Pause()
+	calls := []*sim.Call{send(keyedAppend("a", "order")), send(keyedRegistration("r", false))}
+	s.client.Write(keyedAppend("a", "order")).Must()
+	s.Run(api.KeysKeptFor + 25*time.Second)
+	forwarder.Resume()
+	for _, call := range calls {
+		s.expectCode(call, api.Code_RETRY)
+	}
+	s.Run(6 * time.Second)
+	s.expectList(s.client.Read(orders), "order")
+	s.expectList(s.client.Discover(billing))
+	s.NewClientOf(forwarder).Write(keyedAppend("b", "later")).Must()
+}
+
+func TestAClusterThatWasLongFrozenSoonTakesARepeatedRegistration(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 1})
+	first := s.client.Write(keyedRegistration("r", false)).Must()
+	for _, n := range s.Others() {
+		n.Pause()
+	}
+	s.Run(25 * time.Second)
+	for _, n := range s.Others() {
+		n.Resume()
+	}
+	began := s.Now()
+	s.client.Write(patientAppend("a"))
+	s.expectSamePosition(first, s.client.Write(keyedRegistration("r", false)))
+	s.expect(s.Now()-began < 2500*time.Millisecond, "it waited for %v", s.Now()-began)
+}
