@@ -188,6 +188,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-brief-stall-refuses-a-pipeline.md](bug-brief-stall-refuses-a-pipeline.md): A writer that was slow for half a second had a busy pipeline's next appends refused.
 - [bug-broken-link-cut-timeouts-short.md](bug-broken-link-cut-timeouts-short.md): While two zones had no link, starved nodes were deposed after 60 ms, whatever the timeout.
 - [bug-busy-stories-on-one-seed.md](bug-busy-stories-on-one-seed.md): The busy stories judged the code by one lucky cluster.
+- [bug-call-deadline-settled-appends.md](bug-call-deadline-settled-appends.md): A pipeline's own deadline settled a producer's appends as unknown before their timeout.
 - [bug-callers-stay-where-they-cannot-be-served.md](bug-callers-stay-where-they-cannot-be-served.md): `cut_off` counted nodes, so it sent callers away from the only ones that could serve them, and kept them at ones that couldn't.
 - [bug-catching-up-drops-a-warning.md](bug-catching-up-drops-a-warning.md): A view that was catching up listed the dead as fresh, without `expiry_held`.
 - [bug-certificates-end-unannounced.md](bug-certificates-end-unannounced.md): Status said "No problems" until all of a cluster's certificates ended together.
@@ -313,6 +314,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-removed-log-directory.md](bug-removed-log-directory.md): A node did not notice that `log/` was gone.
 - [bug-removed-unbeknown.md](bug-removed-unbeknown.md): A voter could be removed unbeknown to another, and its address and one old disk then forked the map.
 - [bug-renew-many-holds-up-a-stop.md](bug-renew-many-holds-up-a-stop.md): A node that was serving `RenewMany` took 30 s to exit after SIGTERM.
+- [bug-renew-many-outlasted-its-timeout.md](bug-renew-many-outlasted-its-timeout.md): `RenewMany` took 30 s at a node that had yet to join, whatever its timeout.
 - [bug-renewal-keeps-to-a-link-that-looks-well.md](bug-renewal-keeps-to-a-link-that-looks-well.md): The Go client lost leases while it kept to a link that looked well.
 - [bug-renewals-dropped-once-at-each-gateway.md](bug-renewals-dropped-once-at-each-gateway.md): A holder lost its lease when one gateway after another dropped a single renewal.
 - [bug-renewals-lost-in-breaking-channels.md](bug-renewals-lost-in-breaking-channels.md): A holder lost its lease while the channels that forwarded its renewals kept breaking.
@@ -322,6 +324,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-repeats-of-a-pending-write.md](bug-repeats-of-a-pending-write.md): Repeats of an uncommitted write took memory without bound, and then overflowed the stack.
 - [bug-replicas-far-from-the-store.md](bug-replicas-far-from-the-store.md): When many links failed, two replicas that could talk stayed down, though some way to the epoch store was left.
 - [bug-resent-append-unknown-on-a-full-disk.md](bug-resent-append-unknown-on-a-full-disk.md): A resent append was "unknown" at once while a disk was nearly full.
+- [bug-resent-append-without-room.md](bug-resent-append-without-room.md): A resent append that found its token's budget full was settled as unknown at once.
 - [bug-restart-beside-a-stalled-voter.md](bug-restart-beside-a-stalled-voter.md): A clean restart beside a voter that had just stalled or frozen stopped the epoch store.
 - [bug-restart-renewed-an-absence.md](bug-restart-renewed-an-absence.md): Beside a node that had long gone, each restart held dead leases again.
 - [bug-restore-emptied-shards.md](bug-restore-emptied-shards.md): A restore under `--max-bytes` reported success with whole shards empty.

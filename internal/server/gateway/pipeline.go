@@ -87,6 +87,8 @@ func (g *Gateway) RenewPipeline(stream api.Tideline_RenewPipelineServer) error {
 // RenewMany implements api.TidelineServer. It is a pipeline of one message each way.
 func (g *Gateway) RenewMany(ctx context.Context, r *api.RenewManyRequest) (*api.Outcomes, error) {
 	return callAs(ctx, g, func(ctx context.Context, t *tenant) (*api.Outcomes, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeoutOf(r.TimeoutMs))
+		defer cancel()
 		p := newPipeline(ctx, g, t)
 		if err := p.connect(); err != nil {
 			return nil, err
@@ -129,6 +131,8 @@ type pipeline struct {
 	marking  sync.Once
 	// starting has the appends of the message that is being started.
 	starting []*api.AppendRequest
+	// cantStart is set by a request that can have no outcome. It ends the call.
+	cantStart error
 
 	mu      sync.Mutex // guards the rest
 	started uint64
@@ -195,6 +199,9 @@ func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) er
 		if len(results) == 0 && !pulseDue {
 			continue
 		}
+		if ctx.Err() != nil { // The results may be only those of its end.
+			return toStatus(ctx, ctx.Err())
+		}
 		if err := p.send(results, mark, send); err != nil {
 			return err
 		}
@@ -236,16 +243,27 @@ func startAll[Request any](p *pipeline, requests []Request, timeoutMs uint32, st
 	if len(requests) > api.MaxManyRequests {
 		return errTooManyRequests
 	}
-	timeout := longestTimeout
-	if timeoutMs > 0 {
-		timeout = min(duration(timeoutMs), longestTimeout)
+	call := p.ctx
+	if p.producer != nil {
+		// An outcome settles its sequence, so the call's own deadline must end the call without one.
+		call = context.WithoutCancel(call)
 	}
-	ctx, cancel := context.WithTimeout(p.ctx, timeout)
+	ctx, cancel := context.WithTimeout(call, timeoutOf(timeoutMs))
 	defer cancel() // A request that has started keeps only the deadline.
+	defer context.AfterFunc(p.ctx, cancel)()
 	for _, r := range requests {
-		start(ctx, r)
+		if start(ctx, r); p.cantStart != nil {
+			return p.cantStart
+		}
 	}
 	return nil
+}
+
+func timeoutOf(timeoutMs uint32) time.Duration {
+	if timeoutMs == 0 {
+		return longestTimeout
+	}
+	return min(duration(timeoutMs), longestTimeout)
 }
 
 func appendSize(r *api.AppendRequest) int { return r.SizeVT() + eventOverhead*len(r.Events) }
@@ -284,9 +302,16 @@ func (p *pipeline) number(name string, size int) result {
 
 // start numbers an append and charges for it. submit must have done called once, or return an error.
 func (p *pipeline) start(ctx context.Context, a *api.AppendRequest, resent bool, submit func(done func(client.Ack, error)) error) {
-	r := p.number(a.Stream, appendSize(a))
-	if err := p.budget.Take(r.bytes); err != nil {
-		p.finish(r, nil, notSent(err, resent))
+	size := appendSize(a)
+	noRoom := p.budget.Take(size + requestOverhead)
+	if noRoom != nil && resent {
+		// An earlier call may yet store it, so it can't be refused, and "unknown" would settle its sequence.
+		p.cantStart = status.Error(codes.Unavailable, status.Convert(noRoom).Message())
+		return
+	}
+	r := p.number(a.Stream, size)
+	if noRoom != nil {
+		p.finish(r, nil, noRoom)
 		return
 	}
 	done := func(ack client.Ack, err error) {

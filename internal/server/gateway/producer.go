@@ -101,15 +101,6 @@ func (p *pipeline) startNumbered(ctx context.Context, r *api.AppendRequest, n cl
 	})
 }
 
-// notSent returns the error of a request that the pipeline itself turns away. An earlier
-// call may yet store a resent append, so it must not look refused.
-func notSent(cause error, resent bool) error {
-	if resent {
-		return status.Error(codes.Unavailable, status.Convert(cause).Message())
-	}
-	return cause
-}
-
 // offerMarks gives the pipeline a mark for its caller every api.MarkInterval, until the call ends.
 func (p *pipeline) offerMarks() {
 	for {
