@@ -390,6 +390,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-void-checkpoint-counted-as-saved.md](bug-void-checkpoint-counted-as-saved.md): A checkpoint from before an accepted loss counted as a saved copy, and on an idle shard could stay for good.
 - [bug-voter-in-a-crash-loop.md](bug-voter-in-a-crash-loop.md): A voter in a fast crash loop put off every election, and kept its vote.
 - [bug-voters-never-at-rest.md](bug-voters-never-at-rest.md): A slow spare was promoted and demoted for ever, so a dead voter stayed.
+- [bug-vouch-claimed-too-much.md](bug-vouch-claimed-too-much.md): `vouch` said that the cluster goes on, and advised a removal, while shards stayed down.
 - [bug-vouched-past-a-keeper.md](bug-vouched-past-a-keeper.md): A boot was vouched for past a keeper that it could hear, and a later one inherited a stale farewell.
 - [bug-waiting-pipelines-took-the-room.md](bug-waiting-pipelines-took-the-room.md): Pipelines that waited for a stalled shard could take their token's room, and fail its renewals.
 - [bug-waking-stall-taught-no-patience.md](bug-waking-stall-taught-no-patience.md): A stall that ended with a long turn taught a busy cluster no patience.

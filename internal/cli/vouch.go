@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -82,7 +83,31 @@ func vouch(ctx context.Context, in invocation, yes bool) error {
 		return fmt.Errorf("nothing was changed: add --yes to go on without %s.\n%s", strings.Join(absent, " and "), vouchRisk)
 	}
 	if len(failures) == 0 {
-		in.out.note("The cluster goes on without %s. If that is gone for good, use `tideline node remove` next, and add a node in its place.", strings.Join(absent, " and "))
+		in.out.note("%s", afterVouching(ctx, in, strings.Join(absent, " and ")))
 	}
 	return errors.Join(failures...)
+}
+
+// vouchPatience is how long the shards get to serve again.
+const vouchPatience = 5 * time.Second
+
+// afterVouching says what has come of it. A shard that had two replicas on absent nodes stays down.
+func afterVouching(ctx context.Context, in invocation, absent string) string {
+	ctx, cancel := context.WithTimeout(ctx, vouchPatience)
+	defer cancel()
+	found := "It is not known how many shards serve"
+	for ctx.Err() == nil {
+		if status, err := in.client.Status(ctx); err == nil && ctx.Err() == nil {
+			s := overview.Summarize(status)
+			if s.Shards > 0 && s.ShardsServing == s.Shards {
+				return fmt.Sprintf("The cluster goes on without %s. If that is gone for good, use `tideline node remove` next, and add a node in its place.", absent)
+			}
+			found = fmt.Sprintf("Only %d of %d shards serve", s.ShardsServing, s.Shards)
+		}
+		select {
+		case <-time.After(100 * time.Millisecond):
+		case <-ctx.Done():
+		}
+	}
+	return fmt.Sprintf("%s without %s. Remove no node yet, since a shard that is down may need its disk: `tideline status` says what to do.", found, absent)
 }
