@@ -140,3 +140,9 @@ func CommitWaitBucket(wait time.Duration) int {
 
 // TooManyWatches is the message of a subscription that is DENIED for its token's budget, and not its rights.
 const TooManyWatches = "the token has too many watches on this node"
+
+// InstanceBytes returns what counts against MaxInstanceBytes. It leaves out what an
+// update adds, so that an instance that could be registered can be drained.
+func InstanceBytes(in *Instance) int {
+	return in.SizeVT() - (&Instance{Incarnation: in.Incarnation, Draining: in.Draining}).SizeVT()
+}

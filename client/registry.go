@@ -51,7 +51,7 @@ func (in Instance) encode() (*api.Instance, error) {
 		Meta: maps.Clone(in.Meta), Draining: in.Draining,
 		TtlMs: uint32((ttl + time.Millisecond - 1).Milliseconds()), // Rounded up, so that it never ends early.
 	}
-	if size := out.SizeVT(); size > api.MaxInstanceBytes {
+	if size := api.InstanceBytes(out); size > api.MaxInstanceBytes {
 		return nil, invalid("an instance of %d bytes is over the limit of %d: give it less metadata", size, api.MaxInstanceBytes)
 	}
 	return out, nil

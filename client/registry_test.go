@@ -2,10 +2,13 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 )
 
@@ -230,4 +233,18 @@ func TestARegistryWatchRefusesTheCursorOfAnotherFilter(t *testing.T) {
 
 	wantError(t, resume(c.WatchService, service, must(c.Append(ctx, service, nil)).Cursor()), client.ErrBadCursor)
 	wantError(t, resume(c.WatchService, service, cluster.CursorAt(cluster.ShardOf(service), 0)), nil)
+}
+
+func TestTheLargestInstanceCanBeDrained(t *testing.T) {
+	ctx, c := connect(t, client.Config{})
+	in := client.Instance{Service: newName(), Name: "1", Endpoint: strings.Repeat("x", api.MaxInstanceBytes), TTL: time.Hour}
+	lease, err := c.Register(ctx, in, client.LeaseOptions{})
+	for ; errors.Is(err, client.ErrInvalid); lease, err = c.Register(ctx, in, client.LeaseOptions{}) {
+		in.Endpoint = in.Endpoint[1:]
+	}
+	must(must(lease, err).Update(ctx, in.Endpoint, nil, true))
+	if l := must(c.Discover(ctx, in.Service, client.DiscoverOptions{})); len(l.Instances) != 1 || !l.Instances[0].Draining {
+		t.Errorf("%d instances are listed, and none as draining", len(l.Instances))
+	}
+	must(lease.Deregister(ctx))
 }

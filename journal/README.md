@@ -266,12 +266,14 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-keyed-call-waited-out-a-freeze.md](bug-keyed-call-waited-out-a-freeze.md): A node that was frozen for three minutes stored keyed appends a second time.
 - [bug-keyed-write-outlasted-its-key.md](bug-keyed-write-outlasted-its-key.md): A keyed write with a long timeout was stored a second time after an outage of three minutes.
 - [bug-large-answer-asked-for-again.md](bug-large-answer-asked-for-again.md): A large answer on a slow link was abandoned while it was arriving, and asked for again for ever.
+- [bug-largest-instance-could-not-drain.md](bug-largest-instance-could-not-drain.md): An instance within four bytes of the limit could not be drained from Go.
 - [bug-last-event-counted-as-handled.md](bug-last-event-counted-as-handled.md): A named watch skipped the event that its consumer died over, if no other followed, and all that waited in a socket.
 - [bug-late-pages.md](bug-late-pages.md): Pages that were late on a slow link were thrown away and asked for again, for ever.
 - [bug-late-repeat-outwaited-its-key.md](bug-late-repeat-outwaited-its-key.md): A repeat that was made within two minutes could wait until its key had expired, and be stored twice.
 - [bug-later-crowds-kept-the-dead.md](bug-later-crowds-kept-the-dead.md): Each new crowd kept the dead of all earlier ones.
 - [bug-limit-leaves-too-little.md](bug-limit-leaves-too-little.md): `--max-bytes` could leave less than three quarters of the limit, when another node trimmed some of the same files.
 - [bug-log-reader-stops-a-node.md](bug-log-reader-stops-a-node.md): A node died, or froze, with the program that read its log.
+- [bug-long-http-call-got-no-answer.md](bug-long-http-call-got-no-answer.md): An HTTP call that took over three minutes was closed with no answer.
 - [bug-longest-retention.md](bug-longest-retention.md): The longest `--retention` overflowed, and events were deleted after 31 s.
 - [bug-map-with-one-voter.md](bug-map-with-one-voter.md): A rebuilder whose disk went back to the moment of the rebuild elected itself, and panicked.
 - [bug-marks-slow-after-a-crowd-left.md](bug-marks-slow-after-a-crowd-left.md): After a client with many watches had left, the others' progress marks came only every 8 s.
@@ -395,6 +397,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-waiting-pipelines-took-the-room.md](bug-waiting-pipelines-took-the-room.md): Pipelines that waited for a stalled shard could take their token's room, and fail its renewals.
 - [bug-waking-stall-taught-no-patience.md](bug-waking-stall-taught-no-patience.md): A stall that ended with a long turn taught a busy cluster no patience.
 - [bug-watch-silenced-while-its-shards-answer.md](bug-watch-silenced-while-its-shards-answer.md): A watch over gRPC or HTTP could lose its pulse while its node heard from its shards.
+- [bug-watch-with-an-empty-name.md](bug-watch-with-an-empty-name.md): `watch --name ""` saved no cursor, and said nothing.
 - [bug-wiped-founders.md](bug-wiped-founders.md): A wiped zone founded a second, empty cluster, with a clean status.
 - [bug-write-just-after-a-rebuild.md](bug-write-just-after-a-rebuild.md): A write that began just after a rebuild ended as unknown.
 - [bug-writers-traded-over-a-broken-link.md](bug-writers-traded-over-a-broken-link.md): When some links failed, two nodes took a working shard from each other without end.

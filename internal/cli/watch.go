@@ -83,6 +83,9 @@ func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 	}
 	w.verbose = w.verbose || source.Shard != nil
 
+	if w.name == "" && in.Command.Flags().Changed("name") {
+		return usagef("--name is empty, so no cursor would be saved: give a name, or leave it out")
+	}
 	if w.name != "" && isNetworkSocket(in.out.stdout) {
 		return usagef("--name could skip events, since the output is a network socket, which doesn't show what its reader has taken: " +
 			"use --json, and give --after the cursor of the last line that the reader has handled")

@@ -107,8 +107,8 @@ func (c checker) write(w *api.Write) error {
 		return fmt.Errorf("the write is for service %.255q, but its instance is of %.255q", w.Name, in.Service)
 	case w.Register != nil && (ttl < api.MinTTL || ttl > api.MaxTTL):
 		return fmt.Errorf("the TTL is %v: use %v to %v", ttl, api.MinTTL, api.MaxTTL)
-	case in.SizeVT() > api.MaxInstanceBytes:
-		return fmt.Errorf("the registration has %d bytes: the limit is %d", in.SizeVT(), api.MaxInstanceBytes)
+	case api.InstanceBytes(in) > api.MaxInstanceBytes:
+		return fmt.Errorf("the registration has %d bytes: the limit is %d", api.InstanceBytes(in), api.MaxInstanceBytes)
 	case !validText(in):
 		return errors.New("the registration's endpoint and metadata must be UTF-8")
 	}

@@ -34,6 +34,8 @@ const (
 	// AnswerTimeout is how long a caller has to read an answer, counted from its
 	// request's headers. A watch has sendTimeout for each event instead.
 	AnswerTimeout = 3 * time.Minute
+	// longestCall leaves time to send the answer.
+	longestCall = AnswerTimeout - 10*time.Second
 	// probeTimeout is how long the node gets to answer a health check.
 	probeTimeout = 2 * time.Second
 )
@@ -94,7 +96,14 @@ func jsonRoutes(service api.TidelineClient) http.Handler {
 		runtime.WithDisablePathLengthFallback(),
 	)
 	_ = routes.RegisterTidelineHandlerClient(context.Background(), mux, service) // It never fails.
-	return mux
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Grpc-Timeout") != "" { // Without it a call has less time anyway.
+			ctx, cancel := context.WithTimeout(r.Context(), longestCall)
+			defer cancel()
+			r = r.WithContext(ctx)
+		}
+		mux.ServeHTTP(w, r)
+	})
 }
 
 // asCaller returns the context for a gRPC call that is made on a request's behalf.
