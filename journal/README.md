@@ -289,6 +289,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-older-restore-ignores-unsure-marks.md](bug-older-restore-ignores-unsure-marks.md): An older `restore` took a backup's unsure events for ordinary history.
 - [bug-one-line-for-all-new-watches.md](bug-one-line-for-all-new-watches.md): Without tokens, one client's flood of subscriptions held up everyone's new watches.
 - [bug-orphaned-data.md](bug-orphaned-data.md): Data that was set aside after a lost identity took the room for its own repair.
+- [bug-other-contents-passed-for-a-repeat.md](bug-other-contents-passed-for-a-repeat.md): Another request under the same key was acknowledged and not stored.
 - [bug-overloaded-callers-collapse.md](bug-overloaded-callers-collapse.md): Overloaded gRPC callers collapsed: almost no append got through.
 - [bug-own-stall-taught-no-patience.md](bug-own-stall-taught-no-patience.md): In a busy cluster, a node that had stalled was the only one to learn no patience from it.
 - [bug-page-cache-taken-for-the-disk.md](bug-page-cache-taken-for-the-disk.md): Records that only the page cache had counted as a copy, and the scrub never reached the device.

@@ -34,7 +34,7 @@ func (s *Session) key(w *api.Write) *record.Key {
 
 // hashContents covers what the caller asked for. It leaves out an instance's holder,
 // which differs when a call is repeated through another API.
-func hashContents(w *api.Write) uint32 {
+func hashContents(w *api.Write) uint64 {
 	var h contentsHash
 	h.Reset()
 	if in := w.Register; in != nil {
@@ -47,7 +47,7 @@ func hashContents(w *api.Write) uint32 {
 			h.text(name)
 			h.text(in.Meta[name])
 		}
-		return uint32(h.Sum64())
+		return h.Sum64()
 	}
 	h.number(uint64(count(w.IfNext != nil)))
 	h.number(w.GetIfNext())
@@ -55,7 +55,7 @@ func hashContents(w *api.Write) uint32 {
 		h.number(uint64(len(event)))
 		_, _ = h.Write(event)
 	}
-	return uint32(h.Sum64())
+	return h.Sum64()
 }
 
 // A contentsHash never fails to write.

@@ -5,7 +5,7 @@
 //
 //	kind | flags   1 byte
 //	name           1 byte of length, then the bytes
-//	key            if flagged, and only before an origin: a Key (16 bytes)
+//	key            if flagged, and only before an origin: a Key (20 bytes)
 //	origin         if flagged: producer (8 bytes), sequence and sequence-floor (uvarints)
 //	token          if flagged, and only after an origin: a serial (uvarint)
 //	data           the rest
@@ -68,18 +68,18 @@ type Origin struct {
 }
 
 // KeyBytes is the size of a Key.
-const KeyBytes = 16
+const KeyBytes = 20
 
 // A Key is an idempotency key as the log keeps it: a KeyID, and then a hash of the
 // write's contents.
 type Key [KeyBytes]byte
 
 // A KeyID is a hash of an idempotency key and of whom it belongs to.
-type KeyID [KeyBytes - 4]byte
+type KeyID [KeyBytes - 8]byte
 
 // NewKey joins the two parts of a Key.
-func NewKey(id KeyID, contents uint32) Key {
-	return Key(binary.LittleEndian.AppendUint32(id[:], contents))
+func NewKey(id KeyID, contents uint64) Key {
+	return Key(binary.LittleEndian.AppendUint64(id[:], contents))
 }
 
 // ID returns the part that writes with the same key share, whatever their contents.

@@ -18,7 +18,7 @@ const (
 
 	// keyEntryBytes is what a key takes, in memory and in a checkpoint alike:
 	//
-	//	key      16 bytes, a record.Key
+	//	key      20 bytes, a record.Key
 	//	epoch     8 bytes
 	//	offset    7 bytes
 	//	refusal   1 byte, or 0 if the write took effect

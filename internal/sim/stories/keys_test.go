@@ -87,6 +87,13 @@ func TestAKeyWithOtherContentsIsRefused(t *testing.T) {
 	s.end("first")
 }
 
+// The hashes of these two events have the same low 32 bits.
+func TestAKeyWithOtherContentsIsRefusedThoughHalfTheirHashIsTheSame(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.client.Write(keyedAppend("k", `{"pay":72140}`)).Must()
+	s.expectError(s.client.Write(keyedAppend("k", `{"pay":100767}`)), session.ErrKeyReused)
+}
+
 func TestASlowAttemptCannotSucceedAfterItsKeyWasRefused(t *testing.T) {
 	s := begin(t, sim.Config{})
 	holder := s.client.Register(billing, "leader", time.Minute).Must()
