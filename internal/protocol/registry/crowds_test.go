@@ -595,3 +595,26 @@ func TestASilentCrowdIsNotHeldIfItsFamilyIsRevoked(t *testing.T) {
 		}
 	}
 }
+
+// The new writer has yet to hear the long leases, which are alive.
+func TestLongLeasesKeepNoDeadCrowdAfterACrash(t *testing.T) {
+	c := startCluster(1, 32, 0)
+	dead := c.holders[:12]
+	for range 60 {
+		h := c.add(sweep)
+		h.shard, h.in.TtlMs, h.every = c.shards[0], 300_000, 100*sec
+	}
+	for _, h := range c.holders[:32] {
+		h.shard = c.shards[1]
+	}
+	c.run(105 * sec)
+	for _, h := range dead {
+		h.hasGiven = true
+	}
+	c.run(8 * sec)
+	crashed := c.shards[0]
+	crashed.Leases, c.evidence[0] = NewLeases(crashed.Leases.table, c.now, crashed.doubt.limit), Evidence{}
+	if c.run(55 * sec); c.shards[1].Len() != 20 || c.lost > 0 {
+		t.Errorf("%d leases are listed beside the 20 live ones, and %d live ones expired", c.shards[1].Len()-20, c.lost)
+	}
+}
