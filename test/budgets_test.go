@@ -69,7 +69,9 @@ func (c secureCluster) subscribe(conn net.Conn, writer string, count int) map[ap
 			if (answer.Code == api.Code_RETRY || broken) && time.Now().Before(giveUp) {
 				count++
 			} else {
-				got[answer.Code]++
+				if got[answer.Code]++; answer.Code == api.Code_UNREACHABLE && got[answer.Code] == 1 {
+					c.t.Logf("a subscription got %v", answer)
+				}
 			}
 		}
 	}
