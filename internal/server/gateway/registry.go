@@ -10,7 +10,7 @@ import (
 // Register implements api.TidelineServer. The gateway never renews for a caller:
 // a lease must say that its holder is alive, not that a node is.
 func (g *Gateway) Register(ctx context.Context, r *api.RegisterRequest) (*api.RegisterResponse, error) {
-	if err := g.thaw.admitRegistration(ctx, r.IdempotencyKey); err != nil {
+	if err := g.thaw.admitRegistration(ctx, r.IdempotencyKey, duration(r.GetRegistration().GetTtlMs())); err != nil {
 		return nil, err
 	}
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.RegisterResponse, error) {

@@ -98,13 +98,14 @@ func (t *thaw) admitOverwrite(ctx context.Context) error {
 	return nil
 }
 
-// admitRegistration spares one with a key after a short freeze. Its retries are the same write, and may be renewals.
-func (t *thaw) admitRegistration(ctx context.Context, key string) error {
-	if key == "" {
-		return t.admitOverwrite(ctx)
-	}
-	if t.waited(thawFor) >= longFreeze {
+// admitRegistration spares one with a key after a short freeze, if it may be the renewal of a lease that can't wait.
+func (t *thaw) admitRegistration(ctx context.Context, key string, ttl time.Duration) error {
+	waited := t.waited(thawFor)
+	if key != "" && waited >= longFreeze {
 		return errThawing
 	}
-	return nil
+	if key != "" && ttl < 2*(waited+thawFor) {
+		return nil
+	}
+	return t.admitOverwrite(ctx)
 }

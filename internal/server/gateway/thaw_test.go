@@ -17,7 +17,7 @@ func TestANodeThatThawsTakesRegistrationsAgainWithinALeasesGrace(t *testing.T) {
 		admit := func() error {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			return thaw.admitRegistration(ctx, "key")
+			return thaw.admitRegistration(ctx, "key", time.Second)
 		}
 		if admit() == nil {
 			t.Error("it takes one that may have waited")
@@ -35,7 +35,17 @@ func TestABriefFreezeTurnsAwayNoRepeatOfARegistration(t *testing.T) {
 	thaw := thaw{ranAt: time.Now().Add(-time.Second)}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second/6)
 	defer cancel()
-	if check(t, thaw.admitRegistration(ctx, "key")); thaw.admitRegistration(ctx, "") == nil {
+	if check(t, thaw.admitRegistration(ctx, "key", time.Second)); thaw.admitRegistration(ctx, "", time.Second) == nil {
 		t.Error("it takes one without a key, which may replace its own retry")
+	}
+}
+
+// It may have timed out, and its instance have registered again under another key.
+func TestABriefFreezeTurnsAwayAKeyedRegistrationWhoseLeaseCanWait(t *testing.T) {
+	thaw := thaw{ranAt: time.Now().Add(-3 * time.Second)}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if thaw.admitRegistration(ctx, "key", time.Hour) == nil {
+		t.Error("it takes it")
 	}
 }
