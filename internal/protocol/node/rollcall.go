@@ -174,7 +174,11 @@ func (a *attendance) isGuessed() bool { return a.heardAt == 0 && !a.told }
 func (a *attendance) dated(isDrained bool) registry.Absence {
 	absence := a.absence
 	switch {
-	case absence.By == 0 || a.heardAt != 0:
+	case absence.By == 0:
+	case a.heardAt != 0:
+		if a.told { // This node may have been the one that was cut off, while the others still heard it.
+			absence.By = max(absence.By, a.lostBy)
+		}
 	case a.told:
 		absence.By = min(absence.By, a.lostBy)
 	case isDrained:

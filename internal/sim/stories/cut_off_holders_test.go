@@ -408,3 +408,20 @@ func TestAHolderThatFollowsADrainedNodeAfterAllOthersRestartedKeepsItsLease(t *t
 	s.cutMachines(s.machines(1, ttl, 0), 3*ttl, s.Others(with)...)
 	s.expectNoExpiry()
 }
+
+// The first node has not heard the second since it was cut off itself, and then gets its shard back.
+func TestAHolderKeepsItsLeaseWhenAPartitionMovesToItsNode(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	first, with := s.Writer(0), s.Others(s.Replicas(0)...)[0]
+	machines := s.machines(1, ttl, 0)
+	s.Isolate(first)
+	s.Run(timing.PartitionSpread + 10*time.Second)
+	s.Isolate(with)
+	s.After(time.Second, func() {
+		for _, n := range s.Others(first, with) {
+			s.Mend(first, n)
+		}
+	})
+	s.cutMachines(machines, time.Minute, s.Others(with)...)
+	s.expectNoExpiry()
+}
