@@ -41,6 +41,8 @@ type Channels struct {
 	// clock stops while the node doesn't run, since it hears nobody then.
 	clock, lastTick time.Duration
 	lastStream      uint64
+	// lastFlush is on the node's own clock.
+	lastFlush time.Duration
 	// unread has the streams whose targets wait to hear that the client has read their answers.
 	unread []*stream
 	// failedAt has the ways that have failed lately. See ways.go.
@@ -58,7 +60,7 @@ func New(h *host.Host, accept Accept, inflow Inflow) *Channels {
 	return &Channels{
 		host: h, accept: accept, inflow: inflow, byID: map[uint64]*channel{},
 		failedAt: map[Way]time.Duration{}, bypassedAt: map[string]time.Duration{}, losses: map[string]losses{},
-		droppedAt: map[string]time.Duration{}, lastTick: h.Now(),
+		droppedAt: map[string]time.Duration{}, lastTick: h.Now(), lastFlush: h.Now(),
 	}
 }
 
@@ -113,9 +115,25 @@ func (cs *Channels) Tick() {
 
 // Flush puts a batch for each channel that has something to say in the host's outbox.
 func (cs *Channels) Flush() {
+	cs.dropFrozenWrites()
 	cs.unread = slices.DeleteFunc(cs.unread, (*stream).reportRead)
 	cs.all = slices.DeleteFunc(cs.all, func(c *channel) bool { return c.closed })
 	for _, c := range cs.all {
 		c.flush()
+	}
+}
+
+// dropFrozenWrites ends those that have waited out a long freeze in a channel, as for it to open.
+// Their callers may have repeated them elsewhere, under keys that have expired since.
+func (cs *Channels) dropFrozenWrites() {
+	now := cs.host.Now()
+	frozen := now-cs.lastFlush >= timing.LongFreeze
+	if cs.lastFlush = now; !frozen {
+		return
+	}
+	for _, c := range cs.all {
+		if _, forwards := c.end.(*forwarderEnd); forwards && c.lane == peer.ForwardedWrites {
+			c.fail("this node was frozen")
+		}
 	}
 }

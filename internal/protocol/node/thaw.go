@@ -15,19 +15,12 @@ const tooOldToTell = "the node was frozen, and can't tell how old this write is"
 // thawLeftAt returns for how much longer the node must run to have read all that came during a long freeze.
 func (n *Node) thawLeftAt(now time.Duration) time.Duration {
 	if n.lastTick != 0 && now-n.lastTick >= timing.LongFreeze {
-		return timing.AppendsThawFor
+		return timing.ThawFor
 	}
 	return max(n.thawLeft-min(now-n.lastTick, timing.LongestTick), 0)
 }
 
 // mayHaveOutlastedItsKey takes a write, or nil.
 func (n *Node) mayHaveOutlastedItsKey(w *api.Write) bool {
-	if len(w.GetIdempotencyKey()) == 0 {
-		return false
-	}
-	left := n.thawLeftAt(n.host.Now())
-	if w.Register != nil {
-		left -= timing.AppendsThawFor - timing.RegistrationsThawFor
-	}
-	return left > 0
+	return len(w.GetIdempotencyKey()) > 0 && n.thawLeftAt(n.host.Now()) > 0
 }

@@ -27,10 +27,9 @@ const (
 const (
 	// LongFreeze is less than the time by which keys outlast the two minutes that callers are promised.
 	LongFreeze = 20 * time.Second
-	// AppendsThawFor is how long a node must run before it is taken to have read what was waiting.
-	AppendsThawFor = 5 * time.Second
-	// RegistrationsThawFor is less, since a repeated registration may have to renew a lease within its grace.
-	RegistrationsThawFor = 2 * time.Second
+	// ThawFor is how long a node must run before it is taken to have read what was waiting. It is less
+	// than Grace, since a repeated registration that renews a lease may be queued behind any keyed write.
+	ThawFor = 2 * time.Second
 )
 
 // Judging a node. See package health.

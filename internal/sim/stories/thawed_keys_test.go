@@ -42,7 +42,27 @@ func TestAClusterThatWasLongFrozenSoonTakesARepeatedRegistration(t *testing.T) {
 		n.Resume()
 	}
 	began := s.Now()
-	s.client.Write(patientAppend("a"))
+	s.client.Write(keyedAppend("a", "order")) // It is in the same queue, as with AppendWith.
 	s.expectSamePosition(first, s.client.Write(keyedRegistration("r", false)))
 	s.expect(s.Now()-began < 2500*time.Millisecond, "it waited for %v", s.Now()-began)
+}
+
+func TestAForwarderThatWasLongFrozenPassesOnNoKeyedWriteThatAwaitedItsChannel(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 1})
+	writer, forwarder, _ := s.cast()
+	conn := s.Dial(forwarder)
+	conn.Send(&api.Request{Ping: true}).Wait()
+	w := keyedAppend("a", "order")
+	w.Producer, w.Sequence, w.Floor = s.Rand.Uint64()|1, 1, 1
+	s.Isolate(forwarder)
+	call := conn.Send(&api.Request{To: writer.Addr, Write: w})
+	s.Run(10 * time.Millisecond)
+	forwarder.Pause()
+	s.client.Write(keyedAppend("a", "order")).Must()
+	s.Run(api.KeysKeptFor + 25*time.Second)
+	s.Heal()
+	forwarder.Resume()
+	s.expectCode(call, api.Code_UNREACHABLE)
+	s.Run(6 * time.Second)
+	s.expectList(s.client.Read(orders), "order")
 }
