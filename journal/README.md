@@ -105,6 +105,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-minority-keeps-the-callers-it-serves.md](bug-minority-keeps-the-callers-it-serves.md): A node that has lost most of the cluster doesn't say `cut_off` to a caller that it is serving.
 - [bug-new-rate-of-silence-is-held.md](bug-new-rate-of-silence-is-held.md): When gRPC callers begin to abandon many leases, as in a new cluster, the dead stay listed until that rate is usual.
 - [bug-new-watch-silent-behind-a-crowd.md](bug-new-watch-silent-behind-a-crowd.md): A new gRPC or HTTP watch can be silent for over 5 s behind its token's other new watches.
+- [bug-no-port-for-a-fuse.md](bug-no-port-for-a-fuse.md): A lock's healthy command is stopped if other programs take the local ports.
 - [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
 - [bug-reacting-lengthens-waits.md](bug-reacting-lengthens-waits.md): On noisy or busy machines, reacting to a late node can make appends wait longer.
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
@@ -293,6 +294,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-overloaded-callers-collapse.md](bug-overloaded-callers-collapse.md): Overloaded gRPC callers collapsed: almost no append got through.
 - [bug-own-stall-taught-no-patience.md](bug-own-stall-taught-no-patience.md): In a busy cluster, a node that had stalled was the only one to learn no patience from it.
 - [bug-page-cache-taken-for-the-disk.md](bug-page-cache-taken-for-the-disk.md): Records that only the page cache had counted as a copy, and the scrub never reached the device.
+- [bug-partition-moved-to-the-holders.md](bug-partition-moved-to-the-holders.md): Holders lost their leases when a partition moved from another node to theirs.
 - [bug-passing-read-error.md](bug-passing-read-error.md): One read that failed threw a sound Raft log away, and two the identity.
 - [bug-patient-node-shows-a-revoked-token.md](bug-patient-node-shows-a-revoked-token.md): With a long `--suspicion`, a node that was cut off alone showed records to a revoked token.
 - [bug-paused-caller-blames-the-node.md](bug-paused-caller-blames-the-node.md): A client that was itself paused reported "no answer from" a healthy node.

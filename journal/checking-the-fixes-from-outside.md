@@ -77,3 +77,24 @@ These promises broke at f5bec60, each by a known issue:
 Promises 51 and 54 were checked only in part, and 56 only by [the project's own bench](what-the-fixes-cost.md). Known issues that were not staged break others.
 Two runs on a crowded machine missed a limit, and neither is traced. At b68258c, an append waited 11.7 s beside 20,000 returning TLS watchers, against 10 s. At 6c964ca, the bench's generator ran 5 s late, and 125 watchers were still owed 885 deliveries when it ended.
 Three small fixes came after f5bec60, and the schedules did not run on them: [two](bug-revocation-went-by-old-routes.md) [to revocations](bug-revoked-token-at-nodes-that-are-cut-off.md), and [one to a lock's fuses](bug-no-fuse-where-the-ttl-is-raised.md).
+
+## The fourth check
+
+A fourth independent check ran at cded68c, 8618423 and e55a62a. The first two had load averages of up to 1,800 and 800, so their timings say little.
+
+| commit | of 23 schedules | which failed |
+| --- | --- | --- |
+| cded68c | 13 passed | The rest by their timing, or never finished. |
+| 8618423 | 18 passed | Calm, trim, repair and the herd, by promise 40. In partitions, one append waited 5.2 s under packet loss (44). |
+| e55a62a | 20 passed | Calm, repair and the herd, by promise 40. |
+
+No schedule lost an acknowledged write, gave a wrong read or watch, or ended a lease early. The failures of promise 40 fit [the hold in a new cluster](bug-new-rate-of-silence-is-held.md), and the checker's test of itself passed only at cded68c, since it begins with the calm schedule.
+At e55a62a one of three new random seeds ended with 21 dead leases listed, during a hold for `mass_silence` that followed restarts. At 8618423, status didn't pass within three minutes in two schedules with TLS, for `absent_node`. Neither was traced further.
+
+At cded68c the check found [slow progress marks](bug-marks-slow-after-a-crowd-left.md) (32), [a resent append that was "unknown" at once](bug-resent-append-unknown-on-a-full-disk.md) (10) and [a file's mode](bug-test-block-not-private.md) (74), which are fixed. Its cases for known issues broke promises 3, 37, 40, 43, 44, 47, 49, 62, 66, 68 and 73, and a rack of under ten clients lost its leases.
+It didn't stage jumps of the clock, delay or Harborline's whole load.
+
+Beside it, five independent testers attacked the core, the clients, the registry and the operator's tools, and eight more attacked the fixes. Each of the eight found a bug, and most found one that a fix had caused. The entries say who found what.
+The last fixes, which no tester has attacked, are [the partition that moves](bug-partition-moved-to-the-holders.md), the second halves of [the frozen forwarder](bug-frozen-forwarder-stored-keyed-writes-again.md) and of [the crash in a crowd](bug-crash-broke-up-a-crowd.md), and the last rule for [keyed registrations after a freeze](bug-abandoned-update.md). Each is a tester's own patch.
+
+`TestAFullNodeTakesRoomBackFromForwardedWatches` failed once under the race detector on a crowded machine: a forwarder ended 984 subscriptions for a reason that the test didn't print. It passed 72 more runs. Of 20 with pauses of the nodes added, three failed at a later step, and none in that way. The cause is not known, and the test now prints the reason.

@@ -5,7 +5,24 @@ In both series, all twelve runs acknowledged every append, broke no promise and 
 
 ## The latest series
 
-The program has changed since only in revocations, the answer to a ping, and a lock's fuses.
+The program has changed since only in what a node does after a long freeze or a partition.
+
+| failover.json | ad4b8b0 | e55a62a |
+| --- | --- | --- |
+| longest append wait, ms: a silent node | 205, 184, 150 | 177, **304**, 227 |
+| the leader frozen | 181, 153, 159 | 163, 184, 177 |
+| SIGKILL | 132, 217, 139 | 189, 181, 161 |
+| SIGTERM | 95, 91, 118 | 98, 113, 121 |
+| calm p99, ms | 28, 28, 26 | **31, 31, 30** |
+| server cores | 10.19, 9.98, 9.82 | **10.39, 10.40, 10.43** |
+| server memory, MB | 4,524, 4,774, 4,864 | 4,668, 4,863, 4,274 |
+| latest expiry when calm, ms after the TTL | 168, 136, 141 | 154, 153, 160 |
+| latest expiry at any time, s | 10.3, 10.2, 10.2 | **21.6, 22.2, 22.2** |
+| waiting for the host's CPU, s | 19, 5, 3 | 12, 10, 7 |
+
+That is 4% more CPU, and 3 ms more at the calm p99. In the run with 304 ms, the p99 settled at 110 ms while the node was cut off, against 23 to 31 in the other five. That was not traced.
+
+## The series before it
 
 | failover.json | ad4b8b0 | f5bec60 |
 | --- | --- | --- |

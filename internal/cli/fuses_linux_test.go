@@ -14,6 +14,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harborline/tideline/internal/knownbug"
 )
 
 // ownNetwork moves the test's thread, and the programs that it starts, to a new network, and runs a script there.
@@ -230,4 +232,19 @@ func TestAReaderOfTheSupervisorsDescriptorsTripsNoWire(t *testing.T) {
 	if err := victim.Wait(); fmt.Sprint(err) != "signal: terminated" {
 		t.Errorf("the process ended with %v before it was asked to", err)
 	}
+}
+
+func TestAFuseIsLitThoughAnotherProgramHasEveryPortOfEveryAddress(t *testing.T) {
+	if knownbug.Expect(t, "no-port-for-a-fuse", "address already in use") {
+		return
+	}
+	ownNetwork(t, "echo 40000 40003 >/proc/sys/net/ipv4/ip_local_port_range")
+	for port := 40000; port <= 40003; port++ {
+		taken, err := net.Listen("tcp4", fmt.Sprint(":", port))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer taken.Close()
+	}
+	outlast(t, 2)
 }
