@@ -7,7 +7,7 @@
 **Fix.** While any writer has a silent member of a crowd, a lease that a new writer has not heard joins that crowd, and counts towards it (`registry/crowds.go`).
 
 At first it joined only after half of its TTL. An independent tester of that fix crashed three nodes 4 s apart, which kept the count under ten, and up to three leases were lost in 4 runs of 14.
-Another tester found that live long leases, which a new writer had yet to hear, then kept a dead crowd for as long as their own TTLs. Only those that have missed a renewal now lengthen a hold (`TestLongLeasesKeepNoDeadCrowdAfterACrash`).
+Since then, [live long leases can keep a dead crowd](bug-long-leases-keep-a-dead-crowd.md).
 
 **Cost.** A dead lease that a new writer never hears may share such a hold, for up to four TTLs from the change of writer. Live leases count too until they are heard, so a crash can bring a hold back for that long.
 

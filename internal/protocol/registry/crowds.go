@@ -194,7 +194,7 @@ func (e *Evidence) countSilent(shards []*Leases, suspects map[client]suspect, no
 			c.fresh, n.fresh, n.freshTTLs = true, n.fresh+1, n.freshTTLs+float64(t.ttl)
 			n.namedFresh = name(n.namedFresh, t.client)
 		}
-		if t.missed(now) && t.age(now) < forgottenAfterTTLs*t.ttl {
+		if t.age(now) < forgottenAfterTTLs*t.ttl {
 			n.longest = max(n.longest, t.ttl)
 		}
 		if !c.straggler && t.inCrowd && t.age(now) < forgottenAfterTTLs*t.ttl {

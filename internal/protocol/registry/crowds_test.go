@@ -598,6 +598,9 @@ func TestASilentCrowdIsNotHeldIfItsFamilyIsRevoked(t *testing.T) {
 
 // The new writer has yet to hear the long leases, which are alive.
 func TestLongLeasesKeepNoDeadCrowdAfterACrash(t *testing.T) {
+	if knownbug.Expect(t, "long-leases-keep-a-dead-crowd", "12 leases are listed beside the 20 live ones, and 0 live ones expired") {
+		return
+	}
 	c := startCluster(1, 32, 0)
 	dead := c.holders[:12]
 	for range 60 {
@@ -616,5 +619,26 @@ func TestLongLeasesKeepNoDeadCrowdAfterACrash(t *testing.T) {
 	crashed.Leases, c.evidence[0] = NewLeases(crashed.Leases.table, c.now, crashed.doubt.limit), Evidence{}
 	if c.run(55 * sec); c.shards[1].Len() != 20 || c.lost > 0 {
 		t.Errorf("%d leases are listed beside the 20 live ones, and %d live ones expired", c.shards[1].Len()-20, c.lost)
+	}
+}
+
+func TestARacksShortLeasesAreHeldThroughACrashOfItsLongOnesWriter(t *testing.T) {
+	c := startCluster(1, 40, 0)
+	for _, h := range c.holders {
+		h.shard = c.shards[1]
+	}
+	for range 12 {
+		h := c.add(sweep)
+		h.shard, h.in.TtlMs, h.every = c.shards[0], 60_000, 20*sec
+	}
+	c.run(65 * sec)
+	for _, h := range c.holders[28:] {
+		h.cutOffFrom, h.cutOffTo = c.now, c.now+55*sec
+	}
+	c.run(22 * sec)
+	crashed := c.shards[0]
+	crashed.Leases, c.evidence[0] = NewLeases(crashed.Leases.table, c.now, crashed.doubt.limit), Evidence{}
+	if c.run(time.Minute); c.lost > 0 {
+		t.Errorf("%d live leases expired", c.lost)
 	}
 }
