@@ -13,7 +13,7 @@
 
 An independent tester of that fix found that one pause still undid up to 154 of 160, if the caller's connection carried other calls: the node sent the write again before it had read the cancellation. Registrations fared the same.
 So for 2 s after a freeze, a node answers `UNAVAILABLE` to a registration without a key, an update or a saved cursor whose timeout is no longer than that freeze (`gateway/thaw.go`). `TestANodeThatThawsOverwritesNothingForACallThatMayHaveTimedOut` failed before, and four of the tester's cases then had 0 of 160.
-At first that went for keyed registrations too, and another tester lost a lease of 1 s that was renewed by repeating one (`TestABriefFreezeTurnsAwayNoRepeatOfARegistration`). Sparing them all let one replace a later registration with another key, as a third tester found. So one is spared only if its TTL is under twice the freeze and 4 s (`TestABriefFreezeTurnsAwayAKeyedRegistrationWhoseLeaseCanWait`).
+At first that went for keyed registrations too, and another tester lost a lease of 1 s that was renewed by repeating one (`TestABriefFreezeTurnsAwayNoRepeatOfARegistration`). Sparing them all let one replace a later registration with another key, as a third tester found. So one is spared only if its TTL is under twice the freeze and 4 s (`TestABriefFreezeTurnsAwayAKeyedRegistrationWhoseLeaseCanWait`). A series of freezes counts as one, since a fourth tester lost four leases at a node that kept pausing (`TestASeriesOfBriefFreezesTurnsAwayNoHolderForLong`).
 The first tester also saw, by reading, that a save which a close had dropped would overtake all others until the log had grown past it. The writer now forgets it (`TestASaveThatWasDroppedOvertakesNobody`).
 
 **Cost.** Fresh calls with such a timeout are turned away there too. A write may take one more round trip if another client or node has just written that name, and those that contend for one name go one at a time: 25 clients saved one cursor 1,354 times in 8 s, against 50,890, and one [waited for over 5 s](bug-contested-name-holds-up-a-gateway.md).

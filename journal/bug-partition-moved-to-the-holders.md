@@ -6,6 +6,6 @@
 
 **Fix.** It takes the later date [that the others tell it](bug-restart-renewed-an-absence.md).
 
-**Test.** `TestAHolderKeepsItsLeaseWhenAPartitionMovesToItsNode`. With this change, the tester's scripts lost no lease in four runs.
+**Test.** `TestAHolderKeepsItsLeaseWhenAPartitionMovesToItsNode`. With this change, the tester's scripts lost no lease in eleven runs. With `--away-after 40s`, another tester still lost all eight in 2 runs of 11. The node that returns may have marked the other [away](bug-holders-cut-off-beyond-away-after.md) by its own stale silence, which is unconfirmed.
 
 **Cost.** That node now holds the dead that the others would.

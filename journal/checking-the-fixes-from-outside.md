@@ -94,7 +94,8 @@ At e55a62a one of three new random seeds ended with 21 dead leases listed, durin
 At cded68c the check found [slow progress marks](bug-marks-slow-after-a-crowd-left.md) (32), [a resent append that was "unknown" at once](bug-resent-append-unknown-on-a-full-disk.md) (10) and [a file's mode](bug-test-block-not-private.md) (74), which are fixed. Its cases for known issues broke promises 3, 37, 40, 43, 44, 47, 49, 62, 66, 68 and 73, and a rack of under ten clients lost its leases.
 It didn't stage jumps of the clock, delay or Harborline's whole load.
 
-Beside it, five independent testers attacked the core, the clients, the registry and the operator's tools, and eight more attacked the fixes. Each of the eight found a bug, and most found one that a fix had caused. The entries say who found what.
-The last fixes, which no tester has attacked, are [the partition that moves](bug-partition-moved-to-the-holders.md), the second halves of [the frozen forwarder](bug-frozen-forwarder-stored-keyed-writes-again.md) and of [the crash in a crowd](bug-crash-broke-up-a-crowd.md), and the last rule for [keyed registrations after a freeze](bug-abandoned-update.md). Each is a tester's own patch.
+Beside it, five independent testers attacked the core, the clients, the registry and the operator's tools, and nine more attacked the fixes. Each of the nine found a bug, and most found one that a fix had caused. The entries say who found what.
+The ninth took the last four fixes, and found that two lost live leases. [One was undone](bug-long-leases-keep-a-dead-crowd.md), and [the other](bug-abandoned-update.md) has that tester's patch, which nobody has attacked. The schedules did not run after e55a62a.
+It also saw two things that are not traced, and have no test. With `--away-after 40s`, [a partition that moves](bug-partition-moved-to-the-holders.md) still lost all eight leases in 2 of 11 runs. And after one node's pause of 30 s, in which another died, one or two dead leases were held for over 40 s.
 
 `TestAFullNodeTakesRoomBackFromForwardedWatches` failed once under the race detector on a crowded machine: a forwarder ended 984 subscriptions for a reason that the test didn't print. It passed 72 more runs. Of 20 with pauses of the nodes added, three failed at a later step, and none in that way. The cause is not known, and the test now prints the reason.

@@ -5,7 +5,7 @@ In both series, all twelve runs acknowledged every append, broke no promise and 
 
 ## The latest series
 
-The program has changed since only in what a node does after a long freeze or a partition.
+The program has changed since only in what a node does after a freeze, a crash or a partition.
 
 | failover.json | ad4b8b0 | e55a62a |
 | --- | --- | --- |
@@ -21,6 +21,17 @@ The program has changed since only in what a node does after a long freeze or a 
 | waiting for the host's CPU, s | 19, 5, 3 | 12, 10, 7 |
 
 That is 4% more CPU, and 3 ms more at the calm p99. In the run with 304 ms, the p99 settled at 110 ms while the node was cut off, against 23 to 31 in the other five. That was not traced.
+
+| harborline.json | ad4b8b0 | ef7e67e |
+| --- | --- | --- |
+| longest append wait, ms | 113, 144, 115 | **159, 329, 374** |
+| p99, ms | 36, 34, 34 | 35, **45, 47** |
+| server cores | 10.10, 9.99, 9.96 | 10.11, 10.03, 9.93 |
+| server memory, MB | 2,869, 2,890, 2,872 | **2,929, 2,931, 2,941** |
+| latest expiry, ms after the TTL | 173, 158, 182 | 149, 180, 430 |
+| waiting for the host's CPU, s | 58, 26, 30 | 41, 105, 37 |
+
+That is 2% more memory. The longest wait was longer in all three runs, and the host's withheld CPU may explain only one. That was not traced either.
 
 ## The series before it
 

@@ -30,6 +30,8 @@ type thaw struct {
 	ticks   int
 	ranAt   time.Time
 	freezes []freeze
+	// steadyAt is when the latest series of freezes began.
+	steadyAt time.Time
 }
 
 // A freeze is dated by a tick, and not a time, so that a further stall uses up only one.
@@ -55,6 +57,9 @@ func (t *thaw) tick() {
 	t.ticks++
 	t.freezes = slices.DeleteFunc(t.freezes, func(f freeze) bool { return !t.isWithin(f, longThawFor) })
 	now := time.Now()
+	if len(t.freezes) == 0 {
+		t.steadyAt = t.ranAt
+	}
 	if gap := now.Sub(t.ranAt); gap > 2*thawTick {
 		t.freezes = append(t.freezes, freeze{gap, t.ticks})
 	}
@@ -78,6 +83,16 @@ func (t *thaw) waited(ran time.Duration) (longest time.Duration) {
 		}
 	}
 	return longest
+}
+
+// unsteadyFor spans a series of freezes, all of which may have turned the same holder away.
+func (t *thaw) unsteadyFor() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.freezes) == 0 {
+		return time.Since(t.ranAt)
+	}
+	return time.Since(t.steadyAt)
 }
 
 // admit turns away an append whose key may have expired.
@@ -104,7 +119,7 @@ func (t *thaw) admitRegistration(ctx context.Context, key string, ttl time.Durat
 	if key != "" && waited >= longFreeze {
 		return errThawing
 	}
-	if key != "" && ttl < 2*(waited+thawFor) {
+	if key != "" && ttl < 2*(t.unsteadyFor()+thawFor) {
 		return nil
 	}
 	return t.admitOverwrite(ctx)

@@ -49,3 +49,16 @@ func TestABriefFreezeTurnsAwayAKeyedRegistrationWhoseLeaseCanWait(t *testing.T) 
 		t.Error("it takes it")
 	}
 }
+
+func TestASeriesOfBriefFreezesTurnsAwayNoHolderForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		thaw := thaw{ranAt: time.Now()}
+		for range 4 {
+			time.Sleep(time.Second)
+			thaw.tick()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
+		defer cancel()
+		check(t, thaw.admitRegistration(ctx, "key", 10*time.Second))
+	})
+}
