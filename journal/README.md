@@ -334,6 +334,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-restart-beside-a-stalled-voter.md](bug-restart-beside-a-stalled-voter.md): A clean restart beside a voter that had just stalled or frozen stopped the epoch store.
 - [bug-restart-renewed-an-absence.md](bug-restart-renewed-an-absence.md): Beside a node that had long gone, each restart held dead leases again.
 - [bug-restore-emptied-shards.md](bug-restore-emptied-shards.md): A restore under `--max-bytes` reported success with whole shards empty.
+- [bug-restore-saved-cursors-one-by-one.md](bug-restore-saved-cursors-one-by-one.md): A restore saved its cursors one by one, so its test ran out of time on a busy disk.
 - [bug-restored-cursors.md](bug-restored-cursors.md): After a restore, a saved cursor could skip events, or keep dead instances, in silence.
 - [bug-revocation-confirmed-right-after-a-split.md](bug-revocation-confirmed-right-after-a-split.md): `token revoke` succeeded right after a split, before a writer that had missed it noticed.
 - [bug-revocation-confirmed-too-soon.md](bug-revocation-confirmed-too-soon.md): `token revoke` succeeded though two absent replicas could go on serving the token.

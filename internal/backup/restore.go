@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -204,21 +206,28 @@ func (r *restoring) appendPage(ctx context.Context, page *api.BackupPart_Page, i
 	return nil
 }
 
+// cursorsInFlight lets saves share a sync. Each has a name of its own, so their order doesn't matter.
+const cursorsInFlight = 32
+
 func (r *restoring) saveCursors(ctx context.Context) error {
+	saving, ctx := errgroup.WithContext(ctx)
+	saving.SetLimit(cursorsInFlight)
 	for _, shard := range r.shards {
 		shard.reach(math.MaxUint64)
 		for old, next := range shard.moved {
-			_, err := r.client.SaveCursor(ctx, old.Name, r.cluster.RestoredCursor(old.Shard, *next, r.overtaken(old)))
-			if errors.Is(err, client.ErrStateFull) {
-				return errors.New("the saved cursors need more than this token's share of a shard: restore with an admin's token over all names, or with --certs")
-			}
-			if err != nil {
+			cursor := r.cluster.RestoredCursor(old.Shard, *next, r.overtaken(old))
+			saving.Go(func() error {
+				_, err := r.client.SaveCursor(ctx, old.Name, cursor)
 				return err
-			}
+			})
 			r.result.Cursors++
 		}
 	}
-	return nil
+	err := saving.Wait()
+	if errors.Is(err, client.ErrStateFull) {
+		return errors.New("the saved cursors need more than this token's share of a shard: restore with an admin's token over all names, or with --certs")
+	}
+	return err
 }
 
 // checkKept fails if the cluster's limits have removed any shard's newest event.
