@@ -91,7 +91,8 @@ func (c *checker) checkLoss(loss *op) {
 }
 
 // checkResyncs wants each watcher to cross a gap by a resync, even one that has seen all
-// that was lost: it must learn that the cluster no longer has it.
+// that was lost: it must learn that the cluster no longer has it. Until the loss is accepted, it may
+// still be reading what it was sent before, across all gaps but the last. P3 wants that to be complete.
 func (c *checker) checkResyncs(loss *op, gaps map[uint32][]span) {
 	type place struct {
 		watcher int
@@ -109,7 +110,8 @@ func (c *checker) checkResyncs(loss *op, gaps map[uint32][]span) {
 		for _, s := range spans {
 			from, begun := places[place{o.Watcher, s.Shard}]
 			crosses := func(gap span) bool { return from < gap.Horizon && gap.Horizon <= s.Next }
-			if begun && o.Kind != kindResync && slices.ContainsFunc(gaps[s.Shard], crosses) {
+			early := o.Got < loss.Sent && slices.ContainsFunc(gaps[s.Shard], func(gap span) bool { return s.Next < gap.Horizon })
+			if begun && !early && o.Kind != kindResync && slices.ContainsFunc(gaps[s.Shard], crosses) {
 				c.breach("D8", "a %s at %v takes watcher %d over a loss, from %d to %+v", o.Kind, o.Got, o.Watcher, from, s)
 			}
 			places[place{o.Watcher, s.Shard}] = s.Next
