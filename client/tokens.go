@@ -82,11 +82,15 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 	var askedAt time.Duration
 	var anyAbsent bool
 	var reached []uint32
+	named := func(t *api.Token) bool { return t.Name == name }
 	err := c.changeTokens(ctx, func(lists []*api.TokenList, absent []string) (*api.Tokens, error) {
 		anyAbsent = len(absent) > 0
 		if serial == 0 {
 			tokens := newestList(lists).Tokens
-			i := slices.IndexFunc(tokens, func(t *api.Token) bool { return t.Name == name })
+			i := slices.IndexFunc(tokens, named)
+			if i < 0 && len(absent) >= len(lists) {
+				return nil, invalid("the nodes that answer have no token named %q that this one may revoke, but they may be behind %v, which don't", name, absent)
+			}
 			if i < 0 {
 				return nil, invalid("there is no token named %q that this one may revoke", name)
 			}
@@ -99,6 +103,11 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 				askedAt = c.now()
 				return &api.Tokens{Revoke: serial}, nil
 			}
+		}
+		// The serial may have come from a node that was behind. Or the name has been taken again since, so that token is left alone.
+		if len(lists) > 0 && slices.ContainsFunc(newestList(lists).Tokens, named) {
+			return nil, &session.Error{Outcome: ErrOutcomeUnknown, Cause: errors.New("the token has been replaced"), Detail: fmt.Sprintf(
+				"an earlier token named %q is revoked, but a newer one of that name is not: repeat this to revoke that too", name)}
 		}
 		shards := slices.DeleteFunc(c.shardsServedBy(absent), func(shard uint32) bool { return slices.Contains(reached, shard) })
 		// A token that has revoked itself can ask nothing more, not even for the latest routes.
@@ -173,7 +182,8 @@ func (c *Client) awaitWriters(ctx context.Context, shards []uint32, serial uint6
 	}
 }
 
-// Tokens lists the tokens that this client could revoke, oldest first.
+// Tokens lists the tokens that this client could revoke, oldest first. It gives the newest
+// list of the nodes that answer, which is out of date if they are all cut off from the epoch store.
 func (c *Client) Tokens(ctx context.Context) (tokens []Token, err error) {
 	err = c.changeTokens(ctx, func(lists []*api.TokenList, _ []string) (*api.Tokens, error) {
 		for _, t := range newestList(lists).Tokens {

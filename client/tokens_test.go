@@ -141,3 +141,26 @@ func TestARevocationGivesTimeToANewWriterThatHasJustComeBack(t *testing.T) {
 		}
 	})
 }
+
+// A latecomer is a node that was cut off while the token was replaced by another of the same name, and then catches up.
+type latecomer struct{ forwarder }
+
+func (l *latecomer) Receive() ([]*api.Response, error) {
+	answers, err := l.forwarder.Receive()
+	for _, answer := range answers {
+		if list := answer.Tokens; list != nil && len(list.Tokens) == 0 {
+			list.Issued, list.Tokens = 2, []*api.Token{{Name: "leaked", Serial: 2}}
+		}
+	}
+	return answers, err
+}
+
+func TestARevocationFailsIfANewerTokenHasTheName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 20 * time.Second}, func() session.LocalConn {
+			return &latecomer{forwarder{answers: make(chan *api.Response, 16)}}
+		}))
+		defer c.Close()
+		wantError(t, c.RevokeToken(t.Context(), "leaked"), client.ErrOutcomeUnknown)
+	})
+}
