@@ -178,6 +178,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-append-stored-half-its-input.md](bug-append-stored-half-its-input.md): On Ctrl-C or a read error, `tideline append` could store half a batch or half a line.
 - [bug-appends-never-waited-again.md](bug-appends-never-waited-again.md): After an outage, a client's keyed appends to new streams never again waited for room.
 - [bug-appends-took-the-room-of-renewals.md](bug-appends-took-the-room-of-renewals.md): Appends that waited for a dead shard could take their token's room, and fail its renewals.
+- [bug-audit-blames-a-watcher-before-a-loss.md](bug-audit-blames-a-watcher-before-a-loss.md): The audit wanted a resync from watchers before anything was lost.
 - [bug-audit-lied-about-a-lease-without-a-holder.md](bug-audit-lied-about-a-lease-without-a-holder.md): The audit failed its own check, by a lie about a lease that nobody held.
 - [bug-audit-lost-its-frozen-nodes.md](bug-audit-lost-its-frozen-nodes.md): An audit in the background lost two frozen nodes, and nothing said how they had ended.
 - [bug-backlog-ends-as-unknown.md](bug-backlog-ends-as-unknown.md): After a short loss of answers, half of a backlog ended as "outcome unknown".
@@ -293,6 +294,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-orphaned-data.md](bug-orphaned-data.md): Data that was set aside after a lost identity took the room for its own repair.
 - [bug-other-contents-passed-for-a-repeat.md](bug-other-contents-passed-for-a-repeat.md): Another request under the same key was acknowledged and not stored.
 - [bug-overloaded-callers-collapse.md](bug-overloaded-callers-collapse.md): Overloaded gRPC callers collapsed: almost no append got through.
+- [bug-overwrite-after-brief-pauses.md](bug-overwrite-after-brief-pauses.md): After brief pauses, an update that had timed out undid a later one.
 - [bug-own-stall-taught-no-patience.md](bug-own-stall-taught-no-patience.md): In a busy cluster, a node that had stalled was the only one to learn no patience from it.
 - [bug-page-cache-taken-for-the-disk.md](bug-page-cache-taken-for-the-disk.md): Records that only the page cache had counted as a copy, and the scrub never reached the device.
 - [bug-partition-moved-to-the-holders.md](bug-partition-moved-to-the-holders.md): Holders lost their leases when a partition moved from another node to theirs.
@@ -345,6 +347,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-revoked-token-at-a-node-that-thaws.md](bug-revoked-token-at-a-node-that-thaws.md): A node that thawed served a revoked token older data.
 - [bug-revoked-token-at-a-stranded-writer.md](bug-revoked-token-at-a-stranded-writer.md): A revoked token could still write at a writer that was cut off or frozen while another replica of its shard was down.
 - [bug-revoked-token-reads-later-events.md](bug-revoked-token-reads-later-events.md): A node that thawed showed a revoked token an event that was appended after its revocation.
+- [bug-revoking-a-replaced-token.md](bug-revoking-a-replaced-token.md): `token revoke` said that a token was revoked while a newer one of its name worked.
 - [bug-rewrite-left-its-temporary-file.md](bug-rewrite-left-its-temporary-file.md): A rewrite whose rename found no room left its temporary file until the next start.
 - [bug-rewriting-fell-behind.md](bug-rewriting-fell-behind.md): A log could grow without end under `--max-bytes`, when rewriting its trimmed files fell behind the appends.
 - [bug-routes-at-once-unguarded.md](bug-routes-at-once-unguarded.md): No test noticed when the heuristic `routes-at-once` was switched off.

@@ -109,9 +109,11 @@ func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest, called time.Ti
 
 // SaveCursor implements api.TidelineServer.
 func (g *Gateway) SaveCursor(ctx context.Context, r *api.SaveCursorRequest) (*api.WriteResponse, error) {
-	if err := g.thaw.admitOverwrite(ctx); err != nil {
+	ctx, cancel, err := g.thaw.admitOverwrite(ctx)
+	if err != nil {
 		return nil, err
 	}
+	defer cancel()
 	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
 		return c.SaveCursor(ctx, r.Name, client.Cursor(r.Cursor))
 	})

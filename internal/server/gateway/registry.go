@@ -10,9 +10,11 @@ import (
 // Register implements api.TidelineServer. The gateway never renews for a caller:
 // a lease must say that its holder is alive, not that a node is.
 func (g *Gateway) Register(ctx context.Context, r *api.RegisterRequest) (*api.RegisterResponse, error) {
-	if err := g.thaw.admitRegistration(ctx, r.IdempotencyKey, duration(r.GetRegistration().GetTtlMs())); err != nil {
+	ctx, cancel, err := g.thaw.admitRegistration(ctx, r.IdempotencyKey, duration(r.GetRegistration().GetTtlMs()))
+	if err != nil {
 		return nil, err
 	}
+	defer cancel()
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.RegisterResponse, error) {
 		options := client.RegisterOptions{IfAbsent: r.IfAbsent, Holder: holderOf(r.Registration), IdempotencyKey: r.IdempotencyKey}
 		ack, err := c.RegisterWith(ctx, toInstance(r.Registration), options)
@@ -36,9 +38,11 @@ func (g *Gateway) Renew(ctx context.Context, r *api.LeaseRequest) (*api.RenewRes
 
 // Update implements api.TidelineServer.
 func (g *Gateway) Update(ctx context.Context, r *api.UpdateRequest) (*api.WriteResponse, error) {
-	if err := g.thaw.admitOverwrite(ctx); err != nil {
+	ctx, cancel, err := g.thaw.admitOverwrite(ctx)
+	if err != nil {
 		return nil, err
 	}
+	defer cancel()
 	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
 		return c.Update(ctx, toInstance(r.Registration))
 	})

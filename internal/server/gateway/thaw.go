@@ -71,18 +71,19 @@ func (t *thaw) isWithin(f freeze, ran time.Duration) bool {
 }
 
 // waited returns how long a call that is read now may have lain unread, if all are read within ran.
-func (t *thaw) waited(ran time.Duration) (longest time.Duration) {
+// That is the sum of the freezes, since the node may not have got to it between two. It also returns the longest.
+func (t *thaw) waited(ran time.Duration) (sum, longest time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if gap := time.Since(t.ranAt); gap > 2*thawTick {
-		longest = gap // The next tick is yet to note it.
+		sum, longest = gap, gap // The next tick is yet to note it.
 	}
 	for _, f := range t.freezes {
 		if t.isWithin(f, ran) {
-			longest = max(longest, f.length)
+			sum, longest = sum+f.length, max(longest, f.length)
 		}
 	}
-	return longest
+	return sum, longest
 }
 
 // unsteadyFor spans a series of freezes, all of which may have turned the same holder away.
@@ -97,30 +98,34 @@ func (t *thaw) unsteadyFor() time.Duration {
 
 // admit turns away an append whose key may have expired.
 func (t *thaw) admit(key string) error {
-	if key != "" && t.waited(longThawFor) >= longFreeze {
+	if waited, _ := t.waited(longThawFor); key != "" && waited >= longFreeze {
 		return errThawing
 	}
 	return nil
 }
 
 // admitOverwrite turns away a call that may have timed out at its caller, who may have written the same name since.
-func (t *thaw) admitOverwrite(ctx context.Context) error {
-	if deadline, ok := ctx.Deadline(); ok {
-		if waited := t.waited(thawFor); waited > 0 && time.Until(deadline) <= waited {
-			return errThawing
-		}
+// Any other keeps only the time that its caller is sure to be waiting still.
+func (t *thaw) admitOverwrite(ctx context.Context) (context.Context, context.CancelFunc, error) {
+	deadline, ok := ctx.Deadline()
+	waited, _ := t.waited(thawFor)
+	if !ok || waited == 0 {
+		return ctx, func() {}, nil
 	}
-	return nil
+	if time.Until(deadline) <= waited {
+		return nil, nil, errThawing
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(-waited))
+	return ctx, cancel, nil
 }
 
 // admitRegistration spares one with a key after a short freeze, if it may be the renewal of a lease that can't wait.
-func (t *thaw) admitRegistration(ctx context.Context, key string, ttl time.Duration) error {
-	waited := t.waited(thawFor)
-	if key != "" && waited >= longFreeze {
-		return errThawing
+func (t *thaw) admitRegistration(ctx context.Context, key string, ttl time.Duration) (context.Context, context.CancelFunc, error) {
+	if _, longest := t.waited(thawFor); key != "" && longest >= longFreeze {
+		return nil, nil, errThawing
 	}
 	if key != "" && ttl < 2*(t.unsteadyFor()+thawFor) {
-		return nil
+		return ctx, func() {}, nil
 	}
 	return t.admitOverwrite(ctx)
 }

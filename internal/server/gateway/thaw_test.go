@@ -17,7 +17,7 @@ func TestANodeThatThawsTakesRegistrationsAgainWithinALeasesGrace(t *testing.T) {
 		admit := func() error {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
-			return thaw.admitRegistration(ctx, "key", time.Second)
+			return refusal(thaw.admitRegistration(ctx, "key", time.Second))
 		}
 		if admit() == nil {
 			t.Error("it takes one that may have waited")
@@ -35,7 +35,7 @@ func TestABriefFreezeTurnsAwayNoRepeatOfARegistration(t *testing.T) {
 	thaw := thaw{ranAt: time.Now().Add(-time.Second)}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second/6)
 	defer cancel()
-	if check(t, thaw.admitRegistration(ctx, "key", time.Second)); thaw.admitRegistration(ctx, "", time.Second) == nil {
+	if check(t, refusal(thaw.admitRegistration(ctx, "key", time.Second))); refusal(thaw.admitRegistration(ctx, "", time.Second)) == nil {
 		t.Error("it takes one without a key, which may replace its own retry")
 	}
 }
@@ -45,7 +45,7 @@ func TestABriefFreezeTurnsAwayAKeyedRegistrationWhoseLeaseCanWait(t *testing.T) 
 	thaw := thaw{ranAt: time.Now().Add(-3 * time.Second)}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	if thaw.admitRegistration(ctx, "key", time.Hour) == nil {
+	if refusal(thaw.admitRegistration(ctx, "key", time.Hour)) == nil {
 		t.Error("it takes it")
 	}
 }
@@ -59,6 +59,48 @@ func TestASeriesOfBriefFreezesTurnsAwayNoHolderForLong(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
 		defer cancel()
-		check(t, thaw.admitRegistration(ctx, "key", 10*time.Second))
+		check(t, refusal(thaw.admitRegistration(ctx, "key", 10*time.Second)))
+	})
+}
+
+func refusal(_ context.Context, cancel context.CancelFunc, err error) error {
+	if err == nil {
+		cancel()
+	}
+	return err
+}
+
+func TestAnOverwriteGetsNoTimeThatItMayHaveSpentUnread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		thaw := thaw{ranAt: time.Now()}
+		admit := func() (left time.Duration) {
+			time.Sleep(700 * time.Millisecond)
+			thaw.tick()
+			call, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			ctx, cancel, err := thaw.admitOverwrite(call)
+			if err != nil {
+				return 0
+			}
+			defer cancel()
+			deadline, _ := ctx.Deadline()
+			return time.Until(deadline)
+		}
+		if first, second := admit(), admit(); first != 300*time.Millisecond || second != 0 {
+			t.Errorf("it has %v after one freeze, and %v after two", first, second)
+		}
+	})
+}
+
+func TestFreezesThatAddUpToALongOneTurnKeyedAppendsAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		thaw := thaw{ranAt: time.Now()}
+		for range 2 {
+			time.Sleep(longFreeze * 3 / 4)
+			thaw.tick()
+		}
+		if thaw.admit("key") == nil {
+			t.Error("it takes one that may have waited through both")
+		}
 	})
 }
