@@ -38,15 +38,15 @@
 // belongs to your token and to the stream or service, and is kept for at least two
 // minutes, through any failover. A call that arrives after that is a new write.
 // Keys are for single calls: a shard holds about 5,800 a second of one token's, and
-// then takes no new one for up to a minute. A pipeline should name a producer instead.
+// beyond that appends wait for room. A pipeline should name a producer instead.
 //
 // The repeat of a stored registration is a renewal of it. NOT_FOUND or ALREADY_EXISTS
 // then says that the first call took effect, and that its lease has since ended.
 //
-// A call with a key is never ABORTED. A shard that has no room for the key, or for the
-// registration, answers UNAVAILABLE. RESOURCE_EXHAUSTED, UNAUTHENTICATED and
-// PERMISSION_DENIED can come before the key is looked at, so they say nothing about
-// your other calls with that key.
+// A call with a key is never ABORTED, and has at most 30 seconds, whatever its deadline.
+// A shard that has no room for the key, or for the registration, may answer UNAVAILABLE.
+// RESOURCE_EXHAUSTED, UNAUTHENTICATED and PERMISSION_DENIED can come before the key is
+// looked at, so they say nothing about your other calls with that key.
 //
 // Reads are always safe to repeat, and have two codes for missing events:
 //

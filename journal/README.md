@@ -89,6 +89,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-abandoned-registration.md](bug-abandoned-registration.md): A registration without an idempotency key, which its caller has given up, can replace the caller's own retry.
 - [bug-abandoned-update.md](bug-abandoned-update.md): An update or a saved cursor that its gRPC or HTTP caller has given up can undo a later one.
 - [bug-admins-cursors-take-all-the-room.md](bug-admins-cursors-take-all-the-room.md): The saved cursors of an admin over all names can take the other tokens' room in a shard.
+- [bug-busy-cluster-keeps-a-silent-follower.md](bug-busy-cluster-keeps-a-silent-follower.md): A cluster with no CPU to spare keeps a silent follower for 20 s.
 - [bug-command-that-becomes-another-user.md](bug-command-that-becomes-another-user.md): A process that becomes another user can outlast an `--if-absent` lock.
 - [bug-consumer-that-reads-ahead.md](bug-consumer-that-reads-ahead.md): A named watch can skip events that its consumer had read, but not handled, when it crashed.
 - [bug-contested-name-holds-up-a-gateway.md](bug-contested-name-holds-up-a-gateway.md): While many clients fight over one name, a registration of it holds up its gateway's writes for seconds.
@@ -101,6 +102,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-group-unseen-by-a-starved-supervisor.md](bug-group-unseen-by-a-starved-supervisor.md): A process that leaves its group while its supervisor is already starved can outlast an `--if-absent` lock.
 - [bug-holders-cut-off-beyond-away-after.md](bug-holders-cut-off-beyond-away-after.md): Holders that are cut off with a node for longer than `--away-after` lose their leases.
 - [bug-holders-cut-off-long-after-a-node.md](bug-holders-cut-off-long-after-a-node.md): Holders that are left with a node over 20 s after it was cut off lose their leases.
+- [bug-lease-timers-are-sent-once.md](bug-lease-timers-are-sent-once.md): One lost message in a change of writer starts every TTL of the shard afresh.
 - [bug-long-leases-keep-a-dead-crowd.md](bug-long-leases-keep-a-dead-crowd.md): After a crash, live leases with long TTLs keep a dead crowd listed until they are renewed.
 - [bug-lossy-node-keeps-its-shards.md](bug-lossy-node-keeps-its-shards.md): A node that loses packets keeps its shards, though the others have room.
 - [bug-minority-keeps-the-callers-it-serves.md](bug-minority-keeps-the-callers-it-serves.md): A node that has lost most of the cluster doesn't say `cut_off` to a caller that it is serving.
@@ -108,12 +110,15 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-new-watch-silent-behind-a-crowd.md](bug-new-watch-silent-behind-a-crowd.md): A new gRPC or HTTP watch can be silent for over 5 s behind its token's other new watches.
 - [bug-no-port-for-a-fuse.md](bug-no-port-for-a-fuse.md): A lock's healthy command is stopped if other programs take the local ports.
 - [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
+- [bug-one-tenant-fills-the-disks.md](bug-one-tenant-fills-the-disks.md): One tenant can fill the disks, and then every tenant's appends are refused.
 - [bug-reacting-lengthens-waits.md](bug-reacting-lengthens-waits.md): On noisy or busy machines, reacting to a late node can make appends wait longer.
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
+- [bug-resolver-forgets-beyond-its-limit.md](bug-resolver-forgets-beyond-its-limit.md): Beyond 1,024 idle services, a resolver's connection can have no list in an outage.
 - [bug-restart-waits-for-an-absent-node.md](bug-restart-waits-for-an-absent-node.md): After a power cut or a crash, two nodes of three wait for the third.
 - [bug-revoked-token-at-nodes-that-are-cut-off.md](bug-revoked-token-at-nodes-that-are-cut-off.md): Nodes that are cut off during a revocation still serve that token.
 - [bug-rot-unseen-until-the-scrub.md](bug-rot-unseen-until-the-scrub.md): Status passes beside damage that the scrub has yet to reach.
 - [bug-second-rebuild-with-a-wrong-clock.md](bug-second-rebuild-with-a-wrong-clock.md): A second rebuild from the same old map, when the command's clock and half the nodes' are wrong together, gives out lower offsets.
+- [bug-second-resync-after-a-loss.md](bug-second-resync-after-a-loss.md): After an accepted loss, a registry watcher can be told to resync twice.
 - [bug-second-slow-node-keeps-its-shards.md](bug-second-slow-node-keeps-its-shards.md): Of two nodes that are slow at once, one keeps its shards though the others have room.
 - [bug-stand-in-for-an-absent-home.md](bug-stand-in-for-an-absent-home.md): A stand-in's log grows beyond its `--max-bytes` while a home is down.
 - [bug-start-grows-with-the-history.md](bug-start-grows-with-the-history.md): A node's restart and its memory grow with the history that it retains.

@@ -36,6 +36,10 @@ A review of ad4b8b0 listed the sentences that had been added to excuse a failure
 | [Of two slow machines, one is relieved](bug-second-slow-node-keeps-its-shards.md). | 51 |
 | [A node that loses packets is not relieved](bug-lossy-node-keeps-its-shards.md). | 51 |
 | [A long history makes a restart slow](bug-start-grows-with-the-history.md). | 54 |
+| [There is no quota on disk or rate](bug-one-tenant-fills-the-disks.md). | 68 |
+| [A slow or full writer's successor may start a TTL afresh](bug-lease-timers-are-sent-once.md). | 40 |
+| [With no CPU to spare, a silent follower keeps its place for 20 s](bug-busy-cluster-keeps-a-silent-follower.md). | 51 |
+| [After an accepted loss, a watcher can get a second resync](bug-second-resync-after-a-loss.md). | 30 |
 
 ## No fix is possible
 
@@ -46,6 +50,7 @@ A review of ad4b8b0 listed the sentences that had been added to excuse a failure
 | An attempt that arrives after its key has expired is a new write. | Messages may be late without bound, and a table that forgot no key would grow without bound. The request says nothing of when it was sent. [A node that thaws](bug-keyed-call-waited-out-a-freeze.md) does know. |
 | A retry may end as "unknown" if the shard has forgotten it. | Likewise. A backlog [no longer causes that](bug-backlog-ends-as-unknown.md). |
 | Losing every copy of a checkpoint loses the older records. | Only the ends of the epochs tell a record from one that was never committed, and they were there. It takes three bad disks, and is reported. |
+| A crowd's short leases are held as long as its longest. | While a rack is out, its live short leases and its dead ones send the same: nothing. To end the dead sooner ends the living, which `TestARacksShortLeasesAreHeldAsLongAsItsLongOnesAtAnotherWriter` forbids. |
 
 ## Two promises conflict
 
@@ -55,13 +60,11 @@ A review of ad4b8b0 listed the sentences that had been added to excuse a failure
 | [A node that can read nothing stops](bug-passing-read-error.md), and isn't repaired. | 3 | 53 |
 | [Repair waits](bug-every-byte-was-history.md) if a full log has more damage than the disk has room. | 18 | 53 |
 
-## Slow or not built, and within the promises
+## Left as they are
 
 These have no test that is expected to fail, and no proof that they must be so.
 
-| the limit | what allows it |
+| the limit | why |
 | --- | --- |
-| A silent lease takes 2 s to go, and not one. A slow or full writer's successor may start its TTL afresh. A crowd's short leases are held as long as its longest. | 40 says 2 s, and excepts an unplanned change of writer and a doubt. |
-| With no CPU to spare, a silent follower keeps its place for 20 s. | The shard serves meanwhile (44), and the follower then goes (51). |
-| After an accepted loss, a watcher can get a second resync. | It is told, and gets a true snapshot (62). 30 would forbid it, but holds only for one bad disk at a time. |
-| An operator can't cancel a drain. | No promise has that. One that can't end is called off. |
+| A silent lease goes within 2 s, where it was "about a second". | No case was found to test. In 72 simulated runs, calm or with one or two planned stops of the writer, a lease of 10 s went at most 0.12 s late, and one of 1 s at most 0.9 s. The rest is slack. |
+| An operator can't cancel a drain. | That would be a new command, and no promise has it. The failure behind the sentence is fixed: a drain that can't end is called off. |

@@ -89,4 +89,25 @@ An earlier series, at 9b41a9c, had 157 to 163 ms for a silent node, 95 to 105 ms
 
 Status lists such a hold as a problem. In a check from outside, `tideline status --check` therefore passed about 10 s after most single faults, 33 to 40 s after a storm of them, and up to 76 s after the nodes were starved. At ad4b8b0 that took at most 11 s.
 
+## What gives way
+
+An independent review held the documents to [the frozen promises](../docs/promises.md). These costs are deliberate, and [the README](../README.md#the-price-of-fixes) states them. Some keep a promise's letter, and only give less than ad4b8b0 did.
+
+| promise | what gives way | to avoid |
+| --- | --- | --- |
+| 40, 58 | Holders that die with a node or [within 20 s](bug-holders-that-follow-a-node.md), or [all of a tenant's together](bug-holders-cut-off-together.md), are held for up to `--away-after`. Status lists that. | Lost live leases |
+| 36, 47 | Callers must [take a late renewal elsewhere](../docs/api.md#rules-for-callers), and [back off](bug-overloaded-callers-collapse.md). | Lost live leases, and a collapse |
+| 7, 23 | [A keyed call ends after 30 s](bug-keyed-write-outlasted-its-key.md), before its deadline. | A second copy |
+| 23 | [An HTTP call ends after 170 s](bug-long-http-call-got-no-answer.md). | No answer at all |
+| 46 | A node that thaws turns away [keyed calls](bug-keyed-call-waited-out-a-freeze.md) and [overwrites](bug-abandoned-update.md). Writes to one name take turns. | A second copy, or an undone write |
+| 43 | A lock's command [needs a fuse](bug-fuse-that-relies-on-the-ttl.md), and may run [at nice 19](bug-unprivileged-supervisor-outweighed.md). | Two holders of a lock |
+| 66 | [A named watch refuses a network socket](bug-named-watch-skipped-over-tcp.md). | Skipped events |
+| 65 | [An ambiguous or long name is SERVFAIL](bug-dns-read-every-dot-as-a-slash.md). | A wrong list |
+| 46, 73 | [A lone node shows a token no records](bug-revoked-token-at-nodes-that-are-cut-off.md), and a revocation [waits](bug-revoked-token-at-a-stranded-writer.md) or is [unconfirmed](bug-revocation-confirmed-right-after-a-split.md). | Serving a revoked token |
+| 64 | [An overtaken backup fails](bug-backup-overtaken-in-silence.md). | A backup that lacks events |
+| 48, 53 | [A node that can read nothing stops](bug-passing-read-error.md), [repair waits for room](bug-every-byte-was-history.md), and [two damaged disks need `accept-loss`](bug-damaged-tail-on-two-disks.md). | Lost data |
+| 63 | [A voter isn't retired while another is absent](bug-removed-unbeknown.md). | A forked map |
+| 58 | Status fails [during a start's check](bug-clean-status-before-a-check.md), and [before a certificate ends](bug-certificates-end-unannounced.md). | Lost data, and an outage |
+| 50 | [Format 1 is refused](bug-old-log-under-new-rules.md). | Nodes with different maps |
+
 Each bug's own entry has its other costs.
