@@ -365,6 +365,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-service-without-pods.md](bug-service-without-pods.md): On Kubernetes, two dead voters took every pod out of the Service.
 - [bug-shard-read-passed-its-limit.md](bug-shard-read-passed-its-limit.md): A shard's read returned a whole batch beyond its limit.
 - [bug-short-elements-uncharged.md](bug-short-elements-uncharged.md): Requests made of many short elements held ten or twenty times what they were charged.
+- [bug-slow-dial-broke-a-new-channel.md](bug-slow-dial-broke-a-new-channel.md): A slow dial broke a new channel, and ended the forwarded requests that waited for it.
 - [bug-slow-registration-hides-a-silence.md](bug-slow-registration-hides-a-silence.md): A registration that was slow to commit was listed late without a warning.
 - [bug-slow-repeat-hides-a-silence.md](bug-slow-repeat-hides-a-silence.md): A repeat that was slow to commit kept a dead lease listed without a warning.
 - [bug-slow-shard-beside-a-dead-one.md](bug-slow-shard-beside-a-dead-one.md): A dead shard's backlog ended the calls to a shard that was only slow.

@@ -93,6 +93,10 @@ func (c *channel) window() uint64 {
 }
 
 func (c *channel) receive(b *peer.Batch) {
+	if c.peerID == 0 {
+		// The target has been asked nothing yet, so its earlier batches were empty. A slow dial drops them.
+		c.nextIn = b.Number
+	}
 	if b.Number < c.nextIn {
 		return // It is a repeat.
 	}

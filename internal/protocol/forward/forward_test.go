@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
 
@@ -229,5 +230,25 @@ func TestQueuedRequestsOfEmptyEventsCountForWhatTheyHold(t *testing.T) {
 	}
 	if held := (queued - 1) * events * sliceBytes; held > maxQueuedRequestBytes/2 {
 		t.Errorf("one token's requests hold %d MiB", held>>20)
+	}
+}
+
+// A link drops what waits for it if it takes long to dial, and a channel's first batch is often why it is dialled.
+func TestAChannelOpensThoughTheTargetsFirstBatchIsLost(t *testing.T) {
+	p := newPair()
+	client := p.connect(1)
+	client.ask(&api.Request{Id: 1, Lookup: new(api.Lookup)})
+	p.target.Receive("forwarder", &flush(p.forwarder)[0])
+	first := flush(p.target)[0]
+	p.target.clock += timing.ChannelKeepalive
+	p.target.Tick()
+	if p.exchange(); p.conns[1] == nil {
+		t.Fatalf("the request has not reached the target, and the client got %v", client.answers)
+	}
+
+	p.forwarder.Receive("target", &first) // It was only overtaken.
+	p.conns[1].Send(&api.Response{Id: 1})
+	if p.exchange(); len(client.answers) != 1 || client.answers[0].Code != api.Code_OK {
+		t.Errorf("the client got %v", client.answers)
 	}
 }
