@@ -187,6 +187,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-audit-lied-about-a-lease-without-a-holder.md](bug-audit-lied-about-a-lease-without-a-holder.md): The audit failed its own check, by a lie about a lease that nobody held.
 - [bug-audit-lost-its-frozen-nodes.md](bug-audit-lost-its-frozen-nodes.md): An audit in the background lost two frozen nodes, and nothing said how they had ended.
 - [bug-backlog-ends-as-unknown.md](bug-backlog-ends-as-unknown.md): After a short loss of answers, half of a backlog ended as "outcome unknown".
+- [bug-backup-gave-up-at-a-stalled-shard.md](bug-backup-gave-up-at-a-stalled-shard.md): A backup failed at once if a shard stalled while its token's other reads waited.
 - [bug-backup-lacks-events-that-age-out.md](bug-backup-lacks-events-that-age-out.md): A backup could succeed without events that outlived the retention while it copied.
 - [bug-backup-overtaken-in-silence.md](bug-backup-overtaken-in-silence.md): A backup that retention overtook lacked events that were retained when it began, and said nothing.
 - [bug-backup-passed-over-a-loss.md](bug-backup-passed-over-a-loss.md): `backup` succeeded beside a loss that nobody had accepted, and replaced the last copy.

@@ -97,17 +97,26 @@ func (t *taking) horizons(ctx context.Context) (pages []*api.BackupPart_Page, _ 
 // A node lets only a few reads wait for shards that are down. The others try again for as long as those wait.
 const stalledPatience, stalledRest = 30 * time.Second, 250 * time.Millisecond
 
-func (t *taking) horizon(ctx context.Context, shard uint32) (uint64, error) {
+func outwaitStall[T any](read func() (T, error)) (T, error) {
 	for began := time.Now(); ; time.Sleep(stalledRest) {
-		page, err := t.client.ReadShard(ctx, shard, client.ReadOptions{Limit: 1, IncludeUnsure: true})
+		answer, err := read()
 		if !errors.Is(err, session.ErrStalled) || time.Since(began) > stalledPatience {
-			return page.Horizon, err
+			return answer, err
 		}
 	}
 }
 
+func (t *taking) read(ctx context.Context, shard uint32, options client.ReadOptions) (client.Page, error) {
+	return outwaitStall(func() (client.Page, error) { return t.client.ReadShard(ctx, shard, options) })
+}
+
+func (t *taking) horizon(ctx context.Context, shard uint32) (uint64, error) {
+	page, err := t.read(ctx, shard, client.ReadOptions{Limit: 1, IncludeUnsure: true})
+	return page.Horizon, err
+}
+
 func (t *taking) cursors(ctx context.Context) error {
-	cursors, err := t.client.SavedCursors(ctx)
+	cursors, err := outwaitStall(func() (map[string]client.Cursor, error) { return t.client.SavedCursors(ctx) })
 	if err != nil {
 		return err
 	}
@@ -201,7 +210,7 @@ func (t *taking) page(ctx context.Context, s *takingShard, limit int) error {
 	if s.next > 0 || s.end != unknownEnd {
 		options.After = t.cluster.CursorAt(s.id, s.next)
 	}
-	page, err := t.client.ReadShard(ctx, s.id, options)
+	page, err := t.read(ctx, s.id, options)
 	part := &api.BackupPart_Page{Shard: s.id}
 	switch gap, _ := errors.AsType[*client.GapError](err); {
 	case gap != nil && errors.Is(err, client.ErrTrimmed):

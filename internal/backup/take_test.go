@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"context"
 	"io"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -84,4 +86,41 @@ func TestABackupOutwaitsManyShardsThatAreDownAsItBegins(t *testing.T) {
 		defer c.Close()
 		check(t, Take(t.Context(), c, new(Contents).add))
 	})
+}
+
+// A hangingNode answers no read while it hangs.
+type hangingNode struct {
+	trimmingNode
+	hangs atomic.Bool
+}
+
+func (n *hangingNode) Send(r *api.Request) {
+	if (r.Scan != nil || r.Lookup != nil) && n.hangs.Load() {
+		n.answers <- &api.Response{Id: r.Id, Code: api.Code_RETRY}
+	} else {
+		n.trimmingNode.Send(r)
+	}
+}
+
+// The token's other reads have taken all the room for those that wait.
+func TestABackupOutwaitsAShardThatHangsOnceItHasBegun(t *testing.T) {
+	for name, step := range map[string]func(*taking, context.Context) error{"cursors": (*taking).cursors, "events": (*taking).shards} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				node := &hangingNode{trimmingNode: trimmingNode{answers: make(chan *api.Response, 1024)}}
+				c, err := client.NewLocal(client.Config{Addrs: []string{"node:1"}}, func() session.LocalConn { return node })
+				check(t, err)
+				defer c.Close()
+				cluster, err := c.Cluster(t.Context())
+				check(t, err)
+				node.hangs.Store(true)
+				time.AfterFunc(5*time.Second, func() { node.hangs.Store(false) })
+				for range 100 {
+					go c.LoadCursor(t.Context(), "another")
+				}
+				time.Sleep(time.Second)
+				check(t, step(&taking{client: c, cluster: cluster, send: func(*api.BackupPart) error { return nil }}, t.Context()))
+			})
+		})
+	}
 }
