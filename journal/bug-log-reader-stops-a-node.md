@@ -8,4 +8,5 @@
 
 **Test.** `TestANodeOutlivesTheReaderOfItsLog`. The tester's script passes, in both forms.
 
-**Cost.** Beyond 4,096 waiting lines the rest are dropped, and a line of plain text then says how many. A crash loses those that wait.
+**Cost.** Beyond 4,096 waiting lines the rest are dropped, and a line then says how many. A crash loses those that wait.
+An independent tester noticed that this line was plain text even under `--log-format json`. It is now JSON there (`TestALogInJSONSaysInJSONThatLinesWereDropped`).

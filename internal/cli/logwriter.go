@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -19,7 +21,8 @@ const (
 
 // A logWriter keeps whatever reads a node's log from holding up its turns.
 type logWriter struct {
-	lines chan logLine
+	lines  chan logLine
+	asJSON bool
 
 	mu sync.Mutex
 	// last is closed once the last line in lines is written.
@@ -32,8 +35,8 @@ type logLine struct {
 	written chan struct{}
 }
 
-func newLogWriter(out io.Writer) *logWriter {
-	w := &logWriter{lines: make(chan logLine, logBacklog), last: make(chan struct{})}
+func newLogWriter(out io.Writer, asJSON bool) *logWriter {
+	w := &logWriter{lines: make(chan logLine, logBacklog), asJSON: asJSON, last: make(chan struct{})}
 	close(w.last)
 	go func() {
 		for line := range w.lines {
@@ -49,7 +52,7 @@ func (w *logWriter) Write(p []byte) (int, error) {
 	defer w.mu.Unlock()
 	line, stalled := logLine{slices.Clone(p), make(chan struct{})}, !closedWithin(w.last, 0)
 	if w.dropped > 0 {
-		line.text = fmt.Appendf(nil, "%d lines of the log were dropped, since its reader had stalled\n%s", w.dropped, p)
+		line.text = append(w.notice(), p...)
 	}
 	select {
 	case w.lines <- line:
@@ -60,6 +63,17 @@ func (w *logWriter) Write(p []byte) (int, error) {
 		w.dropped++
 	}
 	return len(p), nil
+}
+
+// notice returns the line that stands for those that were dropped. It needs w.mu.
+func (w *logWriter) notice() []byte {
+	message := fmt.Sprintf("%d lines of the log were dropped, since its reader had stalled", w.dropped)
+	if !w.asJSON {
+		return []byte(message + "\n")
+	}
+	var line bytes.Buffer
+	slog.New(slog.NewJSONHandler(&line, nil)).Warn(message)
+	return line.Bytes()
 }
 
 func (w *logWriter) flush() {

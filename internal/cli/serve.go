@@ -57,7 +57,7 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// Go ends a program that writes to a broken standard error, unless it takes this signal.
 			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-			log := newLogWriter(cmd.ErrOrStderr())
+			log := newLogWriter(cmd.ErrOrStderr(), s.logFormat == "json")
 			defer log.flush()
 			config, err := s.build(log)
 			if err != nil {
