@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -101,6 +103,38 @@ func TestAResentAppendThatFindsNoRoomEndsItsCallWithoutAnOutcome(t *testing.T) {
 		call := sendOnNewCall(t, c, resent("a producer that comes last", 1, 2*requestOverhead))
 		if err := expectNoOutcome(t, call); status.Code(err) != codes.Unavailable {
 			t.Errorf("the call ended with %v", err)
+		}
+	})
+}
+
+// Such a call reads nothing more, and lasts until its earlier appends have their outcomes.
+func TestACallThatCanStartNothingMoreSendsItsCallerAwayAfterASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := serveInMemory(t, slowGateway(t, time.Hour, node.Reach{}))
+		var calls []api.Tideline_AppendPipelineClient
+		// The last that finds any room finds it for only a part of its message.
+		for i := range guard.MinBytes / requestOverhead / api.MaxManyRequests {
+			m := numberedAppends("a producer that takes room "+string(rune('0'+i)), 0)
+			m.Resent = true
+			calls = append(calls, sendOnNewCall(t, c, m))
+		}
+		began, sentAway := time.Now(), atomic.Int32{}
+		var reading sync.WaitGroup
+		for _, call := range calls {
+			reading.Go(func() {
+				for m, err := call.Recv(); err == nil && time.Since(began) < 2*strandedAfter; m, err = call.Recv() {
+					if m.CutOff {
+						if waited := time.Since(began); waited < strandedAfter {
+							t.Errorf("a caller was sent away after %v", waited)
+						}
+						sentAway.Add(1)
+						return
+					}
+				}
+			})
+		}
+		if reading.Wait(); sentAway.Load() != 1 {
+			t.Errorf("%d callers were sent away, want only the one that ran out of room", sentAway.Load())
 		}
 	})
 }

@@ -133,6 +133,8 @@ type pipeline struct {
 	starting []*api.AppendRequest
 	// cantStart is set by a request that can have no outcome. It ends the call.
 	cantStart error
+	// stuckAt is when that happened, or an outcome was last sent since. Only the sender uses it.
+	stuckAt time.Time
 
 	mu      sync.Mutex // guards the rest
 	started uint64
@@ -190,6 +192,9 @@ func (g *Gateway) servePipeline(ctx context.Context, send func(*api.Outcomes) er
 		case <-pulse.C:
 			pulseDue = true
 		case receiveErr = <-received:
+			if p.cantStart != nil {
+				p.stuckAt = time.Now()
+			}
 		case <-g.watching.Done():
 			return toStatus(ctx, errStopping)
 		case <-ctx.Done():
@@ -401,6 +406,12 @@ func (p *pipeline) send(results []result, mark []byte, send func(*api.Outcomes) 
 	}
 	cutOff := p.needs.cutOff(p.gateway.reach(), now)
 	p.mu.Unlock()
+	if !p.stuckAt.IsZero() { // The call reads nothing more, and another node may have room.
+		if len(results) > 0 {
+			p.stuckAt = now
+		}
+		cutOff = cutOff || now.Sub(p.stuckAt) >= strandedAfter
+	}
 
 	message := &api.Outcomes{Outcomes: make([]*api.Outcome, len(results)), CutOff: cutOff, Mark: mark}
 	bytes := 0
