@@ -6,6 +6,8 @@
 
 **Cause.** An answer of over 32 KiB waits in one line for its token's room. A watcher that has stopped gives its room back only once it has been still for 3 to 4 s, and the next in line may be another such.
 
-**No fix has been tried.** A shorter patience would end watchers that only wait for TCP to resend. Some of the room could be kept for callers that are known to read.
+**What was tried.** Answers of up to 256 KiB passed the line, and could use an eighth of the limit more than the others. The test then passed, in 2 runs of 2. But the read still waited 2.8 s if the watchers' events had 200 KB, and 2.3 s if its own answer had 300 KB.
+That only moved the size at which it shows. By reading, a flow of small answers could also have starved the large ones, which the line is there to prevent. It was not kept.
+A shorter patience would end watchers that only wait for TCP to resend. Keeping room for callers that are known to read has not been tried.
 
 **Test.** `TestWatchersThatStopReadingHoldUpNoReadOfTheirToken`, which is expected to fail.
