@@ -1,6 +1,10 @@
 package epochstore
 
-import "github.com/harborline/tideline/internal/protocol/shardmap"
+import (
+	"slices"
+
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
 
 // The restart check takes every other voter's log for a witness, which is sound while one disk at
 // a time is bad. But a voter whose Raft log was damaged knows that it has lost all of it: it is
@@ -12,10 +16,22 @@ import "github.com/harborline/tideline/internal/protocol/shardmap"
 // It then starts a log from some peer's map, so the evidence is a damaged disk with no entries.
 func (s *Store) isBlank() bool {
 	excused := s.excusedAt != 0 && s.host.Map != nil && s.host.Map.Version >= s.excusedAt
-	if !s.host.DiskDamaged() || s.raft != nil && !s.behind || s.farewell != nil || excused {
+	if !s.host.DiskDamaged() || s.raft != nil && !s.behind || excused {
 		return false
 	}
+	if s.farewell != nil {
+		return !s.farewellIsMadeGood()
+	}
 	return must(s.log.LastIndex()) < must(s.log.FirstIndex())
+}
+
+// farewellIsMadeGood reports whether this node's log, or another voter's, is as new as its farewell.
+// A farewell only says what a disk has lost, be it blank or an old copy. It doesn't bring that back.
+func (s *Store) farewellIsMadeGood() bool {
+	reaches := func(term, index uint64) bool { return !older(term, index, s.farewell.LastTerm, s.farewell.LastIndex) }
+	return reaches(s.log.last()) || s.host.Map != nil && slices.ContainsFunc(s.witnesses(), func(a answer) bool {
+		return reaches(a.LastTerm, a.LastIndex)
+	})
 }
 
 // blankQuorum returns the voters that are blank, if with the replaced ones they make up a quorum.

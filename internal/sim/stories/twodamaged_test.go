@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/sim"
 )
 
@@ -196,4 +197,63 @@ func TestWhatARebuildFindsIsNeitherListedNorWatched(t *testing.T) {
 		s.until(func() bool { return slices.Contains(w.Events(), "after") })
 		s.expect(w.Resyncs > 0 && !slices.Contains(w.Events(), "found"), "the watcher got %q and %d resyncs", w.Events(), w.Resyncs)
 	})
+}
+
+// The farewell tells of entries that only the two bad disks had.
+func TestAFarewellThatNoLogMakesGoodExcusesNoSecondBadDisk(t *testing.T) {
+	for _, first := range []string{"blank", "old"} {
+		for _, second := range []string{"blank", "empty"} {
+			t.Run(first+" and "+second, func(t *testing.T) {
+				s := begin(t, sim.Config{})
+				third, stopped, keeper := s.castVoters()
+				s.save("everywhere")
+				s.Run(50 * time.Millisecond)
+				old := stopped.Disk.Clone()
+				s.closeWithout(keeper)
+				last := s.client.Append(orders, "lost").Must().Response
+				third.Crash()
+				s.Heal()
+				s.keepStale(keeper)
+				s.Run(time.Second)
+				stopped.Stop()
+
+				s.WaivePromises()
+				if first == "old" {
+					stopped.Disk = old
+				} else {
+					stopped.Disk.DamageRaftLog(1 << 20)
+				}
+				if second == "empty" {
+					third.Wipe()
+				} else {
+					third.Disk.DamageRaftLog(1 << 20)
+				}
+				s.Heal()
+				stopped.Start()
+				third.Start()
+				s.expectStopped()
+				s.expectReached(tally.FarewellShowedOldDisk)
+				s.untilSaid("the epoch store has lost its quorum for good")
+
+				s.acceptLoss()
+				next := s.client.Append(orders, "after").Must().Response
+				s.expect(next.Epoch > last.Epoch && next.Offset > last.Offset, "%v came after %v", next, last)
+				s.Settle()
+			})
+		}
+	}
+}
+
+func TestAFarewellThatTheKeepersLogMakesGoodSparesARebuild(t *testing.T) {
+	s := begin(t, sim.Config{})
+	third, stopped, _ := s.castVoters()
+	third.Crash()
+	s.save("on two")
+	stopped.Stop()
+	stopped.Disk.DamageRaftLog(1 << 20)
+	third.Disk.DamageRaftLog(1 << 20)
+	stopped.Start()
+	third.Start()
+	s.save("after")
+	s.end("on two", "after")
 }
