@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/harborline/tideline/internal/pages"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -59,6 +61,8 @@ type checkpoints struct {
 	// files serializes the use of a shard's file, so that a load never sees a
 	// checkpoint whose name is not yet synced. Shards share these locks.
 	files [64]sync.Mutex
+	// reading has when the load under each of those began, or nil.
+	reading [64]atomic.Pointer[time.Time]
 
 	mu   sync.Mutex
 	good map[record.ShardID]checkpointInfo
@@ -214,7 +218,10 @@ func (c *checkpoints) load(dir directory, shard record.ShardID) []byte {
 	if !ok {
 		return nil
 	}
+	began := &c.reading[int(shard)%len(c.reading)]
+	began.Store(new(time.Now()))
 	next, data, err := readCheckpoint(dir, want.name, shard)
+	began.Store(nil)
 	switch {
 	case err == nil && next == want.next:
 		return data

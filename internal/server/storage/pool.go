@@ -35,10 +35,10 @@ func startPool(workers int) *pool {
 	return p
 }
 
-// longestJob returns for how long the oldest running job has run.
-func (p *pool) longestJob() (longest time.Duration) {
-	for i := range p.began {
-		if at := p.began[i].Load(); at != nil {
+// longestSince returns how long ago the earliest of these times was. Any may be nil.
+func longestSince(times []atomic.Pointer[time.Time]) (longest time.Duration) {
+	for i := range times {
+		if at := times[i].Load(); at != nil {
 			longest = max(longest, time.Since(*at))
 		}
 	}

@@ -384,7 +384,7 @@ func (s *Store) SaveRaft(item []byte, replace bool, done func()) {
 // Usage implements disk.Disk. It is up to a tick out of date.
 func (s *Store) Usage() disk.Usage {
 	usage := s.space.usage()
-	usage.ReadingFor = s.readers.longestJob()
+	usage.ReadingFor = max(longestSince(s.readers.began), longestSince(s.checkpoints.reading[:]))
 	return usage
 }
 

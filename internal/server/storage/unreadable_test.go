@@ -1,11 +1,13 @@
 package storage
 
 import (
+	"context"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -454,5 +456,32 @@ func TestTheScrubBeginsWithFilesThatCouldNotBeRead(t *testing.T) {
 	m.eventually("all is held again", func() bool { return first.Load() != nil && disktest.Holds(m, log.Runs) })
 	if !strings.HasSuffix(*first.Load(), last.logName) {
 		t.Fatalf("the scrub began with %s, and not with %s", *first.Load(), last.logName)
+	}
+}
+
+func TestAReadOfACheckpointThatHangsIsTimed(t *testing.T) {
+	for name, load := range map[string]func(m *machine){
+		"for the node": func(m *machine) { m.store.LoadCheckpoint(3, func([]byte) {}) },
+		"for the scrub": func(m *machine) {
+			m.store.background.Go(func() { m.store.checkpoints.load(m.store.checkpoints.dir, 3) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var hangs atomic.Bool
+			mended, mend := context.WithCancel(t.Context())
+			defer mend()
+			m := newMachine(t, injecting(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, checkpointName(3)) && hangs.Load() {
+					<-mended.Done()
+				}
+				return nil
+			}))
+			m.await(func(done func()) { m.store.SaveCheckpoint(3, 10, []byte("state"), done) })
+			hangs.Store(true)
+			load(m)
+			m.eventually("the read is timed", func() bool { return m.store.Usage().ReadingFor > 10*time.Millisecond })
+			mend()
+			m.eventually("it is over", func() bool { return m.store.Usage().ReadingFor == 0 })
+		})
 	}
 }
