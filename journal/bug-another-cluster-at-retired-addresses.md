@@ -9,4 +9,4 @@ A first version left such addresses out of the total too, so that one foreign an
 
 **Test.** `TestAnotherClusterAtTheRetiredFoundersAddressesStopsNoMember`. With the tester's script no node exits.
 
-**Cost.** A directory that is started by mistake beside another cluster at its own retired addresses waits for its members, where it used to say that it is the wrong one. A node that was down while the founders retired still needs the right `--join`.
+**Cost.** A directory that is started by mistake beside another cluster at its own retired addresses waits for its members, where it used to say that it is the wrong one. A node that was down while the founders retired took [another fix](bug-down-while-the-founders-retired.md).

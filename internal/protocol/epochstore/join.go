@@ -194,7 +194,14 @@ func (s *Store) mayBeOurs(addr string) bool {
 		return false
 	}
 	_, taken := m.MemberAt(addr)
-	return taken || !m.Knows(addr) || slices.Contains(m.Vacancies(), addr)
+	return !m.Knows(addr) || (taken || slices.Contains(m.Vacancies(), addr)) && !s.mayHaveMissedRemovals()
+}
+
+// mayHaveMissedRemovals reports whether a newer map may yet come: from a member that hasn't answered
+// this boot, or from one that has joined since, and has had no time to call.
+func (s *Store) mayHaveMissedRemovals() bool {
+	unheard := func(m shardmap.Member) bool { return m.ID != s.host.ID() && s.answers[m.Addr].at == 0 }
+	return s.host.Now()-s.availableAt < timing.CalledWithin || slices.ContainsFunc(s.host.Map.Members, unheard)
 }
 
 func (s *Store) joinProblem() string {

@@ -250,6 +250,9 @@ const (
 	// FoundingDelay is how long founders wait once they have met. If they are the wiped members
 	// of a cluster that exists, its other members call in that time.
 	FoundingDelay = time.Second
+	// CalledWithin is how long a node gives its cluster to call with a newer map, before it takes
+	// another cluster at its members' addresses for proof that it has the wrong directory.
+	CalledWithin = 3 * time.Second
 	// DetourAfter is how long the store must be unavailable to a node before it tries a way of several
 	// relays. It outlasts the gap between a far node's heartbeats, whose news may be that old.
 	DetourAfter = 2 * time.Second
