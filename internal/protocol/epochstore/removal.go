@@ -40,7 +40,7 @@ func (s *Store) CheckRemoval(gone shardmap.Member, force bool) error {
 		return fmt.Errorf("%s may hold the last copy of records of shard %d: start it again, and wait until no node is catching up."+
 			" If its disk is gone for good, add --force", gone.Addr, shard)
 	}
-	if unaware := s.unawareOf(gone, answers); len(unaware) > 0 {
+	if unaware := s.unawareOf(gone); len(unaware) > 0 {
 		return fmt.Errorf("%s may still take %s for a voter: start that first, or mend its network or its disk."+
 			" If it is gone for good too, add --force", addresses(unaware), gone.Addr)
 	}
@@ -87,14 +87,38 @@ func (s *Store) lastCopyOn(id shardmap.NodeID, answers map[shardmap.NodeID]answe
 
 // unawareOf returns the members that have voted, and whose disks may lack the map in which gone
 // lost its vote. If it votes still, they must have the present one.
-func (s *Store) unawareOf(gone shardmap.Member, answers map[shardmap.NodeID]answer) []shardmap.Member {
+func (s *Store) unawareOf(gone shardmap.Member) []shardmap.Member {
 	needed := gone.VotedUntil
 	if gone.Voter {
 		needed = s.host.Map.Version
 	}
 	return slices.DeleteFunc(slices.Clone(s.host.Map.Members), func(n shardmap.Member) bool {
-		return n.ID == gone.ID || !n.HasVoted() || answers[n.ID].SavedMap >= needed
+		return n.ID == gone.ID || !n.HasVoted() || s.savedMapOf(n) >= needed
 	})
+}
+
+// savedMapOf returns the map that a member last said its disk has. The answer may be of any age, since
+// a disk that has lost that map since is a bad one, just as if it had done so after the removal.
+func (s *Store) savedMapOf(member shardmap.Member) uint64 {
+	if a := s.answers[member.Addr]; a.from.Node == member.ID {
+		return a.SavedMap
+	}
+	return 0
+}
+
+// drainedAndUnaware returns the draining members that have voted, and have yet to say that their disks know
+// of every vote that was lost. They are asked now, since they may be stopped before another is removed.
+func (s *Store) drainedAndUnaware() (addrs []string) {
+	var needed uint64
+	for _, m := range s.host.Map.Members {
+		needed = max(needed, m.VotedUntil)
+	}
+	for _, m := range s.host.Map.Members {
+		if m.State == shardmap.Draining && m.HasVoted() && s.savedMapOf(m) < needed && s.view().Reachable(m.ID) {
+			addrs = append(addrs, m.Addr)
+		}
+	}
+	return addrs
 }
 
 // SavedMap returns the version of a map whose voters are those on this node's disk.

@@ -66,9 +66,22 @@ func TestAnotherClusterAtTheRetiredFoundersAddressesStopsNoMember(t *testing.T) 
 }
 
 func TestTwoDrainedVotersThatWereStoppedTogetherCanBeRemoved(t *testing.T) {
+	removeTwoDrainedVoters(t, func(*story, []*sim.Node) {})
+}
+
+func TestTwoDrainedVotersCanBeRemovedAfterTheOthersRestart(t *testing.T) {
 	if knownbug.Expect(t, "drained-nodes-wait-for-each-other", "may still take") {
 		return
 	}
+	removeTwoDrainedVoters(t, func(s *story, others []*sim.Node) {
+		for _, n := range others {
+			n.Restart()
+			s.Run(2 * time.Second)
+		}
+	})
+}
+
+func removeTwoDrainedVoters(t *testing.T, meanwhile func(s *story, others []*sim.Node)) {
 	s := begin(t, sim.Config{Nodes: 5})
 	_, p, q := s.castVoters()
 	s.drain(p)
@@ -79,6 +92,7 @@ func TestTwoDrainedVotersThatWereStoppedTogetherCanBeRemoved(t *testing.T) {
 	})
 	p.Stop()
 	q.Stop()
+	meanwhile(s, s.Others(p, q))
 	s.Run(5 * time.Second)
 	var err error
 	for range 10 {
