@@ -96,7 +96,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-cut-off-in-a-change-of-epoch.md](bug-cut-off-in-a-change-of-epoch.md): Two replicas that are cut off in a change of epoch serve nothing until a link returns.
 - [bug-dead-lease-among-long-ones.md](bug-dead-lease-among-long-ones.md): A dead lease among long ones stays listed for up to `--away-after`.
 - [bug-dead-leases-outlive-their-bound.md](bug-dead-leases-outlive-their-bound.md): In four cases a dead lease stays listed, with the warning, for longer than promise 40 allows.
-- [bug-drained-nodes-wait-for-each-other.md](bug-drained-nodes-wait-for-each-other.md): Two drained nodes that were stopped together can't be removed until one is started.
+- [bug-drained-nodes-wait-for-each-other.md](bug-drained-nodes-wait-for-each-other.md): Two drained nodes that were stopped together may not be removable until one is started.
 - [bug-few-clients-that-reach-no-node.md](bug-few-clients-that-reach-no-node.md): Fewer than ten clients that can reach no node lose their leases.
 - [bug-founders-of-one-zone.md](bug-founders-of-one-zone.md): Nodes that all name the same `--zone` found no cluster.
 - [bug-group-unseen-by-a-starved-supervisor.md](bug-group-unseen-by-a-starved-supervisor.md): A process that leaves its group while its supervisor is already starved can outlast an `--if-absent` lock.
@@ -238,11 +238,13 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-dns-header-alone.md](bug-dns-header-alone.md): Twelve bytes over UDP stopped any node that served DNS.
 - [bug-dns-read-every-dot-as-a-slash.md](bug-dns-read-every-dot-as-a-slash.md): DNS gave an empty list, or another service's, for a service with a dot in its name.
 - [bug-doubt-began-a-surge-anew.md](bug-doubt-began-a-surge-anew.md): Each brief doubt made a writer begin to learn the usual silence anew, so a hold could go on and on.
+- [bug-down-while-the-founders-retired.md](bug-down-while-the-founders-retired.md): A node that was down while the founders retired exited at every start.
 - [bug-drain-beside-a-dead-node.md](bug-drain-beside-a-dead-node.md): A drain beside a dead node never ended, or was called off in silence.
 - [bug-ended-calls-uncharged.md](bug-ended-calls-uncharged.md): A caller with no token could still fill a node's memory, through gRPC calls that had ended.
 - [bug-every-byte-was-history.md](bug-every-byte-was-history.md): `--max-bytes` deleted history on every node for bytes that were no history.
 - [bug-expiry-without-proof.md](bug-expiry-without-proof.md): A writer expired leases without proof that it could have heard their holders.
 - [bug-false-statements.md](bug-false-statements.md): Some statements in the documents and in `deploy/` were false.
+- [bug-farewell-excused-a-second-bad-disk.md](bug-farewell-excused-a-second-bad-disk.md): After a clean stop, two bad disks elected a voter that lacked their entries, in silence.
 - [bug-foreign-node-ends-leases.md](bug-foreign-node-ends-leases.md): One node of another cluster could end all of a client's leases.
 - [bug-fork-past-a-silent-peer.md](bug-fork-past-a-silent-peer.md): A writer that had missed its peers once went on without a lost record, and voided their states, which had it.
 - [bug-forwarded-flood.md](bug-forwarded-flood.md): Any token could keep every other tenant's forwarded renewals from being acknowledged.
@@ -269,6 +271,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-holders-that-follow-a-node.md](bug-holders-that-follow-a-node.md): Holders lost their leases if they were cut off a moment after their node, or renewed seldom.
 - [bug-http-ignored-a-meta-filter.md](bug-http-ignored-a-meta-filter.md): HTTP ignored a `meta` filter whose key had a bracket, and listed every instance.
 - [bug-http-ignored-the-body-of-a-get.md](bug-http-ignored-the-body-of-a-get.md): HTTP ignored the body of a GET.
+- [bug-hung-checkpoint-read.md](bug-hung-checkpoint-read.md): A read of a checkpoint could hang for good, and status listed no problem.
 - [bug-hung-reads-kept-their-shards.md](bug-hung-reads-kept-their-shards.md): A disk whose reads hung kept its shards, and status listed no problem.
 - [bug-idle-connection-lost-its-list.md](bug-idle-connection-lost-its-list.md): A resolver's connection that gRPC had put to sleep had no list if it woke in an outage.
 - [bug-idle-node-seems-busy.md](bug-idle-node-seems-busy.md): An idle node took itself to be busy, so repair ran at an eighth of its rate.

@@ -5,6 +5,7 @@
 **Cause.** A start made the directory again, with no finding.
 
 **Fix.** For a member, a missing `log/` is a loss of records. So is one that has been emptied, which an empty file in it shows (`storage/marker.go`). A log file that is removed with its sidecar, or before it has one, is still not noticed at a start: that disk is like an old copy.
+We checked that on real processes, after a kill and after a clean stop. While the only other copy was down, the shards gave no answer. Afterwards every event was there, and repair had restored the node's own copy.
 
 **Tests.** `TestRecordsThatGoWithTheirSidecarAreALoss` failed before, in both cases. `TestALogFromBeforeItsMarkersIsNoLoss` is for older directories.
 

@@ -263,3 +263,25 @@ func TestTwoRemovalsAtOnceDoNotTakeTwoReplicasOfAnOpenEpoch(t *testing.T) {
 	s.expect(s.Map().Has(a.ID()), "both copies of a write are removed")
 	s.end("on two")
 }
+
+// A planned move has just opened the epoch, and its writer's address is a member's again.
+func TestAMoveHidesNoEpochWhoseWriterWasWiped(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	s.save("before")
+	first := s.Writer(0)
+	first.Stop()
+	first.Start()
+	s.until(func() bool { return s.Writer(0) != first })
+	s.until(func() bool { return s.Writer(0) == first })
+	s.Run(10 * time.Millisecond)
+	s.Drop(func(m sim.Message) bool { return len(m.Seals) > 0 })
+	epoch, wiped := s.Epoch(0), first.ID()
+	replaceDisks(first)
+	s.until(func() bool { return !s.Map().Has(wiped) && s.Map().Has(first.ID()) })
+	for range 100 {
+		s.Run(10 * time.Millisecond)
+		summary := overview.Summarize(askAll(s.Nodes...))
+		s.expect(s.Epoch(0) == epoch, "the epoch has ended")
+		s.expect(summary.ShardsMoving == 0 && len(summary.Problems) > 0, "the shard counts as moving, or as well: %q", summary.Problems)
+	}
+}
