@@ -217,7 +217,9 @@ func (c *Client) changeTokens(ctx context.Context, next func([]*api.TokenList, [
 		lists, absent, err := c.askForTokens(ctx, request, adminTimeout)
 		// A token that revokes itself is denied from then on, by one node after another.
 		done := errors.Is(err, ErrDenied) && c.presents(request.Revoke)
-		if !done && (errors.Is(err, ErrInvalid) || errors.Is(err, ErrDenied) || errors.Is(err, ErrClosed)) {
+		// A node that is behind may refuse a change that the others make.
+		refused := errors.Is(err, ErrInvalid) && len(lists) == 0
+		if !done && (refused || errors.Is(err, ErrDenied) || errors.Is(err, ErrClosed)) {
 			return err
 		}
 		if (done || len(lists) > 0) && ctx.Err() == nil {

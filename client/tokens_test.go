@@ -2,12 +2,14 @@ package client_test
 
 import (
 	"io"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/frame"
 	"github.com/harborline/tideline/internal/session"
 )
 
@@ -163,4 +165,52 @@ func TestARevocationFailsIfANewerTokenHasTheName(t *testing.T) {
 		defer c.Close()
 		wantError(t, c.RevokeToken(t.Context(), "leaked"), client.ErrOutcomeUnknown)
 	})
+}
+
+// serve plays a node on the listener's connections.
+func serve(listener net.Listener, answer func(*api.Request) *api.Response) {
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer conn.Close()
+			io.CopyN(io.Discard, conn, int64(len(api.SessionPreamble)))
+			for {
+				r := new(api.Request)
+				if payload, err := frame.Read(conn, 1<<20); err != nil || r.UnmarshalVT(payload) != nil {
+					return
+				}
+				a := answer(r)
+				a.Id = r.Id
+				conn.Write(frame.AppendMessage(nil, a))
+			}
+		}()
+	}
+}
+
+// The second node is cut off, and still has a revoked token of that name.
+func TestATokenThatIsMadeIsReturnedThoughANodeThatIsBehindRefusesIt(t *testing.T) {
+	listeners := []net.Listener{must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))}
+	addrs := []string{listeners[0].Addr().String(), listeners[1].Addr().String()}
+	for i, listener := range listeners {
+		defer listener.Close()
+		go serve(listener, func(r *api.Request) *api.Response {
+			switch made := r.Tokens.GetCreate(); {
+			case r.Tokens == nil:
+				return &api.Response{Routes: &api.Routes{Cluster: 1, Version: 1, ShardCount: 1, Nodes: addrs}}
+			case made == nil:
+				return &api.Response{Tokens: &api.TokenList{Issued: 1}}
+			case i == 1:
+				return &api.Response{Code: api.Code_INVALID}
+			default:
+				return &api.Response{Tokens: &api.TokenList{Issued: made.Serial, Tokens: []*api.Token{made}}}
+			}
+		})
+	}
+	c := must(client.New(client.Config{Addrs: addrs}))
+	defer c.Close()
+	_, err := c.CreateToken(t.Context(), "rotated", client.Rights{Read: []string{""}})
+	wantError(t, err, nil)
 }

@@ -1,6 +1,6 @@
 # `token revoke` said that a token was revoked while a newer one of its name worked
 
-**How it showed.** An independent tester of the operator's tools found it, in three runs of three. A token was revoked and created again while one node was cut off. An operator on that node's side then revoked it by name, and the partition healed during the call. The command succeeded, and every node went on taking the token.
+**How it showed.** Independent testers of the operator's tools and of the clients both found it. A token was revoked and created again while one node was cut off. An operator on that node's side then revoked it by name, and the partition healed during the call. The command succeeded, and every node went on taking the token.
 
 **Cause.** The client took the serial from the first nodes that answered, and succeeded once that serial was gone.
 
