@@ -1,6 +1,7 @@
 package test
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -46,4 +47,12 @@ func TestStatusFailsForTheNodesOfTwoClusters(t *testing.T) {
 			t.Fatalf("the problems are %q", problems)
 		}
 	}
+}
+
+// So it is with the two sides of a split, where the newer map may not even be of the side that was named.
+func TestABackupIsNotMadeOfWhicheverClusterAnswersFirst(t *testing.T) {
+	t.Parallel()
+	first, second := startCluster(t, localcluster.Config{}), startCluster(t, localcluster.Config{})
+	both := shell{t, slices.Concat(first.addrs, second.addrs)}
+	both.start("backup", filepath.Join(t.TempDir(), "backup")).fails("could be of either")
 }

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -47,7 +48,19 @@ Registrations are not copied. See 'tideline restore --help' for what comes back.
 }
 
 func runBackup(ctx context.Context, in invocation) error {
-	open := partsFromGateway
+	s, err := in.client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	// The newest map may be the other side's, whichever side --addr names.
+	node := overview.Newest(s).Address
+	if apart := overview.Apart(s); len(apart) > 0 {
+		return fmt.Errorf("no backup was made: %s is apart from %s, and it could be of either. Check --addr, and stop any node that was removed."+
+			" If the cluster has split, stop one side while you back up the other", node, strings.Join(apart, ", "))
+	}
+	open := func(ctx context.Context, in invocation) (nextPart, func(), error) {
+		return partsFromGateway(ctx, in, node)
+	}
 	if in.config.TLS != nil && in.config.Token == "" { // Only a session takes a node's certificate.
 		open = partsFromClient
 	}
@@ -93,8 +106,8 @@ func saveBackup(out *output, path string, next nextPart) error {
 type nextPart = func() (*api.BackupPart, error)
 
 // partsFromGateway has a node make the backup, since it is near the others.
-func partsFromGateway(ctx context.Context, in invocation) (next nextPart, stop func(), err error) {
-	conn, err := dialGateway(ctx, in)
+func partsFromGateway(ctx context.Context, in invocation, node string) (next nextPart, stop func(), err error) {
+	conn, err := dialGateway(in, node)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -124,17 +137,13 @@ func partsFromClient(ctx context.Context, in invocation) (next nextPart, stop fu
 	}, stop, nil
 }
 
-// dialGateway connects to the public service of a node that is working.
-func dialGateway(ctx context.Context, in invocation) (*grpc.ClientConn, error) {
-	s, err := in.client.Status(ctx)
-	if err != nil {
-		return nil, err
-	}
+// dialGateway connects to the public service of a node.
+func dialGateway(in invocation, node string) (*grpc.ClientConn, error) {
 	transport := insecure.NewCredentials()
 	if in.config.TLS != nil {
 		transport = credentials.NewTLS(in.config.TLS())
 	}
-	return grpc.NewClient("passthrough:///"+overview.Newest(s).Address,
+	return grpc.NewClient("passthrough:///"+node,
 		grpc.WithTransportCredentials(transport),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second}))
 }

@@ -12,8 +12,17 @@ import (
 // splitProblems names the nodes that go by another cluster's map, or by another store's.
 // Each side may be well by itself, and the rest of the account is of one side only.
 func splitProblems(s client.Status) []string {
+	others := Apart(s)
+	if len(others) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("the nodes that were asked are not all of one cluster: %s is apart from %s. Check --addr, and stop any node that was removed."+
+		" If the cluster has split, stop the clients, and ask each side for its status", Newest(s).Address, someOf(others))}
+}
+
+// Apart returns the nodes that answered, but are not on the side of the newest map.
+func Apart(s client.Status) (others []string) {
 	newest := Newest(s)
-	var others []string
 	for _, n := range s.Nodes {
 		if hasMap(n) && (n.Cluster != newest.Cluster || !IsMember(newest, n.Address)) {
 			others = append(others, n.Address)
@@ -25,12 +34,8 @@ func splitProblems(s client.Status) []string {
 			others = append(others, addr)
 		}
 	}
-	if len(others) == 0 {
-		return nil
-	}
 	slices.Sort(others)
-	return []string{fmt.Sprintf("the nodes that were asked are not all of one cluster: %s is apart from %s. Check --addr, and stop any node that was removed."+
-		" If the cluster has split, stop the clients, and ask each side for its status", newest.Address, someOf(others))}
+	return others
 }
 
 func hasMap(n *api.NodeStatus) bool { return len(n.Members) > 0 }
