@@ -189,6 +189,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-backlog-ends-as-unknown.md](bug-backlog-ends-as-unknown.md): After a short loss of answers, half of a backlog ended as "outcome unknown".
 - [bug-backup-gave-up-at-a-stalled-shard.md](bug-backup-gave-up-at-a-stalled-shard.md): A backup failed at once if a shard stalled while its token's other reads waited.
 - [bug-backup-lacks-events-that-age-out.md](bug-backup-lacks-events-that-age-out.md): A backup could succeed without events that outlived the retention while it copied.
+- [bug-backup-of-the-other-side.md](bug-backup-of-the-other-side.md): After a split, backups of both sides were of the same side.
 - [bug-backup-overtaken-in-silence.md](bug-backup-overtaken-in-silence.md): A backup that retention overtook lacked events that were retained when it began, and said nothing.
 - [bug-backup-passed-over-a-loss.md](bug-backup-passed-over-a-loss.md): `backup` succeeded beside a loss that nobody had accepted, and replaced the last copy.
 - [bug-backup-trimmed-while-it-waited.md](bug-backup-trimmed-while-it-waited.md): A backup that waited for one shard passed for complete, though others had been trimmed meanwhile.
@@ -283,6 +284,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-late-pages.md](bug-late-pages.md): Pages that were late on a slow link were thrown away and asked for again, for ever.
 - [bug-late-repeat-outwaited-its-key.md](bug-late-repeat-outwaited-its-key.md): A repeat that was made within two minutes could wait until its key had expired, and be stored twice.
 - [bug-later-crowds-kept-the-dead.md](bug-later-crowds-kept-the-dead.md): Each new crowd kept the dead of all earlier ones.
+- [bug-lease-runs-down-in-a-long-thaw.md](bug-lease-runs-down-in-a-long-thaw.md): Leases ran down while nodes that kept pausing turned their renewals away.
 - [bug-limit-leaves-too-little.md](bug-limit-leaves-too-little.md): `--max-bytes` could leave less than three quarters of the limit, when another node trimmed some of the same files.
 - [bug-log-reader-stops-a-node.md](bug-log-reader-stops-a-node.md): A node died, or froze, with the program that read its log.
 - [bug-long-http-call-got-no-answer.md](bug-long-http-call-got-no-answer.md): An HTTP call that took over three minutes was closed with no answer.
@@ -392,6 +394,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-thaw-held-unrelated-leases.md](bug-thaw-held-unrelated-leases.md): A node that thawed made writers hold leases that had nothing to do with it.
 - [bug-the-dead-listed-without-a-warning.md](bug-the-dead-listed-without-a-warning.md): Dead instances were listed long after their TTL, without `expiry_held`.
 - [bug-timeout-beyond-its-limit.md](bug-timeout-beyond-its-limit.md): After links had blinked, a silent node was waited for up to 3 s, where the documents say 480 ms.
+- [bug-token-made-though-refused.md](bug-token-made-though-refused.md): `token create` said "invalid", and made the token.
 - [bug-tokens-before-a-rebuild.md](bug-tokens-before-a-rebuild.md): Tokens could not be listed before a rebuild, when the documents say to check them.
 - [bug-two-lost-raft-logs.md](bug-two-lost-raft-logs.md): Two voters that knew their Raft logs to be lost went on from an old map, in silence.
 - [bug-two-new-tests-under-the-race-detector.md](bug-two-new-tests-under-the-race-detector.md): Two new tests depended on a fast machine.

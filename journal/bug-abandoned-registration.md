@@ -10,7 +10,7 @@
 - A request that was already on its way can't be called back. So each attempt now says how far its sender has seen the shard's log, and the writer turns away one that would replace a later incarnation of another producer. The sender repeats it only if the call is still wanted (`TestARegistrationThatWasGivenUpDoesNotReplaceItsRetry`, `TestANewProcessTakesALiveNameThroughAFailover`). That covers the Go client and the nodes' gateways, whichever way the request was delayed.
 - An independent review found that a name which another client kept registering then held up a registration for as long as that lasted, and a gateway's later writes to the shard with it (`TestARegistrationIsNotOvertakenForEver`). At first a registration stopped giving way after three refusals, but it could then replace its retry again. Ending the call with an error instead was tried: that test then failed, and so did 40 clients that registered one name at once.
 - So every attempt now gives way, and the writer keeps the name for half a second for the one that was overtaken, which is sent again at once. `TestARegistrationThatWasOvertakenThriceAndGivenUpDoesNotReplaceItsRetry` failed before. `TestARegistrationThatWasOnlyOutOfTurnStillGivesWay`, `TestManyClientsThatRegisterOneNameAtOnceAllSucceed` and `TestAnOvertakenRegistrationThatIsNotSentAgainKeepsTheNameOnlyBriefly` guard it.
-- A node that thaws [turns away a call whose timeout has passed meanwhile](bug-abandoned-update.md).
+- A node that thaws [turns away a call whose timeout has passed meanwhile](bug-abandoned-update.md), unless it has a key and may be a renewal that can't wait. At a node that has stalled every few seconds for half a TTL, that is any with a key. An independent tester had 20 of 20 replaced that way, by callers that changed their key. Turning those away lost live leases, so it stays.
 
 **What is left.** The node may not know that its caller has gone: a partition can lose the close, or the request can be served before the close is read. That node then has just what it would from a new process that takes the name, which must succeed. A caller over gRPC or HTTP sends nothing more that could tell them apart, so no fix is possible in the cluster. With a key, as the rules for callers ask, the two calls are one write.
 

@@ -54,8 +54,8 @@ func (n *Node) findDoubt(now time.Duration) api.HoldReason {
 		return api.HoldMinority
 	case lag > timing.LongestLag:
 		return api.HoldOverloaded
-	case now >= n.TokensGoodUntil():
-		return api.HoldPaused // Since a pause, it has been turning tokens' renewals away.
+	case n.isThawing(now):
+		return api.HoldPaused
 	}
 	return ""
 }

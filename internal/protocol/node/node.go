@@ -93,8 +93,8 @@ type Node struct {
 	clearingDamage bool
 	// toldToStop is when Leave was called, or 0.
 	toldToStop time.Duration
-	// thawLeft is thawLeftAt(lastTick).
-	thawLeft time.Duration
+	// thawLeft is thawLeftAt(lastTick), and thawBegan is the first tick since it was last 0.
+	thawLeft, thawBegan time.Duration
 
 	lastTick, lastSweep, lastComplained time.Duration
 }
@@ -252,6 +252,9 @@ func (n *Node) dispatch(addr string, lane peer.Lane, e *peer.Envelope) {
 
 func (n *Node) tick(now time.Duration) {
 	n.waited.due = true
+	if n.thawLeft == 0 {
+		n.thawBegan = now
+	}
 	n.thawLeft = n.thawLeftAt(now)
 	if now-n.lastComplained >= timing.ProblemLogGap {
 		n.lastComplained = now

@@ -21,7 +21,7 @@ type attendance struct {
 	heardAt, askedAt time.Duration
 	// absence is the one under way, or zero.
 	absence registry.Absence
-	// thawedAt is the earliest that it may end, since the member takes no token yet.
+	// thawedAt is the earliest that it may end, since the member still turns some renewals away.
 	thawedAt   time.Duration
 	wasInReach bool
 	// relayed is whether, in that absence, one of its partners still hears it. Its clients' renewals may then
@@ -109,10 +109,10 @@ func (n *Node) reportStuckRenewals() {
 	}
 }
 
-// reportThaw has the others go on holding the leases that fell silent with this node, while it turns their tokens away.
+// reportThaw has the others go on holding the leases that fell silent with this node, while it turns their renewals away.
 func (n *Node) reportThaw(now time.Duration) {
 	for _, m := range n.host.Map.Members {
-		if m.ID != n.host.ID() && now >= n.TokensGoodUntil() {
+		if m.ID != n.host.ID() && n.isThawing(now) {
 			n.host.To(m.Addr, peer.Control).Thawing = true
 		}
 	}

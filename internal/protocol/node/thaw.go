@@ -20,6 +20,12 @@ func (n *Node) thawLeftAt(now time.Duration) time.Duration {
 	return max(n.thawLeft-min(now-n.lastTick, timing.LongestTick), 0)
 }
 
+// isThawing reports whether the node turns some renewals away since a pause: tokens', or those that repeat a
+// registration. A lease's grace allows for ThawFor of the latter, but further pauses make that take longer.
+func (n *Node) isThawing(now time.Duration) bool {
+	return now >= n.TokensGoodUntil() || n.thawLeft > 0 && now-n.thawBegan > timing.ThawFor
+}
+
 // mayHaveOutlastedItsKey takes a write, or nil.
 func (n *Node) mayHaveOutlastedItsKey(w *api.Write) bool {
 	return len(w.GetIdempotencyKey()) > 0 && n.thawLeftAt(n.host.Now()) > 0

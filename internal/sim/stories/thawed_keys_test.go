@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/sim"
 )
@@ -65,4 +67,24 @@ func TestAForwarderThatWasLongFrozenPassesOnNoKeyedWriteThatAwaitedItsChannel(t 
 	s.expectCode(call, api.Code_UNREACHABLE)
 	s.Run(6 * time.Second)
 	s.expectList(s.client.Read(orders), "order")
+}
+
+// The nodes never run for long enough to take a keyed write, so a holder that renews by one has no chance.
+func TestALeaseDoesNotRunDownWhileKeyedWritesAreTurnedAway(t *testing.T) {
+	s := begin(t, sim.Config{Shards: 1})
+	registration := keyedRegistration("r", false)
+	registration.Register.TtlMs = 3000
+	first := s.client.Write(proto.CloneOf(registration)).Must()
+	for range 8 {
+		for _, n := range s.Others() {
+			n.Pause()
+		}
+		s.Run(21 * time.Second)
+		for _, n := range s.Others() {
+			n.Resume()
+		}
+		s.Run(1500 * time.Millisecond)
+	}
+	s.expectSamePosition(first, s.client.Write(registration))
+	s.client.Renew(first).Must()
 }
