@@ -7,6 +7,6 @@
 **Fix.** Until a forwarder has heard from the target, any batch opens the channel. The earlier ones can only have been empty.
 
 **Test.** `TestAChannelOpensThoughTheTargetsFirstBatchIsLost`. With the delayed dials, the first test then passed 4 runs of 4.
-It still fails on a starved machine. Under the race detector, on two crowded cores that it shared with two spinners, it failed 4 runs of 4 in other ways: three lost their connection, as they do after their minute, and in one a new token's first greeting was turned away.
+It also fails in other ways on a starved machine, under the race detector. Before the fix, on two crowded cores with two spinners, three runs of four lost a connection, which the test closes after a minute. In the fourth a new token's first greeting was turned away, which was not traced. After the fix, at a load of about 300 on 32 cores, two runs of two took longer than that minute and failed.
 
 **Cost.** None.
