@@ -341,6 +341,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-repaired-loss-found-again.md](bug-repaired-loss-found-again.md): A loss that had been repaired was found again at the next start, and one more bad disk then stopped every shard.
 - [bug-repaired-page-passes-for-new.md](bug-repaired-page-passes-for-new.md): Under `--max-bytes`, old records that repair had copied passed for new, and newer ones were deleted first.
 - [bug-repeats-of-a-pending-write.md](bug-repeats-of-a-pending-write.md): Repeats of an uncommitted write took memory without bound, and then overflowed the stack.
+- [bug-replaced-full-disk-exited.md](bug-replaced-full-disk-exited.md): A replaced disk that was put back full made its node exit.
 - [bug-replicas-far-from-the-store.md](bug-replicas-far-from-the-store.md): When many links failed, two replicas that could talk stayed down, though some way to the epoch store was left.
 - [bug-resent-append-unknown-on-a-full-disk.md](bug-resent-append-unknown-on-a-full-disk.md): A resent append was "unknown" at once while a disk was nearly full.
 - [bug-resent-append-without-room.md](bug-resent-append-without-room.md): A resent append that found its token's budget full was settled as unknown at once.

@@ -103,14 +103,35 @@ func Run(ctx context.Context, c Config) error {
 		defer stop()
 		go id.Follow(following, c.Log)
 	}
-	for replaced := false; ; replaced = true {
-		if err := boot(ctx, c, replaced); !errors.Is(err, node.ErrReplaced) {
-			return err
-		}
+	for err = boot(ctx, c, false); errors.Is(err, node.ErrReplaced); err = rejoin(ctx, c) {
 		if ctx.Err() != nil {
 			return nil
 		}
 		c.Log.Warn("the cluster has replaced this disk's identity: joining again as a new member")
+	}
+	return err
+}
+
+var errNoRoomForIdentity = errors.New("the disk has no room for a new identity")
+
+// roomRetry is how often a replaced disk that is full is tried again.
+const roomRetry = 2 * time.Second
+
+// rejoin boots the node under a new identity, once its disk has room for one.
+func rejoin(ctx context.Context, c Config) error {
+	for first := true; ; first = false {
+		err := boot(ctx, c, true)
+		if !errors.Is(err, errNoRoomForIdentity) {
+			return err
+		}
+		if first {
+			c.Log.Error("free some space: this node can't join again until then", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(roomRetry):
+		}
 	}
 }
 
@@ -155,7 +176,9 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	// This waits for a freshly opened store, so that no write of the old identity
 	// can land after it.
 	if renewIdentity {
-		if err := store.RenewIdentity(); err != nil {
+		if err := store.RenewIdentity(); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			return fmt.Errorf("%w: %w", errNoRoomForIdentity, err)
+		} else if err != nil {
 			return fmt.Errorf("drawing a new identity: %w", err)
 		}
 	}

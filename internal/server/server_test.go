@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"net"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/server/storage"
 )
 
 func freeAddr(t *testing.T) string {
@@ -112,5 +114,48 @@ func TestANodeWhoseDiskHasNoRoomStopsWithoutAnError(t *testing.T) {
 		if _, err := c.Append(t.Context(), "s", []byte("x")); time.Now().After(end) {
 			t.Fatalf("the node has written nothing, and the last append gave %v", err)
 		}
+	}
+}
+
+// onMessage is a log handler that calls a function with each message.
+type onMessage func(string)
+
+func (onMessage) Enabled(context.Context, slog.Level) bool        { return true }
+func (f onMessage) Handle(_ context.Context, r slog.Record) error { f(r.Message); return nil }
+func (f onMessage) WithAttrs([]slog.Attr) slog.Handler            { return f }
+func (f onMessage) WithGroup(string) slog.Handler                 { return f }
+
+func TestAReplacedDiskThatIsFullWaitsForRoom(t *testing.T) {
+	dir := t.TempDir()
+	identity := func() any {
+		store, err := storage.Open(storage.Options{Dir: dir, Post: func(func()) {}, Fail: func(error) {}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer store.Close()
+		return store.Identity().Node
+	}
+	old := identity()
+
+	var room atomic.Bool
+	full := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if !room.Load() && op.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	log := slog.New(onMessage(func(message string) {
+		if strings.Contains(message, "can't join again") {
+			room.Store(true)
+		} else if message == "listening" {
+			stop()
+		}
+	}))
+	addr := freeAddr(t)
+	err := rejoin(ctx, Config{Dir: dir, Listen: addr, FS: full, Log: log, Node: node.Config{Addr: addr, Join: []string{addr}, Shards: 1}})
+	if err != nil || !room.Load() || !errors.Is(ctx.Err(), context.Canceled) || identity() == old {
+		t.Errorf("it ended with %v; it asked for room: %v; its context: %v", err, room.Load(), ctx.Err())
 	}
 }
