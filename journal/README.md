@@ -347,6 +347,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-resent-append-without-room.md](bug-resent-append-without-room.md): A resent append that found its token's budget full was settled as unknown at once.
 - [bug-restart-beside-a-stalled-voter.md](bug-restart-beside-a-stalled-voter.md): A clean restart beside a voter that had just stalled or frozen stopped the epoch store.
 - [bug-restart-renewed-an-absence.md](bug-restart-renewed-an-absence.md): Beside a node that had long gone, each restart held dead leases again.
+- [bug-restart-waited-for-nobody.md](bug-restart-waited-for-nobody.md): A restarted node that waited for its own disk said that it waited for other nodes, and named none.
 - [bug-restore-emptied-shards.md](bug-restore-emptied-shards.md): A restore under `--max-bytes` reported success with whole shards empty.
 - [bug-restore-saved-cursors-one-by-one.md](bug-restore-saved-cursors-one-by-one.md): A restore saved its cursors one by one, so its test ran out of time on a busy disk.
 - [bug-restored-cursors.md](bug-restored-cursors.md): After a restore, a saved cursor could skip events, or keep dead instances, in silence.

@@ -395,3 +395,13 @@ func TestEmptyDisksAtFormerVotersAddressesDoNotEndTheCheck(t *testing.T) {
 	s.expect(s.Leader() == nil, "two voters that lack a commit have gone on")
 	s.end("without the stale voter")
 }
+
+func TestARestartedNodeThatWaitsOnlyForItsOwnDiskSaysSo(t *testing.T) {
+	s := begin(t, sim.Config{})
+	n := s.Nodes[0]
+	n.Crash()
+	s.Run(time.Second)
+	n.Start()
+	n.StallDisk()
+	s.expect(s.untilSaid("waiting for a write to its own disk") == n, "another node complains")
+}
