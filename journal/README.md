@@ -349,6 +349,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-restart-renewed-an-absence.md](bug-restart-renewed-an-absence.md): Beside a node that had long gone, each restart held dead leases again.
 - [bug-restart-waited-for-nobody.md](bug-restart-waited-for-nobody.md): A restarted node that waited for its own disk said that it waited for other nodes, and named none.
 - [bug-restore-emptied-shards.md](bug-restore-emptied-shards.md): A restore under `--max-bytes` reported success with whole shards empty.
+- [bug-restore-over-a-slow-link.md](bug-restore-over-a-slow-link.md): Over a link slower than about 27 Mbit/s, a restore always stopped part way.
 - [bug-restore-saved-cursors-one-by-one.md](bug-restore-saved-cursors-one-by-one.md): A restore saved its cursors one by one, so its test ran out of time on a busy disk.
 - [bug-restored-cursors.md](bug-restored-cursors.md): After a restore, a saved cursor could skip events, or keep dead instances, in silence.
 - [bug-revocation-confirmed-right-after-a-split.md](bug-revocation-confirmed-right-after-a-split.md): `token revoke` succeeded right after a split, before a writer that had missed it noticed.

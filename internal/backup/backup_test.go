@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -155,5 +157,45 @@ func watch(t *testing.T, c *client.Client, after client.Cursor) string {
 		case e.Staleness < client.UnknownStaleness:
 			return ""
 		}
+	}
+}
+
+// An append's timeout runs while it queues, so over a slow link a long queue is a failure.
+func TestRestoreQueuesLittleAheadOfItsAnswers(t *testing.T) {
+	const events, eventBytes, mostBytes = 80, 100_000, 5 << 20
+	all := []*api.BackupPart{{Part: &api.BackupPart_Header_{Header: &api.BackupPart_Header{Cluster: 2, Shards: 1}}}}
+	for offset := range uint64(events) {
+		page := &api.BackupPart_Page{Events: []*api.Event{{Stream: "s", Offset: offset, Data: make([]byte, eventBytes)}}}
+		all = append(all, &api.BackupPart{Part: &api.BackupPart_Page_{Page: page}})
+	}
+	file := fileOf(t, append(all, &api.BackupPart{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: events}}}))
+	contents, err := Verify(bytes.NewReader(file), quiet)
+	check(t, err)
+	cluster := clustertest.Start(t, localcluster.Config{Shards: 1})
+	c, err := client.New(client.Config{Addrs: cluster.Addrs(), Timeout: time.Minute})
+	check(t, err)
+	defer c.Close()
+
+	var resumed atomic.Bool
+	pause := sync.OnceFunc(func() {
+		for _, n := range cluster.Nodes() {
+			n.Pause()
+		}
+		time.AfterFunc(500*time.Millisecond, func() {
+			resumed.Store(true)
+			for _, n := range cluster.Nodes() {
+				n.Resume()
+			}
+		})
+	})
+	var unanswered uint64
+	restored, err := Restore(t.Context(), c, bytes.NewReader(file), contents, "", func(sent uint64) {
+		if pause(); !resumed.Load() {
+			unanswered = sent * eventBytes
+		}
+	})
+	check(t, err)
+	if unanswered > mostBytes || restored.Events != events {
+		t.Errorf("it restored %d events, and sent %d bytes without an answer", restored.Events, unanswered)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
@@ -26,6 +27,10 @@ const (
 	// stuckLooks is how many a restore waits for a horizon that should move, and doesn't.
 	stuckLooks = 60
 )
+
+// bytesInFlight bounds the events that are unanswered. An append's timeout also runs while
+// it queues behind them, so the link must carry this much in that time.
+const bytesInFlight = 4 << 20
 
 // Restored says what Restore did.
 type Restored struct {
@@ -69,6 +74,9 @@ func Restore(ctx context.Context, c *client.Client, file io.Reader, contents *Co
 	if err == nil {
 		err = r.checkKept(ctx)
 	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("%w (if the link or the cluster is slow, raise --timeout)", err)
+	}
 	if err != nil {
 		// Not wrapped: whether one append took effect says nothing about the whole.
 		return Restored{}, fmt.Errorf("the restore stopped part way, so wipe this cluster and start again: %v", err)
@@ -106,6 +114,7 @@ type restoring struct {
 	contents *Contents
 	unsure   Unsure
 	shards   []restoringShard
+	room     *semaphore.Weighted // of bytesInFlight
 	result   Restored
 }
 
@@ -129,6 +138,7 @@ func (s *restoringShard) reach(offset uint64) {
 
 func newRestoring(c *client.Client, cluster client.Cluster, contents *Contents, unsure Unsure) *restoring {
 	r := &restoring{client: c, cluster: cluster, contents: contents, unsure: unsure, result: Restored{Cluster: cluster.ID}}
+	r.room = semaphore.NewWeighted(bytesInFlight)
 	for range contents.Shards {
 		r.shards = append(r.shards, restoringShard{moved: make(map[*api.BackupPart_SavedCursor]*uint64), next: new(uint64)})
 	}
@@ -147,7 +157,7 @@ func (r *restoring) overtaken(cursor *api.BackupPart_SavedCursor) bool {
 	return cursor.Overtaken || cursor.Next == nil || *cursor.Next < r.contents.shards[cursor.Shard].wholeFrom
 }
 
-// appendEvents keeps as many appends in flight as the client allows. One client's
+// appendEvents keeps as many appends in flight as there is room for. One client's
 // appends to a shard are stored in the order of the calls.
 func (r *restoring) appendEvents(ctx context.Context, file io.Reader, progress func(uint64)) error {
 	ctx, fail := context.WithCancelCause(ctx)
@@ -185,12 +195,18 @@ func (r *restoring) appendPage(ctx context.Context, page *api.BackupPart_Page, i
 		if e.Unsure && r.unsure == DropUnsure {
 			continue
 		}
+		const framing = 64
+		weight := int64(min(framing+len(e.Stream)+len(e.Data), bytesInFlight))
+		if err := r.room.Acquire(ctx, weight); err != nil {
+			return err
+		}
 		shard.reach(e.Offset)
 		next := new(uint64)
 		shard.next = next
 		inFlight.Add(1)
 		err := r.client.AppendAsync(ctx, e.Stream, func(ack client.Ack, err error) {
 			defer inFlight.Done()
+			defer r.room.Release(weight)
 			if err != nil {
 				fail(err)
 				return
