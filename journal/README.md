@@ -279,6 +279,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-keyed-call-waited-out-a-freeze.md](bug-keyed-call-waited-out-a-freeze.md): A node that was frozen for three minutes stored keyed appends a second time.
 - [bug-keyed-write-outlasted-its-key.md](bug-keyed-write-outlasted-its-key.md): A keyed write with a long timeout was stored a second time after an outage of three minutes.
 - [bug-large-answer-asked-for-again.md](bug-large-answer-asked-for-again.md): A large answer on a slow link was abandoned while it was arriving, and asked for again for ever.
+- [bug-large-http-request-got-a-reset.md](bug-large-http-request-got-a-reset.md): An HTTP request over 8 MiB could get a reset in place of its refusal.
 - [bug-largest-instance-could-not-drain.md](bug-largest-instance-could-not-drain.md): An instance within four bytes of the limit could not be drained from Go.
 - [bug-last-event-counted-as-handled.md](bug-last-event-counted-as-handled.md): A named watch skipped the event that its consumer died over, if no other followed, and all that waited in a socket.
 - [bug-late-pages.md](bug-late-pages.md): Pages that were late on a slow link were thrown away and asked for again, for ever.

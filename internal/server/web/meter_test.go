@@ -1,12 +1,17 @@
 package web
 
 import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -44,5 +49,37 @@ func TestARequestThatArrivesInPartIsNotCalledInvalid(t *testing.T) {
 	h.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/v1/append", iotest.ErrReader(os.ErrDeadlineExceeded)))
 	if answer.Code != http.StatusServiceUnavailable {
 		t.Errorf("it got %d %s", answer.Code, answer.Body)
+	}
+}
+
+func TestTheSenderOfATooLargeRequestHearsItsRefusal(t *testing.T) {
+	server := listen(t, serve(t, nil, func(grpc.ServerStream) error { return nil }))
+	const size = 5 * maxBodyBytes
+	body := strings.Repeat(" ", size)
+	for name, rest := range map[string]string{
+		"with a length":    fmt.Sprintf("Content-Length: %d\r\n\r\n%s", size, body),
+		"in chunks":        fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", size, body),
+		"waiting to begin": "Content-Length: 1000000000\r\nExpect: 100-continue\r\n\r\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			conn, err := net.Dial("tcp", server.Listener.Addr().String())
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer conn.Close()
+			conn.SetDeadline(time.Now().Add(time.Minute))
+			// Like many callers, it reads nothing until it has sent all.
+			if _, err := io.WriteString(conn, "POST /v1/append HTTP/1.1\r\nHost: node\r\n"+rest); err != nil {
+				t.Fatal(err)
+			}
+			response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer response.Body.Close()
+			if response.StatusCode != http.StatusBadRequest {
+				t.Errorf("it got %s", response.Status)
+			}
+		})
 	}
 }
