@@ -102,6 +102,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-group-unseen-by-a-starved-supervisor.md](bug-group-unseen-by-a-starved-supervisor.md): A process that leaves its group while its supervisor is already starved can outlast an `--if-absent` lock.
 - [bug-holders-cut-off-beyond-away-after.md](bug-holders-cut-off-beyond-away-after.md): Holders that are cut off with a node for longer than `--away-after` lose their leases.
 - [bug-holders-cut-off-long-after-a-node.md](bug-holders-cut-off-long-after-a-node.md): Holders that are left with a node over 20 s after it was cut off lose their leases.
+- [bug-keyed-registrations-take-the-appends-share.md](bug-keyed-registrations-take-the-appends-share.md): A flood of keyed registrations stops the same token's keyed appends to that shard.
 - [bug-lease-timers-are-sent-once.md](bug-lease-timers-are-sent-once.md): One lost message in a change of writer starts every TTL of the shard afresh.
 - [bug-long-leases-keep-a-dead-crowd.md](bug-long-leases-keep-a-dead-crowd.md): After a crash, live leases with long TTLs keep a dead crowd listed until they are renewed.
 - [bug-lossy-node-keeps-its-shards.md](bug-lossy-node-keeps-its-shards.md): A node that loses packets keeps its shards, though the others have room.

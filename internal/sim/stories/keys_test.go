@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -469,4 +470,27 @@ func TestAnAppendThatWasGivenUpIsNotStoredAfterALaterOne(t *testing.T) {
 			s.end("before", "second")
 		})
 	}
+}
+
+func TestKeyedRegistrationsDoNotStopTheirTokensKeyedAppends(t *testing.T) {
+	if knownbug.Expect(t, "keyed-registrations-take-the-appends-share", `appends were stored after the registrations`) {
+		return
+	}
+	const lifetime, maxKeys = 8 * time.Second, 900
+	s := begin(t, sim.Config{Tuning: node.Tuning{MaxKeys: maxKeys, KeyLifetime: lifetime}})
+	for range maxKeys {
+		in := &api.Instance{Service: billing, Instance: s.client.Unique(), TtlMs: 60_000}
+		s.client.Write(&api.Write{Name: billing, Register: in, IdempotencyKey: []byte(in.Instance)})
+	}
+	s.Run(time.Second)
+	stored := 0
+	s.Every(5*time.Millisecond, func() {
+		s.client.Write(keyedAppend(s.client.Unique(), s.client.Unique())).Then = func(op *sim.Op) {
+			if op.Err == nil {
+				stored++
+			}
+		}
+	})
+	s.Run(4 * time.Second)
+	s.expect(stored >= 4*35, "in 4 s, %d appends were stored after the registrations", stored)
 }
