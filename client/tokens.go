@@ -36,7 +36,7 @@ type Token struct {
 
 // CreateToken returns the text of a new token, for Config.Token. The secret in it is
 // drawn here, and only its hash is sent. After ErrOutcomeUnknown the name may be
-// taken by a token that no one holds: revoke that.
+// taken by a token that no one holds: revoke that, unless the name was taken before.
 func (c *Client) CreateToken(ctx context.Context, name string, rights Rights) (text string, err error) {
 	token := access.Token{Name: name, Rights: access.Rights(rights)}
 	skip := uint64(1)
@@ -96,7 +96,7 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 			}
 			serial = tokens[i].Serial
 			// The first answers to a revocation still have the token, so they are not worth a wait for silent nodes.
-			_, _, _ = c.askForTokens(ctx, &api.Tokens{Revoke: serial}, adminInterval)
+			_ = c.askForTokens(ctx, &api.Tokens{Revoke: serial}, adminInterval)
 		}
 		for _, l := range lists {
 			if l.Issued < serial || slices.ContainsFunc(l.Tokens, func(t *api.Token) bool { return t.Serial == serial }) {
@@ -213,17 +213,20 @@ func (c *Client) changeTokens(ctx context.Context, next func([]*api.TokenList, [
 	}
 	ctx, cancel := c.until(ctx, deadline)
 	defer cancel()
+	mayBeMade := false
 	for request := new(api.Tokens); ; {
-		lists, absent, err := c.askForTokens(ctx, request, adminTimeout)
+		answers := c.askForTokens(ctx, request, adminTimeout)
+		lists, err := answers.lists, answers.refusal
 		// A token that revokes itself is denied from then on, by one node after another.
 		done := errors.Is(err, ErrDenied) && c.presents(request.Revoke)
-		// A node that is behind may refuse a change that the others make.
-		refused := errors.Is(err, ErrInvalid) && len(lists) == 0
+		// A node that is behind may refuse a token that the others make.
+		mayBeMade = mayBeMade || request.Create != nil && (len(lists) > 0 || answers.anyLost)
+		refused := errors.Is(err, ErrInvalid) && len(lists) == 0 && (!mayBeMade || answers.mostRefused)
 		if !done && (refused || errors.Is(err, ErrDenied) || errors.Is(err, ErrClosed)) {
 			return err
 		}
 		if (done || len(lists) > 0) && ctx.Err() == nil {
-			if request, err = next(lists, absent); request == nil {
+			if request, err = next(lists, answers.absent); request == nil {
 				return err
 			}
 		}
@@ -248,22 +251,37 @@ func unfinishedChange(cause error) error {
 	return &session.Error{Outcome: ErrOutcomeUnknown, Cause: cause, Detail: "not every node has made the change; see the cluster's status"}
 }
 
-func (c *Client) askForTokens(ctx context.Context, request *api.Tokens, patience time.Duration) (lists []*api.TokenList, absent []string, refusal error) {
+// tokenAnswers are what all nodes said to one request.
+type tokenAnswers struct {
+	lists   []*api.TokenList
+	absent  []string
+	refusal error
+	// anyLost is whether a node was sent a creation, and didn't answer. mostRefused is whether most found the request invalid.
+	anyLost, mostRefused bool
+}
+
+func (c *Client) askForTokens(ctx context.Context, request *api.Tokens, patience time.Duration) tokenAnswers {
 	nodes := c.nodes()
 	results, err := c.awaitAll(ctx, len(nodes), func(i int, done func(session.Result)) session.Op {
 		return c.session.Tokens(nodes[i], request, c.now()+patience, done)
 	})
+	a, refusals := tokenAnswers{refusal: err}, 0
 	for i, r := range results {
 		if list := r.Response.GetTokens(); list != nil {
-			lists = append(lists, list)
+			a.lists = append(a.lists, list)
 			continue
 		}
 		if !errors.Is(r.Err, ErrDenied) {
-			absent = append(absent, nodes[i])
+			a.absent = append(a.absent, nodes[i])
 		}
-		if err == nil || errors.Is(r.Err, ErrInvalid) || errors.Is(r.Err, ErrDenied) {
-			err = r.Err
+		if errors.Is(r.Err, ErrInvalid) {
+			refusals++
 		}
+		if a.refusal == nil || errors.Is(r.Err, ErrInvalid) || errors.Is(r.Err, ErrDenied) {
+			a.refusal = r.Err
+		}
+		a.anyLost = a.anyLost || errors.Is(r.Err, ErrOutcomeUnknown)
 	}
-	return lists, absent, err
+	a.mostRefused = 2*refusals > len(nodes)
+	return a
 }

@@ -167,7 +167,7 @@ func TestARevocationFailsIfANewerTokenHasTheName(t *testing.T) {
 	})
 }
 
-// serve plays a node on the listener's connections.
+// serve plays a node on the listener's connections. A nil answer is lost.
 func serve(listener net.Listener, answer func(*api.Request) *api.Response) {
 	for {
 		conn, err := listener.Accept()
@@ -182,16 +182,17 @@ func serve(listener net.Listener, answer func(*api.Request) *api.Response) {
 				if payload, err := frame.Read(conn, 1<<20); err != nil || r.UnmarshalVT(payload) != nil {
 					return
 				}
-				a := answer(r)
-				a.Id = r.Id
-				conn.Write(frame.AppendMessage(nil, a))
+				if a := answer(r); a != nil {
+					a.Id = r.Id
+					conn.Write(frame.AppendMessage(nil, a))
+				}
 			}
 		}()
 	}
 }
 
-// The second node is cut off, and still has a revoked token of that name.
-func TestATokenThatIsMadeIsReturnedThoughANodeThatIsBehindRefusesIt(t *testing.T) {
+// createBesideALaggard asks two nodes for a token. The second is cut off, still has a revoked one of that name, and so refuses.
+func createBesideALaggard(t *testing.T, timeout time.Duration, firstAnswers func(*api.Token) *api.Response) error {
 	listeners := []net.Listener{must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))}
 	addrs := []string{listeners[0].Addr().String(), listeners[1].Addr().String()}
 	for i, listener := range listeners {
@@ -205,12 +206,23 @@ func TestATokenThatIsMadeIsReturnedThoughANodeThatIsBehindRefusesIt(t *testing.T
 			case i == 1:
 				return &api.Response{Code: api.Code_INVALID}
 			default:
-				return &api.Response{Tokens: &api.TokenList{Issued: made.Serial, Tokens: []*api.Token{made}}}
+				return firstAnswers(made)
 			}
 		})
 	}
-	c := must(client.New(client.Config{Addrs: addrs}))
+	c := must(client.New(client.Config{Addrs: addrs, Timeout: timeout}))
 	defer c.Close()
 	_, err := c.CreateToken(t.Context(), "rotated", client.Rights{Read: []string{""}})
-	wantError(t, err, nil)
+	return err
+}
+
+func TestATokenThatIsMadeIsReturnedThoughANodeThatIsBehindRefusesIt(t *testing.T) {
+	wantError(t, createBesideALaggard(t, time.Minute, func(made *api.Token) *api.Response {
+		return &api.Response{Tokens: &api.TokenList{Issued: made.Serial, Tokens: []*api.Token{made}}}
+	}), nil)
+}
+
+func TestATokenThatASilentNodeMayHaveMadeIsNotSaidToBeRefused(t *testing.T) {
+	t.Parallel()
+	wantError(t, createBesideALaggard(t, 6*time.Second, func(*api.Token) *api.Response { return nil }), client.ErrOutcomeUnknown)
 }

@@ -4,7 +4,8 @@
 
 **Cause.** The request goes to every node, and the client took any one's refusal as final.
 
-**Fix.** It is final only if no node that answers takes the request.
+**Fix.** It is final only if no node that answers takes the request, and either most nodes refuse it or no other was sent it.
+The last part was added when an independent tester of the fix lost the other nodes' answers (`TestATokenThatASilentNodeMayHaveMadeIsNotSaidToBeRefused`).
 
 **Cost.** Creating a name that really is taken, beside a node that is behind and lacks it, ends as "unknown".
 

@@ -201,7 +201,7 @@ func (c *call) end(cause error) {
 }
 
 func (c *call) fail(r *api.Response, err *Error) {
-	if c.renew != nil {
+	if c.renew != nil || c.tokens.GetCreate() != nil && c.uncertain {
 		err.Outcome = outcome(c.uncertain)
 	}
 	c.finish(r, err)
