@@ -112,7 +112,8 @@ func (n *Node) reportStuckRenewals() {
 // reportThaw has the others go on holding the leases that fell silent with this node, while it turns their renewals away.
 func (n *Node) reportThaw(now time.Duration) {
 	for _, m := range n.host.Map.Members {
-		if m.ID != n.host.ID() && n.isThawing(now) {
+		// It says so from the start, since an absence that has ended can't be prolonged.
+		if m.ID != n.host.ID() && (n.thawLeft > 0 || n.isThawing(now)) {
 			n.host.To(m.Addr, peer.Control).Thawing = true
 		}
 	}

@@ -88,3 +88,23 @@ func TestALeaseDoesNotRunDownWhileKeyedWritesAreTurnedAway(t *testing.T) {
 	s.expectSamePosition(first, s.client.Write(registration))
 	s.client.Renew(first).Must()
 }
+
+func TestALeaseDoesNotRunDownWhileItsForwarderTurnsKeyedWritesAway(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5, Shards: 1})
+	forwarder := s.Others(s.Replicas(0)...)[0]
+	registration := keyedRegistration("r", false)
+	registration.Register.TtlMs = 3000
+	gateway := s.NewGatewayOf(forwarder)
+	first := gateway.Write(proto.CloneOf(registration)).Must()
+	forwarder.Pause()
+	s.Run(21 * time.Second)
+	for range 40 {
+		forwarder.Resume()
+		s.Run(20 * time.Millisecond)
+		forwarder.Pause()
+		s.Run(150 * time.Millisecond)
+	}
+	forwarder.Resume()
+	s.expectSamePosition(first, gateway.Write(registration))
+	gateway.Renew(first).Must()
+}
