@@ -112,6 +112,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-no-port-for-a-fuse.md](bug-no-port-for-a-fuse.md): A lock's healthy command is stopped if other programs take the local ports.
 - [bug-one-tenant-erases-history.md](bug-one-tenant-erases-history.md): Under `--max-bytes`, one tenant's writes erase the other tenants' history.
 - [bug-one-tenant-fills-the-disks.md](bug-one-tenant-fills-the-disks.md): One tenant can fill the disks, and then every tenant's appends are refused.
+- [bug-pause-renews-an-absence.md](bug-pause-renews-an-absence.md): A node that was paused while another died holds leases that die after its thaw.
 - [bug-reacting-lengthens-waits.md](bug-reacting-lengthens-waits.md): On noisy or busy machines, reacting to a late node can make appends wait longer.
 - [bug-rebuild-beside-a-sound-store.md](bug-rebuild-beside-a-sound-store.md): `accept-loss` was advised, and rebuilt the epoch store, beside one that worked.
 - [bug-resolver-forgets-beyond-its-limit.md](bug-resolver-forgets-beyond-its-limit.md): Beyond 1,024 idle services, a resolver's connection can have no list in an outage.
@@ -308,6 +309,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-other-contents-passed-for-a-repeat.md](bug-other-contents-passed-for-a-repeat.md): Another request under the same key was acknowledged and not stored.
 - [bug-overloaded-callers-collapse.md](bug-overloaded-callers-collapse.md): Overloaded gRPC callers collapsed: almost no append got through.
 - [bug-overwrite-after-brief-pauses.md](bug-overwrite-after-brief-pauses.md): After brief pauses, an update that had timed out undid a later one.
+- [bug-own-absence-taken-for-anothers.md](bug-own-absence-taken-for-anothers.md): A node that had been cut off took its own absence for another's, and live leases were lost.
 - [bug-own-stall-taught-no-patience.md](bug-own-stall-taught-no-patience.md): In a busy cluster, a node that had stalled was the only one to learn no patience from it.
 - [bug-page-cache-taken-for-the-disk.md](bug-page-cache-taken-for-the-disk.md): Records that only the page cache had counted as a copy, and the scrub never reached the device.
 - [bug-partition-moved-to-the-holders.md](bug-partition-moved-to-the-holders.md): Holders lost their leases when a partition moved from another node to theirs.

@@ -96,6 +96,6 @@ It didn't stage jumps of the clock, delay or Harborline's whole load.
 
 Beside it, five independent testers attacked the core, the clients, the registry and the operator's tools, and nine more attacked the fixes. Each of the nine found a bug, and most found one that a fix had caused. The entries say who found what.
 The ninth took the last four fixes, and found that two lost live leases. [One was undone](bug-long-leases-keep-a-dead-crowd.md), and [the other](bug-abandoned-update.md) has that tester's patch, which nobody has attacked. The schedules did not run after e55a62a.
-It also saw two things that are not traced, and have no test. With `--away-after 40s`, [a partition that moves](bug-partition-moved-to-the-holders.md) still lost all eight leases in 2 of 11 runs. And after one node's pause of 30 s, in which another died, one or two dead leases were held for over 40 s.
+It also saw two things that were traced later. With `--away-after 40s`, a partition that moves still lost all eight leases in 2 of 11 runs, which is [fixed](bug-own-absence-taken-for-anothers.md). And after one node's pause of 30 s, in which another died, one or two dead leases were held for over 40 s, which is [open](bug-pause-renews-an-absence.md).
 
 `TestAFullNodeTakesRoomBackFromForwardedWatches` failed once under the race detector on a crowded machine: a forwarder ended 984 subscriptions for a reason that the test didn't print. It passed 72 more runs. Of 20 with pauses of the nodes added, three failed at a later step, and none in that way. The likely cause was [a slow dial](bug-slow-dial-broke-a-new-channel.md).

@@ -98,6 +98,7 @@ type state struct {
 	fault                       health.Fault
 	relieved                    bool
 	wellFor, faultFor, stuckFor time.Duration
+	goneFor                     time.Duration
 }
 
 // New returns a detector that has heard no one yet.

@@ -29,7 +29,7 @@ func (d *Detector) observe() *health.View {
 		o := health.Observation{
 			Boot: s.boot, Said: beat.Health, Unheard: beat.Unheard, Slow: beat.Slow, Syncing: beat.Syncing, Use: float64(beat.Use),
 			Stopped: s.stopped, Near: !s.far, Partner: d.isPartner(member.ID), HeardAt: s.heardAt, Silence: d.clock - s.heard,
-			WellFor: s.wellFor, FaultFor: s.faultFor, StuckFor: s.stuckFor,
+			WellFor: s.wellFor, FaultFor: s.faultFor, StuckFor: s.stuckFor, GoneFor: min(s.goneFor, d.clock-s.heard),
 		}
 		if member.ID == d.host.ID() {
 			o.Boot, o.Unheard, o.HeardAt, o.Silence = d.host.From.Boot, d.suspects(), d.host.Now(), 0
@@ -63,6 +63,7 @@ func (d *Detector) suspects() (ids []shardmap.NodeID) {
 // record notes how each member has been for the last step of time.
 func (d *Detector) record(step time.Duration) {
 	view := d.View()
+	inTouch := view.Majority(func(m *health.Member) bool { return m.Voter }, func(m *health.Member) bool { return m.Reachable })
 	for i := range view.Members {
 		m := &view.Members[i]
 		s := d.state(m.ID)
@@ -78,6 +79,10 @@ func (d *Detector) record(step time.Duration) {
 		if m.Fault != health.Stuck {
 			s.stuckFor = 0
 		}
+		if m.Fault == health.Silent && inTouch {
+			s.goneFor += step
+		}
+		s.goneFor = min(s.goneFor, m.Silence)
 	}
 }
 

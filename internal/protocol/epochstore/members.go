@@ -68,7 +68,7 @@ func (s *Store) nextMemberChange() (shardmap.MemberChange, bool) {
 	}
 	for _, m := range s.view().Members {
 		switch {
-		case m.State == shardmap.Active && m.Fault == health.Silent && m.Silence > s.AwayAfter:
+		case m.State == shardmap.Active && m.Fault == health.Silent && m.GoneFor > s.AwayAfter:
 			return shardmap.MemberChange{Op: shardmap.MarkAway, ID: m.ID}, true
 		case m.State == shardmap.Away && m.Usable:
 			return shardmap.MemberChange{Op: shardmap.MarkBack, ID: m.ID}, true

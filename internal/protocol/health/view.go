@@ -43,6 +43,8 @@ type Observation struct {
 	WellFor, FaultFor time.Duration
 	// StuckFor is how long its fault has been a stuck disk.
 	StuckFor time.Duration
+	// GoneFor is how much of its Silence was the member's own: a second node missed it too, and this one reached most voters.
+	GoneFor time.Duration
 }
 
 // A Member is a member of the map, and how it is doing.

@@ -38,17 +38,17 @@ func (n *Node) findDoubt(now time.Duration) api.HoldReason {
 			written = append(written, s.leases)
 		}
 	}
-	members, absences := n.takeAttendance(now)
+	members := n.takeAttendance(now)
+	inMinority := n.doubts.minority.InMinority(members, now)
 	lag, lags := n.doubts.renewalLag()
 	e := &n.doubts.evidence
-	e.ProvenAt, e.Lags, e.Absences = min(now-lag, registry.MostHeardSince(members, now)), lags, absences
+	e.ProvenAt, e.Lags, e.Absences = min(now-lag, registry.MostHeardSince(members, now)), lags, n.absences(inMinority, now)
 	e.Revoked = n.revokedFamilies()
 	e.Weigh(written, now)
 	n.announceSilence(e.Crowds(), e.Reports())
 	if e.AnyMissed() {
 		n.callRoll(now)
 	}
-	inMinority := n.doubts.minority.InMinority(members, now)
 	switch {
 	case inMinority:
 		return api.HoldMinority

@@ -33,6 +33,10 @@ type attendance struct {
 	// lostBy is the latest that another member has lost it, if one has told this node so.
 	lostBy time.Duration
 	told   bool
+	// unsureUntil is how late the absence may have begun unseen, while this node was down or outnumbered, or 0.
+	// It moves on while cutOff is set, and counts until a member that knows has told this node.
+	unsureUntil time.Duration
+	cutOff      bool
 	// steadySince is when it was last out of reach, or was first heard in this boot.
 	steadySince time.Duration
 	boot        shardmap.Boot
@@ -75,12 +79,24 @@ func (n *Node) notePresent(e *peer.Envelope) {
 		}
 	}
 	for _, lost := range e.Lost {
-		if gone, by := n.doubts.roll[lost.Node], a.heardAt-lost.For; gone != nil && (!gone.told || by > gone.lostBy) {
-			gone.lostBy, gone.told = by, true
+		if gone := n.doubts.roll[lost.Node]; gone != nil {
+			gone.noteLost(a.heardAt - lost.For)
+			gone.unsureUntil, gone.cutOff = 0, false
+		}
+	}
+	for _, lost := range e.LostOrLater {
+		if gone := n.doubts.roll[lost.Node]; gone != nil {
+			gone.noteLost(a.heardAt - lost.For)
 		}
 	}
 	if e.RollCall {
 		n.host.To(e.From.Addr, peer.Control).Present = true
+	}
+}
+
+func (a *attendance) noteLost(by time.Duration) {
+	if !a.told || by > a.lostBy {
+		a.lostBy, a.told = by, true
 	}
 }
 
@@ -141,28 +157,32 @@ func (n *Node) reportHeard(now time.Duration) {
 	}
 }
 
-// reportLost dates the absences for members that have just started, which would take them all to be new.
+// reportLost dates the absences for members that have just started or come back, which would take them all to be new.
 // If this node can only guess too, it first leaves the others time to say.
 func (n *Node) reportLost(now time.Duration) {
-	var lost []peer.Lost
+	var lost, lostOrLater []peer.Lost
 	view := n.detector.View()
 	for i := range view.Members {
 		m := &view.Members[i]
 		a := n.attendanceOf(m.ID)
-		if a.absence.By == 0 || m.Stopped || m.State == shardmap.Away || a.isGuessed() && now-a.absence.By < timing.PartitionSpread {
+		if a.absence.By == 0 || m.Stopped || a.wentLongAgo(m) || a.isGuessed() && now-a.absence.By < timing.PartitionSpread {
 			continue
 		}
-		by := a.dated(drained(n.host.Map, m.Member)).By
+		list, by := &lost, a.dated(drained(n.host.Map, m.Member)).By
+		if a.unsureUntil != 0 && now-a.unsureUntil < timing.PartitionSpread {
+			list, by = &lostOrLater, a.known(drained(n.host.Map, m.Member)).By
+		}
 		if a.relayed {
 			by = now
 		} else if a.stranded.By != 0 {
 			by = max(by, a.stranded.By)
 		}
-		lost = append(lost, peer.Lost{Node: m.ID, For: now - by})
+		*list = append(*list, peer.Lost{Node: m.ID, For: now - by})
 	}
 	for _, m := range n.host.Map.Members {
-		if a := n.attendanceOf(m.ID); len(lost) > 0 && m.ID != n.host.ID() && a.wasInReach && now-a.steadySince < timing.PartitionSpread {
-			n.host.To(m.Addr, peer.Control).Lost = lost
+		if a := n.attendanceOf(m.ID); len(lost)+len(lostOrLater) > 0 && m.ID != n.host.ID() && a.wasInReach && now-a.steadySince < timing.PartitionSpread {
+			e := n.host.To(m.Addr, peer.Control)
+			e.Lost, e.LostOrLater = lost, lostOrLater
 		}
 	}
 }
@@ -170,9 +190,24 @@ func (n *Node) reportLost(now time.Duration) {
 // isGuessed reports whether the member went before this node started, and nobody has said when.
 func (a *attendance) isGuessed() bool { return a.heardAt == 0 && !a.told }
 
-// dated returns the absence under way. If it began before this node started, the others know better when.
-// If none does, a drained member is taken to have gone long before: it may stay switched off for good.
+// wentLongAgo reports whether the member is away, and nothing shows that it has had holders since.
+// One that is away may have reached the others by a detour until a moment ago.
+func (a *attendance) wentLongAgo(m *health.Member) bool {
+	return m.State == shardmap.Away && a.heardAt == 0 && a.unsureUntil != 0
+}
+
+// dated returns the absence under way, with the latest beginning that it may have had.
 func (a *attendance) dated(isDrained bool) registry.Absence {
+	absence := a.known(isDrained)
+	if absence.By != 0 && a.unsureUntil != 0 {
+		absence.By = max(absence.By, a.unsureUntil)
+	}
+	return absence
+}
+
+// known returns the absence under way. If it began before this node started, the others know better when.
+// If none does, a drained member is taken to have gone long before: it may stay switched off for good.
+func (a *attendance) known(isDrained bool) registry.Absence {
 	absence := a.absence
 	switch {
 	case absence.By == 0:
@@ -181,7 +216,7 @@ func (a *attendance) dated(isDrained bool) registry.Absence {
 			absence.By = max(absence.By, a.lostBy)
 		}
 	case a.told:
-		absence.By = min(absence.By, a.lostBy)
+		absence.By = a.lostBy
 	case isDrained:
 		absence.By -= timing.PartitionSpread
 	}
@@ -201,8 +236,8 @@ func (n *Node) callRoll(now time.Duration) {
 	}
 }
 
-// takeAttendance describes every member, and returns the absences that holders may share.
-func (n *Node) takeAttendance(now time.Duration) (members []registry.Member, absences []registry.Absence) {
+// takeAttendance describes every member.
+func (n *Node) takeAttendance(now time.Duration) (members []registry.Member) {
 	n.attendanceOf(n.host.ID()).heardAt = now
 	view := n.detector.View()
 	for i := range view.Members {
@@ -210,11 +245,24 @@ func (n *Node) takeAttendance(now time.Duration) (members []registry.Member, abs
 		a, isDrained := n.attendanceOf(m.ID), drained(n.host.Map, m.Member)
 		inReach := a.update(m, now)
 		members = append(members, registry.Member{InReach: inReach, Near: m.Near, Drained: isDrained, HeardAt: a.heardAt})
-		// A node that was stopped has gone by plan, and has taken no holder with it. A drained one still has clients.
-		unplanned := !m.Stopped
 		a.followDetour(a.absence.By == 0, !inReach && n.hasDetour(view, m.ID, now), now)
+	}
+	return members
+}
+
+// absences returns those that holders may share. Call it after takeAttendance.
+func (n *Node) absences(inMinority bool, now time.Duration) (absences []registry.Absence) {
+	view := n.detector.View()
+	outnumbered := inMinority && 2*view.Count(func(m *health.Member) bool { return n.attendanceOf(m.ID).wasInReach }) < len(view.Members)
+	for i := range view.Members {
+		m := &view.Members[i]
+		a, isDrained := n.attendanceOf(m.ID), drained(n.host.Map, m.Member)
+		a.doubtDate(outnumbered, isDrained, now)
+		// A node that was stopped has gone by plan, and has taken no holder with it. A drained one still has clients.
+		// But if the others have lost it since, it started again while this node was cut off.
+		unplanned := !m.Stopped || a.heardAt != 0 && a.told && a.lostBy > a.absence.By
 		for _, absence := range []registry.Absence{a.dated(isDrained), a.stranded} {
-			if absence.By != 0 && unplanned && m.State != shardmap.Away && now-absence.By < n.config.Tuning.AwayAfter {
+			if absence.By != 0 && unplanned && !a.wentLongAgo(m) && now-absence.By < n.config.Tuning.AwayAfter {
 				absences = append(absences, absence)
 			}
 		}
@@ -222,7 +270,20 @@ func (n *Node) takeAttendance(now time.Duration) (members []registry.Member, abs
 			absences = append(absences, a.stuck)
 		}
 	}
-	return members, absences
+	return absences
+}
+
+// doubtDate keeps this node from taking its own absence for the member's. One that it lost
+// along with most members, or has never heard, may have served the others long after that.
+func (a *attendance) doubtDate(outnumbered, isDrained bool, now time.Duration) {
+	if a.absence.By == 0 {
+		a.unsureUntil, a.cutOff = 0, false
+		return
+	}
+	recent := now-max(a.known(isDrained).By, a.stranded.By) < timing.PartitionSpread
+	if a.cutOff || outnumbered && recent || a.isGuessed() && !isDrained && a.unsureUntil == 0 {
+		a.unsureUntil, a.cutOff = now, outnumbered
+	}
 }
 
 // update begins or ends the member's absence, and reports whether it is in reach.

@@ -89,7 +89,9 @@ type Envelope struct {
 	// Hears names members that the sender has just heard, and whose link with the receiver has failed.
 	Hears []shardmap.NodeID `cbor:"190,keyasint,omitempty"`
 	// Lost tells a node that has just started how long members have been out of reach.
-	Lost []Lost `cbor:"197,keyasint,omitempty"`
+	// LostOrLater has those that the sender lost as it was cut off itself, so that they may have gone later.
+	Lost        []Lost `cbor:"197,keyasint,omitempty"`
+	LostOrLater []Lost `cbor:"207,keyasint,omitempty"`
 	// RenewalsStuck says that the sender has renewals for the receiver, and no way to forward them.
 	// StuckFor asks the receiver to say so to members that the sender can't reach.
 	RenewalsStuck bool              `cbor:"59,keyasint,omitempty"`
