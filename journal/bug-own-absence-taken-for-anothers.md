@@ -13,7 +13,7 @@
 **Fix.** No change makes a hold shorter.
 
 - Towards `--away-after`, the leader counts only time in which it reached most voters and a second node missed the member too (`GoneFor` in `health/view.go`).
-- A writer ends a hold by the date of the absence. It goes by the mark only for a member that it has never heard and that nobody can date (`node/rollcall.go`).
+- A writer ends a hold by the date of the absence. It goes by the mark only in the last 3 s, since far nodes miss a member late, or for a member that it has never heard and that nobody can date (`node/rollcall.go`).
 - A node that loses a member within 20 s before it is left with under half of the nodes, or while it is, dates that absence at its own return, until a node that knows tells it. For 20 s it passes on its earlier date only as a lower bound, in the new field `LostOrLater`.
 - A member no longer counts as stopped once the others have lost it at a later date.
 

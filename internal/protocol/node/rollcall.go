@@ -261,8 +261,12 @@ func (n *Node) absences(inMinority bool, now time.Duration) (absences []registry
 		// A node that was stopped has gone by plan, and has taken no holder with it. A drained one still has clients.
 		// But if the others have lost it since, it started again while this node was cut off.
 		unplanned := !m.Stopped || a.heardAt != 0 && a.told && a.lostBy > a.absence.By
+		limit := n.config.Tuning.AwayAfter
+		if m.State == shardmap.Away {
+			limit -= timing.Grace // A far node misses it a little later than the leader, whose mark then decides.
+		}
 		for _, absence := range []registry.Absence{a.dated(isDrained), a.stranded} {
-			if absence.By != 0 && unplanned && !a.wentLongAgo(m) && now-absence.By < n.config.Tuning.AwayAfter {
+			if absence.By != 0 && unplanned && !a.wentLongAgo(m) && now-absence.By < limit {
 				absences = append(absences, absence)
 			}
 		}
