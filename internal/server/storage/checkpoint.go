@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -61,7 +62,7 @@ type checkpoints struct {
 	// files serializes the use of a shard's file, so that a load never sees a
 	// checkpoint whose name is not yet synced. Shards share these locks.
 	files [64]sync.Mutex
-	// reading has when the load under each of those began, or nil.
+	// reading has when the read under each of those began, or nil.
 	reading [64]atomic.Pointer[time.Time]
 
 	mu   sync.Mutex
@@ -218,10 +219,7 @@ func (c *checkpoints) load(dir directory, shard record.ShardID) []byte {
 	if !ok {
 		return nil
 	}
-	began := &c.reading[int(shard)%len(c.reading)]
-	began.Store(new(time.Now()))
-	next, data, err := readCheckpoint(dir, want.name, shard)
-	began.Store(nil)
+	next, data, err := c.readTimed(dir, want.name, shard)
 	switch {
 	case err == nil && next == want.next:
 		return data
@@ -232,6 +230,26 @@ func (c *checkpoints) load(dir directory, shard record.ShardID) []byte {
 	}
 	c.attempt(func() error { return c.setAside(shard, want.name, err) })
 	return nil
+}
+
+// readTimed is readCheckpoint, and notes when each piece began. A large file takes long on a sound disk.
+func (c *checkpoints) readTimed(dir directory, name string, shard record.ShardID) (next record.Offset, data []byte, err error) {
+	began := &c.reading[int(shard)%len(c.reading)]
+	began.Store(new(time.Now()))
+	defer began.Store(nil)
+	f, size, err := dir.open(name)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer f.Close()
+	b, r := make([]byte, size), io.NewSectionReader(f, 0, size)
+	for piece := range slices.Chunk(b, directBytes) {
+		began.Store(new(time.Now()))
+		if _, err := io.ReadFull(r, piece); err != nil {
+			return 0, nil, err
+		}
+	}
+	return decodeCheckpoint(shard, b)
 }
 
 func (c *checkpoints) remember(shard record.ShardID, info checkpointInfo) {
