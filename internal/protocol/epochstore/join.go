@@ -167,6 +167,13 @@ func (s *Store) onJoin(from peer.Sender, join peer.Join) {
 
 // checkCluster stops a node whose disk is not from the cluster that it was told to join.
 func (s *Store) checkCluster() {
+	if err := s.wrongCluster(s.mayBeOurs); err != nil {
+		s.err = err
+	}
+}
+
+// wrongCluster says so if another cluster answers at most of the addresses in --join, of those that count.
+func (s *Store) wrongCluster(counts func(addr string) bool) error {
 	var others, foreign int
 	var theirs uint64
 	for _, addr := range s.Join {
@@ -175,15 +182,16 @@ func (s *Store) checkCluster() {
 			continue
 		}
 		others++
-		if ok && s.foreign(a.from) && s.mayBeOurs(addr) {
+		if ok && s.foreign(a.from) && counts(addr) {
 			foreign, theirs = foreign+1, a.from.Cluster
 		}
 	}
 	if 2*foreign > others && (s.raft == nil || !s.Available()) {
-		s.err = fmt.Errorf("this data directory belongs to cluster %016x, but the nodes in --join are cluster %016x: use an empty directory, or the right --join."+
+		return fmt.Errorf("this data directory belongs to cluster %016x, but the nodes in --join are cluster %016x: use an empty directory, or the right --join."+
 			" But if those nodes were wiped and have founded a new cluster, keep this directory: wipe them again, and start them with --join-only",
 			s.host.Disk.Identity().Cluster, theirs)
 	}
+	return nil
 }
 
 // mayBeOurs is false if an operator has removed the last member at addr, which is then anybody's.
