@@ -14,21 +14,22 @@ import (
 
 // isBlank reports whether this node has lost its Raft log, and nothing has yet made up for that.
 // It then starts a log from some peer's map, so the evidence is a damaged disk with no entries.
+// An old copy counts too, if a farewell has shown it up, in this boot or an earlier one.
 func (s *Store) isBlank() bool {
 	excused := s.excusedAt != 0 && s.host.Map != nil && s.host.Map.Version >= s.excusedAt
 	if !s.host.DiskDamaged() || s.raft != nil && !s.behind || excused {
 		return false
 	}
-	if s.farewell != nil {
-		return !s.farewellIsMadeGood()
+	if f := s.farewell; f != nil {
+		return !s.isMadeGood(f.LastTerm, f.LastIndex)
 	}
-	return must(s.log.LastIndex()) < must(s.log.FirstIndex())
+	return must(s.log.LastIndex()) < must(s.log.FirstIndex()) || !s.isMadeGood(s.log.hadTerm, s.log.hadIndex)
 }
 
-// farewellIsMadeGood reports whether this node's log, or another voter's, is as new as its farewell.
+// isMadeGood reports whether this node's log, or another voter's, is as new as a farewell's last entry.
 // A farewell only says what a disk has lost, be it blank or an old copy. It doesn't bring that back.
-func (s *Store) farewellIsMadeGood() bool {
-	reaches := func(term, index uint64) bool { return !older(term, index, s.farewell.LastTerm, s.farewell.LastIndex) }
+func (s *Store) isMadeGood(lastTerm, lastIndex uint64) bool {
+	reaches := func(term, index uint64) bool { return !older(term, index, lastTerm, lastIndex) }
 	return reaches(s.log.last()) || s.host.Map != nil && slices.ContainsFunc(s.witnesses(), func(a answer) bool {
 		return reaches(a.LastTerm, a.LastIndex)
 	})

@@ -24,8 +24,9 @@ import (
 //   - While the retired voter is silent, the voters can't change without an entry in the
 //     keeper's log, and on such an entry the keeper forgets every farewell.
 //
-// Nothing is written to a disk, so no copy of a disk can bring a farewell back. If the
+// No farewell is written to a disk, so no copy of a disk can bring one back. If the
 // keeper restarts too, the farewell is gone and the voter waits as it would after a crash.
+// A disk that proves old does note what it lacks, but that never shortens a check (blank.go).
 //
 // Only an operator can let a boot take part unseen, by vouching for its disk while the
 // keeper runs but is cut off. That is why vouching requires absent nodes to be stopped.
@@ -189,5 +190,6 @@ func (s *Store) inherit(farewell *peer.Farewell) {
 		s.host.Count(tally.FarewellShowedOldDisk)
 		s.host.Log.Warn("this disk lacks entries of the epoch store that it had when the node stopped: it is an old copy, or damaged")
 		s.host.Disk.MarkDamaged()
+		s.log.hadTerm, s.log.hadIndex = farewell.LastTerm, farewell.LastIndex // Saved with the term that Raft starts in.
 	}
 }
