@@ -91,8 +91,10 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-admins-cursors-take-all-the-room.md](bug-admins-cursors-take-all-the-room.md): The saved cursors of an admin over all names can take the other tokens' room in a shard.
 - [bug-busy-cluster-keeps-a-silent-follower.md](bug-busy-cluster-keeps-a-silent-follower.md): A cluster with no CPU to spare keeps a silent follower for 20 s.
 - [bug-command-that-becomes-another-user.md](bug-command-that-becomes-another-user.md): A process that becomes another user can outlast an `--if-absent` lock.
+- [bug-compacted-log-looks-blank.md](bug-compacted-log-looks-blank.md): A Raft log that was just compacted looks like one that was lost.
 - [bug-consumer-that-reads-ahead.md](bug-consumer-that-reads-ahead.md): A named watch can skip events that its consumer had read, but not handled, when it crashed.
 - [bug-contested-name-holds-up-a-gateway.md](bug-contested-name-holds-up-a-gateway.md): While many clients fight over one name, a registration of it holds up its gateway's writes for seconds.
+- [bug-cut-off-beside-another-cluster.md](bug-cut-off-beside-another-cluster.md): A node that missed the founders' retirement exits if it hears only another cluster.
 - [bug-cut-off-in-a-change-of-epoch.md](bug-cut-off-in-a-change-of-epoch.md): Two replicas that are cut off in a change of epoch serve nothing until a link returns.
 - [bug-dead-lease-among-long-ones.md](bug-dead-lease-among-long-ones.md): A dead lease among long ones stays listed for up to `--away-after`.
 - [bug-dead-leases-outlive-their-bound.md](bug-dead-leases-outlive-their-bound.md): In four cases a dead lease stays listed, with the warning, for longer than promise 40 allows.
@@ -102,6 +104,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-group-unseen-by-a-starved-supervisor.md](bug-group-unseen-by-a-starved-supervisor.md): A process that leaves its group while its supervisor is already starved can outlast an `--if-absent` lock.
 - [bug-holders-cut-off-beyond-away-after.md](bug-holders-cut-off-beyond-away-after.md): Holders that are cut off with a node for longer than `--away-after` lose their leases.
 - [bug-holders-cut-off-long-after-a-node.md](bug-holders-cut-off-long-after-a-node.md): Holders that are left with a node over 20 s after it was cut off lose their leases.
+- [bug-hung-checkpoint-save.md](bug-hung-checkpoint-save.md): A node whose saves of checkpoints hang is not called stuck.
 - [bug-keyed-registrations-take-the-appends-share.md](bug-keyed-registrations-take-the-appends-share.md): A flood of keyed registrations stops the same token's keyed appends to that shard.
 - [bug-lease-timers-are-sent-once.md](bug-lease-timers-are-sent-once.md): One lost message in a change of writer starts every TTL of the shard afresh.
 - [bug-long-leases-keep-a-dead-crowd.md](bug-long-leases-keep-a-dead-crowd.md): After a crash, live leases with long TTLs keep a dead crowd listed until they are renewed.
@@ -129,6 +132,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-subscriptions-on-a-starved-node.md](bug-subscriptions-on-a-starved-node.md): On a machine with no CPU to spare, one token's subscriptions can still cost a node its shards.
 - [bug-unreadable-files-hold-the-room.md](bug-unreadable-files-hold-the-room.md): On a nearly full disk, log files that can't be read hold the room that their repair needs, if the node has restarted since.
 - [bug-wiped-founders-without-a-zone.md](bug-wiped-founders-without-a-zone.md): Founders without a `--zone` that are all wiped and cut off found a second cluster.
+- [bug-wrong-directory-waits.md](bug-wrong-directory-waits.md): Another cluster's directory waits, and is not refused, while one of its members is silent.
 
 ### Checks and reviews of the fixes
 
@@ -281,6 +285,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-keyed-call-waited-out-a-freeze.md](bug-keyed-call-waited-out-a-freeze.md): A node that was frozen for three minutes stored keyed appends a second time.
 - [bug-keyed-write-outlasted-its-key.md](bug-keyed-write-outlasted-its-key.md): A keyed write with a long timeout was stored a second time after an outage of three minutes.
 - [bug-large-answer-asked-for-again.md](bug-large-answer-asked-for-again.md): A large answer on a slow link was abandoned while it was arriving, and asked for again for ever.
+- [bug-large-checkpoint-looked-stuck.md](bug-large-checkpoint-looked-stuck.md): A large checkpoint made a slow disk count as stuck.
 - [bug-large-http-request-got-a-reset.md](bug-large-http-request-got-a-reset.md): An HTTP request over 8 MiB could get a reset in place of its refusal.
 - [bug-largest-instance-could-not-drain.md](bug-largest-instance-could-not-drain.md): An instance within four bytes of the limit could not be drained from Go.
 - [bug-last-event-counted-as-handled.md](bug-last-event-counted-as-handled.md): A named watch skipped the event that its consumer died over, if no other followed, and all that waited in a socket.
@@ -302,6 +307,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-no-fuse-where-the-ttl-is-raised.md](bug-no-fuse-where-the-ttl-is-raised.md): An ordinary user's lock had no fuses where packets on loopback have a TTL of 255.
 - [bug-no-fuses-for-an-ordinary-user.md](bug-no-fuses-for-an-ordinary-user.md): On a newer kernel an ordinary user's lock had no fuses, so its command could outlast it.
 - [bug-no-room-taken-for-damage.md](bug-no-room-taken-for-damage.md): A start on a nearly full disk threw a sound Raft log away as damage, or never ended.
+- [bug-old-copy-forgot-its-farewell.md](bug-old-copy-forgot-its-farewell.md): An old copy forgot what its farewell had shown, and a restart hid the loss.
 - [bug-old-log-under-new-rules.md](bug-old-log-under-new-rules.md): A directory from before the fixes was taken, and its Raft log replayed by other rules.
 - [bug-older-restore-ignores-unsure-marks.md](bug-older-restore-ignores-unsure-marks.md): An older `restore` took a backup's unsure events for ordinary history.
 - [bug-one-line-for-all-new-watches.md](bug-one-line-for-all-new-watches.md): Without tokens, one client's flood of subscriptions held up everyone's new watches.

@@ -8,4 +8,4 @@
 
 **Test.** `TestAReadOfACheckpointThatHangsIsTimed`. On real processes, status now names the node, and its shards move.
 
-**Cost.** A disk that takes that long over one checkpoint loses its shards.
+**Cost.** A disk that takes that long over one checkpoint lost its shards, until [each MiB was timed by itself](bug-large-checkpoint-looked-stuck.md).

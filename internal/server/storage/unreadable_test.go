@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/disk/disktest"
 )
@@ -483,5 +484,50 @@ func TestAReadOfACheckpointThatHangsIsTimed(t *testing.T) {
 			mend()
 			m.eventually("it is over", func() bool { return m.store.Usage().ReadingFor == 0 })
 		})
+	}
+}
+
+func TestALargeCheckpointIsTimedPieceByPiece(t *testing.T) {
+	var (
+		m       *machine
+		loading atomic.Bool
+		began   = map[*time.Time]bool{}
+	)
+	m = newMachine(t, injecting(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, checkpointName(3)) && loading.Load() {
+			began[m.store.checkpoints.reading[3].Load()] = true
+		}
+		return nil
+	}))
+	state := strings.Repeat("state", directBytes/2)
+	m.await(func(done func()) { m.store.SaveCheckpoint(3, 10, []byte(state), done) })
+	loading.Store(true)
+	loaded := m.store.checkpoints.load(m.store.checkpoints.dir, 3)
+	loading.Store(false)
+	if string(loaded) != state || len(began) != 3 || began[nil] {
+		t.Fatalf("%d bytes of %d were loaded, in %d timed reads", len(loaded), len(state), len(began))
+	}
+}
+
+func TestALoadThatWaitsBehindAHungSaveOfACheckpointIsTimed(t *testing.T) {
+	if knownbug.Expect(t, "hung-checkpoint-save", `the load's wait is not timed`) {
+		return
+	}
+	var hung atomic.Bool
+	mended, mend := context.WithCancel(t.Context())
+	defer mend()
+	m := newMachine(t, injecting(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, checkpointName(3)) {
+			hung.Store(true)
+			<-mended.Done()
+		}
+		return nil
+	}))
+	m.store.SaveCheckpoint(3, 10, []byte("state"), func() {})
+	m.eventually("the save hangs", hung.Load)
+	m.store.LoadCheckpoint(3, func([]byte) {})
+	time.Sleep(500 * time.Millisecond)
+	if m.store.Usage().ReadingFor == 0 {
+		t.Error("the load's wait is not timed")
 	}
 }

@@ -2,9 +2,12 @@ package stories
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/sim"
 )
@@ -242,6 +245,102 @@ func TestAFarewellThatNoLogMakesGoodExcusesNoSecondBadDisk(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The keeper gives the farewell to one boot only.
+func TestAnOldCopyRemembersWhatItsFarewellSaidItLacks(t *testing.T) {
+	for _, second := range []string{"blank", "empty"} {
+		t.Run("the second is "+second, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			third, stopped, keeper := s.castVoters()
+			s.save("everywhere")
+			s.Run(50 * time.Millisecond)
+			old := stopped.Disk.Clone()
+			s.closeWithout(keeper)
+			last := s.client.Append(orders, "lost").Must().Response
+			third.Crash()
+			s.Heal()
+			s.keepStale(keeper)
+			s.Run(time.Second)
+			stopped.Stop()
+
+			s.WaivePromises()
+			if stopped.Disk = old; second == "empty" {
+				third.Wipe()
+			} else {
+				third.Disk.DamageRaftLog(1 << 20)
+			}
+			s.Heal()
+			stopped.Start()
+			third.Start()
+			s.untilSaid("the epoch store has lost its quorum for good")
+			for range 2 {
+				stopped.Restart()
+				s.expectStopped()
+				s.untilSaid("the epoch store has lost its quorum for good")
+			}
+
+			s.acceptLoss()
+			next := s.client.Append(orders, "after").Must().Response
+			s.expect(next.Epoch > last.Epoch && next.Offset > last.Offset, "%v came after %v", next, last)
+			stopped.Restart()
+			s.Settle()
+		})
+	}
+}
+
+func TestAnOldCopyThatRestartsNeedsNoRebuildIfTheKeeperHasItsEntries(t *testing.T) {
+	s := begin(t, sim.Config{})
+	third, stopped, keeper := s.castVoters()
+	s.save("everywhere")
+	s.Run(50 * time.Millisecond)
+	old := stopped.Disk.Clone()
+	third.Crash()
+	s.save("on two")
+	s.Run(time.Second)
+	stopped.Stop()
+	s.WaivePromises()
+	stopped.Disk = old
+	third.Disk.DamageRaftLog(1 << 20)
+	s.keepStale(stopped)
+	stopped.Start()
+	s.Run(time.Second)
+	s.expectReached(tally.FarewellShowedOldDisk)
+	stopped.Crash()
+	s.Heal()
+	s.Drop(all(to(stopped), func(m sim.Message) bool {
+		if m.Standing != nil {
+			m.Standing.Map = nil // A map would take the place of its entries, and it would be blank for that.
+		}
+		return false
+	}))
+	stopped.Start()
+	third.Start()
+	s.Run(5 * time.Second)
+	problems := strings.Join(keeper.Status().Problems, "; ")
+	s.expect(s.Leader() != nil && !strings.Contains(problems, "quorum"), "the store has not gone on: %s", problems)
+}
+
+func TestTwoDamagedDisksWhoseRaftLogsWereJustCompactedNeedNoRebuild(t *testing.T) {
+	if knownbug.Expect(t, "compacted-log-looks-blank", `lost its quorum for good`) {
+		return
+	}
+	s := begin(t, sim.Config{Tuning: node.Tuning{RaftEntries: 1}})
+	s.save("first")
+	s.Run(5 * time.Second)
+	s.WaivePromises()
+	for i, n := range s.Nodes {
+		if n.Crash(); i < 2 {
+			n.Disk.DamageRun(0, 1, 0)
+			n.Disk.Scrub()
+		}
+	}
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	s.Run(10 * time.Second)
+	problems := strings.Join(s.Nodes[2].Status().Problems, "; ")
+	s.expect(!strings.Contains(problems, "quorum"), "status says: %s", problems)
 }
 
 func TestAFarewellThatTheKeepersLogMakesGoodSparesARebuild(t *testing.T) {
