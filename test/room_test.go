@@ -3,6 +3,7 @@ package test
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -60,17 +61,31 @@ func TestAFullNodeTakesRoomBackFromForwardedWatches(t *testing.T) {
 	check(t, err)
 	ended := make(chan api.Code, tokensThatFit)
 	for i := range tokensThatFit {
-		conn := c.session(c.otherThan(writer.Addr), c.token(fmt.Sprint("greedy", i), readsApp))
+		// Each token has its own patience. Its session must outlast that, to hold its room while the others take theirs.
+		token := c.token(fmt.Sprint("greedy", i), readsApp)
+		conn, err := (&tls.Dialer{Config: c.trust()}).DialContext(deadline(t), "tcp", c.otherThan(writer.Addr))
+		check(t, err)
+		t.Cleanup(func() { conn.Close() })
+		check(t, conn.SetDeadline(time.Now().Add(patience)))
+		if !greet(conn, token) {
+			t.Fatal("the token was refused")
+		}
 		if got := c.subscribe(conn, writer.Addr, subscriptions); got[api.Code_OK] != subscriptions {
 			t.Fatalf("token %d got %v", i, got)
 		}
+		check(t, conn.SetDeadline(time.Time{}))
 		go func() { ended <- firstFailure(conn) }()
 	}
 	if answer := ask(c.session(writer.Addr, c.token("modest", readsApp)), forwardedWatch(2, writer.Addr)); answer.GetCode() != api.Code_OK {
 		t.Errorf("one more token got %v", answer)
 	}
-	if code := <-ended; code != api.Code_UNREACHABLE {
-		t.Errorf("the watches that gave way got %v", code)
+	select {
+	case code := <-ended:
+		if code != api.Code_UNREACHABLE {
+			t.Errorf("the watches that gave way got %v", code)
+		}
+	case <-time.After(patience):
+		t.Error("no watches gave way")
 	}
 }
 
