@@ -103,35 +103,14 @@ func Run(ctx context.Context, c Config) error {
 		defer stop()
 		go id.Follow(following, c.Log)
 	}
-	for err = boot(ctx, c, false); errors.Is(err, node.ErrReplaced); err = rejoin(ctx, c) {
+	for replaced := false; ; replaced = true {
+		if err := boot(ctx, c, replaced); !errors.Is(err, node.ErrReplaced) {
+			return err
+		}
 		if ctx.Err() != nil {
 			return nil
 		}
 		c.Log.Warn("the cluster has replaced this disk's identity: joining again as a new member")
-	}
-	return err
-}
-
-var errNoRoomForIdentity = errors.New("the disk has no room for a new identity")
-
-// roomRetry is how often a replaced disk that is full is tried again.
-const roomRetry = 2 * time.Second
-
-// rejoin boots the node under a new identity, once its disk has room for one.
-func rejoin(ctx context.Context, c Config) error {
-	for first := true; ; first = false {
-		err := boot(ctx, c, true)
-		if !errors.Is(err, errNoRoomForIdentity) {
-			return err
-		}
-		if first {
-			c.Log.Error("free some space: this node can't join again until then", "error", err)
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(roomRetry):
-		}
 	}
 }
 
@@ -176,8 +155,10 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 	// This waits for a freshly opened store, so that no write of the old identity
 	// can land after it.
 	if renewIdentity {
-		if err := store.RenewIdentity(); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-			return fmt.Errorf("%w: %w", errNoRoomForIdentity, err)
+		// Only closing the store ends a wait for room. The deferred Close reports any failure.
+		keepOpen := context.AfterFunc(ctx, func() { _ = store.Close() })
+		if err := store.RenewIdentity(); !keepOpen() {
+			return nil
 		} else if err != nil {
 			return fmt.Errorf("drawing a new identity: %w", err)
 		}

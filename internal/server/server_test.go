@@ -147,14 +147,14 @@ func TestAReplacedDiskThatIsFullWaitsForRoom(t *testing.T) {
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	defer stop()
 	log := slog.New(onMessage(func(message string) {
-		if strings.Contains(message, "can't join again") {
-			room.Store(true)
+		if strings.Contains(message, "writes are waiting") {
+			time.AfterFunc(time.Second, func() { room.Store(true) })
 		} else if message == "listening" {
 			stop()
 		}
 	}))
 	addr := freeAddr(t)
-	err := rejoin(ctx, Config{Dir: dir, Listen: addr, FS: full, Log: log, Node: node.Config{Addr: addr, Join: []string{addr}, Shards: 1}})
+	err := boot(ctx, Config{Dir: dir, Listen: addr, FS: full, Log: log, Node: node.Config{Addr: addr, Join: []string{addr}, Shards: 1}}, true)
 	if err != nil || !room.Load() || !errors.Is(ctx.Err(), context.Canceled) || identity() == old {
 		t.Errorf("it ended with %v; it asked for room: %v; its context: %v", err, room.Load(), ctx.Err())
 	}

@@ -24,7 +24,7 @@ type env struct {
 	post         func(func())
 	onFail       func(error)
 	closing      chan struct{}
-	// running is unset inside Open and RenewIdentity, while the node isn't running.
+	// running is unset inside Open, while the node isn't running.
 	running atomic.Bool
 
 	sound soundness

@@ -264,22 +264,27 @@ func (s *Store) SaveCluster(cluster uint64, done func()) {
 }
 
 // RenewIdentity makes the directory a new member of its cluster: it draws a new
-// node id and empties the Raft log. Records and checkpoints stay. It blocks.
+// node id and empties the Raft log. Records and checkpoints stay. It blocks, and
+// waits for room like any write, until the Store is closed.
 func (s *Store) RenewIdentity() error {
-	s.running.Store(false)
-	defer s.running.Store(true)
-	done := make(chan error)
+	done := make(chan error, 1)
 	s.metadata.submit(func() {
 		done <- s.attempt(func() error {
 			// In this order, a crash can't leave the new member with the old one's votes.
 			if err := s.raft.save(nil, true); err != nil {
 				return err
 			}
-			return s.identity.set(newIdentity(s.identity.get().Cluster))
+			id := newIdentity(s.identity.get().Cluster)
+			return s.space.untilRoom(func() error { return s.identity.set(id) })
 		})
 	})
 	s.raftAtOpen = nil
-	return <-done
+	select {
+	case err := <-done:
+		return err
+	case <-s.closing:
+		return errGaveUp
+	}
 }
 
 // Append implements disk.Disk.
