@@ -9,3 +9,5 @@
 **Tests.** `TestAnOldCopyRemembersWhatItsFarewellSaidItLacks` failed before, in both cases. `TestAnOldCopyThatRestartsNeedsNoRebuildIfTheKeeperHasItsEntries` shows that the store still goes on if the keeper has everything.
 
 **Cost.** Two fields of an item that were unused. The directory's format keeps its number, since an older build ignores them. They are synced with the term that Raft starts in, so a node that dies between hearing its farewell and that sync is still an old copy that nobody can tell from a sound one, as it would be after a crash.
+
+An independent tester then found no bug in it on real processes, in 160 rounds of plain restarts and 163 with one bad disk. With a second bad disk it asked for `accept-loss` in five runs of five, also where the missing entries had never been committed.

@@ -106,6 +106,9 @@ An independent review held the documents to [the frozen promises](../docs/promis
 | 46, 73 | [A lone node shows a token no records](bug-revoked-token-at-nodes-that-are-cut-off.md), and a revocation [waits](bug-revoked-token-at-a-stranded-writer.md) or is [unconfirmed](bug-revocation-confirmed-right-after-a-split.md). | Serving a revoked token |
 | 64 | [An overtaken backup fails](bug-backup-overtaken-in-silence.md). | A backup that lacks events |
 | 48, 53 | [A node that can read nothing stops](bug-passing-read-error.md), [repair waits for room](bug-every-byte-was-history.md), and [two damaged disks need `accept-loss`](bug-damaged-tail-on-two-disks.md). | Lost data |
+| 48 | [A voter whose farewell shows an old disk](bug-old-copy-forgot-its-farewell.md) counts as blank, so a second bad disk needs `accept-loss`, even if nothing was committed. | Lost data |
+| 64 | [A backup is refused beside a node of another cluster](bug-backup-of-the-other-side.md). | A backup of the wrong one |
+| 40, 53 | [Time without a quorum doesn't count towards `--away-after`](bug-own-absence-taken-for-anothers.md), so holds and the copying of history can last longer. | Lost live leases |
 | 63 | [A voter isn't retired while another is absent](bug-removed-unbeknown.md). | A forked map |
 | 58 | Status fails [during a start's check](bug-clean-status-before-a-check.md), and [before a certificate ends](bug-certificates-end-unannounced.md). | Lost data, and an outage |
 | 50 | [Format 1 is refused](bug-old-log-under-new-rules.md). | Nodes with different maps |
