@@ -396,6 +396,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-stand-in-keeps-trimmed-files.md](bug-stand-in-keeps-trimmed-files.md): A stand-in's few records kept all of its trimmed files, so `--max-bytes` capped nothing.
 - [bug-starved-supervisor.md](bug-starved-supervisor.md): A command with hundreds of busy workers on one CPU could outlast its `--if-absent` lock.
 - [bug-stop-beside-a-full-disk.md](bug-stop-beside-a-full-disk.md): A node that was stopped beside a full disk skipped its handover, and lost the leases' timers.
+- [bug-stop-unseen-by-a-node-that-was-cut-off.md](bug-stop-unseen-by-a-node-that-was-cut-off.md): A node that was cut off while another stopped held dead leases for `--away-after`.
 - [bug-stop-without-room-exited-1.md](bug-stop-without-room-exited-1.md): A node whose disk had no room exited with status 1 on SIGTERM.
 - [bug-stray-comma-published-every-service.md](bug-stray-comma-published-every-service.md): An empty element of `--dns-prefix` published every service.
 - [bug-stuck-beside-a-lost-range.md](bug-stuck-beside-a-lost-range.md): Beside a lost range, a conditional append held up its client's others, and ReadLast had no way on.

@@ -37,6 +37,8 @@ type attendance struct {
 	// It moves on while cutOff is set, and counts until a member that knows has told this node.
 	unsureUntil time.Duration
 	cutOff      bool
+	// stoppedAt is the latest that another member has heard it stop, or 0.
+	stoppedAt time.Duration
 	// steadySince is when it was last out of reach, or was first heard in this boot.
 	steadySince time.Duration
 	boot        shardmap.Boot
@@ -87,6 +89,11 @@ func (n *Node) notePresent(e *peer.Envelope) {
 	for _, lost := range e.LostOrLater {
 		if gone := n.doubts.roll[lost.Node]; gone != nil {
 			gone.noteLost(a.heardAt - lost.For)
+		}
+	}
+	for _, stopped := range e.Stopped {
+		if gone := n.doubts.roll[stopped.Node]; gone != nil {
+			gone.stoppedAt = max(gone.stoppedAt, a.heardAt-stopped.For)
 		}
 	}
 	if e.RollCall {
@@ -160,12 +167,15 @@ func (n *Node) reportHeard(now time.Duration) {
 // reportLost dates the absences for members that have just started or come back, which would take them all to be new.
 // If this node can only guess too, it first leaves the others time to say.
 func (n *Node) reportLost(now time.Duration) {
-	var lost, lostOrLater []peer.Lost
+	var lost, lostOrLater, stopped []peer.Lost
 	view := n.detector.View()
 	for i := range view.Members {
 		m := &view.Members[i]
 		a := n.attendanceOf(m.ID)
-		if a.absence.By == 0 || m.Stopped || a.wentLongAgo(m) || a.isGuessed() && now-a.absence.By < timing.PartitionSpread {
+		if a.absence.By != 0 && m.Stopped && a.heardAt != 0 {
+			stopped = append(stopped, peer.Lost{Node: m.ID, For: now - a.heardAt})
+		}
+		if a.absence.By == 0 || m.Stopped || a.stoppedUnseen() || a.wentLongAgo(m) || a.isGuessed() && now-a.absence.By < timing.PartitionSpread {
 			continue
 		}
 		list, by := &lost, a.dated(drained(n.host.Map, m.Member)).By
@@ -180,15 +190,21 @@ func (n *Node) reportLost(now time.Duration) {
 		*list = append(*list, peer.Lost{Node: m.ID, For: now - by})
 	}
 	for _, m := range n.host.Map.Members {
-		if a := n.attendanceOf(m.ID); len(lost)+len(lostOrLater) > 0 && m.ID != n.host.ID() && a.wasInReach && now-a.steadySince < timing.PartitionSpread {
+		if a := n.attendanceOf(m.ID); len(lost)+len(lostOrLater)+len(stopped) > 0 && m.ID != n.host.ID() && a.wasInReach && now-a.steadySince < timing.PartitionSpread {
 			e := n.host.To(m.Addr, peer.Control)
-			e.Lost, e.LostOrLater = lost, lostOrLater
+			e.Lost, e.LostOrLater, e.Stopped = lost, lostOrLater, stopped
 		}
 	}
 }
 
 // isGuessed reports whether the member went before this node started, and nobody has said when.
 func (a *attendance) isGuessed() bool { return a.heardAt == 0 && !a.told }
+
+// stoppedUnseen reports whether the member stopped after this node last heard it, and nobody has lost it since.
+// The slack is for a word that was long on its way.
+func (a *attendance) stoppedUnseen() bool {
+	return a.heardAt != 0 && a.stoppedAt > a.heardAt+timing.LongestGap && (!a.told || a.lostBy < a.stoppedAt)
+}
 
 // wentLongAgo reports whether the member is away, and nothing shows that it has had holders since.
 // One that is away may have reached the others by a detour until a moment ago.
@@ -260,7 +276,7 @@ func (n *Node) absences(inMinority bool, now time.Duration) (absences []registry
 		a.doubtDate(outnumbered, isDrained, now)
 		// A node that was stopped has gone by plan, and has taken no holder with it. A drained one still has clients.
 		// But if the others have lost it since, it started again while this node was cut off.
-		unplanned := !m.Stopped || a.heardAt != 0 && a.told && a.lostBy > a.absence.By
+		unplanned := !m.Stopped && !a.stoppedUnseen() || m.Stopped && a.heardAt != 0 && a.told && a.lostBy > a.absence.By
 		limit := n.config.Tuning.AwayAfter
 		if m.State == shardmap.Away {
 			limit -= timing.Grace // A far node misses it a little later than the leader, whose mark then decides.

@@ -145,3 +145,16 @@ func TestANodeThatWasPausedWhileAnotherDiedHoldsNoLaterLease(t *testing.T) {
 	s.client.Register(billing, "dead", ttl).Must()
 	s.expectGoneAfter(ttl + 2*time.Second)
 }
+
+func TestANodeThatWasCutOffWhileAnotherStoppedHoldsNoLaterLease(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	first, gone := s.Writer(0), s.Others(s.Replicas(0)...)[0]
+	s.Isolate(first)
+	s.Run(time.Second)
+	gone.Stop()
+	s.Run(timing.PartitionSpread + time.Second)
+	s.Heal()
+	s.until(func() bool { return s.Writer(0) == first })
+	s.client.Register(billing, "dead", ttl).Must()
+	s.expectGoneAfter(ttl + 2*time.Second)
+}
