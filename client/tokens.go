@@ -36,7 +36,7 @@ type Token struct {
 
 // CreateToken returns the text of a new token, for Config.Token. The secret in it is
 // drawn here, and only its hash is sent. After ErrOutcomeUnknown the name may be
-// taken by a token that no one holds: revoke that, unless the name was taken before.
+// taken by a token that no one holds: revoke that, unless somebody else may have taken the name.
 func (c *Client) CreateToken(ctx context.Context, name string, rights Rights) (text string, err error) {
 	token := access.Token{Name: name, Rights: access.Rights(rights)}
 	skip := uint64(1)

@@ -6,6 +6,6 @@
 
 **Fix.** It keeps at most 4 MiB unanswered, and a restore that times out advises a higher `--timeout`. The tester's case now succeeds at 20 Mbit/s, with the link full.
 
-**Cost.** A restore moves at most 4 MiB in each round trip, so it may be slower over a fast link to a distant cluster. That was not measured. Below about 3.4 Mbit/s, by calculation, it still needs a higher `--timeout`.
+**Cost.** A restore moves at most 4 MiB in each round trip, so it may be slower over a fast link to a distant cluster. That was not measured. An independent tester of the fix still needed a higher `--timeout` at 10 Mbit/s and below, for a file of the older format.
 
 **Test.** `TestRestoreQueuesLittleAheadOfItsAnswers`.
