@@ -398,6 +398,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-stop-beside-a-full-disk.md](bug-stop-beside-a-full-disk.md): A node that was stopped beside a full disk skipped its handover, and lost the leases' timers.
 - [bug-stop-unseen-by-a-node-that-was-cut-off.md](bug-stop-unseen-by-a-node-that-was-cut-off.md): A node that was cut off while another stopped held dead leases for `--away-after`.
 - [bug-stop-without-room-exited-1.md](bug-stop-without-room-exited-1.md): A node whose disk had no room exited with status 1 on SIGTERM.
+- [bug-stopped-node-ran-again.md](bug-stopped-node-ran-again.md): A node was still taken to be stopped after it had started again, and its holders lost their leases.
 - [bug-stray-comma-published-every-service.md](bug-stray-comma-published-every-service.md): An empty element of `--dns-prefix` published every service.
 - [bug-stuck-beside-a-lost-range.md](bug-stuck-beside-a-lost-range.md): Beside a lost range, a conditional append held up its client's others, and ReadLast had no way on.
 - [bug-subscriptions-made-at-full-speed.md](bug-subscriptions-made-at-full-speed.md): A node made one token's subscriptions as fast as it could, and was found slow.

@@ -201,9 +201,16 @@ func (n *Node) reportLost(now time.Duration) {
 func (a *attendance) isGuessed() bool { return a.heardAt == 0 && !a.told }
 
 // stoppedUnseen reports whether the member stopped after this node last heard it, and nobody has lost it since.
-// The slack is for a word that was long on its way.
+// The slack is for a word that was long on its way. It counts only if this node was the one that was cut off:
+// otherwise the member went before it stopped, and may have taken holders with it.
 func (a *attendance) stoppedUnseen() bool {
-	return a.heardAt != 0 && a.stoppedAt > a.heardAt+timing.LongestGap && (!a.told || a.lostBy < a.stoppedAt)
+	return a.heardAt != 0 && a.unsureUntil != 0 && a.stoppedAt > a.heardAt+timing.LongestGap && (!a.told || a.lostBy < a.stoppedAt)
+}
+
+// ranAgain reports whether others have heard the member well after any stop that this node knows of.
+// It may take LeaveLimit to stop, and they go on saying so for LongestGap after its last word.
+func (a *attendance) ranAgain() bool {
+	return a.witnessedAt > max(a.heardAt, a.stoppedAt)+timing.LeaveLimit+2*timing.LongestGap
 }
 
 // wentLongAgo reports whether the member is away, and nothing shows that it has had holders since.
@@ -276,7 +283,8 @@ func (n *Node) absences(inMinority bool, now time.Duration) (absences []registry
 		a.doubtDate(outnumbered, isDrained, now)
 		// A node that was stopped has gone by plan, and has taken no holder with it. A drained one still has clients.
 		// But if the others have lost it since, it started again while this node was cut off.
-		unplanned := !m.Stopped && !a.stoppedUnseen() || m.Stopped && a.heardAt != 0 && a.told && a.lostBy > a.absence.By
+		// So it has if they have heard it since.
+		unplanned := a.ranAgain() || !m.Stopped && !a.stoppedUnseen() || m.Stopped && a.heardAt != 0 && a.told && a.lostBy > a.absence.By
 		limit := n.config.Tuning.AwayAfter
 		if m.State == shardmap.Away {
 			limit -= timing.Grace // A far node misses it a little later than the leader, whose mark then decides.

@@ -158,3 +158,44 @@ func TestANodeThatWasCutOffWhileAnotherStoppedHoldsNoLaterLease(t *testing.T) {
 	s.client.Register(billing, "dead", ttl).Must()
 	s.expectGoneAfter(ttl + 2*time.Second)
 }
+
+func TestAHolderKeepsItsLeaseWithANodeThatStartedAgainBehindABrokenLink(t *testing.T) {
+	for name, heard := range map[string]bool{"the writer heard it stop": true, "the writer was told": false} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 5})
+			first, with := s.Writer(0), s.Others(s.Replicas(0)...)[0]
+			if !heard {
+				s.Isolate(first)
+				s.Run(time.Second)
+			}
+			with.Stop()
+			s.Run(timing.LeaveLimit)
+			s.Heal()
+			s.Cut(first, with)
+			s.Run(timing.PartitionSpread + 5*time.Second)
+			with.Start()
+			s.Run(timing.PartitionSpread)
+			s.expect(s.Writer(0) == first, "the writer has changed")
+			machines := s.machines(1, ttl, 0)
+			s.Isolate(with)
+			s.cutMachines(machines, 25*time.Second, s.Others(with)...)
+			s.expectNoExpiry()
+		})
+	}
+}
+
+func TestAHolderKeepsItsLeaseWhenItsNodeRestartsInAPartitionThatAWitnessLeaves(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	side, machines := s.Others(s.Replicas(0)...), s.machines(1, ttl, 0)
+	with := side[0]
+	s.Isolate(side...)
+	machines[0].Cut(s.Others(with)...)
+	s.Run(2 * time.Second)
+	with.Stop()
+	s.Run(timing.LeaveLimit + time.Second)
+	s.Heal()
+	s.Isolate(with)
+	with.Start()
+	s.cutMachines(machines, 25*time.Second)
+	s.expectNoExpiry()
+}
