@@ -17,7 +17,8 @@ import (
 
 func TestOneTokenHoldsOnlySoMuch(t *testing.T) {
 	const connections, subscriptions = 60, guard.MinBytes / 2 / api.SubscriptionBytes
-	c := startSecure(t, localcluster.Config{Args: []string{"--max-connections", "60", "--max-token-memory", fmt.Sprint(guard.MinBytes)}})
+	// Limits are for each node, so the writer must stay, though filling it makes it slow.
+	c := startSecure(t, localcluster.Config{Args: []string{"--suspicion", "2s", "--max-connections", "60", "--max-token-memory", fmt.Sprint(guard.MinBytes)}})
 	greedy, ctx := c.token("greedy", readsAll), deadline(t)
 	open := func() net.Conn {
 		if conn, err := dialTLS(t, c.addrs[0], c.trust()); err == nil && greet(conn, greedy) {
