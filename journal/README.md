@@ -127,6 +127,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-second-slow-node-keeps-its-shards.md](bug-second-slow-node-keeps-its-shards.md): Of two nodes that are slow at once, one keeps its shards though the others have room.
 - [bug-stand-in-for-an-absent-home.md](bug-stand-in-for-an-absent-home.md): A stand-in's log grows beyond its `--max-bytes` while a home is down.
 - [bug-start-grows-with-the-history.md](bug-start-grows-with-the-history.md): A node's restart and its memory grow with the history that it retains.
+- [bug-stop-unseen-by-a-node-that-was-cut-off.md](bug-stop-unseen-by-a-node-that-was-cut-off.md): A node that was cut off while another stopped holds dead leases for `--away-after`.
 - [bug-stopped-watchers-hold-the-room.md](bug-stopped-watchers-hold-the-room.md): gRPC or HTTP watchers that stop reading can hold up their token's other watches and reads for seconds.
 - [bug-strangers-keep-the-dead.md](bug-strangers-keep-the-dead.md): Strangers that keep TLS handshakes waiting keep every tenant's dead leases listed.
 - [bug-subscriptions-on-a-starved-node.md](bug-subscriptions-on-a-starved-node.md): On a machine with no CPU to spare, one token's subscriptions can still cost a node its shards.
@@ -396,7 +397,6 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-stand-in-keeps-trimmed-files.md](bug-stand-in-keeps-trimmed-files.md): A stand-in's few records kept all of its trimmed files, so `--max-bytes` capped nothing.
 - [bug-starved-supervisor.md](bug-starved-supervisor.md): A command with hundreds of busy workers on one CPU could outlast its `--if-absent` lock.
 - [bug-stop-beside-a-full-disk.md](bug-stop-beside-a-full-disk.md): A node that was stopped beside a full disk skipped its handover, and lost the leases' timers.
-- [bug-stop-unseen-by-a-node-that-was-cut-off.md](bug-stop-unseen-by-a-node-that-was-cut-off.md): A node that was cut off while another stopped held dead leases for `--away-after`.
 - [bug-stop-without-room-exited-1.md](bug-stop-without-room-exited-1.md): A node whose disk had no room exited with status 1 on SIGTERM.
 - [bug-stopped-node-ran-again.md](bug-stopped-node-ran-again.md): A node was still taken to be stopped after it had started again, and its holders lost their leases.
 - [bug-stray-comma-published-every-service.md](bug-stray-comma-published-every-service.md): An empty element of `--dns-prefix` published every service.

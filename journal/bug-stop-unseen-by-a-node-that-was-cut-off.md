@@ -1,11 +1,12 @@
-# A node that was cut off while another stopped held dead leases for `--away-after`
+# A node that was cut off while another stopped holds dead leases for `--away-after`
 
-**How it showed.** An independent tester of [an earlier fix](bug-own-absence-taken-for-anothers.md) found it, and that fix caused it. One node of five was cut off, another was stopped cleanly, and the first came back 25 s later. Of 18 holders that died in the next 20 s, 4 were still listed 50 s later, with the warning `absent_node`.
+**Open.**
 
-**Cause.** The first node dated the other's absence at its own return, until somebody told it better. But nobody dated a member that had stopped.
+**How it showed.** An independent tester of [an earlier fix](bug-own-absence-taken-for-anothers.md) found it, and that fix caused it. One node of five was cut off, another was stopped cleanly, and the first came back 25 s later. Of 18 holders that died in the next 20 s, 4 were still listed 50 s later, with the warning `absent_node`. No live lease is lost.
 
-**Fix.** Nodes tell one that has just come back when they heard a member stop. It takes that for a clean stop if it has not heard the member since, and nobody has lost it since (`node/rollcall.go`). The patch is the tester's.
+**Cause.** The first node dates the other's absence at its own return, until somebody tells it better. But nobody dates a member that has stopped.
 
-**Cost.** A new field in the envelope, `Stopped`.
+**What was tried.** Nodes told one that came back when they had heard a member stop, and that case passed. A second tester then lost eight live leases of eight: the member had stopped inside a partition and started again, and the word of a witness ended the majority's hold. Taking that word only at a node that had itself been cut off mended that, and a third tester lost all eight again with one more brief cut.
+That tester offered a third condition, with no time left to attack it. A live lease comes first, so the fix was undone. The earlier fix stays, since the bug that it ended lost live leases.
 
-**Test.** `TestANodeThatWasCutOffWhileAnotherStoppedHoldsNoLaterLease` failed before. The two of the tester's cases that were run again list none.
+**Tests.** `TestANodeThatWasCutOffWhileAnotherStoppedHoldsNoLaterLease` is expected to fail. `TestAHolderKeepsItsLeaseWhenItsNodeRestartsInAPartitionThatAWitnessLeaves` and `TestAHolderKeepsItsLeaseWhenItsNodeStopsInAMinorityAfterTheWriterWasOutnumbered` failed with the two attempts, and guard any other.

@@ -70,6 +70,12 @@ func (d *Detector) Receive(e *peer.Envelope) {
 	}
 }
 
+// ForgetStop keeps this node from telling those that start of a stop that is over.
+func (d *Detector) ForgetStop(id shardmap.NodeID) {
+	d.state(id).stopped = false
+	d.noteChange()
+}
+
 // hear ends a node's silence.
 func (d *Detector) hear(s *state) {
 	if d.beatsFast(s) {

@@ -30,6 +30,8 @@ type attendance struct {
 	stranded registry.Absence
 	// witnessedAt is when another member last said that it has really heard it.
 	witnessedAt time.Duration
+	// witnessedFrom is when that run of such words began, and ranAt the end of the latest that was a long one.
+	witnessedFrom, ranAt time.Duration
 	// lostBy is the latest that another member has lost it, if one has told this node so.
 	lostBy time.Duration
 	told   bool
@@ -37,8 +39,6 @@ type attendance struct {
 	// It moves on while cutOff is set, and counts until a member that knows has told this node.
 	unsureUntil time.Duration
 	cutOff      bool
-	// stoppedAt is the latest that another member has heard it stop, or 0.
-	stoppedAt time.Duration
 	// steadySince is when it was last out of reach, or was first heard in this boot.
 	steadySince time.Duration
 	boot        shardmap.Boot
@@ -77,7 +77,7 @@ func (n *Node) notePresent(e *peer.Envelope) {
 	}
 	for _, id := range e.Hears {
 		if heard := n.doubts.roll[id]; heard != nil {
-			heard.witnessedAt = a.heardAt
+			heard.noteWitness(a.heardAt)
 		}
 	}
 	for _, lost := range e.Lost {
@@ -91,13 +91,19 @@ func (n *Node) notePresent(e *peer.Envelope) {
 			gone.noteLost(a.heardAt - lost.For)
 		}
 	}
-	for _, stopped := range e.Stopped {
-		if gone := n.doubts.roll[stopped.Node]; gone != nil {
-			gone.stoppedAt = max(gone.stoppedAt, a.heardAt-stopped.For)
-		}
-	}
 	if e.RollCall {
 		n.host.To(e.From.Addr, peer.Control).Present = true
+	}
+}
+
+// noteWitness doesn't take a short run of words for a sign of life: a witness that was paused reads old envelopes.
+func (a *attendance) noteWitness(now time.Duration) {
+	if a.witnessedAt == 0 || now-a.witnessedAt > timing.ChannelSilence {
+		a.witnessedFrom = now
+	}
+	a.witnessedAt = now
+	if now-a.witnessedFrom > timing.ChannelSilence {
+		a.ranAt = now
 	}
 }
 
@@ -167,15 +173,12 @@ func (n *Node) reportHeard(now time.Duration) {
 // reportLost dates the absences for members that have just started or come back, which would take them all to be new.
 // If this node can only guess too, it first leaves the others time to say.
 func (n *Node) reportLost(now time.Duration) {
-	var lost, lostOrLater, stopped []peer.Lost
+	var lost, lostOrLater []peer.Lost
 	view := n.detector.View()
 	for i := range view.Members {
 		m := &view.Members[i]
 		a := n.attendanceOf(m.ID)
-		if a.absence.By != 0 && m.Stopped && a.heardAt != 0 {
-			stopped = append(stopped, peer.Lost{Node: m.ID, For: now - a.heardAt})
-		}
-		if a.absence.By == 0 || m.Stopped || a.stoppedUnseen() || a.wentLongAgo(m) || a.isGuessed() && now-a.absence.By < timing.PartitionSpread {
+		if a.absence.By == 0 || m.Stopped || a.wentLongAgo(m) || a.isGuessed() && now-a.absence.By < timing.PartitionSpread {
 			continue
 		}
 		list, by := &lost, a.dated(drained(n.host.Map, m.Member)).By
@@ -190,9 +193,9 @@ func (n *Node) reportLost(now time.Duration) {
 		*list = append(*list, peer.Lost{Node: m.ID, For: now - by})
 	}
 	for _, m := range n.host.Map.Members {
-		if a := n.attendanceOf(m.ID); len(lost)+len(lostOrLater)+len(stopped) > 0 && m.ID != n.host.ID() && a.wasInReach && now-a.steadySince < timing.PartitionSpread {
+		if a := n.attendanceOf(m.ID); len(lost)+len(lostOrLater) > 0 && m.ID != n.host.ID() && a.wasInReach && now-a.steadySince < timing.PartitionSpread {
 			e := n.host.To(m.Addr, peer.Control)
-			e.Lost, e.LostOrLater, e.Stopped = lost, lostOrLater, stopped
+			e.Lost, e.LostOrLater = lost, lostOrLater
 		}
 	}
 }
@@ -200,17 +203,10 @@ func (n *Node) reportLost(now time.Duration) {
 // isGuessed reports whether the member went before this node started, and nobody has said when.
 func (a *attendance) isGuessed() bool { return a.heardAt == 0 && !a.told }
 
-// stoppedUnseen reports whether the member stopped after this node last heard it, and nobody has lost it since.
-// The slack is for a word that was long on its way. It counts only if this node was the one that was cut off:
-// otherwise the member went before it stopped, and may have taken holders with it.
-func (a *attendance) stoppedUnseen() bool {
-	return a.heardAt != 0 && a.unsureUntil != 0 && a.stoppedAt > a.heardAt+timing.LongestGap && (!a.told || a.lostBy < a.stoppedAt)
-}
-
 // ranAgain reports whether others have heard the member well after any stop that this node knows of.
 // It may take LeaveLimit to stop, and they go on saying so for LongestGap after its last word.
 func (a *attendance) ranAgain() bool {
-	return a.witnessedAt > max(a.heardAt, a.stoppedAt)+timing.LeaveLimit+2*timing.LongestGap
+	return a.ranAt > a.heardAt+timing.LeaveLimit+2*timing.LongestGap
 }
 
 // wentLongAgo reports whether the member is away, and nothing shows that it has had holders since.
@@ -281,10 +277,13 @@ func (n *Node) absences(inMinority bool, now time.Duration) (absences []registry
 		m := &view.Members[i]
 		a, isDrained := n.attendanceOf(m.ID), drained(n.host.Map, m.Member)
 		a.doubtDate(outnumbered, isDrained, now)
+		if m.Stopped && a.ranAgain() {
+			n.detector.ForgetStop(m.ID)
+		}
 		// A node that was stopped has gone by plan, and has taken no holder with it. A drained one still has clients.
 		// But if the others have lost it since, it started again while this node was cut off.
 		// So it has if they have heard it since.
-		unplanned := a.ranAgain() || !m.Stopped && !a.stoppedUnseen() || m.Stopped && a.heardAt != 0 && a.told && a.lostBy > a.absence.By
+		unplanned := !m.Stopped || a.ranAgain() || a.heardAt != 0 && a.told && a.lostBy > a.absence.By
 		limit := n.config.Tuning.AwayAfter
 		if m.State == shardmap.Away {
 			limit -= timing.Grace // A far node misses it a little later than the leader, whose mark then decides.

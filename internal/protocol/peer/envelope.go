@@ -92,8 +92,6 @@ type Envelope struct {
 	// LostOrLater has those that the sender lost as it was cut off itself, so that they may have gone later.
 	Lost        []Lost `cbor:"197,keyasint,omitempty"`
 	LostOrLater []Lost `cbor:"207,keyasint,omitempty"`
-	// Stopped has members that the sender heard stop, and how long ago.
-	Stopped []Lost `cbor:"208,keyasint,omitempty"`
 	// RenewalsStuck says that the sender has renewals for the receiver, and no way to forward them.
 	// StuckFor asks the receiver to say so to members that the sender can't reach.
 	RenewalsStuck bool              `cbor:"59,keyasint,omitempty"`

@@ -147,7 +147,10 @@ func TestANodeThatWasPausedWhileAnotherDiedHoldsNoLaterLease(t *testing.T) {
 }
 
 func TestANodeThatWasCutOffWhileAnotherStoppedHoldsNoLaterLease(t *testing.T) {
-	s := begin(t, sim.Config{Nodes: 5})
+	if knownbug.Expect(t, "stop-unseen-by-a-node-that-was-cut-off", "the dead lease is still listed") {
+		return
+	}
+	s := newStory(t, sim.Config{Nodes: 5})
 	first, gone := s.Writer(0), s.Others(s.Replicas(0)...)[0]
 	s.Isolate(first)
 	s.Run(time.Second)
@@ -196,6 +199,49 @@ func TestAHolderKeepsItsLeaseWhenItsNodeRestartsInAPartitionThatAWitnessLeaves(t
 	s.Heal()
 	s.Isolate(with)
 	with.Start()
+	s.cutMachines(machines, 25*time.Second)
+	s.expectNoExpiry()
+}
+
+func TestAHolderKeepsItsLeaseWhenItsNodeStopsInAMinorityAfterTheWriterWasOutnumbered(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	s.Run(timing.PartitionSpread)
+	side, machines := s.Others(s.Replicas(0)...), s.machines(1, ttl, 0)
+	with, rest := side[0], s.Others(side...)
+	s.Isolate(side...)
+	machines[0].Cut(s.Others(with)...)
+	s.Run(2 * time.Second)
+	s.Isolate(rest[0])
+	s.Run(2 * time.Second)
+	s.Mend(rest[0], rest[1])
+	s.Mend(rest[0], rest[2])
+	with.Stop()
+	s.Run(timing.LeaveLimit + time.Second)
+	s.Heal()
+	s.Isolate(with)
+	with.Start()
+	s.cutMachines(machines, 25*time.Second)
+	s.expectNoExpiry()
+}
+
+func TestNodesThatStartAreNotToldOfAStopThatIsOver(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	idle := s.Others(s.Replicas(0)...)
+	with := idle[0]
+	with.Stop()
+	s.Run(timing.LeaveLimit)
+	s.Cut(idle[1], with)
+	with.Start()
+	s.Run(timing.PartitionSpread)
+	machines := s.machines(1, ttl, 0)
+	s.Isolate(with)
+	machines[0].Cut(s.Others(with)...)
+	for _, n := range s.Others(idle...) {
+		n.Stop()
+		s.Run(timing.LeaveLimit)
+		n.Start()
+		s.Run(2 * time.Second)
+	}
 	s.cutMachines(machines, 25*time.Second)
 	s.expectNoExpiry()
 }
