@@ -405,6 +405,7 @@ These were found at ad4b8b0 or later. Each entry says how the bug showed, its ca
 - [bug-supervisor-short-of-descriptors-or-ports.md](bug-supervisor-short-of-descriptors-or-ports.md): A lock's supervisor ran out of descriptors or ports and stopped a healthy command, and had too few tripwires.
 - [bug-tenants-cursors-spoiled-a-restore.md](bug-tenants-cursors-spoiled-a-restore.md): One tenant's saved cursors made every restore with a token fail.
 - [bug-test-block-not-private.md](bug-test-block-not-private.md): The file that times an idle disk was not private.
+- [bug-test-of-limits-assumed-one-writer.md](bug-test-of-limits-assumed-one-writer.md): A test of one node's limits failed when its shard moved.
 - [bug-test-took-retry-for-a-refusal.md](bug-test-took-retry-for-a-refusal.md): A test of budgets took "try again" for a refusal.
 - [bug-thaw-held-unrelated-leases.md](bug-thaw-held-unrelated-leases.md): A node that thawed made writers hold leases that had nothing to do with it.
 - [bug-the-dead-listed-without-a-warning.md](bug-the-dead-listed-without-a-warning.md): Dead instances were listed long after their TTL, without `expiry_held`.

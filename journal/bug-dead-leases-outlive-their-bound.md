@@ -11,4 +11,6 @@
 | The TTL is over half an hour. | The writer's clock may be fast by a thousandth, which is then over 2 s. Without that margin a lease could end early (34). | `TestADeadLeaseWithATTLOfAnHourGoesOnTime` |
 | The writer is in a minority, or overloaded, for longer than `--away-after`. | That limit [ended live leases](bug-expiry-without-proof.md) while the writer knew that it couldn't hear them (36). | `TestADeadLeaseGoesAfterAwayAfterThoughItsWriterIsInAMinority` |
 
+Nodes that keep stalling for over 300 ms, as on a starved machine, are a mild form of the fourth. Each stall holds the leases that are silent then, and gives them a grace of their TTL. If leases keep dying, some lease is always late, and `status --check` fails until the stalls end.
+
 **What was tried.** The fourth once had that limit. No new code was tried: a right answer and a live lease come before promptness.

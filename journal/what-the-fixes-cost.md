@@ -3,9 +3,37 @@
 `tideline bench` ran ad4b8b0 and a later commit in turn, three times each, on one 32-thread virtual machine that ran nothing else.
 In both series, all twelve runs acknowledged every append, broke no promise and lost no live lease.
 
-## The latest series
+## The last series
 
-The program has changed since only in what a node does after a freeze, a crash or a partition.
+The program has changed since only in which leases it holds after a clean stop.
+
+| failover.json | ad4b8b0 | 5cd3d0b |
+| --- | --- | --- |
+| longest append wait, ms: a silent node | 328, 156, 194 | 257, 187, 178 |
+| the leader frozen | 410, 170, 167 | 192, 187, 173 |
+| SIGKILL | 161, 139, 150 | 173, 140, 128 |
+| SIGTERM | 113, 82, 89 | **129, 108, 121** |
+| calm p99, ms | 66, 30, 33 | 36, 38, 29 |
+| server cores | 10.13, 10.00, 10.16 | **10.29, 10.30, 10.30** |
+| server memory, MB | 4,249, 4,901, 5,078 | 4,243, 4,229, 4,405 |
+| latest expiry when calm, ms after the TTL | 344, 231, 183 | 163, 298, 141 |
+| latest expiry at any time, s | 10.4, 10.3, 10.3 | **22.2, 22.1, 22.1** |
+| waiting for the host's CPU, s | 236, 5, 10 | 63, 4, 9 |
+
+That is 2% more CPU, about 25 ms more at a clean stop, and dead leases that go 12 s later beside a fault. The host withheld CPU in the first pair.
+
+| harborline.json | ad4b8b0 | d396ded |
+| --- | --- | --- |
+| longest append wait, ms | 151, 138, 142 | 130, 125, 156 |
+| p99, ms | 34, 38, 33 | 26, 28, 30 |
+| server cores | 10.35, 9.96, 10.19 | 10.04, 10.13, 10.25 |
+| server memory, MB | 2,880, 2,874, 2,884 | **2,945, 2,944, 2,948** |
+| latest expiry, ms after the TTL | 240, 150, 144 | 140, 142, 150 |
+| waiting for the host's CPU, s | 28, 55, 20 | 4, 22, 5 |
+
+That is 2% more memory. The long waits of the next series did not come back. This time the host withheld more CPU from ad4b8b0.
+
+## The series at e55a62a
 
 | failover.json | ad4b8b0 | e55a62a |
 | --- | --- | --- |
