@@ -89,13 +89,13 @@ A fourth independent check ran at cded68c, 8618423 and e55a62a. The first two ha
 | e55a62a | 20 passed | Calm, repair and the herd, by promise 40. |
 
 No schedule lost an acknowledged write, gave a wrong read or watch, or ended a lease early. The failures of promise 40 fit [the hold in a new cluster](bug-new-rate-of-silence-is-held.md), and the checker's test of itself passed only at cded68c, since it begins with the calm schedule.
-At e55a62a one of three new random seeds ended with 21 dead leases listed, during a hold for `mass_silence` that followed restarts. That fits [a known bug](bug-new-rate-of-silence-is-held.md): its last fault was a power cut of all nodes, and it ended about 20 s later. In the simulator, 21 leases that are abandoned before such a cut go 41 s after the nodes start, and nine go within 15 s. At 8618423, status didn't pass within three minutes in two schedules with TLS, for `absent_node`. That was not traced further.
+At e55a62a one of three new random seeds ended with 21 dead leases listed, during a hold for `mass_silence` that followed restarts. That fits [a known bug](bug-new-rate-of-silence-is-held.md): its last fault was a power cut of all nodes, and it ended about 20 s later. In the simulator, 21 leases that are abandoned before such a cut go 41 s after the nodes start, and nine go within 15 s. At 8618423, status didn't pass within three minutes in two schedules with TLS, for `absent_node`. That is explained [below](#the-fifth-check).
 
 At cded68c the check found [slow progress marks](bug-marks-slow-after-a-crowd-left.md) (32), [a resent append that was "unknown" at once](bug-resent-append-unknown-on-a-full-disk.md) (10) and [a file's mode](bug-test-block-not-private.md) (74), which are fixed. Its cases for known issues broke promises 3, 37, 40, 43, 44, 47, 49, 62, 66, 68 and 73, and a rack of under ten clients lost its leases.
 It didn't stage jumps of the clock, delay or Harborline's whole load.
 
 Beside it, five independent testers attacked the core, the clients, the registry and the operator's tools, and nine more attacked the fixes. Each of the nine found a bug, and most found one that a fix had caused. The entries say who found what.
-The ninth took the last four fixes, and found that two lost live leases. [One was undone](bug-long-leases-keep-a-dead-crowd.md), and [the other](bug-abandoned-update.md) has that tester's patch, which nobody has attacked. The schedules did not run after e55a62a.
+The ninth took the last four fixes, and found that two lost live leases. [One was undone](bug-long-leases-keep-a-dead-crowd.md), and [the other](bug-abandoned-update.md) has that tester's patch. At d968e17, 19 schedules passed, and calm, trim, repair and the herd failed promise 40.
 It also saw two things that were traced later. With `--away-after 40s`, a partition that moves still lost all eight leases in 2 of 11 runs, which is [fixed](bug-own-absence-taken-for-anothers.md). And after one node's pause of 30 s, in which another died, one or two dead leases were held for over 40 s, which is [open](bug-pause-renews-an-absence.md).
 
 `TestAFullNodeTakesRoomBackFromForwardedWatches` failed once under the race detector on a crowded machine: a forwarder ended 984 subscriptions for a reason that the test didn't print. It passed 72 more runs. Of 20 with pauses of the nodes added, three failed at a later step, and none in that way. The likely cause was [a slow dial](bug-slow-dial-broke-a-new-channel.md).

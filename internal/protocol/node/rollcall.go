@@ -32,6 +32,8 @@ type attendance struct {
 	witnessedAt time.Duration
 	// witnessedFrom is when that run of such words began, and ranAt the end of the latest that was a long one.
 	witnessedFrom, ranAt time.Duration
+	// stopOver is set if only others' words show that it ran after its stop. They know better when it went.
+	stopOver bool
 	// lostBy is the latest that another member has lost it, if one has told this node so.
 	lostBy time.Duration
 	told   bool
@@ -60,7 +62,7 @@ func (n *Node) attendanceOf(id shardmap.NodeID) *attendance {
 // notePresent takes any envelope from a member.
 func (n *Node) notePresent(e *peer.Envelope) {
 	a := n.attendanceOf(e.From.Node)
-	a.heardAt, a.askedAt = n.host.Now(), 0
+	a.heardAt, a.askedAt, a.stopOver = n.host.Now(), 0, false
 	if e.Thawing {
 		a.thawedAt = a.heardAt + timing.LongestGap
 	}
@@ -178,7 +180,7 @@ func (n *Node) reportLost(now time.Duration) {
 	for i := range view.Members {
 		m := &view.Members[i]
 		a := n.attendanceOf(m.ID)
-		if a.absence.By == 0 || m.Stopped || a.wentLongAgo(m) || a.isGuessed() && now-a.absence.By < timing.PartitionSpread {
+		if a.absence.By == 0 || m.Stopped || a.stopOver || a.wentLongAgo(m) || a.isGuessed() && now-a.absence.By < timing.PartitionSpread {
 			continue
 		}
 		list, by := &lost, a.dated(drained(n.host.Map, m.Member)).By
@@ -277,13 +279,14 @@ func (n *Node) absences(inMinority bool, now time.Duration) (absences []registry
 		m := &view.Members[i]
 		a, isDrained := n.attendanceOf(m.ID), drained(n.host.Map, m.Member)
 		a.doubtDate(outnumbered, isDrained, now)
-		if m.Stopped && a.ranAgain() {
-			n.detector.ForgetStop(m.ID)
-		}
 		// A node that was stopped has gone by plan, and has taken no holder with it. A drained one still has clients.
 		// But if the others have lost it since, it started again while this node was cut off.
 		// So it has if they have heard it since.
 		unplanned := !m.Stopped || a.ranAgain() || a.heardAt != 0 && a.told && a.lostBy > a.absence.By
+		if m.Stopped && a.absence.By != 0 && unplanned {
+			n.detector.ForgetStop(m.ID)
+			a.stopOver = true
+		}
 		limit := n.config.Tuning.AwayAfter
 		if m.State == shardmap.Away {
 			limit -= timing.Grace // A far node misses it a little later than the leader, whose mark then decides.

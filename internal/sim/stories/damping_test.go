@@ -122,11 +122,15 @@ func TestAFewRequestsMoveNoWriter(t *testing.T) {
 	atMost(s, "epochs", s.epochsIn(45*time.Second), 0)
 }
 
+// One seed's noise may be too faint to move any writer, whatever the limits.
 func TestNoiseInAnEvenLoadMovesFewWriters(t *testing.T) {
-	s := begin(t, sim.Config{Shards: 90})
-	s.WaivePromises()
-	s.Every(25*time.Millisecond, func() { s.burst(record.ShardID(s.Rand.IntN(90))) })
-	atMost(s, "epochs", s.epochsIn(time.Minute), 0)
+	t.Parallel()
+	for next := range uint64(2) {
+		s := newStory(t, sim.Config{Shards: 90, Seed: *seed + next})
+		s.WaivePromises()
+		s.Every(25*time.Millisecond, func() { s.burst(record.ShardID(s.Rand.IntN(90))) })
+		atMost(s, "epochs", s.epochsIn(time.Minute), 0)
+	}
 }
 
 func TestWritersDoNotChaseALoadThatKeepsShifting(t *testing.T) {

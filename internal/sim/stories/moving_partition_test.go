@@ -245,3 +245,51 @@ func TestNodesThatStartAreNotToldOfAStopThatIsOver(t *testing.T) {
 	s.cutMachines(machines, 25*time.Second)
 	s.expectNoExpiry()
 }
+
+func TestNodesThatStartAreNotToldOfAStopThatEndedWhileItsWitnessWasCutOff(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	s.Run(timing.PartitionSpread)
+	idle := s.Others(s.Replicas(0)...)
+	with := idle[0]
+	with.Stop()
+	s.Run(timing.LeaveLimit)
+	s.Isolate(idle[1])
+	with.Start()
+	s.Run(timing.PartitionSpread)
+	machines := s.machines(1, ttl, 0)
+	s.Heal()
+	s.Isolate(with)
+	machines[0].Cut(s.Others(with)...)
+	s.Run(2 * time.Second)
+	for _, n := range s.Others(idle...) {
+		n.Stop()
+		s.Run(timing.LeaveLimit)
+		n.Start()
+		s.Run(2 * time.Second)
+	}
+	s.cutMachines(machines, 25*time.Second)
+	s.expectNoExpiry()
+}
+
+// It missed the rest of that member's life, so its date would end the holds of a node that knows no better.
+func TestANodeThatHasForgottenAStopDatesNoAbsenceByIt(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	s.Run(timing.PartitionSpread)
+	first, idle := s.Writer(0), s.Others(s.Replicas(0)...)
+	with := idle[0]
+	with.Stop()
+	s.Run(timing.LeaveLimit)
+	s.Cut(idle[1], with)
+	with.Start()
+	s.Run(timing.PartitionSpread)
+	s.Isolate(first)
+	s.Run(time.Second)
+	with.Stop()
+	s.Run(timing.PartitionSpread + 3*time.Second)
+	s.Heal()
+	s.Isolate(with)
+	s.until(func() bool { return s.Writer(0) == first })
+	with.Start()
+	s.cutMachines(s.machines(1, ttl, 0), 25*time.Second, s.Others(with)...)
+	s.expectNoExpiry()
+}
