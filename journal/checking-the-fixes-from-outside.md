@@ -99,3 +99,32 @@ The ninth took the last four fixes, and found that two lost live leases. [One wa
 It also saw two things that were traced later. With `--away-after 40s`, a partition that moves still lost all eight leases in 2 of 11 runs, which is [fixed](bug-own-absence-taken-for-anothers.md). And after one node's pause of 30 s, in which another died, one or two dead leases were held for over 40 s, which is [open](bug-pause-renews-an-absence.md).
 
 `TestAFullNodeTakesRoomBackFromForwardedWatches` failed once under the race detector on a crowded machine: a forwarder ended 984 subscriptions for a reason that the test didn't print. It passed 72 more runs. Of 20 with pauses of the nodes added, three failed at a later step, and none in that way. The likely cause was [a slow dial](bug-slow-dial-broke-a-new-channel.md).
+
+## The fifth check
+
+A fifth independent check went through the list line by line at a8449b4, with a shorter pass at 0509e5c. It added delay, reordering and repeats of packets. For twelve minutes the host withheld 40 to 50% of the CPU, and ten runs then failed to heal. It covered their faults with a lighter load.
+
+| result | promises |
+| --- | --- |
+| broken, by known issues | 3, 37, 40, 43, 44, 47, 49, 51, 58, 62, 66, 68, 73 |
+| broken, and since fixed | 67 |
+| partly checked | 56, at a tenth of the load |
+| held | the other 59. It didn't stage every known issue, and our own tests also break 17, 18, 30, 32, 36, 38, 54 and 63 |
+
+We then ran all 23 schedules again, at c55f42d and b3fd9be, at load averages of 90 to 220. None lost an acknowledged write, gave a wrong read or watch, or ended a lease early.
+
+- Calm, repair and the herd failed promise 40, which fits [the hold in a new cluster](bug-new-rate-of-silence-is-held.md).
+- At c55f42d, the schedule of processes had one lease go 5 s late in a rolling restart, during a hold, and one append wait 5.2 s at a throttled node. Neither was traced further. It passed at b3fd9be.
+- The other 19 passed, as did three new seeds, the commands, the budgets and the checker's test of itself.
+- With TLS, status didn't pass within three minutes in three runs of four, for `absent_node`. In the two whose logs we read, the nodes [kept stalling](bug-dead-leases-outlive-their-bound.md), which fits. No long run with TLS had a quiet machine, so another cause is not ruled out.
+
+Beside it, three independent testers attacked the core, the clients and the operator's tools, and eight more attacked the fixes. Seven of the eight found a bug. The last commit to the program, [a tester's patch](bug-stopped-node-ran-again.md), came after all of this.
+
+| long run | commit | result |
+| --- | --- | --- |
+| `make model` | a8449b4; the models have not changed since | All 91 searches as expected. |
+| `make heuristics` | a8449b4 | All but `balance-hysteresis`, whose test had come to pass without it. That test now plays two seeds, and catches it. |
+| New seeds | 92765ad | 20,000 passed. |
+| `make chaos`, 30 minutes | 92765ad | 24 seeds passed. |
+| `make audit`, with each flag | d396ded | All five passed. |
+| `make audit`, two runs at a load average of up to 470 | a8449b4 | Both failed to heal. One lost a lease of 1 s before its registration was answered. In the other, writes ended 16 s after they were sent, and [the checker was wrong](bug-audit-blames-a-watcher-before-a-loss.md) about D8. |

@@ -1,7 +1,7 @@
 # What the fixes since ad4b8b0 cost at Harborline's load
 
 `tideline bench` ran ad4b8b0 and a later commit in turn, three times each, on one 32-thread virtual machine that ran nothing else.
-In both series, all twelve runs acknowledged every append, broke no promise and lost no live lease.
+In each series, all twelve runs acknowledged every append, broke no promise and lost no live lease.
 
 ## The last series
 
