@@ -27,7 +27,7 @@ test-tools:
 # detector, which needs a C compiler. By default that is every package but two. The
 # simulator has one goroutine. The bench's tests hold it to a schedule, which a
 # process that is several times slower can't keep.
-PACKAGES ?= $(shell go list ./... | grep -Ev '/internal/(sim(/.*)?|bench)$$')
+PACKAGES ?= $(shell go list ./... | grep -Ev '/lab/(sim(/.*)?|bench)$$')
 race:
 	@test/race.sh -timeout 30m $(PACKAGES)
 
@@ -40,22 +40,22 @@ fuzz:
 # sim plays SEEDS new random scenarios, or replays one SEED with a trace.
 SEEDS ?= 10000
 sim:
-	go run ./cmd/tideline-sim $(if $(SEED),-seed $(SEED),-seeds $(SEEDS))
+	go run ./lab/cmd/tideline-sim $(if $(SEED),-seed $(SEED),-seeds $(SEEDS))
 
 # sim-long plays HOURS of steady load with occasional faults, and wants nothing to
 # grow. sim-flap has one node fail every ten seconds, and wants the map to stay small.
 HOURS ?= 4
 sim-long:
-	go run ./cmd/tideline-sim -long $(HOURS)h $(if $(SEED),-seed $(SEED))
+	go run ./lab/cmd/tideline-sim -long $(HOURS)h $(if $(SEED),-seed $(SEED))
 
 sim-flap:
-	go run ./cmd/tideline-sim -flap $(HOURS)h $(if $(SEED),-seed $(SEED))
+	go run ./lab/cmd/tideline-sim -flap $(HOURS)h $(if $(SEED),-seed $(SEED))
 
 # sim-noisy has every node stall now and then for HOURS, and wants the shards to keep
 # their replicas and zones, the map to stay small, and a real crash to be cheap afterwards.
 sim-noisy: HOURS = 1
 sim-noisy:
-	go run ./cmd/tideline-sim -noisy $(HOURS)h $(if $(SEED),-seed $(SEED))
+	go run ./lab/cmd/tideline-sim -noisy $(HOURS)h $(if $(SEED),-seed $(SEED))
 
 # sim-cuts cuts the links of NODES for good, in each of PATTERNS ways. It wants the shards that
 # can to serve, and their epochs to come to rest. LANES=bulk, for one, cuts only that lane.
@@ -63,28 +63,28 @@ NODES ?= 4
 PATTERNS ?= 4096
 LANES ?= all
 sim-cuts:
-	go test -count=1 -timeout 0 ./internal/sim/stories -run UnderAnyLastingCuts -cuts.nodes $(NODES) -cuts.patterns $(PATTERNS) -cuts.lanes $(LANES) $(if $(SEED),-seed $(SEED))
+	go test -count=1 -timeout 0 ./lab/sim/stories -run UnderAnyLastingCuts -cuts.nodes $(NODES) -cuts.patterns $(PATTERNS) -cuts.lanes $(LANES) $(if $(SEED),-seed $(SEED))
 
 # sweep plays each cell whose name matches CELLS with the default settings and with a
 # control that reacts only to a second of silence, and wants the default to be no worse.
 CELLS ?= .
 sweep:
-	go run ./cmd/tideline-sim -sweep '$(CELLS)' $(if $(SEED),-seed $(SEED))
+	go run ./lab/cmd/tideline-sim -sweep '$(CELLS)' $(if $(SEED),-seed $(SEED))
 
 # sim-mutants breaks each rule of the protocol in turn, and wants a seed or a story to fail.
 RULES ?= .*
 sim-mutants:
-	go run ./cmd/tideline-sim -mutants '$(RULES)' -seeds $(SEEDS)
+	go run ./lab/cmd/tideline-sim -mutants '$(RULES)' -seeds $(SEEDS)
 
 # heuristics switches off each heuristic whose name matches NAMES, and wants its test to fail.
 NAMES ?= .*
 heuristics:
-	go run ./cmd/tideline-sim -heuristics '$(NAMES)'
+	go run ./lab/cmd/tideline-sim -heuristics '$(NAMES)'
 
 # model visits every state of small models of the protocol, in each search whose name matches SEARCHES.
 SEARCHES ?= .*
 model:
-	go run ./cmd/tideline-model '$(SEARCHES)'
+	go run ./lab/cmd/tideline-model '$(SEARCHES)'
 
 # demo freezes a writer of a real cluster under a small load, and checks every promise.
 demo: build
@@ -95,17 +95,17 @@ demo: build
 FOR ?= 5m
 PARALLEL ?= 1
 chaos: build
-	go run ./test/chaos -for $(FOR) -parallel $(PARALLEL) $(if $(SEED),-seed $(SEED))
+	go run ./lab/chaos -for $(FOR) -parallel $(PARALLEL) $(if $(SEED),-seed $(SEED))
 
 # audit checks the promises from outside, on real processes that suffer each kind
-# of fault once, in an order that SEED decides, then lose two disks. See audit/README.md.
+# of fault once, in an order that SEED decides, then lose two disks. See lab/audit/README.md.
 audit: build
-	go run ./audit run -binary bin/tideline $(if $(SEED),-seed $(SEED))
-	go run ./audit run -binary bin/tideline -loss $(if $(SEED),-seed $(SEED))
+	go run ./lab/audit run -binary bin/tideline $(if $(SEED),-seed $(SEED))
+	go run ./lab/audit run -binary bin/tideline -loss $(if $(SEED),-seed $(SEED))
 
-# measure times WHAT no workload can: lone, callers, idle, churn, history, epochs or checkpoint. See test/measure.
+# measure times WHAT no workload can: lone, callers, idle, churn, history, epochs or checkpoint. See lab/measure.
 measure: build
-	go run ./test/measure $(if $(GB),-gb $(GB)) $(WHAT)
+	go run ./lab/measure $(if $(GB),-gb $(GB)) $(WHAT)
 
 # nosync shows that a build which skips fsync fails the power cut test.
 # That build loses acknowledged writes, so it exists only here: run this after changing how

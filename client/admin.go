@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 const (
@@ -156,10 +156,10 @@ func (c *Client) AcceptLoss(ctx context.Context, losses []*api.Loss, options Los
 	for err == nil && ctx.Err() == nil {
 		// Only a node that sees a loss proposes it, but any can tell that the map has it.
 		results, err := c.ask(ctx, deadline, c.nodes(), accept)
-		if err != nil || slices.ContainsFunc(results, func(r session.Result) bool { return r.Err == nil }) {
+		if err != nil || slices.ContainsFunc(results, func(r clientcore.Result) bool { return r.Err == nil }) {
 			return err
 		}
-		if i := slices.IndexFunc(results, func(r session.Result) bool { return errors.Is(r.Err, ErrDenied) }); i >= 0 {
+		if i := slices.IndexFunc(results, func(r clientcore.Result) bool { return errors.Is(r.Err, ErrDenied) }); i >= 0 {
 			return results[i].Err
 		}
 		select {
@@ -167,7 +167,7 @@ func (c *Client) AcceptLoss(ctx context.Context, losses []*api.Loss, options Los
 		case <-ctx.Done():
 		}
 	}
-	return &session.Error{Outcome: ErrOutcomeUnknown, Cause: cmp.Or(ctx.Err(), err), Detail: "the cluster has not agreed to every loss; see its status"}
+	return &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: cmp.Or(ctx.Err(), err), Detail: "the cluster has not agreed to every loss; see its status"}
 }
 
 // clockSlack is how far clocks may differ. It also covers the time that a status takes.
@@ -261,7 +261,7 @@ func (c *Client) propose(ctx context.Context, addr string, change *api.Admin, ma
 			return err
 		}
 	}
-	return &session.Error{Outcome: ErrOutcomeUnknown, Cause: ctx.Err(), Detail: "the cluster has not agreed to the change; see its status"}
+	return &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: ctx.Err(), Detail: "the cluster has not agreed to the change; see its status"}
 }
 
 func findMember(members []*api.MemberStatus, addr string) *api.MemberStatus {
@@ -286,14 +286,14 @@ func (c *Client) nodesAndSeeds() []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.session.Nodes(), c.session.Seeds()))))
 }
 
-func (c *Client) ask(ctx context.Context, deadline time.Duration, addrs []string, a *api.Admin) ([]session.Result, error) {
+func (c *Client) ask(ctx context.Context, deadline time.Duration, addrs []string, a *api.Admin) ([]clientcore.Result, error) {
 	deadline = min(deadline, c.now()+adminTimeout)
-	return c.awaitAll(ctx, len(addrs), func(i int, done func(session.Result)) session.Op {
+	return c.awaitAll(ctx, len(addrs), func(i int, done func(clientcore.Result)) clientcore.Op {
 		return c.session.Admin(addrs[i], a, deadline, done)
 	})
 }
 
-func (c *Client) askOne(ctx context.Context, deadline time.Duration, addr string, a *api.Admin) session.Result {
+func (c *Client) askOne(ctx context.Context, deadline time.Duration, addr string, a *api.Admin) clientcore.Result {
 	deadline = min(deadline, c.now()+adminTimeout)
-	return c.await(ctx, func(done func(session.Result)) session.Op { return c.session.Admin(addr, a, deadline, done) })
+	return c.await(ctx, func(done func(clientcore.Result)) clientcore.Op { return c.session.Admin(addr, a, deadline, done) })
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 func TestStatusFindsEveryMemberFromOneAddress(t *testing.T) {
@@ -129,7 +129,7 @@ func TestOnlyACurrentMapShowsThatAMemberWasDrainedOrRemoved(t *testing.T) {
 		{api.Code_INVALID, 6, nil},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			admin := must(client.NewLocal(client.Config{Addrs: []string{"old:1"}}, func() session.LocalConn {
+			admin := must(client.NewLocal(client.Config{Addrs: []string{"old:1"}}, func() clientcore.LocalConn {
 				return &laggard{forwarder{answers: make(chan *api.Response, 16)}, c.refusal, c.mapVersion}
 			}))
 			defer admin.Close()

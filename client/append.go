@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // An Ack says where a write is stored. It is on the disks of two nodes, and keeps
@@ -134,10 +134,10 @@ type admitted struct {
 	weight   int64
 	deadline time.Duration
 	done     func(Ack, error)
-	result   session.Result
+	result   clientcore.Result
 }
 
-func (a *admitted) finish(r session.Result) {
+func (a *admitted) finish(r clientcore.Result) {
 	a.result = r
 	a.client.callbacks = append(a.client.callbacks, a)
 }
@@ -176,7 +176,7 @@ func (c *Client) admit(ctx context.Context, stream string, o AppendOptions, even
 		ctx, cancel := c.until(ctx, deadline)
 		defer cancel()
 		if err := c.pending.Acquire(ctx, a.weight); err != nil {
-			return nil, &session.Error{Cause: err, Detail: "too many earlier appends are unanswered"}
+			return nil, &clientcore.Error{Cause: err, Detail: "too many earlier appends are unanswered"}
 		}
 	}
 	a.write.Name, a.write.Events = stream, a.single[:0]
@@ -199,11 +199,11 @@ func weigh(events [][]byte) int {
 	return weight
 }
 
-func (c *Client) write(ctx context.Context, w *api.Write, deadline time.Duration) session.Result {
+func (c *Client) write(ctx context.Context, w *api.Write, deadline time.Duration) clientcore.Result {
 	if err := c.lockToWrite(w); err != nil {
-		return session.Result{Err: err}
+		return clientcore.Result{Err: err}
 	}
-	return c.unlockAndAwait(ctx, func(done func(session.Result)) session.Op { return c.session.Write(w, deadline, done) })
+	return c.unlockAndAwait(ctx, func(done func(clientcore.Result)) clientcore.Op { return c.session.Write(w, deadline, done) })
 }
 
 // lockToWrite is lock for a write that is about to start.
@@ -218,7 +218,7 @@ func (c *Client) lockToWrite(w *api.Write) error {
 	return err
 }
 
-func (c *Client) ack(r session.Result, count int) (Ack, error) {
+func (c *Client) ack(r clientcore.Result, count int) (Ack, error) {
 	if r.Err != nil {
 		return Ack{}, r.Err
 	}

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/timing"
-	"github.com/harborline/tideline/internal/session"
 )
 
 // This file turns the session's callbacks into calls that block.
@@ -61,17 +61,17 @@ func (c *Client) lock() error {
 }
 
 // await starts one operation and waits for its result.
-func (c *Client) await(ctx context.Context, start func(done func(session.Result)) session.Op) session.Result {
+func (c *Client) await(ctx context.Context, start func(done func(clientcore.Result)) clientcore.Op) clientcore.Result {
 	if err := c.lock(); err != nil {
-		return session.Result{Err: refused(err)}
+		return clientcore.Result{Err: refused(err)}
 	}
 	return c.unlockAndAwait(ctx, start)
 }
 
 // unlockAndAwait is await for a caller that holds the lock.
-func (c *Client) unlockAndAwait(ctx context.Context, start func(done func(session.Result)) session.Op) session.Result {
-	result := make(chan session.Result, 1)
-	op := start(func(r session.Result) { result <- charged(ctx, r) })
+func (c *Client) unlockAndAwait(ctx context.Context, start func(done func(clientcore.Result)) clientcore.Op) clientcore.Result {
+	result := make(chan clientcore.Result, 1)
+	op := start(func(r clientcore.Result) { result <- charged(ctx, r) })
 	c.unlock()
 	select {
 	case r := <-result:
@@ -85,13 +85,13 @@ func (c *Client) unlockAndAwait(ctx context.Context, start func(done func(sessio
 }
 
 // awaitAll starts n operations, at least one, and waits for all their results.
-func (c *Client) awaitAll(ctx context.Context, n int, start func(i int, done func(session.Result)) session.Op) ([]session.Result, error) {
-	results, ops, finished := make([]session.Result, n), make([]session.Op, n), make(chan struct{})
+func (c *Client) awaitAll(ctx context.Context, n int, start func(i int, done func(clientcore.Result)) clientcore.Op) ([]clientcore.Result, error) {
+	results, ops, finished := make([]clientcore.Result, n), make([]clientcore.Op, n), make(chan struct{})
 	if err := c.lock(); err != nil {
 		return nil, err
 	}
 	for i := range ops {
-		ops[i] = start(i, func(r session.Result) {
+		ops[i] = start(i, func(r clientcore.Result) {
 			results[i] = charged(ctx, r)
 			if n--; n == 0 {
 				close(finished)

@@ -37,11 +37,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // A Client is safe for concurrent use. It makes no decisions itself: it connects a
-// session.Session to real connections, a real clock and its callers' goroutines.
+// clientcore.Session to real connections, a real clock and its callers' goroutines.
 type Client struct {
 	config       Config
 	born         time.Time           // the zero of the session's clock
@@ -55,9 +55,9 @@ type Client struct {
 	cluster      Cluster // without Nodes; fixed once ready is closed
 
 	mu          sync.Mutex // guards the rest, and watchers' queues and leases' state
-	session     *session.Session
+	session     *clientcore.Session
 	links       []*link
-	linkIDs     []session.LinkID // of links, in the same order
+	linkIDs     []clientcore.LinkID // of links, in the same order
 	timer       *time.Timer
 	timerAt     time.Duration
 	callbacks   []callback
@@ -79,23 +79,23 @@ func New(config Config) (*Client, error) {
 		awaitingKeys: semaphore.NewWeighted(maxAwaitingKeys),
 		ready:        make(chan struct{}),
 		closing:      make(chan struct{}),
-		timerAt:      session.Never,
+		timerAt:      clientcore.Never,
 	}
 	c.denied, c.deny = context.WithCancelCause(context.Background())
 	c.mu.Lock()
 	defer c.unlock()
-	c.timer = time.AfterFunc(session.Never, c.tick)
-	world := session.World{
+	c.timer = time.AfterFunc(clientcore.Never, c.tick)
+	world := clientcore.World{
 		Now:       c.now,
 		Rand:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Log:       config.Logger,
 		Dial:      c.openLink,
-		Send:      func(id session.LinkID, r *api.Request) { c.link(id).send(r) },
+		Send:      func(id clientcore.LinkID, r *api.Request) { c.link(id).send(r) },
 		Close:     c.closeLink,
-		LastByte:  func(id session.LinkID) time.Duration { return time.Duration(c.link(id).lastByte.Load()) },
-		Resending: func(id session.LinkID) bool { return c.link(id).conn.Resending() },
+		LastByte:  func(id clientcore.LinkID) time.Duration { return time.Duration(c.link(id).lastByte.Load()) },
+		Resending: func(id clientcore.LinkID) bool { return c.link(id).conn.Resending() },
 	}
-	c.session = session.New(c.useLocalNode(session.Config{Seeds: config.Addrs, Cluster: config.Cluster, Token: config.Token, OnlySeeds: config.OnlyAddrs}, world))
+	c.session = clientcore.New(c.useLocalNode(clientcore.Config{Seeds: config.Addrs, Cluster: config.Cluster, Token: config.Token, OnlySeeds: config.OnlyAddrs}, world))
 	return c, nil
 }
 
@@ -158,7 +158,7 @@ func (c *Client) now() time.Duration { return time.Since(c.born) }
 
 func (c *Client) tick() {
 	c.mu.Lock()
-	c.timerAt = session.Never
+	c.timerAt = clientcore.Never
 	c.session.Tick()
 	c.dispatch()
 }

@@ -13,7 +13,7 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // Config says how to reach a cluster. Only Addrs is required.
@@ -65,7 +65,7 @@ type Config struct {
 	Logger *slog.Logger
 
 	// local is set by NewLocal.
-	local session.LocalDialer
+	local clientcore.LocalDialer
 }
 
 // complete validates the configuration and fills in the defaults.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // DiscoverOptions adjusts a look-up. The zero value is fine.
@@ -89,7 +89,7 @@ func (c *Client) Discover(ctx context.Context, service string, o DiscoverOptions
 	filter := &api.Filter{Kind: api.Filter_SERVICE, Name: service}
 	called := time.Now()
 	r := c.lookUp(ctx, deadline, &api.Lookup{Filter: filter, MaxStalenessUs: micros(o.MaxStaleness)})
-	return c.list(filter, []session.Result{r}, called, o)
+	return c.list(filter, []clientcore.Result{r}, called, o)
 }
 
 // DiscoverPrefix lists the live instances of every service whose name starts with
@@ -108,7 +108,7 @@ func (c *Client) DiscoverPrefix(ctx context.Context, prefix string, o DiscoverOp
 	}
 	lookup := &api.Lookup{Filter: &api.Filter{Kind: api.Filter_PREFIX, Name: prefix}, MaxStalenessUs: micros(o.MaxStaleness)}
 	called := time.Now()
-	results, err := c.awaitAll(ctx, c.cluster.Shards, func(i int, done func(session.Result)) session.Op {
+	results, err := c.awaitAll(ctx, c.cluster.Shards, func(i int, done func(clientcore.Result)) clientcore.Op {
 		return c.session.Lookup(uint32(i), lookup, deadline, done)
 	})
 	if err != nil {
@@ -117,14 +117,14 @@ func (c *Client) DiscoverPrefix(ctx context.Context, prefix string, o DiscoverOp
 	return c.list(lookup.Filter, results, called, o)
 }
 
-func (c *Client) lookUp(ctx context.Context, deadline time.Duration, l *api.Lookup) session.Result {
-	return c.await(ctx, func(done func(session.Result)) session.Op {
+func (c *Client) lookUp(ctx context.Context, deadline time.Duration, l *api.Lookup) clientcore.Result {
+	return c.await(ctx, func(done func(clientcore.Result)) clientcore.Op {
 		return c.session.Lookup(c.cluster.ShardOf(l.Filter.Name), l, deadline, done)
 	})
 }
 
 // list merges the shards' answers.
-func (c *Client) list(filter *api.Filter, results []session.Result, called time.Time, o DiscoverOptions) (Listing, error) {
+func (c *Client) list(filter *api.Filter, results []clientcore.Result, called time.Time, o DiscoverOptions) (Listing, error) {
 	l := Listing{cluster: c.cluster.ID, source: sourceOf(filter)}
 	var failure error
 	for _, result := range results {

@@ -4,53 +4,53 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // A write or renewal that fails matches exactly one of these outcomes.
 var (
 	// ErrRefused means that it did not take effect and never will.
-	ErrRefused = session.ErrRefused
+	ErrRefused = clientcore.ErrRefused
 	// ErrOutcomeUnknown means that it may have taken effect, or may still, but at
 	// most once. Calling again makes a new write, so it could store a second copy,
 	// unless both calls have the same idempotency key.
-	ErrOutcomeUnknown = session.ErrOutcomeUnknown
+	ErrOutcomeUnknown = clientcore.ErrOutcomeUnknown
 )
 
 // A failure also matches its cause: one of these, or the error of its context. A
 // call that runs out of Config.Timeout matches context.DeadlineExceeded.
 var (
 	// ErrConflict means that the stream has moved on, or the instance is present.
-	ErrConflict = session.ErrConflict
+	ErrConflict = clientcore.ErrConflict
 	// ErrNoLease means that the incarnation has expired or was deregistered.
-	ErrNoLease = session.ErrNoLease
+	ErrNoLease = clientcore.ErrNoLease
 	// ErrReplaced means that a newer incarnation holds the instance's name.
-	ErrReplaced = session.ErrReplaced
+	ErrReplaced = clientcore.ErrReplaced
 	// ErrInvalid means that the request is wrong, and repeating it won't help.
-	ErrInvalid = session.ErrInvalid
+	ErrInvalid = clientcore.ErrInvalid
 	// ErrDenied means that the token is missing, wrong or revoked, or lacks the right.
-	ErrDenied = session.ErrDenied
+	ErrDenied = clientcore.ErrDenied
 	// ErrFull means that events are refused until a disk has room again. Other
 	// writes go on meanwhile, up to an allowance.
-	ErrFull = session.ErrFull
+	ErrFull = clientcore.ErrFull
 	// ErrStateFull means that a registration or saved cursor would take its shard, or
 	// this token's share of the shard, over the limit. Deregister instances or delete
 	// saved cursors. Writes that add nothing are never refused for this reason. With an
 	// idempotency key it comes with ErrOutcomeUnknown, as ErrKeysFull does.
-	ErrStateFull = session.ErrStateFull
+	ErrStateFull = clientcore.ErrStateFull
 	// ErrKeyReused means that the idempotency key belongs to a write with other contents.
-	ErrKeyReused = session.ErrKeyReused
+	ErrKeyReused = clientcore.ErrKeyReused
 	// ErrKeysFull means that the shard, or this token's share of it, has no room for a
 	// new idempotency key until older ones expire. This call stored nothing, but it comes
 	// with ErrOutcomeUnknown, because another call with the key may find room. An append
 	// first waits 25 s for room, unless 1,024 calls of AppendWith are waiting already.
-	ErrKeysFull = session.ErrKeysFull
+	ErrKeysFull = clientcore.ErrKeysFull
 	// ErrTrimmed means that retention has overtaken a cursor. See GapError and AppendIf.
-	ErrTrimmed = session.ErrTrimmed
+	ErrTrimmed = clientcore.ErrTrimmed
 	// ErrLost means that every copy of some records is gone. See GapError.
-	ErrLost = session.ErrLost
+	ErrLost = clientcore.ErrLost
 	// ErrClosed means that the client, watcher or lease was closed.
-	ErrClosed = session.ErrClosed
+	ErrClosed = clientcore.ErrClosed
 	// ErrBadCursor means that a cursor is garbled, or is for another cluster,
 	// shard, service or prefix.
 	ErrBadCursor = errors.New("bad cursor")
@@ -77,7 +77,7 @@ func (e *GapError) Error() string {
 func (e *GapError) Unwrap() error { return e.cause }
 
 // refused is the error of a write that was never sent.
-func refused(cause error) error { return &session.Error{Outcome: ErrRefused, Cause: cause} }
+func refused(cause error) error { return &clientcore.Error{Outcome: ErrRefused, Cause: cause} }
 
 // unsent is the error of a write that was never sent, and may have an idempotency key.
 // Another call with that key may still take effect, unless the write itself is wrong.
@@ -85,9 +85,9 @@ func unsent(key string, cause error) error {
 	if key == "" || errors.Is(cause, ErrInvalid) || errors.Is(cause, ErrBadCursor) {
 		return refused(cause)
 	}
-	return &session.Error{Outcome: ErrOutcomeUnknown, Cause: cause}
+	return &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: cause}
 }
 
 func invalid(format string, args ...any) error {
-	return &session.Error{Cause: ErrInvalid, Detail: fmt.Sprintf(format, args...)}
+	return &clientcore.Error{Cause: ErrInvalid, Detail: fmt.Sprintf(format, args...)}
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // EventType says what an Event is.
@@ -41,7 +41,7 @@ func (t EventType) String() string {
 
 // UnknownStaleness is the staleness of something whose age has no known bound. It is
 // longer than any that is known.
-const UnknownStaleness = session.UnknownStaleness
+const UnknownStaleness = clientcore.UnknownStaleness
 
 // An Event is one thing that a read or a watch yields. The caller owns it.
 type Event struct {

@@ -6,22 +6,22 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // LeaseState is what a holder can know about its lease.
-type LeaseState = session.LeaseState
+type LeaseState = clientcore.LeaseState
 
 const (
 	// Held means that the lease can't have expired.
-	Held = session.Held
+	Held = clientcore.Held
 	// AtRisk means that the lease may be lost: a TTL has passed since the last
 	// acknowledged renewal was sent. A holder that must be the only one should stop
 	// work. Renewing goes on, since a cluster that was down expires nothing, and the
 	// lease may become Held again.
-	AtRisk = session.AtRisk
+	AtRisk = clientcore.AtRisk
 	// Ended is final. To come back, register again.
-	Ended = session.Ended
+	Ended = clientcore.Ended
 )
 
 // LeaseStatus describes a lease at one moment.
@@ -84,8 +84,8 @@ type Lease struct {
 	done     chan struct{}
 
 	// Guarded by the client's lock.
-	keeper *session.Lease
-	status session.LeaseStatus
+	keeper *clientcore.Lease
+	status clientcore.LeaseStatus
 }
 
 // Register registers an instance and renews it, through any failover, until the
@@ -104,7 +104,7 @@ func (c *Client) Register(ctx context.Context, in Instance, o LeaseOptions) (*Le
 	in.Incarnation = ack.Incarnation()
 	l, err := c.keep(in, o, ack, result.Sent)
 	if err != nil {
-		return nil, &session.Error{Outcome: ErrOutcomeUnknown, Cause: err, Detail: "it was registered, and will expire"}
+		return nil, &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: err, Detail: "it was registered, and will expire"}
 	}
 	return l, nil
 }
@@ -136,7 +136,7 @@ func (c *Client) keep(in Instance, o LeaseOptions, ack Ack, renewed time.Duratio
 		client: c, options: o, ack: ack, done: make(chan struct{}),
 		instance: Instance{Service: in.Service, Name: in.Name, Incarnation: in.Incarnation, TTL: in.TTL},
 	}
-	config := session.LeaseConfig{
+	config := clientcore.LeaseConfig{
 		Renew: &api.Renew{Service: in.Service, Instance: in.Name, Incarnation: in.Incarnation},
 		TTL:   in.TTL, Interval: o.RenewEvery, Sent: renewed,
 	}
@@ -155,14 +155,14 @@ func (c *Client) keep(in Instance, o LeaseOptions, ack Ack, renewed time.Duratio
 	return l, nil
 }
 
-func (l *Lease) reportTry(t session.RenewalTry) {
+func (l *Lease) reportTry(t clientcore.RenewalTry) {
 	born := l.client.born
 	l.client.callbacks = append(l.client.callbacks, callbackFunc(func() {
 		l.options.OnTry(RenewalTry{l.instance.Incarnation, born.Add(t.Due), born.Add(t.Began), born.Add(t.Sent), t.Timeout, t.Err})
 	}))
 }
 
-func (l *Lease) notify(status session.LeaseStatus) {
+func (l *Lease) notify(status clientcore.LeaseStatus) {
 	before := l.status
 	l.status = status
 	if status.Renewed != before.Renewed {

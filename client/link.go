@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/frame"
-	"github.com/harborline/tideline/internal/session"
 	"github.com/harborline/tideline/internal/socketio"
 )
 
@@ -31,7 +31,7 @@ var errBacklog = errors.New("the connection can't keep up")
 // A link is one of the session's connections. The session never waits for it.
 type link struct {
 	client *Client
-	id     session.LinkID
+	id     clientcore.LinkID
 	cancel context.CancelCauseFunc
 	// conn is set before anything is sent, and then never changes.
 	conn *socketio.Conn
@@ -51,11 +51,11 @@ type link struct {
 }
 
 // link returns an open link. There are few, so a list is quicker than a map.
-func (c *Client) link(id session.LinkID) *link {
+func (c *Client) link(id clientcore.LinkID) *link {
 	return c.links[slices.Index(c.linkIDs, id)]
 }
 
-func (c *Client) openLink(id session.LinkID, addr string) {
+func (c *Client) openLink(id clientcore.LinkID, addr string) {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	l := &link{client: c, id: id, cancel: cancel}
 	c.links, c.linkIDs = append(c.links, l), append(c.linkIDs, id)
@@ -67,7 +67,7 @@ func (c *Client) openLink(id session.LinkID, addr string) {
 	}()
 }
 
-func (c *Client) closeLink(id session.LinkID) {
+func (c *Client) closeLink(id clientcore.LinkID) {
 	i := slices.Index(c.linkIDs, id)
 	c.links[i].close(ErrClosed)
 	c.links, c.linkIDs = slices.Delete(c.links, i, i+1), slices.Delete(c.linkIDs, i, i+1)

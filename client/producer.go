@@ -7,13 +7,13 @@ import (
 	"errors"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // A Mark says how far every shard had got at some moment. See Numbering.
 type Mark struct {
 	cluster uint64
-	offsets session.Mark
+	offsets clientcore.Mark
 }
 
 // Mark returns a mark that is at most api.MarkInterval old, or older for a shard that
@@ -25,8 +25,8 @@ func (c *Client) Mark(ctx context.Context) (Mark, error) {
 	if err := c.lock(); err != nil {
 		return Mark{}, err
 	}
-	result := make(chan session.Mark, 1)
-	c.session.Mark(func(m session.Mark) { result <- m })
+	result := make(chan clientcore.Mark, 1)
+	c.session.Mark(func(m clientcore.Mark) { result <- m })
 	c.unlock()
 	select {
 	case offsets := <-result:
@@ -43,7 +43,7 @@ func (m Mark) Max(other Mark) Mark {
 	if other.cluster != m.cluster {
 		return m
 	}
-	offsets := make(session.Mark, len(m.offsets))
+	offsets := make(clientcore.Mark, len(m.offsets))
 	for i := range offsets {
 		offsets[i] = max(m.offsets[i], other.offsets[i])
 	}
@@ -65,7 +65,7 @@ func (c Cluster) ParseMark(b []byte) (Mark, error) {
 		return Mark{}, invalid("the mark is not from this cluster")
 	}
 	b = b[8:]
-	m := Mark{c.ID, make(session.Mark, c.Shards)}
+	m := Mark{c.ID, make(clientcore.Mark, c.Shards)}
 	for i := range m.offsets {
 		offset, size := binary.Uvarint(b)
 		if size <= 0 {
@@ -82,7 +82,7 @@ func (c Cluster) ParseMark(b []byte) (Mark, error) {
 // the rules under PRODUCERS in api/tideline.proto.
 type Producer struct {
 	client *Client
-	writes *session.Producer
+	writes *clientcore.Producer
 	// last is the last sequence that was taken. The client's lock guards it, and abandoned.
 	last      uint64
 	abandoned bool
@@ -158,7 +158,7 @@ func (p *Producer) start(a *admitted, n Numbering) error {
 		}
 	}
 	p.last = n.Sequence
-	numbering := session.Numbering{Sequence: n.Sequence, Floor: n.Floor, Mark: n.Mark.offsets, Resent: n.Resent}
+	numbering := clientcore.Numbering{Sequence: n.Sequence, Floor: n.Floor, Mark: n.Mark.offsets, Resent: n.Resent}
 	p.writes.Write(&a.write, numbering, a.deadline, a.finish)
 	return nil
 }
@@ -169,5 +169,5 @@ func (n Numbering) unsent(cause error) error {
 	if !n.Resent || errors.Is(cause, ErrInvalid) || errors.Is(cause, ErrBadCursor) {
 		return refused(cause)
 	}
-	return &session.Error{Outcome: ErrOutcomeUnknown, Cause: cause}
+	return &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: cause}
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // ReadOptions says where a read starts, and how much it takes.
@@ -162,7 +162,7 @@ func (c *Client) read(ctx context.Context, deadline time.Duration, shard uint32,
 
 func (c *Client) scan(ctx context.Context, deadline time.Duration, shard uint32, scan *api.Scan) (Page, error) {
 	called := time.Now()
-	result := c.await(ctx, func(done func(session.Result)) session.Op { return c.session.Scan(shard, scan, deadline, done) })
+	result := c.await(ctx, func(done func(clientcore.Result)) clientcore.Op { return c.session.Scan(shard, scan, deadline, done) })
 	r := result.Response
 	switch {
 	case errors.Is(result.Err, ErrTrimmed):
@@ -204,5 +204,5 @@ func stalenessOf(r *api.Response, allowedUs uint64) time.Duration {
 	if allowedUs > 0 && r.StalenessUs > allowedUs {
 		return time.Duration(allowedUs) * time.Microsecond
 	}
-	return session.Staleness(r)
+	return clientcore.Staleness(r)
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // DefaultTTL is the TTL of an instance that is registered without one.
@@ -98,9 +98,9 @@ func (c *Client) RegisterWith(ctx context.Context, in Instance, o RegisterOption
 	return c.registryAck(c.register(ctx, in, o), in.Service)
 }
 
-func (c *Client) register(ctx context.Context, in Instance, o RegisterOptions) session.Result {
+func (c *Client) register(ctx context.Context, in Instance, o RegisterOptions) clientcore.Result {
 	if err := checkKey(o.IdempotencyKey); err != nil {
-		return session.Result{Err: refused(err)}
+		return clientcore.Result{Err: refused(err)}
 	}
 	in.Incarnation = 0
 	return c.change(ctx, in, o.IdempotencyKey, func(w *api.Write, in *api.Instance) {
@@ -127,14 +127,14 @@ func (c *Client) Deregister(ctx context.Context, service, instance string, incar
 }
 
 // change makes one write to the registry. operation says which.
-func (c *Client) change(ctx context.Context, in Instance, key string, operation func(*api.Write, *api.Instance)) session.Result {
+func (c *Client) change(ctx context.Context, in Instance, key string, operation func(*api.Write, *api.Instance)) clientcore.Result {
 	encoded, err := in.encode()
 	if err != nil {
-		return session.Result{Err: refused(err)}
+		return clientcore.Result{Err: refused(err)}
 	}
 	deadline, err := c.begin(ctx)
 	if err != nil {
-		return session.Result{Err: unsent(key, err)}
+		return clientcore.Result{Err: unsent(key, err)}
 	}
 	w := &api.Write{Name: in.Service, IdempotencyKey: []byte(key)}
 	operation(w, encoded)
@@ -143,7 +143,7 @@ func (c *Client) change(ctx context.Context, in Instance, key string, operation 
 
 // registryAck acknowledges a change to a service, with a cursor that can resume a
 // watch of that service.
-func (c *Client) registryAck(r session.Result, service string) (Ack, error) {
+func (c *Client) registryAck(r clientcore.Result, service string) (Ack, error) {
 	ack, err := c.ack(r, 1)
 	if err != nil {
 		return Ack{}, err
@@ -160,7 +160,7 @@ func (c *Client) Renew(ctx context.Context, service, instance string, incarnatio
 	if err != nil {
 		return refused(err)
 	}
-	return c.await(ctx, func(done func(session.Result)) session.Op { return c.session.Renew(r, deadline, done) }).Err
+	return c.await(ctx, func(done func(clientcore.Result)) clientcore.Op { return c.session.Renew(r, deadline, done) }).Err
 }
 
 // RenewAsync is Renew without the wait. It treats ctx and done as AppendAsync does.
@@ -173,7 +173,7 @@ func (c *Client) RenewAsync(ctx context.Context, service, instance string, incar
 		return refused(err)
 	}
 	defer c.unlock()
-	c.session.Renew(r, deadline, func(r session.Result) {
+	c.session.Renew(r, deadline, func(r clientcore.Result) {
 		c.callbacks = append(c.callbacks, callbackFunc(func() { done(r.Err) }))
 	})
 	return nil

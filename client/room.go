@@ -8,7 +8,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // A node's gateway uses a client on behalf of its callers, and must not hold more for one
@@ -52,12 +52,12 @@ func (d delivery) memory() int {
 }
 
 // charged returns r, or an error in its place if ctx has no room for it.
-func charged(ctx context.Context, r session.Result) session.Result {
+func charged(ctx context.Context, r clientcore.Result) clientcore.Result {
 	if len(r.Response.GetEntries())+len(r.Response.GetSnapshot()) == 0 {
 		return r
 	}
 	if room := access.RoomOf(ctx); room != nil && !room.Take(memoryFor(r.Response)) {
-		return session.Result{Shard: r.Shard, Err: errNoRoom}
+		return clientcore.Result{Shard: r.Shard, Err: errNoRoom}
 	}
 	return r
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // SaveCursor keeps a cursor in the cluster under a name, so that a consumer can go
@@ -49,7 +49,7 @@ func (c *Client) SavedCursors(ctx context.Context) (map[string]Cursor, error) {
 		return nil, err
 	}
 	lookup := &api.Lookup{Filter: &api.Filter{Kind: api.Filter_CURSORS}}
-	results, err := c.awaitAll(ctx, c.cluster.Shards, func(i int, done func(session.Result)) session.Op {
+	results, err := c.awaitAll(ctx, c.cluster.Shards, func(i int, done func(clientcore.Result)) clientcore.Op {
 		return c.session.Lookup(uint32(i), lookup, deadline, done)
 	})
 	if err != nil {

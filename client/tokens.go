@@ -12,7 +12,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // Rights are a token's. Each field lists prefixes of the names of streams, services
@@ -106,13 +106,13 @@ func (c *Client) RevokeToken(ctx context.Context, name string) error {
 		}
 		// The serial may have come from a node that was behind. Or the name has been taken again since, so that token is left alone.
 		if len(lists) > 0 && slices.ContainsFunc(newestList(lists).Tokens, named) {
-			return nil, &session.Error{Outcome: ErrOutcomeUnknown, Cause: errors.New("the token has been replaced"), Detail: fmt.Sprintf(
+			return nil, &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: errors.New("the token has been replaced"), Detail: fmt.Sprintf(
 				"an earlier token named %q is revoked, but a newer one of that name is not: repeat this to revoke that too", name)}
 		}
 		shards := slices.DeleteFunc(c.shardsServedBy(absent), func(shard uint32) bool { return slices.Contains(reached, shard) })
 		// A token that has revoked itself can ask nothing more, not even for the latest routes.
 		if c.presents(serial) && (len(absent) > 1 || len(shards) > 0) {
-			return nil, &session.Error{Outcome: ErrOutcomeUnknown, Cause: errors.New("the token has revoked itself, and so can't ask further"), Detail: fmt.Sprintf(
+			return nil, &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: errors.New("the token has revoked itself, and so can't ask further"), Detail: fmt.Sprintf(
 				"the nodes that answer have revoked it, but %v don't answer, and may serve it until they hear of that", absent)}
 		}
 		if len(shards) == 0 {
@@ -159,19 +159,19 @@ func (c *Client) shardsServedBy(nodes []string) (shards []uint32) {
 func (c *Client) awaitWriters(ctx context.Context, shards []uint32, serial uint64) error {
 	deadline := c.deadline(ctx)
 	for {
-		results, err := c.awaitAll(ctx, len(shards), func(i int, done func(session.Result)) session.Op {
+		results, err := c.awaitAll(ctx, len(shards), func(i int, done func(clientcore.Result)) clientcore.Op {
 			return c.session.PingAboutToken(shards[i], serial, deadline, done)
 		})
 		if err != nil {
 			return unfinishedChange(err)
 		}
-		i := slices.IndexFunc(results, func(r session.Result) bool { return r.Err != nil || !r.Response.TokenRevoked })
+		i := slices.IndexFunc(results, func(r clientcore.Result) bool { return r.Err != nil || !r.Response.TokenRevoked })
 		if i < 0 {
 			return nil
 		}
 		if r := results[i]; r.Err != nil || c.now()+adminInterval >= deadline {
 			_, replicas := c.Route(r.Shard)
-			return &session.Error{Outcome: ErrOutcomeUnknown, Cause: cmp.Or(errors.Unwrap(r.Err), context.DeadlineExceeded), Detail: fmt.Sprintf(
+			return &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: cmp.Or(errors.Unwrap(r.Err), context.DeadlineExceeded), Detail: fmt.Sprintf(
 				"the nodes that answer have revoked the token, but those of %v that don't may serve it shard %d until they are back", replicas, r.Shard)}
 		}
 		select {
@@ -248,7 +248,7 @@ func (c *Client) presents(serial uint64) bool {
 }
 
 func unfinishedChange(cause error) error {
-	return &session.Error{Outcome: ErrOutcomeUnknown, Cause: cause, Detail: "not every node has made the change; see the cluster's status"}
+	return &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: cause, Detail: "not every node has made the change; see the cluster's status"}
 }
 
 // tokenAnswers are what all nodes said to one request.
@@ -262,7 +262,7 @@ type tokenAnswers struct {
 
 func (c *Client) askForTokens(ctx context.Context, request *api.Tokens, patience time.Duration) tokenAnswers {
 	nodes := c.nodes()
-	results, err := c.awaitAll(ctx, len(nodes), func(i int, done func(session.Result)) session.Op {
+	results, err := c.awaitAll(ctx, len(nodes), func(i int, done func(clientcore.Result)) clientcore.Op {
 		return c.session.Tokens(nodes[i], request, c.now()+patience, done)
 	})
 	a, refusals := tokenAnswers{refusal: err}, 0

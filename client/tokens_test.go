@@ -9,8 +9,8 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/frame"
-	"github.com/harborline/tideline/internal/session"
 )
 
 // A forwarder is the only node in reach, and has one token. The writer of
@@ -53,7 +53,7 @@ func (f *forwarder) Close() { close(f.answers) }
 func TestARevocationWaitsForAWriterThatSaysThatItIsCutOff(t *testing.T) {
 	for cutOffFor, want := range map[time.Duration]error{6 * time.Second: nil, time.Hour: client.ErrOutcomeUnknown} {
 		synctest.Test(t, func(t *testing.T) {
-			c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 20 * time.Second}, func() session.LocalConn {
+			c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 20 * time.Second}, func() clientcore.LocalConn {
 				return &forwarder{answers: make(chan *api.Response, 16), cutOffUntil: time.Now().Add(cutOffFor)}
 			}))
 			defer c.Close()
@@ -76,7 +76,7 @@ func (b *bystander) Receive() ([]*api.Response, error) {
 func TestARevocationWaitsForAWriterThatHasNotNoticedASplit(t *testing.T) {
 	for cutOffFor, want := range map[time.Duration]error{6 * time.Second: nil, time.Hour: client.ErrOutcomeUnknown} {
 		synctest.Test(t, func(t *testing.T) {
-			c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 20 * time.Second}, func() session.LocalConn {
+			c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 20 * time.Second}, func() clientcore.LocalConn {
 				return &bystander{forwarder{answers: make(chan *api.Response, 16), cutOffUntil: time.Now().Add(cutOffFor)}}
 			}))
 			defer c.Close()
@@ -121,7 +121,7 @@ func (m *mover) Send(r *api.Request) {
 // Each round waits two seconds for the nodes that are out of reach. One finds the token, one finds it gone, and one follows the pings.
 func TestAFailoverCostsARevocationThroughOneNodeNoFurtherRound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 7 * time.Second}, func() session.LocalConn {
+		c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 7 * time.Second}, func() clientcore.LocalConn {
 			return &mover{forwarder: forwarder{answers: make(chan *api.Response, 16)}}
 		}))
 		defer c.Close()
@@ -133,7 +133,7 @@ func TestAFailoverCostsARevocationThroughOneNodeNoFurtherRound(t *testing.T) {
 func TestARevocationGivesTimeToANewWriterThatHasJustComeBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backAt := time.Now().Add(12 * time.Second)
-		c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 20 * time.Second}, func() session.LocalConn {
+		c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 20 * time.Second}, func() clientcore.LocalConn {
 			return &mover{forwarder: forwarder{answers: make(chan *api.Response, 16)}, backAt: backAt}
 		}))
 		defer c.Close()
@@ -159,7 +159,7 @@ func (l *latecomer) Receive() ([]*api.Response, error) {
 
 func TestARevocationFailsIfANewerTokenHasTheName(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 20 * time.Second}, func() session.LocalConn {
+		c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 20 * time.Second}, func() clientcore.LocalConn {
 			return &latecomer{forwarder{answers: make(chan *api.Response, 16)}}
 		}))
 		defer c.Close()

@@ -9,7 +9,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // The default of WatchOptions.BufferBytes, and the least that a shard gets of it.
@@ -67,13 +67,13 @@ type Watcher struct {
 
 // A feed is a watcher's subscription to one shard.
 type feed struct {
-	subscription *session.Subscription
+	subscription *clientcore.Subscription
 	answered     bool
 	mark         int // the ticket of its last delivery, if that is a progress mark
 }
 
 type delivery struct {
-	session.Delivery
+	clientcore.Delivery
 	feed int
 	// charge is what it has taken of the watcher's room.
 	charge int
@@ -141,7 +141,7 @@ func (c *Client) watch(ctx context.Context, filter *api.Filter, shard uint32, o 
 		return nil, err
 	}
 	window := max(cmp.Or(o.BufferBytes, defaultBuffer)/count, minShardBuffer)
-	if err := w.subscribe(session.WatchConfig{Filter: filter, Window: window, Follower: o.Follower}); err != nil {
+	if err := w.subscribe(clientcore.WatchConfig{Filter: filter, Window: window, Follower: o.Follower}); err != nil {
 		return nil, err
 	}
 	if o.After != "" {
@@ -173,7 +173,7 @@ func (w *Watcher) stopWaiting() {
 	}
 }
 
-func (w *Watcher) subscribe(config session.WatchConfig) error {
+func (w *Watcher) subscribe(config clientcore.WatchConfig) error {
 	c := w.client
 	if err := c.lock(); err != nil {
 		return err
@@ -184,7 +184,7 @@ func (w *Watcher) subscribe(config session.WatchConfig) error {
 		if next != notBegun {
 			config.From = &next
 		}
-		w.feeds[i].subscription = c.session.Subscribe(config, func(d session.Delivery) { w.deliver(delivery{Delivery: d, feed: i}) })
+		w.feeds[i].subscription = c.session.Subscribe(config, func(d clientcore.Delivery) { w.deliver(delivery{Delivery: d, feed: i}) })
 	}
 	return nil
 }
@@ -315,7 +315,7 @@ func signal(c chan struct{}) {
 }
 
 // decodeNotice decodes a delivery that has no entries.
-func (w *Watcher) decodeNotice(d session.Delivery) (e Event, err error) {
+func (w *Watcher) decodeNotice(d clientcore.Delivery) (e Event, err error) {
 	r := d.Response
 	e = Event{Type: Progress, Shard: w.shard, Offset: r.Next, cluster: w.place.cluster, source: w.place.source}
 	e.ExpiryHeld, e.ExpiryHeldReason = r.ExpiryHeld, api.HoldReason(r.ExpiryHeldReason)

@@ -27,7 +27,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // rounds is how many turns each shard has. The last holds every shard's newest records.
@@ -100,7 +100,7 @@ const stalledPatience, stalledRest = 30 * time.Second, 250 * time.Millisecond
 func outwaitStall[T any](read func() (T, error)) (T, error) {
 	for began := time.Now(); ; time.Sleep(stalledRest) {
 		answer, err := read()
-		if !errors.Is(err, session.ErrStalled) || time.Since(began) > stalledPatience {
+		if !errors.Is(err, clientcore.ErrStalled) || time.Since(began) > stalledPatience {
 			return answer, err
 		}
 	}

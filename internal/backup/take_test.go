@@ -10,7 +10,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // A trimmingNode has one shard of two records. It loses the first to its limit at a time,
@@ -46,7 +46,7 @@ func (n *trimmingNode) Close() { close(n.answers) }
 
 func TestWhatIsTrimmedWhileABackupWaitsForTheCursorsHasOvertakenIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, err := client.NewLocal(client.Config{Addrs: []string{"node:1"}}, func() session.LocalConn {
+		c, err := client.NewLocal(client.Config{Addrs: []string{"node:1"}}, func() clientcore.LocalConn {
 			return &trimmingNode{make(chan *api.Response, 16), time.Now().Add(time.Second)}
 		})
 		check(t, err)
@@ -79,7 +79,7 @@ func (n *sleepingNode) Send(r *api.Request) {
 
 func TestABackupOutwaitsManyShardsThatAreDownAsItBegins(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, err := client.NewLocal(client.Config{Addrs: []string{"node:1"}}, func() session.LocalConn {
+		c, err := client.NewLocal(client.Config{Addrs: []string{"node:1"}}, func() clientcore.LocalConn {
 			return &sleepingNode{trimmingNode{answers: make(chan *api.Response, 1024)}, time.Now().Add(5 * time.Second)}
 		})
 		check(t, err)
@@ -108,7 +108,7 @@ func TestABackupOutwaitsAShardThatHangsOnceItHasBegun(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				node := &hangingNode{trimmingNode: trimmingNode{answers: make(chan *api.Response, 1024)}}
-				c, err := client.NewLocal(client.Config{Addrs: []string{"node:1"}}, func() session.LocalConn { return node })
+				c, err := client.NewLocal(client.Config{Addrs: []string{"node:1"}}, func() clientcore.LocalConn { return node })
 				check(t, err)
 				defer c.Close()
 				cluster, err := c.Cluster(t.Context())

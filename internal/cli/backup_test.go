@@ -10,7 +10,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/backup"
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 func TestAnOvertakenBackupFailsAndReplacesNoCompleteOne(t *testing.T) {
@@ -47,7 +47,7 @@ func TestAnOvertakenBackupFailsAndReplacesNoCompleteOne(t *testing.T) {
 
 func TestABackupThatMeetsALossFailsUntilThatIsAccepted(t *testing.T) {
 	for accepted, saved := range map[bool]string{false: "backup" + incomplete, true: "backup"} {
-		c, err := client.NewLocal(client.Config{Addrs: []string{"node:1"}}, func() session.LocalConn {
+		c, err := client.NewLocal(client.Config{Addrs: []string{"node:1"}}, func() clientcore.LocalConn {
 			return &lossyNode{answers: make(chan *api.Response, 16), accepted: accepted}
 		})
 		if err != nil {

@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/bench"
-	"github.com/harborline/tideline/internal/bench/faults"
-	"github.com/harborline/tideline/internal/bench/report"
-	"github.com/harborline/tideline/internal/bench/workload"
+	"github.com/harborline/tideline/lab/bench"
+	"github.com/harborline/tideline/lab/bench/faults"
+	"github.com/harborline/tideline/lab/bench/report"
+	"github.com/harborline/tideline/lab/bench/workload"
 )
 
 type benchCommand struct {

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/harborline/tideline/internal/bench/faults"
+	"github.com/harborline/tideline/lab/bench/faults"
 )
 
 // newBenchNodeCommand returns the serve that the bench runs when it has network

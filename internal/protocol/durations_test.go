@@ -12,10 +12,10 @@ import (
 
 // A duration that is declared beside its use escapes the tests of how the durations relate.
 func TestDurationsAreDeclaredOnlyInTheTimingFiles(t *testing.T) {
-	for _, dir := range []string{"*", "../session"} {
+	for _, dir := range []string{"*", "../clientcore"} {
 		names, _ := filepath.Glob(filepath.Join(dir, "*.go")) // The pattern is well formed.
 		for _, name := range names {
-			if strings.HasSuffix(name, "_test.go") || name == "timing/timing.go" || name == "../session/timing.go" {
+			if strings.HasSuffix(name, "_test.go") || name == "timing/timing.go" || name == "../clientcore/timing.go" {
 				continue
 			}
 			for _, at := range durationsIn(t, name, nil) {

@@ -14,7 +14,7 @@ import (
 func TestTheProtocolHasNoWorldOfItsOwn(t *testing.T) {
 	forbidden := []string{`"net"`, `"os"`, `"sync"`, `"syscall"`, `"crypto/rand"`, `"hash/maphash"`}
 	clocks := []string{"Now", "Since", "Sleep", "After", "AfterFunc", "NewTimer", "NewTicker"}
-	for _, dir := range []string{"*", "../session"} {
+	for _, dir := range []string{"*", "../clientcore"} {
 		names, _ := filepath.Glob(filepath.Join(dir, "*.go"))
 		for _, name := range slices.DeleteFunc(names, func(n string) bool { return strings.HasSuffix(n, "_test.go") }) {
 			file, err := parser.ParseFile(token.NewFileSet(), name, nil, 0)

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/guard"
-	clientsession "github.com/harborline/tideline/internal/session"
 )
 
 // A local session has these bounds on answers that its client has yet to take. That never
@@ -42,13 +42,13 @@ type localSession struct {
 }
 
 // dialLocal begins a session for the holder of a pass.
-func (l *loop) dialLocal(pass *guard.Pass) clientsession.LocalConn {
+func (l *loop) dialLocal(pass *guard.Pass) clientcore.LocalConn {
 	s := &localSession{loop: l, pass: pass, ready: make(chan struct{}, 1)}
 	s.life, s.end = context.WithCancelCause(context.Background())
 	return s
 }
 
-// Send implements session.LocalConn.
+// Send implements clientcore.LocalConn.
 func (s *localSession) Send(r *api.Request) {
 	denial := s.pass.Request(r)
 	in := input{call: func() { s.handle(r) }, request: r, payer: payerOf(s.pass)}
@@ -93,7 +93,7 @@ func (s *localSession) answer(r *api.Response) {
 	}
 }
 
-// Receive implements session.LocalConn.
+// Receive implements clientcore.LocalConn.
 func (s *localSession) Receive() ([]*api.Response, error) {
 	clear(s.taken)
 	select {
@@ -108,7 +108,7 @@ func (s *localSession) Receive() ([]*api.Response, error) {
 	return s.taken, nil
 }
 
-// Close implements session.LocalConn.
+// Close implements clientcore.LocalConn.
 func (s *localSession) Close() {
 	s.end(nil)
 	s.loop.inbox.post(func() {

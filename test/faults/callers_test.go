@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/bench/workload"
 	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/lab/bench/workload"
 )
 
 // These callers follow the rules of docs/api.md.

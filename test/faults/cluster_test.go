@@ -18,10 +18,10 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/bench/faults"
-	"github.com/harborline/tideline/internal/bench/workload"
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
+	"github.com/harborline/tideline/lab/bench/faults"
+	"github.com/harborline/tideline/lab/bench/workload"
 )
 
 func TestMain(m *testing.M) {

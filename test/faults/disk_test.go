@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/bench/faults/baddisk"
-	"github.com/harborline/tideline/internal/bench/workload"
+	"github.com/harborline/tideline/lab/bench/faults/baddisk"
+	"github.com/harborline/tideline/lab/bench/workload"
 )
 
 // `make nosync` shows that a build which skips fsync fails this test.

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/bench/workload"
-	"github.com/harborline/tideline/test/linear"
+	"github.com/harborline/tideline/lab/bench/workload"
+	"github.com/harborline/tideline/lab/linear"
 )
 
 func TestWriterKilledFrozenAndCutOffThenAllKilled(t *testing.T) {

@@ -3,9 +3,9 @@ package detector
 import (
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
 // This file publishes the observations as a health.View, and logs what changes in it.
@@ -95,7 +95,7 @@ func (d *Detector) logChange(m *health.Member, was *state) {
 		return
 	}
 	if m.IsSlow() && m.Fault != was.fault {
-		d.host.Count(tally.FoundSlow)
+		d.host.Count(coverage.FoundSlow)
 	}
 	d.host.Log.Warn("a node has a fault", "peer", m.Addr, "fault", m.Cause(), "relieved", m.Relieved)
 }

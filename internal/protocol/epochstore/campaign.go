@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"go.etcd.io/raft/v3"
 )
@@ -45,7 +45,7 @@ func (s *Store) campaign(now time.Duration) {
 	abandoned := s.raft.BasicStatus().RaftState == raft.StateFollower && !slices.ContainsFunc(voters, rival)
 	if abandoned || now >= s.campaignAt {
 		s.campaignAt = now + s.jittered(timing.CampaignRetry)
-		s.host.Count(tally.Campaigned)
+		s.host.Count(coverage.Campaigned)
 		_ = s.raft.Campaign() // It never fails.
 	}
 }

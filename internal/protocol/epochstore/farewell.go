@@ -3,9 +3,9 @@ package epochstore
 import (
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -185,9 +185,9 @@ func (s *Store) keepFarewell(from peer.Sender, ask peer.Ask, standing *peer.Stan
 // inherit takes the farewell of this node's previous boot.
 func (s *Store) inherit(farewell *peer.Farewell) {
 	s.farewell = farewell
-	s.host.Count(tally.FarewellInherited)
+	s.host.Count(coverage.FarewellInherited)
 	if term, index := s.log.last(); older(term, index, farewell.LastTerm, farewell.LastIndex) {
-		s.host.Count(tally.FarewellShowedOldDisk)
+		s.host.Count(coverage.FarewellShowedOldDisk)
 		s.host.Log.Warn("this disk lacks entries of the epoch store that it had when the node stopped: it is an old copy, or damaged")
 		s.host.Disk.MarkDamaged()
 		s.log.hadTerm, s.log.hadIndex = farewell.LastTerm, farewell.LastIndex // Saved with the term that Raft starts in.

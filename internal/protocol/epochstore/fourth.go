@@ -7,8 +7,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -17,7 +17,7 @@ import (
 // So the demotion that ends the move is committed as soon as two voters have it that are voters
 // both before the move and after it. Every quorum that could elect a leader, among the three
 // before, the four, or the three after, has one of those two. So does every restart check.
-// internal/model/restart checks this.
+// lab/model/restart checks this.
 //
 // Taking the failed voter's vote first would be simpler, but would leave the map with two
 // voters, where the loss of one disk is the loss of the store.
@@ -31,7 +31,7 @@ func (s *Store) shedFourthVoter() {
 	// Raft takes no change from a leader that has yet to apply an entry of its own.
 	if len(pending) == 0 && s.log.applied.Term == s.raft.BasicStatus().GetTerm() && s.Synced() {
 		worst, _ := s.worstVoter()
-		s.host.Count(tally.VoterReplaced)
+		s.host.Count(coverage.VoterReplaced)
 		s.appendCommand(shardmap.Command{Member: &shardmap.MemberChange{Op: shardmap.Demote, ID: worst.ID}})
 	}
 	if len(pending) == 1 && pending[0].Op == shardmap.Demote && pending[0].ID != s.host.ID() && s.isHeldByThoseWhoStay(pending[0]) {

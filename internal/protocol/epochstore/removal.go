@@ -17,7 +17,7 @@ import (
 //   - the node may hold the last copy of some records; or
 //   - a member that has voted may still take the node for a voter. With an empty disk at the
 //     free address, that member and one on an old disk would pass their restart checks, and go
-//     on apart from the rest. internal/model/restart shows that this refusal is enough.
+//     on apart from the rest. lab/model/restart shows that this refusal is enough.
 //
 // An operator can overrule the last two, and so declare that the node's disk is lost.
 

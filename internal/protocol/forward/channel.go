@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/peer"
-	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -171,7 +171,7 @@ func (c *channel) fail(why string) {
 		return
 	}
 	c.close()
-	c.channels.host.Count(tally.ChannelClosed)
+	c.channels.host.Count(coverage.ChannelClosed)
 	c.end.broken(c, why)
 }
 

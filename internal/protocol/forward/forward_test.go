@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
-	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
@@ -34,7 +34,7 @@ func newPair() *pair {
 	}
 	start := func(seed uint64) *Channels {
 		now := func() time.Duration { return time.Hour }
-		return New(&host.Host{Now: now, Rand: rand.New(rand.NewPCG(seed, 0)), Count: func(tally.Branch) {}}, accept, func(string, peer.Lane) peer.Inflow { return peer.Inflow{} })
+		return New(&host.Host{Now: now, Rand: rand.New(rand.NewPCG(seed, 0)), Count: func(coverage.Branch) {}}, accept, func(string, peer.Lane) peer.Inflow { return peer.Inflow{} })
 	}
 	p.forwarder, p.target = start(1), start(2)
 	return p

@@ -7,10 +7,10 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
 // A Host is used only in the node's turns.
@@ -25,7 +25,7 @@ type Host struct {
 	Rand  *rand.Rand
 	Disk  disk.Disk
 	Log   *slog.Logger
-	Count func(tally.Branch)
+	Count func(coverage.Branch)
 	// Background is as in node.World.
 	Background func(work, done func())
 	// Applied, if set, is told of each Raft entry that is applied to the map.

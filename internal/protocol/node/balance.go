@@ -3,10 +3,10 @@ package node
 import (
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/placement"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -40,7 +40,7 @@ func (n *Node) balance(now time.Duration) {
 	if leader != n.host.ID() {
 		l.balancer = placement.Balancer{}
 	} else if plan := l.balancer.Plan(now, n.host.Map, n.detector.View().Overloaded()); len(plan) > 0 {
-		n.host.Count(tally.Balanced)
+		n.host.Count(coverage.Balanced)
 		n.host.Log.Info("reordering homes to even out the load", "shards", len(plan))
 		n.store.Propose(shardmap.Command{Reorders: plan})
 	}

@@ -4,11 +4,11 @@ import (
 	"slices"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/forward"
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
 // forward passes on a request that names another node. Its subscription or scan is
@@ -51,7 +51,7 @@ func (s *Session) forward(r *api.Request) {
 	if s.caller == nil {
 		s.caller = n.channels.NewCaller(s, s.token, s.family)
 	}
-	n.host.Count(tally.Forwarded)
+	n.host.Count(coverage.Forwarded)
 	s.caller.Forward(r, s.nextHop(target, r), done)
 }
 

@@ -4,10 +4,10 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
-	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -44,7 +44,7 @@ func (n *Node) sweepLeases(now time.Duration) {
 		}
 	}
 	if n.doubts.evidence.AllSilent() {
-		n.host.Count(tally.AllSilent)
+		n.host.Count(coverage.AllSilent)
 	}
 	n.logHold(now)
 }
@@ -55,14 +55,14 @@ func (s *shard) sweepLeases(now time.Duration) {
 		reason = api.HoldNoQuorum // The epoch is sealed, and the next has yet to open.
 	}
 	if reason != "" {
-		s.node.host.Count(tally.ClockStopped)
+		s.node.host.Count(coverage.ClockStopped)
 	}
 	for _, e := range s.leases.Sweep(now, reason, &s.node.doubts.evidence, s.Next()) {
 		s.node.served.expiries++
 		s.Append([]record.Record{record.New(e.Kind, e.Service, record.Origin{}, false, e.Data)}, nil)
 	}
 	if s.ExpiryHeld() == api.HoldMassSilence {
-		s.node.host.Count(tally.MassSilence)
+		s.node.host.Count(coverage.MassSilence)
 	}
 }
 
@@ -100,7 +100,7 @@ func (s *shard) takeUpLeases() {
 // could have acknowledged renewals that they lack.
 func (s *shard) onTimers(timers peer.Timers) {
 	if s.leases != nil && timers.At.Epoch+1 == s.writingSince && len(timers.Leases) > 0 {
-		s.node.host.Count(tally.TimersAdopted)
+		s.node.host.Count(coverage.TimersAdopted)
 		s.leases.Adopt(timers, s.node.host.Now(), s.writersWord.justHeard(timers.At.Epoch, s.node.host.Now()))
 		s.node.doubts.evidence.Inherit(timers.Usual, s.node.host.Now())
 		s.handed, s.timersDue = peer.Timers{}, 0

@@ -22,6 +22,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/detector"
 	"github.com/harborline/tideline/internal/protocol/epochstore"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
@@ -31,7 +32,6 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
@@ -105,7 +105,7 @@ func New(given Config, w World) *Node {
 	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, budgetOf: w.Budget, worldsProblems: w.Problems, unixSeconds: w.UnixSeconds, onForwarded: w.Forwarded, counters: map[string]uint64{}, lastComplained: w.Now()}
 	n.snapshotBytes, n.reach = map[uint64]int{}, Reach{Unfit: true}
 	n.revocations.mapVersions = map[string]uint64{}
-	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Count: func(b tally.Branch) {
+	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Count: func(b coverage.Branch) {
 		if n.counters[string(b)]++; w.Count != nil {
 			w.Count(string(b))
 		}

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
-	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
 // registryBacklog is how far past the limit on pending writes the registry may go.
@@ -165,7 +165,7 @@ var pushBackReasons = map[api.Code]string{
 
 // turnAway answers with a code from pushBack.
 func (s *shard) turnAway(session *Session, r *api.Request, code api.Code) {
-	s.node.host.Count(tally.PushedBack)
+	s.node.host.Count(coverage.PushedBack)
 	session.fail(r, code, pushBackReasons[code])
 }
 

@@ -3,8 +3,8 @@ package shardlog
 import (
 	"slices"
 
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
 // This file is the first step of a write: telling a new one from a retry.
@@ -65,21 +65,21 @@ func (s *Shard) Admit(a Attempt, done func(Outcome)) bool {
 	w := s.writer
 	past := s.state.producers.find(a.Producer)
 	if write, ok := s.state.producers.recall(past, a.Origin); ok {
-		s.log.Count(tally.RetryRemembered)
+		s.log.Count(coverage.RetryRemembered)
 		done(write.outcome())
 		return false
 	}
 	last := max(past.newest.sequence, w.numbered[a.Producer])
 	if a.Sequence <= last && w.await(a.Origin, done) {
-		s.log.Count(tally.RetryPending)
+		s.log.Count(coverage.RetryPending)
 		return false
 	}
 	switch {
 	case a.Sequence <= last || a.Known < past.since:
-		s.log.Count(tally.RetryForgotten)
+		s.log.Count(coverage.RetryForgotten)
 		done(Outcome{Status: Forgotten})
 	case a.After > last:
-		s.log.Count(tally.OutOfTurn)
+		s.log.Count(coverage.OutOfTurn)
 		done(Outcome{Status: OutOfTurn})
 	default:
 		return true

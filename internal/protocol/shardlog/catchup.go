@@ -3,8 +3,8 @@ package shardlog
 import (
 	"errors"
 
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
 // catchUp takes the next step in bringing a replica's state up to its window:
@@ -53,7 +53,7 @@ func (s *Shard) suspend() (resume func(step func())) {
 
 func (s *Shard) loadOwn(c *decodedCheckpoint, unusable error) {
 	if s.restore(c) {
-		s.log.Count(tally.CheckpointLoaded)
+		s.log.Count(coverage.CheckpointLoaded)
 		s.state.savedFork = c.ForkedIn
 		return
 	}
@@ -86,7 +86,7 @@ func (s *Shard) takeFetched(c *decodedCheckpoint, unfetched, unusable error) {
 	restored := s.restore(c)
 	switch {
 	case restored:
-		s.log.Count(tally.CheckpointFetched)
+		s.log.Count(coverage.CheckpointFetched)
 		s.state.savedAt = 0
 	case errors.Is(unfetched, errNowhere):
 		s.state.askedPeers = true

@@ -3,10 +3,10 @@ package shardlog
 import (
 	"slices"
 
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -21,10 +21,10 @@ func (s *Shard) proposeClose() {
 	}
 	s.require(r.safe(), "a close is proposed only when its tail is on two disks")
 	if len(replicas) < shardmap.Copies {
-		s.log.Count(tally.TwoReplicas)
+		s.log.Count(coverage.TwoReplicas)
 	}
 	if slices.ContainsFunc(replicas, func(r shardmap.Replica) bool { return !slices.Contains(s.Info().Homes, r.Node) }) {
-		s.log.Count(tally.StandIn)
+		s.log.Count(coverage.StandIn)
 	}
 	if len(s.log.closes) == 0 {
 		s.log.closesSince = s.log.Now()

@@ -3,10 +3,10 @@ package shardlog
 import (
 	"slices"
 
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
 // This file turns syncs into a commit. The writer counts its own and those that
@@ -34,7 +34,7 @@ func (s *Shard) onAck(from peer.Sender, ack peer.Ack) {
 		f.synced, f.stalledSweeps = ack.Synced, 0
 	}
 	if ack.Gap && !f.rewound && f.synced <= ack.Tail && ack.Tail < f.sent {
-		s.log.Count(tally.Rewound)
+		s.log.Count(coverage.Rewound)
 		f.sent, f.rewound = ack.Tail, true
 		s.log.dirty.add(s)
 	}

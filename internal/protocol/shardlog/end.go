@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
 // A recovery's second step is to choose an end that no committed record lies beyond.
@@ -148,14 +148,14 @@ func (s *Shard) decide(now time.Duration) bool {
 	r := s.recovery
 	switch evidence {
 	case TheWriter:
-		s.log.Count(tally.WriterAlone)
+		s.log.Count(coverage.WriterAlone)
 	case EveryDisk:
-		s.log.Count(tally.HeardEveryone)
+		s.log.Count(coverage.HeardEveryone)
 	case TooManyBadDisks:
 		r.confirmed = false
 	}
 	if slices.ContainsFunc(s.segment.Replicas, func(r shardmap.Replica) bool { return !s.log.Map.Has(r.Node) }) {
-		s.log.Count(tally.LostReplica)
+		s.log.Count(coverage.LostReplica)
 	}
 	r.decidedAt, r.tail, r.evidence = now, tail, evidence
 	for _, reply := range r.answers {

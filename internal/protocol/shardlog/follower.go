@@ -1,8 +1,8 @@
 package shardlog
 
 import (
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/peer"
-	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
 // This file is a follower's side of an append. What it takes goes to its disk
@@ -26,7 +26,7 @@ func (s *Shard) onReplicate(from peer.Sender, m peer.Replicate) {
 	run := m.Run
 	if run.Epoch > s.segment.Epoch {
 		if len(s.early) < maxEarlyRuns {
-			s.log.Count(tally.RunBeforeMap)
+			s.log.Count(coverage.RunBeforeMap)
 			s.early = append(s.early, earlyRun{from, m})
 		}
 		return

@@ -3,10 +3,10 @@ package shardlog
 import (
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
 // Idempotency keys make the writes of different producers one write. The first to be
@@ -52,13 +52,13 @@ func (s *Shard) CheckKey(key record.Key, family uint64, events int) KeyStatus {
 	}
 	switch {
 	case found && first == key:
-		s.log.Count(tally.KeyRepeated)
+		s.log.Count(coverage.KeyRepeated)
 		return KeyRepeated
 	case found:
-		s.log.Count(tally.KeyReused)
+		s.log.Count(coverage.KeyReused)
 		return KeyReused
 	case !s.hasRoomForKey(family, events == 0):
-		s.log.Count(tally.KeysFull)
+		s.log.Count(coverage.KeysFull)
 		return KeyWithoutRoom
 	}
 	return KeyNew
@@ -137,7 +137,7 @@ func (s *Shard) tickKeysIfDue(now time.Duration) {
 	if now-s.state.keysTickedAt < host.Padded(s.log.KeyLifetime/keyTicks) {
 		return
 	}
-	s.log.Count(tally.KeysTicked)
+	s.log.Count(coverage.KeysTicked)
 	s.writer.tickPending = true
 	s.Append([]record.Record{record.New(record.KeyTick, "", record.Origin{}, false, nil)}, nil)
 }

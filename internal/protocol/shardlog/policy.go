@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/placement"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -17,17 +17,17 @@ import (
 // fewestMoves is how many paced changes may begin in a sweep, however few shards there are.
 const fewestMoves = 3
 
-var branches = map[shardmap.Reason]tally.Branch{
-	shardmap.WriterLost:         tally.Takeover,
-	shardmap.WriterUnreachable:  tally.Takeover,
-	shardmap.WriterRestarted:    tally.Takeover,
-	shardmap.WriterDiskStuck:    tally.Takeover,
-	shardmap.WriterDiskFull:     tally.Takeover,
-	shardmap.WriterSlow:         tally.Takeover,
-	shardmap.LeftSealed:         tally.SealedByRival,
-	shardmap.WriterStopping:     tally.Handover,
-	shardmap.WriterMovingHome:   tally.Handover,
-	shardmap.FollowerLeftBehind: tally.FollowerLeft,
+var branches = map[shardmap.Reason]coverage.Branch{
+	shardmap.WriterLost:         coverage.Takeover,
+	shardmap.WriterUnreachable:  coverage.Takeover,
+	shardmap.WriterRestarted:    coverage.Takeover,
+	shardmap.WriterDiskStuck:    coverage.Takeover,
+	shardmap.WriterDiskFull:     coverage.Takeover,
+	shardmap.WriterSlow:         coverage.Takeover,
+	shardmap.LeftSealed:         coverage.SealedByRival,
+	shardmap.WriterStopping:     coverage.Handover,
+	shardmap.WriterMovingHome:   coverage.Handover,
+	shardmap.FollowerLeftBehind: coverage.FollowerLeft,
 }
 
 // review starts the epoch changes that are this node's to make. Paced ones begin only in a sweep.

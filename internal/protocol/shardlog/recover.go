@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -47,7 +47,7 @@ func (s *Shard) startRecovery(reason shardmap.Reason, writer shardmap.NodeID) {
 
 func (s *Shard) endRecovery(next shardmap.Segment) {
 	if r := s.recovery; r != nil && r.decidedAt != 0 && next.Epoch == s.segment.Epoch+1 && next.Start != r.tail.To {
-		s.log.Count(tally.RivalClosed)
+		s.log.Count(coverage.RivalClosed)
 	}
 	if s.recovery != nil {
 		s.log.noteEnded(s)
@@ -101,12 +101,12 @@ func (l *Log) pressRecoveries(now time.Duration) {
 func (s *Shard) press(now time.Duration) {
 	r := s.recovery
 	if r.decidedAt != 0 && !r.safe() && now-r.decidedAt > timing.CopyTimeout {
-		s.log.Count(tally.RecoveryRepeated)
+		s.log.Count(coverage.RecoveryRepeated)
 		*r = recovery{reason: r.reason, writer: r.writer, confirmed: r.confirmed, began: r.began}
 	}
 	r.pressed = now
 	if r.decidedAt == 0 && s.decide(now) && !r.safe() {
-		s.log.Count(tally.TailCopied)
+		s.log.Count(coverage.TailCopied)
 	}
 	switch {
 	case r.decidedAt == 0:

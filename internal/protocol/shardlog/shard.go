@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/placement"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
 // A Shard is one shard at one node. invariants.go says how its offsets are ordered.
@@ -160,7 +160,7 @@ func (s *Shard) keepClosedRecords() {
 		s.commit = span.To
 	}
 	if s.window.end() > s.commit {
-		s.log.Count(tally.TailDropped)
+		s.log.Count(coverage.TailDropped)
 		s.window.cut(s.commit)
 	}
 	s.applyWindow()

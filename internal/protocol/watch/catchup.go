@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
-	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
 // patience is how many steps in a row a subscription may find its connection
@@ -124,6 +124,6 @@ func (s *Subscription) deliver(p *page) {
 }
 
 func (s *Subscription) resync(next record.Offset) {
-	s.hub.watches.tally(tally.Resync)
+	s.hub.watches.tally(coverage.Resync)
 	s.restart(api.Restart_RESTART_RESYNC, next)
 }

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -21,7 +21,7 @@ func (c *counter) Congested() bool    { return false }
 
 func TestATurnVisitsOnlySoManyOfATokensSubscriptions(t *testing.T) {
 	const crowd, most = 100_000, 2 * workPerTurn / batchWork
-	w, conn := New(func(tally.Branch) {}), new(counter)
+	w, conn := New(func(coverage.Branch) {}), new(counter)
 	hub := w.NewHub(&slowLog{})
 	for id := range uint64(crowd) {
 		hub.Subscribe(conn, 1, id, record.Filter{Class: record.Stream, Name: "orders"}, nil, 1<<20)
@@ -53,7 +53,7 @@ func (l *leaver) Send(r *api.Response) {
 
 // Each subscriber checks that it misses nothing, and that no mark passes a record.
 func TestACrowdMissesNothingThoughItIsVisitedOverManyTurns(t *testing.T) {
-	rng, log, w, now := rand.New(rand.NewPCG(1, 2)), new(slowLog), New(func(tally.Branch) {}), time.Hour
+	rng, log, w, now := rand.New(rand.NewPCG(1, 2)), new(slowLog), New(func(coverage.Branch) {}), time.Hour
 	hub, crowd := w.NewHub(log), make([]*leaver, 30_000)
 	join := func(i int) {
 		l := &leaver{subscriber: subscriber{t: t, next: uint64(log.length), window: 1 << 30}}

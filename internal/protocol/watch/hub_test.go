@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/tally"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -27,7 +27,7 @@ func (r *recorder) Send(answer *api.Response) {
 // subscribeMany starts n subscriptions to one stream, with ids from 0. Each has
 // credit for one record, after which it leaves the hub's index.
 func subscribeMany(conn Conn, n int) (*Hub, []*Subscription) {
-	hub := New(func(tally.Branch) {}).NewHub(new(slowLog))
+	hub := New(func(coverage.Branch) {}).NewHub(new(slowLog))
 	subs := make([]*Subscription, n)
 	for i := range subs {
 		subs[i] = hub.Subscribe(conn, 0, uint64(i), record.Filter{Class: record.Stream, Name: "orders"}, nil, 1)
@@ -70,7 +70,7 @@ func TestSubscriptionsKeepTheirOrderAsOthersLeave(t *testing.T) {
 }
 
 func TestAChangeGoesToEveryPrefixOfItsServiceAndNoOther(t *testing.T) {
-	conn, hub := new(recorder), New(func(tally.Branch) {}).NewHub(new(slowLog))
+	conn, hub := new(recorder), New(func(coverage.Branch) {}).NewHub(new(slowLog))
 	for id, prefix := range []string{"", "app/", "app/api", "app/api/", "api", "b"} {
 		hub.Subscribe(conn, 0, uint64(id), record.Filter{Class: record.Prefix, Name: prefix}, new(uint64), 1)
 	}
@@ -84,7 +84,7 @@ func (l *slowLog) Diverged(record.Offset) bool { return false }
 
 func TestATokenBeyondItsAllowanceCatchesUpAndAnotherStaysLive(t *testing.T) {
 	const records, greedy = 100, 2 * workPerTurn / 100
-	log, w := new(slowLog), New(func(tally.Branch) {})
+	log, w := new(slowLog), New(func(coverage.Branch) {})
 	hub := w.NewHub(log)
 	all := make([]*subscriber, greedy+1)
 	for i := range all {

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/tally"
 )
 
 // A Conn is the connection that a subscription's answers go to.
@@ -132,7 +132,7 @@ func (s *Subscription) offer(e *api.Entry) {
 	}
 	s.batch, s.next = append(s.batch, e), record.Offset(e.Offset)+1
 	if s.credit -= e.Cost(); s.credit <= 0 || s.conn.Congested() {
-		s.hub.watches.tally(tally.WatcherPaused)
+		s.hub.watches.tally(coverage.WatcherPaused)
 		s.fallBehind()
 	}
 }

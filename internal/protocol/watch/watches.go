@@ -3,7 +3,7 @@ package watch
 import (
 	"time"
 
-	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -14,7 +14,7 @@ import (
 
 // Watches is what the hubs of one node share.
 type Watches struct {
-	tally func(tally.Branch)
+	tally func(coverage.Branch)
 	count int
 	// payers has those with a subscription, by family. turn counts the calls of Flush.
 	payers map[uint64]*payer
@@ -37,7 +37,7 @@ type Watches struct {
 }
 
 // New returns a node's watches.
-func New(count func(tally.Branch)) *Watches {
+func New(count func(coverage.Branch)) *Watches {
 	return &Watches{tally: count, payers: map[uint64]*payer{}}
 }
 

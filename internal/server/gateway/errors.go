@@ -11,8 +11,8 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/feed"
-	"github.com/harborline/tideline/internal/session"
 )
 
 // errorCodes is searched in order. Unknown outcomes come first, because they have a
@@ -50,11 +50,11 @@ func toStatus(ctx context.Context, err error) error {
 	if gap, ok := errors.AsType[*client.GapError](err); ok {
 		_ = grpc.SetTrailer(ctx, metadata.Pairs(api.ResumeTrailer, string(gap.Resume))) // Fails only if the call is over.
 	}
-	lacksRoom := errors.Is(err, client.ErrStateFull) || errors.Is(err, session.ErrStalled)
+	lacksRoom := errors.Is(err, client.ErrStateFull) || errors.Is(err, clientcore.ErrStalled)
 	if lacksRoom && errors.Is(err, client.ErrOutcomeUnknown) {
 		return status.Error(codes.Unavailable, err.Error()) // Another call with its key may find room.
 	}
-	if failure, ok := errors.AsType[*session.Error](err); ok && failure.Detail == api.TooManyWatches {
+	if failure, ok := errors.AsType[*clientcore.Error](err); ok && failure.Detail == api.TooManyWatches {
 		return status.Error(codes.ResourceExhausted, failure.Detail)
 	}
 	for _, c := range errorCodes {

@@ -14,10 +14,10 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/overview"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/guard"
-	"github.com/harborline/tideline/internal/session"
 )
 
 // answerMargin is the most that is taken off a caller's deadline, so that it
@@ -30,7 +30,7 @@ var errStopping = errors.New("the node is stopping: call another")
 type Gateway struct {
 	api.UnimplementedTidelineServer
 	addr string
-	dial func(*guard.Pass) session.LocalConn
+	dial func(*guard.Pass) clientcore.LocalConn
 	// reach says what the node can do for its callers now.
 	reach func() node.Reach
 
@@ -44,7 +44,7 @@ type Gateway struct {
 }
 
 // New returns the Gateway of the node at addr. dial begins a session with that node.
-func New(addr string, dial func(*guard.Pass) session.LocalConn, reach func() node.Reach) *Gateway {
+func New(addr string, dial func(*guard.Pass) clientcore.LocalConn, reach func() node.Reach) *Gateway {
 	g := &Gateway{addr: addr, dial: dial, reach: reach, tenants: map[*guard.Pass]*tenant{}}
 	g.watching, g.endWatches = context.WithCancel(context.Background())
 	g.stopping, g.stop = context.WithCancel(context.Background())

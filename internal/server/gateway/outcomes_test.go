@@ -12,9 +12,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/guard"
-	"github.com/harborline/tideline/internal/session"
 )
 
 // expectNoOutcome reads a call to its end, and returns that.
@@ -73,7 +73,7 @@ func (muteConn) Send(*api.Request) {}
 
 func TestRenewManyKeepsToItsTimeoutAtANodeWithoutRoutes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := New(nodeAddr, func(*guard.Pass) session.LocalConn {
+		g := New(nodeAddr, func(*guard.Pass) clientcore.LocalConn {
 			return muteConn{fakeConn{new(fakeNode), make(chan *api.Response)}}
 		}, func() node.Reach { return node.Reach{} })
 		t.Cleanup(g.Close)

@@ -13,8 +13,8 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/server/guard"
-	"github.com/harborline/tideline/internal/session"
 )
 
 // This file serves the calls that carry many appends or renewals. Two goroutines
@@ -336,7 +336,7 @@ func (p *pipeline) start(ctx context.Context, a *api.AppendRequest, resent bool,
 // then holds the caller back, as a full window does. But that holds up the call's other shards too. So
 // it waits in vain only once, and not for a shard beyond reach if it has work for others, or has had.
 func (p *pipeline) worthWaiting(shard uint32, err error) bool {
-	if !errors.Is(err, session.ErrJustStalled) {
+	if !errors.Is(err, clientcore.ErrJustStalled) {
 		return false
 	}
 	p.mu.Lock()
@@ -379,7 +379,7 @@ func (p *pipeline) finish(r result, ack *client.Ack, err error) {
 	r.ack, r.err = ack, err
 	p.mu.Lock()
 	p.results = append(p.results, r)
-	p.needs.settle(r.shard, errors.Is(err, session.ErrTimeout) || errors.Is(err, session.ErrStalled))
+	p.needs.settle(r.shard, errors.Is(err, clientcore.ErrTimeout) || errors.Is(err, clientcore.ErrStalled))
 	p.mu.Unlock()
 	signal(p.finished)
 }

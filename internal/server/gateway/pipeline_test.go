@@ -16,9 +16,9 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/guard"
-	"github.com/harborline/tideline/internal/session"
 )
 
 // A slowConn's node has two shards, and answers no write to "orders" before a certain time.
@@ -49,7 +49,7 @@ func openAppends(t *testing.T, silence time.Duration, reach node.Reach) api.Tide
 }
 
 func slowGateway(t *testing.T, silence time.Duration, reach node.Reach) *Gateway {
-	g := New(nodeAddr, func(*guard.Pass) session.LocalConn {
+	g := New(nodeAddr, func(*guard.Pass) clientcore.LocalConn {
 		return slowConn{fakeConn{new(fakeNode), make(chan *api.Response, 4*windowRequests)}, time.Now().Add(silence)}
 	}, func() node.Reach { return reach })
 	t.Cleanup(g.Close)
@@ -248,7 +248,7 @@ func (s pulselessStream) Send(*api.Outcomes) error {
 func TestAPipelineThatLapsesWhileItWaitsStoresNoMore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var stored atomic.Bool
-		g := New(nodeAddr, func(*guard.Pass) session.LocalConn {
+		g := New(nodeAddr, func(*guard.Pass) clientcore.LocalConn {
 			return spiedConn{slowConn{fakeConn{new(fakeNode), make(chan *api.Response, 4*windowRequests)}, time.Now().Add(8 * time.Second)}, &stored}
 		}, func() node.Reach { return node.Reach{} })
 		defer g.Close()

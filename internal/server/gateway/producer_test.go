@@ -11,7 +11,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/session"
+	"github.com/harborline/tideline/internal/clientcore"
 )
 
 // A surveyedConn's shard has reached some offset. While that is 0 the shard is silent.
@@ -38,7 +38,7 @@ func markAt(offset uint64) []byte {
 func TestASilentShardSpoilsNoMoreMarksThanItMust(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var reached atomic.Uint64
-		c := clientOf(t, func(conn fakeConn) session.LocalConn { return surveyedConn{conn, &reached} })
+		c := clientOf(t, func(conn fakeConn) clientcore.LocalConn { return surveyedConn{conn, &reached} })
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 
@@ -78,7 +78,7 @@ func (c countingConn) Send(r *api.Request) {
 func TestANodeStopsTryingTheAppendsOfAProducerThatHasLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var writes atomic.Int64
-		c := clientOf(t, func(conn fakeConn) session.LocalConn { return countingConn{conn, &writes} })
+		c := clientOf(t, func(conn fakeConn) clientcore.LocalConn { return countingConn{conn, &writes} })
 		ctx, leave := context.WithCancel(t.Context())
 		p := &pipeline{ctx: ctx, client: c}
 		check(t, p.readNumbering(&api.AppendManyRequest{Producer: "a producer that will leave", Mark: markAt(1)}))

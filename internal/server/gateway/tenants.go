@@ -8,8 +8,8 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/server/guard"
-	"github.com/harborline/tideline/internal/session"
 )
 
 // idleAfter is how long a tenant outlives its last call. It is longer than longestTimeout,
@@ -45,7 +45,7 @@ func (g *Gateway) enterAs(pass *guard.Pass) (*tenant, error) {
 		c, err := client.NewLocal(client.Config{
 			Addrs: []string{g.addr}, MaxReadLastBytes: api.MaxReadLastBytes,
 			MaxPendingBytes: math.MaxInt, // The guard bounds the token's appends.
-		}, func() session.LocalConn { return g.dial(pass) })
+		}, func() clientcore.LocalConn { return g.dial(pass) })
 		if err != nil {
 			return nil, err
 		}

@@ -18,9 +18,9 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/guard"
-	"github.com/harborline/tideline/internal/session"
 )
 
 const nodeAddr = "node:7400"
@@ -42,7 +42,7 @@ type fakeConn struct {
 
 func newGateway(t *testing.T) (*Gateway, *fakeNode) {
 	n := new(fakeNode)
-	g := New(nodeAddr, func(*guard.Pass) session.LocalConn {
+	g := New(nodeAddr, func(*guard.Pass) clientcore.LocalConn {
 		n.sessions.Add(1)
 		return fakeConn{n, make(chan *api.Response, 16)}
 	}, func() node.Reach { return node.Reach{} })
@@ -51,8 +51,8 @@ func newGateway(t *testing.T) (*Gateway, *fakeNode) {
 }
 
 // clientOf returns a token's client, whose node is what wrap makes of a fake one.
-func clientOf(t *testing.T, wrap func(fakeConn) session.LocalConn) *client.Client {
-	g := New(nodeAddr, func(*guard.Pass) session.LocalConn {
+func clientOf(t *testing.T, wrap func(fakeConn) clientcore.LocalConn) *client.Client {
+	g := New(nodeAddr, func(*guard.Pass) clientcore.LocalConn {
 		return wrap(fakeConn{new(fakeNode), make(chan *api.Response, 16)})
 	}, func() node.Reach { return node.Reach{} })
 	t.Cleanup(g.Close)
@@ -186,7 +186,7 @@ func (c deadShardConn) Send(r *api.Request) {
 
 func TestATokensClientTurnsWritesAwayFromADeadShard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, c := t.Context(), clientOf(t, func(conn fakeConn) session.LocalConn { return deadShardConn{conn} })
+		ctx, c := t.Context(), clientOf(t, func(conn fakeConn) clientcore.LocalConn { return deadShardConn{conn} })
 		event, ignore := []byte{1}, func(client.Ack, error) {}
 		for range windowRequests {
 			check(t, c.AppendAsync(ctx, "orders", ignore, event))
@@ -194,7 +194,7 @@ func TestATokensClientTurnsWritesAwayFromADeadShard(t *testing.T) {
 		time.Sleep(time.Second)
 		expect := func(what string, err error, want codes.Code) {
 			t.Helper()
-			if !errors.Is(err, session.ErrStalled) || status.Code(toStatus(ctx, err)) != want {
+			if !errors.Is(err, clientcore.ErrStalled) || status.Code(toStatus(ctx, err)) != want {
 				t.Errorf("%s got %v, want %v", what, err, want)
 			}
 		}
@@ -219,14 +219,14 @@ func TestATokensClientTurnsWritesAwayFromADeadShard(t *testing.T) {
 }
 
 func TestTheCodesOfWhatATokensSessionTurnsAway(t *testing.T) {
-	for failure, want := range map[session.Error]codes.Code{
-		{Cause: session.ErrStalled}:                                    codes.Unavailable,
-		{Cause: session.ErrStalled, Outcome: client.ErrRefused}:        codes.Aborted,
-		{Cause: session.ErrStalled, Outcome: client.ErrOutcomeUnknown}: codes.Unavailable,
-		{Cause: client.ErrClosed, Outcome: client.ErrOutcomeUnknown}:   codes.Unknown,
-		{Cause: client.ErrDenied, Outcome: client.ErrOutcomeUnknown}:   codes.Unknown,
-		{Cause: client.ErrDenied}:                                      codes.Unauthenticated,
-		{Cause: client.ErrDenied, Detail: api.TooManyWatches}:          codes.ResourceExhausted,
+	for failure, want := range map[clientcore.Error]codes.Code{
+		{Cause: clientcore.ErrStalled}:                                    codes.Unavailable,
+		{Cause: clientcore.ErrStalled, Outcome: client.ErrRefused}:        codes.Aborted,
+		{Cause: clientcore.ErrStalled, Outcome: client.ErrOutcomeUnknown}: codes.Unavailable,
+		{Cause: client.ErrClosed, Outcome: client.ErrOutcomeUnknown}:      codes.Unknown,
+		{Cause: client.ErrDenied, Outcome: client.ErrOutcomeUnknown}:      codes.Unknown,
+		{Cause: client.ErrDenied}:                                         codes.Unauthenticated,
+		{Cause: client.ErrDenied, Detail: api.TooManyWatches}:             codes.ResourceExhausted,
 	} {
 		if got := status.Code(toStatus(context.Background(), &failure)); got != want {
 			t.Errorf("%q is %v, want %v", &failure, got, want)

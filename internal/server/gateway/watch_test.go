@@ -11,10 +11,10 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/guard"
-	"github.com/harborline/tideline/internal/session"
 )
 
 // A halfDeadConn's cluster has two shards, of which the second never answers.
@@ -34,7 +34,7 @@ func (c halfDeadConn) Send(r *api.Request) {
 
 func TestANewPrefixWatchBeginsWhileAShardIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := clientOf(t, func(conn fakeConn) session.LocalConn { return halfDeadConn{conn} })
+		c := clientOf(t, func(conn fakeConn) clientcore.LocalConn { return halfDeadConn{conn} })
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
 		w, err := c.WatchPrefix(ctx, "", client.WatchOptions{})
@@ -83,7 +83,7 @@ func TestAStaleWatchLosesItsPulseOnlyIfAllItsShardsAreBeyondReach(t *testing.T) 
 				const watchFor = 11 * time.Second
 				ctx, cancel := context.WithTimeout(t.Context(), watchFor)
 				defer cancel()
-				g := New(nodeAddr, func(*guard.Pass) session.LocalConn {
+				g := New(nodeAddr, func(*guard.Pass) clientcore.LocalConn {
 					return deposedConn{halfDeadConn{fakeConn{new(fakeNode), make(chan *api.Response, 16)}}, ctx}
 				}, func() node.Reach { return c.reach })
 				defer g.Close()
@@ -122,7 +122,7 @@ func TestANewWatchBehindItsTokensCrowdIsNotSilent(t *testing.T) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {
-		g := New(nodeAddr, func(*guard.Pass) session.LocalConn {
+		g := New(nodeAddr, func(*guard.Pass) clientcore.LocalConn {
 			return crowdedConn{fakeConn{new(fakeNode), make(chan *api.Response, 16)}}
 		}, func() node.Reach { return node.Reach{} })
 		defer g.Close()

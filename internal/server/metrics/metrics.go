@@ -18,7 +18,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/overview"
-	"github.com/harborline/tideline/internal/protocol/tally"
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/server/storage"
 )
 
@@ -170,7 +170,7 @@ func (s scrape) work(status *api.NodeStatus) {
 
 	// Every branch is listed from the start, or a rate would miss its first count.
 	branches := make(map[string]uint64)
-	for _, branch := range tally.All {
+	for _, branch := range coverage.All {
 		branches[string(branch)] = 0
 	}
 	maps.Copy(branches, status.Counters)

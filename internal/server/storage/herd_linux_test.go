@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/bench/draw"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/lab/bench/draw"
 )
 
 // BenchmarkHerd reads what one node's watchers missed in 15 s of workloads/herd.json.

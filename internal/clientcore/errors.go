@@ -1,0 +1,138 @@
+package clientcore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+// The outcomes of a write or renewal that failed. Package client documents these
+// and the causes below for users.
+var (
+	ErrRefused        = errors.New("refused")
+	ErrOutcomeUnknown = errors.New("outcome unknown")
+)
+
+// The causes of a failure.
+var (
+	ErrConflict = errors.New("the condition does not hold")
+	ErrNoLease  = errors.New("the lease has expired or was deregistered")
+	ErrReplaced = errors.New("a newer registration has taken the name")
+	ErrInvalid  = errors.New("invalid request")
+	ErrDenied   = errors.New("permission denied")
+	ErrFull     = errors.New("a node's disk is nearly full")
+	ErrTrimmed  = errors.New("retention has removed these records")
+	ErrLost     = errors.New("every copy of these records is gone")
+	ErrClosed   = errors.New("closed")
+	ErrTimeout  = context.DeadlineExceeded
+
+	ErrStateFull = errors.New("the shard has no room for more registrations or saved cursors")
+	ErrKeyReused = errors.New("the idempotency key was used for a different request")
+	ErrKeysFull  = errors.New("the shard has no room for more idempotency keys")
+	ErrStalled   = errors.New("the shard doesn't answer, and too many calls are waiting for it already: try again later")
+
+	// ErrJustStalled is ErrStalled for a write whose shard may only be slow.
+	ErrJustStalled = fmt.Errorf("%w", ErrStalled)
+
+	errForgotten = errors.New("the shard no longer remembers whether an earlier attempt took effect")
+)
+
+var causes = map[api.Code]error{
+	api.Code_FORGOTTEN: errForgotten,
+	api.Code_CONFLICT:  ErrConflict,
+	api.Code_NO_LEASE:  ErrNoLease,
+	api.Code_REPLACED:  ErrReplaced,
+	api.Code_INVALID:   ErrInvalid,
+	api.Code_DENIED:    ErrDenied,
+	api.Code_FULL:      ErrFull,
+	api.Code_TRIMMED:   ErrTrimmed,
+	api.Code_LOST:      ErrLost,
+
+	api.Code_STATE_FULL: ErrStateFull,
+	api.Code_KEY_REUSED: ErrKeyReused,
+	api.Code_KEYS_FULL:  ErrKeysFull,
+}
+
+// An Error is why work failed. It matches both its outcome and its cause.
+type Error struct {
+	// Outcome is ErrRefused or ErrOutcomeUnknown, or nil for work that changes nothing.
+	Outcome error
+	Cause   error
+	// Detail is for people, and may be empty.
+	Detail string
+}
+
+func (e *Error) Error() string {
+	text := e.Cause.Error()
+	if e.Outcome != nil {
+		text = e.Outcome.Error() + ": " + text
+	}
+	if e.Detail != "" {
+		text += ": " + e.Detail
+	}
+	return text
+}
+
+// Is matches the outcome. The cause is matched through Unwrap.
+func (e *Error) Is(target error) bool { return target == e.Outcome }
+
+// Unwrap returns the cause.
+func (e *Error) Unwrap() error { return e.Cause }
+
+// answerError turns an answer other than OK into an error with no outcome.
+func answerError(r *api.Response) *Error {
+	cause := causes[r.Code]
+	if cause == nil {
+		cause = fmt.Errorf("the node answered %v", r.Code)
+	}
+	return &Error{Cause: cause, Detail: r.Message}
+}
+
+// outcome judges failed work. It is uncertain if an attempt may have taken effect.
+func outcome(uncertain bool) error {
+	if uncertain {
+		return ErrOutcomeUnknown
+	}
+	return ErrRefused
+}
+
+// final reports whether code proves that no attempt ever takes effect.
+func final(code api.Code) bool {
+	switch code {
+	case api.Code_CONFLICT, api.Code_NO_LEASE, api.Code_REPLACED, api.Code_STATE_FULL, api.Code_TRIMMED, api.Code_KEY_REUSED:
+		return true
+	}
+	return false
+}
+
+// finalForKey reports whether code is the answer to every other call with the same
+// idempotency key and contents too. A lack of room is not, since it may pass.
+func finalForKey(code api.Code) bool {
+	return code == api.Code_INVALID || (final(code) && code != api.Code_STATE_FULL)
+}
+
+// giveUp makes the error for work that was ended from outside, saying what it was
+// waiting for: n is the node that it needs, and last the last answer that it got.
+func (s *Session) giveUp(cause error, deadline time.Duration, n *node, last *api.Response) *Error {
+	e := &Error{Cause: cause}
+	if cause != ErrTimeout {
+		return e
+	}
+	s.timedOutAt = s.world.Now()
+	switch overdue := s.timedOutAt - deadline; {
+	case overdue > lateCheck:
+		e.Detail = fmt.Sprintf("this process was paused or short of CPU until %d ms after the deadline, so an answer may be unread", overdue.Milliseconds())
+	case n == nil:
+		e.Detail = "the shard has no writer"
+	case !n.way().healthy() && (last == nil || n.link == nil || n.link.state != starting):
+		e.Detail = n.addr + " can't be reached"
+	case last != nil:
+		e.Detail = fmt.Sprintf("the last answer was %v %q", last.Code, last.Message)
+	default:
+		e.Detail = "no answer from " + n.addr
+	}
+	return e
+}

@@ -1,0 +1,227 @@
+package clientcore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+// A shard is the route to one shard, and the work that waits on it.
+type shard struct {
+	id       uint32
+	epoch    uint64
+	version  uint64  // of the routes that last changed it
+	replicas []*node // the writer first; empty while there is none
+	known    uint64  // the highest committed offset heard of; see api.Write.Known
+	writes   writeQueue
+	patient  *writeQueue         // nil until it is needed; see keys.go
+	guests   roster[*writeQueue] // the queues of Producers
+	tasks    roster[task]
+	listed   bool // it is in Session.active
+	// surveyAt is when a mark next needs a ping of it. See producer.go.
+	surveyAt time.Duration
+	// storedAt is when a write was last acknowledged.
+	storedAt time.Duration
+	// These are for stall.go. stalledAt is when it first stalled after an answer.
+	stalledAt  time.Duration
+	answeredAt time.Duration
+	stalled    bool
+}
+
+func (sh *shard) writer() *node {
+	if len(sh.replicas) == 0 {
+		return nil
+	}
+	return sh.replicas[0]
+}
+
+// Shards returns the number of shards, or 0 until a node has said.
+func (s *Session) Shards() int { return len(s.shards) }
+
+// ShardOf returns the shard of a stream, service or saved cursor.
+func (s *Session) ShardOf(name string) uint32 { return api.ShardOf(name, len(s.shards)) }
+
+// Cluster returns the cluster's id.
+func (s *Session) Cluster() uint64 { return s.cluster }
+
+// MaxEventBytes returns the cluster's limit on one event.
+func (s *Session) MaxEventBytes() int { return s.maxEventBytes }
+
+// Nodes returns the addresses of the members, or the seeds until those are known.
+func (s *Session) Nodes() []string {
+	if len(s.members) == 0 {
+		return addresses(s.seeds)
+	}
+	return addresses(s.members)
+}
+
+// NodesVersion returns the version of the map that Nodes lists the members of.
+func (s *Session) NodesVersion() uint64 { return s.version }
+
+// Seeds returns the addresses that the session was given.
+func (s *Session) Seeds() []string { return addresses(s.seeds) }
+
+// Route returns a shard's epoch and replicas, the writer first.
+func (s *Session) Route(shard uint32) (epoch uint64, replicas []string) {
+	sh := &s.shards[shard]
+	return sh.epoch, addresses(sh.replicas)
+}
+
+func addresses(nodes []*node) []string {
+	addrs := make([]string, len(nodes))
+	for i, n := range nodes {
+		addrs[i] = n.addr
+	}
+	return addrs
+}
+
+var errBadRoutes = errors.New("malformed routes")
+
+// checkRoutes validates routes, so that mergeRoutes can trust their numbers.
+func (s *Session) checkRoutes(r *api.Routes) error {
+	switch {
+	case r == nil || r.ShardCount == 0 || r.ShardCount > api.MaxShards:
+		return errBadRoutes
+	case s.cluster != 0 && r.Cluster != s.cluster:
+		return fmt.Errorf("it belongs to cluster %016x, not %016x", r.Cluster, s.cluster)
+	case s.shards != nil && int(r.ShardCount) != len(s.shards):
+		return errBadRoutes
+	}
+	unlisted := func(i uint32) bool { return int(i) >= len(r.Nodes) }
+	for _, route := range r.Shards {
+		if route.Shard >= r.ShardCount || slices.ContainsFunc(route.Replicas, unlisted) {
+			return errBadRoutes
+		}
+	}
+	return nil
+}
+
+// mergeRoutes keeps whatever is newer in r, and moves work to where it now belongs.
+func (s *Session) mergeRoutes(r *api.Routes) {
+	if s.shards == nil {
+		s.cluster, s.maxEventBytes = r.Cluster, int(r.MaxEventBytes)
+		s.shards = make([]shard, r.ShardCount)
+		for i := range s.shards {
+			s.shards[i].id = uint32(i)
+			s.shards[i].writes.init(s, &s.shards[i])
+		}
+	}
+	nodes := make([]*node, len(r.Nodes))
+	for i, addr := range r.Nodes {
+		nodes[i] = s.node(addr)
+	}
+	if len(nodes) > 0 && (s.members == nil || r.Version > s.version) {
+		s.members, s.version = nodes, r.Version
+	}
+	for _, route := range r.Shards {
+		sh := &s.shards[route.Shard]
+		if route.Epoch < sh.epoch || (route.Epoch == sh.epoch && r.Version <= sh.version) {
+			continue
+		}
+		replicas := make([]*node, len(route.Replicas))
+		for i, index := range route.Replicas {
+			replicas[i] = nodes[index]
+		}
+		sh.version, sh.known = r.Version, max(sh.known, route.Start)
+		if route.Epoch != sh.epoch || !slices.Equal(replicas, sh.replicas) {
+			s.reroute(sh, route.Epoch, replicas)
+		}
+	}
+	s.keepSpares()
+}
+
+// reroute is the client's half of a failover. Everything that waits on the shard
+// goes to the new writer now, with no timeout and no back-off.
+func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node) {
+	before, known := sh.writer(), sh.replicas
+	sh.epoch, sh.replicas = epoch, replicas
+	if before != nil {
+		before.writerOf--
+	}
+	writer := sh.writer()
+	if writer == nil {
+		return
+	}
+	writer.writerOf++
+	if before != nil && (writer != before || !writer.link.joined()) { // It may have restarted.
+		s.revive(writer)
+	}
+	// A node that is back becomes a follower some time before it writes again.
+	// Dialling it now spares the handover a herd of new connections.
+	for _, n := range replicas[1:] {
+		if n.wanted && !slices.Contains(known, n) {
+			s.revive(n)
+			s.dial(n)
+		}
+	}
+	if !s.mayDial(writer) && writer.via == nil {
+		writer.seekDetourNow()
+	}
+	sh.eachQueue((*writeQueue).redirect)
+	for _, t := range sh.tasks.items {
+		t.redirect()
+	}
+}
+
+// A choice says which of a shard's replicas some work may use.
+type choice uint8
+
+const (
+	writerOnly choice = iota
+	anyReplica
+	// preferFollower uses the writer only while no other replica can be reached.
+	preferFollower
+)
+
+// choose returns a replica that suits c, and a link to it that is nil if the work must
+// wait for one. Different rotations prefer different replicas.
+func (s *Session) choose(sh *shard, c choice, rotation int) (*node, *link) {
+	if len(sh.replicas) == 0 {
+		return nil, nil
+	}
+	var candidates []*node
+	switch c {
+	case anyReplica:
+		candidates = sh.replicas
+	case preferFollower:
+		candidates = sh.replicas[1:]
+	}
+	for i := range candidates {
+		n := candidates[(rotation+i)%len(candidates)]
+		if l := s.reach(n); l.healthy() {
+			return n, l
+		}
+		if c == preferFollower && n.link != nil && n.link.state == dialling && n.failures == 0 {
+			return n, nil // It is being dialled for the first time.
+		}
+	}
+	return sh.writer(), s.reach(sh.writer())
+}
+
+// waitsFor reports whether work on this shard, whose attempt is a, could use a way to n.
+func (sh *shard) waitsFor(n *node, a *attempt, c choice) bool {
+	switch {
+	case a.link.healthy():
+		return false
+	case c == writerOnly:
+		return n == sh.writer()
+	}
+	return slices.Contains(sh.replicas, n)
+}
+
+// misplaced reports whether an attempt in flight should go elsewhere.
+func (sh *shard) misplaced(a *attempt, c choice) bool {
+	switch {
+	case a.link == nil || len(sh.replicas) == 0:
+		return false
+	case a.stuck():
+		return true
+	case c == writerOnly:
+		return a.node != sh.writer()
+	default:
+		return !slices.Contains(sh.replicas, a.node) || (a.link.state == suspect && len(sh.replicas) > 1)
+	}
+}

@@ -1,0 +1,279 @@
+package clientcore
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+const (
+	defaultWindow = 128 << 10
+	maxWindow     = 1 << 30
+	// A subscription moves after this many progress intervals without an answer, or
+	// when its node admits to being that far behind.
+	missedMarks = 3
+)
+
+// WatchConfig says what to subscribe to.
+type WatchConfig struct {
+	Shard  uint32
+	Filter *api.Filter
+	// From is the first offset wanted, or nil to start now.
+	From *uint64
+	// Window bounds the Cost of what has been delivered and not consumed, give or
+	// take one answer. 0 picks a default.
+	Window int
+	// Follower prefers a replica other than the writer.
+	Follower bool
+}
+
+// A Delivery is one answer to a subscription, or its end.
+type Delivery struct {
+	// Response has entries, or is a progress mark or a restart.
+	Response *api.Response
+	// Cost is to be passed to Consumed, once the entries have been.
+	Cost int
+	// AsOf is set for a mark or a restart. Every write acknowledged before this
+	// time, on the scale of World.Now, lies below the response's Next.
+	AsOf time.Duration
+	// Err ends the subscription.
+	Err error
+}
+
+// A Subscription delivers a shard's matching records in order, once each, however
+// often it has to move. All that it keeps is the offset to go on from.
+type Subscription struct {
+	attempt
+	slot
+	s        *Session
+	shard    *shard
+	config   WatchConfig
+	choice   choice
+	rotation int
+	deliver  func(Delivery) // nil once it has ended
+
+	started bool // whether next is known
+	next    uint64
+	asOf    time.Duration  // the best of any mark so far, since next only grows
+	warning api.HoldReason // that mark's
+	held    int            // delivered and not yet consumed
+	credit  int            // what the node may still send; negative if it overdrew
+	missed  int            // sweeps since the last answer that showed progress
+	tries   int
+	rest    timer
+}
+
+// Subscribe starts a subscription.
+func (s *Session) Subscribe(config WatchConfig, deliver func(Delivery)) *Subscription {
+	if config.Window <= 0 {
+		config.Window = defaultWindow
+	}
+	config.Window = min(config.Window, maxWindow)
+	u := &Subscription{s: s, shard: &s.shards[config.Shard], config: config, deliver: deliver, asOf: -UnknownStaleness}
+	u.owner, u.rest.fire = u, u.resume
+	if config.From != nil {
+		u.started, u.next = true, *config.From
+	}
+	if config.Follower {
+		u.choice, u.rotation = preferFollower, s.world.Rand.IntN(1<<16)
+	}
+	u.shard.tasks.add(u)
+	s.markActive(u.shard)
+	if !s.sweep.armed {
+		s.timers.set(&s.sweep, s.world.Now()+api.ProgressInterval)
+	}
+	u.resume()
+	return u
+}
+
+// Consumed makes room for more.
+func (u *Subscription) Consumed(cost int) {
+	u.held -= cost
+	u.resume()
+	u.topUp()
+}
+
+// topUp gives credit back, in large pieces to save messages. It waits for the first
+// answer, since a node drops credit for a subscription that it has yet to start.
+func (u *Subscription) topUp() {
+	room := u.config.Window - u.held - u.credit
+	if u.link != nil && !u.awaited && room > 0 && room >= u.config.Window/2 {
+		u.credit += room
+		u.s.world.Send(u.link.id, &api.Request{Id: u.id, Shard: u.shard.id, To: u.forwardedTo(), Credit: uint32(room)})
+	}
+}
+
+// Cancel ends the subscription, with no further delivery.
+func (u *Subscription) Cancel() {
+	if u.deliver != nil {
+		u.deliver = nil
+		u.unsubscribe()
+		u.s.timers.stop(&u.rest)
+		u.shard.tasks.remove(u)
+	}
+}
+
+func (u *Subscription) end(cause error) {
+	if deliver := u.deliver; deliver != nil {
+		u.Cancel()
+		deliver(Delivery{Err: cause})
+	}
+}
+
+func (u *Subscription) resume() {
+	if u.deliver == nil || u.link != nil || u.rest.armed || u.held >= u.config.Window {
+		return
+	}
+	n, l := u.s.choose(u.shard, u.choice, u.rotation)
+	if l == nil {
+		return
+	}
+	u.credit, u.missed = u.config.Window-u.held, 0
+	subscribe := &api.Subscribe{Filter: u.config.Filter, Credit: uint32(u.credit)}
+	if u.started {
+		subscribe.From = new(u.next)
+	}
+	l.subscriptions++
+	u.s.send(&u.attempt, n, l, u.shard, &api.Request{Subscribe: subscribe})
+}
+
+func (u *Subscription) onAnswer(r *api.Response) {
+	switch {
+	case r.Code == api.Code_OK:
+		u.advance(r)
+	case retryable(r.Code):
+		u.detach()
+		u.rotation++
+		if u.epoch < u.shard.epoch {
+			u.resume()
+			return
+		}
+		u.tries++
+		u.s.backOff(&u.rest, r.Code, u.tries)
+	default:
+		u.detach()
+		u.end(answerError(r))
+	}
+}
+
+func (u *Subscription) advance(r *api.Response) {
+	// A follower with a stuck disk goes on sending marks, but never catches the subscription up.
+	stuck := u.choice == preferFollower && r.StalenessUs == api.UnknownStaleness && r.Next == u.next
+	if !stuck {
+		u.missed = 0
+	}
+	u.started, u.next, u.tries = true, r.Next, 0
+	u.shard.known = max(u.shard.known, r.Next)
+	d := Delivery{Response: r}
+	for _, e := range r.Entries {
+		d.Cost += e.Cost()
+	}
+	u.held += d.Cost
+	u.credit -= d.Cost
+	u.topUp()
+	if len(r.Entries) == 0 {
+		// The node's figure doesn't count the time since it sent this, which is long
+		// if we were paused. So count from a time that is surely earlier.
+		staleness := Staleness(r)
+		u.date(r, u.link.proven-staleness)
+		d.AsOf = u.asOf
+		// A subscription that is still catching up states no staleness. That says
+		// nothing against its node, and would be the same at any other.
+		if r.StalenessUs != api.UnknownStaleness && staleness > missedMarks*api.ProgressInterval {
+			u.s.widen()
+			if u.choice == preferFollower {
+				u.move()
+			}
+		}
+	}
+	u.deliver(d)
+}
+
+// date takes the time that a mark vouches for. If an earlier mark's is better, this one
+// borrows it, and so must also repeat any warning that was true then.
+func (u *Subscription) date(mark *api.Response, asOf time.Duration) {
+	if asOf >= u.asOf {
+		u.asOf, u.warning = asOf, api.HoldReason(mark.ExpiryHeldReason)
+	} else if !mark.ExpiryHeld {
+		mark.SetExpiryHeld(u.warning)
+	}
+}
+
+// UnknownStaleness stands for no bound at all. It is a century, so that it is true
+// and sums of durations still don't overflow.
+const UnknownStaleness = 100 * 365 * 24 * time.Hour
+
+// Staleness returns the staleness that r states.
+func Staleness(r *api.Response) time.Duration {
+	return time.Duration(min(r.StalenessUs, uint64(UnknownStaleness/time.Microsecond))) * time.Microsecond
+}
+
+func (u *Subscription) linkLost(l *link) {
+	if u.link == l {
+		u.detach()
+		u.spread()
+	}
+}
+
+func (u *Subscription) redirect() {
+	needlessDetour := u.link != nil && u.link.node != u.node && u.node.link.healthy()
+	if needlessDetour || u.shard.misplaced(&u.attempt, u.choice) {
+		u.unsubscribe()
+	}
+	u.s.timers.stop(&u.rest)
+	u.resume()
+}
+
+func (u *Subscription) waitsFor(n *node) bool { return u.shard.waitsFor(n, &u.attempt, u.choice) }
+
+// move subscribes afresh, at another replica if there is a choice.
+func (u *Subscription) move() {
+	u.unsubscribe()
+	u.rotation++
+	u.spread()
+}
+
+func (u *Subscription) spread() {
+	u.s.timers.set(&u.rest, u.s.world.Now()+time.Duration(u.s.world.Rand.Int64N(int64(resubscribeSpread))))
+}
+
+// unsubscribe tells the node to stop, and detaches.
+func (u *Subscription) unsubscribe() {
+	if u.link != nil {
+		u.s.world.Send(u.link.id, &api.Request{Id: u.id, Shard: u.shard.id, To: u.forwardedTo(), Cancel: true})
+		u.detach()
+	}
+}
+
+// detach forgets the attempt in flight. Answers that are still on their way are
+// dropped, and come again from next, so none is delivered twice.
+func (u *Subscription) detach() {
+	u.link.subscriptions--
+	u.s.release(&u.attempt)
+}
+
+// backedUp reports whether large answers are in the way of the others: on the link, whose pings
+// are then late, or between its node and another. Asking again would only add to them.
+func (l *link) backedUp(now time.Duration) bool {
+	return now-l.proven > probeSubscribed+slowAnswer || (l.arrivingAt != 0 && now-l.arrivingAt < api.ProgressInterval)
+}
+
+// sweepSubscriptions moves the subscriptions that have gone quiet on a link that
+// has not. It counts sweeps, not time, so a pause of our own counts only once.
+func (s *Session) sweepSubscriptions() {
+	found := false
+	s.eachTask(func(t task) {
+		u, ok := t.(*Subscription)
+		found = found || ok
+		if !ok || u.link == nil || u.credit <= 0 || u.link.backedUp(s.world.Now()) {
+			return
+		}
+		if u.missed++; u.missed > missedMarks {
+			u.move()
+			s.widen()
+		}
+	})
+	if found {
+		s.timers.set(&s.sweep, s.world.Now()+api.ProgressInterval)
+	}
+}

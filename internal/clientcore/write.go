@@ -1,0 +1,351 @@
+package clientcore
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+// windowAfterStall is how many writes a shard has in flight after it was turned
+// away. Each acknowledgement adds one, so the window doubles every round trip, and
+// a writer that is busy is not sent the whole backlog on every try.
+const windowAfterStall = 16
+
+// Write sends w, which must have its name and operation set, to the name's shard,
+// and sends it again until it has a final answer or the deadline passes. The
+// session owns w from here on.
+//
+// Writes to one shard that succeed are numbered in the order of the calls, except as
+// keys.go says. The queue has no bound of its own: the driver must limit what it submits.
+func (s *Session) Write(w *api.Write, deadline time.Duration, done func(Result)) Op {
+	if len(w.IdempotencyKey) > 0 {
+		// Another call may have stored it, and an attempt after its key has expired would store it again.
+		deadline = min(deadline, s.world.Now()+api.KeysKeptFor-api.KeyLifetime)
+	}
+	q, producer := s.queueFor(w)
+	w.Producer, w.Sequence = producer, q.count+1
+	return q.start(&write{body: w, done: done}, deadline)
+}
+
+func (q *writeQueue) start(op *write, deadline time.Duration) Op {
+	s := q.s
+	op.owner, op.deadline.fire, op.began = op, op.expire, s.watchForStalls()
+	s.timers.set(&op.deadline, deadline)
+	q.push(op)
+	s.markActive(q.shard)
+	q.pump()
+	return op
+}
+
+type write struct {
+	attempt
+	queue      *writeQueue
+	prev, next *write
+	body       *api.Write // as last sent
+	deadline   timer
+	done       func(Result) // nil once it has ended
+	rank       uint64       // among its queue's writes
+	order      uint64       // among all of the session's writes
+	began      time.Duration
+
+	counted   bool // its attempt is among its node's writes; see pacing.go
+	tried     bool
+	firstSent time.Duration
+	// uncertain is set once an attempt may have been numbered. From then on the
+	// write can't be called refused, unless a final answer says so.
+	uncertain bool
+	strays    []*stray
+}
+
+// A writeQueue holds one producer's unfinished writes to a shard, in order of sequence:
+//
+//	head            cursor          tail
+//	in flight ...   to be sent ...
+//
+// When a write is turned away or its attempt is taken back, the cursor goes back
+// to it, and everything after it is sent again in order.
+type writeQueue struct {
+	s                  *Session
+	shard              *shard
+	head, cursor, tail *write
+	count              uint64 // how many writes it has been given
+	window             uint64
+	tries              int
+	last               *api.Response // why it last stalled
+	rest               timer
+	standing
+
+	// lastStray is the sequence of the last append that has ended and may yet be stored, or 0.
+	lastStray uint64
+	// Only a shard's patient queue has the streams of those, and counts the unfinished appends of each stream.
+	strayStreams map[string]bool
+	streams      map[string]int
+
+	// These are set only in the queue of a Producer.
+	producer    *Producer
+	callerFloor uint64
+	slot
+}
+
+func (q *writeQueue) init(s *Session, sh *shard) {
+	q.s, q.shard, q.window, q.rest.fire = s, sh, api.MaxWritesInFlight, q.pump
+}
+
+func (q *writeQueue) push(w *write) {
+	q.count++
+	q.s.writes++
+	w.queue, w.rank, w.order = q, q.count, q.s.writes
+	if w.prev = q.tail; q.tail != nil {
+		q.tail.next = w
+	} else {
+		q.head = w
+	}
+	q.tail = w
+	if q.cursor == nil {
+		q.cursor = w
+	}
+}
+
+func (q *writeQueue) remove(w *write) {
+	if q.cursor == w {
+		q.cursor = w.next
+	}
+	if w.prev != nil {
+		w.prev.next = w.next
+	} else {
+		q.head = w.next
+	}
+	if w.next != nil {
+		w.next.prev = w.prev
+	} else {
+		q.tail = w.prev
+	}
+	w.prev, w.next = nil, nil
+}
+
+func (q *writeQueue) ready() bool { return q.cursor != nil && !q.rest.armed && !q.s.closed }
+
+// pump sends what it can from the cursor on, unless other shards are waiting for the writer.
+func (q *writeQueue) pump() {
+	if !q.ready() {
+		return
+	}
+	n := q.shard.writer()
+	l := q.s.reach(n)
+	if l == nil {
+		return
+	}
+	for q.canSend() && len(n.line) == 0 && !n.full() {
+		q.sendNext(l)
+	}
+	if q.canSend() {
+		n.join(q)
+		n.serveLine()
+	}
+}
+
+// canSend reports whether the write at the cursor may go. One that is still in flight from
+// before the cursor went back is about to be turned away, and so would anything sent behind it.
+func (q *writeQueue) canSend() bool {
+	w := q.cursor
+	return q.ready() && w.link == nil && !q.head.overlooked() && !w.awaitsEarlier() &&
+		w.rank-q.head.rank < q.window && w.body.Sequence-q.head.body.Sequence < api.MaxWritesInFlight
+}
+
+func (q *writeQueue) sendNext(l *link) {
+	w := q.cursor
+	q.cursor = w.next
+	w.transmit(l, q.floor(w.body.Sequence))
+}
+
+func (w *write) transmit(l *link, floor uint64) {
+	q, b := w.queue, w.body
+	if w.tried {
+		// The driver may still be reading the last one.
+		b = &api.Write{
+			Producer: b.Producer, Sequence: b.Sequence, Known: b.Known, Name: b.Name,
+			Events: b.Events, IfNext: b.IfNext, Register: b.Register, IfAbsent: b.IfAbsent,
+			Update: b.Update, Deregister: b.Deregister, Cursor: b.Cursor, IdempotencyKey: b.IdempotencyKey,
+			WaitForKey: b.WaitForKey,
+		}
+		w.body = b
+	}
+	b.Floor = floor
+	if w.prev != nil {
+		b.After = w.prev.body.Sequence
+	}
+	// Known must lie before any attempt that may have been numbered. If it moved
+	// past one, a shard that had forgotten that attempt would store a second copy.
+	// A producer's caller may have left, and had the write stored by another session.
+	if !w.doubtful() && q.producer == nil {
+		b.Known = q.shard.known
+	}
+	if b.Register != nil || b.Update != nil || b.Cursor != nil {
+		b.Seen = new(q.shard.known)
+	}
+	q.shard.writer().writes++
+	w.counted = true
+	q.s.send(&w.attempt, q.shard.writer(), l, q.shard, &api.Request{Write: b})
+	if !w.tried {
+		w.tried, w.firstSent = true, w.sent
+	}
+}
+
+// keyed reports whether w has an idempotency key. Other sessions may then have attempts
+// at the same write, so it is refused only by an answer that binds them all.
+func (w *write) keyed() bool { return len(w.body.IdempotencyKey) > 0 }
+
+func (w *write) release() {
+	w.uncount()
+	w.queue.s.release(&w.attempt)
+}
+
+func (w *write) onAnswer(r *api.Response) {
+	q, l := w.queue, w.link
+	w.release()
+	q.shard.known = max(q.shard.known, r.Next)
+	if slowsDown(r.Code) || !retryable(r.Code) {
+		q.shard.answered(l.silentSince)
+	}
+	switch {
+	case r.Code == api.Code_OK:
+		w.node.onStored(l, w.sent)
+		q.shard.storedAt = l.silentSince
+		q.tries, q.last, q.window = 0, nil, min(q.window+1, api.MaxWritesInFlight)
+		w.finish(r, nil)
+	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && w.mayBeCleared() && q.producer == nil, w.awaitsRoom(r):
+		w.uncertain = w.uncertain || inconclusive(r.Code)
+		if q.stall(w, r); r.Code == api.Code_AWAIT_KEY {
+			q.endLongWaits()
+		} else if q.producer != nil && q.last != nil && q.last.Code == api.Code_FULL {
+			q.refuseNewAppends(w, r.Code == api.Code_FULL)
+		}
+	default:
+		err := answerError(r)
+		ownMayTakeEffect := w.doubtful() && !final(r.Code)
+		othersMayTakeEffect := w.keyed() && !finalForKey(r.Code)
+		err.Outcome = outcome(ownMayTakeEffect || othersMayTakeEffect)
+		w.finish(r, err)
+	}
+}
+
+// awaitsRoom reports whether w outwaits a full disk. A caller's write that is in doubt does, since
+// "unknown" would settle its sequence. The session's own would hold up the registry's writes,
+// so it waits only while an old writer's answer may yet clear it.
+func (w *write) awaitsRoom(r *api.Response) bool {
+	return r.Code == api.Code_FULL && w.doubtful() && (w.queue.producer != nil || w.mayBeCleared())
+}
+
+// refuseNewAppends ends w, and perhaps those after it, unless they are in doubt or in flight. They queue behind
+// a write that awaits room, and would meanwhile hold their token's budget, which the registry needs.
+func (q *writeQueue) refuseNewAppends(w *write, andLater bool) {
+	writes := []*write{w}
+	for w = w.next; w != nil && andLater; w = w.next {
+		writes = append(writes, w)
+	}
+	for _, w := range writes {
+		if len(w.body.Events) > 0 && w.link == nil && !w.doubtful() {
+			w.Cancel(ErrFull)
+		}
+	}
+}
+
+// overtaken reports whether a registry write gave way to one that the session now knows of. The name is
+// kept for it meanwhile. One that had to follow another write gets the same answer if it was only out of turn.
+func (w *write) overtaken(r *api.Response) bool {
+	return r.Code == api.Code_RETRY && w.body.After == 0 && w.body.Seen != nil && r.Next > *w.body.Seen
+}
+
+// stall goes back to a write that was turned away.
+func (q *writeQueue) stall(w *write, r *api.Response) {
+	if q.rewind(w) {
+		q.last, q.window = r, windowAfterStall
+		if r.Code == api.Code_BUSY {
+			w.node.onBusy()
+		}
+		// There is nothing to wait for if the next attempt will differ from this one.
+		news := w.epoch < q.shard.epoch || (r.Code == api.Code_FORGOTTEN && !w.doubtful() && q.shard.known > w.body.Known) || w.overtaken(r)
+		if !news {
+			q.tries++
+			q.s.backOff(&q.rest, r.Code, q.tries)
+		}
+	}
+	q.pump()
+}
+
+// rewind moves the cursor back to w, and reports whether it was beyond it.
+func (q *writeQueue) rewind(w *write) bool {
+	if q.cursor != nil && q.cursor.body.Sequence <= w.body.Sequence {
+		return false
+	}
+	q.cursor = w
+	return true
+}
+
+func (q *writeQueue) linkLost(lost *link) {
+	for w := q.head; w != nil && w.tried; w = w.next {
+		if w.link == lost {
+			w.release()
+			w.uncertain = true
+			q.rewind(w)
+		}
+	}
+}
+
+// stuck reports whether any of the writes in flight is.
+func (q *writeQueue) stuck() bool {
+	for w := q.head; w != nil && w.tried; w = w.next {
+		if w.stuck() {
+			return true
+		}
+	}
+	return false
+}
+
+func (q *writeQueue) redirect() {
+	for w := q.head; w != nil && w.tried; w = w.next {
+		if q.shard.misplaced(&w.attempt, writerOnly) {
+			w.leaveStray()
+			q.rewind(w)
+		}
+	}
+	q.s.timers.stop(&q.rest)
+	q.tries, q.window = 0, api.MaxWritesInFlight
+	q.pump()
+}
+
+func (w *write) expire() { w.Cancel(ErrTimeout) }
+
+// Cancel implements Op.
+func (w *write) Cancel(cause error) {
+	if w.done == nil {
+		return
+	}
+	err := w.queue.s.giveUp(cause, w.deadline.at, w.queue.shard.writer(), w.queue.last)
+	err.Outcome = outcome(w.doubtful() || w.link != nil || w.keyed())
+	w.finish(nil, err)
+	if w.tried {
+		w.node.serveLine() // It may have left room that no answer will come to give away.
+	}
+}
+
+func (w *write) finish(r *api.Response, err error) {
+	q, done := w.queue, w.done
+	w.done = nil
+	w.noteEnd(r)
+	w.release()
+	w.dropStrays()
+	q.s.timers.stop(&w.deadline)
+	q.remove(w)
+	if q.head == nil {
+		q.s.timers.stop(&q.rest)
+		if q.producer != nil {
+			q.producer.drop(q)
+		}
+	}
+	q.pump()
+	if q == &q.shard.writes && q.shard.patient != nil {
+		q.shard.patient.pump()
+	}
+	done(Result{Shard: q.shard.id, Response: r, Sent: w.firstSent, Err: err})
+}

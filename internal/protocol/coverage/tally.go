@@ -1,0 +1,90 @@
+// Package coverage names the protocol's rare branches. A node counts them for its
+// metrics, and the simulator fails if its faults never reach one.
+package coverage
+
+// A Branch is a path through the protocol that calm traffic never takes.
+type Branch string
+
+// All lists every branch.
+var All []Branch
+
+func branch(name string) Branch {
+	All = append(All, Branch(name))
+	return Branch(name)
+}
+
+// Judging nodes, and placing their work.
+var (
+	FoundSlow = branch("node_found_slow")
+	Balanced  = branch("homes_reordered")
+)
+
+// Changing the epoch.
+var (
+	Takeover         = branch("takeover")
+	Handover         = branch("handover")
+	SealedByRival    = branch("finished_anothers_seal")
+	WriterAlone      = branch("recovered_from_writer_alone")
+	HeardEveryone    = branch("recovered_from_restarted_replicas")
+	LostReplica      = branch("recovered_without_lost_disk")
+	TailCopied       = branch("tail_copied")
+	RecoveryRepeated = branch("recovery_repeated")
+	RivalClosed      = branch("rival_chose_another_end")
+	TailDropped      = branch("records_past_end_dropped")
+	StandIn          = branch("stand_in_chosen")
+	TwoReplicas      = branch("epoch_on_two_replicas")
+	WriterToldSealed = branch("writer_told_sealed")
+)
+
+// Replication and repair.
+var (
+	RunBeforeMap      = branch("run_before_map")
+	Rewound           = branch("follower_rewound")
+	FollowerLeft      = branch("follower_left_behind")
+	CheckpointLoaded  = branch("checkpoint_loaded")
+	CheckpointFetched = branch("checkpoint_fetched")
+	FetchedFromPeer   = branch("fetched_from_peer")
+	Repaired          = branch("range_repaired")
+)
+
+// Forwarding for clients.
+var (
+	Forwarded     = branch("request_forwarded")
+	ChannelClosed = branch("channel_closed")
+)
+
+// Retried writes.
+var (
+	RetryRemembered = branch("retry_remembered")
+	RetryPending    = branch("retry_still_pending")
+	RetryForgotten  = branch("retry_forgotten")
+	OutOfTurn       = branch("write_out_of_turn")
+	PushedBack      = branch("write_pushed_back")
+
+	KeyRepeated = branch("key_repeated")
+	KeyReused   = branch("key_reused")
+	KeysFull    = branch("keys_full")
+	KeysTicked  = branch("keys_ticked")
+)
+
+// The epoch store.
+var (
+	Campaigned    = branch("campaigned")
+	VoteWithheld  = branch("vote_withheld")
+	MapFromPeer   = branch("map_from_peer")
+	RaftSnapshot  = branch("raft_snapshot_restored")
+	VoterReplaced = branch("voter_replaced")
+
+	FarewellInherited     = branch("farewell_inherited")
+	FarewellShowedOldDisk = branch("farewell_showed_old_disk")
+)
+
+// Leases and watches.
+var (
+	TimersAdopted = branch("lease_timers_adopted")
+	ClockStopped  = branch("lease_clock_stopped")
+	MassSilence   = branch("leases_silent_together")
+	AllSilent     = branch("leases_all_silent")
+	Resync        = branch("watch_resync")
+	WatcherPaused = branch("watcher_paused")
+)

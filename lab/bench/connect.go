@@ -1,0 +1,125 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/lab/bench/faults"
+	"github.com/harborline/tideline/lab/bench/load"
+	"github.com/harborline/tideline/lab/bench/workload"
+)
+
+// connect starts the cluster if need be, and fits the plan to it.
+func (r *run) connect(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	w := r.plan.Workload
+	r.say("%s at scale %g, seed %d: %d machines, %.0f appends/s, for %v after %v of warm-up",
+		w.Name, r.Scale, r.plan.Seed, w.Machines, w.Appends.Rate, w.Duration, w.Warmup)
+	if len(r.Addrs) == 0 {
+		if err := r.startCluster(ctx); err != nil {
+			return fmt.Errorf("starting the cluster: %w", err)
+		}
+	} else if slices.ContainsFunc(w.Events, faults.Handles) {
+		r.say("the cluster is not the bench's own, so events on nodes are left to you; their times still count as not calm")
+	}
+	if r.injector == nil && w.NodeCores > 0 {
+		r.say("the cluster is not the bench's own, so node_cores is left to you")
+	}
+
+	if r.observer, err = r.Credentials.Connect(client.Config{Addrs: r.Addrs}); err != nil {
+		return err
+	}
+	cluster, err := r.observer.Cluster(ctx)
+	if err != nil {
+		return err
+	}
+	status, err := r.observer.Status(ctx)
+	if err != nil {
+		return err
+	}
+	w.Shards, r.plan.Cluster = cluster.Shards, cluster.ID
+	if r.injector == nil {
+		w.Nodes, r.members = len(cluster.Nodes), slices.Sorted(slices.Values(cluster.Nodes))
+	}
+	// The bench's own cluster is held to the workload's retention, not to what it says of itself.
+	if r.header.Shared || w.Retention == 0 {
+		w.Retention = 0
+		for _, node := range status.Nodes {
+			w.Retention = max(w.Retention, workload.Duration(time.Duration(node.RetentionMs)*time.Millisecond))
+		}
+	}
+	return nil
+}
+
+func (r *run) startCluster(ctx context.Context) (err error) {
+	w := r.plan.Workload
+	var args []string
+	if w.Appends.Size.Max > api.DefaultMaxEventBytes {
+		args = []string{"--max-event-bytes", strconv.Itoa(w.Appends.Size.Max)}
+	}
+	cpus, err := r.divideCores()
+	if err != nil {
+		return fmt.Errorf("node_cores: %w", err)
+	}
+	r.injector, err = faults.Start(ctx, faults.Config{
+		Cluster: localcluster.Config{
+			Binary: r.Binary, Args: append(args, r.NodeArgs...), Dir: r.Dir, Port: r.Port, Secure: r.Secure,
+			Nodes: w.Nodes, Shards: w.Shards, Retention: w.Retention.D(), CPUs: cpus,
+		},
+		Events:       w.Events,
+		Seed:         r.plan.Seed,
+		BusiestShard: func() uint32 { return r.plan.BusiestShard(r.own.Clock.Now()) },
+	})
+	if err != nil {
+		return err
+	}
+	cluster := r.injector.Cluster()
+	r.Addrs = cluster.Addrs()
+	if r.Credentials = (load.Credentials{}); r.Secure {
+		r.Credentials.CA = cluster.CA()
+		if r.Credentials.Token, err = cluster.CreateToken(ctx, r.plan.Namespace+"bench", client.Rights{Admin: []string{""}}); err != nil {
+			return err
+		}
+		r.say("TLS and tokens are on")
+	}
+	r.say("%d nodes are serving %d shards from %s", w.Nodes, w.Shards, cluster.Dir())
+	r.header.FsyncP99, err = timeFsync(cluster.Dir())
+	return err
+}
+
+// divideCores returns the CPUs of each node, those that events will add included,
+// and holds this process and its workers to the rest.
+func (r *run) divideCores() (byNode []localcluster.CPUSet, err error) {
+	w := r.plan.Workload
+	if w.NodeCores == 0 {
+		return nil, nil
+	}
+	byNode, rest, err := localcluster.DivideCores(w.NodesBy(w.Duration), w.NodeCores)
+	if err != nil {
+		return nil, err
+	}
+	r.say("the nodes have CPUs %v, and the clients %v", byNode, rest)
+	r.releaseCores, err = localcluster.Confine(rest)
+	return byNode, err
+}
+
+func (r *run) close() (err error) {
+	if r.observer != nil {
+		r.observer.Close()
+	}
+	if r.injector != nil {
+		err = r.injector.Close()
+	}
+	if r.releaseCores != nil {
+		err = errors.Join(err, r.releaseCores())
+	}
+	return err
+}

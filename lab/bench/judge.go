@@ -1,0 +1,93 @@
+package bench
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/harborline/tideline/lab/bench/check"
+	"github.com/harborline/tideline/lab/bench/history"
+	"github.com/harborline/tideline/lab/bench/load"
+	"github.com/harborline/tideline/lab/bench/report"
+)
+
+// A header is what a history doesn't say of itself. It is the first line of a Part's records.
+type header struct {
+	Plan  *load.Plan
+	Scale float64
+	Share load.Share
+	// Skew bounds how far this machine's clock is from the true time.
+	Skew time.Duration
+	// Shared says that the cluster may hold more than this run wrote.
+	Shared   bool
+	FsyncP99 time.Duration
+}
+
+// A judge takes a run's history, shows its progress, and makes its report.
+type judge struct {
+	header
+	figures *report.Collector
+	checker *check.Checker
+	saved   io.Writer // If set, the history goes here and not to the checker.
+
+	progress io.Writer
+	nextLine time.Duration
+	shown    int // Of the checker's findings.
+}
+
+func newJudge(h header, progress io.Writer) *judge {
+	j := &judge{header: h, figures: report.NewCollector(h.Plan.Workload, h.Plan.Measured()), progress: progress}
+	j.checker = check.New(check.Config{
+		Timeout: load.Timeout, Retention: h.Plan.Workload.Retention.D(), Skew: history.ClockError + 2*h.Skew, Shared: h.Shared,
+	}, j.figures)
+	return j
+}
+
+// saveTo is for one part of a run, whose history alone can't be checked.
+func (j *judge) saveTo(records io.Writer) error {
+	j.saved = records
+	return json.NewEncoder(records).Encode(j.header)
+}
+
+func (j *judge) take(frame history.Frame) error {
+	err := frame.Each(func(r *history.Record) {
+		j.figures.Observe(r)
+		if j.saved == nil {
+			j.checker.Observe(r)
+		}
+	})
+	if err == nil && j.saved != nil {
+		err = history.WriteFrame(j.saved, frame)
+	}
+	if frame.At != history.Never {
+		j.checker.Advance(frame.At)
+		j.showProgress(frame.At)
+	}
+	return err
+}
+
+func (j *judge) showProgress(now time.Duration) {
+	findings := j.checker.Result().Examples
+	for _, f := range findings[j.shown:] {
+		fmt.Fprintf(j.progress, "%s: %s\n", f.Clause, f.Detail)
+	}
+	j.shown = len(findings)
+
+	if now < max(j.nextLine, j.Plan.Begin()) || j.nextLine > j.Plan.End() {
+		return
+	}
+	if line := j.figures.Progress(now); j.nextLine > 0 {
+		fmt.Fprintf(j.progress, "%6.0fs %s\n", (j.nextLine - j.Plan.Measured()).Seconds(), line)
+	}
+	every := min(max(j.Plan.Workload.Duration.D()/20, 2*time.Second), 30*time.Second).Round(time.Second)
+	j.nextLine = max(j.nextLine, j.Plan.Begin()) + every
+}
+
+func (j *judge) finish() *report.Report {
+	j.checker.Finish(j.Plan.End())
+	r := j.figures.Report(j.checker.Result())
+	r.Scale, r.Seed, r.FsyncP99 = j.Scale, j.Plan.Seed, float64(j.FsyncP99.Microseconds())/1000
+	r.WarmupEnded = j.Plan.Measured().Seconds()
+	return r
+}

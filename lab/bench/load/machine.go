@@ -1,0 +1,118 @@
+package load
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/tideline/lab/bench/history"
+)
+
+// A machine is one simulated client machine.
+type machine struct {
+	number int
+	lane   *history.Lane
+	cuts   []period // When it is silent.
+	probe  bool     // It is the probe, and none of the workload's.
+
+	// client is replaced while the machine is silent, so that it returns with
+	// new connections. connected is the same client once it has its routes.
+	client, connected atomic.Pointer[machineClient]
+	// requests counts those that fell due and have no outcome, except renewals.
+	requests     atomic.Int64
+	pendingBytes atomic.Int64
+	replays      atomic.Uint32 // Numbers them.
+
+	// These belong to the pacer's goroutine.
+	pacer   *pacer
+	backlog []job
+}
+
+func (g *generator) startMachine(ctx context.Context, number int, cuts []period) (*machine, error) {
+	c, err := g.newMachineClient()
+	if err != nil {
+		return nil, err
+	}
+	m := &machine{number: number, lane: g.Recorder.Lane(number / g.Share.Of), cuts: cuts}
+	m.client.Store(c)
+	g.machines[number] = m
+	g.tasks.Go(func() { g.keepConnected(ctx, m) })
+	return m, nil
+}
+
+// keepConnected follows the machine's cuts, and closes its client when ctx ends.
+func (g *generator) keepConnected(ctx context.Context, m *machine) {
+	defer func() { m.client.Load().Close() }()
+	for cuts := m.cuts; ; cuts = cuts[1:] {
+		c := m.client.Load()
+		for ctx.Err() == nil {
+			if _, err := c.Cluster(ctx); err == nil {
+				m.connected.Store(c)
+				break
+			}
+		}
+		if len(cuts) == 0 || !g.Clock.SleepUntil(ctx, cuts[0].from) {
+			<-ctx.Done()
+			return
+		}
+		// What the machine had already sent may finish. If it can't, the
+		// connections stay, since closing them would make the bench fail requests.
+		g.await(ctx, (cuts[0].to-g.Clock.Now())/2, func() bool { return m.requests.Load() == 0 })
+		if m.requests.Load() > 0 || g.Clock.Now() > cuts[0].to-reconnectMargin {
+			continue
+		}
+		m.connected.Store(nil)
+		m.client.Store(nil)
+		c.Close()
+		g.Clock.SleepUntil(ctx, cuts[0].to)
+		c, _ = g.newMachineClient() // The same settings worked before.
+		m.client.Store(c)
+	}
+}
+
+// reconnectMargin is the shortest rest of a cut in which a machine still hangs up.
+const reconnectMargin = 100 * time.Millisecond
+
+// awaitClient returns the machine's client, or nil if ctx ends first.
+func (m *machine) awaitClient(ctx context.Context) *machineClient {
+	for ctx.Err() == nil {
+		if c := m.client.Load(); c != nil {
+			return c
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+	return nil
+}
+
+// cutAt returns the cut that silences the machine at this time, if one does.
+func (m *machine) cutAt(at time.Duration) (period, bool) {
+	for _, cut := range m.cuts {
+		if cut.from <= at && at < cut.to {
+			return cut, true
+		}
+	}
+	return period{}, false
+}
+
+// nextCut returns when the machine next falls silent.
+func (m *machine) nextCut(after time.Duration) time.Duration {
+	for _, cut := range m.cuts {
+		if after < cut.from {
+			return cut.from
+		}
+	}
+	return history.Never
+}
+
+// record adds the record of a request that has just ended.
+func (m *machine) record(r *history.Record) {
+	if m.probe {
+		r.Role = history.Probe
+	}
+	for _, cut := range m.cuts {
+		if r.Due < cut.to && cut.from < r.Got {
+			r.Role = history.Silenced
+		}
+	}
+	m.lane.Add(r)
+}

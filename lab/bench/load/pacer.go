@@ -1,0 +1,244 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/lab/bench/draw"
+	"github.com/harborline/tideline/lab/bench/history"
+)
+
+const (
+	// A pacer sleeps at least shortestNap, so that it wakes for several requests
+	// at high rates, and at most longestNap, so that it reads its inbox.
+	shortestNap = 250 * time.Microsecond
+	longestNap  = 5 * time.Millisecond
+
+	// A machine's unanswered appends may hold maxPendingBytes, and all machines'
+	// together TotalPendingBytes. Later ones wait in a backlog without their
+	// payloads. The client's own limit is higher, so that it never blocks a pacer.
+	maxPendingBytes   = 32 << 20
+	TotalPendingBytes = 4 << 30
+	appendOverhead    = 1 << 10
+)
+
+// A pacer sends the requests of some machines, each when it falls due. It never blocks.
+type pacer struct {
+	*generator
+	ctx      context.Context
+	machines []*machine
+	// rand decides what falls due when, and so repeats with the seed. What
+	// depends on the cluster's answers uses extra.
+	rand, extra *rand.Rand
+	finished    atomic.Bool // Nothing more will fall due but renewals, which are the clients' own.
+
+	rates                              rates
+	phases                             []phase
+	nextAppend, nextLookup, nextReplay time.Duration
+	payload                            []byte
+	backlogged                         []*machine
+
+	leases    leaseQueue
+	instances int // How many names it has made.
+	inbox     struct {
+		sync.Mutex
+		calls []func()
+	}
+}
+
+// rates are how many requests a second one pacer sends.
+type rates struct{ appends, lookups, replays float64 }
+
+// A job is an append that has fallen due.
+type job struct {
+	due          time.Duration
+	stream, size int
+	queued       time.Duration // When it joined the backlog, if it did.
+}
+
+func (j job) held(sent time.Duration) time.Duration {
+	if j.queued == 0 {
+		return 0
+	}
+	return sent - j.queued
+}
+
+func newPacer(ctx context.Context, g *generator, number int) *pacer {
+	p := &pacer{generator: g, ctx: ctx, rand: g.Plan.random(drawsOfPacer, number), phases: g.Plan.phases()}
+	p.extra = rand.New(rand.NewPCG(p.rand.Uint64(), p.rand.Uint64()))
+	p.payload = make([]byte, g.workload.Appends.Size.Max)
+	return p
+}
+
+func (p *pacer) run() {
+	timer := NewTimer()
+	defer timer.Close()
+	defer p.releaseLeases()
+
+	p.nextAppend = p.appendAfter(p.Plan.Begin())
+	p.nextLookup = p.after(p.Plan.Begin(), p.rates.lookups)
+	p.nextReplay = p.after(p.Plan.Begin(), p.rates.replays)
+	for p.ctx.Err() == nil {
+		now := p.Clock.Now()
+		p.readInbox()
+		p.tendLeases(now)
+		p.backlogged = slices.DeleteFunc(p.backlogged, func(m *machine) bool { return p.sendBacklog(m, now) })
+		p.sendDue(now)
+		next := min(p.nextAppend, p.nextLookup, p.nextReplay)
+		p.finished.Store(next == history.Never && now >= p.Plan.End() && p.leases.next() > now)
+		if nap := min(next, p.leases.next()) - p.Clock.Now(); nap > 0 {
+			timer.Sleep(min(max(nap, shortestNap), longestNap))
+		}
+	}
+}
+
+// sendDue sends the appends and reads that have fallen due by now. A pacer that
+// is far behind stops early, so that leases get their turn.
+func (p *pacer) sendDue(now time.Duration) {
+	w := p.workload
+	for stop := p.nextAppend + 20*time.Millisecond; p.nextAppend <= min(now, stop); p.nextAppend = p.appendAfter(p.nextAppend) {
+		j := job{due: p.nextAppend, stream: p.phases[0].ranks.stream(p.streams.Draw(p.rand)), size: draw.Size(p.rand, w.Appends.Size)}
+		if m := p.drawMachine(j.due); m != nil {
+			p.offer(m, j, now)
+		}
+	}
+	for ; p.nextLookup <= now; p.nextLookup = p.after(p.nextLookup, p.rates.lookups) {
+		due, service := p.nextLookup, p.discoverable[p.lookups.Draw(p.rand)]
+		if m := p.drawMachine(due); m != nil {
+			p.call(m, func(c *machineClient) { p.lookUp(p.ctx, m, c, service, due) })
+		}
+	}
+	for ; p.nextReplay <= now; p.nextReplay = p.after(p.nextReplay, p.rates.replays) {
+		due, stream := p.nextReplay, history.Stream(p.phases[0].ranks.stream(p.replays.Draw(p.rand)))
+		if m := p.drawMachine(due); m != nil {
+			p.call(m, func(c *machineClient) { p.replay(p.ctx, m, c, stream, due) })
+		}
+	}
+}
+
+// drawMachine returns the machine for a request, or nil if that one is silent.
+func (p *pacer) drawMachine(due time.Duration) *machine {
+	m := p.machines[p.rand.IntN(len(p.machines))]
+	if _, silent := m.cutAt(due); silent {
+		return nil
+	}
+	return m
+}
+
+// after draws the next arrival.
+func (p *pacer) after(last time.Duration, rate float64) time.Duration {
+	next := last + draw.Gap(p.rand, rate)
+	if next >= p.Plan.End() {
+		return history.Never
+	}
+	return next
+}
+
+// appendAfter is after for a rate that changes. Arrivals have no memory, so it
+// can draw afresh at the start of each phase.
+func (p *pacer) appendAfter(last time.Duration) time.Duration {
+	rate := p.rates.appends
+	for rate > 0 {
+		next := p.after(last, rate*p.phases[0].factor)
+		if next < p.phases[0].until || len(p.phases) == 1 {
+			return next
+		}
+		last, p.phases = p.phases[0].until, p.phases[1:]
+	}
+	return history.Never
+}
+
+// offer sends an append, or queues it if the machine can't take it yet.
+func (p *pacer) offer(m *machine, j job, now time.Duration) {
+	m.requests.Add(1)
+	if len(m.backlog) == 0 {
+		if now-j.due <= Timeout && p.send(m, j) {
+			return
+		}
+		p.backlogged = append(p.backlogged, m)
+	}
+	j.queued = now
+	m.backlog = append(m.backlog, j)
+}
+
+// sendBacklog reports whether the machine's backlog is now empty.
+func (p *pacer) sendBacklog(m *machine, now time.Duration) bool {
+	for ; len(m.backlog) > 0; m.backlog = m.backlog[1:] {
+		if j := m.backlog[0]; now-j.due > Timeout {
+			m.record(&history.Record{
+				Op: history.Write, Kind: history.Event, Outcome: history.Refused,
+				Due: j.due, Sent: now, Got: now, Held: j.held(now),
+				Text: "never sent: the machine had no connection, or too much unanswered",
+			})
+			m.requests.Add(-1)
+		} else if !p.send(m, j) {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *pacer) send(m *machine, j job) bool {
+	c := m.connected.Load()
+	if c == nil || m.pendingBytes.Load() > int64(min(maxPendingBytes, TotalPendingBytes/p.workload.Machines)) {
+		return false
+	}
+	payload := p.payload[:j.size] // The client copies it.
+	draw.Bytes(p.extra, payload)
+	name, hash := p.names.of(history.Stream(j.stream)), xxhash.Sum64(payload)
+	m.pendingBytes.Add(int64(j.size + appendOverhead))
+
+	sent := p.Clock.Now()
+	done := func(ack client.Ack, err error) {
+		r := history.Record{
+			Op: history.Write, Kind: history.Event, Topic: history.Stream(j.stream), Hash: hash, Bytes: uint64(j.size),
+			Due: j.due, Sent: sent, Got: p.Clock.Now(), Held: j.held(sent),
+		}
+		describeAck(&r, ack, err)
+		m.record(&r)
+		m.pendingBytes.Add(-int64(j.size + appendOverhead))
+		m.requests.Add(-1)
+	}
+	if err := c.AppendAsync(context.Background(), name, done, payload); err != nil {
+		done(client.Ack{}, err)
+	}
+	return true
+}
+
+// call makes a request for which the client has only a blocking method.
+func (p *pacer) call(m *machine, request func(*machineClient)) {
+	m.requests.Add(1)
+	p.tasks.Go(func() {
+		defer m.requests.Add(-1)
+		if c := m.awaitClient(p.ctx); c != nil {
+			request(c)
+		}
+	})
+}
+
+// post has the pacer's goroutine make a call.
+func (p *pacer) post(call func()) {
+	p.inbox.Lock()
+	defer p.inbox.Unlock()
+	p.inbox.calls = append(p.inbox.calls, call)
+}
+
+func (p *pacer) readInbox() {
+	p.inbox.Lock()
+	calls := p.inbox.calls
+	p.inbox.calls = nil
+	p.inbox.Unlock()
+	for _, call := range calls {
+		call()
+	}
+}
+
+func (g *generator) shardOf(name string) uint32 { return api.ShardOf(name, g.workload.Shards) }

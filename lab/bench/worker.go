@@ -1,0 +1,199 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"runtime/pprof"
+	"sync"
+	"syscall"
+
+	"github.com/harborline/tideline/lab/bench/faults"
+	"github.com/harborline/tideline/lab/bench/history"
+	"github.com/harborline/tideline/lab/bench/load"
+)
+
+// WorkerCommand is the hidden command of the tideline program that calls Work.
+const WorkerCommand = "bench-worker"
+
+const (
+	// appendsPerWorker keeps each worker's heap, and so its collections, small.
+	appendsPerWorker = 30_000
+	maxFiles         = 20_000
+	// workerGCPercent is a worker's GOGC, unless the environment sets one. It trades memory for
+	// fewer collections, since with thousands of goroutines each stalls a worker for some 50 ms.
+	workerGCPercent = 800
+	// workerMemory, and twice its share of the unanswered appends, is a worker's GOMEMLIMIT.
+	// Otherwise the backlog of an overload would take nine times its size.
+	workerMemory = 2 << 30
+)
+
+// orders are what a worker reads from its standard input.
+type orders struct {
+	Plan        *load.Plan
+	Share       load.Share
+	Addrs       []string
+	Credentials load.Credentials
+	Origin      history.Origin
+	Rendezvous  string
+	Profile     string
+	// Probe makes the worker play the probe instead of a share of the machines.
+	Probe bool
+	// Procs keeps a worker's garbage collector from taking every idle core from the nodes.
+	Procs int
+}
+
+// A worker is a process that plays some of the machines.
+type worker struct {
+	cmd     *exec.Cmd
+	history io.ReadCloser
+}
+
+// workerCount returns how many processes this run's machines need.
+func (r *run) workerCount() int {
+	w, parts := r.plan.Workload, float64(r.header.Share.Of)
+	machines := float64(w.Machines) / parts
+
+	limit := syscall.Rlimit{Cur: maxFiles}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // Or go with the guess.
+	// Half the files are spare, for connections that are being replaced.
+	forFiles := machines * float64(w.NodesBy(w.Duration)) / float64(min(limit.Cur, maxFiles)/2)
+	forRate := min(w.Appends.Rate/parts/appendsPerWorker, float64(runtime.NumCPU())/4)
+	return min(cmp.Or(r.Workers, int(math.Ceil(max(1, forFiles, forRate)))), int(math.Ceil(machines)))
+}
+
+// workerOrders deals this run's machines to workers. The first part of a run also has the probe.
+func (r *run) workerOrders() (all []orders) {
+	count, part := r.workerCount(), r.header.Share
+	common := orders{Plan: r.plan, Addrs: r.Addrs, Credentials: r.Credentials, Origin: r.origin}
+	if r.injector != nil {
+		common.Rendezvous = r.injector.Rendezvous()
+	}
+	for i := range count {
+		o := common
+		o.Share = load.Share{Index: part.Index + i*part.Of, Of: count * part.Of}
+		o.Procs = min(runtime.GOMAXPROCS(0), max(4, runtime.GOMAXPROCS(0)/2/count))
+		if r.ProfileDir != "" {
+			o.Profile = filepath.Join(r.ProfileDir, fmt.Sprintf("worker%d.pprof", i))
+		}
+		all = append(all, o)
+	}
+	if part.Index == 0 && r.plan.Workload.Appends.Rate > 0 {
+		common.Probe, common.Share, common.Procs = true, part, 1
+		all = append(all, common)
+	}
+	return all
+}
+
+// startWorkers returns those that it started, even with an error. They end with ctx.
+func (r *run) startWorkers(ctx context.Context) (workers []*worker, err error) {
+	for _, o := range r.workerOrders() {
+		w, err := r.startWorker(ctx, o)
+		if err != nil {
+			return workers, fmt.Errorf("starting a worker: %w", err)
+		}
+		workers = append(workers, w)
+	}
+	return workers, nil
+}
+
+func (r *run) startWorker(ctx context.Context, o orders) (*worker, error) {
+	// Not cmd.StdoutPipe, which Wait would close before it has been read to its end.
+	history, output, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer output.Close()
+	cmd := exec.CommandContext(ctx, r.Binary, WorkerCommand)
+	cmd.Stdout, cmd.Stderr = output, os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // Ctrl-C is for this process to handle.
+	input, err := cmd.StdinPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		return nil, errors.Join(err, history.Close())
+	}
+	// If this fails, the worker has died, and wait will say how.
+	_ = json.NewEncoder(input).Encode(o)
+	return &worker{cmd, history}, nil
+}
+
+func (w *worker) wait() error {
+	if err := w.cmd.Wait(); err != nil {
+		return fmt.Errorf("a worker failed: %w", err)
+	}
+	return nil
+}
+
+// Work is a worker's whole life. It reads its orders from in and writes its
+// history to out. It stops early if in is closed, as when the bench dies.
+func Work(ctx context.Context, in io.Reader, out io.Writer) error {
+	var o orders
+	if err := json.NewDecoder(in).Decode(&o); err != nil {
+		return fmt.Errorf("reading orders: %w", err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		_, _ = io.Copy(io.Discard, in)
+		cancel()
+	}()
+	runtime.GOMAXPROCS(o.Procs)
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetGCPercent(workerGCPercent)
+		debug.SetMemoryLimit(workerMemory + 2*load.TotalPendingBytes/int64(o.Share.Of))
+	}
+
+	dialer, err := faults.NewDialer(o.Rendezvous)
+	if err != nil {
+		return err
+	}
+	defer dialer.Close()
+	clock := history.NewClock(o.Origin)
+	config := load.Config{
+		Plan: o.Plan, Share: o.Share, Addrs: o.Addrs, Credentials: o.Credentials,
+		Dial: dialer.Dial, Clock: clock, Recorder: history.NewRecorder(out, clock),
+	}
+
+	var helpers sync.WaitGroup
+	var profileErr error
+	helpers.Go(func() { meter(ctx, config, history.Watcher, ownUsage) })
+	if o.Profile != "" {
+		helpers.Go(func() { profileErr = profile(ctx, config, o.Profile) })
+	}
+	if o.Probe {
+		err = load.Probe(ctx, config)
+	} else {
+		err = load.Run(ctx, config)
+	}
+	cancel()
+	helpers.Wait()
+	return errors.Join(err, profileErr, config.Recorder.Close())
+}
+
+// profile writes a CPU profile of the measured part of the run.
+func profile(ctx context.Context, config load.Config, path string) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	config.Clock.SleepUntil(ctx, config.Plan.Measured())
+	if err = pprof.StartCPUProfile(file); err == nil {
+		config.Clock.SleepUntil(ctx, config.Plan.End())
+		pprof.StopCPUProfile()
+	}
+	return errors.Join(err, file.Close())
+}

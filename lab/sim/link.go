@@ -1,0 +1,186 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/lab/sim/check"
+)
+
+// A link is a client's connection to a node. Unlike the network between nodes it keeps
+// order and never repeats. When it is cut it stalls, and when its process is gone it breaks.
+type link struct {
+	cluster       *Cluster
+	name          string
+	token, family uint64 // Those of its token, or 0.
+	local         bool   // Whether it stands for a session in the node's own process.
+	machine       *Node
+	process       *process // That which accepted the connection.
+
+	blocked func() bool // Whether the client's own network is cut.
+	receive func(*api.Response)
+	broken  func()
+
+	session   *node.Session // Set once the connection has reached a process.
+	exchanges map[uint64]*check.Exchange
+	up, down  pipe
+	snapshots int  // How many of the responses in down have a snapshot.
+	closed    bool // At the client's end.
+}
+
+// A pipe is one direction of a link.
+type pipe []packet
+
+type packet struct {
+	due     time.Duration
+	deliver func()
+}
+
+// congestion is how many responses may wait in a link before the node is told to hold back.
+const congestion = 8
+
+func (c *Cluster) connect(l *link, n *Node) *link {
+	l.cluster, l.machine, l.exchanges = c, n, map[uint64]*check.Exchange{}
+	c.links = append(c.links, l)
+	return l
+}
+
+// request sends r from the client.
+func (l *link) request(r *api.Request) {
+	c := l.cluster
+	var x *check.Exchange
+	if !r.IsFlowControl() {
+		x = c.checker.Sent(r)
+	}
+	l.push(&l.up, func() {
+		l.process.request(requestCost(r), func() {
+			if c.tracing() && !r.Ping {
+				c.Tracef("%v gets from %s: %v", l.machine, l.name, r)
+			}
+			if x != nil {
+				l.exchanges[r.Id] = x
+				c.checker.Arrived(r)
+			}
+			l.session.Handle(r)
+		})
+	})
+}
+
+// Send implements node.Conn.
+func (l *link) Send(r *api.Response) {
+	c := l.cluster
+	if c.tracing() {
+		c.Tracef("%v answers %s: %s", l.machine, l.name, describeResponse(r))
+	}
+	if cpu := l.process.cpu; cpu != nil {
+		cpu.owed += responseCost(r)
+	}
+	if x := l.exchanges[r.Id]; x != nil {
+		p := l.process
+		c.observe(p)
+		x.Answered(r, check.Speaker{Map: p.node.Map(), Confirmed: p.confirmed})
+	}
+	snapshots := min(len(r.Snapshot), 1)
+	l.snapshots += snapshots
+	l.push(&l.down, func() {
+		l.snapshots -= snapshots
+		if !l.closed {
+			l.receive(r)
+		}
+	})
+}
+
+// Backlogged implements node.Conn.
+func (l *link) Backlogged() bool { return len(l.down) > congestion/2 }
+
+// Congested implements node.Conn.
+func (l *link) Congested() bool { return len(l.down) > congestion }
+
+// close closes the client's end. What it has sent may still arrive.
+func (l *link) close() {
+	if l.closed {
+		return
+	}
+	l.closed = true
+	l.push(&l.up, l.end)
+}
+
+// reset breaks the link at both ends at once. What is on its way is lost.
+func (l *link) reset() {
+	l.end()
+	if !l.closed {
+		l.closed = true
+		l.cluster.After(0, l.broken)
+	}
+}
+
+func (l *link) end() {
+	l.up, l.down = nil, nil
+	c := l.cluster
+	if i := slices.Index(c.links, l); i >= 0 {
+		c.links = slices.Delete(slices.Clone(c.links), i, i+1)
+		if l.session != nil {
+			l.process.request(0, l.session.Close)
+		}
+	}
+}
+
+func (l *link) push(p *pipe, deliver func()) {
+	c := l.cluster
+	if !slices.Contains(c.links, l) {
+		return
+	}
+	due := c.Now() + c.latency()
+	*p = append(*p, packet{due, deliver})
+	c.time.At(due, l.pump)
+}
+
+// pumpLinks lets every link notice that the network or a process has changed.
+func (c *Cluster) pumpLinks() {
+	for _, l := range c.links {
+		c.After(c.latency(), l.pump)
+	}
+}
+
+func (l *link) pump() {
+	for _, p := range []*pipe{&l.down, &l.up} {
+		for l.passable() && len(*p) > 0 && (*p)[0].due <= l.cluster.Now() {
+			if p == &l.up && l.machine.Overloaded() {
+				break
+			}
+			next := (*p)[0]
+			*p = (*p)[1:]
+			next.deliver()
+		}
+	}
+}
+
+// resending reports whether TCP would have timed out on something that the client has sent.
+func (l *link) resending() bool {
+	const timeout = 200 * time.Millisecond
+	return (l.blocked() || !l.machine.powered) && len(l.up) > 0 && l.cluster.Now() > l.up[0].due+timeout
+}
+
+// passable reports whether packets can cross now. On the way it connects or breaks the link.
+func (l *link) passable() bool {
+	if l.blocked() || !slices.Contains(l.cluster.links, l) || !l.machine.powered {
+		return false
+	}
+	if l.process == nil {
+		l.process = l.machine.process
+	}
+	if l.process == nil || !l.process.alive() {
+		l.reset()
+		return false
+	}
+	if l.session == nil && !l.process.paused {
+		l.session = l.process.node.Open(l)
+		l.session.SetToken(l.token, l.family)
+		if l.local {
+			l.session.PushRoutesAtOnce()
+		}
+	}
+	return l.session != nil
+}

@@ -1,0 +1,227 @@
+package mutants
+
+// All breaks the rules of ARCHITECTURE.md, in their order. Rules 10 and 16
+// are about files and policy, and have tests of their own.
+var All = []Mutant{
+	{"1a", "one synced copy commits a record", []Edit{
+		{"protocol/shardlog/commit.go", "tails[len(tails)-2]", "tails[len(tails)-1]"},
+	}},
+	{"1b", "a follower acknowledges what it has not synced", []Edit{
+		{"protocol/shardlog/follower.go", "Synced: s.synced}", "Synced: s.tail}"},
+	}},
+	{"1c", "a follower applies records before it hears that they are committed", []Edit{
+		{"protocol/shardlog/commit.go", "s.commit = max(s.commit, commit)", "s.commit = max(s.commit, commit, s.synced)"},
+	}},
+	{"1d", "an epoch is closed before its tail is on two disks", []Edit{
+		{"protocol/shardlog/copy.go", "len(r.holders) >= 2", "len(r.holders) >= 1"},
+	}},
+	{"2a", "a writer goes on after it has sealed", []Edit{
+		{"protocol/shardlog/shard.go", "s.isReplica && s.sealed < s.segment.Epoch", "s.isReplica && (s.writer != nil || s.sealed < s.segment.Epoch)"},
+	}},
+	{"2b", "a restarted writer resumes its epoch (with rule 7, which backs this one up)", []Edit{
+		memberUnderAnyBoot,
+		{"protocol/shardlog/shard.go", "next.Writer() == s.log.Self()", "next.Writer().Node == s.log.ID()"},
+		{"protocol/shardlog/follower.go", "from.Replica() == s.segment.Writer()", "from.Node == s.segment.Writer().Node"},
+	}},
+	{"3a", "a write that the shard may have forgotten is taken as new", []Edit{
+		{"protocol/shardlog/admit.go", " || a.Known < past.since", ""},
+	}},
+	{"3b", "checkpoints leave out the table of past writes", []Edit{
+		{"protocol/shardlog/checkpoint.go", "true, c.producers", "true, newProducers(0, s.log.producerSeed)"},
+	}},
+	{"3c", "the client calls a write refused after a connection broke under it", []Edit{
+		{"clientcore/write.go", "w.uncertain = true", ""},
+	}},
+	{"3d", "a writer overlooks the idempotency keys of pending writes", []Edit{
+		{"protocol/shardlog/writer.go", "w.pendingKeys[key.ID()] = key", "_ = key"},
+	}},
+	{"3e", "checkpoints leave out the idempotency keys", []Edit{
+		{"protocol/shardlog/checkpoint.go", ", Keys: s.state.keys.save()", ""},
+	}},
+	{"3f", "idempotency keys expire one tick early", []Edit{
+		{"protocol/shardlog/keytable.go", "len(t.generations) > keyTicks }", "len(t.generations) >= keyTicks }"},
+	}},
+	{"3g", "a tick of the idempotency keys does not wait for the previous one's interval", []Edit{
+		{"protocol/shardlog/keys.go", "s.state.keys.tick()\n\ts.state.keysTickedAt = s.log.Now()", "s.state.keys.tick()"},
+	}},
+	{"3h", "the client calls a write with a key refused when only its own attempts did nothing", []Edit{
+		{"clientcore/write.go", "(ownMayTakeEffect || othersMayTakeEffect)", "(ownMayTakeEffect || (false && othersMayTakeEffect))"},
+	}},
+	{"3i", "a session takes a resent write for one that was never tried", []Edit{
+		{"clientcore/producer.go", "uncertain: n.Resent", "uncertain: false"},
+	}},
+	{"3j", "a session gives a caller's write its own known, until it has a doubt of its own", []Edit{
+		{"clientcore/write.go", "if !w.doubtful() && q.producer == nil {", "if !w.doubtful() {"},
+	}},
+	{"3k", "a resent write is given the known of the session that it has moved to", []Edit{
+		{"clientcore/producer.go", "n.Mark[sh.id]", "sh.known"},
+	}},
+	{"4a", "a tail is read without sealing", []Edit{
+		{"protocol/shardlog/seal.go", "s.seal(at.Epoch)", ""},
+	}},
+	{"4b", "one answer to a seal is enough", []Edit{
+		{"protocol/shardlog/end.go", "certain >= len(segment.Replicas)-1", "certain >= 1"},
+	}},
+	{"5", "a sealed follower still answers the old writer", []Edit{
+		{"protocol/shardlog/follower.go", " || at.Epoch <= s.sealed", ""},
+		{"protocol/shardlog/shard.go", "s.isReplica && s.sealed < s.segment.Epoch", "s.isReplica && (s.writer == nil || s.sealed < s.segment.Epoch)"},
+	}},
+	{"6a", "closing is not a compare-and-set", []Edit{
+		{"protocol/shardmap/command.go", "c.Epoch != open.Epoch || ", ""},
+	}},
+	{"6b", "a recovery takes the end that it chose for final", []Edit{
+		{"protocol/shardlog/close.go", "r, replicas := s.recovery, s.successors()", "s.learnCommit(s.recovery.tail.To); r, replicas := s.recovery, s.successors()"},
+	}},
+	{"6c", "the map forgets epochs that no checkpoint has", []Edit{
+		{"protocol/shardlog/retention.go", "if l.Map.Wants(report) {", "if report.Indexed = report.Commit; l.Map.Wants(report) {"},
+		{"protocol/shardmap/invariants.go", "s.Start() > s.Saved", "false"},
+	}},
+	{"7", "a restarted follower goes on in its epoch, having forgotten any seal", []Edit{
+		memberUnderAnyBoot,
+		{"protocol/shardlog/replicate.go", "f.Replica == from.Replica()", "f.Node == from.Node"},
+	}},
+	{"8a", "a restarted replica's tail is taken as certain", []Edit{
+		{"protocol/shardlog/end.go", "case reply.Trusted && !damaged:", "default:"},
+	}},
+	{"8b", "a restarted voter votes at once", []Edit{
+		{"protocol/epochstore/check.go", "len(s.awaited()) > 0 && s.farewell == nil && !s.host.DiskTrusted()", "false"},
+	}},
+	{"8c", "a restarted voter votes for a log older than the other voters'", []Edit{
+		{"protocol/epochstore/check.go", "s.behind = true", ""},
+	}},
+	{"8d", "a keeper hands a farewell to every later boot", []Edit{
+		{"protocol/epochstore/farewell.go", "next.inherited = last.left", "next.inherited, next.left = last.left, last.left"},
+	}},
+	{"8e", "a keeper takes a farewell however late it arrives", []Edit{
+		{"protocol/epochstore/farewell.go", "ask.Farewell.Ticket == v.ticket", "true"},
+	}},
+	{"8f", "a voter votes for a log older than its own farewell", []Edit{
+		{"protocol/epochstore/check.go", "f != nil && older(", "false && older("},
+	}},
+	{"8g", "a voter leaves its farewell with both others", []Edit{
+		{"protocol/epochstore/farewell.go", " || addr != s.retirement.keeper", ""},
+		{"protocol/epochstore/farewell.go", "s.askAt(r.keeper)", "s.ask()"},
+		{"protocol/epochstore/farewell.go", "keeper, nil\n\ts.askAt(keeper)", "keeper, nil\n\ts.ask()"},
+	}},
+	{"8h", "the restart check has no second round", []Edit{
+		{"protocol/epochstore/check.go", "s.fence = s.highestTerm() + 1", "s.behind = true; s.startRaft(s.highestTerm() + 1)"},
+		{"protocol/epochstore/check.go", "s.needsFence() && ", "s.raft == nil && s.log.savingSince == 0 && "},
+	}},
+	{"8i", "answers from before the fence count for the second round", []Edit{
+		{"protocol/epochstore/check.go", "return s.unheardFrom(s.fence)", "return s.unheardFrom(0)"},
+	}},
+	{"8j", "a node answers a pre-vote without moving to the candidate's term", []Edit{
+		{"protocol/epochstore/raft.go", "s.followCandidate(m)", ""},
+	}},
+	{"8k", "one of two voters doesn't wait for a third that may have been promoted", []Edit{
+		{"protocol/epochstore/check.go", "len(voters) >= shardmap.Voters", "true"},
+	}},
+	{"8l", "a candidate counts a pre-vote for the term before", []Edit{
+		{"protocol/epochstore/raft.go", "s.isStalePreVote(m)", "false"},
+	}},
+	{"8m", "a late answer to the first round replaces one to the second", []Edit{
+		{"protocol/epochstore/standing.go", "standing.Term < s.fence && s.fence <= last.Term", "false"},
+	}},
+	{"8n", "the voter that was promoted last counts as one of the two that commit a demotion", []Edit{
+		{"protocol/epochstore/fourth.go", " || member.ID == m.Newcomer", ""},
+	}},
+	{"9a", "a lost disk counts as a replica that has nothing", []Edit{
+		{"protocol/shardlog/end.go", "lost++", "certain++"},
+	}},
+	{"9b", "an empty disk founds a cluster although others are in one", []Edit{
+		{"protocol/epochstore/join.go", " || a.from.Cluster != 0 || a.LastIndex != 0 || a.WontFound", ""},
+	}},
+	{"11a", "the horizon moves before the retention is over", []Edit{
+		{"protocol/shardmap/retention.go", "Marks[0].Age >= m.Settings.Retention", "Marks[0].Age >= m.Settings.Retention/2-timing.CursorSlack"},
+	}},
+	{"11b", "a node that is over its limit on retained bytes gives up all that is committed", []Edit{
+		{"protocol/shardlog/retention.go", "min(floor.Offset, s.commit, ", "min(s.commit, "},
+	}},
+	{"11c", "a disk drops the records below its checkpoint, though they are retained", []Edit{
+		{"protocol/shardlog/retention.go", "min(floor.Offset, s.log.Disk.Checkpointed(s.ID))", "s.log.Disk.Checkpointed(s.ID)"},
+	}},
+	{"11d", "a node drops its copy of records that a home has yet to get", []Edit{
+		{"protocol/shardlog/release.go", "len(gaps) == 0 && !more", "len(gaps) >= 0 || more"},
+	}},
+	{"11e", "a node that is far below its limit on retained bytes drops its copy of records that the homes have", []Edit{
+		{"protocol/shardlog/release.go", "usage.NearLimit", "usage.Limited"},
+	}},
+	{"11f", "a node drops its copy on the strength of what the homes said long ago", []Edit{
+		{"protocol/shardlog/release.go", " && s.log.Now()-s.releasedAt < timing.ReleaseLifetime", ""},
+	}},
+	{"12a", "a renewal is acknowledged without a second replica", []Edit{
+		{"protocol/node/leases.go", "s.confirm(session, m.SizeVT(), func(ok bool) {", "func(answer func(bool)) { answer(true) }(func(ok bool) {"},
+	}},
+	{"12b", "a writer answers linearizable reads without a second replica", []Edit{
+		{"protocol/node/read.go", "staleness <= maxStalenessUs &&", "s.Serving() || staleness <= maxStalenessUs &&"},
+	}},
+	{"12c", "a repeated registration is acknowledged without renewing its lease", []Edit{
+		{"protocol/node/keys.go", "s.renewRepeat(session, service, instance, arrived, first, answer)", "_, _ = service, arrived; answer(first)"},
+	}},
+	{"13", "a lease is renewed while its expiry is on its way", []Edit{
+		{"protocol/registry/leases.go", "if Check(l.current(key), incarnation) != api.Code_OK {", "if false {"},
+	}},
+	{"14a", "a new writer gives unknown leases half their TTL", []Edit{
+		{"protocol/registry/leases.go", "max(t.deadline, now+timing.Grace)", "now + reg.TTL/2"},
+	}},
+	{"14b", "timers are not passed on in a handover", []Edit{
+		{"protocol/node/leases.go", "s.leases.Adopt(timers, s.node.host.Now(), s.writersWord.justHeard(timers.At.Epoch, s.node.host.Now()))", ""},
+	}},
+	{"15a", "leases run down in a minority of the nodes", []Edit{
+		{"protocol/node/doubt.go", "case inMinority:", "case inMinority && false:"},
+	}},
+	{"15b", "leases run down through pauses and without a quorum", []Edit{
+		{"protocol/registry/doubt.go", "t.deadline += silence\n\t\tt.cutOff += silence\n", ""},
+		{"protocol/registry/doubt.go", "v.grace, d.lasted = d.lasted > timing.LongestGap, 0", "d.lasted = 0"},
+	}},
+	{"15c", "leases run down while their renewals wait unread", []Edit{
+		{"protocol/node/doubt.go", "case lag > timing.LongestLag:", "case false:"},
+	}},
+	{"15d", "a lease is expired without proof that its holder could have been heard", []Edit{
+		{"protocol/registry/evidence.go", "t.deadline <= e.ProvenAt &&", ""},
+	}},
+	{"15e", "leases that fall silent with a node run down", []Edit{
+		{"protocol/registry/evidence.go", "return a.covers(t)", "return false"},
+	}},
+	{"15f", "a lease that is overdue is listed without a warning", []Edit{
+		{"protocol/registry/warning.go", "at < w.lateAt &&", "false &&"},
+	}},
+	{"17a", "staleness runs from when a probe was answered, not sent", []Edit{
+		{"protocol/shardlog/probe.go", "claim{c.Probe.Stamp, c.Applied}", "claim{s.log.Now(), c.Applied}"},
+	}},
+	{"17b", "staleness is read from the last tick", []Edit{
+		{"protocol/shardlog/probe.go", "s.log.Now() - s.freshness.at", "max(s.log.lastSweep-s.freshness.at, 0)"},
+	}},
+	{"17c", "staleness makes no allowance for drift", []Edit{
+		{"protocol/shardlog/probe.go", "host.Padded(s.log.Now() - s.freshness.at)", "s.log.Now() - s.freshness.at + host.Padded(0)"},
+	}},
+	{"17d", "a forwarded linearizable read leaves out the time that it took", []Edit{
+		{"protocol/node/read.go", "switch lost, _ := errors.AsType", "if session.forwarded && m.MaxStalenessUs == 0 { answer.StalenessUs = 1 }; switch lost, _ := errors.AsType"},
+	}},
+	{"18a", "a watch skips trimmed records without a resync", []Edit{
+		{"protocol/watch/catchup.go", "s.resync(s.hub.log.Horizon())", "s.next = s.hub.log.Horizon()"},
+	}},
+	{"18b", "a watch skips the records that a checkpoint jumps over", []Edit{
+		{"protocol/node/shard.go", "s.table = table\n\t\ts.hub.Jumped()", "s.table = table"},
+	}},
+	{"18c", "a client that reconnects resumes from where it first began", []Edit{
+		{"clientcore/subscription.go", "subscribe.From = new(u.next)", "subscribe.From = u.config.From"},
+	}},
+	{"19a", "a channel goes on after a lost batch", []Edit{
+		{"protocol/forward/channel.go", "if b.Number > c.nextIn {", "if c.nextIn = b.Number; false {"},
+	}},
+	{"19b", "a channel delivers a repeated batch again", []Edit{
+		{"protocol/forward/channel.go", "return // It is a repeat.", "c.nextIn = b.Number"},
+	}},
+	{"19c", "a forwarder that loses its link says that the attempt did nothing", []Edit{
+		{"protocol/forward/caller.go", "Code: api.Code_UNREACHABLE", "Code: api.Code_RETRY"},
+	}},
+	{"19d", "a forwarded progress mark doesn't count its time on the way", []Edit{
+		{"protocol/forward/caller.go", "r = aged(r, c.channels.host.Now()-m.MadeAfter)", ""},
+	}},
+}
+
+var memberUnderAnyBoot = Edit{
+	"protocol/shardlog/shard.go", "slices.Contains(next.Replicas, s.log.Self())",
+	"slices.ContainsFunc(next.Replicas, func(r shardmap.Replica) bool { return r.Node == s.log.ID() })",
+}

@@ -1,0 +1,53 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+// catastrophe destroys two disks at once, under load. That is beyond the
+// promises, so the checkers stop. What must still hold is that an operator who
+// accepts the loss gets a cluster that is whole and serves again.
+func (s *story) catastrophe() {
+	s.Tracef("two disks are lost at once")
+	for _, u := range s.users {
+		u.appendMany()
+	}
+	s.Run(s.Between(0, 3*time.Millisecond))
+	s.WaivePromises()
+	nodes := s.Others(s.retired...)
+	s.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	for i, n := range nodes {
+		if i < 2 {
+			n.Wipe()
+			// The founders may all be gone now, so the operator lists a survivor too.
+			n.Join = append(slices.Clip(n.Join), nodes[2].Addr)
+		} else if s.Chance(0.3) {
+			n.Crash()
+		}
+	}
+	s.Every(time.Second, func() {
+		for _, n := range nodes {
+			s.users[0].Admin(n, s.LossAccepted())
+		}
+	})
+	s.Await("the cluster to be whole", func() error {
+		for _, n := range nodes {
+			if !n.Running() {
+				return fmt.Errorf("%v is down", n)
+			}
+			if status := n.Status(); !status.Ready || status.RepairShards > 0 || len(status.Problems) > 0 {
+				return fmt.Errorf("%v has %d to repair, and says %q", n, status.RepairShards, status.Problems)
+			}
+		}
+		return nil
+	})
+	s.requireWrites()
+	for shard := range record.ShardID(s.config.Shards) {
+		s.users[0].Lookup(shard, sim.Service(s.NameIn(shard)), 0).Must()
+	}
+}

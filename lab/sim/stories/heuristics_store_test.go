@@ -1,0 +1,122 @@
+package stories
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+// These stories show what the epoch store saves by how it elects, and spreads its map.
+// "make heuristics" switches each heuristic off, and wants its story to fail.
+
+func TestVotersStandOneAfterAnother(t *testing.T) {
+	s := begin(t, sim.Config{})
+	const elections = 5
+	campaigns := 0
+	for range elections {
+		leader := s.Leader()
+		clear(s.Reached)
+		leader.Kill()
+		s.until(func() bool { return s.Leader() != nil })
+		campaigns += s.Reached[string(coverage.Campaigned)]
+		leader.Start()
+		s.SettleAfterProbation() // The leader may be the shard's writer every time.
+	}
+	atMost(s, "campaigns", campaigns, elections)
+}
+
+func TestAnElectionOnSlowDisksIsNotCutShort(t *testing.T) {
+	const elections, slowestSync = 5, 2 * time.Second
+	s := begin(t, sim.Config{})
+	var leaderless time.Duration
+	for range elections {
+		leader, crashed := s.Leader(), s.Now()
+		s.slowDisks(slowestSync)
+		leader.Crash()
+		s.until(func() bool { return s.Leader() != nil })
+		leaderless += s.Now() - crashed
+		s.slowDisks(0)
+		leader.Start()
+		s.Settle()
+	}
+	atMost(s, "mean time without a leader", leaderless/elections, 3*slowestSync)
+}
+
+func TestAFastCandidateWaitsForASlowVoter(t *testing.T) {
+	s := begin(t, sim.Config{})
+	leader := s.Leader()
+	// The voter with the highest id stands last.
+	slow := slices.MaxFunc(s.Others(leader), func(a, b *sim.Node) int { return cmp.Compare(a.ID(), b.ID()) })
+	slow.StallDisk()
+	s.Every(900*time.Millisecond, func() {
+		slow.ResumeDisk()
+		slow.StallDisk()
+	})
+	crashed := s.Now()
+	leader.Crash()
+	s.until(func() bool { return s.Leader() != nil })
+	atMost(s, "time without a leader", s.Now()-crashed, 10*time.Second)
+}
+
+func TestAVoterKeepsItsVoteThroughAShortPause(t *testing.T) {
+	s := begin(t, five)
+	voters := s.Voters()
+	paused := slices.DeleteFunc(s.Voters(), func(n *sim.Node) bool { return n == s.Leader() })[0]
+	paused.Pause()
+	s.Run(time.Second)
+	paused.Resume()
+	s.Run(5 * time.Second)
+	s.expect(slices.Equal(s.Voters(), voters), "the voters are %v, and were %v", s.Voters(), voters)
+}
+
+func TestANodeThatRestartsAloneHasTheLastMap(t *testing.T) {
+	s := beginApart(t, sim.Config{})
+	s.Writer(0).Stop()
+	s.Run(5 * time.Second)
+	for _, n := range s.Nodes {
+		n.Crash()
+	}
+	for _, n := range s.Voters() {
+		n.Start()
+		atMost(s, "changes of the map that it lacks", s.Map().Version-n.Map().Version, 0)
+		n.Crash()
+	}
+}
+
+func TestANodeDoesNotAskForMapsThatRaftIsBringing(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 4})
+	distant, leader := s.bystander(), s.Leader()
+	var sender peer.Sender
+	s.Drop(all(from(leader), to(distant), raft, func(m sim.Message) bool {
+		late := m
+		late.Envelope = &peer.Envelope{From: m.Envelope.From, Raft: m.Raft}
+		s.After(40*time.Millisecond, func() { s.Deliver(late) })
+		sender, m.Raft = m.Envelope.From, nil // The heartbeat in the same envelope is on time.
+		return false
+	}))
+	asks := s.overhear(all(from(distant), func(m sim.Message) bool { return m.Ask != nil }))
+	for range 20 {
+		s.Run(s.Between(200*time.Millisecond, 300*time.Millisecond))
+		nothing := []peer.Proposal{{}} // Even this makes a new version of the map.
+		s.Deliver(sim.Message{From: leader, To: leader, Envelope: &peer.Envelope{From: sender, Proposals: nothing}})
+	}
+	atMost(s, "questions", len(*asks), 0)
+}
+
+func TestALeaderIsSoonElectedAfterManySpoiltElections(t *testing.T) {
+	s := begin(t, sim.Config{})
+	spoilt := s.Drop(raftOfType(raftpb.MsgVote))
+	s.Leader().Crash()
+	s.Run(20 * time.Second)
+	spoilt.Discard()
+	began := s.Now()
+	s.until(func() bool { return s.Leader() != nil })
+	atMost(s, "time without a leader", s.Now()-began, time.Second)
+}

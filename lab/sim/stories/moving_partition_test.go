@@ -1,0 +1,295 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/protocol/node"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+// In these stories a node has not heard another for a long time, but it was the one that was cut off.
+
+const awayAfterMove = 2 * timing.PartitionSpread
+
+func beginMove(t *testing.T, nodes int) *story {
+	return begin(t, sim.Config{Nodes: nodes, Tuning: node.Tuning{AwayAfter: awayAfterMove}})
+}
+
+// movePartition cuts off a node with the machines, and a second later lets those that were cut off return.
+func (s *story) movePartition(machines []*sim.Client, with *sim.Node) {
+	s.Isolate(with)
+	for _, machine := range machines {
+		machine.Cut(s.Others(with)...)
+	}
+	s.Run(time.Second)
+	for _, a := range s.Others(with) {
+		for _, b := range s.Others(with, a) {
+			s.Mend(a, b)
+		}
+	}
+}
+
+func TestALeaderThatWasCutOffMarksNoNodeAwayEarly(t *testing.T) {
+	s := beginMove(t, 3)
+	first := s.Writer(0)
+	machines := s.machines(1, ttl, 0)
+	s.Isolate(first)
+	s.Run(awayAfterMove - 10*time.Second)
+	moved, with := s.Now(), s.Leader()
+	s.Drop(all(from(s.Others(first, with)...), raftOfType(raftpb.MsgPreVote)))
+	s.movePartition(machines, with)
+	s.Run(2 * time.Second)
+	s.expect(s.Leader() == first, "the first node doesn't lead")
+	s.Run(moved + awayAfterMove - time.Second - s.Now())
+	s.expect(s.countExpiries() == 0, "a live lease expired")
+	s.expect(s.state(with) == shardmap.Active, "a node is away before --away-after")
+	s.Run(7 * time.Second)
+	s.expect(s.state(with) == shardmap.Away, "a node is not away after --away-after")
+}
+
+func TestALeaderWithAnOldBrokenLinkMarksNoNodeAwayEarly(t *testing.T) {
+	s := beginMove(t, 5)
+	leader, with := s.Leader(), s.Others(s.Voters()...)[0]
+	machines := s.machines(1, ttl, 0)
+	s.Cut(leader, with)
+	s.Run(awayAfterMove)
+	s.expect(s.Leader() == leader, "the leader has changed")
+	s.movePartition(machines, with)
+	s.Run(awayAfterMove / 2)
+	s.expect(s.state(with) == shardmap.Active, "a node is away before --away-after")
+	s.cutMachines(machines, 0)
+	s.expectNoExpiry()
+}
+
+// The node is rightly away: the voters have long missed it. But the holder's renewals came through it until now.
+func TestAHolderWhoseNodeIsAwayButHasOnlyJustLostItsDetourKeepsItsLease(t *testing.T) {
+	s := beginMove(t, 5)
+	idle := s.Others(s.Voters()...)
+	with := idle[0]
+	machines := s.machines(1, ttl, 0)
+	for _, n := range s.Others(idle...) {
+		s.Cut(with, n)
+	}
+	machines[0].Cut(s.Others(with)...)
+	s.Run(awayAfterMove + 5*time.Second)
+	s.expect(s.state(with) == shardmap.Away && s.countExpiries() == 0, "the node is not away, or the detour doesn't work")
+	s.Isolate(with)
+	s.cutMachines(machines, awayAfterMove/2)
+	s.expectNoExpiry()
+}
+
+// The nodes that knew when the second went have forgotten it by the time that the first returns.
+func TestAHolderKeepsItsLeaseWhenAPartitionMovesToItsNodeAndTheOthersRestart(t *testing.T) {
+	s := beginMove(t, 5)
+	idle := s.Others(s.Voters()...)
+	first, with := idle[0], idle[1]
+	machines := s.machines(1, ttl, 0)
+	s.Isolate(first)
+	s.Run(awayAfterMove)
+	s.Isolate(with)
+	machines[0].Cut(s.Others(with)...)
+	s.restartTogether(s.Others(idle...)...)
+	s.movePartition(machines, with)
+	s.cutMachines(machines, awayAfterMove/2)
+	s.expectNoExpiry()
+}
+
+// The first node has never heard the second since it started, and then gets its shard back.
+func TestAHolderKeepsItsLeaseWhenAPartitionMovesFromANodeThatStartedInIt(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	first, with := s.Writer(0), s.Others(s.Replicas(0)...)[0]
+	machines := s.machines(1, ttl, 0)
+	first.Stop()
+	s.Isolate(first)
+	first.Start()
+	s.Run(timing.PartitionSpread + 10*time.Second)
+	s.movePartition(machines, with)
+	s.cutMachines(machines, time.Minute)
+	s.expectNoExpiry()
+}
+
+// The last that the first node heard of the second was that it was stopping.
+func TestAHolderKeepsItsLeaseWhenAPartitionMovesToANodeThatHasStartedAgain(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	first, with := s.Writer(0), s.Others(s.Replicas(0)...)[0]
+	machines := s.machines(1, ttl, 0)
+	with.Stop()
+	s.Run(time.Second)
+	s.Isolate(first)
+	with.Start()
+	s.Run(5 * time.Second)
+	s.movePartition(machines, with)
+	s.cutMachines(machines, 40*time.Second)
+	s.expectNoExpiry()
+}
+
+// The writer dates that death by its own thaw, though the others tell it an earlier time.
+func TestANodeThatWasPausedWhileAnotherDiedHoldsNoLaterLease(t *testing.T) {
+	if knownbug.Expect(t, "pause-renews-an-absence", "the dead lease is still listed") {
+		return
+	}
+	s := newStory(t, sim.Config{Nodes: 5})
+	paused, gone := s.Writer(0), s.Others(s.Replicas(0)...)[0]
+	paused.Pause()
+	s.Run(time.Second)
+	gone.Crash()
+	s.Run(timing.PartitionSpread + time.Second)
+	paused.Resume()
+	s.until(func() bool { return s.Writer(0) == paused })
+	s.client.Register(billing, "dead", ttl).Must()
+	s.expectGoneAfter(ttl + 2*time.Second)
+}
+
+func TestANodeThatWasCutOffWhileAnotherStoppedHoldsNoLaterLease(t *testing.T) {
+	if knownbug.Expect(t, "stop-unseen-by-a-node-that-was-cut-off", "the dead lease is still listed") {
+		return
+	}
+	s := newStory(t, sim.Config{Nodes: 5})
+	first, gone := s.Writer(0), s.Others(s.Replicas(0)...)[0]
+	s.Isolate(first)
+	s.Run(time.Second)
+	gone.Stop()
+	s.Run(timing.PartitionSpread + time.Second)
+	s.Heal()
+	s.until(func() bool { return s.Writer(0) == first })
+	s.client.Register(billing, "dead", ttl).Must()
+	s.expectGoneAfter(ttl + 2*time.Second)
+}
+
+func TestAHolderKeepsItsLeaseWithANodeThatStartedAgainBehindABrokenLink(t *testing.T) {
+	for name, heard := range map[string]bool{"the writer heard it stop": true, "the writer was told": false} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{Nodes: 5})
+			first, with := s.Writer(0), s.Others(s.Replicas(0)...)[0]
+			if !heard {
+				s.Isolate(first)
+				s.Run(time.Second)
+			}
+			with.Stop()
+			s.Run(timing.LeaveLimit)
+			s.Heal()
+			s.Cut(first, with)
+			s.Run(timing.PartitionSpread + 5*time.Second)
+			with.Start()
+			s.Run(timing.PartitionSpread)
+			s.expect(s.Writer(0) == first, "the writer has changed")
+			machines := s.machines(1, ttl, 0)
+			s.Isolate(with)
+			s.cutMachines(machines, 25*time.Second, s.Others(with)...)
+			s.expectNoExpiry()
+		})
+	}
+}
+
+func TestAHolderKeepsItsLeaseWhenItsNodeRestartsInAPartitionThatAWitnessLeaves(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	side, machines := s.Others(s.Replicas(0)...), s.machines(1, ttl, 0)
+	with := side[0]
+	s.Isolate(side...)
+	machines[0].Cut(s.Others(with)...)
+	s.Run(2 * time.Second)
+	with.Stop()
+	s.Run(timing.LeaveLimit + time.Second)
+	s.Heal()
+	s.Isolate(with)
+	with.Start()
+	s.cutMachines(machines, 25*time.Second)
+	s.expectNoExpiry()
+}
+
+func TestAHolderKeepsItsLeaseWhenItsNodeStopsInAMinorityAfterTheWriterWasOutnumbered(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	s.Run(timing.PartitionSpread)
+	side, machines := s.Others(s.Replicas(0)...), s.machines(1, ttl, 0)
+	with, rest := side[0], s.Others(side...)
+	s.Isolate(side...)
+	machines[0].Cut(s.Others(with)...)
+	s.Run(2 * time.Second)
+	s.Isolate(rest[0])
+	s.Run(2 * time.Second)
+	s.Mend(rest[0], rest[1])
+	s.Mend(rest[0], rest[2])
+	with.Stop()
+	s.Run(timing.LeaveLimit + time.Second)
+	s.Heal()
+	s.Isolate(with)
+	with.Start()
+	s.cutMachines(machines, 25*time.Second)
+	s.expectNoExpiry()
+}
+
+func TestNodesThatStartAreNotToldOfAStopThatIsOver(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	idle := s.Others(s.Replicas(0)...)
+	with := idle[0]
+	with.Stop()
+	s.Run(timing.LeaveLimit)
+	s.Cut(idle[1], with)
+	with.Start()
+	s.Run(timing.PartitionSpread)
+	machines := s.machines(1, ttl, 0)
+	s.Isolate(with)
+	machines[0].Cut(s.Others(with)...)
+	for _, n := range s.Others(idle...) {
+		n.Stop()
+		s.Run(timing.LeaveLimit)
+		n.Start()
+		s.Run(2 * time.Second)
+	}
+	s.cutMachines(machines, 25*time.Second)
+	s.expectNoExpiry()
+}
+
+func TestNodesThatStartAreNotToldOfAStopThatEndedWhileItsWitnessWasCutOff(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	s.Run(timing.PartitionSpread)
+	idle := s.Others(s.Replicas(0)...)
+	with := idle[0]
+	with.Stop()
+	s.Run(timing.LeaveLimit)
+	s.Isolate(idle[1])
+	with.Start()
+	s.Run(timing.PartitionSpread)
+	machines := s.machines(1, ttl, 0)
+	s.Heal()
+	s.Isolate(with)
+	machines[0].Cut(s.Others(with)...)
+	s.Run(2 * time.Second)
+	for _, n := range s.Others(idle...) {
+		n.Stop()
+		s.Run(timing.LeaveLimit)
+		n.Start()
+		s.Run(2 * time.Second)
+	}
+	s.cutMachines(machines, 25*time.Second)
+	s.expectNoExpiry()
+}
+
+// It missed the rest of that member's life, so its date would end the holds of a node that knows no better.
+func TestANodeThatHasForgottenAStopDatesNoAbsenceByIt(t *testing.T) {
+	s := begin(t, sim.Config{Nodes: 5})
+	s.Run(timing.PartitionSpread)
+	first, idle := s.Writer(0), s.Others(s.Replicas(0)...)
+	with := idle[0]
+	with.Stop()
+	s.Run(timing.LeaveLimit)
+	s.Cut(idle[1], with)
+	with.Start()
+	s.Run(timing.PartitionSpread)
+	s.Isolate(first)
+	s.Run(time.Second)
+	with.Stop()
+	s.Run(timing.PartitionSpread + 3*time.Second)
+	s.Heal()
+	s.Isolate(with)
+	s.until(func() bool { return s.Writer(0) == first })
+	with.Start()
+	s.cutMachines(s.machines(1, ttl, 0), 25*time.Second, s.Others(with)...)
+	s.expectNoExpiry()
+}

@@ -1,0 +1,250 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/timing"
+	"github.com/harborline/tideline/lab/sim"
+)
+
+// These stories go on after a loss, and want nothing that it has put in doubt to be passed off as sure.
+
+func claim(holder string) *api.Write {
+	return &api.Write{Name: billing, IfAbsent: true, Register: &api.Instance{Service: billing, Instance: "lock", Endpoint: holder, TtlMs: 3_600_000}}
+}
+
+func appendOnce(events ...string) *api.Write {
+	w := &api.Write{Name: orders, IdempotencyKey: []byte("key")}
+	for _, event := range events {
+		w.Events = append(w.Events, []byte(event))
+	}
+	return w
+}
+
+// deposeWith cuts the writer off, and has it number a write that the others close its epoch without.
+func (s *story) deposeWith(w *api.Write) (deposed *sim.Node, stranded *sim.Op) {
+	deposed, epoch := s.Writer(0), s.Epoch(0)
+	s.Run(50 * time.Millisecond)
+	caller := s.NewGatewayOf(deposed)
+	caller.Timeout = time.Minute
+	s.Isolate(deposed)
+	stranded = caller.Write(w)
+	s.untilClosed(epoch)
+	return deposed, stranded
+}
+
+// rebuildFrom loses every other node's disk, and accepts that.
+func (s *story) rebuildFrom(survivor *sim.Node) {
+	s.WaivePromises()
+	replaceDisks(s.Others(survivor)...)
+	s.Heal()
+	s.untilSaid("lost its quorum for good")
+	s.acceptLoss()
+	s.Settle()
+}
+
+// loseOffset damages every copy of one write's record, and accepts that.
+func (s *story) loseOffset(offset uint64) {
+	s.t.Helper()
+	s.Run(2 * time.Second)
+	s.WaivePromises()
+	for _, n := range s.Nodes {
+		n.Disk.DamageRun(0, s.Epoch(0), record.Offset(offset))
+	}
+	s.expectError(s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), From: new(offset)}), clientcore.ErrLost)
+	s.acceptLoss()
+	s.Settle()
+}
+
+func TestARebuildGivesNoFencingTokenTwice(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.client.Register(billing, "older", time.Hour).Must()
+	survivor, stranded := s.deposeWith(claim("stranded"))
+	granted := s.client.Write(claim("granted")).Must()
+	s.rebuildFrom(survivor)
+
+	s.expectError(stranded, clientcore.ErrOutcomeUnknown)
+	s.expectError(s.client.Renew(granted), clientcore.ErrNoLease)
+	s.expectList(s.client.Discover(billing), "older")
+	again := s.client.Write(claim("again")).Must()
+	s.expect(again.Renewal().Incarnation > granted.Renewal().Incarnation, "an incarnation was given twice")
+}
+
+func TestARebuildAcknowledgesNoRepeatOfAnUnsureWrite(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("everywhere")
+	survivor, _ := s.deposeWith(appendOnce("stranded"))
+	s.rebuildFrom(survivor)
+
+	s.expectError(s.NewGatewayOf(survivor).Write(appendOnce("stranded")), clientcore.ErrOutcomeUnknown, clientcore.ErrLost)
+	entries, _ := s.readPastLosses(orders, true)
+	s.expectList(payloads(entries), "everywhere", "stranded")
+}
+
+func TestAWatcherGetsAResyncInPlaceOfUnsureRecords(t *testing.T) {
+	s := begin(t, sim.Config{})
+	live := s.NewGatewayOf(s.Writer(0)).Watch(sim.Stream(orders))
+	s.Run(time.Second)
+	s.save("everywhere")
+	survivor, _ := s.deposeWith(appendOnce("stranded"))
+	s.save("at the same offset")
+	s.rebuildFrom(survivor)
+
+	slow := s.resume(sim.Stream(orders), 0)
+	s.save("after")
+	for _, w := range []*sim.Watch{live, slow} {
+		s.until(func() bool { return slices.Contains(w.Events(), "after") })
+		s.expectList(w.Events(), "everywhere", "after")
+		s.expect(w.Resyncs == 1, "the watcher had %d resyncs", w.Resyncs)
+	}
+}
+
+// The survivor hears of the next epoch only from a peer, saves a checkpoint in it, and then forgets it.
+func TestACheckpointOfAForgottenEpochMakesNoRecordSure(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("everywhere")
+	survivor, _ := s.deposeWith(appendOnce("stranded"))
+	s.NewGatewayOf(s.Writer(0)).Append(orders, "at the same offset").Must()
+	s.Heal()
+	s.Drop(all(to(survivor), func(m sim.Message) bool {
+		m.Raft = nil
+		return false
+	}))
+	s.Run(timing.CheckpointAfter + 5*time.Second)
+	survivor.Crash()
+	s.WaivePromises()
+	replaceDisks(s.Others(survivor)...)
+	survivor.Start()
+	s.Heal()
+	s.untilSaid("lost its quorum for good")
+	s.acceptLoss()
+
+	s.save("after")
+	slow := s.resume(sim.Stream(orders), 0)
+	s.until(func() bool {
+		s.expect(!slices.Contains(slow.Events(), "stranded"), "the watcher got %q", slow.Events())
+		return slices.Contains(slow.Events(), "after")
+	})
+}
+
+func TestASurvivorThatRestartsIsSureOfWhatItsCheckpointHas(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.client.Register(billing, "older", time.Hour).Must()
+	s.Run(timing.CheckpointAfter + 5*time.Second)
+	survivor := s.Writer(0)
+	survivor.Crash()
+	s.WaivePromises()
+	replaceDisks(s.Others(survivor)...)
+	survivor.Start()
+	s.untilSaid("lost its quorum for good")
+	s.acceptLoss()
+	s.Settle()
+	s.expectList(s.client.Discover(billing), "older")
+}
+
+func TestAConditionTakesNoUnsureEventForTheOneThatItNames(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("everywhere")
+	survivor, _ := s.deposeWith(appendOnce("stranded"))
+	own := s.NewGatewayOf(s.Writer(0)).Append(orders, "at the same offset").Must().Response
+	s.rebuildFrom(survivor)
+
+	s.expectError(s.client.AppendIf(orders, own.Offset+1, "misled"), clientcore.ErrRefused, clientcore.ErrConflict)
+	gap := s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), From: new(own.Offset + 1)})
+	s.expectError(gap, clientcore.ErrLost)
+	s.client.AppendIf(orders, gap.Response.Next, "aware").Must()
+	s.expectError(s.client.AppendIf(orders, gap.Response.Next, "second"), clientcore.ErrRefused, clientcore.ErrConflict)
+}
+
+func TestTheRepeatOfAWriteThatWasGivenUpIsStoredAnew(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.loseOffset(s.client.Write(appendOnce("paid", "shipped")).Must().Response.Offset)
+
+	anew := s.client.Write(appendOnce("paid", "shipped")).Must().Response
+	again := s.client.Write(appendOnce("paid", "shipped")).Must().Response
+	s.expect(again.Offset == anew.Offset, "it was stored at %d, and a repeat was answered %d", anew.Offset, again.Offset)
+	entries, _ := s.surviving(orders)
+	s.expectList(payloads(entries), "paid", "shipped")
+}
+
+func TestAResentWriteThatWasGivenUpIsNotAcknowledged(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.loseOffset(s.Dial(s.Writer(0)).Send(write(1, "lost")).Wait().Offset)
+	s.expectCode(s.Dial(s.Writer(0)).Send(write(1, "lost")), api.Code_LOST)
+}
+
+func TestAConditionAgreesWithAReadAfterALoss(t *testing.T) {
+	s := begin(t, sim.Config{})
+	kept := s.client.AppendIf(orders, 0, "kept").Must().Response
+	s.Run(time.Second)
+	s.loseOffset(s.client.AppendIf(orders, kept.Offset+1, "lost").Must().Response.Offset)
+	s.client.AppendIf(orders, kept.Offset+1, "next").Must()
+}
+
+func TestAConditionThatALossMayHideHoldsUpNoOtherAppend(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.loseARecord(s.Nodes[0])
+	conditional, began := s.client.AppendIf("new", 0, "opened"), s.Now()
+	s.save("plain")
+	atMost(s, "the wait of a plain append", s.Now()-began, time.Second)
+	s.expectError(conditional, clientcore.ErrRefused, clientcore.ErrLost)
+}
+
+func TestABackwardReadEndsAtAnAcceptedLossUnlessItWouldHaveAHole(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("kept")
+	s.Run(time.Second)
+	lost := s.client.Append(orders, "lost").Must().Response.Offset
+	s.loseOffset(lost)
+
+	before := func(stream string) *sim.Op {
+		return s.client.Scan(0, &api.Scan{Filter: sim.Stream(stream), To: new(lost + 1), Backward: true})
+	}
+	s.expectError(before(orders), clientcore.ErrLost)
+	end := before("new").Must().Response
+	s.expect(end.Horizon == lost+1 && end.Next == end.Horizon, "a new stream's history ends with %v", end)
+}
+
+func TestAReadMeetsALossInPlaceOfUnsureRecords(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.save("everywhere")
+	survivor, _ := s.deposeWith(appendOnce("stranded"))
+	s.NewGatewayOf(s.Writer(0)).Append(orders, "at the same offset").Must()
+	s.rebuildFrom(survivor)
+
+	page := s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders)}).Must().Response
+	s.expectList(payloads(page.Entries), "everywhere")
+	gap := s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), From: &page.Next})
+	s.expectError(gap, clientcore.ErrLost)
+	s.client.AppendIf(orders, gap.Response.Next, "after").Must()
+	page = s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), From: &gap.Response.Next}).Must().Response
+	s.expectList(payloads(page.Entries), "after")
+
+	entries, _ := s.readPastLosses(orders, true)
+	s.expectList(payloads(entries), "everywhere", "stranded", "after")
+	s.expect(!entries[0].Unsure && entries[1].Unsure && !entries[2].Unsure, "a reader that asks for all gets %v", entries)
+}
+
+func TestABackwardReadDoesNotTakeAStreamOfUnsureEventsForANewOne(t *testing.T) {
+	s := begin(t, sim.Config{})
+	survivor, _ := s.deposeWith(appendOnce("stranded"))
+	s.rebuildFrom(survivor)
+	s.expectError(s.client.Scan(0, &api.Scan{Filter: sim.Stream(orders), Backward: true}), clientcore.ErrLost)
+}
+
+func TestALookUpListsNoUnsureUpdate(t *testing.T) {
+	s := begin(t, sim.Config{})
+	s.client.Register(billing, "older", time.Hour).Must()
+	held := s.client.Write(claim("granted")).Must()
+	update := &api.Instance{Service: billing, Instance: "lock", Incarnation: held.Renewal().Incarnation, Endpoint: "stranded"}
+	survivor, _ := s.deposeWith(&api.Write{Name: billing, Update: update})
+	s.rebuildFrom(survivor)
+
+	s.expectList(s.client.Discover(billing), "older")
+	s.expectError(s.client.Renew(held), clientcore.ErrNoLease)
+}
