@@ -45,7 +45,7 @@ func (c Config) identity() (*certs.Identity, error) {
 
 // admit returns a caller's pass, and charges the connection to it.
 // See guard.Conn.Claim for evict.
-func (l *loop) admit(conn *transport.Conn, token string, evict func()) (pass *guard.Pass, err error) {
+func (l *eventLoop) admit(conn *transport.Conn, token string, evict func()) (pass *guard.Pass, err error) {
 	if conn.Trusted {
 		pass = l.guard.AdmitNode()
 	} else if pass, err = l.guard.Admit(token); err != nil {
@@ -67,7 +67,7 @@ func closeOnEnd(ctx context.Context, pass *guard.Pass, closeConn func()) {
 }
 
 // admitPeers wraps the handler of links, so that another node's isn't charged to strangers.
-func (l *loop) admitPeers(serve func(context.Context, *transport.Conn)) func(context.Context, *transport.Conn) {
+func (l *eventLoop) admitPeers(serve func(context.Context, *transport.Conn)) func(context.Context, *transport.Conn) {
 	return func(ctx context.Context, conn *transport.Conn) {
 		if conn.Trusted && l.guard.AdmitPeer(guard.ConnUnder(conn)) != nil {
 			return
@@ -78,7 +78,7 @@ func (l *loop) admitPeers(serve func(context.Context, *transport.Conn)) func(con
 
 // greet answers a new session until it shows a good token, and leaves that Hello
 // unread for the node. It returns nil if the session is to be closed.
-func (l *loop) greet(conn *transport.Conn, evict func()) *guard.Pass {
+func (l *eventLoop) greet(conn *transport.Conn, evict func()) *guard.Pass {
 	conn.SetDeadline(time.Now().Add(transport.OpeningTimeout))
 	defer conn.SetDeadline(time.Time{})
 	if _, err := io.ReadFull(conn, make([]byte, len(api.SessionPreamble))); err != nil {

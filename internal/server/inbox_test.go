@@ -106,7 +106,7 @@ func TestARenewalThatIsTurnedAwayCountsForItsOwnFamilyOnly(t *testing.T) {
 
 func TestARenewalThatIsTurnedAwayIsLagWithoutBound(t *testing.T) {
 	const family = 1
-	l, err := newLoop(slog.New(slog.DiscardHandler))
+	l, err := newEventLoop(slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -24,7 +24,7 @@ var errNoRoomForWatches = errors.New("the node needs the room of its watches for
 // A localSession is a session whose client is the node's own gateway, working for one token.
 // It has that token's rights and budgets, as one on a socket would.
 type localSession struct {
-	loop *loop
+	loop *eventLoop
 	pass *guard.Pass
 	life context.Context
 	end  context.CancelCauseFunc
@@ -42,7 +42,7 @@ type localSession struct {
 }
 
 // dialLocal begins a session for the holder of a pass.
-func (l *loop) dialLocal(pass *guard.Pass) clientcore.LocalConn {
+func (l *eventLoop) dialLocal(pass *guard.Pass) clientcore.LocalConn {
 	s := &localSession{loop: l, pass: pass, ready: make(chan struct{}, 1)}
 	s.life, s.end = context.WithCancelCause(context.Background())
 	return s

@@ -34,7 +34,7 @@ type port struct {
 	serving         sync.WaitGroup
 }
 
-func openPort(c Config, listener net.Listener, l *loop, peers *transport.Peers, store *storage.Store) (*port, error) {
+func openPort(c Config, listener net.Listener, l *eventLoop, peers *transport.Peers, store *storage.Store) (*port, error) {
 	status := &statusCache{build: l.status}
 	others, err := newTranslators(c, l.guard, metrics.Source{Status: status.get, Disk: store.Stats, LimitHits: l.guard.Hits})
 	if err != nil {

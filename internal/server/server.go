@@ -131,7 +131,7 @@ func advertised(c Config) (string, error) {
 
 // boot is one life of the node, from opening its disk to closing it.
 func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
-	l, err := newLoop(c.Log)
+	l, err := newEventLoop(c.Log)
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ var errFlooding = errors.New("the client sends more than the node can queue")
 // that connection, and its poller.Handler.
 type session struct {
 	*poller.Conn
-	loop *loop
+	loop *eventLoop
 	pass *guard.Pass
 	// end closes the connection and gives back what it holds, without blocking.
 	// Revoking its token does so too.
@@ -39,21 +39,21 @@ type session struct {
 	// open is used only in the node's turns, and is nil until the first request.
 	open *node.Session
 	// partial is charged for a request that has yet to arrive in full.
-	partial *guard.Hold
+	partial *guard.Reservation
 	// reassuredAt and receiving belong to the poller.
 	reassuredAt time.Duration
 	receiving   bool
 }
 
 // serveSession gives a connection to the poller, and so needs no goroutine afterwards.
-func (l *loop) serveSession(_ context.Context, conn *transport.Conn) {
+func (l *eventLoop) serveSession(_ context.Context, conn *transport.Conn) {
 	ctx, end := context.WithCancel(context.Background())
 	pass := l.greet(conn, end)
 	if pass == nil {
 		end()
 		return
 	}
-	s := &session{loop: l, pass: pass, end: end, partial: pass.NewWaitingHold(guard.Requests, end)}
+	s := &session{loop: l, pass: pass, end: end, partial: pass.NewWaitingReservation(guard.Requests, end)}
 	options := poller.Options{MaxFrame: api.MaxRequestBytes, Renewals: true, Payer: payerOf(pass), Unread: guard.ConnUnder(conn).AddUnread}
 	if err := l.poller.Adopt(conn, options, func(c *poller.Conn) poller.Handler { s.Conn = c; return s }); err != nil {
 		l.log.Warn("can't take a client's connection", "error", err)
@@ -199,15 +199,15 @@ func (s *session) opened() *node.Session {
 	return s.open
 }
 
-// budgetIn returns a session's budget. See guard.Account.NewHold for evict.
+// budgetIn returns a session's budget. See guard.Account.NewReservation for evict.
 //
 // Only a session on a socket also waits for its token's unread answers. Those of a forwarded
 // or local one are charged further on, where a call may have reserved the room for them already.
 func budgetIn(account *guard.Account, evict func()) node.Budget {
-	return node.Budget{Watches: account.NewHold(guard.Watches, evict), Scans: account.NewHold(guard.Scans, evict)}
+	return node.Budget{Watches: account.NewReservation(guard.Watches, evict), Scans: account.NewReservation(guard.Scans, evict)}
 }
 
 // forwardedBudget implements node.World.
-func (l *loop) forwardedBudget(family uint64, evict func()) node.Budget {
+func (l *eventLoop) forwardedBudget(family uint64, evict func()) node.Budget {
 	return budgetIn(l.guard.AccountOf(family), func() { l.inbox.post(evict) })
 }

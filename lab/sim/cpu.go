@@ -48,8 +48,8 @@ func responseCost(r *api.Response) time.Duration {
 
 func sendCost(e *peer.Envelope) time.Duration {
 	size := e.Weight()
-	if e.Standing != nil {
-		size += len(e.Standing.Map)
+	if e.RaftStatus != nil {
+		size += len(e.RaftStatus.Map)
 	}
 	return envelopeCost + time.Duration(size)*byteCost
 }

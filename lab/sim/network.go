@@ -203,7 +203,7 @@ func (c *Cluster) latency() time.Duration {
 func (c *Cluster) arrive(m Message) {
 	if p := m.To.process; p != nil {
 		c.traceMessage("gets", m)
-		if len(m.Confirms) > 0 {
+		if len(m.ReadIndexAcks) > 0 {
 			p.confirmed = c.Now()
 		}
 		p.receive(m)

@@ -23,7 +23,7 @@ type process struct {
 	clock     clock
 	cpu       *cpu          // nil if work takes no time.
 	seen      *shardmap.Map // The last map shown to the checkers.
-	confirmed time.Duration // When it last got a Confirm.
+	confirmed time.Duration // When it last got a ReadIndexAck.
 	inflows   map[*Node]*[peer.Lanes]peer.Inflow
 	// assured has what each home last said to this process of its history. See release.go.
 	assured map[homeOf]assurance

@@ -86,7 +86,7 @@ func (c *Cluster) traceMessage(fate string, m Message) {
 func describePart(part any) string {
 	var items []string
 	switch part := part.(type) {
-	case peer.Standing:
+	case peer.RaftStatus:
 		part.Map = part.Map[:min(1, len(part.Map))]
 		return fmt.Sprintf("%+v", part)
 	case []peer.Replicate:

@@ -130,7 +130,7 @@ func (s *Store) farewellFor(addr string) *peer.Farewell {
 // onKeepersAnswer ends the retirement once the keeper holds the farewell, or
 // won't take it. Otherwise the answer has brought the ticket to send it with. That is
 // done at once only the first time, so that the two can't keep each other busy.
-func (s *Store) onKeepersAnswer(standing peer.Standing) {
+func (s *Store) onKeepersAnswer(standing peer.RaftStatus) {
 	r := &s.retirement
 	if standing.HoldsFarewell || standing.Ticket == 0 {
 		r.done = true
@@ -166,8 +166,8 @@ func (s *Store) isOtherVoter(id shardmap.NodeID) bool {
 	return member.Voter
 }
 
-// keepFarewell takes any farewell in an Ask, and fills in the keeper's part of the answer.
-func (s *Store) keepFarewell(from peer.Sender, ask peer.Ask, standing *peer.Standing) {
+// keepFarewell takes any farewell in a StatusRequest, and fills in the keeper's part of the answer.
+func (s *Store) keepFarewell(from peer.Sender, ask peer.StatusRequest, standing *peer.RaftStatus) {
 	v := s.noteVisit(from)
 	if v == nil {
 		return

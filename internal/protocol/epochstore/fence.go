@@ -11,15 +11,15 @@ import (
 // This file is what every node does so that another's restart check is safe (check.go).
 // It honours that node's fence, and it keeps candidates from running ahead of a quorum.
 
-// A fenceRequest is an Ask whose fence this node has yet to sync.
+// A fenceRequest is a StatusRequest whose fence this node has yet to sync.
 type fenceRequest struct {
 	from peer.Sender
-	ask  peer.Ask
+	ask  peer.StatusRequest
 }
 
-// noteFence keeps an Ask until its fence is synced, in the place of any earlier
+// noteFence keeps a StatusRequest until its fence is synced, in the place of any earlier
 // one from the same address.
-func (s *Store) noteFence(from peer.Sender, ask peer.Ask) {
+func (s *Store) noteFence(from peer.Sender, ask peer.StatusRequest) {
 	if ask.Fence <= s.log.savedTerm || s.host.Map == nil || from.Cluster != s.host.Map.Cluster {
 		return
 	}
@@ -36,7 +36,7 @@ func (s *Store) honourFences() {
 	s.fenceRequests = nil
 	for _, r := range requests {
 		if r.ask.Fence <= s.log.savedTerm {
-			s.onAsk(r.from, r.ask)
+			s.onStatusRequest(r.from, r.ask)
 		} else {
 			s.moveTo(r.ask.Fence)
 			// A fence is no election to leave time for. A node in a crash loop would put off all real ones.

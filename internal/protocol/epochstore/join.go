@@ -103,7 +103,7 @@ func (s *Store) RivalProblem() string {
 }
 
 // join adopts a member's map if it names this node, and otherwise asks to be added.
-func (s *Store) join(member peer.Sender, standing peer.Standing, m *shardmap.Map) {
+func (s *Store) join(member peer.Sender, standing peer.RaftStatus, m *shardmap.Map) {
 	switch {
 	case s.log.applied != nil:
 	case !s.meant(standing.Asked, m):

@@ -39,7 +39,7 @@ func (s *Store) census() census {
 	for _, member := range s.host.Map.Members {
 		switch a, ok := s.answers[member.Addr]; {
 		case member.ID == s.host.ID():
-		case !ok || s.host.Now()-a.at > timing.StandingMemory:
+		case !ok || s.host.Now()-a.at > timing.RaftStatusMemory:
 			c.silent = append(c.silent, member)
 		case a.from.Node == member.ID:
 			if a.LastIndex != 0 {

@@ -22,7 +22,7 @@ func (s *Session) admin(r *api.Request) {
 	case n.log == nil || !n.store.Available():
 		s.fail(r, api.Code_RETRY, n.store.Problem())
 	case m.Hold != 0:
-		s.changeHold(r, shardmap.HoldChange{ID: m.Hold, Release: m.ReleaseHold})
+		s.changePin(r, shardmap.PinChange{ID: m.Hold, Release: m.ReleaseHold})
 	case m.Drain != "":
 		s.changeMember(r, m.Drain, shardmap.Drain, fmt.Sprintf("fewer than %d nodes that are not away would be left: add or start one first", shardmap.Copies))
 	default:
@@ -52,11 +52,11 @@ func (s *Session) vouch(r *api.Request) {
 	}
 }
 
-// changeHold succeeds once no horizon can move for the records' age, so that the holder can then note them.
-func (s *Session) changeHold(r *api.Request, c shardmap.HoldChange) {
+// changePin succeeds once no horizon can move for the records' age, so that the holder can then note them.
+func (s *Session) changePin(r *api.Request, c shardmap.PinChange) {
 	switch m := s.node.host.Map; {
 	case !m.Made(c):
-		s.propose(shardmap.Command{Hold: &c})
+		s.propose(shardmap.Command{Pin: &c})
 		s.fail(r, api.Code_RETRY, "the map does not have the change yet")
 	case !c.Release && m.HorizonsLag():
 		s.fail(r, api.Code_RETRY, "some records that have aged out are yet to be trimmed")

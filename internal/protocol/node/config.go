@@ -23,7 +23,7 @@ const defaultRememberedWrites = 8 * api.MaxWritesInFlight
 // its idempotency keys and a few numbers. A replica with a new disk can get the state in no
 // other way, so the declaration below fails to compile unless a peer can send that much.
 // It leaves out the epoch index, which only retention bounds. What is left over holds about 10 million epochs.
-const largestCheckpoint = api.MaxShardStateBytes + defaultRememberedWrites*shardlog.MaxRememberedWriteBytes +
+const largestCheckpoint = api.MaxShardStateBytes + defaultRememberedWrites*shardlog.MaxDedupBytes +
 	(api.MaxShardKeys+api.MaxShardKeys/shardlog.RegistrationReserve)*shardlog.MaxSavedKeyBytes + 1<<10
 
 const _ = uint(peer.MaxCheckpointBytes - largestCheckpoint)
@@ -48,7 +48,7 @@ type Config struct {
 }
 
 // Tuning holds a node's timeouts and limits. Most only trade time and memory, but some
-// change answers: AwayAfter decides when leases expire in a doubt, RememberedWrites and
+// change answers: AwayAfter decides when leases expire in a doubt, DedupEntries and
 // KeyLifetime which retries are recognized, and MaxKeys and PendingBytes which writes are refused.
 type Tuning struct {
 	// Suspicion is the shortest silence after which a node is suspected. The timeout
@@ -62,7 +62,7 @@ type Tuning struct {
 
 	// See shardlog.Config.
 	RepairBytesPerSecond int
-	RememberedWrites     int
+	DedupEntries         int
 	MaxKeys              int
 	KeyLifetime          time.Duration
 	CheckpointBytes      int
@@ -80,7 +80,7 @@ func (c Config) withDefaults() Config {
 	t.AwayAfter = min(cmp.Or(t.AwayAfter, timing.AwayAfter), timing.Forever)
 	t.RaftEntries = cmp.Or(t.RaftEntries, 256)
 	t.RepairBytesPerSecond = cmp.Or(t.RepairBytesPerSecond, 64<<20)
-	t.RememberedWrites = cmp.Or(t.RememberedWrites, defaultRememberedWrites)
+	t.DedupEntries = cmp.Or(t.DedupEntries, defaultRememberedWrites)
 	t.MaxKeys = cmp.Or(t.MaxKeys, api.MaxShardKeys)
 	t.KeyLifetime = cmp.Or(t.KeyLifetime, api.KeysKeptFor)
 	t.CheckpointBytes = cmp.Or(t.CheckpointBytes, 4<<20)

@@ -1,6 +1,6 @@
 package node
 
-// While a shard's replicas don't answer, its renewals and reads wait for timing.ProbeTimeout,
+// While a shard's replicas don't answer, its renewals and reads wait for timing.ReadIndexTimeout,
 // which is long enough for a caller to send gigabytes of them.
 
 const (
@@ -12,7 +12,7 @@ const (
 	confirmingReserve = 256
 )
 
-// confirm is Confirm for a request of so many bytes. If there is no room for it, it fails at once.
+// confirm is AwaitReadIndex for a request of so many bytes. If there is no room for it, it fails at once.
 func (s *shard) confirm(session *Session, bytes int, done func(ok bool)) {
 	account := &s.node.confirming
 	bytes += confirmingOverhead
@@ -22,7 +22,7 @@ func (s *shard) confirm(session *Session, bytes int, done func(ok bool)) {
 	}
 	s.confirming++
 	account.Add(session.family, bytes)
-	s.Confirm(func(ok bool) {
+	s.AwaitReadIndex(func(ok bool) {
 		s.confirming--
 		account.Add(session.family, -bytes)
 		done(ok)

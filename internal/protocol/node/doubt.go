@@ -102,7 +102,7 @@ func (s *shard) hearWriter(w writersWord) {
 	if w.reason != "" {
 		s.lastWarning = w
 	} else if s.writersWord.reason != "" && s.Ready() {
-		s.Confirm(func(bool) {}) // Or an idle follower would go on warning until its next probe.
+		s.AwaitReadIndex(func(bool) {}) // Or an idle follower would go on warning until its next probe.
 	}
 	s.writersWord = w
 }
@@ -133,11 +133,11 @@ func (n *Node) eachConfirmed(e *peer.Envelope, visit func(*shard, peer.At)) {
 			visit(n.shards[at.Shard], at)
 		}
 	}
-	for _, probe := range e.Probes {
+	for _, probe := range e.ReadIndexes {
 		each(probe.At)
 	}
-	for _, confirm := range e.Confirms {
-		each(confirm.Probe.At)
+	for _, confirm := range e.ReadIndexAcks {
+		each(confirm.ReadIndex.At)
 	}
 }
 
@@ -146,7 +146,7 @@ func (n *Node) eachConfirmed(e *peer.Envelope, visit func(*shard, peer.At)) {
 func (n *Node) announceHolds(e *peer.Envelope) {
 	n.eachConfirmed(e, func(s *shard, at peer.At) {
 		if reason := s.ExpiryHeld(); reason != "" && s.IsWriter() {
-			e.Holds = append(e.Holds, peer.Hold{At: at, Reason: string(reason)})
+			e.ExpiryPauses = append(e.ExpiryPauses, peer.ExpiryPause{At: at, Reason: string(reason)})
 		}
 	})
 }
@@ -159,7 +159,7 @@ func (n *Node) noteHolds(e *peer.Envelope) {
 		}
 	}
 	n.eachConfirmed(e, func(_ *shard, at peer.At) { note(at, "") })
-	for _, hold := range e.Holds {
+	for _, hold := range e.ExpiryPauses {
 		if n.host.Map.HasShard(hold.At.Shard) {
 			note(hold.At, api.HoldReason(hold.Reason))
 		}

@@ -117,7 +117,7 @@ var keyRefusals = map[shardlog.KeyStatus]byte{
 // gets its first answer even while events are pushed back, as on a full disk.
 func (s *shard) refuseByKey(session *Session, r *api.Request, origin record.Origin, status shardlog.KeyStatus, answer func(shardlog.Outcome)) {
 	name := r.Write.Name
-	if code := s.pushBack(&api.Write{Name: name}, session.family); code != api.Code_OK {
+	if code := s.backpressure(&api.Write{Name: name}, session.family); code != api.Code_OK {
 		s.turnAway(session, r, code)
 		return
 	}

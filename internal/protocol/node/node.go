@@ -129,7 +129,7 @@ func New(given Config, w World) *Node {
 func (n *Node) onMap() {
 	if t := n.config.Tuning; n.log == nil {
 		n.log = shardlog.New(shardlog.Config{
-			PendingBytes: t.PendingBytes, RememberedWrites: t.RememberedWrites, MaxKeys: t.MaxKeys, KeyLifetime: t.KeyLifetime,
+			PendingBytes: t.PendingBytes, DedupEntries: t.DedupEntries, MaxKeys: t.MaxKeys, KeyLifetime: t.KeyLifetime,
 			CheckpointBytes: t.CheckpointBytes, PageRecords: t.PageRecords, RepairBytesPerSecond: t.RepairBytesPerSecond,
 		}, n.host, n.detector, n.store, n.newShard)
 		for _, problem := range ignoredFlags(n.given, n.host.Map, n.host.ID()) {

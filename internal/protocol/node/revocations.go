@@ -33,7 +33,7 @@ type revocations struct {
 
 // announceRevocations adds the live tokens to an envelope with records or confirmations, if its receiver may need them.
 func (n *Node) announceRevocations(addr string, e *peer.Envelope) {
-	if len(e.Replicates) == 0 && len(e.Fetched) == 0 && len(e.Confirms) == 0 {
+	if len(e.Replicates) == 0 && len(e.Fetched) == 0 && len(e.ReadIndexAcks) == 0 {
 		return
 	}
 	m, r := n.host.Map, &n.revocations
@@ -139,7 +139,7 @@ func (s *shard) takesToken(session *Session, r *api.Request) bool {
 	case session.revoked():
 		session.fail(r, api.Code_DENIED, tokenRevoked)
 	case session.hasToken() && s.Staleness() > timing.TokenTrust:
-		s.Probe()
+		s.RequestReadIndex()
 		session.fail(r, api.Code_RETRY, "the writer has not heard from a follower, so it can't tell that the token is still good")
 	default:
 		return true

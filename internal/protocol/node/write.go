@@ -42,7 +42,7 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 		session.fail(r, api.Code_RETRY, "the shard is about to go on after a loss")
 		return
 	}
-	if !s.HasRoomToRemember(attempt) {
+	if !s.DedupHasRoom(attempt) {
 		session.fail(r, api.Code_RETRY, "the shard has too many writes whose answers have not been heard")
 		return
 	}
@@ -66,7 +66,7 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 	if overwrites && w.Seen != nil && s.waitsFor(target, session, r, origin.Producer) {
 		return
 	}
-	if code := s.pushBack(w, token); code != api.Code_OK {
+	if code := s.backpressure(w, token); code != api.Code_OK {
 		s.turnAway(session, r, code)
 		return
 	}
@@ -163,7 +163,7 @@ var pushBackReasons = map[api.Code]string{
 	api.Code_FULL:  "a disk of this shard is nearly full: free some space, shorten what is retained with --max-bytes, or add a node",
 }
 
-// turnAway answers with a code from pushBack.
+// turnAway answers with a code from backpressure.
 func (s *shard) turnAway(session *Session, r *api.Request, code api.Code) {
 	s.node.host.Count(coverage.PushedBack)
 	session.fail(r, code, pushBackReasons[code])
@@ -172,8 +172,8 @@ func (s *shard) turnAway(session *Session, r *api.Request, code api.Code) {
 var stateFullReason = fmt.Sprintf("a shard holds %d MiB of them, and a token no more than it leaves free:"+
 	" deregister instances, or delete cursors by saving an empty one", api.MaxShardStateBytes>>20)
 
-// pushBack refuses events first, so that the registry goes on under overload.
-func (s *shard) pushBack(w *api.Write, token uint64) api.Code {
+// backpressure refuses events first, so that the registry goes on under overload.
+func (s *shard) backpressure(w *api.Write, token uint64) api.Code {
 	events := len(w.Events) > 0
 	if backlog := s.Backlog(w.SizeVT()); backlog >= registryBacklog || (events && backlog >= 1) {
 		if !s.HasFollower() {

@@ -100,23 +100,23 @@ type Envelope struct {
 	Silent        []Silent          `cbor:"159,keyasint,omitempty"`
 
 	// The epoch store.
-	Ask       *Ask       `cbor:"3,keyasint,omitempty"`
-	Standing  *Standing  `cbor:"4,keyasint,omitempty"`
-	Join      *Join      `cbor:"5,keyasint,omitempty"`
-	Raft      [][]byte   `cbor:"6,keyasint,omitempty"`
-	Proposals []Proposal `cbor:"7,keyasint,omitempty"`
+	StatusRequest *StatusRequest `cbor:"3,keyasint,omitempty"`
+	RaftStatus    *RaftStatus    `cbor:"4,keyasint,omitempty"`
+	Join          *Join          `cbor:"5,keyasint,omitempty"`
+	Raft          [][]byte       `cbor:"6,keyasint,omitempty"`
+	Proposals     []Proposal     `cbor:"7,keyasint,omitempty"`
 	// Map is for a writer that may have no way to ask for it.
 	Map []byte `cbor:"29,keyasint,omitempty"`
 	// Tokens comes with records and confirmations, for a node whose map may lack a revocation.
 	Tokens *LiveTokens `cbor:"140,keyasint,omitempty"`
 
 	// An open epoch. Deposed tells a writer that its epoch is sealed, and no more.
-	Replicates []Replicate `cbor:"-"`
-	Acks       []Ack       `cbor:"-"`
-	Probes     []Probe     `cbor:"-"`
-	Confirms   []Confirm   `cbor:"-"`
-	Deposed    []At        `cbor:"12,keyasint,omitempty"`
-	Holds      []Hold      `cbor:"55,keyasint,omitempty"`
+	Replicates    []Replicate    `cbor:"-"`
+	Acks          []Ack          `cbor:"-"`
+	ReadIndexes   []ReadIndex    `cbor:"-"`
+	ReadIndexAcks []ReadIndexAck `cbor:"-"`
+	Deposed       []At           `cbor:"12,keyasint,omitempty"`
+	ExpiryPauses  []ExpiryPause  `cbor:"55,keyasint,omitempty"`
 
 	// Changing the epoch.
 	Seals  []At     `cbor:"13,keyasint,omitempty"`
@@ -141,7 +141,7 @@ type Envelope struct {
 func (e *Envelope) Encode(dst []byte) []byte {
 	dst = e.pack(dst)
 	others := *e
-	others.From, others.Replicates, others.Acks, others.Probes, others.Confirms, others.Batches = Sender{}, nil, nil, nil, nil, nil
+	others.From, others.Replicates, others.Acks, others.ReadIndexes, others.ReadIndexAcks, others.Batches = Sender{}, nil, nil, nil, nil, nil
 	others.Timers = nil
 	if reflect.ValueOf(&others).Elem().IsZero() {
 		return dst

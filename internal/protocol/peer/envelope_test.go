@@ -34,15 +34,15 @@ func sample() *Envelope {
 	at := At{Shard: 3, Epoch: 2}
 	event := record.New(record.Event, "orders", record.Origin{Producer: 9, Sequence: 4, Floor: 2}, false, []byte("hello"))
 	return &Envelope{
-		From:       Sender{Cluster: 1, Node: 2, Boot: 3, Addr: "a:1"},
-		Heartbeat:  &Heartbeat{Sequence: 1, MapVersion: 5, Health: Health{Leads: true}},
-		Replicates: []Replicate{{Run: record.Run{Shard: 3, Epoch: 2, First: 7, Records: []record.Record{event}}, Commit: 6, Poll: true}},
-		Acks:       []Ack{{At: at, Synced: 7, Gap: true, Tail: 8}},
-		Probes:     []Probe{{At: at, Stamp: 11}},
-		Confirms:   []Confirm{{Probe: Probe{At: at, Stamp: 12}, Applied: 6, Saved: 4, Ready: true}},
-		Timers:     []Timers{{At: at, DelayedBy: "paused", Leases: []Timer{{Incarnation: 1, Left: -2, Silence: Silence{3, 4, 5, 6, true, true, true}}}, Usual: []Usual{{7, 8}}}},
-		Sealed:     []Sealed{{At: at, Held: record.Ranges{{From: 1, To: 8}}}},
-		Fetched:    []Fetched{{ID: 1, Page: record.Page{Entries: []record.Entry{{Epoch: 2, Offset: 7, Record: event}}, Next: 8}}},
+		From:          Sender{Cluster: 1, Node: 2, Boot: 3, Addr: "a:1"},
+		Heartbeat:     &Heartbeat{Sequence: 1, MapVersion: 5, Health: Health{Leads: true}},
+		Replicates:    []Replicate{{Run: record.Run{Shard: 3, Epoch: 2, First: 7, Records: []record.Record{event}}, Commit: 6, Poll: true}},
+		Acks:          []Ack{{At: at, Synced: 7, Gap: true, Tail: 8}},
+		ReadIndexes:   []ReadIndex{{At: at, Stamp: 11}},
+		ReadIndexAcks: []ReadIndexAck{{ReadIndex: ReadIndex{At: at, Stamp: 12}, Applied: 6, Saved: 4, Ready: true}},
+		Timers:        []Timers{{At: at, DelayedBy: "paused", Leases: []Timer{{Incarnation: 1, Left: -2, Silence: Silence{3, 4, 5, 6, true, true, true}}}, Usual: []Usual{{7, 8}}}},
+		Sealed:        []Sealed{{At: at, Held: record.Ranges{{From: 1, To: 8}}}},
+		Fetched:       []Fetched{{ID: 1, Page: record.Page{Entries: []record.Entry{{Epoch: 2, Offset: 7, Record: event}}, Next: 8}}},
 	}
 }
 

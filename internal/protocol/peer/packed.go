@@ -28,13 +28,13 @@ func (e *Envelope) pack(b []byte) []byte {
 	for _, m := range e.Acks {
 		b = pack(b, uint64(m.At.Shard), uint64(m.At.Epoch), uint64(m.Synced), bit(m.Gap), uint64(m.Tail))
 	}
-	b = pack(b, uint64(len(e.Probes)))
-	for _, m := range e.Probes {
+	b = pack(b, uint64(len(e.ReadIndexes)))
+	for _, m := range e.ReadIndexes {
 		b = m.pack(b)
 	}
-	b = pack(b, uint64(len(e.Confirms)))
-	for _, m := range e.Confirms {
-		b = pack(m.Probe.pack(b), uint64(m.Applied), uint64(m.Saved), bit(m.Ready), uint64(m.ForkedIn))
+	b = pack(b, uint64(len(e.ReadIndexAcks)))
+	for _, m := range e.ReadIndexAcks {
+		b = pack(m.ReadIndex.pack(b), uint64(m.Applied), uint64(m.Saved), bit(m.Ready), uint64(m.ForkedIn))
 	}
 	b = pack(b, uint64(len(e.Batches)))
 	for i := range e.Batches {
@@ -75,7 +75,7 @@ func (u *unpacker) timer() Timer {
 	}}
 }
 
-func (m Probe) pack(b []byte) []byte {
+func (m ReadIndex) pack(b []byte) []byte {
 	return pack(b, uint64(m.At.Shard), uint64(m.At.Epoch), uint64(m.Stamp))
 }
 
@@ -87,9 +87,9 @@ func (e *Envelope) unpack(b []byte) (rest []byte, err error) {
 	e.Acks = list(u, func(u *unpacker) Ack {
 		return Ack{At: u.at(), Synced: u.offset(), Gap: u.number() != 0, Tail: u.offset()}
 	})
-	e.Probes = list(u, (*unpacker).probe)
-	e.Confirms = list(u, func(u *unpacker) Confirm {
-		return Confirm{Probe: u.probe(), Applied: u.offset(), Saved: u.offset(), Ready: u.number() != 0, ForkedIn: record.Epoch(u.number())}
+	e.ReadIndexes = list(u, (*unpacker).probe)
+	e.ReadIndexAcks = list(u, func(u *unpacker) ReadIndexAck {
+		return ReadIndexAck{ReadIndex: u.probe(), Applied: u.offset(), Saved: u.offset(), Ready: u.number() != 0, ForkedIn: record.Epoch(u.number())}
 	})
 	e.Batches = list(u, (*unpacker).batch)
 	e.Timers = list(u, (*unpacker).timers)
@@ -108,7 +108,7 @@ func (u *unpacker) replicate() Replicate {
 	return m
 }
 
-func (u *unpacker) probe() Probe            { return Probe{At: u.at(), Stamp: u.duration()} }
+func (u *unpacker) probe() ReadIndex        { return ReadIndex{At: u.at(), Stamp: u.duration()} }
 func (u *unpacker) duration() time.Duration { return time.Duration(u.number()) }
 func (u *unpacker) offset() record.Offset   { return record.Offset(u.number()) }
 

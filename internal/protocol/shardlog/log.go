@@ -20,7 +20,7 @@
 //	shard.go      take up the new epoch
 //	catchup.go    load a checkpoint (checkpoint.go), replay the rest, serve
 //
-// probe.go proves that an epoch is still open, for renewals and reads. fetch.go
+// readindex.go proves that an epoch is still open, for renewals and reads. fetch.go
 // finds records wherever they are, for read.go and for repair.go, which keeps
 // history on the homes. epochs.go says which epoch an offset is in. retention.go moves the horizon,
 // release.go gives up copies that are no longer needed, and trouble.go tells an
@@ -71,8 +71,8 @@ type EpochStore interface {
 type Config struct {
 	// PendingBytes bounds what this node has numbered and not yet committed.
 	PendingBytes int
-	// RememberedWrites bounds each shard's table of past writes.
-	RememberedWrites int
+	// DedupEntries bounds each shard's table of past writes.
+	DedupEntries int
 	// MaxKeys bounds each shard's idempotency keys, which are kept for at least KeyLifetime.
 	MaxKeys     int
 	KeyLifetime time.Duration
@@ -166,11 +166,11 @@ func (l *Log) Receive(e *peer.Envelope) {
 	for _, m := range e.Acks {
 		l.with(m.At.Shard, func(s *Shard) { s.onAck(e.From, m) })
 	}
-	for _, m := range e.Probes {
-		l.with(m.At.Shard, func(s *Shard) { s.onProbe(e.From, m) })
+	for _, m := range e.ReadIndexes {
+		l.with(m.At.Shard, func(s *Shard) { s.onReadIndex(e.From, m) })
 	}
-	for _, m := range e.Confirms {
-		l.with(m.Probe.At.Shard, func(s *Shard) { s.onConfirm(e.From, m) })
+	for _, m := range e.ReadIndexAcks {
+		l.with(m.ReadIndex.At.Shard, func(s *Shard) { s.onReadIndexAck(e.From, m) })
 	}
 	for _, m := range e.Deposed {
 		l.with(m.Shard, func(s *Shard) { s.onDeposed(m) })

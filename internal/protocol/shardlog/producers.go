@@ -136,10 +136,10 @@ func (t *producers) forget(keep int) {
 }
 
 // numbersPerWrite is how many varints encode writes for each remembered write, and
-// MaxRememberedWriteBytes the most that they can take in a checkpoint.
+// MaxDedupBytes the most that they can take in a checkpoint.
 const (
-	numbersPerWrite         = 6
-	MaxRememberedWriteBytes = numbersPerWrite * binary.MaxVarintLen64
+	numbersPerWrite = 6
+	MaxDedupBytes   = numbersPerWrite * binary.MaxVarintLen64
 )
 
 // encode packs the table as varints: forgotten, and then for each write its

@@ -34,7 +34,7 @@ type follower struct {
 	// leftBehind means that it lacks records which have left the window. It
 	// starts again in the next epoch, and repair fills the gap.
 	leftBehind bool
-	// ready and saved are from its last Confirm.
+	// ready and saved are from its last ReadIndexAck.
 	ready bool
 	saved record.Offset
 }

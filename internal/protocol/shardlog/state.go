@@ -60,7 +60,7 @@ func (s *Shard) apply(e record.Entry, segment shardmap.Segment) {
 	s.state.applied = e.Offset + 1
 	s.state.index.note(segment, e.Offset, s.Horizon())
 	s.state.unsavedBytes += len(e.Record) + recordOverhead
-	s.state.producers.apply(e, s.log.RememberedWrites)
+	s.state.producers.apply(e, s.log.DedupEntries)
 	if e.Record.HasKey() {
 		s.applyKey(e)
 	} else if e.Record.Kind() == record.KeyTick {

@@ -27,13 +27,13 @@ type pipeline struct {
 	wroteAt   time.Duration
 }
 
-// HasRoomToRemember reports whether a new write may be numbered now. The first that a session
+// DedupHasRoom reports whether a new write may be numbered now. The first that a session
 // waits for always may, so that a floor which is held back elsewhere only slows the producer.
-func (s *Shard) HasRoomToRemember(a Attempt) bool {
+func (s *Shard) DedupHasRoom(a Attempt) bool {
 	u := &s.writer.unsettled
 	u.settle(a.Origin)
 	// The table is cut to three quarters when it overflows, and half of that is kept for newest writes.
-	room := s.log.RememberedWrites * 3 / 8
+	room := s.log.DedupEntries * 3 / 8
 	return a.After == 0 || a.Sequence-a.Floor < shortPipeline || u.byProducer[a.Producer] == nil || u.held.Fits(a.Producer, 1, room)
 }
 
@@ -49,7 +49,7 @@ func (u *unsettled) settle(o record.Origin) {
 
 // add counts a write that has been numbered, unless a crowd of producers has filled the account.
 func (u *unsettled) add(o record.Origin, l *Log) {
-	if o.Sequence-o.Floor < shortPipeline || u.held.Total() >= l.RememberedWrites {
+	if o.Sequence-o.Floor < shortPipeline || u.held.Total() >= l.DedupEntries {
 		return
 	}
 	p := u.byProducer[o.Producer]

@@ -17,7 +17,7 @@ type Command struct {
 	Losses   []Loss         `cbor:"5,keyasint,omitempty"`
 	Tokens   *access.Change `cbor:"6,keyasint,omitempty"`
 	Reorders []Reorder      `cbor:"7,keyasint,omitempty"`
-	Hold     *HoldChange    `cbor:"64,keyasint,omitempty"`
+	Pin      *PinChange     `cbor:"64,keyasint,omitempty"`
 	Forks    []Fork         `cbor:"8,keyasint,omitempty"`
 	// By is the serial of the token that asked for the command, or 0 if a node did. See Heeds.
 	By uint64 `cbor:"20,keyasint,omitempty"`
@@ -88,8 +88,8 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	if c.Advance != nil {
 		next.advance(*c.Advance)
 	}
-	if c.Hold != nil {
-		next.changeHold(*c.Hold)
+	if c.Pin != nil {
+		next.changePin(*c.Pin)
 	}
 	for _, loss := range c.Losses {
 		next.accept(loss, c.UnixSeconds)

@@ -95,8 +95,8 @@ type Map struct {
 	Limited bool `cbor:"130,keyasint,omitempty"`
 	// Newcomer is the member that was last given a vote.
 	Newcomer NodeID `cbor:"29,keyasint,omitempty"`
-	// Holds keep events from ageing out. See holds.go.
-	Holds []Hold `cbor:"64,keyasint,omitempty"`
+	// Pins keep events from ageing out. See pins.go.
+	Pins []RetentionPin `cbor:"64,keyasint,omitempty"`
 }
 
 // Found returns a new cluster's first map. Its shards are in epoch 0, which has

@@ -46,7 +46,7 @@ func (m *Map) AgeStep() time.Duration {
 
 // Aging reports whether any mark or hold is waiting to grow old.
 func (m *Map) Aging() bool {
-	return len(m.Holds) > 0 || slices.ContainsFunc(m.Shards, func(s *Shard) bool { return len(s.Marks) > 0 })
+	return len(m.Pins) > 0 || slices.ContainsFunc(m.Shards, func(s *Shard) bool { return len(s.Marks) > 0 })
 }
 
 // Wants reports whether p is worth proposing.

@@ -132,18 +132,18 @@ const (
 	LongestLoadWindow  = 64 * ShortestLoadWindow
 )
 
-// Confirming that an epoch is open, for renewals and reads. See shardlog/probe.go.
+// Confirming that an epoch is open, for renewals and reads. See shardlog/readindex.go.
 const (
-	// ProbeGap is the least time between a node's probes, so that renewals which come close together share one.
-	ProbeGap = 2 * time.Millisecond
-	// FollowerProbeGap is how often a follower that nobody reads from probes its writer.
-	FollowerProbeGap = 10 * Sweep
-	// ProbeTimeout is how long a renewal or a read waits for a confirmation.
-	ProbeTimeout = time.Second
+	// ReadIndexGap is the least time between a node's probes, so that renewals which come close together share one.
+	ReadIndexGap = 2 * time.Millisecond
+	// FollowerReadIndexGap is how often a follower that nobody reads from probes its writer.
+	FollowerReadIndexGap = 10 * Sweep
+	// ReadIndexTimeout is how long a renewal or a read waits for a confirmation.
+	ReadIndexTimeout = time.Second
 	// TokenTrust is how long after a probe that was confirmed a writer takes the writes of tokens,
 	// and the shortest pause after which a node takes no token until it has asked for a newer map.
 	// A revocation waits at least as long for a node that doesn't answer.
-	TokenTrust = ProbeTimeout
+	TokenTrust = ReadIndexTimeout
 	// ThawWait is how long that node waits for answers before it counts as cut off. The Grace
 	// that leases get after a pause must outlast it, since their renewals may come through that node.
 	ThawWait = 1500 * time.Millisecond
@@ -260,9 +260,9 @@ const (
 	UnaskedMapGap = 2 * time.Second
 	// RivalMemory is how long a call from another cluster with the same founders is reported.
 	RivalMemory = 10 * time.Second
-	// StandingMemory is how long an answer stands for who is at an address, and how long
+	// RaftStatusMemory is how long an answer stands for who is at an address, and how long
 	// the store may be unavailable before a node asks every member why.
-	StandingMemory = time.Second
+	RaftStatusMemory = time.Second
 	// SaveCommitAfter is how long a commit index may wait for a later entry to carry it to the disk.
 	SaveCommitAfter = time.Second
 	// ReplaceVoterAfter is how long a voter may be silent or limping before another takes its
@@ -317,8 +317,8 @@ const (
 	// The map's age grows in steps of a fraction of the retention, within these limits.
 	ShortestAgeStep = 250 * time.Millisecond
 	LongestAgeStep  = 30 * time.Second
-	// HoldLifetime is how long a backup's hold on retention outlasts its last renewal.
-	HoldLifetime = 30 * time.Second
+	// PinLifetime is how long a backup's hold on retention outlasts its last renewal.
+	PinLifetime = 30 * time.Second
 	// A hold keeps events longer by at most a quarter of the retention, or by LeastHoldLimit if that is more.
 	LeastHoldLimit = 10 * time.Minute
 	// LongestMarkGap is the most time between a node's looks at whether horizons can move.

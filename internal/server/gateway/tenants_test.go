@@ -163,7 +163,7 @@ func TestATokenWhoseBytesAreUsedUpCanStillRenew(t *testing.T) {
 
 	pass, err := gate.Admit("")
 	check(t, err)
-	for pass.NewHold(guard.Requests, func() {}).Take(1 << 20) {
+	for pass.NewReservation(guard.Requests, func() {}).Take(1 << 20) {
 	}
 	check(t, renewals.Send(&api.RenewManyRequest{Leases: []*api.LeaseRequest{{Service: "web", Instance: "a", Incarnation: 1}}}))
 	for len(message.Outcomes) == 0 {

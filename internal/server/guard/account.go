@@ -77,35 +77,35 @@ type Account struct {
 	tokensPaidAt time.Time
 }
 
-// NewHold returns an empty hold. If the hold is closed to make room for another,
+// NewReservation returns an empty hold. If the hold is closed to make room for another,
 // evict is called, and must end the connection or call without blocking.
-func (a *Account) NewHold(use Use, evict func()) *Hold {
+func (a *Account) NewReservation(use Use, evict func()) *Reservation {
 	if use == Connections {
-		return &Hold{quota: &a.connections, use: use, evict: evict}
+		return &Reservation{quota: &a.connections, use: use, evict: evict}
 	}
-	return &Hold{quota: &a.bytes, use: use, evict: evict}
+	return &Reservation{quota: &a.bytes, use: use, evict: evict}
 }
 
-// NewWaitingHold is NewHold for what only the caller can free, such as a half-sent
+// NewWaitingReservation is NewReservation for what only the caller can free, such as a half-sent
 // request. It is stalled unless Moved is called now and then.
-func (a *Account) NewWaitingHold(use Use, evict func()) *Hold {
-	h := a.NewHold(use, evict)
+func (a *Account) NewWaitingReservation(use Use, evict func()) *Reservation {
+	h := a.NewReservation(use, evict)
 	h.waits = true
 	return h
 }
 
-// newDeferrableHold is NewHold for answers that can wait. It finds no room while the caller's
+// newDeferrableReservation is NewReservation for answers that can wait. It finds no room while the caller's
 // other answers have half of their limit, which leaves the rest for those that can't wait.
-func (a *Account) newDeferrableHold(evict func()) *Hold {
-	h := a.NewHold(Answers, evict)
+func (a *Account) newDeferrableReservation(evict func()) *Reservation {
+	h := a.NewReservation(Answers, evict)
 	h.deferrable = true
 	return h
 }
 
-// newRequestHold is NewHold for a request. Appends that wait for a dead shard keep their room
+// newRequestReservation is NewReservation for a request. Appends that wait for a dead shard keep their room
 // for longer than a lease lasts, so they leave some for other requests, such as many renewals.
-func (a *Account) newRequestHold(request any, evict func()) *Hold {
-	h := a.NewHold(Requests, evict)
+func (a *Account) newRequestReservation(request any, evict func()) *Reservation {
+	h := a.NewReservation(Requests, evict)
 	switch request.(type) {
 	case *api.AppendRequest, *api.AppendManyRequest:
 		h.spare = a.bytes.useLimit / 16
@@ -115,14 +115,14 @@ func (a *Account) newRequestHold(request any, evict func()) *Hold {
 
 // HasRoomForAnswer reports whether an answer that can wait may be made now.
 func (a *Account) HasRoomForAnswer() bool {
-	probe := a.newDeferrableHold(func() {})
+	probe := a.newDeferrableReservation(func() {})
 	defer probe.Close()
 	return probe.Take(1)
 }
 
-// acquire returns a hold of the given size, or nil if there is no room. See NewHold for evict.
-func (a *Account) acquire(use Use, size int, evict func()) *Hold {
-	h := a.NewHold(use, evict)
+// acquire returns a hold of the given size, or nil if there is no room. See NewReservation for evict.
+func (a *Account) acquire(use Use, size int, evict func()) *Reservation {
+	h := a.NewReservation(use, evict)
 	if !h.Take(size) {
 		return nil
 	}

@@ -40,12 +40,12 @@ func (g *Guard) Enter(conn *Conn, header string) (*Pass, error) {
 }
 
 // HoldRequest charges the memory of a request that is about to be served. The error
-// has a gRPC code. request is nil if it has yet to be decoded. See Quota.NewHold for evict.
+// has a gRPC code. request is nil if it has yet to be decoded. See Quota.NewReservation for evict.
 func (a *Account) HoldRequest(request any, bytes int, evict func()) (release func(), err error) {
 	if bytes <= freeBytes {
 		return func() {}, nil
 	}
-	hold := a.newRequestHold(request, evict)
+	hold := a.newRequestReservation(request, evict)
 	if !hold.Take(bytes) {
 		return nil, errTooManyBytes
 	}

@@ -58,7 +58,7 @@ type Conn struct {
 	mu     sync.Mutex // guards the rest
 	closed bool
 	// seat is the connection's hold on its account's Connections.
-	seat            *Hold
+	seat            *Reservation
 	partial, unread meter
 	// received counts the bytes that were read while a request was expected, and
 	// requests has the count at which each expected request began, oldest first.
@@ -110,7 +110,7 @@ func (c *Conn) chargeTo(a *Account, evict func()) bool {
 	}
 	c.release()
 	c.seat = seat
-	c.partial.hold, c.unread.hold = a.NewWaitingHold(Requests, evict), a.NewWaitingHold(Answers, evict)
+	c.partial.hold, c.unread.hold = a.NewWaitingReservation(Requests, evict), a.NewWaitingReservation(Answers, evict)
 	return true
 }
 
@@ -219,7 +219,7 @@ func (c *Conn) AddUnread(n int) {
 
 // A meter charges a hold for a connection's bytes beyond freeBytes.
 type meter struct {
-	hold  *Hold
+	hold  *Reservation
 	bytes int
 }
 

@@ -32,7 +32,7 @@ var (
 // A gathering is the room for one call's answers. It is the access.Room of that call.
 type gathering struct {
 	account *Account
-	hold    *Hold
+	hold    *Reservation
 
 	mu sync.Mutex // guards the rest
 	// The hold has room for the greater of held and reserved, beyond freeBytes.
@@ -42,7 +42,7 @@ type gathering struct {
 }
 
 func (a *Account) newGathering(evict func()) *gathering {
-	return &gathering{account: a, hold: a.newDeferrableHold(evict)}
+	return &gathering{account: a, hold: a.newDeferrableReservation(evict)}
 }
 
 // Take implements access.Room.

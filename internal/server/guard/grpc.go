@@ -93,7 +93,7 @@ type call struct {
 	// lent is nil unless a translator keeps the call's answer. See KeepAnswer.
 	lent *gathering
 	// hold counts the call among its account's Calls.
-	hold   *Hold
+	hold   *Reservation
 	cancel context.CancelCauseFunc
 	// timeout ends the call unless its request arrives. stopMetering is nil if conn is.
 	timeout      *time.Timer
@@ -226,7 +226,7 @@ func checkStream(service any, stream grpc.ServerStream, info *grpc.StreamServerI
 	ctx, cancel := c.pass.Begin(stream.Context())
 	defer cancel()
 
-	s := &checkedStream{ServerStream: stream, ctx: ctx, call: c, stalled: c.pass.NewWaitingHold(Answers, c.evict)}
+	s := &checkedStream{ServerStream: stream, ctx: ctx, call: c, stalled: c.pass.NewWaitingReservation(Answers, c.evict)}
 	defer s.stalled.Close()
 	// Reflection tells no more than the .proto file does, so any token will do. Its
 	// requests keep coming, so they have no timeout, and stay charged as partial.
@@ -267,7 +267,7 @@ type checkedStream struct {
 	call   *call
 	public bool
 	// stalled holds blockedStreamBytes while a message can't be sent.
-	stalled *Hold
+	stalled *Reservation
 }
 
 func (s *checkedStream) Context() context.Context { return s.ctx }

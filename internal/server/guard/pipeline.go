@@ -74,12 +74,12 @@ func (s pipelineStream) RecvMsg(request any) error {
 
 // InFlight charges the caller of one gRPC call for the many appends in it. Those can
 // outlast the call, so each is given back by itself.
-type InFlight struct{ hold *Hold }
+type InFlight struct{ hold *Reservation }
 
 // NewInFlight takes the context of the call.
 func NewInFlight(ctx context.Context) InFlight {
 	c := ctx.Value(callKey{}).(*call)
-	return InFlight{c.pass.newRequestHold(new(api.AppendRequest), c.evict)}
+	return InFlight{c.pass.newRequestReservation(new(api.AppendRequest), c.evict)}
 }
 
 // Take charges a request's bytes, or returns an error with a gRPC code.

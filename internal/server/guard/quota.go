@@ -76,7 +76,7 @@ func (q *quota) limitOf(use Use) int {
 }
 
 // stalled returns the hold of a use that should give way to another of the same caller, or nil.
-func (q *quota) stalled(use Use) *Hold {
+func (q *quota) stalled(use Use) *Reservation {
 	if q.newestFirst {
 		return first(&q.byUse[use].holds)
 	}
@@ -87,7 +87,7 @@ func (q *quota) stalled(use Use) *Hold {
 	return h
 }
 
-func (q *quota) anyStalled() *Hold {
+func (q *quota) anyStalled() *Reservation {
 	for use := range uses {
 		if h := q.stalled(use); h != nil {
 			return h
@@ -97,7 +97,7 @@ func (q *quota) anyStalled() *Hold {
 }
 
 // leastNeeded returns the hold that should give way to another caller.
-func (q *quota) leastNeeded() *Hold {
+func (q *quota) leastNeeded() *Reservation {
 	if h := q.anyStalled(); h != nil {
 		return h
 	}
@@ -110,16 +110,16 @@ func (q *quota) leastNeeded() *Hold {
 	return first(&largest.holds)
 }
 
-func first(holds *list.List) *Hold {
+func first(holds *list.List) *Reservation {
 	if holds.Len() == 0 {
 		return nil
 	}
-	return holds.Front().Value.(*Hold)
+	return holds.Front().Value.(*Reservation)
 }
 
-// A Hold is the part of a caller's budget that one connection or call has for one use.
+// A Reservation is the part of a caller's budget that one connection or call has for one use.
 // It is safe for concurrent use.
-type Hold struct {
+type Reservation struct {
 	quota *quota
 	use   Use
 	evict func()
@@ -138,16 +138,16 @@ type Hold struct {
 }
 
 // Take grows the hold by n. It fails if there is no room, or if the hold is closed.
-func (h *Hold) Take(n int) bool { return h.resize(func(size int) int { return size + n }) }
+func (h *Reservation) Take(n int) bool { return h.resize(func(size int) int { return size + n }) }
 
 // Give gives back what was taken.
-func (h *Hold) Give(n int) { h.Take(-n) }
+func (h *Reservation) Give(n int) { h.Take(-n) }
 
 // Resize is Take or Give, for a holder that knows its total.
-func (h *Hold) Resize(size int) bool { return h.resize(func(int) int { return size }) }
+func (h *Reservation) Resize(size int) bool { return h.resize(func(int) int { return size }) }
 
 // Moved says that the caller has sent or read some of what the hold waits for.
-func (h *Hold) Moved() {
+func (h *Reservation) Moved() {
 	p := h.quota.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -158,23 +158,23 @@ func (h *Hold) Moved() {
 }
 
 // Close gives the hold back for good. It may be called more than once.
-func (h *Hold) Close() {
+func (h *Reservation) Close() {
 	p := h.quota.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	h.close()
 }
 
-func (h *Hold) close() {
+func (h *Reservation) close() {
 	h.grow(-h.size)
 	h.closed = true
 }
 
-func (h *Hold) resize(newSize func(size int) int) bool {
+func (h *Reservation) resize(newSize func(size int) int) bool {
 	p := h.quota.pool
 	p.mu.Lock()
 	growth := newSize(h.size) - h.size
-	var evicted []*Hold
+	var evicted []*Reservation
 	ok := !h.closed
 	if ok && growth > 0 {
 		evicted, ok = h.makeRoom(growth)
@@ -195,14 +195,14 @@ func (h *Hold) resize(newSize func(size int) int) bool {
 }
 
 // makeRoom closes other holds until h can grow, and reports whether it now can.
-func (h *Hold) makeRoom(growth int) (evicted []*Hold, ok bool) {
+func (h *Reservation) makeRoom(growth int) (evicted []*Reservation, ok bool) {
 	q, p, u := h.quota, h.quota.pool, &h.quota.byUse[h.use]
 	limit := q.limitOf(h.use) - h.spare
 	if h.size+growth > min(limit, p.limit) {
 		return nil, false
 	}
 	for {
-		var victim *Hold
+		var victim *Reservation
 		switch {
 		case u.used+growth > limit, h.deferrable && u.used-h.size > q.useLimit/2:
 			victim = q.stalled(h.use)
@@ -223,7 +223,7 @@ func (h *Hold) makeRoom(growth int) (evicted []*Hold, ok bool) {
 	}
 }
 
-func (h *Hold) grow(n int) {
+func (h *Reservation) grow(n int) {
 	q, p, u := h.quota, h.quota.pool, &h.quota.byUse[h.use]
 	h.size += n
 	u.used += n

@@ -48,8 +48,8 @@ func TestOnlyWhatHasStoppedMovingGivesWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := accountIn(newPool(100), 10)
 		var evicted []string
-		hold := func(name string) *Hold {
-			return a.NewWaitingHold(Answers, func() { evicted = append(evicted, name) })
+		hold := func(name string) *Reservation {
+			return a.NewWaitingReservation(Answers, func() { evicted = append(evicted, name) })
 		}
 		slow, stalled, next := hold("slow"), hold("stalled"), hold("next")
 		slow.Take(4)
@@ -74,10 +74,10 @@ func TestNoLimitIsPassedAndNothingLeaks(t *testing.T) {
 		p := newPool(100)
 		accounts := []*Account{accountIn(p, 30), accountIn(p, 30), accountIn(p, 200)}
 		accounts[1].bytes.newestFirst = true
-		var holds []*Hold
+		var holds []*Reservation
 		for range 10_000 {
 			time.Sleep(stalledAfter / 5)
-			h := accounts[random.IntN(len(accounts))].NewHold(Calls+Use(random.IntN(4)), func() {})
+			h := accounts[random.IntN(len(accounts))].NewReservation(Calls+Use(random.IntN(4)), func() {})
 			h.waits, h.deferrable = random.IntN(2) == 0, random.IntN(4) == 0
 			holds = append(holds, h)
 			h = holds[random.IntN(len(holds))]

@@ -22,7 +22,7 @@
 //	<- <the receiver's advertised address>\n
 //
 // If that is not the address that was dialled, the name may be a second one for the node, as in
-// --join, or lead to the wrong node for a while. Such a link carries only a [peer.Ask], whose
+// --join, or lead to the wrong node for a while. Such a link carries only a [peer.StatusRequest], whose
 // answer says who gave it, and is soon dialled again.
 //
 // Only the dialling side writes, one frame for each envelope. Both ends give the link

@@ -94,10 +94,10 @@ func (l *link) carried(e *peer.Envelope) *peer.Envelope {
 	switch {
 	case !l.astray:
 		return e
-	case e.Ask == nil:
+	case e.StatusRequest == nil:
 		return nil
 	}
-	return &peer.Envelope{From: e.From, Ask: e.Ask}
+	return &peer.Envelope{From: e.From, StatusRequest: e.StatusRequest}
 }
 
 // run connects whenever there is something to send, until the link is idle or

@@ -293,10 +293,10 @@ func TestALinkToAnotherNodeCarriesOnlyQuestionsAndIsDialledAgain(t *testing.T) {
 			t.Fatalf("%d questions came on %d connections", questions, connections())
 		}
 		e := numbered(1)
-		e.Ask = &peer.Ask{Addr: name}
+		e.StatusRequest = &peer.StatusRequest{Addr: name}
 		a.Send(name, peer.Control, e)
 		for ; len(b.received) > 0; questions++ {
-			if got := <-b.received; got.Heartbeat != nil || got.Ask == nil {
+			if got := <-b.received; got.Heartbeat != nil || got.StatusRequest == nil {
 				t.Fatalf("got %+v", got)
 			}
 		}

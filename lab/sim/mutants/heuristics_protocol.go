@@ -108,11 +108,11 @@ var protocolHeuristics = []Heuristic{
 		}},
 	{"wait-for-raft", "nodes ask for whole maps that Raft is about to bring",
 		story("TestANodeDoesNotAskForMapsThatRaftIsBringing"), []Edit{
-			{"protocol/epochstore/standing.go", " && s.host.Now()-s.newer.since >= timing.AskGap/2", ""},
+			{"protocol/epochstore/raftstatus.go", " && s.host.Now()-s.newer.since >= timing.AskGap/2", ""},
 		}},
 	{"ask-where-heard", "a node keeps asking for the map from a peer that can't hear it",
 		story("TestANodeDoesNotAskForTheMapWhereItIsNotHeard"), []Edit{
-			{"protocol/epochstore/standing.go", " && !slices.Contains(beat.Unheard, s.host.ID())", ""},
+			{"protocol/epochstore/raftstatus.go", " && !slices.Contains(beat.Unheard, s.host.ID())", ""},
 		}},
 	{"save-commit", "a voter restarts with an older map than it had, and a rebuild from it would give up the difference",
 		story("TestANodeThatRestartsAloneHasTheLastMap"), []Edit{
@@ -164,11 +164,11 @@ var protocolHeuristics = []Heuristic{
 		}},
 	{"probe-gap", "nearly every renewal costs a probe of its own",
 		story("TestRenewalsThatComeCloseTogetherShareProbes"), []Edit{
-			{"protocol/shardlog/probe.go", "now < l.lastProbe+timing.ProbeGap", "false"},
+			{"protocol/shardlog/readindex.go", "now < l.lastProbe+timing.ReadIndexGap", "false"},
 		}},
 	{"follower-probe-gap", "idle followers probe in every sweep",
 		story("TestAFollowerThatNobodyReadsFromSeldomProbes"), []Edit{
-			{"protocol/shardlog/probe.go", "s.log.sweeps%followerProbeSweeps == 0", "true"},
+			{"protocol/shardlog/readindex.go", "s.log.sweeps%followerReadIndexSweeps == 0", "true"},
 		}},
 	{"batch-gap", "a busy watch gets a message for each commit",
 		story("TestABusyWatchGetsItsEventsInBatches/fast_commits"), []Edit{

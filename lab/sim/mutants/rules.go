@@ -120,7 +120,7 @@ var All = []Mutant{
 		{"protocol/epochstore/raft.go", "s.isStalePreVote(m)", "false"},
 	}},
 	{"8m", "a late answer to the first round replaces one to the second", []Edit{
-		{"protocol/epochstore/standing.go", "standing.Term < s.fence && s.fence <= last.Term", "false"},
+		{"protocol/epochstore/raftstatus.go", "standing.Term < s.fence && s.fence <= last.Term", "false"},
 	}},
 	{"8n", "the voter that was promoted last counts as one of the two that commit a demotion", []Edit{
 		{"protocol/epochstore/fourth.go", " || member.ID == m.Newcomer", ""},
@@ -187,13 +187,13 @@ var All = []Mutant{
 		{"protocol/registry/warning.go", "at < w.lateAt &&", "false &&"},
 	}},
 	{"17a", "staleness runs from when a probe was answered, not sent", []Edit{
-		{"protocol/shardlog/probe.go", "claim{c.Probe.Stamp, c.Applied}", "claim{s.log.Now(), c.Applied}"},
+		{"protocol/shardlog/readindex.go", "claim{c.ReadIndex.Stamp, c.Applied}", "claim{s.log.Now(), c.Applied}"},
 	}},
 	{"17b", "staleness is read from the last tick", []Edit{
-		{"protocol/shardlog/probe.go", "s.log.Now() - s.freshness.at", "max(s.log.lastSweep-s.freshness.at, 0)"},
+		{"protocol/shardlog/readindex.go", "s.log.Now() - s.freshness.at", "max(s.log.lastSweep-s.freshness.at, 0)"},
 	}},
 	{"17c", "staleness makes no allowance for drift", []Edit{
-		{"protocol/shardlog/probe.go", "host.Padded(s.log.Now() - s.freshness.at)", "s.log.Now() - s.freshness.at + host.Padded(0)"},
+		{"protocol/shardlog/readindex.go", "host.Padded(s.log.Now() - s.freshness.at)", "s.log.Now() - s.freshness.at + host.Padded(0)"},
 	}},
 	{"17d", "a forwarded linearizable read leaves out the time that it took", []Edit{
 		{"protocol/node/read.go", "switch lost, _ := errors.AsType", "if session.forwarded && m.MaxStalenessUs == 0 { answer.StalenessUs = 1 }; switch lost, _ := errors.AsType"},

@@ -37,7 +37,7 @@ func (s *story) stopBesideAbsent() {
 		staysBehind, restarted := s.Chance(0.8), false
 		lag := s.Drop(func(m sim.Message) bool {
 			return staysBehind && (m.To == behind || m.To == stopped) &&
-				((len(m.Raft) > 0 && !restarted) || (m.Standing != nil && m.Standing.Map != nil))
+				((len(m.Raft) > 0 && !restarted) || (m.RaftStatus != nil && m.RaftStatus.Map != nil))
 		})
 		s.later(s.Between(0, 400*time.Millisecond), stopped.Terminate)
 		s.whenDown(stopped, func() {
@@ -68,7 +68,7 @@ func (s *story) outliveFarewell() {
 	ahead, stopped, behind := voters[0], voters[1], voters[2]
 	var sent []sim.Message
 	tap := s.Drop(func(m sim.Message) bool {
-		if m.From == stopped && m.Ask != nil && m.Ask.Farewell != nil {
+		if m.From == stopped && m.StatusRequest != nil && m.StatusRequest.Farewell != nil {
 			sent = append(sent, m)
 		}
 		return false

@@ -239,14 +239,14 @@ func (s *story) takeRoom(n *sim.Node) {
 var steps = []func(sim.Message) bool{
 	func(m sim.Message) bool { return len(m.Replicates) > 0 && len(m.Replicates[0].Run.Records) > 0 },
 	func(m sim.Message) bool { return len(m.Acks) > 0 },
-	func(m sim.Message) bool { return len(m.Confirms) > 0 },
+	func(m sim.Message) bool { return len(m.ReadIndexAcks) > 0 },
 	func(m sim.Message) bool { return len(m.Seals) > 0 },
 	func(m sim.Message) bool { return len(m.Sealed) > 0 },
 	func(m sim.Message) bool { return len(m.Copies)+len(m.Copied) > 0 },
 	func(m sim.Message) bool { return len(m.Proposals)+len(m.Timers) > 0 },
 	func(m sim.Message) bool { return len(m.Fetched) > 0 },
 	func(m sim.Message) bool { return slices.ContainsFunc(m.Proposals, changesMember) },
-	func(m sim.Message) bool { return m.Standing != nil || m.Join != nil },
+	func(m sim.Message) bool { return m.RaftStatus != nil || m.Join != nil },
 }
 
 func changesMember(p peer.Proposal) bool { return p.Command.Member != nil }

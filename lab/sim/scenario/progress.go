@@ -137,7 +137,7 @@ func (s *story) requireWrites() {
 				case op.Err == nil:
 					acked++
 				case errors.Is(op.Err, clientcore.ErrFull),
-					errors.Is(op.Err, clientcore.ErrOutcomeUnknown) && s.config.Tuning.RememberedWrites != 0:
+					errors.Is(op.Err, clientcore.ErrOutcomeUnknown) && s.config.Tuning.DedupEntries != 0:
 					s.After(50*time.Millisecond, try)
 				default:
 					s.Failf("L4: an append to shard %d failed after the last fault: %v\n%s", shard, op.Err, s.Describe())

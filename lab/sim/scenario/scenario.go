@@ -76,7 +76,7 @@ func chooseConfig(random *rand.Rand) sim.Config {
 			AwayAfter:            pick(random, 0, 2*time.Second),
 			RaftEntries:          pick(random, 0, 2, 8),
 			RepairBytesPerSecond: pick(random, 0, 20_000),
-			RememberedWrites:     pick(random, 0, 2, 16),
+			DedupEntries:         pick(random, 0, 2, 16),
 			CheckpointBytes:      pick(random, 0, 200, 2000),
 			PendingBytes:         pick(random, 0, 0, 400),
 			PageRecords:          pick(random, 0, 2, 8),

@@ -57,9 +57,9 @@ func TestAnotherNodesAnswerExcusesNoVoterFromTheCheck(t *testing.T) {
 func TestAFarewellThatGoesAstrayIsNotKept(t *testing.T) {
 	s := begin(t, sim.Config{})
 	stopped, a, b := s.castVoters()
-	kept := s.overhear(all(standings, func(m sim.Message) bool { return m.Standing.HoldsFarewell }))
+	kept := s.overhear(all(standings, func(m sim.Message) bool { return m.RaftStatus.HoldsFarewell }))
 	s.Drop(func(m sim.Message) bool {
-		if m.Ask == nil || m.Ask.Farewell == nil {
+		if m.StatusRequest == nil || m.StatusRequest.Farewell == nil {
 			return false
 		}
 		m.To = map[*sim.Node]*sim.Node{a: b, b: a}[m.To]

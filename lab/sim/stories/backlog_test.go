@@ -10,7 +10,7 @@ import (
 
 // The clients' pipelines together are longer than the table of producers, and all their answers are lost.
 func TestABacklogWhoseAnswersAreLostEndsInNoUnknownOutcome(t *testing.T) {
-	s := begin(t, sim.Config{Tuning: node.Tuning{RememberedWrites: 2048}})
+	s := begin(t, sim.Config{Tuning: node.Tuning{DedupEntries: 2048}})
 	var clients []*sim.Client
 	for range 6 {
 		client := s.NewClient()

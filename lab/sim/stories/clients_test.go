@@ -44,7 +44,7 @@ func TestARetryAfterTrimmingAndRestartGetsTheFirstPosition(t *testing.T) {
 }
 
 func TestARetryThatIsNoLongerRememberedIsNotAppendedAgain(t *testing.T) {
-	s := begin(t, sim.Config{Tuning: node.Tuning{RememberedWrites: 4}})
+	s := begin(t, sim.Config{Tuning: node.Tuning{DedupEntries: 4}})
 	conn := s.Dial(s.Writer(0))
 	s.expectCode(conn.Send(write(7, "once")), api.Code_OK)
 	for range 5 {
@@ -136,7 +136,7 @@ func TestALateConfirmationMakesNoReplicaFresh(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, sim.Config{})
 			n := s.Replicas(0)[i]
-			late := s.Hold(func(m sim.Message) bool { return m.To == n && len(m.Confirms) > 0 && m.Heartbeat == nil })
+			late := s.Hold(func(m sim.Message) bool { return m.To == n && len(m.ReadIndexAcks) > 0 && m.Heartbeat == nil })
 			late.Wait()
 			s.Isolate(n)
 			s.client.Register(billing, "new", time.Minute).Must()
@@ -184,7 +184,7 @@ func TestAClientThatCannotReachTheWriterGoesThroughAnotherNode(t *testing.T) {
 // After an outage, the clients that return first send their backlogs, many writes at
 // a time. Those must not push out the one write that a slower client is unsure of.
 func TestABacklogDoesNotMakeAShardForgetAQuietClient(t *testing.T) {
-	s := begin(t, sim.Config{Tuning: node.Tuning{RememberedWrites: 64}})
+	s := begin(t, sim.Config{Tuning: node.Tuning{DedupEntries: 64}})
 	others := []*sim.Client{s.NewClient(), s.NewClient(), s.NewClient()}
 	s.save("connected")
 	unsure := s.client.Append(orders, "once")

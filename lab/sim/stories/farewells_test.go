@@ -18,7 +18,7 @@ import (
 
 // These stories stop a voter in good order, and then attack its farewell with old disks.
 
-func farewells(m sim.Message) bool { return m.Ask != nil && m.Ask.Farewell != nil }
+func farewells(m sim.Message) bool { return m.StatusRequest != nil && m.StatusRequest.Farewell != nil }
 
 // appendEverywhere appends an event in each shard, and waits for all of them.
 func (s *story) appendEverywhere() {
@@ -39,7 +39,7 @@ func (s *story) castVoters() (leader, a, b *sim.Node) {
 // third, and returns a copy of the stopped disk.
 func (s *story) stopWithKeeper(stopped, keeper, third *sim.Node) *memdisk.Image {
 	s.t.Helper()
-	kept := s.overhear(all(from(keeper), standings, func(m sim.Message) bool { return m.Standing.HoldsFarewell }))
+	kept := s.overhear(all(from(keeper), standings, func(m sim.Message) bool { return m.RaftStatus.HoldsFarewell }))
 	s.Cut(stopped, third)
 	s.Run(time.Second)
 	stopped.Stop()
@@ -61,8 +61,8 @@ func (s *story) commitWithout(stale *sim.Node, event string) {
 func (s *story) keepStale(n *sim.Node) {
 	s.Drop(all(to(n), func(m sim.Message) bool {
 		m.Raft = nil
-		if m.Standing != nil {
-			m.Standing.Map = nil
+		if m.RaftStatus != nil {
+			m.RaftStatus.Map = nil
 		}
 		return false
 	}))
@@ -169,7 +169,7 @@ func TestAFarewellIsGoodForOneBootOnly(t *testing.T) {
 func TestAFarewellHasOneKeeper(t *testing.T) {
 	s := begin(t, sim.Config{})
 	_, stopped, _ := s.castVoters()
-	kept := s.overhear(func(m sim.Message) bool { return standings(m) && m.Standing.HoldsFarewell })
+	kept := s.overhear(func(m sim.Message) bool { return standings(m) && m.RaftStatus.HoldsFarewell })
 	stopped.Stop()
 	s.expect(len(*kept) > 0, "nobody holds a farewell")
 	keeper, old := (*kept)[0].From, stopped.Disk.Clone()
@@ -263,7 +263,7 @@ func TestAHeartbeatFromALaterBootVoidsAFarewell(t *testing.T) {
 	stopped.Start()
 	s.vouch(stopped)
 	s.Run(3 * time.Second)
-	s.Drop(all(from(stopped), func(m sim.Message) bool { return m.Ask != nil }))
+	s.Drop(all(from(stopped), func(m sim.Message) bool { return m.StatusRequest != nil }))
 	s.Mend(keeper, stopped)
 	s.Mend(keeper, third)
 	s.Settle()
@@ -287,7 +287,7 @@ func TestAVoterResumesInALaterTermThanItsFarewells(t *testing.T) {
 	s.Run(time.Second)
 	sent := s.overhear(farewells)
 	stopped.Stop()
-	last := (*sent)[0].Ask.Farewell.Term
+	last := (*sent)[0].StatusRequest.Farewell.Term
 	s.expect(last >= term+3, "the terms have not moved on")
 
 	beats := s.overhear(all(from(stopped), func(m sim.Message) bool { return m.Heartbeat != nil && m.Heartbeat.Health.Term != 0 }))

@@ -308,9 +308,9 @@ func (s *story) appendAtAny(after record.Epoch, nodes []*sim.Node) *api.Response
 	return nil
 }
 
-func maps(m sim.Message) bool { return m.Standing != nil && m.Standing.Map != nil }
+func maps(m sim.Message) bool { return m.RaftStatus != nil && m.RaftStatus.Map != nil }
 
-func fences(m sim.Message) bool { return m.Ask != nil && m.Ask.Fence != 0 }
+func fences(m sim.Message) bool { return m.StatusRequest != nil && m.StatusRequest.Fence != 0 }
 
 func anyRaft(m sim.Message, ok func(*raftpb.Message) bool) bool {
 	return slices.ContainsFunc(m.Raft, func(encoded []byte) bool {

@@ -282,9 +282,9 @@ func TestACheckpointThatWasGivenUpIsNoSavedCopy(t *testing.T) {
 	_, holder, _ := s.cast()
 	s.Drop(all(from(holder), asksForCheckpoint))
 	restartWithCheckpoint(holder, intact)
-	confirms := s.overhear(all(from(holder), func(m sim.Message) bool { return len(m.Confirms) > 0 }))
+	confirms := s.overhear(all(from(holder), func(m sim.Message) bool { return len(m.ReadIndexAcks) > 0 }))
 	s.until(func() bool { return len(*confirms) > 10 })
 	for _, m := range *confirms {
-		s.expect(m.Confirms[0].Saved == 0, "it claims to have saved the state at %d", m.Confirms[0].Saved)
+		s.expect(m.ReadIndexAcks[0].Saved == 0, "it claims to have saved the state at %d", m.ReadIndexAcks[0].Saved)
 	}
 }

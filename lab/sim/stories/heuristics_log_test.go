@@ -18,7 +18,7 @@ import (
 // These stories show what an open epoch saves in replication, probes, repair and watches.
 // "make heuristics" switches each heuristic off, and wants its story to fail.
 
-func probes(m sim.Message) bool { return len(m.Probes) > 0 }
+func probes(m sim.Message) bool { return len(m.ReadIndexes) > 0 }
 
 func TestRenewalsThatComeCloseTogetherShareProbes(t *testing.T) {
 	const renewals = 200

@@ -101,7 +101,7 @@ func TestANodeDoesNotAskForMapsThatRaftIsBringing(t *testing.T) {
 		sender, m.Raft = m.Envelope.From, nil // The heartbeat in the same envelope is on time.
 		return false
 	}))
-	asks := s.overhear(all(from(distant), func(m sim.Message) bool { return m.Ask != nil }))
+	asks := s.overhear(all(from(distant), func(m sim.Message) bool { return m.StatusRequest != nil }))
 	for range 20 {
 		s.Run(s.Between(200*time.Millisecond, 300*time.Millisecond))
 		nothing := []peer.Proposal{{}} // Even this makes a new version of the map.

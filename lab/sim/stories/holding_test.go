@@ -78,7 +78,7 @@ func TestAReadOrARenewalCannotCarryBallast(t *testing.T) {
 func TestOnlySoManyRequestsWaitForAConfirmation(t *testing.T) {
 	s := begin(t, sim.Config{})
 	writer := s.Writer(0)
-	held := s.Hold(func(m sim.Message) bool { return len(m.Confirms) > 0 })
+	held := s.Hold(func(m sim.Message) bool { return len(m.ReadIndexAcks) > 0 })
 	s.Run(10 * time.Millisecond)
 	renew := func(conn *sim.Conn) *sim.Call {
 		return conn.Send(&api.Request{Renew: &api.Renew{Service: billing, Instance: strings.Repeat("x", 500)}})

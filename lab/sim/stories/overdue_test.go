@@ -66,7 +66,7 @@ func TestAFollowerWarnsOfTheDeadHoweverSeldomItsWriterSweeps(t *testing.T) {
 	writer, follower, _ := s.cast()
 	writer.Overload()
 	s.Run(2 * ttl)
-	s.Drop(all(from(writer), to(follower), func(m sim.Message) bool { return len(m.Probes) > 0 }))
+	s.Drop(all(from(writer), to(follower), func(m sim.Message) bool { return len(m.ReadIndexes) > 0 }))
 	s.Run(time.Second / 2)
 	answer := s.Dial(follower).Send(&api.Request{Lookup: &api.Lookup{Filter: sim.Service(billing)}}).Wait()
 	s.expect(answer.ExpiryHeld, "%v answers %v", follower, answer)

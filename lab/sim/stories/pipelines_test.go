@@ -57,7 +57,7 @@ func TestResentAppendsAreStoredOnceAndInOrder(t *testing.T) {
 }
 
 func TestANewProducerCanResendToAShardThatHasForgottenOthers(t *testing.T) {
-	s := begin(t, sim.Config{Tuning: node.Tuning{RememberedWrites: 8}})
+	s := begin(t, sim.Config{Tuning: node.Tuning{DedupEntries: 8}})
 	idle := s.NewClient() // It hears nothing of the shard, unless it asks.
 	s.crowdOut()
 	p := s.pipeline(idle, nearby)
@@ -70,7 +70,7 @@ func TestANewProducerCanResendToAShardThatHasForgottenOthers(t *testing.T) {
 }
 
 func TestANodeThatWasLeftStoresNoSecondCopyOnceTheFirstIsForgotten(t *testing.T) {
-	s := begin(t, sim.Config{Tuning: node.Tuning{RememberedWrites: 8}})
+	s := begin(t, sim.Config{Tuning: node.Tuning{DedupEntries: 8}})
 	const frozen = 5 * time.Second
 	p := s.pipeline(s.NewClient(), frozen)
 	appends := pipe(p, "once")
@@ -82,7 +82,7 @@ func TestANodeThatWasLeftStoresNoSecondCopyOnceTheFirstIsForgotten(t *testing.T)
 }
 
 func TestAResentAppendThatIsForgottenIsNotCalledRefused(t *testing.T) {
-	s := begin(t, sim.Config{Tuning: node.Tuning{RememberedWrites: 8}})
+	s := begin(t, sim.Config{Tuning: node.Tuning{DedupEntries: 8}})
 	const slow = 5 * time.Second
 	p := s.pipeline(s.NewClient(), slow)
 	a := pipe(p, "once")[0]

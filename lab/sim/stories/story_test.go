@@ -286,6 +286,6 @@ func copyOrders(m sim.Message) bool  { return len(m.Copies) > 0 }
 func fetched(m sim.Message) bool     { return len(m.Fetched) > 0 }
 func raft(m sim.Message) bool        { return len(m.Raft) > 0 }
 func heartbeats(m sim.Message) bool  { return m.Heartbeat != nil }
-func standings(m sim.Message) bool   { return m.Standing != nil }
+func standings(m sim.Message) bool   { return m.RaftStatus != nil }
 func proposals(m sim.Message) bool   { return len(m.Proposals) > 0 }
 func anything(sim.Message) bool      { return true }

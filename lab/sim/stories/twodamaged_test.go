@@ -309,8 +309,8 @@ func TestAnOldCopyThatRestartsNeedsNoRebuildIfTheKeeperHasItsEntries(t *testing.
 	stopped.Crash()
 	s.Heal()
 	s.Drop(all(to(stopped), func(m sim.Message) bool {
-		if m.Standing != nil {
-			m.Standing.Map = nil // A map would take the place of its entries, and it would be blank for that.
+		if m.RaftStatus != nil {
+			m.RaftStatus.Map = nil // A map would take the place of its entries, and it would be blank for that.
 		}
 		return false
 	}))

@@ -100,7 +100,7 @@ func TestANodeDoesNotAskForTheMapWhereItIsNotHeard(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 4})
 	leader := s.Leader()
 	unheard := s.Others(leader)[0]
-	sent := s.overhear(all(from(unheard), to(leader), func(m sim.Message) bool { return m.Ask != nil }))
+	sent := s.overhear(all(from(unheard), to(leader), func(m sim.Message) bool { return m.StatusRequest != nil }))
 	s.CutOneWay(unheard, leader)
 	s.Drop(all(to(unheard), func(m sim.Message) bool {
 		m.Raft = nil // The heartbeat in the same envelope must arrive.
@@ -227,7 +227,7 @@ func TestAFounderThatIsWipedAndFoundsAgainStandsAlone(t *testing.T) {
 	s := begin(t, sim.Config{Unfounded: true})
 	s.WaivePromises()
 	founder := s.Nodes[0]
-	maps := s.Hold(func(m sim.Message) bool { return standings(m) && m.Standing.Map != nil })
+	maps := s.Hold(func(m sim.Message) bool { return standings(m) && m.RaftStatus.Map != nil })
 	for _, n := range s.Nodes {
 		n.Start()
 	}

@@ -36,11 +36,11 @@ var (
 // now is the node's clock: monotonic, and positive from the start.
 func now() time.Duration { return time.Since(started) + time.Hour }
 
-// A loop gives the node its turns, one at a time. A turn is whatever has arrived
+// An eventLoop runs the node, one turn (an iteration of the loop) at a time. A turn is whatever has arrived
 // and then one Flush, so batches grow with the load, and a lone request waits for
 // nothing. Most turns are taken by the poller's rounds (afterReading), and run takes
 // those that a timer or the disk calls for in between.
-type loop struct {
+type eventLoop struct {
 	inbox *inbox
 	log   *slog.Logger
 	// poller has the connections of clients and peers.
@@ -69,8 +69,8 @@ type loop struct {
 	leaveBy time.Duration // 0 until the node is told to leave.
 }
 
-func newLoop(log *slog.Logger) (l *loop, err error) {
-	l = &loop{log: log, timer: time.NewTimer(0), ended: make(chan error, 1), stopped: make(chan struct{})}
+func newEventLoop(log *slog.Logger) (l *eventLoop, err error) {
+	l = &eventLoop{log: log, timer: time.NewTimer(0), ended: make(chan error, 1), stopped: make(chan struct{})}
 	l.lastReach.Store(new(timedReach))
 	l.handshakeLag = func() time.Duration { return 0 }
 	l.inbox = newInbox(func() bool { return l.poller.Paced() })
@@ -80,7 +80,7 @@ func newLoop(log *slog.Logger) (l *loop, err error) {
 
 // run takes the turns that no round does, until ctx has ended and the node has
 // handed over, or until the node or its disk fails.
-func (l *loop) run(ctx context.Context) error {
+func (l *eventLoop) run(ctx context.Context) error {
 	defer close(l.stopped)
 	for stop := ctx.Done(); ; {
 		select {
@@ -103,7 +103,7 @@ func (l *loop) run(ctx context.Context) error {
 // afterReading takes a turn for what a round has read. If one is under way, the round
 // waits for it, or its inputs would lose a whole gap. It does so only if a third
 // runner is left to read on, and to tell clients that the node is busy.
-func (l *loop) afterReading() {
+func (l *eventLoop) afterReading() {
 	if l.turn.TryLock() {
 		l.takeTurn()
 		return
@@ -119,7 +119,7 @@ func (l *loop) afterReading() {
 }
 
 // takeTurn unlocks l.turn, and then writes what the turn has sent.
-func (l *loop) takeTurn() {
+func (l *eventLoop) takeTurn() {
 	if l.running && !l.ending.Load() {
 		l.step()
 	}
@@ -129,7 +129,7 @@ func (l *loop) takeTurn() {
 }
 
 // step is the turn itself.
-func (l *loop) step() {
+func (l *eventLoop) step() {
 	began := now()
 	l.inbox.release(began)
 	l.batch = l.inbox.take(l.batch[:0])
@@ -164,7 +164,7 @@ type timedReach struct {
 	at, inTouchAt, strainedAt time.Duration
 }
 
-func (l *loop) noteReach(at time.Duration) {
+func (l *eventLoop) noteReach(at time.Duration) {
 	last := l.lastReach.Load()
 	if at-last.at < timing.Tick {
 		return
@@ -180,7 +180,7 @@ func (l *loop) noteReach(at time.Duration) {
 }
 
 // reach returns the node's reach. Any goroutine may call it.
-func (l *loop) reach() node.Reach { return l.lastReach.Load().asOf(now()) }
+func (l *eventLoop) reach() node.Reach { return l.lastReach.Load().asOf(now()) }
 
 // asOf overlooks a moment out of touch.
 func (last *timedReach) asOf(at time.Duration) node.Reach {
@@ -198,15 +198,15 @@ func (last *timedReach) asOf(at time.Duration) node.Reach {
 }
 
 // tokensInDoubt is guard.Guard.InDoubt. Any goroutine may call it.
-func (l *loop) tokensInDoubt() bool { return now() >= time.Duration(l.tokensGoodUntil.Load()) }
+func (l *eventLoop) tokensInDoubt() bool { return now() >= time.Duration(l.tokensGoodUntil.Load()) }
 
 // clientLag implements node.World. A renewal waits first in its socket, and then in the inbox.
-func (l *loop) clientLag() time.Duration {
+func (l *eventLoop) clientLag() time.Duration {
 	return max(l.poller.Lag(), l.inbox.renewalLag(now()))
 }
 
 // renewalLag implements node.World. A caller that waits for a handshake may be any tenant's holder.
-func (l *loop) renewalLag() (shared time.Duration, byFamily map[uint64]time.Duration) {
+func (l *eventLoop) renewalLag() (shared time.Duration, byFamily map[uint64]time.Duration) {
 	byFamily = map[uint64]time.Duration{}
 	for payer, lag := range l.poller.RenewalLags() {
 		if payer == fairshare.NoToken {
@@ -222,7 +222,7 @@ func (l *loop) renewalLag() (shared time.Duration, byFamily map[uint64]time.Dura
 }
 
 // background implements node.World.
-func (l *loop) background(work, done func()) {
+func (l *eventLoop) background(work, done func()) {
 	go func() {
 		work()
 		l.inbox.post(done)
@@ -230,15 +230,15 @@ func (l *loop) background(work, done func()) {
 }
 
 // timeInTurns implements node.World.
-func (l *loop) timeInTurns() time.Duration { return l.inTurns }
+func (l *eventLoop) timeInTurns() time.Duration { return l.inTurns }
 
-func (l *loop) leave() {
+func (l *eventLoop) leave() {
 	l.log.Info("handing over before stopping")
 	l.leaveBy = now() + timing.LeaveLimit
 	l.node.Leave()
 }
 
-func (l *loop) handle(in *input) {
+func (l *eventLoop) handle(in *input) {
 	switch {
 	case in.envelope != nil:
 		l.node.Receive(in.envelope)
@@ -250,14 +250,14 @@ func (l *loop) handle(in *input) {
 }
 
 // end stops the loop, and makes run return err. Any goroutine may call it.
-func (l *loop) end(err error) {
+func (l *eventLoop) end(err error) {
 	if !l.ending.Swap(true) {
 		l.ended <- err
 	}
 }
 
 // status asks the node for its status. Any goroutine may call it.
-func (l *loop) status() (*api.NodeStatus, error) {
+func (l *eventLoop) status() (*api.NodeStatus, error) {
 	answer := make(chan *api.NodeStatus, 1)
 	l.inbox.post(func() { answer <- l.node.Status() })
 	select {

@@ -15,7 +15,7 @@ import (
 
 type answer struct {
 	from peer.Sender
-	peer.Standing
+	peer.RaftStatus
 	at time.Duration
 	// stranger is set if the answer brought the map of a cluster that --join doesn't mean.
 	stranger bool
@@ -25,7 +25,7 @@ type answer struct {
 func (s *Store) ask() {
 	var addrs []string
 	m := s.host.Map
-	adrift := s.raft == nil || s.host.Now()-s.availableAt > timing.StandingMemory
+	adrift := s.raft == nil || s.host.Now()-s.availableAt > timing.RaftStatusMemory
 	if adrift {
 		addrs = s.Join
 	}
@@ -57,14 +57,14 @@ func (s *Store) ask() {
 	}
 }
 
-func (s *Store) askAt(addr string) *peer.Ask {
-	ask := &peer.Ask{Addr: addr, Farewell: s.farewellFor(addr), Fence: s.fence, Thaw: s.thaw.at}
+func (s *Store) askAt(addr string) *peer.StatusRequest {
+	ask := &peer.StatusRequest{Addr: addr, Farewell: s.farewellFor(addr), Fence: s.fence, Thaw: s.thaw.at}
 	if m := s.host.Map; m != nil {
 		if ask.MapVersion = m.Version; m.Version == s.lostMap {
 			ask.HeldFrom = m.OpenEpochs()
 		}
 	}
-	s.host.To(addr, peer.Control).Ask = ask
+	s.host.To(addr, peer.Control).StatusRequest = ask
 	return ask
 }
 
@@ -77,16 +77,16 @@ func (s *Store) onHeartbeat(from peer.Sender, beat peer.Heartbeat) {
 	}
 	if _, gone := m.Tombstone(from.Node); gone {
 		// No one else speaks to a former member, so tell it here.
-		s.onAsk(from, peer.Ask{MapVersion: beat.MapVersion})
+		s.onStatusRequest(from, peer.StatusRequest{MapVersion: beat.MapVersion})
 	} else if beat.MapVersion > m.Version && s.newer.version <= m.Version && !slices.Contains(beat.Unheard, s.host.ID()) {
 		// A peer that can't hear this node might be the first with the news every time.
 		s.newer.addr, s.newer.version, s.newer.since = from.Addr, beat.MapVersion, s.host.Now()
 	}
 }
 
-func (s *Store) onAsk(from peer.Sender, ask peer.Ask) {
+func (s *Store) onStatusRequest(from peer.Sender, ask peer.StatusRequest) {
 	s.noteFence(from, ask)
-	standing := &peer.Standing{
+	standing := &peer.RaftStatus{
 		Asker: from.Boot, Asked: ask.Addr, Stamp: s.host.Now(), Zone: s.Zone, Founders: s.Join,
 		Term: s.log.savedTerm, Checked: s.raft != nil, Damaged: s.host.DiskDamaged(),
 		SavedMap: s.SavedMap(), WontFound: s.wontFound() != "", Thaw: ask.Thaw, Blank: s.isBlank(),
@@ -104,7 +104,7 @@ func (s *Store) onAsk(from peer.Sender, ask peer.Ask) {
 	if m := s.host.Map; m != nil && m.Version > ask.MapVersion && !s.foreign(from) {
 		standing.Map = s.encodedMap()
 	}
-	s.host.To(from.Addr, peer.Control).Standing = standing
+	s.host.To(from.Addr, peer.Control).RaftStatus = standing
 }
 
 // encodedMap encodes each version once, however many nodes keep asking for it.
@@ -115,7 +115,7 @@ func (s *Store) encodedMap() []byte {
 	return s.encoded.bytes
 }
 
-func (s *Store) onStanding(from peer.Sender, standing peer.Standing) {
+func (s *Store) onRaftStatus(from peer.Sender, standing peer.RaftStatus) {
 	// A member's name may lead to another node for a while, which can't speak for that disk.
 	if s.host.Map != nil && from.Addr != standing.Asked && s.host.Map.Knows(standing.Asked) {
 		return
@@ -127,7 +127,7 @@ func (s *Store) onStanding(from peer.Sender, standing peer.Standing) {
 	}
 	encoded := standing.Map
 	standing.Map = nil
-	s.answers[standing.Asked] = answer{from: from, Standing: standing, at: s.host.Now()}
+	s.answers[standing.Asked] = answer{from: from, RaftStatus: standing, at: s.host.Now()}
 	if s.foreign(from) {
 		s.noteRival(s.answers[standing.Asked])
 		s.checkCluster()

@@ -11,14 +11,16 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
+// This file is the read index, as in Raft.
+//
 // A writer can be deposed without knowing. To answer a renewal or a read it
 // probes its followers: if one confirms that the epoch is unsealed, and the
 // writer's own copy still is, then no later epoch existed when the probe was
 // sent. A follower gets the same assurance by probing the writer. Nothing is
 // written to disk, and one envelope carries the probes of every shard.
 
-// followerProbeSweeps is the number of sweeps between the probes of a follower that nobody reads from.
-const followerProbeSweeps = int(timing.FollowerProbeGap / timing.Sweep)
+// followerReadIndexSweeps is the number of sweeps between the probes of a follower that nobody reads from.
+const followerReadIndexSweeps = int(timing.FollowerReadIndexGap / timing.Sweep)
 
 type freshness struct {
 	// at is a time by which every write acknowledged anywhere is applied here, or 0.
@@ -58,16 +60,16 @@ func (s *Shard) SinceConfirmation() time.Duration {
 	return s.log.Now() - s.freshness.movedAt
 }
 
-// Confirm calls done(true) once the state has everything that was acknowledged
+// AwaitReadIndex calls done(true) once the state has everything that was acknowledged
 // before now and, on the writer, the epoch is known to have been open since. It
 // calls done(false) if that takes too long or the epoch changes. The shard must be Ready.
-func (s *Shard) Confirm(done func(ok bool)) {
+func (s *Shard) AwaitReadIndex(done func(ok bool)) {
 	s.freshness.waiters = append(s.freshness.waiters, waiter{s.log.Now(), done})
 	s.log.asking.add(s)
 }
 
-// Probe asks for a confirmation now, rather than at the next sweep.
-func (s *Shard) Probe() { s.log.asking.add(s) }
+// RequestReadIndex asks for a confirmation now, rather than at the next sweep.
+func (s *Shard) RequestReadIndex() { s.log.asking.add(s) }
 
 // sendProbes returns when it wants to be called again, or 0.
 func (l *Log) sendProbes() time.Duration {
@@ -75,8 +77,8 @@ func (l *Log) sendProbes() time.Duration {
 		return 0
 	}
 	now := l.Now()
-	if now < l.lastProbe+timing.ProbeGap {
-		return l.lastProbe + timing.ProbeGap
+	if now < l.lastProbe+timing.ReadIndexGap {
+		return l.lastProbe + timing.ReadIndexGap
 	}
 	l.lastProbe = now
 	l.asking.drain(func(s *Shard) {
@@ -89,25 +91,25 @@ func (l *Log) sendProbes() time.Duration {
 		}
 		for _, r := range asked {
 			e := l.ToNode(r.Node, peer.Control)
-			e.Probes = append(e.Probes, peer.Probe{At: s.at(), Stamp: now})
+			e.ReadIndexes = append(e.ReadIndexes, peer.ReadIndex{At: s.at(), Stamp: now})
 		}
 	})
 	return 0
 }
 
 func (s *Shard) sweepProbes(now time.Duration) {
-	s.failWaiters(now - timing.ProbeTimeout)
-	if s.writer != nil || len(s.freshness.waiters) > 0 || s.log.sweeps%followerProbeSweeps == 0 {
+	s.failWaiters(now - timing.ReadIndexTimeout)
+	if s.writer != nil || len(s.freshness.waiters) > 0 || s.log.sweeps%followerReadIndexSweeps == 0 {
 		s.log.asking.add(s)
 	}
 }
 
-func (s *Shard) onProbe(from peer.Sender, probe peer.Probe) {
+func (s *Shard) onReadIndex(from peer.Sender, probe peer.ReadIndex) {
 	confirm := func(ok bool) {
 		if ok {
 			e := s.log.To(from.Addr, peer.Control)
-			e.Confirms = append(e.Confirms, peer.Confirm{
-				Probe: probe, Applied: s.state.applied, Saved: s.saved(), Ready: s.Ready(),
+			e.ReadIndexAcks = append(e.ReadIndexAcks, peer.ReadIndexAck{
+				ReadIndex: probe, Applied: s.state.applied, Saved: s.saved(), Ready: s.Ready(),
 				ForkedIn: s.Info().Fork.Epoch,
 			})
 		}
@@ -115,23 +117,23 @@ func (s *Shard) onProbe(from peer.Sender, probe peer.Probe) {
 	if s.follower(from, probe.At) == nil {
 		confirm(s.accepts(from, probe.At))
 	} else if s.Serving() {
-		s.Confirm(confirm)
+		s.AwaitReadIndex(confirm)
 	}
 }
 
-func (s *Shard) onConfirm(from peer.Sender, c peer.Confirm) {
-	if c.Probe.At != s.at() || !s.open() {
+func (s *Shard) onReadIndexAck(from peer.Sender, c peer.ReadIndexAck) {
+	if c.ReadIndex.At != s.at() || !s.open() {
 		return
 	}
 	fresh := &s.freshness
-	if f := s.follower(from, c.Probe.At); f != nil {
+	if f := s.follower(from, c.ReadIndex.At); f != nil {
 		f.ready, f.saved = c.Ready, c.Saved
-		fresh.claim = claim{max(c.Probe.Stamp, fresh.claim.at), s.commit}
+		fresh.claim = claim{max(c.ReadIndex.Stamp, fresh.claim.at), s.commit}
 		s.settleFreshness()
 	} else if from.Replica() == s.segment.Writer() && c.ForkedIn <= s.Info().Fork.Epoch {
 		// Always chasing the newest claim could leave a busy follower short of it for ever.
 		if fresh.claim.at <= fresh.at || s.state.applied >= c.Applied {
-			fresh.claim = claim{c.Probe.Stamp, c.Applied}
+			fresh.claim = claim{c.ReadIndex.Stamp, c.Applied}
 		}
 		s.learnCommit(c.Applied)
 	}
