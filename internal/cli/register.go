@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/supervisor"
 )
 
 const (
@@ -28,11 +29,11 @@ type registerCommand struct {
 	instance  client.Instance
 	meta      []string
 	ifAbsent  bool
-	deadlines *deadlineCell
+	deadlines *supervisor.Deadlines
 }
 
 func newRegisterCommand() *cobra.Command {
-	r := registerCommand{deadlines: newDeadlineCell()}
+	r := registerCommand{deadlines: supervisor.NewDeadlines()}
 	cmd := clientCommand(&cobra.Command{
 		Use:   "register SERVICE INSTANCE --endpoint HOST:PORT [flags] [-- COMMAND...]",
 		Short: "Keep an instance of a service registered",
@@ -221,10 +222,7 @@ func (r *registerCommand) setDeadline(status client.LeaseStatus) {
 	}
 	// SIGTERM leaves a renewal, due after a third of the TTL, over a third more to
 	// get through. SIGKILL leaves time to find the processes on a busy machine.
-	r.deadlines.set(deadline{
-		Terminate: onSystemClock(status.Until.Add(-r.instance.TTL / 4)),
-		Kill:      onSystemClock(status.Until.Add(-r.instance.TTL / 10)),
-	})
+	r.deadlines.Set(status.Until.Add(-r.instance.TTL/4), status.Until.Add(-r.instance.TTL/10))
 }
 
 // work runs COMMAND, if there is one, until it or ctx ends.
@@ -235,7 +233,8 @@ func (r *registerCommand) work(ctx context.Context, in invocation, incarnation u
 		return nil
 	}
 	env := append(os.Environ(), fmt.Sprintf("TIDELINE_INCARNATION=%d", incarnation))
-	if err := runSupervised(ctx, in.Command, command, env, r.deadlines); err != nil && ctx.Err() == nil {
+	child := supervisor.Command{Args: command, Env: env, Stdin: in.InOrStdin(), Stdout: in.OutOrStdout(), Stderr: in.ErrOrStderr()}
+	if err := supervisor.Run(ctx, child, r.deadlines); err != nil && ctx.Err() == nil {
 		return fmt.Errorf("%s: %w", command[0], err)
 	}
 	return nil

@@ -1,4 +1,12 @@
-package cli
+// Package supervisor runs a command for no longer than its holder lives, and than a lock lasts.
+//
+// The holder of a lease calls Run, which starts the command through a supervisor. That is a second
+// process of this program, because a holder that is killed or frozen can stop nothing itself.
+// This file is the holder's side, and supervisor.go the other.
+//
+//	holder  -- deadlines -->  supervisor  -->  COMMAND  -->  its children
+//	        <-- failure ----
+package supervisor
 
 import (
 	"context"
@@ -13,16 +21,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 )
-
-// The holder of a lease runs COMMAND through a supervisor, which is a second process
-// of this program, because a holder that is killed or frozen can stop nothing itself.
-// This file is the holder's side, and supervisor.go the other.
-//
-//	holder  -- deadlines -->  supervisor  -->  COMMAND  -->  its children
-//	        <-- failure ----
 
 // A deadline says when to send SIGTERM and SIGKILL, by systemClock.
 type deadline struct{ Terminate, Kill time.Duration }
@@ -46,20 +46,22 @@ func onSystemClock(t time.Time) time.Duration {
 	return now + time.Until(t)
 }
 
-// A deadlineCell holds the latest deadline, and lets a callback set it without blocking.
-type deadlineCell struct {
+// Deadlines holds the latest deadline, and lets a callback set it without blocking.
+type Deadlines struct {
 	changed chan struct{}
 
 	mu     sync.Mutex
 	latest deadline
 }
 
-// newDeadlineCell returns a cell whose deadline never comes.
-func newDeadlineCell() *deadlineCell {
-	return &deadlineCell{changed: make(chan struct{}, 1), latest: never}
+// NewDeadlines begins with a deadline that never comes.
+func NewDeadlines() *Deadlines {
+	return &Deadlines{changed: make(chan struct{}, 1), latest: never}
 }
 
-func (c *deadlineCell) set(d deadline) {
+// Set says when the command is to get SIGTERM, and when SIGKILL.
+func (c *Deadlines) Set(terminate, kill time.Time) {
+	d := deadline{Terminate: onSystemClock(terminate), Kill: onSystemClock(kill)}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.latest = d
@@ -70,7 +72,7 @@ func (c *deadlineCell) set(d deadline) {
 }
 
 // sendTo writes the deadline, and again whenever it changes, until done is closed.
-func (c *deadlineCell) sendTo(w io.Writer, done <-chan struct{}) {
+func (c *Deadlines) sendTo(w io.Writer, done <-chan struct{}) {
 	for {
 		c.mu.Lock()
 		latest := c.latest
@@ -84,9 +86,16 @@ func (c *deadlineCell) sendTo(w io.Writer, done <-chan struct{}) {
 	}
 }
 
-// runSupervised runs command with cmd's standard streams until it ends, ctx ends or
-// a deadline passes. It returns when the command and its descendants are all gone.
-func runSupervised(ctx context.Context, cmd *cobra.Command, command, env []string, deadlines *deadlineCell) error {
+// A Command is a program to run, with its environment and standard streams, as in exec.Cmd.
+type Command struct {
+	Args, Env      []string
+	Stdin          io.Reader
+	Stdout, Stderr io.Writer
+}
+
+// Run runs command until it ends, ctx ends or a deadline passes.
+// It returns when the command and its descendants are all gone.
+func Run(ctx context.Context, command Command, deadlines *Deadlines) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
@@ -106,9 +115,9 @@ func runSupervised(ctx context.Context, cmd *cobra.Command, command, env []strin
 	}
 	defer failureIn.Close()
 
-	child := exec.CommandContext(ctx, self, append([]string{superviseCommand}, command...)...)
-	child.Stdin, child.Stdout, child.Stderr = cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr()
-	child.Env = env
+	child := exec.CommandContext(ctx, self, append([]string{Subcommand}, command.Args...)...)
+	child.Stdin, child.Stdout, child.Stderr = command.Stdin, command.Stdout, command.Stderr
+	child.Env = command.Env
 	child.ExtraFiles = []*os.File{deadlinesIn, failureOut}
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
 	err = child.Start()

@@ -1,6 +1,6 @@
 //go:build slow
 
-package cli
+package supervisor
 
 import (
 	"fmt"

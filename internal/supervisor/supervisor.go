@@ -1,4 +1,4 @@
-package cli
+package supervisor
 
 import (
 	"context"
@@ -12,13 +12,13 @@ import (
 	"runtime"
 	"syscall"
 	"time"
-
-	"github.com/spf13/cobra"
 )
 
+// Subcommand is the argument with which Run starts this program again, as the supervisor.
+const Subcommand = "supervise"
+
 const (
-	superviseCommand = "supervise"
-	// The descriptors of the pipes that runSupervised passes.
+	// The descriptors of the pipes that Run passes.
 	deadlinesFD, failureFD = 3, 4
 	// commandGrace is the longest that COMMAND has between SIGTERM and SIGKILL.
 	commandGrace = 10 * time.Second
@@ -28,22 +28,14 @@ const (
 
 var errLeaseAtRisk = errors.New("stopped, because the lease was not renewed in time and could have been lost")
 
-// newSuperviseCommand returns the hidden command that runSupervised starts.
-func newSuperviseCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:                superviseCommand + " COMMAND...",
-		Hidden:             true,
-		DisableFlagParsing: true,
-		Args:               cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			syscall.CloseOnExec(deadlinesFD)
-			syscall.CloseOnExec(failureFD)
-			outliveSignals()
-			if err := supervise(cmd.Context(), args, readDeadlines(os.NewFile(deadlinesFD, "deadlines"))); err != nil {
-				fmt.Fprint(os.NewFile(failureFD, "failure"), err)
-			}
-			return nil
-		},
+// Main is the supervisor's process. The program calls it when its first argument is
+// Subcommand, with the arguments that follow. It reports a failure to Run, in the holder.
+func Main(ctx context.Context, command []string) {
+	syscall.CloseOnExec(deadlinesFD)
+	syscall.CloseOnExec(failureFD)
+	outliveSignals()
+	if err := supervise(ctx, command, readDeadlines(os.NewFile(deadlinesFD, "deadlines"))); err != nil {
+		fmt.Fprint(os.NewFile(failureFD, "failure"), err)
 	}
 }
 
