@@ -2,8 +2,7 @@ package main
 
 import (
 	"fmt"
-	"os"
-	"regexp"
+	"io"
 
 	"github.com/harborline/tideline/lab/sim/mutants"
 )
@@ -11,37 +10,26 @@ import (
 // switchOff runs the test of each heuristic whose name matches pattern, first as
 // the code is and then without the heuristic. It runs in the module's root.
 func switchOff(pattern string) error {
-	wanted, err := regexp.Compile("^(" + pattern + ")$")
-	if err != nil {
-		return err
-	}
-	dir, err := os.MkdirTemp("", "tideline-heuristic")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(dir)
-
-	var unguarded []string
-	tried := 0
+	var trials []trial
 	for _, h := range mutants.Heuristics {
-		if !wanted.MatchString(h.Name) {
-			continue
-		}
-		tried++
-		fmt.Printf("%-24s %s\n", h.Name, h.Without)
-		failure, err := h.Try(".", dir)
-		if err != nil {
-			fmt.Printf("%24s UNGUARDED: %v\n", "", err)
-			unguarded = append(unguarded, h.Name)
-			continue
-		}
-		fmt.Printf("%24s caught by %s: %.160s\n", "", h.Test.Run, failure)
+		trials = append(trials, trial{h.Name, func(report io.Writer, dir string) (bool, error) {
+			fmt.Fprintf(report, "%-24s %s\n", h.Name, h.Without)
+			failure, err := h.Try(".", dir)
+			if err != nil {
+				fmt.Fprintf(report, "%24s UNGUARDED: %v\n", "", err)
+				return false, nil
+			}
+			fmt.Fprintf(report, "%24s caught by %s: %.160s\n", "", h.Test.Run, failure)
+			return true, nil
+		}})
 	}
-	if tried == 0 {
-		return fmt.Errorf("no heuristic is named %q", pattern)
+	trials, err := matching(trials, pattern)
+	if err != nil {
+		return err
 	}
-	if len(unguarded) > 0 {
-		return fmt.Errorf("no test was shown to need the heuristics %v", unguarded)
+	unguarded, err := runTrials(trials)
+	if err == nil && len(unguarded) > 0 {
+		err = fmt.Errorf("no test was shown to need the heuristics %v", unguarded)
 	}
-	return nil
+	return err
 }

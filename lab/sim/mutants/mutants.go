@@ -76,7 +76,7 @@ func (m Mutant) Build(root, command, dir string) (string, error) {
 		return "", err
 	}
 	program := filepath.Join(dir, "mutant")
-	build := exec.Command("go", "build", "-overlay", overlay, "-o", program, command)
+	build := exec.Command("go", "build", "-ldflags=-w", "-overlay", overlay, "-o", program, command)
 	build.Dir = root
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build mutant %s: %w\n%s", m.Name, err, output)
