@@ -39,7 +39,7 @@ type Config struct {
 	//
 	// A bound keeps a small request from pinning much memory. It is off because it refuses reads that
 	// would succeed: set it when others choose how many events to read, as the gateway does. Its gain
-	// alone wasn't measured (journal/findings.md, hostile 5).
+	// alone wasn't measured (journal/reviews/findings.md, hostile 5).
 	MaxReadLastBytes int
 	// Cluster is the ID of the cluster to expect. By default the client keeps to
 	// the first that it meets.

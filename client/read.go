@@ -22,7 +22,7 @@ type ReadOptions struct {
 	//
 	// It lets a read be answered without the shard's writer. It is off because the answer may lack
 	// acknowledged writes: set it when an old answer is better than a wait. The gain wasn't measured,
-	// and no journal entry weighs it; journal/bug-staleness-left-out-the-wait.md covers how staleness
+	// and no journal entry weighs it; journal/bugs/staleness-left-out-the-wait.md covers how staleness
 	// is counted.
 	MaxStaleness time.Duration
 	// IncludeUnsure asks for the records that are [Event.Unsure] too. By default
@@ -30,7 +30,7 @@ type ReadOptions struct {
 	//
 	// It gets back events that may have been acknowledged, up to 30 s of them if every survivor
 	// restarted. It is off because some may never have been: set it to salvage after an accepted loss.
-	// The gain wasn't measured (journal/bug-unsure-records-read-as-history.md).
+	// The gain wasn't measured (journal/bugs/unsure-records-read-as-history.md).
 	IncludeUnsure bool
 }
 

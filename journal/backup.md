@@ -25,7 +25,7 @@ Backups of both restored clusters held the same streams and payloads in the same
 - *Retention can overtake a backup* in the middle of a shard. Failing could mean that a busy cluster never gets one. Going
   on would restore old events, a silent gap, and then newer ones. So each page carries the horizon, and the restore, which
   has verified the whole file first, skips whatever lies below a shard's last one.
-- *A cursor behind a gap* was dropped and listed, since moving it would turn "you missed some" into "you missed none". Dropping it hid as much, so it now [says resync first](bug-restored-cursors.md).
+- *A cursor behind a gap* was dropped and listed, since moving it would turn "you missed some" into "you missed none". Dropping it hid as much, so it now [says resync first](bugs/restored-cursors.md).
 
 **Not solved.** Shards are copied a page at a time through one node, so a backup runs at
 the speed of one reader.

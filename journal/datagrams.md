@@ -14,7 +14,7 @@ A bare-bones program had shown that datagrams need fewer packets than TCP, and t
 ## How the datagrams worked
 
 Only an append of up to 1,200 bytes went that way, at most eight at a time. AES-GCM sealed it, under a key for each direction from the session's TLS. With no answer in 200 ms, the same request was sent on the connection, which then carried all appends until a full-sized ping by datagram had been answered.
-An [independent review](review-of-datagrams-and-forwarding.md) of their security found no way to forge, replay or amplify. An independent check of the promises lost, delayed and repeated 67,000 of them, and found no breach.
+An [independent review](reviews/of-datagrams-and-forwarding.md) of their security found no way to forge, replay or amplify. An independent check of the promises lost, delayed and repeated 67,000 of them, and found no breach.
 
 ## Figures
 

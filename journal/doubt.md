@@ -1,10 +1,10 @@
 # One rule for when expiry waits
 
-**Now:** while a writer doubts that a holder can reach it, its lease doesn't run down, and every answer says why. The rule is in `registry/doubt.go`, and [guarantees.md](../docs/guarantees.md#when-a-writer-is-in-doubt) has it in full. This page tells how it began. Its limits and its test for a mass silence have since changed: see [proof](bug-expiry-without-proof.md), [holders that are cut off](bug-holders-cut-off-together.md) and [the warning](bug-the-dead-listed-without-a-warning.md).
+**Now:** while a writer doubts that a holder can reach it, its lease doesn't run down, and every answer says why. The rule is in `registry/doubt.go`, and [guarantees.md](../docs/guarantees.md#when-a-writer-is-in-doubt) has it in full. This page tells how it began. Its limits and its test for a mass silence have since changed: see [proof](bugs/expiry-without-proof.md), [holders that are cut off](bugs/holders-cut-off-together.md) and [the warning](bugs/the-dead-listed-without-a-warning.md).
 
 ## The problem
 
-Four mechanisms answered one question, "is this silence ours or theirs?": a lease clock that stopped, a grace of 3 s, a test for being in a minority, and a hold on mass expiry. Each had been added after a failure ([bugs.md](bugs.md#lease-timers-handovers-and-the-hold)). Only the hold had a bound, and only the hold showed in answers.
+Four mechanisms answered one question, "is this silence ours or theirs?": a lease clock that stopped, a grace of 3 s, a test for being in a minority, and a hold on mass expiry. Each had been added after a failure ([bugs.md](bugs/early-bugs.md#lease-timers-handovers-and-the-hold)). Only the hold had a bound, and only the hold showed in answers.
 
 An independent review found that dead instances stayed listed, without a warning:
 

@@ -106,4 +106,4 @@ A slow search for a rare name used to go back to one file at a time between its 
 | after | 4.1 / 18.1 ms | 6.0 / 16.1 ms |
 
 That is a small gain, near the noise: the cached p99 went from 8 to 29 ms between the two runs at 10 GB. Three copies of 20 GB didn't
-fit, and the 36 ms of [limits.md](limits.md), at 13 GB, was not measured again.
+fit, and the 36 ms of [limits.md](measurements/limits.md), at 13 GB, was not measured again.

@@ -36,7 +36,7 @@ An attempt that is held up for longer than the lifetime is a new write. We found
 
 We sized it for half of Harborline's appends: 75,000 a second, and 5,250 on the hottest shard, which then has 709,000 keys. One token may have half of a table, so the limit is 1,600,000. Five minutes instead of two would have more than doubled each figure below.
 
-An entry has 32 bytes: 96 bits of SHA-256 for the key and its owner, 32 bits for the contents, and the outcome. So one in four billion reuses of a key with other contents passes for a repeat. The contents [later got 64 bits](bug-other-contents-passed-for-a-repeat.md).
+An entry has 32 bytes: 96 bits of SHA-256 for the key and its owner, 32 bits for the contents, and the outcome. So one in four billion reuses of a key with other contents passes for a repeat. The contents [later got 64 bits](bugs/other-contents-passed-for-a-repeat.md).
 The figures below are for 28 bytes: the epoch had 4 at first, until we saw that a rebuilt epoch store numbers its epochs beyond that.
 A generation is one byte slice, which a checkpoint only copies. Only look-ups build the index, so followers have none.
 

@@ -57,7 +57,7 @@ The largest took under 6 GB. A check uses up two terms, so with three there is r
 
 ## Five nodes and an old disk
 
-[The demotion that two voters commit](bug-spare-fails-at-promotion.md) had been searched with five nodes, and with an old disk, but not with both. The larger searches don't fit in memory breadth first, so we ran them once with a throwaway explorer that goes depth first and keeps no traces. It finds the violations of two flaws in that world, `skipsCheck` and `newcomerCountsAsStaying`, and counts about as many states in `two-spares-and-an-old-disk` as the real one.
+[The demotion that two voters commit](bugs/spare-fails-at-promotion.md) had been searched with five nodes, and with an old disk, but not with both. The larger searches don't fit in memory breadth first, so we ran them once with a throwaway explorer that goes depth first and keeps no traces. It finds the violations of two flaws in that world, `skipsCheck` and `newcomerCountsAsStaying`, and counts about as many states in `two-spares-and-an-old-disk` as the real one.
 
 | 5 nodes, 3 voters, 3 terms, 1 rollback, idle learners | states | result |
 | --- | --- | --- |
@@ -107,7 +107,7 @@ Each of these must have a violation, or the model has lost sight of something. T
 ## What is left out
 
 - **Liveness.** Nothing here shows that a check ever ends.
-- Founding, joining and rebuilding, and so mutant 9b. [Removals](bug-removed-unbeknown.md), [a map of one voter](bug-map-with-one-voter.md) and [a demotion that two voters commit](bug-spare-fails-at-promotion.md) were added later. Mutants 8a and 9a are about shards.
+- Founding, joining and rebuilding, and so mutant 9b. [Removals](bugs/removed-unbeknown.md), [a map of one voter](bugs/map-with-one-voter.md) and [a demotion that two voters commit](bugs/spare-fails-at-promotion.md) were added later. Mutants 8a and 9a are about shards.
 - The gap between a write and its sync. A node moves to a term and syncs it in one step, which is why the code reports only a synced term.
 - An append that stops short of its leader's own term, and an old disk's own term, which is taken to be 1 until the node passes.
 - A removed node that runs again, and one that is removed while it is still a running voter.

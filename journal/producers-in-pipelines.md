@@ -27,7 +27,7 @@ The window that opens after a stall counted sequences, and would have let about 
 | A timestamp in each write, and the shard keeps the newest that it has forgotten | It needs no mark. But it changes the format of records, and a caller's clock must be bounded. |
 | **A mark from the caller for every try**: one offset for each shard | Chosen. It has a few bytes for each shard, and is sent only when it changes. |
 
-A session knows recent offsets only of the shards that it has used. So before it gives a mark it pings every shard, at most once in 5 s, and waits up to 250 ms. [A review](review-of-producers-and-the-gateway.md) changed what happens to a shard that doesn't answer.
+A session knows recent offsets only of the shards that it has used. So before it gives a mark it pings every shard, at most once in 5 s, and waits up to 250 ms. [A review](reviews/of-producers-and-the-gateway.md) changed what happens to a shard that doesn't answer.
 
 **What an outcome means.** It settles its sequence, as in the Go client. To let callers repeat a sequence after a timeout, the node would have to hold back all later appends to that shard, or the repeat would find them stored and be "unknown" for good.
 

@@ -3,7 +3,7 @@
 Tideline began with a design on paper, which is not in this repository. Each section
 says what that called for. These changes were also decided before any code ran, by
 walking through each rule with a failure in mind. No alternative here was built, so there are no numbers.
-What the simulator and the fault tests later found is in [bugs.md](bugs.md).
+What the simulator and the fault tests later found is in [bugs.md](bugs/early-bugs.md).
 
 ## A failed condition is a record
 

@@ -25,7 +25,7 @@ failover.json at scale 1 with only its last two events, three alternating runs e
 
 The return got better and the watchers much better. The longest wait hardly moved, because
 it is now at the failure itself: the same kill costs 54 ms at 3% of the load, and at full load
-each of its steps queues for a CPU ([calm-waits.md](calm-waits.md)).
+each of its steps queues for a CPU ([calm-waits.md](measurements/calm-waits.md)).
 
 **Pacing a stop** (5d6f553). A stopping node then handed over a few shards each 100 ms, with no push
 until it was done. In three more alternating runs the longest wait for SIGTERM went from 428, 303

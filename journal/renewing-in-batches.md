@@ -33,7 +33,7 @@ That needed two things of the client. `Resume` takes over an incarnation, as a m
 - A try lasts one interval, where the old loop's lasted 30 s. One that times out is recorded and checked, and the wait goes to the try that succeeds.
   After 30 s each counts as a failure, as before.
 - An answer that comes after its try has timed out, or after the holder has ended the lease, reaches no holder. So the checker no longer sees it.
-  In the second case the bench now [sends the renewal again](changed-tests.md#a-review-of-leases-the-hot-path-and-probation).
+  In the second case the bench now [sends the renewal again](reviews/changed-tests.md#a-review-of-leases-the-hot-path-and-probation).
 - A workload's `renew_every` must now be less than its `ttl`, as the client requires.
 
 Over gRPC the caller renews, so that player keeps a loop, with a fixed phase for each lease.
@@ -43,4 +43,4 @@ Over gRPC the caller renews, so that player keeps a loop, with a fixed phase for
 Of 1,000 new seeds, `make sim SEED=977071433121` fails L4: after the faults, shard 0 is served, but not by its first home within the simulator's patience.
 Its nodes' disks had filled and emptied again and again until 37 s, and the run gave up at 68 s. So the shard's probation had probably doubled beyond that patience.
 That is read from the trace and not proved. No lease is involved, but this change alters every seed's course, so the old code can't replay it.
-An independent review later confirmed it, and [replaced the check](changed-tests.md#a-review-of-leases-the-hot-path-and-probation).
+An independent review later confirmed it, and [replaced the check](reviews/changed-tests.md#a-review-of-leases-the-hot-path-and-probation).

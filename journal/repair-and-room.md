@@ -47,7 +47,7 @@ This time we began with a property test on the real Store: random appends, absen
 
 So the slack was not the wrong rule. That was to take a file's number for what it costs. No number can be right for a live file with records from before and after an absence: all that repair fetches for the gap lies between its ends. `excess.go` now tries the files in order, but adds up from offsets what each would take with it. It passes over one that reaches into more than three files while any other will do, and never leaves less than three quarters of the limit. Sidecars have each span's bytes for this. The price is that the log may stay over its limit while records below the horizon share files with newer ones. The test allows a quarter. With 10,000 files of 256 spans, choosing one takes 3 ms and choosing half takes 0.5 s, on the janitor's goroutine.
 
-An independent review found that this price had no bound. Another node's limit can trim a busy shard whose files here also hold a quiet one. The history is then below three quarters of the limit, so nothing could be spared, and the log grew to 441% of its limit in 1,000 appends with no excess at all. A file could then always go if it cost at most three quarters of its own size, and the property test still passed 600 seeds. That broke the promise, so [such files are now rewritten](bug-limit-leaves-too-little.md).
+An independent review found that this price had no bound. Another node's limit can trim a busy shard whose files here also hold a quiet one. The history is then below three quarters of the limit, so nothing could be spared, and the log grew to 441% of its limit in 1,000 appends with no excess at all. A file could then always go if it cost at most three quarters of its own size, and the property test still passed 600 seeds. That broke the promise, so [such files are now rewritten](bugs/limit-leaves-too-little.md).
 
 Offsets say nothing about the order between shards, so that still needs ages on which peers agree. The log no longer reads the wall clock. We rejected two clocks by reasoning. One that only goes on from the newest file loses each node's own time down, so peers differ as they did after a step. One that counts bytes differs between nodes with different loads. The clock that we built goes on from the newest file, and catches up with any peer's that is ahead, from heartbeats.
 

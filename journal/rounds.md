@@ -1,11 +1,11 @@
 # Rounds without wake-ups
 
 At efe5c02, Harborline on one 32-thread machine had an append p50 of 34 ms and a p99 of 121 ms, on 11.7 server and 15.0
-client cores. [The first attempt](calm-waits.md) had ended at "the waits are queueing for a CPU". This is the second.
+client cores. [The first attempt](measurements/calm-waits.md) had ended at "the waits are queueing for a CPU". This is the second.
 
 Unless it says otherwise, a figure is **one run** of harborline.json cut to 14 to 26 s, on an Intel virtual machine where
 builds and tests had four cores at low priority. The same build's server cores varied by a tenth from run to run, so only
-large steps mean anything. Most of these runs also carried the stamps described below. The alternating runs are in [final-checks.md](final-checks.md).
+large steps mean anything. Most of these runs also carried the stamps described below. The alternating runs are in [final-checks.md](measurements/final-checks.md).
 
 ## Where the waits were
 

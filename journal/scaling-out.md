@@ -45,7 +45,7 @@ The run at scale 6 was stopped before it had read its records back, and its figu
 | --- | --- | --- | --- |
 | an idle node on its own VM (median), 6594baa | 0.11 to 0.13 cores, 370 to 400 packets/s | 0.15 to 0.17 cores, 640 to 670 packets/s | |
 | an idle node, all on one machine, about 0c7c61f | 0.145 cores, 43 MB | 0.171 cores, 116 MB | 0.367 cores, 225 MB |
-| longest wait on one machine: silent / leader frozen / SIGKILL / SIGTERM | 253 / 295 / 58 / 21 ms ([earlier](limits.md)) | 486 / 348 / 205 / 217 ms, at 628e488 | 394 / 497 / 298 / 457 ms |
+| longest wait on one machine: silent / leader frozen / SIGKILL / SIGTERM | 253 / 295 / 58 / 21 ms ([earlier](measurements/limits.md)) | 486 / 348 / 205 / 217 ms, at 628e488 | 394 / 497 / 298 / 457 ms |
 | epoch changes when calm, in that run | 0 | 0 | 34 |
 
 The busiest of 50 idle nodes, presumably the leader, which still speaks to all, took 0.22 to 0.26 cores. The failover run shared its machine with other work (a load average of 64 on 32 cores), so it doesn't show that failover is flat. In the simulator, where nothing waits for a core, a story holds 16 nodes to 500 ms.

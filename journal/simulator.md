@@ -30,7 +30,7 @@ Twice a check on outcomes was too blunt, and a mutant showed it:
 
 ## What it found
 
-Nine bugs, in [bugs.md](bugs.md). None lost or repeated a record: they were waits without end, leases that lived too long or too briefly, and one
+Nine bugs, in [bugs.md](bugs/early-bugs.md). None lost or repeated a record: they were waits without end, leases that lived too long or too briefly, and one
 wrong horizon. That was suspicious enough to write the mutants early. There are 32, for rules 1 to 9, 12 to 15, 17 and 18, and all
 are caught, the slowest by seed 1,295 in the last hunt. Rule 2's restart is broken together with rule 7, which backs it up. Rule 7's own mutant, and that
 of a voter who skips the restart check, have failed first as a stuck read and as a panic in Raft, not as a wrong answer.
@@ -87,7 +87,7 @@ with copies of one disk, running at once, are outside the fault model.
 ## Three and a half million more seeds
 
 On 64 cores, which play about 1,100 seeds a second. Each run had new seeds, and these are all the runs that were made. The protocol was also changing for other reasons
-between them. Counts are rounded down, since most runs were stopped for the next. Each failure was mended in the node or the client, and is in [bugs.md](bugs.md).
+between them. Counts are rounded down, since most runs were stopped for the next. Each failure was mended in the node or the client, and is in [bugs.md](bugs/early-bugs.md).
 None was a wrong answer, and no checker was changed.
 
 | commit | seeds | failed | why |

@@ -51,7 +51,7 @@ In all 21 runs every append was acknowledged, no promise was broken and no live 
 
 ## A timeout that follows the jitter
 
-Once the rest of a failover was down to about 100 ms, the timeout was two thirds of [the wait](inside-a-failover.md), and it had been chosen for conditions that a healthy cluster is seldom in. We tried two ways to shorten it.
+Once the rest of a failover was down to about 100 ms, the timeout was two thirds of [the wait](measurements/inside-a-failover.md), and it had been chosen for conditions that a healthy cluster is seldom in. We tried two ways to shorten it.
 
 **A fixed 150 ms.** At full load on one 32-thread machine, with the busiest node cut off three times a run, and three runs of each in turn (ea65476 and 0e249cf), the longest waits were 321 to 469 ms at 250 ms, and 244 to 320 ms at 150.
 Neither had a false failover. But a fixed timeout can't know when the machine is starved.

@@ -66,7 +66,7 @@ doesn't answer, and says what to avoid until that one is back.`,
 	}, func(ctx context.Context, in invocation) error { return removeNode(ctx, in, force) })
 	// Removes a node that may hold a shard's last copy. Off, since that can lose acknowledged writes:
 	// use it only when the disk is gone for good. The gain wasn't measured
-	// (journal/bug-removal-of-last-copies.md).
+	// (journal/bugs/removal-of-last-copies.md).
 	cmd.Flags().BoolVar(&force, "force", false, "its disk is lost: remove it even if that may lose acknowledged writes")
 	withoutEnv(cmd, "force")
 	return cmd

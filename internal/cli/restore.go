@@ -48,7 +48,7 @@ can be lower than before, so reset whatever uses them as fencing tokens.`,
 	cmd.Flags().BoolVar(&r.check, "check", false, "verify the file and say what it holds; needs no cluster")
 	// Lets a backup with unsure events be restored. It has no default, since keep may pass off events
 	// that were never acknowledged, and drop may lose some that were: give it when restore asks, by
-	// which harms less. Not measured (journal/bug-unsure-records-read-as-history.md).
+	// which harms less. Not measured (journal/bugs/unsure-records-read-as-history.md).
 	cmd.Flags().StringVar(&r.unsure, "unsure", "", "what to do with unsure events, if there are any: `keep|drop`")
 	withoutEnv(cmd, "check", "unsure")
 	return cmd

@@ -84,7 +84,7 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.StringVar(&s.join, "join", "", "the founding nodes or, later, any members, as `HOST:PORT,...` (required)")
 	// Keeps founders that are all wiped and cut off from founding a second, empty cluster. Off, since
 	// a new cluster could not form: turn it on once it has, above all if the founders have no zone.
-	// The gain is safety, and wasn't measured (journal/bug-wiped-founders-without-a-zone.md).
+	// The gain is safety, and wasn't measured (journal/bugs/wiped-founders-without-a-zone.md).
 	f.BoolVar(&c.Node.JoinOnly, "join-only", false, "never found a cluster, even if all the nodes in --join have empty disks")
 	f.StringVar(&c.Advertise, "advertise", "", "the `HOST:PORT` at which others reach this node (default: --listen)")
 	// Encrypts the port and gives each caller only its token's rights. Off, since certificates must be
@@ -97,11 +97,11 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback without --certs: whoever can connect can do anything")
 	// Lets HTTP callers reach a node without TLS by another name. Empty, since answering to any name
 	// lets a web site in by DNS rebinding: list the names that are yours, such as a load balancer's.
-	// Not measured (journal/findings.md, hostile 13).
+	// Not measured (journal/reviews/findings.md, hostile 13).
 	f.StringSliceVar(&c.HTTPHosts, "http-host", nil, "without --certs, also answer HTTP requests for the host `NAME,...`")
 	// Keeps a shard's copies in different zones, so that losing one zone takes only one. Empty, since
 	// a node can't know what fails with it: set it where racks or zones fail apart. Founders that all
-	// name the same zone found nothing. The gain wasn't measured (journal/bug-wiped-founders.md).
+	// name the same zone found nothing. The gain wasn't measured (journal/bugs/wiped-founders.md).
 	f.StringVar(&c.Node.Zone, "zone", "", "the node's failure zone; a shard's copies go to different ones")
 	f.IntVar(&c.Node.Shards, "shards", node.DefaultShards, "how many shards a new cluster has, for good")
 	f.DurationVar(&c.Node.Retention, "retention", timing.Retention, "how long a new cluster keeps events")
@@ -109,7 +109,7 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	// Keeps taking events where a full disk would refuse them, by deleting the oldest early. Off,
 	// since one tenant can then erase the others' history: 400 MB under a limit of 128MiB did, a
 	// minute into a retention of 24 h. Set it only if new events matter more than old ones. The gain
-	// wasn't measured (journal/bug-one-tenant-erases-history.md).
+	// wasn't measured (journal/bugs/one-tenant-erases-history.md).
 	f.Var(&s.maxBytes, "max-bytes", "shorten retention to keep this node's log under a size, like 500GiB (default: no limit)")
 	f.DurationVar(&c.Node.Tuning.Suspicion, "suspicion", 0, "the shortest silence after which a node's shards move; it grows by itself while nodes are late (default 60ms)")
 	f.DurationVar(&c.Node.Tuning.AwayAfter, "away-after", 0, "how long a node may be gone before its history is copied elsewhere, and the longest that expiry is held (default 5m)")

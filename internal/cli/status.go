@@ -40,7 +40,7 @@ status succeeds if any node answers. With --check it fails if it lists a problem
 	cmd.Flags().BoolVar(&s.shards, "shards", false, "list every shard too")
 	// Lets a script wait until repair is done. Off, since a status that lists problems has not itself
 	// failed: use it before taking the next node or disk away. The gain wasn't measured
-	// (journal/bug-clean-status-with-two-copies.md).
+	// (journal/bugs/clean-status-with-two-copies.md).
 	cmd.Flags().BoolVar(&s.check, "check", false, "exit 1 if there is a problem")
 	withoutEnv(cmd, "shards") // TIDELINE_SHARDS is serve's number.
 	return cmd

@@ -65,7 +65,7 @@ use --json, keep the cursor of the last line that it has handled, and give that 
 	cmd.Flags().StringVar(&w.after, "after", "", "start after `CURSOR`")
 	// Lets a consumer go on where it left off. Off, since it saves a cursor and feeds a pipe one event
 	// at a time: 33,000 a second on a busy machine, against 430,000. Use it when a restart must skip
-	// nothing. The gain wasn't measured (journal/bug-cursor-ahead-of-its-consumer.md).
+	// nothing. The gain wasn't measured (journal/bugs/cursor-ahead-of-its-consumer.md).
 	cmd.Flags().StringVar(&w.name, "name", "", "resume from the cursor saved as `NAME`, and keep saving it; a crash repeats the last few seconds")
 	cmd.Flags().BoolVarP(&w.verbose, "verbose", "v", false, "print each record's shard/epoch/offset and stream")
 	cmd.MarkFlagsOneRequired("stream", "service", "prefix", "shard")

@@ -31,7 +31,7 @@ const showVariable = "SHOW_KNOWN_BUGS"
 // Expect runs the calling test again in a process of its own, since a bug may end in a panic.
 // The test passes only if that run fails, and each of its failures matches the regular expression reason.
 // What t.Log prints can't be told from a failure, so the test must write to t.Output instead.
-// The bug is the one in journal/bug-NAME.md.
+// The bug is the one in journal/bugs/NAME.md.
 //
 // Call it first. It calls t.Parallel, and the test must return at once if it returns true.
 func Expect(t *testing.T, name, reason string) (judged bool) {

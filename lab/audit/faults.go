@@ -60,7 +60,7 @@ func runCommand(ctx context.Context, args []string) error {
 	retention := flags.Duration("retention", 24*time.Hour, "the cluster's retention")
 	// These three extend the audit to tokens, to a zone's loss, and to a loss beyond the fault model.
 	// Off, since each needs a cluster set up for it: use one after changing what it covers. Their
-	// gains weren't measured (journal/independent-check.md).
+	// gains weren't measured (journal/reviews/independent-check.md).
 	secure := flags.Bool("tls", false, "use TLS, and check tokens too")
 	zones := flags.Bool("zones", false, "use three zones, and begin by wiping one")
 	loss := flags.Bool("loss", false, "instead of the faults, lose two disks of three, with TLS")

@@ -30,7 +30,7 @@ type Workload struct {
 	Retention Duration `json:"retention,omitempty"` // 0 leaves it to the nodes.
 	// NodeCores makes nodes as small as real ones, and keeps the bench off their cores. It is off
 	// because it needs Linux and cores to spare: set it to see what small machines carry. The gain
-	// wasn't measured (journal/findings.md, "The bench could not make nodes small").
+	// wasn't measured (journal/reviews/findings.md, "The bench could not make nodes small").
 	NodeCores int `json:"node_cores,omitempty"` // 0 lets all processes share all cores.
 
 	Warmup   Duration `json:"warmup"`

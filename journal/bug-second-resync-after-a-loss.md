@@ -1,11 +1,0 @@
-# After an accepted loss, a registry watcher can be told to resync twice
-
-**Open.**
-
-**How it shows.** A watcher of a service gets its resync after `accept-loss`, and resumes from that cursor before the shard has another record. It is told to resync again, though it has missed nothing. Each resync has a true snapshot, so no answer is wrong. [The audit](independent-check.md) found it, and the guarantees gained a sentence for it. An independent review of the documents added the test.
-
-**Cause.** A watcher that had seen the lost changes can have the same cursor, and that one must resync.
-
-**What was tried.** No fix. A cursor would have to say that it was given out after the loss, which changes its format.
-
-**Test.** `TestAWatcherThatResumesFromItsResyncAfterALossGetsNoSecond` is expected to fail.

@@ -1,0 +1,11 @@
+# After a crash, live leases with long TTLs keep a dead crowd listed until they are renewed
+
+**Open.** Rank 340: After a node's crash, a tenant's clients with long TTLs keep its dead crowd listed until they renew. Renew those more often.
+
+**How it shows.** An independent tester of [a fix](crash-broke-up-a-crowd.md) found it. Twelve clients with a TTL of 2 s died together, and a writer of sixty live leases of five minutes then crashed. The twelve stayed listed for 47 to 58 s, with the warning. Before that fix they went within 15 s.
+
+**Cause.** The new writer has yet to hear the long leases, so they count as part of the crowd, whose short leases are held as long as its longest.
+
+**What was tried.** Only leases that had missed a renewal were let lengthen a hold. Another tester then lost 6 to 10 of a rack's 12 live short leases, when the writer of its long ones crashed. A live lease comes first, so that was undone (`TestARacksShortLeasesAreHeldThroughACrashOfItsLongOnesWriter`).
+
+**Test.** `TestLongLeasesKeepNoDeadCrowdAfterACrash` is expected to fail.

@@ -1,0 +1,13 @@
+# On noisy or busy machines, reacting to a late node can make appends wait longer
+
+**Open.** Rank 358: On busy or noisy machines, false alarms and failovers can make appends wait longer than not reacting would, and a crash can cost a little over the 450 ms that we aim for.
+
+**How it showed.** At 272d62b, `make sweep` failed in 6 of its 39 cells: the p99 or the longest wait was over 1.25 times that of a control which reacts only to a second of silence. In `make sim-noisy`, one crash made an append wait 453 ms, against a target of 450. [The figures](../measurements/long-runs-after-the-fixes.md#the-sweep) are with the long runs. These are delays only: no append failed in the sweep.
+
+**Cause.** One cell is traced, `9n-3z-light-stall10s-slowdisk` on seed 3. A writer stalled for 299 ms, and was replaced just before it woke. Its successor was the shard's first home, whose syncs took 80 ms. A node applies a map from Raft only after its own syncs, so the new writer learned of its epoch 131 ms after the leader, and an append waited 461 ms.
+
+The rest is not traced. In the four cells with stalls, the cluster changed epochs 90 to 633 times and the control never, so false alarms are the likely cause there. The other two have a frozen or throttled node at 70% load. The crash took 360 ms to notice, which is the longest timeout for a node that has stalled before, and its answer came 100 ms later.
+
+**What was tried.** [Earlier work](../reacting.md#in-the-simulator) made false alarms rarer and cheaper. In a trial, a node whose Raft sync had taken over 10 ms asked a peer for the newer map at once. That cell then passed, with 290 ms. But `3n-0z-load50-stall60s-slowdisk` still failed on two of three sets of seeds, and the trial changes how the epoch store's maps spread, so it was not kept. Nothing was tried for the other cells, or for the crash.
+
+**Test.** `TestReactingToStallsMakesNoWaitMuchLonger`, a slow test that is expected to fail. It plays one cell of the sweep, on one set of seeds after another until one fails. Two of the first four sets do. The crash needs a simulated hour, so only `make sim-noisy` shows it.
