@@ -81,7 +81,7 @@ func fillingRecord(_ record.ShardID, offset record.Offset) record.Record {
 		return record.New(record.Registered, in.Service, origin, false, data)
 	}
 	hash := sha256.Sum256(fmt.Append(nil, offset))
-	return record.NewKeyed(record.Event, "keyed", origin, new(record.Key(hash[:])), false, nil)
+	return record.Parts{Kind: record.Event, Name: "keyed", Origin: origin, Key: new(record.Key(hash[:]))}.Encode()
 }
 
 // timePauses does something, and appends for long enough that every node saves the

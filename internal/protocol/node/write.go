@@ -105,7 +105,7 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 		key = nil // The key stays free, so that a repeat succeeds once there is room.
 	}
 	origin.Token = token
-	s.Append([]record.Record{record.NewKeyed(change.Kind, w.Name, origin, key, false, change.Data)}, answer)
+	s.Append([]record.Record{record.Parts{Kind: change.Kind, Name: w.Name, Origin: origin, Key: key, Data: change.Data}.Encode()}, answer)
 }
 
 // givesWay reports whether it has turned a registration away for another of the same name.
@@ -147,7 +147,7 @@ func (s *shard) appendEvents(w *api.Write, origin record.Origin, key *record.Key
 	var one [1]record.Record // Most writes have one event, which then needs no slice on the heap.
 	records := one[:0]
 	for i, event := range w.Events {
-		records = append(records, record.NewKeyed(record.Event, w.Name, origin, key, i < len(w.Events)-1, event))
+		records = append(records, record.Parts{Kind: record.Event, Name: w.Name, Origin: origin, Key: key, More: i < len(w.Events)-1, Data: event}.Encode())
 		origin, key = record.Origin{}, nil
 	}
 	s.Append(records, answer)

@@ -5,10 +5,13 @@
 //
 //	kind | flags   1 byte
 //	name           1 byte of length, then the bytes
+//	extension      if the kind is 15: the real kind (1 byte), a length (uvarint), and Fields
 //	key            if flagged, and only before an origin: a Key (20 bytes)
 //	origin         if flagged: producer (8 bytes), sequence and sequence-floor (uvarints)
 //	token          if flagged, and only after an origin: a serial (uvarint)
 //	data           the rest
+//
+// Only a record that has fields, or whose kind is 15 or more, has an extension.
 package record
 
 import (
@@ -25,7 +28,8 @@ type Epoch uint64
 // Offset numbers a shard's records. Offsets start at 0 and run on across epochs.
 type Offset uint64
 
-// Kind says what a record means. The first five match api.Entry_Kind.
+// Kind says what a record means. The first five match api.Entry_Kind. A node takes a kind
+// that it doesn't know for damage, so a new one must wait for a new cluster version.
 type Kind uint8
 
 const (
@@ -53,6 +57,9 @@ const (
 	flagMore   = 0x20
 	flagKey    = 0x40
 	flagToken  = 0x80
+
+	// extended stands in for the kind of a record that has an extension.
+	extended Kind = kindMask
 )
 
 // Origin identifies the write that made a record. Only a write's first record
@@ -85,26 +92,46 @@ func NewKey(id KeyID, contents uint64) Key {
 // ID returns the part that writes with the same key share, whatever their contents.
 func (k Key) ID() KeyID { return KeyID(k[:]) }
 
-// A Record is immutable. Its methods assume that it came from New or passed Check.
+// A Record is immutable. Its methods assume that it came from Parts.Encode or passed Check.
 type Record []byte
 
-// New encodes a record. more says that the next record is part of the same write.
-func New(kind Kind, name string, origin Origin, more bool, data []byte) Record {
-	return NewKeyed(kind, name, origin, nil, more, data)
+// Parts is what a record is made of.
+type Parts struct {
+	Kind Kind
+	// Name is at most 255 bytes.
+	Name   string
+	Origin Origin
+	// Key is the write's idempotency key, if any. It is kept only with an Origin.
+	Key *Key
+	// More says that the next record is part of the same write.
+	More   bool
+	Fields Fields
+	Data   []byte
 }
 
-// NewKeyed is New for the first record of a write that may have an idempotency key.
-func NewKeyed(kind Kind, name string, origin Origin, key *Key, more bool, data []byte) Record {
-	var scratch [KeyBytes + 8 + 3*binary.MaxVarintLen64]byte
-	head, from := byte(kind), scratch[:0]
-	if more {
+// New encodes a record that has no key and no fields.
+func New(kind Kind, name string, origin Origin, more bool, data []byte) Record {
+	return Parts{Kind: kind, Name: name, Origin: origin, More: more, Data: data}.Encode()
+}
+
+// Encode returns the record, in one allocation.
+func (p Parts) Encode() Record {
+	var forExtension [1 + binary.MaxVarintLen64]byte
+	head, extension := byte(p.Kind), forExtension[:0]
+	if len(p.Fields) > 0 || p.Kind >= extended {
+		head = byte(extended)
+		extension = binary.AppendUvarint(append(extension, byte(p.Kind)), uint64(len(p.Fields)))
+	}
+	if p.More {
 		head |= flagMore
 	}
-	if origin.Producer != 0 {
+	var forOrigin [KeyBytes + 8 + 3*binary.MaxVarintLen64]byte
+	from := forOrigin[:0]
+	if origin := p.Origin; origin.Producer != 0 {
 		head |= flagOrigin
-		if key != nil {
+		if p.Key != nil {
 			head |= flagKey
-			from = append(from, key[:]...)
+			from = append(from, p.Key[:]...)
 		}
 		from = binary.LittleEndian.AppendUint64(from, origin.Producer)
 		from = binary.AppendUvarint(from, origin.Sequence)
@@ -114,26 +141,67 @@ func NewKeyed(kind Kind, name string, origin Origin, key *Key, more bool, data [
 			from = binary.AppendUvarint(from, origin.Token)
 		}
 	}
-	r := make(Record, 0, 2+len(name)+len(from)+len(data))
-	r = append(r, head, byte(len(name)))
-	return append(append(append(r, name...), from...), data...)
+	r := make(Record, 0, 2+len(p.Name)+len(extension)+len(p.Fields)+len(from)+len(p.Data))
+	r = append(append(r, head, byte(len(p.Name))), p.Name...)
+	if len(extension) > 0 {
+		r = append(append(r, extension...), p.Fields...)
+	}
+	return append(append(r, from...), p.Data...)
 }
 
 var errMalformed = errors.New("malformed record")
 
 // Check validates bytes that came from the network or the disk.
 func (r Record) Check() error {
-	if len(r) < 2 || r.Kind() >= kinds || len(r) < 2+int(r[1]) {
+	if len(r) < 2 || len(r) < 2+int(r[1]) {
 		return errMalformed
 	}
-	if _, data, ok := r.split(); !ok || (r.Kind() == Refused && len(data) != 1) {
+	if r.isExtended() {
+		if fields, _, ok := r.extension(); !ok || !fields.wellFormed() {
+			return errMalformed
+		}
+	}
+	if _, data, ok := r.split(); !ok || r.Kind() >= kinds || (r.Kind() == Refused && len(data) != 1) {
 		return errMalformed
 	}
 	return nil
 }
 
 // Kind returns what the record means.
-func (r Record) Kind() Kind { return Kind(r[0] & kindMask) }
+func (r Record) Kind() Kind {
+	if r.isExtended() {
+		return Kind(r.afterName()[0])
+	}
+	return Kind(r[0] & kindMask)
+}
+
+// Fields returns the record's extension fields. Most records have none.
+func (r Record) Fields() Fields {
+	if !r.isExtended() {
+		return nil
+	}
+	fields, _, _ := r.extension()
+	return fields
+}
+
+func (r Record) isExtended() bool { return Kind(r[0]&kindMask) == extended }
+
+func (r Record) afterName() []byte { return r[2+int(r[1]):] }
+
+// extension returns the fields of an extended record, and what follows them.
+func (r Record) extension() (fields Fields, rest []byte, ok bool) {
+	_, fields, rest, ok = cutTagged(r.afterName())
+	return fields, rest, ok
+}
+
+// body returns what follows the name and any extension.
+func (r Record) body() []byte {
+	if !r.isExtended() {
+		return r.afterName()
+	}
+	_, rest, _ := r.extension()
+	return rest
+}
 
 // More reports whether the next record belongs to the same write. Nothing that
 // is stored, copied or committed ever ends at such a record.
@@ -156,7 +224,7 @@ func (r Record) Origin() Origin {
 func (r Record) HasKey() bool { return r[0]&flagKey != 0 }
 
 // Key returns the idempotency key of a record that has one.
-func (r Record) Key() Key { return Key(r[2+int(r[1]):]) }
+func (r Record) Key() Key { return Key(r.body()) }
 
 // Data returns the record's payload.
 func (r Record) Data() []byte {
@@ -165,7 +233,7 @@ func (r Record) Data() []byte {
 }
 
 func (r Record) split() (origin Origin, data []byte, ok bool) {
-	rest := r[2+int(r[1]):]
+	rest := r.body()
 	if r[0]&flagOrigin == 0 {
 		return origin, rest, !r.HasKey()
 	}

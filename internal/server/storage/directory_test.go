@@ -139,7 +139,7 @@ func FuzzDecodeIdentity(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		_, _ = decodeIdentity(b)
 		sealed := logfile.Seal(bytes.Clone(b), 0, 0)
-		if id, err := decodeIdentity(sealed); err == nil && !bytes.Equal(encodeIdentity(id), sealed) {
+		if id, err := decodeIdentity(sealed); err == nil && !bytes.Equal(encodeIdentity(id), sealed) && !bytes.Equal(identityOfFormat(oldestFormat, id), sealed) {
 			t.Fatalf("%x decodes to %+v", sealed, id)
 		}
 	})

@@ -25,7 +25,11 @@ import (
 // first, so that a flipped bit is taken for damage and not for a newer format.
 const (
 	identityMagic = "tideline"
-	formatVersion = 2
+	formatVersion = 3
+	// oldestFormat is the oldest that Open takes. Its files are valid in the present format, so
+	// Open only rewrites the identity. It does so before any other write, and the release that
+	// made the directory then refuses it, instead of taking newer records for damage.
+	oldestFormat = 2
 )
 
 // identityNames are the two copies. They are written in this order, so the first
@@ -51,8 +55,8 @@ func decodeIdentity(sealed []byte) (disk.Identity, error) {
 	if !ok || len(b) < 4 {
 		return disk.Identity{}, logfile.ErrDamaged
 	}
-	if version := le.Uint32(b); version != formatVersion {
-		return disk.Identity{}, fmt.Errorf("%w (format %d, not %d)", ErrVersion, version, formatVersion)
+	if version := le.Uint32(b); version < oldestFormat || version > formatVersion {
+		return disk.Identity{}, fmt.Errorf("%w (format %d, not %d to %d)", ErrVersion, version, oldestFormat, formatVersion)
 	}
 	if len(b) != 20 {
 		return disk.Identity{}, logfile.ErrDamaged
@@ -142,6 +146,12 @@ func openIdentity(e *env) (*identity, error) {
 		}
 		return i, i.set(id)
 	}
+	if !hasPresentFormat(e.dir, found[0]) {
+		if err := i.set(found[0]); err != nil {
+			return nil, fmt.Errorf("move it to format %d, which takes room for two small files: %w", formatVersion, err)
+		}
+		return i, nil
+	}
 	// Writing both again syncs them, and mends a bad copy.
 	if !e.space.isFull() && !slices.ContainsFunc(identityNames, e.dir.isBroken) {
 		if err := i.set(found[0]); !isNoRoom(err) {
@@ -152,6 +162,16 @@ func openIdentity(e *env) (*identity, error) {
 	// was synced before it got its name, and the scrub mends a bad one later.
 	i.current.Store(&found[0])
 	return i, e.dir.sync()
+}
+
+// hasPresentFormat reports whether a copy that counts has formatVersion. One is enough, since
+// a release refuses a directory if either copy has a format that it doesn't know.
+func hasPresentFormat(dir directory, id disk.Identity) bool {
+	return slices.ContainsFunc(identityNames, func(name string) bool {
+		_, err := readIdentity(dir, name)
+		b, _ := dir.readFile(name)
+		return err == nil && bytes.Equal(b, encodeIdentity(id))
+	})
 }
 
 func (i *identity) get() disk.Identity { return *i.current.Load() }
