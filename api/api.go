@@ -33,6 +33,7 @@ const (
 	MaxWritesInFlight = 4096
 	MinTTL            = time.Second
 	MaxTTL            = 24 * time.Hour
+	MaxLinger         = 24 * time.Hour
 )
 
 // Limits on idempotency keys.
@@ -142,7 +143,7 @@ func CommitWaitBucket(wait time.Duration) int {
 const TooManyWatches = "the token has too many watches on this node"
 
 // InstanceBytes returns what counts against MaxInstanceBytes. It leaves out what an
-// update adds, so that an instance that could be registered can be drained.
+// update or the cluster adds, so that an instance that could be registered can be drained.
 func InstanceBytes(in *Instance) int {
-	return in.SizeVT() - (&Instance{Incarnation: in.Incarnation, Draining: in.Draining}).SizeVT()
+	return in.SizeVT() - (&Instance{Incarnation: in.Incarnation, Draining: in.Draining, LingerMs: in.LingerMs}).SizeVT()
 }

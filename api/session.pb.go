@@ -615,7 +615,7 @@ type Write struct {
 	// Starts a new incarnation, numbered offset + 1, which replaces any other. Count its
 	// TTL from the first attempt with this producer and sequence.
 	Register *Instance `protobuf:"bytes,9,opt,name=register,proto3" json:"register,omitempty"`
-	// With register: CONFLICT if the instance is live.
+	// With register: CONFLICT if the instance is registered and not unheard.
 	IfAbsent bool `protobuf:"varint,10,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	// Replaces endpoint, meta and draining of this instance and incarnation.
 	Update *Instance `protobuf:"bytes,11,opt,name=update,proto3" json:"update,omitempty"`
@@ -901,6 +901,8 @@ type Lookup struct {
 	// 0 is linearizable. Otherwise any replica answers at once if it is at most
 	// this stale.
 	MaxStalenessUs uint64 `protobuf:"varint,2,opt,name=max_staleness_us,json=maxStalenessUs,proto3" json:"max_staleness_us,omitempty"`
+	// As in DiscoverRequest.
+	IncludeUnheard bool `protobuf:"varint,60,opt,name=include_unheard,json=includeUnheard,proto3" json:"include_unheard,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -947,6 +949,13 @@ func (x *Lookup) GetMaxStalenessUs() uint64 {
 		return x.MaxStalenessUs
 	}
 	return 0
+}
+
+func (x *Lookup) GetIncludeUnheard() bool {
+	if x != nil {
+		return x.IncludeUnheard
+	}
+	return false
 }
 
 // Scan reads one page of the records in [from, to), by SHARD or STREAM. Its
@@ -1480,8 +1489,8 @@ type Response struct {
 	Cursor  []byte            `protobuf:"bytes,15,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Cursors map[string][]byte `protobuf:"bytes,19,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// With the answer to a renewal or a look-up, and with a restart or a progress mark
-	// other than a stream's: the shard may list instances that are dead, since its writer
-	// has doubted that holders can reach it. For the reasons, see DiscoverResponse.
+	// other than a stream's: the shard may list instances that are dead and not marked
+	// unheard. For the reasons, see DiscoverResponse.
 	ExpiryHeld       bool        `protobuf:"varint,16,opt,name=expiry_held,json=expiryHeld,proto3" json:"expiry_held,omitempty"`
 	ExpiryHeldReason string      `protobuf:"bytes,55,opt,name=expiry_held_reason,json=expiryHeldReason,proto3" json:"expiry_held_reason,omitempty"`
 	Routes           *Routes     `protobuf:"bytes,17,opt,name=routes,proto3" json:"routes,omitempty"`
@@ -1805,7 +1814,13 @@ type Instance struct {
 	TtlMs       uint32            `protobuf:"varint,7,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// Set by a proxy that registers for others: any number that tells them apart. A writer
 	// holds expiry when many holders fall silent together. 0 stands for the write's producer.
-	Holder        uint64 `protobuf:"fixed64,55,opt,name=holder,proto3" json:"holder,omitempty"`
+	Holder uint64 `protobuf:"fixed64,55,opt,name=holder,proto3" json:"holder,omitempty"`
+	// The rest are as in Registration. A write sets only linger_ms, and only to register.
+	LingerMs      *uint32 `protobuf:"varint,60,opt,name=linger_ms,json=lingerMs,proto3,oneof" json:"linger_ms,omitempty"`
+	Unheard       bool    `protobuf:"varint,61,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	Lock          bool    `protobuf:"varint,62,opt,name=lock,proto3" json:"lock,omitempty"`
+	HeardAmong    uint32  `protobuf:"varint,63,opt,name=heard_among,json=heardAmong,proto3" json:"heard_among,omitempty"`
+	MarkedAt      uint64  `protobuf:"varint,64,opt,name=marked_at,json=markedAt,proto3" json:"marked_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1892,6 +1907,41 @@ func (x *Instance) GetTtlMs() uint32 {
 func (x *Instance) GetHolder() uint64 {
 	if x != nil {
 		return x.Holder
+	}
+	return 0
+}
+
+func (x *Instance) GetLingerMs() uint32 {
+	if x != nil && x.LingerMs != nil {
+		return *x.LingerMs
+	}
+	return 0
+}
+
+func (x *Instance) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
+	}
+	return false
+}
+
+func (x *Instance) GetLock() bool {
+	if x != nil {
+		return x.Lock
+	}
+	return false
+}
+
+func (x *Instance) GetHeardAmong() uint32 {
+	if x != nil {
+		return x.HeardAmong
+	}
+	return 0
+}
+
+func (x *Instance) GetMarkedAt() uint64 {
+	if x != nil {
+		return x.MarkedAt
 	}
 	return 0
 }
@@ -2115,10 +2165,12 @@ type NodeStatus struct {
 	// Records and checkpoints that this node should hold and has yet to copy.
 	RepairBacklog uint64 `protobuf:"varint,9,opt,name=repair_backlog,json=repairBacklog,proto3" json:"repair_backlog,omitempty"`
 	DiskBytes     uint64 `protobuf:"varint,10,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	Leases        uint64 `protobuf:"varint,11,opt,name=leases,proto3" json:"leases,omitempty"`
 	Subscriptions uint64 `protobuf:"varint,12,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	Sessions      uint64 `protobuf:"varint,13,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	// As in Response, for any shard that this node writes.
+	Leases        uint64 `protobuf:"varint,11,opt,name=leases,proto3" json:"leases,omitempty"`
+	// How many of those leases are marked unheard.
+	UnheardLeases uint64 `protobuf:"varint,60,opt,name=unheard_leases,json=unheardLeases,proto3" json:"unheard_leases,omitempty"`
+	// Whether a shard that this node writes holds expiry, and why, as in NodeSummary.
 	ExpiryHeld       bool   `protobuf:"varint,14,opt,name=expiry_held,json=expiryHeld,proto3" json:"expiry_held,omitempty"`
 	ExpiryHeldReason string `protobuf:"bytes,55,opt,name=expiry_held_reason,json=expiryHeldReason,proto3" json:"expiry_held_reason,omitempty"`
 	// Totals since the node started, by name.
@@ -2256,13 +2308,6 @@ func (x *NodeStatus) GetDiskBytes() uint64 {
 	return 0
 }
 
-func (x *NodeStatus) GetLeases() uint64 {
-	if x != nil {
-		return x.Leases
-	}
-	return 0
-}
-
 func (x *NodeStatus) GetSubscriptions() uint64 {
 	if x != nil {
 		return x.Subscriptions
@@ -2273,6 +2318,20 @@ func (x *NodeStatus) GetSubscriptions() uint64 {
 func (x *NodeStatus) GetSessions() uint64 {
 	if x != nil {
 		return x.Sessions
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetLeases() uint64 {
+	if x != nil {
+		return x.Leases
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetUnheardLeases() uint64 {
+	if x != nil {
+		return x.UnheardLeases
 	}
 	return 0
 }
@@ -2867,10 +2926,11 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06PREFIX\x10\x03\x12\n" +
 	"\n" +
 	"\x06CURSOR\x10\x04\x12\v\n" +
-	"\aCURSORS\x10\x05\"_\n" +
+	"\aCURSORS\x10\x05\"\x88\x01\n" +
 	"\x06Lookup\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12(\n" +
-	"\x10max_staleness_us\x18\x02 \x01(\x04R\x0emaxStalenessUs\"\xf4\x01\n" +
+	"\x10max_staleness_us\x18\x02 \x01(\x04R\x0emaxStalenessUs\x12'\n" +
+	"\x0finclude_unheard\x18< \x01(\bR\x0eincludeUnheard\"\xf4\x01\n" +
 	"\x04Scan\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
@@ -2958,7 +3018,7 @@ const file_api_session_proto_rawDesc = "" +
 	"REGISTERED\x10\x01\x12\v\n" +
 	"\aUPDATED\x10\x02\x12\x10\n" +
 	"\fDEREGISTERED\x10\x03\x12\v\n" +
-	"\aEXPIRED\x10\x04\"\xb7\x02\n" +
+	"\aEXPIRED\x10\x04\"\xd3\x03\n" +
 	"\bInstance\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
@@ -2967,10 +3027,18 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04meta\x18\x05 \x03(\v2\x1f.tideline.v1.Instance.MetaEntryR\x04meta\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x15\n" +
 	"\x06ttl_ms\x18\a \x01(\rR\x05ttlMs\x12\x16\n" +
-	"\x06holder\x187 \x01(\x06R\x06holder\x1a7\n" +
+	"\x06holder\x187 \x01(\x06R\x06holder\x12 \n" +
+	"\tlinger_ms\x18< \x01(\rH\x00R\blingerMs\x88\x01\x01\x12\x18\n" +
+	"\aunheard\x18= \x01(\bR\aunheard\x12\x12\n" +
+	"\x04lock\x18> \x01(\bR\x04lock\x12\x1f\n" +
+	"\vheard_among\x18? \x01(\rR\n" +
+	"heardAmong\x12\x1b\n" +
+	"\tmarked_at\x18@ \x01(\x04R\bmarkedAt\x1a7\n" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
+	"\n" +
+	"_linger_ms\"@\n" +
 	"\tInstances\x123\n" +
 	"\tinstances\x18\x01 \x03(\v2\x15.tideline.v1.InstanceR\tinstances\"\xc7\x01\n" +
 	"\x06Routes\x12\x18\n" +
@@ -2985,7 +3053,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\x04R\x05start\"\x87\t\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\"\xae\t\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -3000,10 +3068,11 @@ const file_api_session_proto_rawDesc = "" +
 	"\x0erepair_backlog\x18\t \x01(\x04R\rrepairBacklog\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\n" +
-	" \x01(\x04R\tdiskBytes\x12\x16\n" +
-	"\x06leases\x18\v \x01(\x04R\x06leases\x12$\n" +
+	" \x01(\x04R\tdiskBytes\x12$\n" +
 	"\rsubscriptions\x18\f \x01(\x04R\rsubscriptions\x12\x1a\n" +
-	"\bsessions\x18\r \x01(\x04R\bsessions\x12\x1f\n" +
+	"\bsessions\x18\r \x01(\x04R\bsessions\x12\x16\n" +
+	"\x06leases\x18\v \x01(\x04R\x06leases\x12%\n" +
+	"\x0eunheard_leases\x18< \x01(\x04R\runheardLeases\x12\x1f\n" +
 	"\vexpiry_held\x18\x0e \x01(\bR\n" +
 	"expiryHeld\x12,\n" +
 	"\x12expiry_held_reason\x187 \x01(\tR\x10expiryHeldReason\x12A\n" +
@@ -3190,6 +3259,7 @@ func file_api_session_proto_init() {
 	file_api_session_proto_msgTypes[2].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[6].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[7].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

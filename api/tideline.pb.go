@@ -124,12 +124,12 @@ const (
 	Event_TYPE_UNSPECIFIED Event_Type = 0
 	// An event was appended. It has stream and data.
 	Event_APPENDED Event_Type = 1
-	// These four have registration.
+	// These four have registration. UPDATED also says that it became unheard, or is heard again.
 	Event_REGISTERED   Event_Type = 2
 	Event_UPDATED      Event_Type = 3
 	Event_DEREGISTERED Event_Type = 4
 	Event_EXPIRED      Event_Type = 5
-	// instances are all that are live and match in this shard.
+	// instances are all that match in this shard, the unheard included.
 	Event_SNAPSHOT Event_Type = 6
 	// Records after your cursor are gone, and the watch goes on from offset. For
 	// a service or prefix, instances replace all that you hold of this shard.
@@ -1172,7 +1172,22 @@ type Registration struct {
 	// Still live, but should get no new work.
 	Draining bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	// 1 second to 24 hours; 0 is 10 seconds.
-	TtlMs         uint32 `protobuf:"varint,7,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	TtlMs uint32 `protobuf:"varint,7,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// How long the instance stays unheard after its TTL before it expires, up to 24 hours.
+	// With 0 it expires at its TTL. If unset, it expires at its TTL unless it fell silent with
+	// a node or with many other clients, and is then unheard for up to about five minutes.
+	LingerMs *uint32 `protobuf:"varint,60,opt,name=linger_ms,json=lingerMs,proto3,oneof" json:"linger_ms,omitempty"`
+	// A whole TTL has passed without a renewal. The instance keeps its incarnation and a renewal
+	// revives it, but look-ups leave it out, and a registration with if_absent may take its name.
+	// A watch gets both changes as UPDATED. See docs/guarantees.md.
+	Unheard bool `protobuf:"varint,61,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	// It was registered with if_absent.
+	Lock bool `protobuf:"varint,62,opt,name=lock,proto3" json:"lock,omitempty"`
+	// With unheard: how many instances of the service were heard and not draining when this one
+	// was last heard, and the offset of its mark. With them a watcher can refill its list as
+	// Discover does: see docs/api.md.
+	HeardAmong    uint32 `protobuf:"varint,63,opt,name=heard_among,json=heardAmong,proto3" json:"heard_among,omitempty"`
+	MarkedAt      uint64 `protobuf:"varint,64,opt,name=marked_at,json=markedAt,proto3" json:"marked_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1256,10 +1271,45 @@ func (x *Registration) GetTtlMs() uint32 {
 	return 0
 }
 
+func (x *Registration) GetLingerMs() uint32 {
+	if x != nil && x.LingerMs != nil {
+		return *x.LingerMs
+	}
+	return 0
+}
+
+func (x *Registration) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
+	}
+	return false
+}
+
+func (x *Registration) GetLock() bool {
+	if x != nil {
+		return x.Lock
+	}
+	return false
+}
+
+func (x *Registration) GetHeardAmong() uint32 {
+	if x != nil {
+		return x.HeardAmong
+	}
+	return 0
+}
+
+func (x *Registration) GetMarkedAt() uint64 {
+	if x != nil {
+		return x.MarkedAt
+	}
+	return 0
+}
+
 type RegisterRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Registration *Registration          `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
-	// Refuse if the instance is live. This makes its name a lock.
+	// Refuse if the instance is registered and not unheard. This makes its name a lock.
 	IfAbsent bool `protobuf:"varint,2,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	// Makes the call safe to repeat, on any node. See IDEMPOTENCY KEYS above. A repeat
 	// renews the first call's incarnation and returns it. If that has ended, it fails as
@@ -1580,9 +1630,12 @@ type DiscoverRequest struct {
 	// As in ReadRequest.
 	MaxStalenessMs uint32 `protobuf:"varint,4,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
 	// For a prefix: at the deadline, return the shards that answered, not an error.
-	AllowPartial  bool `protobuf:"varint,5,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllowPartial bool `protobuf:"varint,5,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	// List every unheard instance too. Otherwise some are listed only while over half of
+	// their service is unheard, so that a fault in the way to the cluster empties no list.
+	IncludeUnheard bool `protobuf:"varint,60,opt,name=include_unheard,json=includeUnheard,proto3" json:"include_unheard,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DiscoverRequest) Reset() {
@@ -1661,6 +1714,13 @@ func (x *DiscoverRequest) GetAllowPartial() bool {
 	return false
 }
 
+func (x *DiscoverRequest) GetIncludeUnheard() bool {
+	if x != nil {
+		return x.IncludeUnheard
+	}
+	return false
+}
+
 type isDiscoverRequest_Source interface {
 	isDiscoverRequest_Source()
 }
@@ -1686,10 +1746,10 @@ type DiscoverResponse struct {
 	StalenessMs uint64 `protobuf:"varint,3,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
 	// Not empty only with allow_partial: the list lacks these shards' instances.
 	MissingShards []uint32 `protobuf:"varint,4,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
-	// Some of these instances may be dead: a writer has doubted that holders can reach
-	// it, and keeps their leases beyond the TTL.
+	// Some of these instances may be dead though they are not marked unheard: a writer
+	// can't tell whether they were renewed, or is late in marking or expiring them.
 	ExpiryHeld bool `protobuf:"varint,5,opt,name=expiry_held,json=expiryHeld,proto3" json:"expiry_held,omitempty"`
-	// With expiry_held: "paused", "no_quorum", "minority", "overloaded", "mass_silence", "absent_node", "new_writer", "backlog" or "clock_margin".
+	// With expiry_held: "paused", "no_quorum", "minority", "overloaded", "new_writer", "backlog" or "clock_margin".
 	// docs/guarantees.md explains them. Others may be added.
 	ExpiryHeldReason string `protobuf:"bytes,55,opt,name=expiry_held_reason,json=expiryHeldReason,proto3" json:"expiry_held_reason,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -2286,14 +2346,17 @@ type NodeSummary struct {
 	Leases        uint64 `protobuf:"varint,11,opt,name=leases,proto3" json:"leases,omitempty"`
 	Subscriptions uint64 `protobuf:"varint,12,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	Sessions      uint64 `protobuf:"varint,13,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	// Totals since the node started: "events", "renewals", "expiries", "lookups"
-	// and "scans". Other names may come and go.
+	// Totals since the node started: "events", "renewals", "expiries", "marks", "revivals",
+	// "lookups" and "scans". Other names may come and go.
 	Counters map[string]uint64 `protobuf:"bytes,14,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// A sample of the writes since the node started, by how long they took to
 	// commit. Element i counts those of over half of 125 us << i, up to that; the
 	// first also has all that are shorter, and the last all that are longer.
 	CommitWaits []uint64 `protobuf:"varint,15,rep,packed,name=commit_waits,json=commitWaits,proto3" json:"commit_waits,omitempty"`
-	// Why a shard that it writes holds expiry, as in DiscoverResponse, or empty.
+	// How many of its leases are marked unheard.
+	UnheardLeases uint64 `protobuf:"varint,60,opt,name=unheard_leases,json=unheardLeases,proto3" json:"unheard_leases,omitempty"`
+	// Why a shard that it writes holds expiry, or empty. It is a reason of DiscoverResponse, or
+	// "absent_node" or "mass_silence", for which leases are marked unheard instead of expiring.
 	ExpiryHeldReason string `protobuf:"bytes,55,opt,name=expiry_held_reason,json=expiryHeldReason,proto3" json:"expiry_held_reason,omitempty"`
 	// What the epoch store's leader finds wrong with it, or empty: "silent", "stuck disk", "full disk",
 	// "slow disk", "short of CPU", "slow network" or just "slow". Others may be added.
@@ -2448,6 +2511,13 @@ func (x *NodeSummary) GetCommitWaits() []uint64 {
 		return x.CommitWaits
 	}
 	return nil
+}
+
+func (x *NodeSummary) GetUnheardLeases() uint64 {
+	if x != nil {
+		return x.UnheardLeases
+	}
+	return 0
 }
 
 func (x *NodeSummary) GetExpiryHeldReason() string {
@@ -2986,7 +3056,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\bSNAPSHOT\x10\x06\x12\n" +
 	"\n" +
 	"\x06RESYNC\x10\a\x12\f\n" +
-	"\bPROGRESS\x10\b\"\xa7\x02\n" +
+	"\bPROGRESS\x10\b\"\xc3\x03\n" +
 	"\fRegistration\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
@@ -2994,10 +3064,18 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\bendpoint\x18\x04 \x01(\tR\bendpoint\x127\n" +
 	"\x04meta\x18\x05 \x03(\v2#.tideline.v1.Registration.MetaEntryR\x04meta\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x15\n" +
-	"\x06ttl_ms\x18\a \x01(\rR\x05ttlMs\x1a7\n" +
+	"\x06ttl_ms\x18\a \x01(\rR\x05ttlMs\x12 \n" +
+	"\tlinger_ms\x18< \x01(\rH\x00R\blingerMs\x88\x01\x01\x12\x18\n" +
+	"\aunheard\x18= \x01(\bR\aunheard\x12\x12\n" +
+	"\x04lock\x18> \x01(\bR\x04lock\x12\x1f\n" +
+	"\vheard_among\x18? \x01(\rR\n" +
+	"heardAmong\x12\x1b\n" +
+	"\tmarked_at\x18@ \x01(\x04R\bmarkedAt\x1a7\n" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x96\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
+	"\n" +
+	"_linger_ms\"\x96\x01\n" +
 	"\x0fRegisterRequest\x12=\n" +
 	"\fregistration\x18\x01 \x01(\v2\x19.tideline.v1.RegistrationR\fregistration\x12\x1b\n" +
 	"\tif_absent\x18\x02 \x01(\bR\bifAbsent\x12'\n" +
@@ -3015,13 +3093,14 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\"N\n" +
 	"\rUpdateRequest\x12=\n" +
-	"\fregistration\x18\x01 \x01(\v2\x19.tideline.v1.RegistrationR\fregistration\"\x95\x02\n" +
+	"\fregistration\x18\x01 \x01(\v2\x19.tideline.v1.RegistrationR\fregistration\"\xbe\x02\n" +
 	"\x0fDiscoverRequest\x12\x1a\n" +
 	"\aservice\x18\x01 \x01(\tH\x00R\aservice\x12\x18\n" +
 	"\x06prefix\x18\x02 \x01(\tH\x00R\x06prefix\x12:\n" +
 	"\x04meta\x18\x03 \x03(\v2&.tideline.v1.DiscoverRequest.MetaEntryR\x04meta\x12(\n" +
 	"\x10max_staleness_ms\x18\x04 \x01(\rR\x0emaxStalenessMs\x12#\n" +
-	"\rallow_partial\x18\x05 \x01(\bR\fallowPartial\x1a7\n" +
+	"\rallow_partial\x18\x05 \x01(\bR\fallowPartial\x12'\n" +
+	"\x0finclude_unheard\x18< \x01(\bR\x0eincludeUnheard\x1a7\n" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
@@ -3071,7 +3150,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\tR\breplicas\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xc8\x05\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xef\x05\n" +
 	"\vNodeSummary\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x14\n" +
@@ -3090,7 +3169,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\rsubscriptions\x18\f \x01(\x04R\rsubscriptions\x12\x1a\n" +
 	"\bsessions\x18\r \x01(\x04R\bsessions\x12B\n" +
 	"\bcounters\x18\x0e \x03(\v2&.tideline.v1.NodeSummary.CountersEntryR\bcounters\x12!\n" +
-	"\fcommit_waits\x18\x0f \x03(\x04R\vcommitWaits\x12,\n" +
+	"\fcommit_waits\x18\x0f \x03(\x04R\vcommitWaits\x12%\n" +
+	"\x0eunheard_leases\x18< \x01(\x04R\runheardLeases\x12,\n" +
 	"\x12expiry_held_reason\x187 \x01(\tR\x10expiryHeldReason\x12\x14\n" +
 	"\x05fault\x18\x10 \x01(\tR\x05fault\x12\x19\n" +
 	"\bfault_ms\x18\x11 \x01(\x04R\afaultMs\x12\x1a\n" +
@@ -3279,6 +3359,7 @@ func file_api_tideline_proto_init() {
 		(*WatchRequest_Prefix)(nil),
 		(*WatchRequest_Shard)(nil),
 	}
+	file_api_tideline_proto_msgTypes[10].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[17].OneofWrappers = []any{
 		(*DiscoverRequest_Service)(nil),
 		(*DiscoverRequest_Prefix)(nil),

@@ -165,7 +165,7 @@ type TidelineClient interface {
 	Update(ctx context.Context, in *UpdateRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Deregister ends a lease at once.
 	Deregister(ctx context.Context, in *LeaseRequest, opts ...grpc.CallOption) (*WriteResponse, error)
-	// Discover lists live instances.
+	// Discover lists live instances. It leaves out the unheard: see DiscoverRequest.
 	Discover(ctx context.Context, in *DiscoverRequest, opts ...grpc.CallOption) (*DiscoverResponse, error)
 	// SaveCursor keeps a cursor in the cluster, for a consumer's own restarts.
 	SaveCursor(ctx context.Context, in *SaveCursorRequest, opts ...grpc.CallOption) (*WriteResponse, error)
@@ -401,7 +401,7 @@ type TidelineServer interface {
 	Update(context.Context, *UpdateRequest) (*WriteResponse, error)
 	// Deregister ends a lease at once.
 	Deregister(context.Context, *LeaseRequest) (*WriteResponse, error)
-	// Discover lists live instances.
+	// Discover lists live instances. It leaves out the unheard: see DiscoverRequest.
 	Discover(context.Context, *DiscoverRequest) (*DiscoverResponse, error)
 	// SaveCursor keeps a cursor in the cluster, for a consumer's own restarts.
 	SaveCursor(context.Context, *SaveCursorRequest) (*WriteResponse, error)
