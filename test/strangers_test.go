@@ -89,7 +89,7 @@ func TestOnlyANodeCanSeal(t *testing.T) {
 			}
 		}()
 		from := peer.Sender{Cluster: status.Cluster, Node: shardmap.NodeID(status.Members[0].Id), Boot: 1, Addr: listener.Addr().String()}
-		return &peer.Envelope{From: from, Seals: []peer.At{{Epoch: 1}}}, answered
+		return &peer.Envelope{From: from, ShardMessages: peer.ShardMessages{Seals: []peer.At{{Epoch: 1}}}}, answered
 	}
 	must := func(conn net.Conn, err error) net.Conn {
 		check(t, err)

@@ -91,7 +91,7 @@ func TestARenewalThatIsTurnedAwayCountsForItsOwnFamilyOnly(t *testing.T) {
 	batch := peer.Batch{Messages: []peer.Forwarded{{Request: renewal, Family: forwarded}, {Request: ping, Family: pinger}}}
 	b, began := newInbox(unpaced), now()
 	for _, in := range []input{
-		{request: renewal, payer: direct + 1}, {request: ping, payer: pinger + 1}, {envelope: &peer.Envelope{Batches: []peer.Batch{batch}}},
+		{request: renewal, payer: direct + 1}, {request: ping, payer: pinger + 1}, {envelope: &peer.Envelope{ForwardMessages: peer.ForwardMessages{Batches: []peer.Batch{batch}}}},
 	} {
 		for b.offer(renewals, in, 1<<20) {
 		}

@@ -80,7 +80,7 @@ func TestATurnTakesOnlySoManyForwardedSubscriptions(t *testing.T) {
 	const each = 32
 	for _, r := range []*api.Request{aSubscription, aCancellation} {
 		b := newInbox(unpaced)
-		e := &peer.Envelope{Batches: []peer.Batch{{Messages: slices.Repeat([]peer.Forwarded{{Request: r}}, each)}}}
+		e := &peer.Envelope{ForwardMessages: peer.ForwardMessages{Batches: []peer.Batch{{Messages: slices.Repeat([]peer.Forwarded{{Request: r}}, each)}}}}
 		for range 1000 {
 			if !b.offer(forwardedReads, input{envelope: e}, e.Weight()) {
 				t.Fatalf("an envelope of {%v} was dropped", r)

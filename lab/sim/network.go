@@ -154,7 +154,7 @@ func (c *Cluster) Throttle(match func(Message) bool, bytesPerSecond int) *Rule {
 func (c *Cluster) Seal(shard record.ShardID) {
 	writer, open := c.Writer(shard), c.newest.Shards[shard].Open()
 	sender := peer.Sender{Cluster: c.newest.Cluster, Node: open.Writer().Node, Boot: open.Writer().Boot, Addr: writer.Addr}
-	c.Deliver(Message{writer, writer, peer.Control, &peer.Envelope{From: sender, Seals: []peer.At{{Shard: shard, Epoch: open.Epoch}}}})
+	c.Deliver(Message{writer, writer, peer.Control, &peer.Envelope{From: sender, ShardMessages: peer.ShardMessages{Seals: []peer.At{{Shard: shard, Epoch: open.Epoch}}}}})
 }
 
 func (c *Cluster) send(from *Node, addr string, lane peer.Lane, e *peer.Envelope) {

@@ -71,9 +71,11 @@ func (c *Cluster) traceMessage(fate string, m Message) {
 		return
 	}
 	var parts []string
-	for field, value := range reflect.ValueOf(*m.Envelope).Fields() {
-		if !value.IsZero() && field.Name != "From" && field.Name != "Heartbeat" {
-			parts = append(parts, field.Name+describePart(reflect.Indirect(value).Interface()))
+	for owner, messages := range reflect.ValueOf(*m.Envelope).Fields() {
+		for field, value := range messages.Fields() {
+			if owner.Anonymous && !value.IsZero() && field.Name != "Heartbeat" {
+				parts = append(parts, field.Name+describePart(reflect.Indirect(value).Interface()))
+			}
 		}
 	}
 	if len(parts) > 0 {

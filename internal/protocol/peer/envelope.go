@@ -21,7 +21,7 @@ import (
 )
 
 // Version is the version of the protocol between nodes. A node takes no link of another.
-const Version = 12
+const Version = 13
 
 const (
 	// MaxEnvelopeBytes bounds an encoded envelope. The largest hold a checkpoint.
@@ -74,66 +74,18 @@ type Sender struct {
 // Replica returns the name that a segment would have for the sender.
 func (s Sender) Replica() shardmap.Replica { return shardmap.Replica{Node: s.Node, Boot: s.Boot} }
 
-// An Envelope must not be modified once it is sent.
+// An Envelope has one part for each subject, in a file of its own and with its own
+// CBOR keys. A receiver skips keys that it doesn't know, so a key is never reused.
+// An envelope must not be modified once it is sent.
 type Envelope struct {
 	From Sender `cbor:"-"`
 
-	Heartbeat *Heartbeat  `cbor:"2,keyasint,omitempty"`
-	Pong      *Ping       `cbor:"20,keyasint,omitempty"`
-	Loads     *LoadReport `cbor:"21,keyasint,omitempty"`
-	// A RollCall is answered at once by Present. See node/rollcall.go.
-	RollCall bool `cbor:"56,keyasint,omitempty"`
-	Present  bool `cbor:"57,keyasint,omitempty"`
-	// Thawing says that the sender has been paused, and takes no token yet.
-	Thawing bool `cbor:"178,keyasint,omitempty"`
-	// Hears names members that the sender has just heard, and whose link with the receiver has failed.
-	Hears []shardmap.NodeID `cbor:"190,keyasint,omitempty"`
-	// Lost tells a node that has just started how long members have been out of reach.
-	// LostOrLater has those that the sender lost as it was cut off itself, so that they may have gone later.
-	Lost        []Lost `cbor:"197,keyasint,omitempty"`
-	LostOrLater []Lost `cbor:"207,keyasint,omitempty"`
-	// RenewalsStuck says that the sender has renewals for the receiver, and no way to forward them.
-	// StuckFor asks the receiver to say so to members that the sender can't reach.
-	RenewalsStuck bool              `cbor:"59,keyasint,omitempty"`
-	StuckFor      []shardmap.NodeID `cbor:"177,keyasint,omitempty"`
-	Crowds        []Crowd           `cbor:"58,keyasint,omitempty"`
-	Silent        []Silent          `cbor:"159,keyasint,omitempty"`
-
-	// The epoch store.
-	StatusRequest *StatusRequest `cbor:"3,keyasint,omitempty"`
-	RaftStatus    *RaftStatus    `cbor:"4,keyasint,omitempty"`
-	Join          *Join          `cbor:"5,keyasint,omitempty"`
-	Raft          [][]byte       `cbor:"6,keyasint,omitempty"`
-	Proposals     []Proposal     `cbor:"7,keyasint,omitempty"`
-	// Map is for a writer that may have no way to ask for it.
-	Map []byte `cbor:"29,keyasint,omitempty"`
-	// Tokens comes with records and confirmations, for a node whose map may lack a revocation.
-	Tokens *LiveTokens `cbor:"140,keyasint,omitempty"`
-
-	// An open epoch. Deposed tells a writer that its epoch is sealed, and no more.
-	Replicates    []Replicate    `cbor:"-"`
-	Acks          []Ack          `cbor:"-"`
-	ReadIndexes   []ReadIndex    `cbor:"-"`
-	ReadIndexAcks []ReadIndexAck `cbor:"-"`
-	Deposed       []At           `cbor:"12,keyasint,omitempty"`
-	ExpiryPauses  []ExpiryPause  `cbor:"55,keyasint,omitempty"`
-
-	// Changing the epoch.
-	Seals  []At     `cbor:"13,keyasint,omitempty"`
-	Sealed []Sealed `cbor:"14,keyasint,omitempty"`
-	Copies []Copy   `cbor:"15,keyasint,omitempty"`
-	Copied []Copy   `cbor:"16,keyasint,omitempty"`
-	Timers []Timers `cbor:"-"`
-
-	// Forwarding for clients.
-	Batches []Batch `cbor:"-"`
-
-	Fetches []Fetch   `cbor:"18,keyasint,omitempty"`
-	Fetched []Fetched `cbor:"19,keyasint,omitempty"`
-
-	// HistoryAsks asks a home whether it has all that is retained before an epoch, and HistoryHeld returns it as a yes.
-	HistoryAsks []HistoryAsk `cbor:"130,keyasint,omitempty"`
-	HistoryHeld []HistoryAsk `cbor:"131,keyasint,omitempty"`
+	HealthMessages  `cbor:"1,keyasint,omitempty"`
+	MetaMessages    `cbor:"2,keyasint,omitempty"`
+	LeaseMessages   `cbor:"3,keyasint,omitempty"`
+	ShardMessages   `cbor:"4,keyasint,omitempty"`
+	HistoryMessages `cbor:"5,keyasint,omitempty"`
+	ForwardMessages `cbor:"6,keyasint,omitempty"`
 }
 
 // Encode appends the envelope's bytes to dst: the packed messages, and then the

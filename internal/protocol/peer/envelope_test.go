@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -33,29 +34,28 @@ func TestLargeAnswersGoInEnvelopesOfTheirOwn(t *testing.T) {
 func sample() *Envelope {
 	at := At{Shard: 3, Epoch: 2}
 	event := record.New(record.Event, "orders", record.Origin{Producer: 9, Sequence: 4, Floor: 2}, false, []byte("hello"))
-	return &Envelope{
-		From:          Sender{Cluster: 1, Node: 2, Boot: 3, Addr: "a:1"},
-		Heartbeat:     &Heartbeat{Sequence: 1, MapVersion: 5, Health: Health{Leads: true}},
-		Replicates:    []Replicate{{Run: record.Run{Shard: 3, Epoch: 2, First: 7, Records: []record.Record{event}}, Commit: 6, Poll: true}},
-		Acks:          []Ack{{At: at, Synced: 7, Gap: true, Tail: 8}},
-		ReadIndexes:   []ReadIndex{{At: at, Stamp: 11}},
-		ReadIndexAcks: []ReadIndexAck{{ReadIndex: ReadIndex{At: at, Stamp: 12}, Applied: 6, Saved: 4, Ready: true}},
-		Timers:        []Timers{{At: at, DelayedBy: "paused", Leases: []Timer{{Incarnation: 1, Left: -2, Silence: Silence{3, 4, 5, 6, true, true, true}}}, Usual: []Usual{{7, 8}}}},
-		Sealed:        []Sealed{{At: at, Held: record.Ranges{{From: 1, To: 8}}}},
-		Fetched:       []Fetched{{ID: 1, Page: record.Page{Entries: []record.Entry{{Epoch: 2, Offset: 7, Record: event}}, Next: 8}}},
-	}
+	e := &Envelope{From: Sender{Cluster: 1, Node: 2, Boot: 3, Addr: "a:1"}}
+	e.Heartbeat = &Heartbeat{Sequence: 1, MapVersion: 5, Health: Health{Leads: true}}
+	e.Replicates = []Replicate{{Run: record.Run{Shard: 3, Epoch: 2, First: 7, Records: []record.Record{event}}, Commit: 6, Poll: true}}
+	e.Acks = []Ack{{At: at, Synced: 7, Gap: true, Tail: 8}}
+	e.ReadIndexes = []ReadIndex{{At: at, Stamp: 11}}
+	e.ReadIndexAcks = []ReadIndexAck{{ReadIndex: ReadIndex{At: at, Stamp: 12}, Applied: 6, Saved: 4, Ready: true}}
+	e.Timers = []Timers{{At: at, DelayedBy: "paused", Leases: []Timer{{Incarnation: 1, Left: -2, Silence: Silence{3, 4, 5, 6, true, true, true}}}, Usual: []Usual{{7, 8}}}}
+	e.Sealed = []Sealed{{At: at, Held: record.Ranges{{From: 1, To: 8}}}}
+	e.Fetched = []Fetched{{ID: 1, Page: record.Page{Entries: []record.Entry{{Epoch: 2, Offset: 7, Record: event}}, Next: 8}}}
+	return e
 }
 
 func forwardingSample() *Envelope {
 	request, answer := &api.Request{Id: 1, To: "b:1", Ping: true}, &api.Response{Id: 1, Next: 2}
-	return &Envelope{From: sample().From, Batches: []Batch{{
+	return &Envelope{From: sample().From, ForwardMessages: ForwardMessages{Batches: []Batch{{
 		Lane: ForwardedReads, From: 1, To: 2, Number: 3, Received: 4, SentAt: 5, Messages: []Forwarded{
 			{Stream: 1, Request: request, Bytes: request.SizeVT(), Token: 2, Family: 3},
 			{Stream: 2, Answer: answer, Bytes: answer.SizeVT(), MadeAfter: 4},
 			{Stream: 3, Read: 5},
 			{Stream: 4, Close: true},
 		},
-	}, {Lane: ForwardedWrites, From: 6, To: 7, Reset: true}}}
+	}, {Lane: ForwardedWrites, From: 6, To: 7, Reset: true}}}}
 }
 
 func TestAnEnvelopeSurvivesEncoding(t *testing.T) {
@@ -64,6 +64,14 @@ func TestAnEnvelopeSurvivesEncoding(t *testing.T) {
 		if err != nil || !reflect.DeepEqual(got, e) {
 			t.Fatalf("got %+v, %v", got, err)
 		}
+	}
+}
+
+func TestMessagesOfALaterReleaseAreSkipped(t *testing.T) {
+	want := &Envelope{From: sample().From, ShardMessages: ShardMessages{Seals: []At{{Shard: 3, Epoch: 2}}}}
+	later := map[int]map[int]any{4: {2: want.Seals, 99: "a new message"}, 99: {1: "a new part"}}
+	if got, err := Decode(codec.Append(want.pack(nil), later)); err != nil || !reflect.DeepEqual(got, want) {
+		t.Fatalf("got %+v, %v", got, err)
 	}
 }
 
@@ -90,16 +98,30 @@ func FuzzDecode(f *testing.F) {
 // A struct that is encoded as an array can't gain a field within a version.
 func TestWhatOlderNodesOfThisVersionSendCanBeRead(t *testing.T) {
 	sent, err := hex.DecodeString(map[int]string{
-		8:  "01020303613a31000000000000a2183a818201f5189f818401028103f6",
-		9:  "01020303613a31000000000000a2183a818201f5189f818701028103f6f400f6",
-		10: "01020303613a31000000000000a2183a818201f5189f818401028103f6",
-		11: "01020303613a31000000000000a2183a818201f5189f818501028103f604",
-		12: "01020303613a31000000000000a2183a818201f5189f818501028103f604",
+		13: "01020303613a31000000000000a103a209818201f50a818501028103f604",
 	}[Version])
 	if err == nil {
 		_, err = Decode(sent)
 	}
 	if err != nil {
 		t.Errorf("a report of silent clients from a node of version %d: %v", Version, err)
+	}
+}
+
+func BenchmarkEncodeAndDecode(b *testing.B) {
+	whole := sample()
+	replication, heartbeat := &Envelope{From: whole.From}, &Envelope{From: whole.From}
+	replication.Replicates, replication.Acks, heartbeat.Heartbeat = whole.Replicates, whole.Acks, whole.Heartbeat
+	for name, e := range map[string]*Envelope{"replication": replication, "heartbeat": heartbeat} {
+		b.Run(name, func(b *testing.B) {
+			var encoded []byte
+			for b.Loop() {
+				encoded = e.Encode(encoded[:0])
+				if _, err := Decode(encoded); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(len(encoded)), "bytes")
+		})
 	}
 }

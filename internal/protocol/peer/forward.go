@@ -10,6 +10,11 @@ import (
 // forwardedOverhead is added to a forwarded message's size, so that small ones are bounded too.
 const forwardedOverhead = 256
 
+// ForwardMessages is the part of an envelope that carries clients' requests, and their answers.
+type ForwardMessages struct {
+	Batches []Batch `cbor:"-"`
+}
+
 // A Batch is what one end of a forwarding channel sends in one turn. See package forward.
 type Batch struct {
 	Lane Lane

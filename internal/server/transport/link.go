@@ -97,7 +97,7 @@ func (l *link) carried(e *peer.Envelope) *peer.Envelope {
 	case e.StatusRequest == nil:
 		return nil
 	}
-	return &peer.Envelope{From: e.From, StatusRequest: e.StatusRequest}
+	return &peer.Envelope{From: e.From, MetaMessages: peer.MetaMessages{StatusRequest: e.StatusRequest}}
 }
 
 // run connects whenever there is something to send, until the link is idle or

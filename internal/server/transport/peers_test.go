@@ -104,7 +104,7 @@ func (e *endpoint) Send(addr string, lane peer.Lane, envelope *peer.Envelope) {
 }
 
 func numbered(n uint64) *peer.Envelope {
-	return &peer.Envelope{From: peer.Sender{Node: 1, Boot: 1}, Heartbeat: &peer.Heartbeat{Sequence: n}}
+	return &peer.Envelope{From: peer.Sender{Node: 1, Boot: 1}, HealthMessages: peer.HealthMessages{Heartbeat: &peer.Heartbeat{Sequence: n}}}
 }
 
 func await[T any](t *testing.T, c <-chan T) T {

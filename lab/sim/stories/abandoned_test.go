@@ -109,7 +109,7 @@ func TestASaveThatWasDroppedOvertakesNobody(t *testing.T) {
 	closing := shardmap.Command{Closes: []shardmap.Close{{Epoch: epoch, End: tail, Replicas: open.Replicas}}}
 	follower := s.NodeOf(open.Replicas[1].Node)
 	sender := peer.Sender{Cluster: s.Map().Cluster, Node: follower.ID(), Boot: open.Replicas[1].Boot, Addr: follower.Addr}
-	s.Deliver(sim.Message{From: follower, To: s.Leader(), Lane: peer.Control, Envelope: &peer.Envelope{From: sender, Proposals: []peer.Proposal{{Command: closing}}}})
+	s.Deliver(sim.Message{From: follower, To: s.Leader(), Lane: peer.Control, Envelope: &peer.Envelope{From: sender, MetaMessages: peer.MetaMessages{Proposals: []peer.Proposal{{Command: closing}}}}})
 	s.untilClosed(epoch)
 	dropped.Release()
 	s.client.Write(&api.Write{Name: "reader", Cursor: []byte("kept")}).Must()

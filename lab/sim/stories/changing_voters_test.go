@@ -189,7 +189,7 @@ func TestASnapshotDoesNotOvertakeAChangeOfMembers(t *testing.T) {
 	leader, lagging, leaving := s.castVoters()
 	var late []sim.Message
 	withhold := func(m sim.Message) bool {
-		late = append(late, sim.Message{From: m.From, To: m.To, Envelope: &peer.Envelope{From: m.Envelope.From, Raft: m.Raft}})
+		late = append(late, sim.Message{From: m.From, To: m.To, Envelope: &peer.Envelope{From: m.Envelope.From, MetaMessages: peer.MetaMessages{Raft: m.Raft}}})
 		m.Raft = nil
 		return false
 	}

@@ -61,7 +61,7 @@ func (s *story) failOverInSteps() (byHeir, byOther int) {
 	s.expect(len(closes) >= steps, "no node closes more than %d epochs", len(closes))
 	for i := range steps {
 		proposal := peer.Proposal{Command: shardmap.Command{Closes: closes[i : i+1]}}
-		m.Envelope = &peer.Envelope{From: m.Envelope.From, Proposals: []peer.Proposal{proposal}}
+		m.Envelope = &peer.Envelope{From: m.Envelope.From, MetaMessages: peer.MetaMessages{Proposals: []peer.Proposal{proposal}}}
 		s.Deliver(m)
 		s.Run(4 * time.Millisecond)
 	}

@@ -96,7 +96,7 @@ func TestANodeDoesNotAskForMapsThatRaftIsBringing(t *testing.T) {
 	var sender peer.Sender
 	s.Drop(all(from(leader), to(distant), raft, func(m sim.Message) bool {
 		late := m
-		late.Envelope = &peer.Envelope{From: m.Envelope.From, Raft: m.Raft}
+		late.Envelope = &peer.Envelope{From: m.Envelope.From, MetaMessages: peer.MetaMessages{Raft: m.Raft}}
 		s.After(40*time.Millisecond, func() { s.Deliver(late) })
 		sender, m.Raft = m.Envelope.From, nil // The heartbeat in the same envelope is on time.
 		return false
@@ -105,7 +105,7 @@ func TestANodeDoesNotAskForMapsThatRaftIsBringing(t *testing.T) {
 	for range 20 {
 		s.Run(s.Between(200*time.Millisecond, 300*time.Millisecond))
 		nothing := []peer.Proposal{{}} // Even this makes a new version of the map.
-		s.Deliver(sim.Message{From: leader, To: leader, Envelope: &peer.Envelope{From: sender, Proposals: nothing}})
+		s.Deliver(sim.Message{From: leader, To: leader, Envelope: &peer.Envelope{From: sender, MetaMessages: peer.MetaMessages{Proposals: nothing}}})
 	}
 	atMost(s, "questions", len(*asks), 0)
 }

@@ -1,0 +1,102 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// HealthMessages is the part of an envelope for the failure detector, and for placement by load.
+type HealthMessages struct {
+	Heartbeat *Heartbeat  `cbor:"1,keyasint,omitempty"`
+	Pong      *Ping       `cbor:"2,keyasint,omitempty"`
+	Loads     *LoadReport `cbor:"3,keyasint,omitempty"`
+}
+
+// A Heartbeat goes to near members many times a second, and to the others seldom.
+type Heartbeat struct {
+	// Sequence orders one boot's heartbeats.
+	Sequence   uint64 `cbor:"1,keyasint"`
+	MapVersion uint64 `cbor:"2,keyasint"`
+	// Unheard is the members that the sender suspects.
+	Unheard []shardmap.NodeID `cbor:"3,keyasint,omitempty"`
+	Health  Health            `cbor:"4,keyasint"`
+	Echo    Echo              `cbor:"5,keyasint"`
+	// Stopped is the silent members that were told to stop, for a node that has started since.
+	Stopped []shardmap.NodeID `cbor:"56,keyasint,omitempty"`
+	// Far means that the sender can do with few heartbeats from the receiver.
+	Far bool `cbor:"6,keyasint,omitempty"`
+	// Slow is the partners whose work the sender finds slow.
+	Slow []Lateness `cbor:"7,keyasint,omitempty"`
+	Ping *Ping      `cbor:"8,keyasint,omitempty"`
+	// Syncing is how long the sender's syncs take, and Paused the longest that it has
+	// lately gone without running.
+	Syncing time.Duration `cbor:"9,keyasint,omitempty"`
+	Paused  time.Duration `cbor:"10,keyasint,omitempty"`
+	// Use is the share of its time that the sender's turns take.
+	Use float32 `cbor:"12,keyasint,omitempty"`
+	// DiskClock is the Clock of the sender's disk.
+	DiskClock time.Duration `cbor:"11,keyasint,omitempty"`
+	// DeadLanes is the lanes on which nothing comes from the receiver.
+	DeadLanes []Lane `cbor:"19,keyasint,omitempty"`
+}
+
+// Health is what a node says of itself in its heartbeats.
+type Health struct {
+	// Stuck means that a sync is long overdue.
+	Stuck   bool `cbor:"1,keyasint,omitempty"`
+	Full    bool `cbor:"2,keyasint,omitempty"`
+	Leaving bool `cbor:"3,keyasint,omitempty"`
+	// Term is the sender's Raft term, or 0 until it may take part in Raft.
+	Term uint64 `cbor:"4,keyasint,omitempty"`
+	// Leads means that the sender leads the epoch store and has a quorum.
+	Leads bool `cbor:"5,keyasint,omitempty"`
+	// Led means that the sender is linked to a node that Leads.
+	Led bool `cbor:"6,keyasint,omitempty"`
+	// Hops is how many links the sender's way to such a node has, at least 1, or 0 if it knows of none.
+	Hops int `cbor:"17,keyasint,omitempty"`
+	// Voting means that the sender has no leader, and its part in an election waits for a slow sync.
+	Voting bool `cbor:"7,keyasint,omitempty"`
+	// Busy and Overloaded are as in health.Load.
+	Busy       bool `cbor:"8,keyasint,omitempty"`
+	Overloaded bool `cbor:"9,keyasint,omitempty"`
+	// BeyondLimit is as in disk.Usage.
+	BeyondLimit bool `cbor:"83,keyasint,omitempty"`
+}
+
+// An Echo names the last heartbeat that the sender has had from the receiver. It
+// proves that the sender's boot was alive after that one was sent.
+type Echo struct {
+	_        struct{} `cbor:",toarray"`
+	Boot     shardmap.Boot
+	Sequence uint64
+}
+
+// A Ping comes back unchanged, as an envelope's Pong.
+type Ping struct {
+	_ struct{} `cbor:",toarray"`
+	// Stamp is the sender's clock, in this boot.
+	Boot  shardmap.Boot
+	Stamp time.Duration
+}
+
+// A Lateness is how long a slow node has lately taken over the sender's work.
+type Lateness struct {
+	_     struct{} `cbor:",toarray"`
+	Node  shardmap.NodeID
+	Delay time.Duration
+}
+
+// A LoadReport tells the epoch store's leader what a writer's shards have served in some time.
+type LoadReport struct {
+	Over   time.Duration `cbor:"1,keyasint"`
+	Shards []ShardLoad   `cbor:"2,keyasint"`
+}
+
+// A ShardLoad counts one shard's requests.
+type ShardLoad struct {
+	_        struct{} `cbor:",toarray"`
+	Shard    record.ShardID
+	Requests uint64
+}

@@ -1,0 +1,52 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/codec"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// HistoryMessages is the part of an envelope that reads and repairs stored records and checkpoints.
+type HistoryMessages struct {
+	Fetches []Fetch   `cbor:"1,keyasint,omitempty"`
+	Fetched []Fetched `cbor:"2,keyasint,omitempty"`
+	// HistoryAsks asks a home whether it has all that is retained before an epoch, and HistoryHeld returns it as a yes.
+	HistoryAsks []HistoryAsk `cbor:"3,keyasint,omitempty"`
+	HistoryHeld []HistoryAsk `cbor:"4,keyasint,omitempty"`
+}
+
+// A Fetch asks for records or, with Checkpoint, for a checkpoint of the query's
+// shard that is past the start of its range.
+type Fetch struct {
+	ID         uint64       `cbor:"1,keyasint"`
+	Query      record.Query `cbor:"2,keyasint"`
+	Checkpoint bool         `cbor:"3,keyasint,omitempty"`
+	// Beyond is where a search goes on if nothing in the query's range matches.
+	Beyond []record.Stretch `cbor:"72,keyasint,omitempty"`
+}
+
+// Fetched answers a Fetch.
+type Fetched struct {
+	ID         uint64      `cbor:"1,keyasint"`
+	Page       record.Page `cbor:"2,keyasint"`
+	Checkpoint codec.Blob  `cbor:"3,keyasint,omitempty"`
+	// Held and MapVersion let the asker judge a no.
+	Held       record.Ranges `cbor:"4,keyasint,omitempty"`
+	MapVersion uint64        `cbor:"5,keyasint"`
+	// Age is how long ago, at least, the page's last entry was first written. It is
+	// set only for a query with WholeWrites, which is what repair asks.
+	Age time.Duration `cbor:"30,keyasint,omitempty"`
+	// Query is that of the Fetch. A page or a checkpoint is of use even after its Fetch was given up.
+	Query record.Query `cbor:"46,keyasint"`
+	// Passed counts the stretches at the front of the Fetch's Beyond that have no match either.
+	Passed int `cbor:"72,keyasint,omitempty"`
+}
+
+// A HistoryAsk has the time at which it was asked, on the clock of the boot that asked.
+type HistoryAsk struct {
+	At    At
+	Boot  shardmap.Boot
+	Stamp time.Duration
+}

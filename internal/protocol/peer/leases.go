@@ -1,0 +1,93 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// LeaseMessages is the part of an envelope by which writers decide when leases run down.
+type LeaseMessages struct {
+	Timers       []Timers      `cbor:"-"`
+	ExpiryPauses []ExpiryPause `cbor:"1,keyasint,omitempty"`
+	// A RollCall is answered at once by Present. See node/rollcall.go.
+	RollCall bool `cbor:"2,keyasint,omitempty"`
+	Present  bool `cbor:"3,keyasint,omitempty"`
+	// Hears names members that the sender has just heard, and whose link with the receiver has failed.
+	Hears []shardmap.NodeID `cbor:"4,keyasint,omitempty"`
+	// Lost tells a node that has just started how long members have been out of reach.
+	// LostOrLater has those that the sender lost as it was cut off itself, so that they may have gone later.
+	Lost        []Lost `cbor:"5,keyasint,omitempty"`
+	LostOrLater []Lost `cbor:"6,keyasint,omitempty"`
+	// RenewalsStuck says that the sender has renewals for the receiver, and no way to forward them.
+	// StuckFor asks the receiver to say so to members that the sender can't reach.
+	RenewalsStuck bool              `cbor:"7,keyasint,omitempty"`
+	StuckFor      []shardmap.NodeID `cbor:"8,keyasint,omitempty"`
+	Crowds        []Crowd           `cbor:"9,keyasint,omitempty"`
+	Silent        []Silent          `cbor:"10,keyasint,omitempty"`
+}
+
+// Timers passes what is left of each lease from an epoch's writer to the next one's.
+type Timers struct {
+	At     At
+	Leases []Timer
+	// DelayedBy is the api.HoldReason for which these leases last didn't run down, if any.
+	DelayedBy string
+	Usual     []Usual
+}
+
+// A Timer is what is left of one lease.
+type Timer struct {
+	Incarnation uint64
+	Left        time.Duration
+	Silence     Silence
+}
+
+// A Usual is how many of a family's clients in the shard have just fallen silent, on average.
+type Usual struct{ Family, Thousandths uint64 }
+
+// A Silence is the time since a lease was last renewed, and how much of that it was
+// allowed as hold and as grace. The next writer goes on from these, so a handover
+// doesn't start the limits on them afresh.
+type Silence struct {
+	Length, Held, Graced time.Duration
+	// CutOff is how much of it the writers know that they may not have heard.
+	CutOff       time.Duration
+	NeverRenewed bool
+	// Guessed means that Length is only since an earlier writer began. InCrowd is as in registry/crowds.go.
+	Guessed, InCrowd bool
+}
+
+// An ExpiryPause tells a follower that the writer holds back expiry, and for which api.HoldReason.
+// It goes with the writer's probes and confirmations, so one of those without it ends it.
+type ExpiryPause struct {
+	At     At     `cbor:"1,keyasint"`
+	Reason string `cbor:"2,keyasint"`
+}
+
+// A Lost is a member that has had no way to the sender For so long, not even by a detour.
+type Lost struct {
+	_    struct{} `cbor:",toarray"`
+	Node shardmap.NodeID
+	For  time.Duration
+}
+
+// A Crowd says that many clients of a family of tokens are silent at the sender. See registry/crowds.go.
+type Crowd struct {
+	_      struct{} `cbor:",toarray"`
+	Family uint64
+	// Fresh means that they have only just fallen silent.
+	Fresh bool
+}
+
+// Silent names some of a family's clients that are silent at the sender. See registry/reports.go.
+type Silent struct {
+	_      struct{} `cbor:",toarray"`
+	Family uint64
+	// Usual is how many are fresh on average, in thousandths.
+	Usual uint64
+	// Those that are Fresh have only just fallen silent, and Stragglers did so in a crowd.
+	Fresh, Stragglers []uint64
+	// LongestTTL is the longest of theirs.
+	LongestTTL time.Duration
+}

@@ -1,0 +1,124 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// MetaMessages is the part of an envelope about the cluster's metadata: the epoch store's Raft
+// group, its members, and tokens.
+type MetaMessages struct {
+	StatusRequest *StatusRequest `cbor:"1,keyasint,omitempty"`
+	RaftStatus    *RaftStatus    `cbor:"2,keyasint,omitempty"`
+	Join          *Join          `cbor:"3,keyasint,omitempty"`
+	Raft          [][]byte       `cbor:"4,keyasint,omitempty"`
+	Proposals     []Proposal     `cbor:"5,keyasint,omitempty"`
+	// Map is for a writer that may have no way to ask for it.
+	Map []byte `cbor:"6,keyasint,omitempty"`
+	// Tokens comes with records and confirmations, for a node whose map may lack a revocation.
+	Tokens *LiveTokens `cbor:"7,keyasint,omitempty"`
+	// Thawing says that the sender has been paused, and takes no token yet.
+	Thawing bool `cbor:"8,keyasint,omitempty"`
+}
+
+// A StatusRequest wants a node's RaftStatus. It is sent to found or join a cluster, after
+// a restart, and to catch up with the map.
+type StatusRequest struct {
+	MapVersion uint64 `cbor:"1,keyasint"`
+	// Addr is where the question was sent, which may be another name for the node.
+	Addr string `cbor:"2,keyasint"`
+	// Farewell is set by a voter that is stopping, for the receiver to keep.
+	Farewell *Farewell `cbor:"65,keyasint,omitempty"`
+	// Fence is a Raft term that the receiver must move to and sync: see epochstore/check.go.
+	Fence uint64 `cbor:"3,keyasint,omitempty"`
+	// Survey asks which shards the receiver has whole, since an operator wants a member removed.
+	Survey bool `cbor:"4,keyasint,omitempty"`
+	// Thaw is when the sender's last pause ended, while it awaits answers from after that.
+	Thaw time.Duration `cbor:"5,keyasint,omitempty"`
+	// HeldFrom has an epoch for each shard, if the sender has seen the epoch store lost.
+	HeldFrom []record.Epoch `cbor:"6,keyasint,omitempty"`
+}
+
+// RaftStatus is a node's place in the epoch store.
+type RaftStatus struct {
+	// Asker is the boot that asked, which proves that this was said after it began.
+	Asker shardmap.Boot `cbor:"1,keyasint"`
+	// Stamp is the sender's clock, for a Join to quote.
+	Stamp time.Duration `cbor:"2,keyasint"`
+	// Zone and Founders are how the sender was started.
+	Zone     string   `cbor:"3,keyasint,omitempty"`
+	Founders []string `cbor:"4,keyasint,omitempty"`
+	// Term, LastTerm and LastIndex are the sender's synced Raft term and its last entry.
+	Term      uint64 `cbor:"5,keyasint,omitempty"`
+	LastTerm  uint64 `cbor:"6,keyasint,omitempty"`
+	LastIndex uint64 `cbor:"7,keyasint,omitempty"`
+	// Checked means that the sender is past the check that follows a restart.
+	Checked bool `cbor:"8,keyasint,omitempty"`
+	// Map is the sender's map, if that is newer than the asker's.
+	Map []byte `cbor:"9,keyasint,omitempty"`
+	// Asked is the StatusRequest's Addr.
+	Asked string `cbor:"10,keyasint,omitempty"`
+	// Promoting has the members that the sender's log makes voters, in entries
+	// that the sender doesn't know to be committed.
+	Promoting []shardmap.NodeID `cbor:"65,keyasint,omitempty"`
+	// Farewell is what the asker's previous boot left with the sender, if anything.
+	Farewell *Farewell `cbor:"66,keyasint,omitempty"`
+	// Ticket and HoldsFarewell answer a StatusRequest that had a farewell. The sender takes
+	// only one that quotes Ticket, and none at all if that is 0.
+	Ticket        uint64 `cbor:"67,keyasint,omitempty"`
+	HoldsFarewell bool   `cbor:"68,keyasint,omitempty"`
+	// Damaged means that the sender knows its disk to have lost something, so
+	// that an operator can't vouch for it.
+	Damaged bool `cbor:"69,keyasint,omitempty"`
+	// Blank means that the sender has lost its Raft log, and has yet to make up for it.
+	Blank bool `cbor:"16,keyasint,omitempty"`
+	// ExcusedAt is the version at which the sender rebuilt the store, if the asker was blank then.
+	ExcusedAt uint64 `cbor:"17,keyasint,omitempty"`
+	// SavedMap is the version of a map whose voters are those on the sender's disk.
+	SavedMap uint64 `cbor:"11,keyasint,omitempty"`
+	// WontFound means that the sender takes no part in founding a cluster.
+	WontFound bool `cbor:"12,keyasint,omitempty"`
+	// Surveyed answers a Survey, once the sender has the asker's map. WholeShards are
+	// then those that it is a home of, and lacks nothing of.
+	Surveyed    bool             `cbor:"13,keyasint,omitempty"`
+	WholeShards []record.ShardID `cbor:"14,keyasint,omitempty"`
+	// Thaw is the StatusRequest's.
+	Thaw time.Duration `cbor:"15,keyasint,omitempty"`
+	// Held has, for each epoch in the StatusRequest's HeldFrom, what the sender's disk holds of that shard from there on.
+	Held [][]record.Stretch `cbor:"18,keyasint,omitempty"`
+}
+
+// A Farewell is a voter's Raft term and last entry at the moment when it left Raft
+// to stop. Another voter keeps it for the next boot: see epochstore/farewell.go.
+type Farewell struct {
+	// Ticket quotes the keeper's RaftStatus.
+	Ticket    uint64 `cbor:"1,keyasint,omitempty"`
+	Term      uint64 `cbor:"2,keyasint"`
+	LastTerm  uint64 `cbor:"3,keyasint"`
+	LastIndex uint64 `cbor:"4,keyasint"`
+}
+
+// Join asks a member to add the sender. It quotes that member's boot and Stamp,
+// so that a late one from a dead node can't evict a live one at its address.
+type Join struct {
+	Zone  string        `cbor:"1,keyasint,omitempty"`
+	Boot  shardmap.Boot `cbor:"2,keyasint"`
+	Stamp time.Duration `cbor:"3,keyasint"`
+}
+
+// A Proposal is a command on its way to the epoch store's leader.
+type Proposal struct {
+	Command shardmap.Command `cbor:"1,keyasint"`
+	// Relays counts the times that it was sent to a node other than the leader, which keeps it from circling.
+	Relays int `cbor:"3,keyasint,omitempty"`
+}
+
+// LiveTokens says that every token up to Issued is revoked, but for Serials, which are in order.
+type LiveTokens struct {
+	// Floor is that of the sender's map.
+	Floor   uint64   `cbor:"1,keyasint,omitempty"`
+	Issued  uint64   `cbor:"2,keyasint"`
+	Serials []uint64 `cbor:"3,keyasint,omitempty"`
+}

@@ -1,0 +1,95 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// ShardMessages is the part of an envelope that replicates shards' open epochs, and changes epochs.
+type ShardMessages struct {
+	// An open epoch. Deposed tells a writer that its epoch is sealed, and no more.
+	Replicates    []Replicate    `cbor:"-"`
+	Acks          []Ack          `cbor:"-"`
+	ReadIndexes   []ReadIndex    `cbor:"-"`
+	ReadIndexAcks []ReadIndexAck `cbor:"-"`
+	Deposed       []At           `cbor:"1,keyasint,omitempty"`
+
+	// Changing the epoch.
+	Seals  []At     `cbor:"2,keyasint,omitempty"`
+	Sealed []Sealed `cbor:"3,keyasint,omitempty"`
+	Copies []Copy   `cbor:"4,keyasint,omitempty"`
+	Copied []Copy   `cbor:"5,keyasint,omitempty"`
+}
+
+// At names an epoch of a shard.
+type At struct {
+	_     struct{} `cbor:",toarray"`
+	Shard record.ShardID
+	Epoch record.Epoch
+}
+
+// Replicate carries a writer's records, and how far they are committed. One
+// without records still shows the follower whether it has missed any.
+type Replicate struct {
+	Run    record.Run
+	Commit record.Offset
+	// Poll wants an Ack even though there is nothing to sync.
+	Poll bool
+}
+
+// An Ack tells the writer how far an unsealed follower has synced.
+type Ack struct {
+	At     At
+	Synced record.Offset
+	// Gap says that the follower missed the records from Tail on.
+	Gap  bool
+	Tail record.Offset
+}
+
+// A ReadIndex from a writer asks whether an epoch is still unsealed. From a
+// follower, it asks how far the epoch is committed.
+type ReadIndex struct {
+	At At
+	// Stamp is the sender's clock when it sent the probe.
+	Stamp time.Duration
+}
+
+// A ReadIndexAck is a yes to a ReadIndex.
+type ReadIndexAck struct {
+	ReadIndex ReadIndex
+	// Applied and Saved are how far the sender's state and checkpoint have got.
+	Applied, Saved record.Offset
+	// Ready means that the sender could take over without catching up.
+	Ready bool
+	// ForkedIn is the epoch of the shard's fork in the sender's map. A follower whose
+	// map lacks that can't tell whether its state is the writer's.
+	ForkedIn record.Epoch
+}
+
+// Sealed answers a seal, once everything that the sender took before it is synced.
+type Sealed struct {
+	At At `cbor:"1,keyasint"`
+	// Tail is the first offset that the sender never took in this boot.
+	Tail record.Offset `cbor:"2,keyasint,omitempty"`
+	Held record.Ranges `cbor:"3,keyasint,omitempty"`
+	// Commit is an offset below which the sender knows all to be committed.
+	Commit record.Offset `cbor:"4,keyasint,omitempty"`
+	// Ready is as in ReadIndexAck.
+	Ready bool `cbor:"5,keyasint,omitempty"`
+	// Trusted means that an operator has vouched for the sender's disk.
+	Trusted bool `cbor:"6,keyasint,omitempty"`
+	// Damaged is as in RaftStatus, and LostRecords means that the sender's log of records was hit.
+	Damaged     bool `cbor:"65,keyasint,omitempty"`
+	LostRecords bool `cbor:"16,keyasint,omitempty"`
+	// Sure means that Commit is known not to be from a later epoch, which a rebuild has
+	// forgotten. Otherwise the records that this epoch has below it may have been dropped.
+	Sure bool `cbor:"66,keyasint,omitempty"`
+}
+
+// A Copy asks a node to get and sync a range of a sealed epoch. It comes back
+// unchanged as the answer.
+type Copy struct {
+	At    At           `cbor:"1,keyasint"`
+	Range record.Range `cbor:"2,keyasint"`
+}
