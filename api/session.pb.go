@@ -2203,9 +2203,17 @@ type NodeStatus struct {
 	// Whether a limit has chosen records to remove, as far as this node knows, that can still be read.
 	Trimming bool `protobuf:"varint,140,opt,name=trimming,proto3" json:"trimming,omitempty"`
 	// The time of day on this node's machine, or 0. It is only to check an operator's clock by.
-	UnixSeconds   int64 `protobuf:"varint,141,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnixSeconds int64 `protobuf:"varint,141,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	// Why this node's disk may lack history that its peers can give it, or empty if it doesn't.
+	// Until it is empty, /readyz fails.
+	Incomplete string `protobuf:"bytes,160,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// As in NodeSummary.
+	OldestCheckMs uint64 `protobuf:"varint,161,opt,name=oldest_check_ms,json=oldestCheckMs,proto3" json:"oldest_check_ms,omitempty"`
+	ScrubPeriodMs uint64 `protobuf:"varint,162,opt,name=scrub_period_ms,json=scrubPeriodMs,proto3" json:"scrub_period_ms,omitempty"`
+	// Whether the log is at --max-bytes, and events are refused so that no tenant's history is shortened.
+	RefusingAtLimit bool `protobuf:"varint,163,opt,name=refusing_at_limit,json=refusingAtLimit,proto3" json:"refusing_at_limit,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2460,6 +2468,34 @@ func (x *NodeStatus) GetUnixSeconds() int64 {
 		return x.UnixSeconds
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetIncomplete() string {
+	if x != nil {
+		return x.Incomplete
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetOldestCheckMs() uint64 {
+	if x != nil {
+		return x.OldestCheckMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetScrubPeriodMs() uint64 {
+	if x != nil {
+		return x.ScrubPeriodMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRefusingAtLimit() bool {
+	if x != nil {
+		return x.RefusingAtLimit
+	}
+	return false
 }
 
 type MemberStatus struct {
@@ -3053,7 +3089,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\x04R\x05start\"\xae\t\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\"\xce\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -3093,7 +3130,13 @@ const file_api_session_proto_rawDesc = "" +
 	"\x0erebuild_awaits\x18\x82\x01 \x03(\tR\rrebuildAwaits\x12\x17\n" +
 	"\x06advice\x18\x83\x01 \x03(\tR\x06advice\x12\x1b\n" +
 	"\btrimming\x18\x8c\x01 \x01(\bR\btrimming\x12\"\n" +
-	"\funix_seconds\x18\x8d\x01 \x01(\x03R\vunixSeconds\x1a;\n" +
+	"\funix_seconds\x18\x8d\x01 \x01(\x03R\vunixSeconds\x12\x1f\n" +
+	"\n" +
+	"incomplete\x18\xa0\x01 \x01(\tR\n" +
+	"incomplete\x12'\n" +
+	"\x0foldest_check_ms\x18\xa1\x01 \x01(\x04R\roldestCheckMs\x12'\n" +
+	"\x0fscrub_period_ms\x18\xa2\x01 \x01(\x04R\rscrubPeriodMs\x12+\n" +
+	"\x11refusing_at_limit\x18\xa3\x01 \x01(\bR\x0frefusingAtLimit\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa7\x02\n" +

@@ -2366,7 +2366,11 @@ type NodeSummary struct {
 	// Whether other nodes write its shards because of that fault.
 	Relieved bool `protobuf:"varint,18,opt,name=relieved,proto3" json:"relieved,omitempty"`
 	// After a fault, how much longer it must be well to write its shards again.
-	ProbationMs   uint64 `protobuf:"varint,19,opt,name=probation_ms,json=probationMs,proto3" json:"probation_ms,omitempty"`
+	ProbationMs uint64 `protobuf:"varint,19,opt,name=probation_ms,json=probationMs,proto3" json:"probation_ms,omitempty"`
+	// The longest that anything on its disk has gone since it was written or checked for
+	// damage, and how long it may go. Beyond that, the status has a problem.
+	OldestCheckMs uint64 `protobuf:"varint,160,opt,name=oldest_check_ms,json=oldestCheckMs,proto3" json:"oldest_check_ms,omitempty"`
+	ScrubPeriodMs uint64 `protobuf:"varint,161,opt,name=scrub_period_ms,json=scrubPeriodMs,proto3" json:"scrub_period_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2551,6 +2555,20 @@ func (x *NodeSummary) GetRelieved() bool {
 func (x *NodeSummary) GetProbationMs() uint64 {
 	if x != nil {
 		return x.ProbationMs
+	}
+	return 0
+}
+
+func (x *NodeSummary) GetOldestCheckMs() uint64 {
+	if x != nil {
+		return x.OldestCheckMs
+	}
+	return 0
+}
+
+func (x *NodeSummary) GetScrubPeriodMs() uint64 {
+	if x != nil {
+		return x.ScrubPeriodMs
 	}
 	return 0
 }
@@ -3150,7 +3168,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\tR\breplicas\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xef\x05\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xc1\x06\n" +
 	"\vNodeSummary\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x14\n" +
@@ -3175,7 +3193,9 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05fault\x18\x10 \x01(\tR\x05fault\x12\x19\n" +
 	"\bfault_ms\x18\x11 \x01(\x04R\afaultMs\x12\x1a\n" +
 	"\brelieved\x18\x12 \x01(\bR\brelieved\x12!\n" +
-	"\fprobation_ms\x18\x13 \x01(\x04R\vprobationMs\x1a;\n" +
+	"\fprobation_ms\x18\x13 \x01(\x04R\vprobationMs\x12'\n" +
+	"\x0foldest_check_ms\x18\xa0\x01 \x01(\x04R\roldestCheckMs\x12'\n" +
+	"\x0fscrub_period_ms\x18\xa1\x01 \x01(\x04R\rscrubPeriodMs\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x0f\n" +

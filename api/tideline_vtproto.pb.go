@@ -1955,6 +1955,20 @@ func (m *NodeSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ScrubPeriodMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScrubPeriodMs))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.OldestCheckMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestCheckMs))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.UnheardLeases != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnheardLeases))
 		i--
@@ -3382,6 +3396,12 @@ func (m *NodeSummary) SizeVT() (n int) {
 	}
 	if m.UnheardLeases != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnheardLeases))
+	}
+	if m.OldestCheckMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestCheckMs))
+	}
+	if m.ScrubPeriodMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ScrubPeriodMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8906,6 +8926,44 @@ func (m *NodeSummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnheardLeases |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestCheckMs", wireType)
+			}
+			m.OldestCheckMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestCheckMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScrubPeriodMs", wireType)
+			}
+			m.ScrubPeriodMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScrubPeriodMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15214,6 +15272,44 @@ func (m *NodeSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnheardLeases |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestCheckMs", wireType)
+			}
+			m.OldestCheckMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestCheckMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScrubPeriodMs", wireType)
+			}
+			m.ScrubPeriodMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScrubPeriodMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
