@@ -330,7 +330,7 @@ func (x Entry_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Entry_Kind.Descriptor instead.
 func (Entry_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{13, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // A Request sets exactly one of the fields from hello on.
@@ -976,6 +976,9 @@ type Scan struct {
 	MaxStalenessUs uint64 `protobuf:"varint,6,opt,name=max_staleness_us,json=maxStalenessUs,proto3" json:"max_staleness_us,omitempty"`
 	// Without this, unsure records count as part of the loss that follows them.
 	IncludeUnsure bool `protobuf:"varint,7,opt,name=include_unsure,json=includeUnsure,proto3" json:"include_unsure,omitempty"`
+	// The history that from is an offset of. If this one has not gone the same way that far,
+	// the answer is LOST. Unset is this one.
+	History       *uint64 `protobuf:"fixed64,200,opt,name=history,proto3,oneof" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1059,6 +1062,13 @@ func (x *Scan) GetIncludeUnsure() bool {
 	return false
 }
 
+func (x *Scan) GetHistory() uint64 {
+	if x != nil && x.History != nil {
+		return *x.History
+	}
+	return 0
+}
+
 // Subscribe is answered many times, each with code OK and next, the offset to
 // resume from once that answer is consumed. Any other code ends it. An answer
 // with neither entries nor restart is a progress mark, and has staleness_us. The
@@ -1072,7 +1082,9 @@ type Subscribe struct {
 	From *uint64 `protobuf:"varint,2,opt,name=from,proto3,oneof" json:"from,omitempty"`
 	// Bytes that the node may send before it waits for more, as counted by
 	// Entry.Cost. It may overdraw by one answer.
-	Credit        uint32 `protobuf:"varint,3,opt,name=credit,proto3" json:"credit,omitempty"`
+	Credit uint32 `protobuf:"varint,3,opt,name=credit,proto3" json:"credit,omitempty"`
+	// As in Scan, but the subscription then begins with a resync.
+	History       *uint64 `protobuf:"fixed64,200,opt,name=history,proto3,oneof" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1128,6 +1140,13 @@ func (x *Subscribe) GetCredit() uint32 {
 	return 0
 }
 
+func (x *Subscribe) GetHistory() uint64 {
+	if x != nil && x.History != nil {
+		return *x.History
+	}
+	return 0
+}
+
 // Admin sets exactly one field. Any node takes it, and shard is ignored. A
 // change is only proposed: ask again until status shows it.
 type Admin struct {
@@ -1152,8 +1171,13 @@ type Admin struct {
 	VouchForBoot uint64 `protobuf:"fixed64,65,opt,name=vouch_for_boot,json=vouchForBoot,proto3" json:"vouch_for_boot,omitempty"`
 	// Proposes to take or renew a hold on retention, or to release it. It is any number that
 	// the caller has drawn. The answer is RETRY until the node's map has the change.
-	Hold          uint64 `protobuf:"fixed64,8,opt,name=hold,proto3" json:"hold,omitempty"`
-	ReleaseHold   bool   `protobuf:"varint,9,opt,name=release_hold,json=releaseHold,proto3" json:"release_hold,omitempty"`
+	Hold        uint64 `protobuf:"fixed64,8,opt,name=hold,proto3" json:"hold,omitempty"`
+	ReleaseHold bool   `protobuf:"varint,9,opt,name=release_hold,json=releaseHold,proto3" json:"release_hold,omitempty"`
+	// Founds a cluster on empty nodes, of which the one that is asked must be one. The answer is
+	// RETRY until that is done, and CONFLICT if it can't be.
+	Found *Order `protobuf:"bytes,200,opt,name=found,proto3" json:"found,omitempty"`
+	// Goes on without the epoch store's quorum, as a new history. It is answered like found.
+	Recover       *Order `protobuf:"bytes,201,opt,name=recover,proto3" json:"recover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1265,6 +1289,94 @@ func (x *Admin) GetReleaseHold() bool {
 	return false
 }
 
+func (x *Admin) GetFound() *Order {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
+func (x *Admin) GetRecover() *Order {
+	if x != nil {
+		return x.Recover
+	}
+	return nil
+}
+
+// An Order is an operator's word to begin a cluster or a history. It names the boot of each node
+// that takes part, so a copy that arrives late, after any of them has restarted, does nothing.
+type Order struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, never 0. It becomes the id of the cluster or the history.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The founders, or every member that is not lost.
+	Nodes []*Order_Party `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// For recover: the addresses of the members whose disks are given up.
+	Lost []string `protobuf:"bytes,3,rep,name=lost,proto3" json:"lost,omitempty"`
+	// For recover: a number that all new offsets and incarnations must exceed, or 0.
+	Above         uint64 `protobuf:"varint,4,opt,name=above,proto3" json:"above,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Order) Reset() {
+	*x = Order{}
+	mi := &file_api_session_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Order) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Order) ProtoMessage() {}
+
+func (x *Order) ProtoReflect() protoreflect.Message {
+	mi := &file_api_session_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Order.ProtoReflect.Descriptor instead.
+func (*Order) Descriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Order) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Order) GetNodes() []*Order_Party {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Order) GetLost() []string {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+func (x *Order) GetAbove() uint64 {
+	if x != nil {
+		return x.Above
+	}
+	return 0
+}
+
 // Tokens is answered with the node's tokens. Any node takes it. A change is only
 // proposed: ask again until the answer shows it.
 type Tokens struct {
@@ -1280,7 +1392,7 @@ type Tokens struct {
 
 func (x *Tokens) Reset() {
 	*x = Tokens{}
-	mi := &file_api_session_proto_msgTypes[9]
+	mi := &file_api_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1404,7 @@ func (x *Tokens) String() string {
 func (*Tokens) ProtoMessage() {}
 
 func (x *Tokens) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[9]
+	mi := &file_api_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1417,7 @@ func (x *Tokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tokens.ProtoReflect.Descriptor instead.
 func (*Tokens) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{9}
+	return file_api_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Tokens) GetCreate() *Token {
@@ -1334,7 +1446,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_api_session_proto_msgTypes[10]
+	mi := &file_api_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1458,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[10]
+	mi := &file_api_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1471,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{10}
+	return file_api_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TokenList) GetIssued() uint64 {
@@ -1392,7 +1504,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_session_proto_msgTypes[11]
+	mi := &file_api_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1516,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[11]
+	mi := &file_api_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1529,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{11}
+	return file_api_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Token) GetSerial() uint64 {
@@ -1504,14 +1616,16 @@ type Response struct {
 	// With the answer to a ping that has a token_serial: the node knows that this token is revoked.
 	TokenRevoked bool `protobuf:"varint,93,opt,name=token_revoked,json=tokenRevoked,proto3" json:"token_revoked,omitempty"`
 	// With a scan's LOST: an operator has given those records up.
-	LossAccepted  bool `protobuf:"varint,95,opt,name=loss_accepted,json=lossAccepted,proto3" json:"loss_accepted,omitempty"`
+	LossAccepted bool `protobuf:"varint,95,opt,name=loss_accepted,json=lossAccepted,proto3" json:"loss_accepted,omitempty"`
+	// The history that this answer's offsets are of. A cluster's first is 0.
+	History       uint64 `protobuf:"fixed64,200,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_session_proto_msgTypes[12]
+	mi := &file_api_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1637,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[12]
+	mi := &file_api_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1650,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{12}
+	return file_api_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1714,6 +1828,13 @@ func (x *Response) GetLossAccepted() bool {
 	return false
 }
 
+func (x *Response) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Entry_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=tideline.v1.Entry_Kind" json:"kind,omitempty"`
@@ -1731,7 +1852,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1864,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1877,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{13}
+	return file_api_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Entry) GetKind() Entry_Kind {
@@ -1827,7 +1948,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1960,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1973,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{14}
+	return file_api_session_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Instance) GetService() string {
@@ -1955,7 +2076,7 @@ type Instances struct {
 
 func (x *Instances) Reset() {
 	*x = Instances{}
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2088,7 @@ func (x *Instances) String() string {
 func (*Instances) ProtoMessage() {}
 
 func (x *Instances) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2101,7 @@ func (x *Instances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instances.ProtoReflect.Descriptor instead.
 func (*Instances) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{15}
+	return file_api_session_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Instances) GetInstances() []*Instance {
@@ -2000,15 +2121,17 @@ type Routes struct {
 	ShardCount    uint32                 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	MaxEventBytes uint32                 `protobuf:"varint,4,opt,name=max_event_bytes,json=maxEventBytes,proto3" json:"max_event_bytes,omitempty"`
 	// Every member's address.
-	Nodes         []string `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Shards        []*Route `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
+	Nodes  []string `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Shards []*Route `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The histories that recoveries have begun, from the oldest to the node's own.
+	Histories     []*History `protobuf:"bytes,200,rep,name=histories,proto3" json:"histories,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2143,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2156,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{16}
+	return file_api_session_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Routes) GetCluster() uint64 {
@@ -2078,6 +2201,66 @@ func (x *Routes) GetShards() []*Route {
 	return nil
 }
 
+func (x *Routes) GetHistories() []*History {
+	if x != nil {
+		return x.Histories
+	}
+	return nil
+}
+
+type History struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The last version of the map that it has in common with the history before.
+	ForkedAt      uint64 `protobuf:"varint,2,opt,name=forked_at,json=forkedAt,proto3" json:"forked_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_api_session_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_api_session_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *History) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *History) GetForkedAt() uint64 {
+	if x != nil {
+		return x.ForkedAt
+	}
+	return 0
+}
+
 type Route struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2093,7 +2276,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2288,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2301,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{17}
+	return file_api_session_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -2204,6 +2387,10 @@ type NodeStatus struct {
 	Trimming bool `protobuf:"varint,140,opt,name=trimming,proto3" json:"trimming,omitempty"`
 	// The time of day on this node's machine, or 0. It is only to check an operator's clock by.
 	UnixSeconds int64 `protobuf:"varint,141,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	// As in Response.
+	History uint64 `protobuf:"fixed64,200,opt,name=history,proto3" json:"history,omitempty"`
+	// The node's --join.
+	Join []string `protobuf:"bytes,201,rep,name=join,proto3" json:"join,omitempty"`
 	// Why this node's disk may lack history that its peers can give it, or empty if it doesn't.
 	// Until it is empty, /readyz fails.
 	Incomplete string `protobuf:"bytes,160,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
@@ -2218,7 +2405,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2417,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2430,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{18}
+	return file_api_session_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -2470,6 +2657,20 @@ func (x *NodeStatus) GetUnixSeconds() int64 {
 	return 0
 }
 
+func (x *NodeStatus) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetJoin() []string {
+	if x != nil {
+		return x.Join
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetIncomplete() string {
 	if x != nil {
 		return x.Incomplete
@@ -2520,7 +2721,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2733,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2746,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{19}
+	return file_api_session_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MemberStatus) GetAddress() string {
@@ -2650,7 +2851,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2863,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2876,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{20}
+	return file_api_session_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -2755,7 +2956,7 @@ type SegmentStatus struct {
 
 func (x *SegmentStatus) Reset() {
 	*x = SegmentStatus{}
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2968,7 @@ func (x *SegmentStatus) String() string {
 func (*SegmentStatus) ProtoMessage() {}
 
 func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2981,7 @@ func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStatus.ProtoReflect.Descriptor instead.
 func (*SegmentStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{21}
+	return file_api_session_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SegmentStatus) GetEpoch() uint64 {
@@ -2829,7 +3030,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +3042,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +3055,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{22}
+	return file_api_session_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Loss) GetShard() uint32 {
@@ -2888,6 +3089,59 @@ func (x *Loss) GetEpochStore() bool {
 func (x *Loss) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+type Order_Party struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in NodeStatus.
+	Address       string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Boot          uint64 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Order_Party) Reset() {
+	*x = Order_Party{}
+	mi := &file_api_session_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Order_Party) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Order_Party) ProtoMessage() {}
+
+func (x *Order_Party) ProtoReflect() protoreflect.Message {
+	mi := &file_api_session_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Order_Party.ProtoReflect.Descriptor instead.
+func (*Order_Party) Descriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *Order_Party) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Order_Party) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
 	}
 	return 0
 }
@@ -2966,7 +3220,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06Lookup\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12(\n" +
 	"\x10max_staleness_us\x18\x02 \x01(\x04R\x0emaxStalenessUs\x12'\n" +
-	"\x0finclude_unheard\x18< \x01(\bR\x0eincludeUnheard\"\xf4\x01\n" +
+	"\x0finclude_unheard\x18< \x01(\bR\x0eincludeUnheard\"\xa0\x02\n" +
 	"\x04Scan\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
@@ -2974,14 +3228,20 @@ const file_api_session_proto_rawDesc = "" +
 	"\bbackward\x18\x04 \x01(\bR\bbackward\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12(\n" +
 	"\x10max_staleness_us\x18\x06 \x01(\x04R\x0emaxStalenessUs\x12%\n" +
-	"\x0einclude_unsure\x18\a \x01(\bR\rincludeUnsureB\a\n" +
+	"\x0einclude_unsure\x18\a \x01(\bR\rincludeUnsure\x12\x1e\n" +
+	"\ahistory\x18\xc8\x01 \x01(\x06H\x02R\ahistory\x88\x01\x01B\a\n" +
 	"\x05_fromB\x05\n" +
-	"\x03_to\"r\n" +
+	"\x03_toB\n" +
+	"\n" +
+	"\b_history\"\x9e\x01\n" +
 	"\tSubscribe\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x16\n" +
-	"\x06credit\x18\x03 \x01(\rR\x06creditB\a\n" +
-	"\x05_from\"\xd0\x02\n" +
+	"\x06credit\x18\x03 \x01(\rR\x06credit\x12\x1e\n" +
+	"\ahistory\x18\xc8\x01 \x01(\x06H\x01R\ahistory\x88\x01\x01B\a\n" +
+	"\x05_fromB\n" +
+	"\n" +
+	"\b_history\"\xaa\x03\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
@@ -2995,7 +3255,17 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06losses\x18\a \x03(\v2\x11.tideline.v1.LossR\x06losses\x12$\n" +
 	"\x0evouch_for_boot\x18A \x01(\x06R\fvouchForBoot\x12\x12\n" +
 	"\x04hold\x18\b \x01(\x06R\x04hold\x12!\n" +
-	"\frelease_hold\x18\t \x01(\bR\vreleaseHold\"L\n" +
+	"\frelease_hold\x18\t \x01(\bR\vreleaseHold\x12)\n" +
+	"\x05found\x18\xc8\x01 \x01(\v2\x12.tideline.v1.OrderR\x05found\x12-\n" +
+	"\arecover\x18\xc9\x01 \x01(\v2\x12.tideline.v1.OrderR\arecover\"\xa8\x01\n" +
+	"\x05Order\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x18.tideline.v1.Order.PartyR\x05nodes\x12\x12\n" +
+	"\x04lost\x18\x03 \x03(\tR\x04lost\x12\x14\n" +
+	"\x05above\x18\x04 \x01(\x04R\x05above\x1a5\n" +
+	"\x05Party\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04boot\x18\x02 \x01(\x06R\x04boot\"L\n" +
 	"\x06Tokens\x12*\n" +
 	"\x06create\x18\x01 \x01(\v2\x12.tideline.v1.TokenR\x06create\x12\x16\n" +
 	"\x06revoke\x18\x02 \x01(\x04R\x06revoke\"O\n" +
@@ -3008,7 +3278,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04read\x18\x04 \x03(\tR\x04read\x12\x14\n" +
 	"\x05write\x18\x05 \x03(\tR\x05write\x12\x14\n" +
-	"\x05admin\x18\x06 \x03(\tR\x05admin\"\x93\a\n" +
+	"\x05admin\x18\x06 \x03(\tR\x05admin\"\xae\a\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -3037,7 +3307,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\acut_off\x18Z \x01(\bR\x06cutOff\x12\x1a\n" +
 	"\barriving\x18[ \x01(\bR\barriving\x12#\n" +
 	"\rtoken_revoked\x18] \x01(\bR\ftokenRevoked\x12#\n" +
-	"\rloss_accepted\x18_ \x01(\bR\flossAccepted\x1a:\n" +
+	"\rloss_accepted\x18_ \x01(\bR\flossAccepted\x12\x19\n" +
+	"\ahistory\x18\xc8\x01 \x01(\x06R\ahistory\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\\\x10]\"\xf1\x01\n" +
@@ -3076,7 +3347,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\n" +
 	"_linger_ms\"@\n" +
 	"\tInstances\x123\n" +
-	"\tinstances\x18\x01 \x03(\v2\x15.tideline.v1.InstanceR\tinstances\"\xc7\x01\n" +
+	"\tinstances\x18\x01 \x03(\v2\x15.tideline.v1.InstanceR\tinstances\"\xfc\x01\n" +
 	"\x06Routes\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -3084,12 +3355,16 @@ const file_api_session_proto_rawDesc = "" +
 	"shardCount\x12&\n" +
 	"\x0fmax_event_bytes\x18\x04 \x01(\rR\rmaxEventBytes\x12\x14\n" +
 	"\x05nodes\x18\x05 \x03(\tR\x05nodes\x12*\n" +
-	"\x06shards\x18\x06 \x03(\v2\x12.tideline.v1.RouteR\x06shards\"e\n" +
+	"\x06shards\x18\x06 \x03(\v2\x12.tideline.v1.RouteR\x06shards\x123\n" +
+	"\thistories\x18\xc8\x01 \x03(\v2\x14.tideline.v1.HistoryR\thistories\"6\n" +
+	"\aHistory\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
+	"\tforked_at\x18\x02 \x01(\x04R\bforkedAt\"e\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\x04R\x05start\"\xce\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\"\xfe\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
@@ -3130,7 +3405,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\x0erebuild_awaits\x18\x82\x01 \x03(\tR\rrebuildAwaits\x12\x17\n" +
 	"\x06advice\x18\x83\x01 \x03(\tR\x06advice\x12\x1b\n" +
 	"\btrimming\x18\x8c\x01 \x01(\bR\btrimming\x12\"\n" +
-	"\funix_seconds\x18\x8d\x01 \x01(\x03R\vunixSeconds\x12\x1f\n" +
+	"\funix_seconds\x18\x8d\x01 \x01(\x03R\vunixSeconds\x12\x19\n" +
+	"\ahistory\x18\xc8\x01 \x01(\x06R\ahistory\x12\x13\n" +
+	"\x04join\x18\xc9\x01 \x03(\tR\x04join\x12\x1f\n" +
 	"\n" +
 	"incomplete\x18\xa0\x01 \x01(\tR\n" +
 	"incomplete\x12'\n" +
@@ -3218,7 +3495,7 @@ func file_api_session_proto_rawDescGZIP() []byte {
 }
 
 var file_api_session_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_session_proto_goTypes = []any{
 	(Code)(0),             // 0: tideline.v1.Code
 	(Restart)(0),          // 1: tideline.v1.Restart
@@ -3233,23 +3510,26 @@ var file_api_session_proto_goTypes = []any{
 	(*Scan)(nil),          // 10: tideline.v1.Scan
 	(*Subscribe)(nil),     // 11: tideline.v1.Subscribe
 	(*Admin)(nil),         // 12: tideline.v1.Admin
-	(*Tokens)(nil),        // 13: tideline.v1.Tokens
-	(*TokenList)(nil),     // 14: tideline.v1.TokenList
-	(*Token)(nil),         // 15: tideline.v1.Token
-	(*Response)(nil),      // 16: tideline.v1.Response
-	(*Entry)(nil),         // 17: tideline.v1.Entry
-	(*Instance)(nil),      // 18: tideline.v1.Instance
-	(*Instances)(nil),     // 19: tideline.v1.Instances
-	(*Routes)(nil),        // 20: tideline.v1.Routes
-	(*Route)(nil),         // 21: tideline.v1.Route
-	(*NodeStatus)(nil),    // 22: tideline.v1.NodeStatus
-	(*MemberStatus)(nil),  // 23: tideline.v1.MemberStatus
-	(*ShardStatus)(nil),   // 24: tideline.v1.ShardStatus
-	(*SegmentStatus)(nil), // 25: tideline.v1.SegmentStatus
-	(*Loss)(nil),          // 26: tideline.v1.Loss
-	nil,                   // 27: tideline.v1.Response.CursorsEntry
-	nil,                   // 28: tideline.v1.Instance.MetaEntry
-	nil,                   // 29: tideline.v1.NodeStatus.CountersEntry
+	(*Order)(nil),         // 13: tideline.v1.Order
+	(*Tokens)(nil),        // 14: tideline.v1.Tokens
+	(*TokenList)(nil),     // 15: tideline.v1.TokenList
+	(*Token)(nil),         // 16: tideline.v1.Token
+	(*Response)(nil),      // 17: tideline.v1.Response
+	(*Entry)(nil),         // 18: tideline.v1.Entry
+	(*Instance)(nil),      // 19: tideline.v1.Instance
+	(*Instances)(nil),     // 20: tideline.v1.Instances
+	(*Routes)(nil),        // 21: tideline.v1.Routes
+	(*History)(nil),       // 22: tideline.v1.History
+	(*Route)(nil),         // 23: tideline.v1.Route
+	(*NodeStatus)(nil),    // 24: tideline.v1.NodeStatus
+	(*MemberStatus)(nil),  // 25: tideline.v1.MemberStatus
+	(*ShardStatus)(nil),   // 26: tideline.v1.ShardStatus
+	(*SegmentStatus)(nil), // 27: tideline.v1.SegmentStatus
+	(*Loss)(nil),          // 28: tideline.v1.Loss
+	(*Order_Party)(nil),   // 29: tideline.v1.Order.Party
+	nil,                   // 30: tideline.v1.Response.CursorsEntry
+	nil,                   // 31: tideline.v1.Instance.MetaEntry
+	nil,                   // 32: tideline.v1.NodeStatus.CountersEntry
 }
 var file_api_session_proto_depIdxs = []int32{
 	5,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
@@ -3259,38 +3539,42 @@ var file_api_session_proto_depIdxs = []int32{
 	10, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
 	11, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
 	12, // 6: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
-	13, // 7: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
-	18, // 8: tideline.v1.Write.register:type_name -> tideline.v1.Instance
-	18, // 9: tideline.v1.Write.update:type_name -> tideline.v1.Instance
-	18, // 10: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
+	14, // 7: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
+	19, // 8: tideline.v1.Write.register:type_name -> tideline.v1.Instance
+	19, // 9: tideline.v1.Write.update:type_name -> tideline.v1.Instance
+	19, // 10: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
 	2,  // 11: tideline.v1.Filter.kind:type_name -> tideline.v1.Filter.Kind
 	8,  // 12: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
 	8,  // 13: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
 	8,  // 14: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
-	26, // 15: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
-	15, // 16: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
-	15, // 17: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
-	0,  // 18: tideline.v1.Response.code:type_name -> tideline.v1.Code
-	17, // 19: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
-	1,  // 20: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	27, // 21: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
-	20, // 22: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	22, // 23: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	14, // 24: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	3,  // 25: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	28, // 26: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	18, // 27: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	21, // 28: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	23, // 29: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	24, // 30: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	26, // 31: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	29, // 32: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	25, // 33: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	28, // 15: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
+	13, // 16: tideline.v1.Admin.found:type_name -> tideline.v1.Order
+	13, // 17: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
+	29, // 18: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
+	16, // 19: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
+	16, // 20: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
+	0,  // 21: tideline.v1.Response.code:type_name -> tideline.v1.Code
+	18, // 22: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
+	1,  // 23: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
+	30, // 24: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	21, // 25: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	24, // 26: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	15, // 27: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	3,  // 28: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	31, // 29: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	19, // 30: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	23, // 31: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	22, // 32: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	25, // 33: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	26, // 34: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	28, // 35: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	32, // 36: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	27, // 37: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }
@@ -3302,14 +3586,14 @@ func file_api_session_proto_init() {
 	file_api_session_proto_msgTypes[2].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[6].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[7].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_session_proto_rawDesc), len(file_api_session_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2035,7 +2035,9 @@ type StatusResponse struct {
 	// What is wrong, and what an operator can do about it. Empty when all is well.
 	Problems []string `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
 	// Empty unless the request asked for it.
-	ShardList     []*ShardSummary `protobuf:"bytes,9,rep,name=shard_list,json=shardList,proto3" json:"shard_list,omitempty"`
+	ShardList []*ShardSummary `protobuf:"bytes,9,rep,name=shard_list,json=shardList,proto3" json:"shard_list,omitempty"`
+	// The id of the history that `tideline recover` last began, in hexadecimal. Empty before that.
+	History       string `protobuf:"bytes,200,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2145,6 +2147,13 @@ func (x *StatusResponse) GetShardList() []*ShardSummary {
 		return x.ShardList
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
 }
 
 type ShardSummary struct {
@@ -3139,7 +3148,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x12LoadCursorResponse\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\x9c\x03\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xb7\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1f\n" +
@@ -3154,7 +3163,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05nodes\x18\a \x03(\v2\x18.tideline.v1.NodeSummaryR\x05nodes\x12\x1a\n" +
 	"\bproblems\x18\b \x03(\tR\bproblems\x128\n" +
 	"\n" +
-	"shard_list\x18\t \x03(\v2\x19.tideline.v1.ShardSummaryR\tshardList\"\xe6\x01\n" +
+	"shard_list\x18\t \x03(\v2\x19.tideline.v1.ShardSummaryR\tshardList\x12\x19\n" +
+	"\ahistory\x18\xc8\x01 \x01(\tR\ahistory\"\xe6\x01\n" +
 	"\fShardSummary\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x16\n" +
