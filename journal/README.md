@@ -15,6 +15,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 
 ## Decisions
 
+- [Amended promises](amended-promises.md)
 - [Backup: copy the events, not the disks](backup.md)
 - [Bounding a shard's state](bounding-a-shards-state.md)
 - [Budgets: what a caller can make a node hold](budgets.md)
@@ -36,6 +37,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Disks that fill, and runs that last](long-runs.md)
 - [Modelling a shard's recovery](modelling-recovery.md)
 - [Modelling the restart check](modelling-the-restart-check.md)
+- [One DNS name for each service](names-in-dns.md)
 - [Making old epochs cheap](old-epochs.md)
 - [Pacing writes in the client](pacing-writes.md)
 - [Pipelines and the pulse: a first-class way in for other languages](pipelines.md)

@@ -2,11 +2,11 @@
 // changed to ask the registry.
 //
 // A service's name is written backwards under the domain, with a dot for each
-// slash: payments/api is api.payments.tideline. It has an SRV record for each
+// slash: payments/api is api.payments.tideline (names.go). It has an SRV record for each
 // instance that is not draining, and an A or AAAA record for each address.
 //
 // DNS can't say that an answer is partial, or how stale it is. So an answer is
-// either the whole list, at most maxStaleness old, or SERVFAIL. DNS has no
+// either every endpoint that DNS can carry, at most maxStaleness old, or SERVFAIL. DNS has no
 // credentials either, so only the services under the configured prefixes are served.
 package nameserver
 

@@ -25,6 +25,15 @@ func (r registry) Discover(_ context.Context, request *api.DiscoverRequest, _ ..
 	if request.GetService() == "app/down" {
 		return nil, errors.New("the shard doesn't answer")
 	}
+	if prefix := request.GetPrefix(); prefix != "" {
+		var all []*api.Registration
+		for service := range r.services {
+			if strings.HasPrefix(service, prefix) {
+				all = append(all, &api.Registration{Service: service})
+			}
+		}
+		return &api.DiscoverResponse{Instances: all}, nil
+	}
 	return &api.DiscoverResponse{Instances: r.services[request.GetService()]}, nil
 }
 
@@ -35,14 +44,20 @@ func instances(n int) (list []*api.Registration) {
 	return list
 }
 
-func testZone() zone {
-	z := zone{domain: "tideline.", prefixes: []string{"app/"}}
+func testZone() *zone {
+	z := &zone{domain: "tideline.", prefixes: []string{"app/"}}
 	z.registry = registry{services: map[string][]*api.Registration{
 		"app/api": {
 			{Endpoint: "10.0.0.1:80"}, {Endpoint: "10.0.0.1:81"}, {Endpoint: "[::2]:82"}, {Endpoint: "10.0.0.3:80", Draining: true}, {},
 		},
-		"app/named":           {{Endpoint: "10.0.0.1:80"}, {Endpoint: "db.example:5432"}},
-		"app/odd":             {{Endpoint: "10.0.0.1:80"}, {Endpoint: "https://db.example/"}},
+		"app/named": {{Endpoint: "10.0.0.1:80"}, {Endpoint: "db.example:5432"}},
+		"app/odd": {
+			{Endpoint: "10.0.0.1:80"}, {Endpoint: "https://db.example/"}, {Endpoint: "10.0.0.2"}, {Endpoint: ":80"},
+			{Endpoint: "10.0.0.3 :80"}, {Endpoint: "0.0.0.0:80"}, {Endpoint: "[::]:80"}, {Endpoint: "10.0.0.4:http"},
+		},
+		"app/useless":         {{Endpoint: "https://db.example/"}, {Endpoint: "0.0.0.0:80"}},
+		"app/OrderService":    instances(1),
+		"app/api/_tcp/_db":    instances(2),
 		"app/v1.2":            instances(1),
 		"app/eu/shop":         instances(1),
 		"app/shop.eu":         instances(2),
@@ -74,20 +89,36 @@ func TestAnswers(t *testing.T) {
 		{"nobody.app.tideline.", dns.TypeA, "NOERROR "},
 		{"api.app.tideline.", dns.TypeTXT, "NOERROR "},
 
-		// A dot stands for a slash, or for itself.
-		{"v1.2.app.tideline.", dns.TypeA, "NOERROR 10.0.0.0"},
-		{"c.d.a.b.app.tideline.", dns.TypeA, "NOERROR 10.0.0.0"},
+		// Each name is one service's.
 		{"8.7.6.5.4.3.2.1.app.tideline.", dns.TypeA, "NOERROR 10.0.0.0"},
-		{"v1.3.app.tideline.", dns.TypeA, "NOERROR "},
-		{"shop.eu.app.tideline.", dns.TypeA, "SERVFAIL "},
+		{"shop.eu.app.tideline.", dns.TypeA, "NOERROR 10.0.0.0"},
+		{"tl--shop-2eeu.app.tideline.", dns.TypeA, "NOERROR 10.0.0.0, 10.0.0.1"},
 		{`shop\.eu.app.tideline.`, dns.TypeA, "NOERROR 10.0.0.0, 10.0.0.1"},
-		{strings.Repeat("a.", 100) + "app.tideline.", dns.TypeA, "SERVFAIL "},
+		{"tl--c-2ed.tl--a-2eb.app.tideline.", dns.TypeA, "NOERROR 10.0.0.0"},
+		{"TL---oRDer-service.app.tideline.", dns.TypeA, "NOERROR 10.0.0.0"},
+		{"_db.tl---5ftcp.api.app.tideline.", dns.TypeA, "NOERROR 10.0.0.0, 10.0.0.1"},
+		{"tl--api.app.tideline.", dns.TypeA, "REFUSED "},
+		{"tl--api-.app.tideline.", dns.TypeA, "REFUSED "},
+		{"eu/shop.app.tideline.", dns.TypeA, "REFUSED "},
+
+		// A name that may be meant for a live service gets neither its address nor an empty answer.
+		{"v1.2.app.tideline.", dns.TypeA, "SERVFAIL "},
+		{"c.d.a.b.app.tideline.", dns.TypeSRV, "SERVFAIL "},
+		{"OrderService.app.tideline.", dns.TypeA, "SERVFAIL "},
+		{"v1.3.app.tideline.", dns.TypeA, "NOERROR "},
+		{strings.Repeat("a.", 100) + "app.tideline.", dns.TypeA, "NOERROR "},
 		{strings.Repeat("a.", 100) + "tideline.", dns.TypeA, "REFUSED "},
 
-		// Never a short list.
+		// An odd endpoint hides no other.
+		{"named.app.tideline.", dns.TypeA, "NOERROR 10.0.0.1"},
+		{"odd.app.tideline.", dns.TypeSRV, "NOERROR 1 1 80 ip--0a000001.tideline."},
+		{"odd.app.tideline.", dns.TypeA, "NOERROR 10.0.0.1, 10.0.0.2, 10.0.0.4"},
+		{"odd.app.tideline.", dns.TypeAAAA, "NOERROR "},
+
+		// Never a short list, nor an empty one for a live service.
 		{"down.app.tideline.", dns.TypeA, "SERVFAIL "},
-		{"named.app.tideline.", dns.TypeA, "SERVFAIL "},
-		{"odd.app.tideline.", dns.TypeSRV, "SERVFAIL "},
+		{"useless.app.tideline.", dns.TypeA, "SERVFAIL "},
+		{"useless.app.tideline.", dns.TypeSRV, "SERVFAIL "},
 		{"huge.app.tideline.", dns.TypeA, "SERVFAIL "},
 
 		{"secret.tideline.", dns.TypeA, "REFUSED "},
@@ -116,7 +147,7 @@ func TestALargeAnswerComesOnlyOverTCP(t *testing.T) {
 }
 
 // exchange gives a packet to the zone as package dns does, and returns the reply's. It is nil if the packet makes no sense.
-func exchange(t *testing.T, z zone, packet []byte, overUDP bool) *dns.Msg {
+func exchange(t *testing.T, z *zone, packet []byte, overUDP bool) *dns.Msg {
 	query, reply := new(dns.Msg), new(dns.Msg)
 	if query.Unpack(packet) != nil {
 		return nil
@@ -149,7 +180,9 @@ func TestAHeaderWithoutItsQuestionIsRefused(t *testing.T) {
 func TestEveryNameInLowerCaseIsFound(t *testing.T) {
 	labels := []string{`a\046`, `a\`, `\.`, "café", strings.Repeat("@", 63)}
 	for b := byte('!'); b <= '~'; b++ {
-		labels = append(labels, strings.ToLower("a"+string(b)+"b"))
+		if b != '/' { // It ends a part of a service's name, so it is in no label.
+			labels = append(labels, strings.ToLower("a"+string(b)+"b"))
+		}
 	}
 	for _, label := range labels {
 		z := testZone()
@@ -158,6 +191,63 @@ func TestEveryNameInLowerCaseIsFound(t *testing.T) {
 			t.Errorf("app/%s has an instance, and the reply is %v", label, reply)
 		}
 	}
+}
+
+func TestAFailureSaysWhatToAskFor(t *testing.T) {
+	reply := testZone().reply(t.Context(), new(dns.Msg).SetQuestion("OrderService.app.tideline.", dns.TypeA).SetEdns0(1232, false), true)
+	if !strings.Contains(reply.String(), "For app/OrderService, ask for tl---order-service.app.tideline.") {
+		t.Errorf("the reply is %v", reply)
+	}
+}
+
+// A countingRegistry has no instances, and counts the listings of a prefix, which fail if it is told to.
+type countingRegistry struct {
+	api.TidelineClient
+	listings int
+	err      error
+}
+
+func (r *countingRegistry) Discover(_ context.Context, request *api.DiscoverRequest, _ ...grpc.CallOption) (*api.DiscoverResponse, error) {
+	if request.GetPrefix() == "" {
+		return &api.DiscoverResponse{}, nil
+	}
+	r.listings++
+	return &api.DiscoverResponse{}, r.err
+}
+
+func TestEmptyAnswersShareOneFreshListing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := new(countingRegistry)
+		z := zone{domain: "tideline.", prefixes: []string{"app/"}, registry: r}
+		code := func(i int) int {
+			return z.reply(t.Context(), new(dns.Msg).SetQuestion(fmt.Sprint("s", i, ".app.tideline."), dns.TypeA), true).Rcode
+		}
+		for i := range 100 {
+			if code(i) != dns.RcodeSuccess || r.listings != 1 {
+				t.Fatalf("query %d failed, or made listing %d", i, r.listings)
+			}
+		}
+		time.Sleep(maxStaleness + 1)
+		r.err = errors.New("a shard doesn't answer")
+		if code(0) != dns.RcodeServerFailure {
+			t.Error("a service was called empty on a stale listing")
+		}
+	})
+}
+
+// FuzzNames wants each service's name to survive a resolver's change of case, and to lead back to it alone.
+func FuzzNames(f *testing.F) {
+	for _, service := range []string{"a/b", "web/shop.eu", "A//b-c/", "tl--a", "a/_tcp/_b", "ip--0a000001", "é.É", "a-2e.b"} {
+		f.Add(service)
+	}
+	f.Fuzz(func(t *testing.T, service string) {
+		name := nameOf(service)
+		labels := strings.Split(name, ".")
+		_, isAddress := addressIn(labels)
+		if back, ok := serviceOf(labels); !ok || back != service || isAddress || strings.ContainsFunc(name, isCapital) || slices.ContainsFunc(labels, isProtocol) {
+			t.Errorf("%q is %q, which leads to %q", service, name, back)
+		}
+	})
 }
 
 func FuzzPackets(f *testing.F) {
@@ -193,7 +283,7 @@ func TestAnAnswerThatAgedOnItsWayIsNotGiven(t *testing.T) {
 	}
 }
 
-// A slowRegistry takes a second over its second answer. By then, the instance in its first has gone.
+// A slowRegistry takes a second over its second answer. By then, the service that was empty in its first has an instance.
 type slowRegistry struct {
 	api.TidelineClient
 	asked int
@@ -202,17 +292,17 @@ type slowRegistry struct {
 func (r *slowRegistry) Discover(context.Context, *api.DiscoverRequest, ...grpc.CallOption) (*api.DiscoverResponse, error) {
 	switch r.asked++; r.asked {
 	case 1:
-		return &api.DiscoverResponse{Instances: instances(1), StalenessMs: 500}, nil
+		return &api.DiscoverResponse{StalenessMs: 500}, nil
 	case 2:
 		time.Sleep(time.Second)
 	}
-	return &api.DiscoverResponse{}, nil
+	return &api.DiscoverResponse{Instances: instances(1)}, nil
 }
 
-func TestAnAnswerThatAgedWhileAnotherServiceWasLookedUpIsNotGiven(t *testing.T) {
+func TestAnAnswerThatAgedWhileLookalikesWereListedIsNotGiven(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		z := zone{domain: "tideline.", prefixes: []string{"app/"}, registry: new(slowRegistry)}
-		if reply := z.reply(t.Context(), new(dns.Msg).SetQuestion("a.b.app.tideline.", dns.TypeA), true); reply.Rcode != dns.RcodeSuccess || len(reply.Answer) > 0 {
+		if reply := z.reply(t.Context(), new(dns.Msg).SetQuestion("a.b.app.tideline.", dns.TypeA), true); len(reply.Answer) != 1 {
 			t.Errorf("got %v", reply)
 		}
 	})
