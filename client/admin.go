@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/input"
 )
 
 const (
@@ -215,7 +216,7 @@ func (c *Client) Vouch(ctx context.Context, node *api.NodeStatus) error {
 // propose asks one node after another for a change to the member at addr, until
 // made reports it of a current map. made gets nil if there is no such member.
 func (c *Client) propose(ctx context.Context, addr string, change *api.Admin, made func(*api.MemberStatus) bool) error {
-	if err := checkAddr(addr); err != nil {
+	if err := input.CheckAddr(addr); err != nil {
 		return invalid("%v", err)
 	}
 	deadline, err := c.begin(ctx)

@@ -81,7 +81,7 @@ func TestAddressesAreChecked(t *testing.T) {
 	if got := must(client.ParseAddrs("a:1, [::1]:2")); !slices.Equal(got, []string{"a:1", "[::1]:2"}) {
 		t.Errorf("got %q", got)
 	}
-	for _, bad := range []string{"", "a", ":1", "a:0", "a:http", "a:1,", "a\nb:1"} {
+	for _, bad := range []string{"", "a", ":1", "a:0", "a:http", "a:1,b", "a\nb:1"} {
 		if _, err := client.ParseAddrs(bad); err == nil {
 			t.Errorf("%q was accepted", bad)
 		}

@@ -5,15 +5,14 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
-	"strconv"
 	"strings"
 	"time"
 	"unicode"
 
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/input"
 )
 
 // Config says how to reach a cluster. Only Addrs is required.
@@ -74,14 +73,14 @@ func (c *Config) complete() error {
 		return errors.New("no address: give at least one node as HOST:PORT")
 	}
 	for _, addr := range c.Addrs {
-		if err := checkAddr(addr); err != nil {
+		if err := input.CheckAddr(addr); err != nil {
 			return err
 		}
 	}
 	if c.Timeout < 0 || c.MaxPendingBytes < 0 {
 		return errors.New("the timeout and the bound on pending bytes can't be negative")
 	}
-	if strings.ContainsFunc(c.Token, unicode.IsSpace) {
+	if c.Token = input.Trim(c.Token); strings.ContainsFunc(c.Token, unicode.IsSpace) {
 		return errors.New("the token has a space or a newline in it")
 	}
 	if c.Token != "" && c.TLS == nil {
@@ -98,26 +97,12 @@ func (c *Config) complete() error {
 	return nil
 }
 
-// ParseAddrs splits and validates a list such as "a:7400,b:7400".
+// ParseAddrs splits and validates a list such as "a:7400,b:7400". Spaces and line ends separate
+// addresses too. It refuses https://, since only Config.TLS turns TLS on.
 func ParseAddrs(list string) ([]string, error) {
-	var addrs []string
-	for addr := range strings.SplitSeq(list, ",") {
-		addr = strings.TrimSpace(addr)
-		if err := checkAddr(addr); err != nil {
-			return nil, err
-		}
-		addrs = append(addrs, addr)
+	addrs, secure, err := input.Addrs(list)
+	if secure {
+		return nil, errors.New("an address starts with https://: give HOST:PORT, and set Config.TLS")
 	}
-	return addrs, nil
-}
-
-func checkAddr(addr string) error {
-	host, port, err := net.SplitHostPort(addr)
-	if err != nil || host == "" || strings.ContainsFunc(host, unicode.IsSpace) {
-		return fmt.Errorf("address %q: use HOST:PORT", addr)
-	}
-	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
-		return fmt.Errorf("address %q: use a port from 1 to 65535", addr)
-	}
-	return nil
+	return addrs, err
 }

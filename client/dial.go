@@ -6,9 +6,9 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net"
-	"os"
 	"sync/atomic"
 
+	"github.com/harborline/tideline/internal/input"
 	"github.com/harborline/tideline/internal/socketio"
 )
 
@@ -17,7 +17,7 @@ import (
 func TrustFile(path string) (func() *tls.Config, error) {
 	var last atomic.Pointer[tls.Config]
 	load := func() error {
-		text, err := os.ReadFile(path)
+		text, err := input.ReadPEM(path)
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/input"
 	"github.com/harborline/tideline/lab/bench"
 	"github.com/harborline/tideline/lab/bench/faults"
 	"github.com/harborline/tideline/lab/bench/report"
@@ -53,7 +55,7 @@ workloads/README.md describes the files and the report.`,
 	// grpc checks the way in that other languages take. It is not the default, since Harborline's load
 	// costs more that way: 3.3 server cores against 2.2, at scale 0.02. Use it after a change to the
 	// gateway or to pipelines (journal/pipelines.md).
-	f.StringVar(&b.api, "api", "go", "how the clients reach the cluster: go for the Go client, or grpc for the public gRPC service")
+	f.StringVar(&b.api, "api", "go", "how the clients reach the cluster, `go|grpc`: by the Go client, or the public gRPC service")
 	f.StringVar(&b.addr, "addr", "", "use the running cluster at `HOST:PORT,...`")
 	b.credentials.add(cmd)
 	// Puts TLS and tokens under the load and the faults. Off, as it is for a node: turn it on to judge
@@ -86,11 +88,8 @@ workloads/README.md describes the files and the report.`,
 func (b *benchCommand) run(cmd *cobra.Command, args []string) (err error) {
 	c := b.config
 	c.Progress, c.NodeArgs = cmd.ErrOrStderr(), strings.Fields(b.nodeFlags)
-	if !(c.Scale > 0) || c.Workers < 0 {
-		return usagef("--scale and --workers must be positive")
-	}
-	if b.api != "go" && b.api != "grpc" {
-		return usagef("--api %q: use go or grpc", b.api)
+	if c.Scale == 0 {
+		return usagef("--scale must be positive")
 	}
 	c.GRPC = b.api == "grpc"
 	if c.GRPC && c.Followers {
@@ -106,6 +105,9 @@ func (b *benchCommand) run(cmd *cobra.Command, args []string) (err error) {
 		c.Credentials.CA = b.credentials.ca
 		if c.Credentials.Token, err = b.credentials.secret(); err != nil {
 			return err
+		}
+		if asksForTLS(cmd) && c.Credentials.CA == "" && c.Credentials.Token == "" {
+			return usagef("--addr has https://, so give --ca or a token")
 		}
 	}
 	if !cmd.Flags().Changed("verify-copies") {
@@ -123,11 +125,13 @@ func (b *benchCommand) run(cmd *cobra.Command, args []string) (err error) {
 
 func (b *benchCommand) runPart(cmd *cobra.Command, c bench.Config) (err error) {
 	c.Part = &bench.Part{Skew: b.skew}
-	share := &c.Part.Share
-	if _, err := fmt.Sscanf(b.part, "%d/%d", &share.Index, &share.Of); err != nil || share.Index < 1 || share.Index > share.Of {
+	before, after, _ := strings.Cut(b.part, "/")
+	index, badIndex := input.Count(before)
+	of, badOf := input.Count(after)
+	if badIndex != nil || badOf != nil || index < 1 || index > of || of > math.MaxInt32 {
 		return usagef("--part %q: write it like 1/4", b.part)
 	}
-	share.Index--
+	c.Part.Share.Index, c.Part.Share.Of = int(index)-1, int(of)
 	if c.Part.Start, err = time.Parse(time.RFC3339, b.start); err != nil {
 		return usagef("--start %q: write it like %s", b.start, time.Now().UTC().Add(time.Minute).Format(time.RFC3339))
 	}

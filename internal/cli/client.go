@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/input/flags"
 	"github.com/harborline/tideline/internal/server/guard"
 )
 
@@ -30,6 +31,7 @@ func (f *clientFlags) add(cmd *cobra.Command) {
 	// takes a node's key, which has every right: use a token for all else. Not measured
 	// (journal/tokens.md).
 	cmd.Flags().StringVar(&f.certs, "certs", "", "act with every right, by a node's certificates in `DIR`, instead of a token")
+	flags.Rivals(cmd, "token", "token-file", "certs")
 }
 
 // An invocation is what a client command works with.
@@ -43,18 +45,18 @@ type invocation struct {
 
 // clientCommand gives cmd the client flags, and makes it call run with a client.
 func clientCommand(cmd *cobra.Command, run func(context.Context, invocation) error) *cobra.Command {
-	var flags clientFlags
-	flags.add(cmd)
+	var f clientFlags
+	f.add(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		addrs, err := client.ParseAddrs(flags.addr)
+		addrs, err := client.ParseAddrs(f.addr)
 		if err != nil {
 			return usagef("--addr: %w", err)
 		}
-		if flags.timeout <= 0 {
+		if f.timeout <= 0 {
 			return usagef("--timeout must be positive, like 10s")
 		}
-		config := client.Config{Addrs: addrs, Timeout: flags.timeout}
-		if err := flags.apply(&config); err != nil {
+		config := client.Config{Addrs: addrs, Timeout: f.timeout}
+		if err := f.apply(cmd, &config); err != nil {
 			return err
 		}
 		c, err := client.New(config)
@@ -62,7 +64,7 @@ func clientCommand(cmd *cobra.Command, run func(context.Context, invocation) err
 			return err
 		}
 		defer c.Close()
-		return run(cmd.Context(), invocation{cmd, args, config, c, newOutput(cmd, flags.json)})
+		return run(cmd.Context(), invocation{cmd, args, config, c, newOutput(cmd, f.json)})
 	}
 	return cmd
 }
@@ -94,9 +96,9 @@ func advice(err error) string {
 func parseMeta(pairs []string) (map[string]string, error) {
 	meta := make(map[string]string, len(pairs))
 	for _, pair := range pairs {
-		key, value, ok := strings.Cut(pair, "=")
-		if !ok || key == "" {
-			return nil, usagef("--meta %q: use KEY=VALUE", pair)
+		key, value, _ := strings.Cut(pair, "=") // The flag has checked its form.
+		if old, repeated := meta[key]; repeated && old != value {
+			return nil, usagef("--meta gives %s two values, %q and %q: a key has one", key, old, value)
 		}
 		meta[key] = value
 	}

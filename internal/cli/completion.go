@@ -1,21 +1,20 @@
 package cli
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
-// flagChoices has the values of the flags that take only a few.
-var flagChoices = map[string][]string{
-	"log-level":  {"debug", "info", "warn", "error"},
-	"log-format": {"text", "json"},
-}
+	"github.com/harborline/tideline/internal/input/flags"
+)
 
 // completeArguments adds to the completion of commands and flag names, which cobra
 // gives by itself through `tideline completion SHELL`.
 func completeArguments(cmd *cobra.Command) {
-	for flag, choices := range flagChoices {
-		if cmd.Flags().Lookup(flag) != nil {
-			cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoFileComp)))
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		if choices := flags.Choices(f); choices != nil {
+			cobra.CheckErr(cmd.RegisterFlagCompletionFunc(f.Name, cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoFileComp)))
 		}
-	}
+	})
 	if cmd.Flags().Lookup("data") != nil {
 		cobra.CheckErr(cmd.MarkFlagDirname("data"))
 	}

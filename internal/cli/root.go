@@ -3,6 +3,9 @@
 // Results go to standard output, as text for people or, with --json, as one
 // object a line. Everything else goes to standard error. The exit code is 0 on
 // success, 1 on failure and 2 on bad usage.
+//
+// Flags and arguments are clean by the time that a command runs. Package flags reads
+// each by its type, or by the placeholder in its help, such as `PREFIX` or `FILE`.
 package cli
 
 import (
@@ -10,11 +13,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
+
+	"github.com/harborline/tideline/internal/input/flags"
 )
 
 // Run runs one command line and returns its exit code. Commands that go on until
@@ -52,14 +55,15 @@ func newRootCommand() *cobra.Command {
 		Long: `Tideline is a sharded event log with a leased service registry.
 
 A flag can also be set in the environment: --addr as TIDELINE_ADDR, --max-bytes
-as TIDELINE_MAX_BYTES, and so on.`,
+as TIDELINE_MAX_BYTES, and so on. A flag beats a variable. Durations are like
+500ms, 5min or 7d, and sizes like 64KB or 1.5GiB.`,
 		Example: `  tideline dev                        # a local cluster; leave it running
   tideline watch --stream orders      # in a second terminal
   tideline append orders 'order 17'   # in a third`,
 		Version:           version(),
 		SilenceErrors:     true,
 		SilenceUsage:      true,
-		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return flagsFromEnv(cmd) },
+		PersistentPreRunE: flags.Complete,
 	}
 	// Known here too, so that they may come before the command's name.
 	new(clientFlags).add(root)
@@ -77,6 +81,7 @@ as TIDELINE_MAX_BYTES, and so on.`,
 	group("Security", newCertsCommand(), newTokenCommand())
 	group("Backups", newBackupCommand(), newRestoreCommand())
 	root.AddCommand(newVersionCommand(), newBenchNodeCommand(), newBenchThrottleCommand(), newBenchWorkerCommand(), newSuperviseCommand())
+	flags.Govern(root)
 	completeArguments(root)
 	return root
 }
@@ -109,29 +114,5 @@ func arguments(least, most int) cobra.PositionalArgs {
 	}
 }
 
-const noEnv = "tideline-no-env"
-
-// withoutEnv keeps the environment away from flags that say what one command is
-// to do, where a forgotten variable would silently change that.
-func withoutEnv(cmd *cobra.Command, flags ...string) {
-	for _, name := range flags {
-		if err := cmd.Flags().SetAnnotation(name, noEnv, []string{}); err != nil {
-			panic(err)
-		}
-	}
-}
-
-// flagsFromEnv sets each flag that was not given from its TIDELINE_ variable.
-func flagsFromEnv(cmd *cobra.Command) (err error) {
-	cmd.Flags().VisitAll(func(f *pflag.Flag) {
-		name := "TIDELINE_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
-		value := os.Getenv(name)
-		if _, exempt := f.Annotations[noEnv]; exempt || f.Changed || value == "" {
-			return
-		}
-		if setErr := cmd.Flags().Set(f.Name, value); setErr != nil {
-			err = errors.Join(err, fmt.Errorf("%s: %w", name, setErr))
-		}
-	})
-	return err
-}
+// withoutEnv is flags.WithoutVariables.
+var withoutEnv = flags.WithoutVariables

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"math"
 	"os"
 	"os/signal"
 	"slices"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/input/flags"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/server"
@@ -24,8 +24,9 @@ import (
 type serveCommand struct {
 	config                  server.Config
 	join                    string
-	maxBytes, maxEventBytes byteSize
-	repairRate, tokenMemory byteSize
+	maxBytes, maxEventBytes flags.Size
+	tokenMemory             flags.Size
+	repairRate              flags.Rate
 	logLevel, logFormat     string
 }
 
@@ -102,7 +103,7 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	// Keeps a shard's copies in different zones, so that losing one zone takes only one. Empty, since
 	// a node can't know what fails with it: set it where racks or zones fail apart. Founders that all
 	// name the same zone found nothing. The gain wasn't measured (journal/bugs/wiped-founders.md).
-	f.StringVar(&c.Node.Zone, "zone", "", "the node's failure zone; a shard's copies go to different ones")
+	f.StringVar(&c.Node.Zone, "zone", "", "the node's failure `ZONE`; a shard's copies go to different ones")
 	f.IntVar(&c.Node.Shards, "shards", node.DefaultShards, "how many shards a new cluster has, for good")
 	f.DurationVar(&c.Node.Retention, "retention", timing.Retention, "how long a new cluster keeps events")
 	f.Var(&s.maxEventBytes, "max-event-bytes", "the largest event that a new cluster takes")
@@ -113,9 +114,9 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.Var(&s.maxBytes, "max-bytes", "shorten retention to keep this node's log under a size, like 500GiB (default: no limit)")
 	f.DurationVar(&c.Node.Tuning.Suspicion, "suspicion", 0, "the shortest silence after which a node's shards move; it grows by itself while nodes are late (default 60ms)")
 	f.DurationVar(&c.Node.Tuning.AwayAfter, "away-after", 0, "how long a node may be gone before its history is copied elsewhere, and the longest that expiry is held (default 5m)")
-	f.Var(&s.repairRate, "repair-rate", "the most that repair copies to this node each second, like 100MiB")
+	f.Var(&s.repairRate, "repair-rate", "the most that repair copies to this node, like 100MiB/s")
 	f.IntVar(&c.Limits.Connections, "max-connections", guard.DefaultLimits.Connections, "the most connections of one token")
-	s.tokenMemory = byteSize(guard.DefaultLimits.Bytes)
+	s.tokenMemory = flags.Size(guard.DefaultLimits.Bytes)
 	f.Var(&s.tokenMemory, "max-token-memory", "the most memory for one token's calls, watches, requests and answers; all tokens may have twice that")
 	// With --dns-prefix, lets programs that know only DNS find live instances. Off, since DNS takes no
 	// token: turn it on for such programs, and only for prefixes that anyone who reaches the port may
@@ -127,8 +128,8 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	// takes CPU: turn it on to look into a slow or large node. Not measured, and no journal entry
 	// covers it.
 	f.BoolVar(&c.Profiling, "pprof", false, "serve Go's profiles at /debug/pprof/, to admins")
-	f.StringVar(&s.logLevel, "log-level", "info", "debug, info, warn or error")
-	f.StringVar(&s.logFormat, "log-format", "text", "text or json")
+	f.StringVar(&s.logLevel, "log-level", "info", "the least that is logged: `debug|info|warn|error`")
+	f.StringVar(&s.logFormat, "log-format", "text", "the log's format: `text|json`")
 	for _, name := range []string{"data", "listen", "join"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
@@ -141,7 +142,7 @@ func (s *serveCommand) build(logTo io.Writer) (c server.Config, err error) {
 	c.MaxBytes = uint64(s.maxBytes)
 	c.Limits.Bytes = int(s.tokenMemory)
 	c.Node.MaxEventBytes = int(s.maxEventBytes)
-	c.Node.Tuning.RepairBytesPerSecond = int(s.repairRate)
+	c.Node.Tuning.RepairBytesPerSecond = int(s.repairRate.Size)
 	if c.Node.Join, err = client.ParseAddrs(s.join); err != nil {
 		return c, usagef("--join: %w", err)
 	}
@@ -165,9 +166,7 @@ func (s *serveCommand) build(logTo io.Writer) (c server.Config, err error) {
 	case (c.DNS.Listen == "") != (len(c.DNS.Prefixes) == 0):
 		return c, usagef("--dns-listen and --dns-prefix go together: DNS publishes only the prefixes that you name")
 	case slices.Contains(c.DNS.Prefixes, ""):
-		return c, usagef("--dns-prefix has an empty prefix, which would publish every service: look for a stray comma")
-	case c.Node.Tuning.Suspicion < 0 || c.Node.Tuning.AwayAfter < 0:
-		return c, usagef("--suspicion and --away-after must be positive")
+		return c, usagef("--dns-prefix '*' would publish every service: name the prefixes")
 	}
 	c.Log, err = s.logger(logTo)
 	return c, err
@@ -201,24 +200,3 @@ func (s *serveCommand) logger(w io.Writer) (*slog.Logger, error) {
 	}
 	return nil, usagef("--log-format must be text or json")
 }
-
-// byteSize is a flag like 4096, 64KB or 1.5GiB.
-type byteSize uint64
-
-func (b *byteSize) Set(text string) error {
-	n, err := humanize.ParseBytes(text)
-	if n > math.MaxInt64 {
-		return errors.New("it must be under 8EiB") // Any more would be a negative int.
-	}
-	*b = byteSize(n)
-	return err
-}
-
-func (b *byteSize) String() string {
-	if *b == 0 {
-		return "0"
-	}
-	return humanize.IBytes(uint64(*b))
-}
-
-func (*byteSize) Type() string { return "SIZE" }

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -51,14 +50,8 @@ PREFIX, which may be followed by '*'. By itself, '*' is every name.`,
   tideline token create billing --read orders/ --read billing/ --write billing/`,
 		Args: arguments(1, 1),
 	}, func(ctx context.Context, in invocation) error {
-		// An unset variable in a script must not grant every name.
-		if all := slices.Concat(rights.Read, rights.Write, rights.Admin); len(all) == 0 || slices.Contains(all, "") {
+		if len(rights.Read)+len(rights.Write)+len(rights.Admin) == 0 {
 			return usagef("give --read, --write or --admin a prefix, or '*' for every name")
-		}
-		for _, prefixes := range [][]string{rights.Read, rights.Write, rights.Admin} {
-			for i := range prefixes {
-				prefixes[i] = strings.TrimSuffix(prefixes[i], "*")
-			}
 		}
 		text, err := in.client.CreateToken(ctx, in.args[0], rights)
 		if err != nil {

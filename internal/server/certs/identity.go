@@ -8,11 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/harborline/tideline/internal/input"
 )
 
 const (
@@ -105,7 +106,7 @@ func (id *Identity) Follow(ctx context.Context, log *slog.Logger) {
 func (id *Identity) reload() (changed bool, err error) {
 	var files [3][]byte
 	for i, name := range [...]string{CAFile, CertFile, KeyFile} {
-		if files[i], err = os.ReadFile(filepath.Join(id.dir, name)); err != nil {
+		if files[i], err = input.ReadPEM(filepath.Join(id.dir, name)); err != nil {
 			return false, fmt.Errorf("%w: use a node's directory as `tideline certs` made it", err)
 		}
 	}

@@ -11,6 +11,7 @@
 package certs
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -25,6 +26,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/harborline/tideline/internal/input"
 )
 
 // The files of a node's directory, and CAKeyFile, which no node needs.
@@ -67,12 +70,13 @@ func OpenAuthority(dir string) (*Authority, error) {
 			return nil, err
 		}
 	}
-	pair, err := tls.LoadX509KeyPair(certPath, keyPath)
-	if err != nil {
+	trusted, certErr := input.ReadPEM(certPath)
+	key, keyErr := input.ReadPEM(keyPath)
+	pair, pairErr := tls.X509KeyPair(trusted, key)
+	if err := cmp.Or(certErr, keyErr, pairErr); err != nil {
 		return nil, fmt.Errorf("reading the authority in %s: %w", dir, err)
 	}
-	trusted, err := os.ReadFile(certPath)
-	return &Authority{pair, trusted}, err
+	return &Authority{pair, trusted}, nil
 }
 
 func missing(path string) bool {

@@ -6,10 +6,7 @@
 package workload
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -17,6 +14,9 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/harborline/tideline/internal/input"
+	"github.com/harborline/tideline/internal/input/jsonfile"
 )
 
 // A Workload is one file.
@@ -119,9 +119,9 @@ func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) error {
-	parsed, err := time.ParseDuration(string(text))
-	if err != nil || parsed < 0 {
-		return fmt.Errorf("duration %q: write it like \"500ms\" or \"10s\"", text)
+	parsed, err := input.Duration(string(text))
+	if err != nil {
+		return fmt.Errorf("duration %q: %w", text, err)
 	}
 	*d = Duration(parsed)
 	return nil
@@ -144,13 +144,8 @@ func Load(path string) (*Workload, error) {
 // Parse decodes and validates a workload.
 func Parse(data []byte) (*Workload, error) {
 	w := &Workload{Nodes: 3, Shards: 256, Machines: 1}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(w); err != nil {
+	if err := jsonfile.Decode(data, w); err != nil {
 		return nil, err
-	}
-	if decoder.More() {
-		return nil, errors.New("more text follows the workload's closing brace")
 	}
 	if err := w.validate(); err != nil {
 		return nil, err
