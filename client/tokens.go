@@ -45,12 +45,12 @@ func (c *Client) CreateToken(ctx context.Context, name string, rights Rights) (t
 			return slices.ContainsFunc(l.Tokens, func(t *api.Token) bool { return bytes.Equal(t.Hash, token.Hash) })
 		}
 		switch newest := newestList(lists); {
-		case !made(newest) && newest.Issued >= token.Serial:
+		case !made(newest) && newest.Issued >= uint64(token.Serial):
 			// This is the first try, or another token got that serial first.
 			if token.Serial != 0 && c.runsCluster(newest) {
 				skip = min(16*skip, access.MaxSkip)
 			}
-			token.Serial = newest.Issued + skip
+			token.Serial = access.TokenID(newest.Issued + skip)
 			text = access.Text(c.cluster.ID, token.Serial, rand.Text())
 			token.Hash = access.Hash(text)
 		case !slices.ContainsFunc(lists, func(l *api.TokenList) bool { return !made(l) }):
@@ -67,7 +67,7 @@ func (c *Client) CreateToken(ctx context.Context, name string, rights Rights) (t
 // runsCluster reports whether this client is an admin of the cluster, given the tokens that it may see.
 func (c *Client) runsCluster(l *api.TokenList) bool {
 	_, own := access.Parse(c.config.Token) // It has none if it shows a node's certificate.
-	return own == 0 || slices.ContainsFunc(l.Tokens, func(t *api.Token) bool { return t.Serial == own && slices.Contains(t.Admin, "") })
+	return own == 0 || slices.ContainsFunc(l.Tokens, func(t *api.Token) bool { return t.Serial == uint64(own) && slices.Contains(t.Admin, "") })
 }
 
 // RevokeToken ends a token, and its open watches and connections. It returns once
@@ -244,7 +244,7 @@ func (c *Client) changeTokens(ctx context.Context, next func([]*api.TokenList, [
 // presents reports whether this client's own token has that serial.
 func (c *Client) presents(serial uint64) bool {
 	_, own := access.Parse(c.config.Token)
-	return own != 0 && serial == own
+	return own != 0 && serial == uint64(own)
 }
 
 func unfinishedChange(cause error) error {

@@ -122,7 +122,7 @@ func (f *fuzzer) run(victim *client.Client, dnsAddr string) {
 	var running sync.WaitGroup
 	var recent atomic.Uint64
 	for i, step := range steps {
-		g := &generator{Rand: rand.New(rand.NewPCG(*fuzzSeed, uint64(i))), cluster: cluster, serial: serial, addrs: f.addrs, recent: &recent}
+		g := &generator{Rand: rand.New(rand.NewPCG(*fuzzSeed, uint64(i))), cluster: cluster, serial: uint64(serial), addrs: f.addrs, recent: &recent}
 		running.Go(func() {
 			for ctx.Err() == nil {
 				step(g)

@@ -59,7 +59,7 @@ func TestANameDoesNotNarrowAFilterThatIgnoresIt(t *testing.T) {
 
 func TestAdminsOfPrefixesLeaveRoomForOtherTokens(t *testing.T) {
 	var tokens Tokens
-	create := func(sponsor uint64) error {
+	create := func(sponsor Tenant) error {
 		serial := tokens.Issued + 1
 		next := Token{Serial: serial, Name: fmt.Sprint(serial), Hash: Hash(""), Rights: Rights{Read: []string{"a/"}}, Sponsor: sponsor}
 		err := tokens.CheckNext(next)
@@ -73,7 +73,7 @@ func TestAdminsOfPrefixesLeaveRoomForOtherTokens(t *testing.T) {
 	if err := create(2); err != nil {
 		t.Errorf("one tenant left no room for another: %v", err)
 	}
-	for sponsor := range uint64(20) {
+	for sponsor := range Tenant(20) {
 		for create(sponsor+1) == nil {
 		}
 	}

@@ -16,10 +16,10 @@ import (
 const (
 	// maxTokens keeps the map small: every node holds all of it.
 	maxTokens = 1024
-	// Admins of a prefix may make maxSponsored tokens between them, and one family
-	// maxFamily of those, so that the cluster's admins always have room for theirs.
+	// Admins of a prefix may make maxSponsored tokens between them, and one tenant
+	// maxPerTenant of those, so that the cluster's admins always have room for theirs.
 	maxSponsored = 768
-	maxFamily    = 128
+	maxPerTenant = 128
 
 	// MaxSkip is how far beyond the last serial an admin of the cluster may go. The
 	// others must take the next, so none of them can keep it from making a token.
@@ -40,30 +40,30 @@ var (
 //
 // The secret is 128 random bits, so one fast hash is enough to hide it.
 type Token struct {
-	Serial uint64 `cbor:"1,keyasint"`
-	Name   string `cbor:"2,keyasint"`
-	Hash   []byte `cbor:"3,keyasint"`
-	Rights Rights `cbor:"4,keyasint"`
-	// Sponsor is the Family of the prefix's admin that made the token, or 0 if one of
+	Serial TokenID `cbor:"1,keyasint"`
+	Name   string  `cbor:"2,keyasint"`
+	Hash   []byte  `cbor:"3,keyasint"`
+	Rights Rights  `cbor:"4,keyasint"`
+	// Sponsor is the Tenant of the prefix's admin that made the token, or 0 if one of
 	// the cluster's admins did. It stays the same when the maker is revoked.
-	Sponsor uint64 `cbor:"40,keyasint,omitempty"`
+	Sponsor Tenant `cbor:"40,keyasint,omitempty"`
 }
 
-// Family identifies the tokens that share one budget: a token that an admin of the
-// cluster made, and all that descend from it. So making tokens gains a tenant no room.
-func (t Token) Family() uint64 { return cmp.Or(t.Sponsor, t.Serial) }
+// Tenant returns whom the token is charged to.
+func (t Token) Tenant() Tenant { return cmp.Or(t.Sponsor, Tenant(t.Serial)) }
 
 // Text returns a token as its holder presents it.
-func Text(cluster, serial uint64, secret string) string {
+func Text(cluster uint64, serial TokenID, secret string) string {
 	return fmt.Sprintf("tl_%x_%d_%s", cluster, serial, secret)
 }
 
 // Parse returns what a token's text says of itself, or zeros.
-func Parse(text string) (cluster, serial uint64) {
+func Parse(text string) (cluster uint64, serial TokenID) {
 	parts := strings.SplitN(text, "_", 4)
 	if len(parts) == 4 {
 		cluster, _ = strconv.ParseUint(parts[1], 16, 64)
-		serial, _ = strconv.ParseUint(parts[2], 10, 64)
+		number, _ := strconv.ParseUint(parts[2], 10, 64)
+		serial = TokenID(number)
 	}
 	return cluster, serial
 }
@@ -83,15 +83,15 @@ func Hash(text string) []byte {
 // hear of from one that is gone.
 type Tokens struct {
 	// Issued is the last serial.
-	Issued uint64 `cbor:"1,keyasint,omitempty"`
+	Issued TokenID `cbor:"1,keyasint,omitempty"`
 	// Live is in order of serial.
 	Live []Token `cbor:"2,keyasint,omitempty"`
 }
 
 // A Change creates a token if its serial is above the last, or revokes one by serial.
 type Change struct {
-	Create *Token `cbor:"1,keyasint,omitempty"`
-	Revoke uint64 `cbor:"2,keyasint,omitempty"`
+	Create *Token  `cbor:"1,keyasint,omitempty"`
+	Revoke TokenID `cbor:"2,keyasint,omitempty"`
 }
 
 // Apply returns the tokens after a change.
@@ -106,8 +106,8 @@ func (t Tokens) Apply(c Change) Tokens {
 }
 
 // Find returns the live token with a serial, or nil.
-func (t Tokens) Find(serial uint64) *Token {
-	i, ok := slices.BinarySearchFunc(t.Live, serial, func(live Token, serial uint64) int { return cmp.Compare(live.Serial, serial) })
+func (t Tokens) Find(serial TokenID) *Token {
+	i, ok := slices.BinarySearchFunc(t.Live, serial, func(live Token, serial TokenID) int { return cmp.Compare(live.Serial, serial) })
 	if !ok {
 		return nil
 	}
@@ -136,8 +136,8 @@ func (t Tokens) checkRoom(next Token) error {
 	switch {
 	case len(t.Live) >= maxTokens:
 		return fmt.Errorf("the cluster has %d tokens, which is the limit: revoke one", maxTokens)
-	case next.Sponsor != 0 && siblings >= maxFamily:
-		return fmt.Errorf("this admin and those that share its budget have made %d tokens, which is the limit: revoke one", maxFamily)
+	case next.Sponsor != 0 && siblings >= maxPerTenant:
+		return fmt.Errorf("this admin and those that share its budget have made %d tokens, which is the limit: revoke one", maxPerTenant)
 	case next.Sponsor != 0 && sponsored >= maxSponsored:
 		return fmt.Errorf("admins of prefixes have made %d tokens, which is the limit: revoke one, or ask an admin of the cluster", maxSponsored)
 	case slices.ContainsFunc(t.Live, func(live Token) bool { return live.Name == next.Name }):
@@ -164,10 +164,10 @@ func (t Tokens) Verify(cluster uint64, text string) (*Token, error) {
 
 // FromWire is the inverse of Token.Wire.
 func FromWire(t *api.Token) Token {
-	return Token{Serial: t.Serial, Name: t.Name, Hash: t.Hash, Rights: Rights{Read: t.Read, Write: t.Write, Admin: t.Admin}}
+	return Token{Serial: TokenID(t.Serial), Name: t.Name, Hash: t.Hash, Rights: Rights{Read: t.Read, Write: t.Write, Admin: t.Admin}}
 }
 
 // Wire returns the token as a session carries it.
 func (t Token) Wire() *api.Token {
-	return &api.Token{Serial: t.Serial, Name: t.Name, Hash: t.Hash, Read: t.Rights.Read, Write: t.Rights.Write, Admin: t.Rights.Admin}
+	return &api.Token{Serial: uint64(t.Serial), Name: t.Name, Hash: t.Hash, Read: t.Rights.Read, Write: t.Rights.Write, Admin: t.Rights.Admin}
 }

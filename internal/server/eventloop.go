@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/protocol/fairshare"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/server/guard"
@@ -206,19 +206,19 @@ func (l *eventLoop) clientLag() time.Duration {
 }
 
 // renewalLag implements node.World. A caller that waits for a handshake may be any tenant's holder.
-func (l *eventLoop) renewalLag() (shared time.Duration, byFamily map[uint64]time.Duration) {
-	byFamily = map[uint64]time.Duration{}
+func (l *eventLoop) renewalLag() (shared time.Duration, byTenant map[access.Tenant]time.Duration) {
+	byTenant = map[access.Tenant]time.Duration{}
 	for payer, lag := range l.poller.RenewalLags() {
-		if payer == fairshare.NoToken {
+		if payer == access.NoTenant {
 			shared = lag
 		} else {
-			byFamily[familyOf(payer)] = lag
+			byTenant[tenantOf(payer)] = lag
 		}
 	}
-	for _, family := range l.inbox.turnedAway(now()) {
-		byFamily[family] = math.MaxInt64
+	for _, tenant := range l.inbox.turnedAway(now()) {
+		byTenant[tenant] = math.MaxInt64
 	}
-	return max(shared, l.inbox.renewalLag(now()), l.handshakeLag()), byFamily
+	return max(shared, l.inbox.renewalLag(now()), l.handshakeLag()), byTenant
 }
 
 // background implements node.World.

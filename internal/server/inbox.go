@@ -1,12 +1,15 @@
 package server
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -71,8 +74,8 @@ type input struct {
 	envelope *peer.Envelope
 	session  *session
 	request  *api.Request
-	// payer is whose share of the queue it takes. A peer's is fairshare.NoToken.
-	payer  uint64
+	// payer is whose share of the queue it takes. A peer's is access.NoTenant.
+	payer  access.Tenant
 	weight int
 	// surcharge counts towards a turn's limit as weight does, but takes no room in the queue.
 	surcharge int
@@ -80,11 +83,18 @@ type input struct {
 	queuedAt time.Duration
 }
 
-// payerOf returns the payer of a session's requests. It is never fairshare.NoToken, so
-// that even the clients of a node without tokens leave room for what peers forward.
-func payerOf(pass *guard.Pass) uint64 { return pass.Family + 1 }
+// anonymous pays for the requests of sessions that have no tenant. Were they charged to
+// access.NoTenant, they could fill a queue and leave no room for what peers forward.
+const anonymous access.Tenant = math.MaxUint64
 
-func familyOf(payer uint64) uint64 { return payer - 1 }
+func payerOf(pass *guard.Pass) access.Tenant { return cmp.Or(pass.Tenant, anonymous) }
+
+func tenantOf(payer access.Tenant) access.Tenant {
+	if payer == anonymous {
+		return access.NoTenant
+	}
+	return payer
+}
 
 // The inbox is the only way into the node's turns.
 type inbox struct {
@@ -100,13 +110,13 @@ type inbox struct {
 	// cancelling is charged for cancellations, in place of their class.
 	cancelling fairshare.Account
 	// lines has, by payer, the subscriptions that are charged to their class and not yet in its queue.
-	lines map[uint64]*line
-	// refusedAt has the families of tokens that have lately had a renewal turned away, and when.
-	refusedAt map[uint64]time.Duration
+	lines map[access.Tenant]*line
+	// refusedAt has the tenants of tokens that have lately had a renewal turned away, and when.
+	refusedAt map[access.Tenant]time.Duration
 }
 
 func newInbox(paced func() bool) *inbox {
-	return &inbox{ready: make(chan struct{}, 1), paced: paced, lines: map[uint64]*line{}, refusedAt: map[uint64]time.Duration{}}
+	return &inbox{ready: make(chan struct{}, 1), paced: paced, lines: map[access.Tenant]*line{}, refusedAt: map[access.Tenant]time.Duration{}}
 }
 
 // post queues a call. It never blocks.
@@ -162,7 +172,7 @@ func (b *inbox) roomFor(c class, in *input) (*fairshare.Account, int) {
 // noteRefusal notes whose renewals an input had. It needs b.mu.
 func (b *inbox) noteRefusal(in input) {
 	if in.request.GetRenew() != nil {
-		b.refusedAt[familyOf(in.payer)] = now()
+		b.refusedAt[tenantOf(in.payer)] = now()
 	}
 	if in.envelope == nil {
 		return
@@ -170,18 +180,18 @@ func (b *inbox) noteRefusal(in input) {
 	for _, batch := range in.envelope.Batches {
 		for _, m := range batch.Messages {
 			if m.Request.GetRenew() != nil {
-				b.refusedAt[m.Family] = now()
+				b.refusedAt[m.Tenant] = now()
 			}
 		}
 	}
 }
 
-// turnedAway returns the families that have lately had a renewal refused. It may be at
+// turnedAway returns the tenants that have lately had a renewal refused. It may be at
 // the back of any queue by now, so its wait has no bound.
-func (b *inbox) turnedAway(at time.Duration) []uint64 {
+func (b *inbox) turnedAway(at time.Duration) []access.Tenant {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	maps.DeleteFunc(b.refusedAt, func(_ uint64, refusedAt time.Duration) bool { return at-refusedAt >= timing.LongestLag })
+	maps.DeleteFunc(b.refusedAt, func(_ access.Tenant, refusedAt time.Duration) bool { return at-refusedAt >= timing.LongestLag })
 	return slices.Collect(maps.Keys(b.refusedAt))
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/peer"
 )
 
@@ -88,15 +89,15 @@ func TestRenewalsThatWaitCountAsLag(t *testing.T) {
 func TestARenewalThatIsTurnedAwayCountsForItsOwnFamilyOnly(t *testing.T) {
 	const direct, forwarded, pinger = 1, 2, 3
 	renewal, ping := &api.Request{Renew: &api.Renew{}}, &api.Request{Ping: true}
-	batch := peer.Batch{Messages: []peer.Forwarded{{Request: renewal, Family: forwarded}, {Request: ping, Family: pinger}}}
+	batch := peer.Batch{Messages: []peer.Forwarded{{Request: renewal, Tenant: forwarded}, {Request: ping, Tenant: pinger}}}
 	b, began := newInbox(unpaced), now()
 	for _, in := range []input{
-		{request: renewal, payer: direct + 1}, {request: ping, payer: pinger + 1}, {envelope: &peer.Envelope{ForwardMessages: peer.ForwardMessages{Batches: []peer.Batch{batch}}}},
+		{request: renewal, payer: direct}, {request: ping, payer: pinger}, {envelope: &peer.Envelope{ForwardMessages: peer.ForwardMessages{Batches: []peer.Batch{batch}}}},
 	} {
 		for b.offer(renewals, in, 1<<20) {
 		}
 	}
-	if got := slices.Sorted(slices.Values(b.turnedAway(began))); !slices.Equal(got, []uint64{direct, forwarded}) {
+	if got := slices.Sorted(slices.Values(b.turnedAway(began))); !slices.Equal(got, []access.Tenant{direct, forwarded}) {
 		t.Errorf("families %v are said to have been turned away", got)
 	}
 	if got := b.turnedAway(now() + time.Minute); len(got) > 0 {
@@ -105,20 +106,20 @@ func TestARenewalThatIsTurnedAwayCountsForItsOwnFamilyOnly(t *testing.T) {
 }
 
 func TestARenewalThatIsTurnedAwayIsLagWithoutBound(t *testing.T) {
-	const family = 1
+	const tenant = 1
 	l, err := newEventLoop(slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer l.poller.Close(0)
-	for l.inbox.offer(renewals, input{request: &api.Request{Renew: &api.Renew{}}, payer: family + 1}, 1<<20) {
+	for l.inbox.offer(renewals, input{request: &api.Request{Renew: &api.Renew{}}, payer: tenant + 1}, 1<<20) {
 	}
 	for len(l.inbox.take(nil)) > 0 {
 	}
 	for refused := range l.inbox.refusedAt {
 		l.inbox.refusedAt[refused] += time.Hour // The test may be held up for longer than a refusal counts.
 	}
-	if _, lags := l.renewalLag(); lags[family] < time.Hour || len(lags) != 1 {
+	if _, lags := l.renewalLag(); lags[tenant] < time.Hour || len(lags) != 1 {
 		t.Errorf("a renewal that was turned away gives lags of %v", lags)
 	}
 }
@@ -126,7 +127,7 @@ func TestARenewalThatIsTurnedAwayIsLagWithoutBound(t *testing.T) {
 func TestFloodsOfPingsLeaveRoomForAnotherCallersRenewals(t *testing.T) {
 	b := newInbox(unpaced)
 	ping, renewal := &api.Request{Ping: true}, &api.Request{Renew: &api.Renew{}}
-	flooders := []uint64{1, 2, 3}
+	flooders := []access.Tenant{1, 2, 3}
 	const holder = 4
 	for range 20 {
 		for _, flooder := range flooders {

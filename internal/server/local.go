@@ -72,7 +72,7 @@ func (s *localSession) handle(r *api.Request) {
 	if s.open == nil {
 		conn := localAnswers{s}
 		s.open = s.loop.node.Open(conn)
-		s.open.SetToken(s.pass.Serial, s.pass.Family)
+		s.open.SetToken(s.pass.Serial, s.pass.Tenant)
 		s.open.SetBudget(budgetIn(s.pass.Account, func() { s.end(errNoRoomForWatches) }))
 		s.open.PushRoutesAtOnce()
 	}

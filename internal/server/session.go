@@ -191,7 +191,7 @@ func (s *session) handle(r *api.Request) {
 func (s *session) opened() *node.Session {
 	if s.open == nil {
 		s.open = s.loop.node.Open(s)
-		s.open.SetToken(s.pass.Serial, s.pass.Family)
+		s.open.SetToken(s.pass.Serial, s.pass.Tenant)
 		budget := budgetIn(s.pass.Account, s.end)
 		budget.HasRoomForAnswer = s.pass.HasRoomForAnswer
 		s.open.SetBudget(budget)
@@ -208,6 +208,6 @@ func budgetIn(account *guard.Account, evict func()) node.Budget {
 }
 
 // forwardedBudget implements node.World.
-func (l *eventLoop) forwardedBudget(family uint64, evict func()) node.Budget {
-	return budgetIn(l.guard.AccountOf(family), func() { l.inbox.post(evict) })
+func (l *eventLoop) forwardedBudget(tenant access.Tenant, evict func()) node.Budget {
+	return budgetIn(l.guard.AccountOf(tenant), func() { l.inbox.post(evict) })
 }

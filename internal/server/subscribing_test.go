@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/server/guard"
@@ -13,7 +14,7 @@ import (
 
 var aSubscription, aCancellation = &api.Request{Subscribe: &api.Subscribe{}}, &api.Request{Cancel: true}
 
-func offerMany(t *testing.T, b *inbox, payer uint64, r *api.Request, count int) {
+func offerMany(t *testing.T, b *inbox, payer access.Tenant, r *api.Request, count int) {
 	t.Helper()
 	for range count {
 		if !b.offer(classOf(r), input{request: r, payer: payer}, weightOf(r, r.SizeVT())) {

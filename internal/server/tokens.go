@@ -31,10 +31,10 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 	if s.pass.RunsCluster() {
 		last = tokens.Issued + access.MaxSkip
 	}
-	if create := r.Tokens.Create; tokens.Issued < create.GetSerial() && create.GetSerial() <= last {
-		change.Create = new(access.FromWire(create))
+	if serial := access.TokenID(r.Tokens.Create.GetSerial()); tokens.Issued < serial && serial <= last {
+		change.Create = new(access.FromWire(r.Tokens.Create))
 		if !s.pass.RunsCluster() {
-			change.Create.Sponsor = s.pass.Family
+			change.Create.Sponsor = s.pass.Tenant
 		}
 		if err := change.Create.Rights.Check(); err != nil { // First, since this bounds the work of Manage.
 			return refuse(api.Code_INVALID, err)
@@ -49,7 +49,7 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 			return refuse(api.Code_RETRY, guard.ErrTooFast)
 		}
 	}
-	if token := tokens.Find(r.Tokens.Revoke); token != nil {
+	if token := tokens.Find(access.TokenID(r.Tokens.Revoke)); token != nil {
 		if err := s.pass.Manage(token.Rights); err != nil {
 			return refuse(api.Code_DENIED, err)
 		}
@@ -59,7 +59,7 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 		s.loop.node.ChangeTokens(change, s.pass.Serial)
 	}
 
-	list := &api.TokenList{Issued: tokens.Issued}
+	list := &api.TokenList{Issued: uint64(tokens.Issued)}
 	for _, token := range tokens.Live {
 		if s.pass.Manage(token.Rights) == nil {
 			list.Tokens = append(list.Tokens, token.Wire())

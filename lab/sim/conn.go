@@ -31,13 +31,13 @@ type Call struct {
 // Dial connects to a node and says hello. It doesn't wait.
 func (c *Cluster) Dial(n *Node) *Conn { return c.DialWithToken(n, 0, 0) }
 
-// DialWithToken is Dial for the holder of the token with this serial and family. No node checks it at the door.
-func (c *Cluster) DialWithToken(n *Node, serial, family uint64) *Conn {
+// DialWithToken is Dial for the holder of the token with this serial and tenant. No node checks it at the door.
+func (c *Cluster) DialWithToken(n *Node, serial access.TokenID, tenant access.Tenant) *Conn {
 	conn := &Conn{calls: map[uint64]*Call{}}
 	conn.link = c.connect(&link{
 		name:    "conn",
 		token:   serial,
-		family:  family,
+		tenant:  tenant,
 		blocked: func() bool { return conn.stalled },
 		broken:  func() { conn.Broken = true },
 		receive: func(r *api.Response) {

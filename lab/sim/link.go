@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/lab/sim/check"
 )
@@ -12,12 +13,13 @@ import (
 // A link is a client's connection to a node. Unlike the network between nodes it keeps
 // order and never repeats. When it is cut it stalls, and when its process is gone it breaks.
 type link struct {
-	cluster       *Cluster
-	name          string
-	token, family uint64 // Those of its token, or 0.
-	local         bool   // Whether it stands for a session in the node's own process.
-	machine       *Node
-	process       *process // That which accepted the connection.
+	cluster *Cluster
+	name    string
+	token   access.TokenID
+	tenant  access.Tenant
+	local   bool // Whether it stands for a session in the node's own process.
+	machine *Node
+	process *process // That which accepted the connection.
 
 	blocked func() bool // Whether the client's own network is cut.
 	receive func(*api.Response)
@@ -177,7 +179,7 @@ func (l *link) passable() bool {
 	}
 	if l.session == nil && !l.process.paused {
 		l.session = l.process.node.Open(l)
-		l.session.SetToken(l.token, l.family)
+		l.session.SetToken(l.token, l.tenant)
 		if l.local {
 			l.session.PushRoutesAtOnce()
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -78,10 +79,10 @@ func newProcess(n *Node) *process {
 		Log:   c.logger(n),
 		Count: func(branch string) { c.reach(n, branch) },
 
-		Budget:     func(uint64, func()) node.Budget { return node.Budget{Watches: &watches, Scans: &scans} },
+		Budget:     func(access.Tenant, func()) node.Budget { return node.Budget{Watches: &watches, Scans: &scans} },
 		ClientLag:  p.clientLag,
 		Inflow:     func(addr string, lane peer.Lane) peer.Inflow { return *p.inflow(c.nodeAt(addr), lane) },
-		RenewalLag: func() (time.Duration, map[uint64]time.Duration) { return p.clientLag(), nil },
+		RenewalLag: func() (time.Duration, map[access.Tenant]time.Duration) { return p.clientLag(), nil },
 		Background: p.background,
 		InTurns:    func() time.Duration { return n.Busy },
 		Applied:    c.checker.StoreApplied,

@@ -1,72 +1,74 @@
 // Package fairshare divides a limited amount, such as a shard's room for
-// registrations, among the tokens that use it. It is for what can't be taken back from
-// a token: replicated state, and requests that a queue has accepted.
+// registrations, among the tenants that use it. It is for what can't be taken back from
+// a tenant: replicated state, and requests that a queue has accepted.
 //
-// Tokens that an admin of a prefix makes are charged as that admin: the serial that
-// callers give here is that of access.Token.Family.
-//
-// There is one rule: a token may hold no more than it leaves free. So one token
+// There is one rule: a tenant may hold no more than it leaves free. So one tenant
 // gets at most half, a second at most half of the rest, and so on. Unlike fixed
-// quotas, this needs no settings and no count of the tokens, and a token that
+// quotas, this needs no settings and no count of the tenants, and a tenant that
 // needs little finds room unless many others have taken all that they can.
 package fairshare
 
-import "maps"
+import (
+	"maps"
 
-// NoToken stands for the callers of a cluster that has no tokens, and for the
-// nodes themselves. It may take everything.
-const NoToken = 0
+	"github.com/harborline/tideline/internal/access"
+)
 
-// An Account records how much each token holds, by the token's serial. The zero
-// Account is empty.
-type Account struct {
-	total   int
-	byToken map[uint64]int
+// An Account records how much each tenant holds. access.NoTenant may take everything.
+type Account = Shares[access.Tenant]
+
+// Shares is an Account for any kind of holder, such as producers. Holder 0 may take
+// everything. The zero Shares is empty.
+type Shares[Holder ~uint64] struct {
+	total    int
+	byHolder map[Holder]int
 }
 
-// Total returns how much all tokens hold together.
-func (a *Account) Total() int { return a.total }
+// Total returns how much all holders hold together.
+func (a *Shares[Holder]) Total() int { return a.total }
 
-// Add charges n to a token, whatever the limit. A negative n gives it back.
-func (a *Account) Add(token uint64, n int) {
+// Add charges n to a holder, whatever the limit. A negative n gives it back.
+func (a *Shares[Holder]) Add(holder Holder, n int) {
 	if n == 0 {
 		return
 	}
-	if a.byToken == nil {
-		a.byToken = map[uint64]int{}
+	if a.byHolder == nil {
+		a.byHolder = map[Holder]int{}
 	}
 	a.total += n
-	held := a.byToken[token] + n
+	held := a.byHolder[holder] + n
 	if held == 0 {
-		delete(a.byToken, token)
+		delete(a.byHolder, holder)
 	} else {
-		a.byToken[token] = held
+		a.byHolder[holder] = held
 	}
 }
 
-// Fits reports whether a token could hold n more within its share of limit.
-func (a *Account) Fits(token uint64, n, limit int) bool {
+// Fits reports whether a holder could hold n more within its share of limit.
+func (a *Shares[Holder]) Fits(holder Holder, n, limit int) bool {
 	free := limit - a.total - n
-	return free >= 0 && (token == NoToken || a.byToken[token]+n <= free)
+	return free >= 0 && (holder == 0 || a.byHolder[holder]+n <= free)
 }
 
-// Share returns how much a token holds, and the most that it could hold beside the others.
-func (a *Account) Share(token uint64, limit int) (held, most int) {
-	held = a.byToken[token]
-	if most = limit - (a.total - held); token != NoToken {
+// Share returns how much a holder holds, and the most that it could hold beside the others.
+func (a *Shares[Holder]) Share(holder Holder, limit int) (held, most int) {
+	held = a.byHolder[holder]
+	if most = limit - (a.total - held); holder != 0 {
 		most /= 2
 	}
 	return held, most
 }
 
-// Take charges n to a token, unless the token would then hold more than its share of limit.
-func (a *Account) Take(token uint64, n, limit int) bool {
-	if !a.Fits(token, n, limit) {
+// Take charges n to a holder, unless the holder would then hold more than its share of limit.
+func (a *Shares[Holder]) Take(holder Holder, n, limit int) bool {
+	if !a.Fits(holder, n, limit) {
 		return false
 	}
-	a.Add(token, n)
+	a.Add(holder, n)
 	return true
 }
 
 // Clone returns a copy that later changes don't affect.
-func (a *Account) Clone() *Account { return &Account{a.total, maps.Clone(a.byToken)} }
+func (a *Shares[Holder]) Clone() *Shares[Holder] {
+	return &Shares[Holder]{a.total, maps.Clone(a.byHolder)}
+}

@@ -1,22 +1,26 @@
 package fairshare
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/harborline/tideline/internal/access"
+)
 
 func TestEachTokenLeavesAsMuchAsItTakes(t *testing.T) {
 	const limit = 1000
 	var a Account
-	takeAll := func(token uint64) (taken int) {
-		for a.Take(token, 1, limit) {
+	takeAll := func(tenant access.Tenant) (taken int) {
+		for a.Take(tenant, 1, limit) {
 			taken++
 		}
 		return taken
 	}
 	for _, c := range []struct {
-		token uint64
-		want  int
-	}{{1, 500}, {2, 250}, {1, 0}, {3, 125}, {NoToken, 125}, {4, 0}} {
-		if got := takeAll(c.token); got != c.want {
-			t.Errorf("token %d took %d, want %d", c.token, got, c.want)
+		tenant access.Tenant
+		want   int
+	}{{1, 500}, {2, 250}, {1, 0}, {3, 125}, {access.NoTenant, 125}, {4, 0}} {
+		if got := takeAll(c.tenant); got != c.want {
+			t.Errorf("token %d took %d, want %d", c.tenant, got, c.want)
 		}
 	}
 	a.Add(1, -500)

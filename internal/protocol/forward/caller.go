@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
@@ -27,10 +28,11 @@ type Client interface {
 
 // A Caller is one client's session at a forwarder.
 type Caller struct {
-	channels      *Channels
-	client        Client
-	token, family uint64
-	streams       []*stream
+	channels *Channels
+	client   Client
+	token    access.TokenID
+	tenant   access.Tenant
+	streams  []*stream
 }
 
 // A stream is a caller's part of one channel. The target has a session for it.
@@ -63,15 +65,15 @@ type forwarderEnd struct {
 }
 
 // NewCaller returns a caller, given the serial and the family of its token.
-func (cs *Channels) NewCaller(client Client, token, family uint64) *Caller {
-	return &Caller{channels: cs, client: client, token: token, family: family}
+func (cs *Channels) NewCaller(client Client, token access.TokenID, tenant access.Tenant) *Caller {
+	return &Caller{channels: cs, client: client, token: token, tenant: tenant}
 }
 
 // Forward sends r to the member that it names, by way of the one at nextHop. done, unless it
 // is nil, is called when r has had its last answer, has been cancelled or has been turned away.
 func (c *Caller) Forward(r *api.Request, nextHop string, done func()) {
 	size := r.SizeVT()
-	m := peer.Forwarded{Request: r, Bytes: size, Token: c.token, Family: c.family}
+	m := peer.Forwarded{Request: r, Bytes: size, Token: c.token, Tenant: c.tenant}
 	if r.IsFlowControl() {
 		c.steer(m)
 		return
@@ -82,11 +84,11 @@ func (c *Caller) Forward(r *api.Request, nextHop string, done func()) {
 	switch {
 	case underWay || r.Id == 0:
 		c.refuse(r, done, api.Code_INVALID, "the request's id is 0, or in use")
-	case !s.end.unanswered.Fits(c.family, m.Weight(), maxUnansweredBytes),
-		!s.channel.queuedRequests.Fits(c.family, heldBy(&m), maxQueuedRequestBytes):
+	case !s.end.unanswered.Fits(c.tenant, m.Weight(), maxUnansweredBytes),
+		!s.channel.queuedRequests.Fits(c.tenant, heldBy(&m), maxQueuedRequestBytes):
 		c.refuse(r, done, api.Code_BUSY, "too many requests are waiting for "+r.To)
 	default:
-		s.end.unanswered.Add(c.family, m.Weight())
+		s.end.unanswered.Add(c.tenant, m.Weight())
 		s.pending[r.Id] = pending{m.Weight(), r.Subscribe != nil, done}
 		s.channel.send(m)
 	}
@@ -103,7 +105,7 @@ func (c *Caller) steer(m peer.Forwarded) {
 	s := c.streams[i]
 	m.Stream = s.id
 	switch {
-	case !s.channel.queuedRequests.Fits(m.Family, heldBy(&m), maxQueuedRequestBytes):
+	case !s.channel.queuedRequests.Fits(m.Tenant, heldBy(&m), maxQueuedRequestBytes):
 		s.abort("too many requests are waiting for " + r.To)
 	case r.Cancel:
 		s.channel.send(m)
@@ -172,7 +174,7 @@ func (s *stream) close() {
 	for _, id := range slices.Sorted(maps.Keys(s.pending)) {
 		s.finish(id)
 	}
-	s.channel.send(peer.Forwarded{Stream: s.id, Family: s.caller.family, Close: true})
+	s.channel.send(peer.Forwarded{Stream: s.id, Tenant: s.caller.tenant, Close: true})
 	s.unreported = 0
 	delete(s.end.streams, s.id)
 	s.caller.streams = slices.DeleteFunc(s.caller.streams, func(other *stream) bool { return other == s })
@@ -181,7 +183,7 @@ func (s *stream) close() {
 func (s *stream) finish(id uint64) {
 	p := s.pending[id]
 	delete(s.pending, id)
-	s.end.unanswered.Add(s.caller.family, -p.weight)
+	s.end.unanswered.Add(s.caller.tenant, -p.weight)
 	if p.done != nil {
 		p.done()
 	}
@@ -208,7 +210,7 @@ func (e *forwarderEnd) take(c *channel, m *peer.Forwarded) {
 		return
 	case p.subscription && r.Code == api.Code_OK:
 		if p.weight > 0 {
-			e.unanswered.Add(s.caller.family, -p.weight)
+			e.unanswered.Add(s.caller.tenant, -p.weight)
 			p.weight = 0
 			s.pending[r.Id] = p
 		}
@@ -245,7 +247,7 @@ func (s *stream) reportRead() bool {
 	if s.caller.client.Backlogged() {
 		return false
 	}
-	s.channel.send(peer.Forwarded{Stream: s.id, Family: s.caller.family, Read: s.unreported})
+	s.channel.send(peer.Forwarded{Stream: s.id, Tenant: s.caller.tenant, Read: s.unreported})
 	s.unreported = 0
 	return true
 }

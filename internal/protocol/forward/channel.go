@@ -78,7 +78,7 @@ func (c *channel) send(m peer.Forwarded) {
 func (c *channel) countQueued(m *peer.Forwarded, sign int) {
 	c.queued += sign * m.Weight()
 	if m.Request != nil {
-		c.queuedRequests.Add(m.Family, sign*heldBy(m))
+		c.queuedRequests.Add(m.Tenant, sign*heldBy(m))
 	}
 }
 

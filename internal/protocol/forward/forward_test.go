@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
@@ -18,7 +19,7 @@ import (
 type pair struct {
 	forwarder, target *Channels
 	// conns has the target's connections, by token.
-	conns map[uint64]watch.Conn
+	conns map[access.TokenID]watch.Conn
 }
 
 type idleSession struct{}
@@ -27,8 +28,8 @@ func (idleSession) Handle(*api.Request) {}
 func (idleSession) Close()              {}
 
 func newPair() *pair {
-	p := &pair{conns: map[uint64]watch.Conn{}}
-	accept := func(conn watch.Conn, token, _ uint64, _ func()) Session {
+	p := &pair{conns: map[access.TokenID]watch.Conn{}}
+	accept := func(conn watch.Conn, token access.TokenID, _ access.Tenant, _ func()) Session {
 		p.conns[token] = conn
 		return idleSession{}
 	}
@@ -68,9 +69,9 @@ type tenant struct {
 func (c *tenant) Send(r *api.Response) { c.answers = append(c.answers, r) }
 func (c *tenant) Backlogged() bool     { return false }
 
-func (p *pair) connect(token uint64) *tenant {
+func (p *pair) connect(token access.TokenID) *tenant {
 	c := new(tenant)
-	c.Caller = p.forwarder.NewCaller(c, token, token)
+	c.Caller = p.forwarder.NewCaller(c, token, access.Tenant(token))
 	return c
 }
 
@@ -169,7 +170,7 @@ func TestNewRequestsLeaveAThirdMemberThatIsNoLongerNeeded(t *testing.T) {
 
 	got := map[string][]uint64{}
 	for _, c := range p.forwarder.all {
-		for _, m := range c.queue.byFamily[1].messages {
+		for _, m := range c.queue.byTenant[1].messages {
 			got[c.addr] = append(got[c.addr], m.Request.GetId())
 		}
 	}
@@ -211,9 +212,9 @@ func TestTenantsShareAChannelByBytesAndNotByMessages(t *testing.T) {
 	for id := range uint64(30_000) {
 		small.ask(&api.Request{Id: 2 + id, Write: new(api.Write)})
 	}
-	sent := map[uint64]int{}
+	sent := map[access.Tenant]int{}
 	for _, m := range flush(p.forwarder)[0].Messages {
-		sent[m.Family] += m.Weight()
+		sent[m.Tenant] += m.Weight()
 	}
 	if min(sent[1], sent[2]) < windowBytes/4 {
 		t.Errorf("the tenants' parts of one window are %v", sent)

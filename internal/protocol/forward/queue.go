@@ -1,6 +1,9 @@
 package forward
 
-import "github.com/harborline/tideline/internal/protocol/peer"
+import (
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/peer"
+)
 
 // turnBytes is what a line may send in each turn. It saves up for a larger message, since turns of
 // one message each would leave a tenant of small requests a few in each window of another's large ones.
@@ -13,7 +16,7 @@ const turnBytes = 4 << 10
 type queue struct {
 	// turns has the lines that aren't empty, the next to be served first.
 	turns    []*line
-	byFamily map[uint64]*line
+	byTenant map[access.Tenant]*line
 }
 
 type line struct {
@@ -25,13 +28,13 @@ type line struct {
 func (q *queue) empty() bool { return len(q.turns) == 0 }
 
 func (q *queue) push(m peer.Forwarded) {
-	l := q.byFamily[m.Family]
+	l := q.byTenant[m.Tenant]
 	if l == nil {
-		if q.byFamily == nil {
-			q.byFamily = map[uint64]*line{}
+		if q.byTenant == nil {
+			q.byTenant = map[access.Tenant]*line{}
 		}
 		l = new(line)
-		q.turns, q.byFamily[m.Family] = append(q.turns, l), l
+		q.turns, q.byTenant[m.Tenant] = append(q.turns, l), l
 	}
 	l.messages = append(l.messages, m)
 }
@@ -49,7 +52,7 @@ func (q *queue) pop() peer.Forwarded {
 	l.messages[0], l.messages = peer.Forwarded{}, l.messages[1:]
 	if len(l.messages) == 0 {
 		q.turns = q.turns[1:]
-		delete(q.byFamily, m.Family)
+		delete(q.byTenant, m.Tenant)
 	}
 	return m
 }

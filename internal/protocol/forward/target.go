@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
@@ -27,7 +28,7 @@ type Session interface {
 
 // Accept opens a session for a forwarder's client, given the serial and the family of its token.
 // hangUp closes that session, and has the forwarder answer UNREACHABLE to whatever was under way.
-type Accept func(conn watch.Conn, token, family uint64, hangUp func()) Session
+type Accept func(conn watch.Conn, token access.TokenID, tenant access.Tenant, hangUp func()) Session
 
 // targetEnd is the end of a channel that accepted it.
 type targetEnd struct {
@@ -38,7 +39,7 @@ type targetEnd struct {
 // A remoteStream is the watch.Conn of a forwarder's client.
 type remoteStream struct {
 	id      uint64
-	family  uint64
+	tenant  access.Tenant
 	channel *channel
 	session Session
 	unread  int
@@ -47,8 +48,8 @@ type remoteStream struct {
 func (e *targetEnd) take(c *channel, m *peer.Forwarded) {
 	s := e.streams[m.Stream]
 	if s == nil && m.Request != nil {
-		s = &remoteStream{id: m.Stream, family: m.Family, channel: c}
-		s.session, e.streams[s.id] = e.accept(s, m.Token, m.Family, s.hangUp), s
+		s = &remoteStream{id: m.Stream, tenant: m.Tenant, channel: c}
+		s.session, e.streams[s.id] = e.accept(s, m.Token, m.Tenant, s.hangUp), s
 	}
 	switch {
 	case s == nil:
@@ -75,7 +76,7 @@ func (e *targetEnd) broken(*channel, string) {
 // on their way would otherwise open another session, whose answers nobody would take.
 func (s *remoteStream) hangUp() {
 	s.session.Close()
-	s.channel.send(peer.Forwarded{Stream: s.id, Family: s.family, Close: true})
+	s.channel.send(peer.Forwarded{Stream: s.id, Tenant: s.tenant, Close: true})
 }
 
 func (s *remoteStream) Send(r *api.Response) {
@@ -83,7 +84,7 @@ func (s *remoteStream) Send(r *api.Response) {
 	if isPage := r.End > 0; isPage && s.channel.queued > maxQueuedBytes/2 {
 		r = &api.Response{Id: r.Id, Code: api.Code_BUSY, Message: "too many answers are waiting for the node that forwards"}
 	}
-	m := peer.Forwarded{Stream: s.id, Family: s.family, Answer: r, Bytes: r.SizeVT(), MadeAfter: s.channel.peerClock}
+	m := peer.Forwarded{Stream: s.id, Tenant: s.tenant, Answer: r, Bytes: r.SizeVT(), MadeAfter: s.channel.peerClock}
 	s.unread += m.Weight()
 	s.channel.send(m)
 }

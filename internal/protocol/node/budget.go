@@ -43,7 +43,7 @@ func (s *Session) takeScan() bool { return s.hasRoomForAnswer() && s.budget.Scan
 func (s *Session) giveScan() { s.budget.Scans.Give(api.ScanBytes) }
 
 func (s *Session) hasRoomForSnapshot() bool {
-	return s.node.snapshotBytes[s.family] < snapshotBytesPerTurn && s.hasRoomForAnswer()
+	return s.node.snapshotBytes[s.tenant] < snapshotBytesPerTurn && s.hasRoomForAnswer()
 }
 
 // noteSnapshot counts an answer towards snapshotBytesPerTurn.
@@ -53,7 +53,7 @@ func (s *Session) noteSnapshot(r *api.Response) {
 		bytes += len(service)
 	}
 	if bytes > 0 {
-		s.node.snapshotBytes[s.family] += bytes
+		s.node.snapshotBytes[s.tenant] += bytes
 	}
 }
 

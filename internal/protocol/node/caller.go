@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/harborline/tideline/internal/protocol/fairshare"
+	"github.com/harborline/tideline/internal/access"
 )
 
 // SetToken gives the serial and the family of the session's token. Call it before
@@ -12,7 +12,9 @@ import (
 //
 // Producers are private to the token. Shares of limits are charged to the family, or
 // an admin of a prefix could multiply its share by making tokens.
-func (s *Session) SetToken(serial, family uint64) { s.token, s.family = serial, family }
+func (s *Session) SetToken(serial access.TokenID, tenant access.Tenant) {
+	s.token, s.tenant = serial, tenant
+}
 
 // A producerID is the id that a client chose, and the one that the log knows it by.
 type producerID struct{ chosen, scoped uint64 }
@@ -25,12 +27,12 @@ type producerID struct{ chosen, scoped uint64 }
 // work out an id that meets another token's. Every node must compute
 // the same hash for ever: otherwise a retry after a failover would be stored twice.
 func (s *Session) producer(chosen uint64) uint64 {
-	if s.token == fairshare.NoToken {
+	if s.token == access.NoToken {
 		return chosen
 	}
 	if s.lastProducer.chosen != chosen { // A session has one producer as a rule.
 		var input [16]byte
-		binary.LittleEndian.PutUint64(input[:8], s.token)
+		binary.LittleEndian.PutUint64(input[:8], uint64(s.token))
 		binary.LittleEndian.PutUint64(input[8:], chosen)
 		sum := sha256.Sum256(input[:])
 		s.lastProducer = producerID{chosen, max(binary.LittleEndian.Uint64(sum[:]), 1)}

@@ -105,7 +105,7 @@ type World struct {
 	ClientLag func() time.Duration
 	// RenewalLag returns that for renewals: what all clients share, and what only some families of
 	// tokens suffer, because they send more than their share. One that was turned away waits for ever.
-	RenewalLag func() (shared time.Duration, byFamily map[uint64]time.Duration)
+	RenewalLag func() (shared time.Duration, byTenant map[access.Tenant]time.Duration)
 	// InTurns returns the total time that the node's turns have taken.
 	InTurns func() time.Duration
 	// Background runs work outside any turn, and then done in one. It is for computing that
@@ -123,7 +123,7 @@ type World struct {
 	Tokens func(cluster uint64, tokens access.Tokens)
 	// Budget, if set, returns a budget for a session that another node forwards, drawn from that of
 	// its token's family. It calls evict, in a turn, if another token needs the room.
-	Budget func(family uint64, evict func()) Budget
+	Budget func(tenant access.Tenant, evict func()) Budget
 	// Forwarded, if set, is called for each such session. What it returns is told
 	// of each request that the session takes, and of each answer as it is made.
 	Forwarded func() (asked func(*api.Request), answered func(*api.Response))

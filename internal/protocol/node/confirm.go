@@ -16,15 +16,15 @@ const (
 func (s *shard) confirm(session *Session, bytes int, done func(ok bool)) {
 	account := &s.node.confirming
 	bytes += confirmingOverhead
-	if s.confirming >= confirmingReserve && !account.Fits(session.family, bytes, maxConfirmingBytes) {
+	if s.confirming >= confirmingReserve && !account.Fits(session.tenant, bytes, maxConfirmingBytes) {
 		done(false)
 		return
 	}
 	s.confirming++
-	account.Add(session.family, bytes)
+	account.Add(session.tenant, bytes)
 	s.AwaitReadIndex(func(ok bool) {
 		s.confirming--
-		account.Add(session.family, -bytes)
+		account.Add(session.tenant, -bytes)
 		done(ok)
 	})
 }

@@ -49,7 +49,7 @@ func (s *Session) whenUncongested(r *api.Request, answer func()) {
 		return
 	}
 	n, read := s.node, waitingRead{answer, r.SizeVT() + waitingReadOverhead}
-	admitted := len(s.waiting) < maxWaitingReads && n.waitingReads.Take(s.family, read.bytes, maxWaitingReadBytes)
+	admitted := len(s.waiting) < maxWaitingReads && n.waitingReads.Take(s.tenant, read.bytes, maxWaitingReadBytes)
 	if !admitted {
 		s.fail(r, api.Code_BUSY, "too many answers are waiting for this connection")
 		return
@@ -65,7 +65,7 @@ func (s *Session) whenUncongested(r *api.Request, answer func()) {
 func (s *Session) nextWaiting() waitingRead {
 	read := s.waiting[0]
 	s.waiting[0], s.waiting = waitingRead{}, s.waiting[1:]
-	s.node.waitingReads.Add(s.family, -read.bytes)
+	s.node.waitingReads.Add(s.tenant, -read.bytes)
 	return read
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
@@ -19,7 +20,7 @@ import (
 type doubts struct {
 	// clientLag and renewalLag are the World's.
 	clientLag  func() time.Duration
-	renewalLag func() (time.Duration, map[uint64]time.Duration)
+	renewalLag func() (time.Duration, map[access.Tenant]time.Duration)
 	roll       map[shardmap.NodeID]*attendance
 	minority   registry.MinorityTest
 	evidence   registry.Evidence
@@ -43,7 +44,7 @@ func (n *Node) findDoubt(now time.Duration) api.HoldReason {
 	lag, lags := n.doubts.renewalLag()
 	e := &n.doubts.evidence
 	e.ProvenAt, e.Lags, e.Absences = min(now-lag, registry.MostHeardSince(members, now)), lags, n.absences(inMinority, now)
-	e.Revoked = n.revokedFamilies()
+	e.Revoked = n.revokedTenants()
 	e.Weigh(written, now)
 	n.announceSilence(e.Crowds(), e.Reports())
 	if e.AnyMissed() {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/forward"
 	"github.com/harborline/tideline/internal/protocol/health"
@@ -49,7 +50,7 @@ func (s *Session) forward(r *api.Request) {
 		done = s.giveScan
 	}
 	if s.caller == nil {
-		s.caller = n.channels.NewCaller(s, s.token, s.family)
+		s.caller = n.channels.NewCaller(s, s.token, s.tenant)
 	}
 	n.host.Count(coverage.Forwarded)
 	s.caller.Forward(r, s.nextHop(target, r), done)
@@ -124,15 +125,15 @@ type forwardedSession struct {
 }
 
 // acceptForwarded implements forward.Accept.
-func (n *Node) acceptForwarded(conn Conn, token, family uint64, hangUp func()) forward.Session {
+func (n *Node) acceptForwarded(conn Conn, token access.TokenID, tenant access.Tenant, hangUp func()) forward.Session {
 	f := &forwardedSession{Conn: conn}
 	if n.onForwarded != nil {
 		f.asked, f.answered = n.onForwarded()
 	}
 	f.session = n.Open(f)
-	f.session.SetToken(token, family)
+	f.session.SetToken(token, tenant)
 	if n.budgetOf != nil {
-		f.session.SetBudget(n.budgetOf(family, hangUp))
+		f.session.SetBudget(n.budgetOf(tenant, hangUp))
 	}
 	// It needs no Hello, and gets routes only if its requests show that the client's are old.
 	f.session.routed, f.session.quiet = 1, true

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
@@ -39,7 +40,7 @@ func (s *shard) awaitsRoomierReplicas() bool {
 
 // takeDiskRoom reports whether the disks of the shard's replicas have room for a
 // write. If one is nearly full, the write is charged to the allowance.
-func (s *shard) takeDiskRoom(w *api.Write, token uint64) bool {
+func (s *shard) takeDiskRoom(w *api.Write, tenant access.Tenant) bool {
 	if !slices.ContainsFunc(s.Info().Open().Replicas, func(r shardmap.Replica) bool { return s.node.hasFullDisk(r.Node) }) {
 		return true
 	}
@@ -47,7 +48,7 @@ func (s *shard) takeDiskRoom(w *api.Write, token uint64) bool {
 		return false
 	}
 	// Removals are free. They can write no more than the shard's state holds.
-	return s.leases.Frees(w) || s.node.writtenWhileFull.Take(token, w.SizeVT()+writeOverhead, fullDiskAllowance)
+	return s.leases.Frees(w) || s.node.writtenWhileFull.Take(tenant, w.SizeVT()+writeOverhead, fullDiskAllowance)
 }
 
 // renewFullDiskAllowance starts the allowance afresh if every disk has room.

@@ -98,16 +98,16 @@ func (s *shard) prefetchHead(session *Session, w *api.Write) {
 // A caller can leave and its session stay, as a gateway's does. So a long look-up pauses, and its write is
 // told to retry. Whoever next wants that head goes on from there.
 func (s *shard) lookUpHead(name string, session *Session, bytes int, done func(error)) (started bool) {
-	lookups, token := &s.node.headLookups, session.family
+	lookups, tenant := &s.node.headLookups, session.tenant
 	bytes += headLookupOverhead
-	if !lookups.Take(token, bytes, maxHeadLookupBytes) {
+	if !lookups.Take(tenant, bytes, maxHeadLookupBytes) {
 		return false
 	}
 	h, heads, now := s.headToLookUp(name), s.heads, s.node.host.Now
 	end := now() + timing.LongestScan
 	wanted := func() bool { return session.isOpen() && now() < end }
 	s.Newest(record.Filter{Class: record.Stream, Name: name}, h.unsearched, wanted, func(next record.Offset, err error) {
-		lookups.Add(token, -bytes)
+		lookups.Add(tenant, -bytes)
 		switch {
 		case errors.Is(err, shardlog.ErrUnfinished):
 			h.unsearched, h.paused = next, true

@@ -25,7 +25,7 @@ import (
 // so that no one can work out a key that meets another token's.
 func (s *Session) key(w *api.Write) *record.Key {
 	var scratch [16 + api.MaxNameBytes + api.MaxKeyBytes]byte
-	scope := binary.LittleEndian.AppendUint64(scratch[:0], s.token)
+	scope := binary.LittleEndian.AppendUint64(scratch[:0], uint64(s.token))
 	scope = append(scope, byte(count(w.Register != nil)), byte(len(w.Name)))
 	scope = append(append(scope, w.Name...), w.IdempotencyKey...)
 	sum := sha256.Sum256(scope)
@@ -117,7 +117,7 @@ var keyRefusals = map[shardlog.KeyStatus]byte{
 // gets its first answer even while events are pushed back, as on a full disk.
 func (s *shard) refuseByKey(session *Session, r *api.Request, origin record.Origin, status shardlog.KeyStatus, answer func(shardlog.Outcome)) {
 	name := r.Write.Name
-	if code := s.backpressure(&api.Write{Name: name}, session.family); code != api.Code_OK {
+	if code := s.backpressure(&api.Write{Name: name}, session.tenant); code != api.Code_OK {
 		s.turnAway(session, r, code)
 		return
 	}

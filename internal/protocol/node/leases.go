@@ -24,7 +24,7 @@ func (s *shard) renew(session *Session, r *api.Request, arrived time.Duration) {
 func (s *shard) renewAndConfirm(session *Session, m *api.Renew, arrived time.Duration, done func(api.Code)) {
 	code := s.leases.Renew(registry.Key{Service: m.Service, Instance: m.Instance}, m.Incarnation, arrived, s.node.host.Now())
 	if code == api.Code_OK {
-		s.leases.RenewedBy(m.Incarnation, session.family)
+		s.leases.RenewedBy(m.Incarnation, session.tenant)
 	}
 	s.node.served.renewals++
 	s.confirm(session, m.SizeVT(), func(ok bool) {

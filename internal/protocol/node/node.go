@@ -70,7 +70,7 @@ type Node struct {
 	worldsProblems func() []string
 	unixSeconds    func() int64
 	// budgetOf is World.Budget.
-	budgetOf func(family uint64, evict func()) Budget
+	budgetOf func(tenant access.Tenant, evict func()) Budget
 	// onForwarded is World.Forwarded.
 	onForwarded func() (func(*api.Request), func(*api.Response))
 	// parkedBytes is the size of the requests that wait for a shard.
@@ -79,7 +79,7 @@ type Node struct {
 	congested         []*Session
 	congestionCheckAt time.Duration
 	// snapshotBytes has what each family of tokens has been sent in this turn.
-	snapshotBytes map[uint64]int
+	snapshotBytes map[access.Tenant]int
 	// These record how much each token has used of the limits in confirm.go, congestion.go, head.go and fulldisk.go.
 	confirming, waitingReads, headLookups, writtenWhileFull fairshare.Account
 	// loopback has the envelopes that the node has sent to itself.
@@ -103,7 +103,7 @@ type Node struct {
 func New(given Config, w World) *Node {
 	c := given.withDefaults()
 	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, budgetOf: w.Budget, worldsProblems: w.Problems, unixSeconds: w.UnixSeconds, onForwarded: w.Forwarded, counters: map[string]uint64{}, lastComplained: w.Now()}
-	n.snapshotBytes, n.reach = map[uint64]int{}, Reach{Unfit: true}
+	n.snapshotBytes, n.reach = map[access.Tenant]int{}, Reach{Unfit: true}
 	n.revocations.mapVersions = map[string]uint64{}
 	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Count: func(b coverage.Branch) {
 		if n.counters[string(b)]++; w.Count != nil {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -24,11 +23,12 @@ const (
 // So do confirmations, and a writer takes a token's writes only while it has a recent one.
 type revocations struct {
 	// spent is how many serials have no live token, and has been since the map's version since.
-	spent, since uint64
+	spent access.TokenID
+	since uint64
 	// mapVersions has what each member's latest heartbeat said.
 	mapVersions map[string]uint64
 	// heard has the tokens that are revoked, though this node's map still has them.
-	heard []uint64
+	heard []access.TokenID
 }
 
 // announceRevocations adds the live tokens to an envelope with records or confirmations, if its receiver may need them.
@@ -37,7 +37,7 @@ func (n *Node) announceRevocations(addr string, e *peer.Envelope) {
 		return
 	}
 	m, r := n.host.Map, &n.revocations
-	if spent := m.Tokens.Issued - uint64(len(m.Tokens.Live)); spent != r.spent {
+	if spent := m.Tokens.Issued - access.TokenID(len(m.Tokens.Live)); spent != r.spent {
 		r.spent, r.since = spent, m.Version
 	}
 	if len(r.heard) > 0 || r.mapVersions[addr] < r.since {
@@ -67,7 +67,7 @@ func (n *Node) noteRevocations(e *peer.Envelope) {
 
 // forget drops what the map has caught up with.
 func (r *revocations) forget(m *shardmap.Map) {
-	r.heard = slices.DeleteFunc(r.heard, func(serial uint64) bool { return m.Tokens.Find(serial) == nil })
+	r.heard = slices.DeleteFunc(r.heard, func(serial access.TokenID) bool { return m.Tokens.Find(serial) == nil })
 }
 
 // liveTokens returns the map's tokens, without those that are known to be revoked.
@@ -83,26 +83,26 @@ func (n *Node) liveTokens() access.Tokens {
 func (s *Session) revoked() bool { return s.node.knowsRevoked(s.token) }
 
 // knowsRevoked is false for a token that this node has yet to hear of, which its next map may have live.
-func (n *Node) knowsRevoked(serial uint64) bool {
-	if serial == fairshare.NoToken || n.host.Map == nil {
+func (n *Node) knowsRevoked(serial access.TokenID) bool {
+	if serial == access.NoToken || n.host.Map == nil {
 		return false
 	}
 	tokens := &n.host.Map.Tokens
 	return serial <= tokens.Issued && (tokens.Find(serial) == nil || slices.Contains(n.revocations.heard, serial))
 }
 
-// revokedFamilies returns a test of whether the map has no token left of a family. Such a family never gets another.
-func (n *Node) revokedFamilies() func(family uint64) bool {
+// revokedTenants returns a test of whether the map has no token left of a tenant. Such a tenant never gets another.
+func (n *Node) revokedTenants() func(tenant access.Tenant) bool {
 	tokens := &n.host.Map.Tokens
-	var live map[uint64]bool // Most sweeps never ask.
-	return func(family uint64) bool {
+	var live map[access.Tenant]bool // Most sweeps never ask.
+	return func(tenant access.Tenant) bool {
 		if live == nil {
-			live = map[uint64]bool{fairshare.NoToken: true}
+			live = map[access.Tenant]bool{access.NoTenant: true}
 			for _, token := range tokens.Live {
-				live[token.Family()] = true
+				live[token.Tenant()] = true
 			}
 		}
-		return family <= tokens.Issued && !live[family]
+		return access.TokenID(tenant) <= tokens.Issued && !live[tenant]
 	}
 }
 

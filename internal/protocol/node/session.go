@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/forward"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
@@ -33,9 +34,10 @@ type Session struct {
 	eager         bool
 	subscriptions subscriptions
 	budget        Budget
-	// token and family are those of the session's token, or 0. See caller.go.
-	token, family uint64
-	lastProducer  producerID
+	// token and tenant are 0 if the session has no token. See caller.go.
+	token        access.TokenID
+	tenant       access.Tenant
+	lastProducer producerID
 	// caller is nil until a request has been forwarded.
 	caller *forward.Caller
 	// forwarded is set if the client is another node's.
@@ -119,7 +121,7 @@ func (s *Session) serve(r *api.Request) {
 	case r.Hello != nil:
 		s.hello(r)
 	case r.Ping:
-		revoked := s.node.knowsRevoked(r.GetTokenSerial())
+		revoked := s.node.knowsRevoked(access.TokenID(r.GetTokenSerial()))
 		if s.Send(&api.Response{Id: r.Id, Next: s.node.reached(r), CutOff: !s.node.reach.Whole(), TokenRevoked: revoked}); s.quiet {
 			s.routed = max(s.routed, r.RoutesVersion)
 			s.UpdateRoutes()

@@ -62,7 +62,7 @@ func (s *shard) subscribe(session *Session, r *api.Request) {
 			if session.hasToken() {
 				conn = tokensWatch{session, s}
 			}
-			session.subscribed(r.Id, s.hub.Subscribe(conn, session.family, r.Id, filterOf(m.Filter), m.From, int(m.Credit)))
+			session.subscribed(r.Id, s.hub.Subscribe(conn, session.tenant, r.Id, filterOf(m.Filter), m.From, int(m.Credit)))
 		}
 	})
 }

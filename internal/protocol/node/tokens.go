@@ -2,7 +2,6 @@ package node
 
 import (
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
@@ -11,7 +10,7 @@ const needsCertificate = "this order takes effect without a quorum, so no node c
 
 // ChangeTokens proposes a change that the token with the serial by has asked for, and which
 // may be lost. The node only keeps the tokens: checking them is for whoever opens its sessions.
-func (n *Node) ChangeTokens(c access.Change, by uint64) {
+func (n *Node) ChangeTokens(c access.Change, by access.TokenID) {
 	n.store.Propose(shardmap.Command{Tokens: &c, By: by})
 }
 
@@ -21,7 +20,7 @@ func (s *Session) propose(c shardmap.Command) {
 	s.node.store.Propose(c)
 }
 
-func (s *Session) hasToken() bool { return s.token != fairshare.NoToken }
+func (s *Session) hasToken() bool { return s.token != access.NoToken }
 
 // shareTokens tells the world of the map's tokens, but not of those on a disk
 // that may be old, which may have been revoked since.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/coverage"
-	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
@@ -46,9 +46,9 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 		session.fail(r, api.Code_RETRY, "the shard has too many writes whose answers have not been heard")
 		return
 	}
-	token := session.family
+	tenant := session.tenant
 	if key != nil {
-		status := s.CheckKey(*key, token, events)
+		status := s.CheckKey(*key, tenant, events)
 		if status == shardlog.KeyWithoutRoom && w.WaitForKey {
 			session.fail(r, api.Code_AWAIT_KEY, "the shard has no room for more idempotency keys")
 			return
@@ -57,7 +57,7 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 			s.refuseByKey(session, r, origin, status, answer)
 			return
 		}
-		origin.Token = token // The key counts against this family's share.
+		origin.Tenant = tenant // The key counts against this family's share.
 	}
 	if w.Register != nil && !w.IfAbsent && w.Seen != nil && s.givesWay(session, r, origin.Producer) {
 		return
@@ -66,7 +66,7 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 	if overwrites && w.Seen != nil && s.waitsFor(target, session, r, origin.Producer) {
 		return
 	}
-	if code := s.backpressure(w, token); code != api.Code_OK {
+	if code := s.backpressure(w, tenant); code != api.Code_OK {
 		s.turnAway(session, r, code)
 		return
 	}
@@ -78,16 +78,16 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 	var change registry.Change
 	switch {
 	case w.Register != nil:
-		change = s.leases.Register(w.Register, w.IfAbsent, origin.Producer, token, s.Next(), arrived)
+		change = s.leases.Register(w.Register, w.IfAbsent, origin.Producer, tenant, s.Next(), arrived)
 	case w.Update != nil:
-		change = s.leases.Update(w.Update, token, s.Next())
+		change = s.leases.Update(w.Update, tenant, s.Next())
 	case w.Deregister != nil:
 		change = s.leases.Deregister(w.Deregister, s.Next())
 	case w.Cursor != nil:
 		if session.runsCluster() {
-			token = fairshare.NoToken // A restore saves all the tenants' cursors, which is more than one share.
+			tenant = access.NoTenant // A restore saves all the tenants' cursors, which is more than one share.
 		}
-		change = s.leases.SaveCursor(w.Name, w.Cursor, token, s.Next())
+		change = s.leases.SaveCursor(w.Name, w.Cursor, tenant, s.Next())
 	case w.IfNext != nil && !s.headKnown(session, r):
 		return
 	case w.IfNext != nil && !s.headToName(w.Name).is(record.Offset(*w.IfNext), s.Horizon()):
@@ -104,7 +104,7 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 	if change.Refusal == api.Code_STATE_FULL {
 		key = nil // The key stays free, so that a repeat succeeds once there is room.
 	}
-	origin.Token = token
+	origin.Tenant = tenant
 	s.Append([]record.Record{record.Parts{Kind: change.Kind, Name: w.Name, Origin: origin, Key: key, Data: change.Data}.Encode()}, answer)
 }
 
@@ -173,7 +173,7 @@ var stateFullReason = fmt.Sprintf("a shard holds %d MiB of them, and a token no 
 	" deregister instances, or delete cursors by saving an empty one", api.MaxShardStateBytes>>20)
 
 // backpressure refuses events first, so that the registry goes on under overload.
-func (s *shard) backpressure(w *api.Write, token uint64) api.Code {
+func (s *shard) backpressure(w *api.Write, tenant access.Tenant) api.Code {
 	events := len(w.Events) > 0
 	if backlog := s.Backlog(w.SizeVT()); backlog >= registryBacklog || (events && backlog >= 1) {
 		if !s.HasFollower() {
@@ -184,7 +184,7 @@ func (s *shard) backpressure(w *api.Write, token uint64) api.Code {
 	if events && s.awaitsRoomierReplicas() {
 		return api.Code_RETRY
 	}
-	if !s.takeDiskRoom(w, token) {
+	if !s.takeDiskRoom(w, tenant) {
 		return api.Code_FULL
 	}
 	return api.Code_OK

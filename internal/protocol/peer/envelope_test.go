@@ -50,7 +50,7 @@ func forwardingSample() *Envelope {
 	request, answer := &api.Request{Id: 1, To: "b:1", Ping: true}, &api.Response{Id: 1, Next: 2}
 	return &Envelope{From: sample().From, ForwardMessages: ForwardMessages{Batches: []Batch{{
 		Lane: ForwardedReads, From: 1, To: 2, Number: 3, Received: 4, SentAt: 5, Messages: []Forwarded{
-			{Stream: 1, Request: request, Bytes: request.SizeVT(), Token: 2, Family: 3},
+			{Stream: 1, Request: request, Bytes: request.SizeVT(), Token: 2, Tenant: 3},
 			{Stream: 2, Answer: answer, Bytes: answer.SizeVT(), MadeAfter: 4},
 			{Stream: 3, Read: 5},
 			{Stream: 4, Close: true},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 )
 
 // forwardedOverhead is added to a forwarded message's size, so that small ones are bounded too.
@@ -37,10 +38,11 @@ type Forwarded struct {
 	// Bytes is the encoded size of the Request or the Answer.
 	Bytes int
 
-	// Request comes with the serial and the family of the client's token. Any other
-	// message has the Family too, but only while it is queued at its sender.
-	Request       *api.Request
-	Token, Family uint64
+	// Request comes with the serial and the tenant of the client's token. Any other
+	// message has the Tenant too, but only while it is queued at its sender.
+	Request *api.Request
+	Token   access.TokenID
+	Tenant  access.Tenant
 	// Answer comes with a time on the forwarder's clock that it was made after.
 	Answer    *api.Response
 	MadeAfter time.Duration
@@ -72,7 +74,7 @@ func (m *Batch) pack(b []byte) []byte {
 func (m *Forwarded) pack(b []byte) []byte {
 	switch {
 	case m.Request != nil:
-		return packMessage(pack(b, m.Stream, forwardedRequest, m.Token, m.Family), m.Request)
+		return packMessage(pack(b, m.Stream, forwardedRequest, uint64(m.Token), uint64(m.Tenant)), m.Request)
 	case m.Answer != nil:
 		return packMessage(pack(b, m.Stream, forwardedAnswer, uint64(m.MadeAfter)), m.Answer)
 	case m.Close:
@@ -106,7 +108,7 @@ func (u *unpacker) forwarded() Forwarded {
 	var err error
 	switch u.number() {
 	case forwardedRequest:
-		m.Token, m.Family = u.number(), u.number()
+		m.Token, m.Tenant = access.TokenID(u.number()), access.Tenant(u.number())
 		encoded := u.bytes()
 		m.Request, m.Bytes = new(api.Request), len(encoded)
 		err = m.Request.UnmarshalVT(encoded)

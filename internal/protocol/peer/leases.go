@@ -3,6 +3,7 @@ package peer
 import (
 	"time"
 
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
@@ -43,8 +44,11 @@ type Timer struct {
 	Silence     Silence
 }
 
-// A Usual is how many of a family's clients in the shard have just fallen silent, on average.
-type Usual struct{ Family, Thousandths uint64 }
+// A Usual is how many of a tenant's clients in the shard have just fallen silent, on average.
+type Usual struct {
+	Tenant      access.Tenant
+	Thousandths uint64
+}
 
 // A Silence is the time since a lease was last renewed, and how much of that it was
 // allowed as hold and as grace. The next writer goes on from these, so a handover
@@ -72,18 +76,18 @@ type Lost struct {
 	For  time.Duration
 }
 
-// A Crowd says that many clients of a family of tokens are silent at the sender. See registry/crowds.go.
+// A Crowd says that many clients of a tenant are silent at the sender. See registry/crowds.go.
 type Crowd struct {
 	_      struct{} `cbor:",toarray"`
-	Family uint64
+	Tenant access.Tenant
 	// Fresh means that they have only just fallen silent.
 	Fresh bool
 }
 
-// Silent names some of a family's clients that are silent at the sender. See registry/reports.go.
+// Silent names some of a tenant's clients that are silent at the sender. See registry/reports.go.
 type Silent struct {
 	_      struct{} `cbor:",toarray"`
-	Family uint64
+	Tenant access.Tenant
 	// Usual is how many are fresh on average, in thousandths.
 	Usual uint64
 	// Those that are Fresh have only just fallen silent, and Stragglers did so in a crowd.

@@ -3,6 +3,7 @@ package peer
 import (
 	"time"
 
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
@@ -118,7 +119,7 @@ type Proposal struct {
 // LiveTokens says that every token up to Issued is revoked, but for Serials, which are in order.
 type LiveTokens struct {
 	// Floor is that of the sender's map.
-	Floor   uint64   `cbor:"1,keyasint,omitempty"`
-	Issued  uint64   `cbor:"2,keyasint"`
-	Serials []uint64 `cbor:"3,keyasint,omitempty"`
+	Floor   uint64           `cbor:"1,keyasint,omitempty"`
+	Issued  access.TokenID   `cbor:"2,keyasint"`
+	Serials []access.TokenID `cbor:"3,keyasint,omitempty"`
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
@@ -57,7 +58,7 @@ func (m Timers) pack(b []byte) []byte {
 	}
 	b = pack(b, uint64(len(m.Usual)))
 	for _, usual := range m.Usual {
-		b = pack(b, usual.Family, usual.Thousandths)
+		b = pack(b, uint64(usual.Tenant), usual.Thousandths)
 	}
 	return b
 }
@@ -66,7 +67,9 @@ func (u *unpacker) timers() Timers {
 	return Timers{At: u.at(), DelayedBy: string(u.bytes()), Leases: list(u, (*unpacker).timer), Usual: list(u, (*unpacker).usual)}
 }
 
-func (u *unpacker) usual() Usual { return Usual{Family: u.number(), Thousandths: u.number()} }
+func (u *unpacker) usual() Usual {
+	return Usual{Tenant: access.Tenant(u.number()), Thousandths: u.number()}
+}
 
 func (u *unpacker) timer() Timer {
 	return Timer{Incarnation: u.number(), Left: u.duration(), Silence: Silence{

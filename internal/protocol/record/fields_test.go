@@ -14,7 +14,7 @@ var (
 )
 
 func plainSample() Parts {
-	origin := Origin{Producer: 7, Sequence: 300, Floor: 290, Token: 3}
+	origin := Origin{Producer: 7, Sequence: 300, Floor: 290, Tenant: 3}
 	return Parts{Kind: CursorSaved, Name: "orders", Origin: origin, Key: &Key{1, 2, 3}, More: true, Data: []byte("data")}
 }
 

@@ -8,7 +8,7 @@
 //	extension      if the kind is 15: the real kind (1 byte), a length (uvarint), and Fields
 //	key            if flagged, and only before an origin: a Key (20 bytes)
 //	origin         if flagged: producer (8 bytes), sequence and sequence-floor (uvarints)
-//	token          if flagged, and only after an origin: a serial (uvarint)
+//	tenant         if flagged, and only after an origin: its number (uvarint)
 //	data           the rest
 //
 // Only a record that has fields, or whose kind is 15 or more, has an extension.
@@ -17,6 +17,8 @@ package record
 import (
 	"encoding/binary"
 	"errors"
+
+	"github.com/harborline/tideline/internal/access"
 )
 
 // ShardID names one of the cluster's ordered logs.
@@ -56,7 +58,7 @@ const (
 	flagOrigin = 0x10
 	flagMore   = 0x20
 	flagKey    = 0x40
-	flagToken  = 0x80
+	flagTenant = 0x80
 
 	// extended stands in for the kind of a record that has an extension.
 	extended Kind = kindMask
@@ -69,9 +71,9 @@ type Origin struct {
 	Sequence uint64
 	// Floor is the lowest sequence that the producer may still ask about.
 	Floor uint64
-	// Token is the serial of the token that the write is charged to. It is 0 for
+	// Tenant is whom the write is charged to. It is 0 for
 	// events without a key, and in a cluster without tokens.
-	Token uint64
+	Tenant access.Tenant
 }
 
 // KeyBytes is the size of a Key.
@@ -136,9 +138,9 @@ func (p Parts) Encode() Record {
 		from = binary.LittleEndian.AppendUint64(from, origin.Producer)
 		from = binary.AppendUvarint(from, origin.Sequence)
 		from = binary.AppendUvarint(from, origin.Sequence-origin.Floor)
-		if origin.Token != 0 {
-			head |= flagToken
-			from = binary.AppendUvarint(from, origin.Token)
+		if origin.Tenant != access.NoTenant {
+			head |= flagTenant
+			from = binary.AppendUvarint(from, uint64(origin.Tenant))
 		}
 	}
 	r := make(Record, 0, 2+len(p.Name)+len(extension)+len(p.Fields)+len(from)+len(p.Data))
@@ -253,13 +255,14 @@ func (r Record) split() (origin Origin, data []byte, ok bool) {
 		return origin, nil, false
 	}
 	origin, rest = Origin{Producer: producer, Sequence: sequence, Floor: sequence - ahead}, rest[8+n+m:]
-	if r[0]&flagToken == 0 {
+	if r[0]&flagTenant == 0 {
 		return origin, rest, true
 	}
-	origin.Token, n = binary.Uvarint(rest)
+	tenant, n := binary.Uvarint(rest)
 	if n <= 0 {
 		return Origin{}, nil, false
 	}
+	origin.Tenant = access.Tenant(tenant)
 	return origin, rest[n:], true
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -62,7 +63,7 @@ func (l *Leases) Overtook(in *api.Instance, producer, seen uint64, now time.Dura
 
 // SaveCursor saves a cursor with the record at offset, or deletes it if data is
 // empty. Here and below, token is the serial of the token that writes.
-func (l *Leases) SaveCursor(name string, data []byte, token uint64, offset record.Offset) Change {
+func (l *Leases) SaveCursor(name string, data []byte, token access.Tenant, offset record.Offset) Change {
 	replaced, saved := l.currentCursor(name), cursor{data, token}.charge(name)
 	saved.token = payer(replaced, saved)
 	if !l.reserve(replaced, saved) {
@@ -73,7 +74,7 @@ func (l *Leases) SaveCursor(name string, data []byte, token uint64, offset recor
 }
 
 // Register starts an incarnation with the record at offset.
-func (l *Leases) Register(in *api.Instance, ifAbsent bool, producer, token uint64, offset record.Offset, arrived time.Duration) Change {
+func (l *Leases) Register(in *api.Instance, ifAbsent bool, producer uint64, token access.Tenant, offset record.Offset, arrived time.Duration) Change {
 	if ifAbsent && l.current(Key{in.Service, in.Instance}) != nil {
 		return Change{Refusal: api.Code_CONFLICT}
 	}
@@ -86,7 +87,7 @@ func (l *Leases) Register(in *api.Instance, ifAbsent bool, producer, token uint6
 }
 
 // Update changes what an incarnation says of itself, but not its lease.
-func (l *Leases) Update(in *api.Instance, token uint64, offset record.Offset) Change {
+func (l *Leases) Update(in *api.Instance, token access.Tenant, offset record.Offset) Change {
 	reg := l.current(Key{in.Service, in.Instance})
 	if code := Check(reg, in.Incarnation); code != api.Code_OK {
 		return Change{Refusal: code}
@@ -115,7 +116,7 @@ func Check(live *Registration, incarnation uint64) api.Code {
 }
 
 // set proposes what in says of itself, with the incarnation, TTL and holder of base.
-func (l *Leases) set(kind record.Kind, in *api.Instance, base Registration, token uint64, offset record.Offset) Change {
+func (l *Leases) set(kind record.Kind, in *api.Instance, base Registration, token access.Tenant, offset record.Offset) Change {
 	stored := api.Instance{
 		Service: in.Service, Instance: in.Instance, Incarnation: base.Incarnation, Holder: base.OnBehalfOf,
 		Endpoint: in.Endpoint, Meta: in.Meta, Draining: in.Draining, TtlMs: uint32(base.TTL / time.Millisecond),

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/codec"
 )
 
@@ -24,21 +25,23 @@ type savedTable struct {
 }
 
 type savedRegistration struct {
-	_             struct{} `cbor:",toarray"`
-	Holder, Token uint64
-	Data          []byte
+	_      struct{} `cbor:",toarray"`
+	Holder uint64
+	Tenant access.Tenant
+	Data   []byte
 }
 
 type savedFamily struct {
-	_                   struct{} `cbor:",toarray"`
-	Incarnation, Family uint64
+	_           struct{} `cbor:",toarray"`
+	Incarnation uint64
+	Tenant      access.Tenant
 }
 
 type savedCursor struct {
-	_     struct{} `cbor:",toarray"`
-	Name  string
-	Token uint64
-	Data  []byte
+	_      struct{} `cbor:",toarray"`
+	Name   string
+	Tenant access.Tenant
+	Data   []byte
 }
 
 type oldRegistration struct {
@@ -59,13 +62,13 @@ func (t *Table) Capture() (encode func() []byte) {
 	return func() []byte {
 		saved := savedTable{Registrations: make([]savedRegistration, 0, len(registrations)), Cursors: make([]savedCursor, 0, len(cursors))}
 		for _, reg := range registrations {
-			saved.Registrations = append(saved.Registrations, savedRegistration{Holder: reg.Holder, Token: reg.token, Data: reg.Data})
+			saved.Registrations = append(saved.Registrations, savedRegistration{Holder: reg.Holder, Tenant: reg.token, Data: reg.Data})
 			if reg.family != reg.token {
-				saved.Families = append(saved.Families, savedFamily{Incarnation: reg.Incarnation, Family: reg.family})
+				saved.Families = append(saved.Families, savedFamily{Incarnation: reg.Incarnation, Tenant: reg.family})
 			}
 		}
 		for _, name := range slices.Sorted(maps.Keys(cursors)) {
-			saved.Cursors = append(saved.Cursors, savedCursor{Name: name, Token: cursors[name].token, Data: cursors[name].data})
+			saved.Cursors = append(saved.Cursors, savedCursor{Name: name, Tenant: cursors[name].token, Data: cursors[name].data})
 		}
 		entries := len(saved.Registrations) + len(saved.Cursors)
 		size := used - entries*(api.StateEntryBytes-32) // A close guess spares the copying as the buffer grows.
@@ -92,15 +95,15 @@ func Decode(b []byte) (*Table, error) {
 
 	t.cursors = make(map[string]cursor, len(saved.Cursors))
 	for _, c := range saved.Cursors {
-		t.setCursor(c.Name, cursor{c.Data, c.Token})
+		t.setCursor(c.Name, cursor{c.Data, c.Tenant})
 	}
-	families := make(map[uint64]uint64, len(saved.Families))
+	families := make(map[uint64]access.Tenant, len(saved.Families))
 	for _, f := range saved.Families {
-		families[f.Incarnation] = f.Family
+		families[f.Incarnation] = f.Tenant
 	}
 	registrations := make([]*Registration, 0, len(saved.Registrations))
 	for _, s := range saved.Registrations {
-		reg, err := parse(s.Data, s.Holder, s.Token)
+		reg, err := parse(s.Data, s.Holder, s.Tenant)
 		if err != nil {
 			return nil, err
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -36,7 +37,10 @@ const (
 )
 
 // A client is whoever registered a lease, within a family of tokens.
-type client struct{ family, id uint64 }
+type client struct {
+	family access.Tenant
+	id     uint64
+}
 
 // A tenant is what a node knows of the clients of one family.
 type tenant struct {
@@ -100,11 +104,11 @@ func (n *tenant) allSilent(t *lease, now time.Duration) bool {
 	return len(n.clients) == crowd && now-n.heard > t.ttl/2
 }
 
-func (e *Evidence) tenant(family uint64, now time.Duration) *tenant {
+func (e *Evidence) tenant(family access.Tenant, now time.Duration) *tenant {
 	n := e.tenants[family]
 	if n == nil {
 		if e.tenants == nil {
-			e.tenants = map[uint64]*tenant{}
+			e.tenants = map[access.Tenant]*tenant{}
 		}
 		n = &tenant{weighed: now}
 		e.tenants[family] = n
@@ -264,16 +268,16 @@ func (n *tenant) calm(step float64) {
 func (e *Evidence) Crowds() (crowds []peer.Crowd) {
 	for family, n := range e.tenants {
 		if n.surging || n.stragglers >= crowd {
-			crowds = append(crowds, peer.Crowd{Family: family, Fresh: n.surging})
+			crowds = append(crowds, peer.Crowd{Tenant: family, Fresh: n.surging})
 		}
 	}
-	slices.SortFunc(crowds, func(a, b peer.Crowd) int { return cmp.Compare(a.Family, b.Family) })
+	slices.SortFunc(crowds, func(a, b peer.Crowd) int { return cmp.Compare(a.Tenant, b.Tenant) })
 	return crowds
 }
 
 // Told takes a crowd that another node sees.
 func (e *Evidence) Told(c peer.Crowd, now time.Duration) {
-	n := e.tenants[c.Family]
+	n := e.tenants[c.Tenant]
 	if n == nil {
 		return
 	}
@@ -285,7 +289,7 @@ func (e *Evidence) Told(c peer.Crowd, now time.Duration) {
 // Bequeath gives up a shard's share of what is usual, for its next writer. A node that
 // had just started would otherwise take the silence that comes with its shards for a crowd.
 func (e *Evidence) Bequeath(shard *Leases) (shares []peer.Usual) {
-	leases := map[uint64]int{}
+	leases := map[access.Tenant]int{}
 	for i := range shard.leases {
 		leases[shard.leases[i].client.family]++
 	}
@@ -293,7 +297,7 @@ func (e *Evidence) Bequeath(shard *Leases) (shares []peer.Usual) {
 		if n := e.tenants[family]; n != nil {
 			share := n.usual * float64(leases[family]) / float64(max(n.leases, leases[family]))
 			n.usual, n.leases = n.usual-share, n.leases-leases[family]
-			shares = append(shares, peer.Usual{Family: family, Thousandths: uint64(1000 * share)})
+			shares = append(shares, peer.Usual{Tenant: family, Thousandths: uint64(1000 * share)})
 		}
 	}
 	return shares
@@ -302,6 +306,6 @@ func (e *Evidence) Bequeath(shard *Leases) (shares []peer.Usual) {
 // Inherit takes what another node's Bequeath has returned.
 func (e *Evidence) Inherit(shares []peer.Usual, now time.Duration) {
 	for _, share := range shares {
-		e.tenant(share.Family, now).usual += float64(share.Thousandths) / 1000
+		e.tenant(share.Tenant, now).usual += float64(share.Thousandths) / 1000
 	}
 }

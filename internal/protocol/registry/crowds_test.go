@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
@@ -31,7 +32,7 @@ type newCluster struct {
 type holder struct {
 	shard                *pipeline
 	in                   *api.Instance
-	token                uint64
+	token                access.Tenant
 	every                time.Duration
 	heard, due           time.Duration
 	cutOffFrom, cutOffTo time.Duration
@@ -377,7 +378,7 @@ func TestARackOfTwoTenantsKeepsItsLeases(t *testing.T) {
 	}
 	c := startCluster(1, 100, 0)
 	for i, h := range c.holders {
-		h.token = uint64(i % 2)
+		h.token = access.Tenant(i % 2)
 	}
 	c.run(30 * sec)
 	if lost := c.lostOfARack(16, 0); lost > 0 {
@@ -572,7 +573,7 @@ func TestACrowdIsStillHeldAfterAllOfItsWritersHaveCrashedInTurn(t *testing.T) {
 func TestASilentCrowdIsNotHeldIfItsFamilyIsRevoked(t *testing.T) {
 	const revoked, live = 0, 1
 	for _, tc := range []struct {
-		renewer   uint64
+		renewer   access.Tenant
 		newWriter bool
 		listed    int
 	}{{revoked, false, 0}, {live, false, 12}, {live, true, 12}} {
@@ -589,7 +590,7 @@ func TestASilentCrowdIsNotHeldIfItsFamilyIsRevoked(t *testing.T) {
 		if tc.newWriter {
 			l.Leases = NewLeases(l.Leases.table, c.now, l.doubt.limit)
 		}
-		c.evidence[0].Revoked = func(family uint64) bool { return family == revoked }
+		c.evidence[0].Revoked = func(family access.Tenant) bool { return family == revoked }
 		if c.run(12 * sec); l.Len() != tc.listed {
 			t.Errorf("%+v: %d leases are listed", tc, l.Len())
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -18,13 +19,13 @@ type Evidence struct {
 	// most members. A lease that ran out later may have a renewal that is unread or cut off.
 	ProvenAt time.Duration
 	// Lags has the families of tokens whose own requests the node is behind on, and by how much.
-	Lags map[uint64]time.Duration
+	Lags map[access.Tenant]time.Duration
 	// Absences has one for each member that is out of reach, or can't forward its clients' renewals.
 	Absences []Absence
 	// Revoked, if set, reports whether every token of a family is revoked.
-	Revoked func(family uint64) bool
+	Revoked func(family access.Tenant) bool
 
-	tenants map[uint64]*tenant
+	tenants map[access.Tenant]*tenant
 	// anyMissed is whether the last Weigh found a lease that had missed a renewal.
 	anyMissed bool
 	// allSilent is whether a sweep since has held one because all of its tenant's clients were silent.

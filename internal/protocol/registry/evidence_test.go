@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/knownbug"
 )
 
@@ -223,7 +224,7 @@ func TestATenantsBacklogDelaysOnlyItsOwnExpiries(t *testing.T) {
 	l.leases[0].client.family = flooder
 	var expired []Expiry
 	for now := start; now < start+time.Hour; now += sweep {
-		expired = append(expired, l.Sweep(now, "", &Evidence{ProvenAt: now, Lags: map[uint64]time.Duration{flooder: time.Hour}}, 1)...)
+		expired = append(expired, l.Sweep(now, "", &Evidence{ProvenAt: now, Lags: map[access.Tenant]time.Duration{flooder: time.Hour}}, 1)...)
 		if now > start+ttl+sec && len(expired) != 1 {
 			t.Fatalf("after %v, %d have expired", now-start, len(expired))
 		}

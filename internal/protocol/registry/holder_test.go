@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 func TestALeaseBelongsToWhoeverRegisteredIt(t *testing.T) {
-	holder, other := record.Origin{Producer: 1, Token: 2}, record.Origin{Producer: 3, Token: 4}
+	holder, other := record.Origin{Producer: 1, Tenant: 2}, record.Origin{Producer: 3, Tenant: 4}
 	change := func(kind record.Kind, by record.Origin, incarnation uint64, endpoint string) record.Record {
 		data, _ := (&api.Instance{Service: "s", Instance: "a", Incarnation: incarnation, Endpoint: endpoint}).MarshalVT()
 		return record.New(kind, "s", by, false, data)
@@ -29,7 +30,7 @@ func TestALeaseBelongsToWhoeverRegisteredIt(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, table := range []*Table{table, restored} {
-			if got := NewLeases(table, time.Hour, time.Hour).leases[0].client; got != (client{holder.Token, holder.Producer}) {
+			if got := NewLeases(table, time.Hour, time.Hour).leases[0].client; got != (client{holder.Tenant, holder.Producer}) {
 				t.Errorf("%s: the next writer takes its client for %+v", name, got)
 			}
 		}
@@ -43,7 +44,7 @@ func TestALeaseIsHeldForTheBacklogOfTheTokenThatRenewsIt(t *testing.T) {
 	l.Renew(l.leases[0].Key, 1, start, start)
 	l.RenewedBy(1, renewer)
 	for now := start; now < start+3*ttl; now += sweep {
-		if len(l.Sweep(now, "", &Evidence{ProvenAt: now, Lags: map[uint64]time.Duration{renewer: sec}}, 1)) > 0 {
+		if len(l.Sweep(now, "", &Evidence{ProvenAt: now, Lags: map[access.Tenant]time.Duration{renewer: sec}}, 1)) > 0 {
 			t.Fatalf("it expired after %v", now-start)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -46,7 +47,7 @@ type lease struct {
 	client client
 	// renewer is the family of the token that last renewed it, which needn't be its client's.
 	// That is only assumed until renewedHere, since no writer passes it on.
-	renewer     uint64
+	renewer     access.Tenant
 	renewedHere bool
 }
 
@@ -156,7 +157,7 @@ func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) 
 }
 
 // RenewedBy notes the family of the token whose renewal Renew has just taken.
-func (l *Leases) RenewedBy(incarnation, family uint64) {
+func (l *Leases) RenewedBy(incarnation uint64, family access.Tenant) {
 	t := &l.leases[l.index[incarnation]]
 	t.renewer, t.renewedHere = family, true
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -35,8 +36,8 @@ func name(named []uint64, c client) []uint64 {
 	return append(named, c.id)
 }
 
-func (n *tenant) report(family uint64) peer.Silent {
-	return peer.Silent{Family: family, Usual: uint64(1000 * n.usual), Fresh: n.namedFresh, Stragglers: n.namedStragglers, LongestTTL: n.longest}
+func (n *tenant) report(family access.Tenant) peer.Silent {
+	return peer.Silent{Tenant: family, Usual: uint64(1000 * n.usual), Fresh: n.namedFresh, Stragglers: n.namedStragglers, LongestTTL: n.longest}
 }
 
 // Reports returns what the other nodes need to know of this one's silent clients.
@@ -46,13 +47,13 @@ func (e *Evidence) Reports() (reports []peer.Silent) {
 			reports = append(reports, r)
 		}
 	}
-	slices.SortFunc(reports, func(a, b peer.Silent) int { return cmp.Compare(a.Family, b.Family) })
+	slices.SortFunc(reports, func(a, b peer.Silent) int { return cmp.Compare(a.Tenant, b.Tenant) })
 	return reports
 }
 
 // Reported takes one of another node's Reports.
 func (e *Evidence) Reported(by shardmap.NodeID, r peer.Silent, now time.Duration) {
-	n := e.tenants[r.Family]
+	n := e.tenants[r.Tenant]
 	if n == nil {
 		return
 	}

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -16,7 +17,7 @@ const smallCursorBytes = 64
 
 // A charge is what one entry takes of its shard's room. The zero charge is for no entry.
 type charge struct {
-	token uint64
+	token access.Tenant
 	bytes int
 }
 
@@ -37,7 +38,7 @@ func (c cursor) charge(name string) charge {
 // payer returns the token that is charged when one entry replaces another. A replacement
 // that is no larger is never refused, so it must not move the charge: two tokens could
 // otherwise fill the shard, one adding entries and the other taking them over.
-func payer(from, to charge) uint64 {
+func payer(from, to charge) access.Tenant {
 	if to.bytes <= from.bytes {
 		return from.token
 	}

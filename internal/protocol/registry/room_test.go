@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -23,20 +24,20 @@ type pipeline struct {
 func newPipeline() *pipeline { return &pipeline{Leases: NewLeases(NewTable(), time.Hour, time.Hour)} }
 
 // propose reports whether the change was taken.
-func (p *pipeline) propose(name string, token uint64, c Change) bool {
+func (p *pipeline) propose(name string, token access.Tenant, c Change) bool {
 	if c.Refusal == api.Code_OK {
-		r := record.New(c.Kind, name, record.Origin{Producer: math.MaxUint64, Token: token}, false, c.Data)
+		r := record.New(c.Kind, name, record.Origin{Producer: math.MaxUint64, Tenant: token}, false, c.Data)
 		p.pending = append(p.pending, record.Entry{Offset: p.next, Record: r})
 	}
 	p.next++
 	return c.Refusal == api.Code_OK
 }
 
-func (p *pipeline) register(in *api.Instance, token uint64) bool {
+func (p *pipeline) register(in *api.Instance, token access.Tenant) bool {
 	return p.propose(in.Service, token, p.Register(in, false, 1, token, p.next, time.Hour))
 }
 
-func (p *pipeline) saveCursor(name string, size int, token uint64) bool {
+func (p *pipeline) saveCursor(name string, size int, token access.Tenant) bool {
 	return p.propose(name, token, p.SaveCursor(name, make([]byte, size), token, p.next))
 }
 
@@ -110,11 +111,13 @@ func TestOneTokenHasRoomForALargeServiceAndCanAlwaysReplaceIt(t *testing.T) {
 func TestTwoTokensCannotFillAShardByTakingOverEachOthersEntries(t *testing.T) {
 	const adder, taker, stranger = 1, 2, 3
 	endpoint := strings.Repeat("x", 60_000)
-	for kind, write := range map[string]func(p *pipeline, name string, token uint64) bool{
-		"registrations": func(p *pipeline, name string, token uint64) bool {
+	for kind, write := range map[string]func(p *pipeline, name string, token access.Tenant) bool{
+		"registrations": func(p *pipeline, name string, token access.Tenant) bool {
 			return p.register(&api.Instance{Service: "billing", Instance: name, Endpoint: endpoint}, token)
 		},
-		"cursors": func(p *pipeline, name string, token uint64) bool { return p.saveCursor(name, len(endpoint), token) },
+		"cursors": func(p *pipeline, name string, token access.Tenant) bool {
+			return p.saveCursor(name, len(endpoint), token)
+		},
 	} {
 		p := newPipeline()
 		p.fill(func(p *pipeline, name string) bool { return write(p, name, adder) && write(p, name, taker) })
@@ -130,7 +133,7 @@ func TestTwoTokensCannotFillAShardByTakingOverEachOthersEntries(t *testing.T) {
 func TestTheProjectedRoomIsWhatTheTableComesToUse(t *testing.T) {
 	random, p := rand.New(rand.NewPCG(1, 2)), newPipeline()
 	for range 5000 {
-		name, token, size := fmt.Sprint(random.IntN(5)), random.Uint64N(3), 100*random.IntN(4)
+		name, token, size := fmt.Sprint(random.IntN(5)), access.Tenant(random.Uint64N(3)), 100*random.IntN(4)
 		in := &api.Instance{Service: "billing", Instance: name, Endpoint: strings.Repeat("x", size)}
 		if live := p.current(Key{in.Service, name}); live != nil {
 			in.Incarnation = live.Incarnation

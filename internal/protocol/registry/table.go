@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -31,14 +32,14 @@ type Registration struct {
 	// Holder is the producer that registered it, and OnBehalfOf is api.Instance.Holder.
 	Holder, OnBehalfOf uint64
 	// family is that of the token that registered it. An update changes neither this nor the holder.
-	family uint64
+	family access.Tenant
 	// Data is the encoded api.Instance.
 	Data []byte
 
 	// token is the serial of the token that it is charged to, and size the bytes of
 	// its names, endpoint and metadata. The other fields are left out of size, so
 	// that registering again or starting to drain never needs more room.
-	token uint64
+	token access.Tenant
 	size  int
 	// follows is the incarnation that the key had until Apply took this record, or 0.
 	follows uint64
@@ -46,7 +47,7 @@ type Registration struct {
 
 // parse reads what the table needs of an encoded api.Instance. It skips the metadata,
 // since building a map for each registration would make a checkpoint slow to load.
-func parse(data []byte, holder, token uint64) (*Registration, error) {
+func parse(data []byte, holder uint64, token access.Tenant) (*Registration, error) {
 	const metaField = 5
 	var in api.Instance
 	size := 0
@@ -85,7 +86,7 @@ type Table struct {
 // A cursor is a saved one, and the token that it is charged to.
 type cursor struct {
 	data  []byte
-	token uint64
+	token access.Tenant
 }
 
 type service struct {
@@ -132,10 +133,10 @@ func (t *Table) Apply(r record.Record) *Registration {
 	// The record shares its memory with a whole batch, which a copy lets go of.
 	data, origin := slices.Clone(r.Data()), r.Origin()
 	if r.Kind() == record.CursorSaved {
-		t.setCursor(string(r.Name()), cursor{data, origin.Token})
+		t.setCursor(string(r.Name()), cursor{data, origin.Tenant})
 		return nil
 	}
-	reg, err := parse(data, origin.Producer, origin.Token)
+	reg, err := parse(data, origin.Producer, origin.Tenant)
 	if err != nil {
 		panic(err) // A writer encoded it, and a checksum has covered it since.
 	}

@@ -60,7 +60,7 @@ func (c *checkpoint) encode() []byte {
 	// A buffer that had to grow would copy tens of megabytes several times.
 	size := len(c.Producers) + len(c.App) + c.Index.Epochs.RoughBytes() + checkpointFraming
 	for _, g := range c.Keys {
-		size += g.Entries.bytes() + len(g.Families)*binary.MaxVarintLen64
+		size += g.Entries.bytes() + len(g.Tenants)*binary.MaxVarintLen64
 	}
 	return codec.Append(pages.Grow(nil, size), c)
 }

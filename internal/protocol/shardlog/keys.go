@@ -3,6 +3,7 @@ package shardlog
 import (
 	"time"
 
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/host"
@@ -39,7 +40,7 @@ const (
 
 // CheckKey looks a key up for a write of a token family that Admit has accepted.
 // If all of the first write's events have been given up, the key is new again. A write without events is a registration.
-func (s *Shard) CheckKey(key record.Key, family uint64, events int) KeyStatus {
+func (s *Shard) CheckKey(key record.Key, tenant access.Tenant, events int) KeyStatus {
 	w, table := s.writer, &s.state.keys
 	first, found := w.pendingKeys[key.ID()]
 	if !found {
@@ -57,7 +58,7 @@ func (s *Shard) CheckKey(key record.Key, family uint64, events int) KeyStatus {
 	case found:
 		s.log.Count(coverage.KeyReused)
 		return KeyReused
-	case !s.hasRoomForKey(family, events == 0):
+	case !s.hasRoomForKey(tenant, events == 0):
 		s.log.Count(coverage.KeysFull)
 		return KeyWithoutRoom
 	}
@@ -67,34 +68,34 @@ func (s *Shard) CheckKey(key record.Key, family uint64, events int) KeyStatus {
 // RegistrationReserve is the part of MaxKeys that registrations may have beyond it, so that appends never stop them.
 const RegistrationReserve = 16
 
-func (s *Shard) hasRoomForKey(family uint64, registration bool) bool {
+func (s *Shard) hasRoomForKey(tenant access.Tenant, registration bool) bool {
 	// Counting every pending key as this family's errs on the safe side, and briefly.
 	table, wanted, limit := &s.state.keys, len(s.writer.pendingKeys)+1, s.log.MaxKeys
 	if registration {
 		reserve := limit / RegistrationReserve
-		return table.held.Fits(family, wanted, limit) ||
-			(table.held.Total()+wanted <= limit+reserve && s.writer.fromReserve.Take(family, 1, reserve/(keyTicks+1)))
+		return table.held.Fits(tenant, wanted, limit) ||
+			(table.held.Total()+wanted <= limit+reserve && s.writer.fromReserve.Take(tenant, 1, reserve/(keyTicks+1)))
 	}
-	held, most := table.held.Share(family, limit)
+	held, most := table.held.Share(tenant, limit)
 	if 2*(held+wanted) <= most {
 		return true // It leaves all that can be set aside.
 	}
 	interval := host.Padded(s.log.KeyLifetime / keyTicks)
 	sinceTick := min(float64(s.log.Now()-s.state.keysTickedAt)/float64(interval), 1)
-	return held+wanted+table.setAside(family, most, sinceTick) <= most
+	return held+wanted+table.setAside(tenant, most, sinceTick) <= most
 }
 
 // setAside returns the room that a family needs to go on at half the rate that its share can
 // sustain, until its present keys have expired. Keys expire a whole lifetime after they came, so
 // one that used up its share early would otherwise get no key for the rest of that time.
 // sinceTick is in intervals.
-func (t *keyTable) setAside(family uint64, share int, sinceTick float64) (room int) {
+func (t *keyTable) setAside(tenant access.Tenant, share int, sinceTick float64) (room int) {
 	perInterval := float64(share) / (keyTicks + 1) / 2
 	freed := 0
 	for i, g := range t.generations {
 		intervalsLeft := float64(keyTicks+2-len(t.generations)+i) - sinceTick
 		room = max(room, int(perInterval*intervalsLeft)-freed)
-		freed += g.byFamily[family]
+		freed += g.byTenant[tenant]
 	}
 	return room
 }
@@ -115,7 +116,7 @@ func (s *Shard) applyKey(e record.Entry) {
 	if st.keys.held.Total() == 0 {
 		st.keysTickedAt = s.log.Now()
 	}
-	st.keys.add(key, e.Record.Origin().Token, pastWriteOf(e, 0).outcome(), s.log.producerSeed)
+	st.keys.add(key, e.Record.Origin().Tenant, pastWriteOf(e, 0).outcome(), s.log.producerSeed)
 	if s.writer != nil {
 		delete(s.writer.pendingKeys, key.ID())
 	}

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/pages"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -47,7 +48,7 @@ type keyTable struct {
 type keyGeneration struct {
 	// chunks are all full but the last, and none is empty.
 	chunks   []keyChunk
-	byFamily map[uint64]int
+	byTenant map[access.Tenant]int
 }
 
 type keyChunk struct {
@@ -60,7 +61,7 @@ type keyChunk struct {
 	indexed int
 }
 
-func (t *keyTable) add(key record.Key, family uint64, o Outcome, seed uint64) {
+func (t *keyTable) add(key record.Key, tenant access.Tenant, o Outcome, seed uint64) {
 	if t.generations == nil {
 		t.generations = make([]keyGeneration, 1, keyTicks+1)
 	}
@@ -73,11 +74,11 @@ func (t *keyTable) add(key record.Key, family uint64, o Outcome, seed uint64) {
 	c.entries = binary.LittleEndian.AppendUint64(c.entries, uint64(o.Epoch))
 	c.entries = binary.LittleEndian.AppendUint64(c.entries, uint64(o.Offset)|uint64(o.Refusal)<<56)
 	c.indexIfFull(seed)
-	if g.byFamily == nil {
-		g.byFamily = map[uint64]int{}
+	if g.byTenant == nil {
+		g.byTenant = map[access.Tenant]int{}
 	}
-	g.byFamily[family]++
-	t.held.Add(family, 1)
+	g.byTenant[tenant]++
+	t.held.Add(tenant, 1)
 }
 
 // oldestIsDue reports whether the next tick drops a generation.
@@ -86,8 +87,8 @@ func (t *keyTable) oldestIsDue() bool { return len(t.generations) > keyTicks }
 // tick starts a new generation, and drops the one that ended keyTicks ticks ago.
 func (t *keyTable) tick() {
 	if t.oldestIsDue() {
-		for family, count := range t.generations[0].byFamily {
-			t.held.Add(family, -count)
+		for tenant, count := range t.generations[0].byTenant {
+			t.held.Add(tenant, -count)
 		}
 		t.generations = slices.Delete(t.generations, 0, 1)
 	}
@@ -178,7 +179,7 @@ type savedKeys struct {
 	Entries savedChunks `cbor:"1,keyasint"`
 	// Families has a family and its count of keys by turns, in order of family, so
 	// that replicas with the same state write the same bytes.
-	Families []uint64 `cbor:"2,keyasint"`
+	Tenants []uint64 `cbor:"2,keyasint"`
 }
 
 // savedChunks is the entries of each of a generation's chunks. They are encoded as one string of bytes.
@@ -213,8 +214,8 @@ func (t *keyTable) save() (saved []savedKeys) {
 		for _, c := range g.chunks {
 			s.Entries = append(s.Entries, c.entries)
 		}
-		for _, family := range slices.Sorted(maps.Keys(g.byFamily)) {
-			s.Families = append(s.Families, family, uint64(g.byFamily[family]))
+		for _, tenant := range slices.Sorted(maps.Keys(g.byTenant)) {
+			s.Tenants = append(s.Tenants, uint64(tenant), uint64(g.byTenant[tenant]))
 		}
 		saved = append(saved, s)
 	}
@@ -228,18 +229,18 @@ func restoreKeys(saved []savedKeys, seed uint64) (t keyTable, err error) {
 		return keyTable{}, errMalformedKeys
 	}
 	for _, s := range saved {
-		if s.Entries.bytes()%keyEntryBytes != 0 || len(s.Families)%2 != 0 {
+		if s.Entries.bytes()%keyEntryBytes != 0 || len(s.Tenants)%2 != 0 {
 			return keyTable{}, errMalformedKeys
 		}
-		g, uncounted := keyGeneration{byFamily: map[uint64]int{}}, uint64(s.Entries.bytes()/keyEntryBytes)
-		for pair := range slices.Chunk(s.Families, 2) {
-			family, count := pair[0], pair[1]
+		g, uncounted := keyGeneration{byTenant: map[access.Tenant]int{}}, uint64(s.Entries.bytes()/keyEntryBytes)
+		for pair := range slices.Chunk(s.Tenants, 2) {
+			tenant, count := access.Tenant(pair[0]), pair[1]
 			if count > uncounted {
 				return keyTable{}, errMalformedKeys
 			}
 			uncounted -= count
-			g.byFamily[family] += int(count)
-			t.held.Add(family, int(count))
+			g.byTenant[tenant] += int(count)
+			t.held.Add(tenant, int(count))
 		}
 		if uncounted > 0 {
 			return keyTable{}, errMalformedKeys

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -37,9 +38,9 @@ func TestTheKeyTableAgreesWithAList(t *testing.T) {
 	for round := range 60 {
 		for range random.IntN(200) * (round / 15 % 2) { // Every other stretch lets the table run empty.
 			a := added{randomKey(random), Outcome{Committed, byte(random.IntN(256)), record.Epoch(random.Uint64()), record.Offset(random.Uint64() >> 8)}, ticks}
-			family := random.Uint64N(3)
-			table.add(a.key, family, a.outcome, testKeySeed)
-			twin.add(a.key, family, a.outcome, testKeySeed)
+			tenant := access.Tenant(random.Uint64N(3))
+			table.add(a.key, tenant, a.outcome, testKeySeed)
+			twin.add(a.key, tenant, a.outcome, testKeySeed)
 			list = append(list, a)
 		}
 		live := 0
@@ -113,9 +114,9 @@ func TestMalformedKeysAreNotRestored(t *testing.T) {
 	one := savedChunks{make([]byte, keyEntryBytes)}
 	for name, saved := range map[string][]savedKeys{
 		"part of an entry":     {{Entries: savedChunks{one[0][1:]}}},
-		"a family, no count":   {{Entries: one, Families: []uint64{1}}},
+		"a family, no count":   {{Entries: one, Tenants: []uint64{1}}},
 		"a key with no family": {{Entries: one}},
-		"too high a count":     {{Entries: one, Families: []uint64{1, 2}}},
+		"too high a count":     {{Entries: one, Tenants: []uint64{1, 2}}},
 		"too many generations": make([]savedKeys, keyTicks+2),
 	} {
 		if _, err := restoreKeys(saved, testKeySeed); err == nil {

@@ -19,7 +19,7 @@ const shortPipeline = 64
 // unsettled is a writer's account of the producers that are further than that above their floors.
 type unsettled struct {
 	byProducer map[uint64]*pipeline
-	held       fairshare.Account
+	held       fairshare.Shares[uint64]
 }
 
 type pipeline struct {

@@ -20,7 +20,7 @@ type Command struct {
 	Pin      *PinChange     `cbor:"64,keyasint,omitempty"`
 	Forks    []Fork         `cbor:"8,keyasint,omitempty"`
 	// By is the serial of the token that asked for the command, or 0 if a node did. See Heeds.
-	By uint64 `cbor:"20,keyasint,omitempty"`
+	By access.TokenID `cbor:"20,keyasint,omitempty"`
 	// UnixSeconds is the clock of the operator who accepted Losses. See rebuild.go.
 	UnixSeconds int64 `cbor:"29,keyasint,omitempty"`
 	// Limited says that a node has a limit on retained bytes.

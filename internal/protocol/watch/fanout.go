@@ -1,5 +1,7 @@
 package watch
 
+import "github.com/harborline/tideline/internal/access"
+
 // Records times subscriptions can be any amount of work, and a node whose turn is long is
 // taken for silent. So each token has an allowance for each turn. Subscriptions that it
 // doesn't cover fall behind, and get the same records at the pace of catching up. That
@@ -13,18 +15,18 @@ const (
 
 // A payer stands for the subscriptions of the tokens of one family.
 type payer struct {
-	family        uint64
+	tenant        access.Tenant
 	subscriptions int
 	// work is what they have cost in turn.
 	turn uint64
 	work int
 }
 
-func (w *Watches) join(family uint64) *payer {
-	p := w.payers[family]
+func (w *Watches) join(tenant access.Tenant) *payer {
+	p := w.payers[tenant]
 	if p == nil {
-		p = &payer{family: family}
-		w.payers[family] = p
+		p = &payer{tenant: tenant}
+		w.payers[tenant] = p
 	}
 	p.subscriptions++
 	return p
@@ -33,7 +35,7 @@ func (w *Watches) join(family uint64) *payer {
 func (w *Watches) leave(p *payer) {
 	p.subscriptions--
 	if p.subscriptions == 0 {
-		delete(w.payers, p.family)
+		delete(w.payers, p.tenant)
 	}
 }
 

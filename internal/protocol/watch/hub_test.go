@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -89,7 +90,7 @@ func TestATokenBeyondItsAllowanceCatchesUpAndAnotherStaysLive(t *testing.T) {
 	all := make([]*subscriber, greedy+1)
 	for i := range all {
 		all[i] = &subscriber{t: t, window: 1 << 30}
-		all[i].sub = hub.Subscribe(all[i], uint64(1+i/greedy), 1, record.Filter{Class: record.Stream, Name: "orders"}, nil, 1<<30)
+		all[i].sub = hub.Subscribe(all[i], access.Tenant(1+i/greedy), 1, record.Filter{Class: record.Stream, Name: "orders"}, nil, 1<<30)
 	}
 	for offset := range record.Offset(records) {
 		log.length++

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
@@ -50,8 +51,8 @@ type Subscription struct {
 // Subscribe starts a subscription at from, or now if from is nil. The shard's
 // staleness must be known, and from must not be ahead of it. family is that of the
 // subscriber's token.
-func (h *Hub) Subscribe(conn Conn, family, id uint64, filter record.Filter, from *uint64, credit int) *Subscription {
-	sub := &Subscription{hub: h, conn: conn, payer: h.watches.join(family), id: id, filter: filter, credit: credit, next: h.log.Applied()}
+func (h *Hub) Subscribe(conn Conn, tenant access.Tenant, id uint64, filter record.Filter, from *uint64, credit int) *Subscription {
+	sub := &Subscription{hub: h, conn: conn, payer: h.watches.join(tenant), id: id, filter: filter, credit: credit, next: h.log.Applied()}
 	sub.generation, h.subscribed = h.generation, true
 	h.all.add(sub, &sub.inAll)
 	h.alike[filter]++

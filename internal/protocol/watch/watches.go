@@ -3,6 +3,7 @@ package watch
 import (
 	"time"
 
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -17,7 +18,7 @@ type Watches struct {
 	tally func(coverage.Branch)
 	count int
 	// payers has those with a subscription, by family. turn counts the calls of Flush.
-	payers map[uint64]*payer
+	payers map[access.Tenant]*payer
 	turn   uint64
 	// offered has the subscriptions with a batch to send, and held those of them
 	// that were sent one too lately. They are looked at again at heldUntil.
@@ -38,7 +39,7 @@ type Watches struct {
 
 // New returns a node's watches.
 func New(count func(coverage.Branch)) *Watches {
-	return &Watches{tally: count, payers: map[uint64]*payer{}}
+	return &Watches{tally: count, payers: map[access.Tenant]*payer{}}
 }
 
 // Len returns the number of subscriptions.

@@ -51,9 +51,9 @@ type Guard struct {
 	mu       sync.RWMutex // guards the rest
 	cluster  uint64       // 0 until the first Update
 	tokens   access.Tokens
-	passes   map[uint64]*Pass    // by serial
-	accounts map[uint64]*Account // by access.Token.Family
-	own      map[string]*Pass    // by hash
+	passes   map[access.TokenID]*Pass
+	accounts map[access.Tenant]*Account
+	own      map[string]*Pass // by hash
 }
 
 // New returns a guard. An open one gives every right to anyone.
@@ -71,20 +71,20 @@ func New(open bool, l Limits) *Guard {
 func (g *Guard) Update(cluster uint64, tokens access.Tokens) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	passes, accounts := make(map[uint64]*Pass, len(tokens.Live)), map[uint64]*Account{}
+	passes, accounts := make(map[access.TokenID]*Pass, len(tokens.Live)), map[access.Tenant]*Account{}
 	for _, token := range tokens.Live {
-		family := token.Family()
-		account := cmp.Or(accounts[family], g.accounts[family])
+		tenant := token.Tenant()
+		account := cmp.Or(accounts[tenant], g.accounts[tenant])
 		if account == nil {
 			account = g.tokenAccount()
 		}
 		pass := g.passes[token.Serial]
 		if pass == nil {
 			pass = newPass(token.Rights, account)
-			pass.Serial, pass.Family = token.Serial, family
+			pass.Serial, pass.Tenant = token.Serial, tenant
 			account.madeToken(time.Now())
 		}
-		passes[token.Serial], accounts[family] = pass, account
+		passes[token.Serial], accounts[tenant] = pass, account
 	}
 	for serial, pass := range g.passes {
 		if passes[serial] == nil {
@@ -147,13 +147,13 @@ func (g *Guard) Admit(text string) (*Pass, error) {
 
 // AccountOf returns the account of a family of tokens, for requests that another node has
 // forwarded. A family that this node has yet to hear of counts as a stranger.
-func (g *Guard) AccountOf(family uint64) *Account {
-	if g.anyone != nil || family == 0 {
+func (g *Guard) AccountOf(tenant access.Tenant) *Account {
+	if g.anyone != nil || tenant == 0 {
 		return g.AdmitNode().Account
 	}
 	g.mu.RLock()
 	defer g.mu.RUnlock()
-	return cmp.Or(g.accounts[family], g.strangers)
+	return cmp.Or(g.accounts[tenant], g.strangers)
 }
 
 // AdmitNode returns a pass with every right. Withholding any from the holder of a
@@ -187,9 +187,9 @@ type Pass struct {
 	access.Rights
 	*Account
 	// Serial is the token's, or 0 for a pass that the node has given itself.
-	Serial uint64
-	// Family is that of its token, or 0 if it has none. See access.Token.Family.
-	Family uint64
+	Serial access.TokenID
+	// Tenant is that of its token, or 0 if it has none.
+	Tenant access.Tenant
 
 	life   context.Context
 	revoke context.CancelFunc

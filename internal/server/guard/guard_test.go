@@ -32,7 +32,7 @@ func BenchmarkRequest(b *testing.B) {
 func TestAFamilyCannotMakeTokensFasterThanTheyCanBeRevoked(t *testing.T) {
 	g := New(false, Limits{})
 	var pass *Pass
-	for serial := uint64(1); pass == nil || g.MayMakeToken(pass); serial++ {
+	for serial := access.TokenID(1); pass == nil || g.MayMakeToken(pass); serial++ {
 		if serial > 2*tokensAtOnce {
 			t.Fatalf("it has moved to a new token %d times", serial)
 		}

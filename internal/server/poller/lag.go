@@ -1,6 +1,10 @@
 package poller
 
-import "time"
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/access"
+)
 
 // Lag counts any byte that is unread, so one connection that never runs dry makes it grow.
 // Leases need to know more: whose bytes those are. Otherwise one client's flood would
@@ -57,9 +61,9 @@ func (c *Conn) noteUnread() {
 
 // RenewalLags returns how long renewals may have been waiting unread, for each Options.Payer.
 // That of payer 0 holds for all.
-func (p *Poller) RenewalLags() map[uint64]time.Duration {
+func (p *Poller) RenewalLags() map[access.Tenant]time.Duration {
 	now := time.Since(p.born)
-	lags := map[uint64]time.Duration{0: min(p.Lag(), now-time.Duration(p.passedAt.Load()))}
+	lags := map[access.Tenant]time.Duration{0: min(p.Lag(), now-time.Duration(p.passedAt.Load()))}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for c, since := range p.behindSince {

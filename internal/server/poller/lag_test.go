@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/frame"
 )
 
@@ -30,16 +31,18 @@ func TestAConnectionThatNeverRunsDryIsLagOnlyForItsPayer(t *testing.T) {
 			_, err = client.Write(burst)
 		}
 	}()
-	await := func(what string, holds func(lags map[uint64]time.Duration) bool) {
+	await := func(what string, holds func(lags map[access.Tenant]time.Duration) bool) {
 		for end := time.Now().Add(30 * time.Second); !holds(p.RenewalLags()); time.Sleep(time.Millisecond) {
 			if time.Now().After(end) {
 				t.Fatalf("%s: the lags are %v", what, p.RenewalLags())
 			}
 		}
 	}
-	await("in the flood", func(lags map[uint64]time.Duration) bool { return lags[payer] > behind && lags[0] < lags[payer]/2 })
+	await("in the flood", func(lags map[access.Tenant]time.Duration) bool {
+		return lags[payer] > behind && lags[0] < lags[payer]/2
+	})
 	client.Close()
-	await("after it", func(lags map[uint64]time.Duration) bool { return lags[payer] == 0 })
+	await("after it", func(lags map[access.Tenant]time.Duration) bool { return lags[payer] == 0 })
 }
 
 // A read that fills its buffer looks like one that has left something, and no further read comes.

@@ -29,6 +29,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harborline/tideline/internal/access"
 )
 
 const (
@@ -62,7 +64,7 @@ type Options struct {
 	Urgent bool
 	// Renewals is set if it may carry those: Payer's, or anybody's if that is 0. It must not be Urgent then.
 	Renewals bool
-	Payer    uint64
+	Payer    access.Tenant
 	// Unread, if set, is told whenever there is a change in how many bytes the socket
 	// had no room for. It must not block, nor call the Conn.
 	Unread func(change int)

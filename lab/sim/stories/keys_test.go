@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/coverage"
@@ -296,9 +297,9 @@ func TestAFullTableRefusesNewKeysUntilOldOnesExpire(t *testing.T) {
 func TestKeysArePrivateToATokenAndSharedFairlyByFamily(t *testing.T) {
 	s := begin(t, sim.Config{Tuning: node.Tuning{MaxKeys: 4}})
 	s.WaivePromises() // The checkers know nothing of tokens.
-	as := func(token, family uint64, event string, want api.Code) {
+	as := func(token access.TokenID, family access.Tenant, event string, want api.Code) {
 		w := keyedAppend("k", event)
-		w.Producer, w.Sequence = token, 1
+		w.Producer, w.Sequence = uint64(token), 1
 		got := s.DialWithToken(s.Writer(0), token, family).Send(&api.Request{Write: w}).Wait()
 		s.expect(got.Code == want, "the %s got %v, not %v", event, got.Code, want)
 	}

@@ -24,9 +24,9 @@ func (s *story) withAdmins() *story {
 }
 
 // orderAs gives every node an order in the name of a token, and time to carry it out.
-func (s *story) orderAs(token uint64, order *api.Admin) {
+func (s *story) orderAs(token access.TokenID, order *api.Admin) {
 	for _, n := range s.Nodes {
-		s.DialWithToken(n, token, token).Send(&api.Request{Admin: order})
+		s.DialWithToken(n, token, access.Tenant(token)).Send(&api.Request{Admin: order})
 	}
 	s.Run(time.Second)
 }
@@ -165,9 +165,9 @@ func TestARevokedTokenReadsNothingLaterAtANodeWithAnOldMap(t *testing.T) {
 	s := beginApart(t, sim.Config{}).withAdmins()
 	writer, behind, _ := s.cast()
 	epoch := s.Epoch(0)
-	read := func(token uint64) *api.Response {
+	read := func(token access.TokenID) *api.Response {
 		scan := &api.Scan{Filter: sim.Stream(orders), MaxStalenessUs: api.Micros(time.Hour)}
-		return s.DialWithToken(writer, token, token).Send(&api.Request{To: behind.Addr, Scan: scan}).Wait()
+		return s.DialWithToken(writer, token, access.Tenant(token)).Send(&api.Request{To: behind.Addr, Scan: scan}).Wait()
 	}
 	s.ChangeTokens(access.Change{Create: &access.Token{Serial: 3, Name: "kept"}})
 	s.Drop(all(to(behind), func(m sim.Message) bool { return raft(m) || standings(m) || m.Map != nil }))

@@ -26,10 +26,10 @@ func TestOneTokenCannotFillTheDisksForAnother(t *testing.T) {
 		n.Volume.Capacity = n.Disk.Size() + 100_000
 	}
 	var producer uint64
-	save := func(token uint64) api.Code {
+	save := func(token access.TokenID) api.Code {
 		producer++
 		s.Run(100 * time.Millisecond) // So that it finds the writer that the last append led to.
-		return s.DialWithToken(s.Writer(0), token, token).Send(write(producer, strings.Repeat(".", 1000))).Wait().Code
+		return s.DialWithToken(s.Writer(0), token, access.Tenant(token)).Send(write(producer, strings.Repeat(".", 1000))).Wait().Code
 	}
 	for save(busy) != api.Code_FULL {
 		s.expect(producer < 1000, "the busy token was never refused")
