@@ -29,6 +29,9 @@ const (
 	// whole state without a break, so this also bounds how long that takes.
 	MaxShardStateBytes = 32 << 20
 	StateEntryBytes    = 512
+	// MaxShardFenceBytes bounds the fences of one shard. Each counts as its two names and FenceBytes more.
+	MaxShardFenceBytes = 16 << 20
+	FenceBytes         = 128
 	// MaxWritesInFlight is how far a write's sequence may run ahead of its floor.
 	MaxWritesInFlight = 4096
 	MinTTL            = time.Second
@@ -145,5 +148,5 @@ const TooManyWatches = "the token has too many watches on this node"
 // InstanceBytes returns what counts against MaxInstanceBytes. It leaves out what an
 // update or the cluster adds, so that an instance that could be registered can be drained.
 func InstanceBytes(in *Instance) int {
-	return in.SizeVT() - (&Instance{Incarnation: in.Incarnation, Draining: in.Draining, LingerMs: in.LingerMs}).SizeVT()
+	return in.SizeVT() - (&Instance{Incarnation: in.Incarnation, Revision: in.Revision, Draining: in.Draining, LingerMs: in.LingerMs}).SizeVT()
 }

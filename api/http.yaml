@@ -17,4 +17,8 @@ http:
     - {selector: tideline.v1.Tideline.Discover, get: /v1/discover}
     - {selector: tideline.v1.Tideline.SaveCursor, post: /v1/save-cursor, body: "*"}
     - {selector: tideline.v1.Tideline.LoadCursor, get: /v1/load-cursor}
+    - {selector: tideline.v1.Tideline.RaiseFence, post: /v1/raise-fence, body: "*"}
+    - {selector: tideline.v1.Tideline.RemoveFence, post: /v1/remove-fence, body: "*"}
+    - {selector: tideline.v1.Tideline.ListFences, get: /v1/fences}
+    - {selector: tideline.v1.Tideline.Mark, get: /v1/mark}
     - {selector: tideline.v1.Tideline.Status, get: /v1/status}

@@ -62,8 +62,15 @@ const (
 	// did. If none can have, send it again with known = next. Otherwise the
 	// outcome is unknown.
 	Code_FORGOTTEN Code = 5
-	// The write's condition does not hold.
+	// This attempt did nothing. Its idempotency key is unknown as of next, but may have
+	// expired while the attempt was on its way. See key_mark and key_known.
+	Code_KEY_OUTDATED Code = 22
+	// The write's condition does not hold. For an instance or a cursor, the answer says what is there now.
 	Code_CONFLICT Code = 6
+	// The name has changed since max_revision. A caller that still wants the write makes a new one.
+	Code_OVERTAKEN Code = 20
+	// A later holder of the lock has written. The answer has its token.
+	Code_FENCED Code = 21
 	// The incarnation has expired or was deregistered.
 	Code_NO_LEASE Code = 7
 	// A newer incarnation holds the instance's name.
@@ -101,7 +108,10 @@ var (
 		4:  "INTERRUPTED",
 		14: "UNREACHABLE",
 		5:  "FORGOTTEN",
+		22: "KEY_OUTDATED",
 		6:  "CONFLICT",
+		20: "OVERTAKEN",
+		21: "FENCED",
 		7:  "NO_LEASE",
 		8:  "REPLACED",
 		45: "STATE_FULL",
@@ -114,25 +124,28 @@ var (
 		13: "LOST",
 	}
 	Code_value = map[string]int32{
-		"OK":          0,
-		"MOVED":       1,
-		"RETRY":       2,
-		"BUSY":        3,
-		"AWAIT_KEY":   72,
-		"INTERRUPTED": 4,
-		"UNREACHABLE": 14,
-		"FORGOTTEN":   5,
-		"CONFLICT":    6,
-		"NO_LEASE":    7,
-		"REPLACED":    8,
-		"STATE_FULL":  45,
-		"KEY_REUSED":  70,
-		"KEYS_FULL":   71,
-		"INVALID":     9,
-		"DENIED":      10,
-		"FULL":        11,
-		"TRIMMED":     12,
-		"LOST":        13,
+		"OK":           0,
+		"MOVED":        1,
+		"RETRY":        2,
+		"BUSY":         3,
+		"AWAIT_KEY":    72,
+		"INTERRUPTED":  4,
+		"UNREACHABLE":  14,
+		"FORGOTTEN":    5,
+		"KEY_OUTDATED": 22,
+		"CONFLICT":     6,
+		"OVERTAKEN":    20,
+		"FENCED":       21,
+		"NO_LEASE":     7,
+		"REPLACED":     8,
+		"STATE_FULL":   45,
+		"KEY_REUSED":   70,
+		"KEYS_FULL":    71,
+		"INVALID":      9,
+		"DENIED":       10,
+		"FULL":         11,
+		"TRIMMED":      12,
+		"LOST":         13,
 	}
 )
 
@@ -229,17 +242,20 @@ const (
 	Filter_CURSOR Filter_Kind = 4
 	// Every saved cursor. For Lookup only.
 	Filter_CURSORS Filter_Kind = 5
+	// The fences of every stream and saved cursor whose name starts with name. For Lookup only.
+	Filter_FENCES Filter_Kind = 20
 )
 
 // Enum value maps for Filter_Kind.
 var (
 	Filter_Kind_name = map[int32]string{
-		0: "SHARD",
-		1: "STREAM",
-		2: "SERVICE",
-		3: "PREFIX",
-		4: "CURSOR",
-		5: "CURSORS",
+		0:  "SHARD",
+		1:  "STREAM",
+		2:  "SERVICE",
+		3:  "PREFIX",
+		4:  "CURSOR",
+		5:  "CURSORS",
+		20: "FENCES",
 	}
 	Filter_Kind_value = map[string]int32{
 		"SHARD":   0,
@@ -248,6 +264,7 @@ var (
 		"PREFIX":  3,
 		"CURSOR":  4,
 		"CURSORS": 5,
+		"FENCES":  20,
 	}
 )
 
@@ -275,7 +292,7 @@ func (x Filter_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Filter_Kind.Descriptor instead.
 func (Filter_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{4, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Entry_Kind int32
@@ -330,7 +347,7 @@ func (x Entry_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Entry_Kind.Descriptor instead.
 func (Entry_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{14, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // A Request sets exactly one of the fields from hello on.
@@ -584,8 +601,8 @@ func (x *Hello) GetToken() string {
 	return ""
 }
 
-// A Write sets exactly one of the fields from events on. Its answer has
-// offset, epoch, writer and next.
+// A Write sets exactly one of events, register, update, deregister, cursor and
+// fence_change. Its answer has offset, epoch, writer and next.
 type Write struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, one for each client, never 0. It is private to the session's token: with
@@ -629,11 +646,27 @@ type Write struct {
 	IdempotencyKey []byte `protobuf:"bytes,70,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// With events and a key that has no room: AWAIT_KEY, and not KEYS_FULL.
 	WaitForKey bool `protobuf:"varint,71,opt,name=wait_for_key,json=waitForKey,proto3" json:"wait_for_key,omitempty"`
-	// With register: like known, but as of this attempt. An attempt that would replace an
-	// incarnation above it gets RETRY, with next. Its caller may have given it up while it
-	// was on its way, and registered anew. One that is still there sends it again.
-	// An update or a cursor likewise gives way to a later change of the same name.
-	Seen          *uint64 `protobuf:"varint,72,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	// With a key: a next of this shard from before any write with the key was sent. If the
+	// key is unknown, and keys stored from there on have expired, the answer is KEY_OUTDATED.
+	KeyMark *uint64 `protobuf:"varint,25,opt,name=key_mark,json=keyMark,proto3,oneof" json:"key_mark,omitempty"`
+	// With a key, in place of key_mark: a next of this shard that the client saw before the
+	// call began. If the key is unknown, the answer is KEY_OUTDATED once this is too old to
+	// show that the attempt is recent, which takes 18 s or more. A client whose call began
+	// under 30 s ago then sends the write again, with that answer's next as key_mark.
+	KeyKnown *uint64 `protobuf:"varint,26,opt,name=key_known,json=keyKnown,proto3,oneof" json:"key_known,omitempty"`
+	// With update or cursor: exactly this revision. That of an absent cursor is 0.
+	Revision *uint64 `protobuf:"varint,20,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	// With register: this incarnation, if the name is live. 0 takes only a free name.
+	Replaces *uint64 `protobuf:"varint,21,opt,name=replaces,proto3,oneof" json:"replaces,omitempty"`
+	// With register, update or cursor: any incarnation or revision up to this next of the
+	// shard, or one of this producer's own. Otherwise the answer is OVERTAKEN.
+	MaxRevision *uint64 `protobuf:"varint,22,opt,name=max_revision,json=maxRevision,proto3,oneof" json:"max_revision,omitempty"`
+	// Like max_revision, but the answer is RETRY, which holds up the producer's later writes.
+	Seen *uint64 `protobuf:"varint,72,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	// With events or cursor: FENCED if the stream or the cursor has taken a later token of this lock.
+	Fence *Fence `protobuf:"bytes,23,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Changes that fence, and writes nothing else.
+	FenceChange   *FenceChange `protobuf:"bytes,24,opt,name=fence_change,json=fenceChange,proto3" json:"fence_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -773,11 +806,229 @@ func (x *Write) GetWaitForKey() bool {
 	return false
 }
 
+func (x *Write) GetKeyMark() uint64 {
+	if x != nil && x.KeyMark != nil {
+		return *x.KeyMark
+	}
+	return 0
+}
+
+func (x *Write) GetKeyKnown() uint64 {
+	if x != nil && x.KeyKnown != nil {
+		return *x.KeyKnown
+	}
+	return 0
+}
+
+func (x *Write) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
+}
+
+func (x *Write) GetReplaces() uint64 {
+	if x != nil && x.Replaces != nil {
+		return *x.Replaces
+	}
+	return 0
+}
+
+func (x *Write) GetMaxRevision() uint64 {
+	if x != nil && x.MaxRevision != nil {
+		return *x.MaxRevision
+	}
+	return 0
+}
+
 func (x *Write) GetSeen() uint64 {
 	if x != nil && x.Seen != nil {
 		return *x.Seen
 	}
 	return 0
+}
+
+func (x *Write) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+func (x *Write) GetFenceChange() *FenceChange {
+	if x != nil {
+		return x.FenceChange
+	}
+	return nil
+}
+
+// A Fence is a lock's fencing token.
+type Fence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Any name that all of the lock's holders use.
+	Lock          string `protobuf:"bytes,1,opt,name=lock,proto3" json:"lock,omitempty"`
+	Token         uint64 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_api_session_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_api_session_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Fence) GetLock() string {
+	if x != nil {
+		return x.Lock
+	}
+	return ""
+}
+
+func (x *Fence) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+type FenceChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The write's name is a saved cursor's, and not a stream's.
+	OfCursor bool `protobuf:"varint,1,opt,name=of_cursor,json=ofCursor,proto3" json:"of_cursor,omitempty"`
+	// Removes the fence, unless it stands at a later token. Without this, it is raised.
+	Remove        bool `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceChange) Reset() {
+	*x = FenceChange{}
+	mi := &file_api_session_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceChange) ProtoMessage() {}
+
+func (x *FenceChange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_session_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceChange.ProtoReflect.Descriptor instead.
+func (*FenceChange) Descriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FenceChange) GetOfCursor() bool {
+	if x != nil {
+		return x.OfCursor
+	}
+	return false
+}
+
+func (x *FenceChange) GetRemove() bool {
+	if x != nil {
+		return x.Remove
+	}
+	return false
+}
+
+// A KeptFence is the latest token of one lock that a stream or a saved cursor has taken.
+type KeptFence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	OfCursor      bool                   `protobuf:"varint,2,opt,name=of_cursor,json=ofCursor,proto3" json:"of_cursor,omitempty"`
+	Fence         *Fence                 `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptFence) Reset() {
+	*x = KeptFence{}
+	mi := &file_api_session_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptFence) ProtoMessage() {}
+
+func (x *KeptFence) ProtoReflect() protoreflect.Message {
+	mi := &file_api_session_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptFence.ProtoReflect.Descriptor instead.
+func (*KeptFence) Descriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *KeptFence) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *KeptFence) GetOfCursor() bool {
+	if x != nil {
+		return x.OfCursor
+	}
+	return false
+}
+
+func (x *KeptFence) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
 }
 
 type Renew struct {
@@ -791,7 +1042,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_api_session_proto_msgTypes[3]
+	mi := &file_api_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +1054,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[3]
+	mi := &file_api_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +1067,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{3}
+	return file_api_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Renew) GetService() string {
@@ -851,7 +1102,7 @@ type Filter struct {
 
 func (x *Filter) Reset() {
 	*x = Filter{}
-	mi := &file_api_session_proto_msgTypes[4]
+	mi := &file_api_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +1114,7 @@ func (x *Filter) String() string {
 func (*Filter) ProtoMessage() {}
 
 func (x *Filter) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[4]
+	mi := &file_api_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +1127,7 @@ func (x *Filter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filter.ProtoReflect.Descriptor instead.
 func (*Filter) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{4}
+	return file_api_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Filter) GetKind() Filter_Kind {
@@ -893,8 +1144,8 @@ func (x *Filter) GetName() string {
 	return ""
 }
 
-// Lookup reads live keys, by SERVICE, PREFIX, CURSOR or CURSORS. Its answer has
-// snapshot, cursor or cursors, next and staleness_us.
+// Lookup reads live keys, by SERVICE, PREFIX, CURSOR, CURSORS or FENCES. Its answer has
+// snapshot, cursor and revision, cursors or fences, and next and staleness_us.
 type Lookup struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Filter *Filter                `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"`
@@ -909,7 +1160,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_api_session_proto_msgTypes[5]
+	mi := &file_api_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1172,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[5]
+	mi := &file_api_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1185,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{5}
+	return file_api_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lookup) GetFilter() *Filter {
@@ -985,7 +1236,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_api_session_proto_msgTypes[6]
+	mi := &file_api_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1248,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[6]
+	mi := &file_api_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1261,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{6}
+	return file_api_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Scan) GetFilter() *Filter {
@@ -1091,7 +1342,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_api_session_proto_msgTypes[7]
+	mi := &file_api_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1354,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[7]
+	mi := &file_api_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1367,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{7}
+	return file_api_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Subscribe) GetFilter() *Filter {
@@ -1184,7 +1435,7 @@ type Admin struct {
 
 func (x *Admin) Reset() {
 	*x = Admin{}
-	mi := &file_api_session_proto_msgTypes[8]
+	mi := &file_api_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1447,7 @@ func (x *Admin) String() string {
 func (*Admin) ProtoMessage() {}
 
 func (x *Admin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[8]
+	mi := &file_api_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1460,7 @@ func (x *Admin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admin.ProtoReflect.Descriptor instead.
 func (*Admin) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{8}
+	return file_api_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Admin) GetStatus() bool {
@@ -1321,7 +1572,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_api_session_proto_msgTypes[9]
+	mi := &file_api_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1584,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[9]
+	mi := &file_api_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1597,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{9}
+	return file_api_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Order) GetId() uint64 {
@@ -1392,7 +1643,7 @@ type Tokens struct {
 
 func (x *Tokens) Reset() {
 	*x = Tokens{}
-	mi := &file_api_session_proto_msgTypes[10]
+	mi := &file_api_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1655,7 @@ func (x *Tokens) String() string {
 func (*Tokens) ProtoMessage() {}
 
 func (x *Tokens) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[10]
+	mi := &file_api_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1668,7 @@ func (x *Tokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tokens.ProtoReflect.Descriptor instead.
 func (*Tokens) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{10}
+	return file_api_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Tokens) GetCreate() *Token {
@@ -1446,7 +1697,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_api_session_proto_msgTypes[11]
+	mi := &file_api_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1709,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[11]
+	mi := &file_api_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1722,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{11}
+	return file_api_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TokenList) GetIssued() uint64 {
@@ -1504,7 +1755,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_session_proto_msgTypes[12]
+	mi := &file_api_session_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1767,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[12]
+	mi := &file_api_session_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1780,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{12}
+	return file_api_session_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Token) GetSerial() uint64 {
@@ -1600,6 +1851,13 @@ type Response struct {
 	Horizon uint64            `protobuf:"varint,14,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	Cursor  []byte            `protobuf:"bytes,15,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Cursors map[string][]byte `protobuf:"bytes,19,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Fences  []*KeptFence      `protobuf:"bytes,23,rep,name=fences,proto3" json:"fences,omitempty"`
+	// With cursor, and with the CONFLICT of an instance or a cursor: its revision, or 0 if it is absent.
+	Revision uint64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
+	// With an instance's CONFLICT: the live incarnation, or the fence's token with FENCED.
+	Incarnation uint64 `protobuf:"varint,21,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// With an instance's CONFLICT, if the token may read it: the encoded Instance. For a cursor's, see cursor.
+	Instance []byte `protobuf:"bytes,22,opt,name=instance,proto3" json:"instance,omitempty"`
 	// With the answer to a renewal or a look-up, and with a restart or a progress mark
 	// other than a stream's: the shard may list instances that are dead and not marked
 	// unheard. For the reasons, see DiscoverResponse.
@@ -1625,7 +1883,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1895,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1908,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{13}
+	return file_api_session_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1765,6 +2023,34 @@ func (x *Response) GetCursors() map[string][]byte {
 	return nil
 }
 
+func (x *Response) GetFences() []*KeptFence {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
+func (x *Response) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Response) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Response) GetInstance() []byte {
+	if x != nil {
+		return x.Instance
+	}
+	return nil
+}
+
 func (x *Response) GetExpiryHeld() bool {
 	if x != nil {
 		return x.ExpiryHeld
@@ -1852,7 +2138,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +2150,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +2163,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{14}
+	return file_api_session_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Entry) GetKind() Entry_Kind {
@@ -1933,6 +2219,8 @@ type Instance struct {
 	Meta        map[string]string `protobuf:"bytes,5,rep,name=meta,proto3" json:"meta,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Draining    bool              `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	TtlMs       uint32            `protobuf:"varint,7,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// Set by the shard: the offset after the last update. 0 stands for the incarnation.
+	Revision uint64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Set by a proxy that registers for others: any number that tells them apart. A writer
 	// holds expiry when many holders fall silent together. 0 stands for the write's producer.
 	Holder uint64 `protobuf:"fixed64,55,opt,name=holder,proto3" json:"holder,omitempty"`
@@ -1948,7 +2236,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2248,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2261,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{15}
+	return file_api_session_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Instance) GetService() string {
@@ -2021,6 +2309,13 @@ func (x *Instance) GetDraining() bool {
 func (x *Instance) GetTtlMs() uint32 {
 	if x != nil {
 		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *Instance) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
 	}
 	return 0
 }
@@ -2076,7 +2371,7 @@ type Instances struct {
 
 func (x *Instances) Reset() {
 	*x = Instances{}
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2383,7 @@ func (x *Instances) String() string {
 func (*Instances) ProtoMessage() {}
 
 func (x *Instances) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2396,7 @@ func (x *Instances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instances.ProtoReflect.Descriptor instead.
 func (*Instances) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{16}
+	return file_api_session_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Instances) GetInstances() []*Instance {
@@ -2131,7 +2426,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2438,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2451,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{17}
+	return file_api_session_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Routes) GetCluster() uint64 {
@@ -2219,7 +2514,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2526,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2539,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{18}
+	return file_api_session_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *History) GetId() uint64 {
@@ -2276,7 +2571,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2583,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2596,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{19}
+	return file_api_session_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -2405,7 +2700,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2712,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2725,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{20}
+	return file_api_session_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -2721,7 +3016,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +3028,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +3041,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{21}
+	return file_api_session_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MemberStatus) GetAddress() string {
@@ -2851,7 +3146,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +3158,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +3171,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{22}
+	return file_api_session_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -2956,7 +3251,7 @@ type SegmentStatus struct {
 
 func (x *SegmentStatus) Reset() {
 	*x = SegmentStatus{}
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3263,7 @@ func (x *SegmentStatus) String() string {
 func (*SegmentStatus) ProtoMessage() {}
 
 func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3276,7 @@ func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStatus.ProtoReflect.Descriptor instead.
 func (*SegmentStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{23}
+	return file_api_session_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SegmentStatus) GetEpoch() uint64 {
@@ -3030,7 +3325,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_api_session_proto_msgTypes[24]
+	mi := &file_api_session_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3337,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[24]
+	mi := &file_api_session_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3350,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{24}
+	return file_api_session_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Loss) GetShard() uint32 {
@@ -3104,7 +3399,7 @@ type Order_Party struct {
 
 func (x *Order_Party) Reset() {
 	*x = Order_Party{}
-	mi := &file_api_session_proto_msgTypes[25]
+	mi := &file_api_session_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3116,7 +3411,7 @@ func (x *Order_Party) String() string {
 func (*Order_Party) ProtoMessage() {}
 
 func (x *Order_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[25]
+	mi := &file_api_session_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3129,7 +3424,7 @@ func (x *Order_Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order_Party.ProtoReflect.Descriptor instead.
 func (*Order_Party) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{9, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Order_Party) GetAddress() string {
@@ -3174,7 +3469,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"\xa2\x04\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\xfb\x06\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -3194,19 +3489,42 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06cursor\x18\r \x01(\fH\x01R\x06cursor\x88\x01\x01\x12'\n" +
 	"\x0fidempotency_key\x18F \x01(\fR\x0eidempotencyKey\x12 \n" +
 	"\fwait_for_key\x18G \x01(\bR\n" +
-	"waitForKey\x12\x17\n" +
-	"\x04seen\x18H \x01(\x04H\x02R\x04seen\x88\x01\x01B\n" +
+	"waitForKey\x12\x1e\n" +
+	"\bkey_mark\x18\x19 \x01(\x04H\x02R\akeyMark\x88\x01\x01\x12 \n" +
+	"\tkey_known\x18\x1a \x01(\x04H\x03R\bkeyKnown\x88\x01\x01\x12\x1f\n" +
+	"\brevision\x18\x14 \x01(\x04H\x04R\brevision\x88\x01\x01\x12\x1f\n" +
+	"\breplaces\x18\x15 \x01(\x04H\x05R\breplaces\x88\x01\x01\x12&\n" +
+	"\fmax_revision\x18\x16 \x01(\x04H\x06R\vmaxRevision\x88\x01\x01\x12\x17\n" +
+	"\x04seen\x18H \x01(\x04H\aR\x04seen\x88\x01\x01\x12(\n" +
+	"\x05fence\x18\x17 \x01(\v2\x12.tideline.v1.FenceR\x05fence\x12;\n" +
+	"\ffence_change\x18\x18 \x01(\v2\x18.tideline.v1.FenceChangeR\vfenceChangeB\n" +
 	"\n" +
 	"\b_if_nextB\t\n" +
-	"\a_cursorB\a\n" +
-	"\x05_seen\"_\n" +
+	"\a_cursorB\v\n" +
+	"\t_key_markB\f\n" +
+	"\n" +
+	"_key_knownB\v\n" +
+	"\t_revisionB\v\n" +
+	"\t_replacesB\x0f\n" +
+	"\r_max_revisionB\a\n" +
+	"\x05_seen\"1\n" +
+	"\x05Fence\x12\x12\n" +
+	"\x04lock\x18\x01 \x01(\tR\x04lock\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\"B\n" +
+	"\vFenceChange\x12\x1b\n" +
+	"\tof_cursor\x18\x01 \x01(\bR\bofCursor\x12\x16\n" +
+	"\x06remove\x18\x02 \x01(\bR\x06remove\"f\n" +
+	"\tKeptFence\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tof_cursor\x18\x02 \x01(\bR\bofCursor\x12(\n" +
+	"\x05fence\x18\x03 \x01(\v2\x12.tideline.v1.FenceR\x05fence\"_\n" +
 	"\x05Renew\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\x9b\x01\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xa7\x01\n" +
 	"\x06Filter\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tideline.v1.Filter.KindR\x04kind\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"O\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"[\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05SHARD\x10\x00\x12\n" +
 	"\n" +
@@ -3216,7 +3534,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\x06PREFIX\x10\x03\x12\n" +
 	"\n" +
 	"\x06CURSOR\x10\x04\x12\v\n" +
-	"\aCURSORS\x10\x05\"\x88\x01\n" +
+	"\aCURSORS\x10\x05\x12\n" +
+	"\n" +
+	"\x06FENCES\x10\x14\"\x88\x01\n" +
 	"\x06Lookup\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12(\n" +
 	"\x10max_staleness_us\x18\x02 \x01(\x04R\x0emaxStalenessUs\x12'\n" +
@@ -3278,7 +3598,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04read\x18\x04 \x03(\tR\x04read\x12\x14\n" +
 	"\x05write\x18\x05 \x03(\tR\x05write\x12\x14\n" +
-	"\x05admin\x18\x06 \x03(\tR\x05admin\"\xae\a\n" +
+	"\x05admin\x18\x06 \x03(\tR\x05admin\"\xb8\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -3297,7 +3617,11 @@ const file_api_session_proto_rawDesc = "" +
 	"\x03end\x18\r \x01(\x04R\x03end\x12\x18\n" +
 	"\ahorizon\x18\x0e \x01(\x04R\ahorizon\x12\x16\n" +
 	"\x06cursor\x18\x0f \x01(\fR\x06cursor\x12<\n" +
-	"\acursors\x18\x13 \x03(\v2\".tideline.v1.Response.CursorsEntryR\acursors\x12\x1f\n" +
+	"\acursors\x18\x13 \x03(\v2\".tideline.v1.Response.CursorsEntryR\acursors\x12.\n" +
+	"\x06fences\x18\x17 \x03(\v2\x16.tideline.v1.KeptFenceR\x06fences\x12\x1a\n" +
+	"\brevision\x18\x14 \x01(\x04R\brevision\x12 \n" +
+	"\vincarnation\x18\x15 \x01(\x04R\vincarnation\x12\x1a\n" +
+	"\binstance\x18\x16 \x01(\fR\binstance\x12\x1f\n" +
 	"\vexpiry_held\x18\x10 \x01(\bR\n" +
 	"expiryHeld\x12,\n" +
 	"\x12expiry_held_reason\x187 \x01(\tR\x10expiryHeldReason\x12+\n" +
@@ -3325,7 +3649,7 @@ const file_api_session_proto_rawDesc = "" +
 	"REGISTERED\x10\x01\x12\v\n" +
 	"\aUPDATED\x10\x02\x12\x10\n" +
 	"\fDEREGISTERED\x10\x03\x12\v\n" +
-	"\aEXPIRED\x10\x04\"\xd3\x03\n" +
+	"\aEXPIRED\x10\x04\"\xef\x03\n" +
 	"\bInstance\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
@@ -3333,7 +3657,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\bendpoint\x18\x04 \x01(\tR\bendpoint\x123\n" +
 	"\x04meta\x18\x05 \x03(\v2\x1f.tideline.v1.Instance.MetaEntryR\x04meta\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x15\n" +
-	"\x06ttl_ms\x18\a \x01(\rR\x05ttlMs\x12\x16\n" +
+	"\x06ttl_ms\x18\a \x01(\rR\x05ttlMs\x12\x1a\n" +
+	"\brevision\x18\x14 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06holder\x187 \x01(\x06R\x06holder\x12 \n" +
 	"\tlinger_ms\x18< \x01(\rH\x00R\blingerMs\x88\x01\x01\x12\x18\n" +
 	"\aunheard\x18= \x01(\bR\aunheard\x12\x12\n" +
@@ -3452,7 +3777,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x1f\n" +
 	"\vepoch_store\x18\x04 \x01(\bR\n" +
 	"epochStore\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\x81\x02\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\xae\x02\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\t\n" +
 	"\x05MOVED\x10\x01\x12\t\n" +
@@ -3461,8 +3786,12 @@ const file_api_session_proto_rawDesc = "" +
 	"\tAWAIT_KEY\x10H\x12\x0f\n" +
 	"\vINTERRUPTED\x10\x04\x12\x0f\n" +
 	"\vUNREACHABLE\x10\x0e\x12\r\n" +
-	"\tFORGOTTEN\x10\x05\x12\f\n" +
-	"\bCONFLICT\x10\x06\x12\f\n" +
+	"\tFORGOTTEN\x10\x05\x12\x10\n" +
+	"\fKEY_OUTDATED\x10\x16\x12\f\n" +
+	"\bCONFLICT\x10\x06\x12\r\n" +
+	"\tOVERTAKEN\x10\x14\x12\n" +
+	"\n" +
+	"\x06FENCED\x10\x15\x12\f\n" +
 	"\bNO_LEASE\x10\a\x12\f\n" +
 	"\bREPLACED\x10\b\x12\x0e\n" +
 	"\n" +
@@ -3495,7 +3824,7 @@ func file_api_session_proto_rawDescGZIP() []byte {
 }
 
 var file_api_session_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_api_session_proto_goTypes = []any{
 	(Code)(0),             // 0: tideline.v1.Code
 	(Restart)(0),          // 1: tideline.v1.Restart
@@ -3504,77 +3833,84 @@ var file_api_session_proto_goTypes = []any{
 	(*Request)(nil),       // 4: tideline.v1.Request
 	(*Hello)(nil),         // 5: tideline.v1.Hello
 	(*Write)(nil),         // 6: tideline.v1.Write
-	(*Renew)(nil),         // 7: tideline.v1.Renew
-	(*Filter)(nil),        // 8: tideline.v1.Filter
-	(*Lookup)(nil),        // 9: tideline.v1.Lookup
-	(*Scan)(nil),          // 10: tideline.v1.Scan
-	(*Subscribe)(nil),     // 11: tideline.v1.Subscribe
-	(*Admin)(nil),         // 12: tideline.v1.Admin
-	(*Order)(nil),         // 13: tideline.v1.Order
-	(*Tokens)(nil),        // 14: tideline.v1.Tokens
-	(*TokenList)(nil),     // 15: tideline.v1.TokenList
-	(*Token)(nil),         // 16: tideline.v1.Token
-	(*Response)(nil),      // 17: tideline.v1.Response
-	(*Entry)(nil),         // 18: tideline.v1.Entry
-	(*Instance)(nil),      // 19: tideline.v1.Instance
-	(*Instances)(nil),     // 20: tideline.v1.Instances
-	(*Routes)(nil),        // 21: tideline.v1.Routes
-	(*History)(nil),       // 22: tideline.v1.History
-	(*Route)(nil),         // 23: tideline.v1.Route
-	(*NodeStatus)(nil),    // 24: tideline.v1.NodeStatus
-	(*MemberStatus)(nil),  // 25: tideline.v1.MemberStatus
-	(*ShardStatus)(nil),   // 26: tideline.v1.ShardStatus
-	(*SegmentStatus)(nil), // 27: tideline.v1.SegmentStatus
-	(*Loss)(nil),          // 28: tideline.v1.Loss
-	(*Order_Party)(nil),   // 29: tideline.v1.Order.Party
-	nil,                   // 30: tideline.v1.Response.CursorsEntry
-	nil,                   // 31: tideline.v1.Instance.MetaEntry
-	nil,                   // 32: tideline.v1.NodeStatus.CountersEntry
+	(*Fence)(nil),         // 7: tideline.v1.Fence
+	(*FenceChange)(nil),   // 8: tideline.v1.FenceChange
+	(*KeptFence)(nil),     // 9: tideline.v1.KeptFence
+	(*Renew)(nil),         // 10: tideline.v1.Renew
+	(*Filter)(nil),        // 11: tideline.v1.Filter
+	(*Lookup)(nil),        // 12: tideline.v1.Lookup
+	(*Scan)(nil),          // 13: tideline.v1.Scan
+	(*Subscribe)(nil),     // 14: tideline.v1.Subscribe
+	(*Admin)(nil),         // 15: tideline.v1.Admin
+	(*Order)(nil),         // 16: tideline.v1.Order
+	(*Tokens)(nil),        // 17: tideline.v1.Tokens
+	(*TokenList)(nil),     // 18: tideline.v1.TokenList
+	(*Token)(nil),         // 19: tideline.v1.Token
+	(*Response)(nil),      // 20: tideline.v1.Response
+	(*Entry)(nil),         // 21: tideline.v1.Entry
+	(*Instance)(nil),      // 22: tideline.v1.Instance
+	(*Instances)(nil),     // 23: tideline.v1.Instances
+	(*Routes)(nil),        // 24: tideline.v1.Routes
+	(*History)(nil),       // 25: tideline.v1.History
+	(*Route)(nil),         // 26: tideline.v1.Route
+	(*NodeStatus)(nil),    // 27: tideline.v1.NodeStatus
+	(*MemberStatus)(nil),  // 28: tideline.v1.MemberStatus
+	(*ShardStatus)(nil),   // 29: tideline.v1.ShardStatus
+	(*SegmentStatus)(nil), // 30: tideline.v1.SegmentStatus
+	(*Loss)(nil),          // 31: tideline.v1.Loss
+	(*Order_Party)(nil),   // 32: tideline.v1.Order.Party
+	nil,                   // 33: tideline.v1.Response.CursorsEntry
+	nil,                   // 34: tideline.v1.Instance.MetaEntry
+	nil,                   // 35: tideline.v1.NodeStatus.CountersEntry
 }
 var file_api_session_proto_depIdxs = []int32{
 	5,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
 	6,  // 1: tideline.v1.Request.write:type_name -> tideline.v1.Write
-	7,  // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
-	9,  // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
-	10, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
-	11, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
-	12, // 6: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
-	14, // 7: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
-	19, // 8: tideline.v1.Write.register:type_name -> tideline.v1.Instance
-	19, // 9: tideline.v1.Write.update:type_name -> tideline.v1.Instance
-	19, // 10: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
-	2,  // 11: tideline.v1.Filter.kind:type_name -> tideline.v1.Filter.Kind
-	8,  // 12: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
-	8,  // 13: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
-	8,  // 14: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
-	28, // 15: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
-	13, // 16: tideline.v1.Admin.found:type_name -> tideline.v1.Order
-	13, // 17: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
-	29, // 18: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
-	16, // 19: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
-	16, // 20: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
-	0,  // 21: tideline.v1.Response.code:type_name -> tideline.v1.Code
-	18, // 22: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
-	1,  // 23: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	30, // 24: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
-	21, // 25: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	24, // 26: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	15, // 27: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	3,  // 28: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	31, // 29: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	19, // 30: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	23, // 31: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	22, // 32: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	25, // 33: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	26, // 34: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	28, // 35: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	32, // 36: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	27, // 37: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	10, // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
+	12, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
+	13, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
+	14, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
+	15, // 6: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
+	17, // 7: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
+	22, // 8: tideline.v1.Write.register:type_name -> tideline.v1.Instance
+	22, // 9: tideline.v1.Write.update:type_name -> tideline.v1.Instance
+	22, // 10: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
+	7,  // 11: tideline.v1.Write.fence:type_name -> tideline.v1.Fence
+	8,  // 12: tideline.v1.Write.fence_change:type_name -> tideline.v1.FenceChange
+	7,  // 13: tideline.v1.KeptFence.fence:type_name -> tideline.v1.Fence
+	2,  // 14: tideline.v1.Filter.kind:type_name -> tideline.v1.Filter.Kind
+	11, // 15: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
+	11, // 16: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
+	11, // 17: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
+	31, // 18: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
+	16, // 19: tideline.v1.Admin.found:type_name -> tideline.v1.Order
+	16, // 20: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
+	32, // 21: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
+	19, // 22: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
+	19, // 23: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
+	0,  // 24: tideline.v1.Response.code:type_name -> tideline.v1.Code
+	21, // 25: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
+	1,  // 26: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
+	33, // 27: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	9,  // 28: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
+	24, // 29: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	27, // 30: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	18, // 31: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	3,  // 32: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	34, // 33: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	22, // 34: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	26, // 35: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	25, // 36: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	28, // 37: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	29, // 38: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	31, // 39: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	35, // 40: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	30, // 41: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }
@@ -3584,16 +3920,16 @@ func file_api_session_proto_init() {
 	}
 	file_api_session_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[2].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[6].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[7].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[9].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[10].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_session_proto_rawDesc), len(file_api_session_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

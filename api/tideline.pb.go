@@ -18,7 +18,7 @@
 // ERRORS. After these codes, a write was refused and will never take effect:
 //
 //   INVALID_ARGUMENT     a bad name, size, TTL or cursor
-//   FAILED_PRECONDITION  the write's condition does not hold
+//   FAILED_PRECONDITION  the write's condition, revision or fence does not hold
 //   OUT_OF_RANGE         retention has removed the event that if_last names
 //   NOT_FOUND            the registration has expired or was deregistered
 //   ALREADY_EXISTS       a newer registration holds the instance's name
@@ -31,12 +31,28 @@
 // is unknown: the write takes effect at most once, perhaps later. Calling again
 // is a new write, unless it has the same idempotency key, or producer and sequence.
 //
+// REVISIONS. A call that you gave up may still arrive, after your next one. So a write says
+// what it replaces: Update and SaveCursor name a revision, and Register an incarnation. If
+// that is no longer the present one, the code is FAILED_PRECONDITION, and the status's
+// details have a Conflict, which says what is. Call again with that if you still want to.
+// Without a revision, an update is taken only as its incarnation's first, and a cursor only
+// moves forwards. A Register with neither replaces nor a key replaces any incarnation, so
+// one that is late can end your next one's lease.
+//
+// FENCES. The holder of a lock can be paused, and write after the next holder has. So give
+// Append or SaveCursor the lock's fencing token, which is the registration's incarnation.
+// The stream or the cursor keeps the latest token of each lock, and refuses an earlier one
+// with FAILED_PRECONDITION and a Conflict. A write without a fence is not checked.
+//
 // IDEMPOTENCY KEYS. Give an append or a registration a key of up to 255 bytes, such
 // as a UUID, and repeat the call with the same key, on any node, until it has an
 // answer. The write takes effect once, and every call gets the first answer, also if
 // that was a refusal. The same key with another request is INVALID_ARGUMENT. A key
 // belongs to your token and to the stream or service, and is kept for at least two
-// minutes, through any failover. A call that arrives after that is a new write.
+// minutes, through any failover, so repeat for no longer. A call with a bare key that
+// reaches a node after that is a new write, even if you sent it in time. To rule that out,
+// get a Mark before the first call, and send that same mark with every call. A call that is
+// too late then stores nothing, and fails with UNKNOWN.
 // Keys are for single calls: a shard holds about 5,800 a second of one token's, and
 // beyond that appends wait for room. A pipeline should name a producer instead.
 //
@@ -189,7 +205,7 @@ func (x Event_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Type.Descriptor instead.
 func (Event_Type) EnumDescriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{9, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type AppendRequest struct {
@@ -204,7 +220,11 @@ type AppendRequest struct {
 	// Makes the call safe to repeat, on any node. See IDEMPOTENCY KEYS above.
 	IdempotencyKey string `protobuf:"bytes,70,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// In place of a key, on a pipeline that names a producer. It must rise through the call.
-	Sequence      uint64 `protobuf:"varint,80,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,80,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// With a key: a mark from before its first call. On a pipeline the default is the message's.
+	Mark []byte `protobuf:"bytes,20,opt,name=mark,proto3" json:"mark,omitempty"`
+	// See FENCES above.
+	Fence         *FencingToken `protobuf:"bytes,21,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +294,414 @@ func (x *AppendRequest) GetSequence() uint64 {
 	return 0
 }
 
+func (x *AppendRequest) GetMark() []byte {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *AppendRequest) GetFence() *FencingToken {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+type FencingToken struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Any name that all of the lock's holders use, such as "locks/job".
+	Lock string `protobuf:"bytes,1,opt,name=lock,proto3" json:"lock,omitempty"`
+	// The holder's incarnation. It is never 0.
+	Token         uint64 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FencingToken) Reset() {
+	*x = FencingToken{}
+	mi := &file_api_tideline_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FencingToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FencingToken) ProtoMessage() {}
+
+func (x *FencingToken) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FencingToken.ProtoReflect.Descriptor instead.
+func (*FencingToken) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FencingToken) GetLock() string {
+	if x != nil {
+		return x.Lock
+	}
+	return ""
+}
+
+func (x *FencingToken) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+// A Conflict is what a refused write found. The values are left out unless the token may read them.
+type Conflict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the instance or the saved cursor, or 0 if that is absent.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The instance's live incarnation.
+	Incarnation  uint64        `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Registration *Registration `protobuf:"bytes,3,opt,name=registration,proto3" json:"registration,omitempty"`
+	Cursor       string        `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Set alone, if the write was fenced: the latest token of its lock.
+	Fence         *FencingToken `protobuf:"bytes,5,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Conflict) Reset() {
+	*x = Conflict{}
+	mi := &file_api_tideline_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Conflict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Conflict) ProtoMessage() {}
+
+func (x *Conflict) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
+func (*Conflict) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Conflict) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Conflict) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Conflict) GetRegistration() *Registration {
+	if x != nil {
+		return x.Registration
+	}
+	return nil
+}
+
+func (x *Conflict) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *Conflict) GetFence() *FencingToken {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+type FenceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Guards:
+	//
+	//	*FenceRequest_Stream
+	//	*FenceRequest_CursorName
+	Guards        isFenceRequest_Guards `protobuf_oneof:"guards"`
+	Fence         *FencingToken         `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceRequest) Reset() {
+	*x = FenceRequest{}
+	mi := &file_api_tideline_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceRequest) ProtoMessage() {}
+
+func (x *FenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceRequest.ProtoReflect.Descriptor instead.
+func (*FenceRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FenceRequest) GetGuards() isFenceRequest_Guards {
+	if x != nil {
+		return x.Guards
+	}
+	return nil
+}
+
+func (x *FenceRequest) GetStream() string {
+	if x != nil {
+		if x, ok := x.Guards.(*FenceRequest_Stream); ok {
+			return x.Stream
+		}
+	}
+	return ""
+}
+
+func (x *FenceRequest) GetCursorName() string {
+	if x != nil {
+		if x, ok := x.Guards.(*FenceRequest_CursorName); ok {
+			return x.CursorName
+		}
+	}
+	return ""
+}
+
+func (x *FenceRequest) GetFence() *FencingToken {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+type isFenceRequest_Guards interface {
+	isFenceRequest_Guards()
+}
+
+type FenceRequest_Stream struct {
+	Stream string `protobuf:"bytes,1,opt,name=stream,proto3,oneof"`
+}
+
+type FenceRequest_CursorName struct {
+	// The name of a saved cursor.
+	CursorName string `protobuf:"bytes,2,opt,name=cursor_name,json=cursorName,proto3,oneof"`
+}
+
+func (*FenceRequest_Stream) isFenceRequest_Guards() {}
+
+func (*FenceRequest_CursorName) isFenceRequest_Guards() {}
+
+type ListFencesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFencesRequest) Reset() {
+	*x = ListFencesRequest{}
+	mi := &file_api_tideline_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFencesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFencesRequest) ProtoMessage() {}
+
+func (x *ListFencesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFencesRequest.ProtoReflect.Descriptor instead.
+func (*ListFencesRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListFencesRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+type ListFencesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order of name.
+	Fences        []*FenceRequest `protobuf:"bytes,1,rep,name=fences,proto3" json:"fences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFencesResponse) Reset() {
+	*x = ListFencesResponse{}
+	mi := &file_api_tideline_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFencesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFencesResponse) ProtoMessage() {}
+
+func (x *ListFencesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFencesResponse.ProtoReflect.Descriptor instead.
+func (*ListFencesResponse) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListFencesResponse) GetFences() []*FenceRequest {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
+type MarkRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkRequest) Reset() {
+	*x = MarkRequest{}
+	mi := &file_api_tideline_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkRequest) ProtoMessage() {}
+
+func (x *MarkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
+func (*MarkRequest) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{6}
+}
+
+type MarkResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mark          []byte                 `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkResponse) Reset() {
+	*x = MarkResponse{}
+	mi := &file_api_tideline_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkResponse) ProtoMessage() {}
+
+func (x *MarkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tideline_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkResponse.ProtoReflect.Descriptor instead.
+func (*MarkResponse) Descriptor() ([]byte, []int) {
+	return file_api_tideline_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MarkResponse) GetMark() []byte {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
 // A WriteResponse says where a write is in the log, for good.
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -286,14 +714,16 @@ type WriteResponse struct {
 	// The address of that epoch's writer. A repeat lacks it once the epoch has been trimmed.
 	Writer string `protobuf:"bytes,5,opt,name=writer,proto3" json:"writer,omitempty"`
 	// Tells that node's restarts apart.
-	WriterBoot    uint64 `protobuf:"fixed64,75,opt,name=writer_boot,json=writerBoot,proto3" json:"writer_boot,omitempty"`
+	WriterBoot uint64 `protobuf:"fixed64,75,opt,name=writer_boot,json=writerBoot,proto3" json:"writer_boot,omitempty"`
+	// The instance's or the saved cursor's revision after this write. See REVISIONS above.
+	Revision      uint64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_tideline_proto_msgTypes[1]
+	mi := &file_api_tideline_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +735,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[1]
+	mi := &file_api_tideline_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +748,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteResponse) GetShard() uint32 {
@@ -363,6 +793,13 @@ func (x *WriteResponse) GetWriterBoot() uint64 {
 	return 0
 }
 
+func (x *WriteResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type AppendManyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 1000, which succeed or fail one by one.
@@ -383,7 +820,7 @@ type AppendManyRequest struct {
 
 func (x *AppendManyRequest) Reset() {
 	*x = AppendManyRequest{}
-	mi := &file_api_tideline_proto_msgTypes[2]
+	mi := &file_api_tideline_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +832,7 @@ func (x *AppendManyRequest) String() string {
 func (*AppendManyRequest) ProtoMessage() {}
 
 func (x *AppendManyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[2]
+	mi := &file_api_tideline_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +845,7 @@ func (x *AppendManyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendManyRequest.ProtoReflect.Descriptor instead.
 func (*AppendManyRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{2}
+	return file_api_tideline_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AppendManyRequest) GetAppends() []*AppendRequest {
@@ -470,7 +907,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_api_tideline_proto_msgTypes[3]
+	mi := &file_api_tideline_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +919,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[3]
+	mi := &file_api_tideline_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +932,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{3}
+	return file_api_tideline_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outcomes) GetOutcomes() []*Outcome {
@@ -536,7 +973,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_tideline_proto_msgTypes[4]
+	mi := &file_api_tideline_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +985,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[4]
+	mi := &file_api_tideline_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +998,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{4}
+	return file_api_tideline_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outcome) GetIndex() uint64 {
@@ -615,7 +1052,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_api_tideline_proto_msgTypes[5]
+	mi := &file_api_tideline_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +1064,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[5]
+	mi := &file_api_tideline_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +1077,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{5}
+	return file_api_tideline_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadRequest) GetSource() isReadRequest_Source {
@@ -726,7 +1163,7 @@ type ReadLastRequest struct {
 
 func (x *ReadLastRequest) Reset() {
 	*x = ReadLastRequest{}
-	mi := &file_api_tideline_proto_msgTypes[6]
+	mi := &file_api_tideline_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +1175,7 @@ func (x *ReadLastRequest) String() string {
 func (*ReadLastRequest) ProtoMessage() {}
 
 func (x *ReadLastRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[6]
+	mi := &file_api_tideline_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +1188,7 @@ func (x *ReadLastRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLastRequest.ProtoReflect.Descriptor instead.
 func (*ReadLastRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{6}
+	return file_api_tideline_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadLastRequest) GetStream() string {
@@ -798,7 +1235,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_api_tideline_proto_msgTypes[7]
+	mi := &file_api_tideline_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +1247,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[7]
+	mi := &file_api_tideline_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +1260,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{7}
+	return file_api_tideline_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadResponse) GetEvents() []*Event {
@@ -887,7 +1324,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_tideline_proto_msgTypes[8]
+	mi := &file_api_tideline_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1336,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[8]
+	mi := &file_api_tideline_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1349,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{8}
+	return file_api_tideline_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchRequest) GetSource() isWatchRequest_Source {
@@ -1032,7 +1469,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tideline_proto_msgTypes[9]
+	mi := &file_api_tideline_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1481,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[9]
+	mi := &file_api_tideline_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1494,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{9}
+	return file_api_tideline_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Event) GetType() Event_Type {
@@ -1173,6 +1610,8 @@ type Registration struct {
 	Draining bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	// 1 second to 24 hours; 0 is 10 seconds.
 	TtlMs uint32 `protobuf:"varint,7,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// Set by the cluster. It begins as the incarnation, and rises with every update.
+	Revision uint64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
 	// How long the instance stays unheard after its TTL before it expires, up to 24 hours.
 	// With 0 it expires at its TTL. If unset, it expires at its TTL unless it fell silent with
 	// a node or with many other clients, and is then unheard for up to about five minutes.
@@ -1194,7 +1633,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_api_tideline_proto_msgTypes[10]
+	mi := &file_api_tideline_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1645,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[10]
+	mi := &file_api_tideline_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1658,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{10}
+	return file_api_tideline_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Registration) GetService() string {
@@ -1271,6 +1710,13 @@ func (x *Registration) GetTtlMs() uint32 {
 	return 0
 }
 
+func (x *Registration) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 func (x *Registration) GetLingerMs() uint32 {
 	if x != nil && x.LingerMs != nil {
 		return *x.LingerMs
@@ -1315,13 +1761,17 @@ type RegisterRequest struct {
 	// renews the first call's incarnation and returns it. If that has ended, it fails as
 	// Renew does: register again with a new key.
 	IdempotencyKey string `protobuf:"bytes,70,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With a key: a mark from before its first call.
+	Mark []byte `protobuf:"bytes,20,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The only live incarnation that this call may replace, or 0 for none. See REVISIONS above.
+	Replaces      *uint64 `protobuf:"varint,21,opt,name=replaces,proto3,oneof" json:"replaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterRequest) Reset() {
 	*x = RegisterRequest{}
-	mi := &file_api_tideline_proto_msgTypes[11]
+	mi := &file_api_tideline_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1783,7 @@ func (x *RegisterRequest) String() string {
 func (*RegisterRequest) ProtoMessage() {}
 
 func (x *RegisterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[11]
+	mi := &file_api_tideline_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1796,7 @@ func (x *RegisterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterRequest.ProtoReflect.Descriptor instead.
 func (*RegisterRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{11}
+	return file_api_tideline_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RegisterRequest) GetRegistration() *Registration {
@@ -1370,6 +1820,20 @@ func (x *RegisterRequest) GetIdempotencyKey() string {
 	return ""
 }
 
+func (x *RegisterRequest) GetMark() []byte {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *RegisterRequest) GetReplaces() uint64 {
+	if x != nil && x.Replaces != nil {
+		return *x.Replaces
+	}
+	return 0
+}
+
 type RegisterResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Renew, Update and Deregister need this.
@@ -1381,7 +1845,7 @@ type RegisterResponse struct {
 
 func (x *RegisterResponse) Reset() {
 	*x = RegisterResponse{}
-	mi := &file_api_tideline_proto_msgTypes[12]
+	mi := &file_api_tideline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1857,7 @@ func (x *RegisterResponse) String() string {
 func (*RegisterResponse) ProtoMessage() {}
 
 func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[12]
+	mi := &file_api_tideline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1870,7 @@ func (x *RegisterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterResponse.ProtoReflect.Descriptor instead.
 func (*RegisterResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{12}
+	return file_api_tideline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RegisterResponse) GetIncarnation() uint64 {
@@ -1434,7 +1898,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_api_tideline_proto_msgTypes[13]
+	mi := &file_api_tideline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1910,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[13]
+	mi := &file_api_tideline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1923,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{13}
+	return file_api_tideline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LeaseRequest) GetService() string {
@@ -1491,7 +1955,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_api_tideline_proto_msgTypes[14]
+	mi := &file_api_tideline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1967,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[14]
+	mi := &file_api_tideline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1980,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{14}
+	return file_api_tideline_proto_rawDescGZIP(), []int{21}
 }
 
 type RenewManyRequest struct {
@@ -1531,7 +1995,7 @@ type RenewManyRequest struct {
 
 func (x *RenewManyRequest) Reset() {
 	*x = RenewManyRequest{}
-	mi := &file_api_tideline_proto_msgTypes[15]
+	mi := &file_api_tideline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +2007,7 @@ func (x *RenewManyRequest) String() string {
 func (*RenewManyRequest) ProtoMessage() {}
 
 func (x *RenewManyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[15]
+	mi := &file_api_tideline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +2020,7 @@ func (x *RenewManyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewManyRequest.ProtoReflect.Descriptor instead.
 func (*RenewManyRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{15}
+	return file_api_tideline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RenewManyRequest) GetLeases() []*LeaseRequest {
@@ -1575,7 +2039,8 @@ func (x *RenewManyRequest) GetTimeoutMs() uint32 {
 
 type UpdateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Its service, instance and incarnation say which. Its TTL is ignored.
+	// Its service, instance and incarnation say which. Its TTL is ignored. Its revision is
+	// the one that it replaces, and may be left out of an incarnation's first update.
 	Registration  *Registration `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1583,7 +2048,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_api_tideline_proto_msgTypes[16]
+	mi := &file_api_tideline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +2060,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[16]
+	mi := &file_api_tideline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +2073,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{16}
+	return file_api_tideline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UpdateRequest) GetRegistration() *Registration {
@@ -1640,7 +2105,7 @@ type DiscoverRequest struct {
 
 func (x *DiscoverRequest) Reset() {
 	*x = DiscoverRequest{}
-	mi := &file_api_tideline_proto_msgTypes[17]
+	mi := &file_api_tideline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +2117,7 @@ func (x *DiscoverRequest) String() string {
 func (*DiscoverRequest) ProtoMessage() {}
 
 func (x *DiscoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[17]
+	mi := &file_api_tideline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +2130,7 @@ func (x *DiscoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoverRequest.ProtoReflect.Descriptor instead.
 func (*DiscoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{17}
+	return file_api_tideline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DiscoverRequest) GetSource() isDiscoverRequest_Source {
@@ -1758,7 +2223,7 @@ type DiscoverResponse struct {
 
 func (x *DiscoverResponse) Reset() {
 	*x = DiscoverResponse{}
-	mi := &file_api_tideline_proto_msgTypes[18]
+	mi := &file_api_tideline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +2235,7 @@ func (x *DiscoverResponse) String() string {
 func (*DiscoverResponse) ProtoMessage() {}
 
 func (x *DiscoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[18]
+	mi := &file_api_tideline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +2248,7 @@ func (x *DiscoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoverResponse.ProtoReflect.Descriptor instead.
 func (*DiscoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{18}
+	return file_api_tideline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DiscoverResponse) GetInstances() []*Registration {
@@ -1831,15 +2296,19 @@ func (x *DiscoverResponse) GetExpiryHeldReason() string {
 type SaveCursorRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Empty deletes it.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Empty deletes it, which takes a revision.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The revision that it replaces, or 0 for none. Unset, the cursor only moves forwards.
+	Revision *uint64 `protobuf:"varint,20,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	// See FENCES above.
+	Fence         *FencingToken `protobuf:"bytes,21,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SaveCursorRequest) Reset() {
 	*x = SaveCursorRequest{}
-	mi := &file_api_tideline_proto_msgTypes[19]
+	mi := &file_api_tideline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +2320,7 @@ func (x *SaveCursorRequest) String() string {
 func (*SaveCursorRequest) ProtoMessage() {}
 
 func (x *SaveCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[19]
+	mi := &file_api_tideline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +2333,7 @@ func (x *SaveCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveCursorRequest.ProtoReflect.Descriptor instead.
 func (*SaveCursorRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{19}
+	return file_api_tideline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SaveCursorRequest) GetName() string {
@@ -1881,6 +2350,20 @@ func (x *SaveCursorRequest) GetCursor() string {
 	return ""
 }
 
+func (x *SaveCursorRequest) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
+}
+
+func (x *SaveCursorRequest) GetFence() *FencingToken {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
 type LoadCursorRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1890,7 +2373,7 @@ type LoadCursorRequest struct {
 
 func (x *LoadCursorRequest) Reset() {
 	*x = LoadCursorRequest{}
-	mi := &file_api_tideline_proto_msgTypes[20]
+	mi := &file_api_tideline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2385,7 @@ func (x *LoadCursorRequest) String() string {
 func (*LoadCursorRequest) ProtoMessage() {}
 
 func (x *LoadCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[20]
+	mi := &file_api_tideline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2398,7 @@ func (x *LoadCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCursorRequest.ProtoReflect.Descriptor instead.
 func (*LoadCursorRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{20}
+	return file_api_tideline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LoadCursorRequest) GetName() string {
@@ -1928,14 +2411,16 @@ func (x *LoadCursorRequest) GetName() string {
 type LoadCursorResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if none is saved.
-	Cursor        string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// 0 if none is saved.
+	Revision      uint64 `protobuf:"varint,20,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadCursorResponse) Reset() {
 	*x = LoadCursorResponse{}
-	mi := &file_api_tideline_proto_msgTypes[21]
+	mi := &file_api_tideline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2432,7 @@ func (x *LoadCursorResponse) String() string {
 func (*LoadCursorResponse) ProtoMessage() {}
 
 func (x *LoadCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[21]
+	mi := &file_api_tideline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2445,7 @@ func (x *LoadCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadCursorResponse.ProtoReflect.Descriptor instead.
 func (*LoadCursorResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{21}
+	return file_api_tideline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LoadCursorResponse) GetCursor() string {
@@ -1968,6 +2453,13 @@ func (x *LoadCursorResponse) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *LoadCursorResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type StatusRequest struct {
@@ -1980,7 +2472,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_tideline_proto_msgTypes[22]
+	mi := &file_api_tideline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2484,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[22]
+	mi := &file_api_tideline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2497,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{22}
+	return file_api_tideline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StatusRequest) GetShards() bool {
@@ -2044,7 +2536,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_tideline_proto_msgTypes[23]
+	mi := &file_api_tideline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2548,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[23]
+	mi := &file_api_tideline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2561,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{23}
+	return file_api_tideline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StatusResponse) GetCluster() string {
@@ -2178,7 +2670,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_api_tideline_proto_msgTypes[24]
+	mi := &file_api_tideline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2682,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[24]
+	mi := &file_api_tideline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2695,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{24}
+	return file_api_tideline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardSummary) GetShard() uint32 {
@@ -2277,7 +2769,7 @@ type EpochSummary struct {
 
 func (x *EpochSummary) Reset() {
 	*x = EpochSummary{}
-	mi := &file_api_tideline_proto_msgTypes[25]
+	mi := &file_api_tideline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2781,7 @@ func (x *EpochSummary) String() string {
 func (*EpochSummary) ProtoMessage() {}
 
 func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[25]
+	mi := &file_api_tideline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2794,7 @@ func (x *EpochSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
 func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{25}
+	return file_api_tideline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EpochSummary) GetEpoch() uint64 {
@@ -2386,7 +2878,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_api_tideline_proto_msgTypes[26]
+	mi := &file_api_tideline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2890,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[26]
+	mi := &file_api_tideline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2903,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{26}
+	return file_api_tideline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeSummary) GetAddress() string {
@@ -2590,7 +3082,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_tideline_proto_msgTypes[27]
+	mi := &file_api_tideline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +3094,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[27]
+	mi := &file_api_tideline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,10 +3107,10 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{27}
+	return file_api_tideline_proto_rawDescGZIP(), []int{34}
 }
 
-// A backup is a header, the saved cursors, each shard's pages in order, and an end.
+// A backup is a header, the saved cursors, each shard's pages in order, the fences, and an end.
 type BackupPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Part:
@@ -2627,6 +3119,7 @@ type BackupPart struct {
 	//	*BackupPart_Cursor
 	//	*BackupPart_Page_
 	//	*BackupPart_End_
+	//	*BackupPart_Fence
 	Part          isBackupPart_Part `protobuf_oneof:"part"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2634,7 +3127,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_api_tideline_proto_msgTypes[28]
+	mi := &file_api_tideline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +3139,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[28]
+	mi := &file_api_tideline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +3152,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{28}
+	return file_api_tideline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BackupPart) GetPart() isBackupPart_Part {
@@ -2705,6 +3198,15 @@ func (x *BackupPart) GetEnd() *BackupPart_End {
 	return nil
 }
 
+func (x *BackupPart) GetFence() *FenceRequest {
+	if x != nil {
+		if x, ok := x.Part.(*BackupPart_Fence); ok {
+			return x.Fence
+		}
+	}
+	return nil
+}
+
 type isBackupPart_Part interface {
 	isBackupPart_Part()
 }
@@ -2725,6 +3227,10 @@ type BackupPart_End_ struct {
 	End *BackupPart_End `protobuf:"bytes,4,opt,name=end,proto3,oneof"`
 }
 
+type BackupPart_Fence struct {
+	Fence *FenceRequest `protobuf:"bytes,20,opt,name=fence,proto3,oneof"`
+}
+
 func (*BackupPart_Header_) isBackupPart_Part() {}
 
 func (*BackupPart_Cursor) isBackupPart_Part() {}
@@ -2732,6 +3238,8 @@ func (*BackupPart_Cursor) isBackupPart_Part() {}
 func (*BackupPart_Page_) isBackupPart_Part() {}
 
 func (*BackupPart_End_) isBackupPart_Part() {}
+
+func (*BackupPart_Fence) isBackupPart_Part() {}
 
 type BackupPart_Header struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2745,7 +3253,7 @@ type BackupPart_Header struct {
 
 func (x *BackupPart_Header) Reset() {
 	*x = BackupPart_Header{}
-	mi := &file_api_tideline_proto_msgTypes[32]
+	mi := &file_api_tideline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +3265,7 @@ func (x *BackupPart_Header) String() string {
 func (*BackupPart_Header) ProtoMessage() {}
 
 func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[32]
+	mi := &file_api_tideline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +3278,7 @@ func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Header.ProtoReflect.Descriptor instead.
 func (*BackupPart_Header) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{28, 0}
+	return file_api_tideline_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *BackupPart_Header) GetCluster() uint64 {
@@ -2808,7 +3316,7 @@ type BackupPart_SavedCursor struct {
 
 func (x *BackupPart_SavedCursor) Reset() {
 	*x = BackupPart_SavedCursor{}
-	mi := &file_api_tideline_proto_msgTypes[33]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +3328,7 @@ func (x *BackupPart_SavedCursor) String() string {
 func (*BackupPart_SavedCursor) ProtoMessage() {}
 
 func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[33]
+	mi := &file_api_tideline_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +3341,7 @@ func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_SavedCursor.ProtoReflect.Descriptor instead.
 func (*BackupPart_SavedCursor) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{28, 1}
+	return file_api_tideline_proto_rawDescGZIP(), []int{35, 1}
 }
 
 func (x *BackupPart_SavedCursor) GetName() string {
@@ -2883,7 +3391,7 @@ type BackupPart_Page struct {
 
 func (x *BackupPart_Page) Reset() {
 	*x = BackupPart_Page{}
-	mi := &file_api_tideline_proto_msgTypes[34]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +3403,7 @@ func (x *BackupPart_Page) String() string {
 func (*BackupPart_Page) ProtoMessage() {}
 
 func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[34]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +3416,7 @@ func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_Page.ProtoReflect.Descriptor instead.
 func (*BackupPart_Page) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{28, 2}
+	return file_api_tideline_proto_rawDescGZIP(), []int{35, 2}
 }
 
 func (x *BackupPart_Page) GetShard() uint32 {
@@ -2956,7 +3464,7 @@ type BackupPart_End struct {
 
 func (x *BackupPart_End) Reset() {
 	*x = BackupPart_End{}
-	mi := &file_api_tideline_proto_msgTypes[35]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3476,7 @@ func (x *BackupPart_End) String() string {
 func (*BackupPart_End) ProtoMessage() {}
 
 func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[35]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3489,7 @@ func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart_End.ProtoReflect.Descriptor instead.
 func (*BackupPart_End) Descriptor() ([]byte, []int) {
-	return file_api_tideline_proto_rawDescGZIP(), []int{28, 3}
+	return file_api_tideline_proto_rawDescGZIP(), []int{35, 3}
 }
 
 func (x *BackupPart_End) GetEvents() uint64 {
@@ -2995,15 +3503,39 @@ var File_api_tideline_proto protoreflect.FileDescriptor
 
 const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/tideline.proto\x12\vtideline.v1\"\xae\x01\n" +
+	"\x12api/tideline.proto\x12\vtideline.v1\"\xf3\x01\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\fR\x06events\x12\x1c\n" +
 	"\aif_last\x18\x03 \x01(\tH\x00R\x06ifLast\x88\x01\x01\x12'\n" +
 	"\x0fidempotency_key\x18F \x01(\tR\x0eidempotencyKey\x12\x1a\n" +
-	"\bsequence\x18P \x01(\x04R\bsequenceB\n" +
+	"\bsequence\x18P \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04mark\x18\x14 \x01(\fR\x04mark\x12/\n" +
+	"\x05fence\x18\x15 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fenceB\n" +
 	"\n" +
-	"\b_if_last\"\xa4\x01\n" +
+	"\b_if_last\"8\n" +
+	"\fFencingToken\x12\x12\n" +
+	"\x04lock\x18\x01 \x01(\tR\x04lock\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\"\xd0\x01\n" +
+	"\bConflict\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12=\n" +
+	"\fregistration\x18\x03 \x01(\v2\x19.tideline.v1.RegistrationR\fregistration\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12/\n" +
+	"\x05fence\x18\x05 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fence\"\x86\x01\n" +
+	"\fFenceRequest\x12\x18\n" +
+	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12!\n" +
+	"\vcursor_name\x18\x02 \x01(\tH\x00R\n" +
+	"cursorName\x12/\n" +
+	"\x05fence\x18\x03 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fenceB\b\n" +
+	"\x06guards\"+\n" +
+	"\x11ListFencesRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"G\n" +
+	"\x12ListFencesResponse\x121\n" +
+	"\x06fences\x18\x01 \x03(\v2\x19.tideline.v1.FenceRequestR\x06fences\"\r\n" +
+	"\vMarkRequest\"\"\n" +
+	"\fMarkResponse\x12\x12\n" +
+	"\x04mark\x18\x01 \x01(\fR\x04mark\"\xc0\x01\n" +
 	"\rWriteResponse\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -3011,7 +3543,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12\x16\n" +
 	"\x06writer\x18\x05 \x01(\tR\x06writer\x12\x1f\n" +
 	"\vwriter_boot\x18K \x01(\x06R\n" +
-	"writerBoot\"\xc6\x01\n" +
+	"writerBoot\x12\x1a\n" +
+	"\brevision\x18\x14 \x01(\x04R\brevision\"\xc6\x01\n" +
 	"\x11AppendManyRequest\x124\n" +
 	"\aappends\x18\x01 \x03(\v2\x1a.tideline.v1.AppendRequestR\aappends\x12\x1d\n" +
 	"\n" +
@@ -3083,7 +3616,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\bSNAPSHOT\x10\x06\x12\n" +
 	"\n" +
 	"\x06RESYNC\x10\a\x12\f\n" +
-	"\bPROGRESS\x10\b\"\xc3\x03\n" +
+	"\bPROGRESS\x10\b\"\xdf\x03\n" +
 	"\fRegistration\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
@@ -3091,7 +3624,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\bendpoint\x18\x04 \x01(\tR\bendpoint\x127\n" +
 	"\x04meta\x18\x05 \x03(\v2#.tideline.v1.Registration.MetaEntryR\x04meta\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x15\n" +
-	"\x06ttl_ms\x18\a \x01(\rR\x05ttlMs\x12 \n" +
+	"\x06ttl_ms\x18\a \x01(\rR\x05ttlMs\x12\x1a\n" +
+	"\brevision\x18\x14 \x01(\x04R\brevision\x12 \n" +
 	"\tlinger_ms\x18< \x01(\rH\x00R\blingerMs\x88\x01\x01\x12\x18\n" +
 	"\aunheard\x18= \x01(\bR\aunheard\x12\x12\n" +
 	"\x04lock\x18> \x01(\bR\x04lock\x12\x1f\n" +
@@ -3102,11 +3636,14 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
 	"\n" +
-	"_linger_ms\"\x96\x01\n" +
+	"_linger_ms\"\xd8\x01\n" +
 	"\x0fRegisterRequest\x12=\n" +
 	"\fregistration\x18\x01 \x01(\v2\x19.tideline.v1.RegistrationR\fregistration\x12\x1b\n" +
 	"\tif_absent\x18\x02 \x01(\bR\bifAbsent\x12'\n" +
-	"\x0fidempotency_key\x18F \x01(\tR\x0eidempotencyKey\"f\n" +
+	"\x0fidempotency_key\x18F \x01(\tR\x0eidempotencyKey\x12\x12\n" +
+	"\x04mark\x18\x14 \x01(\fR\x04mark\x12\x1f\n" +
+	"\breplaces\x18\x15 \x01(\x04H\x00R\breplaces\x88\x01\x01B\v\n" +
+	"\t_replaces\"f\n" +
 	"\x10RegisterResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x120\n" +
 	"\x05write\x18\x02 \x01(\v2\x1a.tideline.v1.WriteResponseR\x05write\"f\n" +
@@ -3139,14 +3676,18 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x0emissing_shards\x18\x04 \x03(\rR\rmissingShards\x12\x1f\n" +
 	"\vexpiry_held\x18\x05 \x01(\bR\n" +
 	"expiryHeld\x12,\n" +
-	"\x12expiry_held_reason\x187 \x01(\tR\x10expiryHeldReason\"?\n" +
+	"\x12expiry_held_reason\x187 \x01(\tR\x10expiryHeldReason\"\x9e\x01\n" +
 	"\x11SaveCursorRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"'\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1f\n" +
+	"\brevision\x18\x14 \x01(\x04H\x00R\brevision\x88\x01\x01\x12/\n" +
+	"\x05fence\x18\x15 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fenceB\v\n" +
+	"\t_revision\"'\n" +
 	"\x11LoadCursorRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\",\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"H\n" +
 	"\x12LoadCursorResponse\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\tR\x06cursor\"'\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1a\n" +
+	"\brevision\x18\x14 \x01(\x04R\brevision\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xb7\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
@@ -3209,13 +3750,14 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x0f\n" +
-	"\rBackupRequest\"\x8c\x05\n" +
+	"\rBackupRequest\"\xbf\x05\n" +
 	"\n" +
 	"BackupPart\x128\n" +
 	"\x06header\x18\x01 \x01(\v2\x1e.tideline.v1.BackupPart.HeaderH\x00R\x06header\x12=\n" +
 	"\x06cursor\x18\x02 \x01(\v2#.tideline.v1.BackupPart.SavedCursorH\x00R\x06cursor\x122\n" +
 	"\x04page\x18\x03 \x01(\v2\x1c.tideline.v1.BackupPart.PageH\x00R\x04page\x12/\n" +
-	"\x03end\x18\x04 \x01(\v2\x1b.tideline.v1.BackupPart.EndH\x00R\x03end\x1aS\n" +
+	"\x03end\x18\x04 \x01(\v2\x1b.tideline.v1.BackupPart.EndH\x00R\x03end\x121\n" +
+	"\x05fence\x18\x14 \x01(\v2\x19.tideline.v1.FenceRequestH\x00R\x05fence\x1aS\n" +
 	"\x06Header\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x17\n" +
@@ -3235,7 +3777,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x0floss_unaccepted\x18\x05 \x01(\bR\x0elossUnaccepted\x1a\x1d\n" +
 	"\x03End\x12\x16\n" +
 	"\x06events\x18\x01 \x01(\x04R\x06eventsB\x06\n" +
-	"\x04part2\xd9\b\n" +
+	"\x04part2\xf0\n" +
+	"\n" +
 	"\bTideline\x12@\n" +
 	"\x06Append\x12\x1a.tideline.v1.AppendRequest\x1a\x1a.tideline.v1.WriteResponse\x12K\n" +
 	"\x0eAppendPipeline\x12\x1e.tideline.v1.AppendManyRequest\x1a\x15.tideline.v1.Outcomes(\x010\x01\x12;\n" +
@@ -3253,7 +3796,13 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
 	"SaveCursor\x12\x1e.tideline.v1.SaveCursorRequest\x1a\x1a.tideline.v1.WriteResponse\x12M\n" +
 	"\n" +
-	"LoadCursor\x12\x1e.tideline.v1.LoadCursorRequest\x1a\x1f.tideline.v1.LoadCursorResponse\x12A\n" +
+	"LoadCursor\x12\x1e.tideline.v1.LoadCursorRequest\x1a\x1f.tideline.v1.LoadCursorResponse\x12C\n" +
+	"\n" +
+	"RaiseFence\x12\x19.tideline.v1.FenceRequest\x1a\x1a.tideline.v1.WriteResponse\x12D\n" +
+	"\vRemoveFence\x12\x19.tideline.v1.FenceRequest\x1a\x1a.tideline.v1.WriteResponse\x12M\n" +
+	"\n" +
+	"ListFences\x12\x1e.tideline.v1.ListFencesRequest\x1a\x1f.tideline.v1.ListFencesResponse\x12;\n" +
+	"\x04Mark\x12\x18.tideline.v1.MarkRequest\x1a\x19.tideline.v1.MarkResponse\x12A\n" +
 	"\x06Status\x12\x1a.tideline.v1.StatusRequest\x1a\x1b.tideline.v1.StatusResponse\x12?\n" +
 	"\x06Backup\x12\x1a.tideline.v1.BackupRequest\x1a\x17.tideline.v1.BackupPart0\x01B$Z\"github.com/harborline/tideline/apib\x06proto3"
 
@@ -3270,107 +3819,129 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_api_tideline_proto_goTypes = []any{
 	(Event_Type)(0),                // 0: tideline.v1.Event.Type
 	(*AppendRequest)(nil),          // 1: tideline.v1.AppendRequest
-	(*WriteResponse)(nil),          // 2: tideline.v1.WriteResponse
-	(*AppendManyRequest)(nil),      // 3: tideline.v1.AppendManyRequest
-	(*Outcomes)(nil),               // 4: tideline.v1.Outcomes
-	(*Outcome)(nil),                // 5: tideline.v1.Outcome
-	(*ReadRequest)(nil),            // 6: tideline.v1.ReadRequest
-	(*ReadLastRequest)(nil),        // 7: tideline.v1.ReadLastRequest
-	(*ReadResponse)(nil),           // 8: tideline.v1.ReadResponse
-	(*WatchRequest)(nil),           // 9: tideline.v1.WatchRequest
-	(*Event)(nil),                  // 10: tideline.v1.Event
-	(*Registration)(nil),           // 11: tideline.v1.Registration
-	(*RegisterRequest)(nil),        // 12: tideline.v1.RegisterRequest
-	(*RegisterResponse)(nil),       // 13: tideline.v1.RegisterResponse
-	(*LeaseRequest)(nil),           // 14: tideline.v1.LeaseRequest
-	(*RenewResponse)(nil),          // 15: tideline.v1.RenewResponse
-	(*RenewManyRequest)(nil),       // 16: tideline.v1.RenewManyRequest
-	(*UpdateRequest)(nil),          // 17: tideline.v1.UpdateRequest
-	(*DiscoverRequest)(nil),        // 18: tideline.v1.DiscoverRequest
-	(*DiscoverResponse)(nil),       // 19: tideline.v1.DiscoverResponse
-	(*SaveCursorRequest)(nil),      // 20: tideline.v1.SaveCursorRequest
-	(*LoadCursorRequest)(nil),      // 21: tideline.v1.LoadCursorRequest
-	(*LoadCursorResponse)(nil),     // 22: tideline.v1.LoadCursorResponse
-	(*StatusRequest)(nil),          // 23: tideline.v1.StatusRequest
-	(*StatusResponse)(nil),         // 24: tideline.v1.StatusResponse
-	(*ShardSummary)(nil),           // 25: tideline.v1.ShardSummary
-	(*EpochSummary)(nil),           // 26: tideline.v1.EpochSummary
-	(*NodeSummary)(nil),            // 27: tideline.v1.NodeSummary
-	(*BackupRequest)(nil),          // 28: tideline.v1.BackupRequest
-	(*BackupPart)(nil),             // 29: tideline.v1.BackupPart
-	nil,                            // 30: tideline.v1.Registration.MetaEntry
-	nil,                            // 31: tideline.v1.DiscoverRequest.MetaEntry
-	nil,                            // 32: tideline.v1.NodeSummary.CountersEntry
-	(*BackupPart_Header)(nil),      // 33: tideline.v1.BackupPart.Header
-	(*BackupPart_SavedCursor)(nil), // 34: tideline.v1.BackupPart.SavedCursor
-	(*BackupPart_Page)(nil),        // 35: tideline.v1.BackupPart.Page
-	(*BackupPart_End)(nil),         // 36: tideline.v1.BackupPart.End
+	(*FencingToken)(nil),           // 2: tideline.v1.FencingToken
+	(*Conflict)(nil),               // 3: tideline.v1.Conflict
+	(*FenceRequest)(nil),           // 4: tideline.v1.FenceRequest
+	(*ListFencesRequest)(nil),      // 5: tideline.v1.ListFencesRequest
+	(*ListFencesResponse)(nil),     // 6: tideline.v1.ListFencesResponse
+	(*MarkRequest)(nil),            // 7: tideline.v1.MarkRequest
+	(*MarkResponse)(nil),           // 8: tideline.v1.MarkResponse
+	(*WriteResponse)(nil),          // 9: tideline.v1.WriteResponse
+	(*AppendManyRequest)(nil),      // 10: tideline.v1.AppendManyRequest
+	(*Outcomes)(nil),               // 11: tideline.v1.Outcomes
+	(*Outcome)(nil),                // 12: tideline.v1.Outcome
+	(*ReadRequest)(nil),            // 13: tideline.v1.ReadRequest
+	(*ReadLastRequest)(nil),        // 14: tideline.v1.ReadLastRequest
+	(*ReadResponse)(nil),           // 15: tideline.v1.ReadResponse
+	(*WatchRequest)(nil),           // 16: tideline.v1.WatchRequest
+	(*Event)(nil),                  // 17: tideline.v1.Event
+	(*Registration)(nil),           // 18: tideline.v1.Registration
+	(*RegisterRequest)(nil),        // 19: tideline.v1.RegisterRequest
+	(*RegisterResponse)(nil),       // 20: tideline.v1.RegisterResponse
+	(*LeaseRequest)(nil),           // 21: tideline.v1.LeaseRequest
+	(*RenewResponse)(nil),          // 22: tideline.v1.RenewResponse
+	(*RenewManyRequest)(nil),       // 23: tideline.v1.RenewManyRequest
+	(*UpdateRequest)(nil),          // 24: tideline.v1.UpdateRequest
+	(*DiscoverRequest)(nil),        // 25: tideline.v1.DiscoverRequest
+	(*DiscoverResponse)(nil),       // 26: tideline.v1.DiscoverResponse
+	(*SaveCursorRequest)(nil),      // 27: tideline.v1.SaveCursorRequest
+	(*LoadCursorRequest)(nil),      // 28: tideline.v1.LoadCursorRequest
+	(*LoadCursorResponse)(nil),     // 29: tideline.v1.LoadCursorResponse
+	(*StatusRequest)(nil),          // 30: tideline.v1.StatusRequest
+	(*StatusResponse)(nil),         // 31: tideline.v1.StatusResponse
+	(*ShardSummary)(nil),           // 32: tideline.v1.ShardSummary
+	(*EpochSummary)(nil),           // 33: tideline.v1.EpochSummary
+	(*NodeSummary)(nil),            // 34: tideline.v1.NodeSummary
+	(*BackupRequest)(nil),          // 35: tideline.v1.BackupRequest
+	(*BackupPart)(nil),             // 36: tideline.v1.BackupPart
+	nil,                            // 37: tideline.v1.Registration.MetaEntry
+	nil,                            // 38: tideline.v1.DiscoverRequest.MetaEntry
+	nil,                            // 39: tideline.v1.NodeSummary.CountersEntry
+	(*BackupPart_Header)(nil),      // 40: tideline.v1.BackupPart.Header
+	(*BackupPart_SavedCursor)(nil), // 41: tideline.v1.BackupPart.SavedCursor
+	(*BackupPart_Page)(nil),        // 42: tideline.v1.BackupPart.Page
+	(*BackupPart_End)(nil),         // 43: tideline.v1.BackupPart.End
 }
 var file_api_tideline_proto_depIdxs = []int32{
-	1,  // 0: tideline.v1.AppendManyRequest.appends:type_name -> tideline.v1.AppendRequest
-	5,  // 1: tideline.v1.Outcomes.outcomes:type_name -> tideline.v1.Outcome
-	2,  // 2: tideline.v1.Outcome.write:type_name -> tideline.v1.WriteResponse
-	10, // 3: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
-	0,  // 4: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
-	11, // 5: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
-	11, // 6: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
-	30, // 7: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
-	11, // 8: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
-	2,  // 9: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
-	14, // 10: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
-	11, // 11: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
-	31, // 12: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
-	11, // 13: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
-	27, // 14: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
-	25, // 15: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
-	26, // 16: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
-	32, // 17: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
-	33, // 18: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
-	34, // 19: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
-	35, // 20: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	36, // 21: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
-	10, // 22: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	1,  // 23: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	3,  // 24: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	6,  // 25: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	7,  // 26: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	9,  // 27: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	12, // 28: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	14, // 29: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	16, // 30: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	16, // 31: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	17, // 32: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	14, // 33: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	18, // 34: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	20, // 35: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	21, // 36: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	23, // 37: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	28, // 38: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	2,  // 39: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	4,  // 40: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	8,  // 41: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	8,  // 42: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	10, // 43: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	13, // 44: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	15, // 45: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	4,  // 46: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	4,  // 47: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	2,  // 48: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	2,  // 49: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	19, // 50: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	2,  // 51: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	22, // 52: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	24, // 53: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	29, // 54: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	39, // [39:55] is the sub-list for method output_type
-	23, // [23:39] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	2,  // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
+	18, // 1: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
+	2,  // 2: tideline.v1.Conflict.fence:type_name -> tideline.v1.FencingToken
+	2,  // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
+	4,  // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
+	1,  // 5: tideline.v1.AppendManyRequest.appends:type_name -> tideline.v1.AppendRequest
+	12, // 6: tideline.v1.Outcomes.outcomes:type_name -> tideline.v1.Outcome
+	9,  // 7: tideline.v1.Outcome.write:type_name -> tideline.v1.WriteResponse
+	17, // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
+	0,  // 9: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
+	18, // 10: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
+	18, // 11: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
+	37, // 12: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
+	18, // 13: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
+	9,  // 14: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
+	21, // 15: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
+	18, // 16: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
+	38, // 17: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
+	18, // 18: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
+	2,  // 19: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
+	34, // 20: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
+	32, // 21: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
+	33, // 22: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
+	39, // 23: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
+	40, // 24: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
+	41, // 25: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
+	42, // 26: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
+	43, // 27: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	4,  // 28: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
+	17, // 29: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	1,  // 30: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	10, // 31: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	13, // 32: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	14, // 33: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	16, // 34: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	19, // 35: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	21, // 36: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	23, // 37: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	23, // 38: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	24, // 39: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	21, // 40: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	25, // 41: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	27, // 42: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	28, // 43: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	4,  // 44: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	4,  // 45: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	5,  // 46: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	7,  // 47: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	30, // 48: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	35, // 49: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	9,  // 50: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	11, // 51: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	15, // 52: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	15, // 53: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	17, // 54: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	20, // 55: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	22, // 56: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	11, // 57: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	11, // 58: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	9,  // 59: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	9,  // 60: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	26, // 61: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	9,  // 62: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	29, // 63: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	9,  // 64: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	9,  // 65: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	6,  // 66: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	8,  // 67: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	31, // 68: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	36, // 69: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	50, // [50:70] is the sub-list for method output_type
+	30, // [30:50] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }
@@ -3379,35 +3950,42 @@ func file_api_tideline_proto_init() {
 		return
 	}
 	file_api_tideline_proto_msgTypes[0].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[5].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[3].OneofWrappers = []any{
+		(*FenceRequest_Stream)(nil),
+		(*FenceRequest_CursorName)(nil),
+	}
+	file_api_tideline_proto_msgTypes[12].OneofWrappers = []any{
 		(*ReadRequest_Stream)(nil),
 		(*ReadRequest_Shard)(nil),
 	}
-	file_api_tideline_proto_msgTypes[8].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[15].OneofWrappers = []any{
 		(*WatchRequest_Stream)(nil),
 		(*WatchRequest_Service)(nil),
 		(*WatchRequest_Prefix)(nil),
 		(*WatchRequest_Shard)(nil),
 	}
-	file_api_tideline_proto_msgTypes[10].OneofWrappers = []any{}
-	file_api_tideline_proto_msgTypes[17].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[17].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[24].OneofWrappers = []any{
 		(*DiscoverRequest_Service)(nil),
 		(*DiscoverRequest_Prefix)(nil),
 	}
-	file_api_tideline_proto_msgTypes[28].OneofWrappers = []any{
+	file_api_tideline_proto_msgTypes[26].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[35].OneofWrappers = []any{
 		(*BackupPart_Header_)(nil),
 		(*BackupPart_Cursor)(nil),
 		(*BackupPart_Page_)(nil),
 		(*BackupPart_End_)(nil),
+		(*BackupPart_Fence)(nil),
 	}
-	file_api_tideline_proto_msgTypes[33].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

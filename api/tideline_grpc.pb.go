@@ -18,7 +18,7 @@
 // ERRORS. After these codes, a write was refused and will never take effect:
 //
 //   INVALID_ARGUMENT     a bad name, size, TTL or cursor
-//   FAILED_PRECONDITION  the write's condition does not hold
+//   FAILED_PRECONDITION  the write's condition, revision or fence does not hold
 //   OUT_OF_RANGE         retention has removed the event that if_last names
 //   NOT_FOUND            the registration has expired or was deregistered
 //   ALREADY_EXISTS       a newer registration holds the instance's name
@@ -31,12 +31,28 @@
 // is unknown: the write takes effect at most once, perhaps later. Calling again
 // is a new write, unless it has the same idempotency key, or producer and sequence.
 //
+// REVISIONS. A call that you gave up may still arrive, after your next one. So a write says
+// what it replaces: Update and SaveCursor name a revision, and Register an incarnation. If
+// that is no longer the present one, the code is FAILED_PRECONDITION, and the status's
+// details have a Conflict, which says what is. Call again with that if you still want to.
+// Without a revision, an update is taken only as its incarnation's first, and a cursor only
+// moves forwards. A Register with neither replaces nor a key replaces any incarnation, so
+// one that is late can end your next one's lease.
+//
+// FENCES. The holder of a lock can be paused, and write after the next holder has. So give
+// Append or SaveCursor the lock's fencing token, which is the registration's incarnation.
+// The stream or the cursor keeps the latest token of each lock, and refuses an earlier one
+// with FAILED_PRECONDITION and a Conflict. A write without a fence is not checked.
+//
 // IDEMPOTENCY KEYS. Give an append or a registration a key of up to 255 bytes, such
 // as a UUID, and repeat the call with the same key, on any node, until it has an
 // answer. The write takes effect once, and every call gets the first answer, also if
 // that was a refusal. The same key with another request is INVALID_ARGUMENT. A key
 // belongs to your token and to the stream or service, and is kept for at least two
-// minutes, through any failover. A call that arrives after that is a new write.
+// minutes, through any failover, so repeat for no longer. A call with a bare key that
+// reaches a node after that is a new write, even if you sent it in time. To rule that out,
+// get a Mark before the first call, and send that same mark with every call. A call that is
+// too late then stores nothing, and fails with UNKNOWN.
 // Keys are for single calls: a shard holds about 5,800 a second of one token's, and
 // beyond that appends wait for room. A pipeline should name a producer instead.
 //
@@ -130,6 +146,10 @@ const (
 	Tideline_Discover_FullMethodName       = "/tideline.v1.Tideline/Discover"
 	Tideline_SaveCursor_FullMethodName     = "/tideline.v1.Tideline/SaveCursor"
 	Tideline_LoadCursor_FullMethodName     = "/tideline.v1.Tideline/LoadCursor"
+	Tideline_RaiseFence_FullMethodName     = "/tideline.v1.Tideline/RaiseFence"
+	Tideline_RemoveFence_FullMethodName    = "/tideline.v1.Tideline/RemoveFence"
+	Tideline_ListFences_FullMethodName     = "/tideline.v1.Tideline/ListFences"
+	Tideline_Mark_FullMethodName           = "/tideline.v1.Tideline/Mark"
 	Tideline_Status_FullMethodName         = "/tideline.v1.Tideline/Status"
 	Tideline_Backup_FullMethodName         = "/tideline.v1.Tideline/Backup"
 )
@@ -171,6 +191,16 @@ type TidelineClient interface {
 	SaveCursor(ctx context.Context, in *SaveCursorRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// LoadCursor returns what was last saved under a name.
 	LoadCursor(ctx context.Context, in *LoadCursorRequest, opts ...grpc.CallOption) (*LoadCursorResponse, error)
+	// RaiseFence has a stream or a saved cursor take a token without a write, so that a new
+	// holder can shut the last one out before it reads. See FENCES above.
+	RaiseFence(ctx context.Context, in *FenceRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// RemoveFence gives a fence's room back, unless it stands at a later token. Nothing else removes one.
+	RemoveFence(ctx context.Context, in *FenceRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// ListFences lists the fences of the streams and saved cursors under a prefix.
+	ListFences(ctx context.Context, in *ListFencesRequest, opts ...grpc.CallOption) (*ListFencesResponse, error)
+	// Mark returns a mark for calls with idempotency keys. It serves for any number of
+	// keys that are first sent in the next 20 seconds. Every token may ask.
+	Mark(ctx context.Context, in *MarkRequest, opts ...grpc.CallOption) (*MarkResponse, error)
 	// Status asks every node how it is, and sums up the answers.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
 	// Backup streams the saved cursors and the retained events, while the cluster
@@ -341,6 +371,46 @@ func (c *tidelineClient) LoadCursor(ctx context.Context, in *LoadCursorRequest, 
 	return out, nil
 }
 
+func (c *tidelineClient) RaiseFence(ctx context.Context, in *FenceRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Tideline_RaiseFence_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) RemoveFence(ctx context.Context, in *FenceRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Tideline_RemoveFence_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) ListFences(ctx context.Context, in *ListFencesRequest, opts ...grpc.CallOption) (*ListFencesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListFencesResponse)
+	err := c.cc.Invoke(ctx, Tideline_ListFences_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *tidelineClient) Mark(ctx context.Context, in *MarkRequest, opts ...grpc.CallOption) (*MarkResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MarkResponse)
+	err := c.cc.Invoke(ctx, Tideline_Mark_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tidelineClient) Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StatusResponse)
@@ -407,6 +477,16 @@ type TidelineServer interface {
 	SaveCursor(context.Context, *SaveCursorRequest) (*WriteResponse, error)
 	// LoadCursor returns what was last saved under a name.
 	LoadCursor(context.Context, *LoadCursorRequest) (*LoadCursorResponse, error)
+	// RaiseFence has a stream or a saved cursor take a token without a write, so that a new
+	// holder can shut the last one out before it reads. See FENCES above.
+	RaiseFence(context.Context, *FenceRequest) (*WriteResponse, error)
+	// RemoveFence gives a fence's room back, unless it stands at a later token. Nothing else removes one.
+	RemoveFence(context.Context, *FenceRequest) (*WriteResponse, error)
+	// ListFences lists the fences of the streams and saved cursors under a prefix.
+	ListFences(context.Context, *ListFencesRequest) (*ListFencesResponse, error)
+	// Mark returns a mark for calls with idempotency keys. It serves for any number of
+	// keys that are first sent in the next 20 seconds. Every token may ask.
+	Mark(context.Context, *MarkRequest) (*MarkResponse, error)
 	// Status asks every node how it is, and sums up the answers.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
 	// Backup streams the saved cursors and the retained events, while the cluster
@@ -463,6 +543,18 @@ func (UnimplementedTidelineServer) SaveCursor(context.Context, *SaveCursorReques
 }
 func (UnimplementedTidelineServer) LoadCursor(context.Context, *LoadCursorRequest) (*LoadCursorResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method LoadCursor not implemented")
+}
+func (UnimplementedTidelineServer) RaiseFence(context.Context, *FenceRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RaiseFence not implemented")
+}
+func (UnimplementedTidelineServer) RemoveFence(context.Context, *FenceRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveFence not implemented")
+}
+func (UnimplementedTidelineServer) ListFences(context.Context, *ListFencesRequest) (*ListFencesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListFences not implemented")
+}
+func (UnimplementedTidelineServer) Mark(context.Context, *MarkRequest) (*MarkResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Mark not implemented")
 }
 func (UnimplementedTidelineServer) Status(context.Context, *StatusRequest) (*StatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Status not implemented")
@@ -714,6 +806,78 @@ func _Tideline_LoadCursor_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tideline_RaiseFence_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FenceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).RaiseFence(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_RaiseFence_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).RaiseFence(ctx, req.(*FenceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_RemoveFence_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FenceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).RemoveFence(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_RemoveFence_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).RemoveFence(ctx, req.(*FenceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_ListFences_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListFencesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).ListFences(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_ListFences_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).ListFences(ctx, req.(*ListFencesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tideline_Mark_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MarkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TidelineServer).Mark(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tideline_Mark_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TidelineServer).Mark(ctx, req.(*MarkRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Tideline_Status_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(StatusRequest)
 	if err := dec(in); err != nil {
@@ -793,6 +957,22 @@ var Tideline_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LoadCursor",
 			Handler:    _Tideline_LoadCursor_Handler,
+		},
+		{
+			MethodName: "RaiseFence",
+			Handler:    _Tideline_RaiseFence_Handler,
+		},
+		{
+			MethodName: "RemoveFence",
+			Handler:    _Tideline_RemoveFence_Handler,
+		},
+		{
+			MethodName: "ListFences",
+			Handler:    _Tideline_ListFences_Handler,
+		},
+		{
+			MethodName: "Mark",
+			Handler:    _Tideline_Mark_Handler,
 		},
 		{
 			MethodName: "Status",
