@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/place"
 )
 
 // An Ack says where a write is stored. It is on the disks of two nodes, and keeps
@@ -22,7 +23,7 @@ type Ack struct {
 	WriterBoot uint64
 
 	cluster uint64
-	source  source
+	source  place.Source
 }
 
 // Cursor returns the cursor after the write's last record.
@@ -224,6 +225,6 @@ func (c *Client) ack(r clientcore.Result, count int) (Ack, error) {
 	}
 	return Ack{
 		Shard: r.Shard, Epoch: r.Response.Epoch, Offset: r.Response.Offset, Count: count,
-		Writer: r.Response.Writer, WriterBoot: r.Response.WriterBoot, cluster: c.cluster.ID, source: logSource,
+		Writer: r.Response.Writer, WriterBoot: r.Response.WriterBoot, cluster: c.cluster.ID, source: place.LogSource,
 	}, nil
 }

@@ -38,6 +38,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/place"
 )
 
 // A Client is safe for concurrent use. It makes no decisions itself: it connects a
@@ -128,7 +129,7 @@ func (c Cluster) ShardOf(name string) uint32 { return api.ShardOf(name, c.Shards
 // CursorAt returns the cursor that goes on with the record at offset next. It comes
 // from no read or watch, so any of that shard takes it.
 func (c Cluster) CursorAt(shard uint32, next uint64) Cursor {
-	return cursorAt(c.ID, anySource, shard, next)
+	return cursorAt(c.ID, place.AnySource, shard, next)
 }
 
 // Cluster waits until the client is connected, and describes the cluster.

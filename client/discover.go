@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/place"
 )
 
 // DiscoverOptions adjusts a look-up. The zero value is fine.
@@ -50,7 +51,7 @@ type Listing struct {
 	Missing []uint32
 
 	cluster uint64
-	source  source
+	source  place.Source
 }
 
 // A ShardState is a shard as it was after all its records below Next.
@@ -66,15 +67,15 @@ func (l Listing) Cursor() Cursor {
 	if len(l.Shards) == 0 {
 		return ""
 	}
-	p := place{cluster: l.cluster, source: l.source, first: l.Shards[0].Shard}
+	p := place.Place{Cluster: l.cluster, Source: l.source, First: l.Shards[0].Shard}
 	if len(l.Missing) > 0 {
-		p.first = 0
+		p.First = 0
 	}
-	p.next = slices.Repeat([]uint64{notBegun}, len(l.Shards)+len(l.Missing))
+	p.Next = slices.Repeat([]uint64{place.NotBegun}, len(l.Shards)+len(l.Missing))
 	for _, s := range l.Shards {
-		p.next[s.Shard-p.first] = s.Next
+		p.Next[s.Shard-p.First] = s.Next
 	}
-	return p.cursor()
+	return Cursor(p.String())
 }
 
 // Discover lists the live instances of a service.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/place"
 )
 
 // A write or renewal that fails matches exactly one of these outcomes.
@@ -53,7 +54,7 @@ var (
 	ErrClosed = clientcore.ErrClosed
 	// ErrBadCursor means that a cursor is garbled, or is for another cluster,
 	// shard, service or prefix.
-	ErrBadCursor = errors.New("bad cursor")
+	ErrBadCursor = place.ErrBad
 )
 
 // A GapError says that a read can't have the records after its cursor. A read

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/place"
 )
 
 // EventType says what an Event is.
@@ -76,7 +77,7 @@ type Event struct {
 	ExpiryHeldReason api.HoldReason
 
 	cluster uint64
-	source  source
+	source  place.Source
 }
 
 // Cursor returns the cursor after e, in its own shard. A watch by prefix spans all
@@ -91,7 +92,7 @@ func (e Event) next() uint64 {
 }
 
 func (c *Client) decodeEntry(shard uint32, entry *api.Entry) (Event, error) {
-	e := Event{Type: EventType(entry.Kind), Shard: shard, Epoch: entry.Epoch, Offset: entry.Offset, Name: entry.Name, Unsure: entry.Unsure, cluster: c.cluster.ID, source: logSource}
+	e := Event{Type: EventType(entry.Kind), Shard: shard, Epoch: entry.Epoch, Offset: entry.Offset, Name: entry.Name, Unsure: entry.Unsure, cluster: c.cluster.ID, source: place.LogSource}
 	switch {
 	case entry.Kind == api.Entry_EVENT:
 		e.Data = slices.Clip(entry.Data) // An append must not reach the next event.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/place"
 )
 
 // ReadOptions says where a read starts, and how much it takes.
@@ -61,7 +62,7 @@ type Page struct {
 }
 
 // Cursor returns the cursor from which a read or a watch goes on after the page.
-func (p Page) Cursor() Cursor { return cursorAt(p.cluster, logSource, p.Shard, p.Next) }
+func (p Page) Cursor() Cursor { return cursorAt(p.cluster, place.LogSource, p.Shard, p.Next) }
 
 // Read returns a page of a stream. If records after the cursor are trimmed or lost,
 // the error is a *GapError. Without a cursor, see Page.StartMayBeTrimmed.
@@ -142,7 +143,7 @@ func (c *Client) read(ctx context.Context, deadline time.Duration, shard uint32,
 		if err != nil {
 			return Page{}, err
 		}
-		if p, _ := parseCursor(o.After); p.missed.concerns(filter) {
+		if p, _ := place.Parse(string(o.After)); concerns(p.Missed, filter) {
 			return Page{}, &GapError{shard, from, c.logCursor(shard, from), false, errMissed}
 		}
 		scan.From = &from
@@ -191,7 +192,7 @@ func (c *Client) scan(ctx context.Context, deadline time.Duration, shard uint32,
 
 // logCursor is CursorAt for a read. A watch of the registry refuses it, since it would lack its snapshot.
 func (c *Client) logCursor(shard uint32, next uint64) Cursor {
-	return cursorAt(c.cluster.ID, logSource, shard, next)
+	return cursorAt(c.cluster.ID, place.LogSource, shard, next)
 }
 
 func limit(n int) uint32            { return uint32(min(max(n, 0), math.MaxInt32)) }

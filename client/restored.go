@@ -5,23 +5,12 @@ import (
 	"slices"
 
 	"github.com/harborline/tideline/api"
-)
-
-// missed is what a restore could not bring back for the holder of a cursor. The nodes can't
-// tell, since their log begins with the restore, so the cursor itself asks for the Resync.
-type missed uint8
-
-const (
-	missedNothing missed = iota
-	// missedRegistry is the registrations, and the changes to them. A stream's reader goes on exactly.
-	missedRegistry
-	// missedEvents is some events as well.
-	missedEvents
+	"github.com/harborline/tideline/internal/place"
 )
 
 // concerns reports whether a reader with this filter has missed something.
-func (m missed) concerns(filter *api.Filter) bool {
-	return m >= missedEvents || m == missedRegistry && filter.Kind != api.Filter_STREAM
+func concerns(m place.Missed, filter *api.Filter) bool {
+	return m >= place.MissedEvents || m == place.MissedRegistry && filter.Kind != api.Filter_STREAM
 }
 
 var errMissed = fmt.Errorf("%w: the cursor comes from a backup, which lacks some records after it", ErrTrimmed)
@@ -31,17 +20,17 @@ var errMissed = fmt.Errorf("%w: the cursor comes from a backup, which lacks some
 // unless it is of a stream. If events after it were overtaken, that goes for a stream too.
 // Any watch of a service or a prefix takes it.
 func (c Cluster) RestoredCursor(shard uint32, next uint64, overtaken bool) Cursor {
-	p := place{cluster: c.ID, first: shard, next: []uint64{next}, missed: missedRegistry}
+	p := place.Place{Cluster: c.ID, First: shard, Next: []uint64{next}, Missed: place.MissedRegistry}
 	if overtaken {
-		p.missed = missedEvents
+		p.Missed = place.MissedEvents
 	}
-	return p.cursor()
+	return Cursor(p.String())
 }
 
 // Overtaken reports whether a cursor is a RestoredCursor after which events were overtaken.
 func (c Cluster) Overtaken(cursor Cursor) bool {
 	p, err := c.locate(cursor)
-	return err == nil && p.missed >= missedEvents
+	return err == nil && p.Missed >= place.MissedEvents
 }
 
 // resumeAfter moves a watcher that has not begun to a cursor.
@@ -51,19 +40,19 @@ func (w *Watcher) resumeAfter(cursor Cursor, filter *api.Filter) (err error) {
 	if err != nil {
 		return err
 	}
-	if p.missed.concerns(filter) {
-		w.place.missed = p.missed
+	if concerns(p.Missed, filter) {
+		w.place.Missed = p.Missed
 	}
-	if w.registry && p.missed != missedNothing && p.source == anySource {
-		w.place.next = slices.Repeat([]uint64{notBegun}, len(w.feeds))
+	if w.registry && p.Missed != place.MissedNothing && p.Source == place.AnySource {
+		w.place.Next = slices.Repeat([]uint64{place.NotBegun}, len(w.feeds))
 		return nil
 	}
-	if w.place.next, err = cluster.offsets(cursor, w.place.source, w.place.first, len(w.feeds)); err != nil {
+	if w.place.Next, err = cluster.offsets(cursor, w.place.Source, w.place.First, len(w.feeds)); err != nil {
 		return err
 	}
-	if !w.registry && w.place.missed != missedNothing {
+	if !w.registry && w.place.Missed != place.MissedNothing {
 		resync := delivery{}
-		resync.Response, resync.AsOf = &api.Response{Restart: api.Restart_RESTART_RESYNC, Next: w.place.next[0]}, -UnknownStaleness
+		resync.Response, resync.AsOf = &api.Response{Restart: api.Restart_RESTART_RESYNC, Next: w.place.Next[0]}, -UnknownStaleness
 		w.queue.push(resync)
 	}
 	return nil

@@ -85,7 +85,7 @@ func (v *View) Listing() Listing {
 	l := Listing{
 		Instances: slices.Collect(maps.Values(v.instances)), Staleness: staleness, AsOf: v.asOf,
 		ExpiryHeld: v.held != "", ExpiryHeldReason: v.held,
-		Shards: []ShardState{{v.shard, v.next, staleness}}, cluster: v.watcher.place.cluster, source: v.watcher.place.source,
+		Shards: []ShardState{{v.shard, v.next, staleness}}, cluster: v.watcher.place.Cluster, source: v.watcher.place.Source,
 	}
 	sortInstances(l.Instances)
 	return l

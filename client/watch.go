@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/place"
 )
 
 // The default of WatchOptions.BufferBytes, and the least that a shard gets of it.
@@ -50,7 +51,7 @@ type Watcher struct {
 	room access.Room
 
 	// Only Next and Cursor touch these, once the watch has begun.
-	place   place        // after what Next has returned
+	place   place.Place  // after what Next has returned
 	entries []*api.Entry // what is left of the delivery that Next is reading
 	shard   uint32       // whose those are
 	reading int          // what that delivery has taken of room
@@ -133,10 +134,10 @@ func (c *Client) watch(ctx context.Context, filter *api.Filter, shard uint32, o 
 	w := &Watcher{
 		client: c, room: access.RoomOf(ctx), registry: filter.Kind == api.Filter_SERVICE || filter.Kind == api.Filter_PREFIX,
 		wake: make(chan struct{}, 1), begun: make(chan struct{}), unhook: func() bool { return false },
-		place: place{cluster: c.cluster.ID, source: sourceOf(filter), first: shard}, feeds: make([]feed, count),
+		place: place.Place{Cluster: c.cluster.ID, Source: sourceOf(filter), First: shard}, feeds: make([]feed, count),
 	}
 	if o.After == "" {
-		w.place.next, w.pending = slices.Repeat([]uint64{notBegun}, count), count
+		w.place.Next, w.pending = slices.Repeat([]uint64{place.NotBegun}, count), count
 	} else if err := w.resumeAfter(o.After, filter); err != nil {
 		return nil, err
 	}
@@ -179,9 +180,9 @@ func (w *Watcher) subscribe(config clientcore.WatchConfig) error {
 		return err
 	}
 	defer c.unlock()
-	for i, next := range w.place.next {
-		config.Shard, config.From = w.place.first+uint32(i), nil
-		if next != notBegun {
+	for i, next := range w.place.Next {
+		config.Shard, config.From = w.place.First+uint32(i), nil
+		if next != place.NotBegun {
 			config.From = &next
 		}
 		w.feeds[i].subscription = c.session.Subscribe(config, func(d clientcore.Delivery) { w.deliver(delivery{Delivery: d, feed: i}) })
@@ -232,7 +233,7 @@ func (w *Watcher) deliver(d delivery) {
 	if w.pending > 0 && !f.answered {
 		f.answered = true
 		if !w.registry {
-			w.place.next[d.feed] = r.Next // Cursor is good even before the first Next.
+			w.place.Next[d.feed] = r.Next // Cursor is good even before the first Next.
 		}
 		if w.pending--; w.pending == 0 {
 			close(w.begun)
@@ -265,7 +266,7 @@ func (w *Watcher) Next(ctx context.Context) (Event, error) {
 		if err != nil {
 			return Event{}, err
 		}
-		w.shard, w.entries = w.place.first+uint32(d.feed), d.Response.Entries
+		w.shard, w.entries = w.place.First+uint32(d.feed), d.Response.Entries
 		if len(w.entries) == 0 {
 			return w.yield(w.decodeNotice(d.Delivery))
 		}
@@ -317,11 +318,11 @@ func signal(c chan struct{}) {
 // decodeNotice decodes a delivery that has no entries.
 func (w *Watcher) decodeNotice(d clientcore.Delivery) (e Event, err error) {
 	r := d.Response
-	e = Event{Type: Progress, Shard: w.shard, Offset: r.Next, cluster: w.place.cluster, source: w.place.source}
+	e = Event{Type: Progress, Shard: w.shard, Offset: r.Next, cluster: w.place.Cluster, source: w.place.Source}
 	e.ExpiryHeld, e.ExpiryHeldReason = r.ExpiryHeld, api.HoldReason(r.ExpiryHeldReason)
 	if r.Restart != api.Restart_RESTART_NONE {
 		e.Type = Resync
-		if r.Restart == api.Restart_RESTART_FIRST && w.place.missed == missedNothing {
+		if r.Restart == api.Restart_RESTART_FIRST && w.place.Missed == place.MissedNothing {
 			e.Type = Snapshot
 		}
 		e.Instances, err = decodeSnapshot(r.Snapshot)
@@ -339,16 +340,16 @@ func (w *Watcher) yield(e Event, err error) (Event, error) {
 		w.abort(err)
 		return Event{}, err
 	}
-	w.place.next[e.Shard-w.place.first] = e.next()
-	if w.place.missed != missedNothing && !slices.Contains(w.place.next, notBegun) {
-		w.place.missed = missedNothing // Every shard has said Resync.
+	w.place.Next[e.Shard-w.place.First] = e.next()
+	if w.place.Missed != place.MissedNothing && !slices.Contains(w.place.Next, place.NotBegun) {
+		w.place.Missed = place.MissedNothing // Every shard has said Resync.
 	}
 	return e, nil
 }
 
 // Cursor returns the cursor after the last event that Next returned. A watch that
 // resumes from it misses nothing, not even a Snapshot that had yet to be returned.
-func (w *Watcher) Cursor() Cursor { return w.place.cursor() }
+func (w *Watcher) Cursor() Cursor { return Cursor(w.place.String()) }
 
 // Close ends the watch. Next soon returns ErrClosed. Any goroutine may call it.
 func (w *Watcher) Close() { w.abort(ErrClosed) }
