@@ -112,7 +112,7 @@ func TestARenewalThatIsTurnedAwayIsLagWithoutBound(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer l.poller.Close(0)
-	for l.inbox.offer(renewals, input{request: &api.Request{Renew: &api.Renew{}}, payer: tenant + 1}, 1<<20) {
+	for l.inbox.offer(renewals, input{request: &api.Request{Renew: &api.Renew{}}, payer: tenant}, 1<<20) {
 	}
 	for len(l.inbox.take(nil)) > 0 {
 	}
