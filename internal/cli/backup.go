@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,14 +12,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/backup"
 	"github.com/harborline/tideline/internal/overview"
 )
@@ -58,16 +51,11 @@ func runBackup(ctx context.Context, in invocation) error {
 		return fmt.Errorf("no backup was made: %s is apart from %s, and it could be of either. Check --addr, and stop any node that was removed."+
 			" If the cluster has split, stop one side while you back up the other", node, strings.Join(apart, ", "))
 	}
-	open := func(ctx context.Context, in invocation) (nextPart, func(), error) {
-		return partsFromGateway(ctx, in, node)
-	}
-	if in.config.TLS != nil && in.config.Token == "" { // Only a session takes a node's certificate.
-		open = partsFromClient
-	}
-	next, stop, err := open(ctx, in)
+	cluster, err := in.client.Cluster(ctx)
 	if err != nil {
 		return err
 	}
+	next, stop := backupParts(ctx, in, cluster.ID, node)
 	defer stop()
 	return saveBackup(in.out, in.args[0], next)
 }
@@ -100,52 +88,6 @@ func saveBackup(out *output, path string, next nextPart) error {
 			fmt.Errorf("retention overtook the backup: try again, or use %s, which has the rest", path+incomplete))
 	}
 	return printContents(out, path, contents)
-}
-
-// nextPart returns the parts of a backup, one at a time.
-type nextPart = func() (*api.BackupPart, error)
-
-// partsFromGateway has a node make the backup, since it is near the others.
-func partsFromGateway(ctx context.Context, in invocation, node string) (next nextPart, stop func(), err error) {
-	conn, err := dialGateway(in, node)
-	if err != nil {
-		return nil, nil, err
-	}
-	asCaller := metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+in.config.Token)
-	stream, err := api.NewTidelineClient(conn).Backup(asCaller, &api.BackupRequest{}, grpc.MaxCallRecvMsgSize(backup.MaxPartBytes))
-	if err != nil {
-		conn.Close()
-		return nil, nil, err
-	}
-	return stream.Recv, func() { conn.Close() }, nil
-}
-
-// partsFromClient makes the backup in this process.
-func partsFromClient(ctx context.Context, in invocation) (next nextPart, stop func(), err error) {
-	var failure error
-	pull, stop := iter.Pull(func(yield func(*api.BackupPart) bool) {
-		failure = backup.Take(ctx, in.client, func(part *api.BackupPart) error {
-			if !yield(part) {
-				return context.Canceled
-			}
-			return nil
-		})
-	})
-	return func() (*api.BackupPart, error) {
-		part, _ := pull()
-		return part, failure
-	}, stop, nil
-}
-
-// dialGateway connects to the public service of a node.
-func dialGateway(in invocation, node string) (*grpc.ClientConn, error) {
-	transport := insecure.NewCredentials()
-	if in.config.TLS != nil {
-		transport = credentials.NewTLS(in.config.TLS())
-	}
-	return grpc.NewClient("passthrough:///"+node,
-		grpc.WithTransportCredentials(transport),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second}))
 }
 
 func printContents(out *output, file string, c *backup.Contents) error {

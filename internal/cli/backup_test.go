@@ -54,7 +54,7 @@ func TestABackupThatMeetsALossFailsUntilThatIsAccepted(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer c.Close()
-		next, stop, _ := partsFromClient(t.Context(), invocation{client: c})
+		next, stop := partsFromClient(t.Context(), invocation{client: c})
 		defer stop()
 		dir := t.TempDir()
 		err = saveBackup(&output{stdout: io.Discard, stderr: io.Discard}, filepath.Join(dir, "backup"), next)

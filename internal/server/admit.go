@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"time"
@@ -32,15 +31,8 @@ func (c Config) identity() (*certs.Identity, error) {
 		}
 		return nil, ErrExposed
 	}
-	id, err := certs.Load(c.Certs)
-	if err != nil {
-		return nil, err
-	}
 	host, _, _ := net.SplitHostPort(c.Node.Addr)
-	if err := id.Covers(host); err != nil {
-		return nil, fmt.Errorf("no one would trust this node at %s (%w): make its certificate with `tideline certs DIR %s`", c.Node.Addr, err, host)
-	}
-	return id, nil
+	return certs.LoadFor(c.Certs, host)
 }
 
 // admit returns a caller's pass, and charges the connection to it.

@@ -25,8 +25,12 @@ const (
 
 // An Identity is a node's directory, as it was last read. It is safe for concurrent use.
 type Identity struct {
-	dir     string
+	dir string
+	// host is the name or address that the certificate must be good for, or "" for any.
+	host    string
 	current atomic.Pointer[loaded]
+	// unusable is why the files last failed to load, or nil if they didn't.
+	unusable atomic.Pointer[error]
 }
 
 type loaded struct {
@@ -38,8 +42,11 @@ type loaded struct {
 }
 
 // Load reads a node's directory.
-func Load(dir string) (*Identity, error) {
-	id := &Identity{dir: dir}
+func Load(dir string) (*Identity, error) { return LoadFor(dir, "") }
+
+// LoadFor reads the directory of the node that others reach at a host's name or address.
+func LoadFor(dir, host string) (*Identity, error) {
+	id := &Identity{dir: dir, host: host}
 	if _, err := id.reload(); err != nil {
 		return nil, err
 	}
@@ -53,17 +60,17 @@ func (id *Identity) Server() *tls.Config { return id.current.Load().server }
 // Client returns the configuration for dialling a node now, as a node.
 func (id *Identity) Client() *tls.Config { return id.current.Load().client }
 
-// Covers fails unless the certificate is good for a host's name or address.
-func (id *Identity) Covers(host string) error { return id.current.Load().leaf.VerifyHostname(host) }
-
-// Problems says so if the certificate is near its end. All of a cluster's tend to end together.
-func (id *Identity) Problems() []string {
-	ends := id.current.Load().ends
-	if time.Until(ends) >= expiryNotice {
-		return nil
+// Problems says so if the node could not start again on its files, or if its certificate is near
+// its end. Either tends to be true of all of a cluster's nodes at once.
+func (id *Identity) Problems() (problems []string) {
+	if err := id.unusable.Load(); err != nil {
+		problems = append(problems, fmt.Sprintf("it can't load its certificates, so it goes on with the old ones, and would not start again: %v", *err))
 	}
-	return []string{fmt.Sprintf("its certificate ends at %s, or its authority's does, and then nobody can connect to it: renew it with `tideline certs`",
-		ends.UTC().Format(time.RFC3339))}
+	if ends := id.current.Load().ends; time.Until(ends) < expiryNotice {
+		problems = append(problems, fmt.Sprintf("its certificate ends at %s, or its authority's does, and then nobody can connect to it: renew it with `tideline certs`",
+			ends.UTC().Format(time.RFC3339)))
+	}
+	return problems
 }
 
 // IsNode reports whether the other end of a connection proved to be a node.
@@ -76,12 +83,17 @@ func isNodes(cert *x509.Certificate) bool {
 }
 
 // Follow takes up new files until ctx ends. They apply to new connections. Files
-// that don't fit together, as when only some have been copied, change nothing.
+// that don't fit together, as when only some have been copied, change nothing but Problems.
 func (id *Identity) Follow(ctx context.Context, log *slog.Logger) {
 	var complaint string
 	var warned time.Time
 	for {
 		changed, err := id.reload()
+		if err != nil {
+			id.unusable.Store(&err)
+		} else {
+			id.unusable.Store(nil)
+		}
 		expires := id.current.Load().ends
 		switch {
 		case err != nil && err.Error() != complaint:
@@ -117,6 +129,11 @@ func (id *Identity) reload() (changed bool, err error) {
 	next, err := parse(files[0], files[1], files[2])
 	if err != nil {
 		return false, fmt.Errorf("the certificates in %s: %w", id.dir, err)
+	}
+	if id.host != "" {
+		if err := next.leaf.VerifyHostname(id.host); err != nil {
+			return false, fmt.Errorf("no one would trust this node at %s (%w): make its certificate with `tideline certs DIR %[1]s`", id.host, err)
+		}
 	}
 	next.files = all
 	id.current.Store(next)

@@ -4,9 +4,13 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -56,5 +60,35 @@ func TestANodeDialsOnlyNodes(t *testing.T) {
 		if err := tls.Client(conn, config).Handshake(); (err == nil) != isNode {
 			t.Errorf("with a node (%t), the handshake gave %v", isNode, err)
 		}
+	}
+}
+
+func TestFilesThatANodeCouldNotStartOnAreAProblemUntilMended(t *testing.T) {
+	for want, spoil := range map[string]func(a *Authority, dir string) error{
+		"no such file":       func(_ *Authority, dir string) error { return os.Remove(filepath.Join(dir, KeyFile)) },
+		"no one would trust": func(a *Authority, dir string) error { return a.Issue(dir, []string{"other"}, NodeLife) },
+		"unknown authority": func(_ *Authority, dir string) error {
+			return os.WriteFile(filepath.Join(dir, CAFile), must(OpenAuthority(t.TempDir())).trusted, 0o644)
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			a, dir := must(OpenAuthority(t.TempDir())), t.TempDir()
+			must(0, a.Issue(dir, []string{"node"}, NodeLife))
+			id := must(LoadFor(dir, "node"))
+			good := id.Server()
+			go id.Follow(t.Context(), slog.New(slog.DiscardHandler))
+			synctest.Wait()
+
+			must(0, spoil(a, dir))
+			time.Sleep(reloadEvery + 1)
+			if problems := id.Problems(); len(problems) != 1 || !strings.Contains(problems[0], want) || id.Server() != good {
+				t.Errorf("want the old certificate, and a problem with %q: got %q", want, problems)
+			}
+			must(0, a.Issue(dir, []string{"node"}, NodeLife))
+			time.Sleep(reloadEvery + 1)
+			if problems := id.Problems(); len(problems) > 0 {
+				t.Errorf("once mended, the problems are %q", problems)
+			}
+		})
 	}
 }
