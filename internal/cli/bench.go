@@ -7,6 +7,8 @@ import (
 	"io"
 	"math"
 	"os"
+	"os/exec"
+	"runtime"
 	"strings"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	"github.com/harborline/tideline/internal/input"
 	"github.com/harborline/tideline/lab/bench"
 	"github.com/harborline/tideline/lab/bench/faults"
+	"github.com/harborline/tideline/lab/bench/faults/links"
 	"github.com/harborline/tideline/lab/bench/report"
 	"github.com/harborline/tideline/lab/bench/workload"
 )
@@ -98,6 +101,9 @@ func (b *benchCommand) run(cmd *cobra.Command, args []string) (err error) {
 	if c.Workload, err = workload.Load(args[0]); err != nil {
 		return usagef("%w", err)
 	}
+	if c.Workload.Links != nil && b.addr == "" && !links.InNewNamespace() {
+		return rerunInNewNamespace(cmd)
+	}
 	if b.addr != "" {
 		if c.Addrs, err = client.ParseAddrs(b.addr); err != nil {
 			return usagef("--addr: %w", err)
@@ -121,6 +127,26 @@ func (b *benchCommand) run(cmd *cobra.Command, args []string) (err error) {
 		return err
 	}
 	return errors.Join(b.announce(cmd, result), err)
+}
+
+// rerunInNewNamespace runs this command line again, in a network whose links it may limit.
+func rerunInNewNamespace(cmd *cobra.Command) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	again := exec.CommandContext(cmd.Context(), self, os.Args[1:]...)
+	again.Stdout, again.Stderr = cmd.OutOrStdout(), cmd.ErrOrStderr()
+	again.Cancel = func() error { return again.Process.Signal(os.Interrupt) }
+	if again.SysProcAttr, err = links.NewNamespace(); err != nil {
+		return err
+	}
+	runtime.LockOSThread() // The child is killed when the thread that started it ends.
+	defer runtime.UnlockOSThread()
+	if err := again.Run(); err != nil {
+		return fmt.Errorf("the bench, in a network namespace of its own: %w", err)
+	}
+	return nil
 }
 
 func (b *benchCommand) runPart(cmd *cobra.Command, c bench.Config) (err error) {

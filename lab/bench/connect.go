@@ -30,8 +30,8 @@ func (r *run) connect(ctx context.Context) (err error) {
 	} else if slices.ContainsFunc(w.Events, faults.Handles) {
 		r.say("the cluster is not the bench's own, so events on nodes are left to you; their times still count as not calm")
 	}
-	if r.injector == nil && w.NodeCores > 0 {
-		r.say("the cluster is not the bench's own, so node_cores is left to you")
+	if r.injector == nil && (w.NodeCores > 0 || w.Links != nil) {
+		r.say("the cluster is not the bench's own, so node_cores and links are left to you")
 	}
 
 	if r.observer, err = r.Credentials.Connect(client.Config{Addrs: r.Addrs}); err != nil {
@@ -75,6 +75,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 			Nodes: w.Nodes, Shards: w.Shards, Retention: w.Retention.D(), CPUs: cpus,
 		},
 		Events:       w.Events,
+		Links:        w.Links,
 		Seed:         r.plan.Seed,
 		BusiestShard: func() uint32 { return r.plan.BusiestShard(r.own.Clock.Now()) },
 	})

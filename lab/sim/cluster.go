@@ -66,6 +66,8 @@ type Config struct {
 	// because its costs are guesses: set it to compare a rule of health with its control
 	// (journal/sweep.md).
 	FiniteCPU bool
+	// LinkRate, if set, is the bytes a second that each node's link carries each way: see wire.go.
+	LinkRate int
 	// Tamper, if set, returns the envelope that travels in place of the one that a node sent.
 	Tamper func(*peer.Envelope) *peer.Envelope
 	// Unfounded makes New return before any node has started.
@@ -105,6 +107,9 @@ type Cluster struct {
 	Rand *rand.Rand
 	// Reached counts the rare branches that any node took, by package tally's names.
 	Reached map[string]int
+	// ClientBytes and LaneBytes count what clients and nodes have sent on links of limited rate.
+	ClientBytes int
+	LaneBytes   [peer.Lanes]int
 
 	t       T
 	config  Config

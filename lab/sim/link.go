@@ -28,6 +28,7 @@ type link struct {
 	session   *node.Session // Set once the connection has reached a process.
 	exchanges map[uint64]*check.Exchange
 	up, down  pipe
+	in, out   flow // Its places on the node's link.
 	snapshots int  // How many of the responses in down have a snapshot.
 	closed    bool // At the client's end.
 }
@@ -56,7 +57,7 @@ func (l *link) request(r *api.Request) {
 	if !r.IsFlowControl() {
 		x = c.checker.Sent(r)
 	}
-	l.push(&l.up, func() {
+	l.push(&l.up, r, func() {
 		l.process.request(requestCost(r), func() {
 			if c.tracing() && !r.Ping {
 				c.Tracef("%v gets from %s: %v", l.machine, l.name, r)
@@ -86,7 +87,7 @@ func (l *link) Send(r *api.Response) {
 	}
 	snapshots := min(len(r.Snapshot), 1)
 	l.snapshots += snapshots
-	l.push(&l.down, func() {
+	l.push(&l.down, r, func() {
 		l.snapshots -= snapshots
 		if !l.closed {
 			l.receive(r)
@@ -106,7 +107,7 @@ func (l *link) close() {
 		return
 	}
 	l.closed = true
-	l.push(&l.up, l.end)
+	l.push(&l.up, new(api.Request), l.end)
 }
 
 // reset breaks the link at both ends at once. What is on its way is lost.
@@ -129,7 +130,29 @@ func (l *link) end() {
 	}
 }
 
-func (l *link) push(p *pipe, deliver func()) {
+// push sends a message through the node's link, and then along a pipe.
+func (l *link) push(p *pipe, message interface{ SizeVT() int }, deliver func()) {
+	w, f := &l.machine.in, &l.in
+	if p == &l.down {
+		w, f = &l.machine.out, &l.out
+	}
+	if w.rate == 0 || l.local {
+		l.queue(p, deliver)
+		return
+	}
+	if p == &l.up {
+		l.cluster.ClientBytes += message.SizeVT()
+	}
+	cut(message.SizeVT(), func(bytes int, last bool) {
+		w.send(f, bytes, func() {
+			if last {
+				l.queue(p, deliver)
+			}
+		})
+	})
+}
+
+func (l *link) queue(p *pipe, deliver func()) {
 	c := l.cluster
 	if !slices.Contains(c.links, l) {
 		return

@@ -15,6 +15,13 @@ type Message struct {
 	*peer.Envelope
 }
 
+// notePiece tells the receiver that part of the message has come.
+func (m Message) notePiece() {
+	if p := m.To.process; p != nil {
+		p.inflow(m.From, m.Lane).Pieces++
+	}
+}
+
 // Cut loses all messages between two nodes.
 func (c *Cluster) Cut(a, b *Node) {
 	c.CutOneWay(a, b)
@@ -138,11 +145,7 @@ func (c *Cluster) Throttle(match func(Message) bool, bytesPerSecond int) *Rule {
 		begins := max(free, c.Now())
 		free = begins + time.Duration(m.Weight())*time.Second/time.Duration(bytesPerSecond)
 		for at := begins + pieceGap; at < free; at += pieceGap {
-			c.time.At(at, func() {
-				if p := m.To.process; p != nil {
-					p.inflow(m.From, m.Lane).Pieces++
-				}
-			})
+			c.time.At(at, m.notePiece)
 		}
 		c.time.At(free, func() { c.arrive(m) })
 		return true
@@ -191,9 +194,11 @@ func (c *Cluster) send(from *Node, addr string, lane peer.Lane, e *peer.Envelope
 		return
 	}
 	// Otherwise a lane is a connection, and keeps its order.
-	last := &from.lastArrival[m.To.index][lane]
-	*last = max(*last, c.Now()+c.latency())
-	c.time.At(*last, arrive)
+	c.carry(m, func() {
+		last := &from.lastArrival[m.To.index][lane]
+		*last = max(*last, c.Now()+c.latency())
+		c.time.At(*last, arrive)
+	})
 }
 
 func (c *Cluster) latency() time.Duration {

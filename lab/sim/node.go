@@ -54,6 +54,9 @@ type Node struct {
 	stoppedCleanly bool
 
 	lastArrival [maxNodes][peer.Lanes]time.Duration // Of what it has sent to each node.
+	// in and out are its link, and lanes its connections to each node, if the rate is limited.
+	in, out wire
+	lanes   [maxNodes][peer.Lanes]path
 
 	diskStalled bool
 	diskDelay   time.Duration
@@ -62,6 +65,7 @@ type Node struct {
 func (c *Cluster) newNode() *Node {
 	address := func(index int) string { return fmt.Sprintf("n%d:7400", index+1) }
 	n := &Node{Addr: address(len(c.Nodes)), Disk: new(memdisk.Image), cluster: c, index: len(c.Nodes)}
+	n.SetLinkRate(c.config.LinkRate)
 	n.Volume = memdisk.Volume{Capacity: c.config.Capacity, MaxBytes: c.config.MaxBytes}
 	for i := range c.config.Nodes {
 		n.Join = append(n.Join, address(i))

@@ -38,20 +38,15 @@ func (in *Injector) cut(i impairment, late map[int]time.Time) (lift func() error
 
 func (in *Injector) isolation(nodes []*localcluster.Node, from workload.Side) impairment {
 	// A node that is added during the cut is on the far side of it too.
-	hosts := len(in.cluster.Nodes())
-	for _, e := range in.config.Events {
-		if e.Do == workload.AddNode {
-			hosts++
-		}
-	}
+	hosts := in.config.hosts(len(in.cluster.Nodes()))
 	i := impairment{}
 	for _, n := range nodes {
 		if from != workload.FromPeers {
 			i.cut(hostOf(n), localcluster.ClientHost)
 		}
-		for peer := range hosts {
-			if from != workload.FromClients && peer != n.Index {
-				i.cut(hostOf(n), localcluster.OwnHost(peer))
+		for _, peer := range hosts {
+			if from != workload.FromClients && peer != hostOf(n) {
+				i.cut(hostOf(n), peer)
 			}
 		}
 	}

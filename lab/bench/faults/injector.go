@@ -27,6 +27,7 @@ import (
 
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/lab/bench/faults/baddisk"
+	"github.com/harborline/tideline/lab/bench/faults/links"
 	"github.com/harborline/tideline/lab/bench/workload"
 )
 
@@ -35,6 +36,8 @@ type Config struct {
 	Cluster localcluster.Config
 	// Events are all that may be injected. They decide how the nodes are run.
 	Events []workload.Event
+	// Links, if set, limits the nodes' links. The process must be in a new network namespace.
+	Links *workload.Links
 	// Seed decides what damage is done to disks.
 	Seed uint64
 	// BusiestShard is asked when an event on the busiest node begins.
@@ -43,6 +46,19 @@ type Config struct {
 
 func (c Config) has(actions ...workload.Action) bool {
 	return slices.ContainsFunc(c.Events, func(e workload.Event) bool { return slices.Contains(actions, e.Do) })
+}
+
+// hosts returns the addresses of so many nodes, and of those that events will add.
+func (c Config) hosts(count int) (hosts []netip.Addr) {
+	for _, e := range c.Events {
+		if e.Do == workload.AddNode {
+			count++
+		}
+	}
+	for index := range count {
+		hosts = append(hosts, localcluster.OwnHost(index))
+	}
+	return hosts
 }
 
 func (c Config) diskMode() diskMode {
@@ -77,7 +93,12 @@ func Start(ctx context.Context, config Config) (*Injector, error) {
 
 func (in *Injector) start(ctx context.Context) (err error) {
 	config, mode := in.config.Cluster, in.config.diskMode()
-	if mode != diskPlain || in.config.has(workload.Isolate, workload.CutLink) {
+	if in.config.Links != nil {
+		if err := links.Shape(*in.config.Links, in.config.hosts(config.Nodes)); err != nil {
+			return err
+		}
+	}
+	if mode != diskPlain || in.config.Links != nil || in.config.has(workload.Isolate, workload.CutLink) {
 		// Notes on unsynced writes must not count as the nodes' writes to disk.
 		if in.rendezvous, err = os.MkdirTemp("/dev/shm", "tideline-faults-"); err != nil {
 			return fmt.Errorf("network and disk faults need Linux, with /dev/shm: %w", err)

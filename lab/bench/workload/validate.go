@@ -34,6 +34,7 @@ func (w *Workload) validate() error {
 	p.require(w.Nodes > 0 && w.Shards > 0 && w.Machines > 0, "nodes, shards and machines must be positive")
 	p.require(w.Duration > 0, "duration must be positive")
 	p.require(w.NodeCores >= 0, "node_cores can't be negative")
+	p.require(w.Links == nil || w.Links.Mbit > 0 && w.Links.Queue > 0, "links.mbit and links.queue must be positive")
 
 	p.require(w.Appends.Rate >= 0 && w.Discovery.Rate >= 0 && w.Replays.Rate >= 0, "a rate can't be negative")
 	p.require(w.Appends.Zipf >= 0 && w.Discovery.Zipf >= 0 && w.Replays.Zipf >= 0, "a zipf can't be negative")

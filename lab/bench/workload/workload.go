@@ -32,6 +32,8 @@ type Workload struct {
 	// because it needs Linux and cores to spare: set it to see what small machines carry. The gain
 	// wasn't measured (journal/reviews/findings.md, "The bench could not make nodes small").
 	NodeCores int `json:"node_cores,omitempty"` // 0 lets all processes share all cores.
+	// Links limits the rate of each node's network. Without it, they have the loopback device's.
+	Links *Links `json:"links,omitempty"`
 
 	Warmup   Duration `json:"warmup"`
 	Duration Duration `json:"duration"`
@@ -43,6 +45,15 @@ type Workload struct {
 	Replays       Replays    `json:"replays"`
 	Watchers      []Watchers `json:"watchers,omitempty"`
 	Events        []Event    `json:"events,omitempty"`
+}
+
+// Links describes every node's link, which is the same in both directions.
+type Links struct {
+	Mbit float64 `json:"mbit"`
+	// Queue is how long a packet may wait for the link before it is dropped.
+	Queue Duration `json:"queue"`
+	// CongestionControl is TCP's, such as "reno". By default it is the system's.
+	CongestionControl string `json:"congestion_control,omitempty"`
 }
 
 // Appends is the event traffic.
@@ -153,12 +164,16 @@ func Parse(data []byte) (*Workload, error) {
 	return w, nil
 }
 
-// Scaled returns a copy with the rates, registrations, watchers and machines
+// Scaled returns a copy with the rates, links, registrations, watchers and machines
 // multiplied by factor. A count that was not zero stays at least one.
 func (w *Workload) Scaled(factor float64) *Workload {
 	count := func(n int) int { return max(min(n, 1), int(math.Round(float64(n)*factor))) }
 	s := *w
 	s.Machines = count(w.Machines)
+	if w.Links != nil {
+		s.Links = new(*w.Links)
+		s.Links.Mbit *= factor
+	}
 	s.Appends.Rate *= factor
 	s.Discovery.Rate *= factor
 	s.Replays.Rate *= factor
