@@ -1,0 +1,55 @@
+package released
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/localcluster"
+	"github.com/harborline/tideline/internal/localcluster/clustertest"
+)
+
+// A restore gives events new positions, so only their order and data must be the old ones.
+func TestAReleasedBackupRestores(t *testing.T) {
+	t.Parallel()
+	forEachFixture(t, []string{"backup"}, func(t *testing.T, dir string, m Manifest) {
+		c := clustertest.Start(t, localcluster.Config{Shards: Shards})
+		ctx, restored := deadline(t), connect(t, c, "")
+		restore := exec.CommandContext(ctx, c.Binary(), "restore", filepath.Join(dir, BackupFile), "--addr", strings.Join(c.Addrs(), ","), "--timeout", patience.String())
+		if output, err := restore.CombinedOutput(); err != nil {
+			t.Fatalf("restore: %v\n%s", err, output)
+		}
+
+		for stream, want := range m.State.Streams {
+			got, err := ReadStream(ctx, restored, stream, "")
+			check(t, err)
+			expectSame(t, "stream "+stream, withoutPositions(got), withoutPositions(want))
+		}
+		saved, err := restored.SavedCursors(ctx)
+		check(t, err)
+		if len(saved) != len(m.State.SavedCursors) {
+			t.Errorf("the saved cursors are %v, want those named in %v", saved, m.State.SavedCursors)
+		}
+
+		_, err = restored.Append(ctx, "billing/invoices", []byte("new"))
+		check(t, err)
+		for _, cursor := range m.Cursors {
+			if cursor.SavedAs == "" {
+				continue
+			}
+			want := append(withoutPositions(cursor.Rest), Record{Type: client.Appended.String(), Name: cursor.Stream, Data: []byte("new")})
+			watcher, err := restored.WatchStream(ctx, cursor.Stream, client.WatchOptions{After: saved[cursor.SavedAs]})
+			check(t, err)
+			expectSame(t, "a watch from "+cursor.SavedAs, withoutPositions(take(t, watcher, len(want))), want)
+		}
+	})
+}
+
+func withoutPositions(records []Record) (bare []Record) {
+	for _, r := range records {
+		bare = append(bare, Record{Type: r.Type, Name: r.Name, Data: r.Data})
+	}
+	return bare
+}
