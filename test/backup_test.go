@@ -69,10 +69,10 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	}
 
 	restored := target.clientWithin(0)
-	if next := target.start("watch", "--stream", "orders", "--name", "consumer").next("event"); next.Cursor != events[handled].Cursor {
+	if next := target.start("watch", "--stream", "orders", "--name", "consumer", "--", "cat").next("event"); next.Cursor != events[handled].Cursor {
 		t.Errorf("after the saved cursor comes %+v, want event %d", next, handled)
 	}
-	target.start("watch", "--prefix", "", "--name", "prefix").next("resync")
+	target.start("watch", "--prefix", "", "--name", "prefix", "--", "cat").next("resync")
 	if _, err := restored.Read(ctx, "orders", client.ReadOptions{After: client.Cursor(acks[0].Cursor)}); !errors.Is(err, client.ErrBadCursor) {
 		t.Errorf("a cursor of the old cluster gave %v", err)
 	}

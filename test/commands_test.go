@@ -78,14 +78,14 @@ func watchAndResume(t *testing.T, sh shell) {
 }
 
 func savedCursor(t *testing.T, sh shell) {
-	watch := sh.start("watch", "--stream", "jobs", "--name", "worker")
+	watch := sh.start("watch", "--stream", "jobs", "--name", "worker", "--", "cat")
 	watch.next("progress")
 	sh.run("append", "jobs", "seen")
 	watch.next("event")
 	watch.signal(syscall.SIGTERM).finish(0)
 
 	sh.run("append", "jobs", "missed")
-	if got := sh.start("watch", "--stream", "jobs", "--name", "worker").next("event"); got.Data != "missed" {
+	if got := sh.start("watch", "--stream", "jobs", "--name", "worker", "--", "cat").next("event"); got.Data != "missed" {
 		t.Errorf("the consumer went on with %q", got.Data)
 	}
 }

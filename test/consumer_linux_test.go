@@ -1,110 +1,130 @@
 package test
 
 import (
-	"bufio"
 	"context"
-	"io"
+	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/cli"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/localcluster"
-	"github.com/harborline/tideline/internal/localcluster/clustertest"
 )
 
-// The consumer reads through a buffer, as most programs do, and dies at work on an event.
+// consumeNumbers starts a named watch that gives the events 0 to 99 to a shell script, as JSON.
+func (s shell) consumeNumbers(name, script string, flags ...string) *process {
+	start := s.run("append", name, "start")[0]
+	s.start("append", name).feed(numbers(0, 100)).finish(0)
+	args := append([]string{"watch", "--stream", name, "--name", name, "--after", start.Cursor}, flags...)
+	return s.start(append(args, "--", "sh", "-c", script)...)
+}
+
+// The consumer queues what it reads, and dies before it has handled any of it.
+func TestANamedWatchSkipsNothingThatItsConsumerHasReadAhead(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	c.consumeNumbers("s", "cat >/dev/null; kill -KILL $$").fails("did not acknowledge")
+	c.expectToGoOnWith("s", 0)
+}
+
 func TestANamedWatchSkipsNothingWhenItsConsumerDies(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{})
-	for name, fatal := range map[string]int{"first": 0, "middle": 50, "last": 99, "interrupted": 99} {
+	for name, fatal := range map[string]int{"first": 0, "middle": 50, "last": 99} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			sh := c.in(t)
-			watch, in := sh.pipeNumbers(name)
-			for lines := bufio.NewScanner(in); lines.Scan() && lines.Text() != strconv.Itoa(fatal); {
-			}
-			time.Sleep(3 * time.Second) // Long enough for a progress mark, and a save.
-			in.Close()
-			if name == "interrupted" { // Ctrl-C ends both.
-				watch.Process.Signal(syscall.SIGINT)
-			}
-			sh.run("append", name, "100")
-			watch.Wait()
+			sh.consumeNumbers(name, fmt.Sprintf(`! grep -q '"data":"%d"'`, fatal), "--max-batch", "1").fails("exit status 1")
 			sh.expectToGoOnWith(name, fatal)
 		})
 	}
 }
 
-// The consumer has not come back for the next event, so it is still at work.
+// The consumer is at work on an event when the watch is told to stop, or is killed.
 func TestAStoppedWatchRepeatsTheEventThatItsConsumerIsBusyWith(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{})
-	watch, in := c.pipeNumbers("s")
-	check(t, errOf(io.ReadFull(in, make([]byte, len("0\n")))))
-	eventually(t, "the next event waits in the pipe", func() bool {
-		unread, _ := unix.IoctlGetUint32(int(in.Fd()), unix.TIOCINQ)
-		return unread > 0
-	})
-	check(t, watch.Process.Signal(syscall.SIGTERM))
-	check(t, watch.Wait())
-	c.expectToGoOnWith("s", 0)
-}
-
-// The consumer has read the last event, and no other follows. It outlives the watch, and then dies at work.
-func TestAStoppedWatchRepeatsItsLastEventUnlessItsConsumerCameBack(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, localcluster.Config{})
-	watch, in := c.pipeNumbers("s")
-	for lines := bufio.NewScanner(in); lines.Scan() && lines.Text() != "99"; {
+	for name, stop := range map[string]struct {
+		busyWith int
+		script   string
+		signal   syscall.Signal
+		code     int
+		next     int
+	}{
+		// finish returns only when the consumer has gone too, since it has the same output.
+		"killed":               {50, "exec sleep 600", syscall.SIGKILL, -1, 50},
+		"it-hangs":             {0, "exec sleep 600", syscall.SIGTERM, 0, 0},
+		"it-hangs-on-the-last": {99, "exec sleep 600", syscall.SIGTERM, 0, 99},
+		"it-gives-up-with-0":   {50, "trap 'exit 0' TERM; while sleep 0.1; do :; done", syscall.SIGTERM, 0, 50},
+		"it-is-interrupted":    {99, "sleep 1; kill -INT $$", syscall.SIGINT, 0, 99},
+		"it-finishes":          {50, "sleep 1", syscall.SIGTERM, 0, 51},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sh := c.in(t)
+			watch := sh.consumeNumbers(name, fmt.Sprintf(`if grep '"data":"%d"'; then %s; fi`, stop.busyWith, stop.script), "--max-batch", "1")
+			watch.next("event")
+			watch.signal(stop.signal).finish(stop.code)
+			sh.expectToGoOnWith(name, stop.next)
+		})
 	}
-	check(t, watch.Process.Signal(syscall.SIGTERM))
-	check(t, watch.Wait())
-	c.run("append", "s", "100")
-	c.expectToGoOnWith("s", 99)
 }
 
-// Some runtimes give a child a pair of sockets in place of a pipe.
-func TestANamedWatchSkipsNothingThatWaitsInASocket(t *testing.T) {
+func TestAConsumerGetsEveryEventOnceAndInOrderInBatches(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{})
+	watch := c.consumeNumbers("s", `cat; echo '{"type": "end"}'`, "--max-batch", "30")
+	for next, size := 0, 0; next < 100 || size > 0; {
+		switch l := watch.parse(<-watch.lines); {
+		case l.Type == "event" && l.Data == strconv.Itoa(next) && size < 30:
+			next, size = next+1, size+1
+		case l.Type == "end" && size > 0, l.Type == "progress" && size == 0:
+			size = 0
+		default:
+			t.Fatalf("before event %d, with %d in the batch, the line was %+v", next, size, l)
+		}
+	}
+	mark := watch.next("progress")
+	watch.signal(syscall.SIGKILL).wait()
+	c.run("append", "s", "100")
+	if saved, err := c.ownClient().LoadCursor(deadline(t), "s"); err != nil || saved != client.Cursor(mark.Cursor) {
+		t.Errorf("the watch had said %s, and saved %s; error %v", mark.Cursor, saved, err)
+	}
+	c.expectToGoOnWith("s", 100)
+}
+
+func TestANamedWatchRefusesAnOutputThatCannotAcknowledge(t *testing.T) {
+	t.Parallel()
+	_, pipe, err := os.Pipe()
+	check(t, err)
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	check(t, err)
-	in := os.NewFile(uintptr(ends[0]), "in")
-	watch := c.writeNumbers("s", in, os.NewFile(uintptr(ends[1]), "out"))
-	check(t, errOf(io.ReadFull(in, make([]byte, len(numbers(0, 5))))))
-	time.Sleep(time.Second) // Long enough to write all the rest.
-	in.Close()
-	watch.Process.Signal(syscall.SIGINT)
-	watch.Wait()
-	c.expectToGoOnWith("s", 4)
-}
-
-func TestANamedWatchRefusesANetworkSocket(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, localcluster.Config{})
+	defer unix.Close(ends[1])
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	defer listener.Close()
 	conn, err := net.Dial("tcp", listener.Addr().String())
 	check(t, err)
 	defer conn.Close()
-	out, err := conn.(*net.TCPConn).File()
+	tcp, err := conn.(*net.TCPConn).File()
 	check(t, err)
-	defer out.Close()
-	var complaint strings.Builder
-	args := []string{"watch", "--addr", c.addrs[0], "--timeout", patience.String(), "--stream", "s", "--name", "s"}
-	if code := cli.Run(deadline(t), args, nil, out, &complaint); code != 2 || !strings.Contains(complaint.String(), "--after") {
-		t.Errorf("the watch exited %d, and said %q", code, &complaint)
+	device, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+	check(t, err)
+
+	for _, out := range []*os.File{pipe, os.NewFile(uintptr(ends[0]), "socket pair"), tcp, device} {
+		defer out.Close()
+		var complaint strings.Builder
+		args := []string{"watch", "--addr", listener.Addr().String(), "--stream", "s", "--name", "s"}
+		if code := cli.Run(deadline(t), args, nil, out, &complaint); code != 2 || !strings.Contains(complaint.String(), "-- COMMAND") {
+			t.Errorf("into %s, the watch exited %d, and said %q", out.Name(), code, &complaint)
+		}
 	}
 }
 
@@ -144,41 +164,9 @@ func TestANamedWatchSyncsItsFileBeforeItsCursorPassesAnEvent(t *testing.T) {
 	c.expectToGoOnWith("s", 1)
 }
 
-// The consumer queues what it reads, and dies before it has handled any of it.
-func TestANamedWatchSkipsNothingThatItsConsumerHasReadAhead(t *testing.T) {
-	if knownbug.Expect(t, "consumer-that-reads-ahead", `the consumer died at work on 0, and went on with [1-9]`) {
-		return
-	}
-	c := startCluster(t, localcluster.Config{})
-	watch, in := c.pipeNumbers("s")
-	check(t, errOf(io.ReadFull(in, make([]byte, len(numbers(0, 100))))))
-	in.Close()
-	watch.Wait()
-	c.expectToGoOnWith("s", 0)
-}
-
-// pipeNumbers starts a named watch that writes the events 0 to 99 into a pipe.
-func (s shell) pipeNumbers(name string) (watch *exec.Cmd, in *os.File) {
-	in, out, err := os.Pipe()
-	check(s.t, err)
-	return s.writeNumbers(name, in, out), in
-}
-
-func (s shell) writeNumbers(name string, in, out *os.File) (watch *exec.Cmd) {
-	start := s.run("append", name, "start")[0]
-	s.start("append", name).feed(numbers(0, 100)).finish(0)
-	s.t.Cleanup(func() { in.Close() })
-	defer out.Close()
-	watch = exec.CommandContext(deadline(s.t), clustertest.Binary(s.t), "watch", "--addr", strings.Join(s.addrs, ","), "--timeout", patience.String(),
-		"--stream", name, "--name", name, "--after", start.Cursor)
-	watch.Stdout = out
-	check(s.t, watch.Start())
-	return watch
-}
-
 func (s shell) expectToGoOnWith(name string, unhandled int) {
 	s.t.Helper()
-	if next := s.start("watch", "--stream", name, "--name", name).next("event"); next.Data != strconv.Itoa(unhandled) {
+	if next := s.start("watch", "--stream", name, "--name", name, "--", "cat").next("event"); next.Data != strconv.Itoa(unhandled) {
 		s.t.Errorf("the consumer died at work on %d, and went on with %s", unhandled, next.Data)
 	}
 }

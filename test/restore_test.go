@@ -34,7 +34,7 @@ func TestARestoredWatchOfTheRegistrySaysResync(t *testing.T) {
 	check(t, err)
 	watches := map[string]string{"service": "web", "prefix": "w", "shard": fmt.Sprint(api.ShardOf("web", shards))}
 	for kind, what := range watches {
-		watch := source.start("watch", "--"+kind, what, "--name", kind)
+		watch := source.start("watch", "--"+kind, what, "--name", kind, "--", "cat")
 		if kind != "shard" {
 			watch.next("registered")
 		}
@@ -50,7 +50,7 @@ func TestARestoredWatchOfTheRegistrySaysResync(t *testing.T) {
 	check(t, err)
 
 	for kind, what := range watches {
-		watch, cleared := target.start("watch", "--"+kind, what, "--name", kind), false
+		watch, cleared := target.start("watch", "--"+kind, what, "--name", kind, "--", "cat"), false
 		l := watch.parse(<-watch.lines)
 		for ; l.Type != "registered"; l = watch.parse(<-watch.lines) {
 			cleared = cleared || l.Type == "resync" && l.Shard == api.ShardOf("web", shards)

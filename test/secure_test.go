@@ -154,7 +154,7 @@ func TestTheDocumentedTokenCanRunANamedConsumer(t *testing.T) {
 	t.Setenv("TIDELINE_CA", c.CA())
 	t.Setenv("TIDELINE_TOKEN", c.root)
 	t.Setenv("TIDELINE_TOKEN", c.run(strings.Fields(string(example[1]))...)[0].Token)
-	consumer := c.start("watch", "--stream", "orders/new", "--name", "billing/invoicer")
+	consumer := c.start("watch", "--stream", "orders/new", "--name", "billing/invoicer", "--", "cat")
 	consumer.next("progress")
 	consumer.signal(syscall.SIGTERM).finish(0)
 }

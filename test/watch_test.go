@@ -112,7 +112,7 @@ func TestAWatchThatIsResumedInsideASnapshotSaysResync(t *testing.T) {
 func TestANamedWatchDoesNotBeginUnlessItCanSaveItsStart(t *testing.T) {
 	t.Parallel()
 	c := startSecure(t, localcluster.Config{})
-	watch := c.start("watch", "--stream", "s", "--name", "n", "--ca", c.CA(), "--token", c.token("reader", client.Rights{Read: everyName}))
+	watch := c.start("watch", "--stream", "s", "--name", "n", "--ca", c.CA(), "--token", c.token("reader", client.Rights{Read: everyName}), "--", "cat")
 	if printed, ok := <-watch.lines; ok {
 		t.Fatalf("the watch printed %s", printed)
 	}

@@ -55,12 +55,7 @@ raise priorities, COMMAND runs at nice 19, so that it can't delay its own end.`,
 
   # Only one at a time:
   tideline register locks nightly --endpoint "$HOSTNAME:0" --if-absent -- ./nightly-job`,
-		Args: func(cmd *cobra.Command, args []string) error {
-			if dash := cmd.ArgsLenAtDash(); dash >= 0 {
-				args = args[:dash]
-			}
-			return arguments(2, 2)(cmd, args)
-		},
+		Args: argumentsBeforeCommand(2),
 	}, r.run)
 	cmd.Flags().StringVar(&r.instance.Endpoint, "endpoint", "", "where the instance is reached, as `HOST:PORT` (required)")
 	cmd.Flags().DurationVar(&r.instance.TTL, "ttl", 10*time.Second, "how long the lease outlives its last renewal")

@@ -114,5 +114,15 @@ func arguments(least, most int) cobra.PositionalArgs {
 	}
 }
 
+// argumentsBeforeCommand checks that a command has n arguments before any -- COMMAND.
+func argumentsBeforeCommand(n int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if dash := cmd.ArgsLenAtDash(); dash >= 0 {
+			args = args[:dash]
+		}
+		return arguments(n, n)(cmd, args)
+	}
+}
+
 // withoutEnv is flags.WithoutVariables.
 var withoutEnv = flags.WithoutVariables

@@ -28,6 +28,7 @@ func TestBadUsageExits2AndSaysWhatIsWrong(t *testing.T) {
 		"watch":                                 "stream service prefix shard",
 		"watch --stream a --service b":          "none of the others",
 		"watch --stream a --name=":              "--name is empty",
+		"watch --stream a --name n":             "--name n ... -- COMMAND",
 		"register s i":                          "endpoint",
 		"register s --endpoint a:1 -- sleep 1":  "SERVICE INSTANCE",
 		"register s i --endpoint a:1 --meta k":  "KEY=VALUE",

@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,26 +13,29 @@ import (
 	"github.com/harborline/tideline/internal/feed"
 )
 
-// saveInterval is how often a named cursor is saved while events flow.
-const saveInterval = time.Second
+const (
+	// gatherFor is how long a batch stays open after its first line. Starting a program takes about as long.
+	gatherFor = 10 * time.Millisecond
+	// fullBatchBytes closes a batch early.
+	fullBatchBytes = 4 << 20
+)
 
 type watchCommand struct {
 	stream, service, prefix string
 	shard                   uint32
 	after, name             string
+	maxBatch                int
 	verbose                 bool
 	// resumed is set if the watch began with a cursor.
 	resumed bool
 	// warned is set from a note that expiry is on hold until a progress mark says that it isn't.
 	warned bool
-	// mark is the last progress mark. What it says of staleness is true of any later cursor too.
-	mark client.Event
 }
 
 func newWatchCommand() *cobra.Command {
 	var w watchCommand
 	cmd := clientCommand(&cobra.Command{
-		Use:   "watch (--stream S | --service S | --prefix P | --shard N)",
+		Use:   "watch (--stream S | --service S | --prefix P | --shard N) [flags] [-- COMMAND...]",
 		Short: "Follow events or registry changes as they happen",
 		Long: `Follow a stream, a service, all services with a prefix, or a whole shard, until
 interrupted. Within a shard, records arrive in order and once each, through any
@@ -44,29 +47,32 @@ Without --after the watch starts now, and one of the registry first prints the
 live instances. They are printed again after a resync, and replace all earlier
 ones of that shard.
 
-With --name, a restart may repeat events, and skips none. On Linux, a pipe is given
-one event at a time, and that counts as handled when its reader takes the next line.
-So without --json, which has lines of progress, a restart always repeats the last
-event, or says "resync" if retention has removed it. A consumer that reads ahead of
-its work, or through another program, can skip events when it crashes. It should
-use --json, keep the cursor of the last line that it has handled, and give that to
---after. So must one at the far end of a network socket, where --name is refused.`,
+With COMMAND, the lines go to that in batches. It is run once for each, with the
+batch as its input, and exit status 0 acknowledges the batch. Any other ends the
+watch, which fails. With --json it gets the same lines but for those of progress,
+which the watch prints itself.
+
+With --name, the cursor is saved in the cluster after each acknowledgement, and the
+next run goes on from there. So a crash may repeat a batch, and skips nothing. A new
+name starts now. In place of COMMAND, the output may be a file, which is synced before
+each save. A pipe or a terminal can't say what has been handled, so it is refused.`,
 		Example: `  tideline watch --stream orders
   tideline watch --prefix billing/ --json   # the services under billing/
 
   # A consumer that goes on where it stopped, on any machine:
-  tideline watch --stream orders --name invoicer | ./make-invoices`,
-		Args: arguments(0, 0),
+  tideline watch --stream orders --name invoicer -- ./make-invoices
+  tideline watch --stream orders --name archive >> orders.log`,
+		Args: argumentsBeforeCommand(0),
 	}, w.run)
 	cmd.Flags().StringVar(&w.stream, "stream", "", "watch the events of stream `S`")
 	cmd.Flags().StringVar(&w.service, "service", "", "watch the instances of service `S`")
 	cmd.Flags().StringVar(&w.prefix, "prefix", "", "watch the instances of every service (not stream) whose name starts with `P`")
 	cmd.Flags().Uint32Var(&w.shard, "shard", 0, "watch everything in shard `N`")
 	cmd.Flags().StringVar(&w.after, "after", "", "start after `CURSOR`")
-	// Lets a consumer go on where it left off. Off, since it saves a cursor and feeds a pipe one event
-	// at a time: 33,000 a second on a busy machine, against 430,000. Use it when a restart must skip
-	// nothing. The gain wasn't measured (journal/bugs/cursor-ahead-of-its-consumer.md).
-	cmd.Flags().StringVar(&w.name, "name", "", "resume from the cursor saved as `NAME`, and keep saving it; a crash repeats the last few seconds")
+	// Lets a consumer go on where it left off. Off, since it writes to the cluster after each batch, and
+	// needs a consumer that acknowledges. Use it when a restart must skip nothing (journal/acknowledged-batches.md).
+	cmd.Flags().StringVar(&w.name, "name", "", "resume from the cursor saved as `NAME`, and save it after each batch that is acknowledged")
+	cmd.Flags().IntVar(&w.maxBatch, "max-batch", 1000, "give COMMAND at most `N` events at a time; a shard's live instances count as one")
 	cmd.Flags().BoolVarP(&w.verbose, "verbose", "v", false, "print each record's shard/epoch/offset and stream")
 	cmd.MarkFlagsOneRequired("stream", "service", "prefix", "shard")
 	cmd.MarkFlagsMutuallyExclusive("stream", "service", "prefix", "shard")
@@ -86,9 +92,12 @@ func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 	if w.name == "" && in.Command.Flags().Changed("name") {
 		return usagef("--name is empty, so no cursor would be saved: give a name, or leave it out")
 	}
-	if w.name != "" && isNetworkSocket(in.out.stdout) {
-		return usagef("--name could skip events, since the output is a network socket, which doesn't show what its reader has taken: " +
-			"use --json, and give --after the cursor of the last line that the reader has handled")
+	if w.maxBatch < 1 {
+		return usagef("--max-batch must be at least 1")
+	}
+	consume, err := w.consumer(in)
+	if err != nil {
+		return err
 	}
 
 	after := client.Cursor(w.after)
@@ -104,52 +113,122 @@ func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 	}
 	defer f.Close()
 
-	reader := newConsumer(in.out, f.Cursor(), w.name != "")
-	saver := cursorSaver{client: in.client, name: w.name, sync: reader.sync}
+	saver := cursorSaver{client: in.client, name: w.name}
 	if !w.resumed || w.after != "" {
 		// Unless this is saved, the next run would start somewhere else, and could skip events.
-		if err := saver.save(ctx, reader.handled); err != nil {
+		if err := saver.save(ctx, f.Cursor()); err != nil {
 			return err
 		}
 	}
-	for err == nil {
-		if time.Since(saver.tried) > saveInterval {
-			// The watch outlasts an outage, and so must its saving.
-			if err := saver.save(ctx, reader.handled); err != nil && ctx.Err() == nil {
-				in.out.note("%v", err)
-			}
-		}
-		err = w.passOn(ctx, f, in.out, reader)
+	if consume == nil {
+		return unlessInterrupted(ctx, w.printAll(ctx, f, in.out))
 	}
-	if ctx.Err() != nil {
-		err = nil
-	}
-	reader.finish(func(cursor client.Cursor) error { return in.out.progress(cursor, w.mark.AsOf, w.mark.ExpiryHeldReason) })
-	return errors.Join(err, saver.save(context.WithoutCancel(ctx), reader.handled))
+	return w.feedConsumer(ctx, f, in.out, consume, &saver)
 }
 
-// passOn gives the consumer the next event.
-func (w *watchCommand) passOn(ctx context.Context, f *feed.Feed, out *output, reader *consumer) error {
-	before := f.Cursor()
-	e, err := f.Next(ctx)
-	if err != nil {
-		return err
+func unlessInterrupted(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
 	}
-	if err := w.print(out, e, before, f.Cursor()); err != nil {
-		return err
+	return err
+}
+
+// printAll prints each event as it comes, until the watch ends.
+func (w *watchCommand) printAll(ctx context.Context, f *feed.Feed, out *output) error {
+	for {
+		before := f.Cursor()
+		e, err := f.Next(ctx)
+		if err != nil {
+			return err
+		}
+		w.warnOfHold(out, e)
+		if err := w.print(out, e, before, f.Cursor()); err != nil {
+			return err
+		}
 	}
-	return reader.advance(ctx, f.Cursor())
+}
+
+// consumer returns who acknowledges the watch's lines, or nil if they are only printed.
+func (w *watchCommand) consumer(in invocation) (consumer, error) {
+	switch file := asEventFile(in.out.stdout); {
+	case len(in.args) > 0:
+		return commandConsumer(in.args, in.out.stdout, in.out.stderr)
+	case w.name == "":
+		return nil, nil
+	case file != nil:
+		in.out.stdout = file
+		return file.consume, nil
+	}
+	return nil, usagef("--name needs a consumer that acknowledges events, which a pipe or a terminal can't: "+
+		"in place of `| COMMAND`, write `tideline watch --name %s ... -- COMMAND`. COMMAND gets each batch on its input, and exit 0 acknowledges it", w.name)
+}
+
+// feedConsumer passes on batches, and saves the cursor after each, until the watch ends.
+func (w *watchCommand) feedConsumer(ctx context.Context, f *feed.Feed, out *output, consume consumer, saver *cursorSaver) (err error) {
+	acknowledged := f.Cursor()
+	for err == nil {
+		var batch bytes.Buffer
+		var mark *client.Event
+		if mark, err = w.gather(ctx, f, &output{json: out.json, stdout: &batch, stderr: out.stderr}, &batch); ctx.Err() != nil {
+			break
+		}
+		if batch.Len() > 0 {
+			if failure := consume(ctx, batch.Bytes()); failure != nil {
+				err = failure
+				break
+			}
+		}
+		acknowledged = f.Cursor()
+		// The watch outlasts an outage, and so must its saving. A save that is missed only repeats events.
+		switch failure := saver.save(context.WithoutCancel(ctx), acknowledged); {
+		case errors.Is(failure, client.ErrDenied), errors.Is(failure, client.ErrConflict):
+			return failure
+		case failure != nil:
+			out.note("%v", failure)
+		}
+		if mark != nil {
+			err = out.progress(acknowledged, mark.AsOf, mark.ExpiryHeldReason)
+		}
+	}
+	return errors.Join(unlessInterrupted(ctx, err), saver.save(context.WithoutCancel(ctx), acknowledged))
+}
+
+// gather waits for an event, and prints it and those just behind it into a batch.
+// A progress mark ends the batch, and is returned instead of being printed.
+func (w *watchCommand) gather(ctx context.Context, f *feed.Feed, out *output, batch *bytes.Buffer) (mark *client.Event, err error) {
+	for events := 0; events < w.maxBatch && batch.Len() < fullBatchBytes; events++ {
+		if events == 1 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, gatherFor)
+			defer cancel()
+		}
+		before := f.Cursor()
+		e, err := f.Next(ctx)
+		if err != nil {
+			return nil, unlessInterrupted(ctx, err)
+		}
+		if w.warnOfHold(out, e); e.Type == client.Progress {
+			return &e, nil
+		}
+		if err := w.print(out, e, before, f.Cursor()); err != nil {
+			panic(err) // The cursor has passed the event, and writing to memory can't fail.
+		}
+	}
+	return nil, nil
+}
+
+// warnOfHold tells a person once that expiry is on hold. JSON has that in its lines.
+func (w *watchCommand) warnOfHold(out *output, e client.Event) {
+	if e.ExpiryHeld && !w.warned && !out.json {
+		noteHold(out, e.ExpiryHeldReason)
+	}
+	w.warned = e.ExpiryHeld || w.warned && e.Type != client.Progress
 }
 
 // print prints e, which moved the watch from one cursor to the next.
 func (w *watchCommand) print(out *output, e client.Event, before, after client.Cursor) error {
-	if e.ExpiryHeld && !w.warned && !out.json {
-		noteHold(out, e.ExpiryHeldReason)
-		w.warned = true
-	}
 	switch e.Type {
 	case client.Progress:
-		w.warned, w.mark = e.ExpiryHeld, e
 		return out.progress(after, e.AsOf, e.ExpiryHeldReason)
 	case client.Snapshot, client.Resync:
 		if w.resumed {
@@ -196,20 +275,12 @@ func printSnapshot(out *output, e client.Event, before, after client.Cursor) err
 type cursorSaver struct {
 	client *client.Client
 	name   string
-	sync   func() error
 	saved  client.Cursor
-	tried  time.Time
-	// unsynced is the failure of a sync. The next could succeed without the events that this one lost.
-	unsynced error
 }
 
 func (s *cursorSaver) save(ctx context.Context, cursor client.Cursor) error {
-	defer func() { s.tried = time.Now() }()
 	if s.name == "" || cursor == s.saved {
 		return nil
-	}
-	if s.unsynced = cmp.Or(s.unsynced, s.sync()); s.unsynced != nil {
-		return fmt.Errorf("the cursor %q was not saved: %w", s.name, s.unsynced)
 	}
 	if _, err := s.client.SaveCursor(ctx, s.name, cursor); err != nil {
 		return fmt.Errorf("saving the cursor %q: %w", s.name, err)

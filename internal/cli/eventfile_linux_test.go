@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-
-	"github.com/harborline/tideline/client"
 )
 
 // A fullFile takes only the first bytes of each write.
@@ -39,9 +37,7 @@ func TestANamedWatchJoinsNoEventToHalfALineInItsFile(t *testing.T) {
 		}
 		defer file.Close()
 		watch := func(to io.Writer) error {
-			out := &output{stdout: to}
-			newConsumer(out, "", true)
-			return out.record(client.Event{Data: []byte("order 2")}, "", false)
+			return asEventFile(to).consume(t.Context(), []byte("order 2\n"))
 		}
 		if c.fills && watch(fullFile{file}) == nil {
 			t.Errorf("%s: no error", name)

@@ -1,0 +1,20 @@
+//go:build !linux
+
+package cli
+
+import (
+	"os"
+	"os/exec"
+)
+
+// unnamedFile returns an empty file that no other process can open.
+func unnamedFile() (*os.File, error) {
+	f, err := os.CreateTemp("", "tideline-batch-")
+	if err == nil {
+		_ = os.Remove(f.Name()) // At worst it stays, readable only by its owner.
+	}
+	return f, err
+}
+
+// runTied runs a program. Outside Linux, that finishes its batch even if this process dies.
+func runTied(child *exec.Cmd) error { return child.Run() }
