@@ -1,13 +1,10 @@
 package cli
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,8 +16,8 @@ import (
 const pipelinedLines = 1024
 
 type appendCommand struct {
-	batch, ifEmpty bool
-	ifLast, key    string
+	batch, raw, ifEmpty bool
+	ifLast, key         string
 }
 
 func newAppendCommand() *cobra.Command {
@@ -33,9 +30,13 @@ standard input, in order. Each is reported once two nodes have synced it to disk
 Retries through a failover are automatic, and never make a second copy. To make
 it safe to run the command itself again, give it an --idempotency-key.
 
-A line ends with LF or CRLF, which is not part of its event.`,
+A line ends with LF or CRLF, which is not part of its event. Nor is a byte order
+mark, and input that starts with that of UTF-16 is stored as UTF-8. For bytes that
+aren't lines of text, use --raw. The PAYLOAD - stands for standard input, unless it
+comes after --.`,
 		Example: `  tideline append orders '{"id": 17}'
   tail -f access.log | tideline append logs/web
+  tideline append images --raw < logo.png
 
   # All three or none, and only if no one else has written to the stream:
   printf 'open\npay\nclose\n' | tideline append orders/17 --batch --if-empty`,
@@ -45,13 +46,14 @@ A line ends with LF or CRLF, which is not part of its event.`,
 	// request: use it for events that make sense only together. Not measured, and no journal entry
 	// covers it.
 	cmd.Flags().BoolVar(&a.batch, "batch", false, "append all of standard input as one atomic batch")
+	cmd.Flags().BoolVar(&a.raw, "raw", false, "append all of standard input as one event, byte for byte")
 	// For what this and the next two gain and when to use them, see client.AppendOptions.
 	cmd.Flags().StringVar(&a.ifLast, "if-last", "", "append only if `CURSOR` is that of the stream's last event (implies --batch)")
 	cmd.Flags().BoolVar(&a.ifEmpty, "if-empty", false, "append only if the stream has no retained event (implies --batch)")
 	cmd.Flags().StringVar(&a.key, "idempotency-key", "",
 		fmt.Sprintf("append once, however often this is run with the same `KEY` within %v (implies --batch)", api.KeyLifetime))
 	cmd.MarkFlagsMutuallyExclusive("if-last", "if-empty")
-	withoutEnv(cmd, "batch", "if-last", "if-empty", "idempotency-key")
+	withoutEnv(cmd, "batch", "raw", "if-last", "if-empty", "idempotency-key")
 	return cmd
 }
 
@@ -68,16 +70,27 @@ func (a *appendCommand) run(ctx context.Context, in invocation) (err error) {
 		options.IfLast = new(client.Cursor(a.ifLast))
 	}
 
+	dash := len(in.args) == 2 && in.args[1] == "-" && (in.ArgsLenAtDash() < 0 || in.ArgsLenAtDash() > 1)
+	stdin := in.InOrStdin()
+	if dash {
+		stdin = &notEmpty{input: stdin}
+	}
+
 	var events [][]byte
-	switch {
-	case len(in.args) == 2:
+	switch payload := len(in.args) == 2 && !dash; {
+	case payload && a.raw:
+		return usagef("--raw reads standard input, so it takes no PAYLOAD")
+	case payload:
 		events = [][]byte{[]byte(in.args[1])}
+	case a.raw:
+		events, err = readRaw(ctx, stdin)
 	case a.batch || options != client.AppendOptions{}:
-		if events, err = readBatch(ctx, in.InOrStdin()); err != nil {
-			return err
-		}
+		events, err = readBatch(ctx, stdin)
 	default:
-		return appendLines(ctx, in, stream)
+		return appendLines(ctx, in, stdin, stream)
+	}
+	if err != nil {
+		return err
 	}
 
 	ack, err := in.client.AppendWith(ctx, stream, options, events...)
@@ -103,67 +116,6 @@ func printAck(out *output, ack client.Ack) error {
 	return out.result(line, "shard %d epoch %d offset %d cursor %s", ack.Shard, ack.Epoch, ack.Offset, line.Cursor)
 }
 
-var errInterrupted = errors.New("interrupted before the end of standard input")
-
-// The end of the input waits so many pauses for an interrupt. They are many and short,
-// so that a stall of the whole process uses up only one.
-const (
-	interruptPauses = 10
-	interruptPause  = 5 * time.Millisecond
-)
-
-// An interruptible input fails, in place of ending, if an interrupt comes with its end. Ctrl-C
-// also ends the program that writes to a pipe, and the pipe can say so before ctx does.
-type interruptible struct {
-	ctx   context.Context
-	input io.Reader
-}
-
-func (r interruptible) Read(p []byte) (int, error) {
-	n, err := r.input.Read(p)
-	if err != io.EOF {
-		return n, err
-	}
-	for range interruptPauses {
-		time.Sleep(interruptPause)
-		if r.ctx.Err() != nil {
-			return n, errInterrupted
-		}
-	}
-	return n, io.EOF
-}
-
-// eachLine calls f with each line of r, which is valid only during the call. A last
-// line without a newline counts only if r came to its end, since it may be half of one.
-func eachLine(ctx context.Context, r io.Reader, f func(line []byte) error) error {
-	lines := bufio.NewScanner(interruptible{ctx, r})
-	lines.Split(func(data []byte, atEOF bool) (int, []byte, error) {
-		return bufio.ScanLines(data, atEOF && lines.Err() == nil)
-	})
-	lines.Buffer(make([]byte, 64<<10), api.MaxBatchBytes+len("\r\n"))
-	for lines.Scan() {
-		if err := f(lines.Bytes()); err != nil {
-			return err
-		}
-	}
-	if errors.Is(lines.Err(), bufio.ErrTooLong) {
-		return errors.New("a line of standard input is over the limit on an event's size: split it, or append a reference to it")
-	}
-	return lines.Err()
-}
-
-func readBatch(ctx context.Context, r io.Reader) (events [][]byte, err error) {
-	size := 0
-	err = eachLine(ctx, r, func(line []byte) error {
-		if size += len(line); size > api.MaxBatchBytes || len(events) == api.MaxBatchEvents {
-			return fmt.Errorf("a batch has at most %d events and %d bytes: split it", api.MaxBatchEvents, api.MaxBatchBytes)
-		}
-		events = append(events, bytes.Clone(line))
-		return nil
-	})
-	return events, err
-}
-
 // An outcome is what became of one line.
 type outcome struct {
 	ack client.Ack
@@ -173,13 +125,13 @@ type outcome struct {
 // appendLines sends lines without waiting for earlier answers, and reports them
 // in order. After a failure or an interrupt it sends no more, but still reports
 // every line that it has sent.
-func appendLines(ctx context.Context, in invocation, stream string) error {
+func appendLines(ctx context.Context, in invocation, stdin io.Reader, stream string) error {
 	sending, stop := context.WithCancel(ctx)
 	defer stop()
 	sent := make(chan chan outcome, pipelinedLines)
 	finished := make(chan error, 1)
 	go func() {
-		finished <- eachLine(sending, in.InOrStdin(), func(line []byte) error {
+		finished <- eachLine(sending, stdin, func(line []byte) error {
 			return sendLine(sending, in.client, stream, line, sent)
 		})
 	}()

@@ -52,3 +52,34 @@ func TestAnInputThatEndsJustAheadOfAnInterruptIsNotWhole(t *testing.T) {
 		}
 	})
 }
+
+func TestLinesAreTheSameHoweverTheyWereSaved(t *testing.T) {
+	for name, text := range map[string]string{
+		"a byte order mark":  "\ufeffa\r\né\r\n",
+		"two files, joined":  "\ufeffa\n\ufeffé\n",
+		"UTF-16":             "\xff\xfea\x00\r\x00\n\x00\xe9\x00",
+		"UTF-16, big-endian": "\xfe\xff\x00a\x00\n\x00\xe9\x00\n",
+	} {
+		if lines, err := linesOf(t.Context(), iotest.OneByteReader(strings.NewReader(text))); err != nil || !slices.Equal(lines, []string{"a", "é"}) {
+			t.Errorf("%s: got %q and %v", name, lines, err)
+		}
+	}
+}
+
+func TestLinesThatAreNotTextKeepTheirBytes(t *testing.T) {
+	want := []string{"\xff\x00\xe9", "\xfe\xff"}
+	if lines, err := linesOf(t.Context(), strings.NewReader(strings.Join(want, "\n"))); err != nil || !slices.Equal(lines, want) {
+		t.Errorf("got %q and %v", lines, err)
+	}
+}
+
+func TestAShortFirstLineDoesNotWaitForASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, w := io.Pipe()
+		go io.WriteString(w, "a\n")
+		seen := errors.New("seen")
+		if err := eachLine(t.Context(), r, func([]byte) error { return seen }); err != seen {
+			t.Error(err)
+		}
+	})
+}
