@@ -15,6 +15,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 
 ## Decisions
 
+- [A named watch's cursor moves only when its consumer acknowledges a batch](acknowledged-batches.md)
 - [Amended promises](amended-promises.md)
 - [Backup: copy the events, not the disks](backup.md)
 - [Bounding a shard's state](bounding-a-shards-state.md)

@@ -1,5 +1,7 @@
 # A named watch saved its cursor beyond what its consumer had handled
 
+**Superseded** by [acknowledged batches](../acknowledged-batches.md).
+
 **How it showed.** In `tideline watch --name N | consumer`, the consumer crashed on the first of 100 events. The next run began after the last.
 
 **Cause.** An event counted as handled once it was written to the pipe. What was in the pipe, or in the consumer's buffer, died with it.
@@ -12,4 +14,4 @@ An independent review found that a stopped watch still counted an event as handl
 **Tests.** `TestANamedWatchSkipsNothingWhenItsConsumerDies`, `TestAStoppedWatchRepeatsTheEventThatItsConsumerIsBusyWith` and `TestANamedWatchDoesNotBeginUnlessItCanSaveItsStart`.
 
 **Cost.** Into a pipe, a named watch printed 33,000 events a second on a busy machine, against 430,000 without a name.
-A pipe can't show everything: not a consumer that reads ahead of its work, and nothing outside Linux. That is [still open](consumer-that-reads-ahead.md).
+A pipe can't show everything: not a consumer that reads ahead of its work, and nothing outside Linux. That was [fixed later](consumer-that-reads-ahead.md).

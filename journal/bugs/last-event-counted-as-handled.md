@@ -1,5 +1,7 @@
 # A named watch skipped the event that its consumer died over, if no other followed, and all that waited in a socket
 
+**Superseded** by [acknowledged batches](../acknowledged-batches.md).
+
 **How it showed.** A consumer read the last event, outlived a stopped watch by half a second, and died at work. The next run began after that event. So it did if the watch ran on for a minute.
 And where the output was one of a pair of sockets, as some runtimes give a child, all that had been written counted as handled.
 

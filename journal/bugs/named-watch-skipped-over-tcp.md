@@ -1,5 +1,7 @@
 # A named watch whose output was a TCP socket skipped events
 
+**Superseded** by [acknowledged batches](../acknowledged-batches.md).
+
 **How it showed.** An independent tester of the clients found it. A consumer took 4 of 100 events and crashed, and the next run began with 101, in 3 of 3 runs.
 
 **Cause.** A write to any socket but a Unix one counted as handled.
