@@ -15,6 +15,19 @@ import (
 // Version is the version of the session protocol.
 const Version = 2
 
+// A ClusterVersion says which records, commands and messages a cluster's nodes may write. It lets
+// them be upgraded one at a time: a new binary keeps to the old formats until all members have it.
+type ClusterVersion uint32
+
+const (
+	// FirstClusterVersion is that of a cluster from before there were versions.
+	FirstClusterVersion ClusterVersion = 1
+	// ClusterVersionHeaders gives events a time and headers.
+	ClusterVersionHeaders ClusterVersion = 2
+	// NewestClusterVersion is the newest that this release knows, at which it founds a cluster.
+	NewestClusterVersion = ClusterVersionHeaders
+)
+
 // Limits on what a client may send.
 const (
 	MaxNameBytes         = 255

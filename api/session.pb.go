@@ -1428,7 +1428,11 @@ type Admin struct {
 	// RETRY until that is done, and CONFLICT if it can't be.
 	Found *Order `protobuf:"bytes,200,opt,name=found,proto3" json:"found,omitempty"`
 	// Goes on without the epoch store's quorum, as a new history. It is answered like found.
-	Recover       *Order `protobuf:"bytes,201,opt,name=recover,proto3" json:"recover,omitempty"`
+	Recover *Order `protobuf:"bytes,201,opt,name=recover,proto3" json:"recover,omitempty"`
+	// Proposes to move the cluster to the newest version that any member knows, and at least to this one. The
+	// answer is RETRY until the node's map has that, and CONFLICT while a member doesn't answer or doesn't know it.
+	// OK has a status with only cluster_version.
+	FinishUpgrade uint32 `protobuf:"varint,180,opt,name=finish_upgrade,json=finishUpgrade,proto3" json:"finish_upgrade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1552,6 +1556,13 @@ func (x *Admin) GetRecover() *Order {
 		return x.Recover
 	}
 	return nil
+}
+
+func (x *Admin) GetFinishUpgrade() uint32 {
+	if x != nil {
+		return x.FinishUpgrade
+	}
+	return 0
 }
 
 // An Order is an operator's word to begin a cluster or a history. It names the boot of each node
@@ -2694,8 +2705,11 @@ type NodeStatus struct {
 	ScrubPeriodMs uint64 `protobuf:"varint,162,opt,name=scrub_period_ms,json=scrubPeriodMs,proto3" json:"scrub_period_ms,omitempty"`
 	// Whether the log is at --max-bytes, and events are refused so that no tenant's history is shortened.
 	RefusingAtLimit bool `protobuf:"varint,163,opt,name=refusing_at_limit,json=refusingAtLimit,proto3" json:"refusing_at_limit,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in StatusResponse and NodeSummary.
+	ClusterVersion       uint32 `protobuf:"varint,180,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	NewestClusterVersion uint32 `protobuf:"varint,181,opt,name=newest_cluster_version,json=newestClusterVersion,proto3" json:"newest_cluster_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2992,6 +3006,20 @@ func (x *NodeStatus) GetRefusingAtLimit() bool {
 		return x.RefusingAtLimit
 	}
 	return false
+}
+
+func (x *NodeStatus) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetNewestClusterVersion() uint32 {
+	if x != nil {
+		return x.NewestClusterVersion
+	}
+	return 0
 }
 
 type MemberStatus struct {
@@ -3561,7 +3589,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\ahistory\x18\xc8\x01 \x01(\x06H\x01R\ahistory\x88\x01\x01B\a\n" +
 	"\x05_fromB\n" +
 	"\n" +
-	"\b_history\"\xaa\x03\n" +
+	"\b_history\"\xd2\x03\n" +
 	"\x05Admin\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\bR\x06status\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x16\n" +
@@ -3577,7 +3605,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04hold\x18\b \x01(\x06R\x04hold\x12!\n" +
 	"\frelease_hold\x18\t \x01(\bR\vreleaseHold\x12)\n" +
 	"\x05found\x18\xc8\x01 \x01(\v2\x12.tideline.v1.OrderR\x05found\x12-\n" +
-	"\arecover\x18\xc9\x01 \x01(\v2\x12.tideline.v1.OrderR\arecover\"\xa8\x01\n" +
+	"\arecover\x18\xc9\x01 \x01(\v2\x12.tideline.v1.OrderR\arecover\x12&\n" +
+	"\x0efinish_upgrade\x18\xb4\x01 \x01(\rR\rfinishUpgrade\"\xa8\x01\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.tideline.v1.Order.PartyR\x05nodes\x12\x12\n" +
@@ -3689,8 +3718,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\rR\breplicas\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\x04R\x05start\"\xfe\n" +
-	"\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\"\xdf\v\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -3738,7 +3766,9 @@ const file_api_session_proto_rawDesc = "" +
 	"incomplete\x12'\n" +
 	"\x0foldest_check_ms\x18\xa1\x01 \x01(\x04R\roldestCheckMs\x12'\n" +
 	"\x0fscrub_period_ms\x18\xa2\x01 \x01(\x04R\rscrubPeriodMs\x12+\n" +
-	"\x11refusing_at_limit\x18\xa3\x01 \x01(\bR\x0frefusingAtLimit\x1a;\n" +
+	"\x11refusing_at_limit\x18\xa3\x01 \x01(\bR\x0frefusingAtLimit\x12(\n" +
+	"\x0fcluster_version\x18\xb4\x01 \x01(\rR\x0eclusterVersion\x125\n" +
+	"\x16newest_cluster_version\x18\xb5\x01 \x01(\rR\x14newestClusterVersion\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa7\x02\n" +

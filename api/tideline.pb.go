@@ -2529,9 +2529,11 @@ type StatusResponse struct {
 	// Empty unless the request asked for it.
 	ShardList []*ShardSummary `protobuf:"bytes,9,rep,name=shard_list,json=shardList,proto3" json:"shard_list,omitempty"`
 	// The id of the history that `tideline recover` last began, in hexadecimal. Empty before that.
-	History       string `protobuf:"bytes,200,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	History string `protobuf:"bytes,200,opt,name=history,proto3" json:"history,omitempty"`
+	// Which formats the nodes may write. `tideline upgrade finish` raises it.
+	ClusterVersion uint32 `protobuf:"varint,180,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -2646,6 +2648,13 @@ func (x *StatusResponse) GetHistory() string {
 		return x.History
 	}
 	return ""
+}
+
+func (x *StatusResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type ShardSummary struct {
@@ -2872,8 +2881,10 @@ type NodeSummary struct {
 	// damage, and how long it may go. Beyond that, the status has a problem.
 	OldestCheckMs uint64 `protobuf:"varint,160,opt,name=oldest_check_ms,json=oldestCheckMs,proto3" json:"oldest_check_ms,omitempty"`
 	ScrubPeriodMs uint64 `protobuf:"varint,161,opt,name=scrub_period_ms,json=scrubPeriodMs,proto3" json:"scrub_period_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The newest cluster version that its binary knows.
+	NewestClusterVersion uint32 `protobuf:"varint,180,opt,name=newest_cluster_version,json=newestClusterVersion,proto3" json:"newest_cluster_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeSummary) Reset() {
@@ -3070,6 +3081,13 @@ func (x *NodeSummary) GetOldestCheckMs() uint64 {
 func (x *NodeSummary) GetScrubPeriodMs() uint64 {
 	if x != nil {
 		return x.ScrubPeriodMs
+	}
+	return 0
+}
+
+func (x *NodeSummary) GetNewestClusterVersion() uint32 {
+	if x != nil {
+		return x.NewestClusterVersion
 	}
 	return 0
 }
@@ -3689,7 +3707,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1a\n" +
 	"\brevision\x18\x14 \x01(\x04R\brevision\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xb7\x03\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xe1\x03\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1f\n" +
@@ -3705,7 +3723,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\bproblems\x18\b \x03(\tR\bproblems\x128\n" +
 	"\n" +
 	"shard_list\x18\t \x03(\v2\x19.tideline.v1.ShardSummaryR\tshardList\x12\x19\n" +
-	"\ahistory\x18\xc8\x01 \x01(\tR\ahistory\"\xe6\x01\n" +
+	"\ahistory\x18\xc8\x01 \x01(\tR\ahistory\x12(\n" +
+	"\x0fcluster_version\x18\xb4\x01 \x01(\rR\x0eclusterVersion\"\xe6\x01\n" +
 	"\fShardSummary\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\x12\x16\n" +
@@ -3719,7 +3738,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x1a\n" +
 	"\breplicas\x18\x03 \x03(\tR\breplicas\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xc1\x06\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xf8\x06\n" +
 	"\vNodeSummary\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x14\n" +
@@ -3746,7 +3765,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\brelieved\x18\x12 \x01(\bR\brelieved\x12!\n" +
 	"\fprobation_ms\x18\x13 \x01(\x04R\vprobationMs\x12'\n" +
 	"\x0foldest_check_ms\x18\xa0\x01 \x01(\x04R\roldestCheckMs\x12'\n" +
-	"\x0fscrub_period_ms\x18\xa1\x01 \x01(\x04R\rscrubPeriodMs\x1a;\n" +
+	"\x0fscrub_period_ms\x18\xa1\x01 \x01(\x04R\rscrubPeriodMs\x125\n" +
+	"\x16newest_cluster_version\x18\xb4\x01 \x01(\rR\x14newestClusterVersion\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x0f\n" +

@@ -67,7 +67,7 @@ func identity(t *testing.T, dir string) *tls.Config {
 
 // seal opens a link on conn and sends a seal, whatever the answer. It reports whether the link was taken.
 func seal(conn net.Conn, e *peer.Envelope) bool {
-	conn.Write(frame.Append(fmt.Appendf(nil, "%s%d %d %s\n", transport.PeerPreamble, peer.Version, peer.Control, e.From.Addr), e.Encode))
+	conn.Write(frame.Append(fmt.Appendf(nil, "%s%d-%d %d %s\n", transport.PeerPreamble, peer.OldestVersion, peer.Version, peer.Control, e.From.Addr), e.Encode))
 	answer, _ := bufio.NewReader(conn).ReadString('\n')
 	return answer == "OK\n"
 }

@@ -18,8 +18,12 @@ func newVersionCommand() *cobra.Command {
 		Args:  arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return newOutput(cmd, asJSON).result(
-				map[string]any{"version": version(), "go": runtime.Version(), "session_protocol": api.Version, "peer_protocol": peer.Version},
-				"tideline %s (%s, session protocol %d, peer protocol %d)", version(), runtime.Version(), api.Version, peer.Version)
+				map[string]any{
+					"version": version(), "go": runtime.Version(), "session_protocol": api.Version, "peer_protocol": peer.Version,
+					"oldest_peer_protocol": peer.OldestVersion, "cluster_version": api.NewestClusterVersion,
+				},
+				"tideline %s (%s, session protocol %d, peer protocol %d to %d, cluster version %d)",
+				version(), runtime.Version(), api.Version, peer.OldestVersion, peer.Version, api.NewestClusterVersion)
 		},
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")

@@ -21,6 +21,8 @@ func (s *Session) admin(r *api.Request) {
 		s.acceptLoss(r)
 	case n.log == nil || !n.store.Available():
 		s.fail(r, api.Code_RETRY, n.store.Problem())
+	case m.FinishUpgrade != 0:
+		s.finishUpgrade(r)
 	case m.Hold != 0:
 		s.changePin(r, shardmap.PinChange{ID: m.Hold, Release: m.ReleaseHold})
 	case m.Drain != "":

@@ -59,6 +59,8 @@ type Tuning struct {
 	AwayAfter time.Duration
 	// RaftEntries is how many entries the epoch store keeps behind its snapshot.
 	RaftEntries int
+	// NewestVersion is the newest cluster version that the node knows. Tests lower it to play an older release.
+	NewestVersion api.ClusterVersion
 
 	// See shardlog.Config.
 	RepairBytesPerSecond int
@@ -78,6 +80,7 @@ func (c Config) withDefaults() Config {
 	// The detector's other timeouts are multiples of Suspicion.
 	t.Suspicion = min(cmp.Or(t.Suspicion, timing.Suspicion), timing.Forever/1000)
 	t.AwayAfter = min(cmp.Or(t.AwayAfter, timing.AwayAfter), timing.Forever)
+	t.NewestVersion = cmp.Or(t.NewestVersion, api.NewestClusterVersion)
 	t.RaftEntries = cmp.Or(t.RaftEntries, 256)
 	t.RepairBytesPerSecond = cmp.Or(t.RepairBytesPerSecond, 64<<20)
 	t.DedupEntries = cmp.Or(t.DedupEntries, defaultRememberedWrites)

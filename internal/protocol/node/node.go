@@ -118,7 +118,7 @@ func New(given Config, w World) *Node {
 	n.watches = watch.New(n.host.Count)
 	n.store = epochstore.New(epochstore.Config{
 		Zone: c.Zone, Join: c.Join, JoinOnly: c.JoinOnly, Shards: c.Shards,
-		Settings:  shardmap.Settings{Retention: c.Retention, MaxEventBytes: c.MaxEventBytes},
+		Settings:  shardmap.Settings{Retention: c.Retention, MaxEventBytes: c.MaxEventBytes, Version: c.Tuning.NewestVersion},
 		AwayAfter: c.Tuning.AwayAfter, CompactAfter: c.Tuning.RaftEntries,
 		WholeShards: func() []record.ShardID { return n.log.WholeShards() },
 	}, n.host, n.detector, n.onMap)
@@ -299,7 +299,7 @@ func (n *Node) tick(now time.Duration) {
 
 func (n *Node) health(now time.Duration) peer.Health {
 	usage := n.host.Disk.Usage()
-	h := peer.Health{Full: usage.Full, BeyondLimit: usage.BeyondLimit, Leaving: n.toldToStop != 0}
+	h := peer.Health{Full: usage.Full, BeyondLimit: usage.BeyondLimit, Leaving: n.toldToStop != 0, NewestVersion: n.config.Tuning.NewestVersion}
 	for _, since := range [...]time.Duration{n.log.SyncingSince(), n.store.SavingSince()} {
 		// After a pause of the whole node, a finished sync is just waiting to be noticed.
 		if since != 0 && now-max(since, n.detector.AwakeSince()) > timing.StuckAfter {

@@ -20,8 +20,13 @@ import (
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
-// Version is the version of the protocol between nodes. A node takes no link of another.
-const Version = 13
+// This release speaks the protocol between nodes from OldestVersion to Version, and links with any
+// node whose range overlaps that. Raise Version when messages are added. An older node skips those, so
+// one that it must understand waits for an api.ClusterVersion. So does any change to the packed messages.
+const (
+	OldestVersion = 13
+	Version       = 13
+)
 
 const (
 	// MaxEnvelopeBytes bounds an encoded envelope. The largest hold a checkpoint.

@@ -3,6 +3,7 @@ package peer
 import (
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
@@ -63,6 +64,8 @@ type Health struct {
 	Overloaded bool `cbor:"9,keyasint,omitempty"`
 	// BeyondLimit is as in disk.Usage.
 	BeyondLimit bool `cbor:"83,keyasint,omitempty"`
+	// NewestVersion is the newest cluster version that the sender's binary knows.
+	NewestVersion api.ClusterVersion `cbor:"10,keyasint,omitempty"`
 }
 
 // An Echo names the last heartbeat that the sender has had from the receiver. It

@@ -19,6 +19,7 @@ type Command struct {
 	Reorders []Reorder      `cbor:"7,keyasint,omitempty"`
 	Pin      *PinChange     `cbor:"64,keyasint,omitempty"`
 	Forks    []Fork         `cbor:"8,keyasint,omitempty"`
+	Upgrade  *Upgrade       `cbor:"9,keyasint,omitempty"`
 	// By is the serial of the token that asked for the command, or 0 if a node did. See Heeds.
 	By access.TokenID `cbor:"20,keyasint,omitempty"`
 	// UnixSeconds is the clock of the operator who accepted Losses. See rebuild.go.
@@ -67,8 +68,8 @@ type Loss struct {
 }
 
 // Apply returns the map after the Raft entry at index, which holds c. Each node replays its log
-// from a snapshot of its own, so a change to what an entry does needs a new version of the
-// data directory's format, and of the peer protocol.
+// from a snapshot of its own, so what an existing command does must never change. A new one must
+// wait for a cluster version, since a node of an older release would skip it.
 func (m *Map) Apply(index, term uint64, c Command) *Map {
 	next := *m
 	next.Version, next.Term = index, term
@@ -99,6 +100,9 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	}
 	for _, r := range c.Reorders {
 		next.reorder(r)
+	}
+	if c.Upgrade != nil {
+		next.upgrade(*c.Upgrade)
 	}
 	if c.Tokens != nil {
 		next.Tokens = m.Tokens.Apply(*c.Tokens)

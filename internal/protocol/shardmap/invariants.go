@@ -14,6 +14,9 @@ func (m *Map) Follows(old *Map) error {
 	if m.Term > old.Term+raftMargin/2 {
 		return nil // The epoch store was rebuilt, perhaps from a map that was older than old.
 	}
+	if m.ClusterVersion() < old.ClusterVersion() {
+		return fmt.Errorf("the cluster version has gone back from %d to %d", old.ClusterVersion(), m.ClusterVersion())
+	}
 	for id, s := range m.Shards {
 		if s == old.Shards[id] {
 			continue

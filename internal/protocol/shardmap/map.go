@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/codec"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -68,10 +69,12 @@ type Tombstone struct {
 	Zone string `cbor:"20,keyasint,omitempty"`
 }
 
-// Settings are fixed when the cluster is founded.
+// Settings are chosen when the cluster is founded, and only the Version changes later.
 type Settings struct {
 	Retention     time.Duration `cbor:"1,keyasint"`
 	MaxEventBytes int           `cbor:"2,keyasint"`
+	// Version is 0 in a map from before there were versions, so use Map.ClusterVersion.
+	Version api.ClusterVersion `cbor:"3,keyasint,omitempty"`
 }
 
 // A Map is one version of the map.

@@ -17,7 +17,7 @@
 // opens with some text each way, so that any two versions can at least
 // refuse each other clearly:
 //
-//	-> TLPEER <version> <lane> <the sender's advertised address>\n
+//	-> TLPEER <oldest version>-<newest> <lane> <the sender's advertised address>\n
 //	<- OK\n                  or the reason for refusing, and the end
 //	<- <the receiver's advertised address>\n
 //

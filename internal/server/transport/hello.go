@@ -30,19 +30,19 @@ type hello struct {
 }
 
 func (h hello) String() string {
-	return fmt.Sprintf("%s%d %d %s", PeerPreamble, peer.Version, h.lane, h.from)
+	return fmt.Sprintf("%s%d-%d %d %s", PeerPreamble, peer.OldestVersion, peer.Version, h.lane, h.from)
 }
 
 // parseHello's errors are written for the operator of the dialling node.
 func parseHello(line string) (hello, error) {
 	rest, ok := strings.CutPrefix(line, PeerPreamble)
 	fields := strings.Split(rest, " ")
-	// The version comes first, because another version may have other fields.
-	if ok && fields[0] != strconv.Itoa(peer.Version) {
-		return hello{}, fmt.Errorf("peer protocol version %.16q is unknown to a node that speaks version %d: run releases that share a version",
-			fields[0], peer.Version)
+	// The versions come first, because another release may have other fields.
+	if ok && !sharesAVersion(fields[0]) {
+		return hello{}, fmt.Errorf("peer protocol version %.16q is unknown to a node that speaks versions %d to %d, so the two releases can't run side by side:"+
+			" stop the nodes of the older one, and start them with the newer binary", fields[0], peer.OldestVersion, peer.Version)
 	}
-	if !ok || len(fields) != 3 || fields[2] == "" {
+	if !ok || len(fields) < 3 || fields[2] == "" { // A later release may add fields.
 		return hello{}, errors.New("malformed greeting")
 	}
 	lane, err := strconv.ParseUint(fields[1], 10, 8)
@@ -50,6 +50,13 @@ func parseHello(line string) (hello, error) {
 		return hello{}, fmt.Errorf("unknown lane %.16q", fields[1])
 	}
 	return hello{lane: peer.Lane(lane), from: fields[2]}, nil
+}
+
+// sharesAVersion reports whether a range such as "13-15" overlaps this release's.
+func sharesAVersion(versions string) bool {
+	var oldest, newest int
+	_, err := fmt.Sscanf(versions, "%d-%d", &oldest, &newest)
+	return err == nil && max(oldest, peer.OldestVersion) <= min(newest, peer.Version)
 }
 
 // greet is the dialling side of the opening. It returns the address that the other node advertises.

@@ -251,6 +251,21 @@ func TestAnUnknownVersionIsRefusedInWords(t *testing.T) {
 	}
 }
 
+func TestReleasesLinkIfTheyShareAVersion(t *testing.T) {
+	for versions, links := range map[string]bool{
+		fmt.Sprintf("%d-%d", peer.Version, peer.Version+5):   true,
+		fmt.Sprintf("1-%d", peer.OldestVersion):              true,
+		fmt.Sprintf("%d-%d", peer.Version+1, peer.Version+5): false,
+		fmt.Sprintf("1-%d", peer.OldestVersion-1):            false,
+		"12": false, // The last release that named one version.
+	} {
+		h, err := parseHello(PeerPreamble + versions + " 1 a:1 a-later-field")
+		if links && h != (hello{peer.Replication, "a:1"}) || !links && !strings.Contains(fmt.Sprint(err), "start them with the newer binary") {
+			t.Errorf("versions %s gave %+v, %v", versions, h, err)
+		}
+	}
+}
+
 // "TL" starts two preambles, and the last route must still get those bytes.
 func TestTheBytesThatRuledOutARouteGoToTheNext(t *testing.T) {
 	e := startEndpoint(t, "127.0.0.1:0", func(m *Mux) {

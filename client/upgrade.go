@@ -1,0 +1,51 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
+)
+
+// FinishUpgrade moves the cluster to the newest version that its members or this library know, which
+// switches on that version's formats for good. It returns the cluster's version, and changes nothing
+// if that is the newest already. While any member doesn't answer or runs an older binary, it fails with
+// ErrConflict and names them. After ErrOutcomeUnknown it is safe to repeat.
+func (c *Client) FinishUpgrade(ctx context.Context) (api.ClusterVersion, error) {
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := c.until(ctx, deadline)
+	defer cancel()
+	patientUntil := min(c.now()+conflictPatience, deadline-adminTimeout)
+	finish := &api.Admin{FinishUpgrade: uint32(api.NewestClusterVersion)}
+	for ctx.Err() == nil {
+		results, err := c.ask(ctx, deadline, c.nodes(), finish)
+		if errors.Is(err, ErrClosed) {
+			return 0, err
+		}
+		var refusal error
+		for _, r := range results {
+			switch {
+			case r.Err == nil:
+				return api.ClusterVersion(r.Response.GetStatus().GetClusterVersion()), nil
+			case errors.Is(r.Err, ErrDenied):
+				return 0, r.Err
+			case errors.Is(r.Err, ErrConflict), errors.Is(r.Err, ErrInvalid):
+				refusal = cmp.Or(refusal, r.Err)
+			}
+		}
+		if refusal != nil && c.now() >= patientUntil {
+			return 0, refusal
+		}
+		select {
+		case <-time.After(adminInterval):
+		case <-ctx.Done():
+		}
+	}
+	return 0, &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: ctx.Err(), Detail: "the cluster has not agreed to the new version; see its status"}
+}

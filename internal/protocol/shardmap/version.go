@@ -1,0 +1,37 @@
+package shardmap
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/harborline/tideline/api"
+)
+
+// ClusterVersion returns which formats the nodes may write. Every member either knows
+// it or has stopped, so a node may use a feature as soon as its own map has the version.
+func (m *Map) ClusterVersion() api.ClusterVersion {
+	return max(m.Settings.Version, api.FirstClusterVersion)
+}
+
+// CheckVersion says why a binary that knows the versions up to newest can't run in the cluster, or returns nil.
+func (m *Map) CheckVersion(newest api.ClusterVersion) error {
+	if m.ClusterVersion() <= newest {
+		return nil
+	}
+	return fmt.Errorf("cluster %016x is at version %d, and this binary knows only up to version %d: start the node with the release that the others run",
+		m.Cluster, m.ClusterVersion(), newest)
+}
+
+// An Upgrade raises the cluster version.
+type Upgrade struct {
+	To api.ClusterVersion `cbor:"1,keyasint"`
+	// Members have said that they know that version. If another has joined since, the command does nothing.
+	Members []NodeID `cbor:"2,keyasint"`
+}
+
+func (m *Map) upgrade(u Upgrade) {
+	unasked := func(n Member) bool { return !slices.Contains(u.Members, n.ID) }
+	if u.To > m.ClusterVersion() && !slices.ContainsFunc(m.Members, unasked) {
+		m.Settings.Version = u.To
+	}
+}
