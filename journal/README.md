@@ -33,6 +33,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [The herd: 20,000 watchers that return at once](herd.md)
 - [A test for each heuristic](heuristics.md)
 - [Idempotency keys](idempotency-keys.md)
+- [`--max-bytes` is a ring for one tenant, and a cap for several](limit-and-tenants.md)
 - [Half-failed machines](limping.md)
 - [Links after a silent partition](links-after-a-partition.md)
 - [Disks that fill, and runs that last](long-runs.md)
@@ -43,6 +44,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Pacing writes in the client](pacing-writes.md)
 - [Pipelines and the pulse: a first-class way in for other languages](pipelines.md)
 - [Placing writers by load](placing-writers-by-load.md)
+- [`/readyz` approves the next step, and `/servingz` steers traffic](probes.md)
 - [Producers in pipelines](producers-in-pipelines.md)
 - [Where the protocol departs from the paper design](protocol.md)
 - [Who tells clients of a new writer](pushing-routes.md)
@@ -54,6 +56,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Repair and room: files in order of age, and a disk that runs out](repair-and-room.md)
 - [Rounds without wake-ups](rounds.md)
 - [Scaling out](scaling-out.md)
+- [The scrub is paced by a period, and an overdue check fails status](scrub-period.md)
 - [gRPC streams against framed TCP, for the Go client](sessions-over-framed-tcp.md)
 - [Shortening rule 8's waits](shortening-rule-8.md)
 - [The simulator](simulator.md)

@@ -87,7 +87,7 @@ func advice(err error) string {
 	case errors.Is(err, client.ErrStateFull):
 		return "Give the instances less metadata, or spread them over more services. Each service is in one shard."
 	case errors.Is(err, client.ErrFull):
-		return "Free some space on the nodes' disks, or add a node. `tideline status` shows which are full."
+		return "Free some space on the nodes' disks, raise a --max-bytes that is reached, or add a node. `tideline status` shows which are full."
 	}
 	return ""
 }

@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -107,11 +108,11 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.IntVar(&c.Node.Shards, "shards", node.DefaultShards, "how many shards a new cluster has, for good")
 	f.DurationVar(&c.Node.Retention, "retention", timing.Retention, "how long a new cluster keeps events")
 	f.Var(&s.maxEventBytes, "max-event-bytes", "the largest event that a new cluster takes")
-	// Keeps taking events where a full disk would refuse them, by deleting the oldest early. Off,
-	// since one tenant can then erase the others' history: 400 MB under a limit of 128MiB did, a
-	// minute into a retention of 24 h. Set it only if new events matter more than old ones. The gain
-	// wasn't measured (journal/bugs/one-tenant-erases-history.md).
-	f.Var(&s.maxBytes, "max-bytes", "shorten retention to keep this node's log under a size, like 500GiB (default: no limit)")
+	// Keeps taking a lone tenant's events where a full disk would refuse them, by deleting the oldest
+	// early. Off, since history then falls short of the retention: set it if new events matter more
+	// than old ones. The gain wasn't measured (journal/limit-and-tenants.md).
+	f.Var(&s.maxBytes, "max-bytes", "keep this node's log under a size, like 500GiB: by shortening retention, or by refusing events if several tenants have history (default: no limit)")
+	f.DurationVar(&c.Node.Tuning.ScrubPeriod, "scrub-period", 0, "check all data on the disk for damage this often (default: half the retention, from 6h to 7d)")
 	f.DurationVar(&c.Node.Tuning.Suspicion, "suspicion", 0, "the shortest silence after which a node's shards move; it grows by itself while nodes are late (default 60ms)")
 	f.DurationVar(&c.Node.Tuning.AwayAfter, "away-after", 0, "how long a node may be gone before its history is copied elsewhere, and the longest that expiry is held (default 5m)")
 	f.Var(&s.repairRate, "repair-rate", "the most that repair copies to this node, like 100MiB/s")
@@ -153,6 +154,8 @@ func (s *serveCommand) build(logTo io.Writer) (c server.Config, err error) {
 		return c, usagef("give --certs or --insecure, not both")
 	case c.Certs != "" && len(c.HTTPHosts) > 0:
 		return c, usagef("--http-host is for a node without --certs: with them, the certificate says which names it has")
+	case c.Node.Tuning.ScrubPeriod != 0 && c.Node.Tuning.ScrubPeriod < time.Second:
+		return c, usagef("--scrub-period must be at least 1s, like 12h")
 	case c.Limits.Connections < 1:
 		return c, usagef("--max-connections must be positive")
 	case c.Limits.Bytes < guard.MinBytes:

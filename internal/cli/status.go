@@ -26,7 +26,8 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show the nodes, the shards, and anything wrong",
 		Long: `Ask every node how it is. WRITES, REPLICAS and HOMES count the shards for which a
 node is the writer, takes new records, and keeps the whole history. TO COPY is
-what repair has yet to bring it. HEALTH is the opinion of the epoch store's leader.
+what repair has yet to bring it. CHECKED is the age of its disk's oldest check for
+damage. HEALTH is the opinion of the epoch store's leader.
 
 A shard is serving if its writer can commit. One that is moving, in a planned change
 of writer or follower, is no problem.
@@ -114,6 +115,7 @@ func statusJSON(s *api.StatusResponse, shards []shardLine, advice []string) map[
 			"writes": n.Writes, "replicas": n.Replicas, "homes": n.Homes, "repair_backlog": n.RepairBacklog, "repair_shards": n.RepairShards,
 			"disk_bytes": n.DiskBytes, "leases": n.Leases, "subscriptions": n.Subscriptions, "sessions": n.Sessions,
 			"fault": n.Fault, "fault_ms": n.FaultMs, "relieved": n.Relieved, "probation_ms": n.ProbationMs,
+			"oldest_check_ms": n.OldestCheckMs, "scrub_period_ms": n.ScrubPeriodMs,
 		}
 	}
 	object := map[string]any{
@@ -169,7 +171,7 @@ func printStatus(out *output, s *api.StatusResponse, shards []shardLine, advice 
 }
 
 func nodeRows(s *api.StatusResponse) [][]any {
-	rows := [][]any{{"NODE", "ZONE", "STATE", "HEALTH", "EPOCH STORE", "WRITES", "REPLICAS", "HOMES", "TO COPY", "DISK", "LEASES", "WATCHES"}}
+	rows := [][]any{{"NODE", "ZONE", "STATE", "HEALTH", "EPOCH STORE", "WRITES", "REPLICAS", "HOMES", "TO COPY", "DISK", "CHECKED", "LEASES", "WATCHES"}}
 	for _, n := range s.Nodes {
 		role := ""
 		if n.Address == s.Leader {
@@ -179,9 +181,9 @@ func nodeRows(s *api.StatusResponse) [][]any {
 		}
 		if n.Up {
 			rows = append(rows, []any{n.Address, n.Zone, n.State, overview.Health(n), role, n.Writes, n.Replicas, n.Homes,
-				toCopy(n), humanize.IBytes(n.DiskBytes), n.Leases, n.Subscriptions})
+				toCopy(n), humanize.IBytes(n.DiskBytes), (time.Duration(n.OldestCheckMs) * time.Millisecond).Round(time.Second), n.Leases, n.Subscriptions})
 		} else {
-			rows = append(rows, []any{n.Address, n.Zone, n.State + " (no answer)", overview.Health(n), role, n.Writes, n.Replicas, n.Homes, "", "", "", ""})
+			rows = append(rows, []any{n.Address, n.Zone, n.State + " (no answer)", overview.Health(n), role, n.Writes, n.Replicas, n.Homes, "", "", "", "", ""})
 		}
 	}
 	return rows

@@ -75,6 +75,7 @@ func summarizeNodes(s client.Status) []*api.NodeSummary {
 		n := node(answer.Address)
 		n.Up, n.DiskBytes = true, answer.DiskBytes
 		n.RepairBacklog, n.RepairShards = answer.RepairBacklog, answer.RepairShards
+		n.OldestCheckMs, n.ScrubPeriodMs = answer.OldestCheckMs, answer.ScrubPeriodMs
 		n.Leases, n.Subscriptions, n.Sessions = answer.Leases, answer.Subscriptions, answer.Sessions
 		n.Counters, n.CommitWaits = answer.Counters, answer.CommitWaits
 		n.ExpiryHeldReason = answer.ExpiryHeldReason

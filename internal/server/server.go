@@ -196,12 +196,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		Log:    c.Log,
 
 		ClientLag: l.clientLag, RenewalLag: l.renewalLag, InTurns: l.timeInTurns, Background: l.background,
-		Problems: func() []string {
-			if c.certProblems == nil {
-				return store.Problems()
-			}
-			return append(store.Problems(), c.certProblems()...)
-		},
+		Problems:    c.certProblems,
 		UnixSeconds: func() int64 { return time.Now().Unix() },
 	})
 	port, err := openPort(c, listener, l, peers, store)

@@ -1,6 +1,6 @@
 # Status passes beside damage that the scrub has yet to reach
 
-**Open.** Rank 106: Status passes beside a disk that has rotted until the scrub gets there, which takes hours in a large log. If the same record rots on two disks meanwhile and the third is lost, it is gone.
+**Fixed.** Rot is found within a stated period, or status fails: see [the scrub's period](../scrub-period.md). No system can promise more, for the reason below.
 
 A clean status says that the next disk may be lost. But a device can rot, or be written to below the file system, with no sign in any file's times. Until a read or the scrub reaches that record, the node counts it as a copy. If the same record is damaged so on a second disk and the third is lost, it is gone. The scrub reads 50 MiB/s and rests four times as long, so it comes back to a file of a 100 GiB log after about three hours. A file that a program changes under a running node waits for the scrub too, or for the next start.
 
@@ -12,4 +12,4 @@ An independent tester of the operator's commands found it, with files that were 
 
 **What to do.** Before you give up a disk that still works, drain its node. To have a node read its whole log now, stop it, run `touch log/*.log` in its data directory, start it, and wait for `status --check`.
 
-**Test.** `TestRotInAnOldLogFileIsAProblemBeforeTheScrubReachesIt` is expected to fail.
+**Tests.** `TestRotIsFoundWithinThePeriodOrTheCheckIsOverdue` and `TestAScrubThatCannotReadIsOverdueUntilItHasCaughtUp` replace one that wanted damage known before anything had read it.

@@ -44,6 +44,27 @@ func (c *Cluster) MayLoseDisk() bool {
 	return true
 }
 
+// CheckProbes fails the test if a node passes /readyz, and its disk lacks closed records that by its own map it should keep.
+func (c *Cluster) CheckProbes() {
+	c.t.Helper()
+	for _, n := range c.Nodes {
+		if !n.Running() || n.Paused() || n.Disk.HasHiddenDamage() {
+			continue
+		}
+		if status := n.Status(); !overview.Complete(status) || len(status.Losses) > 0 {
+			continue
+		}
+		for id, s := range n.Map().Shards {
+			if !slices.Contains(s.Homes, n.ID()) || s.IsTemporaryHome(n.ID()) {
+				continue
+			}
+			if err := n.lacks(record.ShardID(id), record.Range{From: c.newest.Shards[id].Horizon, To: s.Open().Start}); err != nil {
+				c.Failf("a node is ready, but %v\n%s", err, c.Describe())
+			}
+		}
+	}
+}
+
 // AwaitCleanStatus waits, as an operator does, until the cluster MayLoseDisk.
 func (c *Cluster) AwaitCleanStatus() {
 	c.t.Helper()

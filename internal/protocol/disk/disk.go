@@ -34,10 +34,12 @@ type Usage struct {
 	// SetAside names, while the disk is Low, the directories whose data it has stopped
 	// using, but leaves for an operator to delete.
 	SetAside []string
-	// Limited is set if the log has a limit on retained bytes. NearLimit is set while the log,
+	// Limit is the log's limit on retained bytes, or 0.
+	Limit uint64
+	// NearLimit is set while the log,
 	// with all that is no history, is within an eighth of that or over it.
 	// BeyondLimit is set while it is over by more than an eighth.
-	Limited, NearLimit, BeyondLimit bool
+	NearLimit, BeyondLimit bool
 	// Keeps counts the calls of Keep that this Usage goes by.
 	Keeps int
 	// Excess is set while the history is over the limit. History is the intact records, each once, of the shards
@@ -141,6 +143,9 @@ type Disk interface {
 	SaveRaft(item []byte, replace bool, done func())
 
 	Usage() Usage
+	// ScrubEvery has the disk read all that it holds, from the device, at least once in each period.
+	ScrubEvery(period time.Duration)
+	Checks() Checks
 
 	// Damage is 0 unless the disk has lost data, in this boot or an earlier one, since
 	// ClearDamage. Each finding gives it a new value. What a crash leaves half written

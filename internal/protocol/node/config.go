@@ -57,6 +57,8 @@ type Tuning struct {
 	// AwayAfter is how long a node may be down before others take over its history. It
 	// also limits how long a writer that doubts that holders can reach it keeps their leases.
 	AwayAfter time.Duration
+	// ScrubPeriod is how soon damage that no read meets must be found. The default follows the retention.
+	ScrubPeriod time.Duration
 	// RaftEntries is how many entries the epoch store keeps behind its snapshot.
 	RaftEntries int
 	// NewestVersion is the newest cluster version that the node knows. Tests lower it to play an older release.

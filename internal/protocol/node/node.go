@@ -88,6 +88,7 @@ type Node struct {
 	served   served
 	waited   commitWaits
 	loads    loads
+	limits   limits
 
 	// clearingDamage is set while the disk has a ClearDamage under way.
 	clearingDamage bool
@@ -120,7 +121,7 @@ func New(given Config, w World) *Node {
 		Zone: c.Zone, Join: c.Join, JoinOnly: c.JoinOnly, Shards: c.Shards,
 		Settings:  shardmap.Settings{Retention: c.Retention, MaxEventBytes: c.MaxEventBytes, Version: c.Tuning.NewestVersion},
 		AwayAfter: c.Tuning.AwayAfter, CompactAfter: c.Tuning.RaftEntries,
-		WholeShards: func() []record.ShardID { return n.log.WholeShards() },
+		WholeShards: n.verifiedShards,
 	}, n.host, n.detector, n.onMap)
 	n.store.Start()
 	return n
@@ -132,6 +133,7 @@ func (n *Node) onMap() {
 			PendingBytes: t.PendingBytes, DedupEntries: t.DedupEntries, MaxKeys: t.MaxKeys, KeyLifetime: t.KeyLifetime,
 			CheckpointBytes: t.CheckpointBytes, PageRecords: t.PageRecords, RepairBytesPerSecond: t.RepairBytesPerSecond,
 		}, n.host, n.detector, n.store, n.newShard)
+		n.host.Disk.ScrubEvery(n.config.scrubPeriod(n.host.Map.Settings.Retention))
 		for _, problem := range ignoredFlags(n.given, n.host.Map, n.host.ID()) {
 			n.host.Log.Warn(problem)
 		}
@@ -285,6 +287,7 @@ func (n *Node) tick(now time.Duration) {
 		n.lastSweep = now
 		n.watches.Sweep()
 		n.renewFullDiskAllowance()
+		n.sweepLimits()
 		n.reportStuckRenewals()
 		n.reportThaw(now)
 		n.reportHeard(now)
@@ -300,6 +303,9 @@ func (n *Node) tick(now time.Duration) {
 func (n *Node) health(now time.Duration) peer.Health {
 	usage := n.host.Disk.Usage()
 	h := peer.Health{Full: usage.Full, BeyondLimit: usage.BeyondLimit, Leaving: n.toldToStop != 0, NewestVersion: n.config.Tuning.NewestVersion}
+	if usage.NearLimit {
+		h.LimitReached = usage.Limit
+	}
 	for _, since := range [...]time.Duration{n.log.SyncingSince(), n.store.SavingSince()} {
 		// After a pause of the whole node, a finished sync is just waiting to be noticed.
 		if since != 0 && now-max(since, n.detector.AwakeSince()) > timing.StuckAfter {

@@ -56,6 +56,9 @@ func (n *Node) Status() *api.NodeStatus {
 		}
 	}
 	status.Problems = append(status.Problems, ignoredFlags(n.given, m, n.host.ID())...)
+	checks := n.host.Disk.Checks()
+	status.Problems, status.Incomplete = append(status.Problems, checks.Problems()...), n.incomplete(checks)
+	status.OldestCheckMs, status.ScrubPeriodMs = uint64(checks.Oldest.Milliseconds()), uint64(checks.Period.Milliseconds())
 	if n.worldsProblems != nil {
 		status.Problems = append(status.Problems, n.worldsProblems()...)
 	}
@@ -64,6 +67,9 @@ func (n *Node) Status() *api.NodeStatus {
 	}
 	if usage.Full {
 		status.Problems = append(status.Problems, "the disk is nearly full, so its shards move to other nodes, or refuse events if too few have room: free some space, or add a node")
+	}
+	if status.RefusingAtLimit = usage.NearLimit && !m.MayShorten(); status.RefusingAtLimit {
+		status.Problems = append(status.Problems, limitProblem)
 	}
 	if usage.Low && len(usage.SetAside) > 0 {
 		status.Problems = append(status.Problems, "the disk is short of room, and has data from before it lost its identity: move or delete "+

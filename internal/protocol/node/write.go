@@ -70,6 +70,10 @@ func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
 		s.turnAway(session, r, code)
 		return
 	}
+	if code, reason := s.checkLimit(w, tenant); code != api.Code_OK {
+		session.fail(r, code, reason)
+		return
+	}
 
 	if s.node.waited.due {
 		answer = s.node.waited.sample(s.node.host.Now, answer)

@@ -66,6 +66,8 @@ type Health struct {
 	BeyondLimit bool `cbor:"83,keyasint,omitempty"`
 	// NewestVersion is the newest cluster version that the sender's binary knows.
 	NewestVersion api.ClusterVersion `cbor:"10,keyasint,omitempty"`
+	// LimitReached is the limit on retained bytes of a sender that is NearLimit, and otherwise 0.
+	LimitReached uint64 `cbor:"84,keyasint,omitempty"`
 }
 
 // An Echo names the last heartbeat that the sender has had from the receiver. It

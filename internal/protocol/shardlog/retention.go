@@ -33,7 +33,7 @@ func (l *Log) moveHorizons(now time.Duration) {
 		floors[s.ID] = s.floor()
 		report := shardmap.Progress{Shard: s.ID}
 		if current {
-			report.Excess = s.committedBelow(usage.Excess[s.ID])
+			report.Excess = s.committedBelow(l.excess(usage)[s.ID])
 			s.reviewRelease(usage)
 		}
 		if s.Serving() {
@@ -53,14 +53,22 @@ func (l *Log) moveHorizons(now time.Duration) {
 	l.Disk.Drop(floors)
 	l.tellKept()
 	l.logExcess(reports, now)
-	if limited := usage.Limited && !l.Map.Limited; limited || len(reports) > 0 {
+	if limited := usage.Limit > 0 && !l.Map.Limited; limited || len(reports) > 0 {
 		l.store.Propose(shardmap.Command{Progress: reports, Limited: limited})
 	}
 }
 
+// excess returns the floors that this node's limit asks for, unless they would cost a second tenant its history.
+func (l *Log) excess(usage disk.Usage) map[record.ShardID]disk.Floor {
+	if !l.Map.MayShorten() {
+		return nil
+	}
+	return usage.Excess
+}
+
 // Trimming reports whether a horizon has yet to pass records that the retention or this node's limit has given up.
 func (l *Log) Trimming() bool {
-	excess := l.Disk.Usage().Excess
+	excess := l.excess(l.Disk.Usage())
 	for _, s := range l.shards {
 		if max(s.Info().Aged, s.committedBelow(excess[s.ID])) > s.Horizon() {
 			return true

@@ -26,6 +26,8 @@ type Command struct {
 	UnixSeconds int64 `cbor:"29,keyasint,omitempty"`
 	// Limited says that a node has a limit on retained bytes.
 	Limited bool `cbor:"130,keyasint,omitempty"`
+	// Authors are tenants that are writing. See authors.go.
+	Authors []access.Tenant `cbor:"131,keyasint,omitempty"`
 }
 
 // Heeds reports whether c may take effect at all. The node that proposed it has checked
@@ -82,6 +84,9 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	}
 	if c.Member != nil {
 		next.changeMember(*c.Member)
+	}
+	if len(c.Authors) > 0 {
+		next.noteAuthors(c.Authors)
 	}
 	for _, p := range c.Progress {
 		next.progress(p)

@@ -96,6 +96,9 @@ type Map struct {
 	Floor uint64 `cbor:"10,keyasint,omitempty"`
 	// Limited is set once any node has had a limit on retained bytes. See limited.go.
 	Limited bool `cbor:"130,keyasint,omitempty"`
+	// Authors are the tenants that have history. AuthorsKnown is unset in a map from a release that kept no such list.
+	Authors      []Author `cbor:"131,keyasint,omitempty"`
+	AuthorsKnown bool     `cbor:"132,keyasint,omitempty"`
 	// Newcomer is the member that was last given a vote.
 	Newcomer NodeID `cbor:"29,keyasint,omitempty"`
 	// Pins keep events from ageing out. See pins.go.
@@ -105,7 +108,7 @@ type Map struct {
 // Found returns a new cluster's first map. Its shards are in epoch 0, which has
 // no replicas and no records.
 func Found(cluster uint64, founders []Member, shards int, settings Settings) *Map {
-	m := &Map{Cluster: cluster, Version: 1, Term: 1, Settings: settings, Members: slices.Clone(founders)}
+	m := &Map{Cluster: cluster, Version: 1, Term: 1, Settings: settings, AuthorsKnown: true, Members: slices.Clone(founders)}
 	for range Voters {
 		next := m.NextVoter(func(Member) bool { return true })
 		m.Members[m.index(next)].Voter = true

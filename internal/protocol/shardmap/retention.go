@@ -72,6 +72,9 @@ func (m *Map) progress(p Progress) {
 	if m.needsMark(s, p.Commit) {
 		s.Marks = append(slices.Clip(s.Marks), Mark{m.Age, p.Commit})
 	}
+	if !m.MayShorten() {
+		p.Excess = 0 // Its node had yet to hear of the second tenant.
+	}
 	s.Shortened = s.Shortened || p.Excess > s.Aged
 	s.Saved, s.Aged = max(s.Saved, p.Saved), max(s.Aged, p.Excess)
 	s.ForgetBelow(p.Indexed)
@@ -84,6 +87,7 @@ func (m *Map) advance(a Advance) {
 	}
 	m.Age += m.AgeStep()
 	m.dropLapsedHolds()
+	m.dropPastAuthors()
 	m.ageOut()
 }
 

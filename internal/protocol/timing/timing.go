@@ -311,6 +311,9 @@ const (
 const (
 	// Retention is the default for how long a new cluster keeps events.
 	Retention = 24 * time.Hour
+	// Unless it is set, the scrub's period is half of the retention, within these limits.
+	ShortestScrubPeriod = 6 * time.Hour
+	LongestScrubPeriod  = 7 * 24 * time.Hour
 	// CursorSlack is kept beyond the retention, because the cursor of a watcher
 	// that is current is only as new as its last progress mark.
 	CursorSlack = 5 * time.Second

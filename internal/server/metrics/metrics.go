@@ -92,6 +92,10 @@ func (s scrape) health(status *api.NodeStatus) {
 		unreachable += oneIf(!m.Reachable)
 	}
 	s.gauge("ready", "Whether this node is a member, has the map and can reach the epoch store.", oneIf(status.Ready))
+	s.gauge("incomplete", "Whether this node may lack history that its peers can give it, so that /readyz fails.", oneIf(status.Incomplete != ""))
+	s.gauge("disk_oldest_check_seconds", "The longest that anything on the disk has gone since it was written or checked for damage.", float64(status.OldestCheckMs)/1000)
+	s.gauge("disk_scrub_period_seconds", "How long it may go.", float64(status.ScrubPeriodMs)/1000)
+	s.gauge("refusing_at_limit", "Whether this node is at --max-bytes, and events are refused to spare another tenant's history.", oneIf(status.RefusingAtLimit))
 	s.gauge("problems", "Problems that this node lists in `tideline status`.", float64(len(status.Problems)))
 	s.gauge("members", "Members in this node's map.", float64(len(status.Members)))
 	s.gauge("members_unreachable", "Members that this node can't hear.", unreachable)

@@ -57,7 +57,7 @@ func TestTheScrubMakesLittleGarbage(t *testing.T) {
 	runtime.ReadMemStats(&before)
 	reader := new(fileReader)
 	for _, f := range m.store.records.catalog.list() {
-		m.store.records.scrub(f, reader)
+		m.store.records.check(f, reader, m.store.records.countScrubbed)
 	}
 	runtime.ReadMemStats(&after)
 	if each := (after.TotalAlloc - before.TotalAlloc) / (manyShards * epochs); each > mostBytesEach {

@@ -261,7 +261,7 @@ func TestADamagedFileOutlastsAnotherShardsNewerRecordsUntilItIsRepaired(t *testi
 		t.Fatalf("%d files are left, and not just the damaged one", len(log.catalog.list()))
 	}
 	m.overwrite(path, intact)
-	log.scrub(damaged, new(fileReader))
+	log.check(damaged, new(fileReader), log.countScrubbed)
 	disktest.CheckRun(t, m, quiet)
 }
 
@@ -291,7 +291,7 @@ func checkDamagedFileOutlastsOlderRecords(t *testing.T, free uint64) {
 		t.Fatal("the file is gone, with a retained record that could not be read")
 	}
 	m.overwrite(path, intact)
-	log.scrub(damaged, new(fileReader))
+	log.check(damaged, new(fileReader), log.countScrubbed)
 	disktest.CheckRun(t, m, retained)
 }
 
@@ -327,7 +327,7 @@ func TestAFileThatCannotBeOpenedIsNotRewrittenAsEmpty(t *testing.T) {
 
 	_, _, err := log.rewrite(nil, chosen)
 	m.must(err)
-	log.scrub(chosen, new(fileReader))
+	log.check(chosen, new(fileReader), log.countScrubbed)
 	disktest.CheckRun(t, m, run)
 }
 

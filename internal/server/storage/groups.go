@@ -160,7 +160,7 @@ func (l *recordLog) lacks(g *group, filter record.Filter) bool {
 }
 
 // scrubGroups checks each group's file on the device.
-func (l *recordLog) scrubGroups(reader *fileReader) {
+func (l *recordLog) scrubGroups(reader *fileReader, pace func(n int) bool) {
 	seen := map[*group]bool{nil: true}
 	for _, f := range l.catalog.list() {
 		var g *group
@@ -173,7 +173,7 @@ func (l *recordLog) scrubGroups(reader *fileReader) {
 		if err == nil {
 			err = logfile.CheckGroup(bytes.NewReader(b), int64(len(b)), g.salt)
 		}
-		if l.paceScrub(len(b)); isUnreadable(err) {
+		if pace(len(b)); isUnreadable(err) {
 			g.damaged.Store(true)
 		}
 	}

@@ -48,6 +48,8 @@ type file struct {
 	backfilled bool
 	// believed is set if load took the sidecar at its word, and saw no reason to doubt it.
 	believed bool
+	// checkedAt is when the file was begun, or when the last whole read of it from the device began.
+	checkedAt atomic.Pointer[time.Time]
 	// contents belongs to the catalog's lock.
 	contents *contents
 
@@ -66,6 +68,7 @@ type file struct {
 func newFile(id fileID) *file {
 	f := &file{fileID: id, logName: id.stem() + logSuffix, sidecarName: id.stem() + sidecarSuffix}
 	f.contents = &contents{file: f}
+	f.checkedAt.Store(new(time.Now()))
 	return f
 }
 

@@ -13,8 +13,11 @@ import (
 // So a device that can read nothing stops the Store before it has given anything up,
 // and single files are tried again and again until the node has made up for them.
 
-// rereadRest is the least time between two tries.
-const rereadRest = time.Second
+const (
+	// Between two tries there is rereadRest, or rereadRestFactor times as long as a try took if that is more.
+	rereadRest, rereadRestFactor = time.Second, 4
+	rereadBytesPerSecond         = 50 << 20
+)
 
 // isFailedRead reports whether a file is there, but the device or the file system would not give it.
 func isFailedRead(err error) bool {
@@ -51,7 +54,7 @@ func (s *Store) runRereader() {
 				s.records.reread(f)
 			}
 		}
-		rest = max(rereadRest, scrubRestFactor*time.Since(began))
+		rest = max(rereadRest, rereadRestFactor*time.Since(began))
 	}
 }
 
@@ -71,7 +74,7 @@ func (l *recordLog) reread(f *file) {
 		return
 	}
 	index, size, _ := l.scan(f)
-	defer l.paceScrub(int(size))
+	defer (&pacer{env: l.env, rate: rereadBytesPerSecond}).pace(int(size))
 	f.work.Lock()
 	defer f.work.Unlock()
 	if index.Intact > intact && !f.deleted && f.generation == generation {

@@ -3,76 +3,217 @@ package storage
 import (
 	"fmt"
 	"io"
+	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/disk"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
+// The scrub reads everything from the device, so that damage to data that nobody asks for is found
+// while the other copies are still good. Each file must be read within a period of being written
+// or last read. The scrub takes the file that has waited longest, at the lowest rate that meets
+// every deadline. The times of its checks outlast a restart (scrubtimes.go).
+
 const (
-	scrubBytesPerSecond = 50 << 20
-	// After a pass, the scrub rests this many times as long as the pass took.
-	scrubRestFactor = 4
+	// leastScrubRate, in bytes a second, has a small log checked far more often than the period asks.
+	leastScrubRate = 16 << 20
+	// A scrub that is late reads at catchUpRate, or at catchUpFactor times its usual rate if that
+	// is more. With no bound it would take the whole device from appends.
+	catchUpRate, catchUpFactor = 256 << 20, 4
+	// scrubAim is the share of the period that the scrub plans with. The rest is slack for stops and slow reads.
+	scrubAim = 0.8
+	// firstScrubPeriod holds until ScrubEvery is called.
+	firstScrubPeriod = 7 * 24 * time.Hour
+	// scrubSaveGap is how much of the scrub's work a crash may undo.
+	scrubSaveGap = time.Minute
 )
 
-// runScrub reads everything from the device now and then, so that damage to data that nobody
-// asks for is found while the other copies are still good.
-func (s *Store) runScrub() {
-	for rest := s.scrubDelay; s.sleep(rest); {
-		began := time.Now()
-		s.identity.scrub()
-		if why := s.raft.scrub(); why != nil {
-			s.metadata.submit(func() { s.attempt(func() error { return s.raft.rebuild(why) }) })
-		}
-		shards, _ := s.checkpoints.list()
-		for _, shard := range shards {
-			if !s.paceScrub(len(s.checkpoints.load(s.checkpoints.dir.onDevice(), shard))) {
-				return
-			}
-		}
-		reader := new(fileReader)
-		s.records.scrubGroups(reader)
-		for _, f := range s.records.damagedFirst() {
-			// What was just written has had no time to rot.
-			if began.Sub(f.created) >= s.scrubRest && !s.isClosing() {
-				s.records.scrub(f, reader)
-			}
-		}
-		rest = max(s.scrubRest, scrubRestFactor*time.Since(began))
+// scrubState is what the scrub shares with the node's turns.
+type scrubState struct {
+	period atomic.Int64
+	// oldest is no later than the last check of anything on the disk.
+	oldest atomic.Pointer[time.Time]
+	wake   signal
+}
+
+// ScrubEvery implements disk.Disk.
+func (s *Store) ScrubEvery(period time.Duration) {
+	s.scrub.period.Store(int64(period))
+	s.scrub.wake.notify()
+}
+
+// Checks implements disk.Disk.
+func (s *Store) Checks() disk.Checks {
+	return disk.Checks{
+		Doubted: s.records.doubted.count(), Oldest: time.Since(*s.scrub.oldest.Load()), Period: time.Duration(s.scrub.period.Load()),
 	}
 }
 
-// damagedFirst lists the files, and begins with those whose records may only seem to be lost.
-func (l *recordLog) damagedFirst() []*file {
-	var damaged, others []*file
-	for _, f := range l.catalog.list() {
-		l.catalog.inspect(f, func(c *contents) {
-			if l.awaitsRepair(c) {
-				damaged = append(damaged, f)
-			} else {
-				others = append(others, f)
-			}
+// A scrubJob is a log file to check or, if file is nil, all that is not the log.
+type scrubJob struct {
+	file      *file
+	bytes     int64
+	checkedAt time.Time
+	// awaitsRepair marks a file whose records may only seem to be lost.
+	awaitsRepair bool
+}
+
+// A scrubber belongs to the scrub's goroutine.
+type scrubber struct {
+	*Store
+	reader fileReader
+	pacer  pacer
+	// began is when this boot's scrub did, and othersCheckedAt is the last check of all that is not the log.
+	began, othersCheckedAt time.Time
+	savedAt                time.Time
+	unsaved                bool
+}
+
+func (s *Store) newScrubber() *scrubber {
+	now := time.Now()
+	// Open has just read the identity, the Raft log and the checkpoints.
+	c := &scrubber{Store: s, pacer: pacer{env: s.env}, began: now, othersCheckedAt: now, savedAt: now}
+	s.scrub.wake = newSignal()
+	s.scrub.period.Store(int64(firstScrubPeriod))
+	s.records.loadScrubTimes()
+	c.plan()
+	return c
+}
+
+func (c *scrubber) run() {
+	defer c.save()
+	for c.sleep(c.scrubDelay); !c.isClosing(); {
+		period := time.Duration(c.scrub.period.Load())
+		rest := c.round(period, min(c.scrubRest, period/16))
+		if time.Since(c.savedAt) >= scrubSaveGap {
+			c.save()
+		}
+		select {
+		case <-c.closing:
+		case <-c.scrub.wake:
+		case <-time.After(rest):
+		}
+	}
+}
+
+// plan lists all that there is to check, beginning with what has waited longest.
+func (c *scrubber) plan() []scrubJob {
+	_, checkpointBytes := c.checkpoints.list()
+	jobs := []scrubJob{{bytes: int64(checkpointBytes), checkedAt: c.othersCheckedAt}}
+	for _, f := range c.records.catalog.list() {
+		c.records.catalog.inspect(f, func(in *contents) {
+			jobs = append(jobs, scrubJob{f, in.size, *f.checkedAt.Load(), c.records.awaitsRepair(in)})
 		})
 	}
-	return append(damaged, others...)
+	slices.SortStableFunc(jobs, func(a, b scrubJob) int { return a.checkedAt.Compare(b.checkedAt) })
+	oldest := jobs[0].checkedAt
+	c.scrub.oldest.Store(&oldest)
+	return jobs
 }
 
-// paceScrub accounts for n bytes, and returns false if the Store is closing.
-func (e *env) paceScrub(n int) bool {
-	return e.countScrubbed(n) && e.sleep(time.Duration(n)*time.Second/scrubBytesPerSecond)
+// round follows one plan for about gap, and returns how long to rest before the next. It
+// passes over what this boot has written or checked within gap, which has had no time to rot.
+func (c *scrubber) round(period, gap time.Duration) (rest time.Duration) {
+	began, jobs := time.Now(), c.plan()
+	c.pacer.rate = scrubRate(jobs, began, period)
+	jobs = slices.DeleteFunc(jobs, func(j scrubJob) bool { return j.checkedAt.After(c.began) && began.Sub(j.checkedAt) < gap })
+	// The cluster may be reporting the records of a damaged file as lost, so those go first.
+	for _, j := range jobs {
+		if j.awaitsRepair && !c.isClosing() {
+			c.do(j)
+		}
+	}
+	defer c.plan()
+	sound := time.Now()
+	for _, j := range slices.DeleteFunc(jobs, func(j scrubJob) bool { return j.awaitsRepair }) {
+		if c.isClosing() || time.Since(sound) > gap {
+			return 0
+		}
+		c.do(j)
+	}
+	return gap / 4
 }
 
-// countScrubbed is paceScrub at full speed.
+func (c *scrubber) do(j scrubJob) {
+	if j.file == nil {
+		c.checkOthers()
+	} else if c.records.check(j.file, &c.reader, c.pacer.pace) {
+		c.unsaved = true
+	}
+}
+
+// checkOthers checks all that is not a log file or its sidecar.
+func (c *scrubber) checkOthers() {
+	began := time.Now()
+	c.identity.scrub()
+	if why := c.raft.scrub(); why != nil {
+		c.metadata.submit(func() { c.attempt(func() error { return c.raft.rebuild(why) }) })
+	}
+	shards, _ := c.checkpoints.list()
+	for _, shard := range shards {
+		if !c.pacer.pace(len(c.checkpoints.load(c.checkpoints.dir.onDevice(), shard))) {
+			return
+		}
+	}
+	c.records.scrubGroups(&c.reader, c.pacer.pace)
+	c.othersCheckedAt = began
+}
+
+func (c *scrubber) save() {
+	if c.unsaved {
+		c.attempt(c.records.saveScrubTimes)
+	}
+	c.savedAt, c.unsaved = time.Now(), false
+}
+
+// scrubRate returns the bytes a second at which jobs, taken in order, are each done in time.
+func scrubRate(jobs []scrubJob, now time.Time, period time.Duration) float64 {
+	aim := scrubAim * period.Seconds()
+	var bytes, needed float64
+	for _, j := range jobs {
+		bytes += float64(j.bytes)
+		left := max(aim-now.Sub(j.checkedAt).Seconds(), time.Millisecond.Seconds())
+		needed = max(needed, bytes/left)
+	}
+	return max(leastScrubRate, min(needed, max(catchUpRate, catchUpFactor*bytes/aim)))
+}
+
+// A pacer holds one goroutine's reads to a rate, in bytes a second.
+type pacer struct {
+	env  *env
+	rate float64
+	// paidAt is when the bytes so far are paid for.
+	paidAt time.Time
+}
+
+// pace accounts for n bytes, and returns false if the Store is closing.
+func (p *pacer) pace(n int) bool {
+	// The time that reads took counts towards the rate, but a rest buys only a short burst.
+	const burst = 100 * time.Millisecond
+	if earliest := time.Now().Add(-burst); p.paidAt.Before(earliest) {
+		p.paidAt = earliest
+	}
+	p.paidAt = p.paidAt.Add(time.Duration(float64(n) / p.rate * float64(time.Second)))
+	return p.env.countScrubbed(n) && p.env.sleep(time.Until(p.paidAt))
+}
+
+// countScrubbed is pace at full speed.
 func (e *env) countScrubbed(n int) bool {
 	e.scrubbedBytes.Add(uint64(n))
 	return !e.isClosing()
 }
 
-func (l *recordLog) scrub(f *file, reader *fileReader) { l.check(f, reader, l.paceScrub) }
-
 // check sees that a file still has the batches that the catalog expects. It reports
 // whether the catalog is now known to be right about it.
 func (l *recordLog) check(f *file, reader *fileReader, pace func(n int) bool) (checked bool) {
-	stamp := l.stampFor(f) // The check says nothing of a later change.
+	began, stamp := time.Now(), l.stampFor(f) // The check says nothing of a later change.
+	defer func() {
+		if checked {
+			f.checkedAt.Store(&began)
+		}
+	}()
 	var want logfile.Extent
 	f.work.Lock()
 	generation, saved := f.generation, f.index == nil

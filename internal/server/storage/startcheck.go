@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"fmt"
 	"os"
 	"slices"
 	"sync"
@@ -10,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Open believes the sidecars, and the scrub may take hours to reach a file. Yet a status with no
+// Open believes the sidecars, and the scrub may take its whole period to reach a file. Yet a status with no
 // problem says that the next disk may be lost. So the files that a start has reason to doubt are
 // read at once, at full speed, and are a problem until then:
 //
@@ -120,13 +119,8 @@ func (l *recordLog) checkDoubted() {
 	}
 }
 
-// Problems says so while the disk may have damage that the Store is about to find.
-func (s *Store) Problems() []string {
-	d := &s.records.doubted
+func (d *doubted) count() int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.left == 0 {
-		return nil
-	}
-	return []string{fmt.Sprintf("restarted, and still checking its log for damage (files left: %d): don't replace another disk yet", d.left)}
+	return d.left
 }

@@ -7,6 +7,7 @@
 //	read-test               there for a moment, to tell a damaged file from a device that fails
 //	identity.0, identity.1  format version, node id and cluster id, twice
 //	cluster-ID              an empty file that says whose data this is, should both be lost
+//	scrubbed                when each log file was last checked (scrubtimes.go)
 //	sound                   absent while the disk has damage that is not mended
 //	log/N-SALT.log          records of all shards; N orders the files by their records' age
 //	log/N-SALT.idx          the sidecar: the index of a closed log file
@@ -87,7 +88,8 @@ type tuning struct {
 	// minFileAge keeps Drop from cutting the log into tiny files.
 	minFileAge time.Duration
 	// tick paces the janitor, and bounds the wait of a run that no Sync follows.
-	tick                  time.Duration
+	tick time.Duration
+	// The scrub begins scrubDelay after a start, and reads a file at most once in scrubRest.
 	scrubDelay, scrubRest time.Duration
 	// startCheckBytes is how much of the newest log each start checks.
 	startCheckBytes int64
@@ -133,6 +135,7 @@ type Store struct {
 
 	appender                                     *appender
 	readers, checkpointers, metadata, backfiller *pool
+	scrub                                        scrubState
 	janitorWake                                  signal
 	background                                   sync.WaitGroup
 	closeOnce                                    sync.Once
@@ -174,6 +177,7 @@ func open(o Options, t tuning) (*Store, error) {
 		return nil, fmt.Errorf("open data directory %s: %w", o.Dir, err)
 	}
 	s.measure()
+	scrubber := s.newScrubber()
 	s.running.Store(true)
 	s.appender = startAppender(s.records, s.janitorWake)
 	s.readers = startPool(min(max(runtime.GOMAXPROCS(0), 4), maxReaders))
@@ -182,7 +186,7 @@ func open(o Options, t tuning) (*Store, error) {
 	s.backfiller = startPool(1)
 	s.background.Go(s.runJanitor)
 	s.background.Go(s.runStartCheck)
-	s.background.Go(s.runScrub)
+	s.background.Go(scrubber.run)
 	s.background.Go(s.runRereader)
 	s.background.Go(s.records.runGrouper)
 	return s, nil

@@ -15,7 +15,6 @@ import (
 	"io/fs"
 	"net/http"
 	"net/http/pprof"
-	"slices"
 	"strings"
 	"time"
 
@@ -24,6 +23,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/overview"
 	"github.com/harborline/tideline/internal/server/guard"
 	routes "github.com/harborline/tideline/internal/server/web/api"
 )
@@ -72,6 +72,7 @@ func Handler(c Config) http.Handler {
 	mux.Handle("GET /metrics", c.forAdmins(c.Metrics.ServeHTTP))
 	mux.HandleFunc("GET /healthz", c.healthz)
 	mux.HandleFunc("GET /readyz", c.readyz)
+	mux.HandleFunc("GET /servingz", c.servingz)
 	mux.Handle("GET /{$}", page())
 	mux.Handle("GET /page/", http.StripPrefix("/page", page()))
 	if c.Profiling {
@@ -135,24 +136,39 @@ func (c Config) healthz(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// readyz approves the next step of a rolling restart or replacement, so it fails while the node
+// lacks history. With ?serving it does without the epoch store, for where one probe also steers traffic.
 func (c Config) readyz(w http.ResponseWriter, r *http.Request) {
 	switch status := c.probe(w, r); {
 	case status == nil:
-	case status.Ready:
+	case overview.Complete(status):
 		fmt.Fprintln(w, "ready")
-	case r.URL.Query().Has("serving") && servesWithoutLeader(status):
+	case r.URL.Query().Has("serving") && overview.Serves(status) && status.Incomplete == "":
 		fmt.Fprintln(w, "serving")
-	case c.checkAdmin(r) != nil:
-		http.Error(w, "not ready", http.StatusServiceUnavailable)
+	case status.Incomplete != "":
+		c.failProbe(w, r, "not ready", append([]string{status.Incomplete}, status.Problems...))
 	default:
-		http.Error(w, "not ready: "+strings.Join(status.Problems, "; "), http.StatusServiceUnavailable)
+		c.failProbe(w, r, "not ready", status.Problems)
 	}
 }
 
-// servesWithoutLeader tells a node that outlasts the epoch store from one that is cut off, which
-// serves nothing, and from one that is rejoining, which an upgrade must wait for.
-func servesWithoutLeader(status *api.NodeStatus) bool {
-	return status.Leader == "" && slices.ContainsFunc(status.Shards, (*api.ShardStatus).GetServing)
+// servingz is for load balancers. It says nothing of whether another node may be stopped.
+func (c Config) servingz(w http.ResponseWriter, r *http.Request) {
+	switch status := c.probe(w, r); {
+	case status == nil:
+	case overview.Serves(status):
+		fmt.Fprintln(w, "serving")
+	default:
+		c.failProbe(w, r, "not serving", status.Problems)
+	}
+}
+
+// failProbe gives the reasons only to an admin.
+func (c Config) failProbe(w http.ResponseWriter, r *http.Request, verdict string, reasons []string) {
+	if c.checkAdmin(r) == nil {
+		verdict += ": " + strings.Join(reasons, "; ")
+	}
+	http.Error(w, verdict, http.StatusServiceUnavailable)
 }
 
 // probe returns the node's status, or answers with an error and returns nil.

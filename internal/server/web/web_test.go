@@ -147,6 +147,26 @@ func TestOnlyANodeThatServesWithoutALeaderStaysBehindTheBalancer(t *testing.T) {
 	}
 }
 
+func TestANodeThatLacksHistoryTakesTrafficButIsNotReady(t *testing.T) {
+	serving := []*api.ShardStatus{{Serving: true}}
+	for name, c := range map[string]struct {
+		node                          *api.NodeStatus
+		readyz, withServing, servingz int
+	}{
+		"complete":               {&api.NodeStatus{Ready: true}, 200, 200, 200},
+		"copying":                {&api.NodeStatus{Ready: true, Incomplete: "copying"}, 503, 503, 200},
+		"leaderless":             {&api.NodeStatus{Shards: serving}, 503, 200, 200},
+		"leaderless and copying": {&api.NodeStatus{Shards: serving, Incomplete: "copying"}, 503, 503, 200},
+		"cut-off":                {&api.NodeStatus{}, 503, 503, 503},
+	} {
+		for path, want := range map[string]int{"/readyz": c.readyz, "/readyz?serving": c.withServing, "/servingz": c.servingz} {
+			if got, _ := do(serve(t, c.node, nil), "GET "+path, ""); got != want {
+				t.Errorf("a %s node answered %s with %d, want %d", name, path, got, want)
+			}
+		}
+	}
+}
+
 func TestHealthChecks(t *testing.T) {
 	for name, c := range map[string]struct {
 		node            *api.NodeStatus

@@ -61,6 +61,7 @@ type Disk struct {
 	measured time.Duration // When usage.Excess was worked out.
 
 	wasNearLimit bool
+	scrubPeriod  time.Duration
 }
 
 type save struct {
@@ -255,6 +256,14 @@ func (d *Disk) Damage() uint64 {
 		return uint64(found)
 	}
 	return 0
+}
+
+// ScrubEvery implements disk.Disk. A script scrubs when it chooses, with Image.Scrub.
+func (d *Disk) ScrubEvery(period time.Duration) { d.scrubPeriod = period }
+
+// Checks implements disk.Disk.
+func (d *Disk) Checks() disk.Checks {
+	return disk.Checks{Oldest: d.volume.UncheckedFor, Period: d.scrubPeriod}
 }
 
 func (d *Disk) LostRecords() bool { return d.image.lostRecords }

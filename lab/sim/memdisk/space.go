@@ -30,6 +30,8 @@ type Volume struct {
 	MaxBytes uint64
 	// PutsOffDrops keeps all records, as a real disk does while their files have others that are needed.
 	PutsOffDrops bool
+	// UncheckedFor is the age of the oldest check that the disk reports.
+	UncheckedFor time.Duration
 }
 
 // Reserve returns the free room below which the disk is full.
@@ -55,7 +57,7 @@ func (d *Disk) Usage() disk.Usage {
 	low := reserve + max(reserve/2, u.Bytes/10)
 	u.Low = u.Full || below(low, u.Low)
 	u.Tight = u.Low || free < low+low/2
-	u.Limited = limit > 0
+	u.Limit = limit
 	u.NearLimit = limit > 0 && d.image.logBytes > limit-limit/8
 	d.wasNearLimit = d.wasNearLimit || u.NearLimit
 	u.BeyondLimit = limit > 0 && d.image.logBytes-d.image.logBytes/9 > limit

@@ -144,10 +144,19 @@ var All = []Mutant{
 		{"protocol/shardlog/release.go", "len(gaps) == 0 && !more", "len(gaps) >= 0 || more"},
 	}},
 	{"11e", "a node that is far below its limit on retained bytes drops its copy of records that the homes have", []Edit{
-		{"protocol/shardlog/release.go", "usage.NearLimit", "usage.Limited"},
+		{"protocol/shardlog/release.go", "usage.NearLimit", "usage.Limit > 0"},
 	}},
 	{"11f", "a node drops its copy on the strength of what the homes said long ago", []Edit{
 		{"protocol/shardlog/release.go", " && s.log.Now()-s.releasedAt < timing.ReleaseLifetime", ""},
+	}},
+	{"11g", "a limit on retained bytes drops records while several tenants have history", []Edit{
+		{"protocol/shardmap/authors.go", "len(m.Authors) < 2", "true"},
+	}},
+	{"11h", "a tenant's events are taken before the map protects them", []Edit{
+		{"protocol/node/limit.go", "case !safe:", "case !safe && false:"},
+	}},
+	{"11i", "a node is ready while it lacks records", []Edit{
+		{"protocol/shardlog/complete.go", "return !s.isKnownLost(g)", "return false"},
 	}},
 	{"12a", "a renewal is acknowledged without a second replica", []Edit{
 		{"protocol/node/leases.go", "s.confirm(session, m.SizeVT(), func(ok bool) {", "func(answer func(bool)) { answer(true) }(func(ok bool) {"},

@@ -37,6 +37,7 @@ func (s *story) tendDisks() {
 	if s.Chance(0.3) {
 		s.backUp(s.anyNode())
 	}
+	s.CheckProbes()
 	clean := s.MayLoseDisk()
 	if s.harmed && s.requests == 0 && (clean || s.Exposed() == nil) {
 		s.Tracef("the last harm to a disk is repaired")

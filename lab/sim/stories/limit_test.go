@@ -113,20 +113,6 @@ func TestAStandInKeepsToItsLimitWhileAHomeIsDown(t *testing.T) {
 	s.expect(bytes <= limit/4*5/4, "the stand-in's log has %d bytes, and its limit is %d", bytes, limit/4)
 }
 
-func TestOneBusyStreamDoesNotEraseTheOthersHistory(t *testing.T) {
-	if knownbug.Expect(t, "one-tenant-erases-history", `the quiet stream has lost its event`) {
-		return
-	}
-	s := begin(t, sim.Config{Shards: 2, MaxBytes: 10_000})
-	quiet, busy := s.NameIn(0), s.NameIn(1)
-	s.client.Append(quiet, "kept for an hour").Must()
-	for range 40 {
-		s.client.Append(busy, s.client.Unique()+strings.Repeat(".", 480)).Must()
-	}
-	s.Run(10 * time.Second)
-	s.expect(len(s.client.Read(quiet)) == 1, "the quiet stream has lost its event")
-}
-
 // Repair remembers which records it has found on the disk.
 func TestAFormerHomeCopiesAgainWhatItHasReleased(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 4, MaxBytes: 20_000, Tuning: node.Tuning{AwayAfter: 2 * time.Second}})

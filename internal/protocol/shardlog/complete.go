@@ -1,0 +1,42 @@
+package shardlog
+
+import (
+	"slices"
+
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// IncompleteShards counts the shards of which this node should keep the history, and lacks some
+// that a peer may be able to give it. While it is not 0, wiping another node may destroy a last copy.
+//
+// Another node's state never adds to it. Copies that a temporary home makes for an absent member
+// are left out, or one death would make every survivor unready. So is what no member has.
+func (l *Log) IncompleteShards() (shards int) {
+	l.forgetLosses()
+	for _, s := range l.shards {
+		if s.keeps() && !s.Info().IsTemporaryHome(l.ID()) && s.isIncomplete() {
+			shards++
+		}
+	}
+	return shards
+}
+
+func (s *Shard) isIncomplete() bool {
+	// Repair looks only at the epochs that are closed, or that this node is a replica of.
+	if open := s.Info().Open(); !s.isHome() || !s.isReplica && len(open.Replicas) < shardmap.Copies {
+		return true
+	}
+	gaps, more := s.gaps()
+	if slices.ContainsFunc(gaps, func(g gap) bool { return !s.isKnownLost(g) }) {
+		return true
+	}
+	stateIsLost := slices.ContainsFunc(s.log.losses, func(seen seenLoss) bool { return seen.Shard == s.ID && seen.in == 0 })
+	return !stateIsLost && (more || s.lacksCheckpoint() || s.isReplica && !s.Ready())
+}
+
+// isKnownLost reports whether every member has lately said that it has no record of a gap.
+func (s *Shard) isKnownLost(g gap) bool {
+	return slices.ContainsFunc(s.log.losses, func(seen seenLoss) bool {
+		return seen.Shard == s.ID && seen.in == g.epoch && seen.Range.From <= g.From && g.To <= seen.Range.To
+	})
+}
