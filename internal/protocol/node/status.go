@@ -11,7 +11,7 @@ import (
 )
 
 // served counts what the node has done for clients.
-type served struct{ events, renewals, expiries, lookups, scans uint64 }
+type served struct{ events, renewals, expiries, marks, revivals, lookups, scans uint64 }
 
 // problems says what the node is waiting for that may need an operator.
 func (n *Node) problems() (problems []string) {
@@ -37,7 +37,7 @@ func (n *Node) Status() *api.NodeStatus {
 		Boot: uint64(n.host.From.Boot), DiskDamaged: n.host.DiskDamaged(),
 		Counters: map[string]uint64{
 			"events": n.served.events, "renewals": n.served.renewals, "expiries": n.served.expiries,
-			"lookups": n.served.lookups, "scans": n.served.scans,
+			"marks": n.served.marks, "revivals": n.served.revivals, "lookups": n.served.lookups, "scans": n.served.scans,
 		},
 	}
 	maps.Copy(status.Counters, n.counters)

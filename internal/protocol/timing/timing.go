@@ -167,6 +167,10 @@ const (
 	LateAfter = time.Second
 	// GoneAfter is how long after its TTL a silent lease is promised to be gone, or warned of.
 	GoneAfter = 2 * time.Second
+	// LongestTimersGap is the most time between two sendings of a handover's timers. A node that
+	// is stopping waits no longer than HandoverWait for them to be taken.
+	LongestTimersGap = time.Second
+	HandoverWait     = 2 * time.Second
 	// SilenceMemory is the least time over which a writer learns how many clients usually fall silent.
 	SilenceMemory = 10 * time.Second
 	// CrowdMemory is how long another node's word counts, that many clients are silent. Each sweep repeats it.
