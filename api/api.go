@@ -118,6 +118,18 @@ func CheckName(what, name string) error {
 // Cost is the credit that a subscription spends on e.
 func (e *Entry) Cost() int { return len(e.Name) + len(e.Data) + 32 }
 
+// WriteOverhead is what a write costs beside its events. It stands for a node's work on it.
+const WriteOverhead = 256
+
+// Cost is the credit that a client spends on w. See Want.
+func (w *Write) Cost() int {
+	cost := WriteOverhead
+	for _, event := range w.Events {
+		cost += len(event)
+	}
+	return cost
+}
+
 // IsFlowControl reports whether r is a subscription's credit or cancellation, which gets no answer.
 func (r *Request) IsFlowControl() bool { return r.Cancel || r.Credit > 0 }
 

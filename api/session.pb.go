@@ -95,6 +95,8 @@ const (
 	Code_TRIMMED Code = 12
 	// Every copy is gone of the records from where the read had got to, to next.
 	Code_LOST Code = 13
+	// For an Offer: send the write itself.
+	Code_SEND Code = 40
 )
 
 // Enum value maps for Code.
@@ -122,6 +124,7 @@ var (
 		11: "FULL",
 		12: "TRIMMED",
 		13: "LOST",
+		40: "SEND",
 	}
 	Code_value = map[string]int32{
 		"OK":           0,
@@ -146,6 +149,7 @@ var (
 		"FULL":         11,
 		"TRIMMED":      12,
 		"LOST":         13,
+		"SEND":         40,
 	}
 )
 
@@ -292,7 +296,7 @@ func (x Filter_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Filter_Kind.Descriptor instead.
 func (Filter_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{7, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Entry_Kind int32
@@ -347,7 +351,7 @@ func (x Entry_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Entry_Kind.Descriptor instead.
 func (Entry_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{17, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // A Request sets exactly one of the fields from hello on.
@@ -374,6 +378,8 @@ type Request struct {
 	Ping   bool    `protobuf:"varint,12,opt,name=ping,proto3" json:"ping,omitempty"`
 	Admin  *Admin  `protobuf:"bytes,13,opt,name=admin,proto3" json:"admin,omitempty"`
 	Tokens *Tokens `protobuf:"bytes,20,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	Want   *Want   `protobuf:"bytes,40,opt,name=want,proto3" json:"want,omitempty"`
+	Offer  *Offer  `protobuf:"bytes,41,opt,name=offer,proto3" json:"offer,omitempty"`
 	// With hello or ping: the client has the routes of this version, and wants only
 	// newer ones. With hello it also makes the session quiet, for a client that hears
 	// of changes from enough other nodes: it then gets routes only with a ping's
@@ -513,6 +519,20 @@ func (x *Request) GetAdmin() *Admin {
 func (x *Request) GetTokens() *Tokens {
 	if x != nil {
 		return x.Tokens
+	}
+	return nil
+}
+
+func (x *Request) GetWant() *Want {
+	if x != nil {
+		return x.Want
+	}
+	return nil
+}
+
+func (x *Request) GetOffer() *Offer {
+	if x != nil {
+		return x.Offer
 	}
 	return nil
 }
@@ -1031,6 +1051,146 @@ func (x *KeptFence) GetFence() *Fence {
 	return nil
 }
 
+// Want asks a node for credit to send it appends, for any shard. Costs are as in Write.Cost.
+// It is taken after the session's earlier writes, so its answer shows that they have arrived.
+//
+// A node with room answers at once, without granted: the client needs no credit from then on.
+// One that rations answers when it is the session's turn, and sends a sign of life meanwhile.
+// A session has one Want at a time. A later one takes the place of an earlier, which is granted 0.
+type Want struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The least credit that is of use, and the most that the client has appends waiting for.
+	Least         uint32 `protobuf:"varint,1,opt,name=least,proto3" json:"least,omitempty"`
+	Most          uint32 `protobuf:"varint,2,opt,name=most,proto3" json:"most,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Want) Reset() {
+	*x = Want{}
+	mi := &file_api_session_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Want) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Want) ProtoMessage() {}
+
+func (x *Want) ProtoReflect() protoreflect.Message {
+	mi := &file_api_session_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Want.ProtoReflect.Descriptor instead.
+func (*Want) Descriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Want) GetLeast() uint32 {
+	if x != nil {
+		return x.Least
+	}
+	return 0
+}
+
+func (x *Want) GetMost() uint32 {
+	if x != nil {
+		return x.Most
+	}
+	return 0
+}
+
+// An Offer stands for another attempt at an append, without its events. It never takes effect.
+// If an earlier attempt was numbered, the answer is that write's. Otherwise it is SEND, or what
+// the write would be turned away with for now.
+type Offer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are as in the Write.
+	Producer uint64 `protobuf:"fixed64,1,opt,name=producer,proto3" json:"producer,omitempty"`
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Name     string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// How many events the write has, and its cost.
+	Events        uint32 `protobuf:"varint,4,opt,name=events,proto3" json:"events,omitempty"`
+	Cost          uint32 `protobuf:"varint,5,opt,name=cost,proto3" json:"cost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Offer) Reset() {
+	*x = Offer{}
+	mi := &file_api_session_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Offer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Offer) ProtoMessage() {}
+
+func (x *Offer) ProtoReflect() protoreflect.Message {
+	mi := &file_api_session_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Offer.ProtoReflect.Descriptor instead.
+func (*Offer) Descriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Offer) GetProducer() uint64 {
+	if x != nil {
+		return x.Producer
+	}
+	return 0
+}
+
+func (x *Offer) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Offer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Offer) GetEvents() uint32 {
+	if x != nil {
+		return x.Events
+	}
+	return 0
+}
+
+func (x *Offer) GetCost() uint32 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
 type Renew struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -1042,7 +1202,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_api_session_proto_msgTypes[6]
+	mi := &file_api_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1214,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[6]
+	mi := &file_api_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1227,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{6}
+	return file_api_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Renew) GetService() string {
@@ -1102,7 +1262,7 @@ type Filter struct {
 
 func (x *Filter) Reset() {
 	*x = Filter{}
-	mi := &file_api_session_proto_msgTypes[7]
+	mi := &file_api_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1274,7 @@ func (x *Filter) String() string {
 func (*Filter) ProtoMessage() {}
 
 func (x *Filter) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[7]
+	mi := &file_api_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1287,7 @@ func (x *Filter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filter.ProtoReflect.Descriptor instead.
 func (*Filter) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{7}
+	return file_api_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Filter) GetKind() Filter_Kind {
@@ -1160,7 +1320,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_api_session_proto_msgTypes[8]
+	mi := &file_api_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1332,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[8]
+	mi := &file_api_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1345,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{8}
+	return file_api_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lookup) GetFilter() *Filter {
@@ -1236,7 +1396,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_api_session_proto_msgTypes[9]
+	mi := &file_api_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1408,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[9]
+	mi := &file_api_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1421,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{9}
+	return file_api_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Scan) GetFilter() *Filter {
@@ -1342,7 +1502,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_api_session_proto_msgTypes[10]
+	mi := &file_api_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1514,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[10]
+	mi := &file_api_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1527,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{10}
+	return file_api_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Subscribe) GetFilter() *Filter {
@@ -1439,7 +1599,7 @@ type Admin struct {
 
 func (x *Admin) Reset() {
 	*x = Admin{}
-	mi := &file_api_session_proto_msgTypes[11]
+	mi := &file_api_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1611,7 @@ func (x *Admin) String() string {
 func (*Admin) ProtoMessage() {}
 
 func (x *Admin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[11]
+	mi := &file_api_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1624,7 @@ func (x *Admin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admin.ProtoReflect.Descriptor instead.
 func (*Admin) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{11}
+	return file_api_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Admin) GetStatus() bool {
@@ -1583,7 +1743,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_api_session_proto_msgTypes[12]
+	mi := &file_api_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1755,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[12]
+	mi := &file_api_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1768,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{12}
+	return file_api_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Order) GetId() uint64 {
@@ -1654,7 +1814,7 @@ type Tokens struct {
 
 func (x *Tokens) Reset() {
 	*x = Tokens{}
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1826,7 @@ func (x *Tokens) String() string {
 func (*Tokens) ProtoMessage() {}
 
 func (x *Tokens) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[13]
+	mi := &file_api_session_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1839,7 @@ func (x *Tokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tokens.ProtoReflect.Descriptor instead.
 func (*Tokens) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{13}
+	return file_api_session_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Tokens) GetCreate() *Token {
@@ -1708,7 +1868,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1880,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[14]
+	mi := &file_api_session_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1893,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{14}
+	return file_api_session_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TokenList) GetIssued() uint64 {
@@ -1766,7 +1926,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1938,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[15]
+	mi := &file_api_session_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1951,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{15}
+	return file_api_session_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Token) GetSerial() uint64 {
@@ -1886,6 +2046,11 @@ type Response struct {
 	TokenRevoked bool `protobuf:"varint,93,opt,name=token_revoked,json=tokenRevoked,proto3" json:"token_revoked,omitempty"`
 	// With a scan's LOST: an operator has given those records up.
 	LossAccepted bool `protobuf:"varint,95,opt,name=loss_accepted,json=lossAccepted,proto3" json:"loss_accepted,omitempty"`
+	// With id 0: the node at this address has more appends than it can take. Send it
+	// only those that a Want has been granted credit for.
+	RationedBy string `protobuf:"bytes,40,opt,name=rationed_by,json=rationedBy,proto3" json:"rationed_by,omitempty"`
+	// With the answer to a Want, from a node that rations: credit for appends of this cost.
+	Granted *uint32 `protobuf:"varint,41,opt,name=granted,proto3,oneof" json:"granted,omitempty"`
 	// The history that this answer's offsets are of. A cluster's first is 0.
 	History       uint64 `protobuf:"fixed64,200,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1894,7 +2059,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2071,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[16]
+	mi := &file_api_session_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2084,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{16}
+	return file_api_session_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Response) GetId() uint64 {
@@ -2125,6 +2290,20 @@ func (x *Response) GetLossAccepted() bool {
 	return false
 }
 
+func (x *Response) GetRationedBy() string {
+	if x != nil {
+		return x.RationedBy
+	}
+	return ""
+}
+
+func (x *Response) GetGranted() uint32 {
+	if x != nil && x.Granted != nil {
+		return *x.Granted
+	}
+	return 0
+}
+
 func (x *Response) GetHistory() uint64 {
 	if x != nil {
 		return x.History
@@ -2149,7 +2328,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2340,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[17]
+	mi := &file_api_session_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2353,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{17}
+	return file_api_session_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Entry) GetKind() Entry_Kind {
@@ -2247,7 +2426,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2438,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[18]
+	mi := &file_api_session_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2451,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{18}
+	return file_api_session_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Instance) GetService() string {
@@ -2382,7 +2561,7 @@ type Instances struct {
 
 func (x *Instances) Reset() {
 	*x = Instances{}
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2573,7 @@ func (x *Instances) String() string {
 func (*Instances) ProtoMessage() {}
 
 func (x *Instances) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[19]
+	mi := &file_api_session_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2586,7 @@ func (x *Instances) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instances.ProtoReflect.Descriptor instead.
 func (*Instances) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{19}
+	return file_api_session_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Instances) GetInstances() []*Instance {
@@ -2437,7 +2616,7 @@ type Routes struct {
 
 func (x *Routes) Reset() {
 	*x = Routes{}
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2628,7 @@ func (x *Routes) String() string {
 func (*Routes) ProtoMessage() {}
 
 func (x *Routes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[20]
+	mi := &file_api_session_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2641,7 @@ func (x *Routes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Routes.ProtoReflect.Descriptor instead.
 func (*Routes) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{20}
+	return file_api_session_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Routes) GetCluster() uint64 {
@@ -2525,7 +2704,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2716,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[21]
+	mi := &file_api_session_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2729,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{21}
+	return file_api_session_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *History) GetId() uint64 {
@@ -2582,7 +2761,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2773,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[22]
+	mi := &file_api_session_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2786,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{22}
+	return file_api_session_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Route) GetShard() uint32 {
@@ -2714,7 +2893,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +2905,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[23]
+	mi := &file_api_session_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +2918,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{23}
+	return file_api_session_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -3044,7 +3223,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_api_session_proto_msgTypes[24]
+	mi := &file_api_session_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3235,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[24]
+	mi := &file_api_session_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3248,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{24}
+	return file_api_session_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MemberStatus) GetAddress() string {
@@ -3174,7 +3353,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_session_proto_msgTypes[25]
+	mi := &file_api_session_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3186,7 +3365,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[25]
+	mi := &file_api_session_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3199,7 +3378,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{25}
+	return file_api_session_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3279,7 +3458,7 @@ type SegmentStatus struct {
 
 func (x *SegmentStatus) Reset() {
 	*x = SegmentStatus{}
-	mi := &file_api_session_proto_msgTypes[26]
+	mi := &file_api_session_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3470,7 @@ func (x *SegmentStatus) String() string {
 func (*SegmentStatus) ProtoMessage() {}
 
 func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[26]
+	mi := &file_api_session_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3483,7 @@ func (x *SegmentStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentStatus.ProtoReflect.Descriptor instead.
 func (*SegmentStatus) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{26}
+	return file_api_session_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SegmentStatus) GetEpoch() uint64 {
@@ -3353,7 +3532,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_api_session_proto_msgTypes[27]
+	mi := &file_api_session_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3544,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[27]
+	mi := &file_api_session_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3557,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{27}
+	return file_api_session_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Loss) GetShard() uint32 {
@@ -3427,7 +3606,7 @@ type Order_Party struct {
 
 func (x *Order_Party) Reset() {
 	*x = Order_Party{}
-	mi := &file_api_session_proto_msgTypes[28]
+	mi := &file_api_session_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3439,7 +3618,7 @@ func (x *Order_Party) String() string {
 func (*Order_Party) ProtoMessage() {}
 
 func (x *Order_Party) ProtoReflect() protoreflect.Message {
-	mi := &file_api_session_proto_msgTypes[28]
+	mi := &file_api_session_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3452,7 +3631,7 @@ func (x *Order_Party) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order_Party.ProtoReflect.Descriptor instead.
 func (*Order_Party) Descriptor() ([]byte, []int) {
-	return file_api_session_proto_rawDescGZIP(), []int{12, 0}
+	return file_api_session_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Order_Party) GetAddress() string {
@@ -3473,7 +3652,7 @@ var File_api_session_proto protoreflect.FileDescriptor
 
 const file_api_session_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/session.proto\x12\vtideline.v1\"\xd8\x04\n" +
+	"\x11api/session.proto\x12\vtideline.v1\"\xa9\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -3490,6 +3669,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04ping\x18\f \x01(\bR\x04ping\x12(\n" +
 	"\x05admin\x18\r \x01(\v2\x12.tideline.v1.AdminR\x05admin\x12+\n" +
 	"\x06tokens\x18\x14 \x01(\v2\x13.tideline.v1.TokensR\x06tokens\x12%\n" +
+	"\x04want\x18( \x01(\v2\x11.tideline.v1.WantR\x04want\x12(\n" +
+	"\x05offer\x18) \x01(\v2\x12.tideline.v1.OfferR\x05offer\x12%\n" +
 	"\x0eroutes_version\x18\x15 \x01(\x04R\rroutesVersion\x12\x0e\n" +
 	"\x02to\x18\x16 \x01(\tR\x02to\x12&\n" +
 	"\ftoken_serial\x18\x17 \x01(\x04H\x00R\vtokenSerial\x88\x01\x01B\x0f\n" +
@@ -3545,7 +3726,16 @@ const file_api_session_proto_rawDesc = "" +
 	"\tKeptFence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tof_cursor\x18\x02 \x01(\bR\bofCursor\x12(\n" +
-	"\x05fence\x18\x03 \x01(\v2\x12.tideline.v1.FenceR\x05fence\"_\n" +
+	"\x05fence\x18\x03 \x01(\v2\x12.tideline.v1.FenceR\x05fence\"0\n" +
+	"\x04Want\x12\x14\n" +
+	"\x05least\x18\x01 \x01(\rR\x05least\x12\x12\n" +
+	"\x04most\x18\x02 \x01(\rR\x04most\"\x7f\n" +
+	"\x05Offer\x12\x1a\n" +
+	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x16\n" +
+	"\x06events\x18\x04 \x01(\rR\x06events\x12\x12\n" +
+	"\x04cost\x18\x05 \x01(\rR\x04cost\"_\n" +
 	"\x05Renew\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
@@ -3627,7 +3817,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04read\x18\x04 \x03(\tR\x04read\x12\x14\n" +
 	"\x05write\x18\x05 \x03(\tR\x05write\x12\x14\n" +
-	"\x05admin\x18\x06 \x03(\tR\x05admin\"\xb8\b\n" +
+	"\x05admin\x18\x06 \x03(\tR\x05admin\"\x84\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -3660,11 +3850,16 @@ const file_api_session_proto_rawDesc = "" +
 	"\acut_off\x18Z \x01(\bR\x06cutOff\x12\x1a\n" +
 	"\barriving\x18[ \x01(\bR\barriving\x12#\n" +
 	"\rtoken_revoked\x18] \x01(\bR\ftokenRevoked\x12#\n" +
-	"\rloss_accepted\x18_ \x01(\bR\flossAccepted\x12\x19\n" +
+	"\rloss_accepted\x18_ \x01(\bR\flossAccepted\x12\x1f\n" +
+	"\vrationed_by\x18( \x01(\tR\n" +
+	"rationedBy\x12\x1d\n" +
+	"\agranted\x18) \x01(\rH\x00R\agranted\x88\x01\x01\x12\x19\n" +
 	"\ahistory\x18\xc8\x01 \x01(\x06R\ahistory\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\\\x10]\"\xf1\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\n" +
+	"\n" +
+	"\b_grantedJ\x04\b\\\x10]\"\xf1\x01\n" +
 	"\x05Entry\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.tideline.v1.Entry.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -3807,7 +4002,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x1f\n" +
 	"\vepoch_store\x18\x04 \x01(\bR\n" +
 	"epochStore\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\xae\x02\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch*\xb8\x02\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\t\n" +
 	"\x05MOVED\x10\x01\x12\t\n" +
@@ -3835,7 +4030,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x12\b\n" +
 	"\x04FULL\x10\v\x12\v\n" +
 	"\aTRIMMED\x10\f\x12\b\n" +
-	"\x04LOST\x10\r*B\n" +
+	"\x04LOST\x10\r\x12\b\n" +
+	"\x04SEND\x10(*B\n" +
 	"\aRestart\x12\x10\n" +
 	"\fRESTART_NONE\x10\x00\x12\x11\n" +
 	"\rRESTART_FIRST\x10\x01\x12\x12\n" +
@@ -3854,7 +4050,7 @@ func file_api_session_proto_rawDescGZIP() []byte {
 }
 
 var file_api_session_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_api_session_proto_goTypes = []any{
 	(Code)(0),             // 0: tideline.v1.Code
 	(Restart)(0),          // 1: tideline.v1.Restart
@@ -3866,81 +4062,85 @@ var file_api_session_proto_goTypes = []any{
 	(*Fence)(nil),         // 7: tideline.v1.Fence
 	(*FenceChange)(nil),   // 8: tideline.v1.FenceChange
 	(*KeptFence)(nil),     // 9: tideline.v1.KeptFence
-	(*Renew)(nil),         // 10: tideline.v1.Renew
-	(*Filter)(nil),        // 11: tideline.v1.Filter
-	(*Lookup)(nil),        // 12: tideline.v1.Lookup
-	(*Scan)(nil),          // 13: tideline.v1.Scan
-	(*Subscribe)(nil),     // 14: tideline.v1.Subscribe
-	(*Admin)(nil),         // 15: tideline.v1.Admin
-	(*Order)(nil),         // 16: tideline.v1.Order
-	(*Tokens)(nil),        // 17: tideline.v1.Tokens
-	(*TokenList)(nil),     // 18: tideline.v1.TokenList
-	(*Token)(nil),         // 19: tideline.v1.Token
-	(*Response)(nil),      // 20: tideline.v1.Response
-	(*Entry)(nil),         // 21: tideline.v1.Entry
-	(*Instance)(nil),      // 22: tideline.v1.Instance
-	(*Instances)(nil),     // 23: tideline.v1.Instances
-	(*Routes)(nil),        // 24: tideline.v1.Routes
-	(*History)(nil),       // 25: tideline.v1.History
-	(*Route)(nil),         // 26: tideline.v1.Route
-	(*NodeStatus)(nil),    // 27: tideline.v1.NodeStatus
-	(*MemberStatus)(nil),  // 28: tideline.v1.MemberStatus
-	(*ShardStatus)(nil),   // 29: tideline.v1.ShardStatus
-	(*SegmentStatus)(nil), // 30: tideline.v1.SegmentStatus
-	(*Loss)(nil),          // 31: tideline.v1.Loss
-	(*Order_Party)(nil),   // 32: tideline.v1.Order.Party
-	nil,                   // 33: tideline.v1.Response.CursorsEntry
-	nil,                   // 34: tideline.v1.Instance.MetaEntry
-	nil,                   // 35: tideline.v1.NodeStatus.CountersEntry
+	(*Want)(nil),          // 10: tideline.v1.Want
+	(*Offer)(nil),         // 11: tideline.v1.Offer
+	(*Renew)(nil),         // 12: tideline.v1.Renew
+	(*Filter)(nil),        // 13: tideline.v1.Filter
+	(*Lookup)(nil),        // 14: tideline.v1.Lookup
+	(*Scan)(nil),          // 15: tideline.v1.Scan
+	(*Subscribe)(nil),     // 16: tideline.v1.Subscribe
+	(*Admin)(nil),         // 17: tideline.v1.Admin
+	(*Order)(nil),         // 18: tideline.v1.Order
+	(*Tokens)(nil),        // 19: tideline.v1.Tokens
+	(*TokenList)(nil),     // 20: tideline.v1.TokenList
+	(*Token)(nil),         // 21: tideline.v1.Token
+	(*Response)(nil),      // 22: tideline.v1.Response
+	(*Entry)(nil),         // 23: tideline.v1.Entry
+	(*Instance)(nil),      // 24: tideline.v1.Instance
+	(*Instances)(nil),     // 25: tideline.v1.Instances
+	(*Routes)(nil),        // 26: tideline.v1.Routes
+	(*History)(nil),       // 27: tideline.v1.History
+	(*Route)(nil),         // 28: tideline.v1.Route
+	(*NodeStatus)(nil),    // 29: tideline.v1.NodeStatus
+	(*MemberStatus)(nil),  // 30: tideline.v1.MemberStatus
+	(*ShardStatus)(nil),   // 31: tideline.v1.ShardStatus
+	(*SegmentStatus)(nil), // 32: tideline.v1.SegmentStatus
+	(*Loss)(nil),          // 33: tideline.v1.Loss
+	(*Order_Party)(nil),   // 34: tideline.v1.Order.Party
+	nil,                   // 35: tideline.v1.Response.CursorsEntry
+	nil,                   // 36: tideline.v1.Instance.MetaEntry
+	nil,                   // 37: tideline.v1.NodeStatus.CountersEntry
 }
 var file_api_session_proto_depIdxs = []int32{
 	5,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
 	6,  // 1: tideline.v1.Request.write:type_name -> tideline.v1.Write
-	10, // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
-	12, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
-	13, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
-	14, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
-	15, // 6: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
-	17, // 7: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
-	22, // 8: tideline.v1.Write.register:type_name -> tideline.v1.Instance
-	22, // 9: tideline.v1.Write.update:type_name -> tideline.v1.Instance
-	22, // 10: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
-	7,  // 11: tideline.v1.Write.fence:type_name -> tideline.v1.Fence
-	8,  // 12: tideline.v1.Write.fence_change:type_name -> tideline.v1.FenceChange
-	7,  // 13: tideline.v1.KeptFence.fence:type_name -> tideline.v1.Fence
-	2,  // 14: tideline.v1.Filter.kind:type_name -> tideline.v1.Filter.Kind
-	11, // 15: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
-	11, // 16: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
-	11, // 17: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
-	31, // 18: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
-	16, // 19: tideline.v1.Admin.found:type_name -> tideline.v1.Order
-	16, // 20: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
-	32, // 21: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
-	19, // 22: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
-	19, // 23: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
-	0,  // 24: tideline.v1.Response.code:type_name -> tideline.v1.Code
-	21, // 25: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
-	1,  // 26: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	33, // 27: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
-	9,  // 28: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
-	24, // 29: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	27, // 30: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	18, // 31: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	3,  // 32: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	34, // 33: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	22, // 34: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	26, // 35: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	25, // 36: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	28, // 37: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	29, // 38: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	31, // 39: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	35, // 40: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	30, // 41: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	12, // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
+	14, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
+	15, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
+	16, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
+	17, // 6: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
+	19, // 7: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
+	10, // 8: tideline.v1.Request.want:type_name -> tideline.v1.Want
+	11, // 9: tideline.v1.Request.offer:type_name -> tideline.v1.Offer
+	24, // 10: tideline.v1.Write.register:type_name -> tideline.v1.Instance
+	24, // 11: tideline.v1.Write.update:type_name -> tideline.v1.Instance
+	24, // 12: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
+	7,  // 13: tideline.v1.Write.fence:type_name -> tideline.v1.Fence
+	8,  // 14: tideline.v1.Write.fence_change:type_name -> tideline.v1.FenceChange
+	7,  // 15: tideline.v1.KeptFence.fence:type_name -> tideline.v1.Fence
+	2,  // 16: tideline.v1.Filter.kind:type_name -> tideline.v1.Filter.Kind
+	13, // 17: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
+	13, // 18: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
+	13, // 19: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
+	33, // 20: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
+	18, // 21: tideline.v1.Admin.found:type_name -> tideline.v1.Order
+	18, // 22: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
+	34, // 23: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
+	21, // 24: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
+	21, // 25: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
+	0,  // 26: tideline.v1.Response.code:type_name -> tideline.v1.Code
+	23, // 27: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
+	1,  // 28: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
+	35, // 29: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	9,  // 30: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
+	26, // 31: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	29, // 32: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	20, // 33: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	3,  // 34: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	36, // 35: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	24, // 36: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	28, // 37: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	27, // 38: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	30, // 39: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	31, // 40: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	33, // 41: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	37, // 42: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	32, // 43: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }
@@ -3950,16 +4150,17 @@ func file_api_session_proto_init() {
 	}
 	file_api_session_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[2].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[9].OneofWrappers = []any{}
-	file_api_session_proto_msgTypes[10].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[11].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[12].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_session_proto_rawDesc), len(file_api_session_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

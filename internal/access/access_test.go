@@ -35,7 +35,7 @@ func TestALateRepeatDoesNotBringATokenBack(t *testing.T) {
 
 // A kind of request that is added to the protocol must be given a right, or be listed here.
 func TestEveryKindOfRequestNeedsARight(t *testing.T) {
-	harmless := []protoreflect.Name{"id", "shard", "epoch", "hello", "credit", "cancel", "ping", "routes_version", "to"}
+	harmless := []protoreflect.Name{"id", "shard", "epoch", "hello", "credit", "cancel", "ping", "want", "routes_version", "to"}
 	fields := new(api.Request).ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
 		if field := fields.Get(i); !slices.Contains(harmless, field.Name()) {

@@ -10,6 +10,9 @@ func (r *Rights) Request(q *api.Request) (err error) {
 	if q.Write != nil {
 		err = r.Need(Write, q.Write.Name)
 	}
+	if q.Offer != nil && err == nil {
+		err = r.Need(Write, q.Offer.Name)
+	}
 	if q.Renew != nil && err == nil {
 		err = r.Need(Write, q.Renew.Service)
 	}

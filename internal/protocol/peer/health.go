@@ -39,6 +39,8 @@ type Heartbeat struct {
 	Use float32 `cbor:"12,keyasint,omitempty"`
 	// DiskClock is the Clock of the sender's disk.
 	DiskClock time.Duration `cbor:"11,keyasint,omitempty"`
+	// Queueing is how long the receiver's replication lane has lately waited on its way to the sender.
+	Queueing time.Duration `cbor:"13,keyasint,omitempty"`
 	// DeadLanes is the lanes on which nothing comes from the receiver.
 	DeadLanes []Lane `cbor:"19,keyasint,omitempty"`
 }
@@ -62,6 +64,8 @@ type Health struct {
 	// Busy and Overloaded are as in health.Load.
 	Busy       bool `cbor:"8,keyasint,omitempty"`
 	Overloaded bool `cbor:"9,keyasint,omitempty"`
+	// Rationing means that the sender has more appends than it can take. See package flow.
+	Rationing bool `cbor:"10,keyasint,omitempty"`
 	// BeyondLimit is as in disk.Usage.
 	BeyondLimit bool `cbor:"83,keyasint,omitempty"`
 	// NewestVersion is the newest cluster version that the sender's binary knows.
