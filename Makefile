@@ -3,21 +3,29 @@ TOOL := go tool -modfile=tools/go.mod
 # Tests run the code that ships, and share its build. With cgo, Pebble brings in C.
 export CGO_ENABLED := 0
 
-.PHONY: audit build test test-slow test-tools demo chaos measure nosync race fuzz sim sim-long sim-flap sim-noisy sim-cuts sweep sim-mutants heuristics model lint generate
+.PHONY: audit build compile test test-slow test-tools demo chaos measure nosync race fuzz sim sim-long sim-flap sim-noisy sim-cuts sweep sim-mutants heuristics model lint lint-scripts generate
 
 build:
 	go build -o bin/tideline ./cmd/tideline
 
+YIELD := -exec '"$(CURDIR)/test/yield.sh"'
 test:
-	go test -count=1 ./...
+	go test -count=1 $(YIELD) ./...
 
-# test-slow runs the tests that take long or need root, or those whose names match TESTS.
+# compile fills Go's build cache for every kind of test, and runs none.
+compile:
+	go list -export -deps -test ./... >/dev/null
+	go list -export -deps -test -tags slow,tools ./... >/dev/null
+	CGO_ENABLED=1 go list -export -deps -test -race $(RACED) >/dev/null
+	$(TOOL) -n grpcurl >/dev/null
+
+# test-slow runs the tests that take long or need root, or those in PACKAGES whose names match TESTS.
 # They need the outside programs that .ci/run installs.
 # The build tags slow and tools add these tests and those of test-tools. They are off so that
 # `make test` is quick and needs only Go: use them before a change lands. Their gain wasn't
 # measured, and no journal entry weighs them.
 test-slow:
-	@test/slow.sh '$(TESTS)'
+	@test/slow.sh '$(TESTS)' $(PACKAGES)
 
 # test-tools needs the outside programs that .ci/run installs.
 test-tools:
@@ -27,9 +35,9 @@ test-tools:
 # detector, which needs a C compiler. By default that is every package but two. The
 # simulator has one goroutine. The bench's tests hold it to a schedule, which a
 # process that is several times slower can't keep.
-PACKAGES ?= $(shell go list ./... | grep -Ev '/lab/(sim(/.*)?|bench)$$')
+RACED = $(shell go list ./... | grep -Ev '/lab/(sim(/.*)?|bench)$$')
 race:
-	@test/race.sh -timeout 30m $(PACKAGES)
+	@test/race.sh -timeout 30m $(YIELD) $(or $(PACKAGES),$(RACED))
 
 # fuzz runs every fuzzer whose name matches FUZZERS, FOR a while each.
 FUZZERS ?= .
@@ -37,10 +45,10 @@ fuzz: FOR = 10s
 fuzz:
 	test/fuzz.sh $(FOR) '$(FUZZERS)'
 
-# sim plays SEEDS new random scenarios, or replays one SEED with a trace.
+# sim plays SEEDS new random scenarios, or those from FIRST on, or replays one SEED with a trace.
 SEEDS ?= 10000
 sim:
-	go run ./lab/cmd/tideline-sim $(if $(SEED),-seed $(SEED),-seeds $(SEEDS))
+	go run ./lab/cmd/tideline-sim $(if $(SEED),-seed $(SEED),-seeds $(SEEDS)) $(if $(FIRST),-first $(FIRST))
 
 # sim-long plays HOURS of steady load with occasional faults, and wants nothing to
 # grow. sim-flap has one node fail every ten seconds, and wants the map to stay small.
@@ -118,6 +126,14 @@ lint:
 	test -z "$$(gofmt -l . | tee /dev/stderr)"
 	go vet -tags tools,slow ./...
 	$(TOOL) staticcheck -tags tools,slow ./...
+	$(MAKE) -C lab/rivals lint
+
+# lint-scripts needs ruff, mypy and shellcheck, which .ci/run installs.
+lint-scripts:
+	ruff check --no-cache examples
+	ruff format --no-cache --line-length 120 --diff examples/python
+	mypy --strict --cache-dir /dev/null examples/python
+	shellcheck .ci/run $$(git ls-files '*.sh')
 
 # The generated decoders let a map's key or value run on past its entry. See api/generated_test.go.
 generate:

@@ -19,6 +19,8 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import uuid
+from collections.abc import Iterator
+from typing import Any
 
 TTL_SECONDS = 6
 # A renewal is due when two thirds of the TTL are left, so this leaves time for several nodes.
@@ -34,17 +36,17 @@ PASSING_CODES = {"ABORTED", "CANCELLED", "RESOURCE_EXHAUSTED"}
 class Refused(Exception):
     """The cluster has said no, and would say so again."""
 
-    def __init__(self, failure):
+    def __init__(self, failure: dict[str, str]) -> None:
         super().__init__(failure["message"])
         self.code = failure["code"]
 
 
 class Tideline:
-    def __init__(self, addrs):
+    def __init__(self, addrs: list[str]) -> None:
         self.addrs = itertools.cycle(addrs)
         self.addr = next(self.addrs)
 
-    def open(self, path, body=None, timeout=CALL_SECONDS, **query):
+    def open(self, path: str, body: Any = None, timeout: float = CALL_SECONDS, **query: Any) -> Any:
         """Tries node after node, so use it only for requests that are safe to repeat."""
         data = None if body is None else json.dumps(body).encode()
         while True:
@@ -59,11 +61,11 @@ class Tideline:
             self.addr = next(self.addrs)
             time.sleep(0.2)
 
-    def call(self, path, body=None, **query):
+    def call(self, path: str, body: Any = None, **query: Any) -> Any:
         with self.open(path, body, **query) as response:
             return json.load(response)
 
-    def watch(self, after, **source):
+    def watch(self, after: str, **source: str) -> Iterator[dict[str, Any]]:
         """Yields each event once and in order, whichever nodes fail."""
         while True:
             try:
@@ -72,14 +74,14 @@ class Tideline:
                         if line.startswith(b"event: failure") or not line.endswith(b"\n"):
                             break
                         if line.startswith(b"data: "):
-                            event = json.loads(line[len(b"data: "):])
+                            event = json.loads(line.removeprefix(b"data: "))
                             after = event["cursor"]
                             yield event
             except (OSError, http.client.HTTPException):
                 self.addr = next(self.addrs)
 
 
-def stay_registered(tideline, service, instance):
+def stay_registered(tideline: Tideline, service: str, instance: str) -> None:
     name = {"service": service, "instance": instance}
     while True:
         # Without the key, a try that a frozen node serves late would replace this registration.
@@ -96,7 +98,7 @@ def stay_registered(tideline, service, instance):
             time.sleep(0.2)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser()
     parser.add_argument("--addr", default="127.0.0.1:7400", help="any nodes, as HOST:PORT,...")
     parser.add_argument("stream")
@@ -109,7 +111,7 @@ def main():
 
     saved_at = time.monotonic()
 
-    def handle(event):
+    def handle(event: dict[str, Any]) -> None:
         nonlocal saved_at
         if event["type"] == "APPENDED":
             print(base64.b64decode(event["data"]).decode(errors="replace"), flush=True)

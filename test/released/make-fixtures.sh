@@ -21,7 +21,9 @@ cp -r manifest.go testdata/maker "$tree/test/released"
 cd "$tree"
 # The client of ad4b8b0 knows no unsure records.
 grep -rq IncludeUnsure client || sed -i -E 's/, (Include)?Unsure: [a-zA-Z.]+//' test/released/manifest.go
-CGO_ENABLED=0 go build -o bin/ ./cmd/tideline ./test/released/maker
+export CGO_ENABLED=0
+go vet ./test/released/maker
+go build -o bin/ ./cmd/tideline ./test/released/maker
 
 makers=()
 for fixture; do

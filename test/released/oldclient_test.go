@@ -59,6 +59,7 @@ func buildOldPrograms(t *testing.T) (bin string) {
 	tree, bin := t.TempDir(), t.TempDir()
 	check(t, os.CopyFS(tree, archive))
 	check(t, os.CopyFS(filepath.Join(tree, "oldclient"), os.DirFS("testdata/oldclient")))
+	run(tree, "go", "vet", "-trimpath", "./oldclient") // make lint skips testdata.
 	run(tree, "go", "build", "-trimpath", "-o", bin, "./oldclient", "./examples/go/...")
 	return bin
 }
