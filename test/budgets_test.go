@@ -117,6 +117,7 @@ func get(t *testing.T, addr, host, path string) func() int {
 }
 
 func TestANodeWithoutTLSAnswersOnlyToItsOwnNames(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, localcluster.Config{Args: []string{"--http-host", "tideline.corp.example"}})
 	for host, want := range map[string]int{
 		c.addrs[0]:                    http.StatusOK,

@@ -11,12 +11,13 @@ import (
 )
 
 func TestStatusNamesACertificateThatIsNearItsEnd(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t, localcluster.Config{})
-	t.Setenv("TIDELINE_CA", c.CA())
-	t.Setenv("TIDELINE_TOKEN", c.root)
 	authority, err := certs.OpenAuthority(c.AuthorityDir())
 	check(t, err)
-	named := func() bool { return strings.Contains(fmt.Sprint(c.run("status")[0].Problems), "certificate ends") }
+	named := func() bool {
+		return strings.Contains(fmt.Sprint(c.run("status", "--ca", c.CA(), "--token", c.root)[0].Problems), "certificate ends")
+	}
 
 	check(t, authority.Issue(c.Node(1).Certs(), loopback, 29*24*time.Hour))
 	eventually(t, "status names the certificate", named)

@@ -122,6 +122,7 @@ func TestARetryOnAnotherNodeWhileTheFirstIsFrozen(t *testing.T) {
 }
 
 func TestAKeyBelongsToItsToken(t *testing.T) {
+	t.Parallel()
 	c, ctx := startSecure(t, localcluster.Config{}), deadline(t)
 	for _, name := range []string{"red", "blue"} {
 		token := c.token(name, client.Rights{Write: []string{"shared"}})

@@ -166,6 +166,7 @@ func (c secureCluster) httpWays() (ways []way) {
 }
 
 func TestEveryWayInChecksItsToken(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t, localcluster.Config{Args: []string{"--pprof"}})
 	revoked := c.token("revoked", runsAll)
 	c.revoke("revoked")
@@ -224,6 +225,7 @@ func TestEveryWayInChecksItsToken(t *testing.T) {
 }
 
 func TestTokensFromTheCommandLine(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t, localcluster.Config{})
 	as := func(token string, args ...string) *process {
 		return c.start(append(args, "--ca", c.CA(), "--token", token)...)
@@ -251,6 +253,7 @@ func TestTokensFromTheCommandLine(t *testing.T) {
 }
 
 func TestARebuildRevokesEveryTokenUnlessToldToKeepThem(t *testing.T) {
+	t.Parallel()
 	for _, keep := range []bool{false, true} {
 		t.Run(fmt.Sprint("keep=", keep), func(t *testing.T) {
 			t.Parallel()

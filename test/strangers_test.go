@@ -73,6 +73,7 @@ func seal(conn net.Conn, e *peer.Envelope) bool {
 }
 
 func TestOnlyANodeCanSeal(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t, localcluster.Config{})
 	status, err := c.Node(1).Status(deadline(t))
 	check(t, err)
@@ -139,6 +140,7 @@ func (c secureCluster) bystander() *tls.Config {
 }
 
 func TestOnlyANodeCanJoin(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t, localcluster.Config{})
 	for complaint, dir := range map[string]string{"unknown certificate authority|certificate required|only a node's": c.foreignCerts(), "it uses TLS": ""} {
 		log, err := os.Create(filepath.Join(t.TempDir(), "log"))
@@ -163,6 +165,7 @@ func TestOnlyANodeCanJoin(t *testing.T) {
 }
 
 func TestANodeWithoutCertificatesKeepsToLoopback(t *testing.T) {
+	t.Parallel()
 	for _, listen := range []string{":7400", "0.0.0.0:7400", "[::]:7400", "192.0.2.1:7400"} {
 		p := shell{t: t}.start("serve", "--data", t.TempDir(), "--listen", listen, "--advertise", "127.0.0.1:7400", "--join", "127.0.0.1:7400")
 		if p.finish(2); !strings.Contains(p.stderr.String(), "--insecure") {
@@ -174,6 +177,7 @@ func TestANodeWithoutCertificatesKeepsToLoopback(t *testing.T) {
 }
 
 func TestANodeForwardsForAClientThatCannotReachTheWriter(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t, localcluster.Config{})
 	writer, err := c.Writer(deadline(t), api.ShardOf("app/s", shards))
 	check(t, err)
@@ -192,6 +196,7 @@ func TestANodeForwardsForAClientThatCannotReachTheWriter(t *testing.T) {
 }
 
 func TestTheAuthorityIsReplacedWithoutARestart(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t, localcluster.Config{})
 	pki := t.TempDir()
 	if output, err := exec.Command(clustertest.Binary(t), "certs", pki, loopback[0]+",localhost").CombinedOutput(); err != nil {

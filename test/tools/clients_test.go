@@ -13,6 +13,7 @@ import (
 )
 
 func TestGrpcurl(t *testing.T) {
+	t.Parallel()
 	grpcurl := strings.TrimSpace(run(t, "go", "tool", "-modfile=tools/go.mod", "-n", "grpcurl"))
 	c := startCluster(t)
 	call := func(method, request string) string {
@@ -26,6 +27,7 @@ func TestGrpcurl(t *testing.T) {
 }
 
 func TestCurl(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	first := c.append("orders", "one")
 	expect(t, run(t, "curl", "-sSf", c.addr+"/v1/append", "-d", `{"stream": "orders", "events": ["dHdv"]}`), "cursor")
@@ -39,6 +41,7 @@ func TestCurl(t *testing.T) {
 }
 
 func TestDig(t *testing.T) {
+	t.Parallel()
 	c, host := startCluster(t), ownHost()
 	c.register(client.Instance{Service: "payments/api", Name: "a", Endpoint: "192.0.2.1:8001"})
 	c.register(client.Instance{Service: "payments/api", Name: "b", Endpoint: "[2001:db8::2]:8002"})
@@ -60,6 +63,7 @@ func TestDig(t *testing.T) {
 }
 
 func TestShellCompletion(t *testing.T) {
+	t.Parallel()
 	script := run(t, clustertest.Binary(t), "completion", "bash")
 	expect(t, run(t, "bash", "-c", script+"\ncomplete -p tideline"), "__start_tideline")
 	expect(t, run(t, clustertest.Binary(t), "__complete", "serve", "--log-format", ""), "json")

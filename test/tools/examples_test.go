@@ -22,6 +22,7 @@ import (
 )
 
 func TestGoExampleOutlivesAWorker(t *testing.T) {
+	t.Parallel()
 	bin := t.TempDir()
 	run(t, "go", "build", "-o", bin, "./examples/go/...")
 	c, listen := startCluster(t), net.JoinHostPort(ownHost(), "18080")
@@ -41,6 +42,7 @@ func TestGoExampleOutlivesAWorker(t *testing.T) {
 }
 
 func TestGoExampleRepeatsNoStepWhenTheFirstAreTrimmed(t *testing.T) {
+	t.Parallel()
 	bin := t.TempDir()
 	run(t, "go", "build", "-o", bin, "./examples/go/...")
 	c, listen := startCluster(t), net.JoinHostPort(ownHost(), "18080")
@@ -56,6 +58,7 @@ func TestGoExampleRepeatsNoStepWhenTheFirstAreTrimmed(t *testing.T) {
 }
 
 func TestPythonExampleGoesOnWhereItStopped(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	consume := func() process { return start(t, "python3", "examples/python/consumer.py", "--addr", c.addr, "orders") }
 	c.append("orders", "order 1")
@@ -74,6 +77,7 @@ func TestPythonExampleGoesOnWhereItStopped(t *testing.T) {
 
 // Otherwise retention would overtake the saved cursor, and the next run would report a loss.
 func TestPythonExampleMovesItsCursorWhileItsStreamIsQuiet(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	cluster, err := c.client.Cluster(t.Context())
 	check(t, err)
@@ -93,6 +97,7 @@ func TestPythonExampleMovesItsCursorWhileItsStreamIsQuiet(t *testing.T) {
 
 // A proxy turns away the first two calls of each route, as a node does at a limit.
 func TestPythonExampleRepeatsACallThatIsTurnedAway(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: c.addr})
 	var mu sync.Mutex

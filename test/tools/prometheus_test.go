@@ -16,6 +16,7 @@ import (
 )
 
 func TestPromtool(t *testing.T) {
+	t.Parallel()
 	run(t, "promtool", "check", "rules", "deploy/alerts.yaml")
 	run(t, "promtool", "test", "rules", "deploy/alerts_test.yaml")
 
@@ -46,6 +47,7 @@ scrape_configs:
 
 // The service that Prometheus finds and scrapes is one of the nodes themselves.
 func TestPrometheusScrapesARegisteredService(t *testing.T) {
+	t.Parallel()
 	c, dir, listen := startCluster(t), t.TempDir(), net.JoinHostPort(ownHost(), "19090")
 	c.register(client.Instance{Service: "infra/log", Name: "0", Endpoint: c.addr, Meta: map[string]string{"rack": "r7"}})
 	config := filepath.Join(dir, "prometheus.yaml")

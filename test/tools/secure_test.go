@@ -32,6 +32,7 @@ func startSecure(t *testing.T) (c cluster, admin, reader string) {
 }
 
 func TestCurlAndGrpcurlWithTokens(t *testing.T) {
+	t.Parallel()
 	grpcurlPath := strings.TrimSpace(run(t, "go", "tool", "-modfile=tools/go.mod", "-n", "grpcurl"))
 	c, admin, reader := startSecure(t)
 	const request = `{"stream": "orders", "events": ["aGk="]}`
@@ -58,6 +59,7 @@ func TestCurlAndGrpcurlWithTokens(t *testing.T) {
 }
 
 func TestDigNeedsNoTokenAndSeesOnlyItsPrefixes(t *testing.T) {
+	t.Parallel()
 	c, _, _ := startSecure(t)
 	c.register(client.Instance{Service: "payments/api", Name: "a", Endpoint: "192.0.2.1:8001"})
 	c.register(client.Instance{Service: "secret", Name: "a", Endpoint: "192.0.2.9:1"})
