@@ -68,6 +68,13 @@ func (a *Shares[Holder]) Take(holder Holder, n, limit int) bool {
 	return true
 }
 
+// Merge adds all that the holders have in another account.
+func (a *Shares[Holder]) Merge(other *Shares[Holder]) {
+	for holder, n := range other.byHolder {
+		a.Add(holder, n)
+	}
+}
+
 // Clone returns a copy that later changes don't affect.
 func (a *Shares[Holder]) Clone() *Shares[Holder] {
 	return &Shares[Holder]{a.total, maps.Clone(a.byHolder)}

@@ -15,6 +15,8 @@ const (
 	TagTime Tag = 1
 	// TagHeaders is an event's headers, sorted: each name and each value after its length (uvarint).
 	TagHeaders Tag = 2
+	// TagFence is the fencing token that the record's stream or cursor takes with it. Package fences has its layout.
+	TagFence Tag = 3
 )
 
 // Fields is a record's extension fields, end to end:

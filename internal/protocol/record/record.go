@@ -47,6 +47,8 @@ const (
 	Refused
 	// KeyTick marks the passing of time, by which idempotency keys expire.
 	KeyTick
+	// FenceChanged is a write that has nothing but its TagFence.
+	FenceChanged
 	kinds
 )
 

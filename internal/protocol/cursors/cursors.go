@@ -1,0 +1,189 @@
+// Package cursors is the state machine of a shard's saved cursors.
+//
+// A save that its caller gave up may arrive after the caller's next one. So each cursor
+// has a revision, and a save says which it replaces. One that doesn't may only move the
+// cursor forwards.
+package cursors
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/place"
+	"github.com/harborline/tideline/internal/protocol/fairshare"
+	"github.com/harborline/tideline/internal/protocol/machine"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// smallCursorBytes is the least that a cursor's data counts for. A cursor gets longer
+// as its offset grows, and a consumer in a full shard must still be able to save it.
+const smallCursorBytes = 64
+
+// A cursor is a saved one. Its data is empty if it is absent, or has been deleted.
+type cursor struct {
+	data     []byte
+	revision uint64
+	tenant   access.Tenant
+	// producer saved it, or is 0 if that was before the checkpoint that the state began from.
+	producer uint64
+}
+
+func (c cursor) exists() bool { return len(c.data) > 0 }
+
+// shownRevision is the revision that callers see and name, which is 0 for every absent cursor.
+func (c cursor) shownRevision() uint64 {
+	if !c.exists() {
+		return 0
+	}
+	return c.revision
+}
+
+func (c cursor) charge(name string) machine.Charge {
+	if !c.exists() {
+		return machine.Charge{}
+	}
+	return machine.Charge{Tenant: c.tenant, Bytes: api.StateEntryBytes + len(name) + max(len(c.data), smallCursorBytes)}
+}
+
+// state is what the committed records have built.
+type state struct {
+	saved   map[string]cursor
+	used    fairshare.Account
+	deleted deletions
+}
+
+func (s *state) set(name string, c cursor) {
+	replaced := s.saved[name].charge(name)
+	c.tenant = machine.Payer(replaced, c.charge(name))
+	machine.Exchange(&s.used, replaced, c.charge(name))
+	if c.exists() {
+		s.saved[name] = c
+	} else {
+		delete(s.saved, name)
+		s.deleted.add(name, c)
+	}
+}
+
+// A Machine has one shard's saved cursors. It implements machine.Machine.
+type Machine struct {
+	state
+	room    *machine.Room
+	pending machine.Pending[string, cursor]
+}
+
+// New returns a machine without cursors, which keeps them within room.
+func New(room *machine.Room) *Machine {
+	m := &Machine{state: state{saved: map[string]cursor{}}, room: room}
+	room.Share(func() *fairshare.Account { return &m.used })
+	return m
+}
+
+// current returns a cursor as it will be once every proposal is committed.
+func (m *Machine) current(name string) cursor {
+	if c, ok := m.pending.Get(name); ok {
+		return c
+	}
+	if c, ok := m.saved[name]; ok {
+		return c
+	}
+	return m.deleted.find(name)
+}
+
+// Propose saves a cursor, or deletes it if it is empty.
+func (m *Machine) Propose(w machine.Write) machine.Proposal {
+	old := m.current(w.Name)
+	if code := mayReplace(w, old); code != api.Code_OK {
+		return machine.Refuse(code)
+	}
+	saved := cursor{w.Cursor, machine.Revision(w.Offset), w.Tenant, w.Producer}
+	saved.tenant = machine.Payer(old.charge(w.Name), saved.charge(w.Name))
+	if !m.room.Reserve(old.charge(w.Name), saved.charge(w.Name)) {
+		return machine.Refuse(api.Code_STATE_FULL)
+	}
+	m.pending.Set(w.Name, w.Offset, saved)
+	return machine.Proposal{Kind: record.CursorSaved, Data: w.Cursor}
+}
+
+// mayReplace applies the rule that the write has chosen. A producer's own
+// writes are numbered in order, so none of them can have overtaken this one.
+func mayReplace(w machine.Write, old cursor) api.Code {
+	switch bound, bounded := w.Bound(); {
+	case w.Revision != nil && *w.Revision != old.shownRevision():
+		return api.Code_CONFLICT
+	case bounded && old.revision > bound && old.producer != w.Producer:
+		return api.Code_OVERTAKEN
+	case w.Revision == nil && !bounded && !movesForwards(old.data, w.Cursor):
+		return api.Code_CONFLICT
+	}
+	return api.Code_OK
+}
+
+// movesForwards is true of a repeat too. Deleting a cursor is no move forwards.
+func movesForwards(from, to []byte) bool {
+	if len(from) == 0 || bytes.Equal(from, to) {
+		return true
+	}
+	earlier, err := place.Parse(string(from))
+	if err != nil {
+		return false
+	}
+	later, err := place.Parse(string(to))
+	return err == nil && later.Reaches(earlier)
+}
+
+// Frees reports whether a write deletes a cursor that exists.
+func (m *Machine) Frees(w machine.Write) bool {
+	old := m.current(w.Name)
+	return len(w.Cursor) == 0 && old.exists() && mayReplace(w, old) == api.Code_OK
+}
+
+// Explain returns the explanation of a conflict.
+func (m *Machine) Explain(w *api.Write) machine.Explanation {
+	name, named := w.Name, w.Revision != nil
+	return func(refusal *api.Response, mayRead bool) {
+		if refusal.Code != api.Code_CONFLICT {
+			return
+		}
+		c := m.saved[name]
+		if refusal.Revision = c.revision; mayRead {
+			refusal.Cursor = c.data
+		}
+		if named {
+			refusal.Message = fmt.Sprintf("the saved cursor has changed: to replace the present one, name revision %d", c.revision)
+		} else {
+			refusal.Message = fmt.Sprintf("without a revision, a saved cursor only moves forwards:"+
+				" to move it back or elsewhere, or to delete it, name revision %d", c.revision)
+		}
+	}
+}
+
+// Apply implements machine.Machine.
+func (m *Machine) Apply(e record.Entry) {
+	if e.Record.Kind() != record.CursorSaved {
+		return
+	}
+	// The record shares its memory with a whole batch, which a copy lets go of.
+	name, origin := string(e.Record.Name()), e.Record.Origin()
+	m.set(name, cursor{bytes.Clone(e.Record.Data()), machine.Revision(e.Offset), origin.Tenant, origin.Producer})
+	m.pending.Applied(name, e.Offset)
+}
+
+// ForgetProposals implements machine.Machine.
+func (m *Machine) ForgetProposals() {
+	m.pending.Clear()
+	m.room.ForgetProposals()
+}
+
+// Lookup answers with the cursor that a filter names, or with all of them.
+func (m *Machine) Lookup(f *api.Filter, answer *api.Response) {
+	if f.Kind == api.Filter_CURSOR {
+		answer.Cursor, answer.Revision = m.saved[f.Name].data, m.saved[f.Name].revision
+		return
+	}
+	answer.Cursors = make(map[string][]byte, len(m.saved))
+	for name, c := range m.saved {
+		answer.Cursors[name] = c.data
+	}
+}

@@ -1,0 +1,71 @@
+// Package machine is the contract between a shard and the replicated state machines
+// that are built on its log, such as the registry, saved cursors and fences.
+//
+// Every replica folds the committed records into its machines, and each machine has its
+// own section of the shard's checkpoint. Only the writer proposes. It judges a write
+// against the state as it will be once everything before that write is committed, so
+// Apply decides nothing, and every replica reaches the same state. Pending and Room
+// keep that view of the future for a machine.
+package machine
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// A Machine is one kind of state in one shard. It is used only in the node's turns,
+// except as Capture and Decode say.
+type Machine interface {
+	// Propose judges a write on the shard's writer. Unless it refuses the write, the
+	// record is appended at w.Offset, and later proposals must take it into account.
+	Propose(w Write) Proposal
+	// Apply takes each committed record, in order, and ignores those of other machines.
+	Apply(record.Entry)
+	// ForgetProposals says that the epoch has ended. What has not been applied never will be.
+	ForgetProposals()
+	// Capture returns a function, for any goroutine, that encodes the state as it is now.
+	// The same state must give the same bytes.
+	Capture() (encode func() []byte)
+	// Decode may be called outside a turn, and changes nothing. restore then replaces
+	// the state by the encoded one, or by an empty one for nil.
+	Decode(section []byte) (restore func(), err error)
+}
+
+// A Write is a client's write that has been validated and admitted.
+type Write struct {
+	*api.Write
+	// Producer identifies the client in the log. The one in api.Write is private to its token.
+	Producer uint64
+	// Tenant pays for the state that the write adds.
+	Tenant access.Tenant
+	// Offset is where its record will be.
+	Offset record.Offset
+	// Arrived is when it reached this node.
+	Arrived time.Duration
+}
+
+// Revision returns the revision that a change has once its record is at offset.
+// Revisions begin at 1, so 0 can stand for what is absent.
+func Revision(offset record.Offset) uint64 { return uint64(offset) + 1 }
+
+// Bound returns the latest revision that the write may replace, if it states one.
+func (w Write) Bound() (revision uint64, ok bool) {
+	return max(w.GetMaxRevision(), w.GetSeen()), w.MaxRevision != nil || w.Seen != nil
+}
+
+// A Proposal is the record that the writer is about to append, or the reason that it refuses to.
+type Proposal struct {
+	Kind    record.Kind
+	Data    []byte
+	Refusal api.Code
+}
+
+// Refuse returns the proposal to refuse a write.
+func Refuse(code api.Code) Proposal { return Proposal{Refusal: code} }
+
+// An Explanation adds to a refusal what the machine holds when the answer is sent. It
+// leaves out the values themselves unless the caller has the right to read them.
+type Explanation func(refusal *api.Response, mayRead bool)
