@@ -1438,11 +1438,14 @@ type Event struct {
 	// Where to resume once this event is handled.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The record's position. Offsets rise within a shard, but may skip.
-	Shard        uint32          `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
-	Epoch        uint64          `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Offset       uint64          `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
-	Stream       string          `protobuf:"bytes,6,opt,name=stream,proto3" json:"stream,omitempty"`
-	Data         []byte          `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
+	Shard  uint32 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch  uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Offset uint64 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
+	Stream string `protobuf:"bytes,6,opt,name=stream,proto3" json:"stream,omitempty"`
+	Data   []byte `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
+	// Only over HTTP, where data is in base64: data again, if it is UTF-8 without
+	// control characters other than tabs and line ends.
+	Text         *string         `protobuf:"bytes,30,opt,name=text,proto3,oneof" json:"text,omitempty"`
 	Registration *Registration   `protobuf:"bytes,8,opt,name=registration,proto3" json:"registration,omitempty"`
 	Instances    []*Registration `protobuf:"bytes,9,rep,name=instances,proto3" json:"instances,omitempty"`
 	// With SNAPSHOT, RESYNC and PROGRESS: as in ReadResponse. It is a century or
@@ -1544,6 +1547,13 @@ func (x *Event) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Event) GetText() string {
+	if x != nil && x.Text != nil {
+		return *x.Text
+	}
+	return ""
 }
 
 func (x *Event) GetRegistration() *Registration {
@@ -3605,7 +3615,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06prefix\x18\x03 \x01(\tH\x00R\x06prefix\x12\x16\n" +
 	"\x05shard\x18\x04 \x01(\rH\x00R\x05shard\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\tR\x05afterB\b\n" +
-	"\x06source\"\xe9\x04\n" +
+	"\x06source\"\x8b\x05\n" +
 	"\x05Event\x12+\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x17.tideline.v1.Event.TypeR\x04type\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -3613,7 +3623,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06stream\x18\x06 \x01(\tR\x06stream\x12\x12\n" +
-	"\x04data\x18\a \x01(\fR\x04data\x12=\n" +
+	"\x04data\x18\a \x01(\fR\x04data\x12\x17\n" +
+	"\x04text\x18\x1e \x01(\tH\x00R\x04text\x88\x01\x01\x12=\n" +
 	"\fregistration\x18\b \x01(\v2\x19.tideline.v1.RegistrationR\fregistration\x127\n" +
 	"\tinstances\x18\t \x03(\v2\x19.tideline.v1.RegistrationR\tinstances\x12!\n" +
 	"\fstaleness_ms\x18\n" +
@@ -3634,7 +3645,8 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\bSNAPSHOT\x10\x06\x12\n" +
 	"\n" +
 	"\x06RESYNC\x10\a\x12\f\n" +
-	"\bPROGRESS\x10\b\"\xdf\x03\n" +
+	"\bPROGRESS\x10\bB\a\n" +
+	"\x05_text\"\xdf\x03\n" +
 	"\fRegistration\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12 \n" +
@@ -3984,6 +3996,7 @@ func file_api_tideline_proto_init() {
 		(*WatchRequest_Prefix)(nil),
 		(*WatchRequest_Shard)(nil),
 	}
+	file_api_tideline_proto_msgTypes[16].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[17].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[18].OneofWrappers = []any{}
 	file_api_tideline_proto_msgTypes[24].OneofWrappers = []any{

@@ -48,6 +48,7 @@ func writeJSON(w http.ResponseWriter, httpStatus int, body any) {
 
 func onCallError(ctx context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
 	f := failureOf(err)
+	f.Message = explainBase64(f.Message)
 	md, _ := runtime.ServerMetadataFromContext(ctx)
 	if resume := md.TrailerMD.Get(api.ResumeTrailer); len(resume) > 0 {
 		f.Resume = resume[0]

@@ -121,8 +121,12 @@ func (c *conn) readRequest(w http.ResponseWriter, r *http.Request, pass *guard.P
 	if r.Method == http.MethodPost && c.Conn != nil && socketio.HungUp(c.Conn) {
 		return nil, nil, status.Error(codes.Canceled, "the caller has closed its connection")
 	}
+	elements := 0
+	if !isRawAppend(r) {
+		elements = bytes.Count(body, []byte(","))
+	}
 	ctx, cancel := context.WithCancel(r.Context())
-	releaseBytes, err := pass.HoldRequest(nil, copies*c.arrived()+elementBytes*bytes.Count(body, []byte(",")), cancel)
+	releaseBytes, err := pass.HoldRequest(nil, copies*c.arrived()+elementBytes*elements, cancel)
 	if err != nil {
 		cancel()
 		return nil, nil, err

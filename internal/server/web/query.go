@@ -10,8 +10,10 @@ import (
 	"strings"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/input"
 )
 
 // queries has the request of each route that takes its fields from the query.
@@ -33,8 +35,20 @@ func withStrictQuery(next http.Handler) http.Handler {
 			badRequest(err.Error()).write(w)
 			return
 		}
+		dropStar(r.URL)
 		next.ServeHTTP(w, r)
 	})
+}
+
+// dropStar lets a prefix end in a star, as on the command line. It would otherwise match nothing, in silence.
+func dropStar(u *url.URL) {
+	query := u.Query()
+	if given := query["prefix"]; len(given) == 1 {
+		if prefix, err := input.Prefix(given[0]); err == nil && strings.HasSuffix(given[0], "*") {
+			given[0] = prefix
+			u.RawQuery = query.Encode()
+		}
+	}
 }
 
 func checkQuery(r *http.Request) error {
@@ -43,6 +57,9 @@ func checkQuery(r *http.Request) error {
 		return fmt.Errorf("the query is malformed: %w", err)
 	}
 	request := queries[r.URL.Path]
+	if isRawAppend(r) {
+		request = new(api.AppendRequest)
+	}
 	if request == nil && r.Method != http.MethodPost {
 		return nil // It has no route, and is told so.
 	}
@@ -53,23 +70,27 @@ func checkQuery(r *http.Request) error {
 		}
 	}
 	for key := range query {
-		if request == nil || !hasField(request, key) {
+		if request == nil || !hasField(request.ProtoReflect().Descriptor(), key) {
 			return fmt.Errorf("this route takes no field %.64q in its query", key)
 		}
 	}
 	return nil
 }
 
-// hasField takes a field's name, in either spelling, or a map's name and a key in brackets.
-func hasField(request proto.Message, key string) bool {
+// hasField takes a field's name, in either spelling, a map's name and a key in brackets, or a path like fence.lock.
+func hasField(message protoreflect.MessageDescriptor, key string) bool {
 	name, mapKey, bracketed := strings.Cut(key, "[")
 	if strings.ContainsAny(mapKey, "[\n") {
 		return false // The routes' parser would take it for an unknown field, and ignore it.
 	}
-	fields := request.ProtoReflect().Descriptor().Fields()
+	name, _, nested := strings.Cut(name, ".")
+	fields := message.Fields()
 	field := fields.ByTextName(name)
 	if field == nil {
 		field = fields.ByJSONName(name)
+	}
+	if nested {
+		return field != nil && field.Message() != nil && field.Cardinality() != protoreflect.Repeated && hasField(field.Message(), key[len(name)+1:])
 	}
 	return field != nil && field.IsMap() == bracketed && bracketed == strings.HasSuffix(key, "]")
 }

@@ -47,6 +47,7 @@ func (h watches) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Accel-Buffering", "no") // Or nginx would hold events back.
 	for ; err == nil; event, err = stream.Recv() {
+		addText(event)
 		data, err := toJSON.Marshal(event)
 		if err != nil || send(w, "id: %s\ndata: %s\n\n", event.Cursor, data) != nil {
 			return

@@ -66,7 +66,7 @@ type Config struct {
 func Handler(c Config) http.Handler {
 	c.Service = keptAnswers{c.Service, c.Guard}
 	mux := http.NewServeMux()
-	mux.Handle("/v1/", c.forTokens(withStrictQuery(withKeyHeader(jsonRoutes(keyedWrites{c.Service})))))
+	mux.Handle("/v1/", c.forTokens(withStrictQuery(withPayloads(withKeyHeader(jsonRoutes(rawAppends{keyedWrites{c.Service}}))))))
 	mux.Handle("GET /v1/watch", c.forTokens(withStrictQuery(watches{c.Service})))
 	mux.Handle("GET /v1/prometheus", c.forTokens(withStrictQuery(prometheusTargets{c.Service})))
 	mux.Handle("GET /metrics", c.forAdmins(c.Metrics.ServeHTTP))
@@ -89,6 +89,7 @@ func jsonRoutes(service api.TidelineClient) http.Handler {
 	mux := runtime.NewServeMux(
 		// Unknown fields are refused: a misspelt condition must not be ignored.
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{MarshalOptions: toJSON}),
+		runtime.WithForwardResponseOption(addTexts),
 		runtime.WithErrorHandler(onCallError),
 		runtime.WithRoutingErrorHandler(onNoRoute),
 		// The Authorization header is passed on regardless. Cookies might not fit in gRPC's metadata.

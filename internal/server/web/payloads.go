@@ -1,0 +1,190 @@
+package web
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"mime"
+	"net/http"
+	"strings"
+	"unicode/utf8"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/input"
+)
+
+// Protobuf's JSON has payloads in base64, and many words are valid base64: "paid" is three
+// other bytes. This file lets a caller send a payload as it is, and read it back as text.
+
+const appendPath = "/v1/append"
+
+// isRawAppend reports whether r's body is one event, and its query has the other fields.
+func isRawAppend(r *http.Request) bool {
+	return r.Method == http.MethodPost && r.URL.Path == appendPath && r.URL.Query().Has("stream")
+}
+
+type rawAppendKey struct{}
+
+// withPayloads turns the body of a POST into what the generated routes take.
+func withPayloads(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var err error
+		switch encoding := r.Header.Get("Content-Encoding"); {
+		case r.Method != http.MethodPost:
+		case encoding != "" && encoding != "identity":
+			err = fmt.Errorf("the Content-Encoding %.64q is not supported: send the body as it is", encoding)
+		case isRawAppend(r):
+			var request *api.AppendRequest
+			request, err = readRawAppend(r)
+			r.Header.Del("Content-Type") // The generated route would log one that it can't parse.
+			r = r.WithContext(context.WithValue(r.Context(), rawAppendKey{}, request))
+		case r.URL.Path == appendPath:
+			r.Body, err = textToEvents(input.Decode(r.Body))
+		default:
+			r.Body = io.NopCloser(input.Decode(r.Body))
+		}
+		if err != nil {
+			badRequest(err.Error()).write(w)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// readRawAppend takes all of r's body, so the generated route finds an empty request.
+func readRawAppend(r *http.Request) (*api.AppendRequest, error) {
+	request := new(api.AppendRequest)
+	if err := fromQuery(r, request); err != nil {
+		return nil, err
+	}
+	event, err := io.ReadAll(r.Body)
+	mediaType, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
+	switch {
+	case err != nil:
+		return nil, err
+	case len(request.Events) > 0:
+		return nil, errors.New("the event goes in the body, not in the query")
+	case len(event) == 0:
+		return nil, errors.New(`the body is the event, and it is empty: if that is meant, post {"stream": ..., "text": ""} without a query`)
+	case mediaType == "multipart/form-data":
+		return nil, errors.New("the body is the event, so a form would be stored with its boundaries: send the payload alone, as curl --data-binary does")
+	case mediaType != "application/octet-stream" && isAppendRequest(event):
+		return nil, errors.New(`the body could be the event, or a request with "events": put the stream in it and leave out the query, ` +
+			"or send Content-Type: application/octet-stream to store it as it is")
+	}
+	request.Events = [][]byte{event}
+	return request, nil
+}
+
+func isAppendRequest(body []byte) bool {
+	request := new(api.AppendRequest)
+	return protojson.Unmarshal(body, request) == nil && len(request.Events) > 0
+}
+
+// rawAppends puts the request that withPayloads has read in place of the generated route's.
+type rawAppends struct{ api.TidelineClient }
+
+func (c rawAppends) Append(ctx context.Context, r *api.AppendRequest, options ...grpc.CallOption) (*api.WriteResponse, error) {
+	if raw, ok := ctx.Value(rawAppendKey{}).(*api.AppendRequest); ok {
+		r = raw
+	}
+	return c.TidelineClient.Append(ctx, r, options...)
+}
+
+// textToEvents rewrites the field "text" of a JSON request as "events". It changes nothing
+// else, so the generated route still finds whatever is wrong with the rest.
+func textToEvents(r io.Reader) (io.ReadCloser, error) {
+	body, err := io.ReadAll(r)
+	if err != nil {
+		return nil, err
+	}
+	if start, end, value := findField(body, "text"); value != nil {
+		if _, _, events := findField(body, "events"); events != nil {
+			return nil, errors.New(`give "text" or "events", not both`)
+		}
+		events, err := eventsOf(value)
+		if err != nil {
+			return nil, err
+		}
+		body = fmt.Appendf(nil, `%s"events":%s%s`, body[:start], events, body[end:])
+	}
+	return io.NopCloser(bytes.NewReader(body)), nil
+}
+
+// findField returns a JSON object's first value for a key, or nil, and where the two are together.
+func findField(object []byte, key string) (start, end int, value json.RawMessage) {
+	if !bytes.Contains(object, []byte(`"`+key+`"`)) {
+		return 0, 0, nil // That spares parsing most requests twice.
+	}
+	decoder := json.NewDecoder(bytes.NewReader(object))
+	if open, err := decoder.Token(); err != nil || open != json.Delim('{') {
+		return 0, 0, nil
+	}
+	for decoder.More() {
+		start = int(decoder.InputOffset())
+		name, err := decoder.Token()
+		if err != nil || decoder.Decode(&value) != nil {
+			break
+		}
+		if name == key {
+			return start + bytes.IndexByte(object[start:], '"'), int(decoder.InputOffset()), value
+		}
+	}
+	return 0, 0, nil
+}
+
+// eventsOf turns a JSON string, or a list of them, into a list in base64.
+func eventsOf(text json.RawMessage) ([]byte, error) {
+	// Unlike encoding/json, this refuses what isn't Unicode, and doesn't replace it.
+	value := new(structpb.Value)
+	if err := protojson.Unmarshal(text, value); err != nil {
+		return nil, fmt.Errorf(`"text": %w`, err)
+	}
+	values := []*structpb.Value{value}
+	if list := value.GetListValue(); list != nil {
+		values = list.Values
+	}
+	events := make([][]byte, len(values))
+	for i, v := range values {
+		s, ok := v.Kind.(*structpb.Value_StringValue)
+		if !ok {
+			return nil, errors.New(`"text" takes a string or a list of strings: to append JSON, post it to /v1/append?stream=NAME`)
+		}
+		events[i] = []byte(s.StringValue)
+	}
+	return json.Marshal(events)
+}
+
+// explainBase64 adds the way out to protobuf's complaint about a payload.
+func explainBase64(message string) string {
+	if strings.Contains(message, "bytes field events") {
+		return message + `: "events" takes base64, so give text as "text"`
+	}
+	return message
+}
+
+// addTexts gives the events of an answer their text.
+func addTexts(_ context.Context, _ http.ResponseWriter, answer proto.Message) error {
+	if page, ok := answer.(*api.ReadResponse); ok {
+		for _, e := range page.Events {
+			addText(e)
+		}
+	}
+	return nil
+}
+
+// addText leaves out a payload with control characters. It is seldom text, and JSON would take six bytes for each.
+func addText(e *api.Event) {
+	control := func(r rune) bool { return r < ' ' && r != '\t' && r != '\n' && r != '\r' }
+	if e.Type == api.Event_APPENDED && utf8.Valid(e.Data) && !bytes.ContainsFunc(e.Data, control) {
+		e.Text = new(string(e.Data))
+	}
+}
