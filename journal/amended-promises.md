@@ -7,3 +7,27 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **Old:** DNS answers are whole or SERVFAIL, at most 1 s stale, and only for the published prefixes.
 - **New:** A DNS answer has every endpoint of one service that DNS can carry, or is SERVFAIL. It is never another service's, nor empty for a service with such instances, even under a name that only looks like that service's. It is at most 1 s stale, and only for the published prefixes.
 - **Why:** one odd endpoint failed a whole service, and one name could stand for two ([names in DNS](names-in-dns.md)).
+
+## 18: retention under a limit
+
+- **Old:** Events stay for the retention, or less only under `--max-bytes`, which deletes the oldest first and leaves three quarters of the limit. (G, Z)
+- **New:** Events stay for the retention, or less only under `--max-bytes` while one tenant alone has history. It then deletes the oldest first and leaves three quarters of the limit. No tenant's writes shorten another's history. (G, Z)
+- **Why:** stronger: see [the limit and tenants](limit-and-tenants.md).
+
+## 53: damage
+
+- **Old:** Damage on one disk is found, never served, and repaired from a peer. (F, G)
+- **New:** Damage on one disk is never served, and is repaired from a peer once it is found. It is found within the scrub's period, or status fails. (F, G)
+- **Why:** it now has a deadline: see [the scrub's period](scrub-period.md).
+
+## 58: a clean status
+
+- **Old:** `tideline status` lists every problem in the table of F, and none when all is well; `--check` exits 1 exactly then. **No problem listed means that repair is done and the next disk may be lost.** (F, G, D, H)
+- **New:** `tideline status` lists every problem in the table of F, and none when all is well; `--check` exits 1 exactly then. **No problem listed means that repair is done and the next disk may be lost,** unless another has rotted within the scrub's period. (F, G, D, H)
+- **Why:** narrower, since the old line is impossible: a disk can rot between the last read and the answer. See [the scrub's period](scrub-period.md).
+
+## 61: readiness
+
+- **Old:** `/readyz` is 200 only while the node is a member and reaches the epoch store; `/healthz` is 200 unless the node is stuck. (D)
+- **New:** `/readyz` is 200 only while the node is a member, reaches the epoch store, and lacks no history that its peers can give it; `/healthz` is 200 unless the node is stuck. (D)
+- **Why:** stronger: see [the probes](probes.md).
