@@ -372,7 +372,7 @@ type Conflict struct {
 	Registration *Registration `protobuf:"bytes,3,opt,name=registration,proto3" json:"registration,omitempty"`
 	Cursor       string        `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Set alone, if the write was fenced: the latest token of its lock.
-	Fence         *FencingToken `protobuf:"bytes,5,opt,name=fence,proto3" json:"fence,omitempty"`
+	FencingToken  uint64 `protobuf:"varint,5,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,11 +435,11 @@ func (x *Conflict) GetCursor() string {
 	return ""
 }
 
-func (x *Conflict) GetFence() *FencingToken {
+func (x *Conflict) GetFencingToken() uint64 {
 	if x != nil {
-		return x.Fence
+		return x.FencingToken
 	}
-	return nil
+	return 0
 }
 
 type FenceRequest struct {
@@ -3544,13 +3544,13 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\b_if_last\"8\n" +
 	"\fFencingToken\x12\x12\n" +
 	"\x04lock\x18\x01 \x01(\tR\x04lock\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x04R\x05token\"\xd0\x01\n" +
+	"\x05token\x18\x02 \x01(\x04R\x05token\"\xc4\x01\n" +
 	"\bConflict\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12=\n" +
 	"\fregistration\x18\x03 \x01(\v2\x19.tideline.v1.RegistrationR\fregistration\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12/\n" +
-	"\x05fence\x18\x05 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fence\"\x86\x01\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\x12#\n" +
+	"\rfencing_token\x18\x05 \x01(\x04R\ffencingToken\"\x86\x01\n" +
 	"\fFenceRequest\x12\x18\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x12!\n" +
 	"\vcursor_name\x18\x02 \x01(\tH\x00R\n" +
@@ -3901,79 +3901,78 @@ var file_api_tideline_proto_goTypes = []any{
 var file_api_tideline_proto_depIdxs = []int32{
 	2,  // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
 	18, // 1: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
-	2,  // 2: tideline.v1.Conflict.fence:type_name -> tideline.v1.FencingToken
-	2,  // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
-	4,  // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
-	1,  // 5: tideline.v1.AppendManyRequest.appends:type_name -> tideline.v1.AppendRequest
-	12, // 6: tideline.v1.Outcomes.outcomes:type_name -> tideline.v1.Outcome
-	9,  // 7: tideline.v1.Outcome.write:type_name -> tideline.v1.WriteResponse
-	17, // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
-	0,  // 9: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
-	18, // 10: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
-	18, // 11: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
-	37, // 12: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
-	18, // 13: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
-	9,  // 14: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
-	21, // 15: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
-	18, // 16: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
-	38, // 17: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
-	18, // 18: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
-	2,  // 19: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
-	34, // 20: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
-	32, // 21: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
-	33, // 22: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
-	39, // 23: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
-	40, // 24: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
-	41, // 25: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
-	42, // 26: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	43, // 27: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
-	4,  // 28: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
-	17, // 29: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	1,  // 30: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	10, // 31: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	13, // 32: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	14, // 33: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	16, // 34: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	19, // 35: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	21, // 36: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	23, // 37: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	23, // 38: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	24, // 39: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	21, // 40: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	25, // 41: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	27, // 42: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	28, // 43: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	4,  // 44: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	4,  // 45: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	5,  // 46: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	7,  // 47: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	30, // 48: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	35, // 49: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	9,  // 50: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	11, // 51: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	15, // 52: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	15, // 53: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	17, // 54: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	20, // 55: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	22, // 56: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	11, // 57: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	11, // 58: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	9,  // 59: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	9,  // 60: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	26, // 61: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	9,  // 62: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	29, // 63: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	9,  // 64: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	9,  // 65: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	6,  // 66: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	8,  // 67: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	31, // 68: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	36, // 69: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	50, // [50:70] is the sub-list for method output_type
-	30, // [30:50] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	2,  // 2: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
+	4,  // 3: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
+	1,  // 4: tideline.v1.AppendManyRequest.appends:type_name -> tideline.v1.AppendRequest
+	12, // 5: tideline.v1.Outcomes.outcomes:type_name -> tideline.v1.Outcome
+	9,  // 6: tideline.v1.Outcome.write:type_name -> tideline.v1.WriteResponse
+	17, // 7: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
+	0,  // 8: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
+	18, // 9: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
+	18, // 10: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
+	37, // 11: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
+	18, // 12: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
+	9,  // 13: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
+	21, // 14: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
+	18, // 15: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
+	38, // 16: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
+	18, // 17: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
+	2,  // 18: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
+	34, // 19: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
+	32, // 20: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
+	33, // 21: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
+	39, // 22: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
+	40, // 23: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
+	41, // 24: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
+	42, // 25: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
+	43, // 26: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	4,  // 27: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
+	17, // 28: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	1,  // 29: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	10, // 30: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	13, // 31: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	14, // 32: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	16, // 33: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	19, // 34: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	21, // 35: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	23, // 36: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	23, // 37: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	24, // 38: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	21, // 39: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	25, // 40: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	27, // 41: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	28, // 42: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	4,  // 43: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	4,  // 44: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	5,  // 45: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	7,  // 46: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	30, // 47: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	35, // 48: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	9,  // 49: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	11, // 50: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	15, // 51: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	15, // 52: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	17, // 53: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	20, // 54: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	22, // 55: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	11, // 56: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	11, // 57: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	9,  // 58: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	9,  // 59: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	26, // 60: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	9,  // 61: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	29, // 62: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	9,  // 63: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	9,  // 64: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	6,  // 65: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	8,  // 66: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	31, // 67: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	36, // 68: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	49, // [49:69] is the sub-list for method output_type
+	29, // [29:49] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }

@@ -37,7 +37,7 @@ func (r *Rights) Request(q *api.Request) (err error) {
 // reach returns a prefix of every name that a filter can match.
 func reach(f *api.Filter) string {
 	switch f.GetKind() {
-	case api.Filter_STREAM, api.Filter_SERVICE, api.Filter_PREFIX, api.Filter_CURSOR:
+	case api.Filter_STREAM, api.Filter_SERVICE, api.Filter_PREFIX, api.Filter_CURSOR, api.Filter_FENCES:
 		return f.Name
 	}
 	return ""
@@ -62,6 +62,12 @@ func (r *Rights) Call(request any) error {
 		return r.Need(Write, q.Service)
 	case *api.SaveCursorRequest:
 		return r.Need(Write, q.Name)
+	case *api.FenceRequest:
+		return r.Need(Write, q.GetStream()+q.GetCursorName())
+	case *api.ListFencesRequest:
+		return r.Need(Read, q.Prefix)
+	case *api.MarkRequest:
+		return nil // It has only offsets, which every session learns from its routes and pings.
 	case *api.LoadCursorRequest:
 		return r.Need(Read, q.Name)
 	case *api.ReadRequest:

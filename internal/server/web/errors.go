@@ -20,6 +20,8 @@ type failure struct {
 	Message string `json:"message"`
 	// Resume is the next cursor that can be read, after a gap.
 	Resume string `json:"resume,omitempty"`
+	// Conflict is the api.Conflict of a refused write.
+	Conflict json.RawMessage `json:"conflict,omitempty"`
 
 	httpStatus int
 }
@@ -46,9 +48,14 @@ func writeJSON(w http.ResponseWriter, httpStatus int, body any) {
 	_ = json.NewEncoder(w).Encode(body) // It fails only if the caller has gone.
 }
 
-func onCallError(ctx context.Context, _ *runtime.ServeMux, _ runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
+func onCallError(ctx context.Context, _ *runtime.ServeMux, marshaler runtime.Marshaler, w http.ResponseWriter, _ *http.Request, err error) {
 	f := failureOf(err)
 	f.Message = explainBase64(f.Message)
+	for _, detail := range status.Convert(err).Details() {
+		if conflict, ok := detail.(*api.Conflict); ok {
+			f.Conflict, _ = marshaler.Marshal(conflict) // Without it, the message still has the revision.
+		}
+	}
 	md, _ := runtime.ServerMetadataFromContext(ctx)
 	if resume := md.TrailerMD.Get(api.ResumeTrailer); len(resume) > 0 {
 		f.Resume = resume[0]

@@ -24,6 +24,8 @@ var queries = map[string]proto.Message{
 	"/v1/discover":    new(api.DiscoverRequest),
 	"/v1/prometheus":  new(api.DiscoverRequest),
 	"/v1/load-cursor": new(api.LoadCursorRequest),
+	"/v1/fences":      new(api.ListFencesRequest),
+	"/v1/mark":        new(api.MarkRequest),
 	"/v1/status":      new(api.StatusRequest),
 }
 

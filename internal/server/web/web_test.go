@@ -69,6 +69,7 @@ func TestEveryRoutePassesTheCredentialOn(t *testing.T) {
 		"POST /v1/register": "Register", "POST /v1/renew": "Renew", "POST /v1/renew-many": "RenewMany", "POST /v1/update": "Update",
 		"POST /v1/deregister": "Deregister", "GET /v1/discover": "Discover", "GET /v1/prometheus": "Discover",
 		"POST /v1/save-cursor": "SaveCursor", "GET /v1/load-cursor": "LoadCursor", "GET /v1/status": "Status",
+		"POST /v1/raise-fence": "RaiseFence", "POST /v1/remove-fence": "RemoveFence", "GET /v1/fences": "ListFences", "GET /v1/mark": "Mark",
 	} {
 		reached[method] = true
 		code, body := do(h, route, "", "Authorization", "Bearer secret")
