@@ -4,12 +4,17 @@ package api
 // every expiry_held_reason field, and empty while nothing is held back.
 type HoldReason string
 
-// The reasons for which a writer may doubt that holders can reach it.
+// The reasons for which a writer knows that it may be missing renewals. No lease runs down meanwhile.
 const (
-	HoldPaused      HoldReason = "paused"
-	HoldNoQuorum    HoldReason = "no_quorum"
-	HoldMinority    HoldReason = "minority"
-	HoldOverloaded  HoldReason = "overloaded"
+	HoldPaused     HoldReason = "paused"
+	HoldNoQuorum   HoldReason = "no_quorum"
+	HoldMinority   HoldReason = "minority"
+	HoldOverloaded HoldReason = "overloaded"
+)
+
+// The reasons for which a writer suspects that some holders are cut off. Their leases are marked
+// unheard on time, and only expire later. So a node's status has these, and answers don't.
+const (
 	HoldMassSilence HoldReason = "mass_silence"
 	HoldAbsentNode  HoldReason = "absent_node"
 )
@@ -26,9 +31,14 @@ var HoldReasons = []HoldReason{
 	HoldPaused, HoldNoQuorum, HoldMinority, HoldOverloaded, HoldMassSilence, HoldAbsentNode, HoldNewWriter, HoldBacklog, HoldClockMargin,
 }
 
-// IsTrouble reports whether the reason is one for an operator. Under the others, leases
-// run down as they should, and a long one may keep the warning on for hours.
-func (r HoldReason) IsTrouble() bool { return r != "" && r != HoldNewWriter && r != HoldClockMargin }
+// IsGuess reports whether the reason is only a suspicion, which delays expiries and not marks.
+func (r HoldReason) IsGuess() bool { return r == HoldMassSilence || r == HoldAbsentNode }
+
+// IsTrouble reports whether the reason is one for an operator. Under the others, dead
+// instances leave the lists as they should, and the reason may stay for hours.
+func (r HoldReason) IsTrouble() bool {
+	return r != "" && r != HoldNewWriter && r != HoldClockMargin && !r.IsGuess()
+}
 
 // Explain describes the reason for a person. It uses the past tense, since leases
 // outlive their TTL for a little while after the trouble has ended.

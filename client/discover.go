@@ -29,6 +29,9 @@ type DiscoverOptions struct {
 	// then looks like a dead one: set it only if you heed Missing. Not measured, and no journal entry
 	// weighs it; journal/ways-in.md says why DNS and Prometheus do without.
 	AllowPartial bool
+	// IncludeUnheard lists every unheard instance, and not only those that are Offered. It is for
+	// inspecting the registry: a list that routes calls would send them to the dead.
+	IncludeUnheard bool
 }
 
 // A Listing is the live instances of a service or a prefix.
@@ -41,8 +44,8 @@ type Listing struct {
 	// AsOf is the same bound as a time, which stays true however long the call took and
 	// the listing is kept: it reflects every write that was acknowledged before then.
 	AsOf time.Time
-	// ExpiryHeld warns that it may list the dead. A writer may be keeping silent leases
-	// beyond their TTL, for ExpiryHeldReason.
+	// ExpiryHeld warns that it may list dead instances that are not marked Unheard. A writer
+	// may be keeping silent leases beyond their TTL, for ExpiryHeldReason.
 	ExpiryHeld       bool
 	ExpiryHeldReason api.HoldReason
 	// Shards says which state of each shard it shows.
@@ -78,7 +81,7 @@ func (l Listing) Cursor() Cursor {
 	return Cursor(p.String())
 }
 
-// Discover lists the live instances of a service.
+// Discover lists the live instances of a service, as far as they are Offered.
 func (c *Client) Discover(ctx context.Context, service string, o DiscoverOptions) (Listing, error) {
 	if err := checkName("service", service); err != nil {
 		return Listing{}, err
@@ -89,7 +92,7 @@ func (c *Client) Discover(ctx context.Context, service string, o DiscoverOptions
 	}
 	filter := &api.Filter{Kind: api.Filter_SERVICE, Name: service}
 	called := time.Now()
-	r := c.lookUp(ctx, deadline, &api.Lookup{Filter: filter, MaxStalenessUs: micros(o.MaxStaleness)})
+	r := c.lookUp(ctx, deadline, &api.Lookup{Filter: filter, MaxStalenessUs: micros(o.MaxStaleness), IncludeUnheard: o.IncludeUnheard})
 	return c.list(filter, []clientcore.Result{r}, called, o)
 }
 
@@ -107,7 +110,7 @@ func (c *Client) DiscoverPrefix(ctx context.Context, prefix string, o DiscoverOp
 	if room := access.RoomOf(ctx); room != nil && !room.Take(c.cluster.Shards*lookupBytes) {
 		return Listing{}, errNoRoom
 	}
-	lookup := &api.Lookup{Filter: &api.Filter{Kind: api.Filter_PREFIX, Name: prefix}, MaxStalenessUs: micros(o.MaxStaleness)}
+	lookup := &api.Lookup{Filter: &api.Filter{Kind: api.Filter_PREFIX, Name: prefix}, MaxStalenessUs: micros(o.MaxStaleness), IncludeUnheard: o.IncludeUnheard}
 	called := time.Now()
 	results, err := c.awaitAll(ctx, c.cluster.Shards, func(i int, done func(clientcore.Result)) clientcore.Op {
 		return c.session.Lookup(uint32(i), lookup, deadline, done)

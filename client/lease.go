@@ -13,12 +13,12 @@ import (
 type LeaseState = clientcore.LeaseState
 
 const (
-	// Held means that the lease can't have expired.
+	// Held means that the lease can't have expired, or have been marked unheard.
 	Held = clientcore.Held
 	// AtRisk means that the lease may be lost: a TTL has passed since the last
 	// acknowledged renewal was sent. A holder that must be the only one should stop
-	// work. Renewing goes on, since a cluster that was down expires nothing, and the
-	// lease may become Held again.
+	// work. Renewing goes on, since a cluster that was down expires nothing and a
+	// renewal revives an unheard lease, so it may become Held again.
 	AtRisk = clientcore.AtRisk
 	// Ended is final. To come back, register again.
 	Ended = clientcore.Ended
@@ -38,7 +38,7 @@ type LeaseStatus struct {
 
 // LeaseOptions adjusts Register. The zero value is fine.
 type LeaseOptions struct {
-	// IfAbsent refuses with ErrConflict if the instance is live, instead of replacing it.
+	// IfAbsent refuses with ErrConflict if the instance is live and not unheard, instead of replacing it.
 	//
 	// For what it gains and when to set it, see RegisterOptions.IfAbsent.
 	IfAbsent bool

@@ -28,14 +28,46 @@ type Instance struct {
 	Draining bool
 	// TTL is how long the instance outlives its last renewal, from 1 s to 24 h.
 	TTL time.Duration
+	// Linger is how long the instance stays Unheard after its TTL before it expires, up to 24 h.
+	// With 0 it expires at its TTL. If nil, it expires at its TTL unless it fell silent with a node
+	// or with many other clients, and is then Unheard for up to about five minutes.
+	Linger *time.Duration
+
+	// The rest are set by the cluster.
+
+	// Unheard says that a whole TTL has passed without a renewal. The instance keeps its incarnation
+	// and a renewal revives it, but it is not Offered, and a registration with IfAbsent may take its name.
+	Unheard bool
+	// Lock says that it was registered with IfAbsent.
+	Lock bool
+	// HeardAmong and MarkedAt are what Offered needs to know of an unheard instance.
+	HeardAmong uint32
+	MarkedAt   uint64
 }
 
+func (in Instance) standing() api.Standing {
+	return api.Standing{Draining: in.Draining, Unheard: in.Unheard, Lock: in.Lock, HeardAmong: in.HeardAmong, MarkedAt: in.MarkedAt}
+}
+
+// Offered returns those of one service's instances that a look-up would list. It is for programs
+// that keep a list from a watch. It leaves out the unheard, but refills the list with some of them
+// while they are over half of the service: see api.Offered. It doesn't change its argument.
+func Offered(service []Instance) []Instance { return api.Offered(service, Instance.standing) }
+
 func instanceOf(in *api.Instance) Instance {
-	return Instance{
+	out := Instance{
+		Unheard: in.Unheard, Lock: in.Lock, HeardAmong: in.HeardAmong, MarkedAt: in.MarkedAt,
 		Service: in.Service, Name: in.Instance, Incarnation: in.Incarnation, Endpoint: in.Endpoint,
 		Meta: in.Meta, Draining: in.Draining, TTL: time.Duration(in.TtlMs) * time.Millisecond,
 	}
+	if in.LingerMs != nil {
+		out.Linger = new(time.Duration(*in.LingerMs) * time.Millisecond)
+	}
+	return out
 }
+
+// millis rounds up, so that a lease never ends early.
+func millis(d time.Duration) uint32 { return uint32((d + time.Millisecond - 1).Milliseconds()) }
 
 // encode validates and copies an instance.
 func (in Instance) encode() (*api.Instance, error) {
@@ -49,7 +81,13 @@ func (in Instance) encode() (*api.Instance, error) {
 	out := &api.Instance{
 		Service: in.Service, Instance: in.Name, Incarnation: in.Incarnation, Endpoint: in.Endpoint,
 		Meta: maps.Clone(in.Meta), Draining: in.Draining,
-		TtlMs: uint32((ttl + time.Millisecond - 1).Milliseconds()), // Rounded up, so that it never ends early.
+		TtlMs: millis(ttl),
+	}
+	if in.Linger != nil {
+		if *in.Linger < 0 || *in.Linger > api.MaxLinger {
+			return nil, invalid("a linger of %v: use 0 to %v", *in.Linger, api.MaxLinger)
+		}
+		out.LingerMs = new(millis(*in.Linger))
 	}
 	if size := api.InstanceBytes(out); size > api.MaxInstanceBytes {
 		return nil, invalid("an instance of %d bytes is over the limit of %d: give it less metadata", size, api.MaxInstanceBytes)
@@ -65,7 +103,7 @@ func checkTTL(ttl time.Duration) error {
 }
 
 // RegisterOnce begins a new incarnation of an instance, which replaces any other.
-// With ifAbsent it is refused with ErrConflict if there is one. The caller must
+// With ifAbsent it is refused with ErrConflict if there is one that is not unheard. The caller must
 // renew it; most should use Register, which does.
 func (c *Client) RegisterOnce(ctx context.Context, in Instance, ifAbsent bool) (Ack, error) {
 	return c.RegisterWith(ctx, in, RegisterOptions{IfAbsent: ifAbsent})
@@ -73,7 +111,7 @@ func (c *Client) RegisterOnce(ctx context.Context, in Instance, ifAbsent bool) (
 
 // RegisterOptions adjusts RegisterWith. The zero value is fine.
 type RegisterOptions struct {
-	// IfAbsent refuses with ErrConflict if the instance is live, instead of replacing it.
+	// IfAbsent refuses with ErrConflict if the instance is live and not unheard, instead of replacing it.
 	//
 	// It makes the name a lock. It is off because a restarted instance would be refused until its old
 	// lease ended: set it when only one may hold the name. The gain wasn't measured

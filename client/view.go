@@ -76,9 +76,16 @@ func (v *View) step() error {
 	return nil
 }
 
-// Listing returns the instances, without asking the cluster. Their Meta maps are
-// shared, and must not be changed.
+// Listing returns the instances that are Offered, without asking the cluster. Their Meta
+// maps and Lingers are shared, and must not be changed.
 func (v *View) Listing() Listing {
+	l := v.ListingWithUnheard()
+	l.Instances = Offered(l.Instances)
+	return l
+}
+
+// ListingWithUnheard is Listing with every unheard instance.
+func (v *View) ListingWithUnheard() Listing {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	staleness := time.Since(v.asOf)

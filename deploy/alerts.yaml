@@ -118,7 +118,7 @@ groups:
           summary: "{{ $labels.member }} has a fault ({{ $labels.fault }}). Other nodes write its shards if the cluster can spare it."
 
       - alert: TidelineExpiryHeld
-        expr: tideline_expiry_held_reason{reason!~"new_writer|clock_margin"} == 1
+        expr: tideline_expiry_held_reason{reason!~"new_writer|clock_margin|absent_node|mass_silence"} == 1
         for: 15s
         labels: {severity: warning}
         annotations:

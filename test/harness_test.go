@@ -75,7 +75,7 @@ type line struct {
 	Horizon                                                   uint64
 	StartMayBeTrimmed                                         bool   `json:"start_may_be_trimmed"`
 	HeldFor                                                   string `json:"expiry_held_reason"`
-	Unsure                                                    bool
+	Unsure, Unheard                                           bool
 	Meta                                                      map[string]string
 	Instances                                                 []line
 	Problems                                                  []string

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -18,7 +19,7 @@ import (
 
 // Twelve holders use one node, half of them over HTTP and half over one gRPC connection, as
 // behind a proxy, and fall silent together.
-// Neither half is enough for a hold. Every way in must then warn of it.
+// Neither half is enough for a hold. Every way in must then show them as unheard, and status must pass.
 func TestAHoldCoversTheGatewayAndShowsEverywhere(t *testing.T) {
 	t.Parallel()
 	const service, reason = "fleet", string(api.HoldMassSilence)
@@ -85,29 +86,42 @@ func TestAHoldCoversTheGatewayAndShowsEverywhere(t *testing.T) {
 	watch, err := gateway.Watch(deadline(t), &api.WatchRequest{Source: &api.WatchRequest_Prefix{}})
 	check(t, err)
 
-	for way, warns := range map[string]func() bool{
-		"a Go view":      func() bool { return view.Listing().ExpiryHeldReason == api.HoldMassSilence },
-		"a gRPC look-up": func() bool { return discover().ExpiryHeldReason == reason },
+	allUnheard := func(instances []*api.Registration) bool {
+		return len(instances) == 12 && !slices.ContainsFunc(instances, func(in *api.Registration) bool { return !in.Unheard })
+	}
+	eventually(t, "a gRPC look-up has all twelve as unheard", func() bool { return allUnheard(discover().Instances) })
+	for way, shows := range map[string]func() bool{
+		"a Go view": func() bool {
+			return slices.ContainsFunc(view.Listing().Instances, func(in client.Instance) bool { return in.Unheard })
+		},
 		"a gRPC watch": func() bool {
 			e, err := watch.Recv()
 			check(t, err)
-			return e.ExpiryHeld && e.ExpiryHeldReason == reason
+			return e.Type == api.Event_UPDATED && e.Registration.Unheard
+		},
+		"a gRPC watch's snapshot": func() bool {
+			late, err := gateway.Watch(deadline(t), &api.WatchRequest{Source: &api.WatchRequest_Service{Service: service}})
+			check(t, err)
+			e, err := late.Recv()
+			check(t, err)
+			return allUnheard(e.Instances) && !e.ExpiryHeld
 		},
 		"an HTTP look-up": func() bool {
-			return strings.Contains(fetch(http.DefaultClient, c.Node(2), "GET /v1/discover?service="+service, ""), reason)
+			return regexp.MustCompile(`"unheard":\s*true`).MatchString(fetch(http.DefaultClient, c.Node(2), "GET /v1/discover?service="+service, ""))
 		},
-		"tideline discover": func() bool { return c.run("discover", service)[0].HeldFor == reason },
-		"tideline watch":    func() bool { return c.start("watch", "--service", service).next("registered").HeldFor == reason },
-		"tideline status": func() bool {
-			return strings.Contains(strings.Join(c.start("status").finish(0)[0].Problems, " "), api.HoldMassSilence.Explain())
+		"tideline discover": func() bool {
+			l := c.run("discover", service)[0]
+			return l.Instances[0].Unheard && l.HeldFor == ""
 		},
+		"tideline watch":  func() bool { return c.start("watch", "--service", service).next("registered").Unheard },
+		"tideline status": func() bool { return len(c.start("status").finish(0)[0].Problems) == 0 },
 		"a metric": func() bool {
 			return slices.ContainsFunc(c.Nodes(), func(n *localcluster.Node) bool {
 				return strings.Contains(fetch(http.DefaultClient, n, "GET /metrics", ""), `tideline_expiry_held_reason{reason="mass_silence"} 1`)
 			})
 		},
 	} {
-		eventually(t, way+" warns of the hold", warns)
+		eventually(t, way+" shows the marks", shows)
 	}
 }
 
@@ -134,11 +148,13 @@ func TestOneTenantCannotHoldAnothersExpiry(t *testing.T) {
 		}
 	}()
 	listing := func(cl *client.Client, service string) client.Listing {
-		l, err := cl.Discover(deadline(t), service, client.DiscoverOptions{})
+		l, err := cl.Discover(deadline(t), service, client.DiscoverOptions{IncludeUnheard: true})
 		check(t, err)
 		return l
 	}
-	eventually(t, "a hold", func() bool { return listing(hostile, service).ExpiryHeldReason == api.HoldMassSilence })
+	eventually(t, "a hold", func() bool {
+		return slices.ContainsFunc(listing(hostile, service).Instances, func(in client.Instance) bool { return in.Unheard })
+	})
 
 	check(t, errOf(victim.RegisterOnce(deadline(t), client.Instance{Service: lock, Name: "dead", TTL: time.Second}, true)))
 	eventually(t, "the other tenant's dead lease goes", func() bool {

@@ -23,7 +23,10 @@ func newDiscoverCommand() *cobra.Command {
 		Short: "List a service's live instances",
 		Long: `List the live instances of a service, or of every service with a prefix, and say
 how stale the list can be. A shard that doesn't answer is an error, never a
-shorter list, unless --allow-partial asks for one.`,
+shorter list, unless --allow-partial asks for one.
+
+An instance that has not renewed for its TTL, but has not expired, is unheard. It
+is left out, unless over half of its service is unheard or you ask for it.`,
 		Example: `  tideline discover billing
   tideline discover billing --meta zone=a --max-staleness 1s
   tideline discover --prefix ''       # everything`,
@@ -34,6 +37,7 @@ shorter list, unless --allow-partial asks for one.`,
 	// For what this and the next gain and when to use them, see client.DiscoverOptions.
 	cmd.Flags().DurationVar(&d.options.MaxStaleness, "max-staleness", 0, "let any replica answer that is at most this stale (default: linearizable)")
 	cmd.Flags().BoolVar(&d.options.AllowPartial, "allow-partial", false, "with --prefix: at the timeout, list the shards that answered")
+	cmd.Flags().BoolVar(&d.options.IncludeUnheard, "include-unheard", false, "list every unheard instance too")
 	withoutEnv(cmd, "prefix", "meta")
 	return cmd
 }
@@ -77,9 +81,12 @@ func printListingJSON(out *output, l client.Listing) error {
 
 func printListing(out *output, l client.Listing) error {
 	rows := [][]any{{"SERVICE", "INSTANCE", "ENDPOINT", "STATE", "INCARNATION", "TTL", "META"}}
+	unheard := 0
 	for _, in := range l.Instances {
 		state := "live"
-		if in.Draining {
+		if in.Unheard {
+			state, unheard = "unheard", unheard+1
+		} else if in.Draining {
 			state = "draining"
 		}
 		rows = append(rows, []any{in.Service, in.Name, in.Endpoint, state, in.Incarnation, in.TTL, formatMeta(in.Meta)})
@@ -87,7 +94,10 @@ func printListing(out *output, l client.Listing) error {
 	if err := out.table(rows); err != nil {
 		return err
 	}
-	out.note("(%d live; at most %d ms stale)", len(l.Instances), feed.StalenessNow(l.AsOf))
+	out.note("(%d live; at most %d ms stale)", len(l.Instances)-unheard, feed.StalenessNow(l.AsOf))
+	if unheard > 0 {
+		out.note("%d more have not renewed for their TTL, and may be dead.", unheard)
+	}
 	if len(l.Missing) > 0 {
 		out.note("The list is partial: shards %v did not answer.", l.Missing)
 	}

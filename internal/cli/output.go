@@ -103,13 +103,22 @@ type instanceJSON struct {
 	Meta        map[string]string `json:"meta"`
 	Draining    bool              `json:"draining"`
 	TTLMillis   int64             `json:"ttl_ms"`
+	Linger      *int64            `json:"linger_ms,omitempty"`
+	Unheard     bool              `json:"unheard,omitempty"`
 }
 
 func toJSON(in client.Instance) instanceJSON {
 	if in.Meta == nil {
 		in.Meta = map[string]string{}
 	}
-	return instanceJSON{in.Service, in.Name, in.Incarnation, in.Endpoint, in.Meta, in.Draining, in.TTL.Milliseconds()}
+	out := instanceJSON{
+		Service: in.Service, Instance: in.Name, Incarnation: in.Incarnation, Endpoint: in.Endpoint, Meta: in.Meta,
+		Draining: in.Draining, TTLMillis: in.TTL.Milliseconds(), Unheard: in.Unheard,
+	}
+	if in.Linger != nil {
+		out.Linger = new(in.Linger.Milliseconds())
+	}
+	return out
 }
 
 func formatMeta(meta map[string]string) string {
@@ -124,6 +133,9 @@ func describe(in client.Instance) string {
 	text := fmt.Sprintf("%s %s %s incarnation %d %s", in.Service, in.Name, in.Endpoint, in.Incarnation, formatMeta(in.Meta))
 	if text = strings.TrimSpace(text); in.Draining {
 		text += " (draining)"
+	}
+	if in.Unheard {
+		text += " (unheard)"
 	}
 	return printable(text)
 }

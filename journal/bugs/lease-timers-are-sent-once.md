@@ -1,11 +1,11 @@
 # One lost message in a change of writer starts every TTL of the shard afresh
 
-**Open.** Rank 336: If one message is lost as a writer hands over, that shard's dead leases get another TTL.
+**Fixed.** The old writer sends its timers again until the next one answers, and a node that is stopping waits up to 2 s for that (`node/handover.go`).
 
 **How it shows.** An independent review of the documents found it, in the simulator. A lease of 10 s is dead. After 5 s its writer is stopped, or its disk fills, and the one message with its timers is lost. The lease is then still listed 2 s after its TTL. With the message, it goes on time. Promise 40 has no excuse for that in a planned stop. For a full disk, the guarantees gained one after a seed had failed.
 
-**Cause.** The old writer sends its timers once, and forgets them (`passOnLeases` in `node/leases.go`). Without them, the new one must give each lease a whole TTL. That loses no live lease.
+**Cause.** The old writer sent its timers once, and forgot them. Without them, the new one must give each lease a whole TTL. That loses no live lease.
 
-**What was tried.** No fix. The old writer could send them until they are acknowledged, and a stop would then wait for that.
+**Timers that come late.** They carry their age. The new writer counts it towards a lease's mark, as far as it has listened itself. It doesn't count it towards the expiry of a lease without a linger: a crowd is found only among silences younger than a TTL, so those holders could miss a hold that lost timers used to leave them.
 
-**Tests.** `TestADeadLeaseGoesOnTimeThoughAStoppingWritersTimersAreLost` and `TestADeadLeaseGoesOnTimeThoughAFullWritersTimersAreLost` are expected to fail.
+**Tests.** `TestADeadLeaseGoesOnTimeThoughAStoppingWritersTimersAreLost` and `TestADeadLeaseGoesOnTimeThoughAFullWritersTimersAreLost`.

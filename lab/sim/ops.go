@@ -149,8 +149,12 @@ func (cl *Client) Renew(registration *Op) *Op {
 
 // Lookup starts a look-up in one shard. A maxStaleness of 0 is linearizable.
 func (cl *Client) Lookup(shard record.ShardID, filter *api.Filter, maxStaleness time.Duration) *Op {
+	return cl.LookupWith(shard, &api.Lookup{Filter: filter, MaxStalenessUs: uint64(maxStaleness.Microseconds())})
+}
+
+// LookupWith starts any look-up in one shard.
+func (cl *Client) LookupWith(shard record.ShardID, lookup *api.Lookup) *Op {
 	return cl.start(func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
-		lookup := &api.Lookup{Filter: filter, MaxStalenessUs: uint64(maxStaleness.Microseconds())}
 		return cl.session.Lookup(uint32(shard), lookup, deadline, done)
 	}, nil)
 }
@@ -202,12 +206,23 @@ func (cl *Client) ReadAll(shard record.ShardID, filter *api.Filter) []*api.Entry
 	}
 }
 
-// Discover waits for the names of a service's live instances, linearizably.
+// Discover waits for the names of a service's instances that have not ended, heard or not, linearizably.
 func (cl *Client) Discover(service string) []string {
+	cl.cluster.t.Helper()
+	return cl.list(&api.Lookup{Filter: Service(service), IncludeUnheard: true})
+}
+
+// Offered waits for the names of the instances that a service's callers are given, linearizably.
+func (cl *Client) Offered(service string) []string {
+	cl.cluster.t.Helper()
+	return cl.list(&api.Lookup{Filter: Service(service)})
+}
+
+func (cl *Client) list(lookup *api.Lookup) []string {
 	c := cl.cluster
 	c.t.Helper()
 	var names []string
-	for _, encoded := range cl.Lookup(c.ShardOf(service), Service(service), 0).Must().Response.Snapshot {
+	for _, encoded := range cl.LookupWith(c.ShardOf(lookup.Filter.Name), lookup).Must().Response.Snapshot {
 		var list api.Instances
 		if err := list.UnmarshalVT(encoded); err != nil {
 			c.Failf("decode a snapshot: %v", err)

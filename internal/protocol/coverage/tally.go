@@ -82,6 +82,8 @@ var (
 // Leases and watches.
 var (
 	TimersAdopted = branch("lease_timers_adopted")
+	LeaseMarked   = branch("lease_marked_unheard")
+	LeaseRevived  = branch("lease_revived")
 	ClockStopped  = branch("lease_clock_stopped")
 	MassSilence   = branch("leases_silent_together")
 	AllSilent     = branch("leases_all_silent")

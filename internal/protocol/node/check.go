@@ -102,11 +102,13 @@ func (c checker) write(w *api.Write) error {
 		return c.name("cursor", w.Name)
 	}
 	in := cmp.Or(w.Register, w.Update, w.Deregister)
-	switch ttl := time.Duration(in.TtlMs) * time.Millisecond; {
+	switch ttl, linger := time.Duration(in.TtlMs)*time.Millisecond, time.Duration(in.GetLingerMs())*time.Millisecond; {
 	case in.Service != w.Name:
 		return fmt.Errorf("the write is for service %.255q, but its instance is of %.255q", w.Name, in.Service)
 	case w.Register != nil && (ttl < api.MinTTL || ttl > api.MaxTTL):
 		return fmt.Errorf("the TTL is %v: use %v to %v", ttl, api.MinTTL, api.MaxTTL)
+	case w.Register != nil && linger > api.MaxLinger:
+		return fmt.Errorf("the linger is %v: use at most %v", linger, api.MaxLinger)
 	case api.InstanceBytes(in) > api.MaxInstanceBytes:
 		return fmt.Errorf("the registration has %d bytes: the limit is %d", api.InstanceBytes(in), api.MaxInstanceBytes)
 	case !validText(in):

@@ -14,17 +14,28 @@ const (
 
 // confirm is AwaitReadIndex for a request of so many bytes. If there is no room for it, it fails at once.
 func (s *shard) confirm(session *Session, bytes int, done func(ok bool)) {
-	account := &s.node.confirming
-	bytes += confirmingOverhead
-	if s.confirming >= confirmingReserve && !account.Fits(session.tenant, bytes, maxConfirmingBytes) {
+	if !s.reserveWait(session, bytes) {
 		done(false)
 		return
 	}
-	s.confirming++
-	account.Add(session.tenant, bytes)
 	s.AwaitReadIndex(func(ok bool) {
-		s.confirming--
-		account.Add(session.tenant, -bytes)
+		s.releaseWait(session, bytes)
 		done(ok)
 	})
+}
+
+// reserveWait reports whether there is room for a request of so many bytes to wait, and if so takes it.
+func (s *shard) reserveWait(session *Session, bytes int) bool {
+	bytes += confirmingOverhead
+	if s.confirming >= confirmingReserve && !s.node.confirming.Fits(session.tenant, bytes, maxConfirmingBytes) {
+		return false
+	}
+	s.confirming++
+	s.node.confirming.Add(session.tenant, bytes)
+	return true
+}
+
+func (s *shard) releaseWait(session *Session, bytes int) {
+	s.confirming--
+	s.node.confirming.Add(session.tenant, -bytes-confirmingOverhead)
 }

@@ -167,20 +167,27 @@ func (n *Node) noteHolds(e *peer.Envelope) {
 	}
 }
 
-// expiryHeld says why any shard that the node writes may list the dead, or is empty.
-func (n *Node) expiryHeld() (reason api.HoldReason) {
+// expiryHeld says why any shard that the node writes holds expiry or may list the dead, or is empty.
+// Trouble goes before a hold on a guess, and that before a mere warning.
+func (n *Node) expiryHeld() api.HoldReason {
+	var suspicion, warning api.HoldReason
 	for _, s := range n.shards {
-		if s.leases != nil && !reason.IsTrouble() {
-			reason = cmp.Or(s.ExpiryHeld(), reason)
+		if s.leases == nil {
+			continue
 		}
+		reason := s.ExpiryHeld()
+		if reason.IsTrouble() {
+			return reason
+		}
+		suspicion, warning = cmp.Or(s.leases.Suspicion(), suspicion), cmp.Or(reason, warning)
 	}
-	return reason
+	return cmp.Or(suspicion, warning)
 }
 
 // logHold logs when a hold begins and ends. One that comes and goes is logged as one.
 func (n *Node) logHold(now time.Duration) {
 	reason := n.expiryHeld()
-	if reason.IsTrouble() {
+	if reason.IsTrouble() || reason.IsGuess() {
 		n.doubts.heldAt = now
 	} else {
 		reason = ""
@@ -197,13 +204,11 @@ func (n *Node) logHold(now time.Duration) {
 }
 
 var holdAdvice = map[api.HoldReason]string{
-	api.HoldPaused:      "check the machine's load",
-	api.HoldNoQuorum:    "check those nodes, and the network to them",
-	api.HoldMinority:    "bring them back, or remove those that are gone for good",
-	api.HoldOverloaded:  "lower the load, or add a node",
-	api.HoldMassSilence: "check that clients can reach this node",
-	api.HoldAbsentNode:  "bring it back, check its connections to this node, or remove it if it is gone for good",
-	api.HoldBacklog:     "check the disks and the load of this node and its followers",
+	api.HoldPaused:     "check the machine's load",
+	api.HoldNoQuorum:   "check those nodes, and the network to them",
+	api.HoldMinority:   "bring them back, or remove those that are gone for good",
+	api.HoldOverloaded: "lower the load, or add a node",
+	api.HoldBacklog:    "check the disks and the load of this node and its followers",
 }
 
 // holdProblem words a hold for the node's status.

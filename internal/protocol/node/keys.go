@@ -47,6 +47,9 @@ func hashContents(w *api.Write) uint64 {
 			h.text(name)
 			h.text(in.Meta[name])
 		}
+		if in.LingerMs != nil { // Keys in the log from before there were lingers keep their hash.
+			h.number(uint64(*in.LingerMs))
+		}
 		return h.Sum64()
 	}
 	h.number(uint64(count(w.IfNext != nil)))

@@ -30,7 +30,8 @@ func (n *Node) continueLeaving(now time.Duration) {
 	replaceable := n.otherWorkers() >= 2
 	handedOver := !replaceable || !slices.ContainsFunc(n.shards, func(s *shard) bool { return s.IsReplica() })
 	needed := now-n.toldToStop < timing.HelpLimit && (n.store.NeededToReplaceVoter() || n.neededToDropAbsentReplica())
-	if n.store.Retiring() || (handedOver && !needed) {
+	timersOwed := slices.ContainsFunc(n.shards, func(s *shard) bool { return s.awaitsHandover(now) })
+	if n.store.Retiring() || (handedOver && !needed && !timersOwed) {
 		n.store.Retire()
 	}
 }

@@ -182,11 +182,7 @@ func (n *Node) Receive(e *peer.Envelope) {
 	for _, report := range e.Silent {
 		n.doubts.evidence.Reported(e.From.Node, report, n.host.Now())
 	}
-	for _, timers := range e.Timers {
-		if n.host.Map.HasShard(timers.At.Shard) {
-			n.shards[timers.At.Shard].onTimers(timers)
-		}
-	}
+	n.receiveTimers(e)
 }
 
 // Disconnected says that the process at addr closed or refused a connection.

@@ -50,7 +50,11 @@ func (s *shard) lookup(session *Session, r *api.Request) {
 		case api.Filter_CURSORS:
 			answer.Cursors = s.table.Cursors()
 		default:
-			answer.Snapshot = s.table.Snapshot(filterOf(f))
+			if r.Lookup.IncludeUnheard {
+				answer.Snapshot = s.table.Snapshot(filterOf(f))
+			} else {
+				answer.Snapshot = s.table.Offered(filterOf(f))
+			}
 		}
 		session.Send(answer)
 	})

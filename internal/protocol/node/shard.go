@@ -21,11 +21,14 @@ type shard struct {
 	// leases and heads exist while this node serves as the writer of leasesEpoch.
 	leases      *registry.Leases
 	leasesEpoch record.Epoch
-	// writingSince is the first of the epochs in a row that it has kept these leases through.
+	// writingSince is the first of the epochs in a row that it has kept these leases through,
+	// or 0 once it has adopted the timers from before that.
 	writingSince record.Epoch
 	heads        map[string]*head
-	// handed is the latest timers from an earlier writer.
-	handed peer.Timers
+	revivals     revivals
+	// handed is the latest timers from an earlier writer, and handover is this node's own, or nil.
+	handed   peer.Timers
+	handover *handover
 	// timersDue is when those of a planned handover should have come.
 	timersDue time.Duration
 	// writersWord is the last that a writer of the shard has said about expiry, and lastWarning
@@ -59,6 +62,7 @@ func (s *shard) Apply(e record.Entry) {
 		reg := s.table.Apply(e.Record)
 		if s.leases != nil && reg != nil {
 			s.leases.Applied(e, reg, s.node.host.Now())
+			s.resumeRenewals(reg.Key)
 		} else if s.leases != nil {
 			s.leases.CursorApplied(e)
 		}

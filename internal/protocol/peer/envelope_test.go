@@ -40,7 +40,7 @@ func sample() *Envelope {
 	e.Acks = []Ack{{At: at, Synced: 7, Gap: true, Tail: 8}}
 	e.ReadIndexes = []ReadIndex{{At: at, Stamp: 11}}
 	e.ReadIndexAcks = []ReadIndexAck{{ReadIndex: ReadIndex{At: at, Stamp: 12}, Applied: 6, Saved: 4, Ready: true}}
-	e.Timers = []Timers{{At: at, DelayedBy: "paused", Leases: []Timer{{Incarnation: 1, Left: -2, Silence: Silence{3, 4, 5, 6, true, true, true}}}, Usual: []Usual{{7, 8}}}}
+	e.Timers = []Timers{{At: at, Age: 12, DelayedBy: "paused", Leases: []Timer{{Incarnation: 1, Lapse: Countdown{-2, 5}, Expiry: Countdown{9, 10}, Among: 11, Silence: Silence{3, 4, 6, true, true, true}}}, Usual: []Usual{{7, 8}}}}
 	e.Sealed = []Sealed{{At: at, Held: record.Ranges{{From: 1, To: 8}}}}
 	e.Fetched = []Fetched{{ID: 1, Page: record.Page{Entries: []record.Entry{{Epoch: 2, Offset: 7, Record: event}}, Next: 8}}}
 	return e

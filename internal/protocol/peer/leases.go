@@ -26,6 +26,8 @@ type LeaseMessages struct {
 	StuckFor      []shardmap.NodeID `cbor:"8,keyasint,omitempty"`
 	Crowds        []Crowd           `cbor:"9,keyasint,omitempty"`
 	Silent        []Silent          `cbor:"10,keyasint,omitempty"`
+	// TimersTaken answers Timers, which are sent again until it comes.
+	TimersTaken []At `cbor:"11,keyasint,omitempty"`
 }
 
 // Timers passes what is left of each lease from an epoch's writer to the next one's.
@@ -35,14 +37,21 @@ type Timers struct {
 	// DelayedBy is the api.HoldReason for which these leases last didn't run down, if any.
 	DelayedBy string
 	Usual     []Usual
+	// Age is how long before this sending they were read. It is 0 unless they are resent.
+	Age time.Duration
 }
 
 // A Timer is what is left of one lease.
 type Timer struct {
-	Incarnation uint64
-	Left        time.Duration
-	Silence     Silence
+	Incarnation   uint64
+	Lapse, Expiry Countdown
+	Silence       Silence
+	// Among is how many instances of its service were serving when it was last heard.
+	Among uint32
 }
+
+// A Countdown is the time that is Left until one of a lease's deadlines, and the grace that it has had.
+type Countdown struct{ Left, Graced time.Duration }
 
 // A Usual is how many of a tenant's clients in the shard have just fallen silent, on average.
 type Usual struct {
@@ -51,10 +60,10 @@ type Usual struct {
 }
 
 // A Silence is the time since a lease was last renewed, and how much of that it was
-// allowed as hold and as grace. The next writer goes on from these, so a handover
-// doesn't start the limits on them afresh.
+// allowed as a hold. The next writer goes on from these, so a handover
+// doesn't start the limit on that afresh.
 type Silence struct {
-	Length, Held, Graced time.Duration
+	Length, Held time.Duration
 	// CutOff is how much of it the writers know that they may not have heard.
 	CutOff       time.Duration
 	NeverRenewed bool

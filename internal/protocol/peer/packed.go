@@ -49,12 +49,12 @@ func (e *Envelope) pack(b []byte) []byte {
 }
 
 func (m Timers) pack(b []byte) []byte {
-	b = pack(b, uint64(m.At.Shard), uint64(m.At.Epoch), uint64(len(m.DelayedBy)))
+	b = pack(b, uint64(m.At.Shard), uint64(m.At.Epoch), uint64(m.Age), uint64(len(m.DelayedBy)))
 	b = pack(append(b, m.DelayedBy...), uint64(len(m.Leases)))
 	for _, t := range m.Leases {
 		s := t.Silence
-		b = pack(b, t.Incarnation, uint64(t.Left), uint64(s.Length), uint64(s.Held), uint64(s.Graced), uint64(s.CutOff))
-		b = pack(b, bit(s.NeverRenewed), bit(s.Guessed), bit(s.InCrowd))
+		b = pack(b, t.Incarnation, uint64(t.Lapse.Left), uint64(t.Lapse.Graced), uint64(t.Expiry.Left), uint64(t.Expiry.Graced), uint64(t.Among))
+		b = pack(b, uint64(s.Length), uint64(s.Held), uint64(s.CutOff), bit(s.NeverRenewed), bit(s.Guessed), bit(s.InCrowd))
 	}
 	b = pack(b, uint64(len(m.Usual)))
 	for _, usual := range m.Usual {
@@ -64,16 +64,18 @@ func (m Timers) pack(b []byte) []byte {
 }
 
 func (u *unpacker) timers() Timers {
-	return Timers{At: u.at(), DelayedBy: string(u.bytes()), Leases: list(u, (*unpacker).timer), Usual: list(u, (*unpacker).usual)}
+	return Timers{At: u.at(), Age: u.duration(), DelayedBy: string(u.bytes()), Leases: list(u, (*unpacker).timer), Usual: list(u, (*unpacker).usual)}
 }
 
 func (u *unpacker) usual() Usual {
 	return Usual{Tenant: access.Tenant(u.number()), Thousandths: u.number()}
 }
 
+func (u *unpacker) countdown() Countdown { return Countdown{Left: u.duration(), Graced: u.duration()} }
+
 func (u *unpacker) timer() Timer {
-	return Timer{Incarnation: u.number(), Left: u.duration(), Silence: Silence{
-		Length: u.duration(), Held: u.duration(), Graced: u.duration(), CutOff: u.duration(),
+	return Timer{Incarnation: u.number(), Lapse: u.countdown(), Expiry: u.countdown(), Among: uint32(u.number()), Silence: Silence{
+		Length: u.duration(), Held: u.duration(), CutOff: u.duration(),
 		NeverRenewed: u.number() != 0, Guessed: u.number() != 0, InCrowd: u.number() != 0,
 	}}
 }

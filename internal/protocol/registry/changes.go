@@ -73,12 +73,13 @@ func (l *Leases) SaveCursor(name string, data []byte, token access.Tenant, offse
 	return Change{Kind: record.CursorSaved, Data: data}
 }
 
-// Register starts an incarnation with the record at offset.
+// Register starts an incarnation with the record at offset. With ifAbsent it takes only a name that is free or unheard.
 func (l *Leases) Register(in *api.Instance, ifAbsent bool, producer uint64, token access.Tenant, offset record.Offset, arrived time.Duration) Change {
-	if ifAbsent && l.current(Key{in.Service, in.Instance}) != nil {
+	if holder := l.current(Key{in.Service, in.Instance}); ifAbsent && holder != nil && !holder.Unheard {
 		return Change{Refusal: api.Code_CONFLICT}
 	}
 	reg := Registration{Incarnation: uint64(offset) + 1, TTL: time.Duration(in.TtlMs) * time.Millisecond, Holder: producer, OnBehalfOf: in.Holder}
+	reg.Lock, reg.linger, reg.statesLinger = ifAbsent, time.Duration(in.GetLingerMs())*time.Millisecond, in.LingerMs != nil
 	change := l.set(record.Registered, in, reg, token, offset)
 	if change.Refusal == api.Code_OK {
 		l.arrived[offset] = arrived
@@ -115,12 +116,14 @@ func Check(live *Registration, incarnation uint64) api.Code {
 	return api.Code_OK
 }
 
-// set proposes what in says of itself, with the incarnation, TTL and holder of base.
+// set proposes what in says of itself, with the incarnation, lease and holder of base.
+// An update is no renewal, so it keeps a mark.
 func (l *Leases) set(kind record.Kind, in *api.Instance, base Registration, token access.Tenant, offset record.Offset) Change {
 	stored := api.Instance{
 		Service: in.Service, Instance: in.Instance, Incarnation: base.Incarnation, Holder: base.OnBehalfOf,
 		Endpoint: in.Endpoint, Meta: in.Meta, Draining: in.Draining, TtlMs: uint32(base.TTL / time.Millisecond),
 	}
+	base.stamp(&stored)
 	data, _ := stored.MarshalVT()             // It can't fail.
 	reg, _ := parse(data, base.Holder, token) // Nor can this, on what was just encoded.
 	replaced := l.current(reg.Key).charge()

@@ -39,6 +39,8 @@ type holder struct {
 	hasGiven, stays      bool
 }
 
+func (h *holder) isUnheard() bool { return h.shard.table.Get(Key{"s", h.in.Instance}).Unheard }
+
 func startCluster(seed uint64, holders int, abandoned float64) *newCluster {
 	c := &newCluster{now: time.Hour, random: rand.New(rand.NewPCG(seed, 1)), abandoned: abandoned, leases: map[string]*holder{}}
 	for i := range c.shards {
@@ -123,6 +125,7 @@ func (c *newCluster) sweep(i int) {
 			c.lost++
 		}
 	}
+	shard.flipAll(c.now)
 }
 
 // Two to six leases are abandoned in a second, which makes ten to thirty silent at a time.
@@ -191,7 +194,7 @@ func TestANewTenantsAbandonedLeasesGoOnTimeWhenItsWorkEnds(t *testing.T) {
 	}
 }
 
-func TestAHoldIsToldWithinASecondOfTheTTL(t *testing.T) {
+func TestAHeldLeaseIsMarkedWithinASecondOfTheTTL(t *testing.T) {
 	c := startCluster(1, 200, 0)
 	c.run(12 * sec)
 	rack := c.holders[:12]
@@ -202,8 +205,10 @@ func TestAHoldIsToldWithinASecondOfTheTTL(t *testing.T) {
 		c.run(sweep)
 		c.add(sweep)
 		for _, h := range rack {
-			if reason := h.shard.Held(c.now - sweep); c.now-sweep-h.heard >= 11*sec && reason != api.HoldMassSilence {
-				t.Fatalf("a second after its TTL, a lease of a crowd is listed with the warning %q", reason)
+			if silence := c.now - sweep - h.heard; silence < 10*sec && h.isUnheard() || silence >= 11*sec && !h.isUnheard() {
+				t.Fatalf("after %v of silence, a lease of a crowd has unheard=%v", silence, h.isUnheard())
+			} else if reason := h.shard.Suspicion(); silence >= 11*sec && reason != api.HoldMassSilence {
+				t.Fatalf("a second after its TTL, a lease of a crowd is held for %q", reason)
 			}
 		}
 	}
@@ -305,7 +310,7 @@ func TestARackKeepsItsShortLeasesBesideLongOnes(t *testing.T) {
 }
 
 // Half of the crowd is back before its TTL has passed, which ends the hold.
-func TestTheGraceOfACrowdIsToldAsAMassSilence(t *testing.T) {
+func TestTheGraceOfACrowdDelaysNoMark(t *testing.T) {
 	c := startCluster(1, 100, 0)
 	c.run(8 * sec)
 	for i, h := range c.holders[:12] {
@@ -315,8 +320,8 @@ func TestTheGraceOfACrowdIsToldAsAMassSilence(t *testing.T) {
 		c.run(sec / 5)
 		c.add(sweep)
 	}
-	if reason := c.holders[11].shard.Held(c.now - sweep); c.lost > 0 || reason != api.HoldMassSilence {
-		t.Errorf("%d leases expired, and the warning is %q", c.lost, reason)
+	if reason := c.holders[11].shard.Held(c.now - sweep); c.lost > 0 || !c.holders[11].isUnheard() || reason != "" {
+		t.Errorf("%d leases expired, the last has unheard=%v, and the warning is %q", c.lost, c.holders[11].isUnheard(), reason)
 	}
 }
 

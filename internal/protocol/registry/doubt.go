@@ -20,7 +20,11 @@ import (
 //
 //	Between two renewals, a lease is held for at most --away-after, and gets one grace.
 //
-// The rule only ever moves a deadline later, so it can't cause an early expiry. The
+// So a lease has two deadlines. It lapses when it has been silent for its TTL while the writer knew of
+// no reason to miss it, and is then marked unheard (unheard.go). It expires at the same moment, unless
+// it has been held on a suspicion or states a linger. A lease that states one is never held so.
+//
+// The rule only ever moves a deadline later, so it can't cause an early mark or expiry. The
 // bounds are kept in each lease's timer and are handed over with it, so neither a hold
 // that comes and goes nor a series of writers can keep a dead lease alive.
 // evidence.go has the grounds for doubt.
@@ -30,26 +34,41 @@ func term(ttl time.Duration) time.Duration {
 	return host.Padded(max(ttl, min(ttl+timing.ShortTTLExtra, timing.ShortTTL)))
 }
 
+// lingerTerm pads a linger like a TTL. None stays none, so that such a lease expires without a mark.
+func lingerTerm(linger time.Duration) time.Duration {
+	if linger == 0 {
+		return 0
+	}
+	return host.Padded(linger)
+}
+
 // A timer is the time that one lease has left. Its times are on the node's clock.
 type timer struct {
 	ttl time.Duration
-	// heard is when the lease's silence began, and deadline is when it runs out.
-	heard, deadline time.Duration
-	// held and graced are how much hold and how much grace the silence has had.
-	held, graced time.Duration
-	// heldLately is how long the lease has been held without a break.
-	heldLately time.Duration
+	// heard is when the lease's silence began.
+	heard         time.Duration
+	lapse, expiry countdown
+	// held is how long the expiry has been put off on a suspicion.
+	held time.Duration
 	// cutOff is how much of the silence the writer knows that it may not have heard, or spent on committing the renewal.
 	cutOff time.Duration
 	// inCrowd is set if the silence had begun when a crowd of its tenant's clients fell silent.
 	inCrowd bool
 }
 
-func startTimer(ttl, now time.Duration) timer {
-	return timer{ttl: ttl, heard: now, deadline: now + term(ttl)}
+// A countdown is one of a lease's two deadlines.
+type countdown struct {
+	deadline time.Duration
+	// graced is how much grace the silence has had, and stopped is how long it has been held without a break.
+	graced, stopped time.Duration
 }
 
-// lateAt returns when the lease would be well gone, had nothing delayed it.
+func startTimer(ttl, linger, now time.Duration) timer {
+	lapse := now + term(ttl)
+	return timer{ttl: ttl, heard: now, lapse: countdown{deadline: lapse}, expiry: countdown{deadline: lapse + lingerTerm(linger)}}
+}
+
+// lateAt returns when the lease would be well gone or marked, had nothing delayed it.
 func (t *timer) lateAt() time.Duration { return t.heard + term(t.ttl) + timing.LateAfter }
 
 // missed reports whether the lease has missed a renewal. Holders send one every third of the TTL.
@@ -95,42 +114,44 @@ func (d *doubt) judge(now time.Duration, reason api.HoldReason) verdict {
 	return v
 }
 
-// apply moves a timer's deadline by what the verdict allows it, given the reason to doubt
-// that lease in particular, if there is one. It reports whether the timer is running.
-func (v verdict) apply(t *timer, own api.HoldReason) (running bool) {
+// apply moves a timer's deadlines by what the verdict allows it, given the reason to doubt
+// that lease in particular, if there is one. It reports which of them are running.
+func (v verdict) apply(t *timer, own api.HoldReason) (lapsing, expiring bool) {
 	silence := min(v.elapsed, t.age(v.now))
+	behind, suspected := own == api.HoldOverloaded, own.IsGuess() && t.held < v.limit
+	if v.reason != "" || behind {
+		t.cutOff += silence
+	} else if suspected {
+		t.held += silence
+	}
+	return v.move(&t.lapse, t.ttl, silence, behind), v.move(&t.expiry, t.ttl, silence, behind || suspected)
+}
+
+// move accounts for so much silence in one countdown, and reports whether it is running.
+func (v verdict) move(c *countdown, ttl, silence time.Duration, held bool) (running bool) {
 	if v.grace {
-		t.topUp(v.now, timing.Grace)
+		c.topUp(v.now, timing.Grace)
 	}
 	switch {
 	case v.reason != "":
-		t.deadline += silence
-		t.cutOff += silence
-		return false
-	case own == api.HoldOverloaded:
-		t.cutOff += silence
-	case own != "" && t.held < v.limit:
-		t.held += silence
+		c.deadline += silence
+	case held:
+		c.deadline += silence
+		c.stopped += silence
 	default:
-		if t.heldLately > timing.LongestGap {
-			t.topUp(v.now, v.graceAfterHold(t))
+		if c.stopped > timing.LongestGap {
+			// This grace is longer, since a hold begins only when the lease has lost half of its TTL.
+			c.topUp(v.now, max(timing.Grace, min(ttl, v.limit)))
 		}
-		t.heldLately = 0
+		c.stopped = 0
 		return true
 	}
-	t.deadline += silence
-	t.heldLately += silence
 	return false
 }
 
-// graceAfterHold is longer than after other doubts, since a hold begins only when the lease has lost half of its TTL.
-func (v verdict) graceAfterHold(t *timer) time.Duration {
-	return max(timing.Grace, min(t.ttl, v.limit))
-}
-
-// topUp gives a lease what it lacks of a full grace. One that needs little now keeps the rest for later.
-func (t *timer) topUp(now, full time.Duration) {
-	topUp := max(min(now+full-t.deadline, full-t.graced), 0)
-	t.deadline += topUp
-	t.graced += topUp
+// topUp gives a countdown what it lacks of a full grace. One that needs little now keeps the rest for later.
+func (c *countdown) topUp(now, full time.Duration) {
+	topUp := max(min(now+full-c.deadline, full-c.graced), 0)
+	c.deadline += topUp
+	c.graced += topUp
 }

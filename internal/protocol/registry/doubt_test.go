@@ -22,7 +22,7 @@ type spell struct {
 
 // lifetime returns how long a silent lease lives if the spells repeat.
 func lifetime(ttl, limit time.Duration, spells []spell) (now time.Duration) {
-	d, t := doubt{limit: limit}, startTimer(ttl, 0)
+	d, t := doubt{limit: limit}, startTimer(ttl, 0, 0)
 	for {
 		for _, s := range spells {
 			step, reason, own := sweep, s.reason, api.HoldReason("")
@@ -34,7 +34,7 @@ func lifetime(ttl, limit time.Duration, spells []spell) (now time.Duration) {
 			}
 			for end := now + s.length; now < end; {
 				now += step
-				if d.judge(now, reason).apply(&t, own) && t.deadline <= now {
+				if _, running := d.judge(now, reason).apply(&t, own); running && t.expiry.deadline <= now {
 					return now
 				}
 			}
@@ -81,9 +81,9 @@ func TestHowLongASilentLeaseLives(t *testing.T) {
 // After a pause, a node may read a renewal before it sweeps.
 func TestAPauseBeforeARenewalIsNotExcused(t *testing.T) {
 	const ttl, woke = 10 * sec, time.Hour
-	d, renewed := doubt{limit: time.Minute}, startTimer(ttl, woke)
+	d, renewed := doubt{limit: time.Minute}, startTimer(ttl, 0, woke)
 	d.judge(woke, "").apply(&renewed, "")
-	if left := renewed.deadline - woke; left != term(ttl) {
+	if left := renewed.expiry.deadline - woke; left != term(ttl) {
 		t.Errorf("it has %v left", left)
 	}
 }

@@ -39,7 +39,7 @@ type Absence struct{ From, By time.Duration }
 // may then be with that member. One that had missed two renewals by then had other trouble.
 func (a Absence) covers(t *lease) bool {
 	notHeardSince := t.basis == guessed || t.heard <= a.By+timing.PartitionSpread
-	return notHeardSince && t.deadline-a.From > t.ttl/3
+	return notHeardSince && t.expiry.deadline-a.From > t.ttl/3
 }
 
 // AnyMissed reports whether some lease has missed a renewal, so that it matters who is in reach.
@@ -56,6 +56,8 @@ func (e *Evidence) reasonToHold(t *lease, now time.Duration) api.HoldReason {
 	switch n := e.tenants[t.client.family]; {
 	case e.lag(t) > timing.LongestLag:
 		return api.HoldOverloaded
+	case t.statesLinger:
+		return ""
 	case slices.ContainsFunc(e.Absences, func(a Absence) bool { return a.covers(t) }):
 		return api.HoldAbsentNode
 	case e.Revoked != nil && t.renewedHere && e.Revoked(t.renewer) && e.Revoked(t.client.family):
@@ -69,9 +71,9 @@ func (e *Evidence) reasonToHold(t *lease, now time.Duration) api.HoldReason {
 	return ""
 }
 
-// provesSilent reports whether a lease ran out while the node could have heard its holder.
-func (e *Evidence) provesSilent(t *lease, now time.Duration) bool {
-	return t.deadline <= e.ProvenAt && now-t.deadline >= e.lag(t)
+// provesSilent reports whether a lease's deadline passed while the node could have heard its holder.
+func (e *Evidence) provesSilent(t *lease, deadline, now time.Duration) bool {
+	return deadline <= e.ProvenAt && now-deadline >= e.lag(t)
 }
 
 // lag returns how far the node is behind on the requests that may hold a lease's renewal.

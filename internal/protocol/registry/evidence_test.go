@@ -15,7 +15,7 @@ import (
 func silentFleet(now time.Duration, n int, ttl, leastSilence time.Duration, change ...func(*lease)) (leases []lease) {
 	for i := range n {
 		heard := now - leastSilence - ttl/3*time.Duration(i)/time.Duration(n)
-		l := newLease(&Registration{Holder: rand.Uint64()}, startTimer(ttl, heard), renewed)
+		l := newLease(&Registration{Holder: rand.Uint64()}, startTimer(ttl, 0, heard), renewed)
 		for _, f := range change {
 			f(&l)
 		}
@@ -113,7 +113,7 @@ func TestOnlySilenceAboveTheUsualRateIsACrowd(t *testing.T) {
 	shard, random, now := new(Leases), rand.New(rand.NewPCG(1, 2)), start
 	run := func(length time.Duration) (sawCrowd bool) {
 		for end := now + length; now < end; now += sweep {
-			shard.leases = slices.DeleteFunc(shard.leases, func(l lease) bool { return l.deadline < now })
+			shard.leases = slices.DeleteFunc(shard.leases, func(l lease) bool { return l.expiry.deadline < now })
 			for range 100 {
 				if random.IntN(50) == 0 {
 					shard.leases = append(shard.leases, silentFleet(now, 1, ttl, 0)...)
@@ -324,21 +324,21 @@ func TestADeadLeaseWithATTLOfAnHourGoesOnTime(t *testing.T) {
 	}
 }
 
-// The node is back after four sweeps, which ends the epoch. The lease is late because of the hold's grace.
+// The writer is behind on the tenant for four sweeps, and then the epoch ends. The lease is late because of the hold's grace.
 func TestAChangeOfEpochDoesNotHideWhyALeaseIsLate(t *testing.T) {
 	p, now := newPipeline(), time.Hour
 	p.propose("s", 0, p.Register(&api.Instance{Service: "s", Instance: "a", TtlMs: 10_000}, false, 1, 0, p.next, now))
 	p.commitAt(1, now)
-	run := func(length time.Duration, reason api.HoldReason, absences ...Absence) {
+	run := func(length time.Duration, reason api.HoldReason, lag time.Duration) {
 		for end := now + length; now < end; now += sweep {
-			p.Sweep(now, reason, &Evidence{ProvenAt: now, Absences: absences}, p.next)
+			p.Sweep(now, reason, &Evidence{ProvenAt: now, Lags: map[access.Tenant]time.Duration{0: lag}}, p.next)
 		}
 	}
-	run(5*sec+sweep, "")
-	run(4*sweep, "", Absence{now, now})
-	run(sweep, api.HoldNoQuorum)
-	run(7*sec, "")
-	if reason := p.Held(now - sweep); reason != api.HoldAbsentNode {
+	run(5*sec+sweep, "", 0)
+	run(4*sweep, "", sec)
+	run(sweep, api.HoldNoQuorum, 0)
+	run(7*sec, "", 0)
+	if reason := p.Held(now - sweep); reason != api.HoldOverloaded {
 		t.Errorf("the warning is %q", reason)
 	}
 }

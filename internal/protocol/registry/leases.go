@@ -8,7 +8,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -38,6 +37,7 @@ type Leases struct {
 	delayedBy api.HoldReason
 	// warning is from the last look at every lease.
 	warning warning
+	due     dueFlips
 }
 
 type lease struct {
@@ -49,10 +49,24 @@ type lease struct {
 	// That is only assumed until renewedHere, since no writer passes it on.
 	renewer     access.Tenant
 	renewedHere bool
+	// returned is set by a renewal, and cleared by a mark. So an unheard lease that has it is to be revived.
+	returned bool
+	// among is how many instances of its service were serving when it was last heard.
+	among uint32
 }
 
 func newLease(reg *Registration, t timer, b basis) lease {
 	return lease{Registration: reg, timer: t, basis: b, renewer: reg.family, client: client{reg.family, cmp.Or(reg.OnBehalfOf, reg.Holder)}}
+}
+
+// advance moves the lease's deadlines as verdict.apply does. Until a lease that states
+// a linger is marked, its expiry stays that long behind its lapse.
+func (t *lease) advance(v verdict, own api.HoldReason) (lapsing, expiring bool) {
+	lapsing, expiring = v.apply(&t.timer, own)
+	if t.statesLinger && !t.Unheard {
+		t.expiry.deadline = max(t.expiry.deadline, t.lapse.deadline+lingerTerm(t.linger))
+	}
+	return lapsing, expiring
 }
 
 // A basis says what a lease's timer was started by.
@@ -75,16 +89,21 @@ func NewLeases(table *Table, now, doubtLimit time.Duration) *Leases {
 		leases: make([]lease, 0, table.byAge.live), index: make(map[uint64]int, table.byAge.live),
 	}
 	for reg := range table.byAge.all {
-		t := startTimer(reg.TTL, now)
-		t.deadline = max(t.deadline, now+timing.Grace)
+		t := startTimer(reg.TTL, reg.linger, now)
+		t.lapse.deadline = max(t.lapse.deadline, now+timing.Grace)
+		t.expiry.deadline = t.lapse.deadline + lingerTerm(reg.linger)
+		if reg.Unheard && reg.statesLinger { // The mark proves that its TTL has passed.
+			t.expiry.deadline = now + max(lingerTerm(reg.linger), timing.Grace)
+		}
 		l.add(newLease(reg, t, guessed))
 	}
 	l.warning = noWarning()
-	l.warning.anyGuessed = len(l.leases) > 0
+	l.warning.anyGuessed = len(l.leases) > table.unheard
 	return l
 }
 
 func (l *Leases) add(t lease) {
+	t.among = l.table.serving(t.Registration)
 	l.index[t.Incarnation] = len(l.leases)
 	l.leases = append(l.leases, t)
 }
@@ -107,11 +126,15 @@ func (l *Leases) Applied(e record.Entry, reg *Registration, now time.Duration) {
 		delete(l.proposed, reg.Key)
 	}
 	if e.Record.Kind() == record.Updated {
+		if i, ok := l.index[reg.Incarnation]; ok {
+			l.leases[i].Registration = reg
+			l.warning.note(&l.leases[i]) // A revival that was slow to be committed may be late already.
+		}
 		return
 	}
 	l.remove(reg.follows)
 	if e.Record.Kind() == record.Registered {
-		t := newLease(reg, l.startTimerSince(reg.TTL, cmp.Or(l.arrived[e.Offset], now), now), registered)
+		t := newLease(reg, l.startTimerSince(reg, cmp.Or(l.arrived[e.Offset], now), now), registered)
 		delete(l.arrived, e.Offset)
 		l.add(t)
 		l.warning.note(&t) // It may be late already.
@@ -120,8 +143,8 @@ func (l *Leases) Applied(e record.Entry, reg *Registration, now time.Duration) {
 
 // startTimerSince starts a timer for a request that may have waited. The TTL runs from now, since
 // the holder has been waiting too. Its silence runs from when it was heard, so that look-ups warn.
-func (l *Leases) startTimerSince(ttl, heard, now time.Duration) timer {
-	t := startTimer(ttl, now)
+func (l *Leases) startTimerSince(reg *Registration, heard, now time.Duration) timer {
+	t := startTimer(reg.TTL, reg.linger, now)
 	t.heard, t.cutOff = heard, now-heard
 	if t.cutOff > timing.LateAfter {
 		l.delayedBy = api.HoldBacklog
@@ -138,8 +161,8 @@ func (l *Leases) ForgetProposals() {
 
 // Renew resets a lease's timer. Whatever it returns may be told to the holder
 // only once the epoch is confirmed to have been open since. While a record that
-// ends the lease is on its way, the answer is RETRY. The timer is reset even so:
-// that record may be dropped, and the next writer should know that the holder lives.
+// ends the lease is on its way, or it AwaitsRevival, the answer is RETRY. The timer is reset
+// even so: that record may be dropped, and the next writer should know that the holder lives.
 func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) api.Code {
 	code := Check(l.table.Get(key), incarnation)
 	if code != api.Code_OK {
@@ -149,8 +172,8 @@ func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) 
 	if t.basis != guessed {
 		arrived = max(arrived, t.heard)
 	}
-	t.timer, t.basis = l.startTimerSince(t.ttl, arrived, now), renewed
-	if Check(l.current(key), incarnation) != api.Code_OK {
+	t.timer, t.basis, t.returned, t.among = l.startTimerSince(t.Registration, arrived, now), renewed, true, l.table.serving(t.Registration)
+	if reg := l.current(key); Check(reg, incarnation) != api.Code_OK || reg.Unheard || t.Unheard {
 		return api.Code_RETRY
 	}
 	return api.Code_OK
@@ -165,26 +188,26 @@ func (l *Leases) RenewedBy(incarnation uint64, family access.Tenant) {
 // Sweep accounts for the time since the last sweep, given the writer's reason to doubt that any
 // holder can reach it, if it has one. It returns the expiry of each lease that the evidence
 // proves to have run out, which the caller must append at offset and the offsets after it.
+// NextFlip then returns the marks and revivals that are due.
 func (l *Leases) Sweep(now time.Duration, reason api.HoldReason, e *Evidence, offset record.Offset) (expiries []Expiry) {
 	maps.DeleteFunc(l.claims, func(_ Key, c claim) bool { return now >= c.until })
 	v := l.judge(now, reason)
-	l.warning = noWarning()
+	l.warning, l.due = noWarning(), dueFlips{}
 	for i := range l.leases {
 		t := &l.leases[i]
 		own := e.reasonToHold(t, now)
-		running := v.apply(&t.timer, own)
+		lapsing, expiring := t.advance(v, own)
 		l.warning.note(t)
-		// A brief hold is not worth a warning, unless the lease is past its TTL already.
-		if own != "" && (t.heldLately > timing.LongestGap || own == api.HoldMassSilence && t.age(now) > t.ttl) {
-			l.warning.holding, l.delayedBy = own, own
-		}
-		if !running || !e.provesSilent(t, now) || len(expiries) == expiriesPerSweep {
-			continue
-		}
-		// A record that ends or replaces the lease may be on its way already.
-		if reg := l.current(t.Key); Check(reg, t.Incarnation) == api.Code_OK {
-			expiries = append(expiries, Expiry{t.Service, l.end(record.Expired, reg, offset)})
-			offset++
+		l.noteHold(t, own, now)
+		switch {
+		case expiring && e.provesSilent(t, t.expiry.deadline, now):
+			// A record that ends or replaces the lease may be on its way already.
+			if reg := l.current(t.Key); Check(reg, t.Incarnation) == api.Code_OK && len(expiries) < expiriesPerSweep {
+				expiries = append(expiries, Expiry{t.Service, l.end(record.Expired, reg, offset)})
+				offset++
+			}
+		case t.Unheard && t.returned, !t.Unheard && lapsing && e.provesSilent(t, t.lapse.deadline, now):
+			l.due.add(t)
 		}
 	}
 	return expiries
@@ -205,58 +228,8 @@ func (l *Leases) judge(now time.Duration, reason api.HoldReason) verdict {
 	return v
 }
 
-// HandOver returns the timers for the next epoch's writer, given the node's reason for doubt.
-// A quorum that the last sweep missed is still missing. No renewal may be acknowledged afterwards.
-func (l *Leases) HandOver(now time.Duration, reason api.HoldReason) peer.Timers {
-	if l.doubt.reason == api.HoldNoQuorum {
-		reason = api.HoldNoQuorum
-	}
-	// Any doubt or hold ends here, with its grace, since the next writer may not share it.
-	untilNow, ending := l.judge(now, reason), l.judge(now, "")
-	timers := peer.Timers{DelayedBy: string(l.delayedBy), Leases: make([]peer.Timer, 0, len(l.leases))}
-	for i := range l.leases {
-		t := &l.leases[i]
-		untilNow.apply(&t.timer, "")
-		ending.apply(&t.timer, "")
-		timers.Leases = append(timers.Leases, peer.Timer{Incarnation: t.Incarnation, Left: t.deadline - now, Silence: peer.Silence{
-			Length: now - t.heard, Held: t.held, Graced: t.graced, CutOff: t.cutOff,
-			NeverRenewed: t.basis == registered, Guessed: t.basis == guessed, InCrowd: t.inCrowd,
-		}})
-	}
-	return timers
-}
-
-// Adopt replaces guesses by the timers of the epoch just before this one, so
-// that deploys and rebalancing don't keep the dead alive. They are not padded
-// again: the TTL's padding covers any series of clocks.
-//
-// Unless they are known to be fresh, they may have been any time on their way. They still
-// bound the deadlines, but how long each lease has been silent remains a guess.
-func (l *Leases) Adopt(timers peer.Timers, now time.Duration, fresh bool) {
-	l.delayedBy = cmp.Or(api.HoldReason(timers.DelayedBy), l.delayedBy)
-	for _, handed := range timers.Leases {
-		if i, ok := l.index[handed.Incarnation]; ok && l.leases[i].basis == guessed {
-			l.leases[i].adopt(handed, now, fresh)
-		}
-	}
-	l.warning.lateAt, l.warning.promisedBy, l.warning.anyGuessed = never, never, false
-	for i := range l.leases {
-		l.warning.note(&l.leases[i])
-	}
-}
-
-func (t *lease) adopt(handed peer.Timer, now time.Duration, fresh bool) {
-	silence := handed.Silence
-	t.deadline, t.heard = min(t.deadline, now+handed.Left), now-silence.Length
-	t.held, t.graced, t.cutOff, t.inCrowd = max(t.held, silence.Held), silence.Graced, silence.CutOff, t.inCrowd || silence.InCrowd
-	switch {
-	case !fresh || silence.Guessed:
-	case silence.NeverRenewed:
-		t.basis = registered
-	default:
-		t.basis = renewed
-	}
-}
-
 // Len returns the number of leases.
 func (l *Leases) Len() int { return len(l.leases) }
+
+// Unheard returns how many of them are marked.
+func (l *Leases) Unheard() int { return l.table.unheard }

@@ -33,6 +33,14 @@ func (p *pipeline) propose(name string, token access.Tenant, c Change) bool {
 	return c.Refusal == api.Code_OK
 }
 
+// flipAll commits the marks and revivals that are due. Nothing else may be pending.
+func (p *pipeline) flipAll(now time.Duration) {
+	for flip, ok := p.NextFlip(p.next); ok; flip, ok = p.NextFlip(p.next) {
+		p.propose(flip.Service, 0, flip.Change)
+		p.commitAt(1, now)
+	}
+}
+
 func (p *pipeline) register(in *api.Instance, token access.Tenant) bool {
 	return p.propose(in.Service, token, p.Register(in, false, 1, token, p.next, time.Hour))
 }

@@ -3,7 +3,7 @@
 // Every replica folds the shard's keyed records into a Table of what is live,
 // so a look-up costs what is live and never what has happened. Only the writer
 // has Leases, the timers: a renewal resets one in memory and writes nothing,
-// and an expiry is a record like any other.
+// and an expiry, a mark or a revival is a record like any other.
 package registry
 
 import (
@@ -29,6 +29,10 @@ type Registration struct {
 	Key
 	Incarnation uint64
 	TTL         time.Duration
+	// linger is how long it stays unheard. It is 0 unless statesLinger is set.
+	linger       time.Duration
+	statesLinger bool
+	api.Standing
 	// Holder is the producer that registered it, and OnBehalfOf is api.Instance.Holder.
 	Holder, OnBehalfOf uint64
 	// family is that of the token that registered it. An update changes neither this nor the holder.
@@ -68,6 +72,7 @@ func parse(data []byte, holder uint64, token access.Tenant) (*Registration, erro
 	}
 	return &Registration{
 		Key: Key{in.Service, in.Instance}, Incarnation: in.Incarnation, TTL: time.Duration(in.TtlMs) * time.Millisecond,
+		linger: time.Duration(in.GetLingerMs()) * time.Millisecond, statesLinger: in.LingerMs != nil, Standing: in.Standing(),
 		Holder: holder, OnBehalfOf: in.Holder, family: token, Data: data, token: token, size: size,
 	}, nil
 }
@@ -79,6 +84,8 @@ type Table struct {
 	names   []string
 	byAge   ageList
 	cursors map[string]cursor
+	// unheard counts the registrations that are marked.
+	unheard int
 	// used is the room that they take. See room.go.
 	used fairshare.Account
 }
@@ -92,8 +99,11 @@ type cursor struct {
 type service struct {
 	// live is sorted by instance.
 	live []*Registration
-	// snapshot is shared by everyone who asks before the next change.
-	snapshot []byte
+	// serving and unheard count those that take new work, and those that are marked.
+	serving, unheard int
+	// snapshot has them all, and offered has those of api.Offered. Each is shared by
+	// everyone who asks before the next change.
+	snapshot, offered []byte
 }
 
 // NewTable returns an empty table.
@@ -194,8 +204,9 @@ func (t *Table) put(reg *Registration) {
 		i, _ := slices.BinarySearch(t.names, reg.Service)
 		t.names = slices.Insert(t.names, i, reg.Service)
 	}
-	s.snapshot = nil
+	t.count(s, reg, +1)
 	if i, ok := s.search(reg.Instance); ok {
+		t.count(s, s.live[i], -1)
 		s.live[i] = reg
 	} else {
 		s.live = slices.Insert(s.live, i, reg)
@@ -209,7 +220,8 @@ func (t *Table) remove(key Key) {
 		return
 	}
 	if i, ok := s.search(key.Instance); ok {
-		s.live, s.snapshot = slices.Delete(s.live, i, i+1), nil
+		t.count(s, s.live[i], -1)
+		s.live = slices.Delete(s.live, i, i+1)
 	}
 	if len(s.live) == 0 {
 		delete(t.services, key.Service)
@@ -218,31 +230,74 @@ func (t *Table) remove(key Key) {
 	}
 }
 
+// count adds a registration to a service's figures, or with -1 takes it out.
+func (t *Table) count(s *service, reg *Registration, n int) {
+	s.snapshot, s.offered = nil, nil
+	if reg.Serving() {
+		s.serving += n
+	} else if reg.Unheard {
+		s.unheard += n
+		t.unheard += n
+	}
+}
+
+// serving returns how many instances of a live registration's service take new work, counting it as heard.
+func (t *Table) serving(reg *Registration) uint32 {
+	n := t.services[reg.Service].serving
+	if reg.Unheard {
+		n++
+	}
+	return uint32(n)
+}
+
 // Snapshot returns an encoded api.Instances for each service that a Service or
 // Prefix filter picks, in order of name.
-func (t *Table) Snapshot(f record.Filter) (encoded [][]byte) {
+func (t *Table) Snapshot(f record.Filter) [][]byte { return t.encode(f, (*service).encodeAll) }
+
+// Offered is Snapshot with only the instances that callers should be given.
+func (t *Table) Offered(f record.Filter) [][]byte { return t.encode(f, (*service).encodeOffered) }
+
+func (t *Table) encode(f record.Filter, encode func(*service) []byte) (encoded [][]byte) {
 	first, _ := slices.BinarySearch(t.names, f.Name)
 	for _, name := range t.names[first:] {
 		picked := name == f.Name || (f.Class == record.Prefix && strings.HasPrefix(name, f.Name))
 		if !picked {
 			break
 		}
-		encoded = append(encoded, t.services[name].encode())
+		if instances := encode(t.services[name]); len(instances) > 0 {
+			encoded = append(encoded, instances)
+		}
 	}
 	return encoded
 }
 
-func (s *service) encode() []byte {
+func (s *service) encodeAll() []byte {
 	if s.snapshot == nil {
-		const instancesField = 1
-		size := 0
-		for _, reg := range s.live {
-			size += protowire.SizeTag(instancesField) + protowire.SizeBytes(len(reg.Data))
-		}
-		s.snapshot = make([]byte, 0, size)
-		for _, reg := range s.live {
-			s.snapshot = protowire.AppendBytes(protowire.AppendTag(s.snapshot, instancesField, protowire.BytesType), reg.Data)
-		}
+		s.snapshot = encodeInstances(s.live)
 	}
 	return s.snapshot
+}
+
+func (s *service) encodeOffered() []byte {
+	if s.unheard == 0 {
+		return s.encodeAll()
+	}
+	if s.offered == nil {
+		s.offered = encodeInstances(api.Offered(s.live, func(reg *Registration) api.Standing { return reg.Standing }))
+	}
+	return s.offered
+}
+
+// encodeInstances returns an encoded api.Instances, which is never nil.
+func encodeInstances(registrations []*Registration) []byte {
+	const instancesField = 1
+	size := 0
+	for _, reg := range registrations {
+		size += protowire.SizeTag(instancesField) + protowire.SizeBytes(len(reg.Data))
+	}
+	encoded := make([]byte, 0, size)
+	for _, reg := range registrations {
+		encoded = protowire.AppendBytes(protowire.AppendTag(encoded, instancesField, protowire.BytesType), reg.Data)
+	}
+	return encoded
 }

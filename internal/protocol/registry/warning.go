@@ -12,7 +12,7 @@ import (
 const never = time.Duration(math.MaxInt64)
 
 // A warning sums up how overdue a shard's leases may be. It goes by the leases that are
-// listed, and not by what has delayed them, so that no cause of delay can go unreported.
+// listed as heard, and not by what has delayed them, so that no cause of delay can go unreported.
 type warning struct {
 	// lateAt is when the first lease is late, unless it is renewed or gone by then, and
 	// excused is whether a doubt has moved that lease's deadline.
@@ -22,21 +22,40 @@ type warning struct {
 	promisedBy time.Duration
 	// anyGuessed is set if some lease may have been silent for any time before this writer began.
 	anyGuessed bool
-	// holding is why some lease is being held, if one is.
-	holding api.HoldReason
+	// behind is set if some lease is held because the writer is behind on its tenant.
+	behind bool
+	// suspicion is why some lease is held on a guess, if one is. No answer warns of that, since it delays no mark.
+	suspicion api.HoldReason
 }
 
 func noWarning() warning { return warning{lateAt: never, promisedBy: never} }
 
 func (w *warning) note(t *lease) {
+	if t.Unheard {
+		return
+	}
 	w.promisedBy = min(w.promisedBy, t.heard+t.ttl+timing.GoneAfter)
 	w.anyGuessed = w.anyGuessed || t.basis == guessed
 	if at := t.lateAt(); at < w.lateAt && t.basis != guessed {
-		w.lateAt, w.excused = at, t.deadline > at-timing.LateAfter
+		w.lateAt, w.excused = at, t.lapse.deadline > at-timing.LateAfter
 	}
 }
 
-// Held says why the shard may list instances that are dead, or is empty. That is so
+// noteHold takes the reason to hold one lease. A brief hold is not worth telling, unless the lease is past its TTL already.
+func (l *Leases) noteHold(t *lease, own api.HoldReason, now time.Duration) {
+	long := t.expiry.stopped > timing.LongestGap
+	switch {
+	case own == api.HoldOverloaded && long:
+		l.warning.behind, l.delayedBy = true, own
+	case own.IsGuess() && long, own == api.HoldMassSilence && t.age(now) > t.ttl:
+		l.warning.suspicion = own
+	}
+}
+
+// Suspicion says why the last sweep put off some lease's expiry on a guess, or is empty.
+func (l *Leases) Suspicion() api.HoldReason { return l.warning.suspicion }
+
+// Held says why the shard may list dead instances as heard, or is empty. That is so
 // during a doubt, and whenever a lease that is listed may be late.
 func (l *Leases) Held(now time.Duration) api.HoldReason {
 	switch w := l.warning; {
@@ -46,8 +65,8 @@ func (l *Leases) Held(now time.Duration) api.HoldReason {
 		return api.HoldPaused // The next sweep will find that out.
 	case l.doubt.lasted > timing.LongestGap:
 		return l.doubt.reason
-	case w.holding != "":
-		return w.holding
+	case w.behind:
+		return api.HoldOverloaded
 	case now > w.lateAt && w.excused:
 		return cmp.Or(l.delayedBy, api.HoldBacklog)
 	case now > w.lateAt:

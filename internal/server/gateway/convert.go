@@ -38,17 +38,26 @@ func toSource(r *api.WatchRequest) feed.Source {
 }
 
 func toInstance(r *api.Registration) client.Instance {
-	return client.Instance{
+	in := client.Instance{
 		Service: r.GetService(), Name: r.GetInstance(), Incarnation: r.GetIncarnation(),
 		Endpoint: r.GetEndpoint(), Meta: r.GetMeta(), Draining: r.GetDraining(), TTL: duration(r.GetTtlMs()),
 	}
+	if r != nil && r.LingerMs != nil {
+		in.Linger = new(duration(*r.LingerMs))
+	}
+	return in
 }
 
 func fromInstance(in client.Instance) *api.Registration {
-	return &api.Registration{
+	r := &api.Registration{
 		Service: in.Service, Instance: in.Name, Incarnation: in.Incarnation,
 		Endpoint: in.Endpoint, Meta: in.Meta, Draining: in.Draining, TtlMs: uint32(in.TTL.Milliseconds()),
+		Unheard: in.Unheard, Lock: in.Lock, HeardAmong: in.HeardAmong, MarkedAt: in.MarkedAt,
 	}
+	if in.Linger != nil {
+		r.LingerMs = new(uint32(in.Linger.Milliseconds()))
+	}
+	return r
 }
 
 func fromInstances(instances []client.Instance) []*api.Registration {

@@ -19,8 +19,9 @@ const (
 )
 
 // expiry checks the two sides of a lease's liveness. L1: a silent lease ends
-// soon after its TTL, even through planned handovers, or look-ups warn of it.
-// L2: no fault of the cluster costs the lease of a holder that keeps renewing.
+// or is marked soon after its TTL, even through planned handovers, or look-ups warn of it.
+// L2: no fault of the cluster costs the lease of a holder that keeps renewing and states
+// no linger, and a calm cluster marks no such holder.
 type expiry struct {
 	*leases
 	calm time.Duration // From when the cluster is known to be free of faults.
@@ -75,13 +76,7 @@ func (c *Checker) Tick(m *shardmap.Map) {
 	c.expiry.noteWriters(m)
 	c.expiry.countSilence()
 	for _, l := range c.leases.inOrder {
-		heard, allowed := l.lastHeard(), l.ttl+lateness
-		if held := min(c.expiry.held, l.inCrowd); held > 0 && held+grace > heard {
-			allowed += holdTTLs*l.ttl + grace
-		}
-		if outage := min(c.expiry.allSilent, l.noneHeard) - max(heard, c.expiry.calm); outage > 0 {
-			allowed = max(allowed, min(outage, l.ttl+c.expiry.longestHold)+max(l.ttl, grace)+lateness)
-		}
+		heard, allowed := l.lastHeard(), c.expiry.allowed(l)
 		takeover := c.expiry.takeovers[l.registered.shard]
 		restarted := l.registered.Epoch < takeover.epoch && c.ledger.Now()-takeover.opened <= max(allowed, grace+lateness)
 		if silent := c.ledger.Now() - max(heard, c.expiry.calm); l.ended == nil && silent > allowed && !restarted {
@@ -90,13 +85,31 @@ func (c *Checker) Tick(m *shardmap.Map) {
 	}
 }
 
+// allowed returns how long a lease may be silent in a calm cluster. A crowd excuses only one that is marked.
+func (c *expiry) allowed(l *lease) time.Duration {
+	allowed := l.ttl + lateness
+	if l.marked == nil {
+		return allowed
+	}
+	if l.statesLinger() {
+		return allowed + l.linger
+	}
+	if held := min(c.held, l.inCrowd); held > 0 && held+grace > l.lastHeard() {
+		allowed += holdTTLs*l.ttl + grace
+	}
+	if outage := min(c.allSilent, l.noneHeard) - max(l.lastHeard(), c.calm); outage > 0 {
+		allowed = max(allowed, min(outage, l.ttl+c.longestHold)+max(l.ttl, grace)+lateness)
+	}
+	return allowed
+}
+
 func (c *expiry) heard(shard record.ShardID, number uint64) {
 	if l := c.all[incarnation{shard, number}]; l != nil {
-		l.heard = c.Now()
+		l.heard, l.unspent = c.Now(), l.unspent+1
 	}
 }
 
-// warned checks that a linearizable look-up lists no lease that was well overdue when it was sent, unless it says so.
+// warned checks that a linearizable look-up lists no lease as heard that was well overdue when it was sent, unless it says so.
 func (c *expiry) warned(shard record.ShardID, r *api.Response, sent time.Duration) {
 	if r.ExpiryHeld {
 		return
@@ -106,7 +119,7 @@ func (c *expiry) warned(shard record.ShardID, r *api.Response, sent time.Duratio
 		_ = service.UnmarshalVT(encoded) // The check of the look-up has decoded it.
 		for _, in := range service.Instances {
 			l := c.all[incarnation{shard, in.Incarnation}]
-			if l != nil && sent-l.lastHeard() > l.ttl+unwarned {
+			if l != nil && !in.Unheard && sent-l.lastHeard() > l.ttl+unwarned {
 				c.failf("L1", "%v is listed without a warning, though a node last heard it at %v", l, l.lastHeard())
 			}
 		}
@@ -114,11 +127,18 @@ func (c *expiry) warned(shard record.ShardID, r *api.Response, sent time.Duratio
 }
 
 func (c *expiry) committed(e *entry) {
-	if e.Record.Kind() != record.Expired {
+	expired := e.Record.Kind() == record.Expired
+	if !expired && (!e.isFlip() || !e.instance.Unheard) {
 		return
 	}
-	// A holder that heard of its registration late has not had a fair chance.
-	if l := c.all[incarnation{e.shard, e.instance.Incarnation}]; l.kept > 0 && e.proposed-l.kept > l.ttl/2 {
+	l := c.all[incarnation{e.shard, e.instance.Incarnation}]
+	if l.kept == 0 || e.proposed-l.kept <= l.ttl/2 {
+		return // A holder that heard of its registration late has not had a fair chance.
+	}
+	if expired && !l.statesLinger() {
 		c.failf("L2", "%v was expired at %v while its holder kept renewing; a node last heard it at %v", l, e.proposed, l.heard)
+	}
+	if e.proposed-c.calm > l.ttl {
+		c.failf("L2", "%v lapsed in a calm cluster at %v while its holder kept renewing; a node last heard it at %v", l, e.proposed, l.heard)
 	}
 }

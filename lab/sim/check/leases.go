@@ -9,9 +9,10 @@ import (
 )
 
 // leases checks P5: an incarnation ends once, and never by expiry within a TTL
-// of the sending of a renewal that was acknowledged, then or later.
+// and its linger of the sending of a renewal that was acknowledged, then or later.
+// Nor is it marked unheard within that TTL, and only a mark lets if_absent take its name.
 //
-// The expiry counts from when its record first reached a disk's queue, which is
+// An expiry or a mark counts from when its record first reached a disk's queue, which is
 // earlier than any client could learn of it.
 type leases struct {
 	*ledger
@@ -31,10 +32,14 @@ type incarnation struct {
 type lease struct {
 	registered *entry
 	ended      *entry // What deregistered, expired or replaced it.
+	marked     *entry // What marked it unheard, while it is.
 	ttl        time.Duration
-	renewed    time.Duration // When the last acknowledged renewal was sent.
-	heard      time.Duration // When any renewal last reached a node.
-	kept       time.Duration // Since when a steady holder renews it, or 0.
+	linger     time.Duration
+	// unspent is how many renewals have reached a node, less its revivals.
+	unspent int
+	renewed time.Duration // When the last acknowledged renewal was sent.
+	heard   time.Duration // When any renewal last reached a node.
+	kept    time.Duration // Since when a steady holder renews it, or 0.
 	// When a crowd of clients was last silent, and when all of its writer's many clients were.
 	inCrowd, noneHeard time.Duration
 }
@@ -62,9 +67,14 @@ func (c *leases) committed(e *entry) {
 	current := c.live[name]
 	if kind == record.Registered {
 		if current != nil {
-			current.ended = e
+			if current.ended = e; e.instance.Lock && current.marked == nil {
+				c.failf("P5", "%v took the name of %v, which was not marked unheard", e, current)
+			}
 		}
-		l := &lease{registered: e, ttl: time.Duration(e.instance.TtlMs) * time.Millisecond, renewed: e.proposed, heard: e.repeated}
+		l := &lease{
+			registered: e, renewed: e.proposed, heard: e.repeated,
+			ttl: time.Duration(e.instance.TtlMs) * time.Millisecond, linger: time.Duration(e.instance.GetLingerMs()) * time.Millisecond,
+		}
 		c.live[name], c.all[incarnation{e.shard, uint64(e.Offset) + 1}] = l, l
 		c.inOrder = append(c.inOrder, l)
 		return
@@ -72,16 +82,37 @@ func (c *leases) committed(e *entry) {
 	if current == nil || current != c.all[incarnation{e.shard, e.instance.Incarnation}] {
 		c.failf("P5", "%v is about incarnation %d of %v, which is not the live one", e, e.instance.Incarnation, name)
 	}
-	if kind != record.Updated {
+	switch {
+	case kind != record.Updated:
 		current.ended = e
 		delete(c.live, name)
-		c.notEarly(current)
+	case e.isFlip() == (e.instance.Unheard == (current.marked != nil)):
+		c.failf("P5", "%v has unheard=%v: only a writer's own record changes that, and each does", e, e.instance.Unheard)
+	case e.isFlip() && e.instance.Unheard:
+		current.marked = e
+	case e.isFlip():
+		if current.marked, current.unspent = nil, current.unspent-1; current.unspent < 0 && current.registered.repeated == 0 {
+			c.failf("P5", "%v was revived without a renewal", current)
+		}
 	}
+	c.notEarly(current)
 }
 
+// isFlip reports whether a writer made this record, to set or remove the mark.
+func (e *entry) isFlip() bool {
+	return e.Record.Kind() == record.Updated && e.Record.Origin().Producer == 0
+}
+
+// statesLinger reports whether the lease has given up being held on a guess.
+func (l *lease) statesLinger() bool { return l.registered.instance.LingerMs != nil }
+
 func (c *leases) notEarly(l *lease) {
-	if l.ended != nil && l.ended.Record.Kind() == record.Expired && l.ended.proposed < l.renewed+l.ttl {
+	if l.ended != nil && l.ended.Record.Kind() == record.Expired && l.ended.proposed < l.renewed+l.ttl+l.linger {
 		c.failf("P5", "%v was expired at %v, but a renewal sent at %v was acknowledged", l, l.ended.proposed, l.renewed)
+	}
+	// This also fails a renewal that is acknowledged before its revival is committed.
+	if l.marked != nil && l.marked.proposed < l.renewed+l.ttl {
+		c.failf("P5", "%v is marked unheard since %v, but a renewal sent at %v was acknowledged", l, l.marked.proposed, l.renewed)
 	}
 }
 

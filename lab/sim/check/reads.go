@@ -40,7 +40,7 @@ func (c *reads) lookup(shard record.ShardID, l *api.Lookup, r *api.Response, asO
 	c.commit(shard, record.Offset(r.Next))
 	c.fresh(shard, r.Next, asOf)
 	if l.Filter.Kind != api.Filter_CURSOR {
-		c.snapshot("P4", shard, l.Filter, r)
+		c.snapshot("P4", shard, l.Filter, l.IncludeUnheard, r)
 		return
 	}
 	var want []byte
@@ -58,10 +58,11 @@ func (c *reads) lookup(shard record.ShardID, l *api.Lookup, r *api.Response, asO
 type listed struct {
 	incarnation uint64
 	endpoint    string
+	standing    api.Standing
 }
 
-// snapshot checks that r lists exactly the instances that were live at r.Next.
-func (c *reads) snapshot(promise string, shard record.ShardID, f *api.Filter, r *api.Response) {
+// snapshot checks that r lists exactly the instances that were live at r.Next, or that were offered.
+func (c *reads) snapshot(promise string, shard record.ShardID, f *api.Filter, includeUnheard bool, r *api.Response) {
 	c.requireKnown(shard, record.Offset(r.Next))
 	want, got := map[instanceName]listed{}, map[instanceName]listed{}
 	for _, e := range c.shards[shard].keyed {
@@ -70,12 +71,15 @@ func (c *reads) snapshot(promise string, shard record.ShardID, f *api.Filter, r 
 		}
 		switch name := e.instanceName(); e.Record.Kind() {
 		case record.Registered:
-			want[name] = listed{uint64(e.Offset) + 1, e.instance.Endpoint}
+			want[name] = listed{uint64(e.Offset) + 1, e.instance.Endpoint, e.instance.Standing()}
 		case record.Updated:
-			want[name] = listed{want[name].incarnation, e.instance.Endpoint}
+			want[name] = listed{want[name].incarnation, e.instance.Endpoint, e.instance.Standing()}
 		default:
 			delete(want, name)
 		}
+	}
+	if !includeUnheard {
+		want = offered(want)
 	}
 	for _, encoded := range r.Snapshot {
 		var service api.Instances
@@ -83,12 +87,25 @@ func (c *reads) snapshot(promise string, shard record.ShardID, f *api.Filter, r 
 			c.failf(promise, "a snapshot is garbled: %v", err)
 		}
 		for _, in := range service.Instances {
-			got[instanceName{in.Service, in.Instance}] = listed{in.Incarnation, in.Endpoint}
+			got[instanceName{in.Service, in.Instance}] = listed{in.Incarnation, in.Endpoint, in.Standing()}
 		}
 	}
 	if !maps.Equal(got, want) {
 		c.failf(promise, "the snapshot of %q at %d/%d is %v, not %v", f.Name, shard, r.Next, got, want)
 	}
+}
+
+func offered(live map[instanceName]listed) map[instanceName]listed {
+	services, kept := map[string][]instanceName{}, map[instanceName]listed{}
+	for name := range live {
+		services[name.service] = append(services[name.service], name)
+	}
+	for _, names := range services {
+		for _, name := range api.Offered(names, func(name instanceName) api.Standing { return live[name].standing }) {
+			kept[name] = live[name]
+		}
+	}
+	return kept
 }
 
 func (c *reads) scan(shard record.ShardID, s *api.Scan, r *api.Response, asOf time.Duration) {

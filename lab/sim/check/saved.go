@@ -122,7 +122,7 @@ func (c *saved) committed(e *entry) {
 	if kind == record.Event {
 		c.lastEvent[string(e.Record.Name())] = e.Offset
 	}
-	if kind != record.Expired && kind != record.Refused && kind != record.KeyTick {
+	if kind != record.Expired && kind != record.Refused && kind != record.KeyTick && !e.isFlip() {
 		c.spend(e.content())
 	}
 }

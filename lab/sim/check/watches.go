@@ -58,7 +58,7 @@ func (w *Watch) Delivered(r *api.Response, asOf time.Duration) {
 	case r.Restart == api.Restart_RESTART_NONE && w.started:
 		w.reads.exact("P3", w.shard, w.filter, w.cursor, r.Next, r.Entries)
 	case registry:
-		w.reads.snapshot("P3", w.shard, w.filter, r)
+		w.reads.snapshot("P3", w.shard, w.filter, true, r)
 	case r.Restart == api.Restart_RESTART_RESYNC && r.Next > uint64(w.shards[w.shard].horizon):
 		w.failf("P3", "a resync of shard %d skips to %d, past retained records", w.shard, r.Next)
 	}

@@ -159,7 +159,7 @@ var All = []Mutant{
 		{"protocol/shardlog/complete.go", "return !s.isKnownLost(g)", "return false"},
 	}},
 	{"12a", "a renewal is acknowledged without a second replica", []Edit{
-		{"protocol/node/leases.go", "s.confirm(session, m.SizeVT(), func(ok bool) {", "func(answer func(bool)) { answer(true) }(func(ok bool) {"},
+		{"protocol/node/leases.go", "s.confirm(r.session, m.SizeVT(), func(ok bool) {", "func(answer func(bool)) { answer(true) }(func(ok bool) {"},
 	}},
 	{"12b", "a writer answers linearizable reads without a second replica", []Edit{
 		{"protocol/node/read.go", "staleness <= maxStalenessUs &&", "s.Serving() || staleness <= maxStalenessUs &&"},
@@ -167,33 +167,64 @@ var All = []Mutant{
 	{"12c", "a repeated registration is acknowledged without renewing its lease", []Edit{
 		{"protocol/node/keys.go", "s.renewRepeat(session, service, instance, arrived, first, answer)", "_, _ = service, arrived; answer(first)"},
 	}},
-	{"13", "a lease is renewed while its expiry is on its way", []Edit{
-		{"protocol/registry/leases.go", "if Check(l.current(key), incarnation) != api.Code_OK {", "if false {"},
+	{"13a", "a lease is renewed while its expiry is on its way", []Edit{
+		{"protocol/registry/leases.go", "Check(reg, incarnation) != api.Code_OK || reg.Unheard ||", "reg != nil && reg.Unheard ||"},
+	}},
+	{"13b", "a lease is renewed while its mark is on its way", []Edit{
+		{"protocol/registry/leases.go", "|| reg.Unheard ||", "||"},
+	}},
+	{"13c", "a renewal is acknowledged before its revival is committed", []Edit{
+		{"protocol/registry/leases.go", "|| reg.Unheard || t.Unheard {", "|| reg.Unheard {"},
+	}},
+	{"13d", "a lease is marked after half its TTL", []Edit{
+		{"protocol/registry/doubt.go", "lapse: countdown{deadline: lapse}", "lapse: countdown{deadline: lapse - ttl/2}"},
+	}},
+	{"13e", "a name is taken from a lease that is not marked", []Edit{
+		{"protocol/registry/changes.go", "&& !holder.Unheard", "&& !holder.Unheard && !holder.statesLinger"},
+	}},
+	{"13f", "an update removes the mark", []Edit{
+		{"protocol/registry/changes.go", "base.stamp(&stored)", "base.Unheard = false\n\tbase.stamp(&stored)"},
+	}},
+	{"13g", "a linger is cut short", []Edit{
+		{"protocol/registry/doubt.go", "return host.Padded(linger)", "return linger / 2"},
+	}},
+	{"13h", "a mark is removed without a renewal", []Edit{
+		{"protocol/registry/unheard.go", "uint64(offset), false", "uint64(offset), true"},
 	}},
 	{"14a", "a new writer gives unknown leases half their TTL", []Edit{
-		{"protocol/registry/leases.go", "max(t.deadline, now+timing.Grace)", "now + reg.TTL/2"},
+		{"protocol/registry/leases.go", "max(t.lapse.deadline, now+timing.Grace)", "now + reg.TTL/2"},
 	}},
 	{"14b", "timers are not passed on in a handover", []Edit{
-		{"protocol/node/leases.go", "s.leases.Adopt(timers, s.node.host.Now(), s.writersWord.justHeard(timers.At.Epoch, s.node.host.Now()))", ""},
+		{"protocol/node/handover.go", "s.leases.Adopt(timers, s.node.host.Now(), s.writersWord.justHeard(timers.At.Epoch, s.node.host.Now()))", ""},
+	}},
+	{"14c", "timers that are lost are not sent again", []Edit{
+		{"protocol/node/leases.go", "s.sendTimers(now)", ""},
 	}},
 	{"15a", "leases run down in a minority of the nodes", []Edit{
 		{"protocol/node/doubt.go", "case inMinority:", "case inMinority && false:"},
 	}},
 	{"15b", "leases run down through pauses and without a quorum", []Edit{
-		{"protocol/registry/doubt.go", "t.deadline += silence\n\t\tt.cutOff += silence\n", ""},
+		{"protocol/registry/doubt.go", "case v.reason != \"\":\n\t\tc.deadline += silence\n", "case v.reason != \"\":\n"},
+		{"protocol/registry/doubt.go", "if v.reason != \"\" || behind {", "if behind {"},
 		{"protocol/registry/doubt.go", "v.grace, d.lasted = d.lasted > timing.LongestGap, 0", "d.lasted = 0"},
 	}},
 	{"15c", "leases run down while their renewals wait unread", []Edit{
 		{"protocol/node/doubt.go", "case lag > timing.LongestLag:", "case false:"},
 	}},
 	{"15d", "a lease is expired without proof that its holder could have been heard", []Edit{
-		{"protocol/registry/evidence.go", "t.deadline <= e.ProvenAt &&", ""},
+		{"protocol/registry/evidence.go", "deadline <= e.ProvenAt &&", ""},
 	}},
 	{"15e", "leases that fall silent with a node run down", []Edit{
 		{"protocol/registry/evidence.go", "return a.covers(t)", "return false"},
 	}},
 	{"15f", "a lease that is overdue is listed without a warning", []Edit{
 		{"protocol/registry/warning.go", "at < w.lateAt &&", "false &&"},
+	}},
+	{"15g", "a hold on a guess puts off the mark", []Edit{
+		{"protocol/registry/doubt.go", "v.move(&t.lapse, t.ttl, silence, behind)", "v.move(&t.lapse, t.ttl, silence, behind || suspected)"},
+	}},
+	{"15h", "a lease that states a linger is held on a guess", []Edit{
+		{"protocol/registry/evidence.go", "case t.statesLinger:", "case false:"},
 	}},
 	{"17a", "staleness runs from when a probe was answered, not sent", []Edit{
 		{"protocol/shardlog/readindex.go", "claim{c.ReadIndex.Stamp, c.Applied}", "claim{s.log.Now(), c.Applied}"},

@@ -237,7 +237,7 @@ func (u *user) scan() {
 
 func (u *user) lookUp() {
 	shard, filter := u.registryFilter()
-	u.Lookup(shard, filter, u.staleness())
+	u.LookupWith(shard, &api.Lookup{Filter: filter, MaxStalenessUs: uint64(u.staleness().Microseconds()), IncludeUnheard: u.s.Chance(0.5)})
 }
 
 func (u *user) useCursor() {
@@ -254,6 +254,7 @@ func (u *user) register() {
 	in := &api.Instance{
 		Service: pick(s.Rand, services...), Endpoint: u.Unique(), TtlMs: pick[uint32](s.Rand, 1000, 2000, 4000),
 		Instance: fmt.Sprint(pick(s.Rand, "shared", u.String()), "-", s.Rand.IntN(3)),
+		LingerMs: pick(s.Rand, nil, nil, nil, new(uint32(0)), new(uint32(500)), new(uint32(4000))),
 	}
 	u.Write(&api.Write{Name: in.Service, Register: in, IfAbsent: s.Chance(0.5)}).Then = func(op *sim.Op) {
 		if op.Err != nil {

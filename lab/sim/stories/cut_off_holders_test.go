@@ -121,7 +121,7 @@ func TestOnlyLeasesThatFellSilentWithANodeAreHeldAndOnlyUntilItIsAway(t *testing
 	s.client.Register(billing, "after", ttl).Must()
 	s.Run(ttl + time.Second)
 	s.expectList(s.client.Discover(billing), "with")
-	s.expectWarnings()
+	s.expectUnheard(api.HoldAbsentNode, s.client.Lookup(0, sim.Service(billing), 0).Must().Response)
 
 	s.Run(awayAfter - timing.PartitionSpread)
 	s.expectList(s.client.Discover(billing))

@@ -18,7 +18,8 @@ func TestLeasesThatFallSilentWithAZoneAreHeldOnlyForAwayAfter(t *testing.T) {
 	s.abandonLeases(ttl)
 	s.crashLeadersZone()
 	s.Run(awayAfter - time.Second/2)
-	s.expectHeld(api.HoldAbsentNode, s.listings()...)
+	s.expect(s.countExpiries() == 0, "%d leases expired", s.countExpiries())
+	s.expectUnheard(api.HoldAbsentNode, s.listings()...)
 	s.Run(ttl + 3*time.Second/2)
 	s.expectNoneListed()
 }
@@ -42,7 +43,7 @@ func TestHandoversInAMinorityCostALeaseNoTime(t *testing.T) {
 		writer.Start()
 		s.Run(4 * time.Second)
 	}
-	left := func(m sim.Message) time.Duration { return m.Timers[0].Leases[0].Left }
+	left := func(m sim.Message) time.Duration { return m.Timers[0].Leases[0].Expiry.Left }
 	first, last := left((*timers)[0]), left((*timers)[len(*timers)-1])
 	s.expect(len(*timers) >= 6 && last >= first, "%d handovers ran the lease down from %v to %v", len(*timers), first, last)
 

@@ -1,7 +1,10 @@
 package stories
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,7 +33,7 @@ func (s *story) listings() (listings []*api.Response) {
 	s.client.Timeout = time.Second
 	var lookups []*sim.Op
 	for shard := range record.ShardID(len(s.Map().Shards)) {
-		lookups = append(lookups, s.client.Lookup(shard, sim.Service(s.NameIn(shard)), 0))
+		lookups = append(lookups, s.client.LookupWith(shard, &api.Lookup{Filter: sim.Service(s.NameIn(shard)), IncludeUnheard: true}))
 	}
 	for _, op := range lookups {
 		if op.Wait().Err == nil && len(op.Response.Snapshot) > 0 {
@@ -54,6 +57,30 @@ func (s *story) expectHeld(reason api.HoldReason, listings ...*api.Response) {
 	for _, l := range listings {
 		s.expect(l.ExpiryHeld && l.ExpiryHeldReason == string(reason), "a look-up warns of %q, want %q", l.ExpiryHeldReason, reason)
 	}
+}
+
+// expectUnheard wants every lease of these listings marked, and not expired. Its writer must
+// give the reason in its status, without a problem there, and no look-up may warn.
+func (s *story) expectUnheard(reason api.HoldReason, listings ...*api.Response) {
+	s.t.Helper()
+	s.expect(len(listings) > 0, "no shard serves")
+	for _, l := range listings {
+		s.expect(!l.ExpiryHeld, "a look-up warns of %q", l.ExpiryHeldReason)
+		s.expect(len(l.Snapshot) > 0, "no lease is listed")
+		for _, in := range s.instancesOf(l) {
+			s.expect(in.Unheard, "%v is not marked", in)
+			status := s.Writer(s.ShardOf(in.Service)).Status()
+			s.expect(status.ExpiryHeldReason == string(reason), "its writer holds expiry for %q, want %q", status.ExpiryHeldReason, reason)
+			s.expect(!strings.Contains(fmt.Sprint(status.Problems), "expiry"), "its writer has the problems %q", status.Problems)
+		}
+	}
+}
+
+func (s *story) instancesOf(listing *api.Response) []*api.Instance {
+	s.t.Helper()
+	var all api.Instances
+	s.expect(all.UnmarshalVT(bytes.Join(listing.Snapshot, nil)) == nil, "a snapshot is garbled")
+	return all.Instances
 }
 
 func (s *story) countExpiries() (count int) {
@@ -375,6 +402,6 @@ func TestBriefEpochChangesDoNotStopTheLeaseClock(t *testing.T) {
 	s.Writer(0).Stop()
 	s.Run(time.Second)
 	handed := (*timers)[len(*timers)-1].Timers[0]
-	gained := handed.Leases[0].Left + handed.Leases[0].Silence.Length - (time.Hour + time.Hour/1000)
+	gained := handed.Leases[0].Expiry.Left + handed.Leases[0].Silence.Length - (time.Hour + time.Hour/1000)
 	s.expect(gained < 250*time.Millisecond, "%d epochs gave the lease %v", s.epochs(), gained)
 }

@@ -191,7 +191,8 @@ func TestALeaseThatANewWriterNeverHearsIsHeldOnlyForAwayAfter(t *testing.T) {
 
 	s.Writer(0).Crash()
 	s.Run(ttl + 2*time.Second)
-	s.expectHeld(api.HoldAbsentNode, s.client.Lookup(0, sim.Service(billing), 0).Must().Response)
+	s.expect(s.countExpiries() == 0, "%d leases expired", s.countExpiries())
+	s.expectUnheard(api.HoldAbsentNode, s.client.Lookup(0, sim.Service(billing), 0).Must().Response)
 	took := ttl + 2*time.Second + s.untilGone(billing)
 	s.expect(took > awayAfter+ttl-100*time.Millisecond && took < awayAfter+ttl+2*time.Second, "it lived %v after its renewal", took)
 }
@@ -274,8 +275,8 @@ func TestExpiryIsHeldWhenMostLeasesFallSilentTogether(t *testing.T) {
 	}
 	s.Run(5 * ttl / 2)
 	s.expectReached(coverage.MassSilence)
-	s.untilSaid("expiry is on hold")
-	s.expect(s.client.Lookup(0, sim.Service(billing), 0).Must().Response.ExpiryHeld, "a look-up doesn't say so")
+	s.expect(s.countExpiries() == 0, "%d leases expired", s.countExpiries())
+	s.expectUnheard(api.HoldMassSilence, s.client.Lookup(0, sim.Service(billing), 0).Must().Response)
 
 	for _, machine := range machines[1:] {
 		machine.Mend()
@@ -316,7 +317,8 @@ func TestTheHoldEndsAfterAwayAfterIfNoClientIsHeard(t *testing.T) {
 			for ; s.Now()-began < awayAfter; s.Run(time.Second) {
 				meanwhile(s)
 			}
-			s.expectHeld(api.HoldMassSilence, s.client.Lookup(0, sim.Service(billing), 0).Must().Response)
+			s.expect(s.countExpiries() == 0, "%d leases expired", s.countExpiries())
+			s.expectUnheard(api.HoldMassSilence, s.client.Lookup(0, sim.Service(billing), 0).Must().Response)
 			for ; len(s.client.Discover(billing)) > 0; s.Run(time.Second / 2) {
 				s.expect(s.Now()-began < ttl/2+awayAfter+ttl+time.Second, "the hold outlives its bound")
 				meanwhile(s)

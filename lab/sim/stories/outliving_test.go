@@ -15,7 +15,7 @@ import (
 func (s *story) expectGoneAfter(wait time.Duration) {
 	s.t.Helper()
 	s.Run(wait)
-	answer := s.Dial(s.Writer(0)).Send(&api.Request{Lookup: &api.Lookup{Filter: sim.Service(billing)}}).Wait()
+	answer := s.Dial(s.Writer(0)).Send(&api.Request{Lookup: &api.Lookup{Filter: sim.Service(billing), IncludeUnheard: true}}).Wait()
 	s.expect(answer.Code == api.Code_OK, "a look-up got %v", answer)
 	s.expect(len(answer.Snapshot) == 0, "the dead lease is still listed")
 }

@@ -82,15 +82,9 @@ func loseTheTimers(t *testing.T, replace func(writer *sim.Node)) {
 }
 
 func TestADeadLeaseGoesOnTimeThoughAFullWritersTimersAreLost(t *testing.T) {
-	if knownbug.Expect(t, "lease-timers-are-sent-once", "the dead lease is still listed") {
-		return
-	}
 	loseTheTimers(t, (*sim.Node).FillDisk)
 }
 
 func TestADeadLeaseGoesOnTimeThoughAStoppingWritersTimersAreLost(t *testing.T) {
-	if knownbug.Expect(t, "lease-timers-are-sent-once", "the dead lease is still listed") {
-		return
-	}
 	loseTheTimers(t, (*sim.Node).Stop)
 }

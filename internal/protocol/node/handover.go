@@ -1,0 +1,108 @@
+package node
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/registry"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// This file moves a shard's lease timers with its writer. See registry/handover.go.
+
+// A handover has the timers that this node has sent to a shard's next writer, until that has answered.
+type handover struct {
+	timers peer.Timers
+	to     shardmap.Replica
+	// madeAt is when the timers were read, and resendAt is when they are next sent.
+	madeAt, resendAt time.Duration
+}
+
+// passOnLeases passes the timers of a closed epoch to the writer of the next. Every
+// renewal acknowledged in that epoch is in them. If that is this node, it just keeps them.
+func (s *shard) passOnLeases() {
+	now := s.node.host.Now()
+	s.failRenewals(timing.Forever)
+	if s.IsWriter() && s.Epoch() == s.leasesEpoch+1 && s.Applied() == s.Info().Open().Start {
+		s.leasesEpoch = s.Epoch()
+		s.leases.ForgetProposals()
+		s.leases.ForgetOverwrites(s.Applied())
+		return
+	}
+	s.hearWriter(writersWord{reason: s.ExpiryHeld(), at: now}) // Until the next writer speaks.
+	// The shard's own doubt is by now that of the new epoch, which nobody has confirmed yet.
+	timers := s.leases.HandOver(now, s.node.doubts.reason)
+	timers.Usual = s.node.doubts.evidence.Bequeath(s.leases)
+	timers.At, s.leases = peer.At{Shard: s.ID, Epoch: s.leasesEpoch}, nil
+	if s.Epoch() == s.leasesEpoch+1 && len(timers.Leases) > 0 {
+		s.handover = &handover{timers: timers, to: s.Info().Open().Writer(), madeAt: now}
+		s.sendTimers(now)
+	}
+}
+
+// sendTimers sends the timers of a handover that is not yet answered, when that is due. They may be
+// megabytes, so the gaps grow. They are dropped once they are of no use to the shard's writer.
+func (s *shard) sendTimers(now time.Duration) {
+	h := s.handover
+	if h == nil || now < h.resendAt {
+		return
+	}
+	h.timers.Age = now - h.madeAt
+	if s.Info().Open().Writer() != h.to || h.timers.Age > s.node.config.Tuning.AwayAfter {
+		s.handover = nil
+		return
+	}
+	h.resendAt = now + min(max(h.timers.Age/2, timing.Sweep), timing.LongestTimersGap)
+	e := s.node.host.ToNode(h.to.Node, peer.Control)
+	e.Timers = append(e.Timers, h.timers)
+}
+
+// awaitsHandover reports whether a writer that is in reach has yet to get this node's timers, and may soon.
+func (s *shard) awaitsHandover(now time.Duration) bool {
+	h := s.handover
+	return h != nil && now-h.madeAt < timing.HandoverWait && s.node.detector.View().Reachable(h.to.Node)
+}
+
+// receiveTimers takes the timers in an envelope, and the answers to this node's own.
+func (n *Node) receiveTimers(e *peer.Envelope) {
+	for _, timers := range e.Timers {
+		if n.host.Map.HasShard(timers.At.Shard) {
+			n.shards[timers.At.Shard].onTimers(timers)
+			answer := n.host.To(e.From.Addr, peer.Control)
+			answer.TimersTaken = append(answer.TimersTaken, timers.At)
+		}
+	}
+	for _, at := range e.TimersTaken {
+		if !n.host.Map.HasShard(at.Shard) {
+			continue
+		}
+		if s := n.shards[at.Shard]; s.handover != nil && s.handover.timers.At == at {
+			s.handover = nil
+		}
+	}
+}
+
+func (s *shard) takeUpLeases() {
+	s.leases, s.leasesEpoch = registry.NewLeases(s.table, s.node.host.Now(), s.node.config.Tuning.AwayAfter), s.Epoch()
+	s.leases.ForgetOverwrites(s.Applied())
+	s.writingSince, s.timersDue = s.Epoch(), 0
+	if s.Info().Open().Reason.IsHandover() && s.writersWord.reason == "" && s.writersWord.epoch+1 == s.Epoch() {
+		s.timersDue = s.writersWord.at + timing.LongestGap
+	}
+	s.onTimers(s.handed)
+}
+
+// onTimers adopts timers only from the epoch just before this node began to write: a writer in between
+// could have acknowledged renewals that they lack. It adopts them once, though they may come again.
+func (s *shard) onTimers(timers peer.Timers) {
+	if s.leases != nil && timers.At.Epoch+1 == s.writingSince && len(timers.Leases) > 0 {
+		s.node.host.Count(coverage.TimersAdopted)
+		s.leases.Adopt(timers, s.node.host.Now(), s.writersWord.justHeard(timers.At.Epoch, s.node.host.Now()))
+		s.node.doubts.evidence.Inherit(timers.Usual, s.node.host.Now())
+		s.handed, s.timersDue, s.writingSince = peer.Timers{}, 0, 0
+	} else if timers.At.Epoch > s.handed.At.Epoch && timers.At.Epoch+1 >= s.Epoch() && s.leasesEpoch <= timers.At.Epoch {
+		s.handed = timers
+	}
+}
