@@ -19,6 +19,7 @@ var (
 // The causes of a failure.
 var (
 	ErrConflict = errors.New("the condition does not hold")
+	ErrFenced   = errors.New("a later holder of the lock has written")
 	ErrNoLease  = errors.New("the lease has expired or was deregistered")
 	ErrReplaced = errors.New("a newer registration has taken the name")
 	ErrInvalid  = errors.New("invalid request")
@@ -29,10 +30,11 @@ var (
 	ErrClosed   = errors.New("closed")
 	ErrTimeout  = context.DeadlineExceeded
 
-	ErrStateFull = errors.New("the shard has no room for more registrations or saved cursors")
-	ErrKeyReused = errors.New("the idempotency key was used for a different request")
-	ErrKeysFull  = errors.New("the shard has no room for more idempotency keys")
-	ErrStalled   = errors.New("the shard doesn't answer, and too many calls are waiting for it already: try again later")
+	ErrStateFull   = errors.New("the shard has no room for more registrations, saved cursors or fences")
+	ErrKeyReused   = errors.New("the idempotency key was used for a different request")
+	ErrKeysFull    = errors.New("the shard has no room for more idempotency keys")
+	ErrKeyOutdated = errors.New("the idempotency key may have expired, so the shard can't tell whether an earlier call took effect")
+	ErrStalled     = errors.New("the shard doesn't answer, and too many calls are waiting for it already: try again later")
 
 	// ErrJustStalled is ErrStalled for a write whose shard may only be slow.
 	ErrJustStalled = fmt.Errorf("%w", ErrStalled)
@@ -43,6 +45,7 @@ var (
 var causes = map[api.Code]error{
 	api.Code_FORGOTTEN: errForgotten,
 	api.Code_CONFLICT:  ErrConflict,
+	api.Code_FENCED:    ErrFenced,
 	api.Code_NO_LEASE:  ErrNoLease,
 	api.Code_REPLACED:  ErrReplaced,
 	api.Code_INVALID:   ErrInvalid,
@@ -51,9 +54,10 @@ var causes = map[api.Code]error{
 	api.Code_TRIMMED:   ErrTrimmed,
 	api.Code_LOST:      ErrLost,
 
-	api.Code_STATE_FULL: ErrStateFull,
-	api.Code_KEY_REUSED: ErrKeyReused,
-	api.Code_KEYS_FULL:  ErrKeysFull,
+	api.Code_STATE_FULL:   ErrStateFull,
+	api.Code_KEY_REUSED:   ErrKeyReused,
+	api.Code_KEYS_FULL:    ErrKeysFull,
+	api.Code_KEY_OUTDATED: ErrKeyOutdated,
 }
 
 // An Error is why work failed. It matches both its outcome and its cause.
@@ -102,14 +106,15 @@ func outcome(uncertain bool) error {
 // final reports whether code proves that no attempt ever takes effect.
 func final(code api.Code) bool {
 	switch code {
-	case api.Code_CONFLICT, api.Code_NO_LEASE, api.Code_REPLACED, api.Code_STATE_FULL, api.Code_TRIMMED, api.Code_KEY_REUSED:
+	case api.Code_CONFLICT, api.Code_NO_LEASE, api.Code_REPLACED, api.Code_STATE_FULL, api.Code_TRIMMED, api.Code_KEY_REUSED,
+		api.Code_OVERTAKEN, api.Code_FENCED:
 		return true
 	}
 	return false
 }
 
 // finalForKey reports whether code is the answer to every other call with the same
-// idempotency key and contents too. A lack of room is not, since it may pass.
+// idempotency key, contents and fence too. A lack of room is not, since it may pass.
 func finalForKey(code api.Code) bool {
 	return code == api.Code_INVALID || (final(code) && code != api.Code_STATE_FULL)
 }

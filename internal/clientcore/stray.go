@@ -31,7 +31,7 @@ func (st *stray) onAnswer(r *api.Response) {
 	w := st.write
 	w.queue.s.release(&st.attempt)
 	w.strays = slices.DeleteFunc(w.strays, func(other *stray) bool { return other == st })
-	didNothing := r.Code == api.Code_FORGOTTEN || r.Code == api.Code_FULL || (retryable(r.Code) && !inconclusive(r.Code))
+	didNothing := r.Code == api.Code_FORGOTTEN || r.Code == api.Code_KEY_OUTDATED || r.Code == api.Code_FULL || (retryable(r.Code) && !inconclusive(r.Code))
 	w.uncertain = w.uncertain || !didNothing
 }
 

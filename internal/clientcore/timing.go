@@ -1,6 +1,10 @@
 package clientcore
 
-import "time"
+import (
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
 
 // This file holds the client's durations, so that they can be read side by side.
 // timing_test.go checks the relations between them, and with the nodes' in protocol/timing.
@@ -56,6 +60,15 @@ const (
 	retryMax  = 100 * time.Millisecond
 	busyStep  = 10 * time.Millisecond
 	busyMax   = 250 * time.Millisecond
+)
+
+// Calls with an idempotency key. See outdated.go.
+const (
+	// longestKeyedCall lets a repeat that began within api.KeyLifetime end before its key can expire.
+	longestKeyedCall = api.KeysKeptFor - api.KeyLifetime
+	// keyKnownWithin is how far into a call the session may still raise its key_known. A shard
+	// takes that for recent only if no key has expired that was then younger than 7/8 of api.KeysKeptFor.
+	keyKnownWithin = 10 * time.Second
 )
 
 // longestKeyWait is less than keys are kept beyond their lifetime. To wait for room is to wait for

@@ -16,15 +16,21 @@ const windowAfterStall = 16
 // session owns w from here on.
 //
 // Writes to one shard that succeed are numbered in the order of the calls, except as
-// keys.go says. The queue has no bound of its own: the driver must limit what it submits.
+// keys.go and replace.go say. The queue has no bound of its own: the driver must limit what it submits.
 func (s *Session) Write(w *api.Write, deadline time.Duration, done func(Result)) Op {
-	if len(w.IdempotencyKey) > 0 {
-		// Another call may have stored it, and an attempt after its key has expired would store it again.
-		deadline = min(deadline, s.world.Now()+api.KeysKeptFor-api.KeyLifetime)
-	}
+	return s.WriteCalledAt(s.world.Now(), w, deadline, done)
+}
+
+// WriteCalledAt is Write for a call that began earlier, and has waited in the driver.
+func (s *Session) WriteCalledAt(called time.Duration, w *api.Write, deadline time.Duration, done func(Result)) Op {
+	op := &write{body: w, done: done, called: called}
 	q, producer := s.queueFor(w)
 	w.Producer, w.Sequence = producer, q.count+1
-	return q.start(&write{body: w, done: done}, deadline)
+	if op.keyed() {
+		deadline = min(deadline, called+longestKeyedCall)
+		op.dateKey(s.world.Now(), q.shard.known)
+	}
+	return q.start(op, deadline)
 }
 
 func (q *writeQueue) start(op *write, deadline time.Duration) Op {
@@ -47,6 +53,9 @@ type write struct {
 	rank       uint64       // among its queue's writes
 	order      uint64       // among all of the session's writes
 	began      time.Duration
+	called     time.Duration // at or before began
+	// keyAbsentAt is a next of the shard at which its writer lacked the write's key, or nil. See outdated.go.
+	keyAbsentAt *uint64
 
 	counted   bool // its attempt is among its node's writes; see pacing.go
 	tried     bool
@@ -162,12 +171,7 @@ func (w *write) transmit(l *link, floor uint64) {
 	q, b := w.queue, w.body
 	if w.tried {
 		// The driver may still be reading the last one.
-		b = &api.Write{
-			Producer: b.Producer, Sequence: b.Sequence, Known: b.Known, Name: b.Name,
-			Events: b.Events, IfNext: b.IfNext, Register: b.Register, IfAbsent: b.IfAbsent,
-			Update: b.Update, Deregister: b.Deregister, Cursor: b.Cursor, IdempotencyKey: b.IdempotencyKey,
-			WaitForKey: b.WaitForKey,
-		}
+		b = copyOf(b)
 		w.body = b
 	}
 	b.Floor = floor
@@ -183,12 +187,28 @@ func (w *write) transmit(l *link, floor uint64) {
 	if b.Register != nil || b.Update != nil || b.Cursor != nil {
 		b.Seen = new(q.shard.known)
 	}
+	if b.MaxRevision != nil {
+		b.MaxRevision = new(q.shard.known)
+	}
+	if b.KeyKnown != nil {
+		w.dateKey(q.s.world.Now(), q.shard.known)
+	}
 	q.shard.writer().writes++
 	w.counted = true
 	q.s.send(&w.attempt, q.shard.writer(), l, q.shard, &api.Request{Write: b})
 	if !w.tried {
 		w.tried, w.firstSent = true, w.sent
 	}
+}
+
+// copyOf returns a write for another attempt, which shares its contents with the last.
+func copyOf(b *api.Write) *api.Write {
+	c := new(api.Write)
+	for field, value := range b.ProtoReflect().Range {
+		c.ProtoReflect().Set(field, value)
+	}
+	c.After = 0
+	return c
 }
 
 // keyed reports whether w has an idempotency key. Other sessions may then have attempts
@@ -213,6 +233,11 @@ func (w *write) onAnswer(r *api.Response) {
 		q.shard.storedAt = l.silentSince
 		q.tries, q.last, q.window = 0, nil, min(q.window+1, api.MaxWritesInFlight)
 		w.finish(r, nil)
+	case r.Code == api.Code_OVERTAKEN:
+		w.startAgain(r)
+	case r.Code == api.Code_KEY_OUTDATED && w.mayTrustAbsence():
+		w.keyAbsentAt = new(r.Next)
+		q.stall(w, r)
 	case retryable(r.Code), r.Code == api.Code_FORGOTTEN && w.mayBeCleared() && q.producer == nil, w.awaitsRoom(r):
 		w.uncertain = w.uncertain || inconclusive(r.Code)
 		if q.stall(w, r); r.Code == api.Code_AWAIT_KEY {
@@ -250,8 +275,7 @@ func (q *writeQueue) refuseNewAppends(w *write, andLater bool) {
 	}
 }
 
-// overtaken reports whether a registry write gave way to one that the session now knows of. The name is
-// kept for it meanwhile. One that had to follow another write gets the same answer if it was only out of turn.
+// overtaken reports whether a registry write gave way to one that the session now knows of.
 func (w *write) overtaken(r *api.Response) bool {
 	return r.Code == api.Code_RETRY && w.body.After == 0 && w.body.Seen != nil && r.Next > *w.body.Seen
 }
@@ -264,7 +288,8 @@ func (q *writeQueue) stall(w *write, r *api.Response) {
 			w.node.onBusy()
 		}
 		// There is nothing to wait for if the next attempt will differ from this one.
-		news := w.epoch < q.shard.epoch || (r.Code == api.Code_FORGOTTEN && !w.doubtful() && q.shard.known > w.body.Known) || w.overtaken(r)
+		news := w.epoch < q.shard.epoch || (r.Code == api.Code_FORGOTTEN && !w.doubtful() && q.shard.known > w.body.Known) ||
+			(r.Code == api.Code_KEY_OUTDATED && r.Next > w.body.GetKeyMark()) || w.overtaken(r)
 		if !news {
 			q.tries++
 			q.s.backOff(&q.rest, r.Code, q.tries)
