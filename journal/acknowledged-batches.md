@@ -13,3 +13,14 @@
 | Run COMMAND under the lock's supervisor | Rejected: that ends whatever COMMAND leaves running, so `tee >(gzip >f)` would lose the end of an acknowledged batch. On Linux the kernel kills COMMAND itself if the watch dies. |
 | Give COMMAND the lines of progress | Rejected: an idle stream would run it every 2 s. The watch prints them, after it has saved their cursor. |
 | Pass SIGTERM on at once | Rejected: a script that traps it and exits 0 would acknowledge half a batch. COMMAND gets 5 s to finish. After that it is stopped, and its exit status doesn't count. |
+
+**Speed.** Events a second, through a backlog of 300,000 short ones. Three nodes and the watch shared three cores. The forms ran in turn, three times.
+
+| form | runs |
+| --- | --- |
+| b18acb5, `--name N` into a pipe | 25,700, 29,400, 30,400 |
+| `--name N -- cat` | 168,700, 170,300, 180,400 |
+| the same with `--max-batch 1`, over 1,000 events | 237, 263, 122 |
+| no name, into a pipe | 487,900, 438,300, 483,100 |
+
+The guess had to feed its pipe one event at a time, so batches are faster, though each costs a process and a save.
