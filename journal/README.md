@@ -49,6 +49,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Where the protocol departs from the paper design](protocol.md)
 - [Who tells clients of a new writer](pushing-routes.md)
 - [A reaction that is no worse than the fault](reacting.md)
+- [Every flag, variable and file is read by one package, and its help says how](reading-input.md)
 - [Going on after two voters' disks are lost](rebuilding-the-epoch-store.md)
 - [Renewals that waited behind appends](renewals-behind-appends.md)
 - [Renewals: confirmed in memory, or written to the log](renewals.md)

@@ -39,6 +39,11 @@ func TestHTTP(t *testing.T) {
 	expect("POST /v1/append", `{"stream": "a/b", "events": ["aGk="], "if_last": ""}`, 200, "cursor")
 	expect("POST /v1/append", `{"stream": "a/b", "events": ["aGk="], "if_last": ""}`, 400, "FAILED_PRECONDITION")
 	expect("GET /v1/read?stream=a/b", "", 200, "aGk=")
+	expect("POST /v1/append?stream=raw&if_last=", "paid", 200, "cursor")
+	expect("POST /v1/append?stream=raw&if_last=", "paid", 400, "FAILED_PRECONDITION")
+	expect("POST /v1/append", `{"stream": "raw", "text": ["packed", "sent"]}`, 200, "cursor")
+	expect("GET /v1/read?stream=raw", "", 200, `"paid"`)
+	c.expect("paid packed sent", "raw")
 	expect("GET /v1/watch?stream=a/b&after=junk", "", 400, "bad cursor")
 	for _, route := range []string{
 		"GET /v1/watch?stream=a/b&cursor=x", "GET /v1/read?stream=a/b&cursor=x", "GET /v1/read?stream=a/b&after=%zz", "GET /v1/read?stream=a/b&after[x]=y",
