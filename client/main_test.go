@@ -66,6 +66,9 @@ func startTunedCluster(dir string, retention time.Duration, tuning node.Tuning) 
 			running.Wait()
 		}
 	}
+	operator := must(client.New(client.Config{Addrs: c.addrs, Timeout: time.Minute}))
+	defer operator.Close()
+	must(operator.Init(context.Background()))
 	return c
 }
 

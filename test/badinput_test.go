@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -43,7 +44,13 @@ func TestBadInput(t *testing.T) {
 	serve(c.Node(0).Dir, stray.Addr).fails("in use")
 	serve(t.TempDir(), c.Node(0).Addr).fails("--listen")
 	serve(t.TempDir(), "0.0.0.0:7400").fails("--advertise")
-	serve(stray.Dir, stray.Addr).fails("cluster")
+	astray := serve(stray.Dir, stray.Addr)
+	eventually(t, "the node on another cluster's directory says so", func() bool {
+		status, _ := stray.Status(t.Context())
+		return strings.Contains(strings.Join(status.GetProblems(), "\n"), "belongs to cluster")
+	})
+	c.start("read", "s", "--addr", stray.Addr, "--timeout=500ms").fails("belongs to cluster")
+	astray.signal(syscall.SIGKILL).wait()
 
 	c.run("append", "s", "after")
 	c.expect("before after", "s")

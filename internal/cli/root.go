@@ -77,7 +77,7 @@ as TIDELINE_MAX_BYTES, and so on. A flag beats a variable. Durations are like
 	}
 	group("Events", newAppendCommand(), newReadCommand(), newWatchCommand())
 	group("Registry", newRegisterCommand(), newDiscoverCommand())
-	group("Cluster", newDevCommand(), newServeCommand(), newStatusCommand(), newNodeCommand(), newVouchCommand(), newAcceptLossCommand(), newBenchCommand())
+	group("Cluster", newDevCommand(), newServeCommand(), newInitCommand(), newStatusCommand(), newNodeCommand(), newVouchCommand(), newAcceptLossCommand(), newBenchCommand())
 	group("Security", newCertsCommand(), newTokenCommand())
 	group("Backups", newBackupCommand(), newRestoreCommand())
 	root.AddCommand(newVersionCommand(), newBenchNodeCommand(), newBenchThrottleCommand(), newBenchWorkerCommand(), newSuperviseCommand())

@@ -38,11 +38,9 @@ func newServeCommand(prepare ...func(*server.Config) error) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve --data DIR --listen HOST:PORT --join HOST:PORT,...",
 		Short: "Run one node",
-		Long: `Run one node. A new cluster forms once all the nodes in the same --join list, at
-least three, have met, each with an empty disk. After that, the same command
-restarts a node, replaces a wiped one, or adds a new one. Nodes that all have the same
---zone found no cluster, since they may be a wiped zone of one. If the nodes in --join
-could all lose their disks together in some other way, add --join-only once it has formed.
+		Long: `Run one node. With an empty data directory it waits to join the cluster of the nodes in
+--join. It never founds one: start three nodes or more, and run 'tideline init' once.
+The same command restarts a node, replaces a wiped one, or adds a new one.
 
 Clients and other nodes both use the --listen port. On SIGTERM or Ctrl-C the node
 hands its shards over before it exits.
@@ -54,7 +52,10 @@ log and 'tideline status' say so.
 To listen beyond loopback, a node needs --certs or --insecure.`,
 		Example: `  # On each of three machines, with its own address in --listen:
   tideline serve --data /var/lib/tideline --listen 10.0.0.1:7400 --certs /etc/tideline/certs \
-      --join 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400`,
+      --join 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400
+
+  # Then, once:
+  tideline init --addr 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400 --certs /etc/tideline/certs`,
 		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// Go ends a program that writes to a broken standard error, unless it takes this signal.
@@ -83,11 +84,9 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	f.SortFlags = false
 	f.StringVar(&c.Dir, "data", "", "keep the node's data in `DIR` (required)")
 	f.StringVar(&c.Listen, "listen", "", "listen on `HOST:PORT` (required)")
-	f.StringVar(&s.join, "join", "", "the founding nodes or, later, any members, as `HOST:PORT,...` (required)")
-	// Keeps founders that are all wiped and cut off from founding a second, empty cluster. Off, since
-	// a new cluster could not form: turn it on once it has, above all if the founders have no zone.
-	// The gain is safety, and wasn't measured (journal/bugs/wiped-founders-without-a-zone.md).
-	f.BoolVar(&c.Node.JoinOnly, "join-only", false, "never found a cluster, even if all the nodes in --join have empty disks")
+	f.StringVar(&s.join, "join", "", "some of the cluster's nodes, as `HOST:PORT,...` (required)")
+	f.Bool("join-only", false, "")
+	cobra.CheckErr(f.MarkDeprecated("join-only", "it has no effect, since only `tideline init` founds a cluster"))
 	f.StringVar(&c.Advertise, "advertise", "", "the `HOST:PORT` at which others reach this node (default: --listen)")
 	// Encrypts the port and gives each caller only its token's rights. Off, since certificates must be
 	// made first: turn it on for any node beyond loopback. Checking a request's rights takes 27 to 33
@@ -102,8 +101,8 @@ To listen beyond loopback, a node needs --certs or --insecure.`,
 	// Not measured (journal/reviews/findings.md, hostile 13).
 	f.StringSliceVar(&c.HTTPHosts, "http-host", nil, "without --certs, also answer HTTP requests for the host `NAME,...`")
 	// Keeps a shard's copies in different zones, so that losing one zone takes only one. Empty, since
-	// a node can't know what fails with it: set it where racks or zones fail apart. Founders that all
-	// name the same zone found nothing. The gain wasn't measured (journal/bugs/wiped-founders.md).
+	// a node can't know what fails with it: set it where racks or zones fail apart. The gain wasn't
+	// measured (journal/bugs/wiped-founders.md).
 	f.StringVar(&c.Node.Zone, "zone", "", "the node's failure `ZONE`; a shard's copies go to different ones")
 	f.IntVar(&c.Node.Shards, "shards", node.DefaultShards, "how many shards a new cluster has, for good")
 	f.DurationVar(&c.Node.Retention, "retention", timing.Retention, "how long a new cluster keeps events")

@@ -95,19 +95,27 @@ const vouchPatience = 5 * time.Second
 func afterVouching(ctx context.Context, in invocation, absent string) string {
 	ctx, cancel := context.WithTimeout(ctx, vouchPatience)
 	defer cancel()
-	found := "It is not known how many shards serve"
+	if err := awaitServing(ctx, in); err != nil {
+		return fmt.Sprintf("Without %s, %v. Remove no node yet, since a shard that is down may need its disk.", absent, err)
+	}
+	return fmt.Sprintf("The cluster goes on without %s. If that is gone for good, use `tideline node remove` next, and add a node in its place.", absent)
+}
+
+// awaitServing waits until every shard serves.
+func awaitServing(ctx context.Context, in invocation) error {
+	found := "it is not known how many shards serve"
 	for ctx.Err() == nil {
 		if status, err := in.client.Status(ctx); err == nil && ctx.Err() == nil {
 			s := overview.Summarize(status)
 			if s.Shards > 0 && s.ShardsServing == s.Shards {
-				return fmt.Sprintf("The cluster goes on without %s. If that is gone for good, use `tideline node remove` next, and add a node in its place.", absent)
+				return nil
 			}
-			found = fmt.Sprintf("Only %d of %d shards serve", s.ShardsServing, s.Shards)
+			found = fmt.Sprintf("only %d of %d shards serve", s.ShardsServing, s.Shards)
 		}
 		select {
 		case <-time.After(100 * time.Millisecond):
 		case <-ctx.Done():
 		}
 	}
-	return fmt.Sprintf("%s without %s. Remove no node yet, since a shard that is down may need its disk: `tideline status` says what to do.", found, absent)
+	return errors.New(found + ": `tideline status` says what to do")
 }

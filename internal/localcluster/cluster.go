@@ -29,6 +29,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/harborline/tideline/api"
 )
 
 // Config describes a cluster. Its zero value is three nodes of this program.
@@ -114,14 +116,39 @@ func New(config Config) (c *Cluster, err error) {
 	return c, nil
 }
 
-// Boot starts every node and returns when every shard is served.
+// Boot starts every node, founds the cluster if it is new, and returns when every shard is served.
 func (c *Cluster) Boot(ctx context.Context) error {
 	for _, n := range c.Nodes() {
 		if err := n.Start(); err != nil {
 			return err
 		}
 	}
+	if err := c.Init(ctx); err != nil {
+		return err
+	}
 	return c.WaitServing(ctx)
+}
+
+// Init founds a cluster on the nodes, which must have been started, unless any is in one.
+func (c *Cluster) Init(ctx context.Context) error {
+	return c.poll(ctx, func() error {
+		statuses := c.Statuses(ctx)
+		if slices.ContainsFunc(statuses, func(s *api.NodeStatus) bool { return s.GetCluster() != 0 }) {
+			return nil
+		}
+		if i := slices.Index(statuses, nil); i >= 0 {
+			return fmt.Errorf("node %d doesn't answer", i)
+		}
+		operator, err := c.operator()
+		if err != nil {
+			return err
+		}
+		defer operator.Close()
+		ctx, cancel := context.WithTimeout(ctx, statusTimeout) // So that a crash is soon noticed.
+		defer cancel()
+		_, err = operator.Init(ctx)
+		return err
+	})
 }
 
 // Add starts one more node, which joins the others. It doesn't wait for that.

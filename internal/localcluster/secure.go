@@ -44,13 +44,22 @@ func (n *Node) dial(ctx context.Context) (net.Conn, error) {
 	return (&tls.Dialer{Config: id.Client()}).DialContext(ctx, "tcp", n.Addr)
 }
 
-// CreateToken makes a token in a secure cluster, by the right of node 0's certificate.
-func (c *Cluster) CreateToken(ctx context.Context, name string, rights client.Rights) (string, error) {
-	id, err := certs.Load(c.Node(0).Certs())
-	if err != nil {
-		return "", err
+// operator returns a client with every right, which in a secure cluster is that of node 0's certificate.
+func (c *Cluster) operator() (*client.Client, error) {
+	config := client.Config{Addrs: c.Addrs()}
+	if c.config.Secure {
+		id, err := certs.Load(c.Node(0).Certs())
+		if err != nil {
+			return nil, err
+		}
+		config.TLS = id.Client
 	}
-	admin, err := client.New(client.Config{Addrs: c.Addrs(), TLS: id.Client})
+	return client.New(config)
+}
+
+// CreateToken makes a token in a secure cluster.
+func (c *Cluster) CreateToken(ctx context.Context, name string, rights client.Rights) (string, error) {
+	admin, err := c.operator()
 	if err != nil {
 		return "", err
 	}

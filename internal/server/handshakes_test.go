@@ -54,6 +54,7 @@ func starvable(t *testing.T) (connect func() *client.Client, starve func(time.Du
 		go func() { result <- Run(t.Context(), config) }()
 		t.Cleanup(func() { check(t, <-result) })
 	}
+	found(t, client.Config{Addrs: addrs, TLS: id.Client})
 	connect = func() *client.Client {
 		c, err := client.New(client.Config{Addrs: addrs, TLS: id.Client, Timeout: time.Minute})
 		check(t, err)

@@ -39,6 +39,7 @@ func TestShardsLeaveADiskWhoseReadsHang(t *testing.T) {
 		go func() { result <- Run(t.Context(), config) }()
 		t.Cleanup(func() { <-result })
 	}
+	found(t, client.Config{Addrs: addrs})
 	c, err := client.New(client.Config{Addrs: addrs, Timeout: time.Minute})
 	if err != nil {
 		t.Fatal(err)
@@ -85,6 +86,7 @@ func TestStatusListsANodeUntilItHasCheckedItsLog(t *testing.T) {
 	stop := run(addrs[0], dir, nil)
 	run(addrs[1], t.TempDir(), nil)
 	run(addrs[2], t.TempDir(), nil)
+	found(t, client.Config{Addrs: addrs})
 	c, err := client.New(client.Config{Addrs: addrs, Timeout: time.Minute})
 	if err != nil {
 		t.Fatal(err)

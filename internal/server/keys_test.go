@@ -35,6 +35,7 @@ func TestSingleAppendsOverGRPCAndHTTPWaitForRoomForTheirKeys(t *testing.T) {
 			}
 		})
 	}
+	found(t, client.Config{Addrs: addrs})
 	c, err := client.New(client.Config{Addrs: addrs, Timeout: time.Minute})
 	if err != nil {
 		t.Fatal(err)

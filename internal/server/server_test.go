@@ -28,6 +28,17 @@ func freeAddr(t *testing.T) string {
 	return listener.Addr().String()
 }
 
+// found founds a cluster on nodes that are running, or about to.
+func found(t *testing.T, config client.Config) {
+	t.Helper()
+	config.Timeout = time.Minute
+	operator, err := client.New(config)
+	check(t, err)
+	defer operator.Close()
+	_, err = operator.Init(t.Context())
+	check(t, err)
+}
+
 func TestAFailedSyncStopsItsNodeAndNotTheCluster(t *testing.T) {
 	var broken atomic.Bool
 	failing := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -56,6 +67,7 @@ func TestAFailedSyncStopsItsNodeAndNotTheCluster(t *testing.T) {
 		})
 	}
 
+	found(t, client.Config{Addrs: addrs})
 	c, err := client.New(client.Config{Addrs: addrs, Timeout: time.Minute})
 	if err != nil {
 		t.Fatal(err)
@@ -104,6 +116,7 @@ func TestANodeWhoseDiskHasNoRoomStopsWithoutAnError(t *testing.T) {
 		})
 	}
 
+	found(t, client.Config{Addrs: addrs})
 	c, err := client.New(client.Config{Addrs: addrs, Timeout: time.Minute})
 	if err != nil {
 		t.Fatal(err)

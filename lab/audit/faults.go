@@ -107,7 +107,13 @@ func (s *saboteur) run(size, rate int, secure bool, inject func() error) (err er
 			return err
 		}
 	}
-	if err := errors.Join(s.start(s.nodes...), s.awaitRepair(s.ctx)); err != nil {
+	if err := s.start(s.nodes...); err != nil {
+		return err
+	}
+	if _, err := s.command(s.ctx, "init", "--timeout", settleLimit.String()); err != nil {
+		return err
+	}
+	if err := s.awaitRepair(s.ctx); err != nil {
 		return err
 	}
 	loading, stopLoad := context.WithCancel(s.ctx)

@@ -70,7 +70,7 @@ type Config struct {
 	LinkRate int
 	// Tamper, if set, returns the envelope that travels in place of the one that a node sent.
 	Tamper func(*peer.Envelope) *peer.Envelope
-	// Unfounded makes New return before any node has started.
+	// Unfounded makes New return before any node has started. See Init.
 	Unfounded bool
 	// Trace, if set, gets a line for all that happens. In a test, use t.Output().
 	Trace io.Writer
@@ -152,6 +152,7 @@ func New(t T, config Config) *Cluster {
 		for _, n := range c.Nodes {
 			n.Start()
 		}
+		c.Init(c.Nodes...)
 		c.Settle()
 	}
 	return c

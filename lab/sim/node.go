@@ -37,9 +37,8 @@ type Node struct {
 	SlowSkims bool
 	// Searches counts the reads of its disk that had a filter.
 	Searches int
-	// Join and JoinOnly are the flags for the next Start.
-	Join     []string
-	JoinOnly bool
+	// Join is the flag for the next Start.
+	Join []string
 	// Err is why the last process stopped by itself, if it did.
 	Err error
 

@@ -69,7 +69,7 @@ func newProcess(n *Node) *process {
 	p.disk = memdisk.Open(n.Disk, &n.Volume, p, c.Rand)
 	watches, scans := quota(1<<30), quota(512*api.ScanBytes) // All forwarded sessions share these.
 	p.node = node.New(node.Config{
-		Addr: n.Addr, Zone: n.zone, Join: n.Join, JoinOnly: n.JoinOnly,
+		Addr: n.Addr, Zone: n.zone, Join: n.Join,
 		Shards: c.config.Shards, Retention: c.config.Retention, Tuning: c.config.Tuning,
 	}, node.World{
 		Now:   func() time.Duration { return p.clock.read(c.Now()) },

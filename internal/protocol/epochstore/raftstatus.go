@@ -49,9 +49,6 @@ func (s *Store) ask() {
 		addrs = append(slices.Clip(addrs), s.newer.addr)
 		s.newer.version = 0
 	}
-	if s.foreignCaller != "" {
-		addrs, s.foreignCaller = append(slices.Clip(addrs), s.foreignCaller), ""
-	}
 	for _, addr := range addrs {
 		s.askAt(addr)
 	}
@@ -89,7 +86,11 @@ func (s *Store) onStatusRequest(from peer.Sender, ask peer.StatusRequest) {
 	standing := &peer.RaftStatus{
 		Asker: from.Boot, Asked: ask.Addr, Stamp: s.host.Now(), Zone: s.Zone, Founders: s.Join,
 		Term: s.log.savedTerm, Checked: s.raft != nil, Damaged: s.host.DiskDamaged(),
-		SavedMap: s.SavedMap(), WontFound: s.wontFound() != "", Thaw: ask.Thaw, Blank: s.isBlank(),
+		SavedMap: s.SavedMap(), Thaw: ask.Thaw, Blank: s.isBlank(),
+	}
+	if o := ask.Order; o != nil {
+		standing.Order, standing.KnownCluster = o.ID, s.knownCluster()
+		standing.Pledged = o.Boot == s.host.From.Boot && s.pledgeTo(o.ID)
 	}
 	if slices.Contains(s.excused, from.Boot) {
 		standing.ExcusedAt = s.excusedAt
@@ -128,9 +129,10 @@ func (s *Store) onRaftStatus(from peer.Sender, standing peer.RaftStatus) {
 	encoded := standing.Map
 	standing.Map = nil
 	s.answers[standing.Asked] = answer{from: from, RaftStatus: standing, at: s.host.Now()}
+	if standing.Order != 0 {
+		s.pledges[standing.Asked] = s.answers[standing.Asked]
+	}
 	if s.foreign(from) {
-		s.noteRival(s.answers[standing.Asked])
-		s.checkCluster()
 		return
 	}
 	s.excusedAt = max(s.excusedAt, standing.ExcusedAt)
@@ -144,8 +146,6 @@ func (s *Store) onRaftStatus(from peer.Sender, standing peer.RaftStatus) {
 	switch {
 	case s.host.Map == nil && err == nil:
 		s.join(from, standing, m)
-	case s.host.Map == nil:
-		s.found()
 	case err == nil && m.Cluster == s.host.Map.Cluster && m.Version > s.host.Map.Version:
 		s.host.Count(coverage.MapFromPeer)
 		s.publish(m)

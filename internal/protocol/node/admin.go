@@ -17,6 +17,8 @@ func (s *Session) admin(r *api.Request) {
 		s.Send(&api.Response{Id: r.Id, Status: n.Status()})
 	case m.VouchForBoot != 0:
 		s.vouch(r)
+	case m.Found != nil:
+		s.obey(r, m.Found, n.store.Found)
 	case m.AcceptLoss && n.log != nil:
 		s.acceptLoss(r)
 	case n.log == nil || !n.store.Available():

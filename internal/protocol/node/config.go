@@ -33,10 +33,8 @@ type Config struct {
 	// Addr is the address that others reach the node at.
 	Addr string
 	Zone string
-	// Join lists the founders of a new cluster, or some members of one that exists.
+	// Join lists some of the cluster's nodes, which a node without a map asks for one.
 	Join []string
-	// JoinOnly forbids founding a cluster, whatever the nodes in Join answer.
-	JoinOnly bool
 
 	// Shards, Retention and MaxEventBytes are used only to found a cluster, and Zone
 	// only to join one. Any that is set and differs from the map is reported as a problem.

@@ -118,7 +118,7 @@ func New(given Config, w World) *Node {
 	n.channels = forward.New(n.host, n.acceptForwarded, w.Inflow)
 	n.watches = watch.New(n.host.Count)
 	n.store = epochstore.New(epochstore.Config{
-		Zone: c.Zone, Join: c.Join, JoinOnly: c.JoinOnly, Shards: c.Shards,
+		Zone: c.Zone, Join: c.Join, Shards: c.Shards,
 		Settings:  shardmap.Settings{Retention: c.Retention, MaxEventBytes: c.MaxEventBytes, Version: c.Tuning.NewestVersion},
 		AwayAfter: c.Tuning.AwayAfter, CompactAfter: c.Tuning.RaftEntries,
 		WholeShards: n.verifiedShards,

@@ -165,7 +165,7 @@ func (s *Session) hello(r *api.Request) {
 	switch m := s.node.host.Map; {
 	case r.Hello.Version != api.Version:
 		s.fail(r, api.Code_INVALID, fmt.Sprintf("the client speaks protocol version %d and this node %d: upgrade the older", r.Hello.Version, api.Version))
-	case m == nil:
+	case m == nil || s.node.store.Astray() != "":
 		s.fail(r, api.Code_RETRY, s.node.store.Problem())
 	case r.Hello.Cluster != 0 && r.Hello.Cluster != m.Cluster:
 		s.fail(r, api.Code_INVALID, fmt.Sprintf("this node is in cluster %016x, not %016x: check the addresses", m.Cluster, r.Hello.Cluster))

@@ -18,9 +18,6 @@ func (n *Node) problems() (problems []string) {
 	if problem := n.store.Problem(); problem != "" {
 		problems = append(problems, problem)
 	}
-	if problem := n.store.RivalProblem(); problem != "" {
-		problems = append(problems, problem)
-	}
 	if n.log != nil {
 		problems = slices.Concat(problems, n.log.Problems(), n.detector.Problems())
 	}
@@ -34,7 +31,7 @@ func (n *Node) Status() *api.NodeStatus {
 		Address: n.config.Addr, Problems: n.problems(), DiskBytes: usage.Bytes, Ready: n.store.Problem() == "",
 		Sessions: uint64(len(n.sessions)), Subscriptions: uint64(n.watches.Len()),
 		DiskFull: usage.Full, CommitWaits: slices.Clone(n.waited.buckets[:]), CommitWaitUs: uint64(n.waited.total.Microseconds()),
-		Boot: uint64(n.host.From.Boot), DiskDamaged: n.host.DiskDamaged(),
+		Cluster: n.host.From.Cluster, Join: n.config.Join, Boot: uint64(n.host.From.Boot), DiskDamaged: n.host.DiskDamaged(),
 		Counters: map[string]uint64{
 			"events": n.served.events, "renewals": n.served.renewals, "expiries": n.served.expiries,
 			"marks": n.served.marks, "revivals": n.served.revivals, "lookups": n.served.lookups, "scans": n.served.scans,
@@ -88,7 +85,7 @@ func (n *Node) Status() *api.NodeStatus {
 	if status.DiskDamaged && len(status.Problems) == 0 {
 		status.Problems = append(status.Problems, "the disk has lost data, and the other nodes have yet to make up for all of it")
 	}
-	status.Cluster, status.MapVersion, status.Leader = m.Cluster, m.Version, m.Addr(n.store.Leader())
+	status.MapVersion, status.Leader = m.Version, m.Addr(n.store.Leader())
 	records, shards := n.log.RepairBacklog()
 	status.RepairBacklog, status.RepairShards = records, uint32(shards)
 	status.Trimming = n.log.Trimming()
@@ -103,9 +100,6 @@ func (n *Node) Status() *api.NodeStatus {
 		}
 	}
 	status.Losses, status.RebuildAwaits, status.SavedMapVersion = n.losses(), n.store.RebuildAwaits(), n.store.SavedMap()
-	if advice := n.store.FoundingAdvice(); advice != "" {
-		status.Advice = append(status.Advice, advice)
-	}
 	return status
 }
 

@@ -40,6 +40,14 @@ type StatusRequest struct {
 	Thaw time.Duration `cbor:"5,keyasint,omitempty"`
 	// HeldFrom has an epoch for each shard, if the sender has seen the epoch store lost.
 	HeldFrom []record.Epoch `cbor:"6,keyasint,omitempty"`
+	// Order asks the receiver to pledge itself to an operator's order: see epochstore/order.go.
+	Order *Order `cbor:"7,keyasint,omitempty"`
+}
+
+// An Order names an operator's order, and the boot of the receiver that it is meant for.
+type Order struct {
+	ID   uint64        `cbor:"1,keyasint"`
+	Boot shardmap.Boot `cbor:"2,keyasint"`
 }
 
 // RaftStatus is a node's place in the epoch store.
@@ -79,8 +87,11 @@ type RaftStatus struct {
 	ExcusedAt uint64 `cbor:"17,keyasint,omitempty"`
 	// SavedMap is the version of a map whose voters are those on the sender's disk.
 	SavedMap uint64 `cbor:"11,keyasint,omitempty"`
-	// WontFound means that the sender takes no part in founding a cluster.
-	WontFound bool `cbor:"12,keyasint,omitempty"`
+	// Order is the id of the request's order, and Pledged says that the sender takes part in it.
+	// KnownCluster then says, for people, which cluster the sender is in or is about to join, if any.
+	Order        uint64 `cbor:"19,keyasint,omitempty"`
+	Pledged      bool   `cbor:"20,keyasint,omitempty"`
+	KnownCluster string `cbor:"12,keyasint,omitempty"`
 	// Surveyed answers a Survey, once the sender has the asker's map. WholeShards are
 	// then those that it is a home of, and lacks nothing of.
 	Surveyed    bool             `cbor:"13,keyasint,omitempty"`

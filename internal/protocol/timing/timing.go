@@ -251,19 +251,14 @@ const (
 	LeaderDutyGap = 100 * time.Millisecond
 	// AskGap is how often a node that needs other nodes' standing asks for it.
 	AskGap = 100 * time.Millisecond
-	// FoundingDelay is how long founders wait once they have met. If they are the wiped members
-	// of a cluster that exists, its other members call in that time.
-	FoundingDelay = time.Second
-	// CalledWithin is how long a node gives its cluster to call with a newer map, before it takes
-	// another cluster at its members' addresses for proof that it has the wrong directory.
-	CalledWithin = 3 * time.Second
+	// PledgeLasts is how long a node keeps out of other orders after it was last asked to take part in one.
+	// It outlasts RaftStatusMemory, for which its answer is believed.
+	PledgeLasts = 2 * time.Second
 	// DetourAfter is how long the store must be unavailable to a node before it tries a way of several
 	// relays. It outlasts the gap between a far node's heartbeats, whose news may be that old.
 	DetourAfter = 2 * time.Second
 	// UnaskedMapGap is how often a node sends its map to a writer that has long been silent.
 	UnaskedMapGap = 2 * time.Second
-	// RivalMemory is how long a call from another cluster with the same founders is reported.
-	RivalMemory = 10 * time.Second
 	// RaftStatusMemory is how long an answer stands for who is at an address, and how long
 	// the store may be unavailable before a node asks every member why.
 	RaftStatusMemory = time.Second

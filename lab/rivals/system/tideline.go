@@ -19,7 +19,12 @@ func (Tideline) Name() string { return "tideline" }
 
 func (t Tideline) Program() localcluster.Config { return localcluster.Config{Binary: t.Binary} }
 
-func (Tideline) Prepare(ctx context.Context, c Cluster) error { return c.WaitServing(ctx) }
+func (Tideline) Prepare(ctx context.Context, c Cluster) error {
+	if err := c.Init(ctx); err != nil {
+		return err
+	}
+	return c.WaitServing(ctx)
+}
 
 func (Tideline) Leader(ctx context.Context, c Cluster) (*localcluster.Node, error) {
 	return c.Leader(ctx)

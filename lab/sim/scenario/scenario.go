@@ -150,6 +150,7 @@ func (s *story) found(calm bool) {
 	if rough {
 		s.Weather = s.chooseWeather()
 	}
+	s.Init(s.Nodes...)
 	for _, n := range s.Nodes {
 		s.Run(s.spread(time.Millisecond, 100*time.Millisecond))
 		n.Start()

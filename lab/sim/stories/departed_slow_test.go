@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -51,9 +50,6 @@ func TestANodeThatWasDownWhileTheFoundersRetiredRejoins(t *testing.T) {
 }
 
 func TestANodeThatMissedTheFoundersRetirementOutlastsAPartition(t *testing.T) {
-	if knownbug.Expect(t, "cut-off-beside-another-cluster", `it is not back: .*belongs to cluster`) {
-		return
-	}
 	s := begin(t, sim.Config{})
 	founders := slices.Clone(s.Nodes)
 	member := s.AddNode()

@@ -5,7 +5,7 @@
 //
 //	sealing_test.go   ending an epoch
 //	disks_test.go     power cuts, and old, empty or damaged disks
-//	voters_test.go    the same for the epoch store, and founding
+//	voters_test.go    the same for the epoch store
 //	replicas_test.go  changing the replicas
 //	clients_test.go   retries and reads
 //	watches_test.go   watches and cursors

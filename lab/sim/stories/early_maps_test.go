@@ -34,9 +34,7 @@ func TestTheRebuilderSurvivesADiskFromTheMomentOfTheRebuild(t *testing.T) {
 // One founder goes down as the cluster is founded. The other two work, and then lose their disks.
 func TestARebuildFromTheFirstMapReusesNoPosition(t *testing.T) {
 	s := begin(t, sim.Config{Unfounded: true})
-	for _, n := range s.Nodes {
-		n.Start()
-	}
+	s.startAndInit()
 	survivor := s.Nodes[2]
 	s.until(func() bool { return survivor.Map() != nil })
 	survivor.Crash()

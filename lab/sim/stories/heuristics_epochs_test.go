@@ -11,7 +11,6 @@ import (
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/lab/sim"
 )
 
@@ -194,10 +193,8 @@ func TestEachShardsFirstEpochIsOpenedOnceByItsFirstHome(t *testing.T) {
 func TestFirstEpochsWaitForAFounderThatHearsOfTheFoundingLate(t *testing.T) {
 	s := begin(t, sim.Config{Nodes: 5, Shards: 20, Unfounded: true})
 	late := s.Nodes[4]
-	s.Drop(all(to(late), func(sim.Message) bool { return s.Map() != nil && s.Now() < timing.FoundingDelay+800*time.Millisecond }))
-	for _, n := range s.Nodes {
-		n.Start()
-	}
+	s.Drop(all(to(late), func(sim.Message) bool { return s.Map() != nil && s.Now() < 800*time.Millisecond }))
+	s.startAndInit()
 	s.Settle()
 	atMost(s, "epochs", int(s.epochs()), 20)
 }

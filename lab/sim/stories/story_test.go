@@ -52,6 +52,7 @@ func beginApart(t *testing.T, config sim.Config) *story {
 		for _, n := range c.Nodes {
 			n.Start()
 		}
+		c.Init(c.Nodes...)
 		c.RunUntil(sim.Patience, func() bool { return c.Map() != nil })
 		votes := func(id shardmap.NodeID) bool { return slices.Contains(c.Voters(), c.NodeOf(id)) }
 		if config.Unfounded = false; !slices.ContainsFunc(c.Map().Shards[0].Homes, votes) {

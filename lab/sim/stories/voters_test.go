@@ -159,98 +159,6 @@ func TestADeadVoterIsReplaced(t *testing.T) {
 	s.untilClosed(epoch)
 }
 
-func TestFoundingWaitsForEveryFounder(t *testing.T) {
-	s := begin(t, sim.Config{Unfounded: true})
-	s.Nodes[0].Start()
-	s.Nodes[1].Start()
-	s.Run(10 * time.Second)
-	s.expect(s.Map() == nil, "two of three founded a cluster")
-	s.untilSaid("waiting to meet " + s.Nodes[2].Addr)
-
-	s.Nodes[2].Start()
-	s.Settle()
-}
-
-func TestFoundersMustAgreeOnWhoTheyAre(t *testing.T) {
-	s := begin(t, sim.Config{Nodes: 4, Unfounded: true})
-	s.Nodes[0].Join, s.Nodes[3].Join = s.Nodes[1].Join[:3], s.Nodes[1].Join[1:]
-	for _, n := range s.Nodes {
-		n.Start()
-	}
-	s.Run(10 * time.Second)
-	s.expect(s.Map() == nil, "a cluster was founded")
-	s.untilSaid("another --join list")
-}
-
-func TestAFounderThatCrashesAsItStartsFoundsOneCluster(t *testing.T) {
-	for delay := time.Duration(0); delay < 4*time.Millisecond; delay += 250 * time.Microsecond {
-		t.Run(delay.String(), func(t *testing.T) {
-			s := begin(t, sim.Config{Unfounded: true})
-			s.Weather.Torn = true
-			for _, n := range s.Nodes {
-				n.Start()
-			}
-			s.Run(delay)
-			s.Nodes[0].Crash()
-			s.Run(time.Second)
-			s.Nodes[0].Start()
-			s.Settle()
-		})
-	}
-}
-
-func TestAFounderThatCrashesAtAnyMomentFoundsOneCluster(t *testing.T) {
-	for delay := time.Duration(0); delay < 4*time.Millisecond; delay += 250 * time.Microsecond {
-		t.Run(delay.String(), func(t *testing.T) {
-			t.Parallel()
-			start := func() *story {
-				s := newStory(t, sim.Config{Seed: *seed, Unfounded: true})
-				s.Weather.Torn = true
-				for _, n := range s.Nodes {
-					n.Start()
-				}
-				return s
-			}
-			rehearsal, s := start(), start()
-			rehearsal.until(func() bool { return rehearsal.Map() != nil })
-			s.Run(rehearsal.Now() - 2*time.Millisecond + delay)
-			s.Nodes[0].Crash()
-			s.Run(time.Second)
-			s.Nodes[0].Start()
-			s.Settle()
-		})
-	}
-}
-
-// The first founder's map is still on its way when its disk is wiped, so it founds again.
-func TestAFounderThatIsWipedAndFoundsAgainStandsAlone(t *testing.T) {
-	s := begin(t, sim.Config{Unfounded: true})
-	s.WaivePromises()
-	founder := s.Nodes[0]
-	maps := s.Hold(func(m sim.Message) bool { return standings(m) && m.RaftStatus.Map != nil })
-	for _, n := range s.Nodes {
-		n.Start()
-	}
-	s.until(func() bool {
-		return slices.ContainsFunc(maps.Caught, to(s.Nodes[1])) && slices.ContainsFunc(maps.Caught, to(s.Nodes[2]))
-	})
-	first := maps.Caught
-	founder.Wipe()
-	founder.Start()
-	s.until(func() bool { return founder.Map() != nil })
-	s.expect(founder.Map().Cluster != s.Map().Cluster, "there was no second founding")
-
-	s.deliver(first, anything)
-	s.Run(10 * time.Millisecond)
-	maps.Release()
-	s.until(func() bool { return !founder.Running() })
-	s.expect(strings.Contains(founder.Err.Error(), "use an empty directory"), "it stopped with %v", founder.Err)
-
-	founder.Wipe()
-	founder.Start()
-	s.Settle()
-}
-
 func TestEmptyDisksFoundNothingWhileAMemberIsAbsent(t *testing.T) {
 	s := begin(t, sim.Config{})
 	for _, n := range s.Nodes[:2] {
@@ -262,34 +170,6 @@ func TestEmptyDisksFoundNothingWhileAMemberIsAbsent(t *testing.T) {
 	s.Nodes[2].Start()
 	s.Run(10 * time.Second)
 	s.expect(s.Nodes[0].Map() == nil && s.Nodes[1].Map() == nil, "the empty disks are in a cluster")
-}
-
-func TestAnotherClustersDirectoryIsRefused(t *testing.T) {
-	for name, trusted := range map[string]bool{"plainly": false, "though vouched for": true} {
-		t.Run(name, func(t *testing.T) {
-			s := begin(t, sim.Config{})
-			s.WaivePromises() // The checkers know of one cluster.
-			s.save("ours")
-			other := sim.New(t, sim.Config{Seed: ^*seed})
-			other.NewClient().Append(orders, "theirs").Must()
-
-			n := s.Nodes[1]
-			n.Crash()
-			own := n.Disk
-			n.Disk = other.Nodes[1].Disk
-			answers := s.Hold(all(to(n), standings))
-			n.Start()
-			if trusted {
-				s.vouch(n)
-			}
-			answers.Release()
-			s.until(func() bool { return !n.Running() })
-			s.expect(strings.Contains(n.Err.Error(), "belongs to cluster"), "it stopped with %v", n.Err)
-
-			n.Disk = own
-			s.end("ours")
-		})
-	}
 }
 
 func TestAnotherNodesDirectoryIsRefused(t *testing.T) {

@@ -1,0 +1,149 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
+)
+
+// leastFounders is how many nodes a cluster begins with, at least.
+const leastFounders = 3
+
+// A Founding is a cluster that Init has founded.
+type Founding struct {
+	ID uint64
+	// Nodes are the addresses that the founders advertise.
+	Nodes []string
+}
+
+// Init founds a cluster on the empty nodes at Config.Addrs, and returns when all are its members.
+// If those are fewer than three, the nodes in their --join lists are founders too. It waits for
+// nodes that have yet to start. Call it once for a cluster, and never as part of starting a node:
+// nodes that have lost their disks and are cut off from the rest would found a second one.
+//
+// If a node belongs to a cluster, or hears one that it is to join, Init changes nothing and fails
+// with ErrConflict. Nodes with TLS have no tokens yet, so it takes a node's certificate.
+func (c *Client) Init(ctx context.Context) (Founding, error) {
+	deadline := c.deadline(ctx)
+	ctx, cancel := c.until(ctx, deadline)
+	defer cancel()
+	founders, err := c.meetEmpty(ctx, deadline, c.config.Addrs)
+	if err == nil && len(founders) < leastFounders {
+		addrs := slices.Clone(c.config.Addrs)
+		for _, f := range founders {
+			addrs = append(addrs, slices.DeleteFunc(f.Join, func(addr string) bool { return addr == f.Address })...)
+		}
+		founders, err = c.meetEmpty(ctx, deadline, addrs)
+	}
+	if err != nil {
+		return Founding{}, err
+	}
+
+	order, founding := newOrder(), Founding{Nodes: slices.Sorted(maps.Keys(founders))}
+	founding.ID = order.Id
+	var dialled []string
+	for _, addr := range founding.Nodes {
+		order.Nodes = append(order.Nodes, &api.Order_Party{Address: addr, Boot: founders[addr].Boot})
+		dialled = append(dialled, founders[addr].dialled)
+	}
+	if err := c.order(ctx, deadline, dialled[0], &api.Admin{Found: order}); err != nil {
+		return Founding{}, err
+	}
+	err = c.awaitStatuses(ctx, deadline, dialled, func(_ string, n *api.NodeStatus) (bool, error) {
+		return n.Cluster == order.Id && n.Ready, nil
+	})
+	if err != nil {
+		return founding, fmt.Errorf("cluster %016x is founded, so don't run init again, but not all of its nodes are ready: %w", order.Id, err)
+	}
+	return founding, nil
+}
+
+// A founder is an empty node, and the address at which it answered.
+type founder struct {
+	*api.NodeStatus
+	dialled string
+}
+
+// meetEmpty waits for the nodes at addrs, and returns them by the addresses that they advertise.
+func (c *Client) meetEmpty(ctx context.Context, deadline time.Duration, addrs []string) (map[string]founder, error) {
+	founders := map[string]founder{}
+	err := c.awaitStatuses(ctx, deadline, addrs, func(addr string, n *api.NodeStatus) (bool, error) {
+		if n.Cluster != 0 {
+			return false, &clientcore.Error{Cause: ErrConflict, Detail: fmt.Sprintf("%s belongs to cluster %016x already", addr, n.Cluster)}
+		}
+		founders[n.Address] = founder{n, addr}
+		return true, nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("nothing was changed: %w", err)
+	}
+	return founders, nil
+}
+
+func newOrder() *api.Order { return &api.Order{Id: rand.Uint64() | 1} }
+
+// order repeats an operator's order to one node, until that has carried it out or refused it.
+func (c *Client) order(ctx context.Context, deadline time.Duration, addr string, a *api.Admin) error {
+	for {
+		err := c.await(ctx, func(done func(clientcore.Result)) clientcore.Op { return c.session.Admin(addr, a, deadline, done) }).Err
+		switch {
+		case err == nil, errors.Is(err, ErrClosed):
+			return err
+		case errors.Is(err, ErrConflict), errors.Is(err, ErrDenied), errors.Is(err, ErrInvalid):
+			return fmt.Errorf("nothing was changed: %w", err)
+		case !pause(ctx):
+			return &clientcore.Error{Outcome: ErrOutcomeUnknown, Cause: ctx.Err(), Detail: fmt.Sprintf("the order may yet take effect, so look at the status: %v", err)}
+		}
+	}
+}
+
+// awaitStatuses asks the nodes at addrs for their status, until one round of answers has satisfied judge of them all.
+func (c *Client) awaitStatuses(ctx context.Context, deadline time.Duration, addrs []string, judge func(addr string, n *api.NodeStatus) (satisfied bool, err error)) error {
+	var awaited []string
+	for {
+		results, err := c.ask(ctx, deadline, addrs, &api.Admin{Status: true})
+		if err != nil {
+			return err
+		}
+		var unmet []string
+		for i, r := range results {
+			n := r.Response.GetStatus()
+			if n == nil {
+				unmet = append(unmet, fmt.Sprintf("%s (%v)", addrs[i], r.Err))
+				if errors.Is(r.Err, ErrDenied) || errors.Is(r.Err, ErrClosed) || errors.Is(r.Err, ErrInvalid) {
+					err = r.Err
+				}
+			} else if satisfied, refusal := judge(addrs[i], n); refusal != nil {
+				return refusal
+			} else if !satisfied {
+				unmet = append(unmet, fmt.Sprintf("%s (%s)", addrs[i], strings.Join(n.Problems, "; ")))
+			}
+		}
+		if err != nil || len(unmet) == 0 {
+			return err
+		}
+		if awaited == nil || c.now() < deadline { // A round that the deadline has cut short would blame every node.
+			awaited = unmet
+		}
+		if !pause(ctx) {
+			return fmt.Errorf("still waiting for %s: %w", strings.Join(awaited, ", "), ctx.Err())
+		}
+	}
+}
+
+// pause waits before the next try of an operator's request, and reports whether ctx allows one.
+func pause(ctx context.Context) bool {
+	select {
+	case <-time.After(adminInterval):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

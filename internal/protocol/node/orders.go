@@ -1,0 +1,33 @@
+package node
+
+import (
+	"errors"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/epochstore"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// obey has the epoch store take an operator's order one step further, and says how far it has got.
+func (s *Session) obey(r *api.Request, given *api.Order, carryOut func(epochstore.Order) error) {
+	if s.hasToken() {
+		s.fail(r, api.Code_DENIED, needsCertificate)
+		return
+	}
+	if given.Id == 0 {
+		s.fail(r, api.Code_INVALID, "the order has no id")
+		return
+	}
+	order := epochstore.Order{ID: given.Id}
+	for _, p := range given.Nodes {
+		order.Parties = append(order.Parties, epochstore.Party{Addr: p.GetAddress(), Boot: shardmap.Boot(p.GetBoot())})
+	}
+	switch err := carryOut(order); {
+	case errors.Is(err, epochstore.ErrPending):
+		s.fail(r, api.Code_RETRY, err.Error())
+	case err != nil:
+		s.fail(r, api.Code_CONFLICT, err.Error())
+	default:
+		s.Send(&api.Response{Id: r.Id})
+	}
+}
