@@ -115,6 +115,9 @@ func (l *Log) ProbationLeft(m *health.Member) (left time.Duration) {
 // is taking up the epoch that one has opened.
 func (s *Shard) Moving() bool {
 	now := s.log.Now()
+	if !s.log.Map.Has(s.segment.Writer().Node) {
+		return false // Its disk is lost, though a new one may have joined at its address.
+	}
 	if r := s.recovery; r != nil {
 		return r.reason.IsPlanned() && now-r.began < timing.ReportWaitAfter
 	}

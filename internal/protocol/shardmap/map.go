@@ -116,7 +116,9 @@ func Found(cluster uint64, founders []Member, shards int, settings Settings) *Ma
 	for range shards {
 		m.Shards = append(m.Shards, &Shard{Epochs: Epochs{Segments: []Segment{{}}}})
 	}
-	m.rehome()
+	homes := m.placeUsualHomes()
+	evenWriters(homes)
+	m.setHomes(homes)
 	return m
 }
 

@@ -2,6 +2,7 @@ package shardmap
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -213,6 +214,41 @@ func spreadWriters(shards [][]NodeID) {
 	for shard, homes := range shards {
 		if id := record.ShardID(shard); len(homes) == Copies && Affinity(id, homes[1]) < Affinity(id, homes[2]) {
 			homes[1], homes[2] = homes[2], homes[1]
+		}
+	}
+}
+
+// evenWriters finishes what spreadWriters leaves: a node with two more first places than another with
+// which it shares no shard that it writes. It passes the places along a chain of shards. Only a first map
+// gets this, since the entries of existing Raft logs must go on placing homes as they did.
+func evenWriters(shards [][]NodeID) {
+	spreadWriters(shards)
+	writes := map[NodeID]int{}
+	for _, homes := range shards {
+		writes[homes[0]]++
+	}
+	var seen map[NodeID]bool
+	// shed gives one of a node's first places to a node that has fewer than below.
+	var shed func(from NodeID, below int) bool
+	shed = func(from NodeID, below int) bool {
+		seen[from] = true
+		for _, homes := range shards {
+			for i := 1; i < len(homes) && homes[0] == from; i++ {
+				if to := homes[i]; !seen[to] && (writes[to] < below || shed(to, below)) {
+					homes[0], homes[i] = to, from
+					writes[from]--
+					writes[to]++
+					return true
+				}
+			}
+		}
+		return false
+	}
+	for moved := true; moved; {
+		moved = false
+		for _, from := range slices.Sorted(maps.Keys(writes)) {
+			seen = map[NodeID]bool{}
+			moved = shed(from, writes[from]-1) || moved
 		}
 	}
 }

@@ -100,3 +100,20 @@ func misplaced(m *Map) error {
 	}
 	return nil
 }
+
+func TestANewClustersWritersAreEven(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var founders []Member
+		for i := range 6 {
+			founders = append(founders, Member{ID: NodeID(random.Uint64()), Zone: fmt.Sprint(i % 3)})
+		}
+		writers := map[NodeID]bool{}
+		for _, s := range Found(1, founders, len(founders), Settings{}).Shards {
+			writers[s.Homes[0]] = true
+		}
+		if len(writers) != len(founders) {
+			t.Fatalf("with seed %d, %d of %d nodes write a shard", seed, len(writers), len(founders))
+		}
+	}
+}
