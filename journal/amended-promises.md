@@ -31,3 +31,15 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **Old:** `/readyz` is 200 only while the node is a member and reaches the epoch store; `/healthz` is 200 unless the node is stuck. (D)
 - **New:** `/readyz` is 200 only while the node is a member, reaches the epoch store, and lacks no history that its peers can give it; `/healthz` is 200 unless the node is stuck. (D)
 - **Why:** stronger: see [the probes](probes.md).
+
+## 49: founding
+
+- **Old:** The same `serve` command founds, restarts, replaces a wiped node and adds one.
+- **New:** Only `init` founds a cluster, and it changes nothing if a node belongs to one. The same `serve` command restarts a node, replaces a wiped one and adds one.
+- **Why:** a first start can't be told from one after a wipe ([founding by command](founding-by-command.md)).
+
+## 63: another cluster's directory
+
+- **Old:** a removed node, or another cluster's or node's directory, is refused.
+- **New:** a removed node, or another node's directory, is refused; a node on another cluster's directory says so, and serves nobody.
+- **Why:** a wrong directory can't be told from a sound one whose fellows were retired ([founding by command](founding-by-command.md)).

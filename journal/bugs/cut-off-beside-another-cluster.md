@@ -1,6 +1,6 @@
 # A node that missed the founders' retirement exits if it hears only another cluster
 
-**Open.** Rank 322: A node that was down while all the members that it knows were retired exits if it hears only another cluster at their addresses. Keep its directory, and start it again in reach of its own.
+**Fixed.** A node that meets another cluster always waits, and says so ([founding by command](../founding-by-command.md)). The test passes unchanged. What follows is from before.
 
 Start it again once it can reach its own cluster.
 

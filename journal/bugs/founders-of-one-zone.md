@@ -1,6 +1,6 @@
 # Nodes that all name the same `--zone` found no cluster.
 
-**Open.** Rank 328: Nodes that all name the same `--zone` found no cluster. List a node of another zone in `--join`, or leave the flag out.
+**Fixed.** The rule about zones went, since [only `init` founds](../founding-by-command.md). What follows is from before.
 
 **How it shows.** Three empty nodes with the same `--join` and the same `--zone` wait for ever, and say why. That breaks promise 49. It is the price of [another fix](wiped-founders.md): before it, they founded one.
 

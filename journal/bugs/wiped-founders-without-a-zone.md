@@ -1,6 +1,6 @@
 # Founders without a `--zone` that are all wiped and cut off found a second cluster.
 
-**Open.** Rank 102: If the nodes in `--join` have no `--zone`, all lose their disks, and are cut off from the other members, they found a second cluster. Add `--join-only` once the cluster has formed.
+**Fixed.** `serve` never founds: [only `init` does](../founding-by-command.md). The test passes unchanged. What follows is from before.
 
 **How it shows.** In a story, the three nodes in `--join` have no zone, and the six others are in two named zones. Placement takes the three for a zone, and keeps one copy of each shard there. They lose their disks, and start again while they are cut off. They found an empty cluster, which answers reads and acknowledges writes.
 Status advises `--join-only` beforehand, and reports the second cluster once the first can call it.

@@ -1,6 +1,6 @@
 # Another cluster's directory waits, and is not refused, while one of its members is silent
 
-**Open.** Rank 324: A node on another cluster's directory says so, but waits instead of exiting while a member of that cluster is silent. It serves nothing. Stop it.
+**Fixed.** Waiting is now the rule, and the node keeps new clients away meanwhile ([founding by command](../founding-by-command.md)). Its test wanted an exit, which [the opposite bug](cut-off-beside-another-cluster.md) rules out, and is replaced by `TestAnotherClustersDirectoryIsNamedAndServesNobody`. What follows is from before.
 
 The node serves nothing and says what is wrong, but it doesn't exit.
 
