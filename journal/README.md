@@ -29,6 +29,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Real faults without root](faults-without-root.md)
 - [Fencing the restart check](fencing-the-restart-check.md)
 - [Forwarding, in place of tunnels](forwarding.md)
+- [Only `tideline init` founds a cluster](founding-by-command.md)
 - [A session in memory for each token](gateway.md)
 - [The herd: 20,000 watchers that return at once](herd.md)
 - [A test for each heuristic](heuristics.md)

@@ -1,6 +1,6 @@
 # Another cluster's directory waits, and is not refused, while one of its members is silent
 
-**Fixed.** Waiting is now the rule, and the node keeps new clients away meanwhile ([founding by command](../founding-by-command.md)). Its test wanted an exit, which [the opposite bug](cut-off-beside-another-cluster.md) rules out, and is replaced by `TestAnotherClustersDirectoryIsNamedAndServesNobody`. What follows is from before.
+**Fixed.** Waiting is now the rule, and the node keeps new clients away meanwhile ([founding by command](../founding-by-command.md)). Its test wanted an exit, which [the opposite bug](cut-off-beside-another-cluster.md) rules out, and is replaced by `TestAnotherClustersDirectoryIsRefused`. What follows is from before.
 
 The node serves nothing and says what is wrong, but it doesn't exit.
 

@@ -128,8 +128,10 @@ var All = []Mutant{
 	{"9a", "a lost disk counts as a replica that has nothing", []Edit{
 		{"protocol/shardlog/end.go", "lost++", "certain++"},
 	}},
-	{"9b", "an empty disk founds a cluster although others are in one", []Edit{
-		{"protocol/epochstore/join.go", " || a.from.Cluster != 0 || a.LastIndex != 0 || a.WontFound", ""},
+	{"9b", "a late copy of an order founds a cluster on disks that were wiped since", []Edit{
+		{"protocol/epochstore/order.go", "!slices.Contains(o.Parties, Party{s.host.From.Addr, s.host.From.Boot})", "false"},
+		{"protocol/epochstore/order.go", "a.from.Boot != p.Boot", "false"},
+		{"protocol/epochstore/raftstatus.go", "o.Boot == s.host.From.Boot && ", ""},
 	}},
 	{"11a", "the horizon moves before the retention is over", []Edit{
 		{"protocol/shardmap/retention.go", "Marks[0].Age >= m.Settings.Retention", "Marks[0].Age >= m.Settings.Retention/2-timing.CursorSlack"},

@@ -23,6 +23,7 @@ var Stories = map[string]Test{
 	"8l":  story("TestARepeatedPreVoteCountsForOneTermOnly"),
 	"8m":  story("TestALateAnswerToTheFirstRoundHidesNoCommit"),
 	"8n":  story("TestTheSpareDoesNotHelpToCommitADemotionEarly"),
+	"9b":  story("TestALateCopyOfInitFoundsNothing"),
 	"11d": story("TestAStandInAtItsLimitDropsItsCopyAndNotTheHomes"),
 	"11e": story("TestAStandInFarBelowItsLimitKeepsItsCopy"),
 	"11f": story("TestAReleaseIsTakenBackIfAHomeLosesTheRecords"),

@@ -67,4 +67,3 @@ func TestAFarewellThatGoesAstrayIsNotKept(t *testing.T) {
 	stopped.Stop()
 	s.expect(len(*kept) == 0, "a node that was not asked to keeps the farewell")
 }
-

@@ -10,7 +10,7 @@ import (
 )
 
 // A node can't tell a wrong directory from addresses that were given up while it was away, so it waits.
-func TestAnotherClustersDirectoryIsNamedAndServesNobody(t *testing.T) {
+func TestAnotherClustersDirectoryIsRefused(t *testing.T) {
 	for name, c := range map[string]struct{ vouched, silentMember bool }{
 		"plainly": {}, "though vouched for": {vouched: true}, "though one of its members is silent": {silentMember: true},
 	} {
