@@ -24,3 +24,5 @@
 | no name, into a pipe | 487,900, 438,300, 483,100 |
 
 The guess had to feed its pipe one event at a time, so batches are faster, though each costs a process and a save.
+
+**Under faults.** In one run of 40 s, 191,150 events were appended while a node was killed 7 times, the watch got SIGKILL or SIGTERM 72 times, and COMMAND died before or after its work in about one batch of twelve. The watch was restarted 169 times. The consumer had every event, with no gap, and 8,647 repeats.

@@ -43,3 +43,9 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **Old:** a removed node, or another cluster's or node's directory, is refused.
 - **New:** a removed node, or another node's directory, is refused; a node on another cluster's directory says so, and serves nobody.
 - **Why:** a wrong directory can't be told from a sound one whose fellows were retired ([founding by command](founding-by-command.md)).
+
+## 66: a named watch
+
+- **Old:** A named `tideline watch` resumes from its saved cursor with no gap.
+- **New:** A named `tideline watch` resumes from its saved cursor with no gap, and that cursor passes only events that COMMAND has acknowledged by exit status 0, or that are synced to its output file; with any other output it exits 2.
+- **Why:** a pipe can't show what its reader has handled ([acknowledged batches](acknowledged-batches.md)).

@@ -126,7 +126,7 @@ func Duration(text string) (time.Duration, error) {
 		case name == "":
 			return 0, errors.New("a number needs a unit: write it like " + example)
 		case name == "M":
-			return 0, errors.New("M could be minutes or months: write m for minutes, or 30d")
+			return 0, errors.New("the unit M could be minutes or months: write m for minutes, or 30d")
 		case !known:
 			return 0, fmt.Errorf("%q is not a unit of time: use ms, s, m, h, d, w or y", name)
 		}
