@@ -38,6 +38,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is nearly full. Its shards move away, or refuse events if too few nodes have room. Free some space, set --max-bytes, or add a node."
 
+      - alert: TidelineRefusingAtLimit
+        expr: tideline_refusing_at_limit == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is at --max-bytes, and refuses its busiest tenants' events. Raise the limit, or add a node."
+
       - alert: TidelineNodeDown
         expr: up{job=~"tideline.*"} == 0 or tideline_ready == 0
         for: 2m
@@ -96,6 +102,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found damaged data, which it repairs from its peers. Check the disk."
+
+      - alert: TidelineScrubOverdue
+        expr: tideline_disk_oldest_check_seconds > tideline_disk_scrub_period_seconds
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} may have damage that nobody knows of. Replace no other disk, and raise --scrub-period if its disk is too slow."
+
+      # This covers what has no rule of its own, such as certificates that end soon or don't load.
+      - alert: TidelineProblem
+        expr: tideline_problems > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has had a problem for half an hour. `tideline status` names it."
 
       - alert: TidelineSlowCommits
         expr: histogram_quantile(0.99, rate(tideline_commit_wait_seconds_bucket[5m])) > 0.1

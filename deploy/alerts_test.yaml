@@ -103,3 +103,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "No node answers. Start them, or check that Prometheus can find them and has a token."}
+
+  - name: a scrub is overdue only beyond its own node's period
+    interval: 5m
+    input_series:
+      - {series: 'tideline_disk_oldest_check_seconds{job="tideline", instance="a"}', values: 100x5}
+      - {series: 'tideline_disk_scrub_period_seconds{job="tideline", instance="a"}', values: 200x5}
+      - {series: 'tideline_disk_oldest_check_seconds{job="tideline", instance="b"}', values: 100x5}
+      - {series: 'tideline_disk_scrub_period_seconds{job="tideline", instance="b"}', values: 50x5}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: TidelineScrubOverdue
+        exp_alerts:
+          - exp_labels: {severity: warning, job: tideline, instance: b}
+            exp_annotations: {summary: "b may have damage that nobody knows of. Replace no other disk, and raise --scrub-period if its disk is too slow."}

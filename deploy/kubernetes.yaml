@@ -1,8 +1,12 @@
-# Three nodes:  kubectl apply -n NAMESPACE -f deploy/kubernetes.yaml
-# First make the certificates, and a secret of them (see docs/security.md):
-#   tideline certs pki '*.tideline-nodes.NAMESPACE.svc,tideline.NAMESPACE.svc'
+# Three nodes. Set the image and the storage below, and make the certificates (see docs/security.md):
+#   tideline certs pki '*.tideline-nodes.NAMESPACE.svc,tideline,tideline.NAMESPACE,tideline.NAMESPACE.svc,tideline.NAMESPACE.svc.cluster.local'
 #   kubectl create secret generic -n NAMESPACE tideline-certs --from-file pki/tideline-nodes.NAMESPACE.svc
-# Set the image and the storage first. To grow, raise replicas and leave TIDELINE_JOIN as it is.
+#   kubectl apply -n NAMESPACE -f deploy/kubernetes.yaml
+# Then found the cluster, once. Never make this an init container: after the loss of the disks, that would found a second cluster.
+#   kubectl exec -n NAMESPACE tideline-0 -- tideline init --addr tideline-0.tideline-nodes.NAMESPACE.svc:7400 --timeout 5m
+#
+# Each node takes its zone from a label that Kubernetes copies from its machine, from version 1.35 on.
+# Check that `tideline status` shows the zones. To grow, raise replicas and leave TIDELINE_JOIN as it is.
 apiVersion: v1
 kind: Service
 metadata:
@@ -20,6 +24,9 @@ kind: Service
 metadata:
   name: tideline
 spec:
+  # A pod is unready while it copies history, and after a drain that can be all of them. They serve
+  # correctly meanwhile. Point the health check of any load balancer or ingress at /servingz.
+  publishNotReadyAddresses: true
   selector: {app.kubernetes.io/name: tideline}
   ports: [{name: tideline, port: 7400}]
 ---
@@ -81,6 +88,9 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: NAMESPACE
               valueFrom: {fieldRef: {fieldPath: metadata.namespace}}
+            # One StatefulSet for each zone would need no label, but those would roll all at once.
+            - name: TIDELINE_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             - {name: NODES, value: "tideline-nodes.$(NAMESPACE).svc:7400"}
             - {name: TIDELINE_ADVERTISE, value: "$(POD).$(NODES)"}
             - {name: TIDELINE_JOIN, value: "tideline-0.$(NODES),tideline-1.$(NODES),tideline-2.$(NODES)"}
@@ -99,7 +109,7 @@ spec:
             timeoutSeconds: 3
             failureThreshold: 6
           readinessProbe:
-            # Without the epoch store no node is ready, and the Service must keep those that still serve.
+            # A rolling update and an eviction wait for this, which fails while the node lacks history.
             httpGet: {path: "/readyz?serving", port: tideline, scheme: HTTPS}
             periodSeconds: 2
             timeoutSeconds: 3

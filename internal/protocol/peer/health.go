@@ -69,7 +69,7 @@ type Health struct {
 	// BeyondLimit is as in disk.Usage.
 	BeyondLimit bool `cbor:"83,keyasint,omitempty"`
 	// NewestVersion is the newest cluster version that the sender's binary knows.
-	NewestVersion api.ClusterVersion `cbor:"10,keyasint,omitempty"`
+	NewestVersion api.ClusterVersion `cbor:"180,keyasint,omitempty"`
 	// LimitReached is the limit on retained bytes of a sender that is NearLimit, and otherwise 0.
 	LimitReached uint64 `cbor:"84,keyasint,omitempty"`
 }
