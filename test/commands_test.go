@@ -145,6 +145,7 @@ func lock(_ *testing.T, sh shell) {
 	take("--", "sh", "-c", `test "$TIDELINE_INCARNATION" -gt 0`).finish(0)
 	holder.fails("lost the lease")
 	take("--if-absent", "--", "false").fails("exit status 1")
+	take("--if-absent", "--", "sh", "-c", "exit 75").finish(75)
 	take("--if-absent", "--", "true").finish(0)
 }
 

@@ -38,8 +38,9 @@ func newRegisterCommand() *cobra.Command {
 		Use:   "register SERVICE INSTANCE --endpoint HOST:PORT [flags] [-- COMMAND...]",
 		Short: "Keep an instance of a service registered",
 		Long: `Register an instance, and renew its lease until interrupted or until COMMAND
-ends. Then deregister it. If this process dies, COMMAND is killed at once, and the
-instance expires after its TTL. On Linux, whatever COMMAND started ends with it.
+ends. Then deregister it, and exit with COMMAND's code. If this process dies,
+COMMAND is killed at once, and the instance expires after its TTL. On Linux,
+whatever COMMAND started ends with it.
 
 If the lease expires meanwhile, say because this machine was cut off, the instance
 is registered again, however long that takes. If another process takes the name,

@@ -2,7 +2,7 @@
 //
 // Results go to standard output, as text for people or, with --json, as one
 // object a line. Everything else goes to standard error. The exit code is 0 on
-// success, 1 on failure and 2 on bad usage.
+// success, 1 on failure and 2 on bad usage. register passes on that of its COMMAND.
 //
 // Flags and arguments are clean by the time that a command runs. Package flags reads
 // each by its type, or by the placeholder in its help, such as `PREFIX` or `FILE`.
@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/tideline/internal/input/flags"
+	"github.com/harborline/tideline/internal/supervisor"
 )
 
 // Run runs one command line and returns its exit code. Commands that go on until
@@ -41,6 +42,9 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	if _, usage := errors.AsType[usageError](err); usage || !started {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
 		return 2
+	}
+	if status, ok := errors.AsType[supervisor.ExitStatus](err); ok {
+		return int(status)
 	}
 	if next := advice(err); next != "" {
 		fmt.Fprintln(stderr, next)

@@ -134,11 +134,19 @@ func Run(ctx context.Context, command Command, deadlines *Deadlines) error {
 		killOrphans()
 		return fmt.Errorf("killed, because its supervisor died: %w", err)
 	}
-	if len(failure) > 0 {
-		return errors.New(string(failure))
+	switch {
+	case len(failure) == 0:
+		return nil
+	case failure[0] != 0:
+		return ExitStatus(failure[0])
 	}
-	return nil
+	return errors.New(string(failure[1:]))
 }
+
+// An ExitStatus is the error of a command that ended by itself, with a status other than 0.
+type ExitStatus uint8
+
+func (s ExitStatus) Error() string { return fmt.Sprint("exit status ", uint8(s)) }
 
 // killOrphans kills the processes that a dead supervisor has left to this one.
 func killOrphans() {

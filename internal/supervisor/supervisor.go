@@ -35,7 +35,9 @@ func Main(ctx context.Context, command []string) {
 	syscall.CloseOnExec(failureFD)
 	outliveSignals()
 	if err := supervise(ctx, command, readDeadlines(os.NewFile(deadlinesFD, "deadlines"))); err != nil {
-		fmt.Fprint(os.NewFile(failureFD, "failure"), err)
+		status, _ := errors.AsType[ExitStatus](err)
+		// The first byte is the command's status, or 0 for any other failure.
+		_, _ = os.NewFile(failureFD, "failure").Write(fmt.Append([]byte{byte(status)}, err)) // It fails only if the holder has died.
 	}
 }
 
@@ -216,7 +218,7 @@ func exitError(status syscall.WaitStatus) error {
 	case status.Signaled():
 		return fmt.Errorf("signal: %v", status.Signal())
 	case status.ExitStatus() != 0:
-		return fmt.Errorf("exit status %d", status.ExitStatus())
+		return ExitStatus(status.ExitStatus())
 	}
 	return nil
 }
