@@ -20,7 +20,7 @@
 ## What is left as it is
 
 - **A path that exists.** A node that was started with a CR at the end of `--data` has its disk there. Trimming would bring it back empty.
-- **Capitals in a zone.** Folding them would change what status prints for zones that are right.
+- **Capitals in a zone.** Folding them would change what status prints for zones that are right. Status fails instead while two zones differ only so.
 - **Payloads.** Only a byte order mark changes lines of standard input. Of 19 generated variants of a file of JSON lines, those that differed in encoding or line ends gave the same events, and those that changed the JSON were stored as they were, as they should be.
 
 ## Libraries

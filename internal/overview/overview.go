@@ -53,7 +53,7 @@ func Summarize(s client.Status) *api.StatusResponse {
 	zones := ZonesOf(newest)
 	summary.Problems = slices.Concat(
 		splitProblems(s), RebuildWarnings(s), absenceProblems(s), linkProblems(s), overloadProblems(s), nodeProblems(summary.Nodes),
-		voterProblems(summary, zones), shardProblems(shards, zones), historyProblems(s), complaints(s))
+		spellingProblems(newest), voterProblems(summary, zones), shardProblems(shards, zones), historyProblems(s), complaints(s))
 	return summary
 }
 
