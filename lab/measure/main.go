@@ -1,11 +1,12 @@
 // Command measure times, on real processes, what a workload file can't express:
-// `make measure WHAT=name`. It prints figures and passes no judgement on them.
+// `make measure WHAT=name`. It prints figures, and fails only if an operation does.
 //
 //	lone        one append at a time on an idle cluster, against a bare sync
 //	callers     appends a second when each caller waits for its answer
 //	idle        what a node costs with no clients, at two sizes of cluster
 //	churn       a look-up, a new watch and a restart, before and after much churn
 //	history     a restart and reads of cold streams, with many gigabytes retained
+//	day         first appends to new streams, and a restart, with a day's files and streams
 //	epochs      a planned restart under load, and memory, with and without many closed epochs
 //	checkpoint  how long nodes pause to save, restore and send the largest checkpoint
 package main
@@ -29,15 +30,17 @@ import (
 var (
 	program      = flag.String("tideline", "bin/tideline", "the program to measure")
 	gigabytes    = flag.Int64("gb", 20, "for history, what each node retains; the disk needs three times that")
+	dayFiles     = flag.Int("files", 50_000, "for day, how many log files each node has")
+	dayDir       = flag.String("keep", "", "for day, a directory to keep the fixture in, and to use again")
 	closedEpochs = flag.Int("epochs", 3400, "for epochs, how many closed ones each shard has")
 	workloadFile = flag.String("workload", "workloads/limits/big-map.json", "for epochs, the load and its events")
-	firstPort    = flag.Int("port", 7450, "for epochs and checkpoint, the first of six free ports")
+	firstPort    = flag.Int("port", 7450, "for day, epochs and checkpoint, the first of six free ports")
 )
 
 const startTimeout = 2 * time.Minute
 
 var measurements = map[string]func(context.Context) error{
-	"lone": lone, "callers": callers, "idle": idle, "churn": churn, "history": history, "epochs": epochs, "checkpoint": checkpoint,
+	"lone": lone, "callers": callers, "idle": idle, "churn": churn, "history": history, "day": day, "epochs": epochs, "checkpoint": checkpoint,
 }
 
 func main() {
@@ -45,7 +48,7 @@ func main() {
 	log.SetFlags(log.Ltime)
 	measure := measurements[flag.Arg(0)]
 	if measure == nil {
-		log.Fatal("name one of: lone, callers, idle, churn, history, epochs, checkpoint")
+		log.Fatal("name one of: lone, callers, idle, churn, history, day, epochs, checkpoint")
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

@@ -29,7 +29,22 @@ type past struct {
 }
 
 // write fills the data directories of a cluster that has never run. It returns the map that they hold.
-func (p past) write(config localcluster.Config) (_ *shardmap.Map, err error) {
+func (p past) write(config localcluster.Config) (*shardmap.Map, error) {
+	return makeUp(config, func(stores []*storage.Store, members []shardmap.Member) (*shardmap.Map, error) {
+		for _, store := range stores {
+			for runs := range p.runs() {
+				for _, run := range runs {
+					store.Append(run)
+				}
+				await(store.Sync)
+			}
+		}
+		return p.makeMap(members, func(_ record.ShardID, epoch int) record.Offset { return record.Offset(epoch * p.recordsEach) }), nil
+	})
+}
+
+// makeUp opens the empty data directories of a cluster, lets fill write to them, and makes them members under the map that it returns.
+func makeUp(config localcluster.Config, fill func([]*storage.Store, []shardmap.Member) (*shardmap.Map, error)) (_ *shardmap.Map, err error) {
 	cluster, err := localcluster.New(config)
 	if err != nil {
 		return nil, err
@@ -47,18 +62,15 @@ func (p past) write(config localcluster.Config) (_ *shardmap.Map, err error) {
 		stores = append(stores, store)
 		members = append(members, shardmap.Member{ID: shardmap.NodeID(store.Identity().Node), Addr: n.Addr})
 	}
-	m := p.makeMap(members)
+	m, err := fill(stores, members)
+	if err != nil {
+		return nil, err
+	}
 	item, err := raftItem(m)
 	if err != nil {
 		return nil, err
 	}
 	for _, store := range stores {
-		for runs := range p.runs() {
-			for _, run := range runs {
-				store.Append(run)
-			}
-			await(store.Sync)
-		}
 		await(func(done func()) { store.SaveRaft(item, true, done) })
 		await(func(done func()) { store.SaveCluster(m.Cluster, done) })
 	}
@@ -67,7 +79,7 @@ func (p past) write(config localcluster.Config) (_ *shardmap.Map, err error) {
 
 // makeMap passes each shard's writer round its homes. The open epoch is empty, and
 // has the first home as its writer.
-func (p past) makeMap(members []shardmap.Member) *shardmap.Map {
+func (p past) makeMap(members []shardmap.Member, end func(shard record.ShardID, epoch int) record.Offset) *shardmap.Map {
 	m := shardmap.Found(uint64(members[0].ID), members, p.shards, shardmap.Settings{Retention: p.retention, MaxEventBytes: api.DefaultMaxEventBytes})
 	for epoch := range p.epochs + 1 {
 		var command shardmap.Command
@@ -78,7 +90,7 @@ func (p past) makeMap(members []shardmap.Member) *shardmap.Map {
 				replicas = append(replicas, shardmap.Replica{Node: home, Boot: shardmap.Boot(home)})
 			}
 			command.Closes = append(command.Closes, shardmap.Close{
-				Shard: record.ShardID(id), Epoch: record.Epoch(epoch), End: record.Offset(epoch * p.recordsEach),
+				Shard: record.ShardID(id), Epoch: record.Epoch(epoch), End: end(record.ShardID(id), epoch),
 				Replicas: replicas, Reason: shardmap.WriterUnreachable,
 			})
 		}

@@ -12,8 +12,12 @@ import (
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
-// spansPerHold take some tens of microseconds to visit.
-const spansPerHold = 256
+const (
+	// spansPerHold take some tens of microseconds to visit.
+	spansPerHold = 256
+	// leastRemembered is how many spans a group's stretch must have to be worth its memory.
+	leastRemembered = 16
+)
 
 // A catalog knows which file holds which records. It has an entry for each span
 // of each file, whatever the number of records or streams in them (spanlist.go).
@@ -28,6 +32,8 @@ type catalog struct {
 	lastID   contentsID
 	// files is sorted by number, so those with the oldest records come first.
 	files []*file
+	// spansPassed counts the spans that searches have visited only to pass over them.
+	spansPassed int
 }
 
 // A span is a snapshot of a logfile.Span, with its place in the log.
@@ -123,26 +129,40 @@ func (c *catalog) find(key logfile.Segment, offset record.Offset) (span, bool) {
 	return span{found, in.file, in.generation, in.group}, true
 }
 
-// pass returns how far q gets through s and the spans after it that are in the same group.
+// pass returns how far q gets through s and the spans around it that are in the same group.
+// The group remembers that stretch. Otherwise a search that every filter rules out would still visit each
+// span of its shard, under the lock that appends share, and a day's log would take 40 searches a second.
 func (c *catalog) pass(s span, q record.Query) record.Offset {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	list, reach := c.shard(s.Shard), s.Range
-	i, step := list.after(position{s.Epoch, s.From})-1, 1
-	if q.Backward {
-		step = -1
-	}
-	for n := 0; n < spansPerHold && 0 <= i && i < list.entries.len(); n, i = n+1, i+step {
-		e := list.entries.at(i)
-		if e.epoch != s.Epoch || e.offset > reach.To || e.end() < reach.From || c.contents[e.contents].group != s.group {
-			break
+	reach, known := s.group.reaches[s.Segment]
+	if !known || s.From < reach.From || s.To > reach.To {
+		var spans int
+		if reach, spans = c.reachOf(s); spans >= leastRemembered {
+			s.group.reaches[s.Segment] = reach
 		}
-		reach = record.Range{From: min(reach.From, e.offset), To: max(reach.To, e.end())}
 	}
 	if q.Backward {
 		return max(reach.From, q.Range.From)
 	}
 	return min(reach.To, q.Range.To)
+}
+
+// reachOf returns offsets around s that are all held in its group, and how many spans it has visited.
+func (c *catalog) reachOf(s span) (reach record.Range, spans int) {
+	list, reach := c.shard(s.Shard), s.Range
+	for _, step := range [...]int{1, -1} {
+		i := list.after(position{s.Epoch, s.From}) - 1
+		for n := 0; n < spansPerHold && 0 <= i && i < list.entries.len(); n, i = n+1, i+step {
+			e := list.entries.at(i)
+			if e.epoch != s.Epoch || e.offset > reach.To || e.end() < reach.From || c.contents[e.contents].group != s.group {
+				break
+			}
+			reach, spans = record.Range{From: min(reach.From, e.offset), To: max(reach.To, e.end())}, spans+1
+		}
+	}
+	c.spansPassed += spans
+	return reach, spans
 }
 
 // fileBefore returns the file with the shard's nearest records before run, or nil.
@@ -297,6 +317,12 @@ func (c *catalog) removeFile(f *file) {
 	c.files = slices.DeleteFunc(c.files, func(other *file) bool { return other == f })
 }
 
+func (c *catalog) fileCount() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.files)
+}
+
 func (c *catalog) list() []*file {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -364,6 +390,9 @@ func (c *catalog) replace(f *file, sum logfile.Summary, logBytes int64) {
 	}
 	c.mu.Lock()
 	delete(c.contents, old.id)
+	if old.group != nil {
+		clear(old.group.reaches) // They may have records that are no longer held.
+	}
 	c.mu.Unlock()
 }
 

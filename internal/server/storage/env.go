@@ -32,7 +32,7 @@ type env struct {
 	failedMu sync.Mutex
 	failed   error
 
-	syncs, syncNanos, writtenBytes, damage, scrubbedBytes atomic.Uint64
+	syncs, syncNanos, writtenBytes, damage, scrubbedBytes, walks atomic.Uint64
 }
 
 // attempt runs a write, unless one has failed. If this one does, it is the last.

@@ -32,6 +32,8 @@ type group struct {
 	name string
 	// damaged is set by whoever finds it so, for the grouper to act on.
 	damaged atomic.Bool
+	// reaches has stretches whose records are all held in the group. It belongs to the catalog's lock.
+	reaches map[logfile.Segment]record.Range
 }
 
 // A grouper makes and deletes the groups, on a goroutine of its own.
@@ -61,7 +63,7 @@ func (l *recordLog) runGrouper() {
 
 // takeUp puts a group's file to use, for those of its members that haven't changed since.
 func (g *grouper) takeUp(id fileID, bySalt map[uint64]*file) {
-	taken := &group{fileID: id, name: id.stem() + groupSuffix}
+	taken := &group{fileID: id, name: id.stem() + groupSuffix, reaches: make(map[logfile.Segment]record.Range)}
 	g.groups = append(g.groups, taken)
 	r, size, err := g.dir.open(taken.name)
 	if err != nil {

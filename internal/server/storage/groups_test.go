@@ -99,6 +99,47 @@ func TestASearchForARareNameSkipsMostFiles(t *testing.T) {
 	m.eventually("the groups have gone with their files", func() bool { return len(m.files(logDir, "")) == 0 })
 }
 
+func TestASearchThatTheGroupsRuleOutVisitsNoneOfTheirSpans(t *testing.T) {
+	m := withHistory(t, 100, func() {})
+	m.awaitGroups()
+	search := func(backward bool) (spans int) {
+		if page := disktest.Read(t, m, searchFor(record.Stream, "new", backward)); !page.RulesOut(searchFor(record.Stream, "new", backward)) {
+			t.Fatalf("the search gave %+v", page)
+		}
+		c := &m.store.records.catalog
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.spansPassed
+	}
+	first := search(true)
+	if again := search(true) + search(false) - 2*first; first < historyFiles || again > 0 {
+		t.Fatalf("the first search visited %d spans, and two more visited %d", first, again)
+	}
+
+	// A search must still stop at a record that is no longer held, so that a peer is asked for it.
+	const lost = 150
+	f := m.store.records.catalog.list()[lost]
+	m.flip(m.fs.PathJoin(logDir, f.logName), 14)
+	m.store.records.check(f, new(fileReader), m.store.countScrubbed)
+	if page := disktest.Read(t, m, searchFor(record.Stream, "new", false)); page.Next != lost {
+		t.Fatalf("the search got to %d, and the disk lacks %d", page.Next, lost)
+	}
+}
+
+func TestTheJanitorWalksALongLogLessOften(t *testing.T) {
+	const ticksApart = 20
+	m := withHistory(t, 0, func() {})
+	m.tuning.filesPerTick = historyFiles / ticksApart
+	began := time.Now()
+	m.restart()
+	m.eventually("it has walked the log a few times", func() bool { return m.store.walks.Load() > 3 })
+	if took := time.Since(began); took < 3*ticksApart*m.tuning.tick {
+		t.Errorf("four walks took only %v", took)
+	}
+	m.store.Drop(floorsAt(historyFiles))
+	m.eventually("the files have gone", func() bool { return len(m.files(logDir, logSuffix)) == 0 })
+}
+
 func TestADamagedGroupHidesNothingAndIsMadeAgain(t *testing.T) {
 	for _, finder := range []string{"search", "scrub"} {
 		m := withHistory(t, 20, func() {})

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -23,28 +25,41 @@ const (
 func (s *Store) runJanitor() {
 	ticker := time.NewTicker(s.tick)
 	defer ticker.Stop()
-	cooled := time.Now()
-	for {
+	var walkAt time.Time
+	for cooled, compacting := time.Now(), false; ; {
 		select {
 		case <-s.janitorWake:
 		case <-ticker.C:
 		case <-s.closing:
 			return
 		}
-		if floors := s.records.floors.Load(); floors != nil {
-			s.records.drop(*floors)
-			if s.records.compact(s.maxBytes, *floors) {
-				// One file a tick would not keep up with the appends.
-				time.AfterFunc(time.Until(s.records.compactAt), s.janitorWake.notify)
-			}
+		// A walk over a day's files takes a third of a tick, so a long log is walked less often.
+		if began := time.Now(); compacting || s.space.isFull() || !began.Before(walkAt) {
+			compacting = s.walk()
+			walkAt = began.Add(time.Duration(s.records.catalog.fileCount()/cmp.Or(s.filesPerTick, math.MaxInt)) * s.tick)
+		} else {
+			s.space.poll()
 		}
-		s.records.saveSidecars()
-		s.measure()
 		if time.Since(cooled) >= s.mapFor {
 			s.records.handles.cool()
 			cooled = time.Now()
 		}
 	}
+}
+
+// walk does the chores that look at every file, and reports whether it has rewritten one.
+func (s *Store) walk() (compacted bool) {
+	s.walks.Add(1)
+	if floors := s.records.floors.Load(); floors != nil {
+		s.records.drop(*floors)
+		if compacted = s.records.compact(s.maxBytes, *floors); compacted {
+			// One file a tick would not keep up with the appends.
+			time.AfterFunc(time.Until(s.records.compactAt), s.janitorWake.notify)
+		}
+	}
+	s.records.saveSidecars()
+	s.measure()
+	return compacted
 }
 
 // measure brings Usage up to date.

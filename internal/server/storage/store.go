@@ -89,6 +89,8 @@ type tuning struct {
 	minFileAge time.Duration
 	// tick paces the janitor, and bounds the wait of a run that no Sync follows.
 	tick time.Duration
+	// filesPerTick is how many files the janitor looks at in a tick, on average, or 0 for all.
+	filesPerTick int
 	// The scrub begins scrubDelay after a start, and reads a file at most once in scrubRest.
 	scrubDelay, scrubRest time.Duration
 	// startCheckBytes is how much of the newest log each start checks.
@@ -116,6 +118,7 @@ var defaultTuning = tuning{
 
 	longestSearch: 20 * time.Millisecond,
 	groupFiles:    256,
+	filesPerTick:  1000,
 	gatherBytes:   256 << 20,
 
 	startCheckBytes: 256 << 20,
@@ -390,7 +393,7 @@ func (s *Store) SaveRaft(item []byte, replace bool, done func()) {
 	s.write(s.metadata, done, func() error { return s.raft.save([][]byte{item}, replace) })
 }
 
-// Usage implements disk.Disk. It is up to a tick out of date.
+// Usage implements disk.Disk. It is up to a tick out of date, and its sizes a tick more for each thousand files.
 func (s *Store) Usage() disk.Usage {
 	usage := s.space.usage()
 	usage.ReadingFor = max(longestSince(s.readers.began), longestSince(s.checkpoints.reading[:]))
