@@ -257,3 +257,12 @@ func (l *recordLog) closeLocked(h *head, f *file) {
 		}
 	}
 }
+
+// Append implements disk.WAL.
+func (s *Store) Append(run record.Run) { s.appender.append(run) }
+
+// Sync implements disk.WAL.
+func (s *Store) Sync(done func()) { s.appender.sync(done) }
+
+// TestSync implements disk.WAL.
+func (s *Store) TestSync(done func()) { s.appender.testSync(done) }

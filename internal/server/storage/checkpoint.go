@@ -279,3 +279,26 @@ func (c *checkpoints) list() (shards []record.ShardID, size uint64) {
 	}
 	return shards, size
 }
+
+// SaveCheckpoint implements disk.Checkpoints.
+func (s *Store) SaveCheckpoint(shard record.ShardID, next record.Offset, data []byte, done func()) {
+	s.write(s.checkpointers, done, func() error {
+		return s.space.untilRoom(func() error { return s.checkpoints.save(shard, next, data) })
+	})
+}
+
+// RetireCheckpoint implements disk.Checkpoints.
+func (s *Store) RetireCheckpoint(shard record.ShardID, done func()) {
+	s.write(s.checkpointers, done, func() error { return s.checkpoints.retire(shard) })
+}
+
+// LoadCheckpoint implements disk.Checkpoints.
+func (s *Store) LoadCheckpoint(shard record.ShardID, done func(data []byte)) {
+	s.checkpointers.submit(func() {
+		data := s.checkpoints.load(s.checkpoints.dir, shard)
+		s.deliver(func() { done(data) })
+	})
+}
+
+// Checkpointed implements disk.Checkpoints.
+func (s *Store) Checkpointed(shard record.ShardID) record.Offset { return s.checkpoints.next(shard) }

@@ -39,12 +39,6 @@ func (l *recordLog) keptShards() keptShards {
 	return keptShards{}
 }
 
-// Keep implements disk.Disk.
-func (s *Store) Keep(shards []bool) {
-	s.records.kept.Store(&keptShards{shards, s.records.keptShards().calls + 1})
-	s.janitorWake.notify()
-}
-
 // measure returns the log's size and, if the history in it is over a limit other than 0, the
 // floors that would let enough of the files with its oldest records go. All else is left out of
 // the count, and of the floors: damaged bytes, second copies, and the records of shards that are not kept.

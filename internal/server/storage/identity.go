@@ -219,3 +219,42 @@ func (i *identity) scrub() {
 		}
 	}
 }
+
+// Identity implements disk.RaftStore.
+func (s *Store) Identity() disk.Identity { return s.identity.get() }
+
+// SaveCluster implements disk.RaftStore.
+func (s *Store) SaveCluster(cluster uint64, done func()) {
+	s.write(s.metadata, done, func() error {
+		id := s.identity.get()
+		id.Cluster = cluster
+		if err := s.space.untilRoom(func() error { return s.identity.set(id) }); err != nil {
+			return err
+		}
+		return s.records.reclaim(cluster)
+	})
+}
+
+// RenewIdentity makes the directory a new member of its cluster: it draws a new
+// node id and empties the Raft log. Records and checkpoints stay. It blocks, and
+// waits for room like any write, until the Store is closed.
+func (s *Store) RenewIdentity() error {
+	done := make(chan error, 1)
+	s.metadata.submit(func() {
+		done <- s.attempt(func() error {
+			// In this order, a crash can't leave the new member with the old one's votes.
+			if err := s.raft.save(nil, true); err != nil {
+				return err
+			}
+			id := newIdentity(s.identity.get().Cluster)
+			return s.space.untilRoom(func() error { return s.identity.set(id) })
+		})
+	})
+	s.raftAtOpen = nil
+	select {
+	case err := <-done:
+		return err
+	case <-s.closing:
+		return errGaveUp
+	}
+}

@@ -303,3 +303,11 @@ func (r *raftLog) commit(items [][]byte, replace bool) error {
 	}
 	return err
 }
+
+// RaftLog implements disk.RaftStore.
+func (s *Store) RaftLog() [][]byte { return s.raftAtOpen }
+
+// SaveRaft implements disk.RaftStore.
+func (s *Store) SaveRaft(item []byte, replace bool, done func()) {
+	s.write(s.metadata, done, func() error { return s.raft.save([][]byte{item}, replace) })
+}

@@ -57,7 +57,7 @@ type search struct {
 	lacked bool
 }
 
-// skim implements disk.Disk's Skim. Damage stops it, and is left for the read that follows.
+// skim implements disk.History's Skim. Damage stops it, and is left for the read that follows.
 func (l *recordLog) skim(q record.Query, stretches []record.Stretch) (passed int) {
 	q.MaxRecords = 1
 	job := &search{start: time.Now()}

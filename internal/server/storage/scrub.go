@@ -38,13 +38,13 @@ type scrubState struct {
 	wake   signal
 }
 
-// ScrubEvery implements disk.Disk.
+// ScrubEvery implements disk.Health.
 func (s *Store) ScrubEvery(period time.Duration) {
 	s.scrub.period.Store(int64(period))
 	s.scrub.wake.notify()
 }
 
-// Checks implements disk.Disk.
+// Checks implements disk.Health.
 func (s *Store) Checks() disk.Checks {
 	return disk.Checks{
 		Doubted: s.records.doubted.count(), Oldest: time.Since(*s.scrub.oldest.Load()), Period: time.Duration(s.scrub.period.Load()),

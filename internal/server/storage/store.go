@@ -22,6 +22,9 @@
 //	                        could not be set aside (orphans.go)
 //	ballast                 space to give back when the disk fills
 //
+// It is a disk.WAL in append.go, a History in history.go, Checkpoints in checkpoint.go, a RaftStore in
+// raft.go and identity.go, and a Health in health.go and scrub.go.
+//
 // The node's own calls only queue work and read small tables. One goroutine writes
 // the log (append.go) and publishes what it has synced in the catalog (catalog.go).
 // Another writes the old records that repair copies, to files of their own (age.go).
@@ -59,8 +62,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/tideline/internal/protocol/disk"
-	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
 
 // Options configures a Store. Dir, Post and Fail are required.
@@ -253,168 +254,6 @@ func (s *Store) Close() (err error) {
 		err = errors.Join(ignoreGaveUp(s.raft.db.close()), s.lock.Close())
 	})
 	return cmp.Or(s.failure(), err)
-}
-
-// Identity implements disk.Disk.
-func (s *Store) Identity() disk.Identity { return s.identity.get() }
-
-// SaveCluster implements disk.Disk.
-func (s *Store) SaveCluster(cluster uint64, done func()) {
-	s.write(s.metadata, done, func() error {
-		id := s.identity.get()
-		id.Cluster = cluster
-		if err := s.space.untilRoom(func() error { return s.identity.set(id) }); err != nil {
-			return err
-		}
-		return s.records.reclaim(cluster)
-	})
-}
-
-// RenewIdentity makes the directory a new member of its cluster: it draws a new
-// node id and empties the Raft log. Records and checkpoints stay. It blocks, and
-// waits for room like any write, until the Store is closed.
-func (s *Store) RenewIdentity() error {
-	done := make(chan error, 1)
-	s.metadata.submit(func() {
-		done <- s.attempt(func() error {
-			// In this order, a crash can't leave the new member with the old one's votes.
-			if err := s.raft.save(nil, true); err != nil {
-				return err
-			}
-			id := newIdentity(s.identity.get().Cluster)
-			return s.space.untilRoom(func() error { return s.identity.set(id) })
-		})
-	})
-	s.raftAtOpen = nil
-	select {
-	case err := <-done:
-		return err
-	case <-s.closing:
-		return errGaveUp
-	}
-}
-
-// Append implements disk.Disk.
-func (s *Store) Append(run record.Run) { s.appender.append(run) }
-
-// Sync implements disk.Disk.
-func (s *Store) Sync(done func()) { s.appender.sync(done) }
-
-// TestSync implements disk.Disk.
-func (s *Store) TestSync(done func()) { s.appender.testSync(done) }
-
-// Backfill implements disk.Disk.
-func (s *Store) Backfill(run record.Run, age time.Duration, done func()) {
-	writtenBy := s.records.clock.ago(age)
-	s.write(s.backfiller, done, func() error {
-		if err := s.records.writeBackfill(run, writtenBy); err != nil {
-			return err
-		}
-		if s.records.closeIfFull(&s.records.backfill) {
-			s.janitorWake.notify()
-		}
-		// Repair can write megabytes in one of the janitor's ticks.
-		s.space.poll()
-		return nil
-	})
-}
-
-// Age implements disk.Disk.
-func (s *Store) Age(shard record.ShardID, epoch record.Epoch, offset record.Offset) time.Duration {
-	return s.records.age(logfile.Segment{Shard: shard, Epoch: epoch}, offset)
-}
-
-// Clock implements disk.Disk.
-func (s *Store) Clock() time.Duration { return time.Duration(s.records.clock.now()) * time.Microsecond }
-
-// AdvanceClock implements disk.Disk.
-func (s *Store) AdvanceClock(to time.Duration) { s.records.clock.advance(micros(to)) }
-
-// Held implements disk.Disk.
-func (s *Store) Held(shard record.ShardID, epoch record.Epoch) record.Ranges {
-	return s.records.catalog.held(shard, epoch)
-}
-
-// HeldFrom implements disk.Disk.
-func (s *Store) HeldFrom(shard record.ShardID, epoch record.Epoch) []record.Stretch {
-	return s.records.catalog.heldFrom(shard, epoch)
-}
-
-// Read implements disk.Disk.
-func (s *Store) Read(q record.Query, done func(record.Page)) {
-	s.readers.submit(func() {
-		page := s.records.read(q)
-		s.deliver(func() { done(page) })
-	})
-}
-
-// Skim implements disk.Disk.
-func (s *Store) Skim(q record.Query, stretches []record.Stretch, done func(passed int)) {
-	s.readers.submit(func() {
-		passed := s.records.skim(q, stretches)
-		s.deliver(func() { done(passed) })
-	})
-}
-
-// Drop implements disk.Disk.
-func (s *Store) Drop(floors []disk.Floor) {
-	s.records.floors.Store(&floors)
-	s.janitorWake.notify()
-}
-
-// SaveCheckpoint implements disk.Disk.
-func (s *Store) SaveCheckpoint(shard record.ShardID, next record.Offset, data []byte, done func()) {
-	s.write(s.checkpointers, done, func() error {
-		return s.space.untilRoom(func() error { return s.checkpoints.save(shard, next, data) })
-	})
-}
-
-// RetireCheckpoint implements disk.Disk.
-func (s *Store) RetireCheckpoint(shard record.ShardID, done func()) {
-	s.write(s.checkpointers, done, func() error { return s.checkpoints.retire(shard) })
-}
-
-// LoadCheckpoint implements disk.Disk.
-func (s *Store) LoadCheckpoint(shard record.ShardID, done func(data []byte)) {
-	s.checkpointers.submit(func() {
-		data := s.checkpoints.load(s.checkpoints.dir, shard)
-		s.deliver(func() { done(data) })
-	})
-}
-
-// Checkpointed implements disk.Disk.
-func (s *Store) Checkpointed(shard record.ShardID) record.Offset { return s.checkpoints.next(shard) }
-
-// RaftLog implements disk.Disk.
-func (s *Store) RaftLog() [][]byte { return s.raftAtOpen }
-
-// SaveRaft implements disk.Disk.
-func (s *Store) SaveRaft(item []byte, replace bool, done func()) {
-	s.write(s.metadata, done, func() error { return s.raft.save([][]byte{item}, replace) })
-}
-
-// Usage implements disk.Disk. It is up to a tick out of date, and its sizes a tick more for each thousand files.
-func (s *Store) Usage() disk.Usage {
-	usage := s.space.usage()
-	usage.ReadingFor = max(longestSince(s.readers.began), longestSince(s.checkpoints.reading[:]))
-	return usage
-}
-
-// Damage implements disk.Disk.
-func (s *Store) Damage() uint64 { return s.sound.finding.Load() }
-
-// LostRecords implements disk.Disk.
-func (s *Store) LostRecords() bool { return s.sound.inLog.Load() }
-
-// MarkDamaged implements disk.Disk.
-func (s *Store) MarkDamaged() {
-	s.sound.note()
-	s.metadata.submit(func() { s.attempt(s.removeSoundFile) })
-}
-
-// ClearDamage implements disk.Disk.
-func (s *Store) ClearDamage(finding uint64, done func()) {
-	s.write(s.metadata, done, func() error { return s.clearDamage(finding) })
 }
 
 // write runs op on p, and posts done if it succeeds.

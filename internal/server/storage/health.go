@@ -1,0 +1,27 @@
+package storage
+
+import "github.com/harborline/tideline/internal/protocol/disk"
+
+// Usage implements disk.Health. It is up to a tick out of date, and its sizes a tick more for each thousand files.
+func (s *Store) Usage() disk.Usage {
+	usage := s.space.usage()
+	usage.ReadingFor = max(longestSince(s.readers.began), longestSince(s.checkpoints.reading[:]))
+	return usage
+}
+
+// Damage implements disk.Health.
+func (s *Store) Damage() uint64 { return s.sound.finding.Load() }
+
+// LostRecords implements disk.Health.
+func (s *Store) LostRecords() bool { return s.sound.inLog.Load() }
+
+// MarkDamaged implements disk.Health.
+func (s *Store) MarkDamaged() {
+	s.sound.note()
+	s.metadata.submit(func() { s.attempt(s.removeSoundFile) })
+}
+
+// ClearDamage implements disk.Health.
+func (s *Store) ClearDamage(finding uint64, done func()) {
+	s.write(s.metadata, done, func() error { return s.clearDamage(finding) })
+}
