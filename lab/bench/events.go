@@ -78,9 +78,6 @@ func (r *run) inject(ctx context.Context, index int, e workload.Event) ([]blow, 
 
 	before := r.routes()
 	lane.Add(&history.Record{Op: history.EventBegan, Offset: uint64(index), Got: clock.Now()})
-	if e.Do == workload.Isolate && e.Node == workload.All && e.From == workload.FromClients {
-		lane.Add(&history.Record{Op: history.Lockout, Sent: clock.Now(), Got: clock.Now() + e.For.D()})
-	}
 	outcome, err := r.injector.Inject(ctx, e)
 	ended := history.Record{Op: history.EventEnded, Offset: uint64(index), Got: clock.Now()}
 	if e.For == 0 {

@@ -6,7 +6,7 @@
 // ranges of offsets each kind of reader has passed. So a skipped entry is caught
 // whichever comes first: the reader finds it in the log when it passes
 // (readers.go), or the entry lands in a range that was passed. Likewise a lease
-// is a set of facts that only tighten (leases.go). Records may therefore arrive
+// is a set of facts that only tighten (leases.go, marks.go). Records may therefore arrive
 // in any order, as long as each reader's own are in order.
 //
 // Memory is bounded by a window. An entry that leaves it is settled: it gets the
@@ -59,6 +59,9 @@ type Timings interface {
 	CaughtUp(returned, current time.Duration)
 	// Expiry says when a lease whose holder fell silent was reported gone.
 	Expiry(lastRenewal, ttl, reported time.Duration)
+	// Offered says for how long after its deadline look-ups offered a lease whose holder was silent,
+	// or did so as if it were heard.
+	Offered(deadline, late time.Duration, asHeard bool)
 	// EpochChanges says that a shard went through n epochs between two times.
 	EpochChanges(n int, after, before time.Duration)
 }
@@ -83,6 +86,8 @@ type Result struct {
 	LeaseWarnings int
 	// LateHolders counts those of the lost leases (L2) whose holder began no renewal within the TTL.
 	LateHolders int
+	// Marks and Revivals count those records. LiveMarks counts the marks of leases whose holder kept trying.
+	Marks, Revivals, LiveMarks int
 	// Checked counts observations of entries. TooOld counts those that came
 	// after the entry had left the window.
 	Checked, TooOld int
@@ -107,7 +112,6 @@ type Checker struct {
 	// unanswered holds the writes that were not acked, to explain entries that no ack does.
 	unanswered map[content]*attempts
 	quorum     quorumLog
-	lockouts   []period
 
 	now, timed, swept time.Duration
 	window            time.Duration
@@ -154,8 +158,6 @@ func (c *Checker) Observe(r *history.Record) {
 		c.onReader(c.readers[r.Reader], r)
 	case history.Outage:
 		c.quorum.outages = append(c.quorum.outages, outage{r.Node, r.Text, period{r.Sent, r.Got}})
-	case history.Lockout:
-		c.lockouts = append(c.lockouts, period{r.Sent, r.Got})
 	case history.Tally:
 		if r.Offset > 0 {
 			c.found("P4e", "%d requests had no outcome long after their deadline", r.Offset)
@@ -201,6 +203,9 @@ func (c *Checker) Finish(loadEnded time.Duration) {
 			c.checkLease(s, l, loadEnded)
 		}
 		c.settle(s, history.Never)
+		for _, l := range s.leases {
+			c.checkMarks(s, l)
+		}
 	}
 }
 
@@ -225,3 +230,5 @@ func (c *Checker) found(clause, format string, args ...any) {
 
 // A period is the time between two moments.
 type period struct{ from, to time.Duration }
+
+func (p period) length() time.Duration { return p.to - p.from }

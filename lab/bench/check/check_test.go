@@ -194,11 +194,56 @@ var brokenStories = map[string]func(s *story){
 		s.renew(1, Unknown, 9*sec)
 		s.watch(billing, registered(0, 2*sec), expired(1, 1, 12*sec))
 	},
-	"L2 a holder is evicted well after a lockout": func(s *story) {
+	"P5a an early mark": func(s *story) {
 		s.register(0, 1*sec)
-		s.renew(1, Unknown, 9*sec)
-		s.add(Record{Op: Lockout, Sent: 2 * sec, Got: 9 * sec})
-		s.watch(billing, registered(0, 2*sec), expired(1, 1, 12*sec))
+		s.renew(1, Acked, 5*sec)
+		s.watch(billing, registered(0, 2*sec), flipped(Marked, 1, 1, 14*sec))
+	},
+	"P5a a second mark is early": func(s *story) {
+		s.register(0, 1*sec)
+		s.renew(1, Acked, 20*sec)
+		s.append(3, 21*sec)
+		s.watch(billing, registered(0, 2*sec), flipped(Marked, 1, 1, 12*sec), flipped(Revived, 1, 2, 20*sec), flipped(Marked, 1, 4, 29*sec))
+	},
+	"P5a a renewal is acked before its revival": func(s *story) {
+		s.register(0, 1*sec)
+		s.renew(1, Acked, 20*sec)
+		s.append(2, 21*sec)
+		s.watch(billing, registered(0, 2*sec), flipped(Marked, 1, 1, 12*sec), flipped(Revived, 1, 3, 22*sec))
+	},
+	"P5a a renewal is acked and revives nothing": func(s *story) {
+		s.register(0, 1*sec)
+		s.renew(1, Acked, 20*sec)
+		s.abandon(1, 21*sec)
+		s.watch(billing, registered(0, 2*sec), flipped(Marked, 1, 1, 12*sec), expired(1, 2, 40*sec))
+	},
+	"P5a unheard early in a look-up": func(s *story) {
+		s.register(0, 1*sec)
+		s.lookUp(5, 5*sec, 1).Unheard = 1
+	},
+	"P4c unheard without a mark": func(s *story) {
+		s.register(0, 1*sec)
+		s.watch(billing, registered(0, 2*sec), mark(5, 20*sec))
+		s.lookUp(5, 20*sec, 1).Unheard = 1
+	},
+	"P4c heard in spite of a mark": func(s *story) {
+		s.register(0, 1*sec)
+		s.watch(billing, registered(0, 2*sec), flipped(Marked, 1, 1, 12*sec))
+		s.lookUp(2, 20*sec, 1)
+	},
+	"P4c marks empty a service": func(s *story) {
+		s.register(0, 1*sec)
+		s.watch(billing, registered(0, 2*sec), flipped(Marked, 1, 1, 12*sec))
+		s.lookUp(2, 20*sec)
+	},
+	"P3d a snapshot leaves out the unheard": func(s *story) {
+		s.register(0, 1*sec)
+		s.watch(billing, registered(0, 2*sec), flipped(Marked, 1, 1, 12*sec))
+		s.watch(billing, listing(Snapshot, 2, 20*sec))
+	},
+	"P1d a revival without a mark": func(s *story) {
+		s.register(0, 1*sec)
+		s.watch(billing, registered(0, 2*sec), flipped(Revived, 1, 1, 3*sec))
 	},
 	"L4 a watcher stalls": func(s *story) {
 		s.append(0, 1*sec)
@@ -226,11 +271,18 @@ func TestEachBrokenStoryIsCaughtInAnyOrder(t *testing.T) {
 }
 
 var legalStories = map[string]func(s *story){
-	"a lease runs out while no node can be reached": func(s *story) {
+	"a lease is marked, left out and revived": func(s *story) {
 		s.register(0, 1*sec)
-		s.renew(1, Unknown, 9*sec)
-		s.add(Record{Op: Lockout, Sent: 2 * sec, Got: 11 * sec})
-		s.watch(billing, registered(0, 2*sec), expired(1, 1, 12*sec))
+		s.register(1, 8*sec)
+		s.lookUp(3, 13*sec, 2)
+		s.renew(1, Acked, 14*sec).Got = 15 * sec
+		s.lookUp(4, 16*sec, 1, 2)
+		s.watch(billing, registered(0, 2*sec), registered(1, 9*sec), flipped(Marked, 1, 2, 12*sec), flipped(Revived, 1, 3, 15*sec))
+	},
+	"a mark that a slow watcher gets after the revival": func(s *story) {
+		s.register(0, 1*sec)
+		s.renew(1, Acked, 14*sec)
+		s.watch(billing, registered(0, 16*sec), flipped(Marked, 1, 1, 16*sec), flipped(Revived, 1, 2, 16*sec))
 	},
 	"offsets skip": func(s *story) {
 		s.append(3, 1*sec)
@@ -373,5 +425,18 @@ func TestALongRunStaysSmallAndIsStillReadBack(t *testing.T) {
 		if found := clauses(c.Result()); slices.Equal(found, []string{"P1a"}) != (dropped < entries) || len(found) > 1 {
 			t.Errorf("without offset %d, found %v", dropped, c.Result().Examples)
 		}
+	}
+}
+
+func TestHowLongTheDeadAreOffered(t *testing.T) {
+	var s story
+	s.register(0, 1*sec)
+	s.renew(1, Acked, 4*sec)
+	s.abandon(1, 5*sec)
+	s.lookUp(1, 15*sec, 1)
+	s.watch(billing, registered(0, 2*sec), flipped(Marked, 1, 1, 16*sec))
+	s.lookUp(2, 20*sec, 1).Unheard = 1
+	if result, got := s.check(testConfig); len(result.Counts) > 0 || got.offered != 6*sec || got.offeredAsHeard != sec || result.Marks != 1 || result.LiveMarks != 0 {
+		t.Errorf("offered for %v, and %v as heard, with the result %+v", got.offered, got.offeredAsHeard, result)
 	}
 }

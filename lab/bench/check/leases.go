@@ -36,6 +36,7 @@ type lease struct {
 	deregistering time.Duration   // When a deregistration was sent.
 	denied        time.Duration   // When the holder was first told that it is gone.
 	silences      []period
+	early         []period // The acked renewals that were observed while ttl was 0.
 
 	// From listings.
 	present  sighting      // The highest position that showed it.
@@ -46,6 +47,8 @@ type lease struct {
 	// The first that any client knew of its end, and how.
 	reported   time.Duration
 	reportedBy string
+
+	marks
 }
 
 type sighting struct {
@@ -71,10 +74,25 @@ func (l *lease) report(got time.Duration, by string) {
 }
 
 func (l *lease) renewed(r *history.Record) {
+	if l.ttl == 0 { // The registration's record is still to come.
+		l.early = append(l.early, period{r.Sent, r.Got})
+	} else {
+		l.makeSafe(r.Got, r.Sent+l.ttl)
+	}
 	if r.Sent >= l.renewal.from {
 		l.renewal = period{r.Sent, r.Got}
 		l.failed = slices.DeleteFunc(l.failed, func(began time.Duration) bool { return began < r.Sent })
 	}
+}
+
+func (l *lease) endedBelow(next uint64) bool { return l.ending != 0 && l.endOffset < next }
+
+// missedBy takes a listing that lacks the lease, though it would have had it as unheard too.
+func (l *lease) missedBy(s sighting) {
+	if l.absent.next == 0 || s.next < l.absent.next {
+		l.absent = s
+	}
+	l.report(s.got, "its absence from a listing")
 }
 
 func (l *lease) longGone(now time.Duration) bool { return l.reported+listedFor < now }
@@ -97,10 +115,11 @@ func (c *Checker) onRegistryEntry(s *shard, r *history.Record, first bool) {
 		}
 		return
 	}
-	if r.Kind == history.Updated {
+	l := s.lease(r.Incarnation, r.Got)
+	if r.Kind == history.Marked || r.Kind == history.Revived {
+		l.flip(r.Offset, r.Kind)
 		return
 	}
-	l := s.lease(r.Incarnation, r.Got)
 	l.report(r.Got, "an entry in the log")
 	if !first {
 		return
@@ -117,6 +136,10 @@ func (c *Checker) onRegistryWrite(s *shard, r *history.Record) {
 	case r.Kind == history.Registered && r.Outcome == history.Acked:
 		l := s.lease(r.Offset+1, r.Got)
 		l.ttl, l.tried = r.TTL, max(l.tried, r.Sent)
+		l.makeSafe(0, r.Sent+l.ttl)
+		for _, renewal := range l.early {
+			l.makeSafe(renewal.to, renewal.from+l.ttl)
+		}
 		l.renewed(r)
 	case r.Kind == history.Deregistered:
 		l := s.lease(r.Incarnation, r.Got)
@@ -145,13 +168,14 @@ func (c *Checker) onRenewal(r *history.Record) {
 func (c *Checker) retireLeases(s *shard, cutoff time.Duration) {
 	retired := func(l *lease) bool {
 		// While its entries are in the window, a reader of them would bring it back half known.
-		return l.touched < cutoff && max(l.incarnation-1, l.endOffset) < s.floor &&
+		return l.touched < cutoff && max(l.incarnation-1, l.endOffset, l.lastFlip()) < s.floor &&
 			(l.ttl == 0 || l.reported != history.Never || l.givenUp() != history.Never)
 	}
 	stale := map[*topic]bool{}
 	for incarnation, l := range s.leases {
 		if retired(l) {
 			c.checkLease(s, l, cutoff)
+			c.checkMarks(s, l)
 			delete(s.leases, incarnation)
 			for _, t := range s.topicsOf(l.topic) {
 				stale[t] = true
@@ -178,6 +202,7 @@ func (l *lease) givenUp() time.Duration {
 // checkLease tests that a lease's facts agree. Its shard was watched until watched.
 func (c *Checker) checkLease(s *shard, l *lease, watched time.Duration) {
 	name := func() string { return fmt.Sprintf("shard %d incarnation %d of %v", s.id, l.incarnation, l.topic) }
+	c.resolveDoubts(s, l, name)
 	c.checkSightings(s, l, name)
 	if l.ttl == 0 {
 		return
@@ -195,8 +220,7 @@ func (c *Checker) checkLease(s *shard, l *lease, watched time.Duration) {
 		case l.reported < l.renewal.to+l.ttl:
 			c.result.LeaseWarnings++
 		}
-		// L2 exempts a holder that can reach no node of a healthy cluster.
-		if !l.excused() && !l.ranOutIn(c.lockouts) {
+		if !l.excused() {
 			c.lost(l, story())
 		}
 	}
@@ -222,11 +246,8 @@ func (c *Checker) lost(l *lease, story string) {
 }
 
 // excused reports whether the holder's own silence explains an expiry.
-func (l *lease) excused() bool { return l.ranOutIn(l.silences) }
-
-// ranOutIn reports whether one of these spells without renewals explains an expiry.
-func (l *lease) ranOutIn(spells []period) bool {
-	return slices.ContainsFunc(spells, func(p period) bool {
+func (l *lease) excused() bool {
+	return slices.ContainsFunc(l.silences, func(p period) bool {
 		return p.from <= l.reported && l.renewal.from+l.ttl <= p.to+returnGrace
 	})
 }

@@ -21,6 +21,7 @@ type read struct {
 	next, hash           uint64
 	sent, got, staleness time.Duration
 	members              []uint64
+	unheard              int // How many at the end of members have that mark.
 }
 
 func (r *read) String() string {
@@ -32,7 +33,7 @@ func (r *read) String() string {
 }
 
 func (c *Checker) queueRead(r *history.Record, topic history.Topic, listing bool) {
-	c.reads = append(c.reads, read{r.Op, listing, r.Shard, topic, r.Offset, r.Hash, r.Sent, r.Got, r.Staleness, r.Members})
+	c.reads = append(c.reads, read{r.Op, listing, r.Shard, topic, r.Offset, r.Hash, r.Sent, r.Got, r.Staleness, r.Members, r.Unheard})
 }
 
 // checkReads checks the reads that returned before cutoff.
@@ -93,7 +94,7 @@ func (c *Checker) checkStaleness(s *shard, r *read) {
 func (c *Checker) checkListing(s *shard, r *read) {
 	c.listings++
 	sum, allKnown := uint64(0), true
-	for _, incarnation := range r.members {
+	for i, incarnation := range r.members {
 		l := s.lease(incarnation, r.got)
 		switch {
 		case l.listedIn == c.listings:
@@ -108,22 +109,36 @@ func (c *Checker) checkListing(s *shard, r *read) {
 		if r.next > l.present.next {
 			l.present = sighting{r.next, r.got, r.op}
 		}
+		unheard := i >= len(r.members)-r.unheard
+		if unheard {
+			l.sawUnheard(r, false)
+		} else {
+			c.sawHeard(s, l, r)
+		}
+		if r.op == history.Lookup {
+			l.sawOffered(r, unheard)
+		}
 		sum, allKnown = sum+l.hash, allKnown && l.registered
 	}
 	if allKnown && sum != r.hash {
 		c.found(listingClause(r.op), "%v has an instance that differs from what was registered", r)
 	}
 
-	t := s.topic(r.topic)
+	t, omitted := s.topic(r.topic), false
 	t.leases = slices.DeleteFunc(t.leases, func(l *lease) bool {
-		if l.listedIn != c.listings && l.incarnation <= r.next {
-			if l.absent.next == 0 || r.next < l.absent.next {
-				l.absent = sighting{r.next, r.got, r.op}
-			}
-			l.report(r.got, "its absence from a listing")
+		switch {
+		case l.listedIn == c.listings || l.incarnation > r.next:
+		case r.op == history.Lookup && !l.endedBelow(r.next):
+			l.sawUnheard(r, true)
+			omitted = omitted || s.certainlyMarked(l, r.next)
+		default:
+			l.missedBy(sighting{r.next, r.got, r.op})
 		}
 		return l.longGone(r.got)
 	})
+	if omitted && len(r.members) == 0 {
+		c.found("P4c", "%v is empty, though the service has unheard instances", r)
+	}
 }
 
 func listingClause(op history.Op) string {

@@ -27,7 +27,9 @@ func (c *Checker) settle(s *shard, cutoff time.Duration) {
 		if e.seen >= cutoff {
 			return
 		}
-		if !e.claimed() && e.kind != history.Expired {
+		if e.kind == history.Marked || e.kind == history.Revived {
+			s.lease(e.hash, e.seen).flip(offset, e.kind).made = period{s.settled.latest.sent, e.seen}
+		} else if !e.claimed() && e.kind != history.Expired {
 			c.claim(s, offset, e)
 		}
 		c.checkOrder(s, offset, e)

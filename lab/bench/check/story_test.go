@@ -100,6 +100,10 @@ func expired(incarnation, offset uint64, got time.Duration) Record {
 	return r
 }
 
+func flipped(kind Kind, incarnation, offset uint64, got time.Duration) Record {
+	return with(expired(incarnation, offset, got), func(r *Record) { r.Kind = kind })
+}
+
 // mark states no useful staleness.
 func mark(next uint64, got time.Duration) Record { return Record{Op: Progress, Offset: next, Got: got} }
 
@@ -119,11 +123,19 @@ func with(r Record, change func(*Record)) Record {
 // timings keeps what a checker tells it.
 type timings struct {
 	deliveries, caughtUp, late []time.Duration
+	offered, offeredAsHeard    time.Duration
 	epochChanges               int
 }
 
 func (t *timings) Delivery(_ Kind, due, got time.Duration) {
 	t.deliveries = append(t.deliveries, got-due)
+}
+func (t *timings) Offered(_, late time.Duration, asHeard bool) {
+	if asHeard {
+		t.offeredAsHeard = max(t.offeredAsHeard, late)
+	} else {
+		t.offered = max(t.offered, late)
+	}
 }
 func (t *timings) CaughtUp(returned, at time.Duration)    { t.caughtUp = append(t.caughtUp, at-returned) }
 func (t *timings) Expiry(last, ttl, at time.Duration)     { t.late = append(t.late, at-last-ttl) }

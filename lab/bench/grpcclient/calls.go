@@ -105,7 +105,7 @@ func toAck(w *api.WriteResponse) client.Ack {
 func toInstance(r *api.Registration) client.Instance {
 	return client.Instance{
 		Service: r.Service, Name: r.Instance, Incarnation: r.Incarnation,
-		Endpoint: r.Endpoint, Meta: r.Meta, Draining: r.Draining, TTL: toDuration(uint64(r.TtlMs)),
+		Endpoint: r.Endpoint, Meta: r.Meta, Draining: r.Draining, Unheard: r.Unheard, TTL: toDuration(uint64(r.TtlMs)),
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 // Varints would save a third of the bytes, but cost more time than the rest of
 // the recording together.
 
-const numberCount = 19
+const numberCount = 20
 
 var errGarbled = errors.New("history is cut short or garbled")
 
@@ -25,6 +25,7 @@ func (r *Record) encode(b []byte) []byte {
 		uint64(r.Topic), r.Reader, uint64(r.Due), uint64(r.Sent), uint64(r.Got),
 		r.Epoch, r.Offset, r.Hash, r.Incarnation, r.Node, r.Boot, r.Bytes,
 		uint64(r.TTL), uint64(r.Staleness), uint64(r.Held), uint64(r.Timeout), uint64(len(r.Members)), uint64(len(r.Text)),
+		uint64(r.Unheard),
 	}
 	start, mask := len(b), uint32(0)
 	b = append(b, 0, 0, 0, 0)
@@ -59,9 +60,10 @@ func (r *Record) decode(b []byte) ([]byte, error) {
 		Topic: Topic(n[1]), Reader: n[2], Due: time.Duration(n[3]), Sent: time.Duration(n[4]), Got: time.Duration(n[5]),
 		Epoch: n[6], Offset: n[7], Hash: n[8], Incarnation: n[9], Node: n[10], Boot: n[11], Bytes: n[12],
 		TTL: time.Duration(n[13]), Staleness: time.Duration(n[14]), Held: time.Duration(n[15]), Timeout: time.Duration(n[16]),
+		Unheard: int(n[19]),
 	}
 	members, text := n[17], n[18]
-	if r.Kind > Expired || members > uint64(len(b))/8 || text > uint64(len(b))-8*members {
+	if r.Kind > Expired || n[19] > members || members > uint64(len(b))/8 || text > uint64(len(b))-8*members {
 		return nil, errGarbled
 	}
 	if members > 0 {

@@ -33,7 +33,8 @@ const (
 	// renew the lease with this Shard and Incarnation.
 	Silence
 	// Lookup has Topic, Shard, Outcome and the three times; if acked, a listing:
-	// Offset, Staleness, Members and Hash, the sum of the members' hashes.
+	// Offset, Staleness, Members, Unheard and Hash, the sum of the members' hashes.
+	// Unlike a Snapshot, it may leave out instances that are unheard.
 	Lookup
 	// Replay is the Outcome and the three times of a read of a stream. What it
 	// returned is recorded as a reader.
@@ -76,9 +77,6 @@ const (
 	// Outage says that from Sent to Got, Node could reach no other node. Without
 	// Node, that was true of every node.
 	Outage
-	// Lockout says that from Sent to Got, no client could reach any node, though
-	// the nodes could reach each other.
-	Lockout
 	// Tally counts, in Offset, requests that fell due and had no outcome when the
 	// generator gave up.
 	Tally
@@ -106,13 +104,15 @@ type Kind uint8
 const (
 	Event Kind = iota + 1
 	Registered
-	Updated
+	// Marked and Revived set and remove the mark "unheard". The bench makes no other update.
+	Marked
+	Revived
 	Deregistered
 	Expired
 )
 
 func (k Kind) String() string {
-	return [...]string{"nothing", "event", "registration", "update", "deregistration", "expiry"}[k]
+	return [...]string{"nothing", "event", "registration", "mark", "revival", "deregistration", "expiry"}[k]
 }
 
 // An Outcome is how a request ended.
@@ -170,7 +170,7 @@ type Record struct {
 
 	Epoch, Offset uint64
 	// Hash stands for a payload or a registration's content, and is the
-	// incarnation for a deregistration or an expiry.
+	// incarnation for any other change of it.
 	Hash        uint64
 	Incarnation uint64
 	// Node is the NodeID of the writer, and Boot tells its processes apart.
@@ -179,7 +179,8 @@ type Record struct {
 	Bytes uint64
 
 	TTL, Staleness time.Duration
-	// Members are the incarnations in a listing.
+	// Members are the incarnations in a listing. The last Unheard of them have that mark.
 	Members []uint64
+	Unheard int
 	Text    string
 }

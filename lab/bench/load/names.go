@@ -74,7 +74,9 @@ func (n *names) describe(r *history.Record, e *client.Event) {
 	case client.Registered:
 		r.Kind, r.Hash = history.Registered, hashInstance(e.Instance)
 	case client.Updated:
-		r.Kind = history.Updated
+		if r.Kind = history.Revived; e.Instance.Unheard {
+			r.Kind = history.Marked
+		}
 	case client.Deregistered:
 		r.Kind = history.Deregistered
 	case client.Expired:
@@ -86,7 +88,12 @@ func (n *names) describe(r *history.Record, e *client.Event) {
 func describeListing(r *history.Record, instances []client.Instance) {
 	r.Members = make([]uint64, len(instances))
 	for i := range instances {
-		r.Members[i] = instances[i].Incarnation
+		if instances[i].Unheard {
+			r.Unheard++
+			r.Members[len(instances)-r.Unheard] = instances[i].Incarnation
+		} else {
+			r.Members[i-r.Unheard] = instances[i].Incarnation
+		}
 		r.Hash += hashInstance(&instances[i])
 	}
 }

@@ -281,6 +281,17 @@ func (c *Collector) Expiry(lastRenewal, ttl, reported time.Duration) {
 	c.report.ExpiryLateMax = max(c.report.ExpiryLateMax, milliseconds(min(reported, c.calmUntil(lastRenewal))-deadline))
 }
 
+// Offered implements check.Timings.
+func (c *Collector) Offered(deadline, late time.Duration, asHeard bool) {
+	longest := &c.report.DeadOfferedMax
+	if asHeard {
+		longest = &c.report.DeadOfferedAsHeardMax
+	}
+	if c.isMeasured(deadline) {
+		*longest = max(*longest, milliseconds(late))
+	}
+}
+
 // EpochChanges implements check.Timings.
 func (c *Collector) EpochChanges(n int, after, before time.Duration) {
 	if !c.isMeasured(before) {
@@ -311,6 +322,7 @@ func (c *Collector) Report(found check.Result) *Report {
 	r.Violations, r.ByClause, r.Findings = found.Violations, found.Counts, found.Examples
 	r.Checked, r.TooOld = found.Checked, found.TooOld
 	r.LiveLeasesLost, r.LateHolders, r.LeaseWarnings = found.Counts[check.LeaseLost], found.LateHolders, found.LeaseWarnings
+	r.Marks, r.LiveMarks, r.Revivals = found.Marks, found.LiveMarks, found.Revivals
 	r.Resyncs, r.NeedlessResyncs = found.Resyncs, found.Counts[check.NeedlessResync]
 
 	r.Parts = c.calmParts.p99s()

@@ -105,7 +105,7 @@ func TestTheReportHasTheKeysThatScriptsRelyOn(t *testing.T) {
 	}
 	for key := range strings.FieldsSeq(`violations appends_due appends_acked append_p50_ms append_p99_ms append_p999_ms
 		delivery_p99_ms registry_delivery_p99_ms renew_p99_ms discover_p99_ms replay_p99_ms live_leases_lost
-		expiry_late_max_ms resyncs calm_epoch_changes server_cores client_cores server_rss_mb disk_bytes_per_payload_byte
+		expiry_late_max_ms dead_offered_max_ms resyncs calm_epoch_changes server_cores client_cores server_rss_mb disk_bytes_per_payload_byte
 		fsync_p99_ms generator_lag_p99_ms events do longest_append_wait_ms caught_up_ms minutes disk_mb
 		epoch_changes settled_append_p99_ms`) {
 		if !strings.Contains(string(text), `"`+key+`":`) {

@@ -79,6 +79,8 @@ func (r *Report) Print(out io.Writer) {
 		r.Deliveries, r.Undelivered, r.Resyncs, r.NeedlessResyncs)
 	line("leases\t%d live ones lost; silent ones outlived their TTL by at most %s when calm, %s at any time",
 		r.LiveLeasesLost, Wait(r.ExpiryLateMax), Wait(r.ExpiryLateMaxAll))
+	line("\t%d marked unheard, %d of them live, and %d revived; the silent were offered for at most %s after their TTL, %s without the mark",
+		r.Marks, r.LiveMarks, r.Revivals, Wait(r.DeadOfferedMax), Wait(r.DeadOfferedAsHeardMax))
 	if r.LateHolders > 0 {
 		line("\t%d of those that were lost had holders that ran late, and began no renewal within the TTL", r.LateHolders)
 	}

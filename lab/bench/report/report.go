@@ -44,9 +44,15 @@ type Report struct {
 	LeaseWarnings    int     `json:"lease_warnings"`
 	ExpiryLateMax    float64 `json:"expiry_late_max_ms"`
 	ExpiryLateMaxAll float64 `json:"expiry_late_max_all_ms"`
-	Resyncs          int     `json:"resyncs"`
-	NeedlessResyncs  int     `json:"needless_resyncs"`
-	CalmEpochChanges int     `json:"calm_epoch_changes"`
+	// DeadOfferedMax includes unheard instances that refill a list, and DeadOfferedAsHeardMax doesn't.
+	DeadOfferedMax        float64 `json:"dead_offered_max_ms"`
+	DeadOfferedAsHeardMax float64 `json:"dead_offered_as_heard_max_ms"`
+	Marks                 int     `json:"marks"`
+	LiveMarks             int     `json:"live_leases_marked"`
+	Revivals              int     `json:"revivals"`
+	Resyncs               int     `json:"resyncs"`
+	NeedlessResyncs       int     `json:"needless_resyncs"`
+	CalmEpochChanges      int     `json:"calm_epoch_changes"`
 	// LateCalmEpochChanges leaves out the first minute, in which a new cluster finds its balance.
 	LateCalmEpochChanges int `json:"calm_epoch_changes_after_first_minute"`
 

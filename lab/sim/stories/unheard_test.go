@@ -8,7 +8,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
-	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim"
 )
@@ -186,8 +185,10 @@ func TestARenewalIsNotAcknowledgedUntilItsRevivalIsCommitted(t *testing.T) {
 	registration := s.registerLingering(s.client, "lock", time.Minute)
 	s.Run(ttl + time.Second)
 	revivals := s.Drop(flipsTo(false))
+	first := s.renewAt(s.Writer(0), registration)
+	revivals.Wait()
 	s.expectCode(s.renewAt(s.Writer(0), registration), api.Code_RETRY)
-	s.expectReached(coverage.LeaseRevived)
+	s.expectCode(first, api.Code_RETRY)
 	s.Writer(0).Crash()
 	revivals.Release()
 	s.tryLock(s.client).Must()
