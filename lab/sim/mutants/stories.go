@@ -34,6 +34,7 @@ var Stories = map[string]Test{
 	"13a": story("TestALeaseWhoseExpiryIsOnItsWayIsNotRenewed"),
 	"13b": story("TestALeaseWhoseMarkIsOnItsWayIsRenewedOnlyByARevival"),
 	"13c": story("TestARenewalIsNotAcknowledgedUntilItsRevivalIsCommitted"),
+	"13f": story("TestAnUpdateIsNoRenewal"),
 	"14c": story("TestADeadLeaseGoesOnTimeThoughAStoppingWritersTimersAreLost"),
 	"15a": story("TestEvenALeaseThatIsNearlyOutSurvivesADoubt"),
 	"15b": story("TestEvenALeaseThatIsNearlyOutSurvivesADoubt"),
