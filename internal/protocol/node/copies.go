@@ -14,7 +14,7 @@ import (
 
 // incomplete says why the disk may lack history that peers can give it, or returns "".
 func (n *Node) incomplete(checks disk.Checks) string {
-	switch shards := n.log.IncompleteShards(); {
+	switch shards := n.log.History.IncompleteShards(); {
 	case shards > 0:
 		return fmt.Sprintf("it has yet to copy some of the history of %d shards", shards)
 	case checks.Doubted > 0:
@@ -31,7 +31,7 @@ func (n *Node) verifiedShards() []record.ShardID {
 	if checks := n.host.Disk.Checks(); checks.Doubted > 0 || checks.Overdue() {
 		return nil
 	}
-	return n.log.WholeShards()
+	return n.log.History.WholeShards()
 }
 
 // scrubPeriod returns how soon rot must be found. The default has most records checked twice before they expire.

@@ -5,8 +5,8 @@ import (
 	"maps"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/shardlog"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -70,7 +70,7 @@ func (s *shard) headKnown(session *Session, r *api.Request) bool {
 		return h.known
 	}
 	started := s.lookUpHead(name, session, r.SizeVT(), func(err error) {
-		if _, lost := errors.AsType[*shardlog.LostError](err); lost {
+		if _, lost := errors.AsType[*history.LostError](err); lost {
 			// Only an operator can end this, and the producer's later writes would wait until then.
 			session.fail(r, api.Code_LOST, "the stream's last event may be among them")
 		} else if err != nil {
@@ -106,10 +106,10 @@ func (s *shard) lookUpHead(name string, session *Session, bytes int, done func(e
 	h, heads, now := s.headToLookUp(name), s.heads, s.node.host.Now
 	end := now() + timing.LongestScan
 	wanted := func() bool { return session.isOpen() && now() < end }
-	s.Newest(record.Filter{Class: record.Stream, Name: name}, h.unsearched, wanted, func(next record.Offset, err error) {
+	s.History.Newest(record.Filter{Class: record.Stream, Name: name}, h.unsearched, wanted, func(next record.Offset, err error) {
 		lookups.Add(tenant, -bytes)
 		switch {
-		case errors.Is(err, shardlog.ErrUnfinished):
+		case errors.Is(err, history.ErrUnfinished):
 			h.unsearched, h.paused = next, true
 		case err != nil:
 			delete(heads, name)

@@ -6,9 +6,9 @@ import (
 	"math"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/shardlog"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
@@ -109,12 +109,12 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 			Id: r.Id, Entries: s.markUnsure(watch.Entries(page)), Next: uint64(page.Next), End: uint64(q.Range.To),
 			Horizon: uint64(horizon), StalenessUs: api.Micros(staleness + host.Padded(now()-began)),
 		}
-		switch lost, _ := errors.AsType[*shardlog.LostError](err); {
+		switch lost, _ := errors.AsType[*history.LostError](err); {
 		case lost != nil && m.Backward:
 			answer.Code, answer.Message, answer.Next, answer.LossAccepted = api.Code_LOST, err.Error(), uint64(lost.Range.From), lost.Accepted
 		case lost != nil:
 			answer.Code, answer.Message, answer.Next, answer.LossAccepted = api.Code_LOST, err.Error(), uint64(lost.Range.To), lost.Accepted
-		case errors.Is(err, shardlog.ErrTrimmed) && m.From != nil:
+		case errors.Is(err, history.ErrTrimmed) && m.From != nil:
 			answer.Code = api.Code_TRIMMED
 		case err != nil:
 			answer.Code, answer.Message = api.Code_RETRY, err.Error()
@@ -138,8 +138,8 @@ func (s *shard) readToStart(session *Session, q record.Query, done func(page rec
 	now := s.node.host.Now
 	end := now() + timing.LongestScan
 	wanted := func() bool { return session.isOpen() && now() < end }
-	s.ReadWhile(q, wanted, func(page record.Page, err error) {
-		lost, _ := errors.AsType[*shardlog.LostError](err)
+	s.History.ReadWhile(q, wanted, func(page record.Page, err error) {
+		lost, _ := errors.AsType[*history.LostError](err)
 		if !q.Backward || lost == nil || !lost.Accepted {
 			done(page, 0, err)
 			return
@@ -173,8 +173,8 @@ func (s *shard) newestBefore(from record.Offset, filter record.Filter, wanted fu
 	if !paused {
 		to = from
 	}
-	s.Newest(filter, to, wanted, func(next record.Offset, err error) {
-		if errors.Is(err, shardlog.ErrUnfinished) {
+	s.History.Newest(filter, to, wanted, func(next record.Offset, err error) {
+		if errors.Is(err, history.ErrUnfinished) {
 			if s.unsearched == nil || len(s.unsearched) >= maxPausedSearches {
 				s.unsearched = map[searchBeforeLoss]record.Offset{}
 			}

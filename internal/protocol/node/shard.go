@@ -143,3 +143,8 @@ func (s *shard) handleSince(session *Session, r *api.Request, arrived time.Durat
 		s.subscribe(session, r)
 	}
 }
+
+// ReadWhile gives the shard's watchers its history.
+func (s *shard) ReadWhile(q record.Query, wanted func() bool, done func(record.Page, error)) {
+	s.History.ReadWhile(q, wanted, done)
+}

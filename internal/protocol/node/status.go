@@ -86,9 +86,9 @@ func (n *Node) Status() *api.NodeStatus {
 		status.Problems = append(status.Problems, "the disk has lost data, and the other nodes have yet to make up for all of it")
 	}
 	status.MapVersion, status.Leader = m.Version, m.Addr(n.store.Leader())
-	records, shards := n.log.RepairBacklog()
+	records, shards := n.log.History.RepairBacklog()
 	status.RepairBacklog, status.RepairShards = records, uint32(shards)
-	status.Trimming = n.log.Trimming()
+	status.Trimming = n.log.History.Trimming()
 	status.RetentionMs, status.Overloaded = uint64(m.Settings.Retention.Milliseconds()), view.Overloaded()
 	for i := range view.Members {
 		status.Members = append(status.Members, n.memberStatus(&view.Members[i]))
@@ -145,7 +145,7 @@ func (s *shard) status(m *shardmap.Map) *api.ShardStatus {
 	for _, home := range s.Info().Homes {
 		status.Homes = append(status.Homes, m.Addr(home))
 	}
-	for segment := range s.Backward(shardmap.NoEnd) {
+	for segment := range s.History.Backward(shardmap.NoEnd) {
 		if len(status.Segments) == listedSegments {
 			break
 		}

@@ -198,7 +198,7 @@ func (s *shard) answer(id uint64, o shardlog.Outcome) *api.Response {
 	answer := &api.Response{Id: id, Next: uint64(s.Applied())}
 	switch o.Status {
 	case shardlog.Committed:
-		segment := s.Segment(o.Epoch)
+		segment := s.History.Segment(o.Epoch)
 		answer.Code, answer.Offset, answer.Epoch = api.Code(o.Refusal), uint64(o.Offset), uint64(o.Epoch)
 		answer.Writer, answer.WriterBoot = segment.WriterAddr, uint64(segment.Writer().Boot)
 		switch answer.Code {

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -60,7 +61,8 @@ func (s *Shard) loadOwn(c *decodedCheckpoint, unusable error) {
 	if s.overruled(c) {
 		unusable = errOverruled
 	}
-	s.state.unusableOwn, s.state.index = unusable, epochIndex{}
+	s.state.unusableOwn = unusable
+	s.History.SetIndex(history.EpochIndex{})
 	s.state.loaded, s.state.producers = true, newProducers(0, s.log.producerSeed)
 }
 
@@ -68,11 +70,21 @@ func (s *Shard) loadOwn(c *decodedCheckpoint, unusable error) {
 // If no newer one is left, its epoch index keeps the records before it from being lost too.
 func (s *Shard) fetchCheckpoint() {
 	resume := s.suspend()
-	s.log.fetchCheckpoint(s, s.Horizon(), func(data []byte, err error) {
+	s.fetchCheckpointFrom(s.Horizon(), func(data []byte, err error) {
 		s.decodeCheckpoint(data, func(c *decodedCheckpoint, unusable error) {
 			resume(func() { s.takeFetched(c, err, unusable) })
 		})
 	})
+}
+
+// fetchCheckpointFrom gets a peer's checkpoint that is ahead of this node's state, and has reached least.
+func (s *Shard) fetchCheckpointFrom(least record.Offset, done func([]byte, error)) {
+	past := max(s.state.applied+1, least) - 1
+	if s.givenUp(s.state.applied) {
+		past = s.state.applied
+	}
+	// After an unusable checkpoint, start with another peer, which may have a good one.
+	s.History.FetchCheckpoint(past, s.state.unusableFetches, done)
 }
 
 // takeFetched takes up a peer's checkpoint, if one could be fetched and decoded.
@@ -88,10 +100,10 @@ func (s *Shard) takeFetched(c *decodedCheckpoint, unfetched, unusable error) {
 	case restored:
 		s.log.Count(coverage.CheckpointFetched)
 		s.state.savedAt = 0
-	case errors.Is(unfetched, errNowhere):
+	case errors.Is(unfetched, history.ErrNowhere):
 		s.state.askedPeers = true
 		if from < replayFrom && !s.givenUp(from) {
-			s.log.noteLoss(s.ID, 0, record.Range{From: from, To: replayFrom})
+			s.log.History.NoteLoss(s.ID, 0, record.Range{From: from, To: replayFrom})
 		}
 	default:
 		// The log will do instead, unless a silent peer may have what it lacks.
@@ -108,8 +120,8 @@ func (s *Shard) replay() {
 		resume(s.skipLoss)
 		return
 	}
-	q := record.Query{Range: record.Range{From: from, To: s.window.start}, MaxRecords: s.log.PageRecords, MaxBytes: pageBytes}
-	s.Read(q, func(page record.Page, err error) {
+	q := record.Query{Range: record.Range{From: from, To: s.window.start}, MaxRecords: s.log.PageRecords, MaxBytes: history.PageBytes}
+	s.History.Read(q, func(page record.Page, err error) {
 		resume(func() {
 			// A loss is skipped only just after every member has said that it has no state beyond it.
 			s.state.askedPeers, s.state.stalled = s.state.askedPeers && err == nil && !s.givenUp(page.Next), err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborline/tideline/internal/pages"
 	"github.com/harborline/tideline/internal/protocol/codec"
+	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -32,13 +33,13 @@ type checkpoint struct {
 	Next   record.Offset `cbor:"2,keyasint"`
 	// Epoch was open when it was made. Only a map that has come that far can
 	// tell which epoch each offset below Next is in.
-	Epoch     record.Epoch  `cbor:"3,keyasint"`
-	Producers []byte        `cbor:"4,keyasint"`
-	App       codec.Blob    `cbor:"6,keyasint"`
-	Forked    record.Offset `cbor:"7,keyasint,omitempty"`
-	Index     epochIndex    `cbor:"8,keyasint"`
-	Keys      []savedKeys   `cbor:"70,keyasint,omitempty"`
-	ForkedIn  record.Epoch  `cbor:"71,keyasint,omitempty"`
+	Epoch     record.Epoch       `cbor:"3,keyasint"`
+	Producers []byte             `cbor:"4,keyasint"`
+	App       codec.Blob         `cbor:"6,keyasint"`
+	Forked    record.Offset      `cbor:"7,keyasint,omitempty"`
+	Index     history.EpochIndex `cbor:"8,keyasint"`
+	Keys      []savedKeys        `cbor:"70,keyasint,omitempty"`
+	ForkedIn  record.Epoch       `cbor:"71,keyasint,omitempty"`
 }
 
 // checkpoint captures the state, and calls done once that is encoded. The largest state
@@ -46,7 +47,7 @@ type checkpoint struct {
 func (s *Shard) checkpoint(done func(data []byte)) {
 	c := checkpoint{
 		Format: checkpointFormat, Next: s.state.applied, Epoch: s.segment.Epoch, Forked: s.state.forked, ForkedIn: s.state.forkedIn,
-		Index: s.state.index, Producers: s.state.producers.encode(), Keys: s.state.keys.save(),
+		Index: s.History.Index(), Producers: s.state.producers.encode(), Keys: s.state.keys.save(),
 	}
 	encodeApp := s.app.Checkpoint()
 	var data []byte
@@ -106,11 +107,6 @@ func (s *Shard) saved() record.Offset {
 	return s.log.Disk.Checkpointed(s.ID)
 }
 
-// lacksCheckpoint reports whether this node is a home that could not replay the log from its checkpoint.
-func (s *Shard) lacksCheckpoint() bool {
-	return s.isHome() && s.log.Disk.Checkpointed(s.ID) < s.Info().ReplayFrom()
-}
-
 // copyCheckpointIfDue gets a checkpoint for a node that is no replica, and so makes none
 // of its own. A home saves it, or it would not have a whole copy of the shard. And
 // to repair or trim old records, it needs the epoch index that is in it.
@@ -118,9 +114,9 @@ func (s *Shard) copyCheckpointIfDue() {
 	if s.copyingCheckpoint || s.state.saving {
 		return
 	}
-	needsIndex := s.isHome() && !s.knowsEpochs()
+	needsIndex := s.History.IsHome() && !s.History.KnowsEpochs()
 	switch {
-	case s.lacksCheckpoint() && s.hasRoomToRepair(s.log.Disk.Usage()):
+	case s.History.LacksCheckpoint() && s.History.HasRoomToRepair(s.log.Disk.Usage()):
 		s.copyCheckpoint(s.saveCopy)
 	case needsIndex && s.log.Disk.Checkpointed(s.ID) >= s.Info().Start():
 		s.loadIndex()
@@ -133,13 +129,13 @@ func (s *Shard) copyCheckpointIfDue() {
 // After any failure, the next sweep tries again.
 func (s *Shard) copyCheckpoint(save func(next record.Offset, data []byte)) {
 	s.copyingCheckpoint = true
-	s.log.fetchCheckpoint(s, s.Info().ReplayFrom(), func(data []byte, _ error) {
+	s.fetchCheckpointFrom(s.Info().ReplayFrom(), func(data []byte, _ error) {
 		s.decodeCheckpoint(data, func(c *decodedCheckpoint, _ error) {
 			s.copyingCheckpoint = false
 			if !s.canCopy(c) {
 				return
 			}
-			s.takeIndex(c)
+			s.History.OfferIndex(c.Index)
 			if save != nil {
 				save(c.Next, data)
 			}
@@ -210,7 +206,8 @@ func (s *Shard) restore(c *decodedCheckpoint) bool {
 		return false
 	}
 	c.restoreApp()
-	s.state.applied, s.state.index = c.Next, c.Index
+	s.state.applied = c.Next
+	s.History.SetIndex(c.Index)
 	s.commit, s.state.forked = max(s.commit, c.Next), c.Forked
 	s.state.forkedIn, s.state.skippedTo = c.ForkedIn, 0
 	s.state.loaded, s.state.producers = true, c.producers
@@ -226,4 +223,19 @@ func (s *Shard) restoreApp(data []byte) {
 		panic(fmt.Sprintf("shard %d can't decode the state that it has just encoded: %v", s.ID, err))
 	}
 	restore()
+}
+
+// loadIndex takes the index of this node's own checkpoint, or of a peer's if that can't be used.
+func (s *Shard) loadIndex() {
+	s.copyingCheckpoint = true
+	s.log.Disk.LoadCheckpoint(s.ID, func(data []byte) {
+		s.decodeCheckpoint(data, func(c *decodedCheckpoint, _ error) {
+			s.copyingCheckpoint = false
+			if s.canCopy(c) {
+				s.History.OfferIndex(c.Index)
+			} else if !s.isReplica {
+				s.copyCheckpoint(nil)
+			}
+		})
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -73,4 +74,19 @@ func (s *Shard) addHolder(node shardmap.NodeID) {
 			s.press(s.log.Now())
 		}
 	}
+}
+
+// bring fetches the first page of a range and appends it to this node's disk.
+func (s *Shard) bring(epoch record.Epoch, r record.Range, done func(record.Page, error)) {
+	q := record.Query{Shard: s.ID, Epoch: epoch, Range: r, MaxRecords: s.log.PageRecords, MaxBytes: history.PageBytes}
+	s.History.Fetch(q, func(page record.Page, err error) {
+		if err == nil {
+			run := record.Run{Shard: s.ID, Epoch: epoch, First: r.From, Records: make([]record.Record, 0, len(page.Entries))}
+			for _, e := range page.Entries {
+				run.Records = append(run.Records, e.Record)
+			}
+			s.log.Disk.Append(run)
+		}
+		done(page, err)
+	})
 }

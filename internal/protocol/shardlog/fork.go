@@ -28,7 +28,7 @@ func (s *Shard) skipLoss() {
 		s.app.Abandon()
 		s.state.applied = min(s.Info().Lost.Reach(s.state.applied), s.window.start)
 		s.state.producers = newProducers(s.state.applied, s.log.producerSeed)
-		s.reindex(s.state.applied)
+		s.History.Reindex(s.state.applied)
 		s.state.savedAt, s.state.forked = 0, s.segment.Start
 		s.state.forkedIn, s.state.skippedTo = s.segment.Epoch, s.state.applied
 		s.app.Disown(s.Info().Unsure)

@@ -20,10 +20,8 @@
 //	shard.go      take up the new epoch
 //	catchup.go    load a checkpoint (checkpoint.go), replay the rest, serve
 //
-// readindex.go proves that an epoch is still open, for renewals and reads. fetch.go
-// finds records wherever they are, for read.go and for repair.go, which keeps
-// history on the homes. epochs.go says which epoch an offset is in. retention.go moves the horizon,
-// release.go gives up copies that are no longer needed, and trouble.go tells an
+// readindex.go proves that an epoch is still open, for renewals and reads. Package history has what
+// is committed, and sees a shard through history.go. trouble.go tells an
 // operator what is lost or awaited. sendcheckpoint.go gives peers a shard's state,
 // and fork.go goes on after a loss.
 //
@@ -35,6 +33,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/detector"
+	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -87,6 +86,7 @@ type Config struct {
 type Log struct {
 	Config
 	*host.Host
+	History  *history.History
 	detector *detector.Detector
 	store    EpochStore
 	shards   []*Shard
@@ -113,12 +113,6 @@ type Log struct {
 	// syncs has the start of each sync under way, oldest first.
 	syncs []time.Duration
 
-	fetches   []*peerFetch
-	lastFetch uint64
-	repair    repair
-	excessLog excessLog
-	keeping   keeping
-	losses    []seenLoss
 	// unconfirmed counts the losses that ConfirmLosses is still asking about.
 	unconfirmed int
 
@@ -126,19 +120,23 @@ type Log struct {
 	// producerSeed keys the hash of every shard's producerTable and keyTable.
 	producerSeed uint64
 
-	lastSweep, lastProbe, lastReport time.Duration
-	sweeps                           int
+	lastSweep, lastProbe time.Duration
+	sweeps               int
 }
 
 // New returns the log of a node that has a map. It makes an App for each shard.
 // The shards take up their epochs at the first MapChanged.
 func New(c Config, h *host.Host, d *detector.Detector, store EpochStore, newApp func(*Shard) App) *Log {
-	l := &Log{Config: c, Host: h, detector: d, store: store, lastFetch: h.Rand.Uint64()}
-	l.excessLog.asked = make(map[record.ShardID]record.Offset)
-	l.producerSeed = l.lastFetch // Random, and seen only by peers.
+	l := &Log{Config: c, Host: h, detector: d, store: store}
+	l.producerSeed = h.Rand.Uint64() // Random, and seen only by peers.
+	l.History = history.New(history.Config{
+		PageRecords: c.PageRecords, RepairBytesPerSecond: c.RepairBytesPerSecond, FirstFetch: l.producerSeed,
+		Propose: store.Propose, Sync: l.sync,
+	}, h, d)
 	l.dirty.bit, l.untold.bit, l.asking.bit = 1, 2, 4
 	for id := range h.Map.Shards {
 		s := &Shard{ID: record.ShardID(id), log: l}
+		s.History = l.History.Add(replica{s})
 		s.app = newApp(s)
 		l.shards = append(l.shards, s)
 	}
@@ -187,18 +185,7 @@ func (l *Log) Receive(e *peer.Envelope) {
 	for _, m := range e.Copied {
 		l.with(m.At.Shard, func(s *Shard) { s.onCopied(e.From, m) })
 	}
-	for _, m := range e.Fetches {
-		l.with(m.Query.Shard, func(s *Shard) { s.onFetch(e.From, m) })
-	}
-	for _, m := range e.Fetched {
-		l.onFetched(e.From, m)
-	}
-	for _, m := range e.HistoryAsks {
-		l.with(m.At.Shard, func(s *Shard) { s.onHistoryAsk(e.From, m) })
-	}
-	for _, m := range e.HistoryHeld {
-		l.with(m.At.Shard, func(s *Shard) { s.onHistoryHeld(e.From, m) })
-	}
+	l.History.Receive(e.From, &e.HistoryMessages)
 }
 
 func (l *Log) with(id record.ShardID, handle func(*Shard)) {
@@ -219,10 +206,10 @@ func (l *Log) Tick() {
 		l.review(now, sweep)
 	}
 	l.pressRecoveries(now)
-	l.expireFetches(now)
+	l.History.ExpireFetches(now)
 	l.checkpointSender.tick()
 	l.tellCommits()
-	l.continueRepair(now)
+	l.History.ContinueRepair(now)
 }
 
 func (l *Log) sweep(now time.Duration) {
@@ -248,7 +235,7 @@ func (l *Log) sweep(now time.Duration) {
 			budget -= s.state.savedBytes + checkpointFileCost
 		}
 	}
-	l.moveHorizons(now)
+	l.History.MoveHorizons(now)
 }
 
 // Flush stores and sends what the inputs since the last call have led to. It

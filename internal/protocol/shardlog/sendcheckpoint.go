@@ -63,7 +63,7 @@ func (c *checkpointSender) answer(r checkpointRequest) {
 	reply := func(data []byte) {
 		c.unpaid += len(data)
 		c.preparing--
-		s.log.sendFetched(r.from, r.fetch, peer.Fetched{Checkpoint: data})
+		s.log.History.Answer(r.from, r.fetch, peer.Fetched{Checkpoint: data})
 		c.send()
 	}
 	c.preparing++

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/placement"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -13,10 +14,12 @@ import (
 
 // A Shard is one shard at one node. invariants.go says how its offsets are ordered.
 type Shard struct {
-	ID     record.ShardID
-	log    *Log
-	app    App
-	listed uint8
+	ID record.ShardID
+	// History has the committed records, wherever they are.
+	History *history.Shard
+	log     *Log
+	app     App
+	listed  uint8
 
 	// segment is the open one, and isReplica says that it names this node and boot.
 	segment   shardmap.Segment
@@ -47,19 +50,11 @@ type Shard struct {
 	// troubleSince is when this node first saw a reason to end the open epoch, or 0.
 	troubleSince time.Duration
 	copying      bool
-	inventory    inventory
 	// copyingCheckpoint is set while a node that is no replica waits for a checkpoint.
 	copyingCheckpoint bool
 	// foundEpoch is that of the checkpoint which was on the disk at a rebuild, or 0. See seal.go.
 	foundEpoch   record.Epoch
 	findingEpoch bool
-	// released is where the records end that the disk may drop since the homes have them, and
-	// holders has those that have said so of the epochs before the open one. See release.go.
-	released record.Offset
-	holders  []shardmap.NodeID
-	// Answers may wait for long to be read, so their age counts from their questions. askedAt is the
-	// time of the oldest that holders have answered, and releasedAt the same when all last had.
-	askedAt, releasedAt time.Duration
 }
 
 // Info returns the map's entry for the shard.
@@ -83,9 +78,6 @@ func (s *Shard) Diverged(cursor record.Offset) bool {
 // IsReplica reports whether this node is one of the open epoch's replicas.
 func (s *Shard) IsReplica() bool { return s.isReplica }
 
-// isHome reports whether this node keeps the shard's history.
-func (s *Shard) isHome() bool { return slices.Contains(s.Info().Homes, s.log.ID()) }
-
 // IsWriter reports whether the open epoch names this node as its writer.
 func (s *Shard) IsWriter() bool { return s.writer != nil }
 
@@ -108,7 +100,7 @@ func (s *Shard) enter(next shardmap.Segment) {
 	s.seal(s.segment.Epoch)
 	s.endRecovery(next)
 	// A claim from a closed epoch must not release anyone who is waiting.
-	s.freshness.claim, s.holders = claim{}, nil
+	s.freshness.claim = claim{}
 	s.keepClosedRecords()
 	deposed := s.writer
 	if s.writer != nil {
@@ -121,6 +113,7 @@ func (s *Shard) enter(next shardmap.Segment) {
 	s.enteredAt = s.log.Now()
 
 	s.segment, s.writer, s.caughtUp, s.troubleSince = next, nil, false, 0
+	s.History.Enter(next)
 	s.isReplica = slices.Contains(next.Replicas, s.log.Self())
 	s.tail, s.synced, s.commit = next.Start, next.Start, next.Start
 	// What is applied from the window must be of the open epoch, so a state that is behind replays instead.

@@ -7,13 +7,12 @@ import (
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
-// state is a replica's fold of the log: the App's part, the producers, the idempotency keys and the epoch index.
+// state is a replica's fold of the log: the App's part, the producers and the idempotency keys.
 type state struct {
 	loaded    bool
 	applied   record.Offset
 	producers producers
 	keys      keyTable
-	index     epochIndex
 	// keysTickedAt is a time, on this node's clock, by which the last tick in keys was committed.
 	keysTickedAt time.Duration
 
@@ -58,7 +57,7 @@ func (s *Shard) apply(e record.Entry, segment shardmap.Segment) {
 	s.require(e.Offset == s.state.applied, "records are applied in order, once each")
 	s.require(e.Offset < s.commit, "only committed records are applied")
 	s.state.applied = e.Offset + 1
-	s.state.index.note(segment, e.Offset, s.Horizon())
+	s.History.Applied(segment, e.Offset)
 	s.state.unsavedBytes += len(e.Record) + recordOverhead
 	s.state.producers.apply(e, s.log.DedupEntries)
 	if e.Record.HasKey() {
@@ -75,7 +74,7 @@ func (s *Shard) apply(e record.Entry, segment shardmap.Segment) {
 // dropState frees the state of a shard that this node is no longer a replica of.
 func (s *Shard) dropState() {
 	loaded := s.state.loaded
-	s.state = state{generation: s.state.generation + 1, saving: s.state.saving, index: s.state.index}
+	s.state = state{generation: s.state.generation + 1, saving: s.state.saving}
 	s.freshness.at, s.freshness.claim = 0, claim{}
 	if loaded {
 		s.restoreApp(nil)

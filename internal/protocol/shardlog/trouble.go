@@ -6,11 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/harborline/tideline/internal/protocol/health"
+	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/host"
-	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -18,48 +17,10 @@ import (
 
 // This file is what the log tells an operator.
 
-type seenLoss struct {
-	shardmap.Loss
-	// in is the epoch of the records, or 0 if it is a checkpoint that is gone.
-	in record.Epoch
-	at time.Duration
-	// boots are the members' at that time. One that starts again may bring a copy back.
-	boots []shardmap.Boot
-}
-
-func (l *Log) noteLoss(shard record.ShardID, in record.Epoch, r record.Range) {
-	loss := shardmap.Loss{Shard: shard, Range: r}
-	if i := slices.IndexFunc(l.losses, func(s seenLoss) bool { return s.Loss == loss }); i >= 0 {
-		l.losses[i].at, l.losses[i].boots = l.Now(), l.boots()
-		return
-	}
-	l.Log.Error("every copy of some records is gone", "shard", shard, "from", r.From, "to", r.To)
-	l.forgetLosses()
-	l.losses = append(l.losses, seenLoss{loss, in, l.Now(), l.boots()})
-}
-
-func (l *Log) boots() (boots []shardmap.Boot) {
-	for _, member := range l.Map.Members {
-		boots = append(boots, l.detector.View().Member(member.ID).Boot)
-	}
-	return boots
-}
-
-func (l *Log) forgetLosses() {
-	l.losses = slices.DeleteFunc(l.losses, func(s seenLoss) bool {
-		// The disk may have read the records after all, or repair may have brought them from one that has.
-		found := s.in != 0 && l.Disk.Held(s.Shard, s.in).Overlaps(s.Range)
-		return found || l.Now()-s.at > timing.LossMemory || l.Map.Accepted(s.Loss) || !slices.Equal(s.boots, l.boots())
-	})
-}
-
 // Losses returns what this node has found no copy of, and the epochs that it
 // can't close because too many of their disks are lost.
 func (l *Log) Losses() (losses []shardmap.Loss) {
-	l.forgetLosses()
-	for _, s := range l.losses {
-		losses = append(losses, s.Loss)
-	}
+	losses = l.History.Losses()
 	for _, s := range l.recovering {
 		if s.stalled() && len(s.awaited()) == 0 {
 			known, _ := s.chooseEnd()
@@ -92,20 +53,16 @@ func (l *Log) ConfirmLosses(losses []shardmap.Loss, done func([]shardmap.Loss)) 
 
 func (l *Log) confirmLoss(loss shardmap.Loss, done func(gone bool)) {
 	s := l.shards[loss.Shard]
-	switch i := slices.IndexFunc(l.losses, func(seen seenLoss) bool { return seen.Loss == loss }); {
-	case i < 0:
+	switch in, seen := l.History.LostIn(loss); {
+	case !seen:
 		done(loss.Epoch != 0) // An epoch's unknown end is not remembered, but worked out each time.
-	case l.losses[i].in == 0:
-		l.fetchCheckpoint(s, s.Horizon(), func(_ []byte, err error) {
+	case in == 0:
+		s.fetchCheckpointFrom(s.Horizon(), func(_ []byte, err error) {
 			hasOwn := s.state.unusableOwn == nil && l.Disk.Checkpointed(s.ID) > loss.Range.From
-			done(errors.Is(err, errNowhere) && s.state.applied <= loss.Range.From && !hasOwn)
+			done(errors.Is(err, history.ErrNowhere) && s.state.applied <= loss.Range.From && !hasOwn)
 		})
 	default:
-		q := record.Query{Shard: s.ID, Epoch: l.losses[i].in, Range: loss.Range, MaxRecords: 1, MaxBytes: 1}
-		s.fetchFromPeers(peer.Fetch{Query: q}, func(_ peer.Fetched, err error) {
-			lost, ok := errors.AsType[*LostError](err)
-			done(ok && lost.Range == q.Range && !l.Disk.Held(s.ID, q.Epoch).Overlaps(q.Range))
-		})
+		s.History.ConfirmLoss(in, loss.Range, done)
 	}
 }
 
@@ -199,7 +156,7 @@ func (l *Log) Problems() (problems []string) {
 	if problem := l.catchUpProblem(); problem != "" {
 		problems = append(problems, problem)
 	}
-	if problem := l.repairProblem(); problem != "" {
+	if problem := l.History.RepairProblem(); problem != "" {
 		problems = append(problems, problem)
 	}
 	if problem := l.checkpointProblem(); problem != "" {
@@ -246,7 +203,7 @@ func (l *Log) checkpointProblem() string {
 func (l *Log) catchUpProblem() string {
 	var waiting int
 	for _, s := range l.shards {
-		if s.writer != nil && !s.caughtUp && errors.Is(s.state.stalled, ErrUnavailable) {
+		if s.writer != nil && !s.caughtUp && errors.Is(s.state.stalled, history.ErrUnavailable) {
 			waiting++
 		}
 	}

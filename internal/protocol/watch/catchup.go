@@ -8,8 +8,8 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/history"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/shardlog"
 )
 
 // patience is how many steps in a row a subscription may find its connection
@@ -74,7 +74,7 @@ func (w *Watches) serve(s *Subscription) {
 // read fetches a page for s, and for any others that come to wait for it.
 func (w *Watches) read(s *Subscription) {
 	limit := min(max(2*s.lastPage, minPageBytes), maxPageBytes, s.credit)
-	q := record.Query{Range: record.Range{From: s.next, To: shardlog.Unbounded}, Filter: s.filter, OnlySure: true, MaxRecords: math.MaxInt, MaxBytes: limit}
+	q := record.Query{Range: record.Range{From: s.next, To: history.Unbounded}, Filter: s.filter, OnlySure: true, MaxRecords: math.MaxInt, MaxBytes: limit}
 	p := &page{hub: s.hub, filter: s.filter, Range: record.Range{From: s.next, To: s.next}, reading: true}
 	if s.hub.alike[s.filter] > 1 {
 		w.recent.add(p)
@@ -87,12 +87,12 @@ func (w *Watches) read(s *Subscription) {
 			p.To, p.entries = got.Next, Entries(got)
 		}
 		w.queue, p.waiting = slices.Insert(w.queue, 0, p.waiting...), nil
-		lost, _ := errors.AsType[*shardlog.LostError](err)
+		lost, _ := errors.AsType[*history.LostError](err)
 		switch {
 		case s.over():
 		case err == nil:
 			s.deliver(p)
-		case errors.Is(err, shardlog.ErrTrimmed) && s.hub.log.Horizon() <= s.hub.log.Applied():
+		case errors.Is(err, history.ErrTrimmed) && s.hub.log.Horizon() <= s.hub.log.Applied():
 			s.resync(s.hub.log.Horizon())
 		case lost != nil && lost.Accepted && lost.Range.To <= s.hub.log.Applied():
 			s.resync(lost.Range.To)

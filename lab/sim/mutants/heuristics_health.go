@@ -162,7 +162,7 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"busy-repair", "repair takes the CPU that appends need",
 		story("TestRepairLeavesABusyClusterItsCPU"), []Edit{
-			{"protocol/shardlog/repair.go", "busySlowdown = 8", "busySlowdown = 1"},
+			{"protocol/history/repair.go", "busySlowdown = 8", "busySlowdown = 1"},
 		}},
 	{"need-ends-probation", "a node serves out its probation while another is dead",
 		story("TestAProbationEndsWhenAnotherNodeFails"), []Edit{
@@ -274,7 +274,7 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"limping-source-last", "repair and catching up wait for a slow disk, though others have the records",
 		story("TestAStandInDoesNotWaitForALimpingSource"), []Edit{
-			{"protocol/shardlog/fetch.go", ".Fault != health.None", ".Fault != health.None && false"},
+			{"protocol/history/fetch.go", ".Fault != health.None", ".Fault != health.None && false"},
 		}},
 
 	// Placing writers by load.

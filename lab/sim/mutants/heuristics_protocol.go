@@ -142,7 +142,7 @@ var protocolHeuristics = []Heuristic{
 		}},
 	{"repair-burst", "repair runs well below its rate",
 		story("TestRepairReachesItsRateThoughTicksAreCoarse"), []Edit{
-			{"protocol/shardlog/repair.go", "now-timing.RepairBurst", "now"},
+			{"protocol/history/repair.go", "now-timing.RepairBurst", "now"},
 		}},
 	{"checkpoint-after", "a restart replays a quiet shard's records, however old they are",
 		story("TestAQuietShardLeavesNothingToReplay"), []Edit{

@@ -16,6 +16,6 @@ var Leaks = []Mutant{
 		{"protocol/shardmap/shard.go", "type Shard struct {", "type Shard struct { Old []Mark `cbor:\"99,keyasint,omitempty\"`"},
 	}},
 	{"disk", "a node drops the records of every shard but the first", []Edit{
-		{"protocol/shardlog/retention.go", "l.Disk.Drop(floors)", "floors[0] = disk.Floor{}; l.Disk.Drop(floors)"},
+		{"protocol/history/retention.go", "h.Disk.Drop(floors)", "floors[0] = disk.Floor{}; h.Disk.Drop(floors)"},
 	}},
 }

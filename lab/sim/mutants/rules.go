@@ -73,7 +73,7 @@ var All = []Mutant{
 		{"protocol/shardlog/close.go", "r, replicas := s.recovery, s.successors()", "s.learnCommit(s.recovery.tail.To); r, replicas := s.recovery, s.successors()"},
 	}},
 	{"6c", "the map forgets epochs that no checkpoint has", []Edit{
-		{"protocol/shardlog/retention.go", "if l.Map.Wants(report) {", "if report.Indexed = report.Commit; l.Map.Wants(report) {"},
+		{"protocol/history/retention.go", "if h.Map.Wants(report) {", "if report.Indexed = report.Commit; h.Map.Wants(report) {"},
 		{"protocol/shardmap/invariants.go", "s.Start() > s.Saved", "false"},
 	}},
 	{"7", "a restarted follower goes on in its epoch, having forgotten any seal", []Edit{
@@ -137,19 +137,19 @@ var All = []Mutant{
 		{"protocol/shardmap/retention.go", "Marks[0].Age >= m.Settings.Retention", "Marks[0].Age >= m.Settings.Retention/2-timing.CursorSlack"},
 	}},
 	{"11b", "a node that is over its limit on retained bytes gives up all that is committed", []Edit{
-		{"protocol/shardlog/retention.go", "min(floor.Offset, s.commit, ", "min(s.commit, "},
+		{"protocol/history/retention.go", "min(floor.Offset, s.replica.Progress().Commit, ", "min(s.replica.Progress().Commit, "},
 	}},
 	{"11c", "a disk drops the records below its checkpoint, though they are retained", []Edit{
-		{"protocol/shardlog/retention.go", "min(floor.Offset, s.log.Disk.Checkpointed(s.ID))", "s.log.Disk.Checkpointed(s.ID)"},
+		{"protocol/history/retention.go", "min(floor.Offset, s.all.Disk.Checkpointed(s.ID))", "s.all.Disk.Checkpointed(s.ID)"},
 	}},
 	{"11d", "a node drops its copy of records that a home has yet to get", []Edit{
-		{"protocol/shardlog/release.go", "len(gaps) == 0 && !more", "len(gaps) >= 0 || more"},
+		{"protocol/history/release.go", "len(gaps) == 0 && !more", "len(gaps) >= 0 || more"},
 	}},
 	{"11e", "a node that is far below its limit on retained bytes drops its copy of records that the homes have", []Edit{
-		{"protocol/shardlog/release.go", "usage.NearLimit", "usage.Limit > 0"},
+		{"protocol/history/release.go", "usage.NearLimit", "usage.Limit > 0"},
 	}},
 	{"11f", "a node drops its copy on the strength of what the homes said long ago", []Edit{
-		{"protocol/shardlog/release.go", " && s.log.Now()-s.releasedAt < timing.ReleaseLifetime", ""},
+		{"protocol/history/release.go", " && s.all.Now()-s.releasedAt < timing.ReleaseLifetime", ""},
 	}},
 	{"11g", "a limit on retained bytes drops records while several tenants have history", []Edit{
 		{"protocol/shardmap/authors.go", "len(m.Authors) < 2", "true"},
@@ -158,7 +158,7 @@ var All = []Mutant{
 		{"protocol/node/limit.go", "case !safe:", "case !safe && false:"},
 	}},
 	{"11i", "a node is ready while it lacks records", []Edit{
-		{"protocol/shardlog/complete.go", "return !s.isKnownLost(g)", "return false"},
+		{"protocol/history/complete.go", "return !s.isKnownLost(g)", "return false"},
 	}},
 	{"12a", "a renewal is acknowledged without a second replica", []Edit{
 		{"protocol/node/leases.go", "s.confirm(r.session, m.SizeVT(), func(ok bool) {", "func(answer func(bool)) { answer(true) }(func(ok bool) {"},

@@ -1,4 +1,4 @@
-package shardlog
+package history
 
 import (
 	"slices"
@@ -11,10 +11,10 @@ import (
 //
 // Another node's state never adds to it. Copies that a temporary home makes for an absent member
 // are left out, or one death would make every survivor unready. So is what no member has.
-func (l *Log) IncompleteShards() (shards int) {
-	l.forgetLosses()
-	for _, s := range l.shards {
-		if s.keeps() && !s.Info().IsTemporaryHome(l.ID()) && s.isIncomplete() {
+func (h *History) IncompleteShards() (shards int) {
+	h.forgetLosses()
+	for _, s := range h.shards {
+		if s.keeps() && !s.Info().IsTemporaryHome(h.ID()) && s.isIncomplete() {
 			shards++
 		}
 	}
@@ -23,20 +23,20 @@ func (l *Log) IncompleteShards() (shards int) {
 
 func (s *Shard) isIncomplete() bool {
 	// Repair looks only at the epochs that are closed, or that this node is a replica of.
-	if open := s.Info().Open(); !s.isHome() || !s.isReplica && len(open.Replicas) < shardmap.Copies {
+	if open := s.Info().Open(); !s.IsHome() || !s.replica.Progress().IsReplica && len(open.Replicas) < shardmap.Copies {
 		return true
 	}
 	gaps, more := s.gaps()
 	if slices.ContainsFunc(gaps, func(g gap) bool { return !s.isKnownLost(g) }) {
 		return true
 	}
-	stateIsLost := slices.ContainsFunc(s.log.losses, func(seen seenLoss) bool { return seen.Shard == s.ID && seen.in == 0 })
-	return !stateIsLost && (more || s.lacksCheckpoint() || s.isReplica && !s.Ready())
+	stateIsLost := slices.ContainsFunc(s.all.losses, func(seen seenLoss) bool { return seen.Shard == s.ID && seen.in == 0 })
+	return !stateIsLost && (more || s.LacksCheckpoint() || s.lacksState())
 }
 
 // isKnownLost reports whether every member has lately said that it has no record of a gap.
 func (s *Shard) isKnownLost(g gap) bool {
-	return slices.ContainsFunc(s.log.losses, func(seen seenLoss) bool {
+	return slices.ContainsFunc(s.all.losses, func(seen seenLoss) bool {
 		return seen.Shard == s.ID && seen.in == g.epoch && seen.Range.From <= g.From && g.To <= seen.Range.To
 	})
 }

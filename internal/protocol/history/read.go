@@ -1,4 +1,4 @@
-package shardlog
+package history
 
 import (
 	"errors"
@@ -29,7 +29,7 @@ func (s *Shard) Read(q record.Query, done func(record.Page, error)) {
 // A search for a rare name can take many steps, each of which others must wait for.
 func (s *Shard) ReadWhile(q record.Query, wanted func() bool, done func(record.Page, error)) {
 	q.Shard = s.ID
-	q.MaxRecords, q.MaxBytes = min(q.MaxRecords, s.log.PageRecords), min(q.MaxBytes, pageBytes)
+	q.MaxRecords, q.MaxBytes = min(q.MaxRecords, s.all.PageRecords), min(q.MaxBytes, PageBytes)
 	s.readOn(q, record.Page{Next: q.Start()}, false, wanted, done)
 }
 
@@ -89,7 +89,7 @@ func (s *Shard) nextStep(q record.Query, page record.Page) (record.Query, error)
 	if q.Backward {
 		rest.From, rest.To, first = max(rest.From, info.Horizon), page.Next, page.Next-1
 	} else if rest.From = page.Next; rest.To == Unbounded {
-		rest.To = s.state.applied
+		rest.To = s.replica.Progress().Applied
 	}
 	if q.Range = rest; rest.From >= rest.To {
 		return q, nil
@@ -133,7 +133,7 @@ func (s *Shard) explain(q record.Query, err error) error {
 	case lost.Range.From < horizon:
 		return ErrTrimmed
 	}
-	s.log.noteLoss(s.ID, q.Epoch, lost.Range)
+	s.all.NoteLoss(s.ID, q.Epoch, lost.Range)
 	return err
 }
 

@@ -1,4 +1,4 @@
-package shardlog
+package history
 
 import (
 	"slices"
@@ -17,7 +17,7 @@ import (
 // the release back while the homes don't say so again.
 
 // keeps reports whether this node is a home of the shard, or will be once the map knows that it is back.
-func (s *Shard) keeps() bool { return s.isHome() || s.Info().AwaitsReturnOf(s.log.ID()) }
+func (s *Shard) keeps() bool { return s.IsHome() || s.Info().AwaitsReturnOf(s.all.ID()) }
 
 // keeping is what the disk has been told of the shards that this node keeps.
 type keeping struct {
@@ -26,24 +26,24 @@ type keeping struct {
 	calls int
 }
 
-func (l *Log) keptShards() []bool {
-	kept := make([]bool, len(l.shards))
-	for i, s := range l.shards {
+func (h *History) keptShards() []bool {
+	kept := make([]bool, len(h.shards))
+	for i, s := range h.shards {
 		kept[i] = s.keeps()
 	}
 	return kept
 }
 
 // measuredAsKept reports whether usage goes by the shards that this node keeps now.
-func (l *Log) measuredAsKept(usage disk.Usage) bool {
-	return usage.Keeps == l.keeping.calls && slices.Equal(l.keeping.shards, l.keptShards())
+func (h *History) measuredAsKept(usage disk.Usage) bool {
+	return usage.Keeps == h.keeping.calls && slices.Equal(h.keeping.shards, h.keptShards())
 }
 
 // tellKept must follow a Drop whose floors spare all that the node keeps now.
-func (l *Log) tellKept() {
-	if kept := l.keptShards(); !slices.Equal(kept, l.keeping.shards) {
-		l.keeping = keeping{kept, l.keeping.calls + 1}
-		l.Disk.Keep(kept)
+func (h *History) tellKept() {
+	if kept := h.keptShards(); !slices.Equal(kept, h.keeping.shards) {
+		h.keeping = keeping{kept, h.keeping.calls + 1}
+		h.Disk.Keep(kept)
 	}
 }
 
@@ -54,39 +54,39 @@ func (s *Shard) reviewRelease(usage disk.Usage) {
 	case s.keeps() && s.released > 0:
 		s.released, s.inventory = 0, inventory{}
 	case !s.keeps() && usage.NearLimit && s.releaseIsDue():
-		s.holders, s.askedAt = nil, s.log.Now()
+		s.holders, s.askedAt = nil, s.all.Now()
 		for _, home := range s.Info().Homes {
-			e := s.log.ToNode(home, peer.Bulk)
-			e.HistoryAsks = append(e.HistoryAsks, peer.HistoryAsk{At: s.at(), Boot: s.log.From.Boot, Stamp: s.askedAt})
+			e := s.all.ToNode(home, peer.Bulk)
+			e.HistoryAsks = append(e.HistoryAsks, peer.HistoryAsk{At: s.at(), Boot: s.all.From.Boot, Stamp: s.askedAt})
 		}
 	}
 }
 
 func (s *Shard) releaseIsDue() bool {
-	return s.released < s.segment.Start || s.released > s.Horizon() && s.log.Now()-s.releasedAt >= timing.ReleaseRenewal
+	return s.released < s.segment.Start || s.released > s.Horizon() && s.all.Now()-s.releasedAt >= timing.ReleaseRenewal
 }
 
 // releaseHolds reports whether the disk may drop the released records now.
 func (s *Shard) releaseHolds() bool {
-	return !s.keeps() && s.log.Now()-s.releasedAt < timing.ReleaseLifetime
+	return !s.keeps() && s.all.Now()-s.releasedAt < timing.ReleaseLifetime
 }
 
 // onHistoryAsk answers only if this node is a home that lacks nothing before the epoch.
 func (s *Shard) onHistoryAsk(from peer.Sender, ask peer.HistoryAsk) {
-	if !s.isHome() || s.segment.Epoch < ask.At.Epoch || s.lacksCheckpoint() {
+	if !s.IsHome() || s.segment.Epoch < ask.At.Epoch || s.LacksCheckpoint() {
 		return
 	}
 	if gaps, more := s.gaps(); len(gaps) == 0 && !more {
-		e := s.log.To(from.Addr, peer.Bulk)
+		e := s.all.To(from.Addr, peer.Bulk)
 		e.HistoryHeld = append(e.HistoryHeld, ask)
 	}
 }
 
 func (s *Shard) onHistoryHeld(from peer.Sender, ask peer.HistoryAsk) {
-	if ask.Boot != s.log.From.Boot {
+	if ask.Boot != s.all.From.Boot {
 		return // Its time is on another clock.
 	}
-	if ask.At != s.at() || s.keeps() || s.log.keeping.shards == nil || s.log.keeping.shards[s.ID] || slices.Contains(s.holders, from.Node) {
+	if ask.At != s.at() || s.keeps() || s.all.keeping.shards == nil || s.all.keeping.shards[s.ID] || slices.Contains(s.holders, from.Node) {
 		return
 	}
 	s.holders, s.askedAt = append(s.holders, from.Node), min(s.askedAt, ask.Stamp)

@@ -1,4 +1,4 @@
-package shardlog
+package history
 
 import (
 	"iter"
@@ -11,53 +11,67 @@ import (
 // The map has a shard's newest epochs, and the epoch index has all that were applied.
 // This file joins the two. shardmap.Epochs says why there are two.
 
-// An epochIndex has the epochs of the retained offsets below End. While the state is
+// An EpochIndex has the epochs of the retained offsets below End. While the state is
 // loaded, End is the offset that it is at. A node that is no longer a replica keeps its
 // index, since it may still hold the records.
-type epochIndex struct {
+type EpochIndex struct {
 	Epochs shardmap.Epochs `cbor:"1,keyasint"`
 	End    record.Offset   `cbor:"2,keyasint"`
 }
 
-// note adds the record at an offset, which is in segment.
-func (x *epochIndex) note(segment shardmap.Segment, offset, horizon record.Offset) {
+// Applied adds to the index the record at an offset, which is in segment.
+func (s *Shard) Applied(segment shardmap.Segment, offset record.Offset) {
+	x := &s.index
 	if n := len(x.Epochs.Segments); n == 0 || x.Epochs.Segments[n-1].Epoch != segment.Epoch {
 		segment.Start = offset
-		x.Epochs.Add(segment, horizon)
+		x.Epochs.Add(segment, s.Horizon())
 	}
 	x.End = offset + 1
 }
 
-// reindex has the index end at an offset that the state has skipped to. After a rebuild
+// Index returns the epoch index, for a checkpoint.
+func (s *Shard) Index() EpochIndex { return s.index }
+
+// SetIndex replaces the index, as the state is replaced by a checkpoint's.
+func (s *Shard) SetIndex(x EpochIndex) { s.index = x }
+
+// OfferIndex takes the index of a checkpoint whose state is not taken up, if it goes further.
+func (s *Shard) OfferIndex(x EpochIndex) {
+	if x.End > s.index.End {
+		s.index = x
+	}
+}
+
+// Reindex has the index end at an offset that the state has skipped to. After a rebuild
 // of the epoch store, a checkpoint may be from epochs that the new map never heard of.
 // So the map overrules the index wherever it has a segment.
-func (s *Shard) reindex(end record.Offset) {
+func (s *Shard) Reindex(end record.Offset) {
 	var newestFirst []shardmap.Segment
-	for segment, span := range s.backwardWith(s.state.index, end-1) {
+	for segment, span := range s.backwardWith(s.index, end-1) {
 		if span.From < span.To {
 			newestFirst = append(newestFirst, segment)
 		}
 	}
-	s.state.index = epochIndex{End: end}
+	s.index = EpochIndex{End: end}
 	for _, segment := range slices.Backward(newestFirst) {
-		s.state.index.Epochs.Add(segment, s.Horizon())
+		s.index.Epochs.Add(segment, s.Horizon())
 	}
 }
 
-// knowsEpochs reports whether this node can tell the epoch of every retained offset.
-func (s *Shard) knowsEpochs() bool {
-	return s.Info().Start() <= max(s.Horizon(), s.state.index.End)
+// KnowsEpochs reports whether this node can tell the epoch of every retained offset.
+func (s *Shard) KnowsEpochs() bool {
+	return s.Info().Start() <= max(s.Horizon(), s.index.End)
 }
 
 // Backward visits the known segments that begin at or below an offset, with their offsets, the newest first.
 func (s *Shard) Backward(from record.Offset) iter.Seq2[shardmap.Segment, record.Range] {
-	if !s.knowsEpochs() {
+	if !s.KnowsEpochs() {
 		return s.Info().Backward(from)
 	}
-	return s.backwardWith(s.state.index, from)
+	return s.backwardWith(s.index, from)
 }
 
-func (s *Shard) backwardWith(index epochIndex, from record.Offset) iter.Seq2[shardmap.Segment, record.Range] {
+func (s *Shard) backwardWith(index EpochIndex, from record.Offset) iter.Seq2[shardmap.Segment, record.Range] {
 	return func(yield func(shardmap.Segment, record.Range) bool) {
 		info := s.Info()
 		for segment, span := range info.Backward(from) {
@@ -79,11 +93,11 @@ func (s *Shard) backwardWith(index epochIndex, from record.Offset) iter.Seq2[sha
 
 // locate returns the epoch and span of the segment with an offset, if this node knows it.
 func (s *Shard) locate(offset record.Offset) (record.Epoch, record.Range, bool) {
-	if offset >= s.Info().Start() || offset >= s.state.index.End {
+	if offset >= s.Info().Start() || offset >= s.index.End {
 		return s.Info().Locate(offset)
 	}
-	epoch, span, found := s.state.index.Epochs.Locate(offset)
-	span.To = min(span.To, s.Info().Start(), s.state.index.End)
+	epoch, span, found := s.index.Epochs.Locate(offset)
+	span.To = min(span.To, s.Info().Start(), s.index.End)
 	return epoch, span, found
 }
 
@@ -94,7 +108,7 @@ func (s *Shard) Segment(epoch record.Epoch) shardmap.Segment {
 	}
 	segment, _, found := s.Info().Segment(epoch)
 	if !found {
-		segment, _, _ = s.state.index.Epochs.Segment(epoch)
+		segment, _, _ = s.index.Epochs.Segment(epoch)
 	}
 	return segment
 }
@@ -106,26 +120,5 @@ func (s *Shard) startAfter(epoch record.Epoch) (record.Offset, bool) {
 	if start > info.Start() || start <= info.Horizon {
 		return start, true
 	}
-	return min(start, s.state.index.Epochs.StartAfter(epoch)), s.knowsEpochs()
-}
-
-// loadIndex takes the index of this node's own checkpoint, or of a peer's if that can't be used.
-func (s *Shard) loadIndex() {
-	s.copyingCheckpoint = true
-	s.log.Disk.LoadCheckpoint(s.ID, func(data []byte) {
-		s.decodeCheckpoint(data, func(c *decodedCheckpoint, _ error) {
-			s.copyingCheckpoint = false
-			if s.canCopy(c) {
-				s.takeIndex(c)
-			} else if !s.isReplica {
-				s.copyCheckpoint(nil)
-			}
-		})
-	})
-}
-
-func (s *Shard) takeIndex(c *decodedCheckpoint) {
-	if c.Index.End > s.state.index.End {
-		s.state.index = c.Index
-	}
+	return min(start, s.index.Epochs.StartAfter(epoch)), s.KnowsEpochs()
 }

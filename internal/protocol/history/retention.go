@@ -1,4 +1,4 @@
-package shardlog
+package history
 
 import (
 	"time"
@@ -17,59 +17,48 @@ type excessLog struct {
 	nextAt  time.Duration
 }
 
-// moveHorizons tells the map how far this node's shards have got, and lets the
+// MoveHorizons tells the map how far this node's shards have got, and lets the
 // disk drop what lies below their horizons. shardmap/retention.go has the rest.
-func (l *Log) moveHorizons(now time.Duration) {
-	if now-l.lastReport < min(l.Map.AgeStep(), timing.LongestMarkGap) {
+func (h *History) MoveHorizons(now time.Duration) {
+	if now-h.lastReport < min(h.Map.AgeStep(), timing.LongestMarkGap) {
 		return
 	}
-	l.lastReport = now
-	usage := l.Disk.Usage()
-	current := l.measuredAsKept(usage)
-	floors := make([]disk.Floor, len(l.shards))
+	h.lastReport = now
+	usage := h.Disk.Usage()
+	current := h.measuredAsKept(usage)
+	floors := make([]disk.Floor, len(h.shards))
 	var reports []shardmap.Progress
-	for _, s := range l.shards {
-		saved := s.saved()
+	for _, s := range h.shards {
 		floors[s.ID] = s.floor()
-		report := shardmap.Progress{Shard: s.ID}
+		report := s.replica.Report()
 		if current {
-			report.Excess = s.committedBelow(l.excess(usage)[s.ID])
+			report.Excess = s.committedBelow(h.excess(usage)[s.ID])
 			s.reviewRelease(usage)
 		}
-		if s.Serving() {
-			report.Commit, report.Indexed = s.commit, saved
-			for _, f := range s.writer.followers {
-				report.Saved = max(report.Saved, min(saved, f.saved))
-				if !f.idle {
-					report.Indexed = min(report.Indexed, f.saved)
-				}
-			}
-			report.Indexed = min(report.Indexed, report.Saved)
-		}
-		if l.Map.Wants(report) {
+		if h.Map.Wants(report) {
 			reports = append(reports, report)
 		}
 	}
-	l.Disk.Drop(floors)
-	l.tellKept()
-	l.logExcess(reports, now)
-	if limited := usage.Limit > 0 && !l.Map.Limited; limited || len(reports) > 0 {
-		l.store.Propose(shardmap.Command{Progress: reports, Limited: limited})
+	h.Disk.Drop(floors)
+	h.tellKept()
+	h.logExcess(reports, now)
+	if limited := usage.Limit > 0 && !h.Map.Limited; limited || len(reports) > 0 {
+		h.Propose(shardmap.Command{Progress: reports, Limited: limited})
 	}
 }
 
 // excess returns the floors that this node's limit asks for, unless they would cost a second tenant its history.
-func (l *Log) excess(usage disk.Usage) map[record.ShardID]disk.Floor {
-	if !l.Map.MayShorten() {
+func (h *History) excess(usage disk.Usage) map[record.ShardID]disk.Floor {
+	if !h.Map.MayShorten() {
 		return nil
 	}
 	return usage.Excess
 }
 
 // Trimming reports whether a horizon has yet to pass records that the retention or this node's limit has given up.
-func (l *Log) Trimming() bool {
-	excess := l.excess(l.Disk.Usage())
-	for _, s := range l.shards {
+func (h *History) Trimming() bool {
+	excess := h.excess(h.Disk.Usage())
+	for _, s := range h.shards {
 		if max(s.Info().Aged, s.committedBelow(excess[s.ID])) > s.Horizon() {
 			return true
 		}
@@ -88,23 +77,23 @@ func (s *Shard) committedBelow(floor disk.Floor) record.Offset {
 	if !known {
 		return 0
 	}
-	return min(floor.Offset, s.commit, next)
+	return min(floor.Offset, s.replica.Progress().Commit, next)
 }
 
 // logExcess warns that reports give up records which retention would have kept.
-func (l *Log) logExcess(reports []shardmap.Progress, now time.Duration) {
-	e := &l.excessLog
+func (h *History) logExcess(reports []shardmap.Progress, now time.Duration) {
+	e := &h.excessLog
 	for _, report := range reports {
 		// A report is repeated until the map has taken it.
-		from := max(l.Map.Shards[report.Shard].Aged, e.asked[report.Shard])
+		from := max(h.Map.Shards[report.Shard].Aged, e.asked[report.Shard])
 		if report.Excess > from {
 			e.asked[report.Shard] = report.Excess
 			e.records += uint64(report.Excess - from)
 		}
 	}
 	if e.records > 0 && now >= e.nextAt {
-		l.Log.Warn("--max-bytes is shortening retention: this node's log is over the limit, so its shards' oldest records are dropped early on every node",
-			"records", e.records, "disk_bytes", l.Disk.Usage().Bytes, "retention", l.Map.Settings.Retention)
+		h.Log.Warn("--max-bytes is shortening retention: this node's log is over the limit, so its shards' oldest records are dropped early on every node",
+			"records", e.records, "disk_bytes", h.Disk.Usage().Bytes, "retention", h.Map.Settings.Retention)
 		e.records, e.nextAt = 0, now+timing.ExcessLogGap
 	}
 }
@@ -116,8 +105,8 @@ func (s *Shard) floor() disk.Floor {
 		floor.Offset = max(floor.Offset, s.released)
 	}
 	// A replica needs the records after its own checkpoint. Any other node would begin from a peer's.
-	if s.isReplica {
-		floor.Offset = min(floor.Offset, s.log.Disk.Checkpointed(s.ID))
+	if s.replica.Progress().IsReplica {
+		floor.Offset = min(floor.Offset, s.all.Disk.Checkpointed(s.ID))
 	}
 	// On an idle shard, the offset alone would never pass records that a close has dropped.
 	// Like any others, they stay until retention has begun.

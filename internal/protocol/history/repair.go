@@ -1,4 +1,4 @@
-package shardlog
+package history
 
 import (
 	"cmp"
@@ -99,15 +99,15 @@ type inventory struct {
 // doesn't. more is set if there are older epochs that it has yet to look at.
 func (s *Shard) gaps() (gaps []gap, more bool) {
 	// This is for a node that is no home too: the damage may be cleared before it is one again.
-	if damage := s.log.Disk.Damage(); damage != 0 && damage != s.inventory.damage {
+	if damage := s.all.Disk.Damage(); damage != 0 && damage != s.inventory.damage {
 		s.inventory = inventory{damage: damage}
 	}
 	open := s.Info().Open()
-	if s.isHome() {
+	if s.IsHome() {
 		gaps, more = s.closedGaps(record.Range{From: s.Horizon(), To: open.Start})
 	}
-	if s.isReplica {
-		gaps = append(gaps, s.gapsIn(open.Epoch, record.Range{From: max(open.Start, s.Horizon()), To: min(s.synced, s.commit)})...)
+	if p := s.replica.Progress(); p.IsReplica {
+		gaps = append(gaps, s.gapsIn(open.Epoch, record.Range{From: max(open.Start, s.Horizon()), To: min(p.Synced, p.Commit)})...)
 	}
 	return gaps, more
 }
@@ -126,7 +126,7 @@ func (s *Shard) closedGaps(retained record.Range) (gaps []gap, more bool) {
 				return gaps, true
 			}
 			looked++
-			s.log.repair.looks++
+			s.all.repair.looks++
 			want := record.Range{From: max(span.From, unknown.From), To: min(span.To, unknown.To)}
 			lacking := s.gapsIn(segment.Epoch, want)
 			if len(lacking) == 0 {
@@ -135,7 +135,7 @@ func (s *Shard) closedGaps(retained record.Range) (gaps []gap, more bool) {
 			gaps = append(lacking, gaps...)
 		}
 	}
-	return gaps, !s.knowsEpochs()
+	return gaps, !s.KnowsEpochs()
 }
 
 // gapsIn returns the parts of a range of one epoch that are neither on the disk nor given up.
@@ -143,7 +143,7 @@ func (s *Shard) gapsIn(epoch record.Epoch, want record.Range) (gaps []gap) {
 	if want.From >= want.To {
 		return nil
 	}
-	for _, lacking := range s.log.Disk.Held(s.ID, epoch).Gaps(want) {
+	for _, lacking := range s.all.Disk.Held(s.ID, epoch).Gaps(want) {
 		for _, r := range s.Info().Lost.Gaps(lacking) {
 			gaps = append(gaps, gap{epoch, r})
 		}
@@ -151,16 +151,27 @@ func (s *Shard) gapsIn(epoch record.Epoch, want record.Range) (gaps []gap) {
 	return gaps
 }
 
+// LacksCheckpoint reports whether this node is a home that could not replay the log from its checkpoint.
+func (s *Shard) LacksCheckpoint() bool {
+	return s.IsHome() && s.all.Disk.Checkpointed(s.ID) < s.Info().ReplayFrom()
+}
+
+// lacksState reports whether this node is a replica whose state has yet to reach the open epoch.
+func (s *Shard) lacksState() bool {
+	p := s.replica.Progress()
+	return p.IsReplica && !p.Ready
+}
+
 // RepairBacklog returns how many records this node has found that it lacks, and in how many shards
 // it lacks records, a checkpoint or the state.
-func (l *Log) RepairBacklog() (records uint64, shards int) {
-	for _, s := range l.shards {
+func (h *History) RepairBacklog() (records uint64, shards int) {
+	for _, s := range h.shards {
 		gaps, more := s.gaps()
 		for _, g := range gaps {
 			records += uint64(g.To - g.From)
 		}
 		// A node that is back must copy what it has missed as soon as the map says so too.
-		if len(gaps) > 0 || more || s.lacksCheckpoint() || (s.isHome() && s.isReplica && !s.Ready()) || s.Info().AwaitsReturnOf(l.ID()) {
+		if len(gaps) > 0 || more || s.LacksCheckpoint() || (s.IsHome() && s.lacksState()) || s.Info().AwaitsReturnOf(h.ID()) {
 			shards++
 		}
 	}
@@ -168,35 +179,35 @@ func (l *Log) RepairBacklog() (records uint64, shards int) {
 }
 
 // WholeShards returns, in order, the shards that this node is a home of and lacks nothing of.
-func (l *Log) WholeShards() (whole []record.ShardID) {
-	for _, s := range l.shards {
-		if gaps, more := s.gaps(); s.isHome() && len(gaps) == 0 && !more && !s.lacksCheckpoint() {
+func (h *History) WholeShards() (whole []record.ShardID) {
+	for _, s := range h.shards {
+		if gaps, more := s.gaps(); s.IsHome() && len(gaps) == 0 && !more && !s.LacksCheckpoint() {
 			whole = append(whole, s.ID)
 		}
 	}
 	return whole
 }
 
-// hasRoomToRepair reports whether old records of the shard may be copied to the disk.
+// HasRoomToRepair reports whether old records of the shard may be copied to the disk.
 // A node's own homes are repaired up to its limit on retained bytes and beyond, which
 // shortens their history as the operator asked. But the absence of another node
 // must neither delete history nor block that repair, so a temporary home copies only
 // into room that is spare.
-func (s *Shard) hasRoomToRepair(usage disk.Usage) bool {
-	if s.Info().IsTemporaryHome(s.log.ID()) {
+func (s *Shard) HasRoomToRepair(usage disk.Usage) bool {
+	if s.Info().IsTemporaryHome(s.all.ID()) {
 		return !usage.Tight && !usage.NearLimit
 	}
 	return !usage.Low
 }
 
-// repairProblem says how many shards lack records that there is no room for.
-func (l *Log) repairProblem() string {
-	usage, waiting := l.Disk.Usage(), 0
-	for _, s := range l.shards {
-		if s.hasRoomToRepair(usage) {
+// RepairProblem says how many shards lack records that there is no room for.
+func (h *History) RepairProblem() string {
+	usage, waiting := h.Disk.Usage(), 0
+	for _, s := range h.shards {
+		if s.HasRoomToRepair(usage) {
 			continue
 		}
-		if gaps, _ := s.gaps(); len(gaps) > 0 || s.lacksCheckpoint() {
+		if gaps, _ := s.gaps(); len(gaps) > 0 || s.LacksCheckpoint() {
 			waiting++
 		}
 	}
@@ -210,12 +221,12 @@ func (l *Log) repairProblem() string {
 	return fmt.Sprintf("repair is waiting for room, so older records of %d shards have too few copies: %s", waiting, advice)
 }
 
-// continueRepair starts to copy the next page, if it is time for one.
-func (l *Log) continueRepair(now time.Duration) {
-	r := &l.repair
-	hasSource := func(m *health.Member) bool { return m.Reachable && m.ID != l.ID() }
-	if !r.copying && now-r.plannedAt >= timing.RepairPlanGap && l.detector.View().Any(hasSource) {
-		l.planRepair(now)
+// ContinueRepair starts to copy the next page, if it is time for one.
+func (h *History) ContinueRepair(now time.Duration) {
+	r := &h.repair
+	hasSource := func(m *health.Member) bool { return m.Reachable && m.ID != h.ID() }
+	if !r.copying && now-r.plannedAt >= timing.RepairPlanGap && h.detector.View().Any(hasSource) {
+		h.planRepair(now)
 	}
 	// Ticks are coarse, so a little unused time may be made up.
 	r.readyAt = max(r.readyAt, now-timing.RepairBurst)
@@ -225,17 +236,17 @@ func (l *Log) continueRepair(now time.Duration) {
 	}
 	// A plan can last for hours, so each page is checked against the disk and the map
 	// as they are now. A shard that is passed over waits for the next plan.
-	usage := l.Disk.Usage()
+	usage := h.Disk.Usage()
 	for len(r.plan) > 0 {
 		next := heap.Pop(&r.plan).(*shardRepair)
 		s := next.shard
 		next.dropBelow(s.Horizon())
-		wanted := s.isReplica || s.isHome()
-		if wanted && len(next.gaps) > 0 && s.hasRoomToRepair(usage) {
+		wanted := s.replica.Progress().IsReplica || s.IsHome()
+		if wanted && len(next.gaps) > 0 && s.HasRoomToRepair(usage) {
 			if next.datedAt != next.gaps[len(next.gaps)-1].To {
-				l.dateGap(next)
+				h.dateGap(next)
 			} else {
-				l.repairPage(next)
+				h.repairPage(next)
 			}
 			return
 		}
@@ -245,29 +256,29 @@ func (l *Log) continueRepair(now time.Duration) {
 // planRepair adds to the plan the shards that have come to lack something. They must not
 // wait for the others to finish, or their newest records would arrive after the others' oldest.
 // With many epochs to look at, it takes several calls to get through the shards.
-func (l *Log) planRepair(now time.Duration) {
-	usage, planned := l.Disk.Usage(), map[*Shard]bool{}
-	for _, r := range l.repair.plan {
+func (h *History) planRepair(now time.Duration) {
+	usage, planned := h.Disk.Usage(), map[*Shard]bool{}
+	for _, r := range h.repair.plan {
 		planned[r.shard] = true
 	}
-	looksBefore := l.repair.looks
-	for _, s := range l.shards[l.repair.nextShard:] {
-		if l.repair.looks-looksBefore >= epochsPerTick {
-			l.repair.nextShard = int(s.ID)
+	looksBefore := h.repair.looks
+	for _, s := range h.shards[h.repair.nextShard:] {
+		if h.repair.looks-looksBefore >= epochsPerTick {
+			h.repair.nextShard = int(s.ID)
 			return
 		}
-		if planned[s] || !s.hasRoomToRepair(usage) {
+		if planned[s] || !s.HasRoomToRepair(usage) {
 			continue
 		}
 		if gaps, _ := s.gaps(); len(gaps) > 0 {
 			// The gaps are no newer than the record that follows them.
 			next := gaps[len(gaps)-1].To
 			epoch, _, _ := s.locate(next)
-			age := l.Disk.Age(s.ID, epoch, next)
-			heap.Push(&l.repair.plan, &shardRepair{shard: s, gaps: gaps, writtenBy: now - age})
+			age := h.Disk.Age(s.ID, epoch, next)
+			heap.Push(&h.repair.plan, &shardRepair{shard: s, gaps: gaps, writtenBy: now - age})
 		}
 	}
-	l.repair.plannedAt, l.repair.nextShard = now, 0
+	h.repair.plannedAt, h.repair.nextShard = now, 0
 }
 
 // dropBelow forgets the gaps, or their parts, that retention has overtaken.
@@ -285,7 +296,7 @@ func (r *shardRepair) lastOfGap(records int) record.Query {
 	g := r.gaps[len(r.gaps)-1]
 	return record.Query{
 		Shard: r.shard.ID, Epoch: g.epoch, Range: g.Range, Backward: true, WholeWrites: true,
-		MaxRecords: records, MaxBytes: pageBytes,
+		MaxRecords: records, MaxBytes: PageBytes,
 	}
 }
 
@@ -293,22 +304,22 @@ func (r *shardRepair) lastOfGap(records int) record.Query {
 // by that. The record after the gap may be far newer. Old records that were dated by it would
 // outlast newer ones of other shards, which a limit on retained bytes would give up in their stead.
 // A limit may be set at any later time, so this is done without one too.
-func (l *Log) dateGap(r *shardRepair) {
+func (h *History) dateGap(r *shardRepair) {
 	q := r.lastOfGap(1)
-	l.repair.copying = true
+	h.repair.copying = true
 	r.shard.fetchFromPeers(peer.Fetch{Query: q}, func(answer peer.Fetched, _ error) {
 		// A failure tells no age, and is left for repairPage to meet.
-		r.writtenBy, r.datedAt = min(r.writtenBy, l.Now()-answer.Age), q.Range.To
-		l.repair.copying = false
-		heap.Push(&l.repair.plan, r)
-		l.continueRepair(l.Now())
+		r.writtenBy, r.datedAt = min(r.writtenBy, h.Now()-answer.Age), q.Range.To
+		h.repair.copying = false
+		heap.Push(&h.repair.plan, r)
+		h.ContinueRepair(h.Now())
 	})
 }
 
 // repairPage copies the last page of a shard's last gap.
-func (l *Log) repairPage(r *shardRepair) {
-	s, g, q := r.shard, r.gaps[len(r.gaps)-1], r.lastOfGap(l.PageRecords)
-	l.repair.copying = true
+func (h *History) repairPage(r *shardRepair) {
+	s, g, q := r.shard, r.gaps[len(r.gaps)-1], r.lastOfGap(h.PageRecords)
+	h.repair.copying = true
 	s.fetchFromPeers(peer.Fetch{Query: q}, func(answer peer.Fetched, err error) {
 		if err != nil {
 			// The next plan tries again what is passed over here.
@@ -317,45 +328,45 @@ func (l *Log) repairPage(r *shardRepair) {
 				next = lost.Range.From
 			}
 			// Going on in a later turn keeps a long run of failures from holding up this one.
-			l.sync(func() { l.finishPage(r, next) })
+			h.Sync(func() { h.finishPage(r, next) })
 			return
 		}
-		l.Count(coverage.Repaired)
-		page, now := answer.Page, l.Now()
+		h.Count(coverage.Repaired)
+		page, now := answer.Page, h.Now()
 		run := record.Run{Shard: s.ID, Epoch: g.epoch, First: page.Next, Records: make([]record.Record, 0, len(page.Entries))}
 		for _, e := range slices.Backward(page.Entries) {
 			run.Records = append(run.Records, e.Record)
 		}
 		age := now - r.writtenBy
 		r.writtenBy, r.datedAt = min(r.writtenBy, now-answer.Age), page.Next
-		l.repair.readyAt += time.Duration(page.Bytes) * time.Second / time.Duration(l.repairRate())
+		h.repair.readyAt += time.Duration(page.Bytes) * time.Second / time.Duration(h.repairRate())
 		// Waiting for the sync keeps repair from outrunning a slow disk.
-		l.Disk.Backfill(run, age, func() { l.finishPage(r, page.Next) })
+		h.Disk.Backfill(run, age, func() { h.finishPage(r, page.Next) })
 	})
 }
 
 // repairRate returns the bytes a second that repair may copy now. On a busy cluster it
 // would take the CPU that appends need, but it never stops, or copies would stay missing.
-func (l *Log) repairRate() int {
+func (h *History) repairRate() int {
 	const busySlowdown = 8
-	if l.detector.View().Busy() {
-		return max(l.RepairBytesPerSecond/busySlowdown, 1)
+	if h.detector.View().Busy() {
+		return max(h.RepairBytesPerSecond/busySlowdown, 1)
 	}
-	return l.RepairBytesPerSecond
+	return h.RepairBytesPerSecond
 }
 
 // finishPage shortens the shard's last gap to end, and goes on to the next page.
-func (l *Log) finishPage(r *shardRepair, end record.Offset) {
+func (h *History) finishPage(r *shardRepair, end record.Offset) {
 	last := len(r.gaps) - 1
 	r.gaps[last].To = end
 	if end <= r.gaps[last].From {
 		r.gaps = r.gaps[:last]
 	}
-	l.repair.copying = false
-	l.repair.pages++
-	r.lastPage = l.repair.pages
+	h.repair.copying = false
+	h.repair.pages++
+	r.lastPage = h.repair.pages
 	if len(r.gaps) > 0 {
-		heap.Push(&l.repair.plan, r)
+		heap.Push(&h.repair.plan, r)
 	}
-	l.continueRepair(l.Now())
+	h.ContinueRepair(h.Now())
 }

@@ -1,0 +1,140 @@
+// Package history is each shard's committed records, wherever they are: it finds them for
+// readers, keeps them on the shard's homes, and lets them go when their time is up.
+//
+//	epochs.go     say which epoch an offset is in
+//	read.go       read across epochs, as far as the horizon and any loss allow
+//	fetch.go      get a page of one epoch from memory, the disk or a peer
+//	repair.go     copy what a home should hold and doesn't
+//	complete.go   say whether this node has all that it should
+//	losses.go     remember what no member has
+//	retention.go  move the horizons, and let the disk drop what is below them
+//	release.go    give up copies that the homes have
+//
+// Package shardlog decides what is committed, and is seen from here only as a Replica. Like
+// it, this package is a state machine, used only in the node's turns.
+package history
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/detector"
+	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// Config holds the limits of reading and repair, and the ways to the rest of the node.
+type Config struct {
+	// PageRecords bounds one read from a disk or a peer.
+	PageRecords          int
+	RepairBytesPerSecond int
+	// FirstFetch is random, so that an answer to an earlier boot is not taken for one to this.
+	FirstFetch uint64
+	// Propose gives the epoch store a command, which may be lost.
+	Propose func(shardmap.Command)
+	// Sync calls done once all that the node has appended is on its disk.
+	Sync func(done func())
+}
+
+// A Replica is one shard's replication at this node, whether or not the open epoch names it.
+type Replica interface {
+	Progress() Progress
+	// Recent answers q from the newest records, which are in memory and may not be on the disk yet.
+	Recent(q record.Query) record.Page
+	// Report returns how far the shard is committed and checkpointed, if this node is its writer. Shard is always set.
+	Report() shardmap.Progress
+	// SendCheckpoint serves a peer's fetch of a checkpoint, through History.Answer.
+	SendCheckpoint(from peer.Sender, request peer.Fetch)
+}
+
+// Progress is how far a shard has got at this node.
+type Progress struct {
+	// IsReplica is set if the open epoch names this boot, and Ready if its state has also reached that epoch.
+	IsReplica, Ready bool
+	// Synced is how much of the open epoch is on this node's disk.
+	Synced, Commit, Applied record.Offset
+}
+
+// A History holds the history of all shards, as one node sees it.
+type History struct {
+	Config
+	*host.Host
+	detector *detector.Detector
+	shards   []*Shard
+
+	fetches    []*peerFetch
+	lastFetch  uint64
+	repair     repair
+	excessLog  excessLog
+	keeping    keeping
+	losses     []seenLoss
+	lastReport time.Duration
+}
+
+// A Shard is the history of one shard.
+type Shard struct {
+	ID      record.ShardID
+	all     *History
+	replica Replica
+	// segment is the open one, as replication last entered it.
+	segment   shardmap.Segment
+	index     EpochIndex
+	inventory inventory
+	// released is where the records end that the disk may drop since the homes have them, and
+	// holders has those that have said so of the epochs before the open one. See release.go.
+	released record.Offset
+	holders  []shardmap.NodeID
+	// Answers may wait for long to be read, so their age counts from their questions. askedAt is the
+	// time of the oldest that holders have answered, and releasedAt the same when all last had.
+	askedAt, releasedAt time.Duration
+}
+
+// New returns a History without shards, for a node that has a map.
+func New(c Config, h *host.Host, d *detector.Detector) *History {
+	return &History{Config: c, Host: h, detector: d, lastFetch: c.FirstFetch, excessLog: excessLog{asked: map[record.ShardID]record.Offset{}}}
+}
+
+// Add adds the next of the map's shards.
+func (h *History) Add(r Replica) *Shard {
+	s := &Shard{ID: record.ShardID(len(h.shards)), all: h, replica: r}
+	h.shards = append(h.shards, s)
+	return s
+}
+
+// Receive handles an envelope's messages about history.
+func (h *History) Receive(from peer.Sender, e *peer.HistoryMessages) {
+	for _, m := range e.Fetches {
+		if h.Map.HasShard(m.Query.Shard) {
+			h.shards[m.Query.Shard].onFetch(from, m)
+		}
+	}
+	for _, m := range e.Fetched {
+		h.onFetched(from, m)
+	}
+	for _, m := range e.HistoryAsks {
+		if h.Map.HasShard(m.At.Shard) {
+			h.shards[m.At.Shard].onHistoryAsk(from, m)
+		}
+	}
+	for _, m := range e.HistoryHeld {
+		if h.Map.HasShard(m.At.Shard) {
+			h.shards[m.At.Shard].onHistoryHeld(from, m)
+		}
+	}
+}
+
+// Enter says that replication has taken up a new open epoch.
+func (s *Shard) Enter(open shardmap.Segment) { s.segment, s.holders = open, nil }
+
+// Info returns the map's entry for the shard.
+func (s *Shard) Info() *shardmap.Shard { return s.all.Map.Shards[s.ID] }
+
+// Horizon returns where the retained log begins.
+func (s *Shard) Horizon() record.Offset { return s.Info().Horizon }
+
+// IsHome reports whether this node keeps the shard's history.
+func (s *Shard) IsHome() bool { return slices.Contains(s.Info().Homes, s.all.ID()) }
+
+func (s *Shard) at() peer.At { return peer.At{Shard: s.ID, Epoch: s.segment.Epoch} }

@@ -1,0 +1,36 @@
+package shardlog
+
+import (
+	"github.com/harborline/tideline/internal/protocol/history"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+)
+
+// replica is a shard as package history sees it.
+type replica struct{ *Shard }
+
+func (s replica) Progress() history.Progress {
+	return history.Progress{IsReplica: s.isReplica, Ready: s.Ready(), Synced: s.synced, Commit: s.commit, Applied: s.state.applied}
+}
+
+func (s replica) Recent(q record.Query) record.Page { return s.window.read(q) }
+
+func (s replica) SendCheckpoint(from peer.Sender, request peer.Fetch) {
+	s.onCheckpointRequest(from, request)
+}
+
+func (s replica) Report() shardmap.Progress {
+	report, saved := shardmap.Progress{Shard: s.ID}, s.saved()
+	if s.Serving() {
+		report.Commit, report.Indexed = s.commit, saved
+		for _, f := range s.writer.followers {
+			report.Saved = max(report.Saved, min(saved, f.saved))
+			if !f.idle {
+				report.Indexed = min(report.Indexed, f.saved)
+			}
+		}
+		report.Indexed = min(report.Indexed, report.Saved)
+	}
+	return report
+}
