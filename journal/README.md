@@ -21,6 +21,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Bounding a shard's state](bounding-a-shards-state.md)
 - [Budgets: what a caller can make a node hold](budgets.md)
 - [Checking every record of a run, as it happens](checking-every-record.md)
+- [CI runs in four lanes, each on its own cores](ci-in-lanes.md)
 - [Callers that wait for each answer](closed-loops.md)
 - [Comparing with etcd and NATS](comparing-with-rivals.md)
 - [The cost of a round](cost-of-a-round.md)
