@@ -19,11 +19,15 @@ const never = time.Duration(math.MaxInt64)
 // the truth, to which every answer is held.
 type fact struct {
 	entry
-	write    *op // Nil for an expiry, or if nobody sent it.
+	write *op // Nil for an expiry or a flip, or if nobody sent it.
+	// flip is set if the cluster made it to mark a lease unheard, or to revive it.
+	flip     bool
 	readBack bool
 	acked    time.Duration
 	// known is when some client first knew that the shard had got this far.
 	known time.Duration
+	// after is when the latest write was sent that is at or below it.
+	after time.Duration
 }
 
 // sent is a time before which the fact can't have existed.
@@ -61,8 +65,10 @@ func check(ops []op) *checker {
 	}
 	c.losses = slices.Collect(c.each(kindLoss))
 	c.gatherFacts()
+	c.findFlips()
 	c.attributeFacts()
 	c.dateFacts()
+	c.dateBeginnings()
 	c.checkOrder()
 	c.checkWrites()
 	c.checkReads()
@@ -100,7 +106,8 @@ func (c *checker) gatherFacts() {
 	for o := range c.each(kindCluster) {
 		c.retention = o.Retention
 	}
-	for o := range c.each(kindWrite, kindRepeat, kindRead, kindReadBack, kindEntry) {
+	// Readers go first, since only they know an entry's standing.
+	for _, o := range slices.AppendSeq(slices.Collect(c.each(kindRead, kindReadBack, kindEntry)), c.each(kindWrite, kindRepeat)) {
 		if !o.ok() {
 			continue
 		}
@@ -110,6 +117,9 @@ func (c *checker) gatherFacts() {
 				f = &fact{entry: e, acked: never, known: never}
 				c.facts[position{e.Shard, e.Offset}] = f
 				c.shards[e.Shard] = append(c.shards[e.Shard], f)
+			}
+			if o.Kind == kindWrite {
+				e.standing = f.standing
 			}
 			if f.entry != e {
 				c.breach("P1b", "one position holds %+v and, in a %s at %v, %+v", f.entry, o.Kind, o.Got, e)
@@ -167,13 +177,15 @@ type history struct {
 	firstAck []time.Duration
 	// states[i] is the live instances after facts[:i], if the filter is of the registry.
 	states []string
+	// withUnheard has them as entries too, for each i after which some are unheard.
+	withUnheard map[int][]entry
 }
 
 func (c *checker) history(shard uint32, f filter) *history {
 	if h := c.histories[selection{shard, f}]; h != nil {
 		return h
 	}
-	h := &history{states: []string{""}}
+	h := &history{states: []string{""}, withUnheard: map[int][]entry{}}
 	c.histories[selection{shard, f}] = h
 	live := map[[2]string]entry{}
 	for _, fact := range c.shards[shard] {
@@ -186,7 +198,11 @@ func (c *checker) history(shard uint32, f filter) *history {
 			if live[name] = fact.entry; fact.isEnding() {
 				delete(live, name)
 			}
-			h.states = append(h.states, describe(slices.Collect(maps.Values(live)), shard))
+			state := slices.Collect(maps.Values(live))
+			h.states = append(h.states, describe(state, shard))
+			if slices.ContainsFunc(state, func(e entry) bool { return e.Unheard }) {
+				h.withUnheard[len(h.facts)] = state
+			}
 		}
 	}
 	h.firstAck = append(make([]time.Duration, len(h.facts)), never)
@@ -201,7 +217,7 @@ func describe(instances []entry, shard uint32) string {
 	var lines []string
 	for _, e := range instances {
 		if e.Shard == shard {
-			lines = append(lines, fmt.Sprintf("%s/%s#%d=%s,%x", e.Name, e.Instance, e.Incarnation, e.ID, e.Sum))
+			lines = append(lines, fmt.Sprintf("%s/%s#%d=%s,%x,unheard=%v", e.Name, e.Instance, e.Incarnation, e.ID, e.Sum, e.Unheard))
 		}
 	}
 	slices.Sort(lines)
@@ -218,6 +234,9 @@ func judge(ops []op) error {
 	epochs := map[position]bool{}
 	for _, f := range c.facts {
 		counts["in the log: "+f.Type.String()]++
+		if f.flip {
+			counts[fmt.Sprint("in the log: updated to unheard=", f.Unheard)]++
+		}
 		epochs[position{f.Shard, f.Epoch}] = true
 		if !f.readBack && f.acked != never {
 			counts["acknowledged, and since trimmed or lost"]++

@@ -23,11 +23,20 @@ type lease struct {
 	letGo   time.Duration
 	// heard is the last time at which a renewal may have reached the cluster.
 	heard time.Duration
-	// heldForNode is whether a listing showed it, and warned that a node was out of reach.
-	heldForNode bool
+	// renewals are the acknowledged ones, and flips are its marks and revivals, in order.
+	renewals []*op
+	flips    []*fact
 }
 
-func (l *lease) safeUntil() time.Duration { return l.renewed + l.registration.write.TTL }
+// safeUntil returns when the lease may first expire.
+func (l *lease) safeUntil() time.Duration { return l.renewed + l.registration.write.TTL + l.linger() }
+
+func (l *lease) linger() time.Duration {
+	if linger := l.registration.write.Linger; linger != nil {
+		return *linger
+	}
+	return 0
+}
 
 func (c *checker) checkLeases() {
 	leases := c.replayRegistry()
@@ -41,7 +50,7 @@ func (c *checker) checkLeases() {
 		case o.Kind == kindLetGo:
 			l.letGo = o.Sent
 		default:
-			l.renewed = max(l.renewed, o.Sent)
+			l.renewed, l.renewals = max(l.renewed, o.Sent), append(l.renewals, o)
 			if l.ending != nil && l.ending.known < o.Sent {
 				c.breach("P5b", "%+v ended by %v, and a renewal sent at %v succeeded", l.ending.entry, l.ending.known, o.Sent)
 			}
@@ -59,6 +68,7 @@ func (c *checker) checkLeases() {
 	troubles := c.troubles()
 	c.checkWarnings(leases, troubles)
 	for _, l := range leases {
+		c.checkMarks(l)
 		c.checkEnding(l, troubles[l.registration.Name])
 	}
 }
@@ -73,7 +83,7 @@ func (c *checker) checkEnding(l *lease, troubles []trouble) {
 	}
 	c.checkLateness(l, troubles)
 	at := l.ending.known
-	c.noteWorst("the latest expiry, after its TTL", at-l.safeUntil())
+	c.noteWorst("the latest expiry, after its TTL and linger", at-l.safeUntil())
 	if at < l.safeUntil() {
 		c.breach("P5a", "%+v was known at %v, and the lease was safe until %v", l.ending.entry, at, l.safeUntil())
 	}
@@ -93,14 +103,14 @@ func (c *checker) replayRegistry() map[leaseID]*lease {
 			last := newest[name]
 			live := last != nil && last.ending == nil
 			switch {
-			case f.Type == client.Appended || f.write == nil && f.Type != client.Expired:
+			case f.Type == client.Appended || f.write == nil && f.Type != client.Expired && !f.flip:
 			case f.Type == client.Registered:
 				if last != nil && f.Incarnation <= last.registration.Incarnation {
 					c.breach("D5", "%+v follows %+v", f.entry, last.registration.entry)
 				}
 				if live {
 					last.ending = f
-					if f.write.IfAbsent {
+					if f.write.IfAbsent && last.mark() == nil {
 						c.breach("D5", "%+v took a name that %+v held", f.entry, last.registration.entry)
 					}
 				}
@@ -110,6 +120,10 @@ func (c *checker) replayRegistry() map[leaseID]*lease {
 				c.breach("P5c", "%+v is about an incarnation that is not live", f.entry)
 			case f.isEnding():
 				last.ending = f
+			case f.flip:
+				last.flips = append(last.flips, f)
+			case f.Unheard != (last.mark() != nil):
+				c.breach("P5a", "%+v is a client's update, and sets or removes the mark", f.entry)
 			}
 		}
 	}

@@ -12,7 +12,7 @@ const deadlineSlack = 5 * time.Second
 
 // content is what a client sent of an entry: all but what the cluster assigns.
 func content(e entry) entry {
-	e.Shard, e.Epoch, e.Offset = 0, 0, 0
+	e.Shard, e.Epoch, e.Offset, e.standing = 0, 0, 0, standing{}
 	if e.Type == client.Registered {
 		e.Incarnation = 0
 	}
@@ -29,7 +29,7 @@ func (c *checker) attributeFacts() {
 	}
 	stored := map[entry]*fact{}
 	for _, f := range c.facts {
-		if f.Type == client.Expired {
+		if f.Type == client.Expired || f.flip {
 			continue
 		}
 		sent := content(f.entry)

@@ -65,7 +65,12 @@ func (c *checker) checkPage(promise string, o *op, s span) {
 
 func (c *checker) checkListing(promise string, o *op, f filter, s span) {
 	h := c.history(s.Shard, f)
-	if got, want := describe(o.Entries, s.Shard), h.states[below(h.facts, s.Next)]; got != want {
+	at := below(h.facts, s.Next)
+	want := h.states[at]
+	if live := h.withUnheard[at]; live != nil && o.Kind == kindLookUp && !o.Complete {
+		want = describe(offeredOf(live, o.Entries), s.Shard)
+	}
+	if got := describe(o.Entries, s.Shard); got != want {
 		c.breach(promise, "a %s of %+v at %v for %+v has [%s], not [%s]", o.Kind, f, o.Got, s, got, want)
 	}
 }

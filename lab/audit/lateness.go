@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 )
 
@@ -51,7 +50,7 @@ type trouble struct {
 
 // troubles lists each service's, in order. A new writer with no fault and no stall
 // is a planned change, which excuses nothing. A fault that spares the writer
-// excuses only the leases that fell silent with an absent node, and were listed with that warning.
+// excuses only the leases that fell silent with an absent node, and were marked unheard on time.
 func (c *checker) troubles() map[string][]trouble {
 	faults := slices.Collect(c.each(kindFault))
 	troubles, last := map[string][]trouble{}, map[string]*op{}
@@ -98,18 +97,28 @@ func mayHaveChangedWriter(before, after *op) bool {
 	return before.Writer != after.Writer || after.Entries[0].Epoch > before.Entries[0].Epoch+1
 }
 
-// checkLateness wants a lease to have expired by its TTL and the documented delays.
-// It allows no hold for a mass silence, which takes more clients than the load has.
+// checkLateness wants a lease to have been marked or expired by its TTL and the documented delays. Only one that
+// was marked may expire later. It allows no hold for a mass silence, which takes more clients than the load has.
 func (c *checker) checkLateness(l *lease, troubles []trouble) {
+	if mark := l.mark(); mark == nil {
+		c.checkDue(l, l.ending, 0, false, troubles)
+	} else {
+		c.checkDue(l, mark, 0, false, troubles)
+		c.checkDue(l, l.ending, l.linger(), l.registration.write.Linger == nil, troubles)
+	}
+}
+
+// checkDue wants a mark or an expiry by a lease's TTL and linger. mayBeHeld lets an absent node put it off.
+func (c *checker) checkDue(l *lease, f *fact, linger time.Duration, mayBeHeld bool, troubles []trouble) {
 	ttl := l.registration.write.TTL
-	calm := l.heard + ttl
-	due, at := calm, l.ending.known
+	calm := l.heard + ttl + linger
+	due, at := calm, f.known
 	for _, t := range troubles {
 		if t.from > min(at, due+expirySlack) {
 			break
 		}
 		if t.absence {
-			if l.heldForNode && l.fellSilentWith(t, due, troubles) {
+			if mayBeHeld && l.fellSilentWith(t, due, troubles) {
 				due = max(due, t.to+comeBackTakes+max(ttl, quietAfterTrouble))
 			}
 			continue
@@ -118,18 +127,18 @@ func (c *checker) checkLateness(l *lease, troubles []trouble) {
 			due += t.to - max(t.from, l.heard)
 		}
 		if t.to > l.heard && t.takeover {
-			due += ttl
+			due += ttl + linger
 		}
 		due = max(due, t.to+quietAfterTrouble)
 	}
 	if due == calm {
 		c.undisturbed++
-		c.noteWorst("the latest expiry, after it was due, with no trouble", at-due)
+		c.noteWorst("the latest mark or expiry, after it was due, with no trouble", at-due)
 	} else {
-		c.noteWorst("the latest expiry, after it was due, with trouble", at-due)
+		c.noteWorst("the latest mark or expiry, after it was due, with trouble", at-due)
 	}
 	if at > due+expirySlack {
-		c.breach("L1", "%+v, with a TTL of %v, was silent from %v and due at %v, but not known until %v", l.ending.entry, ttl, l.heard, due, at)
+		c.breach("L1", "%+v, with a TTL of %v, was silent from %v and due at %v, but not known until %v", f.entry, ttl, l.heard, due, at)
 	}
 }
 
@@ -150,16 +159,13 @@ func (l *lease) fellSilentWith(absence trouble, due time.Duration, troubles []tr
 	return hadTimeLeft && !heardSince
 }
 
-// checkWarnings wants a warning on each listing that has a lease late, whatever the cause.
+// checkWarnings wants a warning on each listing that has a lease late and unmarked, whatever the cause.
 func (c *checker) checkWarnings(leases map[leaseID]*lease, troubles map[string][]trouble) {
 	for o := range c.each(kindLookUp) {
 		for _, e := range o.Entries {
 			l, i := leases[leaseOf(e)], slices.IndexFunc(o.Spans, func(s span) bool { return s.Shard == e.Shard })
-			if l == nil || i < 0 {
+			if l == nil || i < 0 || e.Unheard {
 				continue
-			}
-			if o.Held == api.HoldAbsentNode && o.Filter.Service != "" && o.Got > l.renewed {
-				l.heldForNode = true
 			}
 			ttl, asOf := l.registration.write.TTL, o.Sent-o.Spans[i].Staleness
 			if o.Held == "" && asOf > l.heard+ttl+expirySlack && asOf > l.readBy(troubles[e.Name])+ttl+expirySlack {

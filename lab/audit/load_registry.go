@@ -18,7 +18,7 @@ func (l *load) newInstance(service, name string) client.Instance {
 
 // change begins the op for a change to the registry.
 func (l *load) change(t client.EventType, in client.Instance) op {
-	return op{Entries: []entry{instanceEntry(t, in)}, TTL: in.TTL, Sent: l.now()}
+	return op{Entries: []entry{instanceEntry(t, in)}, TTL: in.TTL, Linger: in.Linger, Sent: l.now()}
 }
 
 // about begins an op that names a lease.
@@ -79,6 +79,7 @@ func (l *load) hold(holder int) {
 func (l *load) contend(c *client.Client) {
 	ctx := context.Background()
 	in := l.newInstance(serviceName(rand.N(services)), "contended")
+	in.Linger = []*time.Duration{nil, nil, new(time.Duration(0)), new(2 * time.Second)}[rand.N(4)]
 	o := l.change(client.Registered, in)
 	o.IfAbsent = !oneIn(3)
 	ack, err := c.RegisterOnce(ctx, in, o.IfAbsent)
@@ -113,7 +114,7 @@ func (l *load) lookUp(c *client.Client) {
 	if oneIn(100) {
 		f = filter{Prefix: "service/1/"}
 	}
-	l.discover(context.Background(), c, f, client.DiscoverOptions{MaxStaleness: anyStaleness()})
+	l.discover(context.Background(), c, f, client.DiscoverOptions{MaxStaleness: anyStaleness(), IncludeUnheard: oneIn(4)})
 }
 
 // glance takes whatever part of a listing comes quickly.
@@ -128,7 +129,7 @@ func (l *load) discover(ctx context.Context, c *client.Client, f filter, options
 	if f.Prefix != "" {
 		call, name = c.DiscoverPrefix, f.Prefix
 	}
-	o := op{Filter: f, MaxStaleness: options.MaxStaleness, Sent: l.now()}
+	o := op{Filter: f, MaxStaleness: options.MaxStaleness, Complete: options.IncludeUnheard, Sent: l.now()}
 	listing, err := call(ctx, name, options)
 	covered := len(listing.Shards)
 	if options.AllowPartial {
@@ -183,7 +184,7 @@ func (l *load) listed(instances []client.Instance) []entry {
 // awaitEmptyRegistry gives up in silence: the checker reports the leases that are left.
 func (l *load) awaitEmptyRegistry() {
 	for deadline := time.Now().Add(settleLimit); time.Now().Before(deadline); time.Sleep(time.Second) {
-		listing, err := l.discover(context.Background(), l.anyClient(), filter{Prefix: "service/"}, client.DiscoverOptions{})
+		listing, err := l.discover(context.Background(), l.anyClient(), filter{Prefix: "service/"}, client.DiscoverOptions{IncludeUnheard: true})
 		if err == nil && len(listing.Instances) == 0 {
 			return
 		}

@@ -73,14 +73,17 @@ type op struct {
 	Split bool `json:",omitempty"`
 	// Absent says that a fault put a node out of the others' reach.
 	Absent bool `json:",omitempty"`
+	// Complete says that a look-up asked for the unheard too.
+	Complete bool `json:",omitempty"`
 	// Held is the reason that a listing gave, if it warned that it may list the dead.
 	Held api.HoldReason `json:",omitempty"`
 	// IfNext is the offset after the event that an append must follow, or 0 for none.
-	IfNext       *uint64       `json:",omitempty"`
-	TTL          time.Duration `json:",omitempty"`
-	MaxStaleness time.Duration `json:",omitempty"`
-	Retention    time.Duration `json:",omitempty"`
-	Start        time.Time     `json:",omitzero"` // When the record's clock read 0.
+	IfNext       *uint64        `json:",omitempty"`
+	TTL          time.Duration  `json:",omitempty"`
+	Linger       *time.Duration `json:",omitempty"`
+	MaxStaleness time.Duration  `json:",omitempty"`
+	Retention    time.Duration  `json:",omitempty"`
+	Start        time.Time      `json:",omitzero"` // When the record's clock read 0.
 }
 
 // An entry is a record of the log, or an instance in a listing.
@@ -95,6 +98,12 @@ type entry struct {
 	Sum         uint32 `json:",omitempty"`
 	Instance    string `json:",omitempty"`
 	Incarnation uint64 `json:",omitempty"`
+	standing
+}
+
+// A standing says whether an instance may be offered. The answer to a write doesn't have it.
+type standing struct {
+	Unheard, Lock, Draining bool `json:",omitempty"`
 }
 
 // A span is the offsets [From, Next) of a shard that then held [Horizon, End).
@@ -139,6 +148,7 @@ func instanceEntry(t client.EventType, in client.Instance) entry {
 	if !e.isEnding() {
 		e.ID = in.Endpoint
 		e.Sum = crc32.ChecksumIEEE(fmt.Append(nil, in.Meta, in.Draining, in.TTL))
+		e.standing = standing{in.Unheard, in.Lock, in.Draining}
 	}
 	return e
 }

@@ -24,8 +24,12 @@ type lie struct {
 func hasEntries(o *op) bool { return len(o.Entries) > 0 }
 func isAppend(o *op) bool   { return o.Entries[0].Type == client.Appended }
 func isExpiry(o *op) bool   { return o.Entries[0].Type == client.Expired }
-func isResent(o *op) bool   { return o.Resent }
-func isBatch(o *op) bool    { return len(o.Entries) > 1 }
+func isMark(o *op) bool     { return o.Entries[0].Type == client.Updated && o.Entries[0].Unheard }
+func listsUnheard(o *op) bool {
+	return slices.ContainsFunc(o.Entries, func(e entry) bool { return e.Unheard })
+}
+func isResent(o *op) bool { return o.Resent }
+func isBatch(o *op) bool  { return len(o.Entries) > 1 }
 
 func edit(change func(o *op)) func(*op) []op {
 	return func(o *op) []op {
@@ -42,8 +46,9 @@ func faultFrom(after time.Duration, absent bool) op {
 	return op{Kind: kindFault, Absent: absent, Sent: later + after, Got: later + 10*time.Second}
 }
 
-// lateLease adds a fault, and a silent lease that stays for 3 s after its TTL. Given a warning, a listing has both.
-func lateLease(warning api.HoldReason, fault op) func(*op) []op {
+// lateLease adds a fault, and a silent lease that stays for 3 s after its TTL. It is marked unheard so long after
+// its TTL, unless that is never. A listing has it 2.5 s after its TTL, with the given warning.
+func lateLease(marked time.Duration, warning api.HoldReason, fault op) func(*op) []op {
 	return func(o *op) []op {
 		const ttl = 10 * time.Second
 		const gone, listed = later + ttl + 3*time.Second, later + ttl + 2500*time.Millisecond
@@ -51,19 +56,24 @@ func lateLease(warning api.HoldReason, fault op) func(*op) []op {
 		expiry.Instance, expiry.Offset = "late", 1<<40
 		registration := expiry
 		registration.Type = client.Registered
-		registration.Offset--
+		registration.Offset -= 2
+		listing := op{
+			Kind: kindLookUp, Filter: filter{Service: expiry.Name}, Entries: []entry{registration}, Held: warning,
+			Spans: []span{{Shard: expiry.Shard, Next: expiry.Offset - 1}}, Sent: listed, Got: listed,
+		}
 		ops := []op{
 			fault,
 			{Kind: kindWrite, Entries: []entry{registration}, TTL: ttl, Sent: later, Got: later},
 			{Kind: kindEntry, Entries: []entry{expiry}, Got: gone},
+			listing,
 		}
-		if warning == "" {
+		if marked == never {
 			return ops
 		}
-		return append(ops, op{
-			Kind: kindLookUp, Filter: filter{Service: expiry.Name}, Entries: []entry{registration}, Held: warning,
-			Spans: []span{{Shard: expiry.Shard, Next: expiry.Offset}}, Sent: listed, Got: listed,
-		})
+		mark := registration
+		mark.Type, mark.Unheard = client.Updated, true
+		mark.Offset++
+		return append(ops, op{Kind: kindEntry, Entries: []entry{mark}, Got: later + ttl + marked})
 	}
 }
 
@@ -86,7 +96,7 @@ var lies = []lie{
 	{"P3d", "a snapshot lacks an instance", kindSnapshot, hasEntries, edit(func(o *op) { o.Entries = o.Entries[1:] })},
 	{"P3e", "a cursor stops working", kindWatch, func(o *op) bool { return o.Sent > time.Minute }, edit(func(o *op) { o.Error = "bad cursor" })},
 	{"P4b", "an old listing is called fresh", kindLookUp, hasEntries, edit(func(o *op) { o.Entries, o.Spans = nil, []span{{Shard: o.Entries[0].Shard}} })},
-	{"P4c", "a listing lacks an instance", kindLookUp, hasEntries, edit(func(o *op) { o.Entries = o.Entries[1:] })},
+	{"P4c", "a listing lacks an instance", kindLookUp, func(o *op) bool { return hasEntries(o) && !o.Entries[0].Unheard }, edit(func(o *op) { o.Entries = o.Entries[1:] })},
 	{"P4c", "a page skips an event", kindRead, isBatch, edit(func(o *op) { o.Entries = o.Entries[1:] })},
 	{"P4d", "a write succeeds with no quorum", kindWrite, isAppend, func(o *op) []op { return []op{{Kind: kindOutage, Sent: o.Sent - 1, Got: o.Got + 1}} }},
 	{"P4e", "a write hangs", kindWrite, isAppend, edit(func(o *op) { o.Got += time.Minute })},
@@ -100,16 +110,22 @@ var lies = []lie{
 		return []op{{Kind: kindRenew, Entries: o.Entries, Sent: o.Got + 1, Got: o.Got + 2}}
 	}},
 	{"P5c", "a lease ends twice", kindEntry, isExpiry, edit(func(o *op) { o.Entries[0].Offset += 1 << 40 })},
-	{"L1", "a silent lease stays for 3 s too long", kindEntry, isExpiry, lateLease("", op{})},
-	{"L1", "a lease is held for a node, and none is absent", kindEntry, isExpiry, lateLease(api.HoldAbsentNode, faultFrom(time.Second, false))},
-	{"L1", "a lease is held for a node that left long after it", kindEntry, isExpiry, lateLease(api.HoldAbsentNode, faultFrom(9*time.Second, true))},
-	{"L1", "a lease is late beside an absent node, for another reason", kindEntry, isExpiry, lateLease(api.HoldBacklog, faultFrom(time.Second, true))},
-	{"L1", "a held lease is listed without a warning", kindEntry, isExpiry, func(o *op) []op {
-		ops := lateLease(api.HoldAbsentNode, faultFrom(time.Second, true))(o)
-		unwarned := ops[len(ops)-1]
-		unwarned.Held = ""
-		return append(ops, unwarned)
+	{"P5a", "a lease is marked just after a renewal", kindEntry, isMark, func(o *op) []op {
+		return []op{{Kind: kindRenew, Entries: o.Entries, Sent: o.Got - 900*time.Millisecond, Got: o.Got - 899*time.Millisecond}}
 	}},
+	{"P5a", "a lease is marked within a TTL of its registration", kindEntry, isExpiry, lateLease(-time.Millisecond, api.HoldBacklog, faultFrom(time.Second, true))},
+	{"P4c", "a listing has an unheard instance as heard", kindLookUp, listsUnheard, edit(func(o *op) {
+		o.Entries[slices.IndexFunc(o.Entries, func(e entry) bool { return e.Unheard })].Unheard = false
+	})},
+	{"P4c", "an unheard lock is offered", kindLookUp, func(o *op) bool {
+		return slices.ContainsFunc(o.Entries, func(e entry) bool { return e.Unheard && e.Lock })
+	}, edit(func(o *op) { o.Complete = false })},
+	{"L1", "a silent lease stays for 3 s too long", kindEntry, isExpiry, lateLease(never, api.HoldBacklog, op{})},
+	{"L1", "a lease is held for a node, and none is absent", kindEntry, isExpiry, lateLease(0, api.HoldBacklog, faultFrom(time.Second, false))},
+	{"L1", "a lease is held for a node that left long after it", kindEntry, isExpiry, lateLease(0, api.HoldBacklog, faultFrom(9*time.Second, true))},
+	{"L1", "a lease is late beside an absent node, and is not marked", kindEntry, isExpiry, lateLease(never, api.HoldBacklog, faultFrom(time.Second, true))},
+	{"L1", "a lease is marked late beside an absent node", kindEntry, isExpiry, lateLease(2600*time.Millisecond, api.HoldBacklog, faultFrom(time.Second, true))},
+	{"L1", "a held lease is listed without a mark or a warning", kindEntry, isExpiry, lateLease(0, "", faultFrom(time.Second, true))},
 	{"L3", "a current watcher is told to resync", kindEntry, isAppend, edit(func(o *op) {
 		o.Kind, o.Spans, o.Entries = kindResync, []span{{Shard: o.Entries[0].Shard, Next: o.Entries[0].Offset + 1}}, nil
 	})},
