@@ -29,6 +29,7 @@ type registerCommand struct {
 	instance  client.Instance
 	meta      []string
 	ifAbsent  bool
+	linger    time.Duration
 	deadlines *supervisor.Deadlines
 }
 
@@ -41,6 +42,10 @@ func newRegisterCommand() *cobra.Command {
 ends. Then deregister it, and exit with COMMAND's code. If this process dies,
 COMMAND is killed at once, and the instance expires after its TTL. On Linux,
 whatever COMMAND started ends with it.
+
+An instance that is silent for its TTL along with a node, or with many others, is
+marked unheard instead: it leaves the lists, and comes back with its next renewal.
+With --linger it is always marked at its TTL, and expires that much later.
 
 If the lease expires meanwhile, say because this machine was cut off, the instance
 is registered again, however long that takes. If another process takes the name,
@@ -60,11 +65,14 @@ raise priorities, COMMAND runs at nice 19, so that it can't delay its own end.`,
 	}, r.run)
 	cmd.Flags().StringVar(&r.instance.Endpoint, "endpoint", "", "where the instance is reached, as `HOST:PORT` (required)")
 	cmd.Flags().DurationVar(&r.instance.TTL, "ttl", 10*time.Second, "how long the lease outlives its last renewal")
+	// Keeps a lone holder's incarnation through an outage of its own network. Unset, since the expiry
+	// of one that has died then comes as much later (journal/unheard-leases.md).
+	cmd.Flags().DurationVar(&r.linger, "linger", 0, "how long the instance stays unheard after its TTL before it expires; 0 is at once (default: the cluster decides)")
 	cmd.Flags().StringArrayVar(&r.meta, "meta", nil, "metadata, as `KEY=VALUE`; may be repeated")
 	// Makes the registration a lock, whose command is stopped before the lease can end. Off, since an
 	// outage of the cluster then stops the command too: use it for a job of which only one may run.
 	// The gain wasn't measured (journal/stopping-a-locks-command.md).
-	cmd.Flags().BoolVar(&r.ifAbsent, "if-absent", false, "fail if the instance is live, instead of replacing it")
+	cmd.Flags().BoolVar(&r.ifAbsent, "if-absent", false, "fail if the instance is live and not unheard, instead of replacing it")
 	cobra.CheckErr(cmd.MarkFlagRequired("endpoint"))
 	return cmd
 }
@@ -76,6 +84,12 @@ func (r *registerCommand) run(ctx context.Context, in invocation) (err error) {
 	}
 	if r.instance.TTL < api.MinTTL || r.instance.TTL > api.MaxTTL {
 		return usagef("--ttl must be from %v to %v", api.MinTTL, api.MaxTTL)
+	}
+	if r.linger < 0 || r.linger > api.MaxLinger {
+		return usagef("--linger must be from 0 to %v", api.MaxLinger)
+	}
+	if in.Flags().Changed("linger") {
+		r.instance.Linger = &r.linger
 	}
 	lease, err := r.register(ctx, in, r.ifAbsent)
 	if err != nil {

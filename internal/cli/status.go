@@ -113,7 +113,7 @@ func statusJSON(s *api.StatusResponse, shards []shardLine, advice []string) map[
 		nodes[i] = map[string]any{
 			"address": n.Address, "zone": n.Zone, "state": n.State, "up": n.Up, "voter": n.Voter,
 			"writes": n.Writes, "replicas": n.Replicas, "homes": n.Homes, "repair_backlog": n.RepairBacklog, "repair_shards": n.RepairShards,
-			"disk_bytes": n.DiskBytes, "leases": n.Leases, "subscriptions": n.Subscriptions, "sessions": n.Sessions,
+			"disk_bytes": n.DiskBytes, "leases": n.Leases, "unheard_leases": n.UnheardLeases, "subscriptions": n.Subscriptions, "sessions": n.Sessions,
 			"fault": n.Fault, "fault_ms": n.FaultMs, "relieved": n.Relieved, "probation_ms": n.ProbationMs,
 			"oldest_check_ms": n.OldestCheckMs, "scrub_period_ms": n.ScrubPeriodMs,
 		}
@@ -158,6 +158,13 @@ func printStatus(out *output, s *api.StatusResponse, shards []shardLine, advice 
 	// This is no problem, or a cluster that lives at its limit could never pass --check.
 	if s.ShardsShortened > 0 {
 		fmt.Fprintf(out.stdout, "\n--max-bytes has shortened the retention of %d of %d shards: their oldest events were dropped early.\n", s.ShardsShortened, s.Shards)
+	}
+	var unheard uint64
+	for _, n := range s.Nodes {
+		unheard += n.UnheardLeases
+	}
+	if unheard > 0 {
+		fmt.Fprintf(out.stdout, "\nUnheard instances: %d. To list them: tideline discover --prefix '' --include-unheard\n", unheard)
 	}
 	verdict := "No problems."
 	if len(s.Problems) > 0 {

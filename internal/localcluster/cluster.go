@@ -41,6 +41,8 @@ type Config struct {
 	Command string
 	// Args are more flags for every node, and Env more of its environment.
 	Args, Env []string
+	// NodeArgs are more flags for each node, by index.
+	NodeArgs [][]string
 	// Dir holds the data and the logs. A cluster already in it is restarted,
 	// given the same Port. The default is a new directory that Close removes.
 	Dir string
@@ -256,6 +258,9 @@ func (c *Cluster) args(n *Node) []string {
 	}
 	if c.config.Retention != 0 {
 		args = append(args, "--retention", c.config.Retention.String())
+	}
+	if n.Index < len(c.config.NodeArgs) {
+		args = append(args, c.config.NodeArgs[n.Index]...)
 	}
 	return append(args, c.config.Args...)
 }

@@ -78,7 +78,7 @@ func summarizeNodes(s client.Status) []*api.NodeSummary {
 		n.OldestCheckMs, n.ScrubPeriodMs = answer.OldestCheckMs, answer.ScrubPeriodMs
 		n.Leases, n.Subscriptions, n.Sessions = answer.Leases, answer.Subscriptions, answer.Sessions
 		n.Counters, n.CommitWaits = answer.Counters, answer.CommitWaits
-		n.ExpiryHeldReason = answer.ExpiryHeldReason
+		n.ExpiryHeldReason, n.UnheardLeases = answer.ExpiryHeldReason, answer.UnheardLeases
 	}
 	for _, m := range verdicts(s) {
 		if n := nodes[m.Address]; n != nil {

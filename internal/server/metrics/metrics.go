@@ -105,7 +105,7 @@ func (s scrape) health(status *api.NodeStatus) {
 	s.gauge("voters_short_of_zones", "Whether those voters are in fewer zones than the cluster could give.", oneIf(overview.ZonesOf(status).Crowded(voters)))
 	s.gauge("overloaded", "Whether most of the nodes that this one works with are short of CPU or disk time.", oneIf(status.Overloaded))
 	s.gauge("map_version", "The version of this node's map.", float64(status.MapVersion))
-	s.gauge("expiry_held", "Whether a shard that this node writes may list dead instances, because expiry is on hold.", oneIf(status.ExpiryHeld))
+	s.gauge("expiry_held", "Whether a shard that this node writes holds expiry, or may list dead instances.", oneIf(status.ExpiryHeld))
 	why := describe("expiry_held_reason", "Whether expiry is on hold for this reason.", "reason")
 	for _, reason := range api.HoldReasons {
 		s <- prometheus.MustNewConstMetric(why, prometheus.GaugeValue, oneIf(status.ExpiryHeldReason == string(reason)), string(reason))
@@ -160,6 +160,8 @@ var workCounters = map[string]string{
 	"events":   "Events that this node has numbered as a writer.",
 	"renewals": "Renewals that this node has taken.",
 	"expiries": "Leases that this node has expired.",
+	"marks":    "Leases that this node has marked unheard.",
+	"revivals": "Unheard leases that this node has revived.",
 	"lookups":  "Look-ups that this node has taken, one for each shard asked.",
 	"scans":    "Pages of the log that clients have asked this node for.",
 }
@@ -168,6 +170,7 @@ func (s scrape) work(status *api.NodeStatus) {
 	s.gauge("sessions", "Open sessions of clients.", float64(status.Sessions))
 	s.gauge("subscriptions", "Open watches, one for each shard watched.", float64(status.Subscriptions))
 	s.gauge("leases", "Leases whose timers this node keeps.", float64(status.Leases))
+	s.gauge("leases_unheard", "Those of them that are marked unheard.", float64(status.UnheardLeases))
 	for name, help := range workCounters {
 		s.counter(name, help, float64(status.Counters[name]))
 	}

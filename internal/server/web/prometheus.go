@@ -60,6 +60,7 @@ func labelsOf(in *api.Registration) map[string]string {
 		prefix + "service":  in.Service,
 		prefix + "instance": in.Instance,
 		prefix + "draining": strconv.FormatBool(in.Draining),
+		prefix + "unheard":  strconv.FormatBool(in.Unheard),
 	}
 	// Of keys that share a label, the one that is spelt like it has it, or else the first.
 	for _, key := range slices.Sorted(maps.Keys(in.Meta)) {
