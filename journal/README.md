@@ -69,6 +69,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Seeing the harm of a reaction in the simulator](sweep.md)
 - [Tokens: where they live and who checks them](tokens.md)
 - [Two rules for sharing room](two-rules-for-room.md)
+- [A lease that lapses and may not expire yet is marked unheard](unheard-leases.md)
 - [One service behind every way in](ways-in.md)
 - [What status counts](what-status-counts.md)
 - [Who serves watches: the writer or its followers](who-serves-watches.md)

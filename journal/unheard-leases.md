@@ -1,0 +1,46 @@
+# A lease that lapses and may not expire yet is marked unheard
+
+## The problem
+
+One deadline decided three things: whether an instance gets traffic, whether it keeps its lock, and whether it keeps its incarnation. A writer [holds a lease](doubt.md) that fell silent with a node or in a crowd, since its holder may only be cut off. So when a machine died with a node on it, DNS and the resolver gave out its address, and its locks stayed taken, for 310 s with a TTL of 10 s. etcd took 13 s. In a workflow engine built on Tideline as a user would, every workflow stood still for 296 s. After the loss of a zone under load, 95% of look-ups had `expiry_held`, which is for a whole shard and names no instance.
+
+A holder that is cut off must stop using its lock after one TTL anyway. So a hold protects only its identity, and mostly blocks its successor.
+
+## The rules that were tried
+
+All in the simulator, on 153 stories about leases. For churn, five writers had 50 leases abandoned a second, beside 100 steady ones. Late means over 13 s.
+
+| rule | stories that newly lose a live lease | late `EXPIRED`: calm, Go | calm, a client for each lease (gRPC) | rolling restart | a node dead for 3 min |
+| --- | --- | --- | --- | --- | --- |
+| Hold, and mark nothing | – | 0% | 0% | 0% | 18% |
+| Uniform: mark every lease at its TTL, and expire it five minutes later | 0 | **100%** | not run | not run | not run |
+| Uniform, with 30 s | **10** | not run | not run | not run | not run |
+| Hybrid: expire at the TTL when calm, and mark by coarse signs of trouble | **9** | 0% | **100%** | **57%** | **100%** |
+| Hybrid, with six patches | **4** | not run | **100%** | 3% | 18% |
+| **Expire as before, and mark what is held** | 0 | 0% | 0% | 0% | 18% |
+
+The uniform rule would have deleted 932 lines of guessing, which was its attraction. The hybrid passed 400 random seeds while it lost racks, far nodes' holders and late returners, so only the stories judge such a rule. We took the last. It deletes nothing, but a wrong guess now costs only a late `EXPIRED`. A registration that states a linger gets the uniform rule, with a time of its own choice.
+
+## Who gets traffic
+
+Marks alone would turn a fault between the holders and the cluster into empty lists. A model of one service gave:
+
+| | drop all unheard | offer all beyond half (Envoy's panic threshold) | refill |
+| --- | --- | --- | --- |
+| The worst load on an instance, if 99% lose the cluster | 100× | 1.9× | 1.9× |
+| Calls to the dead, with one of five in a crash loop | 9% | **80%** | 9% |
+| after two deploys by SIGKILL | 0% | **65%** | 9% |
+| if two of three really die | 0% | 67% | **50%** |
+
+The panic threshold feeds itself, since the dead count towards it. The refill (`api.Offered`) goes by the size that the service had, which each mark carries. Its price is the last row. A lock is never refilled, or the gateway of `examples/go` would see a lone dead owner and never restart its execution. Draining instances don't count as heard, or a service whose only heard instance drains would be empty for the resolver.
+
+## Choices in the code
+
+- **Two countdowns, and not one with a correction.** The prototype subtracted the time held from the one deadline. A pause of the writer during a hold then gave the mark no grace, since the held deadline needed none.
+- **A renewal waits for its revival.** The prototype answered "retry". The Go client then asks up to ten times a second, which for 60,000 leases is thirty times their usual traffic, just as an outage ends (computed, not run).
+- **One flip at a time.** With a mark and its revival both uncommitted, the table and the proposals both say "heard". A renewal would be acknowledged, and a failover could keep only the mark.
+- **The node filters a look-up, and a view filters itself**, by the same function. So programs that don't know the flag get the right list from a look-up.
+- **A lock is taken even if its holder's renewal is waiting.** Preferring the holder is kinder, but a watcher would see an unheard name that can't be taken.
+- **The flips of a node are paced at 5,000 a second**, its shards in turn, and in each the revivals and locks first. Expiries are not paced, as before.
+- **Backups have no registrations**, so they have no marks. A checkpoint has the mark inside the encoded instance, and needed no new format.
+- **A lock that was registered before there were marks** doesn't say that it is one, so it can refill its list until it is taken again. It passes on like any other.
