@@ -669,8 +669,8 @@ type Write struct {
 	// With a key: a next of this shard from before any write with the key was sent. If the
 	// key is unknown, and keys stored from there on have expired, the answer is KEY_OUTDATED.
 	KeyMark *uint64 `protobuf:"varint,25,opt,name=key_mark,json=keyMark,proto3,oneof" json:"key_mark,omitempty"`
-	// With a key, in place of key_mark: a next of this shard that the client saw before the
-	// call began. If the key is unknown, the answer is KEY_OUTDATED once this is too old to
+	// With a key, in place of key_mark: a next of this shard that the client saw at most 10 s
+	// into the call. If the key is unknown, the answer is KEY_OUTDATED once this is too old to
 	// show that the attempt is recent, which takes 18 s or more. A client whose call began
 	// under 30 s ago then sends the write again, with that answer's next as key_mark.
 	KeyKnown *uint64 `protobuf:"varint,26,opt,name=key_known,json=keyKnown,proto3,oneof" json:"key_known,omitempty"`

@@ -21,6 +21,8 @@ type Ack struct {
 	// Writer is the address of the epoch's writer, and WriterBoot tells its restarts apart.
 	Writer     string
 	WriterBoot uint64
+	// Revision is that of the instance or the saved cursor after the write, or 0 if there is none.
+	Revision uint64
 
 	cluster uint64
 	source  place.Source
@@ -66,7 +68,8 @@ type AppendOptions struct {
 	//
 	// The client's own retries need no key. With one, a failure is ErrRefused only if it
 	// holds for every call with that key, so most are ErrOutcomeUnknown: call again. The
-	// call ends after 30 s whatever its deadline, or it might outlast the key.
+	// call ends after 30 s whatever its deadline. One that began within the key's lifetime
+	// is never stored a second time, however late its attempts arrive.
 	//
 	// While the shard has no room for a new key, the append waits for up to 25 s, and later
 	// ones to its stream wait behind it.
@@ -75,6 +78,18 @@ type AppendOptions struct {
 	// only the caller knows which calls are the same, and each key takes memory on every replica: set
 	// it if you repeat calls yourself (journal/idempotency-keys.md).
 	IdempotencyKey string
+	// Mark, with a key, is one from before the first call with that key. A call that begins too late
+	// for the key then fails with ErrKeyOutdated, instead of being a new write.
+	//
+	// It is off because the caller must keep it with the key: set it if you may be paused between
+	// deciding to repeat a call and making it (journal/late-keyed-attempts.md).
+	Mark *Mark
+	// Fence, unless it is zero, refuses with ErrFenced once a later holder of its lock has appended
+	// to the stream. It is no part of what a key stands for, so the next holder can repeat a call.
+	//
+	// It is off because each fence takes room until it is removed: set it when a lock guards the
+	// stream (journal/fences.md).
+	Fence Fence
 }
 
 // AppendWith is Append with options.
@@ -85,11 +100,15 @@ func (c *Client) AppendWith(ctx context.Context, stream string, o AppendOptions,
 	}
 	defer c.pending.Release(a.weight)
 	// The first try doesn't wait for room, so that a repeat needn't queue behind new keys.
-	r := c.write(ctx, &a.write, a.deadline)
+	r := c.write(ctx, &a.write, a.called, a.deadline)
 	if r.Response.GetCode() == api.Code_KEYS_FULL && c.awaitingKeys.TryAcquire(1) {
 		defer c.awaitingKeys.Release(1)
 		w := &a.write
-		r = c.write(ctx, &api.Write{Name: w.Name, Events: w.Events, IfNext: w.IfNext, IdempotencyKey: w.IdempotencyKey, WaitForKey: true}, a.deadline)
+		again := &api.Write{Name: w.Name, Events: w.Events, IfNext: w.IfNext, Fence: w.Fence, IdempotencyKey: w.IdempotencyKey, WaitForKey: true}
+		if o.Mark != nil {
+			again.KeyMark = w.KeyMark
+		}
+		r = c.write(ctx, again, a.called, a.deadline)
 	}
 	return c.ack(r, len(events))
 }
@@ -121,7 +140,7 @@ func (c *Client) AppendAsyncWith(ctx context.Context, stream string, o AppendOpt
 		c.pending.Release(a.weight)
 		return err
 	}
-	c.session.Write(&a.write, a.deadline, a.finish)
+	c.session.WriteCalledAt(a.called, &a.write, a.deadline, a.finish)
 	c.unlock()
 	return nil
 }
@@ -133,6 +152,7 @@ type admitted struct {
 	write    api.Write
 	single   [1][]byte // backs write.Events in the usual case
 	weight   int64
+	called   time.Duration // only with a key
 	deadline time.Duration
 	done     func(Ack, error)
 	result   clientcore.Result
@@ -157,6 +177,14 @@ func (c *Client) admit(ctx context.Context, stream string, o AppendOptions, even
 	if err := checkKey(o.IdempotencyKey); err != nil {
 		return nil, err
 	}
+	fence, err := o.Fence.encode()
+	if err != nil {
+		return nil, err
+	}
+	var called time.Duration
+	if o.IdempotencyKey != "" {
+		called = c.now()
+	}
 	deadline, err := c.begin(ctx)
 	if err != nil {
 		return nil, err
@@ -164,7 +192,10 @@ func (c *Client) admit(ctx context.Context, stream string, o AppendOptions, even
 	if err := c.checkEvents(events); err != nil {
 		return nil, err
 	}
-	a := &admitted{client: c, deadline: deadline, weight: int64(min(weigh(events), c.config.MaxPendingBytes))}
+	a := &admitted{client: c, called: called, deadline: deadline, weight: int64(min(weigh(events), c.config.MaxPendingBytes))}
+	if a.write.KeyMark, err = c.keyMark(stream, o.IdempotencyKey, o.Mark); err != nil {
+		return nil, err
+	}
 	if last := o.IfLast; last != nil {
 		a.write.IfNext = new(uint64)
 		if *last != "" {
@@ -180,7 +211,7 @@ func (c *Client) admit(ctx context.Context, stream string, o AppendOptions, even
 			return nil, &clientcore.Error{Cause: err, Detail: "too many earlier appends are unanswered"}
 		}
 	}
-	a.write.Name, a.write.Events = stream, a.single[:0]
+	a.write.Name, a.write.Events, a.write.Fence = stream, a.single[:0], fence
 	if o.IdempotencyKey != "" {
 		a.write.IdempotencyKey = []byte(o.IdempotencyKey)
 	}
@@ -200,11 +231,14 @@ func weigh(events [][]byte) int {
 	return weight
 }
 
-func (c *Client) write(ctx context.Context, w *api.Write, deadline time.Duration) clientcore.Result {
+// write makes one write for a call that began at called, which matters only with an idempotency key.
+func (c *Client) write(ctx context.Context, w *api.Write, called, deadline time.Duration) clientcore.Result {
 	if err := c.lockToWrite(w); err != nil {
 		return clientcore.Result{Err: err}
 	}
-	return c.unlockAndAwait(ctx, func(done func(clientcore.Result)) clientcore.Op { return c.session.Write(w, deadline, done) })
+	return c.unlockAndAwait(ctx, func(done func(clientcore.Result)) clientcore.Op {
+		return c.session.WriteCalledAt(called, w, deadline, done)
+	})
 }
 
 // lockToWrite is lock for a write that is about to start.
@@ -221,7 +255,7 @@ func (c *Client) lockToWrite(w *api.Write) error {
 
 func (c *Client) ack(r clientcore.Result, count int) (Ack, error) {
 	if r.Err != nil {
-		return Ack{}, r.Err
+		return Ack{}, withConflict(r, api.Code_FENCED)
 	}
 	return Ack{
 		Shard: r.Shard, Epoch: r.Response.Epoch, Offset: r.Response.Offset, Count: count,

@@ -21,8 +21,12 @@ var (
 // A failure also matches its cause: one of these, or the error of its context. A
 // call that runs out of Config.Timeout matches context.DeadlineExceeded.
 var (
-	// ErrConflict means that the stream has moved on, or the instance is present.
+	// ErrConflict means that the stream has moved on, or that an instance or a saved cursor is
+	// not as the write says. For the latter two, see ConflictError.
 	ErrConflict = clientcore.ErrConflict
+	// ErrFenced means that the stream or the saved cursor has taken a later token of the write's
+	// lock. The caller no longer holds that lock, and should stop. See Fence and ConflictError.
+	ErrFenced = clientcore.ErrFenced
 	// ErrNoLease means that the incarnation has expired or was deregistered.
 	ErrNoLease = clientcore.ErrNoLease
 	// ErrReplaced means that a newer incarnation holds the instance's name.
@@ -34,9 +38,9 @@ var (
 	// ErrFull means that events are refused until a disk has room again. Other
 	// writes go on meanwhile, up to an allowance.
 	ErrFull = clientcore.ErrFull
-	// ErrStateFull means that a registration or saved cursor would take its shard, or
-	// this token's share of the shard, over the limit. Deregister instances or delete
-	// saved cursors. Writes that add nothing are never refused for this reason. With an
+	// ErrStateFull means that a registration, saved cursor or fence would take its shard, or
+	// this token's share of the shard, over the limit. Deregister instances, delete saved
+	// cursors or remove fences. Writes that add nothing are never refused for this reason. With an
 	// idempotency key it comes with ErrOutcomeUnknown, as ErrKeysFull does.
 	ErrStateFull = clientcore.ErrStateFull
 	// ErrKeyReused means that the idempotency key belongs to a write with other contents.
@@ -46,6 +50,10 @@ var (
 	// with ErrOutcomeUnknown, because another call with the key may find room. An append
 	// first waits 25 s for room, unless 1,024 calls of AppendWith are waiting already.
 	ErrKeysFull = clientcore.ErrKeysFull
+	// ErrKeyOutdated means that the call's Mark is too old for the shard to tell whether an earlier
+	// call with the key took effect. This one stored nothing, and repeating it won't help. It comes
+	// with ErrOutcomeUnknown: read the stream to find out.
+	ErrKeyOutdated = clientcore.ErrKeyOutdated
 	// ErrTrimmed means that retention has overtaken a cursor. See GapError and AppendIf.
 	ErrTrimmed = clientcore.ErrTrimmed
 	// ErrLost means that every copy of some records is gone. See GapError.

@@ -42,6 +42,8 @@ type LeaseOptions struct {
 	//
 	// For what it gains and when to set it, see RegisterOptions.IfAbsent.
 	IfAbsent bool
+	// Replaces is as in RegisterOptions.
+	Replaces *uint64
 	// RenewEvery must be less than the TTL. The default is a third of it, and a
 	// longer one counts as that, since the cluster takes a slower holder for a silent one. A renewal
 	// may go early, to share a packet with those of the client's other leases.
@@ -96,8 +98,8 @@ func (c *Client) Register(ctx context.Context, in Instance, o LeaseOptions) (*Le
 	if err := o.check(in.TTL); err != nil {
 		return nil, refused(err)
 	}
-	result := c.register(ctx, in, RegisterOptions{IfAbsent: o.IfAbsent})
-	ack, err := c.registryAck(result, in.Service)
+	result := c.register(ctx, in, RegisterOptions{IfAbsent: o.IfAbsent, Replaces: o.Replaces})
+	ack, err := c.registryAck(result, in.Service, true)
 	if err != nil {
 		return nil, err
 	}

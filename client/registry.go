@@ -22,8 +22,10 @@ type Instance struct {
 	// Incarnation is set by the cluster. It rises with every registration of this
 	// name, so it can serve as a fencing token.
 	Incarnation uint64
-	Endpoint    string
-	Meta        map[string]string
+	// Revision is set by the cluster. It begins as the Incarnation, and rises with every update.
+	Revision uint64
+	Endpoint string
+	Meta     map[string]string
 	// Draining asks callers to start nothing new at this instance.
 	Draining bool
 	// TTL is how long the instance outlives its last renewal, from 1 s to 24 h.
@@ -57,7 +59,7 @@ func Offered(service []Instance) []Instance { return api.Offered(service, Instan
 func instanceOf(in *api.Instance) Instance {
 	out := Instance{
 		Unheard: in.Unheard, Lock: in.Lock, HeardAmong: in.HeardAmong, MarkedAt: in.MarkedAt,
-		Service: in.Service, Name: in.Instance, Incarnation: in.Incarnation, Endpoint: in.Endpoint,
+		Service: in.Service, Name: in.Instance, Incarnation: in.Incarnation, Revision: api.RevisionOf(in), Endpoint: in.Endpoint,
 		Meta: in.Meta, Draining: in.Draining, TTL: time.Duration(in.TtlMs) * time.Millisecond,
 	}
 	if in.LingerMs != nil {
@@ -117,6 +119,13 @@ type RegisterOptions struct {
 	// lease ended: set it when only one may hold the name. The gain wasn't measured
 	// (journal/protocol.md, "A failed condition is a record").
 	IfAbsent bool
+	// Replaces, unless it is nil, is the only live incarnation that the call may replace, or 0 for
+	// none. Any other refuses it with ErrConflict. Without this the client names whichever is live,
+	// so a call that fails never replaces one that is made after it has returned.
+	//
+	// It is off because the caller must know its last incarnation: set it to come back only if
+	// nobody else has taken the name (journal/writes-say-what-they-replace.md).
+	Replaces *uint64
 	// Holder is for a proxy, which registers for many others. It is any name that tells
 	// them apart, such as the caller's address. The cluster holds expiry when many
 	// holders fall silent together, and would otherwise take them all for one.
@@ -129,11 +138,13 @@ type RegisterOptions struct {
 	// incarnation, and returns that call's Ack. If it is refused with ErrNoLease or
 	// ErrReplaced, the first call took effect and its lease has ended: use a new key.
 	IdempotencyKey string
+	// Mark is as in AppendOptions.
+	Mark *Mark
 }
 
 // RegisterWith is RegisterOnce with options.
 func (c *Client) RegisterWith(ctx context.Context, in Instance, o RegisterOptions) (Ack, error) {
-	return c.registryAck(c.register(ctx, in, o), in.Service)
+	return c.registryAck(c.register(ctx, in, o), in.Service, true)
 }
 
 func (c *Client) register(ctx context.Context, in Instance, o RegisterOptions) clientcore.Result {
@@ -141,48 +152,68 @@ func (c *Client) register(ctx context.Context, in Instance, o RegisterOptions) c
 		return clientcore.Result{Err: refused(err)}
 	}
 	in.Incarnation = 0
-	return c.change(ctx, in, o.IdempotencyKey, func(w *api.Write, in *api.Instance) {
+	return c.change(ctx, in, o.IdempotencyKey, o.Mark, func(w *api.Write, in *api.Instance) {
 		if o.Holder != "" {
 			hash := fnv.New64a()
 			hash.Write([]byte(o.Holder))
 			in.Holder = hash.Sum64()
 		}
-		w.Register, w.IfAbsent = in, o.IfAbsent
+		if w.Register, w.IfAbsent = in, o.IfAbsent; o.Replaces != nil {
+			w.Replaces = new(*o.Replaces)
+		} else if !o.IfAbsent {
+			clientcore.Replacing(w)
+		}
 	})
 }
 
 // Update replaces the Endpoint, Meta and Draining of the incarnation that in names.
-// If that has ended, it is refused with ErrNoLease or ErrReplaced.
+// If that has ended, it is refused with ErrNoLease or ErrReplaced. It ignores in.Revision,
+// but a call that fails never undoes one that is made after it has returned.
 func (c *Client) Update(ctx context.Context, in Instance) (Ack, error) {
-	return c.registryAck(c.change(ctx, in, "", func(w *api.Write, in *api.Instance) { w.Update = in }), in.Service)
+	r := c.change(ctx, in, "", nil, func(w *api.Write, in *api.Instance) { clientcore.Replacing(w).Update = in })
+	return c.registryAck(r, in.Service, true)
+}
+
+// UpdateIf is Update, provided that the instance is at in.Revision. Otherwise it is refused
+// with ErrConflict. With a Revision of 0 it is taken only as the incarnation's first update.
+func (c *Client) UpdateIf(ctx context.Context, in Instance) (Ack, error) {
+	r := c.change(ctx, in, "", nil, func(w *api.Write, encoded *api.Instance) {
+		if w.Update = encoded; in.Revision != 0 {
+			w.Revision = &in.Revision
+		}
+	})
+	return c.registryAck(r, in.Service, true)
 }
 
 // Deregister ends an incarnation. If that has ended already, it is refused with
 // ErrNoLease or ErrReplaced: it never removes a newer one.
 func (c *Client) Deregister(ctx context.Context, service, instance string, incarnation uint64) (Ack, error) {
 	in := Instance{Service: service, Name: instance, Incarnation: incarnation}
-	return c.registryAck(c.change(ctx, in, "", func(w *api.Write, in *api.Instance) { w.Deregister = in }), in.Service)
+	return c.registryAck(c.change(ctx, in, "", nil, func(w *api.Write, in *api.Instance) { w.Deregister = in }), in.Service, false)
 }
 
 // change makes one write to the registry. operation says which.
-func (c *Client) change(ctx context.Context, in Instance, key string, operation func(*api.Write, *api.Instance)) clientcore.Result {
+func (c *Client) change(ctx context.Context, in Instance, key string, mark *Mark, operation func(*api.Write, *api.Instance)) clientcore.Result {
 	encoded, err := in.encode()
 	if err != nil {
 		return clientcore.Result{Err: refused(err)}
 	}
+	w, called := &api.Write{Name: in.Service, IdempotencyKey: []byte(key)}, c.now()
 	deadline, err := c.begin(ctx)
+	if err == nil {
+		w.KeyMark, err = c.keyMark(in.Service, key, mark)
+	}
 	if err != nil {
 		return clientcore.Result{Err: unsent(key, err)}
 	}
-	w := &api.Write{Name: in.Service, IdempotencyKey: []byte(key)}
 	operation(w, encoded)
-	return c.write(ctx, w, deadline)
+	return c.write(ctx, w, called, deadline)
 }
 
 // registryAck acknowledges a change to a service, with a cursor that can resume a
 // watch of that service.
-func (c *Client) registryAck(r clientcore.Result, service string) (Ack, error) {
-	ack, err := c.ack(r, 1)
+func (c *Client) registryAck(r clientcore.Result, service string, present bool) (Ack, error) {
+	ack, err := c.replaceAck(r, present)
 	if err != nil {
 		return Ack{}, err
 	}

@@ -8,9 +8,34 @@ import (
 )
 
 // SaveCursor keeps a cursor in the cluster under a name, so that a consumer can go
-// on after its own restart. The empty cursor deletes the name.
+// on after its own restart. It replaces whatever is saved there, and the empty cursor
+// deletes the name. A call that fails never undoes one that is made after it has returned.
 func (c *Client) SaveCursor(ctx context.Context, name string, cursor Cursor) (Ack, error) {
+	return c.SaveCursorWith(ctx, name, cursor, SaveOptions{})
+}
+
+// SaveOptions adjusts SaveCursorWith. The zero value is fine.
+//
+// Each keeps consumers that share a name from overwriting each other, and is off because all but
+// one are then refused (journal/writes-say-what-they-replace.md, journal/fences.md).
+type SaveOptions struct {
+	// IfRevision, unless it is nil, refuses with ErrConflict unless the saved
+	// cursor has this revision. That of an absent one is 0.
+	IfRevision *uint64
+	// OnlyForwards refuses with ErrConflict to move the cursor back or to another
+	// shard, or to delete it. It is ignored with IfRevision.
+	OnlyForwards bool
+	// Fence, unless it is zero, refuses with ErrFenced once a later holder of its lock has saved the cursor.
+	Fence Fence
+}
+
+// SaveCursorWith is SaveCursor with options.
+func (c *Client) SaveCursorWith(ctx context.Context, name string, cursor Cursor, o SaveOptions) (Ack, error) {
 	if err := checkName("cursor", name); err != nil {
+		return Ack{}, refused(err)
+	}
+	fence, err := o.Fence.encode()
+	if err != nil {
 		return Ack{}, refused(err)
 	}
 	deadline, err := c.begin(ctx)
@@ -21,46 +46,48 @@ func (c *Client) SaveCursor(ctx context.Context, name string, cursor Cursor) (Ac
 		return Ack{}, refused(err)
 	}
 	// The field must not be nil even when it is empty, or it would not be sent.
-	return c.ack(c.write(ctx, &api.Write{Name: name, Cursor: append([]byte{}, cursor...)}, deadline), 1)
+	w := &api.Write{Name: name, Cursor: append([]byte{}, cursor...), Fence: fence}
+	if o.IfRevision != nil {
+		w.Revision = new(*o.IfRevision)
+	} else if !o.OnlyForwards {
+		clientcore.Replacing(w)
+	}
+	return c.replaceAck(c.write(ctx, w, c.now(), deadline), cursor != "")
 }
 
 // LoadCursor returns the cursor last saved under a name, or the empty cursor. It is
 // linearizable.
 func (c *Client) LoadCursor(ctx context.Context, name string) (Cursor, error) {
+	cursor, _, err := c.LoadCursorRevision(ctx, name)
+	return cursor, err
+}
+
+// LoadCursorRevision is LoadCursor, and also returns the revision for SaveOptions.IfRevision.
+func (c *Client) LoadCursorRevision(ctx context.Context, name string) (Cursor, uint64, error) {
 	if err := checkName("cursor", name); err != nil {
-		return "", err
+		return "", 0, err
 	}
 	deadline, err := c.begin(ctx)
 	if err != nil {
-		return "", err
+		return "", 0, err
 	}
 	r := c.lookUp(ctx, deadline, &api.Lookup{Filter: &api.Filter{Kind: api.Filter_CURSOR, Name: name}})
 	if r.Err != nil {
-		return "", r.Err
+		return "", 0, r.Err
 	}
-	return Cursor(r.Response.Cursor), nil
+	return Cursor(r.Response.Cursor), r.Response.Revision, nil
 }
 
 // SavedCursors returns every saved cursor, by name. It asks every shard, and fails
 // if one doesn't answer.
 func (c *Client) SavedCursors(ctx context.Context) (map[string]Cursor, error) {
-	deadline, err := c.begin(ctx)
-	if err != nil {
-		return nil, err
-	}
-	lookup := &api.Lookup{Filter: &api.Filter{Kind: api.Filter_CURSORS}}
-	results, err := c.awaitAll(ctx, c.cluster.Shards, func(i int, done func(clientcore.Result)) clientcore.Op {
-		return c.session.Lookup(uint32(i), lookup, deadline, done)
-	})
+	answers, err := c.lookUpEverywhere(ctx, &api.Filter{Kind: api.Filter_CURSORS})
 	if err != nil {
 		return nil, err
 	}
 	cursors := make(map[string]Cursor)
-	for _, r := range results {
-		if r.Err != nil {
-			return nil, r.Err
-		}
-		for name, cursor := range r.Response.Cursors {
+	for _, answer := range answers {
+		for name, cursor := range answer.Cursors {
 			cursors[name] = Cursor(cursor)
 		}
 	}

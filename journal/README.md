@@ -28,6 +28,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Direct connections, one connection, or datagrams](datagrams.md)
 - [One rule for when expiry waits](doubt.md)
 - [Real faults without root](faults-without-root.md)
+- [Fences: the log refuses a lock's former holder](fences.md)
 - [Fencing the restart check](fencing-the-restart-check.md)
 - [Forwarding, in place of tunnels](forwarding.md)
 - [Only `tideline init` founds a cluster](founding-by-command.md)
@@ -35,6 +36,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [The herd: 20,000 watchers that return at once](herd.md)
 - [A test for each heuristic](heuristics.md)
 - [Idempotency keys](idempotency-keys.md)
+- [A late attempt with an idempotency key is never a second copy](late-keyed-attempts.md)
 - [`--max-bytes` is a ring for one tenant, and a cap for several](limit-and-tenants.md)
 - [Half-failed machines](limping.md)
 - [Links after a silent partition](links-after-a-partition.md)
@@ -73,3 +75,4 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [One service behind every way in](ways-in.md)
 - [What status counts](what-status-counts.md)
 - [Who serves watches: the writer or its followers](who-serves-watches.md)
+- [A write says what it replaces](writes-say-what-they-replace.md)

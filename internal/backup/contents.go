@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
 )
 
 // Contents sums up a backup, or as much of it as has been read.
@@ -15,6 +16,7 @@ type Contents struct {
 	// Events counts the events, and Bytes their payloads.
 	Events, Bytes uint64
 	Cursors       []*api.BackupPart_SavedCursor
+	Fences        []client.KeptFence
 	// Losses counts the stretches of which the cluster itself had no copy left,
 	// and Unaccepted those of them that no operator had given up.
 	Losses, Unaccepted int
@@ -48,6 +50,8 @@ func (c *Contents) add(part *api.BackupPart) error {
 		c.shards = make([]shardContents, header.Shards)
 	case cursor != nil && cursor.Shard < c.Shards:
 		c.Cursors = append(c.Cursors, cursor)
+	case part.GetFence() != nil && begun:
+		c.Fences = append(c.Fences, client.KeptFenceOf(part.GetFence()))
 	case page != nil && page.Shard < c.Shards:
 		c.addPage(page)
 	case end != nil && begun && end.Events == c.Events:

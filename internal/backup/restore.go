@@ -34,9 +34,9 @@ const bytesInFlight = 4 << 20
 
 // Restored says what Restore did.
 type Restored struct {
-	Cluster uint64
-	Events  uint64
-	Cursors int
+	Cluster         uint64
+	Events          uint64
+	Cursors, Fences int
 	// OvertakenCursors names those after which some events were already gone. They say resync first.
 	OvertakenCursors []string
 	// TrimmedShards counts those whose oldest events the new cluster's limits have removed already.
@@ -53,7 +53,7 @@ const (
 	DropUnsure Unsure = "drop"
 )
 
-// Restore appends a backup's events to a new cluster, and saves its cursors there.
+// Restore appends a backup's events to a new cluster, and saves its cursors and fences there.
 // contents must be what Verify returned for the same file. It calls progress with
 // the number of events sent so far.
 func Restore(ctx context.Context, c *client.Client, file io.Reader, contents *Contents, unsure Unsure, progress func(events uint64)) (Restored, error) {
@@ -70,6 +70,9 @@ func Restore(ctx context.Context, c *client.Client, file io.Reader, contents *Co
 	r := newRestoring(c, cluster, contents, unsure)
 	if err = r.appendEvents(ctx, file, progress); err == nil {
 		err = r.saveCursors(ctx)
+	}
+	if err == nil {
+		err = r.raiseFences(ctx)
 	}
 	if err == nil {
 		err = r.checkKept(ctx)
@@ -242,6 +245,23 @@ func (r *restoring) saveCursors(ctx context.Context) error {
 	err := saving.Wait()
 	if errors.Is(err, client.ErrStateFull) {
 		return errors.New("the saved cursors need more than this token's share of a shard: restore with an admin's token over all names, or with --certs")
+	}
+	return err
+}
+
+func (r *restoring) raiseFences(ctx context.Context) error {
+	raising, ctx := errgroup.WithContext(ctx)
+	raising.SetLimit(cursorsInFlight)
+	for _, f := range r.contents.Fences {
+		raising.Go(func() error {
+			_, err := r.client.RaiseFence(ctx, f)
+			return err
+		})
+	}
+	r.result.Fences = len(r.contents.Fences)
+	err := raising.Wait()
+	if errors.Is(err, client.ErrStateFull) {
+		return errors.New("the fences need more than this token's share of a shard: restore with an admin's token over all names, or with --certs")
 	}
 	return err
 }

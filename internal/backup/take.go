@@ -1,4 +1,4 @@
-// Package backup copies a running cluster's events and saved cursors to a file,
+// Package backup copies a running cluster's events, saved cursors and fences to a file,
 // and from there into a new cluster.
 //
 // Both are done with the ordinary client, so the protocol knows only of a hold on retention.
@@ -61,6 +61,10 @@ func Take(ctx context.Context, c *client.Client, send func(*api.BackupPart) erro
 	}
 	if err := t.shards(ctx); err != nil {
 		return err
+	}
+	// Fences go last, so that none is below the token of an event or a cursor that was read.
+	if err := t.fences(ctx); err != nil {
+		return fmt.Errorf("reading the fences: %w", err)
 	}
 	return send(&api.BackupPart{Part: &api.BackupPart_End_{End: &api.BackupPart_End{Events: t.events}}})
 }
@@ -130,6 +134,16 @@ func (t *taking) cursors(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (t *taking) fences(ctx context.Context) error {
+	fences, err := outwaitStall(func() ([]client.KeptFence, error) { return t.client.Fences(ctx, "") })
+	for _, f := range fences {
+		if err := t.send(&api.BackupPart{Part: &api.BackupPart_Fence{Fence: f.Message()}}); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // A takingShard is how far a shard has been copied.

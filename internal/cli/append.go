@@ -17,7 +17,7 @@ const pipelinedLines = 1024
 
 type appendCommand struct {
 	batch, raw, ifEmpty bool
-	ifLast, key         string
+	ifLast, key, mark   string
 }
 
 func newAppendCommand() *cobra.Command {
@@ -28,7 +28,8 @@ func newAppendCommand() *cobra.Command {
 		Long: `Append an event to a stream or, without PAYLOAD, one event for each line of
 standard input, in order. Each is reported once two nodes have synced it to disk.
 Retries through a failover are automatic, and never make a second copy. To make
-it safe to run the command itself again, give it an --idempotency-key.
+it safe to run the command itself again, give it an --idempotency-key. A run that
+begins over two minutes after the first is a new append, unless both have a --mark.
 
 A line ends with LF or CRLF, which is not part of its event. Nor is a byte order
 mark, and input that starts with that of UTF-16 is stored as UTF-8. For bytes that
@@ -39,7 +40,10 @@ comes after --.`,
   tideline append images --raw < logo.png
 
   # All three or none, and only if no one else has written to the stream:
-  printf 'open\npay\nclose\n' | tideline append orders/17 --batch --if-empty`,
+  printf 'open\npay\nclose\n' | tideline append orders/17 --batch --if-empty
+
+  # Under a lock, and only until its next holder has written:
+  tideline append reports "$REPORT" --fence locks/nightly=$TIDELINE_INCARNATION`,
 		Args: arguments(1, 2),
 	}, a.run)
 	// Stores all of the lines or none. Off, since it must wait for the end of the input, and fit one
@@ -47,13 +51,15 @@ comes after --.`,
 	// covers it.
 	cmd.Flags().BoolVar(&a.batch, "batch", false, "append all of standard input as one atomic batch")
 	cmd.Flags().BoolVar(&a.raw, "raw", false, "append all of standard input as one event, byte for byte")
-	// For what this and the next two gain and when to use them, see client.AppendOptions.
+	// For what this and the next four gain and when to use them, see client.AppendOptions.
 	cmd.Flags().StringVar(&a.ifLast, "if-last", "", "append only if `CURSOR` is that of the stream's last event (implies --batch)")
 	cmd.Flags().BoolVar(&a.ifEmpty, "if-empty", false, "append only if the stream has no retained event (implies --batch)")
 	cmd.Flags().StringVar(&a.key, "idempotency-key", "",
 		fmt.Sprintf("append once, however often this is run with the same `KEY` within %v (implies --batch)", api.KeyLifetime))
+	cmd.Flags().StringVar(&a.mark, "mark", "", "with a key, a `MARK` from before its first run, which \"tideline mark\" prints")
+	addFenceFlag(cmd, "fail if the stream has taken a later token of this lock, given as `LOCK=TOKEN`")
 	cmd.MarkFlagsMutuallyExclusive("if-last", "if-empty")
-	withoutEnv(cmd, "batch", "raw", "if-last", "if-empty", "idempotency-key")
+	withoutEnv(cmd, "batch", "raw", "if-last", "if-empty", "idempotency-key", "mark")
 	return cmd
 }
 
@@ -68,6 +74,17 @@ func (a *appendCommand) run(ctx context.Context, in invocation) (err error) {
 	options := client.AppendOptions{IdempotencyKey: a.key}
 	if a.ifEmpty || in.Flags().Changed("if-last") {
 		options.IfLast = new(client.Cursor(a.ifLast))
+	}
+	if options.Fence, err = givenFence(in.Command); err != nil {
+		return err
+	}
+	if in.Flags().Changed("mark") {
+		if a.key == "" {
+			return usagef("--mark makes a run safe to repeat only together with --idempotency-key")
+		}
+		if options.Mark, err = parseMark(ctx, in.client, a.mark); err != nil {
+			return err
+		}
 	}
 
 	dash := len(in.args) == 2 && in.args[1] == "-" && (in.ArgsLenAtDash() < 0 || in.ArgsLenAtDash() > 1)
@@ -84,10 +101,10 @@ func (a *appendCommand) run(ctx context.Context, in invocation) (err error) {
 		events = [][]byte{[]byte(in.args[1])}
 	case a.raw:
 		events, err = readRaw(ctx, stdin)
-	case a.batch || options != client.AppendOptions{}:
+	case a.batch || options.IfLast != nil || a.key != "":
 		events, err = readBatch(ctx, stdin)
 	default:
-		return appendLines(ctx, in, stdin, stream)
+		return appendLines(ctx, in, stdin, stream, options)
 	}
 	if err != nil {
 		return err
@@ -125,14 +142,14 @@ type outcome struct {
 // appendLines sends lines without waiting for earlier answers, and reports them
 // in order. After a failure or an interrupt it sends no more, but still reports
 // every line that it has sent.
-func appendLines(ctx context.Context, in invocation, stdin io.Reader, stream string) error {
+func appendLines(ctx context.Context, in invocation, stdin io.Reader, stream string, options client.AppendOptions) error {
 	sending, stop := context.WithCancel(ctx)
 	defer stop()
 	sent := make(chan chan outcome, pipelinedLines)
 	finished := make(chan error, 1)
 	go func() {
 		finished <- eachLine(sending, stdin, func(line []byte) error {
-			return sendLine(sending, in.client, stream, line, sent)
+			return sendLine(sending, in.client, stream, options, line, sent)
 		})
 	}()
 
@@ -175,7 +192,7 @@ func appendLines(ctx context.Context, in invocation, stdin io.Reader, stream str
 }
 
 // sendLine takes its place in sent before it sends, so no write goes unreported.
-func sendLine(ctx context.Context, c *client.Client, stream string, line []byte, sent chan<- chan outcome) error {
+func sendLine(ctx context.Context, c *client.Client, stream string, options client.AppendOptions, line []byte, sent chan<- chan outcome) error {
 	answer := make(chan outcome, 1)
 	select {
 	case sent <- answer:
@@ -183,7 +200,7 @@ func sendLine(ctx context.Context, c *client.Client, stream string, line []byte,
 	}
 	err := ctx.Err()
 	if err == nil {
-		err = c.AppendAsync(ctx, stream, func(ack client.Ack, err error) { answer <- outcome{ack, err} }, line)
+		err = c.AppendAsyncWith(ctx, stream, options, func(ack client.Ack, err error) { answer <- outcome{ack, err} }, line)
 	}
 	if err != nil {
 		answer <- outcome{err: err}

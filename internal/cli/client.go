@@ -72,6 +72,8 @@ func clientCommand(cmd *cobra.Command, run func(context.Context, invocation) err
 // advice says what to do about a failed client command, if its error doesn't.
 func advice(err error) string {
 	switch {
+	case errors.Is(err, client.ErrKeyOutdated):
+		return "The --mark is too old, so this run stored nothing. Read the stream to see whether an earlier one did."
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return "The write may still take effect, once. Look before you repeat it; `tideline status` shows what is wrong."
 	case errors.Is(err, client.ErrDenied):
@@ -84,6 +86,8 @@ func advice(err error) string {
 		return "Is a cluster running at --addr? `tideline dev` starts one, and `tideline status` shows what is wrong with one."
 	case errors.Is(err, client.ErrBadCursor):
 		return "Use a cursor exactly as this cluster gave it, or leave it out."
+	case errors.Is(err, client.ErrStateFull) && strings.Contains(err.Error(), "MiB of fences"):
+		return "`tideline fence list` shows the fences, and `tideline fence remove` removes one."
 	case errors.Is(err, client.ErrStateFull):
 		return "Give the instances less metadata, or spread them over more services. Each service is in one shard."
 	case errors.Is(err, client.ErrFull):

@@ -79,7 +79,7 @@ as TIDELINE_MAX_BYTES, and so on. A flag beats a variable. Durations are like
 			root.AddCommand(cmd)
 		}
 	}
-	group("Events", newAppendCommand(), newReadCommand(), newWatchCommand())
+	group("Events", newAppendCommand(), newReadCommand(), newWatchCommand(), newFenceCommand(), newMarkCommand())
 	group("Registry", newRegisterCommand(), newDiscoverCommand())
 	group("Cluster", newDevCommand(), newServeCommand(), newInitCommand(), newStatusCommand(), newNodeCommand(), newVouchCommand(), newAcceptLossCommand(), newBenchCommand())
 	group("Security", newCertsCommand(), newTokenCommand())

@@ -72,6 +72,7 @@ each save. A pipe or a terminal can't say what has been handled, so it is refuse
 	// Lets a consumer go on where it left off. Off, since it writes to the cluster after each batch, and
 	// needs a consumer that acknowledges. Use it when a restart must skip nothing (journal/acknowledged-batches.md).
 	cmd.Flags().StringVar(&w.name, "name", "", "resume from the cursor saved as `NAME`, and save it after each batch that is acknowledged")
+	addFenceFlag(cmd, "with --name, fail if the cursor has taken a later token of this lock, given as `LOCK=TOKEN`")
 	cmd.Flags().IntVar(&w.maxBatch, "max-batch", 1000, "give COMMAND at most `N` events at a time; a shard's live instances count as one")
 	cmd.Flags().BoolVarP(&w.verbose, "verbose", "v", false, "print each record's shard/epoch/offset and stream")
 	cmd.MarkFlagsOneRequired("stream", "service", "prefix", "shard")
@@ -95,11 +96,25 @@ func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 	if w.maxBatch < 1 {
 		return usagef("--max-batch must be at least 1")
 	}
+	fence, err := givenFence(in.Command)
+	if err != nil {
+		return err
+	}
+	fenced := fence != client.Fence{}
+	if fenced && w.name == "" {
+		return usagef("--fence guards a saved cursor, so it needs --name")
+	}
 	consume, err := w.consumer(in)
 	if err != nil {
 		return err
 	}
 
+	if fenced {
+		// This comes before the load, so that the last holder can't move the cursor afterwards.
+		if _, err := in.client.RaiseFence(ctx, client.KeptFence{Name: w.name, OfCursor: true, Fence: fence}); err != nil {
+			return fmt.Errorf("fencing the cursor %q: %w", w.name, err)
+		}
+	}
 	after := client.Cursor(w.after)
 	if w.name != "" && after == "" {
 		if after, err = in.client.LoadCursor(ctx, w.name); err != nil {
@@ -113,7 +128,7 @@ func (w *watchCommand) run(ctx context.Context, in invocation) (err error) {
 	}
 	defer f.Close()
 
-	saver := cursorSaver{client: in.client, name: w.name}
+	saver := cursorSaver{client: in.client, name: w.name, fence: fence}
 	if !w.resumed || w.after != "" {
 		// Unless this is saved, the next run would start somewhere else, and could skip events.
 		if err := saver.save(ctx, f.Cursor()); err != nil {
@@ -275,6 +290,7 @@ func printSnapshot(out *output, e client.Event, before, after client.Cursor) err
 type cursorSaver struct {
 	client *client.Client
 	name   string
+	fence  client.Fence
 	saved  client.Cursor
 }
 
@@ -282,7 +298,7 @@ func (s *cursorSaver) save(ctx context.Context, cursor client.Cursor) error {
 	if s.name == "" || cursor == s.saved {
 		return nil
 	}
-	if _, err := s.client.SaveCursor(ctx, s.name, cursor); err != nil {
+	if _, err := s.client.SaveCursorWith(ctx, s.name, cursor, client.SaveOptions{Fence: s.fence}); err != nil {
 		return fmt.Errorf("saving the cursor %q: %w", s.name, err)
 	}
 	s.saved = cursor

@@ -184,9 +184,6 @@ func (w *write) transmit(l *link, floor uint64) {
 	if !w.doubtful() && q.producer == nil {
 		b.Known = q.shard.known
 	}
-	if b.Register != nil || b.Update != nil || b.Cursor != nil {
-		b.Seen = new(q.shard.known)
-	}
 	if b.MaxRevision != nil {
 		b.MaxRevision = new(q.shard.known)
 	}
@@ -275,11 +272,6 @@ func (q *writeQueue) refuseNewAppends(w *write, andLater bool) {
 	}
 }
 
-// overtaken reports whether a registry write gave way to one that the session now knows of.
-func (w *write) overtaken(r *api.Response) bool {
-	return r.Code == api.Code_RETRY && w.body.After == 0 && w.body.Seen != nil && r.Next > *w.body.Seen
-}
-
 // stall goes back to a write that was turned away.
 func (q *writeQueue) stall(w *write, r *api.Response) {
 	if q.rewind(w) {
@@ -289,7 +281,7 @@ func (q *writeQueue) stall(w *write, r *api.Response) {
 		}
 		// There is nothing to wait for if the next attempt will differ from this one.
 		news := w.epoch < q.shard.epoch || (r.Code == api.Code_FORGOTTEN && !w.doubtful() && q.shard.known > w.body.Known) ||
-			(r.Code == api.Code_KEY_OUTDATED && r.Next > w.body.GetKeyMark()) || w.overtaken(r)
+			(r.Code == api.Code_KEY_OUTDATED && r.Next > w.body.GetKeyMark())
 		if !news {
 			q.tries++
 			q.s.backOff(&q.rest, r.Code, q.tries)

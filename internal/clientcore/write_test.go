@@ -291,10 +291,10 @@ func TestAFloodOfOneShardDoesNotHoldUpAnother(t *testing.T) {
 func TestARegistrationThatWasOnlyOutOfTurnStillGivesWay(t *testing.T) {
 	s := newStory(t)
 	s.append(time.Minute)
-	s.Write(&api.Write{Name: "billing", Register: &api.Instance{}}, s.now+time.Minute, func(Result) {})
+	s.Write(Replacing(&api.Write{Name: "billing", Register: &api.Instance{}}), s.now+time.Minute, func(Result) {})
 	for next := range uint64(6) {
 		sent := s.takeN("a", 2)
-		if sent[1].Write.Seen == nil {
+		if sent[1].Write.MaxRevision == nil {
 			t.Fatalf("attempt %d would replace its caller's retry", next+1)
 		}
 		s.say(sent[0], api.Code_BUSY)

@@ -1,6 +1,6 @@
 # A registration without an idempotency key, which its caller has given up, can replace the caller's own retry
 
-**Open.** Rank 208: A registration that timed out at its caller can arrive late, and replace a later one. Use an idempotency key, and keep to it until a call is answered.
+**Fixed.** [A write says what it replaces](../writes-say-what-they-replace.md). A gRPC or HTTP caller sets `replaces`, and the Go client does the like by itself. A call with neither that nor a key asks to replace whatever is there when it arrives, which is now its stated contract. The rest of this entry is from before that.
 
 **How it showed.** A holder timed out over HTTP at a frozen node, and registered at another. The first node thawed and stored the old request, for 2 holders in 100. The name then belonged to an incarnation that nobody renewed.
 
@@ -14,7 +14,7 @@
 
 **What is left.** The node may not know that its caller has gone: a partition can lose the close, or the request can be served before the close is read. That node then has just what it would from a new process that takes the name, which must succeed. A caller over gRPC or HTTP sends nothing more that could tell them apart, so no fix is possible in the cluster. With a key, as the rules for callers ask, the two calls are one write.
 
-**Test.** `TestARegistrationWhoseCallerLeftUnseenDoesNotReplaceItsRetry`, which is expected to fail.
+**Test.** `TestARegistrationWhoseCallerLeftUnseenDoesNotReplaceItsRetry`.
 
 **Cost.** A caller which closes its sending side early gets `CANCELLED`, as it often did before. Taking a live name may cost one more round trip, and the client's later writes to that shard wait for it. A write has a new field, `seen`. Clients that don't send it are served as before.
 

@@ -1,6 +1,6 @@
 # An update or a saved cursor that its gRPC or HTTP caller has given up can undo a later one
 
-**Open.** Rank 114: Over gRPC or HTTP, an update or a saved cursor that timed out at its caller can arrive late, and undo a later one, if a partition held it up, or a pause did and the node was not told the timeout. After such a timeout, register again: updates of the old incarnation are then refused.
+**Fixed.** [A write says what it replaces](../writes-say-what-they-replace.md). An update or a saved cursor names a revision. Without one, an update is taken only as its incarnation's first, and a cursor only moves forwards. The rest of this entry is from before that.
 
 **How it showed.** An independent tester of the registry found it. A node was frozen just as ten updates were sent to it. Their callers timed out, repeated them at another node, and then drained their instances there. The first node thawed, the old updates were stored, and those instances were no longer draining: from 0 to 30 of 100, on a busy machine. Saved cursors take the same way, but were not run.
 
@@ -20,4 +20,4 @@ The first tester also saw, by reading, that a save which a close had dropped wou
 
 **What is left.** If the network holds a request up, or a freeze holds one whose timeout the node was not told, and the close behind it is lost or late, the node has just what it would from a new call, which must succeed. So no fix is possible in the cluster, as for a registration. Only a key or a condition from the caller could tell them apart, and these calls take neither.
 
-**Test.** `TestAnUpdateWhoseCallerLeftUnseenDoesNotUndoALaterOne`, which is expected to fail.
+**Test.** `TestAnUpdateWhoseCallerLeftUnseenDoesNotUndoALaterOne`.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/place"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim/check"
 )
@@ -68,8 +69,18 @@ func (cl *Client) start(begin func(time.Duration, func(clientcore.Result)) clien
 	return op
 }
 
-// Write starts any write. The session numbers it.
+// Write starts any write. Unless w says what it replaces, it is sent as the Go client would
+// send it or, through a gateway, as a gRPC caller's would be. The session numbers it.
 func (cl *Client) Write(w *api.Write) *Op {
+	says := w.Revision != nil || w.Replaces != nil || w.IfAbsent
+	if !says && (w.Register != nil || (!cl.gateway && (w.Update != nil || w.Cursor != nil))) {
+		clientcore.Replacing(w)
+	}
+	return cl.WriteAsIs(w)
+}
+
+// WriteAsIs is Write for a client that adds nothing.
+func (cl *Client) WriteAsIs(w *api.Write) *Op {
 	c := cl.cluster
 	call := c.checker.Called(cl.number, w)
 	op := cl.start(func(deadline time.Duration, done func(clientcore.Result)) clientcore.Op {
@@ -128,10 +139,18 @@ func (op *Op) instance() *api.Instance {
 }
 
 // Update starts a change of a registration's endpoint.
-func (cl *Client) Update(registration *Op) *Op {
+func (cl *Client) Update(registration *Op) *Op { return cl.Write(cl.NewUpdate(registration)) }
+
+// NewUpdate returns the write that Update starts.
+func (cl *Client) NewUpdate(registration *Op) *api.Write {
 	in := registration.instance()
 	in.Endpoint = cl.Unique()
-	return cl.Write(&api.Write{Name: in.Service, Update: in})
+	return &api.Write{Name: in.Service, Update: in}
+}
+
+// CursorAt returns a cursor that a node can compare with others.
+func CursorAt(shard uint32, next uint64) []byte {
+	return []byte(place.Place{First: shard, Next: []uint64{next}}.String())
 }
 
 // Deregister starts the end of a registration.

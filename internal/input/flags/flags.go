@@ -103,7 +103,7 @@ func Complete(cmd *cobra.Command, args []string) error {
 
 var (
 	flagInUse     = regexp.MustCompile(`--[a-z-]+( [A-Z]\S*)?|-- .*`)
-	argumentInUse = regexp.MustCompile(`\b[A-Z][A-Z:]*(\[,[A-Z]+\.\.\.\])?`)
+	argumentInUse = regexp.MustCompile(`\b[A-Z][A-Z:=]*(\[,[A-Z]+\.\.\.\])?`)
 )
 
 // Arguments returns the placeholders of cmd's arguments, from its Use. The last stands for any further ones.

@@ -70,8 +70,8 @@ var byPlaceholder = table(map[string]kind{
 	"HOST:PORT,...":                        addrs,
 	"HOST[,ALIAS...] NODE,...":             list,
 	"KEY=VALUE LOCK=TOKEN":                 pair.onlyOnce(),
-	"HOST:PORT TOKEN CURSOR KEY DOMAIN TIME I/N URL": word,
-	"PAYLOAD VALUE FLAGS COMMAND":                    exact,
+	"HOST:PORT TOKEN CURSOR MARK KEY DOMAIN TIME I/N URL": word,
+	"PAYLOAD VALUE FLAGS COMMAND":                         exact,
 })
 
 // byListPlaceholder has the kinds of flags that may be repeated.

@@ -65,6 +65,10 @@ var (
 	KeyReused   = branch("key_reused")
 	KeysFull    = branch("keys_full")
 	KeysTicked  = branch("keys_ticked")
+	KeyOutdated = branch("key_outdated")
+
+	Overtaken = branch("write_overtaken")
+	Fenced    = branch("write_fenced")
 )
 
 // The epoch store.

@@ -177,8 +177,8 @@ func (m *Machine) ForgetProposals() {
 }
 
 // Lookup answers with the cursor that a filter names, or with all of them.
-func (m *Machine) Lookup(f *api.Filter, answer *api.Response) {
-	if f.Kind == api.Filter_CURSOR {
+func (m *Machine) Lookup(l *api.Lookup, answer *api.Response) {
+	if f := l.Filter; f.Kind == api.Filter_CURSOR {
 		answer.Cursor, answer.Revision = m.saved[f.Name].data, m.saved[f.Name].revision
 		return
 	}

@@ -183,10 +183,10 @@ func (m *Machine) ForgetProposals() {
 }
 
 // Lookup answers with the fences whose names start with the filter's, in order.
-func (m *Machine) Lookup(f *api.Filter, answer *api.Response) {
+func (m *Machine) Lookup(l *api.Lookup, answer *api.Response) {
 	var keys []key
 	for k := range m.kept {
-		if strings.HasPrefix(k.name, f.Name) {
+		if strings.HasPrefix(k.name, l.Filter.Name) {
 			keys = append(keys, k)
 		}
 	}

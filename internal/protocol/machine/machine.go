@@ -22,6 +22,8 @@ type Machine interface {
 	// Propose judges a write on the shard's writer. Unless it refuses the write, the
 	// record is appended at w.Offset, and later proposals must take it into account.
 	Propose(w Write) Proposal
+	// Lookup answers a read from the committed state.
+	Lookup(l *api.Lookup, answer *api.Response)
 	// Apply takes each committed record, in order, and ignores those of other machines.
 	Apply(record.Entry)
 	// ForgetProposals says that the epoch has ended. What has not been applied never will be.
@@ -65,6 +67,17 @@ type Proposal struct {
 
 // Refuse returns the proposal to refuse a write.
 func Refuse(code api.Code) Proposal { return Proposal{Refusal: code} }
+
+// A Freer is a Machine some of whose writes give room back. A full disk lets those through.
+type Freer interface {
+	Frees(w Write) bool
+}
+
+// An Explainer is a Machine that says more of a refusal than its code.
+type Explainer interface {
+	// Explain is called as a write arrives. The result must keep no more of w than its names.
+	Explain(w *api.Write) Explanation
+}
 
 // An Explanation adds to a refusal what the machine holds when the answer is sent. It
 // leaves out the values themselves unless the caller has the right to read them.

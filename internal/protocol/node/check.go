@@ -36,7 +36,7 @@ func check(r *api.Request, m *shardmap.Map) error {
 	case r.Renew != nil:
 		return c.name("service", r.Renew.Service)
 	case r.Lookup != nil:
-		return c.filter(r.Lookup.Filter, api.Filter_SERVICE, api.Filter_PREFIX, api.Filter_CURSOR, api.Filter_CURSORS)
+		return c.filter(r.Lookup.Filter, api.Filter_SERVICE, api.Filter_PREFIX, api.Filter_CURSOR, api.Filter_CURSORS, api.Filter_FENCES)
 	case r.Scan != nil:
 		return c.filter(r.Scan.Filter, api.Filter_SHARD, api.Filter_STREAM)
 	default:
@@ -74,7 +74,7 @@ func (c checker) filter(f *api.Filter, allowed ...api.Filter_Kind) error {
 		return fmt.Errorf("this request can't filter by %v", kind)
 	case kind == api.Filter_SHARD || kind == api.Filter_CURSORS:
 		return nil
-	case kind == api.Filter_PREFIX:
+	case kind == api.Filter_PREFIX || kind == api.Filter_FENCES:
 		if len(f.Name) > api.MaxNameBytes {
 			return fmt.Errorf("the prefix has %d bytes: use at most %d", len(f.Name), api.MaxNameBytes)
 		}
@@ -88,12 +88,20 @@ func (c checker) write(w *api.Write) error {
 	switch {
 	case w.Producer == 0 || w.Sequence == 0 || w.Floor > w.Sequence || w.After >= w.Sequence || w.Sequence-w.Floor > api.MaxWritesInFlight:
 		return errors.New("the write's producer, sequence, floor and after don't fit together")
-	case count(len(w.Events) > 0, w.Register != nil, w.Update != nil, w.Deregister != nil, w.Cursor != nil) != 1:
+	case count(len(w.Events) > 0, w.Register != nil, w.Update != nil, w.Deregister != nil, w.Cursor != nil, w.FenceChange != nil) != 1:
 		return errors.New("a write must do exactly one thing")
 	case len(w.IdempotencyKey) > api.MaxKeyBytes:
 		return fmt.Errorf("the idempotency key has %d bytes: the limit is %d", len(w.IdempotencyKey), api.MaxKeyBytes)
 	case len(w.IdempotencyKey) > 0 && len(w.Events) == 0 && w.Register == nil:
 		return errors.New("only an append or a registration can have an idempotency key")
+	case w.Revision != nil && w.Update == nil && w.Cursor == nil, w.Replaces != nil && w.Register == nil:
+		return errors.New("only an update or a saved cursor names a revision, and only a registration an incarnation that it replaces")
+	case w.Fence != nil && len(w.Events) == 0 && w.Cursor == nil && w.FenceChange == nil:
+		return errors.New("only an append or a saved cursor can have a fence")
+	case (w.Fence != nil || w.FenceChange != nil) && api.CheckFence(w.Fence) != nil:
+		return api.CheckFence(w.Fence)
+	case w.FenceChange != nil:
+		return c.name("stream or cursor", w.Name)
 	case len(w.Events) > 0:
 		return cmp.Or(c.name("stream", w.Name), c.events(w.Events))
 	case w.Cursor != nil && len(w.Cursor) > api.MaxInstanceBytes:

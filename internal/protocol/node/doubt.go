@@ -35,8 +35,8 @@ type doubts struct {
 func (n *Node) findDoubt(now time.Duration) api.HoldReason {
 	var written []*registry.Leases
 	for _, s := range n.shards {
-		if s.leases != nil {
-			written = append(written, s.leases)
+		if s.registry.Leases != nil {
+			written = append(written, s.registry.Leases)
 		}
 	}
 	members := n.takeAttendance(now)
@@ -113,14 +113,14 @@ func (s *shard) hearWriter(w writersWord) {
 func (s *shard) ExpiryHeld() api.HoldReason {
 	now := s.node.host.Now()
 	switch {
-	case s.leases == nil && s.IsWriter():
+	case s.registry.Leases == nil && s.IsWriter():
 		return api.HoldNewWriter
-	case s.leases == nil && s.Staleness() >= now-s.lastWarning.at:
+	case s.registry.Leases == nil && s.Staleness() >= now-s.lastWarning.at:
 		return s.lastWarning.reason // The expiries that ended it may not be applied here yet.
-	case s.leases == nil:
+	case s.registry.Leases == nil:
 		return s.writersWord.reason
 	}
-	reason := s.leases.Held(now)
+	reason := s.registry.Leases.Held(now)
 	if reason == api.HoldNewWriter && now < s.timersDue {
 		return "" // The last writer had nothing overdue, and its timers are on their way.
 	}
@@ -172,14 +172,14 @@ func (n *Node) noteHolds(e *peer.Envelope) {
 func (n *Node) expiryHeld() api.HoldReason {
 	var suspicion, warning api.HoldReason
 	for _, s := range n.shards {
-		if s.leases == nil {
+		if s.registry.Leases == nil {
 			continue
 		}
 		reason := s.ExpiryHeld()
 		if reason.IsTrouble() {
 			return reason
 		}
-		suspicion, warning = cmp.Or(s.leases.Suspicion(), suspicion), cmp.Or(reason, warning)
+		suspicion, warning = cmp.Or(s.registry.Leases.Suspicion(), suspicion), cmp.Or(reason, warning)
 	}
 	return cmp.Or(suspicion, warning)
 }

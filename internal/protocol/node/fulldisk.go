@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
+	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
@@ -38,9 +38,20 @@ func (s *shard) awaitsRoomierReplicas() bool {
 	})
 }
 
+// checkDisks turns a write away while a disk of the shard is nearly full.
+func (s *shard) checkDisks(w write) verdict {
+	switch {
+	case len(w.Events) > 0 && s.awaitsRoomierReplicas():
+		return s.pushBack(api.Code_RETRY, needsOtherReplicas)
+	case !s.takeDiskRoom(w):
+		return s.pushBack(api.Code_FULL, "a disk of this shard is nearly full: free some space, shorten what is retained with --max-bytes, or add a node")
+	}
+	return admitted
+}
+
 // takeDiskRoom reports whether the disks of the shard's replicas have room for a
 // write. If one is nearly full, the write is charged to the allowance.
-func (s *shard) takeDiskRoom(w *api.Write, tenant access.Tenant) bool {
+func (s *shard) takeDiskRoom(w write) bool {
 	if !slices.ContainsFunc(s.Info().Open().Replicas, func(r shardmap.Replica) bool { return s.node.hasFullDisk(r.Node) }) {
 		return true
 	}
@@ -48,7 +59,10 @@ func (s *shard) takeDiskRoom(w *api.Write, tenant access.Tenant) bool {
 		return false
 	}
 	// Removals are free. They can write no more than the shard's state holds.
-	return s.leases.Frees(w) || s.node.writtenWhileFull.Take(tenant, w.SizeVT()+writeOverhead, fullDiskAllowance)
+	if freer, ok := w.machine.(machine.Freer); ok && freer.Frees(w.Write) {
+		return true
+	}
+	return s.node.writtenWhileFull.Take(w.session.tenant, w.SizeVT()+writeOverhead, fullDiskAllowance)
 }
 
 // renewFullDiskAllowance starts the allowance afresh if every disk has room.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/peer"
-	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -27,15 +26,13 @@ func (s *shard) passOnLeases() {
 	s.failRenewals(timing.Forever)
 	if s.IsWriter() && s.Epoch() == s.leasesEpoch+1 && s.Applied() == s.Info().Open().Start {
 		s.leasesEpoch = s.Epoch()
-		s.leases.ForgetProposals()
-		s.leases.ForgetOverwrites(s.Applied())
 		return
 	}
 	s.hearWriter(writersWord{reason: s.ExpiryHeld(), at: now}) // Until the next writer speaks.
 	// The shard's own doubt is by now that of the new epoch, which nobody has confirmed yet.
-	timers := s.leases.HandOver(now, s.node.doubts.reason)
-	timers.Usual = s.node.doubts.evidence.Bequeath(s.leases)
-	timers.At, s.leases = peer.At{Shard: s.ID, Epoch: s.leasesEpoch}, nil
+	timers := s.registry.Leases.HandOver(now, s.node.doubts.reason)
+	timers.Usual = s.node.doubts.evidence.Bequeath(s.registry.Leases)
+	timers.At, s.registry.Leases = peer.At{Shard: s.ID, Epoch: s.leasesEpoch}, nil
 	if s.Epoch() == s.leasesEpoch+1 && len(timers.Leases) > 0 {
 		s.handover = &handover{timers: timers, to: s.Info().Open().Writer(), madeAt: now}
 		s.sendTimers(now)
@@ -85,8 +82,8 @@ func (n *Node) receiveTimers(e *peer.Envelope) {
 }
 
 func (s *shard) takeUpLeases() {
-	s.leases, s.leasesEpoch = registry.NewLeases(s.table, s.node.host.Now(), s.node.config.Tuning.AwayAfter), s.Epoch()
-	s.leases.ForgetOverwrites(s.Applied())
+	s.registry.TakeUpLeases(s.node.config.Tuning.AwayAfter)
+	s.leasesEpoch = s.Epoch()
 	s.writingSince, s.timersDue = s.Epoch(), 0
 	if s.Info().Open().Reason.IsHandover() && s.writersWord.reason == "" && s.writersWord.epoch+1 == s.Epoch() {
 		s.timersDue = s.writersWord.at + timing.LongestGap
@@ -97,9 +94,9 @@ func (s *shard) takeUpLeases() {
 // onTimers adopts timers only from the epoch just before this node began to write: a writer in between
 // could have acknowledged renewals that they lack. It adopts them once, though they may come again.
 func (s *shard) onTimers(timers peer.Timers) {
-	if s.leases != nil && timers.At.Epoch+1 == s.writingSince && len(timers.Leases) > 0 {
+	if s.registry.Leases != nil && timers.At.Epoch+1 == s.writingSince && len(timers.Leases) > 0 {
 		s.node.host.Count(coverage.TimersAdopted)
-		s.leases.Adopt(timers, s.node.host.Now(), s.writersWord.justHeard(timers.At.Epoch, s.node.host.Now()))
+		s.registry.Leases.Adopt(timers, s.node.host.Now(), s.writersWord.justHeard(timers.At.Epoch, s.node.host.Now()))
 		s.node.doubts.evidence.Inherit(timers.Usual, s.node.host.Now())
 		s.handed, s.timersDue, s.writingSince = peer.Timers{}, 0, 0
 	} else if timers.At.Epoch > s.handed.At.Epoch && timers.At.Epoch+1 >= s.Epoch() && s.leasesEpoch <= timers.At.Epoch {

@@ -56,20 +56,29 @@ func (s *shard) headToName(stream string) head {
 	return h
 }
 
-// headKnown reports whether the head of a write's stream is at hand. Otherwise
-// it handles the request again when it is, or turns it away.
-func (s *shard) headKnown(session *Session, r *api.Request) bool {
-	name := r.Write.Name
-	if h := s.heads[name]; h != nil && h.known && h.next > 0 && s.Info().Lost.Has(h.next-1) {
-		delete(s.heads, name) // Its event has been given up, so no read can name it.
+// checkHead refuses a conditional append unless it names its stream's head. If that is
+// not at hand, the request is handled again when it is.
+func (s *shard) checkHead(w write) verdict {
+	if w.IfNext == nil || len(w.Events) == 0 {
+		return admitted
 	}
-	if h := s.heads[name]; h != nil && !h.paused {
-		if !h.known {
-			session.fail(r, api.Code_RETRY, "")
-		}
-		return h.known
+	if h := s.heads[w.Name]; h != nil && h.known && h.next > 0 && s.Info().Lost.Has(h.next-1) {
+		delete(s.heads, w.Name) // Its event has been given up, so no read can name it.
 	}
-	started := s.lookUpHead(name, session, r.SizeVT(), func(err error) {
+	switch h := s.heads[w.Name]; {
+	case h == nil || h.paused:
+		return s.awaitHead(w.session, w.request)
+	case !h.known:
+		return turnAway(api.Code_RETRY, "")
+	}
+	if h, next := s.headToName(w.Name), record.Offset(*w.IfNext); !h.is(next, s.Horizon()) {
+		return refuse(h.refusal(next, s.Horizon()))
+	}
+	return admitted
+}
+
+func (s *shard) awaitHead(session *Session, r *api.Request) verdict {
+	started := s.lookUpHead(r.Write.Name, session, r.SizeVT(), func(err error) {
 		if _, lost := errors.AsType[*history.LostError](err); lost {
 			// Only an operator can end this, and the producer's later writes would wait until then.
 			session.fail(r, api.Code_LOST, "the stream's last event may be among them")
@@ -80,9 +89,9 @@ func (s *shard) headKnown(session *Session, r *api.Request) bool {
 		}
 	})
 	if !started {
-		session.fail(r, api.Code_BUSY, "the node is looking up too many streams for conditional appends")
+		return turnAway(api.Code_BUSY, "the node is looking up too many streams for conditional appends")
 	}
-	return false
+	return verdict{deferred: true}
 }
 
 // prefetchHead is for a write that came out of turn, as all do behind one that waits for its

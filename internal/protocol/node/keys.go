@@ -33,7 +33,8 @@ func (s *Session) key(w *api.Write) *record.Key {
 }
 
 // hashContents covers what the caller asked for. It leaves out an instance's holder,
-// which differs when a call is repeated through another API.
+// which differs when a call is repeated through another API, and the fence, so that
+// a lock's next holder can repeat what the last one may have written.
 func hashContents(w *api.Write) uint64 {
 	var h contentsHash
 	h.Reset()
@@ -49,6 +50,10 @@ func hashContents(w *api.Write) uint64 {
 		}
 		if in.LingerMs != nil { // Keys in the log from before there were lingers keep their hash.
 			h.number(uint64(*in.LingerMs))
+		}
+		if w.Replaces != nil {
+			h.text("replaces")
+			h.number(*w.Replaces)
 		}
 		return h.Sum64()
 	}
@@ -109,23 +114,36 @@ func (s *shard) renewRepeat(session *Session, service, instance string, arrived 
 	})
 }
 
-// keyRefusals has the refusal that is numbered instead of a write whose key is not new.
-var keyRefusals = map[shardlog.KeyStatus]byte{
-	shardlog.KeyRepeated:    shardlog.Repeated,
-	shardlog.KeyReused:      byte(api.Code_KEY_REUSED),
-	shardlog.KeyWithoutRoom: byte(api.Code_KEYS_FULL),
+// checkKey refuses a write whose idempotency key is not new, or has no room.
+func (s *shard) checkKey(w write) verdict {
+	if w.key == nil {
+		return admitted
+	}
+	switch s.CheckKey(*w.key, shardlog.KeyDates{Mark: w.KeyMark, Known: w.KeyKnown}, w.session.tenant, len(w.Events)) {
+	case shardlog.KeyRepeated:
+		return verdict{refusal: shardlog.Repeated}
+	case shardlog.KeyReused:
+		return refuse(api.Code_KEY_REUSED)
+	case shardlog.KeyOutdated:
+		return verdict{code: api.Code_KEY_OUTDATED, message: keyOutdatedReason, saysNext: true}
+	case shardlog.KeyWithoutRoom:
+		if w.WaitForKey {
+			return turnAway(api.Code_AWAIT_KEY, "the shard has no room for more idempotency keys")
+		}
+		return refuse(api.Code_KEYS_FULL)
+	}
+	return admitted
 }
 
-// refuseByKey numbers a refusal in place of a write. It holds no events, so a retry
-// gets its first answer even while events are pushed back, as on a full disk.
-func (s *shard) refuseByKey(session *Session, r *api.Request, origin record.Origin, status shardlog.KeyStatus, answer func(shardlog.Outcome)) {
-	name := r.Write.Name
-	if code := s.backpressure(&api.Write{Name: name}, session.tenant); code != api.Code_OK {
-		s.turnAway(session, r, code)
-		return
-	}
-	s.Append([]record.Record{record.New(record.Refused, name, origin, false, []byte{keyRefusals[status]})}, answer)
+// decidesKey reports whether a write's outcome is that of every later write with its key. Any other
+// refusal leaves the key free, so that a repeat can succeed once there is room, or with a later fence.
+func decidesKey(refusal byte) bool {
+	code := api.Code(refusal)
+	return code == api.Code_OK || code == api.Code_CONFLICT || code == api.Code_TRIMMED
 }
+
+const keyOutdatedReason = "keys from after the call's mark have expired, so this call stored nothing, and nor will a repeat:" +
+	" look whether an earlier one did, and go on with a new key and a new mark"
 
 var keysFullReason = fmt.Sprintf("a shard keeps %d of them for about %v, and a token no more than it leaves free:"+
 	" try again with the same key, and put more events in each append", api.MaxShardKeys, api.KeysKeptFor)

@@ -42,13 +42,13 @@ func (s *shard) renewAndConfirm(session *Session, m *api.Renew, arrived time.Dur
 
 func (s *shard) tryRenewal(r renewal) {
 	m, done := r.request, r.done
-	code := s.leases.Renew(r.key(), m.Incarnation, r.arrived, s.node.host.Now())
-	if code == api.Code_RETRY && s.leases.AwaitsRevival(r.key(), m.Incarnation) {
+	code := s.registry.Leases.Renew(r.key(), m.Incarnation, r.arrived, s.node.host.Now())
+	if code == api.Code_RETRY && s.registry.Leases.AwaitsRevival(r.key(), m.Incarnation) {
 		s.awaitRevival(r)
 		return
 	}
 	if code == api.Code_OK {
-		s.leases.RenewedBy(m.Incarnation, r.session.tenant)
+		s.registry.Leases.RenewedBy(m.Incarnation, r.session.tenant)
 	}
 	s.confirm(r.session, m.SizeVT(), func(ok bool) {
 		if !ok {
@@ -62,7 +62,7 @@ func (s *shard) tryRenewal(r renewal) {
 func (n *Node) sweepLeases(now time.Duration) {
 	n.doubts.reason = n.findDoubt(now)
 	for _, s := range n.shards {
-		if s.leases != nil {
+		if s.registry.Leases != nil {
 			s.sweepLeases(now)
 		}
 		s.sendTimers(now)
@@ -82,12 +82,12 @@ func (s *shard) sweepLeases(now time.Duration) {
 	if reason != "" {
 		s.node.host.Count(coverage.ClockStopped)
 	}
-	for _, e := range s.leases.Sweep(now, reason, &s.node.doubts.evidence, s.Next()) {
+	for _, e := range s.registry.Leases.Sweep(now, reason, &s.node.doubts.evidence, s.Next()) {
 		s.node.served.expiries++
 		s.Append([]record.Record{record.New(e.Kind, e.Service, record.Origin{}, false, e.Data)}, nil)
 	}
 	s.failLateRenewals(now)
-	if s.leases.Suspicion() == api.HoldMassSilence {
+	if s.registry.Leases.Suspicion() == api.HoldMassSilence {
 		s.node.host.Count(coverage.MassSilence)
 	}
 }

@@ -29,13 +29,13 @@ type limits struct {
 	written fairshare.Account
 }
 
-// checkLimit says why a tenant's write must wait or be refused, or charges it and returns OK.
+// checkLimit turns a tenant's write away if it must wait or be refused, and otherwise charges it.
 // Only events ever do either, so that the registry goes on.
-func (s *shard) checkLimit(w *api.Write, tenant access.Tenant) (code api.Code, reason string) {
-	n := s.node
+func (s *shard) checkLimit(w write) verdict {
+	n, tenant := s.node, w.session.tenant
 	m := n.host.Map
 	if tenant == access.NoTenant && len(m.Tokens.Live) == 0 {
-		return api.Code_OK, "" // The cluster has no tokens, and so has one tenant.
+		return admitted // The cluster has no tokens, and so has one tenant.
 	}
 	safe, due := m.Protects(tenant)
 	if due && !slices.Contains(n.limits.unnoted, tenant) {
@@ -45,11 +45,11 @@ func (s *shard) checkLimit(w *api.Write, tenant access.Tenant) (code api.Code, r
 	switch {
 	case len(w.Events) == 0 || !m.Limited:
 	case !safe:
-		return api.Code_RETRY, "the map must first note that this tenant has history"
-	case !m.MayShorten() && !s.takeLimitRoom(w, tenant):
-		return api.Code_FULL, limitReason
+		return turnAway(api.Code_RETRY, "the map must first note that this tenant has history")
+	case !m.MayShorten() && !s.takeLimitRoom(w.Write.Write, tenant):
+		return turnAway(api.Code_FULL, limitReason)
 	}
-	return api.Code_OK, ""
+	return admitted
 }
 
 func (s *shard) takeLimitRoom(w *api.Write, tenant access.Tenant) bool {

@@ -44,17 +44,13 @@ func (s *shard) lookup(session *Session, r *api.Request) {
 	s.whenFreshAndUncongested(session, r, r.Lookup.MaxStalenessUs, func() {
 		answer := &api.Response{Id: r.Id, Next: uint64(s.Applied()), StalenessUs: api.Micros(s.Staleness())}
 		answer.SetExpiryHeld(s.ExpiryHeld())
-		switch f := r.Lookup.Filter; f.Kind {
-		case api.Filter_CURSOR:
-			answer.Cursor = s.table.Cursor(f.Name)
-		case api.Filter_CURSORS:
-			answer.Cursors = s.table.Cursors()
+		switch r.Lookup.Filter.Kind {
+		case api.Filter_CURSOR, api.Filter_CURSORS:
+			s.cursors.Lookup(r.Lookup, answer)
+		case api.Filter_FENCES:
+			s.fences.Lookup(r.Lookup, answer)
 		default:
-			if r.Lookup.IncludeUnheard {
-				answer.Snapshot = s.table.Snapshot(filterOf(f))
-			} else {
-				answer.Snapshot = s.table.Offered(filterOf(f))
-			}
+			s.registry.Lookup(r.Lookup, answer)
 		}
 		session.Send(answer)
 	})

@@ -20,7 +20,7 @@ const flipsPerSweep = 500
 
 // appendFlips lets the shards take turns, so that one with many silent leases delays no other.
 func (n *Node) appendFlips() {
-	shards := slices.DeleteFunc(slices.Clone(n.shards), func(s *shard) bool { return s.leases == nil || !s.Serving() })
+	shards := slices.DeleteFunc(slices.Clone(n.shards), func(s *shard) bool { return s.registry.Leases == nil || !s.Serving() })
 	for budget := flipsPerSweep; budget > 0 && len(shards) > 0; {
 		shards = slices.DeleteFunc(shards, func(s *shard) bool {
 			cost := s.appendFlip()
@@ -32,7 +32,7 @@ func (n *Node) appendFlips() {
 
 // appendFlip returns the cost of the record that it has appended, or 0 if none is due.
 func (s *shard) appendFlip() (cost int) {
-	flip, ok := s.leases.NextFlip(s.Next())
+	flip, ok := s.registry.Leases.NextFlip(s.Next())
 	if !ok {
 		return 0
 	}
@@ -72,7 +72,7 @@ func (s *shard) awaitRevival(r renewal) {
 // resumeRenewals follows a record about a key. Unless that has revived or ended the lease, they go on waiting.
 func (s *shard) resumeRenewals(key registry.Key) {
 	waiting := s.revivals.byKey[key]
-	if len(waiting) == 0 || !s.Serving() || s.Epoch() != s.leasesEpoch || s.leases.AwaitsRevival(key, waiting[0].request.Incarnation) {
+	if len(waiting) == 0 || !s.Serving() || s.Epoch() != s.leasesEpoch || s.registry.Leases.AwaitsRevival(key, waiting[0].request.Incarnation) {
 		return
 	}
 	delete(s.revivals.byKey, key)

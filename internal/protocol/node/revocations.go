@@ -132,17 +132,15 @@ type tokensWatch struct {
 
 func (w tokensWatch) Backlogged() bool { return w.Session.Backlogged() || !w.shard.mayShow(w.Session) }
 
-// takesToken reports whether the session's token may have a write numbered, and otherwise turns it away.
+// checkToken turns a write away unless its token may have one numbered.
 // Afterwards it is too late: a follower must take a record to take any later one, whatever it knows.
-func (s *shard) takesToken(session *Session, r *api.Request) bool {
-	switch {
+func (s *shard) checkToken(w write) verdict {
+	switch session := w.session; {
 	case session.revoked():
-		session.fail(r, api.Code_DENIED, tokenRevoked)
+		return turnAway(api.Code_DENIED, tokenRevoked)
 	case session.hasToken() && s.Staleness() > timing.TokenTrust:
 		s.RequestReadIndex()
-		session.fail(r, api.Code_RETRY, "the writer has not heard from a follower, so it can't tell that the token is still good")
-	default:
-		return true
+		return turnAway(api.Code_RETRY, "the writer has not heard from a follower, so it can't tell that the token is still good")
 	}
-	return false
+	return admitted
 }

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/cursors"
+	"github.com/harborline/tideline/internal/protocol/fences"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
@@ -14,12 +16,17 @@ import (
 // A shard is the log's shard with what is built on it. It is the log's App.
 type shard struct {
 	*shardlog.Shard
-	node  *Node
-	table *registry.Table
-	hub   *watch.Hub
+	node *Node
+	hub  *watch.Hub
 
-	// leases and heads exist while this node serves as the writer of leasesEpoch.
-	leases      *registry.Leases
+	// machines has every state machine, and proposalsEpoch is the epoch of their proposals. See machines.go.
+	machines       []section
+	proposalsEpoch record.Epoch
+	registry       *registry.Machine
+	cursors        *cursors.Machine
+	fences         *fences.Machine
+
+	// The registry's leases, and heads, exist while this node serves as the writer of leasesEpoch.
 	leasesEpoch record.Epoch
 	// writingSince is the first of the epochs in a row that it has kept these leases through,
 	// or 0 once it has adopted the timers from before that.
@@ -49,63 +56,31 @@ type shard struct {
 }
 
 func (n *Node) newShard(log *shardlog.Shard) shardlog.App {
-	s := &shard{Shard: log, node: n, table: registry.NewTable()}
+	s := &shard{Shard: log, node: n}
+	s.startMachines()
 	s.hub = n.watches.NewHub(s)
 	n.shards = append(n.shards, s)
 	return s
 }
 
-// Apply implements shardlog.App.
-func (s *shard) Apply(e record.Entry) {
-	unsure := s.Info().Unsure.Has(e.Offset)
-	if kind := e.Record.Kind(); kind.IsChange() || kind == record.CursorSaved {
-		reg := s.table.Apply(e.Record)
-		if s.leases != nil && reg != nil {
-			s.leases.Applied(e, reg, s.node.host.Now())
-			s.resumeRenewals(reg.Key)
-		} else if s.leases != nil {
-			s.leases.CursorApplied(e)
-		}
-		if unsure && kind == record.Updated {
-			s.table.End(reg) // Neither what it said before nor what it says now is known to be true.
-		}
-	}
-	if unsure {
-		s.hub.Jumped() // Reading from here, its watchers meet the loss.
-	} else {
-		s.hub.Publish(e)
-	}
-}
-
 // Disown implements shardlog.App. An incarnation is only an offset, so a forgotten epoch may have given it out too.
-func (s *shard) Disown(offsets record.Ranges) { s.table.Disown(offsets) }
+func (s *shard) Disown(offsets record.Ranges) { s.registry.Table.Disown(offsets) }
 
 // Abandon implements shardlog.App. Watchers subscribe again, and are then told if their copies have diverged.
 func (s *shard) Abandon() { s.hub.EndAll(api.Code_MOVED) }
 
-// Checkpoint implements shardlog.App.
-func (s *shard) Checkpoint() (encode func() []byte) { return s.table.Capture() }
-
-// Decode implements shardlog.App.
-func (s *shard) Decode(data []byte) (restore func(), err error) {
-	table, err := registry.Decode(data)
-	return func() {
-		s.table = table
-		s.hub.Jumped()
-	}, err
-}
-
 // Changed implements shardlog.App.
 func (s *shard) Changed() {
-	if s.leases != nil && s.leasesEpoch != s.Epoch() {
+	if s.registry.Leases != nil && s.leasesEpoch != s.Epoch() {
 		s.passOnLeases()
 		s.heads = map[string]*head{}
 	}
-	if s.leases == nil && s.Serving() {
+	s.forgetProposals()
+	if s.registry.Leases == nil && s.Serving() {
 		s.takeUpLeases()
 		s.heads = map[string]*head{}
 	}
-	if s.leases == nil {
+	if s.registry.Leases == nil {
 		s.heads = nil
 	}
 	if !s.IsReplica() {
@@ -117,7 +92,7 @@ func (s *shard) Changed() {
 }
 
 // Snapshot implements watch.Log.
-func (s *shard) Snapshot(f record.Filter) [][]byte { return s.table.Snapshot(f) }
+func (s *shard) Snapshot(f record.Filter) [][]byte { return s.registry.Table.Snapshot(f) }
 
 // handle answers a request that has been checked, or parks it.
 func (s *shard) handle(session *Session, r *api.Request) {

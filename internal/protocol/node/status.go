@@ -95,8 +95,8 @@ func (n *Node) Status() *api.NodeStatus {
 	}
 	for _, s := range n.shards {
 		status.Shards = append(status.Shards, s.status(m))
-		if s.leases != nil {
-			status.Leases += uint64(s.leases.Len())
+		if s.registry.Leases != nil {
+			status.Leases += uint64(s.registry.Leases.Len())
 		}
 	}
 	status.Losses, status.RebuildAwaits, status.SavedMapVersion = n.losses(), n.store.RebuildAwaits(), n.store.SavedMap()

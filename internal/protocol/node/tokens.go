@@ -42,6 +42,12 @@ func (s *Session) runsCluster() bool {
 	return token != nil && token.Rights.RunsCluster()
 }
 
+// mayRead reports whether the session has the right to read a name. The right to write doesn't include it.
+func (s *Session) mayRead(name string) bool {
+	token := s.node.host.Map.Tokens.Find(s.token)
+	return !s.hasToken() || token != nil && token.Rights.Need(access.Read, name) == nil
+}
+
 // TokensToKeep returns the tokens that a rebuild from this node's map could keep, if one is due.
 // They are only to be shown, since any may have been revoked.
 func (n *Node) TokensToKeep() (tokens access.Tokens, due bool) {

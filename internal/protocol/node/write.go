@@ -7,192 +7,173 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/coverage"
+	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/registry"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
 )
 
-// registryBacklog is how far past the limit on pending writes the registry may go.
-const registryBacklog = 2
+// A write is a client's, on its way from the session to the log.
+type write struct {
+	machine.Write
+	session *Session
+	request *api.Request
+	// machine judges it, or is nil for events.
+	machine machine.Machine
+	// key is its idempotency key, or nil.
+	key *record.Key
+}
+
+func (w write) attempt() shardlog.Attempt {
+	origin := record.Origin{Producer: w.Producer, Sequence: w.Sequence, Floor: w.Floor}
+	return shardlog.Attempt{Origin: origin, After: w.After, Known: record.Offset(w.Known)}
+}
 
 // write numbers a client's write, and answers when it is committed. A write
 // whose condition fails, or that the shard's state has no room for, is numbered too,
 // as a refusal: otherwise an earlier attempt, still on its way, could succeed after
 // the client was told no.
 func (s *shard) write(session *Session, r *api.Request, arrived time.Duration) {
-	w := r.Write
-	origin := record.Origin{Producer: session.producer(w.Producer), Sequence: w.Sequence, Floor: w.Floor}
-	id, events := r.Id, len(w.Events)
-	answer := func(o shardlog.Outcome) { session.Send(s.answer(id, s.AfterLosses(o, events))) }
-	var key *record.Key
+	w := s.newWrite(session, r, arrived)
+	answer := s.answerer(w)
+	if !s.Admit(w.attempt(), answer) {
+		s.prefetchHead(session, r.Write)
+		return
+	}
+	v, proposal := s.admit(w), machine.Proposal{Kind: record.Event}
+	if v == admitted && w.machine != nil {
+		proposal, v = s.propose(w)
+	}
+	switch {
+	case v.deferred:
+	case v.saysNext:
+		session.Send(&api.Response{Id: r.Id, Code: v.code, Message: v.message, Next: uint64(s.Applied())})
+	case v.code != api.Code_OK:
+		session.fail(r, v.code, v.message)
+	default:
+		if s.node.waited.due {
+			answer = s.node.waited.sample(s.node.host.Now, answer)
+		}
+		s.number(w, proposal, v.refusal, answer)
+	}
+}
+
+func (s *shard) newWrite(session *Session, r *api.Request, arrived time.Duration) write {
+	w := write{session: session, request: r, machine: s.machineOf(r.Write)}
+	w.Write = machine.Write{Write: r.Write, Producer: session.producer(r.Write.Producer), Tenant: session.tenant, Offset: s.Next(), Arrived: arrived}
+	if (w.Cursor != nil || w.FenceChange != nil) && session.runsCluster() {
+		w.Tenant = access.NoTenant // A restore brings back all the tenants' cursors and fences, which is more than one share.
+	}
 	if len(w.IdempotencyKey) > 0 {
-		key = session.key(w)
-		answer = s.answerRepeats(session, key, w.Register, arrived, answer)
+		w.key = session.key(r.Write)
 	}
-	attempt := shardlog.Attempt{Origin: origin, After: w.After, Known: record.Offset(w.Known)}
-	if !s.Admit(attempt, answer) {
-		s.prefetchHead(session, w)
-		return
-	}
-	if !s.takesToken(session, r) {
-		return
-	}
-	if s.WillEndOnAGuess() {
-		// Numbered now, it would be unsure, and its outcome unknown for good.
-		session.fail(r, api.Code_RETRY, "the shard is about to go on after a loss")
-		return
-	}
-	if !s.DedupHasRoom(attempt) {
-		session.fail(r, api.Code_RETRY, "the shard has too many writes whose answers have not been heard")
-		return
-	}
-	tenant := session.tenant
-	if key != nil {
-		status := s.CheckKey(*key, tenant, events)
-		if status == shardlog.KeyWithoutRoom && w.WaitForKey {
-			session.fail(r, api.Code_AWAIT_KEY, "the shard has no room for more idempotency keys")
-			return
-		}
-		if status != shardlog.KeyNew {
-			s.refuseByKey(session, r, origin, status, answer)
-			return
-		}
-		origin.Tenant = tenant // The key counts against this family's share.
-	}
-	if w.Register != nil && !w.IfAbsent && w.Seen != nil && s.givesWay(session, r, origin.Producer) {
-		return
-	}
-	target, overwrites := targetOf(w)
-	if overwrites && w.Seen != nil && s.waitsFor(target, session, r, origin.Producer) {
-		return
-	}
-	if code := s.backpressure(w, tenant); code != api.Code_OK {
-		s.turnAway(session, r, code)
-		return
-	}
-	if code, reason := s.checkLimit(w, tenant); code != api.Code_OK {
-		session.fail(r, code, reason)
-		return
-	}
-
-	if s.node.waited.due {
-		answer = s.node.waited.sample(s.node.host.Now, answer)
-	}
-
-	var change registry.Change
-	switch {
-	case w.Register != nil:
-		change = s.leases.Register(w.Register, w.IfAbsent, origin.Producer, tenant, s.Next(), arrived)
-	case w.Update != nil:
-		change = s.leases.Update(w.Update, tenant, s.Next())
-	case w.Deregister != nil:
-		change = s.leases.Deregister(w.Deregister, s.Next())
-	case w.Cursor != nil:
-		if session.runsCluster() {
-			tenant = access.NoTenant // A restore saves all the tenants' cursors, which is more than one share.
-		}
-		change = s.leases.SaveCursor(w.Name, w.Cursor, tenant, s.Next())
-	case w.IfNext != nil && !s.headKnown(session, r):
-		return
-	case w.IfNext != nil && !s.headToName(w.Name).is(record.Offset(*w.IfNext), s.Horizon()):
-		change.Refusal = s.headToName(w.Name).refusal(record.Offset(*w.IfNext), s.Horizon())
-	default:
-		s.appendEvents(w, origin, key, answer)
-		return
-	}
-	if change.Refusal != api.Code_OK {
-		change.Kind, change.Data = record.Refused, []byte{byte(change.Refusal)}
-	} else if overwrites {
-		s.leases.NoteOverwrite(target, origin.Producer, s.Next())
-	}
-	if change.Refusal == api.Code_STATE_FULL {
-		key = nil // The key stays free, so that a repeat succeeds once there is room.
-	}
-	origin.Tenant = tenant
-	s.Append([]record.Record{record.Parts{Kind: change.Kind, Name: w.Name, Origin: origin, Key: key, Data: change.Data}.Encode()}, answer)
+	return w
 }
 
-// givesWay reports whether it has turned a registration away for another of the same name.
-func (s *shard) givesWay(session *Session, r *api.Request, producer uint64) bool {
-	switch w := r.Write; {
-	case s.leases.Claimed(w.Register, producer):
-		session.fail(r, api.Code_RETRY, "another registration of the name goes first")
-	case s.leases.Overtook(w.Register, producer, *w.Seen, s.node.host.Now()):
-		// That may be this caller's own retry. If it still wants this call, its client sends it again.
-		session.Send(&api.Response{Id: r.Id, Code: api.Code_RETRY, Next: uint64(s.Applied()), Message: "the name has just been registered"})
-	default:
-		return false
+// propose has a write's machine judge it.
+func (s *shard) propose(w write) (machine.Proposal, verdict) {
+	proposal := w.machine.Propose(w.Write)
+	if proposal.Refusal != api.Code_OVERTAKEN {
+		return proposal, refuse(proposal.Refusal)
 	}
-	return true
+	s.node.host.Count(coverage.Overtaken)
+	if w.MaxRevision == nil { // It has seen in place of that.
+		return proposal, verdict{code: api.Code_RETRY, message: "the name has just been written", saysNext: true}
+	}
+	return proposal, refuse(api.Code_OVERTAKEN)
 }
 
-func targetOf(w *api.Write) (t registry.Target, overwrites bool) {
-	switch {
-	case w.Update != nil:
-		return registry.InstanceTarget(w.Update.Service, w.Update.Instance), true
-	case w.Cursor != nil:
-		return registry.CursorTarget(w.Name), true
+// number appends a write's events, its machine's record, or a refusal in their place.
+func (s *shard) number(w write, proposal machine.Proposal, refusal byte, answer func(shardlog.Outcome)) {
+	first := record.Parts{Kind: proposal.Kind, Name: w.Name, Origin: w.attempt().Origin, Data: proposal.Data}
+	if w.Fence != nil {
+		first.Fields, refusal = s.takeFence(w, refusal)
 	}
-	return t, false
+	if decidesKey(refusal) {
+		first.Key = w.key
+	}
+	if refusal != 0 {
+		first.Kind, first.Data = record.Refused, []byte{refusal}
+	}
+	if first.Kind != record.Event || first.Key != nil || first.Fields != nil {
+		first.Origin.Tenant = w.Tenant // It may add to the shard's state.
+	}
+	if first.Kind == record.Event {
+		s.appendEvents(first, w.Events, answer)
+	} else {
+		s.Append([]record.Record{first.Encode()}, answer)
+	}
 }
 
-// waitsFor is givesWay for an update or a saved cursor.
-func (s *shard) waitsFor(t registry.Target, session *Session, r *api.Request, producer uint64) bool {
-	claimed, overtaken := s.leases.MustWait(t, producer, *r.Write.Seen, s.node.host.Now())
-	if claimed {
-		session.fail(r, api.Code_RETRY, "another write to the name goes first")
-	} else if overtaken {
-		session.Send(&api.Response{Id: r.Id, Code: api.Code_RETRY, Next: uint64(s.Applied()), Message: "the name may just have been written"})
+// takeFence moves the fence of a write that takes effect. So does a repeat with a later token: its
+// caller is told that the write is stored, and relies on earlier holders being shut out from then on.
+func (s *shard) takeFence(w write, refusal byte) (record.Fields, byte) {
+	if refusal != 0 && refusal != shardlog.Repeated {
+		return nil, refusal
 	}
-	return claimed || overtaken
+	switch code := s.fences.Check(w.Write); code {
+	case api.Code_OK:
+		return s.fences.Take(w.Write), refusal
+	case api.Code_STATE_FULL:
+		return nil, byte(code)
+	}
+	return nil, refusal
 }
 
-func (s *shard) appendEvents(w *api.Write, origin record.Origin, key *record.Key, answer func(shardlog.Outcome)) {
+// appendEvents gives the first event all of next's parts, and the rest only its name.
+func (s *shard) appendEvents(next record.Parts, events [][]byte, answer func(shardlog.Outcome)) {
 	var one [1]record.Record // Most writes have one event, which then needs no slice on the heap.
 	records := one[:0]
-	for i, event := range w.Events {
-		records = append(records, record.Parts{Kind: record.Event, Name: w.Name, Origin: origin, Key: key, More: i < len(w.Events)-1, Data: event}.Encode())
-		origin, key = record.Origin{}, nil
+	for i, event := range events {
+		next.Data, next.More = event, i < len(events)-1
+		records = append(records, next.Encode())
+		next = record.Parts{Kind: record.Event, Name: next.Name}
 	}
 	s.Append(records, answer)
 	s.node.served.events += uint64(len(records))
-	if h := s.heads[w.Name]; h != nil {
+	if h := s.heads[next.Name]; h != nil {
 		h.next = s.Next()
 	}
 }
 
-var pushBackReasons = map[api.Code]string{
-	api.Code_RETRY: "the shard needs other replicas before it can take the write",
-	api.Code_BUSY:  "the node has too many uncommitted writes",
-	api.Code_FULL:  "a disk of this shard is nearly full: free some space, shorten what is retained with --max-bytes, or add a node",
+// answerer returns the function that answers a write once it has an outcome. That keeps
+// none of the write's contents: they may be refused, and then nobody is charged for them.
+func (s *shard) answerer(w write) func(shardlog.Outcome) {
+	session, id, events, explain := w.session, w.request.Id, len(w.Events), s.explainer(w)
+	answer := func(o shardlog.Outcome) {
+		response := s.answer(id, s.AfterLosses(o, events))
+		if explain != nil && response.Code != api.Code_OK {
+			explain(response)
+		}
+		session.Send(response)
+	}
+	if w.key != nil {
+		return s.answerRepeats(session, w.key, w.Register, w.Arrived, answer)
+	}
+	return answer
 }
 
-// turnAway answers with a code from backpressure.
-func (s *shard) turnAway(session *Session, r *api.Request, code api.Code) {
-	s.node.host.Count(coverage.PushedBack)
-	session.fail(r, code, pushBackReasons[code])
+// explainer returns what adds the present value to a write's refusal, or nil.
+func (s *shard) explainer(w write) func(*api.Response) {
+	var explanations []machine.Explanation
+	if m, ok := w.machine.(machine.Explainer); ok && w.FenceChange == nil {
+		explanations = append(explanations, m.Explain(w.Write.Write))
+	}
+	if w.Fence != nil {
+		explanations = append(explanations, s.fences.Explain(w.Write.Write))
+	}
+	if explanations == nil {
+		return nil
+	}
+	session, name, all := w.session, w.Name, explanations
+	return func(refusal *api.Response) {
+		for _, explain := range all {
+			explain(refusal, session.mayRead(name))
+		}
+	}
 }
 
 var stateFullReason = fmt.Sprintf("a shard holds %d MiB of them, and a token no more than it leaves free:"+
 	" deregister instances, or delete cursors by saving an empty one", api.MaxShardStateBytes>>20)
-
-// backpressure refuses events first, so that the registry goes on under overload.
-func (s *shard) backpressure(w *api.Write, tenant access.Tenant) api.Code {
-	events := len(w.Events) > 0
-	if backlog := s.Backlog(w.SizeVT()); backlog >= registryBacklog || (events && backlog >= 1) {
-		if !s.HasFollower() {
-			return api.Code_RETRY // BUSY would make the client hold back its writes to the node's other shards.
-		}
-		return api.Code_BUSY
-	}
-	if events && s.awaitsRoomierReplicas() {
-		return api.Code_RETRY
-	}
-	if !s.takeDiskRoom(w, tenant) {
-		return api.Code_FULL
-	}
-	return api.Code_OK
-}
 
 func (s *shard) answer(id uint64, o shardlog.Outcome) *api.Response {
 	answer := &api.Response{Id: id, Next: uint64(s.Applied())}

@@ -5,20 +5,15 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/record"
-	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // This file turns a client's write into the record for it. The writer judges
 // each against the table as it will be once everything before it is committed.
 
-// A Change is a record that the writer is about to append, or the reason that
-// it refuses to.
-type Change struct {
-	Kind    record.Kind
-	Data    []byte
-	Refusal api.Code
-}
+// A Change is a record that the writer is about to append, or the reason that it refuses to.
+type Change = machine.Proposal
 
 // A proposal is a key as its last uncommitted record leaves it.
 type proposal struct {
@@ -34,46 +29,37 @@ func (l *Leases) current(key Key) *Registration {
 	return l.table.Get(key)
 }
 
-// A claim keeps a name for the next attempt of a registration that was overtaken.
-type claim struct {
-	producer uint64
-	until    time.Duration
-}
-
-// Claimed reports whether the name is kept for another producer.
-func (l *Leases) Claimed(in *api.Instance, producer uint64) bool {
-	c, ok := l.claims[Key{in.Service, in.Instance}]
-	return ok && c.producer != producer
-}
-
-// Overtook reports whether registering in would replace an incarnation that began above the offset
-// seen, and so perhaps after this was sent. A producer's own writes can't overtake each other.
-// If so, the producer claims the name, or others that keep registering it would hold it up for ever.
-func (l *Leases) Overtook(in *api.Instance, producer, seen uint64, now time.Duration) bool {
-	key := Key{in.Service, in.Instance}
-	if reg := l.current(key); reg == nil || reg.Incarnation <= seen || reg.Holder == producer {
-		delete(l.claims, key)
-		return false
+// mayReplace checks what a registration or an update says that it replaces, so that one which
+// its caller has given up can't undo that caller's next.
+func (l *Leases) mayReplace(w machine.Write) api.Code {
+	bound, bounded := w.Bound()
+	if in := w.Register; in != nil {
+		switch old := l.current(Key{in.Service, in.Instance}); {
+		case old == nil:
+		case w.Replaces != nil && *w.Replaces != old.Incarnation:
+			return api.Code_CONFLICT
+		// A producer's own writes are numbered in order, so none of them can have overtaken this one.
+		case bounded && !w.IfAbsent && old.Incarnation > bound && old.Holder != w.Producer:
+			return api.Code_OVERTAKEN
+		}
+		return api.Code_OK
 	}
-	if _, ok := l.claims[key]; !ok {
-		l.claims[key] = claim{producer, now + timing.LongestClaim}
+	old := l.current(Key{w.Update.Service, w.Update.Instance})
+	switch code := Check(old, w.Update.Incarnation); {
+	case code != api.Code_OK:
+		return code
+	case w.Revision != nil && *w.Revision != old.Revision:
+		return api.Code_CONFLICT
+	case bounded && old.Revision > max(bound, old.Incarnation):
+		return api.Code_OVERTAKEN
+	case w.Revision == nil && !bounded && old.Revision != old.Incarnation:
+		return api.Code_CONFLICT
 	}
-	return true
-}
-
-// SaveCursor saves a cursor with the record at offset, or deletes it if data is
-// empty. Here and below, token is the serial of the token that writes.
-func (l *Leases) SaveCursor(name string, data []byte, token access.Tenant, offset record.Offset) Change {
-	replaced, saved := l.currentCursor(name), cursor{data, token}.charge(name)
-	saved.token = payer(replaced, saved)
-	if !l.reserve(replaced, saved) {
-		return Change{Refusal: api.Code_STATE_FULL}
-	}
-	l.projected.cursors[name] = proposedCursor{offset, saved}
-	return Change{Kind: record.CursorSaved, Data: data}
+	return api.Code_OK
 }
 
 // Register starts an incarnation with the record at offset. With ifAbsent it takes only a name that is free or unheard.
+// Here and below, token is the tenant that writes.
 func (l *Leases) Register(in *api.Instance, ifAbsent bool, producer uint64, token access.Tenant, offset record.Offset, arrived time.Duration) Change {
 	if holder := l.current(Key{in.Service, in.Instance}); ifAbsent && holder != nil && !holder.Unheard {
 		return Change{Refusal: api.Code_CONFLICT}
@@ -123,12 +109,15 @@ func (l *Leases) set(kind record.Kind, in *api.Instance, base Registration, toke
 		Service: in.Service, Instance: in.Instance, Incarnation: base.Incarnation, Holder: base.OnBehalfOf,
 		Endpoint: in.Endpoint, Meta: in.Meta, Draining: in.Draining, TtlMs: uint32(base.TTL / time.Millisecond),
 	}
+	if kind == record.Updated {
+		stored.Revision = machine.Revision(offset)
+	}
 	base.stamp(&stored)
 	data, _ := stored.MarshalVT()             // It can't fail.
 	reg, _ := parse(data, base.Holder, token) // Nor can this, on what was just encoded.
 	replaced := l.current(reg.Key).charge()
-	reg.token = payer(replaced, reg.charge())
-	if !l.reserve(replaced, reg.charge()) {
+	reg.token = machine.Payer(replaced, reg.charge())
+	if !l.room.Reserve(replaced, reg.charge()) {
 		return Change{Refusal: api.Code_STATE_FULL}
 	}
 	l.proposed[reg.Key] = proposal{offset, reg}
@@ -136,7 +125,7 @@ func (l *Leases) set(kind record.Kind, in *api.Instance, base Registration, toke
 }
 
 func (l *Leases) end(kind record.Kind, reg *Registration, offset record.Offset) Change {
-	l.reserve(reg.charge(), charge{})
+	l.room.Reserve(reg.charge(), machine.Charge{})
 	l.proposed[reg.Key] = proposal{offset: offset}
 	return Change{Kind: kind, Data: reg.Data}
 }

@@ -2,12 +2,13 @@ package registry
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/fairshare"
+	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -19,13 +20,10 @@ const expiriesPerSweep = 4096
 type Leases struct {
 	table    *Table
 	proposed map[Key]proposal
-	claims   map[Key]claim
-	// overwrites has the latest updates and saved cursors. See overwrites.go.
-	overwrites overwrites
 	// arrived has when each registration that is not committed yet reached the writer.
 	arrived map[record.Offset]time.Duration
-	// projected is the room that the table will use. See room.go.
-	projected projection
+	// room bounds the table. It is the table's alone, unless Machine.TakeUpLeases has made these.
+	room *machine.Room
 
 	// leases is in no particular order, and index finds an incarnation's place in it. Every sweep
 	// visits them all, so they lie side by side in memory.
@@ -85,9 +83,11 @@ const (
 func NewLeases(table *Table, now, doubtLimit time.Duration) *Leases {
 	l := &Leases{
 		table: table, doubt: doubt{limit: doubtLimit, judged: now},
-		proposed: map[Key]proposal{}, claims: map[Key]claim{}, arrived: map[record.Offset]time.Duration{},
+		proposed: map[Key]proposal{}, arrived: map[record.Offset]time.Duration{},
 		leases: make([]lease, 0, table.byAge.live), index: make(map[uint64]int, table.byAge.live),
 	}
+	l.room = machine.NewRoom(api.MaxShardStateBytes)
+	l.room.Share(func() *fairshare.Account { return &table.used })
 	for reg := range table.byAge.all {
 		t := startTimer(reg.TTL, reg.linger, now)
 		t.lapse.deadline = max(t.lapse.deadline, now+timing.Grace)
@@ -156,7 +156,7 @@ func (l *Leases) startTimerSince(reg *Registration, heard, now time.Duration) ti
 func (l *Leases) ForgetProposals() {
 	clear(l.proposed)
 	clear(l.arrived)
-	l.projected = projection{}
+	l.room.ForgetProposals()
 }
 
 // Renew resets a lease's timer. Whatever it returns may be told to the holder
@@ -190,7 +190,6 @@ func (l *Leases) RenewedBy(incarnation uint64, family access.Tenant) {
 // proves to have run out, which the caller must append at offset and the offsets after it.
 // NextFlip then returns the marks and revivals that are due.
 func (l *Leases) Sweep(now time.Duration, reason api.HoldReason, e *Evidence, offset record.Offset) (expiries []Expiry) {
-	maps.DeleteFunc(l.claims, func(_ Key, c claim) bool { return now >= c.until })
 	v := l.judge(now, reason)
 	l.warning, l.due = noWarning(), dueFlips{}
 	for i := range l.leases {

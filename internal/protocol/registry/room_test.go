@@ -11,17 +11,52 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/cursors"
+	"github.com/harborline/tideline/internal/protocol/fairshare"
+	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
 // A pipeline is a shard's writer, which commits its changes when it is told to.
 type pipeline struct {
 	*Leases
+	// cursors shares the leases' room.
+	cursors *cursors.Machine
 	next    record.Offset
 	pending []record.Entry
 }
 
-func newPipeline() *pipeline { return &pipeline{Leases: NewLeases(NewTable(), time.Hour, time.Hour)} }
+func newPipeline() *pipeline {
+	l := NewLeases(NewTable(), time.Hour, time.Hour)
+	return &pipeline{Leases: l, cursors: cursors.New(l.room)}
+}
+
+// used returns what the committed state takes of the room. Nothing may be pending.
+func (p *pipeline) used() *fairshare.Account {
+	p.ForgetProposals()
+	return p.room.Projected()
+}
+
+// checkpoint returns the sections of the registry and of the cursors.
+func (p *pipeline) checkpoint() [2][]byte {
+	return [2][]byte{p.table.Capture()(), p.cursors.Capture()()}
+}
+
+// restore returns a writer that has begun from a checkpoint.
+func restore(t testing.TB, sections [2][]byte) *pipeline {
+	table, err := Decode(sections[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := &pipeline{Leases: NewLeases(table, time.Hour, time.Hour)}
+	p.cursors = cursors.New(p.room)
+	restoreCursors, err := p.cursors.Decode(sections[1])
+	if err != nil {
+		t.Fatal(err)
+	}
+	restoreCursors()
+	return p
+}
 
 // propose reports whether the change was taken.
 func (p *pipeline) propose(name string, token access.Tenant, c Change) bool {
@@ -46,17 +81,16 @@ func (p *pipeline) register(in *api.Instance, token access.Tenant) bool {
 }
 
 func (p *pipeline) saveCursor(name string, size int, token access.Tenant) bool {
-	return p.propose(name, token, p.SaveCursor(name, make([]byte, size), token, p.next))
+	save := &api.Write{Name: name, Cursor: make([]byte, size), MaxRevision: new(uint64(p.next))}
+	return p.propose(name, token, p.cursors.Propose(machine.Write{Write: save, Tenant: token, Offset: p.next}))
 }
 
 func (p *pipeline) commit(n int) { p.commitAt(n, time.Hour) }
 
 func (p *pipeline) commitAt(n int, now time.Duration) {
 	for _, e := range p.pending[:n] {
-		if reg := p.table.Apply(e.Record); reg != nil {
-			p.Applied(e, reg, now)
-		} else {
-			p.CursorApplied(e)
+		if p.cursors.Apply(e); e.Record.Kind().IsChange() {
+			p.Applied(e, p.table.Apply(e.Record), now)
 		}
 	}
 	p.pending = p.pending[n:]
@@ -82,10 +116,10 @@ func TestTheCheckpointOfAFullShardIsWithinTheLimit(t *testing.T) {
 	for name, add := range fullShards {
 		p := newPipeline()
 		p.fill(add)
-		data := p.table.Capture()()
-		restored, err := Decode(data)
-		if err != nil || len(data) > api.MaxShardStateBytes || restored.used.Total() != p.table.used.Total() {
-			t.Errorf("%s: the checkpoint has %d bytes, and decoding it gave %v", name, len(data), err)
+		data := p.checkpoint()
+		size, restored := len(data[0])+len(data[1]), restore(t, data).used().Total()
+		if size > api.MaxShardStateBytes || restored != p.used().Total() {
+			t.Errorf("%s: the checkpoint has %d bytes, and its state takes %d of %d", name, size, restored, p.used().Total())
 		}
 	}
 }
@@ -130,7 +164,7 @@ func TestTwoTokensCannotFillAShardByTakingOverEachOthersEntries(t *testing.T) {
 		p := newPipeline()
 		p.fill(func(p *pipeline, name string) bool { return write(p, name, adder) && write(p, name, taker) })
 		p.commit(len(p.pending))
-		if used := p.table.used.Total(); used > api.MaxShardStateBytes/2 || !write(p, "other", stranger) {
+		if used := p.used().Total(); used > api.MaxShardStateBytes/2 || !write(p, "other", stranger) {
 			t.Errorf("%s: two tokens took %d bytes", kind, used)
 		}
 	}
@@ -160,12 +194,9 @@ func TestTheProjectedRoomIsWhatTheTableComesToUse(t *testing.T) {
 		}
 	}
 	p.commit(len(p.pending))
-	restored, err := Decode(p.table.Capture()())
-	if err != nil {
-		t.Fatal(err)
-	}
-	if want := p.table.used; !reflect.DeepEqual(*p.projected.used, want) || !reflect.DeepEqual(restored.used, want) || len(p.projected.cursors) > 0 {
-		t.Errorf("the table uses %v, its checkpoint %v, and the projection is %v", want, restored.used, p.projected)
+	projected, restored := p.room.Projected(), restore(t, p.checkpoint()).used()
+	if want := p.used(); !reflect.DeepEqual(projected, want) || !reflect.DeepEqual(restored, want) {
+		t.Errorf("the state uses %v, its checkpoint %v, and the projection is %v", want, restored, projected)
 	}
 }
 
@@ -173,17 +204,15 @@ func BenchmarkTheCheckpointOfAFullShard(b *testing.B) {
 	for name, add := range fullShards {
 		p := newPipeline()
 		p.fill(add)
-		data := p.table.Capture()()
+		data := p.checkpoint()
 		b.Run("encode "+name, func(b *testing.B) {
 			for b.Loop() {
-				p.table.Capture()()
+				p.checkpoint()
 			}
 		})
 		b.Run("decode "+name, func(b *testing.B) {
 			for b.Loop() {
-				if _, err := Decode(data); err != nil {
-					b.Fatal(err)
-				}
+				restore(b, data)
 			}
 		})
 	}

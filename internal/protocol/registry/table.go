@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/fairshare"
+	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
@@ -28,7 +29,9 @@ type Key struct{ Service, Instance string }
 type Registration struct {
 	Key
 	Incarnation uint64
-	TTL         time.Duration
+	// Revision is the incarnation until the first update. Marks and revivals leave it as it is.
+	Revision uint64
+	TTL      time.Duration
 	// linger is how long it stays unheard. It is 0 unless statesLinger is set.
 	linger       time.Duration
 	statesLinger bool
@@ -71,29 +74,22 @@ func parse(data []byte, holder uint64, token access.Tenant) (*Registration, erro
 		rest = rest[length:]
 	}
 	return &Registration{
-		Key: Key{in.Service, in.Instance}, Incarnation: in.Incarnation, TTL: time.Duration(in.TtlMs) * time.Millisecond,
+		Key: Key{in.Service, in.Instance}, Incarnation: in.Incarnation, Revision: api.RevisionOf(&in), TTL: time.Duration(in.TtlMs) * time.Millisecond,
 		linger: time.Duration(in.GetLingerMs()) * time.Millisecond, statesLinger: in.LingerMs != nil, Standing: in.Standing(),
 		Holder: holder, OnBehalfOf: in.Holder, family: token, Data: data, token: token, size: size,
 	}, nil
 }
 
-// A Table is a shard's live registrations and saved cursors.
+// A Table is a shard's live registrations.
 type Table struct {
 	services map[string]*service
 	// names has the keys of services in order, so that a prefix finds its own without a walk over the rest.
-	names   []string
-	byAge   ageList
-	cursors map[string]cursor
+	names []string
+	byAge ageList
 	// unheard counts the registrations that are marked.
 	unheard int
 	// used is the room that they take. See room.go.
 	used fairshare.Account
-}
-
-// A cursor is a saved one, and the token that it is charged to.
-type cursor struct {
-	data  []byte
-	token access.Tenant
 }
 
 type service struct {
@@ -108,7 +104,7 @@ type service struct {
 
 // NewTable returns an empty table.
 func NewTable() *Table {
-	return &Table{services: map[string]*service{}, cursors: map[string]cursor{}}
+	return &Table{services: map[string]*service{}}
 }
 
 func (s *service) search(instance string) (int, bool) {
@@ -125,27 +121,11 @@ func (t *Table) Get(key Key) *Registration {
 	return nil
 }
 
-// Cursor returns the cursor saved under a name, or nil.
-func (t *Table) Cursor(name string) []byte { return t.cursors[name].data }
-
-// Cursors returns every saved cursor, by name.
-func (t *Table) Cursors() map[string][]byte {
-	all := make(map[string][]byte, len(t.cursors))
-	for name, c := range t.cursors {
-		all[name] = c.data
-	}
-	return all
-}
-
-// Apply folds in a committed record. It returns the registration that the
-// record is about, or nil. The writer has already checked any condition.
+// Apply folds in a committed change to the registry, and returns the registration that
+// it is about. The writer has already checked any condition.
 func (t *Table) Apply(r record.Record) *Registration {
 	// The record shares its memory with a whole batch, which a copy lets go of.
 	data, origin := slices.Clone(r.Data()), r.Origin()
-	if r.Kind() == record.CursorSaved {
-		t.setCursor(string(r.Name()), cursor{data, origin.Tenant})
-		return nil
-	}
 	reg, err := parse(data, origin.Producer, origin.Tenant)
 	if err != nil {
 		panic(err) // A writer encoded it, and a checksum has covered it since.
@@ -181,22 +161,10 @@ func (t *Table) End(reg *Registration) {
 	t.remove(reg.Key)
 }
 
-// setCursor saves a cursor, or deletes the name if it is empty.
-func (t *Table) setCursor(name string, c cursor) {
-	replaced := t.cursors[name].charge(name)
-	c.token = payer(replaced, c.charge(name))
-	exchange(&t.used, replaced, c.charge(name))
-	if len(c.data) == 0 {
-		delete(t.cursors, name)
-	} else {
-		t.cursors[name] = c
-	}
-}
-
 func (t *Table) put(reg *Registration) {
 	replaced := t.Get(reg.Key).charge()
-	reg.token = payer(replaced, reg.charge())
-	exchange(&t.used, replaced, reg.charge())
+	reg.token = machine.Payer(replaced, reg.charge())
+	machine.Exchange(&t.used, replaced, reg.charge())
 	s := t.services[reg.Service]
 	if s == nil {
 		s = new(service)
@@ -214,7 +182,7 @@ func (t *Table) put(reg *Registration) {
 }
 
 func (t *Table) remove(key Key) {
-	exchange(&t.used, t.Get(key).charge(), charge{})
+	machine.Exchange(&t.used, t.Get(key).charge(), machine.Charge{})
 	s := t.services[key.Service]
 	if s == nil {
 		return

@@ -35,11 +35,21 @@ type checkpoint struct {
 	// tell which epoch each offset below Next is in.
 	Epoch     record.Epoch       `cbor:"3,keyasint"`
 	Producers []byte             `cbor:"4,keyasint"`
-	App       codec.Blob         `cbor:"6,keyasint"`
 	Forked    record.Offset      `cbor:"7,keyasint,omitempty"`
 	Index     history.EpochIndex `cbor:"8,keyasint"`
 	Keys      []savedKeys        `cbor:"70,keyasint,omitempty"`
 	ForkedIn  record.Epoch       `cbor:"71,keyasint,omitempty"`
+	KeyExpiry keyExpiry          `cbor:"72,keyasint"`
+	Sections  []Section          `cbor:"73,keyasint,omitempty"`
+	// Undivided is all of the App's state, in a checkpoint from before there were sections.
+	Undivided codec.Blob `cbor:"6,keyasint,omitempty"`
+}
+
+// A Section is one part of the App's state in a checkpoint. An undivided state has the empty name.
+type Section struct {
+	_    struct{} `cbor:",toarray"`
+	Name string
+	Data codec.Blob
 }
 
 // checkpoint captures the state, and calls done once that is encoded. The largest state
@@ -47,19 +57,22 @@ type checkpoint struct {
 func (s *Shard) checkpoint(done func(data []byte)) {
 	c := checkpoint{
 		Format: checkpointFormat, Next: s.state.applied, Epoch: s.segment.Epoch, Forked: s.state.forked, ForkedIn: s.state.forkedIn,
-		Index: s.History.Index(), Producers: s.state.producers.encode(), Keys: s.state.keys.save(),
+		Index: s.History.Index(), Producers: s.state.producers.encode(), Keys: s.state.keys.save(), KeyExpiry: s.state.keyExpiry,
 	}
 	encodeApp := s.app.Checkpoint()
 	var data []byte
 	s.log.Background(func() {
-		c.App = encodeApp()
+		c.Sections = encodeApp()
 		data = c.encode()
 	}, func() { done(data) })
 }
 
 func (c *checkpoint) encode() []byte {
 	// A buffer that had to grow would copy tens of megabytes several times.
-	size := len(c.Producers) + len(c.App) + c.Index.Epochs.RoughBytes() + checkpointFraming
+	size := len(c.Producers) + c.Index.Epochs.RoughBytes() + checkpointFraming
+	for _, section := range c.Sections {
+		size += len(section.Data)
+	}
 	for _, g := range c.Keys {
 		size += g.Entries.bytes() + len(g.Tenants)*binary.MaxVarintLen64
 	}
@@ -194,7 +207,10 @@ func decodeCheckpoint(data []byte, app App, seed uint64) (c *decodedCheckpoint, 
 	if c.keys, err = restoreKeys(c.Keys, seed); err != nil {
 		return nil, err
 	}
-	if c.restoreApp, err = app.Decode(c.App); err != nil {
+	if c.Undivided != nil {
+		c.Sections = []Section{{Data: c.Undivided}}
+	}
+	if c.restoreApp, err = app.Decode(c.Sections); err != nil {
 		return nil, err
 	}
 	return c, nil
@@ -212,13 +228,14 @@ func (s *Shard) restore(c *decodedCheckpoint) bool {
 	s.state.forkedIn, s.state.skippedTo = c.ForkedIn, 0
 	s.state.loaded, s.state.producers = true, c.producers
 	s.state.keys, s.state.keysTickedAt = c.keys, s.log.Now()
+	s.state.keyExpiry = c.KeyExpiry
 	s.state.savedAt, s.state.savedBytes, s.state.unsavedBytes = s.log.Now(), c.bytes, 0
 	return true
 }
 
-// restoreApp is for data that is nil, or that the App has just encoded.
-func (s *Shard) restoreApp(data []byte) {
-	restore, err := s.app.Decode(data)
+// restoreApp is for no sections, or those that the App has just encoded.
+func (s *Shard) restoreApp(sections []Section) {
+	restore, err := s.app.Decode(sections)
 	if err != nil {
 		panic(fmt.Sprintf("shard %d can't decode the state that it has just encoded: %v", s.ID, err))
 	}

@@ -36,11 +36,13 @@ const (
 	KeyReused
 	// KeyWithoutRoom: no write has the key, and the family can't have any more.
 	KeyWithoutRoom
+	// KeyOutdated: no write has the key, but one may have had it before it expired.
+	KeyOutdated
 )
 
 // CheckKey looks a key up for a write of a token family that Admit has accepted.
 // If all of the first write's events have been given up, the key is new again. A write without events is a registration.
-func (s *Shard) CheckKey(key record.Key, tenant access.Tenant, events int) KeyStatus {
+func (s *Shard) CheckKey(key record.Key, dates KeyDates, tenant access.Tenant, events int) KeyStatus {
 	w, table := s.writer, &s.state.keys
 	first, found := w.pendingKeys[key.ID()]
 	if !found {
@@ -51,6 +53,10 @@ func (s *Shard) CheckKey(key record.Key, tenant access.Tenant, events int) KeySt
 			found = s.Info().Lost.Reach(stored.From) < stored.To
 		}
 	}
+	expiry := s.state.keyExpiry
+	if w.tickPending {
+		expiry = expiry.afterTick(table)
+	}
 	switch {
 	case found && first == key:
 		s.log.Count(coverage.KeyRepeated)
@@ -58,6 +64,9 @@ func (s *Shard) CheckKey(key record.Key, tenant access.Tenant, events int) KeySt
 	case found:
 		s.log.Count(coverage.KeyReused)
 		return KeyReused
+	case !expiry.provesNew(dates):
+		s.log.Count(coverage.KeyOutdated)
+		return KeyOutdated
 	case !s.hasRoomForKey(tenant, events == 0):
 		s.log.Count(coverage.KeysFull)
 		return KeyWithoutRoom
@@ -122,7 +131,9 @@ func (s *Shard) applyKey(e record.Entry) {
 	}
 }
 
-func (s *Shard) applyKeyTick() {
+func (s *Shard) applyKeyTick(offset record.Offset) {
+	s.state.keyExpiry = s.state.keyExpiry.afterTick(&s.state.keys)
+	s.state.keyExpiry.Ticked = offset + 1
 	s.state.keys.tick()
 	s.state.keysTickedAt = s.log.Now()
 	if s.writer != nil {

@@ -84,6 +84,16 @@ func (t *keyTable) add(key record.Key, tenant access.Tenant, o Outcome, seed uin
 // oldestIsDue reports whether the next tick drops a generation.
 func (t *keyTable) oldestIsDue() bool { return len(t.generations) > keyTicks }
 
+// newestDue returns the offset of the last write whose key the next tick drops, if it drops any.
+func (t *keyTable) newestDue() (offset record.Offset, any bool) {
+	if !t.oldestIsDue() || len(t.generations[0].chunks) == 0 {
+		return 0, false
+	}
+	chunks := t.generations[0].chunks
+	entries := chunks[len(chunks)-1].entries
+	return outcomeOf(entries[len(entries)-keyEntryBytes:]).Offset, true
+}
+
 // tick starts a new generation, and drops the one that ended keyTicks ticks ago.
 func (t *keyTable) tick() {
 	if t.oldestIsDue() {
@@ -107,19 +117,21 @@ func (t *keyTable) find(key record.Key, afterTick bool, seed uint64) (record.Key
 		generations = generations[1:]
 	}
 	for i := range slices.Backward(generations) {
-		entry := generations[i].find(key.ID(), seed)
-		if entry == nil {
-			continue
+		if entry := generations[i].find(key.ID(), seed); entry != nil {
+			return record.Key(entry), outcomeOf(entry), true
 		}
-		position := binary.LittleEndian.Uint64(entry[record.KeyBytes+8:])
-		return record.Key(entry), Outcome{
-			Status:  Committed,
-			Epoch:   record.Epoch(binary.LittleEndian.Uint64(entry[record.KeyBytes:])),
-			Offset:  record.Offset(position &^ (0xff << 56)),
-			Refusal: byte(position >> 56),
-		}, true
 	}
 	return record.Key{}, Outcome{}, false
+}
+
+func outcomeOf(entry []byte) Outcome {
+	position := binary.LittleEndian.Uint64(entry[record.KeyBytes+8:])
+	return Outcome{
+		Status:  Committed,
+		Epoch:   record.Epoch(binary.LittleEndian.Uint64(entry[record.KeyBytes:])),
+		Offset:  record.Offset(position &^ (0xff << 56)),
+		Refusal: byte(position >> 56),
+	}
 }
 
 func (g *keyGeneration) find(id record.KeyID, seed uint64) []byte {

@@ -46,10 +46,10 @@ type App interface {
 	// Apply takes each committed record, in order.
 	Apply(record.Entry)
 	// Checkpoint captures the state quickly. encode may then be called outside a turn.
-	Checkpoint() (encode func() []byte)
+	Checkpoint() (encode func() []Section)
 	// Decode may be called outside a turn, and changes nothing. restore then replaces
 	// the state by the checkpoint's, or by an empty one for nil.
-	Decode([]byte) (restore func(), err error)
+	Decode([]Section) (restore func(), err error)
 	// Disown takes back what the records at these offsets have granted. Others may hold the same.
 	Disown(record.Ranges)
 	// Abandon says that the state is about to be replaced by one that may not follow from it.

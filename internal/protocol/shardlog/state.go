@@ -13,6 +13,7 @@ type state struct {
 	applied   record.Offset
 	producers producers
 	keys      keyTable
+	keyExpiry keyExpiry
 	// keysTickedAt is a time, on this node's clock, by which the last tick in keys was committed.
 	keysTickedAt time.Duration
 
@@ -63,7 +64,7 @@ func (s *Shard) apply(e record.Entry, segment shardmap.Segment) {
 	if e.Record.HasKey() {
 		s.applyKey(e)
 	} else if e.Record.Kind() == record.KeyTick {
-		s.applyKeyTick()
+		s.applyKeyTick(e.Offset)
 	}
 	s.app.Apply(e)
 	if s.writer != nil {

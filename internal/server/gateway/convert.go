@@ -39,7 +39,7 @@ func toSource(r *api.WatchRequest) feed.Source {
 
 func toInstance(r *api.Registration) client.Instance {
 	in := client.Instance{
-		Service: r.GetService(), Name: r.GetInstance(), Incarnation: r.GetIncarnation(),
+		Service: r.GetService(), Name: r.GetInstance(), Incarnation: r.GetIncarnation(), Revision: r.GetRevision(),
 		Endpoint: r.GetEndpoint(), Meta: r.GetMeta(), Draining: r.GetDraining(), TTL: duration(r.GetTtlMs()),
 	}
 	if r != nil && r.LingerMs != nil {
@@ -50,7 +50,7 @@ func toInstance(r *api.Registration) client.Instance {
 
 func fromInstance(in client.Instance) *api.Registration {
 	r := &api.Registration{
-		Service: in.Service, Instance: in.Name, Incarnation: in.Incarnation,
+		Service: in.Service, Instance: in.Name, Incarnation: in.Incarnation, Revision: in.Revision,
 		Endpoint: in.Endpoint, Meta: in.Meta, Draining: in.Draining, TtlMs: uint32(in.TTL.Milliseconds()),
 		Unheard: in.Unheard, Lock: in.Lock, HeardAmong: in.HeardAmong, MarkedAt: in.MarkedAt,
 	}
@@ -69,7 +69,15 @@ func fromInstances(instances []client.Instance) []*api.Registration {
 }
 
 func fromAck(a client.Ack) *api.WriteResponse {
-	return &api.WriteResponse{Shard: a.Shard, Epoch: a.Epoch, Offset: a.Offset, Cursor: string(a.Cursor()), Writer: a.Writer, WriterBoot: a.WriterBoot}
+	return &api.WriteResponse{Shard: a.Shard, Epoch: a.Epoch, Offset: a.Offset, Cursor: string(a.Cursor()), Writer: a.Writer, WriterBoot: a.WriterBoot, Revision: a.Revision}
+}
+
+func fromConflict(e *client.ConflictError) *api.Conflict {
+	conflict := &api.Conflict{Revision: e.Revision, Incarnation: e.Incarnation, Cursor: string(e.Cursor), FencingToken: e.FencingToken}
+	if e.Instance != nil {
+		conflict.Registration = fromInstance(*e.Instance)
+	}
+	return conflict
 }
 
 func fromEvent(e client.Event, cursor client.Cursor) *api.Event {

@@ -29,6 +29,7 @@ var errorCodes = []struct {
 	{client.ErrBadCursor, codes.InvalidArgument},
 	{feed.ErrNoSource, codes.InvalidArgument},
 	{client.ErrConflict, codes.FailedPrecondition},
+	{client.ErrFenced, codes.FailedPrecondition},
 	{client.ErrNoLease, codes.NotFound},
 	{client.ErrReplaced, codes.AlreadyExists},
 	{client.ErrFull, codes.ResourceExhausted},
@@ -59,13 +60,23 @@ func toStatus(ctx context.Context, err error) error {
 	}
 	for _, c := range errorCodes {
 		if errors.Is(err, c.err) {
-			return status.Error(c.code, err.Error())
+			return withConflict(status.New(c.code, err.Error()), err).Err()
 		}
 	}
 	if own, ok := err.(badRequest); ok {
 		return status.Error(codes.InvalidArgument, string(own))
 	}
 	return status.Error(codes.Unavailable, err.Error())
+}
+
+// withConflict adds to a status's details what the refused write found, if err says.
+func withConflict(s *status.Status, err error) *status.Status {
+	if conflict, ok := errors.AsType[*client.ConflictError](err); ok {
+		if detailed, err := s.WithDetails(fromConflict(conflict)); err == nil {
+			return detailed
+		}
+	}
+	return s
 }
 
 // A badRequest is one that the gateway can't turn into a call of the client.

@@ -24,12 +24,41 @@ func (g *Gateway) Append(ctx context.Context, r *api.AppendRequest) (*api.WriteR
 		return nil, err
 	}
 	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
-		return c.AppendWith(ctx, r.Stream, appendOptions(r), r.Events...)
+		options, err := appendOptions(ctx, c, r)
+		if err != nil {
+			return client.Ack{}, err
+		}
+		return c.AppendWith(ctx, r.Stream, options, r.Events...)
 	})
 }
 
-func appendOptions(r *api.AppendRequest) client.AppendOptions {
-	return client.AppendOptions{IfLast: (*client.Cursor)(r.IfLast), IdempotencyKey: r.IdempotencyKey}
+func appendOptions(ctx context.Context, c *client.Client, r *api.AppendRequest) (o client.AppendOptions, err error) {
+	o = client.AppendOptions{IfLast: (*client.Cursor)(r.IfLast), IdempotencyKey: r.IdempotencyKey}
+	if o.Fence, err = toFence(r.Fence); err == nil {
+		o.Mark, err = toMark(ctx, c, r.Mark)
+	}
+	return o, err
+}
+
+// Mark implements api.TidelineServer.
+func (g *Gateway) Mark(ctx context.Context, _ *api.MarkRequest) (*api.MarkResponse, error) {
+	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.MarkResponse, error) {
+		mark, err := c.Mark(ctx)
+		return &api.MarkResponse{Mark: mark.Bytes()}, err
+	})
+}
+
+// toMark returns nil for an empty mark.
+func toMark(ctx context.Context, c *client.Client, encoded []byte) (*client.Mark, error) {
+	if len(encoded) == 0 {
+		return nil, nil
+	}
+	cluster, err := c.Cluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	mark, err := cluster.ParseMark(encoded)
+	return &mark, err
 }
 
 // Read implements api.TidelineServer.
@@ -107,22 +136,22 @@ func (g *Gateway) watch(ctx context.Context, r *api.WatchRequest, called time.Ti
 	}
 }
 
-// SaveCursor implements api.TidelineServer.
+// SaveCursor implements api.TidelineServer. The gateway can't tell whether its caller is still
+// there, so it never names a revision for it, as the Go client does for its own.
 func (g *Gateway) SaveCursor(ctx context.Context, r *api.SaveCursorRequest) (*api.WriteResponse, error) {
-	ctx, cancel, err := g.thaw.admitOverwrite(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer cancel()
 	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
-		return c.SaveCursor(ctx, r.Name, client.Cursor(r.Cursor))
+		fence, err := toFence(r.Fence)
+		if err != nil {
+			return client.Ack{}, err
+		}
+		return c.SaveCursorWith(ctx, r.Name, client.Cursor(r.Cursor), client.SaveOptions{IfRevision: r.Revision, OnlyForwards: true, Fence: fence})
 	})
 }
 
 // LoadCursor implements api.TidelineServer.
 func (g *Gateway) LoadCursor(ctx context.Context, r *api.LoadCursorRequest) (*api.LoadCursorResponse, error) {
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.LoadCursorResponse, error) {
-		cursor, err := c.LoadCursor(ctx, r.Name)
-		return &api.LoadCursorResponse{Cursor: string(cursor)}, err
+		cursor, revision, err := c.LoadCursorRevision(ctx, r.Name)
+		return &api.LoadCursorResponse{Cursor: string(cursor), Revision: revision}, err
 	})
 }

@@ -275,7 +275,11 @@ func appendSize(r *api.AppendRequest) int { return r.SizeVT() + eventOverhead*le
 
 func (p *pipeline) startAppend(ctx context.Context, r *api.AppendRequest) {
 	p.start(ctx, r, false, func(done func(client.Ack, error)) error {
-		return p.client.AppendAsyncWith(ctx, r.Stream, appendOptions(r), done, r.Events...)
+		options, err := appendOptions(ctx, p.client, r)
+		if err != nil {
+			return err
+		}
+		return p.client.AppendAsyncWith(ctx, r.Stream, options, done, r.Events...)
 	})
 }
 

@@ -38,6 +38,11 @@ func (p *pipeline) startAppends(r *api.AppendManyRequest) error {
 	p.starting = r.Appends
 	defer func() { p.starting = nil }()
 	if p.producer == nil {
+		for _, a := range r.Appends {
+			if a.IdempotencyKey != "" && len(a.Mark) == 0 {
+				a.Mark = r.Mark
+			}
+		}
 		return startAll(p, r.Appends, r.TimeoutMs, p.startAppend)
 	}
 	return startAll(p, r.Appends, r.TimeoutMs, func(ctx context.Context, a *api.AppendRequest) {
@@ -97,7 +102,11 @@ func checkUnnumbered(appends ...*api.AppendRequest) error {
 
 func (p *pipeline) startNumbered(ctx context.Context, r *api.AppendRequest, n client.Numbering) {
 	p.start(ctx, r, n.Resent, func(done func(client.Ack, error)) error {
-		return p.producer.AppendAsync(ctx, r.Stream, n, appendOptions(r), done, r.Events...)
+		options, err := appendOptions(ctx, p.client, r)
+		if err != nil {
+			return err
+		}
+		return p.producer.AppendAsync(ctx, r.Stream, n, options, done, r.Events...)
 	})
 }
 

@@ -16,7 +16,11 @@ func (g *Gateway) Register(ctx context.Context, r *api.RegisterRequest) (*api.Re
 	}
 	defer cancel()
 	return call(ctx, g, func(ctx context.Context, c *client.Client) (*api.RegisterResponse, error) {
-		options := client.RegisterOptions{IfAbsent: r.IfAbsent, Holder: holderOf(r.Registration), IdempotencyKey: r.IdempotencyKey}
+		mark, err := toMark(ctx, c, r.Mark)
+		if err != nil {
+			return nil, err
+		}
+		options := client.RegisterOptions{IfAbsent: r.IfAbsent, Replaces: r.Replaces, Mark: mark, Holder: holderOf(r.Registration), IdempotencyKey: r.IdempotencyKey}
 		ack, err := c.RegisterWith(ctx, toInstance(r.Registration), options)
 		if err != nil {
 			return nil, err
@@ -36,15 +40,10 @@ func (g *Gateway) Renew(ctx context.Context, r *api.LeaseRequest) (*api.RenewRes
 	})
 }
 
-// Update implements api.TidelineServer.
+// Update implements api.TidelineServer. As in SaveCursor, only the caller names a revision.
 func (g *Gateway) Update(ctx context.Context, r *api.UpdateRequest) (*api.WriteResponse, error) {
-	ctx, cancel, err := g.thaw.admitOverwrite(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer cancel()
 	return g.write(ctx, func(ctx context.Context, c *client.Client) (client.Ack, error) {
-		return c.Update(ctx, toInstance(r.Registration))
+		return c.UpdateIf(ctx, toInstance(r.Registration))
 	})
 }
 

@@ -11,12 +11,13 @@ import (
 )
 
 // A call doesn't say when it was sent, and its timeout begins when it is read. So one that has lain in a
-// frozen node's socket may be stored after its key has expired, or over what its caller has written since.
+// frozen node's socket may be stored after its key has expired, or replace its caller's later registration.
+// A mark and an incarnation to replace rule those out. This file protects the calls that have neither.
 
 const (
 	// longFreeze is less than the time by which keys outlast the two minutes that callers are promised.
 	longFreeze = 20 * time.Second
-	// A node is taken to have read what was waiting once it has run for longThawFor. The registry's writes
+	// A node is taken to have read what was waiting once it has run for longThawFor. Registrations
 	// are turned away only for thawFor, since a repeated registration may have to renew a lease within its grace.
 	thawFor, longThawFor = 2 * time.Second, 5 * time.Second
 	thawTick             = 50 * time.Millisecond
@@ -104,7 +105,7 @@ func (t *thaw) admit(key string) error {
 	return nil
 }
 
-// admitOverwrite turns away a call that may have timed out at its caller, who may have written the same name since.
+// admitOverwrite turns away a registration that may have timed out at its caller, who may have registered again since.
 // Any other keeps only the time that its caller is sure to be waiting still.
 func (t *thaw) admitOverwrite(ctx context.Context) (context.Context, context.CancelFunc, error) {
 	deadline, ok := ctx.Deadline()

@@ -7,6 +7,8 @@
 //
 //	P1      saved.go    an acknowledged write is saved, once, at one position
 //	P1      keys.go     so are all the writes with one idempotency key
+//	P1      replaced.go a write replaces only what it says
+//	P1      fenced.go   a lock's former holder writes nothing after the next has
 //	P2      sealed.go   a sealed epoch stays sealed
 //	P2      store.go    all nodes apply the same Raft entries
 //	P3, L3  watches.go  a watch is exact or says resync, and only with cause
@@ -229,6 +231,11 @@ func (x *Exchange) Answered(r *api.Response, by Speaker) {
 		x.renewalAnswered(request.Renew, r.Code, by)
 	case request.Lookup != nil:
 		c.reads.lookup(x.shard, request.Lookup, r, asOf)
+		if f := request.Lookup.Filter; r.Code == api.Code_OK && f.Kind == api.Filter_CURSOR {
+			c.saved.replaced.answered(x.shard, target{service: f.Name}, r)
+		} else if r.Code == api.Code_OK && f.Kind == api.Filter_FENCES {
+			c.saved.fenced.listed(x.shard, r)
+		}
 		if request.Lookup.MaxStalenessUs == 0 {
 			c.expiry.warned(x.shard, r, x.sent)
 		}

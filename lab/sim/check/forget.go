@@ -31,6 +31,7 @@ func (c *Checker) Forget(memory time.Duration) {
 	}
 	c.saved.forgetCalls(cutoff)
 	c.saved.keys.forget(cutoff)
+	c.saved.replaced.forget(cutoff)
 	c.store.forget(cutoff)
 	c.history.forgetRuns(cutoff - c.ledger.Retention)
 	if !moved {

@@ -44,6 +44,7 @@ func hasKey(w *api.Write) bool { return len(w.GetIdempotencyKey()) > 0 }
 
 func sameRequest(a, b *api.Write) bool {
 	return slices.Equal(contentsOf(a), contentsOf(b)) && a.IfAbsent == b.IfAbsent &&
+		(a.Replaces == nil) == (b.Replaces == nil) && a.GetReplaces() == b.GetReplaces() &&
 		(a.IfNext == nil) == (b.IfNext == nil) && a.GetIfNext() == b.GetIfNext()
 }
 
@@ -67,6 +68,9 @@ func (c *keys) committed(w *api.Write, e *entry) {
 		if age := e.proposed - last.safe; age < c.KeyLifetime {
 			c.failf("P1", "key %q was decided by %v, and again by %v only %v later", w.IdempotencyKey, last.entry, e, age)
 		}
+		if c.wasSentInTime(w, last) {
+			c.failf("P1", "key %q was decided by %v, and again by %v, whose attempt was only late", w.IdempotencyKey, last.entry, e)
+		}
 	}
 	c.decisions[keyNameOf(w)] = append(earlier, decision{e, w, code})
 	// Only now is it known which lease the repeats that came meanwhile are for.
@@ -76,6 +80,19 @@ func (c *keys) committed(w *api.Write, e *entry) {
 		}
 	}
 	delete(c.arrivals, keyNameOf(w))
+}
+
+// wasSentInTime reports whether w's dates bind it to an earlier decision, however late it has arrived. A caller's
+// mark does for ever. The client's own date does if the decision was then younger than 7/8 of the lifetime.
+func (c *keys) wasSentInTime(w *api.Write, earlier decision) bool {
+	if w.KeyMark != nil && *w.KeyMark > uint64(earlier.Offset) {
+		return false
+	}
+	if w.KeyKnown == nil {
+		return w.KeyMark != nil
+	}
+	known := record.Offset(*w.KeyKnown)
+	return known <= earlier.Offset || (known > c.shards[earlier.shard].base && c.at(earlier.shard, known-1).known-earlier.safe < c.KeyLifetime*7/8)
 }
 
 func (c *keys) arrived(w *api.Write) {

@@ -39,6 +39,9 @@ func (c *reads) lookup(shard record.ShardID, l *api.Lookup, r *api.Response, asO
 	}
 	c.commit(shard, record.Offset(r.Next))
 	c.fresh(shard, r.Next, asOf)
+	if l.Filter.Kind == api.Filter_FENCES {
+		return // See fenced.go.
+	}
 	if l.Filter.Kind != api.Filter_CURSOR {
 		c.snapshot("P4", shard, l.Filter, l.IncludeUnheard, r)
 		return

@@ -22,6 +22,8 @@ type saved struct {
 	acked     map[line][]*Call // In the order in which they were made.
 	calls     int
 	keys      *keys
+	replaced  *replaced
+	fenced    *fenced
 }
 
 // An attempt is the last sending of a write.
@@ -53,13 +55,16 @@ type content struct {
 type line struct {
 	client int
 	stream string
+	// aside is set for a saved cursor or a change of a fence, which may pass appends that wait for room for their keys.
+	aside bool
 }
 
 func newSaved(l *ledger) *saved {
 	return &saved{
 		ledger: l, attempts: map[origin]attempt{}, written: map[origin]*entry{},
 		lastEvent: map[string]record.Offset{}, allowed: map[content]allowance{}, acked: map[line][]*Call{},
-		keys: &keys{l, map[keyName][]decision{}, map[keyName][]arrival{}},
+		keys:     &keys{l, map[keyName][]decision{}, map[keyName][]arrival{}},
+		replaced: &replaced{l, map[target]*change{}}, fenced: &fenced{l, map[fenceName]uint64{}},
 	}
 }
 
@@ -73,6 +78,8 @@ func contentsOf(w *api.Write) []content {
 		return []content{{record.Deregistered, w.Name, w.Deregister.Instance}}
 	case w.Cursor != nil:
 		return []content{{record.CursorSaved, w.Name, string(w.Cursor)}}
+	case w.FenceChange != nil:
+		return []content{{record.FenceChanged, w.Name, ""}}
 	}
 	contents := make([]content, len(w.Events))
 	for i, event := range w.Events {
@@ -102,13 +109,15 @@ func (c *saved) committed(e *entry) {
 	if e.copies() < 2 {
 		c.failf("P1", "%v is committed with %d synced copies", e, e.copies())
 	}
+	var last attempt
 	if from := e.Record.Origin(); from.Producer != 0 {
 		key := origin{e.shard, from.Producer, from.Sequence}
 		if first := c.written[key]; first != nil {
 			c.failf("P1", "one write was committed twice, as %v and %v", first, e)
 		}
 		c.written[key] = e
-		w := c.attempts[key].write
+		last = c.attempts[key]
+		w := last.write
 		decides := true
 		if hasKey(w) {
 			c.keys.committed(w, e)
@@ -118,6 +127,8 @@ func (c *saved) committed(e *entry) {
 			c.decided(w, e)
 		}
 	}
+	c.replaced.committed(e, last)
+	c.fenced.committed(e, last.write)
 	kind := e.Record.Kind()
 	if kind == record.Event {
 		c.lastEvent[string(e.Record.Name())] = e.Offset
@@ -158,6 +169,9 @@ func (c *saved) answered(shard record.ShardID, w *api.Write, r *api.Response) {
 	if hasKey(w) {
 		c.keys.answered(shard, w, r)
 	}
+	if name, ok := targetOf(w); ok && r.Code == api.Code_CONFLICT {
+		c.replaced.answered(shard, name, r)
+	}
 	e := c.written[origin{shard, w.Producer, w.Sequence}]
 	switch r.Code {
 	case api.Code_OK:
@@ -166,7 +180,8 @@ func (c *saved) answered(shard record.ShardID, w *api.Write, r *api.Response) {
 		if e == nil || (uint64(e.Offset) != r.Offset && !c.repeats(shard, w)) {
 			c.failf("P1", "a write was acknowledged at offset %d of shard %d, which another write made", r.Offset, shard)
 		}
-	case api.Code_CONFLICT, api.Code_NO_LEASE, api.Code_REPLACED, api.Code_STATE_FULL, api.Code_TRIMMED, api.Code_KEY_REUSED, api.Code_KEYS_FULL:
+	case api.Code_CONFLICT, api.Code_NO_LEASE, api.Code_REPLACED, api.Code_STATE_FULL, api.Code_TRIMMED, api.Code_KEY_REUSED, api.Code_KEYS_FULL,
+		api.Code_OVERTAKEN, api.Code_FENCED:
 		if e != nil && e.Record.Kind() != record.Refused {
 			c.failf("P1", "a write was answered %v, but is committed as %v", r.Code, e)
 		}
@@ -209,7 +224,7 @@ func (c *Checker) Called(client int, w *api.Write) *Call {
 		s.allowed[what] = allowance{left: s.allowed[what].left + 1, lastCall: s.Now()}
 	}
 	s.calls++
-	return &Call{saved: s, write: w, line: line{client, w.Name}, shard: shard, number: s.calls, began: s.Now(), floor: s.next(shard)}
+	return &Call{saved: s, write: w, line: line{client, w.Name, w.Cursor != nil || w.FenceChange != nil}, shard: shard, number: s.calls, began: s.Now(), floor: s.next(shard)}
 }
 
 // Acknowledged checks the answer with which the call succeeded.
@@ -224,6 +239,9 @@ func (call *Call) Acknowledged(r *api.Response) {
 	if call.offset = r.Offset; record.Offset(r.Offset) < call.floor {
 		call.failf("P1", "a write to shard %d got offset %d, though %d records were committed before it began",
 			call.shard, r.Offset, call.floor)
+	}
+	if e := call.written[origin{call.shard, call.write.Producer, call.write.Sequence}]; e != nil && e.Record.Kind() == record.Refused {
+		return // It was overtaken, and its client made it again after its later writes.
 	}
 	// The others are in order among themselves, so the two neighbours stand for them all.
 	acked := call.acked[call.line]
@@ -240,7 +258,8 @@ func (call *Call) Acknowledged(r *api.Response) {
 // answer that said so, or nil. One that says that a lease has ended is checked on the wire.
 func (call *Call) Refused(r *api.Response) {
 	leaseEnded := call.write.Register != nil && saysEnded(r.GetCode())
-	if hasKey(call.write) && !call.waived && !leaseEnded {
+	// A fence binds only the calls that have the same token, which fenced checks.
+	if hasKey(call.write) && !call.waived && !leaseEnded && r.GetCode() != api.Code_FENCED {
 		call.keys.refused(call.write)
 	}
 	for _, what := range contentsOf(call.write) {

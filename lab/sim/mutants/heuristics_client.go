@@ -26,7 +26,7 @@ var clientHeuristics = []Heuristic{
 		}},
 	{"prefetch-heads", "a client that starts many streams waits seconds for its other writes",
 		story("TestStartingManyStreamsHoldsUpAClientsOtherWritesBriefly"), []Edit{
-			{"protocol/node/write.go", "s.prefetchHead(session, w)", ""},
+			{"protocol/node/write.go", "s.prefetchHead(session, r.Write)", ""},
 		}},
 	{"routes-at-once", "a gRPC call waits 100 ms longer in each failover",
 		story("TestAGatewayWaitsNoLongerForAFailoverThanAClientOfEveryNode"), []Edit{

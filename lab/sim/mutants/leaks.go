@@ -8,7 +8,7 @@ var Leaks = []Mutant{
 		{"protocol/node/node.go", "type Node struct {", "type Node struct { closed []*Session"},
 	}},
 	{"callback", "a node keeps its writes in a chain of callbacks, which only the heap shows", []Edit{
-		{"protocol/node/write.go", "w := r.Write\n", "w := r.Write; last := s.node.chain; s.node.chain = func() { _, _ = last, r }\n"},
+		{"protocol/node/write.go", "answer := s.answerer(w)\n", "answer := s.answerer(w); last := s.node.chain; s.node.chain = func() { _, _ = last, r }\n"},
 		{"protocol/node/node.go", "type Node struct {", "type Node struct { chain func()"},
 	}},
 	{"map", "the map keeps the marks that have grown old", []Edit{

@@ -56,6 +56,18 @@ var All = []Mutant{
 	{"3k", "a resent write is given the known of the session that it has moved to", []Edit{
 		{"clientcore/producer.go", "n.Mark[sh.id]", "sh.known"},
 	}},
+	{"3l", "a late attempt is stored again though its caller's mark is older than keys that have expired", []Edit{
+		{"protocol/shardlog/keyexpiry.go", " && record.Offset(*d.Mark) >= e.Forgotten", ""},
+	}},
+	{"3m", "a late attempt is stored again though its client has dated it", []Edit{
+		{"protocol/shardlog/keyexpiry.go", " && record.Offset(*d.Known) >= e.Recent", ""},
+	}},
+	{"3n", "checkpoints leave out which keys have expired", []Edit{
+		{"protocol/shardlog/checkpoint.go", "s.state.keyExpiry = c.KeyExpiry", ""},
+	}},
+	{"3o", "a writer overlooks the keys that a pending tick drops", []Edit{
+		{"protocol/shardlog/keys.go", "expiry = expiry.afterTick(table)", ""},
+	}},
 	{"4a", "a tail is read without sealing", []Edit{
 		{"protocol/shardlog/seal.go", "s.seal(at.Epoch)", ""},
 	}},
@@ -197,7 +209,7 @@ var All = []Mutant{
 		{"protocol/registry/leases.go", "max(t.lapse.deadline, now+timing.Grace)", "now + reg.TTL/2"},
 	}},
 	{"14b", "timers are not passed on in a handover", []Edit{
-		{"protocol/node/handover.go", "s.leases.Adopt(timers, s.node.host.Now(), s.writersWord.justHeard(timers.At.Epoch, s.node.host.Now()))", ""},
+		{"protocol/node/handover.go", "s.registry.Leases.Adopt(timers, s.node.host.Now(), s.writersWord.justHeard(timers.At.Epoch, s.node.host.Now()))", ""},
 	}},
 	{"14c", "timers that are lost are not sent again", []Edit{
 		{"protocol/node/leases.go", "s.sendTimers(now)", ""},
@@ -244,7 +256,7 @@ var All = []Mutant{
 		{"protocol/watch/catchup.go", "s.resync(s.hub.log.Horizon())", "s.next = s.hub.log.Horizon()"},
 	}},
 	{"18b", "a watch skips the records that a checkpoint jumps over", []Edit{
-		{"protocol/node/shard.go", "s.table = table\n\t\ts.hub.Jumped()", "s.table = table"},
+		{"protocol/node/machines.go", "}\n\t\ts.hub.Jumped()\n\t}, nil", "}\n\t}, nil"},
 	}},
 	{"18c", "a client that reconnects resumes from where it first began", []Edit{
 		{"clientcore/subscription.go", "subscribe.From = new(u.next)", "subscribe.From = u.config.From"},
@@ -260,6 +272,51 @@ var All = []Mutant{
 	}},
 	{"19d", "a forwarded progress mark doesn't count its time on the way", []Edit{
 		{"protocol/forward/caller.go", "r = aged(r, c.channels.host.Now()-m.MadeAfter)", ""},
+	}},
+	{"20a", "an update is taken whatever revision it names", []Edit{
+		{"protocol/registry/changes.go", "w.Revision != nil && *w.Revision != old.Revision", "false"},
+	}},
+	{"20b", "an update without a revision is taken after its incarnation's first", []Edit{
+		{"protocol/registry/changes.go", "w.Revision == nil && !bounded && old.Revision != old.Incarnation", "false"},
+	}},
+	{"20c", "an update replaces one that its client had not seen", []Edit{
+		{"protocol/registry/changes.go", "bounded && old.Revision > max(bound, old.Incarnation)", "false"},
+	}},
+	{"20d", "a registration replaces another incarnation than it names", []Edit{
+		{"protocol/registry/changes.go", "w.Replaces != nil && *w.Replaces != old.Incarnation", "false"},
+	}},
+	{"20e", "a registration replaces one that its client had not seen", []Edit{
+		{"protocol/registry/changes.go", "old.Incarnation > bound &&", "false &&"},
+	}},
+	{"20f", "a cursor is saved whatever revision it names", []Edit{
+		{"protocol/cursors/cursors.go", "w.Revision != nil && *w.Revision != old.shownRevision()", "false"},
+	}},
+	{"20g", "a cursor without a revision moves back", []Edit{
+		{"protocol/cursors/cursors.go", "later.Reaches(earlier)", "later.First == earlier.First"},
+	}},
+	{"20h", "a cursor replaces one that its client had not seen", []Edit{
+		{"protocol/cursors/cursors.go", "old.revision > bound &&", "old.revision > bound && !old.exists() &&"},
+	}},
+	{"20i", "a late save brings a deleted cursor back", []Edit{
+		{"protocol/cursors/cursors.go", "return m.deleted.find(name)", "return cursor{}"},
+	}},
+	{"20j", "checkpoints leave out the revisions of cursors", []Edit{
+		{"protocol/cursors/checkpoint.go", "if s.Revisions == nil {", "if true {"},
+	}},
+	{"20k", "a writer goes by proposals that were dropped with their epoch", []Edit{
+		{"protocol/machine/pending.go", "{ p.latest = nil }", "{}"},
+	}},
+	{"21a", "a writer overlooks the fences of pending writes", []Edit{
+		{"protocol/fences/fences.go", "m.pending.Set(k, w.Offset, taken)", ""},
+	}},
+	{"21b", "checkpoints leave out the fences", []Edit{
+		{"protocol/fences/checkpoint.go", "m.state = decoded", "m.state = state{kept: map[key]fence{}}"},
+	}},
+	{"21c", "replicas overlook the fence of an event", []Edit{
+		{"protocol/node/machines.go", " || e.Record.Fields() != nil", ""},
+	}},
+	{"21d", "a repeat with a later token leaves the fence where it was", []Edit{
+		{"protocol/node/write.go", "refusal != 0 && refusal != shardlog.Repeated", "refusal != 0"},
 	}},
 }
 

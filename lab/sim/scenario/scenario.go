@@ -101,6 +101,8 @@ type story struct {
 	users  []*user
 	// keyed has the latest writes with an idempotency key, which any user may repeat.
 	keyed []*api.Write
+	// lastToken is the latest fencing token that any user has.
+	lastToken uint64
 	// over is set once no more faults or operations may begin.
 	over bool
 	// longestFault is short in some stories, so that repair finishes and more disks can be lost.

@@ -34,12 +34,16 @@ type user struct {
 	pipeline      *sim.Pipeline
 	streamNext    map[string]uint64
 	shardNext     []uint64 // Offsets known to be committed.
+	// revisions and incarnations are the last that it was told, by name. token is that of its last turn with the locks.
+	revisions, incarnations map[string]uint64
+	token                   uint64
 }
 
 func (s *story) newUser() *user {
 	u := &user{
 		Client: s.NewClient(), s: s, steady: len(s.users) == 0 || s.Chance(0.3),
 		streamNext: map[string]uint64{}, shardNext: make([]uint64, s.config.Shards),
+		revisions: map[string]uint64{}, incarnations: map[string]uint64{},
 	}
 	u.BehindProxy = s.Chance(0.3)
 	if !u.steady && s.Chance(0.3) { // Its requests are forwarded through all the other faults.
@@ -77,7 +81,8 @@ func (u *user) work() {
 		{3, u.touchRegistration},
 		{1, u.abandon},
 		{4, u.lookUp},
-		{1, u.useCursor},
+		{2, u.useCursor},
+		{2, u.writeUnderLock},
 		{2, u.watch},
 		{1, u.stallWatch},
 	})
@@ -136,13 +141,19 @@ func (u *user) appendIf() {
 func (u *user) writeWithKey() {
 	s := u.s
 	if len(s.keyed) == 0 || s.Chance(0.6) {
-		s.keyed = append(s.keyed[max(0, len(s.keyed)+1-maxKeyed):], u.newKeyedWrite())
+		s.keyed = append(s.keyed[max(0, len(s.keyed)+1-maxKeyed):], u.marked(u.newKeyedWrite()))
 	}
 	w := proto.CloneOf(pick(s.Rand, s.keyed[len(s.keyed)-1], pick(s.Rand, s.keyed...)))
 	if w.Register == nil && s.Chance(0.1) {
 		w.Events = append(w.Events, []byte(u.Unique())) // The same key with other contents.
 	}
+	if s.Chance(0.5) {
+		w.KeyMark = nil // The client then dates it.
+	}
 	again := proto.CloneOf(w)
+	if w.Register == nil && s.Chance(0.2) {
+		w.Fence, again.Fence = u.fence(), pick(s.Rand, s.users...).fence()
+	}
 	u.Write(w)
 	if s.Chance(0.6) {
 		delay := s.spread(100*time.Microsecond, 2*time.Second)
@@ -151,6 +162,12 @@ func (u *user) writeWithKey() {
 		}
 		s.later(delay, func() { pick(s.Rand, s.users...).Write(again) })
 	}
+}
+
+// marked gives a new write with a key the mark that all of its calls may have.
+func (u *user) marked(w *api.Write) *api.Write {
+	w.KeyMark = new(u.shardNext[u.s.ShardOf(w.Name)])
+	return w
 }
 
 func (u *user) newKeyedWrite() *api.Write {
@@ -240,15 +257,6 @@ func (u *user) lookUp() {
 	u.LookupWith(shard, &api.Lookup{Filter: filter, MaxStalenessUs: uint64(u.staleness().Microseconds()), IncludeUnheard: u.s.Chance(0.5)})
 }
 
-func (u *user) useCursor() {
-	const name = "consumer"
-	if u.s.Chance(0.5) {
-		u.Lookup(u.s.ShardOf(name), &api.Filter{Kind: api.Filter_CURSOR, Name: name}, u.staleness())
-	} else {
-		u.Write(&api.Write{Name: name, Cursor: []byte(pick(u.s.Rand, "", u.Unique(), u.Unique()))})
-	}
-}
-
 func (u *user) register() {
 	s := u.s
 	in := &api.Instance{
@@ -256,10 +264,16 @@ func (u *user) register() {
 		Instance: fmt.Sprint(pick(s.Rand, "shared", u.String()), "-", s.Rand.IntN(3)),
 		LingerMs: pick(s.Rand, nil, nil, nil, new(uint32(0)), new(uint32(500)), new(uint32(4000))),
 	}
-	u.Write(&api.Write{Name: in.Service, Register: in, IfAbsent: s.Chance(0.5)}).Then = func(op *sim.Op) {
+	w, name := &api.Write{Name: in.Service, Register: in, IfAbsent: s.Chance(0.5)}, in.Service+" "+in.Instance
+	if !w.IfAbsent && s.Chance(0.3) {
+		w.Replaces = new(u.incarnations[name])
+	}
+	u.Write(w).Then = func(op *sim.Op) {
+		u.incarnations[name] = op.Response.GetIncarnation()
 		if op.Err != nil {
 			return
 		}
+		u.incarnations[name] = op.Renewal().Incarnation
 		u.registrations = append(u.registrations, op)
 		u.leases = slices.DeleteFunc(u.leases, func(l *sim.Lease) bool { return l.Status.State == clientcore.Ended })
 		if len(u.leases) < maxLeases && s.Chance(0.7) {
@@ -271,7 +285,7 @@ func (u *user) register() {
 // touchRegistration acts on a recent incarnation, which may well have ended.
 func (u *user) touchRegistration() {
 	if recent := u.registrations[max(0, len(u.registrations)-6):]; len(recent) > 0 {
-		pick(u.s.Rand, u.Renew, u.Renew, u.Renew, u.Update, u.Deregister)(pick(u.s.Rand, recent...))
+		pick(u.s.Rand, u.Renew, u.Renew, u.Renew, u.update, u.update, u.Deregister)(pick(u.s.Rand, recent...))
 	}
 }
 

@@ -2,11 +2,11 @@ package stories
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -29,18 +29,16 @@ func TestARegistrationThatWasGivenUpDoesNotReplaceItsRetry(t *testing.T) {
 	s.client.Renew(retry).Must()
 }
 
-// A partition has hidden from the first node that its caller has gone, so the call looks like a new process's.
+// A partition has hidden from the first node that its caller has gone, so only what the call says that it
+// replaces tells it from a new process's.
 func TestARegistrationWhoseCallerLeftUnseenDoesNotReplaceItsRetry(t *testing.T) {
-	if knownbug.Expect(t, "abandoned-registration", "a newer registration has taken the name") {
-		return
-	}
 	s := begin(t, sim.Config{})
 	_, forwarder, _ := s.cast()
 	gateway := s.NewGatewayOf(forwarder)
 	gateway.Append(orders, "connected").Must()
 
 	delayed := s.Hold(all(from(forwarder), inLane(peer.ForwardedWrites)))
-	gateway.Register(billing, "a", time.Minute)
+	gateway.Write(&api.Write{Name: billing, Register: &api.Instance{Service: billing, Instance: "a", TtlMs: 60_000}, Replaces: new(uint64)})
 	s.Run(100 * time.Millisecond)
 	retry := s.client.Register(billing, "a", time.Minute).Must()
 	delayed.Release()
@@ -86,9 +84,15 @@ func TestASavedCursorThatWasGivenUpDoesNotUndoALaterOne(t *testing.T) {
 			later.Must()
 			delayed.Release()
 			s.Run(time.Second)
-			s.expect(s.Writer(0).Applied(0) == record.Offset(later.Response.Offset+1), "the cursor that was given up came after the later one")
+			s.expect(s.lastChange() == record.Offset(later.Response.Offset), "the cursor that was given up came after the later one")
 		})
 	}
+}
+
+// lastChange returns the offset of the first shard's last committed record that is not a refusal.
+func (s *story) lastChange() record.Offset {
+	log := slices.DeleteFunc(s.Log(0), func(e record.Entry) bool { return e.Record.Kind() == record.Refused })
+	return log[len(log)-1].Offset
 }
 
 // The same writer goes on in a new epoch, which has dropped the last save.
@@ -130,9 +134,6 @@ func TestASavedCursorIsNotOvertakenForEver(t *testing.T) {
 
 // A partition has hidden from the first node that its caller has gone, so the call looks like a new one.
 func TestAnUpdateWhoseCallerLeftUnseenDoesNotUndoALaterOne(t *testing.T) {
-	if knownbug.Expect(t, "abandoned-update", "the update that was given up came after the later one") {
-		return
-	}
 	s := begin(t, sim.Config{})
 	_, forwarder, _ := s.cast()
 	gateway := s.NewGatewayOf(forwarder)
@@ -144,7 +145,7 @@ func TestAnUpdateWhoseCallerLeftUnseenDoesNotUndoALaterOne(t *testing.T) {
 	later := s.client.Update(registration).Must()
 	delayed.Release()
 	s.Run(time.Second)
-	s.expect(s.Writer(0).Applied(0) == record.Offset(later.Response.Offset+1), "the update that was given up came after the later one")
+	s.expect(s.lastChange() == record.Offset(later.Response.Offset), "the update that was given up came after the later one")
 }
 
 // The new process has not heard of the name's holder, and its first attempt is lost with the writer.
@@ -239,11 +240,8 @@ func TestAnOvertakenRegistrationThatIsNotSentAgainKeepsTheNameOnlyBriefly(t *tes
 	s.expect(s.Now()-began < time.Second, "the next registration took %v", s.Now()-began)
 }
 
-// Each of the others registers again as soon as it has its answer, so the name is nearly always kept for one of them.
+// Each of the others registers again as soon as it has its answer, so the gateway's is overtaken again and again.
 func TestAGatewaysWritesDoNotWaitLongBehindARegistrationOfAContestedName(t *testing.T) {
-	if knownbug.Expect(t, "contested-name-holds-up-a-gateway", "an append waited .* behind the registration") {
-		return
-	}
 	s := begin(t, sim.Config{})
 	_, forwarder, _ := s.cast()
 	gateway := s.NewGatewayOf(forwarder)

@@ -1,0 +1,55 @@
+package client
+
+import (
+	"errors"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
+)
+
+// A ConflictError says what a refused write found. It matches ErrConflict or ErrFenced.
+type ConflictError struct {
+	// Revision is that of the instance or the saved cursor, or 0 if it is absent.
+	Revision uint64
+	// Incarnation is the instance's live one.
+	Incarnation uint64
+	// Instance and Cursor are the present value, if the token has the right to read it.
+	Instance *Instance
+	Cursor   Cursor
+	// FencingToken is set alone, with ErrFenced. It is the latest that has been taken.
+	FencingToken uint64
+	cause        error
+}
+
+func (e *ConflictError) Error() string { return e.cause.Error() }
+
+// Unwrap returns the cause.
+func (e *ConflictError) Unwrap() error { return e.cause }
+
+// withConflict returns a result's error, with a ConflictError as its cause if the answer has that code.
+func withConflict(r clientcore.Result, code api.Code) error {
+	failure, _ := errors.AsType[*clientcore.Error](r.Err)
+	if failure == nil || r.Response.GetCode() != code {
+		return r.Err
+	}
+	answer, conflict := r.Response, &ConflictError{cause: failure.Cause}
+	if code == api.Code_FENCED {
+		conflict.FencingToken = answer.Incarnation
+	} else {
+		conflict.Revision, conflict.Incarnation, conflict.Cursor = answer.Revision, answer.Incarnation, Cursor(answer.Cursor)
+	}
+	if in := new(api.Instance); len(answer.Instance) > 0 && in.UnmarshalVT(answer.Instance) == nil {
+		conflict.Instance = new(instanceOf(in))
+	}
+	return &clientcore.Error{Outcome: failure.Outcome, Cause: conflict, Detail: failure.Detail}
+}
+
+// replaceAck is ack for a write to an instance or a saved cursor. present says that it leaves one there.
+func (c *Client) replaceAck(r clientcore.Result, present bool) (Ack, error) {
+	r.Err = withConflict(r, api.Code_CONFLICT)
+	ack, err := c.ack(r, 1)
+	if err == nil && present {
+		ack.Revision = ack.Offset + 1
+	}
+	return ack, err
+}

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
+)
+
+// A Fence keeps a former holder of a lock from writing. A holder can be paused at any moment, so no
+// check of its own is enough. A stream or a saved cursor keeps the latest Token of each Lock that it has
+// taken, and refuses a write with an earlier one, with ErrFenced. A write without a fence is not checked.
+type Fence struct {
+	// Lock is any name that all of the lock's holders use.
+	Lock string
+	// Token rises from each holder to the next, as Lease.Incarnation does. It is never 0.
+	Token uint64
+}
+
+// Fence returns the fence of a lease that is held as a lock. Its Lock is "SERVICE/INSTANCE".
+func (l *Lease) Fence() Fence {
+	return Fence{l.instance.Service + "/" + l.instance.Name, l.instance.Incarnation}
+}
+
+// encode validates a fence. It returns nil for the zero Fence.
+func (f Fence) encode() (*api.Fence, error) {
+	if f == (Fence{}) {
+		return nil, nil
+	}
+	encoded := &api.Fence{Lock: f.Lock, Token: f.Token}
+	if err := api.CheckFence(encoded); err != nil {
+		return nil, invalid("%v", err)
+	}
+	return encoded, nil
+}
+
+// A KeptFence is a fence on one stream or saved cursor.
+type KeptFence struct {
+	// Name is the stream's or, with OfCursor, the saved cursor's.
+	Name     string
+	OfCursor bool
+	Fence
+}
+
+// KeptFenceOf returns the fence in a message of the public service, or of a backup.
+func KeptFenceOf(m *api.FenceRequest) KeptFence {
+	return KeptFence{m.GetStream() + m.GetCursorName(), m.GetCursorName() != "", Fence{m.GetFence().GetLock(), m.GetFence().GetToken()}}
+}
+
+// Message is the inverse of KeptFenceOf.
+func (f KeptFence) Message() *api.FenceRequest {
+	m := &api.FenceRequest{Guards: &api.FenceRequest_Stream{Stream: f.Name}, Fence: &api.FencingToken{Lock: f.Lock, Token: f.Token}}
+	if f.OfCursor {
+		m.Guards = &api.FenceRequest_CursorName{CursorName: f.Name}
+	}
+	return m
+}
+
+// RaiseFence has a stream or a saved cursor take a token without a write. Once it returns, no earlier
+// holder can write there, so a new holder calls it before it reads what the last one left.
+func (c *Client) RaiseFence(ctx context.Context, f KeptFence) (Ack, error) {
+	return c.changeFence(ctx, f, false)
+}
+
+// RemoveFence gives a fence's room back, after which any token is taken again. Nothing else
+// removes one. It is refused with ErrFenced if the fence stands at a later token than f's.
+func (c *Client) RemoveFence(ctx context.Context, f KeptFence) (Ack, error) {
+	return c.changeFence(ctx, f, true)
+}
+
+func (c *Client) changeFence(ctx context.Context, f KeptFence, remove bool) (Ack, error) {
+	w := &api.Write{Name: f.Name, Fence: &api.Fence{Lock: f.Lock, Token: f.Token}, FenceChange: &api.FenceChange{OfCursor: f.OfCursor, Remove: remove}}
+	if err := cmp.Or(api.CheckName("stream or cursor", f.Name), api.CheckFence(w.Fence)); err != nil {
+		return Ack{}, refused(invalid("%v", err))
+	}
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return Ack{}, refused(err)
+	}
+	return c.ack(c.write(ctx, w, c.now(), deadline), 1)
+}
+
+// Fences returns the fences of the streams and saved cursors under a prefix, in order
+// of name. It asks every shard, and fails if one doesn't answer.
+func (c *Client) Fences(ctx context.Context, prefix string) (fences []KeptFence, _ error) {
+	answers, err := c.lookUpEverywhere(ctx, &api.Filter{Kind: api.Filter_FENCES, Name: prefix})
+	for _, answer := range answers {
+		for _, f := range answer.Fences {
+			fences = append(fences, KeptFence{f.Name, f.OfCursor, Fence{f.Fence.GetLock(), f.Fence.GetToken()}})
+		}
+	}
+	slices.SortStableFunc(fences, func(a, b KeptFence) int { return cmp.Compare(a.Name, b.Name) })
+	return fences, err
+}
+
+// lookUpEverywhere returns every shard's answer to a linearizable look-up, or an error.
+func (c *Client) lookUpEverywhere(ctx context.Context, filter *api.Filter) (answers []*api.Response, _ error) {
+	deadline, err := c.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lookup := &api.Lookup{Filter: filter}
+	results, err := c.awaitAll(ctx, c.cluster.Shards, func(i int, done func(clientcore.Result)) clientcore.Op {
+		return c.session.Lookup(uint32(i), lookup, deadline, done)
+	})
+	for _, r := range results {
+		if r.Err != nil {
+			return nil, r.Err
+		}
+		answers = append(answers, r.Response)
+	}
+	return answers, err
+}

@@ -1,0 +1,120 @@
+package node
+
+import (
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/coverage"
+)
+
+// An admissionCheck judges a write that is not a retry. It may charge the write to a budget,
+// but it neither answers nor appends: shard.write acts on its verdict.
+type admissionCheck func(*shard, write) verdict
+
+// admission has the checks of a new write, in order. The first that doesn't admit it decides.
+// resources is the part that a refusal must pass too, since that is a record like any other.
+var admission, resources []admissionCheck
+
+func init() { // A check can handle its request again, so these can't be initializers.
+	resources = []admissionCheck{(*shard).checkBacklog, (*shard).checkDisks}
+	admission = []admissionCheck{
+		(*shard).checkToken,
+		(*shard).checkLoss,
+		(*shard).checkDedupRoom,
+		(*shard).checkKey, // Before the rest, so that a repeat gets its first answer whatever has changed since.
+		(*shard).checkFence,
+		(*shard).checkBacklog,
+		(*shard).checkDisks,
+		(*shard).checkLimit,
+		(*shard).checkHead, // Last, because it may hold the write in memory.
+	}
+}
+
+// A verdict says what becomes of a write. At most one of code, refusal and deferred is set.
+type verdict struct {
+	// code turns this attempt away, with message. Nothing is numbered.
+	code    api.Code
+	message string
+	// saysNext has that answer say how far the shard has been applied.
+	saysNext bool
+	// refusal is numbered in the write's place, which makes it final for every attempt.
+	refusal byte
+	// deferred says that the check has arranged for the request to be handled again.
+	deferred bool
+}
+
+var admitted verdict
+
+func turnAway(code api.Code, message string) verdict { return verdict{code: code, message: message} }
+
+func refuse(code api.Code) verdict { return verdict{refusal: byte(code)} }
+
+func (s *shard) firstVerdict(checks []admissionCheck, w write) verdict {
+	for _, check := range checks {
+		if v := check(s, w); v.code != api.Code_OK || v.refusal != 0 || v.deferred {
+			return v
+		}
+	}
+	return admitted
+}
+
+// admit returns the verdict on a new write. A refusal holds no events, so a repeat
+// gets its first answer even while events are pushed back, as on a full disk.
+func (s *shard) admit(w write) verdict {
+	v := s.firstVerdict(admission, w)
+	if v.refusal == 0 {
+		return v
+	}
+	w.Write.Write, w.machine = &api.Write{Name: w.Name}, nil
+	if noRoom := s.firstVerdict(resources, w); noRoom != admitted {
+		return noRoom
+	}
+	return v
+}
+
+// checkLoss holds back a write that would be unsure, and whose outcome would then be unknown for good.
+func (s *shard) checkLoss(write) verdict {
+	if s.WillEndOnAGuess() {
+		return turnAway(api.Code_RETRY, "the shard is about to go on after a loss")
+	}
+	return admitted
+}
+
+func (s *shard) checkDedupRoom(w write) verdict {
+	if !s.DedupHasRoom(w.attempt()) {
+		return turnAway(api.Code_RETRY, "the shard has too many writes whose answers have not been heard")
+	}
+	return admitted
+}
+
+func (s *shard) checkFence(w write) verdict {
+	if w.Fence == nil {
+		return admitted
+	}
+	code := s.fences.Check(w.Write)
+	if code == api.Code_FENCED {
+		s.node.host.Count(coverage.Fenced)
+	}
+	return refuse(code)
+}
+
+// registryBacklog is how far past the limit on pending writes the registry may go.
+const registryBacklog = 2
+
+const needsOtherReplicas = "the shard needs other replicas before it can take the write"
+
+// checkBacklog is backpressure. It turns events away first, so that the registry goes on under overload.
+func (s *shard) checkBacklog(w write) verdict {
+	switch backlog := s.Backlog(w.SizeVT()); {
+	case backlog < 1, backlog < registryBacklog && len(w.Events) == 0:
+		return admitted
+	case !s.HasFollower():
+		// BUSY would make the client hold back its writes to the node's other shards.
+		return s.pushBack(api.Code_RETRY, needsOtherReplicas)
+	}
+	return s.pushBack(api.Code_BUSY, "the node has too many uncommitted writes")
+}
+
+// pushBack is turnAway for want of memory or disk.
+func (s *shard) pushBack(code api.Code, message string) verdict {
+	s.node.host.Count(coverage.PushedBack)
+	return turnAway(code, message)
+}

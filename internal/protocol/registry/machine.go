@@ -1,0 +1,124 @@
+package registry
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/fairshare"
+	"github.com/harborline/tideline/internal/protocol/machine"
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// A Machine is one shard's registry. It implements machine.Machine.
+type Machine struct {
+	Table *Table
+	// Leases is nil unless this node is the shard's writer.
+	Leases *Leases
+	// OnChange, if set, is called after each record that changes the registry.
+	OnChange func(record.Entry, *Registration)
+
+	room *machine.Room
+	now  func() time.Duration
+}
+
+// NewMachine returns an empty registry, which keeps itself within room.
+func NewMachine(room *machine.Room, now func() time.Duration) *Machine {
+	m := &Machine{Table: NewTable(), room: room, now: now}
+	room.Share(func() *fairshare.Account { return &m.Table.used })
+	return m
+}
+
+// TakeUpLeases starts the timers of a writer that begins to serve. See NewLeases.
+func (m *Machine) TakeUpLeases(doubtLimit time.Duration) {
+	m.Leases = NewLeases(m.Table, m.now(), doubtLimit)
+	m.Leases.room = m.room
+}
+
+// Propose registers, updates or deregisters an instance.
+func (m *Machine) Propose(w machine.Write) machine.Proposal {
+	l := m.Leases
+	if w.Deregister != nil {
+		return l.Deregister(w.Deregister, w.Offset)
+	}
+	if code := l.mayReplace(w); code != api.Code_OK {
+		return machine.Refuse(code)
+	}
+	if w.Update != nil {
+		return l.Update(w.Update, w.Tenant, w.Offset)
+	}
+	return l.Register(w.Register, w.IfAbsent, w.Producer, w.Tenant, w.Offset, w.Arrived)
+}
+
+// Frees reports whether a write removes a registration that exists.
+func (m *Machine) Frees(w machine.Write) bool {
+	in := w.Deregister
+	return in != nil && Check(m.Leases.current(Key{in.Service, in.Instance}), in.Incarnation) == api.Code_OK
+}
+
+// Explain returns the explanation of a conflict.
+func (m *Machine) Explain(w *api.Write) machine.Explanation {
+	in := cmp.Or(w.Register, w.Update, w.Deregister)
+	key, update, lock := Key{in.Service, in.Instance}, w.Update != nil, w.IfAbsent
+	return func(refusal *api.Response, mayRead bool) {
+		reg := m.Table.Get(key)
+		if refusal.Code != api.Code_CONFLICT || reg == nil {
+			return
+		}
+		if refusal.Incarnation, refusal.Revision = reg.Incarnation, reg.Revision; mayRead {
+			refusal.Instance = reg.Data
+		}
+		switch {
+		case update:
+			refusal.Message = fmt.Sprintf("the instance is at revision %d: to replace what it says now, give the update that revision", reg.Revision)
+		case lock:
+			refusal.Message = fmt.Sprintf("incarnation %d has the name", reg.Incarnation)
+		default:
+			refusal.Message = fmt.Sprintf("incarnation %d has the name: to end its lease, register with replaces set to that", reg.Incarnation)
+		}
+	}
+}
+
+// Apply implements machine.Machine.
+func (m *Machine) Apply(e record.Entry) {
+	if !e.Record.Kind().IsChange() {
+		return
+	}
+	reg := m.Table.Apply(e.Record)
+	if m.Leases != nil {
+		m.Leases.Applied(e, reg, m.now())
+	}
+	if m.OnChange != nil {
+		m.OnChange(e, reg)
+	}
+}
+
+// ForgetProposals implements machine.Machine.
+func (m *Machine) ForgetProposals() {
+	if m.room.ForgetProposals(); m.Leases != nil {
+		m.Leases.ForgetProposals()
+	}
+}
+
+// Lookup answers with the instances of a service, or of every service under a prefix.
+func (m *Machine) Lookup(l *api.Lookup, answer *api.Response) {
+	f := record.Filter{Class: record.Service, Name: l.Filter.Name}
+	if l.Filter.Kind == api.Filter_PREFIX {
+		f.Class = record.Prefix
+	}
+	if l.IncludeUnheard {
+		answer.Snapshot = m.Table.Snapshot(f)
+	} else {
+		answer.Snapshot = m.Table.Offered(f)
+	}
+}
+
+// Capture implements machine.Machine.
+func (m *Machine) Capture() (encode func() []byte) { return m.Table.Capture() }
+
+// Decode implements machine.Machine.
+func (m *Machine) Decode(section []byte) (restore func(), err error) {
+	table, err := Decode(section)
+	return func() { m.Table = table }, err
+}
