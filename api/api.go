@@ -130,6 +130,11 @@ func (w *Write) Cost() int {
 	return cost
 }
 
+// IsOrderedWithWrites reports whether r must not overtake the writes that were sent before it.
+func (r *Request) IsOrderedWithWrites() bool {
+	return r.Write != nil || r.Want != nil || r.Offer != nil
+}
+
 // IsFlowControl reports whether r is a subscription's credit or cancellation, which gets no answer.
 func (r *Request) IsFlowControl() bool { return r.Cancel || r.Credit > 0 }
 

@@ -111,8 +111,8 @@ var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
 func (l *link) send(r *api.Request) {
 	weight, now := 0, l.client.now()
-	if r.Write != nil {
-		weight = weigh(r.Write.Events)
+	if r.IsOrderedWithWrites() {
+		weight = weigh(r.Write.GetEvents())
 	}
 	// Renewals fall due in batches. The goroutine that sends them waits for the client's lock, so it gets them all.
 	lone := l.idle && now-l.sentAt > gatherWithin && weight < writeBatchBytes && r.Renew == nil
@@ -121,10 +121,10 @@ func (l *link) send(r *api.Request) {
 		l.sendAtOnce(r)
 		return
 	}
-	if r.Write == nil {
-		l.others.push(r)
-	} else {
+	if r.IsOrderedWithWrites() {
 		l.writes.push(r)
+	} else {
+		l.others.push(r)
 	}
 	if l.backlog += weight; l.backlog/backlogFactor > max(l.client.config.MaxPendingBytes, api.MaxBatchBytes) {
 		l.close(errBacklog)
@@ -172,7 +172,7 @@ func (l *link) dequeue(requests []*api.Request, unsent bool) []*api.Request {
 	}
 	for until := l.backlog - writeBatchBytes; l.backlog > max(until, 0); {
 		r, _ := l.writes.pop()
-		requests, l.backlog = append(requests, r), l.backlog-weigh(r.Write.Events)
+		requests, l.backlog = append(requests, r), l.backlog-weigh(r.Write.GetEvents())
 	}
 	l.idle = len(requests) == 0 && !unsent
 	return requests

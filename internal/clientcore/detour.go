@@ -79,7 +79,6 @@ func (sc *scout) onAnswer(r *api.Response) {
 		n.s.world.Log.Info("requests are being forwarded", "to", n.addr, "by", l.node.addr)
 		n.via = l
 		n.s.timers.stop(&n.search)
-		n.forgetOutage()
 		n.s.redirectWork(n)
 	case r.Code != api.Code_OK && !n.s.mayDial(n) && len(n.scouts) == 0:
 		// No link of its own will come, and a forwarder tries another way each time that it is asked.
@@ -101,6 +100,9 @@ func (n *node) recallScouts(l *link) {
 func (n *node) forwarderLost(l *link) {
 	if l.state == closed {
 		n.recallScouts(l)
+	}
+	if n.want.link == l || n.via == l || (n == l.node && n.via == nil) {
+		n.forgetWay()
 	}
 	if n.via == l {
 		n.via = nil
@@ -135,6 +137,7 @@ func (l *link) retryDirectLinks() {
 
 // redirectWork moves n's work to the way that is now best.
 func (s *Session) redirectWork(n *node) {
+	n.forgetWay()
 	for _, sh := range s.activeShards() {
 		if sh.writer() == n {
 			sh.eachQueue((*writeQueue).redirect)

@@ -61,7 +61,7 @@ func (w *write) noteEnd(r *api.Response) {
 			q.lastStray = 0
 			clear(q.strayStreams)
 		}
-	case len(w.body.Events) > 0 && (w.link != nil || w.doubtful()):
+	case len(w.body.Events) > 0 && (w.mayTakeEffect() || w.doubtful()):
 		q.lastStray = max(q.lastStray, w.body.Sequence)
 		if q == q.shard.patient {
 			q.strayStreams[stream] = true

@@ -2,7 +2,7 @@ package clientcore
 
 import "container/heap"
 
-// A node that is paced gives its room to the writes that have waited longest. If the shards
+// A node that is short of room gives it to the writes that have waited longest. If the shards
 // took turns instead, the busiest would get no more than any other, and bear the whole backlog.
 //
 // But a token's gRPC callers share a session, and one who floods a shard must not make the other
@@ -37,14 +37,23 @@ func (q *writeQueue) leaveLine() {
 	}
 }
 
-// serveLine gives what room there is to the shards in line.
+// serveLine gives what room there is to the shards in line, and asks for more if that isn't enough.
 func (n *node) serveLine() {
-	for len(n.line) > 0 && !n.full() && n.way() != nil {
+	for len(n.line) > 0 && n.way() != nil {
 		q := n.nextInLine()
-		q.leaveLine()
 		if !q.canSend() || q.shard.writer() != n {
+			q.leaveLine()
 			continue
 		}
+		if now := n.s.world.Now(); q.cursor.tooLate(now) {
+			q.cursor.giveUpEarly(now)
+			continue
+		}
+		if !n.hasRoomFor(q.cursor) {
+			n.askForRoom(q.cursor, n.way())
+			return
+		}
+		q.leaveLine()
 		n.served++
 		q.sendNext(n.way())
 		if q.canSend() {
@@ -53,11 +62,34 @@ func (n *node) serveLine() {
 	}
 }
 
+// dropNeedlessWant is for a node that has lost a shard. It may be dead, and a Want would keep its link for nothing.
+func (n *node) dropNeedlessWant() {
+	if n.serveLine(); len(n.line) == 0 {
+		n.s.release(&n.want.attempt)
+	}
+}
+
+// nextInLine keeps to a shard that it has drawn, so that credit goes to the write that it was asked for.
 func (n *node) nextInLine() *writeQueue {
 	if (n.served+1)%lotteryEvery == 0 {
-		return n.line[n.s.world.Rand.IntN(len(n.line))]
+		if n.drawn == nil || n.drawn.waitsAt != n || n.drawnAt != n.served {
+			n.drawn, n.drawnAt = n.line[n.s.world.Rand.IntN(len(n.line))], n.served
+		}
+		return n.drawn
 	}
 	return n.line[0]
+}
+
+// cost returns that of the writes in line, but stops counting at most.
+func (h line) cost(most int) (cost int) {
+	for _, q := range h {
+		for w := q.cursor; w != nil; w = w.next {
+			if cost += w.cost(); cost >= most {
+				return most
+			}
+		}
+	}
+	return cost
 }
 
 func (h line) Len() int           { return len(h) }

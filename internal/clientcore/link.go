@@ -158,7 +158,6 @@ func (l *link) onAnswer(r *api.Response) {
 	switch {
 	case l.joined():
 		l.cutOff = r.CutOff
-		l.onPong()
 		l.leaveIfCutOff()
 	case r.Code == api.Code_OK:
 		l.onWelcome(r.Routes)
@@ -202,7 +201,6 @@ func (l *link) becomeUp() {
 		l.enter(up, nil)
 	}
 	n.failures = 0
-	n.forgetOutage()
 	n.endDetour()
 	s.timers.set(&l.check, s.world.Now()+pingAfter)
 	s.resumeAll()
@@ -248,7 +246,6 @@ func (l *link) onCheck() {
 	if l.state != dialling && s.world.LastByte != nil {
 		l.silentSince = max(l.silentSince, s.world.LastByte(l.id))
 	}
-	l.slowDown(now)
 	silence := now - l.silentSince
 	switch l.state {
 	case dialling:
@@ -288,7 +285,6 @@ func (l *link) checkUp(now, silence time.Duration) {
 	case unused && l.superfluous(now):
 		s.hangUp(l, errUnused)
 	default:
-		l.overlookStuckWrites(now)
 		l.retryDirectLinks()
 		l.probeIfDue(now)
 	}

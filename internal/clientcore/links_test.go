@@ -58,33 +58,6 @@ func TestASlowAnswerOnALiveLinkIsNotAFault(t *testing.T) {
 	s.ended(e)
 }
 
-func TestWritesWaitInTheClientWhileANodeReadsSlowly(t *testing.T) {
-	s := newStory(t)
-	for range 64 {
-		s.append(time.Minute)
-	}
-	queued := s.takeN("a", 64)
-	s.silent["a"] = true // Answers trickle in, but the ping is stuck behind the writes.
-	for len(queued) > 0 {
-		s.pass(200 * ms)
-		s.say(queued[0], api.Code_OK)
-		queued = queued[1:]
-	}
-	equal(t, "whether the ping is still unread", s.take("a").Ping, true)
-
-	for range 64 {
-		s.append(time.Minute)
-	}
-	paced := s.takeN("a", minLimit)
-	s.Renew(&api.Renew{Service: "billing"}, s.now+time.Minute, func(Result) {})
-	equal(t, "whether the renewal passed the rest", s.take("a").Renew != nil, true)
-
-	for _, r := range paced { // The node has recovered.
-		s.say(r, api.Code_OK)
-	}
-	s.takeN("a", 2*minLimit)
-}
-
 func TestAFrozenNodeKeepsTheLinkThatItsWorkIsQueuedOn(t *testing.T) {
 	s := newStory(t)
 	e := s.append(time.Minute)

@@ -23,11 +23,10 @@ type node struct {
 	addr     string
 	link     *link // nil while it has none
 	failures int   // since a link was last answered
-	writerOf int   // how many shards it is the writer of
 	wanted   bool  // work has been sent to it
 	rest     timer // armed while it must not be dialled
 	detour
-	pace
+	budget
 }
 
 // Trouble says why the session is not connected, as far as it knows.
@@ -59,7 +58,7 @@ func (s *Session) node(addr string) *node {
 }
 
 func (n *node) init(s *Session, addr string) {
-	n.s, n.addr, n.limit = s, addr, maxLimit
+	n.s, n.addr, n.allowance, n.want.owner = s, addr, firstAllowance, &n.want
 	n.rest.fire, n.pause.fire, n.search.fire = s.resumeAll, n.serveLine, n.sendScouts
 }
 

@@ -23,8 +23,6 @@ type shard struct {
 	listed   bool // it is in Session.active
 	// surveyAt is when a mark next needs a ping of it. See producer.go.
 	surveyAt time.Duration
-	// storedAt is when a write was last acknowledged.
-	storedAt time.Duration
 	// These are for stall.go. stalledAt is when it first stalled after an answer.
 	stalledAt  time.Duration
 	answeredAt time.Duration
@@ -138,14 +136,10 @@ func (s *Session) mergeRoutes(r *api.Routes) {
 func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node) {
 	before, known := sh.writer(), sh.replicas
 	sh.epoch, sh.replicas = epoch, replicas
-	if before != nil {
-		before.writerOf--
-	}
 	writer := sh.writer()
 	if writer == nil {
 		return
 	}
-	writer.writerOf++
 	if before != nil && (writer != before || !writer.link.joined()) { // It may have restarted.
 		s.revive(writer)
 	}
@@ -161,6 +155,9 @@ func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node) {
 		writer.seekDetourNow()
 	}
 	sh.eachQueue((*writeQueue).redirect)
+	if before != nil && before != writer {
+		before.dropNeedlessWant()
+	}
 	for _, t := range sh.tasks.items {
 		t.redirect()
 	}

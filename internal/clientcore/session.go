@@ -180,6 +180,8 @@ func (s *Session) Receive(id LinkID, r *api.Response) {
 		s.fail(l, answerError(r)) // It has not read the Hello, so it may be another cluster's.
 	case r.Id == 0 && r.Code == api.Code_DENIED:
 		s.deny(l, answerError(r))
+	case r.RationedBy != "":
+		s.onRationed(r.RationedBy)
 	case r.Arriving:
 		l.arrivingAt = s.world.Now()
 	}

@@ -168,7 +168,7 @@ func (q *writeQueue) waitingSince() time.Duration {
 	case w == nil:
 		return Never
 	case n != nil && w.link == nil && n.way().healthy():
-		return Never - 1 // It is the session's own pacing that holds this write back.
+		return Never - 1 // It is want of credit that holds this write back.
 	}
 	return w.began
 }

@@ -19,7 +19,7 @@ const (
 )
 
 // A story plays a cluster of nodes a, b and c for a session. Nodes
-// answer Hello and ping by themselves; the test reads and answers everything else.
+// answer Hello, ping and Want by themselves; the test reads and answers everything else.
 type story struct {
 	*Session
 	t          *testing.T
@@ -32,6 +32,8 @@ type story struct {
 	nodes    []string
 	// unreachable nodes can be reached only through another, and silent ones not at all.
 	unreachable, silent map[string]bool
+	// rationing nodes leave each Want for the test to answer.
+	rationing map[string]bool
 	// cutOff is what every pong says.
 	cutOff bool
 	// unready is set while a new connection finds a node that has not joined the cluster.
@@ -66,7 +68,7 @@ func newUnconnectedStory(t *testing.T) *story { return newStoryOf(t, Config{Seed
 func newStoryOf(t *testing.T, config Config) *story {
 	s := &story{
 		t: t, now: time.Hour, epoch: 1, shardCount: 1, replicas: []uint32{0, 1, 2}, nodes: []string{"a", "b", "c"},
-		unreachable: map[string]bool{}, silent: map[string]bool{},
+		unreachable: map[string]bool{}, silent: map[string]bool{}, rationing: map[string]bool{},
 	}
 	s.Session = New(config, World{
 		Now:  func() time.Duration { return s.now },
@@ -123,7 +125,9 @@ func (s *story) pass(d time.Duration) {
 
 func (s *story) answerProbes(w *wire) {
 	for s.works(w) {
-		i := slices.IndexFunc(w.unread, func(r *api.Request) bool { return r.Hello != nil || (r.Ping && !s.silent[r.To]) })
+		i := slices.IndexFunc(w.unread, func(r *api.Request) bool {
+			return r.Hello != nil || ((r.Ping || (r.Want != nil && !s.rationing[cmp.Or(r.To, w.addr)])) && !s.silent[r.To])
+		})
 		if i < 0 {
 			return
 		}

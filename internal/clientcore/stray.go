@@ -19,6 +19,10 @@ type stray struct {
 
 // leaveStray takes back w's attempt, and keeps listening for its answer.
 func (w *write) leaveStray() {
+	if w.offered {
+		w.release()
+		return
+	}
 	s := w.queue.s
 	st := &stray{attempt: attempt{link: w.link, node: w.node, id: w.id, sent: w.sent}, write: w, since: s.world.Now()}
 	w.release()

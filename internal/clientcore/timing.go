@@ -77,8 +77,10 @@ const longestKeyWait = 25 * time.Second
 
 // Writes, leases and watches.
 const (
-	// slowAnswer is a round trip that shows a queue at the node, which is then sent fewer writes at a time.
+	// slowAnswer is a Want's round trip that shows a queue on the way, which is then sent less at a time.
 	slowAnswer = 250 * time.Millisecond
+	// lastCall is the most time before its deadline at which a write that has waited in line is given up.
+	lastCall = time.Second
 	// strayPatience is how long a write waits for an old writer's answer to an earlier attempt. See stray.go.
 	strayPatience = time.Second
 	// A shard has stalled when work has waited for stallAfter, which is longer than an

@@ -57,7 +57,12 @@ type write struct {
 	// keyAbsentAt is a next of the shard at which its writer lacked the write's key, or nil. See outdated.go.
 	keyAbsentAt *uint64
 
-	counted   bool // its attempt is among its node's writes; see pacing.go
+	// sentThrough is its node's budget.sent after its last attempt, and givenUp is set if it is about to end. See credit.go.
+	sentThrough int64
+	givenUp     bool
+	// offered is set if that attempt was an offer, and invited if the answer was to send it. See offer.go.
+	offered, invited bool
+
 	tried     bool
 	firstSent time.Duration
 	// uncertain is set once an attempt may have been numbered. From then on the
@@ -144,7 +149,8 @@ func (q *writeQueue) pump() {
 	if l == nil {
 		return
 	}
-	for q.canSend() && len(n.line) == 0 && !n.full() {
+	// While a node rations, its line holds appends, which a write to the registry may pass.
+	for q.canSend() && !n.needsCredit(q.cursor) && (len(n.line) == 0 || n.rationed) && n.hasRoomFor(q.cursor) {
 		q.sendNext(l)
 	}
 	if q.canSend() {
@@ -157,14 +163,19 @@ func (q *writeQueue) pump() {
 // before the cursor went back is about to be turned away, and so would anything sent behind it.
 func (q *writeQueue) canSend() bool {
 	w := q.cursor
-	return q.ready() && w.link == nil && !q.head.overlooked() && !w.awaitsEarlier() &&
+	return q.ready() && w.link == nil && !w.givenUp && !q.awaitsOffer() && !w.awaitsEarlier() &&
 		w.rank-q.head.rank < q.window && w.body.Sequence-q.head.body.Sequence < api.MaxWritesInFlight
 }
 
 func (q *writeQueue) sendNext(l *link) {
 	w := q.cursor
 	q.cursor = w.next
-	w.transmit(l, q.floor(w.body.Sequence))
+	q.shard.writer().spend(w)
+	if w.offered, w.invited = w.shouldOffer(), false; w.offered {
+		w.offer(l)
+	} else {
+		w.transmit(l, q.floor(w.body.Sequence))
+	}
 }
 
 func (w *write) transmit(l *link, floor uint64) {
@@ -190,8 +201,6 @@ func (w *write) transmit(l *link, floor uint64) {
 	if b.KeyKnown != nil {
 		w.dateKey(q.s.world.Now(), q.shard.known)
 	}
-	q.shard.writer().writes++
-	w.counted = true
 	q.s.send(&w.attempt, q.shard.writer(), l, q.shard, &api.Request{Write: b})
 	if !w.tried {
 		w.tried, w.firstSent = true, w.sent
@@ -212,22 +221,22 @@ func copyOf(b *api.Write) *api.Write {
 // at the same write, so it is refused only by an answer that binds them all.
 func (w *write) keyed() bool { return len(w.body.IdempotencyKey) > 0 }
 
-func (w *write) release() {
-	w.uncount()
-	w.queue.s.release(&w.attempt)
-}
+func (w *write) release() { w.queue.s.release(&w.attempt) }
 
 func (w *write) onAnswer(r *api.Response) {
 	q, l := w.queue, w.link
 	w.release()
+	w.node.arrived = max(w.node.arrived, w.sentThrough)
 	q.shard.known = max(q.shard.known, r.Next)
 	if slowsDown(r.Code) || !retryable(r.Code) {
 		q.shard.answered(l.silentSince)
 	}
 	switch {
+	case w.offered && invites(r.Code):
+		w.invited = true
+		q.rewind(w)
+		q.pump()
 	case r.Code == api.Code_OK:
-		w.node.onStored(l, w.sent)
-		q.shard.storedAt = l.silentSince
 		q.tries, q.last, q.window = 0, nil, min(q.window+1, api.MaxWritesInFlight)
 		w.finish(r, nil)
 	case r.Code == api.Code_OVERTAKEN:
@@ -277,7 +286,7 @@ func (q *writeQueue) stall(w *write, r *api.Response) {
 	if q.rewind(w) {
 		q.last, q.window = r, windowAfterStall
 		if r.Code == api.Code_BUSY {
-			w.node.onBusy()
+			w.node.ration() // If it has room for others, its answer to a Want will say so.
 		}
 		// There is nothing to wait for if the next attempt will differ from this one.
 		news := w.epoch < q.shard.epoch || (r.Code == api.Code_FORGOTTEN && !w.doubtful() && q.shard.known > w.body.Known) ||
@@ -303,7 +312,9 @@ func (q *writeQueue) linkLost(lost *link) {
 	for w := q.head; w != nil && w.tried; w = w.next {
 		if w.link == lost {
 			w.release()
-			w.uncertain = true
+			if !w.offered {
+				w.uncertain = true
+			}
 			q.rewind(w)
 		}
 	}
@@ -339,10 +350,11 @@ func (w *write) Cancel(cause error) {
 		return
 	}
 	err := w.queue.s.giveUp(cause, w.deadline.at, w.queue.shard.writer(), w.queue.last)
-	err.Outcome = outcome(w.doubtful() || w.link != nil || w.keyed())
+	err.Outcome = outcome(w.doubtful() || w.mayTakeEffect() || w.keyed())
+	waitedAt := w.queue.waitsAt
 	w.finish(nil, err)
-	if w.tried {
-		w.node.serveLine() // It may have left room that no answer will come to give away.
+	if waitedAt != nil {
+		waitedAt.serveLine() // It may have been the first in line, or the last.
 	}
 }
 

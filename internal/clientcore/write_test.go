@@ -109,11 +109,13 @@ func TestABusyNodeIsSparedForAllItsShards(t *testing.T) {
 		}
 		return count
 	}
+	s.rationing["a"] = true // It refuses Wants too.
 	refuse(2 * time.Second)
-	if count := refuse(time.Second); count == 0 || count > minLimit*int(2*time.Second/busyMax) {
-		t.Errorf("it was sent %d writes in a second", count)
+	if count := refuse(time.Second); count == 0 || count > int(2*time.Second/busyMax) {
+		t.Errorf("it was sent %d requests in a second", count)
 	}
 
+	s.rationing["a"] = false
 	s.pass(busyMax)
 	stored := 0
 	for range 20 { // Round trips.
@@ -235,34 +237,13 @@ func TestPacedWritesGoInTheOrderOfTheCalls(t *testing.T) {
 	s := newUnconnectedStory(t)
 	s.shardCount = 16
 	s.pass(ms)
-	s.node("a").limit = 1
+	s.ration("a")
 	names := []string{"hot", "hot", "hot", "hot", "cold", "hot", "colder"}
 	for _, name := range names {
 		s.Write(&api.Write{Name: name, Events: [][]byte{{1}}}, s.now+time.Minute, func(Result) {})
 	}
 	for _, name := range names {
-		r := s.take("a")
-		equal(t, "the next write's stream", r.Write.Name, name)
-		s.node("a").limit = 0 // The answer raises it to 1.
-		s.say(r, api.Code_OK)
-	}
-}
-
-// Other clients keep the node's answers slow, though never so slow that a ping is held up.
-func TestAPacedClientRegainsItsShareOfANodeThatStaysSlow(t *testing.T) {
-	const limit = 40
-	s := newStory(t)
-	s.node("a").limit = limit
-	for range 1000 {
-		s.append(time.Minute)
-	}
-	sent := s.takeN("a", limit)
-	s.pass(slowAnswer)
-	for _, r := range sent {
-		s.say(r, api.Code_OK)
-	}
-	if next := len(s.takeAll("a")); next <= limit || next > limit+minLimit {
-		t.Errorf("%d writes went in the round trip after %d, want up to %d more", next, limit, minLimit)
+		equal(t, "the next write's stream", s.grantOne("a").Name, name)
 	}
 }
 
@@ -272,17 +253,14 @@ func TestAFloodOfOneShardDoesNotHoldUpAnother(t *testing.T) {
 	s := newUnconnectedStory(t)
 	s.shardCount = 16
 	s.pass(ms)
-	s.node("a").limit = 1
+	s.ration("a")
 	for _, name := range append(slices.Repeat([]string{"hot"}, flood), "cold") {
 		s.Write(&api.Write{Name: name, Events: [][]byte{{1}}}, s.now+time.Minute, func(Result) {})
 	}
 	for range most {
-		r := s.take("a")
-		if r.Write.Name == "cold" {
+		if s.grantOne("a").Name == "cold" {
 			return
 		}
-		s.node("a").limit = 0 // The answer raises it to 1.
-		s.say(r, api.Code_OK)
 	}
 	t.Errorf("the other shard's write is still waiting after %d of the flood", most)
 }

@@ -205,6 +205,9 @@ func (l *eventLoop) clientLag() time.Duration {
 	return max(l.poller.Lag(), l.inbox.renewalLag(now()))
 }
 
+// writeLag implements node.World.
+func (l *eventLoop) writeLag() time.Duration { return max(l.poller.Lag(), l.inbox.writeLag(now())) }
+
 // renewalLag implements node.World. A caller that waits for a handshake may be any tenant's holder.
 func (l *eventLoop) renewalLag() (shared time.Duration, byTenant map[access.Tenant]time.Duration) {
 	byTenant = map[access.Tenant]time.Duration{}

@@ -63,6 +63,9 @@ var limits = [classes]struct{ queued, turn int }{
 // inputOverhead is added to an input's size, so that small ones are bounded too.
 const inputOverhead = 256
 
+// One write in about stampEvery is given its time, which spares the others a look at the clock.
+const stampEvery = 16
+
 var classOfLane = [peer.Lanes]class{
 	peer.Control: control, peer.Replication: replication, peer.Bulk: bulk,
 	peer.ForwardedRenewals: renewals, peer.ForwardedWrites: forwardedWrites, peer.ForwardedReads: forwardedReads,
@@ -79,7 +82,7 @@ type input struct {
 	weight int
 	// surcharge counts towards a turn's limit as weight does, but takes no room in the queue.
 	surcharge int
-	// queuedAt is set in the class of renewals.
+	// queuedAt is set in the class of renewals, and for some writes.
 	queuedAt time.Duration
 }
 
@@ -149,7 +152,7 @@ func (b *inbox) offer(c class, in input, size int) bool {
 		}
 		return false
 	}
-	if c == renewals {
+	if c == renewals || ((c == appends || c == forwardedWrites) && len(b.queues[c])%stampEvery == stampEvery-1) {
 		in.queuedAt = now()
 	}
 	if c == subscriptions {
@@ -203,6 +206,18 @@ func (b *inbox) renewalLag(at time.Duration) time.Duration {
 		return 0
 	}
 	return at - b.queues[renewals][0].queuedAt
+}
+
+// writeLag returns about how long the oldest appends in the queues have waited by the given time.
+func (b *inbox) writeLag(at time.Duration) (lag time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, c := range [...]class{appends, forwardedWrites} {
+		if i := slices.IndexFunc(b.queues[c], func(in input) bool { return in.queuedAt != 0 }); i >= 0 {
+			lag = max(lag, at-b.queues[c][i].queuedAt)
+		}
+	}
+	return lag
 }
 
 // wake sees to it that a turn comes soon.

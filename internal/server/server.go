@@ -195,7 +195,7 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		Budget: l.forwardedBudget,
 		Log:    c.Log,
 
-		ClientLag: l.clientLag, RenewalLag: l.renewalLag, InTurns: l.timeInTurns, Background: l.background,
+		ClientLag: l.clientLag, WriteLag: l.writeLag, RenewalLag: l.renewalLag, InTurns: l.timeInTurns, Background: l.background,
 		Problems:    c.certProblems,
 		UnixSeconds: func() int64 { return time.Now().Unix() },
 	})

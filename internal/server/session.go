@@ -133,9 +133,9 @@ func classOf(r *api.Request) class {
 		return renewals
 	case r.Subscribe != nil || r.Cancel:
 		return subscriptions
-	case r.Write == nil:
+	case !r.IsOrderedWithWrites():
 		return reads
-	case len(r.Write.Events) == 0:
+	case r.Write != nil && len(r.Write.Events) == 0:
 		return changes
 	}
 	return appends

@@ -81,6 +81,7 @@ func newProcess(n *Node) *process {
 
 		Budget:     func(access.Tenant, func()) node.Budget { return node.Budget{Watches: &watches, Scans: &scans} },
 		ClientLag:  p.clientLag,
+		WriteLag:   p.clientLag,
 		Inflow:     func(addr string, lane peer.Lane) peer.Inflow { return *p.inflow(c.nodeAt(addr), lane) },
 		RenewalLag: func() (time.Duration, map[access.Tenant]time.Duration) { return p.clientLag(), nil },
 		Background: p.background,

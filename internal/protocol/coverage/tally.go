@@ -60,6 +60,7 @@ var (
 	RetryForgotten  = branch("retry_forgotten")
 	OutOfTurn       = branch("write_out_of_turn")
 	PushedBack      = branch("write_pushed_back")
+	Rationed        = branch("appends_rationed")
 
 	KeyRepeated = branch("key_repeated")
 	KeyReused   = branch("key_reused")

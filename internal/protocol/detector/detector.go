@@ -52,6 +52,7 @@ type Detector struct {
 	// timeout is how late a near node may be, and allowed how long it may be silent, as of the last tick.
 	timeout, allowed time.Duration
 	load             health.Load
+	queueing         Queueing
 	// inTurns is what InTurns returned at the last tick.
 	inTurns time.Duration
 	// testingDisk is set while a sync that only measures the disk is under way, and syncedAt
@@ -165,6 +166,7 @@ func (d *Detector) Tick() {
 	}
 	d.outdated = true
 	d.compareWork(now, step)
+	d.queueing = d.measureQueueing()
 	d.record(step)
 }
 

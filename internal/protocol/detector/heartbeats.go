@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 const (
@@ -46,7 +47,7 @@ func (d *Detector) Beat(health peer.Health) {
 		personal.Echo, personal.Far = peer.Echo{Boot: s.boot, Sequence: s.beat.Sequence}, s.far
 		personal.DeadLanes = s.lanes.dead
 		if d.isPartner(member.ID) {
-			personal.Ping = d.ping(s)
+			personal.Queueing, personal.Ping = s.queueing().Truncate(timing.BackgroundDelay/2), d.ping(s)
 		}
 		s.owed = false
 		d.host.To(member.Addr, peer.Control).Heartbeat = &personal

@@ -1,6 +1,8 @@
 package detector
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/internal/protocol/health"
@@ -21,7 +23,9 @@ type work struct {
 	awaited time.Duration
 	// answered is when the latest ping that has been answered was sent, and took how long that took.
 	answered, took time.Duration
-	lag            health.Lag
+	// quickest is the least that one has taken, which is the way there and back with no queue.
+	quickest time.Duration
+	lag      health.Lag
 }
 
 func (d *Detector) ping(s *state) *peer.Ping {
@@ -35,7 +39,50 @@ func (d *Detector) ping(s *state) *peer.Ping {
 func (d *Detector) onPong(s *state, pong peer.Ping) {
 	if w := &s.work; pong.Boot == d.host.From.Boot && pong.Stamp > w.answered {
 		w.awaited, w.answered, w.took = 0, pong.Stamp, d.host.Now()-pong.Stamp
+		w.quickest = min(cmp.Or(w.quickest, w.took), w.took)
 	}
+}
+
+// queueing returns how long a partner's pongs wait, on a lane that they share with its records and
+// acknowledgements. The wait ends with its last heartbeat, since a stall of the whole node is no queue.
+func (s *state) queueing() time.Duration {
+	w := &s.work
+	delay := w.took
+	if w.awaited != 0 {
+		delay = max(delay, s.heardAt-w.awaited)
+	}
+	return max(delay-w.quickest, 0)
+}
+
+// Queueing is how long replication waits in queues, to or from this node.
+type Queueing struct {
+	// Own is the wait with most of the partners in reach. A queue at this node's own link
+	// delays them all, and one at a partner's only that one.
+	Own time.Duration
+	// Longest is the wait with any that has no fault.
+	Longest time.Duration
+}
+
+// Queueing is as of the last tick.
+func (d *Detector) Queueing() Queueing { return d.queueing }
+
+func (d *Detector) measureQueueing() (q Queueing) {
+	delays, view := make([]time.Duration, 0, 8), d.View()
+	for i := range view.Members {
+		m := &view.Members[i]
+		if !m.Partner || !m.Reachable || m.ID == d.host.ID() {
+			continue
+		}
+		s := d.state(m.ID)
+		delay := max(s.queueing(), s.beat.Queueing)
+		if delays = append(delays, delay); m.Fault == health.None {
+			q.Longest = max(q.Longest, delay)
+		}
+	}
+	if slices.Sort(delays); len(delays) > 0 {
+		q.Own = delays[(len(delays)-1)/2]
+	}
+	return q
 }
 
 // compareWork finds which partners are slow, as seen from here.

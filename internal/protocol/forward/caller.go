@@ -126,7 +126,7 @@ func laneOf(r *api.Request, size int) peer.Lane {
 	switch {
 	case (r.Renew != nil || r.Ping) && size <= maxRenewalBytes:
 		return peer.ForwardedRenewals
-	case r.Write != nil:
+	case r.IsOrderedWithWrites():
 		return peer.ForwardedWrites
 	}
 	return peer.ForwardedReads

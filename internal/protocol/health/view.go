@@ -152,7 +152,7 @@ func (v *View) Budget() int {
 func (v *View) HasRoom() bool {
 	heirs := max(v.Count(func(m *Member) bool { return m.Partner && m.ID != v.Self }), 1)
 	growth := 1 + 1/float64(heirs)
-	someBusy := v.Any(func(m *Member) bool { return worksWell(m) && m.Said.Busy })
+	someBusy := v.Any(func(m *Member) bool { return worksWell(m) && (m.Said.Busy || m.Said.Rationing) })
 	return !someBusy && v.Majority(worksWell, func(m *Member) bool { return m.Use*growth < fullUse })
 }
 

@@ -296,7 +296,7 @@ func (r *shardRepair) lastOfGap(records int) record.Query {
 	g := r.gaps[len(r.gaps)-1]
 	return record.Query{
 		Shard: r.shard.ID, Epoch: g.epoch, Range: g.Range, Backward: true, WholeWrites: true,
-		MaxRecords: records, MaxBytes: PageBytes,
+		MaxRecords: records, MaxBytes: r.shard.all.RepairPageBytes(),
 	}
 }
 
@@ -344,6 +344,9 @@ func (h *History) repairPage(r *shardRepair) {
 		h.Disk.Backfill(run, age, func() { h.finishPage(r, page.Next) })
 	})
 }
+
+// Repairing reports whether repair has records to copy.
+func (h *History) Repairing() bool { return h.repair.copying || len(h.repair.plan) > 0 }
 
 // repairRate returns the bytes a second that repair may copy now. On a busy cluster it
 // would take the CPU that appends need, but it never stops, or copies would stay missing.

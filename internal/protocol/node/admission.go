@@ -102,14 +102,17 @@ const registryBacklog = 2
 const needsOtherReplicas = "the shard needs other replicas before it can take the write"
 
 // checkBacklog is backpressure. It turns events away first, so that the registry goes on under overload.
-func (s *shard) checkBacklog(w write) verdict {
-	switch backlog := s.Backlog(w.SizeVT()); {
-	case backlog < 1, backlog < registryBacklog && len(w.Events) == 0:
+func (s *shard) checkBacklog(w write) verdict { return s.roomFor(w.SizeVT(), len(w.Events) > 0) }
+
+func (s *shard) roomFor(bytes int, events bool) verdict {
+	switch backlog := s.Backlog(bytes); {
+	case backlog < 1, backlog < registryBacklog && !events:
 		return admitted
 	case !s.HasFollower():
 		// BUSY would make the client hold back its writes to the node's other shards.
 		return s.pushBack(api.Code_RETRY, needsOtherReplicas)
 	}
+	s.node.rationForMemory()
 	return s.pushBack(api.Code_BUSY, "the node has too many uncommitted writes")
 }
 

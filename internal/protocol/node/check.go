@@ -24,7 +24,7 @@ func check(r *api.Request, m *shardmap.Map) error {
 	if !m.HasShard(record.ShardID(r.Shard)) {
 		return fmt.Errorf("there is no shard %d: this cluster has %d", r.Shard, len(m.Shards))
 	}
-	if count(r.Write != nil, r.Renew != nil, r.Lookup != nil, r.Scan != nil, r.Subscribe != nil) != 1 {
+	if count(r.Write != nil, r.Offer != nil, r.Renew != nil, r.Lookup != nil, r.Scan != nil, r.Subscribe != nil) != 1 {
 		return errors.New("a request must ask for exactly one thing")
 	}
 	c := checker{r.Shard, m}
@@ -33,6 +33,10 @@ func check(r *api.Request, m *shardmap.Map) error {
 		return c.write(r.Write)
 	case r.SizeVT() > maxPlainBytes:
 		return fmt.Errorf("the request has %d bytes, and only a write may have over %d: a name has at most %d", r.SizeVT(), maxPlainBytes, api.MaxNameBytes)
+	case r.Offer != nil && (r.Offer.Producer == 0 || r.Offer.Sequence == 0):
+		return errors.New("the offer has no producer, or no sequence")
+	case r.Offer != nil:
+		return c.name("stream", r.Offer.Name)
 	case r.Renew != nil:
 		return c.name("service", r.Renew.Service)
 	case r.Lookup != nil:

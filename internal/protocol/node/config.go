@@ -106,6 +106,8 @@ type World struct {
 	// ClientLag returns how long a request that has reached this machine may have been
 	// waiting for the node to be given it.
 	ClientLag func() time.Duration
+	// WriteLag returns that for appends, which other requests may pass.
+	WriteLag func() time.Duration
 	// RenewalLag returns that for renewals: what all clients share, and what only some families of
 	// tokens suffer, because they send more than their share. One that was turned away waits for ever.
 	RenewalLag func() (shared time.Duration, byTenant map[access.Tenant]time.Duration)

@@ -9,7 +9,7 @@
 // (shard.go), which may park it (parking.go). Then it is a write (write.go), a renewal
 // (leases.go), a read (read.go) or a subscription (subscriptions.go). A large answer
 // waits until its connection has room (congestion.go). A request that names another
-// node is passed on to it instead (forwarding.go).
+// node is passed on to it instead (forwarding.go). Under overload, clients need credit for appends (rationing.go).
 //
 // The driver gives a node turns, one at a time: some inputs, and then a Flush, which
 // sends and stores what they have led to. No method or disk callback may be called
@@ -73,6 +73,7 @@ type Node struct {
 	budgetOf func(tenant access.Tenant, evict func()) Budget
 	// onForwarded is World.Forwarded.
 	onForwarded func() (func(*api.Request), func(*api.Response))
+	rationing   rationing
 	// parkedBytes is the size of the requests that wait for a shard.
 	parkedBytes int
 	// congested has the sessions with waiting reads, which are next looked at at congestionCheckAt.
@@ -112,6 +113,7 @@ func New(given Config, w World) *Node {
 		}
 	}}
 	n.doubts = doubts{clientLag: w.ClientLag, renewalLag: w.RenewalLag, roll: map[shardmap.NodeID]*attendance{}}
+	n.rationing.writeLag = w.WriteLag
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
 	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, ClientLag: w.ClientLag, InTurns: w.InTurns, Inflow: w.Inflow}, n.host)
@@ -175,6 +177,7 @@ func (n *Node) Receive(e *peer.Envelope) {
 		n.loads.balancer.Add(*e.Loads)
 	}
 	n.noteHolds(e)
+	n.noteFollowed(e)
 	n.log.Receive(e)
 	for _, crowd := range e.Crowds {
 		n.doubts.evidence.Told(crowd, n.host.Now())
@@ -208,6 +211,7 @@ func (n *Node) Flush() (next time.Duration) {
 	if n.log != nil && n.detector.Pending() {
 		next = n.lastTick + timing.NewsTick
 	}
+	next = min(next, cmp.Or(n.grantCredit(now), next))
 	next = min(next, cmp.Or(n.watches.Flush(now, n.waited.lately), next))
 	for {
 		if n.log != nil {
@@ -269,6 +273,7 @@ func (n *Node) tick(now time.Duration) {
 		n.clearMendedDamage() // First, since the leader's tick leaves Raft with work that is not synced.
 	}
 	n.detector.Tick()
+	n.tickRationing(now, now-n.lastTick)
 	n.store.Tick()
 	n.continueLeaving(now)
 	n.detector.Beat(n.health(now))
@@ -298,7 +303,7 @@ func (n *Node) tick(now time.Duration) {
 
 func (n *Node) health(now time.Duration) peer.Health {
 	usage := n.host.Disk.Usage()
-	h := peer.Health{Full: usage.Full, BeyondLimit: usage.BeyondLimit, Leaving: n.toldToStop != 0, NewestVersion: n.config.Tuning.NewestVersion}
+	h := peer.Health{Full: usage.Full, BeyondLimit: usage.BeyondLimit, Leaving: n.toldToStop != 0, Rationing: n.rationing.gate.Rationing(), NewestVersion: n.config.Tuning.NewestVersion}
 	if usage.NearLimit {
 		h.LimitReached = usage.Limit
 	}

@@ -38,6 +38,7 @@ type Session struct {
 	token        access.TokenID
 	tenant       access.Tenant
 	lastProducer producerID
+	credits      credit
 	// caller is nil until a request has been forwarded.
 	caller *forward.Caller
 	// forwarded is set if the client is another node's.
@@ -63,6 +64,7 @@ func (s *Session) Close() {
 		return
 	}
 	s.closed = true
+	s.node.rationing.gate.Withdraw(&s.credits.want)
 	if s.caller != nil {
 		s.caller.Close()
 	}
@@ -136,7 +138,12 @@ func (s *Session) serve(r *api.Request) {
 		s.credit(r.Id, int(r.Credit))
 	case s.routed == 0:
 		s.fail(r, api.Code_RETRY, noHello)
+	case r.Want != nil:
+		s.want(r)
 	default:
+		if len(r.Write.GetEvents()) > 0 {
+			s.noteAppend(r.Write.Cost())
+		}
 		if err := check(r, s.node.host.Map); err != nil {
 			s.fail(r, api.Code_INVALID, err.Error())
 			return

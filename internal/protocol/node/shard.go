@@ -101,13 +101,15 @@ func (s *shard) handle(session *Session, r *api.Request) {
 
 // handleSince is handle for a request that may have been parked since it arrived.
 func (s *shard) handleSince(session *Session, r *api.Request, arrived time.Duration) {
-	if !s.canAnswer(session, r, r.Write != nil || r.Renew != nil, arrived) {
+	if !s.canAnswer(session, r, r.Write != nil || r.Offer != nil || r.Renew != nil, arrived) {
 		return
 	}
 	s.requests += uint64(max(len(r.Write.GetEvents()), 1))
 	switch {
 	case r.Write != nil:
 		s.write(session, r, arrived)
+	case r.Offer != nil:
+		s.offer(session, r)
 	case r.Renew != nil:
 		s.renew(session, r, arrived)
 	case r.Lookup != nil:

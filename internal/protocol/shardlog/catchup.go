@@ -26,11 +26,19 @@ func (s *Shard) catchUp() {
 	case behind == 0:
 		st.askedPeers, st.unusableFetched, st.unusableFetches = false, nil, 0
 		s.arrive()
-	case !st.askedPeers && (behind > record.Offset(s.log.PageRecords) || st.stalled != nil || st.applied < s.Info().ReplayFrom() || s.givenUp(st.applied)):
+	case !s.mayFetch():
+	case !st.askedPeers && (s.isFarBehind(behind) || st.stalled != nil || st.applied < s.Info().ReplayFrom() || s.givenUp(st.applied)):
 		s.fetchCheckpoint()
 	default:
 		s.replay()
 	}
+}
+
+// isFarBehind reports whether a peer's checkpoint is probably cheaper than so many records.
+// Repair fetches those in any case, so to replay them would take them across the link twice.
+func (s *Shard) isFarBehind(records record.Offset) bool {
+	const leastSaving = 32 << 10
+	return records > record.Offset(s.log.PageRecords) || int(records)*s.state.recordBytes > 2*s.state.savedBytes+leastSaving
 }
 
 // suspend stops catching up until resume is called. That runs a step, unless the
@@ -69,7 +77,7 @@ func (s *Shard) loadOwn(c *decodedCheckpoint, unusable error) {
 // fetchCheckpoint takes even one that is too old to replay from, and catchUp then asks again.
 // If no newer one is left, its epoch index keeps the records before it from being lost too.
 func (s *Shard) fetchCheckpoint() {
-	resume := s.suspend()
+	resume := s.suspendToFetch()
 	s.fetchCheckpointFrom(s.Horizon(), func(data []byte, err error) {
 		s.decodeCheckpoint(data, func(c *decodedCheckpoint, unusable error) {
 			resume(func() { s.takeFetched(c, err, unusable) })
@@ -115,12 +123,15 @@ func (s *Shard) takeFetched(c *decodedCheckpoint, unfetched, unusable error) {
 func (s *Shard) replay() {
 	// The map may forget these epochs during the read.
 	from, info := s.state.applied, s.Info()
-	resume := s.suspend()
 	if s.givenUp(from) {
-		resume(s.skipLoss)
+		s.suspend()(s.skipLoss)
 		return
 	}
+	resume := s.suspendToFetch()
 	q := record.Query{Range: record.Range{From: from, To: s.window.start}, MaxRecords: s.log.PageRecords, MaxBytes: history.PageBytes}
+	if s.writer == nil {
+		q.MaxBytes = s.log.backgroundPage()
+	}
 	s.History.Read(q, func(page record.Page, err error) {
 		resume(func() {
 			// A loss is skipped only just after every member has said that it has no state beyond it.

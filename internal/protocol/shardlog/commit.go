@@ -31,11 +31,14 @@ func (s *Shard) onAck(from peer.Sender, ack peer.Ack) {
 		return
 	}
 	if ack.Synced > f.synced {
-		f.synced, f.stalledSweeps = ack.Synced, 0
+		f.noteSynced(ack.Synced)
+		if f.sent < s.tail {
+			s.log.dirty.add(s)
+		}
 	}
 	if ack.Gap && !f.rewound && f.synced <= ack.Tail && ack.Tail < f.sent {
 		s.log.Count(coverage.Rewound)
-		f.sent, f.rewound = ack.Tail, true
+		f.rewind(ack.Tail)
 		s.log.dirty.add(s)
 	}
 	s.advanceCommit()
@@ -69,8 +72,8 @@ func (l *Log) tellCommits() {
 			return
 		}
 		for i := range s.writer.followers {
-			if f := &s.writer.followers[i]; f.told < s.commit {
-				s.send(f, false)
+			if f := &s.writer.followers[i]; f.told < s.commit && !f.waiting && s.canSend(f) {
+				s.send(f, nil, false)
 			}
 		}
 	})

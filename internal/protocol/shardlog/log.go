@@ -6,6 +6,7 @@
 //	keys.go       the same for one with an idempotency key, which keytable.go remembers
 //	writer.go     number it, in the window of newest records (window.go)
 //	replicate.go  give it to the disk and to the followers
+//	lanes.go      as far as each one's window has room
 //	follower.go   take it from the writer, and acknowledge it once it is synced
 //	commit.go     commit what two replicas have synced
 //	state.go      apply it to the shard's App, and have the write answered
@@ -19,6 +20,7 @@
 //	close.go      fix the end in the map, with the replicas that package placement chose
 //	shard.go      take up the new epoch
 //	catchup.go    load a checkpoint (checkpoint.go), replay the rest, serve
+//	background.go have followers do that in turn, and only with what the links have to spare
 //
 // readindex.go proves that an epoch is still open, for renewals and reads. Package history has what
 // is committed, and sees a shard through history.go. trouble.go tells an
@@ -113,6 +115,10 @@ type Log struct {
 	// syncs has the start of each sync under way, oldest first.
 	syncs []time.Duration
 
+	// lanes has one for each node that has been a follower.
+	lanes      []*lane
+	background background
+
 	// unconfirmed counts the losses that ConfirmLosses is still asking about.
 	unconfirmed int
 
@@ -120,8 +126,8 @@ type Log struct {
 	// producerSeed keys the hash of every shard's producerTable and keyTable.
 	producerSeed uint64
 
-	lastSweep, lastProbe time.Duration
-	sweeps               int
+	lastTick, lastSweep, lastProbe time.Duration
+	sweeps                         int
 }
 
 // New returns the log of a node that has a map. It makes an App for each shard.
@@ -131,7 +137,7 @@ func New(c Config, h *host.Host, d *detector.Detector, store EpochStore, newApp 
 	l.producerSeed = h.Rand.Uint64() // Random, and seen only by peers.
 	l.History = history.New(history.Config{
 		PageRecords: c.PageRecords, RepairBytesPerSecond: c.RepairBytesPerSecond, FirstFetch: l.producerSeed,
-		Propose: store.Propose, Sync: l.sync,
+		Propose: store.Propose, Sync: l.sync, RepairPageBytes: l.backgroundPage,
 	}, h, d)
 	l.dirty.bit, l.untold.bit, l.asking.bit = 1, 2, 4
 	for id := range h.Map.Shards {
@@ -197,6 +203,10 @@ func (l *Log) with(id record.ShardID, handle func(*Shard)) {
 // Tick runs the log's timers. It is called many times in each timing.Sweep.
 func (l *Log) Tick() {
 	now := l.Now()
+	step := min(now-l.lastTick, timing.LongestTick)
+	l.lastTick = now
+	l.tickLanes(step)
+	l.tickBackground(step)
 	sweep := now-l.lastSweep >= timing.Sweep
 	if sweep {
 		l.lastSweep = now

@@ -21,7 +21,11 @@ type follower struct {
 	shardmap.Replica
 	// sent and synced are its tails, and told is the commit that it was sent.
 	sent, synced, told record.Offset
-	// polled is sent as of the last sweep.
+	// inFlight is its part of the lane's window, and waiting is set while it is in line for more.
+	lane     *lane
+	inFlight int
+	waiting  bool
+	// polled is the writer's tail as of the last sweep.
 	polled record.Offset
 	// stalledSweeps counts the sweeps in a row in which it had records to acknowledge, and didn't.
 	stalledSweeps int
@@ -51,7 +55,10 @@ func (f *follower) noteAbsence(now time.Duration) {
 }
 
 // leaveBehind gives up on the follower for this epoch. It is sent nothing more, so it can't stall.
-func (f *follower) leaveBehind() { f.leftBehind, f.stalledSweeps = true, 0 }
+func (f *follower) leaveBehind() {
+	f.writeOff(f.inFlight)
+	f.leftBehind, f.stalledSweeps = true, 0
+}
 
 // isStalled reports whether a follower has acknowledged nothing for long, though it was sent
 // records. On an overloaded cluster, long is as long as the detector's timeout says.
@@ -114,6 +121,7 @@ func (l *Log) storeAndSend() {
 		}
 		s.checkInvariants()
 	})
+	l.sendWaiting()
 	if len(batch) == 0 {
 		return
 	}
@@ -138,27 +146,44 @@ func (s *Shard) store() (bytes int) {
 	return bytes
 }
 
-// replicate sends each follower what it has not been sent.
+// replicate sends each follower what it has not been sent, as far as its lane has room.
 func (s *Shard) replicate() {
 	for i := range s.writer.followers {
 		if f := &s.writer.followers[i]; f.sent < s.tail {
-			s.send(f, false)
+			s.sendInTurn(f)
 		}
 	}
 }
 
-func (s *Shard) send(f *follower, poll bool) {
-	if f.leftBehind || f.sent < s.window.start {
-		f.leaveBehind()
+// sendRecords sends at least one whole write. A follower that has stalled is only polled, since
+// its bytes no longer count towards the window.
+func (s *Shard) sendRecords(f *follower) {
+	if !s.canSend(f) || (f.synced < f.sent && s.isStalled(*f)) {
 		return
 	}
-	run := record.Run{Shard: s.ID, Epoch: s.segment.Epoch, First: f.sent}
-	run.Records, _ = s.window.records(f.sent, s.tail, sendBytes)
-	e := s.log.ToNode(f.Node, peer.Replication)
-	e.Replicates = append(e.Replicates, peer.Replicate{Run: run, Commit: s.commit, Poll: poll})
-	if f.sent, f.told = run.End(), s.commit; f.sent < s.tail {
+	records, bytes := s.window.records(f.sent, s.tail, min(f.lane.window.Room(), sendBytes))
+	f.inFlight += bytes
+	f.lane.window.InFlight += bytes
+	s.send(f, records, false)
+	if f.sent < s.tail {
 		s.log.dirty.add(s)
 	}
+}
+
+// canSend reports whether the follower's next record is still in the window. If not, it is left behind.
+func (s *Shard) canSend(f *follower) bool {
+	if f.sent < s.window.start {
+		f.leaveBehind()
+	}
+	return !f.leftBehind
+}
+
+// send tells a follower the commit, with its next records or with none.
+func (s *Shard) send(f *follower, records []record.Record, poll bool) {
+	run := record.Run{Shard: s.ID, Epoch: s.segment.Epoch, First: f.sent, Records: records}
+	e := s.log.ToNode(f.Node, peer.Replication)
+	e.Replicates = append(e.Replicates, peer.Replicate{Run: run, Commit: s.commit, Poll: poll})
+	f.sent, f.told = run.End(), s.commit
 }
 
 // pollFollowers asks after records that have gone a whole sweep unacknowledged.
@@ -168,10 +193,13 @@ func (s *Shard) pollFollowers() {
 	}
 	for i := range s.writer.followers {
 		f := &s.writer.followers[i]
-		if f.synced < f.polled && !f.leftBehind {
+		if f.synced < f.polled && s.canSend(f) {
 			f.stalledSweeps++
-			s.send(f, true)
+			s.send(f, nil, true)
 		}
-		f.polled, f.rewound = f.sent, false
+		if s.isStalled(*f) {
+			f.writeOff(f.inFlight) // Or one shard that the follower refuses would block the lane for all.
+		}
+		f.polled, f.rewound = s.tail, false
 	}
 }

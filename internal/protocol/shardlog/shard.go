@@ -37,6 +37,8 @@ type Shard struct {
 	early []earlyRun
 
 	state state
+	// awaitsBackground is set while the shard is in line to catch up. See background.go.
+	awaitsBackground bool
 	// caughtUp is set once the App has been told that its state has reached the open epoch.
 	caughtUp  bool
 	freshness freshness
@@ -124,7 +126,7 @@ func (s *Shard) enter(next shardmap.Segment) {
 		s.dropState()
 	}
 	if next.Writer() == s.log.Self() {
-		s.writer = newWriter(next)
+		s.writer = s.log.newWriter(next)
 	}
 
 	if deposed != nil {

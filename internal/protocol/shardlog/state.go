@@ -42,6 +42,8 @@ type state struct {
 	saving                   bool
 	savedAt                  time.Duration
 	savedBytes, unsavedBytes int
+	// recordBytes is about the size of the latest records.
+	recordBytes int
 }
 
 // applyWindow applies the committed records that are in memory.
@@ -59,6 +61,7 @@ func (s *Shard) apply(e record.Entry, segment shardmap.Segment) {
 	s.require(e.Offset < s.commit, "only committed records are applied")
 	s.state.applied = e.Offset + 1
 	s.History.Applied(segment, e.Offset)
+	s.state.recordBytes += (len(e.Record) - s.state.recordBytes) / 4
 	s.state.unsavedBytes += len(e.Record) + recordOverhead
 	s.state.producers.apply(e, s.log.DedupEntries)
 	if e.Record.HasKey() {

@@ -16,9 +16,13 @@ var clientHeuristics = []Heuristic{
 		sessionTest("TestANodeThatIsBackAsAFollowerIsDialledBeforeItWrites"), []Edit{
 			{"clientcore/routes.go", "if n.wanted && !slices.Contains(known, n) {", "if false && !slices.Contains(known, n) {"},
 		}},
-	{"forget-outage", "a node that was away gets its shards back with only a few writes allowed in flight",
-		sessionTest("TestANodeThatWasAwayIsNotPacedAsIfItWereOverloaded"), []Edit{
-			{"clientcore/pacing.go", "if n.writerOf == 0 {", "if false {"},
+	{"give-up-early", "in a long overload every append is sent just as its time runs out, and none is acknowledged",
+		sessionTest("TestAWriteThatWaitsForCreditUntilItIsTooLateIsRefused"), []Edit{
+			{"clientcore/line.go", "q.cursor.tooLate(now) {", "false {"},
+		}},
+	{"offer-retries", "a shard that turns writes away is sent their payloads again and again",
+		sessionTest("TestALargeRetryIsOfferedWithoutItsPayload"), []Edit{
+			{"clientcore/offer.go", "return cost >= worthOffering", "return false"},
 		}},
 	{"wait-before-detour", "every client asks the survivors to forward to a dead process during the failover",
 		sessionTest("TestADeadProcessIsNotScoutedForDuringAFailover"), []Edit{

@@ -53,8 +53,11 @@ func TestNothingIsFetchedTwiceOverASlowLink(t *testing.T) {
 	const shards, eventBytes = 48, 200 << 10
 	s := begin(t, sim.Config{Shards: shards})
 	dead, behind := s.Nodes[0], s.Nodes[1]
-	s.Drop(all(records, from(dead), to(behind)))
 	orphans := s.writtenBy(dead)
+	for range 2 * len(orphans) { // Without recent traffic, the follower's window would hold only three such records.
+		s.client.Append(s.NameIn(orphans[0]), s.client.Unique()+strings.Repeat("x", eventBytes)).Must()
+	}
+	s.Drop(all(records, from(dead), to(behind)))
 	s.Drop(all(acks, to(dead)))
 	for i, shard := range orphans {
 		request := write(uint64(i+1), s.client.Unique()+strings.Repeat("x", eventBytes))

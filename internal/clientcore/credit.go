@@ -1,0 +1,141 @@
+package clientcore
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/api"
+)
+
+// A write that a node can't take yet is better kept here than sent. In a socket it holds up
+// renewals, and on the node's link it starves replication. Here renewals pass it, and if it
+// runs out of time it is known to be refused. So writes to a node wait in line (line.go) for:
+//
+//   - Credit, while the node says that it rations appends. It knows when its links, CPUs or disks are full.
+//   - Otherwise an allowance of bytes that are not known to have arrived. That is for a slow
+//     link at the client's own end, and for the moment before a node's word comes.
+//
+// A write that has neither sends a Want, whose answer brings credit or shows that all has arrived.
+// A client that sends little never needs one.
+
+const (
+	// The allowance doubles or halves by how long a Want takes.
+	leastAllowance, firstAllowance, mostAllowance = 16 << 10, 256 << 10, 64 << 20
+	// A Want asks for credit for wantedAtFirst, or twice the last grant. Counting more would be wasted.
+	wantedAtFirst = 32 << 10
+)
+
+// A budget is what a node may be sent, by whatever way.
+type budget struct {
+	rationed          bool
+	credit, lastGrant int
+
+	// sent and arrived are running totals of the writes' cost. A session is ordered, so an answer
+	// shows that all earlier writes have arrived, even those that a dead shard will never answer.
+	sent, arrived int64
+	allowance     int64
+
+	want want
+	// pause is armed after a Want was turned away, which has happened refusals times in a row.
+	pause    timer
+	refusals int
+
+	line   line
+	served int // how many writes have been sent from the line
+	// drawn is the shard that the lottery chose when served was drawnAt.
+	drawn   *writeQueue
+	drawnAt int
+}
+
+// A want is a request for credit. A node has at most one in flight.
+type want struct {
+	attempt
+	// after is the budget's sent when it left.
+	after int64
+}
+
+// needsCredit reports whether w must be paid for. The registry goes on under overload.
+func (n *node) needsCredit(w *write) bool { return n.rationed && len(w.body.Events) > 0 }
+
+// hasRoomFor reports whether w may be sent now. It may overdraw the allowance, but not the credit.
+func (n *node) hasRoomFor(w *write) bool {
+	if n.needsCredit(w) {
+		return n.credit >= w.cost()
+	}
+	return n.sent-n.arrived < n.allowance
+}
+
+// spend charges for w, which is being sent.
+func (n *node) spend(w *write) {
+	cost := w.cost()
+	if n.needsCredit(w) {
+		n.credit -= cost
+	}
+	n.sent += int64(cost)
+	w.sentThrough = n.sent
+}
+
+// askForRoom sends a Want for the writes in line, of which w is the first, unless one is under way.
+func (n *node) askForRoom(w *write, l *link) {
+	if n.want.link == l || n.pause.armed {
+		return
+	}
+	n.s.release(&n.want.attempt)
+	n.want.after = n.sent
+	most := n.line.cost(max(2*n.lastGrant, wantedAtFirst) + n.credit)
+	r := &api.Want{Least: uint32(max(w.cost()-n.credit, 0)), Most: uint32(max(most-n.credit, 0))}
+	n.s.send(&n.want.attempt, n, l, nil, &api.Request{Want: r})
+}
+
+func (wt *want) onAnswer(r *api.Response) {
+	n, took := wt.node, wt.node.s.world.Now()-wt.sent
+	n.s.release(&wt.attempt)
+	n.arrived = max(n.arrived, wt.after)
+	switch {
+	case retryable(r.Code):
+		n.refusals++
+		n.s.backOff(&n.pause, r.Code, n.refusals)
+		return
+	case r.Granted != nil:
+		n.ration()
+		n.lastGrant = int(*r.Granted)
+		n.credit += n.lastGrant
+	case n.rationed: // A refusal for good will be given to the writes too.
+		n.rationed, n.credit = false, 0
+	case took < slowAnswer:
+		n.allowance = min(2*n.allowance, mostAllowance)
+	default:
+		n.allowance = max(n.allowance/2, leastAllowance)
+	}
+	n.refusals = 0
+}
+
+// ration has appends wait for credit, until a Want is answered without any.
+func (n *node) ration() { n.rationed, n.allowance = true, min(n.allowance, firstAllowance) }
+
+// onRationed takes a node's word that it rations.
+func (s *Session) onRationed(addr string) {
+	for _, n := range s.nodes {
+		if n.addr == addr {
+			n.ration()
+		}
+	}
+}
+
+// forgetWay is for a node whose writes will be sent again by another way. What is stuck in the old one holds up none of them.
+func (n *node) forgetWay() {
+	n.s.release(&n.want.attempt)
+	n.arrived = n.sent
+}
+
+// tooLate reports whether a write has waited in line for so long that its answer could hardly come in
+// time. In a long overload that is true of every write at the front, so none would be acknowledged.
+func (w *write) tooLate(now time.Duration) bool {
+	const waitPerMargin = 16
+	return w.deadline.at-now < min((now-w.began)/waitPerMargin, lastCall)
+}
+
+// giveUpEarly ends the write at the next tick. Ending it here would run its callback too early.
+func (w *write) giveUpEarly(now time.Duration) {
+	w.givenUp = true
+	w.queue.s.timers.set(&w.deadline, now)
+}
