@@ -26,7 +26,6 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Comparing with etcd and NATS](comparing-with-rivals.md)
 - [The cost of a round](cost-of-a-round.md)
 - [Direct connections, one connection, or datagrams](datagrams.md)
-- [One rule for when expiry waits](doubt.md)
 - [Real faults without root](faults-without-root.md)
 - [Fences: the log refuses a lock's former holder](fences.md)
 - [Fencing the restart check](fencing-the-restart-check.md)
@@ -76,3 +75,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [What status counts](what-status-counts.md)
 - [Who serves watches: the writer or its followers](who-serves-watches.md)
 - [A write says what it replaces](writes-say-what-they-replace.md)
+
+## Superseded
+
+- [One rule for when expiry waits](doubt.md). Superseded in part by [unheard leases](unheard-leases.md): a hold on a guess now delays only the expiry.

@@ -49,3 +49,39 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **Old:** A named `tideline watch` resumes from its saved cursor with no gap.
 - **New:** A named `tideline watch` resumes from its saved cursor with no gap, and that cursor passes only events that COMMAND has acknowledged by exit status 0, or that are synced to its output file; with any other output it exits 2.
 - **Why:** a pipe can't show what its reader has handled ([acknowledged batches](acknowledged-batches.md)).
+
+## 34: nothing early
+
+- **Old:** A registration is never reported expired before its TTL has passed since its last acknowledged renewal (counted from sending). An unknown renewal time counts as live.
+- **New:** A registration is never reported expired, marked unheard or taken by `if_absent` before its TTL has passed since its last acknowledged renewal (counted from sending). An unknown renewal time counts as live.
+- **Why:** stronger: see [unheard leases](unheard-leases.md).
+
+## 36: no expiry storm
+
+- **Old:** **No failover expiry storm:** a holder that keeps trying, and can reach a node that works, never loses its lease to a crash, pause, partition, overload or restart in the cluster, at any TTL from 1 s, by Go, gRPC or HTTP, also if only its way to the writer is cut.
+- **New:** **No failover expiry storm:** a holder that keeps trying, and can reach a node that works, never loses its lease to a crash, pause, partition, overload or restart in the cluster, at any TTL from 1 s, by Go, gRPC or HTTP, also if only its way to the writer is cut. That is for a lease that states no linger. If no renewal gets through for a whole TTL it may be marked unheard, and another may then take its name with `if_absent`.
+- **Why:** narrower: a lock must pass on when its holder dies with a node, and the cluster can't tell that from a cut. See [unheard leases](unheard-leases.md).
+
+## 37: holders that are cut off with nodes
+
+- **Old:** The same for holders that are cut off together with a minority of the nodes, however few they are: the fault is the cluster's, and they do reach a node.
+- **New:** The same for holders that are cut off together with a minority of the nodes, however few they are, for `--away-after` or the linger that they state: the fault is the cluster's, and they do reach a node.
+- **Why:** narrower, since [every hold must end](bugs/holders-cut-off-beyond-away-after.md). The guarantees always had that limit.
+
+## 38: an outage of the clients
+
+- **Old:** An outage of the clients' rack or network evicts no holder that keeps trying, if ten clients or more hold leases on that writer, for 3 TTLs and at most `--away-after`.
+- **New:** An outage of the clients' rack or network evicts no holder that keeps trying, for the linger that it states. Without one, that holds if they are a crowd as G counts one, for 3 TTLs and at most `--away-after`.
+- **Why:** stronger with a linger, and narrower without: [some racks of ten are no crowd](bugs/few-clients-that-reach-no-node.md).
+
+## 40: a silent lease goes
+
+- **Old:** A silent lease goes within 2 s after its TTL, through rolling restarts too, unless the writer is in doubt or changed unplanned; then it still goes, within the limits on doubt.
+- **New:** A silent lease is marked unheard or expires within 2 s after its TTL, through rolling restarts too, and whoever asks for its lock then gets it. Only these delay that: time stops at its writer, the writer changes unplanned, a commit is slow, or the TTL is over half an hour. It expires after its linger, or within the limits on a hold.
+- **Why:** stronger for traffic and locks, which no hold keeps any more ([unheard leases](unheard-leases.md)). Narrower in that it names [the delays that no rule can avoid](bugs/dead-leases-outlive-their-bound.md).
+
+## 41: warnings
+
+- **Old:** While expiry is held, look-ups, snapshots and progress marks say so, from any replica, and status lists it.
+- **New:** A dead instance is listed late only as unheard, or with a warning in look-ups, snapshots and progress marks, from any replica. Status lists a problem for a warning, and none for marks.
+- **Why:** the mark names the instance, where the warning was for a whole shard ([unheard leases](unheard-leases.md)).

@@ -1,6 +1,8 @@
 # One rule for when expiry waits
 
-**Now:** while a writer doubts that a holder can reach it, its lease doesn't run down, and every answer says why. The rule is in `registry/doubt.go`, and [guarantees.md](../docs/guarantees.md#when-a-writer-is-in-doubt) has it in full. This page tells how it began. Its limits and its test for a mass silence have since changed: see [proof](bugs/expiry-without-proof.md), [holders that are cut off](bugs/holders-cut-off-together.md) and [the warning](bugs/the-dead-listed-without-a-warning.md).
+**Superseded** in part by [unheard leases](unheard-leases.md): a hold on a guess now delays only the expiry.
+
+**Now:** while a writer doubts that a holder can reach it, its lease doesn't run down, and every answer says why. The rule is in `registry/doubt.go`, and [guarantees.md](../docs/guarantees.md#leases-without-a-linger) has it in full. This page tells how it began. Its limits and its test for a mass silence have since changed: see [proof](bugs/expiry-without-proof.md), [holders that are cut off](bugs/holders-cut-off-together.md) and [the warning](bugs/the-dead-listed-without-a-warning.md).
 
 ## The problem
 

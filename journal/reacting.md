@@ -196,7 +196,7 @@ That story begins seconds after its nodes start, so a cluster that has run for l
 - The last changes to the rule were measured only in the simulator. The figures from real processes above are older.
 - A flapping node that is alone in its zone soon writes nothing, but becomes a follower again each time that it is back, since the shards would otherwise lack a zone.
 - A node with 5% packet loss is not named, and raised the p99 to 125 ms.
-- Seed 503850706558 of `make sim`, at 1d7cef4, loses a live lease with a TTL of 1 s, on 12 nodes with a suspicion of 150 ms. That is [the documented limit](../docs/guarantees.md#when-a-writer-is-in-doubt) on noticing a minority, which the checker doesn't excuse.
+- Seed 503850706558 of `make sim`, at 1d7cef4, loses a live lease with a TTL of 1 s, on 12 nodes with a suspicion of 150 ms. That is [the documented limit](../docs/guarantees.md#leases-without-a-linger) on noticing a minority, which the checker doesn't excuse.
 - One story [misses its branch](reviews/changed-tests.md#stories-that-failed-on-other-seeds) on 5 of 200 seeds.
 - A disk whose syncs take up to 500 ms is named only after 4 to 5 s, under light load.
 - In `limits/overload.json`, the longest wait was 4 to 7 s on a quiet machine and up to **29 s** on a loaded one. [Some clients' limits stayed at the floor](pacing-writes.md#clients-that-stayed-at-the-floor) for the whole burst. That rule has been changed, but the change has been measured only on a loaded machine, which can't show whether waits are shorter.

@@ -1,6 +1,6 @@
 # A dead lease among long ones stays listed for up to `--away-after`
 
-**Open.** Rank 338: If a tenant's other clients all have much longer TTLs, a dead lease stays listed for up to `--away-after`, marked `expiry_held`, and `status --check` fails. Renew those more often.
+**Fixed.** The lease is [marked unheard](../unheard-leases.md) at its TTL, so it gets no traffic, keeps no lock and fails no status. Only its expiry is still late, as [the guarantees](../../docs/guarantees.md#leases-without-a-linger) say.
 
 **How it shows.** An independent tester of the registry found it. In a healthy cluster, sixty instances renewed a TTL of five minutes every 100 s, all at once. One with a TTL of 10 s died, and stayed listed, and in DNS, for 318 s. It is held for `mass_silence`, with the warning.
 
@@ -14,4 +14,4 @@ Two more rules were weighed, and not written. Counting only clients that have mi
 
 Any lease of the tenant on that writer that is renewed often avoids it.
 
-**Tests.** `TestADeadLeaseAmongLongOnesGoesOnTime` and `TestADeadLeaseAmongLongOnesIsHeldOnlyUntilOneIsHeard`, which are expected to fail. `TestShortLeasesInARackOfLongOnesSurviveThoughAnotherClientIsHeard` fails with the rule that was undone. `TestAShortLeaseAmongLongOnesSurvivesALongOutageOfAllClients` and `TestAHolderThatMissesTheGapBetweenTwoOutagesKeepsItsLease` guard that side too.
+**Tests.** `TestADeadLeaseAmongLongOnesIsMarkedOnTime` and `TestADeadLeaseAmongLongOnesStaysMarkedWithoutAWarning`. `TestShortLeasesInARackOfLongOnesSurviveThoughAnotherClientIsHeard` fails with the rule that was undone. `TestAShortLeaseAmongLongOnesSurvivesALongOutageOfAllClients` and `TestAHolderThatMissesTheGapBetweenTwoOutagesKeepsItsLease` guard that side too.

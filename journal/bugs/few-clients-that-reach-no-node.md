@@ -1,6 +1,6 @@
 # Fewer than ten clients that can reach no node lose their leases
 
-**Open.** Rank 202: Fewer than ten clients that can reach no node lose their leases, since they look like dead machines. So may more, if their TTLs differ widely, they have not renewed yet, no tenant has ten of them, or as many usually fall silent. An hour's soak once [lost 9 live leases](../reacting.md#an-hour-without-faults) while the clients' machine was dropping packets, which fits this, but is unproven.
+**Closed, and not fixed.** A holder that reaches no node can't be told from a dead one, which is the nature of a lease. It can now state a [linger](../unheard-leases.md), and keeps its incarnation for that long. Without one it still loses its lease, as [the guarantees](../../docs/guarantees.md#leases) say, and [promise 38 is amended](../amended-promises.md).
 
 **How it shows.** Nine clients of thirty are cut off from every node, and keep trying. Their leases expire after the TTL.
 
@@ -14,4 +14,4 @@ Promise 38 has no such exceptions, nor these two. A lease that was never renewed
 
 A Go holder's `Lease` stops saying that it is held before it can have expired. The holder can register again once it is back, as `tideline register` does. A longer TTL rides out a longer cut.
 
-**Test.** `TestNineClientsThatCanReachNoNodeKeepTheirLeases`, `TestARackKeepsItsShortLeasesBesideLongOnes`, `TestARackWithinTheUsualRateOfSilenceKeepsItsLeases`, `TestARackWhoseLeasesWereNeverRenewedKeepsThem` and `TestARackOfTwoTenantsKeepsItsLeases`, which are expected to fail.
+**Tests.** `TestNineClientsThatCanReachNoNodeKeepOnlyTheLeasesThatLinger`, and the four of `registry/crowds_test.go` whose names end in `OnlyByALinger`.

@@ -1,6 +1,6 @@
 # Holders that are cut off with a node for longer than `--away-after` lose their leases
 
-**Open.** Rank 204: Clients that are cut off together with a node lose their leases after `--away-after`, five minutes by default.
+**Closed, and not fixed.** Every lease must end at some time, which is its nature. A holder can now choose that time with a [linger](../unheard-leases.md), and a longer `--away-after` no longer keeps traffic or locks with the dead. [The guarantees](../../docs/guarantees.md#leases) say so, and [promise 37 is amended](../amended-promises.md).
 
 **How it showed.** In a check from outside with `--away-after 20s`, the clients were cut off with one node of five for a minute, and kept trying. All 378 leases expired, after about 35 s. With the default of five minutes, the same cut cost none.
 
@@ -12,4 +12,4 @@ So a rule only chooses d, and `--away-after` is that choice. An endless d was re
 
 No code was tried. An operator who would rather keep the dead can raise `--away-after`.
 
-**Test.** `TestHoldersThatStayCutOffWithANodeKeepTheirLeases`, which is expected to fail.
+**Test.** `TestHoldersThatStayCutOffWithANodeKeepOnlyTheLeasesThatLinger`.

@@ -1,6 +1,6 @@
 # When gRPC callers begin to abandon many leases, as in a new cluster, the dead stay listed until that rate is usual
 
-**Open.** Rank 348: If gRPC or HTTP callers begin to abandon two or more leases a second, as in a new cluster, the dead stay listed for up to four more TTLs during the first minute or two, and `status --check` fails. So it is after nodes were starved or restarted. Deregister what you stop renewing.
+**Fixed.** Each such lease is [marked unheard](../unheard-leases.md) at its TTL, and status passes. Only its expiry is still late, as [the guarantees](../../docs/guarantees.md#leases-without-a-linger) say.
 
 **How it shows.** Over gRPC and HTTP each instance is a client. A tenant is new, or has had few silent clients, and then ten or more fall silent in every half of a TTL, with no fault. Its writers hold those leases for `mass_silence`, with the warning. No live lease is lost.
 
@@ -18,4 +18,4 @@ Such callers also get a hold after all nodes have been starved of CPU, or restar
 
 Callers that deregister avoid it, and so do Go clients that renew other leases.
 
-**Tests.** These are expected to fail: `TestSteadySilenceInANewClusterIsNotHeld`, `TestSteadySilenceThatBeginsLaterIsNotHeld`, `TestANewTenantsAbandonedLeasesGoOnTime`, `TestANewTenantsAbandonedLeasesGoOnTimeWhenItsWorkEnds`, `TestANewTenantsAbandonedLeasesGoSoonAfterABriefPause` and `TestAbandonedLeasesGoOnTimeIfANewTenantsHoldersStartTogether`. The model now also counts an abandoned lease that is still listed when a run ends. Without that the last passed, since its hold outlasted it.
+**Tests.** `TestSteadySilenceInANewClusterFailsNoStatus`, `TestSteadySilenceThatBeginsLaterFailsNoStatus`, and the four of `registry/crowds_test.go` in which abandoned leases "are marked".

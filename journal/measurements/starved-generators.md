@@ -13,7 +13,7 @@ The machine was busy throughout, so no process had all the CPU that it wanted.
 
 **The late requests.** The bench's gRPC caller notices a pipeline's deadlines when it leaves a node. That takes 1.6 s at most, but took up to 24 s when its goroutines had to queue for the CPU. Every request that was over 15 s late ended that way. In the latest, the caller had read nothing from any node for over half a minute. No outcome from a node was over 11 s late, and the caller had sent that request 7.5 s after its deadline. In the first run the five that were listed ended within 9 µs, as those of one caller do when it leaves.
 
-**The leases.** With only the generator starved, 16 lost leases had 241 failed tries from 25 s into their silence. Of those, 218 were never sent, for want of a connection. The other 23 ended with the client's word that its process was short of CPU. In the first run the three had last been renewed within 18 µs, as one client's are, and were held for 50 s. That is more than the [three TTLs](../../docs/guarantees.md#when-a-writer-is-in-doubt) promised to holders that reach no node.
+**The leases.** With only the generator starved, 16 lost leases had 241 failed tries from 25 s into their silence. Of those, 218 were never sent, for want of a connection. The other 23 ended with the client's word that its process was short of CPU. In the first run the three had last been renewed within 18 µs, as one client's are, and were held for 50 s. That is more than the [three TTLs](../../docs/guarantees.md#leases-without-a-linger) promised to holders that reach no node.
 
 **The 495.** The history was not kept, but the callers' own notes of their late renewals were. They name 293 leases that were refused as ended, on 88 of the 1,500 machines, 25 to 106 s after their last acknowledged renewal was sent. So none was lost at its TTL, and the nodes' logs show a hold throughout. The five that the report lists began their renewals within 2 s of when they were due, but those tries ran for 30 s with no answer. Of the 839 failed tries of the 293, 769 ended because the caller had heard no pulse from a node. These holders kept trying, but got no connection to work for longer than a hold lasts.
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
 
@@ -26,7 +25,9 @@ type newCluster struct {
 	// latest is the longest that an abandoned lease has outlived its TTL, and lost is how many others have expired.
 	latest time.Duration
 	lost   int
-	leases map[string]*holder
+	// latestMark is the longest that one has done so without being marked.
+	latestMark time.Duration
+	leases     map[string]*holder
 }
 
 type holder struct {
@@ -40,6 +41,19 @@ type holder struct {
 }
 
 func (h *holder) isUnheard() bool { return h.shard.table.Get(Key{"s", h.in.Instance}).Unheard }
+
+func (c *newCluster) lingerFor(ms *uint32) {
+	for _, h := range c.holders {
+		h.in.LingerMs = ms
+	}
+}
+
+// expectKeptOnlyByALinger takes an outage of a rack that is no crowd, as the guarantees count one.
+func expectKeptOnlyByALinger(t *testing.T, outage func(linger *uint32) (lost int)) {
+	if with, without := outage(new(uint32(120_000))), outage(nil); with > 0 || without == 0 {
+		t.Errorf("%d live leases expired with a linger, and %d without", with, without)
+	}
+}
 
 func startCluster(seed uint64, holders int, abandoned float64) *newCluster {
 	c := &newCluster{now: time.Hour, random: rand.New(rand.NewPCG(seed, 1)), abandoned: abandoned, leases: map[string]*holder{}}
@@ -126,18 +140,20 @@ func (c *newCluster) sweep(i int) {
 		}
 	}
 	shard.flipAll(c.now)
+	for _, l := range shard.leases {
+		if h := c.leases[l.Instance]; h.hasGiven && !l.Unheard {
+			c.latestMark = max(c.latestMark, c.now+sweep-h.heard-10*sec)
+		}
+	}
 }
 
 // Two to six leases are abandoned in a second, which makes ten to thirty silent at a time.
-func TestANewTenantsAbandonedLeasesGoOnTime(t *testing.T) {
-	if knownbug.Expect(t, "new-rate-of-silence-is-held", "a lease went .* late") {
-		return
-	}
+func TestANewTenantsAbandonedLeasesAreMarkedOnTime(t *testing.T) {
 	for _, holders := range []int{200, 300, 600} {
 		for seed := range uint64(5) {
 			c := startCluster(seed, holders, 0.01)
-			if c.run(100 * sec); c.latest > sec {
-				t.Errorf("with %d holders and seed %d, a lease went %v late", holders, seed, c.latest)
+			if c.run(100 * sec); c.latestMark > sec {
+				t.Errorf("with %d holders and seed %d, a lease was marked %v late", holders, seed, c.latestMark)
 			}
 		}
 	}
@@ -182,15 +198,12 @@ func TestANewTenantsRackKeepsItsLeases(t *testing.T) {
 }
 
 // No newcomers follow the last of the abandoned leases, which go on time all the same.
-func TestANewTenantsAbandonedLeasesGoOnTimeWhenItsWorkEnds(t *testing.T) {
-	if knownbug.Expect(t, "new-rate-of-silence-is-held", "a lease went .* late") {
-		return
-	}
+func TestANewTenantsAbandonedLeasesAreMarkedOnTimeWhenItsWorkEnds(t *testing.T) {
 	c := startCluster(1, 2000, 0.03)
 	c.run(25 * sec)
 	c.abandoned = 0
-	if c.run(60 * sec); c.latest > sec {
-		t.Errorf("a lease went %v late", c.latest)
+	if c.run(60 * sec); c.latestMark > sec {
+		t.Errorf("a lease was marked %v late", c.latestMark)
 	}
 }
 
@@ -295,18 +308,16 @@ func TestTheRestOfACrowdThatIsHalfBackGetsItsGrace(t *testing.T) {
 }
 
 // Six of the twelve have a TTL of a minute.
-func TestARackKeepsItsShortLeasesBesideLongOnes(t *testing.T) {
-	if knownbug.Expect(t, "few-clients-that-reach-no-node", "live leases expired") {
-		return
-	}
-	c := startCluster(1, 100, 0)
-	for _, h := range c.holders[:6] {
-		h.in.TtlMs, h.every = 60_000, 20*sec
-	}
-	c.run(105 * sec)
-	if lost := c.lostOfARack(12, 0); lost > 0 {
-		t.Errorf("%d live leases expired", lost)
-	}
+func TestARackKeepsItsShortLeasesBesideLongOnesOnlyByALinger(t *testing.T) {
+	expectKeptOnlyByALinger(t, func(linger *uint32) (lost int) {
+		c := startCluster(1, 100, 0)
+		c.lingerFor(linger)
+		for _, h := range c.holders[:6] {
+			h.in.TtlMs, h.every = 60_000, 20*sec
+		}
+		c.run(105 * sec)
+		return c.lostOfARack(12, 0)
+	})
 }
 
 // Half of the crowd is back before its TTL has passed, which ends the hold.
@@ -325,70 +336,58 @@ func TestTheGraceOfACrowdDelaysNoMark(t *testing.T) {
 	}
 }
 
-func TestANewTenantsAbandonedLeasesGoSoonAfterABriefPause(t *testing.T) {
-	if knownbug.Expect(t, "new-rate-of-silence-is-held", "a lease went .* late") {
-		return
-	}
+func TestANewTenantsAbandonedLeasesAreMarkedSoonAfterABriefPause(t *testing.T) {
 	c := startCluster(1, 1000, 0.015)
 	c.run(13 * sec)
 	c.now += 4 * sweep
-	if c.run(85 * sec); c.latest > 5*sec {
-		t.Errorf("a lease went %v late", c.latest)
+	if c.run(85 * sec); c.latestMark > 5*sec {
+		t.Errorf("a lease was marked %v late", c.latestMark)
 	}
 }
 
 // They renew in step, so those that give up fall silent in waves.
-func TestAbandonedLeasesGoOnTimeIfANewTenantsHoldersStartTogether(t *testing.T) {
-	if knownbug.Expect(t, "new-rate-of-silence-is-held", "a lease went .* late") {
-		return
-	}
+func TestAbandonedLeasesAreMarkedOnTimeIfANewTenantsHoldersStartTogether(t *testing.T) {
 	c := startCluster(1, 0, 0.015)
 	for range 1000 {
 		c.add(sec)
 	}
-	if c.run(85 * sec); c.latest > 2*sec {
-		t.Errorf("a lease went %v late", c.latest)
+	if c.run(85 * sec); c.latestMark > 2*sec {
+		t.Errorf("a lease was marked %v late", c.latestMark)
 	}
 }
 
 // About thirty other clients are silent at any time.
-func TestARackWithinTheUsualRateOfSilenceKeepsItsLeases(t *testing.T) {
-	if knownbug.Expect(t, "few-clients-that-reach-no-node", "live leases expired") {
-		return
-	}
-	c := startCluster(1, 600, 0.01)
-	for _, h := range c.holders[:12] {
-		h.stays = true
-	}
-	c.run(150 * sec)
-	if lost := c.lostOfARack(12, 0); lost > 0 {
-		t.Errorf("%d live leases expired", lost)
-	}
+func TestARackWithinTheUsualRateOfSilenceKeepsItsLeasesOnlyByALinger(t *testing.T) {
+	expectKeptOnlyByALinger(t, func(linger *uint32) (lost int) {
+		c := startCluster(1, 600, 0.01)
+		c.lingerFor(linger)
+		for _, h := range c.holders[:12] {
+			h.stays = true
+		}
+		c.run(150 * sec)
+		return c.lostOfARack(12, 0)
+	})
 }
 
-func TestARackWhoseLeasesWereNeverRenewedKeepsThem(t *testing.T) {
-	if knownbug.Expect(t, "few-clients-that-reach-no-node", "live leases expired") {
-		return
-	}
-	c := startCluster(1, 100, 0)
-	c.run(3 * sec)
-	if lost := c.lostOfARack(30, 0); lost > 0 {
-		t.Errorf("%d live leases expired", lost)
-	}
+func TestARackWhoseLeasesWereNeverRenewedKeepsThemOnlyByALinger(t *testing.T) {
+	expectKeptOnlyByALinger(t, func(linger *uint32) (lost int) {
+		c := startCluster(1, 100, 0)
+		c.lingerFor(linger)
+		c.run(3 * sec)
+		return c.lostOfARack(30, 0)
+	})
 }
 
-func TestARackOfTwoTenantsKeepsItsLeases(t *testing.T) {
-	if knownbug.Expect(t, "few-clients-that-reach-no-node", "live leases expired") {
-		return
-	}
-	c := startCluster(1, 100, 0)
-	for i, h := range c.holders {
-		h.token = access.Tenant(i % 2)
-	}
-	c.run(30 * sec)
-	if lost := c.lostOfARack(16, 0); lost > 0 {
-		t.Errorf("%d live leases expired", lost)
-	}
+func TestARackOfTwoTenantsKeepsItsLeasesOnlyByALinger(t *testing.T) {
+	expectKeptOnlyByALinger(t, func(linger *uint32) (lost int) {
+		c := startCluster(1, 100, 0)
+		c.lingerFor(linger)
+		for i, h := range c.holders {
+			h.token = access.Tenant(i % 2)
+		}
+		c.run(30 * sec)
+		return c.lostOfARack(16, 0)
+	})
 }
 
 // Twenty more are abandoned together every two TTLs, so there is always a crowd.
@@ -446,27 +445,21 @@ func amongLongLeases() (c *newCluster, short *holder) {
 	return c, short
 }
 
-func TestADeadLeaseAmongLongOnesIsHeldOnlyUntilOneIsHeard(t *testing.T) {
-	if knownbug.Expect(t, "dead-lease-among-long-ones", "61 leases are listed") {
-		return
-	}
+func TestADeadLeaseAmongLongOnesStaysMarkedWithoutAWarning(t *testing.T) {
 	c, short := amongLongLeases()
 	short.hasGiven = true
 	c.run(96*sec + 10*sec)
-	if reason := short.shard.Held(c.now - sweep); short.shard.Len() != 60 || reason != "" {
-		t.Errorf("a TTL after the others were heard, %d leases are listed, with the warning %q", short.shard.Len(), reason)
+	if reason := short.shard.Held(c.now - sweep); short.shard.Len()-short.shard.Unheard() != 60 || reason != "" {
+		t.Errorf("a TTL after the others were heard, %d leases of %d are marked, with the warning %q", short.shard.Unheard(), short.shard.Len(), reason)
 	}
 }
 
 // Until the others are due, all that reaches the cluster is the same as if every client were cut off.
-func TestADeadLeaseAmongLongOnesGoesOnTime(t *testing.T) {
-	if knownbug.Expect(t, "dead-lease-among-long-ones", "a lease went .* late") {
-		return
-	}
+func TestADeadLeaseAmongLongOnesIsMarkedOnTime(t *testing.T) {
 	c, short := amongLongLeases()
 	short.hasGiven = true
-	if c.run(20 * sec); c.latest > 2*sec {
-		t.Errorf("a lease went %v late", c.latest)
+	if c.run(20 * sec); c.latestMark > 2*sec {
+		t.Errorf("a lease was marked %v late", c.latestMark)
 	}
 }
 
@@ -603,10 +596,7 @@ func TestASilentCrowdIsNotHeldIfItsFamilyIsRevoked(t *testing.T) {
 }
 
 // The new writer has yet to hear the long leases, which are alive.
-func TestLongLeasesKeepNoDeadCrowdAfterACrash(t *testing.T) {
-	if knownbug.Expect(t, "long-leases-keep-a-dead-crowd", "12 leases are listed beside the 20 live ones, and 0 live ones expired") {
-		return
-	}
+func TestLongLeasesDelayNoMarkOfADeadCrowdAfterACrash(t *testing.T) {
 	c := startCluster(1, 32, 0)
 	dead := c.holders[:12]
 	for range 60 {
@@ -623,8 +613,8 @@ func TestLongLeasesKeepNoDeadCrowdAfterACrash(t *testing.T) {
 	c.run(8 * sec)
 	crashed := c.shards[0]
 	crashed.Leases, c.evidence[0] = NewLeases(crashed.Leases.table, c.now, crashed.doubt.limit), Evidence{}
-	if c.run(55 * sec); c.shards[1].Len() != 20 || c.lost > 0 {
-		t.Errorf("%d leases are listed beside the 20 live ones, and %d live ones expired", c.shards[1].Len()-20, c.lost)
+	if c.run(55 * sec); c.latestMark > sec || c.lost > 0 {
+		t.Errorf("a lease was marked %v late, and %d live ones expired", c.latestMark, c.lost)
 	}
 }
 

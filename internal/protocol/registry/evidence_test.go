@@ -8,7 +8,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/knownbug"
 )
 
 // silentFleet returns leases of a client each, whose silences are spread evenly over a third of the TTL.
@@ -310,16 +309,13 @@ func TestARacksSecondOutageIsHeldThoughASurgeOfLongerLeasesCameBefore(t *testing
 	}
 }
 
-func TestADeadLeaseWithATTLOfAnHourGoesOnTime(t *testing.T) {
-	if knownbug.Expect(t, "dead-leases-outlive-their-bound", "the dead lease is still listed") {
-		return
-	}
+func TestADeadLeaseWithATTLOfAnHourGoesAThousandthLateWithAWarning(t *testing.T) {
 	const ttl, start = time.Hour, time.Hour
 	l := NewLeases(tableOf(1, ttl), start, time.Minute)
 	l.Renew(l.leases[0].Key, 1, start, start)
 	for now := start; len(l.Sweep(now, "", &Evidence{ProvenAt: now}, 1)) == 0; now += sweep {
-		if now > start+ttl+2*sec {
-			t.Fatal("the dead lease is still listed")
+		if now > start+ttl+ttl/1000+sweep || now > start+ttl+2*sec && l.Held(now) != api.HoldClockMargin {
+			t.Fatalf("the dead lease is listed %v after its TTL, with the warning %q", now-start-ttl, l.Held(now))
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/lab/sim"
@@ -74,16 +73,12 @@ func TestAnOutageOfAllClientsEvictsNobodyUntilAwayAfter(t *testing.T) {
 }
 
 // All that reaches the cluster is the same as if they had died with the node.
-func TestHoldersThatStayCutOffWithANodeKeepTheirLeases(t *testing.T) {
-	if knownbug.Expect(t, "holders-cut-off-beyond-away-after", `: 12 live leases expired`) {
-		return
-	}
+func TestHoldersThatStayCutOffWithANodeKeepOnlyTheLeasesThatLinger(t *testing.T) {
 	const awayAfter = 20 * time.Second
 	s := newStory(t, sim.Config{Nodes: 5, Tuning: node.Tuning{AwayAfter: awayAfter}})
 	machines, with := s.machines(12, ttl, 0), s.Others(s.Replicas(0)...)[0]
 	s.Isolate(with)
-	s.cutMachines(machines, 3*awayAfter, s.Others(with)...)
-	s.expectNoExpiry()
+	s.cutLingeringMachines(machines, 3*awayAfter, s.Others(with)...)
 }
 
 // With one shard, most of these nodes are home to none, so nobody watches them closely.

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
 	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
@@ -206,26 +208,20 @@ func TestAHoldEndsWhenTheHoldersAreBack(t *testing.T) {
 	s.expect(!s.Writer(0).Status().ExpiryHeld, "expiry is still held")
 }
 
-func TestSteadySilenceInANewClusterIsNotHeld(t *testing.T) {
-	if knownbug.Expect(t, "new-rate-of-silence-is-held", `expiry is held for mass_silence`) {
-		return
-	}
-	newStory(t, sim.Config{}).expectSteadySilenceUnheld()
+func TestSteadySilenceInANewClusterFailsNoStatus(t *testing.T) {
+	newStory(t, sim.Config{}).expectSteadySilenceHarmless()
 }
 
 // Until the first is due, all that reaches the cluster is the same as if a rack were failing little by little.
-func TestSteadySilenceThatBeginsLaterIsNotHeld(t *testing.T) {
-	if knownbug.Expect(t, "new-rate-of-silence-is-held", `expiry is held for mass_silence`) {
-		return
-	}
+func TestSteadySilenceThatBeginsLaterFailsNoStatus(t *testing.T) {
 	s := newStory(t, sim.Config{})
 	s.machines(1, ttl, 0)
 	s.Run(time.Minute)
-	s.expectSteadySilenceUnheld()
+	s.expectSteadySilenceHarmless()
 }
 
 // Each lease has a client of its own, as over gRPC, and ten a second are dropped.
-func (s *story) expectSteadySilenceUnheld() {
+func (s *story) expectSteadySilenceHarmless() {
 	s.Every(100*time.Millisecond, func() {
 		machine := s.NewClient()
 		machine.Register(billing, machine.Unique(), ttl).Then = func(op *sim.Op) {
@@ -233,19 +229,32 @@ func (s *story) expectSteadySilenceUnheld() {
 		}
 	})
 	for began := s.Now(); s.Now()-began < 3*ttl; s.Run(time.Second) {
-		status := s.Writer(0).Status()
-		s.expect(!status.ExpiryHeld, "expiry is held for %s", status.ExpiryHeldReason)
+		s.expectList(s.StatusProblems())
+		answer := s.client.Lookup(0, sim.Service(billing), 0).Must().Response
+		s.expect(!answer.ExpiryHeld, "a look-up warns of %s", answer.ExpiryHeldReason) // So the checker wants each marked on time.
 	}
+	s.expectReached(coverage.MassSilence, coverage.LeaseMarked)
 }
 
 // All that reaches the cluster is the same as if the nine had died.
-func TestNineClientsThatCanReachNoNodeKeepTheirLeases(t *testing.T) {
-	if knownbug.Expect(t, "few-clients-that-reach-no-node", `: 9 live leases expired`) {
-		return
-	}
+func TestNineClientsThatCanReachNoNodeKeepOnlyTheLeasesThatLinger(t *testing.T) {
 	s := newStory(t, sim.Config{})
-	s.cutMachines(s.machines(30, ttl, 0)[:9], 3*ttl, s.Nodes...)
-	s.expectNoExpiry()
+	s.cutLingeringMachines(s.machines(30, ttl, 0)[:9], 3*ttl, s.Nodes...)
+}
+
+// cutLingeringMachines gives each machine a second lease, which lingers for as long as the cut. Only the first may be lost.
+func (s *story) cutLingeringMachines(machines []*sim.Client, length time.Duration, nodes ...*sim.Node) {
+	s.t.Helper()
+	var lingering []*sim.Lease
+	for _, machine := range machines {
+		lingering = append(lingering, machine.Keep(s.registerLingering(machine, machine.Unique(), length+ttl)))
+	}
+	s.cutMachines(machines, length, nodes...)
+	s.Run(2 * ttl)
+	s.expect(s.countExpiries() == len(machines), "%d leases expired", s.countExpiries())
+	for _, lease := range lingering {
+		s.expect(lease.Status.State == clientcore.Held, "a lease that lingers is %v", lease.Status.State)
+	}
 }
 
 func TestARackKeepsItsLeasesThoughOneToolHasUpdatedThemAll(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/harborline/tideline/internal/knownbug"
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -130,10 +130,7 @@ func TestAHolderKeepsItsLeaseWhenAPartitionMovesToANodeThatHasStartedAgain(t *te
 }
 
 // The writer dates that death by its own thaw, though the others tell it an earlier time.
-func TestANodeThatWasPausedWhileAnotherDiedHoldsNoLaterLease(t *testing.T) {
-	if knownbug.Expect(t, "pause-renews-an-absence", "the dead lease is still listed") {
-		return
-	}
+func TestANodeThatWasPausedWhileAnotherDiedMarksALaterLeaseOnTime(t *testing.T) {
 	s := newStory(t, sim.Config{Nodes: 5})
 	paused, gone := s.Writer(0), s.Others(s.Replicas(0)...)[0]
 	paused.Pause()
@@ -143,13 +140,11 @@ func TestANodeThatWasPausedWhileAnotherDiedHoldsNoLaterLease(t *testing.T) {
 	paused.Resume()
 	s.until(func() bool { return s.Writer(0) == paused })
 	s.client.Register(billing, "dead", ttl).Must()
-	s.expectGoneAfter(ttl + 2*time.Second)
+	s.Run(ttl + 2*time.Second)
+	s.expectUnheard(api.HoldAbsentNode, s.client.Lookup(0, sim.Service(billing), 0).Must().Response)
 }
 
-func TestANodeThatWasCutOffWhileAnotherStoppedHoldsNoLaterLease(t *testing.T) {
-	if knownbug.Expect(t, "stop-unseen-by-a-node-that-was-cut-off", "the dead lease is still listed") {
-		return
-	}
+func TestANodeThatWasCutOffWhileAnotherStoppedMarksALaterLeaseOnTime(t *testing.T) {
 	s := newStory(t, sim.Config{Nodes: 5})
 	first, gone := s.Writer(0), s.Others(s.Replicas(0)...)[0]
 	s.Isolate(first)
@@ -159,7 +154,8 @@ func TestANodeThatWasCutOffWhileAnotherStoppedHoldsNoLaterLease(t *testing.T) {
 	s.Heal()
 	s.until(func() bool { return s.Writer(0) == first })
 	s.client.Register(billing, "dead", ttl).Must()
-	s.expectGoneAfter(ttl + 2*time.Second)
+	s.Run(ttl + 2*time.Second)
+	s.expectUnheard(api.HoldAbsentNode, s.client.Lookup(0, sim.Service(billing), 0).Must().Response)
 }
 
 func TestAHolderKeepsItsLeaseWithANodeThatStartedAgainBehindABrokenLink(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/lab/sim"
 )
@@ -20,23 +19,29 @@ func (s *story) expectGoneAfter(wait time.Duration) {
 	s.expect(len(answer.Snapshot) == 0, "the dead lease is still listed")
 }
 
-func TestADeadLeaseGoesOnTimeThoughAllDisksAreStuck(t *testing.T) {
-	if knownbug.Expect(t, "dead-leases-outlive-their-bound", "the dead lease is still listed") {
-		return
-	}
+// expectWarnedAfter waits, and then wants the dead lease still listed, with this warning.
+func (s *story) expectWarnedAfter(wait time.Duration, reason api.HoldReason) {
+	s.t.Helper()
+	s.Run(wait)
+	answer := s.Dial(s.Writer(0)).Send(&api.Request{Lookup: &api.Lookup{Filter: sim.Service(billing)}}).Wait()
+	s.expect(len(answer.Snapshot) == 1 && answer.ExpiryHeldReason == string(reason), "a look-up got %v", answer)
+}
+
+func TestADeadLeaseIsWarnedOfWhileAllDisksAreStuckAndThenGoes(t *testing.T) {
 	s := newStory(t, sim.Config{})
 	s.client.Register(billing, "dead", ttl).Must()
 	s.Run(ttl - 100*time.Millisecond)
 	for _, n := range s.Nodes {
 		n.StallDisk()
 	}
-	s.expectGoneAfter(100*time.Millisecond + 2*time.Second)
+	s.expectWarnedAfter(100*time.Millisecond+2*time.Second, api.HoldBacklog)
+	for _, n := range s.Nodes {
+		n.ResumeDisk()
+	}
+	s.expectGoneAfter(time.Second)
 }
 
-func TestADeadLeaseGoesOnTimeThoughItsRegistrationWasSlow(t *testing.T) {
-	if knownbug.Expect(t, "dead-leases-outlive-their-bound", "the dead lease is still listed") {
-		return
-	}
+func TestADeadLeaseWhoseRegistrationWasSlowIsWarnedOfAndGoesATTLAfterItsCommit(t *testing.T) {
 	const ttl, stall = 10 * time.Second, 2500 * time.Millisecond
 	s := newStory(t, sim.Config{})
 	s.save("earlier")
@@ -48,17 +53,17 @@ func TestADeadLeaseGoesOnTimeThoughItsRegistrationWasSlow(t *testing.T) {
 	for _, n := range s.Nodes {
 		n.ResumeDisk()
 	}
-	s.expectGoneAfter(ttl + 2*time.Second - stall)
+	s.expectWarnedAfter(ttl+2*time.Second-stall, api.HoldBacklog)
+	s.expectGoneAfter(stall)
 }
 
 // The writer still has a follower, and so could commit the expiry.
-func TestADeadLeaseGoesAfterAwayAfterThoughItsWriterIsInAMinority(t *testing.T) {
-	if knownbug.Expect(t, "dead-leases-outlive-their-bound", "the dead lease is still listed") {
-		return
-	}
+func TestADeadLeaseIsWarnedOfWhileItsWriterIsInAMinorityAndThenGoes(t *testing.T) {
 	const awayAfter = 10 * time.Second
 	s := newStory(t, sim.Config{Nodes: 5, Tuning: node.Tuning{AwayAfter: awayAfter}})
 	s.client.Register(billing, "dead", ttl).Must()
 	s.Unplug(s.Replicas(0)[:2]...)
-	s.expectGoneAfter(3 * awayAfter)
+	s.expectWarnedAfter(3*awayAfter, api.HoldMinority)
+	s.Heal()
+	s.expectGoneAfter(2*ttl + 2*time.Second)
 }
