@@ -100,6 +100,23 @@ func TestAConsumerGetsEveryEventOnceAndInOrderInBatches(t *testing.T) {
 	c.expectToGoOnWith("s", 100)
 }
 
+func TestAFencedWatchEndsOnceALaterHolderHasItsCursor(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	hold := func(token string) *process {
+		watch := c.start("watch", "--stream", "s", "--name", "n", "--fence", "lock="+token, "--", "cat")
+		watch.next("progress")
+		return watch
+	}
+	deposed := hold("1")
+	hold("2").signal(syscall.SIGTERM).finish(0)
+	c.run("append", "s", "0")
+	deposed.fails("later holder")
+	if next := c.start("watch", "--stream", "s", "--name", "n", "--", "cat").next("event"); next.Data != "0" {
+		t.Errorf("the deposed watch moved the cursor: the next event is %s", next.Data)
+	}
+}
+
 func TestANamedWatchRefusesAnOutputThatCannotAcknowledge(t *testing.T) {
 	t.Parallel()
 	_, pipe, err := os.Pipe()

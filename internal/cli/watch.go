@@ -196,7 +196,7 @@ func (w *watchCommand) feedConsumer(ctx context.Context, f *feed.Feed, out *outp
 		acknowledged = f.Cursor()
 		// The watch outlasts an outage, and so must its saving. A save that is missed only repeats events.
 		switch failure := saver.save(context.WithoutCancel(ctx), acknowledged); {
-		case errors.Is(failure, client.ErrDenied), errors.Is(failure, client.ErrConflict):
+		case errors.Is(failure, client.ErrDenied), errors.Is(failure, client.ErrFenced):
 			return failure
 		case failure != nil:
 			out.note("%v", failure)
