@@ -36,6 +36,7 @@ var ordinaryForms = map[string]spellings{
 	"path":      {"no/such file", []string{"no/such file"}, nil},
 	"word":      {"Ab:1", []string{"Ab:1"}, nil},
 	"list":      {"a,b", []string{"a,b", "a, b", "a b", "a\nb", "a,b,"}, nil},
+	"aliases":   {"a,b", []string{"a,b", "a, b", "a,b,"}, map[string]string{"a b": "two hosts"}},
 	"pair":      {"zone=a", []string{"zone=a", "zone = a"}, map[string]string{"zone=a,rack=b": "repeat the flag", "zone": "KEY=VALUE"}},
 	"addresses": {"a:1,b:2", []string{"a:1,b:2", "a:1, b:2", "a:1 b:2", "a:1\r\nb:2", "a:1,b:2,", "http://a:1/,https://b:2"}, map[string]string{"a": "HOST:PORT", "a:1;b:2": "HOST:PORT", "http://a:1/v1": "port"}},
 }

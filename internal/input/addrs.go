@@ -33,6 +33,16 @@ func Addrs(text string) (addrs []string, secure bool, err error) {
 	return addrs, secure, nil
 }
 
+// Aliases reads the names of one host, and returns them with only commas between them.
+func Aliases(text string) (string, error) {
+	for name := range strings.SplitSeq(text, ",") {
+		if len(List(name)) > 1 {
+			return "", errors.New("a space could separate two hosts, or two names of one: make each host an argument, and put commas between its names")
+		}
+	}
+	return strings.Join(List(text), ","), nil
+}
+
 // CheckAddr explains what keeps addr from being dialled.
 func CheckAddr(addr string) error {
 	host, port, err := net.SplitHostPort(addr)
