@@ -28,7 +28,7 @@ func TestAFlagThatCannotTakeEffectIsReported(t *testing.T) {
 	})
 	node.signal(syscall.SIGTERM).finish(0)
 	for _, report := range []string{problems, node.stderr.String()} {
-		for flag, want := range map[string]bool{"--retention 720h": true, "--max-event-bytes": true, "--zone": true, "--shards": false} {
+		for flag, want := range map[string]bool{"--retention 720h": true, "--max-event-bytes": true, "--zone": false, "--shards": false} {
 			if strings.Contains(report, flag) != want {
 				t.Errorf("%s should be named (%v) in:\n%s", flag, want, report)
 			}

@@ -45,9 +45,10 @@ The same command restarts a node, replaces a wiped one, or adds a new one.
 Clients and other nodes both use the --listen port. On SIGTERM or Ctrl-C the node
 hands its shards over before it exits.
 
---shards, --retention and --max-event-bytes are fixed when the cluster forms, and
---zone when the node joins. A different value later has no effect, and the node's
-log and 'tideline status' say so.
+--shards, --retention and --max-event-bytes are fixed when the cluster is founded. A
+different value later has no effect, and the node's log and 'tideline status' say so.
+A member that is started with another --zone moves to it, and copies of shards follow.
+Without the flag it keeps the zone that it has.
 
 To listen beyond loopback, a node needs --certs or --insecure.`,
 		Example: `  # On each of three machines, with its own address in --listen:

@@ -49,6 +49,13 @@ func DrainRemaining(s client.Status, addr string) string {
 	if unaware := unawareOfDrain(s, addr); len(waits) == 0 && len(unaware) > 0 {
 		wait("%s may still take it for a voter: start that, mend its network or its disk, or remove it if it is gone for good", strings.Join(unaware, " and "))
 	}
+	unrecorded := func(n *api.NodeStatus) bool {
+		lostVoteSince := func(m *api.MemberStatus) bool { return m.VotedUntil > n.SavedMapVersion }
+		return n.Address == addr && member(newest, addr).GetVotedUntil() != 0 && slices.ContainsFunc(newest.Members, lostVoteSince)
+	}
+	if len(waits) == 0 && slices.ContainsFunc(s.Nodes, unrecorded) {
+		wait("the map has yet to record that it knows who votes")
+	}
 	behind := func(n *api.NodeStatus) bool {
 		return n.Address != addr && n.MapVersion < newest.MapVersion && IsMember(newest, n.Address)
 	}

@@ -1,6 +1,6 @@
 # Two drained nodes that were stopped together may not be removable until one is started
 
-**Open.** Rank 332: Two drained nodes that were stopped together can't be removed until one is started again, if the other nodes have restarted since, or the two were stopped the moment that their drains ended. Retire one at a time.
+**Fixed.** A draining member now has the map record which version its disk has, and its drain ends only then. The rule for a removal is the same, since it already took an answer of any age, so the model needed no change. The questions that every node asked during a drain are gone. The test passes unchanged. What follows is from before.
 
 **How it shows.** An independent tester of the operator's tools found it. Two nodes that have voted are drained, and both are stopped. `node remove` refused each, since the other "may still take it for a voter". It still does if the node that is asked has restarted since, or if they were stopped within about 100 ms of the last change of voters. No data is at risk. Start one, remove the other, and then stop and remove the first.
 

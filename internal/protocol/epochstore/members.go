@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/tideline/internal/input"
 	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -75,6 +76,26 @@ func (s *Store) nextMemberChange() (shardmap.MemberChange, bool) {
 		}
 	}
 	return shardmap.MemberChange{}, false
+}
+
+// proposeOwnChanges proposes what only this node knows that the map should say of it.
+func (s *Store) proposeOwnChanges() {
+	if !s.Available() {
+		return
+	}
+	self, _ := s.host.Map.Member(s.host.ID())
+	if zone, moves := s.NextZone(); moves {
+		s.Propose(shardmap.Command{Member: &shardmap.MemberChange{Op: shardmap.Rezone, ID: self.ID, Zone: zone}})
+	}
+	s.noteSaved(self)
+}
+
+// NextZone returns the zone that this member belongs in, and whether the map has it in another.
+// A release that didn't trim the flag may have stored one with spaces round it.
+func (s *Store) NextZone() (zone string, moves bool) {
+	self, _ := s.host.Map.Member(s.host.ID())
+	zone = cmp.Or(s.Zone, input.Trim(self.Zone))
+	return zone, zone != self.Zone
 }
 
 // An unfitness says how badly a voter is placed to keep its vote. The worst goes first, or a

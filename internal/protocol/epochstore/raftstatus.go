@@ -41,9 +41,6 @@ func (s *Store) ask() {
 	if m != nil && s.Leader() == s.host.ID() {
 		addrs = slices.Concat(addrs, m.Vacancies())
 	}
-	if m != nil {
-		addrs = slices.Concat(addrs, s.drainedAndUnaware())
-	}
 	// Raft normally brings the map. This is for a node that is cut off from the leader.
 	if m != nil && s.newer.version > m.Version && s.host.Now()-s.newer.since >= timing.AskGap/2 {
 		addrs = append(slices.Clip(addrs), s.newer.addr)
@@ -86,7 +83,7 @@ func (s *Store) onStatusRequest(from peer.Sender, ask peer.StatusRequest) {
 	standing := &peer.RaftStatus{
 		Asker: from.Boot, Asked: ask.Addr, Stamp: s.host.Now(), Zone: s.Zone, Founders: s.Join,
 		Term: s.log.savedTerm, Checked: s.raft != nil, Damaged: s.host.DiskDamaged(),
-		SavedMap: s.SavedMap(), Thaw: ask.Thaw, Blank: s.isBlank(),
+		SavedMap: s.log.savedMap(), Thaw: ask.Thaw, Blank: s.isBlank(),
 	}
 	if o := ask.Order; o != nil {
 		standing.Order, standing.KnownCluster = o.ID, s.knownCluster()

@@ -101,25 +101,28 @@ func (s *Store) unawareOf(gone shardmap.Member) []shardmap.Member {
 // a disk that has lost that map since is a bad one, just as if it had done so after the removal.
 func (s *Store) savedMapOf(member shardmap.Member) uint64 {
 	if a := s.answers[member.Addr]; a.from.Node == member.ID {
-		return a.SavedMap
+		return max(a.SavedMap, member.Saved)
 	}
-	return 0
+	return member.Saved
 }
 
-// drainedAndUnaware returns the draining members that have voted, and have yet to say that their disks know
-// of every vote that was lost. They are asked now, since they may be stopped before another is removed.
-func (s *Store) drainedAndUnaware() (addrs []string) {
+// noteSaved has the map record that this node, which is draining, knows of every vote that was lost.
+// It may be stopped before another is removed, and can't be asked then.
+func (s *Store) noteSaved(self shardmap.Member) {
 	var needed uint64
 	for _, m := range s.host.Map.Members {
 		needed = max(needed, m.VotedUntil)
 	}
-	for _, m := range s.host.Map.Members {
-		if m.State == shardmap.Draining && m.HasVoted() && s.savedMapOf(m) < needed && s.view().Reachable(m.ID) {
-			addrs = append(addrs, m.Addr)
-		}
+	if self.State == shardmap.Draining && self.HasVoted() && self.Saved < needed && needed <= s.log.savedMap() {
+		s.Propose(shardmap.Command{Member: &shardmap.MemberChange{Op: shardmap.NoteSaved, ID: self.ID, Saved: needed}})
 	}
-	return addrs
 }
 
-// SavedMap returns the version of a map whose voters are those on this node's disk.
-func (s *Store) SavedMap() uint64 { return s.log.savedMap() }
+// SavedMap returns the version of a map whose voters are those on this node's disk. A draining node
+// claims only what the map has recorded, so that no drain ends before that.
+func (s *Store) SavedMap() uint64 {
+	if self, _ := s.host.Map.Member(s.host.ID()); self.State == shardmap.Draining {
+		return self.Saved
+	}
+	return s.log.savedMap()
+}

@@ -36,8 +36,8 @@ type Config struct {
 	// Join lists some of the cluster's nodes, which a node without a map asks for one.
 	Join []string
 
-	// Shards, Retention and MaxEventBytes are used only to found a cluster, and Zone
-	// only to join one. Any that is set and differs from the map is reported as a problem.
+	// Shards, Retention and MaxEventBytes are used only to found a cluster.
+	// Any that is set and differs from the map is reported as a problem.
 	Shards        int
 	Retention     time.Duration
 	MaxEventBytes int

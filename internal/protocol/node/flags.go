@@ -9,7 +9,7 @@ import (
 // ignoredFlags describes the settings that an operator gave and that the map
 // overrules. They are problems and not errors, because a node that refused to
 // start would turn a harmless mistake into an outage, one restart at a time.
-func ignoredFlags(given Config, m *shardmap.Map, self shardmap.NodeID) (problems []string) {
+func ignoredFlags(given Config, m *shardmap.Map) (problems []string) {
 	const founded = "%s %v is ignored, because the cluster was founded with %v: restart this node with that value, or without the flag"
 	if given.Shards != 0 && given.Shards != len(m.Shards) {
 		problems = append(problems, fmt.Sprintf(founded, "--shards", given.Shards, len(m.Shards)))
@@ -19,11 +19,6 @@ func ignoredFlags(given Config, m *shardmap.Map, self shardmap.NodeID) (problems
 	}
 	if given.MaxEventBytes != 0 && given.MaxEventBytes != m.Settings.MaxEventBytes {
 		problems = append(problems, fmt.Sprintf(founded, "--max-event-bytes", given.MaxEventBytes, m.Settings.MaxEventBytes))
-	}
-	if member, ok := m.Member(self); ok && given.Zone != "" && given.Zone != member.Zone {
-		problems = append(problems, fmt.Sprintf(
-			"--zone %q is ignored, because this node joined in zone %q: to move it, drain and remove it, then add it with an empty disk",
-			given.Zone, member.Zone))
 	}
 	return problems
 }

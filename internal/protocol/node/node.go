@@ -136,7 +136,7 @@ func (n *Node) onMap() {
 			CheckpointBytes: t.CheckpointBytes, PageRecords: t.PageRecords, RepairBytesPerSecond: t.RepairBytesPerSecond,
 		}, n.host, n.detector, n.store, n.newShard)
 		n.host.Disk.ScrubEvery(n.config.scrubPeriod(n.host.Map.Settings.Retention))
-		for _, problem := range ignoredFlags(n.given, n.host.Map, n.host.ID()) {
+		for _, problem := range ignoredFlags(n.given, n.host.Map) {
 			n.host.Log.Warn(problem)
 		}
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -52,7 +53,10 @@ func (n *Node) Status() *api.NodeStatus {
 			status.Problems = append(status.Problems, "restarted, and still rejoining its shards or the voters: don't stop another node yet")
 		}
 	}
-	status.Problems = append(status.Problems, ignoredFlags(n.given, m, n.host.ID())...)
+	status.Problems = append(status.Problems, ignoredFlags(n.given, m)...)
+	if zone, moves := n.store.NextZone(); moves {
+		status.Problems = append(status.Problems, fmt.Sprintf("the map has yet to move this node to zone %q", zone))
+	}
 	checks := n.host.Disk.Checks()
 	status.Problems, status.Incomplete = append(status.Problems, checks.Problems()...), n.incomplete(checks)
 	status.OldestCheckMs, status.ScrubPeriodMs = uint64(checks.Oldest.Milliseconds()), uint64(checks.Period.Milliseconds())

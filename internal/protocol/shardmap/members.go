@@ -16,9 +16,13 @@ const (
 	Drain
 	MarkAway
 	MarkBack
+	// Rezone moves a member to another zone.
+	Rezone
+	// NoteSaved records that a member's disk has a version of the map.
+	NoteSaved
 )
 
-// A MemberChange changes one member. Only Join uses Addr and Zone.
+// A MemberChange changes one member. Only Join uses Addr, and only it and Rezone use Zone.
 type MemberChange struct {
 	Op   Op     `cbor:"1,keyasint"`
 	ID   NodeID `cbor:"2,keyasint"`
@@ -27,6 +31,8 @@ type MemberChange struct {
 	// Departure, if set, is which of all the cluster's departures a Remove must be, counted from 1.
 	// One that was judged safe may no longer be so once another member has gone.
 	Departure int `cbor:"5,keyasint,omitempty"`
+	// Saved is the version for NoteSaved.
+	Saved uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // Allows reports whether c would take effect.
@@ -51,6 +57,10 @@ func (m *Map) Allows(c MemberChange) bool {
 		return known && member.State == Active
 	case MarkBack:
 		return known && member.State == Away
+	case Rezone:
+		return known && member.Zone != c.Zone
+	case NoteSaved:
+		return known && member.Saved < c.Saved
 	}
 	return false
 }
@@ -113,6 +123,11 @@ func (m *Map) changeMember(c MemberChange) {
 	case MarkBack:
 		m.Members[i].State = Active
 		m.cover()
+		return
+	case Rezone:
+		m.Members[i].Zone = c.Zone
+	case NoteSaved:
+		m.Members[i].Saved = c.Saved
 		return
 	}
 	m.rehome()

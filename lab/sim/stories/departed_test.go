@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/overview"
 	"github.com/harborline/tideline/lab/sim"
 )
@@ -70,9 +69,6 @@ func TestTwoDrainedVotersThatWereStoppedTogetherCanBeRemoved(t *testing.T) {
 }
 
 func TestTwoDrainedVotersCanBeRemovedAfterTheOthersRestart(t *testing.T) {
-	if knownbug.Expect(t, "drained-nodes-wait-for-each-other", "may still take") {
-		return
-	}
 	removeTwoDrainedVoters(t, func(s *story, others []*sim.Node) {
 		for _, n := range others {
 			n.Restart()
