@@ -14,7 +14,10 @@ type History interface {
 	// HeldFrom is Held for an epoch and all later ones, in order.
 	HeldFrom(shard record.ShardID, epoch record.Epoch) []record.Stretch
 	// Read answers q from what is held. Damage that it meets leaves Held, in
-	// whole runs, before done is called.
+	// whole runs, before done is called. So a page that gets nowhere means one of two things. If Held
+	// lacks the record, this disk has lost it or never had it. If Held still has it, it is only
+	// unavailable, and a later read may succeed. A fault that may pass must never shorten Held,
+	// since records that no member holds are reported as lost.
 	Read(q record.Query, done func(record.Page))
 	// Skim asks q about one stretch after another, and counts those at the front that are wholly
 	// held and have no match. It may stop at any of them, so it says nothing about the next.

@@ -19,21 +19,6 @@ import (
 // PageBytes is about the most that is read or copied at a time.
 const PageBytes = 256 << 10
 
-// ErrUnavailable means that no reachable node has the records, but another may.
-var ErrUnavailable = errors.New("no reachable node has the records")
-
-// ErrNowhere means that every member has answered no.
-var ErrNowhere = errors.New("no node has a copy")
-
-// A LostError says that no member has any record in a range.
-type LostError struct {
-	Range record.Range
-	// Accepted means that an operator has given them up.
-	Accepted bool
-}
-
-func (e *LostError) Error() string { return "every copy of some records is gone" }
-
 // A peerFetch is a fetch that goes from peer to peer until one has the answer.
 type peerFetch struct {
 	request peer.Fetch
@@ -107,7 +92,7 @@ func lossAtStart(q record.Query, held record.Ranges) error {
 			return &LostError{Range: gap}
 		}
 	}
-	return ErrUnavailable // Someone got it while we were asking.
+	return ErrUnavailable // Someone holds it and can't read it now, or got it while we were asking.
 }
 
 func (s *Shard) readHere(q record.Query, done func(record.Page)) {

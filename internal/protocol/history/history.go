@@ -3,6 +3,7 @@
 //
 //	epochs.go     say which epoch an offset is in
 //	read.go       read across epochs, as far as the horizon and any loss allow
+//	outcome.go    tell found from trimmed, lost and unavailable
 //	fetch.go      get a page of one epoch from memory, the disk or a peer
 //	repair.go     copy what a home should hold and doesn't
 //	complete.go   say whether this node has all that it should

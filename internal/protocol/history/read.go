@@ -7,20 +7,14 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 )
 
-// ErrTrimmed means that a read starts below the horizon.
-var ErrTrimmed = errors.New("retention has removed the records")
-
-// ErrUnfinished means that a search was no longer wanted before it had an answer.
-var ErrUnfinished = errors.New("the search of the log has yet to finish")
-
 // Unbounded as the end of a forward read is however far the shard has been
 // applied when the read gets there.
 const Unbounded = record.Offset(math.MaxUint64)
 
 // Read gets a page of committed records, across epochs and from whichever
 // nodes hold them; q's Shard and Epoch are ignored. A backward read stops at
-// the horizon. It fails only if it gets nowhere, with ErrTrimmed,
-// ErrUnavailable or a *LostError. done may be called before Read returns.
+// the horizon. It fails only if it gets nowhere, and OutcomeOf
+// then says why. done may be called before Read returns.
 func (s *Shard) Read(q record.Query, done func(record.Page, error)) {
 	s.ReadWhile(q, func() bool { return true }, done)
 }

@@ -105,14 +105,14 @@ func (s *shard) readPage(session *Session, r *api.Request) {
 			Id: r.Id, Entries: s.markUnsure(watch.Entries(page)), Next: uint64(page.Next), End: uint64(q.Range.To),
 			Horizon: uint64(horizon), StalenessUs: api.Micros(staleness + host.Padded(now()-began)),
 		}
-		switch lost, _ := errors.AsType[*history.LostError](err); {
-		case lost != nil && m.Backward:
+		switch outcome, lost := history.OutcomeOf(err); {
+		case outcome == history.Lost && m.Backward:
 			answer.Code, answer.Message, answer.Next, answer.LossAccepted = api.Code_LOST, err.Error(), uint64(lost.Range.From), lost.Accepted
-		case lost != nil:
+		case outcome == history.Lost:
 			answer.Code, answer.Message, answer.Next, answer.LossAccepted = api.Code_LOST, err.Error(), uint64(lost.Range.To), lost.Accepted
-		case errors.Is(err, history.ErrTrimmed) && m.From != nil:
+		case outcome == history.Trimmed && m.From != nil:
 			answer.Code = api.Code_TRIMMED
-		case err != nil:
+		case outcome != history.Found:
 			answer.Code, answer.Message = api.Code_RETRY, err.Error()
 		}
 		session.Send(answer)

@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -87,16 +86,15 @@ func (w *Watches) read(s *Subscription) {
 			p.To, p.entries = got.Next, Entries(got)
 		}
 		w.queue, p.waiting = slices.Insert(w.queue, 0, p.waiting...), nil
-		lost, _ := errors.AsType[*history.LostError](err)
-		switch {
+		switch outcome, lost := history.OutcomeOf(err); {
 		case s.over():
-		case err == nil:
+		case outcome == history.Found:
 			s.deliver(p)
-		case errors.Is(err, history.ErrTrimmed) && s.hub.log.Horizon() <= s.hub.log.Applied():
+		case outcome == history.Trimmed && s.hub.log.Horizon() <= s.hub.log.Applied():
 			s.resync(s.hub.log.Horizon())
-		case lost != nil && lost.Accepted && lost.Range.To <= s.hub.log.Applied():
+		case outcome == history.Lost && lost.Accepted && lost.Range.To <= s.hub.log.Applied():
 			s.resync(lost.Range.To)
-		case lost != nil && !lost.Accepted:
+		case outcome == history.Lost && !lost.Accepted:
 			s.end(&api.Response{Code: api.Code_LOST, Message: lost.Error(), Next: uint64(lost.Range.To)})
 		default:
 			w.stalled = append(w.stalled, s)

@@ -180,7 +180,7 @@ func (d *Disk) Read(q record.Query, done func(record.Page)) {
 	}
 	var page record.Page
 	d.driver.Perform(Reads, func() bool {
-		page = d.image.read(q)
+		page = d.read(q)
 		return true
 	}, func() { done(page) })
 }
@@ -193,7 +193,7 @@ func (d *Disk) Skim(q record.Query, stretches []record.Stretch, done func(passed
 	d.driver.Perform(Reads, func() bool {
 		for ; passed < len(stretches); passed++ {
 			q = q.In(stretches[passed])
-			if page := d.image.read(q); !page.RulesOut(q) {
+			if page := d.read(q); !page.RulesOut(q) {
 				break
 			}
 		}
@@ -295,4 +295,11 @@ func (d *Disk) save(q Queue, size uint64, apply, done func()) {
 		d.saves = slices.DeleteFunc(d.saves, func(other *save) bool { return other == s })
 		return true
 	}, done)
+}
+
+func (d *Disk) read(q record.Query) record.Page {
+	if d.volume.Unavailable {
+		return record.Page{Next: q.Start()}
+	}
+	return d.image.read(q)
 }

@@ -172,6 +172,9 @@ var All = []Mutant{
 	{"11i", "a node is ready while it lacks records", []Edit{
 		{"protocol/history/complete.go", "return !s.isKnownLost(g)", "return false"},
 	}},
+	{"11j", "records that a disk holds, and can't read now, are taken for lost", []Edit{
+		{"protocol/history/fetch.go", "lossAtStart(q, c.held)", "lossAtStart(q, nil)"},
+	}},
 	{"12a", "a renewal is acknowledged without a second replica", []Edit{
 		{"protocol/node/leases.go", "s.confirm(r.session, m.SizeVT(), func(ok bool) {", "func(answer func(bool)) { answer(true) }(func(ok bool) {"},
 	}},
@@ -250,7 +253,7 @@ var All = []Mutant{
 		{"protocol/shardlog/readindex.go", "host.Padded(s.log.Now() - s.freshness.at)", "s.log.Now() - s.freshness.at + host.Padded(0)"},
 	}},
 	{"17d", "a forwarded linearizable read leaves out the time that it took", []Edit{
-		{"protocol/node/read.go", "switch lost, _ := errors.AsType", "if session.forwarded && m.MaxStalenessUs == 0 { answer.StalenessUs = 1 }; switch lost, _ := errors.AsType"},
+		{"protocol/node/read.go", "switch outcome, lost := history.OutcomeOf", "if session.forwarded && m.MaxStalenessUs == 0 { answer.StalenessUs = 1 }; switch outcome, lost := history.OutcomeOf"},
 	}},
 	{"18a", "a watch skips trimmed records without a resync", []Edit{
 		{"protocol/watch/catchup.go", "s.resync(s.hub.log.Horizon())", "s.next = s.hub.log.Horizon()"},

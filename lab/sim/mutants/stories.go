@@ -30,6 +30,7 @@ var Stories = map[string]Test{
 	"11g": story("TestOneTenantsFloodDoesNotEraseAnothersHistory"),
 	"11h": story("TestATenantsFirstEventWaitsUntilTheMapProtectsIt"),
 	"11i": story("TestReplacingEveryDiskByTheProbeLosesNothing"),
+	"11j": story("TestRecordsThatNoDiskCanReadForNowAreNotLost"),
 	"12a": story("TestADeposedWriterAcknowledgesNoRenewal"),
 	"13a": story("TestALeaseWhoseExpiryIsOnItsWayIsNotRenewed"),
 	"13b": story("TestALeaseWhoseMarkIsOnItsWayIsRenewedOnlyByARevival"),

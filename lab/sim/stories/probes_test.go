@@ -70,11 +70,7 @@ func TestAHomeThatIsLeftOutOfTheOpenEpochIsNotReady(t *testing.T) {
 func TestRecordsThatNoNodeHasMakeNoneUnready(t *testing.T) {
 	s := begin(t, sim.Config{})
 	s.saveMany(5)
-	for _, n := range s.Nodes { // So that none has the events in memory, or in its open epoch.
-		n.Stop()
-		n.Start()
-		s.Settle()
-	}
+	s.leaveEventsOnlyOnDisks()
 	s.WaivePromises()
 	for _, n := range s.Nodes {
 		n.Disk.DamageRuns(s.Rand, 1)
