@@ -24,13 +24,13 @@ type Ack struct {
 	// Revision is that of the instance or the saved cursor after the write, or 0 if there is none.
 	Revision uint64
 
-	cluster uint64
-	source  place.Source
+	cluster, history uint64
+	source           place.Source
 }
 
 // Cursor returns the cursor after the write's last record.
 func (a Ack) Cursor() Cursor {
-	return cursorAt(a.cluster, a.source, a.Shard, a.Offset+uint64(a.Count))
+	return cursorAt(a.cluster, a.history, a.source, a.Shard, a.Offset+uint64(a.Count))
 }
 
 // Incarnation returns the incarnation that a registration began.
@@ -202,6 +202,9 @@ func (c *Client) admit(ctx context.Context, stream string, o AppendOptions, even
 			if *a.write.IfNext, err = c.cluster.offset(*last, c.cluster.ShardOf(stream)); err != nil {
 				return nil, err
 			}
+			if !c.descends(historyOf(*last)) {
+				return nil, &clientcore.Error{Cause: ErrConflict, Detail: "the cursor is from a history that a recovery has given up"}
+			}
 		}
 	}
 	if !c.pending.TryAcquire(a.weight) {
@@ -259,6 +262,6 @@ func (c *Client) ack(r clientcore.Result, count int) (Ack, error) {
 	}
 	return Ack{
 		Shard: r.Shard, Epoch: r.Response.Epoch, Offset: r.Response.Offset, Count: count,
-		Writer: r.Response.Writer, WriterBoot: r.Response.WriterBoot, cluster: c.cluster.ID, source: place.LogSource,
+		Writer: r.Response.Writer, WriterBoot: r.Response.WriterBoot, cluster: c.cluster.ID, history: r.Response.History, source: place.LogSource,
 	}, nil
 }

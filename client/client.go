@@ -53,7 +53,7 @@ type Client struct {
 	closing      chan struct{}
 	denied       context.Context // ends if the cluster refuses the credentials before ready
 	deny         context.CancelCauseFunc
-	cluster      Cluster // without Nodes; fixed once ready is closed
+	cluster      Cluster // without Nodes and History; fixed once ready is closed
 
 	mu          sync.Mutex // guards the rest, and watchers' queues and leases' state
 	session     *clientcore.Session
@@ -115,12 +115,14 @@ func (c *Client) Close() error {
 	return nil
 }
 
-// Cluster describes a cluster. Only Nodes ever changes.
+// Cluster describes a cluster. Only Nodes and History ever change.
 type Cluster struct {
 	ID            uint64
 	Shards        int
 	MaxEventBytes int
 	Nodes         []string
+	// History is 0 until `tideline recover` begins another.
+	History uint64
 }
 
 // ShardOf returns the shard of a stream or service.
@@ -129,7 +131,7 @@ func (c Cluster) ShardOf(name string) uint32 { return api.ShardOf(name, c.Shards
 // CursorAt returns the cursor that goes on with the record at offset next. It comes
 // from no read or watch, so any of that shard takes it.
 func (c Cluster) CursorAt(shard uint32, next uint64) Cursor {
-	return cursorAt(c.ID, place.AnySource, shard, next)
+	return cursorAt(c.ID, c.History, place.AnySource, shard, next)
 }
 
 // Cluster waits until the client is connected, and describes the cluster.
@@ -140,7 +142,7 @@ func (c *Client) Cluster(ctx context.Context) (Cluster, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	cluster := c.cluster
-	cluster.Nodes = c.session.Nodes()
+	cluster.Nodes, cluster.History = c.session.Nodes(), c.session.History()
 	return cluster, nil
 }
 

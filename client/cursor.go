@@ -12,6 +12,9 @@ import (
 // on. It is opaque, safe in a URL or a shell, and valid on any client of its cluster,
 // through every failover. The empty cursor is no place.
 //
+// A cursor from a history that `tideline recover` has given up gets one Resync in a watch, and
+// a GapError in a read.
+//
 // A watch of a service or a prefix takes only a cursor that came from the same
 // service or prefix. It resumes without a Snapshot, so with any other cursor the
 // caller would never learn of the instances that were live at that place.
@@ -29,8 +32,10 @@ func serviceSource(service string) place.Source {
 	return sourceOf(&api.Filter{Kind: api.Filter_SERVICE, Name: service})
 }
 
-func cursorAt(cluster uint64, from place.Source, shard uint32, next uint64) Cursor {
-	return Cursor(place.Place{Cluster: cluster, Source: from, First: shard, Next: []uint64{next}}.String())
+func cursorAt(cluster, history uint64, from place.Source, shard uint32, next uint64) Cursor {
+	p := place.Place{Cluster: cluster, Source: from, First: shard, Next: make([]uint64, 1)}
+	p.Set(0, history, next)
+	return Cursor(p.String())
 }
 
 // locate parses a cursor that must be this cluster's.
@@ -96,9 +101,25 @@ func (c Cluster) offset(cursor Cursor, shard uint32) (uint64, error) {
 	return next[0], nil
 }
 
+// historyOf returns the history of a cursor of one shard, which offset has taken.
+func historyOf(cursor Cursor) uint64 {
+	p, _ := place.Parse(string(cursor))
+	return p.History(0)
+}
+
 func describeShards(first uint32, count int) string {
 	if count == 1 {
 		return fmt.Sprintf("shard %d", first)
 	}
 	return fmt.Sprintf("all %d shards", count)
+}
+
+// descends reports whether a history is the client's own, or an ancestor. Any other may have had other records at the same offsets.
+func (c *Client) descends(history uint64) bool {
+	if history == 0 {
+		return true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.session.Descends(history)
 }

@@ -54,7 +54,9 @@ type Listing struct {
 	Missing []uint32
 
 	cluster uint64
-	source  place.Source
+	// histories has that of each of Shards.
+	histories []uint64
+	source    place.Source
 }
 
 // A ShardState is a shard as it was after all its records below Next.
@@ -75,8 +77,12 @@ func (l Listing) Cursor() Cursor {
 		p.First = 0
 	}
 	p.Next = slices.Repeat([]uint64{place.NotBegun}, len(l.Shards)+len(l.Missing))
-	for _, s := range l.Shards {
-		p.Next[s.Shard-p.First] = s.Next
+	for i, s := range l.Shards {
+		var history uint64
+		if i < len(l.histories) { // A caller may have made the listing.
+			history = l.histories[i]
+		}
+		p.Set(int(s.Shard-p.First), history, s.Next)
 	}
 	return Cursor(p.String())
 }
@@ -150,6 +156,7 @@ func (c *Client) list(filter *api.Filter, results []clientcore.Result, called ti
 		}
 		staleness := stalenessOf(r, micros(o.MaxStaleness))
 		l.Shards = append(l.Shards, ShardState{result.Shard, r.Next, staleness})
+		l.histories = append(l.histories, r.History)
 		l.Staleness = max(l.Staleness, staleness)
 		l.ExpiryHeld = l.ExpiryHeld || r.ExpiryHeld
 		l.ExpiryHeldReason = cmp.Or(l.ExpiryHeldReason, api.HoldReason(r.ExpiryHeldReason))

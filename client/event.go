@@ -76,13 +76,13 @@ type Event struct {
 	ExpiryHeld       bool
 	ExpiryHeldReason api.HoldReason
 
-	cluster uint64
-	source  place.Source
+	cluster, history uint64
+	source           place.Source
 }
 
 // Cursor returns the cursor after e, in its own shard. A watch by prefix spans all
 // shards, so it resumes from Watcher.Cursor instead.
-func (e Event) Cursor() Cursor { return cursorAt(e.cluster, e.source, e.Shard, e.next()) }
+func (e Event) Cursor() Cursor { return cursorAt(e.cluster, e.history, e.source, e.Shard, e.next()) }
 
 func (e Event) next() uint64 {
 	if e.Type >= Snapshot {
@@ -91,8 +91,8 @@ func (e Event) next() uint64 {
 	return e.Offset + 1
 }
 
-func (c *Client) decodeEntry(shard uint32, entry *api.Entry) (Event, error) {
-	e := Event{Type: EventType(entry.Kind), Shard: shard, Epoch: entry.Epoch, Offset: entry.Offset, Name: entry.Name, Unsure: entry.Unsure, cluster: c.cluster.ID, source: place.LogSource}
+func (c *Client) decodeEntry(shard uint32, history uint64, entry *api.Entry) (Event, error) {
+	e := Event{Type: EventType(entry.Kind), Shard: shard, Epoch: entry.Epoch, Offset: entry.Offset, Name: entry.Name, Unsure: entry.Unsure, cluster: c.cluster.ID, history: history, source: place.LogSource}
 	switch {
 	case entry.Kind == api.Entry_EVENT:
 		e.Data = slices.Clip(entry.Data) // An append must not reach the next event.

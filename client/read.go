@@ -58,11 +58,13 @@ type Page struct {
 	// and the page is kept: End lies beyond every write that was acknowledged before then.
 	AsOf time.Time
 
-	cluster uint64
+	cluster, history uint64
 }
 
 // Cursor returns the cursor from which a read or a watch goes on after the page.
-func (p Page) Cursor() Cursor { return cursorAt(p.cluster, place.LogSource, p.Shard, p.Next) }
+func (p Page) Cursor() Cursor {
+	return cursorAt(p.cluster, p.history, place.LogSource, p.Shard, p.Next)
+}
 
 // Read returns a page of a stream. If records after the cursor are trimmed or lost,
 // the error is a *GapError. Without a cursor, see Page.StartMayBeTrimmed.
@@ -144,9 +146,9 @@ func (c *Client) read(ctx context.Context, deadline time.Duration, shard uint32,
 			return Page{}, err
 		}
 		if p, _ := place.Parse(string(o.After)); concerns(p.Missed, filter) {
-			return Page{}, &GapError{shard, from, c.logCursor(shard, from), false, errMissed}
+			return Page{}, &GapError{shard, from, c.logCursor(shard, historyOf(o.After), from), false, errMissed}
 		}
-		scan.From = &from
+		scan.From, scan.History = &from, new(historyOf(o.After))
 	}
 	page, err := c.scan(ctx, deadline, shard, scan)
 	if err != nil {
@@ -167,23 +169,23 @@ func (c *Client) scan(ctx context.Context, deadline time.Duration, shard uint32,
 	r := result.Response
 	switch {
 	case errors.Is(result.Err, ErrTrimmed):
-		return Page{}, &GapError{shard, r.Horizon, c.logCursor(shard, r.Horizon), false, result.Err}
+		return Page{}, &GapError{shard, r.Horizon, c.logCursor(shard, r.History, r.Horizon), false, result.Err}
 	case errors.Is(result.Err, ErrLost) && scan.Backward:
 		// A read fails only if it gets nowhere, so the loss ends where this one began.
-		return Page{}, &GapError{shard, r.End, c.logCursor(shard, r.End), !r.LossAccepted, result.Err}
+		return Page{}, &GapError{shard, r.End, c.logCursor(shard, r.History, r.End), !r.LossAccepted, result.Err}
 	case errors.Is(result.Err, ErrLost):
-		return Page{}, &GapError{shard, r.Next, c.logCursor(shard, r.Next), !r.LossAccepted, result.Err}
+		return Page{}, &GapError{shard, r.Next, c.logCursor(shard, r.History, r.Next), !r.LossAccepted, result.Err}
 	case result.Err != nil:
 		return Page{}, result.Err
 	}
 	page := Page{
 		Events: make([]Event, len(r.Entries)), Shard: shard, Next: r.Next, End: r.End, Horizon: r.Horizon,
-		Staleness: stalenessOf(r, scan.MaxStalenessUs), cluster: c.cluster.ID,
+		Staleness: stalenessOf(r, scan.MaxStalenessUs), cluster: c.cluster.ID, history: r.History,
 	}
 	page.AsOf = called.Add(-page.Staleness)
 	for i, entry := range r.Entries {
 		var err error
-		if page.Events[i], err = c.decodeEntry(shard, entry); err != nil {
+		if page.Events[i], err = c.decodeEntry(shard, r.History, entry); err != nil {
 			return Page{}, err
 		}
 	}
@@ -191,8 +193,8 @@ func (c *Client) scan(ctx context.Context, deadline time.Duration, shard uint32,
 }
 
 // logCursor is CursorAt for a read. A watch of the registry refuses it, since it would lack its snapshot.
-func (c *Client) logCursor(shard uint32, next uint64) Cursor {
-	return cursorAt(c.cluster.ID, place.LogSource, shard, next)
+func (c *Client) logCursor(shard uint32, history, next uint64) Cursor {
+	return cursorAt(c.cluster.ID, history, place.LogSource, shard, next)
 }
 
 func limit(n int) uint32            { return uint32(min(max(n, 0), math.MaxInt32)) }

@@ -20,7 +20,8 @@ var errMissed = fmt.Errorf("%w: the cursor comes from a backup, which lacks some
 // unless it is of a stream. If events after it were overtaken, that goes for a stream too.
 // Any watch of a service or a prefix takes it.
 func (c Cluster) RestoredCursor(shard uint32, next uint64, overtaken bool) Cursor {
-	p := place.Place{Cluster: c.ID, First: shard, Next: []uint64{next}, Missed: place.MissedRegistry}
+	p := place.Place{Cluster: c.ID, First: shard, Next: make([]uint64, 1), Missed: place.MissedRegistry}
+	p.Set(0, c.History, next)
 	if overtaken {
 		p.Missed = place.MissedEvents
 	}
@@ -50,9 +51,10 @@ func (w *Watcher) resumeAfter(cursor Cursor, filter *api.Filter) (err error) {
 	if w.place.Next, err = cluster.offsets(cursor, w.place.Source, w.place.First, len(w.feeds)); err != nil {
 		return err
 	}
+	w.place.Histories = p.Histories
 	if !w.registry && w.place.Missed != place.MissedNothing {
 		resync := delivery{}
-		resync.Response, resync.AsOf = &api.Response{Restart: api.Restart_RESTART_RESYNC, Next: w.place.Next[0]}, -UnknownStaleness
+		resync.Response, resync.AsOf = &api.Response{Restart: api.Restart_RESTART_RESYNC, Next: w.place.Next[0], History: p.History(0)}, -UnknownStaleness
 		w.queue.push(resync)
 	}
 	return nil

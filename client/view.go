@@ -20,6 +20,7 @@ type View struct {
 	instances map[string]Instance
 	shard     uint32
 	next      uint64
+	history   uint64
 	asOf      time.Time
 	held      api.HoldReason
 	changed   chan struct{}
@@ -53,7 +54,7 @@ func (v *View) step() error {
 		close(v.changed)
 		return err
 	}
-	v.shard, v.next = e.Shard, e.next()
+	v.shard, v.next, v.history = e.Shard, e.next(), e.history
 	if e.Type >= Snapshot {
 		v.asOf = e.AsOf
 		v.held = e.ExpiryHeldReason
@@ -92,7 +93,7 @@ func (v *View) ListingWithUnheard() Listing {
 	l := Listing{
 		Instances: slices.Collect(maps.Values(v.instances)), Staleness: staleness, AsOf: v.asOf,
 		ExpiryHeld: v.held != "", ExpiryHeldReason: v.held,
-		Shards: []ShardState{{v.shard, v.next, staleness}}, cluster: v.watcher.place.Cluster, source: v.watcher.place.Source,
+		Shards: []ShardState{{v.shard, v.next, staleness}}, histories: []uint64{v.history}, cluster: v.watcher.place.Cluster, source: v.watcher.place.Source,
 	}
 	sortInstances(l.Instances)
 	return l

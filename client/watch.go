@@ -54,6 +54,7 @@ type Watcher struct {
 	place   place.Place  // after what Next has returned
 	entries []*api.Entry // what is left of the delivery that Next is reading
 	shard   uint32       // whose those are
+	history uint64       // and of which history
 	reading int          // what that delivery has taken of room
 
 	// Guarded by the client's lock.
@@ -183,7 +184,7 @@ func (w *Watcher) subscribe(config clientcore.WatchConfig) error {
 	for i, next := range w.place.Next {
 		config.Shard, config.From = w.place.First+uint32(i), nil
 		if next != place.NotBegun {
-			config.From = &next
+			config.From, config.History = &next, new(w.place.History(i))
 		}
 		w.feeds[i].subscription = c.session.Subscribe(config, func(d clientcore.Delivery) { w.deliver(delivery{Delivery: d, feed: i}) })
 	}
@@ -233,7 +234,7 @@ func (w *Watcher) deliver(d delivery) {
 	if w.pending > 0 && !f.answered {
 		f.answered = true
 		if !w.registry {
-			w.place.Next[d.feed] = r.Next // Cursor is good even before the first Next.
+			w.place.Set(d.feed, r.History, r.Next) // Cursor is good even before the first Next.
 		}
 		if w.pending--; w.pending == 0 {
 			close(w.begun)
@@ -266,14 +267,14 @@ func (w *Watcher) Next(ctx context.Context) (Event, error) {
 		if err != nil {
 			return Event{}, err
 		}
-		w.shard, w.entries = w.place.First+uint32(d.feed), d.Response.Entries
+		w.shard, w.history, w.entries = w.place.First+uint32(d.feed), d.Response.History, d.Response.Entries
 		if len(w.entries) == 0 {
 			return w.yield(w.decodeNotice(d.Delivery))
 		}
 	}
 	entry := w.entries[0]
 	w.entries = w.entries[1:]
-	return w.yield(w.client.decodeEntry(w.shard, entry))
+	return w.yield(w.client.decodeEntry(w.shard, w.history, entry))
 }
 
 // take waits for a delivery, and gives its credit back.
@@ -318,7 +319,7 @@ func signal(c chan struct{}) {
 // decodeNotice decodes a delivery that has no entries.
 func (w *Watcher) decodeNotice(d clientcore.Delivery) (e Event, err error) {
 	r := d.Response
-	e = Event{Type: Progress, Shard: w.shard, Offset: r.Next, cluster: w.place.Cluster, source: w.place.Source}
+	e = Event{Type: Progress, Shard: w.shard, Offset: r.Next, cluster: w.place.Cluster, history: r.History, source: w.place.Source}
 	e.ExpiryHeld, e.ExpiryHeldReason = r.ExpiryHeld, api.HoldReason(r.ExpiryHeldReason)
 	if r.Restart != api.Restart_RESTART_NONE {
 		e.Type = Resync
@@ -340,7 +341,7 @@ func (w *Watcher) yield(e Event, err error) (Event, error) {
 		w.abort(err)
 		return Event{}, err
 	}
-	w.place.Next[e.Shard-w.place.First] = e.next()
+	w.place.Set(int(e.Shard-w.place.First), e.history, e.next())
 	if w.place.Missed != place.MissedNothing && !slices.Contains(w.place.Next, place.NotBegun) {
 		w.place.Missed = place.MissedNothing // Every shard has said Resync.
 	}

@@ -179,9 +179,10 @@ func (l *link) onAnswer(r *api.Response) {
 
 func (l *link) onWelcome(routes *api.Routes) {
 	s := l.s
+	s.followHistory(routes)
 	if err := s.checkRoutes(routes); err != nil {
 		s.fail(l, err)
-		s.failAdmin(l.node, &Error{Cause: ErrInvalid, Detail: err.Error()})
+		s.failAdmin(l.node, &Error{Cause: fmt.Errorf("%w: %w", ErrInvalid, err)})
 		return
 	}
 	wasCutOff := s.healthyLinks() == 0

@@ -85,6 +85,8 @@ func (s *Session) checkRoutes(r *api.Routes) error {
 		return errBadRoutes
 	case s.cluster != 0 && r.Cluster != s.cluster:
 		return fmt.Errorf("it belongs to cluster %016x, not %016x", r.Cluster, s.cluster)
+	case s.shards != nil && historyOf(r.Histories) != s.History():
+		return s.otherHistory(historyOf(r.Histories))
 	case s.shards != nil && int(r.ShardCount) != len(s.shards):
 		return errBadRoutes
 	}
@@ -100,7 +102,7 @@ func (s *Session) checkRoutes(r *api.Routes) error {
 // mergeRoutes keeps whatever is newer in r, and moves work to where it now belongs.
 func (s *Session) mergeRoutes(r *api.Routes) {
 	if s.shards == nil {
-		s.cluster, s.maxEventBytes = r.Cluster, int(r.MaxEventBytes)
+		s.cluster, s.histories, s.maxEventBytes = r.Cluster, r.Histories, int(r.MaxEventBytes)
 		s.shards = make([]shard, r.ShardCount)
 		for i := range s.shards {
 			s.shards[i].id = uint32(i)

@@ -102,7 +102,8 @@ type Session struct {
 	closed   bool
 
 	cluster       uint64
-	version       uint64 // of the list of members
+	histories     []*api.History // as in api.Routes
+	version       uint64         // of the list of members
 	maxEventBytes int
 	shards        []shard
 	active        []*shard // those that have work, and some that had
@@ -159,6 +160,10 @@ func New(config Config, world World) *Session {
 
 // Receive takes a response that arrived on a link. It does not modify it.
 func (s *Session) Receive(id LinkID, r *api.Response) {
+	if r.History != 0 && r.History != s.History() && s.links[id].joined() {
+		s.fail(s.links[id], s.otherHistory(r.History)) // The next Hello decides whether to follow the node.
+		return
+	}
 	a := s.attempts.find(r.Id)
 	if a != nil && a.link.id == id && a.link.state != closed {
 		s.receiveAnswer(a, r)

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -20,6 +21,8 @@ type WatchConfig struct {
 	Filter *api.Filter
 	// From is the first offset wanted, or nil to start now.
 	From *uint64
+	// History is the one that From is of, or nil for the session's own.
+	History *uint64
 	// Window bounds the Cost of what has been delivered and not consumed, give or
 	// take one answer. 0 picks a default.
 	Window int
@@ -54,6 +57,7 @@ type Subscription struct {
 
 	started bool // whether next is known
 	next    uint64
+	history uint64         // the one that next is of
 	asOf    time.Duration  // the best of any mark so far, since next only grows
 	warning api.HoldReason // that mark's
 	held    int            // delivered and not yet consumed
@@ -72,7 +76,7 @@ func (s *Session) Subscribe(config WatchConfig, deliver func(Delivery)) *Subscri
 	u := &Subscription{s: s, shard: &s.shards[config.Shard], config: config, deliver: deliver, asOf: -UnknownStaleness}
 	u.owner, u.rest.fire = u, u.resume
 	if config.From != nil {
-		u.started, u.next = true, *config.From
+		u.started, u.next, u.history = true, *config.From, *cmp.Or(config.History, new(s.History()))
 	}
 	if config.Follower {
 		u.choice, u.rotation = preferFollower, s.world.Rand.IntN(1<<16)
@@ -132,6 +136,7 @@ func (u *Subscription) resume() {
 	subscribe := &api.Subscribe{Filter: u.config.Filter, Credit: uint32(u.credit)}
 	if u.started {
 		subscribe.From = new(u.next)
+		subscribe.History = new(u.history)
 	}
 	l.subscriptions++
 	u.s.send(&u.attempt, n, l, u.shard, &api.Request{Subscribe: subscribe})
@@ -162,7 +167,7 @@ func (u *Subscription) advance(r *api.Response) {
 	if !stuck {
 		u.missed = 0
 	}
-	u.started, u.next, u.tries = true, r.Next, 0
+	u.started, u.next, u.history, u.tries = true, r.Next, r.History, 0
 	u.shard.known = max(u.shard.known, r.Next)
 	d := Delivery{Response: r}
 	for _, e := range r.Entries {

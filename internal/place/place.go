@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"slices"
 )
 
 // A Place is what a cursor means. It is encoded in URL-safe base64 as
@@ -16,9 +17,11 @@ import (
 //	version    1 byte
 //	cluster    8 bytes
 //	source     4 bytes, from version 2
-//	missed     1 byte, in version 3
+//	missed     1 byte, from version 3
+//	histories  in version 4: a uvarint, and that many ids of 8 bytes
 //	first      uvarint
-//	next + 1   a uvarint for each shard from first on; 0 is NotBegun
+//	next + 1   a uvarint for each shard from first on; 0 is NotBegun. If there
+//	           are several histories, each is followed by the index of its own, as a uvarint
 //	CRC-32     4 bytes, of all the above
 type Place struct {
 	Cluster uint64
@@ -26,6 +29,28 @@ type Place struct {
 	First   uint32
 	Next    []uint64
 	Missed  Missed
+	// Histories has the history that each of Next is an offset of, or is nil if all are of
+	// the cluster's first. They differ while a watch of many shards is crossing a recovery.
+	Histories []uint64
+}
+
+// History returns the history that Next[i] is an offset of.
+func (p Place) History(i int) uint64 {
+	if p.Histories == nil {
+		return 0
+	}
+	return p.Histories[i]
+}
+
+// Set moves the place in its i-th shard.
+func (p *Place) Set(i int, history, next uint64) {
+	if p.Next[i] = next; history == p.History(i) {
+		return
+	}
+	if p.Histories == nil {
+		p.Histories = make([]uint64, len(p.Next))
+	}
+	p.Histories[i] = history
 }
 
 // The versions of the encoding. A cursor has the first that can hold it.
@@ -33,6 +58,7 @@ const (
 	versionWithoutSource = 1
 	versionWithSource    = 2
 	versionWithMissed    = 3
+	versionWithHistories = 4
 )
 
 // A Source identifies the kind of read or watch that a cursor came from. For a
@@ -69,19 +95,35 @@ var ErrBad = errors.New("bad cursor")
 
 // String returns the cursor for p.
 func (p Place) String() string {
-	b := append(make([]byte, 0, 32), versionWithoutSource)
-	b = binary.BigEndian.AppendUint64(b, p.Cluster)
-	if p.Source != AnySource || p.Missed != MissedNothing {
-		b[0] = versionWithSource
+	histories := slices.Compact(slices.Sorted(slices.Values(p.Histories)))
+	version := byte(versionWithoutSource)
+	switch {
+	case len(histories) > 0 && histories[len(histories)-1] != 0:
+		version = versionWithHistories
+	case p.Missed != MissedNothing:
+		version = versionWithMissed
+	case p.Source != AnySource:
+		version = versionWithSource
+	}
+	b := binary.BigEndian.AppendUint64(append(make([]byte, 0, 48), version), p.Cluster)
+	if version >= versionWithSource {
 		b = binary.BigEndian.AppendUint32(b, uint32(p.Source))
 	}
-	if p.Missed != MissedNothing {
-		b[0] = versionWithMissed
+	if version >= versionWithMissed {
 		b = append(b, byte(p.Missed))
 	}
+	if version >= versionWithHistories {
+		b = binary.AppendUvarint(b, uint64(len(histories)))
+		for _, id := range histories {
+			b = binary.BigEndian.AppendUint64(b, id)
+		}
+	}
 	b = binary.AppendUvarint(b, uint64(p.First))
-	for _, next := range p.Next {
+	for i, next := range p.Next {
 		b = binary.AppendUvarint(b, next+1) // NotBegun wraps round to 0.
+		if len(histories) > 1 {
+			b = binary.AppendUvarint(b, uint64(slices.Index(histories, p.Histories[i])))
+		}
 	}
 	b = binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
 	return encoding.EncodeToString(b)
@@ -103,15 +145,21 @@ func Parse(cursor string) (Place, error) {
 	p, rest := Place{Cluster: binary.BigEndian.Uint64(body[1:])}, body[head:]
 	version := body[0]
 	switch {
-	case version < versionWithoutSource || version > versionWithMissed:
+	case version < versionWithoutSource || version > versionWithHistories:
 		return Place{}, fmt.Errorf("%w: its format is version %d; upgrade this client", ErrBad, version)
 	case version >= versionWithSource && len(rest) <= sourceBytes:
 		return Place{}, errGarbled
 	case version >= versionWithSource:
 		p.Source, rest = Source(binary.BigEndian.Uint32(rest)), rest[sourceBytes:]
 	}
-	if version == versionWithMissed {
+	if version >= versionWithMissed {
 		p.Missed, rest = Missed(rest[0]), rest[1:]
+	}
+	histories := []uint64{0}
+	if version >= versionWithHistories {
+		if histories, rest = cutHistories(rest); histories == nil {
+			return Place{}, errGarbled
+		}
 	}
 	var numbers []uint64
 	for len(rest) > 0 {
@@ -121,18 +169,39 @@ func Parse(cursor string) (Place, error) {
 		}
 		numbers, rest = append(numbers, v), rest[n:]
 	}
-	if len(numbers) < 2 || numbers[0] > math.MaxUint32 {
+	perShard := min(len(histories), 2)
+	if len(numbers) < 2 || (len(numbers)-1)%perShard != 0 || numbers[0] > math.MaxUint32 {
 		return Place{}, errGarbled
 	}
-	p.First, p.Next = uint32(numbers[0]), numbers[1:]
+	p.First, p.Next = uint32(numbers[0]), make([]uint64, (len(numbers)-1)/perShard)
 	for i := range p.Next {
-		p.Next[i]--
+		var index uint64
+		if perShard > 1 {
+			index = numbers[2+i*perShard]
+		}
+		if index >= uint64(len(histories)) {
+			return Place{}, errGarbled
+		}
+		p.Set(i, histories[index], numbers[1+i*perShard]-1)
 	}
 	return p, nil
 }
 
+// cutHistories returns the ids at the front of b, or nil if they are garbled, and what follows them.
+func cutHistories(b []byte) (ids []uint64, rest []byte) {
+	count, n := binary.Uvarint(b)
+	if n <= 0 || count > uint64(len(b)-n)/8 {
+		return nil, nil
+	}
+	for rest = b[n:]; count > 0; count, rest = count-1, rest[8:] {
+		ids = append(ids, binary.BigEndian.Uint64(rest))
+	}
+	return ids, rest
+}
+
 // Reaches reports whether p is at or beyond earlier in each of earlier's shards, so that
-// a consumer which moves from there to p is given nothing a second time.
+// a consumer which moves from there to p is given nothing a second time. A history's
+// own offsets are beyond any of its parent's, so they are compared whatever their histories.
 func (p Place) Reaches(earlier Place) bool {
 	if p.Cluster != earlier.Cluster {
 		return false

@@ -50,10 +50,13 @@ func (s *Session) PushRoutesAtOnce() { s.eager = true }
 // noteRoutes looks for changes in the map that clients can't wait to hear of.
 func (n *Node) noteRoutes() {
 	r, m := &n.routes, n.host.Map
-	if r.noted == nil {
+	if r.noted == nil || r.noted.History() != m.History() {
 		r.shardsAt, r.changedAt = slices.Repeat([]uint64{m.Version}, len(m.Shards)), m.Version
 	}
 	before := cmp.Or(r.noted, m)
+	if before.History() != m.History() {
+		defer n.tellOfHistory()
+	}
 	r.noted, r.updates = m, map[uint64]*api.Response{}
 	if !slices.Equal(before.Members, m.Members) {
 		r.changedAt = m.Version
@@ -72,6 +75,15 @@ func (n *Node) noteRoutes() {
 			r.pushBy(r.pushedAt + timing.RoutePushGap)
 		default:
 			r.pushBy(n.host.Now() + timing.OthersPushAfter)
+		}
+	}
+}
+
+// tellOfHistory sends the routes of a new history to every client, even a quiet one. It must decide whether to follow.
+func (n *Node) tellOfHistory() {
+	for _, s := range n.sessions {
+		if !s.forwarded {
+			s.UpdateRoutes()
 		}
 	}
 }
@@ -133,6 +145,9 @@ func (r *routes) since(version uint64) *api.Response {
 
 func routesOf(m *shardmap.Map, include func(shard int) bool) *api.Routes {
 	routes := &api.Routes{Cluster: m.Cluster, Version: m.Version, ShardCount: uint32(len(m.Shards)), MaxEventBytes: uint32(m.Settings.MaxEventBytes)}
+	for _, h := range m.Histories {
+		routes.Histories = append(routes.Histories, &api.History{Id: h.ID, ForkedAt: h.ForkedAt})
+	}
 	index := map[shardmap.NodeID]uint32{}
 	for i, member := range m.Members {
 		routes.Nodes, index[member.ID] = append(routes.Nodes, member.Addr), uint32(i)

@@ -86,6 +86,10 @@ func (s *Session) Send(r *api.Response) {
 	if r.Code == api.Code_MOVED || r.Code == api.Code_INTERRUPTED {
 		s.node.routes.misled = append(s.node.routes.misled, s)
 	}
+	// An answer with id 0 is shared among sessions, and a forwarded one has its target's history.
+	if history := s.node.host.From.History; history != 0 && r.Id != 0 && r.History == 0 {
+		r.History = history
+	}
 	s.noteSnapshot(r)
 	if !s.closed {
 		s.conn.Send(r)

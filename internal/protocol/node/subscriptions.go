@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
@@ -57,12 +58,17 @@ func (s *shard) subscribe(session *Session, r *api.Request) {
 		when = s.whenFreshAndUncongested // It may begin with a snapshot.
 	}
 	when(session, r, 0, func() {
-		if session.awaitsSubscription(r.Id) && s.withinLog(session, r, m.GetFrom()) {
+		next, diverges := s.diverges(m.History, m.From)
+		if session.awaitsSubscription(r.Id) && (diverges || s.withinLog(session, r, m.GetFrom())) {
 			var conn watch.Conn = session
 			if session.hasToken() {
 				conn = tokensWatch{session, s}
 			}
-			session.subscribed(r.Id, s.hub.Subscribe(conn, session.tenant, r.Id, filterOf(m.Filter), m.From, int(m.Credit)))
+			if diverges {
+				session.subscribed(r.Id, s.hub.Resync(conn, session.tenant, r.Id, filterOf(m.Filter), next, int(m.Credit)))
+			} else {
+				session.subscribed(r.Id, s.hub.Subscribe(conn, session.tenant, r.Id, filterOf(m.Filter), m.From, int(m.Credit)))
+			}
 		}
 	})
 }
@@ -166,4 +172,13 @@ func (s *Session) mark(count int) {
 			sub.started.Mark()
 		}
 	}
+}
+
+// diverges is shardmap.Map.Diverges for a request, which may have no cursor, or name no history.
+func (s *shard) diverges(history, cursor *uint64) (next record.Offset, diverges bool) {
+	if history == nil || cursor == nil {
+		return 0, false
+	}
+	next, diverges = s.node.host.Map.Diverges(s.ID, *history, record.Offset(*cursor))
+	return min(next, s.Applied()), diverges
 }

@@ -71,6 +71,8 @@ type Inflow struct {
 type Sender struct {
 	// Cluster is 0 from a node that is in none yet.
 	Cluster uint64
+	// History is that of the sender's map, or 0 if it has none.
+	History uint64
 	Node    shardmap.NodeID
 	Boot    shardmap.Boot
 	Addr    string

@@ -98,7 +98,7 @@ func FuzzDecode(f *testing.F) {
 // A struct that is encoded as an array can't gain a field within a version.
 func TestWhatOlderNodesOfThisVersionSendCanBeRead(t *testing.T) {
 	sent, err := hex.DecodeString(map[int]string{
-		13: "01020303613a31000000000000a103a209818201f50a818501028103f604",
+		13: "0100020303613a31000000000000a103a209818201f50a818501028103f604",
 	}[Version])
 	if err == nil {
 		_, err = Decode(sent)

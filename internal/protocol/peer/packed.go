@@ -17,7 +17,7 @@ import (
 var errPacked = errors.New("malformed packed messages")
 
 func (e *Envelope) pack(b []byte) []byte {
-	b = pack(b, e.From.Cluster, uint64(e.From.Node), uint64(e.From.Boot), uint64(len(e.From.Addr)))
+	b = pack(b, e.From.Cluster, e.From.History, uint64(e.From.Node), uint64(e.From.Boot), uint64(len(e.From.Addr)))
 	b = pack(append(b, e.From.Addr...), uint64(len(e.Replicates)))
 	for _, m := range e.Replicates {
 		b = pack(b, uint64(m.Run.Shard), uint64(m.Run.Epoch), uint64(m.Run.First), uint64(m.Commit), bit(m.Poll), uint64(len(m.Run.Records)))
@@ -87,7 +87,7 @@ func (m ReadIndex) pack(b []byte) []byte {
 // unpack returns what follows the packed messages. The records point into b.
 func (e *Envelope) unpack(b []byte) (rest []byte, err error) {
 	u := &unpacker{rest: b}
-	e.From = Sender{Cluster: u.number(), Node: shardmap.NodeID(u.number()), Boot: shardmap.Boot(u.number()), Addr: string(u.bytes())}
+	e.From = Sender{Cluster: u.number(), History: u.number(), Node: shardmap.NodeID(u.number()), Boot: shardmap.Boot(u.number()), Addr: string(u.bytes())}
 	e.Replicates = list(u, (*unpacker).replicate)
 	e.Acks = list(u, func(u *unpacker) Ack {
 		return Ack{At: u.at(), Synced: u.offset(), Gap: u.number() != 0, Tail: u.offset()}

@@ -30,6 +30,9 @@ func (s *Shard) skipLoss() {
 		s.state.producers = newProducers(s.state.applied, s.log.producerSeed)
 		s.History.Reindex(s.state.applied)
 		s.state.savedAt, s.state.forked = 0, s.segment.Start
+		if s.Info().IsUnreached(s.state.forked) {
+			s.state.forked-- // Whoever has this cursor got it from the new state, and needs no second resync.
+		}
 		s.state.forkedIn, s.state.skippedTo = s.segment.Epoch, s.state.applied
 		s.app.Disown(s.Info().Unsure)
 		encode := s.app.Checkpoint()

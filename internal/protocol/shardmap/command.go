@@ -127,7 +127,7 @@ func (m *Map) close(c Close) {
 	if c.Epoch != open.Epoch || c.End < open.Start {
 		return
 	}
-	s := m.edit(c.Shard)
+	s, shared := m.edit(c.Shard), c.End
 	if m.endsOnAGuess(s) && !c.Confirmed {
 		last, end := c.Epoch, c.End
 		if s.RebuiltIn == c.Epoch {
@@ -135,9 +135,11 @@ func (m *Map) close(c Close) {
 		}
 		lost := record.Range{From: end, To: m.afterGuess(max(end, c.End))}
 		s.Lost = slices.Clone(s.Lost).Add(lost)
+		shared = min(end, max(c.Sure, open.Start))
 		c.End, c.Epoch = lost.To, max(last+guessedEpochs, record.Epoch(m.Floor))
 	}
 	s.Found = nil
+	m.noteBranch(s, record.Range{From: shared, To: c.End})
 	s.Add(Segment{
 		Epoch: c.Epoch + 1, Start: c.End, Replicas: c.Replicas, WriterAddr: m.Addr(c.Replicas[0].Node), Reason: c.Reason,
 	}, s.Horizon)

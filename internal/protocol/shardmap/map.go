@@ -96,6 +96,8 @@ type Map struct {
 	Tokens access.Tokens `cbor:"9,keyasint,omitempty"`
 	// Floor is the least offset and epoch that may follow a guessed end. See rebuild.go.
 	Floor uint64 `cbor:"10,keyasint,omitempty"`
+	// Histories has those that recoveries have begun, from the oldest to the map's own. See history.go.
+	Histories []History `cbor:"200,keyasint,omitempty"`
 	// Limited is set once any node has had a limit on retained bytes. See limited.go.
 	Limited bool `cbor:"130,keyasint,omitempty"`
 	// Authors are the tenants that have history. AuthorsKnown is unset in a map from a release that kept no such list.

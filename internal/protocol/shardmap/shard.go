@@ -73,6 +73,9 @@ type Shard struct {
 	// Unsure is the records of such epochs that were not known to be committed. They may have been
 	// acknowledged, so they are kept. Or a forgotten close dropped them, and other writes had their offsets.
 	Unsure record.Ranges `cbor:"32,keyasint,omitempty"`
+	// Branches has a range for each of the map's Histories, once the epoch that was open when that began has
+	// closed. The offsets below From are as in the parent, and the history's own begin at To.
+	Branches []record.Range `cbor:"200,keyasint,omitempty"`
 	// Fork is the last time that the shard's state went on without lost records, if it ever did.
 	Fork Fork `cbor:"33,keyasint,omitzero"`
 }

@@ -52,11 +52,7 @@ type Subscription struct {
 // staleness must be known, and from must not be ahead of it. family is that of the
 // subscriber's token.
 func (h *Hub) Subscribe(conn Conn, tenant access.Tenant, id uint64, filter record.Filter, from *uint64, credit int) *Subscription {
-	sub := &Subscription{hub: h, conn: conn, payer: h.watches.join(tenant), id: id, filter: filter, credit: credit, next: h.log.Applied()}
-	sub.generation, h.subscribed = h.generation, true
-	h.all.add(sub, &sub.inAll)
-	h.alike[filter]++
-	h.watches.count++
+	sub := h.add(conn, tenant, id, filter, credit)
 	switch {
 	case from != nil && sub.isRegistry() && h.log.Diverged(record.Offset(*from)):
 		sub.resync(sub.next)
@@ -70,6 +66,23 @@ func (h *Hub) Subscribe(conn Conn, tenant access.Tenant, id uint64, filter recor
 		sub.goLive()
 		sub.Mark()
 	}
+	return sub
+}
+
+// Resync is Subscribe for a subscriber whose cursor is of no use. It is told to resync, and goes on at next.
+func (h *Hub) Resync(conn Conn, tenant access.Tenant, id uint64, filter record.Filter, next record.Offset, credit int) *Subscription {
+	sub := h.add(conn, tenant, id, filter, credit)
+	sub.resync(next)
+	h.watches.schedule(sub)
+	return sub
+}
+
+func (h *Hub) add(conn Conn, tenant access.Tenant, id uint64, filter record.Filter, credit int) *Subscription {
+	sub := &Subscription{hub: h, conn: conn, payer: h.watches.join(tenant), id: id, filter: filter, credit: credit, next: h.log.Applied()}
+	sub.generation, h.subscribed = h.generation, true
+	h.all.add(sub, &sub.inAll)
+	h.alike[filter]++
+	h.watches.count++
 	return sub
 }
 

@@ -1,0 +1,86 @@
+package shardmap
+
+import (
+	"slices"
+
+	"github.com/harborline/tideline/internal/protocol/record"
+)
+
+// A recovery (recover.go) goes on from a map that may be stale, so the cluster may have gone another way from
+// the same point, and may even be running still. Each recovery therefore begins a history with a random id.
+// Nodes, clients and cursors name theirs, so that two never pass for one. A cluster's first history is 0.
+
+// A History is one that a recovery has begun. Its parent is the one before it in Map.Histories.
+type History struct {
+	ID uint64 `cbor:"1,keyasint"`
+	// ForkedAt is the version of the parent's map that it went on from.
+	ForkedAt uint64 `cbor:"2,keyasint"`
+}
+
+// History returns the id of the map's history.
+func (m *Map) History() uint64 {
+	if len(m.Histories) == 0 {
+		return 0
+	}
+	return m.Histories[len(m.Histories)-1].ID
+}
+
+// generation returns how many recoveries led to a history, if that is the map's own or an ancestor.
+func (m *Map) generation(history uint64) (int, bool) {
+	i := slices.IndexFunc(m.Histories, func(h History) bool { return h.ID == history })
+	return i + 1, i >= 0 || history == 0
+}
+
+// Includes reports whether a history is the map's own, or an ancestor.
+func (m *Map) Includes(history uint64) bool {
+	_, ok := m.generation(history)
+	return ok
+}
+
+// ForkedFrom returns the last version of an ancestor's map that this history shares, if it has that ancestor.
+func (m *Map) ForkedFrom(history uint64) (version uint64, ok bool) {
+	if g, ok := m.generation(history); ok && g < len(m.Histories) {
+		return m.Histories[g].ForkedAt, true
+	}
+	return 0, false
+}
+
+// Diverges reports whether a reader that has got to a cursor in some history may have seen what this
+// one lacks. If so, it returns where the reader goes on: at the first record that it can't have seen.
+//
+// Where a sibling forked off is unknown, so its every cursor diverges. The last fork below the cursor is then the best guess.
+func (m *Map) Diverges(shard record.ShardID, history uint64, cursor record.Offset) (next record.Offset, diverges bool) {
+	s := m.Shards[shard]
+	if g, ok := m.generation(history); ok {
+		// An epoch that is yet to be closed either goes on as it was, or serves nobody.
+		if g >= len(s.Branches) || cursor <= s.Branches[g].From {
+			return 0, false
+		}
+		next = s.Branches[g].To
+	} else {
+		next = cursor
+		for _, b := range s.Branches {
+			if b.From < cursor {
+				next = b.To
+			}
+		}
+	}
+	return s.LostOrUnsure().Reach(max(next, s.Horizon)), true
+}
+
+// noteBranch records where the histories that began during the epoch which has just closed left their parents.
+func (m *Map) noteBranch(s *Shard, branch record.Range) {
+	for len(s.Branches) < len(m.Histories) {
+		s.Branches = append(slices.Clip(s.Branches), branch)
+	}
+}
+
+// IsUnreached reports whether the last recovery skipped to an offset, and no state has got there yet.
+// No reader can then have it for a cursor.
+func (s *Shard) IsUnreached(offset record.Offset) bool {
+	if len(s.Branches) == 0 {
+		return false
+	}
+	last := s.Branches[len(s.Branches)-1]
+	return last.From < last.To && last.To == offset && s.Fork.At < offset
+}
