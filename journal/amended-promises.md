@@ -85,3 +85,21 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **Old:** While expiry is held, look-ups, snapshots and progress marks say so, from any replica, and status lists it.
 - **New:** A dead instance is listed late only as unheard, or with a warning in look-ups, snapshots and progress marks, from any replica. Status lists a problem for a warning, and none for marks.
 - **Why:** the mark names the instance, where the warning was for a whole shard ([unheard leases](unheard-leases.md)).
+
+## 11: idempotency keys
+
+- **Old:** Appends or registrations with one idempotency key, token and name are one write, through any nodes, APIs and failovers, for at least two minutes, whatever the retention. Every call gets the first answer, a refusal too. Another request under that key is refused. A keyed call is never ABORTED. (G, A, P, C)
+- **New:** Appends or registrations with one idempotency key, token and name are one write, through any nodes, APIs and failovers, for at least two minutes, whatever the retention. A call of our own clients that begins in that time, or any with a mark, is never a second copy, however late it arrives; a bare key must reach a node in that time. Every call gets the first answer, a refusal too. Another request under that key is refused. A keyed call is never ABORTED. (G, A, P, C)
+- **Why:** stronger: see [late keyed attempts](late-keyed-attempts.md).
+
+## 17: writes that replace
+
+- **Old:** An acknowledged registration, update, deregistration or saved cursor is not lost or undone; LoadCursor is linearizable; live registrations and saved cursors are never trimmed. (G, C)
+- **New:** An acknowledged registration, update, deregistration or saved cursor is not lost, nor undone by an earlier call that came from our own clients or named what it replaces; without that, an update is only its incarnation's first and a cursor only moves forwards; a stream or cursor that has taken a fencing token refuses earlier ones; LoadCursor is linearizable; live registrations and saved cursors are never trimmed. (G, C)
+- **Why:** a late call that names nothing can't be told from a new one, so the old line was impossible for it. See [a write says what it replaces](writes-say-what-they-replace.md) and [fences](fences.md).
+
+## 43: a lock's command
+
+- **Old:** `tideline register --if-absent` stops its command before the lease can have expired, even if `register` is killed or frozen; without `--if-absent` it registers again after an expiry. (G, H)
+- **New:** `tideline register --if-absent` stops its command before the lease can have expired, even if `register` is killed or frozen, unless a process of the command becomes another user or makes a new group that a starved supervisor can't see; a fenced write of any process that outlives the lock is refused once the next holder has written; without `--if-absent` it registers again after an expiry. (G, H)
+- **Why:** narrower for two kinds of process that no supervisor can end, and stronger for all of them, a frozen machine's included. See [fences](fences.md).

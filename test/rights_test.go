@@ -77,6 +77,11 @@ func (c secureCluster) sessionWays() (ways []way) {
 	add("deregister", writesApp, func(cl *client.Client) error { return errOf(cl.Deregister(ctx, "app/api", "b", 1)) })
 	add("save cursor", writesApp, func(cl *client.Client) error { return errOf(cl.SaveCursor(ctx, "app/c", "")) })
 	add("load cursor", readsApp, func(cl *client.Client) error { return errOf(cl.LoadCursor(ctx, "app/c")) })
+	fence := client.KeptFence{Name: "app/s", Fence: client.Fence{Lock: "job", Token: 1}}
+	add("raise fence", writesApp, func(cl *client.Client) error { return errOf(cl.RaiseFence(ctx, fence)) })
+	add("remove fence", writesApp, func(cl *client.Client) error { return errOf(cl.RemoveFence(ctx, fence)) })
+	add("fences", readsApp, func(cl *client.Client) error { return errOf(cl.Fences(ctx, "app/")) })
+	add("wider fences", readsAll, func(cl *client.Client) error { return errOf(cl.Fences(ctx, "ap")) })
 	add("all cursors", readsAll, func(cl *client.Client) error { return errOf(cl.SavedCursors(ctx)) })
 	add("read", readsApp, func(cl *client.Client) error { return errOf(cl.Read(ctx, "app/s", client.ReadOptions{})) })
 	add("read shard", readsAll, func(cl *client.Client) error { return errOf(cl.ReadShard(ctx, 0, client.ReadOptions{})) })
@@ -150,13 +155,15 @@ func (c secureCluster) httpWays() (ways []way) {
 	add(writesApp, "/v1/update", registration)
 	add(writesApp, "/v1/register", registration)
 	add(writesApp, "/v1/save-cursor", `{"name": "app/c"}`)
+	add(writesApp, "/v1/raise-fence", `{"stream": "app/s", "fence": {"lock": "job", "token": 1}}`)
+	add(writesApp, "/v1/remove-fence", `{"cursor_name": "app/c", "fence": {"lock": "job", "token": 1}}`)
 	for _, path := range []string{
-		"read?stream=app/s", "read-last?stream=app/s&count=1", "load-cursor?name=app/c", "discover?service=app/api",
+		"fences?prefix=app/", "read?stream=app/s", "read-last?stream=app/s&count=1", "load-cursor?name=app/c", "discover?service=app/api",
 		"discover?prefix=app/", "prometheus?prefix=app/", "watch?stream=app/s", "watch?service=app/api", "watch?prefix=app/",
 	} {
 		add(readsApp, "/v1/"+path, "")
 	}
-	for _, path := range []string{"read?shard=0", "discover?prefix=ap", "prometheus?prefix=ap", "watch?prefix=ap", "watch?shard=0"} {
+	for _, path := range []string{"fences?prefix=ap", "read?shard=0", "discover?prefix=ap", "prometheus?prefix=ap", "watch?prefix=ap", "watch?shard=0"} {
 		add(readsAll, "/v1/"+path, "")
 	}
 	for _, path := range []string{"/v1/status", "/metrics", "/debug/pprof/heap", "/debug/pprof/symbol"} {

@@ -19,7 +19,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/localcluster"
 )
 
@@ -217,13 +216,39 @@ func openTerminal(t *testing.T) (keyboard, terminal *os.File) {
 	return keyboard, terminal
 }
 
-func TestALockOutlastsAProcessGroupThatItsStarvedSupervisorHasNeverSeen(t *testing.T) {
-	if knownbug.Expect(t, "group-unseen-by-a-starved-supervisor", `the lock is free, and the command still runs`) {
-		return
+// fencedWorker returns a command that appends under the lock, and again once the file "late" exists.
+func fencedWorker(c cluster, lock string) string {
+	write := fmt.Sprintf("%s append reports --addr %s --fence %s=$TIDELINE_INCARNATION", c.Binary(), c.addrs[0], lock)
+	return fmt.Sprintf(`sh -c '%[1]s first >/dev/null; echo $$ >worker; until test -e late; do sleep 0.1; done; %[1]s stale 2>said; echo $? >status' & wait`, write)
+}
+
+// expectWorkerToBeFenced is for a worker that no supervisor can end. The lock passes on while it runs.
+func (l heldLock) expectWorkerToBeFenced(t *testing.T, c cluster, lock string) {
+	worker, err := os.FindProcess(l.pid(t, "worker"))
+	check(t, err)
+	defer worker.Kill()
+	check(t, l.holder.Process.Kill())
+	l.watch.next("expired")
+	c.run("register", lock, "lock", "--endpoint", "next:0", "--if-absent", "--",
+		"sh", "-c", fmt.Sprintf("%s append reports next --fence %s=$TIDELINE_INCARNATION", c.Binary(), lock))
+	if stateOf(worker.Pid) == "Z" {
+		t.Fatal("the worker has ended with the lock, so this shows nothing")
 	}
-	l := starveLock(t, startCluster(t, localcluster.Config{}), "late", "until test -e go; do sleep 0.1; done; worker setsid", nil)
+
+	check(t, os.WriteFile(filepath.Join(l.dir, "late"), nil, 0o644))
+	status := l.pid(t, "status")
+	if said, _ := os.ReadFile(filepath.Join(l.dir, "said")); status != 1 || !strings.Contains(string(said), "refused: a later holder") {
+		t.Errorf("the former holder's append exited %d, and said %q", status, said)
+	}
+	c.expect("first next", "reports")
+}
+
+func TestAProcessGroupThatItsStarvedSupervisorHasNeverSeenIsFenced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	l := starveLock(t, c, "late", "until test -e go; do sleep 0.1; done; setsid "+fencedWorker(c, "late"), nil)
 	check(t, os.WriteFile(filepath.Join(l.dir, "go"), nil, 0o600))
-	l.expectWorkerToEndFirst(t)
+	l.expectWorkerToBeFenced(t, c, "late")
 }
 
 // asOrdinaryUser is a wrapper for holdLock that runs a script as root first. The holder may then change
@@ -273,15 +298,11 @@ func TestAHolderThatOwnsItsCgroupEndsAProcessThatHasBecomeAnotherUser(t *testing
 	}
 }
 
-func TestALockOutlastsAProcessThatHasBecomeAnotherUser(t *testing.T) {
-	if knownbug.Expect(t, "command-that-becomes-another-user", `the lock is free, and the command still runs`) {
-		return
-	}
-	l := holdLock(t, startCluster(t, localcluster.Config{}), "other", "8s", "worker setpriv --reuid 65533", nil, asOrdinaryUser(":", "")...)
-	worker, err := os.FindProcess(l.pid(t, "worker"))
-	check(t, err)
-	defer worker.Kill()
-	l.expectWorkerToEndFirst(t)
+func TestAProcessThatHasBecomeAnotherUserIsFenced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	l := holdLock(t, c, "other", "8s", "setpriv --reuid 65533 "+fencedWorker(c, "other"), nil, asOrdinaryUser(":", "")...)
+	l.expectWorkerToBeFenced(t, c, "other")
 }
 
 // inSessions is a script that starts so many idle workers, each in its own session, and lets the supervisor look round.

@@ -63,7 +63,7 @@ type fenceLine struct {
 	Stream     string `json:"stream,omitempty"`
 	CursorName string `json:"cursor_name,omitempty"`
 	Lock       string `json:"lock"`
-	Token      uint64 `json:"token"`
+	Token      uint64 `json:"fencing_token"`
 }
 
 func lineOfFence(f client.KeptFence) fenceLine {

@@ -99,6 +99,7 @@ type instanceJSON struct {
 	Service     string            `json:"service"`
 	Instance    string            `json:"instance"`
 	Incarnation uint64            `json:"incarnation"`
+	Revision    uint64            `json:"revision,omitempty"`
 	Endpoint    string            `json:"endpoint"`
 	Meta        map[string]string `json:"meta"`
 	Draining    bool              `json:"draining"`
@@ -112,7 +113,7 @@ func toJSON(in client.Instance) instanceJSON {
 		in.Meta = map[string]string{}
 	}
 	out := instanceJSON{
-		Service: in.Service, Instance: in.Name, Incarnation: in.Incarnation, Endpoint: in.Endpoint, Meta: in.Meta,
+		Service: in.Service, Instance: in.Name, Incarnation: in.Incarnation, Revision: in.Revision, Endpoint: in.Endpoint, Meta: in.Meta,
 		Draining: in.Draining, TTLMillis: in.TTL.Milliseconds(), Unheard: in.Unheard,
 	}
 	if in.Linger != nil {

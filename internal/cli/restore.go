@@ -95,7 +95,7 @@ func (r *restoreCommand) run(ctx context.Context, in invocation) error {
 	}
 	cluster := fmt.Sprintf("%016x", done.Cluster)
 	return in.out.result(map[string]any{
-		"type": "restored", "cluster": cluster, "events": done.Events, "cursors": done.Cursors,
+		"type": "restored", "cluster": cluster, "events": done.Events, "cursors": done.Cursors, "fences": done.Fences,
 		"overtaken_cursors": append([]string{}, done.OvertakenCursors...), "trimmed_shards": done.TrimmedShards,
 	}, "Restored %d events and %d saved cursors into cluster %s", done.Events, done.Cursors, cluster)
 }

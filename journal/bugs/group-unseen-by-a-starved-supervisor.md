@@ -1,6 +1,6 @@
 # A process that leaves its group while its supervisor is already starved can outlast an `--if-absent` lock
 
-**Open.** Rank 120: Under `register --if-absent`, a process that starts a new process group while other programs take all the CPU can outlive the lock. So can one (at a terminal, any process) that begins within a second before both `tideline` processes are killed. So can those that the supervisor has no descriptors for (it needs three for each group, and at a terminal two for each process), if it is frozen, starved or killed with the holder. Use the fencing token.
+**Fixed.** By [a fence](../fences.md), and a narrower promise. The process still outlives the lock, since nothing can end it, but its fenced writes are refused once the next holder has written.
 
 The kernel [ends each process group of the command](starved-supervisor.md) at the deadline, but only those that the supervisor has found.
 Killing those gives it back its CPU, and it then kills the rest. So this takes a starvation that outlasts them: other programs' work. A kernel that shares the CPU between sessions ignores niceness between them, so hundreds of workers that each make a session may do it too, though in two runs they didn't.
@@ -65,5 +65,4 @@ We know of no fix that is left to try. With no process running, the kernel signa
 
 Give the fencing token in `$TIDELINE_INCARNATION` to whatever the lock protects.
 
-**Test.** `TestALockOutlastsAProcessGroupThatItsStarvedSupervisorHasNeverSeen` (slow) is expected to fail. It gives the supervisor no CPU at all, which no priority can mend.
-With the filter it still failed, with "gave up waiting until the worker runs": its worker says who it is only after `setsid`, which was held. The table's first row is from a copy whose worker says so first (`sh -c 'echo $$ >worker; exec setsid sleep 120'`). Any fix that holds the call needs that change.
+**Test.** `TestAProcessGroupThatItsStarvedSupervisorHasNeverSeenIsFenced` (slow) gives the supervisor no CPU at all, which no priority can mend. It replaces a test that wanted the worker to have ended.

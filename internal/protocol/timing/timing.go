@@ -220,9 +220,6 @@ const (
 	// PartitionSpread is how long after a node its holders may be cut off, and still be taken to be with it.
 	// Links fail, and firewall rules arrive, one after another.
 	PartitionSpread = 20 * time.Second
-	// LongestClaim is how long a name is kept for a registration that was overtaken. It outlasts
-	// a round trip and a client's longest pause between tries.
-	LongestClaim = 500 * time.Millisecond
 )
 
 // QuietProducer is how long the unsettled writes of a producer that has stopped writing count

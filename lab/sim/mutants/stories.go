@@ -11,6 +11,8 @@ import (
 // change of the protocol's timing plays every seed differently, and might lose the few
 // that reach such a rule. A story goes there on purpose.
 var Stories = map[string]Test{
+	"3m":  story("TestAKeyedAttemptThatIsHeldUpForLongerThanItsKeyIsNoSecondCopy"),
+	"20i": story("TestAWriteThatTheGoClientGaveUpDoesNotUndoALaterOne"),
 	"6c":  story("TestOneCheckpointIsEnoughToReadForgottenEpochs"),
 	"8d":  story("TestAFarewellIsGoodForOneBootOnly"),
 	"8e":  story("TestAFarewellIsGoodForOneBootOnly"),

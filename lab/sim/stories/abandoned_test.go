@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/clientcore"
+	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
@@ -85,6 +87,68 @@ func TestASavedCursorThatWasGivenUpDoesNotUndoALaterOne(t *testing.T) {
 			delayed.Release()
 			s.Run(time.Second)
 			s.expect(s.lastChange() == record.Offset(later.Response.Offset), "the cursor that was given up came after the later one")
+		})
+	}
+}
+
+// Over gRPC and HTTP a save may name no revision, and its node can't tell that its caller has gone.
+func TestASavedCursorWhoseCallerLeftUnseenDoesNotUndoALaterOne(t *testing.T) {
+	for name, late := range map[string][]byte{"an earlier place": sim.CursorAt(0, 5), "a deletion": {}} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			_, forwarder, other := s.cast()
+			gateway := s.NewGatewayOf(forwarder)
+			gateway.Append(orders, "connected").Must()
+
+			delayed := s.Hold(all(from(forwarder), inLane(peer.ForwardedWrites)))
+			abandoned := gateway.Write(&api.Write{Name: "reader", Cursor: late})
+			later := s.NewGatewayOf(other).Write(&api.Write{Name: "reader", Cursor: sim.CursorAt(0, 6)}).Must()
+			delayed.Release()
+			s.expectError(abandoned, clientcore.ErrRefused, clientcore.ErrConflict)
+			s.expect(s.lastChange() == record.Offset(later.Response.Offset), "the cursor that was given up came after the later one")
+		})
+	}
+}
+
+// The Go client's write is on its way, through a node that forwards it, when its caller gives up.
+func TestAWriteThatTheGoClientGaveUpDoesNotUndoALaterOne(t *testing.T) {
+	save := func(cursor []byte) *api.Write { return &api.Write{Name: "reader", Cursor: cursor} }
+	for name, writes := range map[string]func(s *story, registration *sim.Op) (late *api.Write, later []*api.Write){
+		"an update": func(s *story, registration *sim.Op) (*api.Write, []*api.Write) {
+			return s.client.NewUpdate(registration), []*api.Write{s.client.NewUpdate(registration)}
+		},
+		"a cursor that is moved back": func(*story, *sim.Op) (*api.Write, []*api.Write) {
+			return save(sim.CursorAt(0, 9)), []*api.Write{save(sim.CursorAt(0, 1))}
+		},
+		"a cursor that is deleted": func(*story, *sim.Op) (*api.Write, []*api.Write) {
+			return save(sim.CursorAt(0, 9)), []*api.Write{save([]byte{})}
+		},
+		"a cursor whose deletion is forgotten": func(*story, *sim.Op) (*api.Write, []*api.Write) {
+			later := []*api.Write{save([]byte{})}
+			for i := range 2100 {
+				later = append(later, &api.Write{Name: fmt.Sprint("other", i), Cursor: []byte{}})
+			}
+			return save(sim.CursorAt(0, 9)), later
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, sim.Config{})
+			_, forwarder, _ := s.cast()
+			first := s.NewClientOf(forwarder)
+			late, later := writes(s, first.Register(billing, "a", time.Minute).Must())
+
+			delayed := s.Hold(all(from(forwarder), inLane(peer.ForwardedWrites)))
+			first.Timeout = 100 * time.Millisecond
+			first.Write(late).Wait()
+			var last *sim.Op
+			for _, w := range later {
+				last = s.client.Write(w)
+			}
+			last.Must()
+			delayed.Release()
+			s.Run(time.Second)
+			s.expectReached(coverage.Overtaken)
+			s.expect(s.lastChange() == record.Offset(last.Response.Offset), "the write that was given up came after the later one")
 		})
 	}
 }
