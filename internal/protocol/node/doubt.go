@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -10,7 +9,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/registry"
-	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/silence"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -21,8 +20,7 @@ type doubts struct {
 	// clientLag and renewalLag are the World's.
 	clientLag  func() time.Duration
 	renewalLag func() (time.Duration, map[access.Tenant]time.Duration)
-	roll       map[shardmap.NodeID]*attendance
-	minority   registry.MinorityTest
+	roll       *silence.Roll
 	evidence   registry.Evidence
 	// reason is the last sweep's reason for doubt in all of the node's shards, if any.
 	reason api.HoldReason
@@ -33,25 +31,24 @@ type doubts struct {
 
 // findDoubt gathers the evidence, and returns the reason for doubt that all of the node's shards share, if any.
 func (n *Node) findDoubt(now time.Duration) api.HoldReason {
-	var written []*registry.Leases
+	var written []silence.Shard
 	for _, s := range n.shards {
 		if s.registry.Leases != nil {
 			written = append(written, s.registry.Leases)
 		}
 	}
-	members := n.takeAttendance(now)
-	inMinority := n.doubts.minority.InMinority(members, now)
+	count := n.doubts.roll.Take(now)
 	lag, lags := n.doubts.renewalLag()
 	e := &n.doubts.evidence
-	e.ProvenAt, e.Lags, e.Absences = min(now-lag, registry.MostHeardSince(members, now)), lags, n.absences(inMinority, now)
+	e.ProvenAt, e.Lags, e.Absences = min(now-lag, count.MostHeardSince), lags, count.Absences
 	e.Revoked = n.revokedTenants()
-	e.Weigh(written, now)
-	n.announceSilence(e.Crowds(), e.Reports())
-	if e.AnyMissed() {
-		n.callRoll(now)
+	e.Crowds.Weigh(written, now)
+	e.Crowds.Announce(n.host)
+	if e.Crowds.AnyMissed() {
+		n.doubts.roll.Call(now)
 	}
 	switch {
-	case inMinority:
+	case count.InMinority:
 		return api.HoldMinority
 	case lag > timing.LongestLag:
 		return api.HoldOverloaded
@@ -59,23 +56,6 @@ func (n *Node) findDoubt(now time.Duration) api.HoldReason {
 		return api.HoldPaused
 	}
 	return ""
-}
-
-func (n *Node) announceSilence(crowds []peer.Crowd, reports []peer.Silent) {
-	for _, m := range n.host.Map.Members {
-		if len(crowds)+len(reports) > 0 && m.ID != n.host.ID() {
-			e := n.host.To(m.Addr, peer.Control)
-			e.Crowds, e.Silent = crowds, reports
-		}
-	}
-}
-
-// drained reports whether a member is draining, and has no vote and no shard left.
-func drained(m *shardmap.Map, member shardmap.Member) bool {
-	return member.State == shardmap.Draining && !member.Voter && !slices.ContainsFunc(m.Shards, func(s *shardmap.Shard) bool {
-		_, isReplica := s.Open().On(member.ID)
-		return isReplica || slices.Contains(s.Homes, member.ID)
-	})
 }
 
 // doubt returns the shard's own reason for doubt, or else the node's. A quorum shows in

@@ -7,7 +7,6 @@ import (
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/coverage"
 	"github.com/harborline/tideline/internal/protocol/forward"
-	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
@@ -71,7 +70,7 @@ func (s *Session) nextHop(target shardmap.Member, r *api.Request) string {
 func (n *Node) hopsTo(target shardmap.Member) (hops []string) {
 	view := n.detector.View()
 	for i := range view.Members {
-		if m := &view.Members[i]; m.ID != view.Self && m.ID != target.ID && relaysTo(m, target.ID) {
+		if m := &view.Members[i]; m.ID != view.Self && m.ID != target.ID && m.RelaysTo(target.ID) {
 			hops = append(hops, m.Addr)
 		}
 	}
@@ -79,12 +78,6 @@ func (n *Node) hopsTo(target shardmap.Member) (hops []string) {
 		return slices.Insert(hops, 0, target.Addr)
 	}
 	return hops
-}
-
-// relaysTo reports whether m is in reach, and says that it hears the target. What the
-// target last said of m doesn't count, since that is as old as the cut from this node.
-func relaysTo(m *health.Member, target shardmap.NodeID) bool {
-	return m.Punctual() && !slices.Contains(m.Unheard, target)
 }
 
 // controlLaneWorks reports whether heartbeats are on time, so that a silent channel may be its own

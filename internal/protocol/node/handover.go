@@ -31,7 +31,7 @@ func (s *shard) passOnLeases() {
 	s.hearWriter(writersWord{reason: s.ExpiryHeld(), at: now}) // Until the next writer speaks.
 	// The shard's own doubt is by now that of the new epoch, which nobody has confirmed yet.
 	timers := s.registry.Leases.HandOver(now, s.node.doubts.reason)
-	timers.Usual = s.node.doubts.evidence.Bequeath(s.registry.Leases)
+	timers.Usual = s.node.doubts.evidence.Crowds.Bequeath(s.registry.Leases)
 	timers.At, s.registry.Leases = peer.At{Shard: s.ID, Epoch: s.leasesEpoch}, nil
 	if s.Epoch() == s.leasesEpoch+1 && len(timers.Leases) > 0 {
 		s.handover = &handover{timers: timers, to: s.Info().Open().Writer(), madeAt: now}
@@ -97,7 +97,7 @@ func (s *shard) onTimers(timers peer.Timers) {
 	if s.registry.Leases != nil && timers.At.Epoch+1 == s.writingSince && len(timers.Leases) > 0 {
 		s.node.host.Count(coverage.TimersAdopted)
 		s.registry.Leases.Adopt(timers, s.node.host.Now(), s.writersWord.justHeard(timers.At.Epoch, s.node.host.Now()))
-		s.node.doubts.evidence.Inherit(timers.Usual, s.node.host.Now())
+		s.node.doubts.evidence.Crowds.Inherit(timers.Usual, s.node.host.Now())
 		s.handed, s.timersDue, s.writingSince = peer.Timers{}, 0, 0
 	} else if timers.At.Epoch > s.handed.At.Epoch && timers.At.Epoch+1 >= s.Epoch() && s.leasesEpoch <= timers.At.Epoch {
 		s.handed = timers

@@ -68,7 +68,7 @@ func (n *Node) sweepLeases(now time.Duration) {
 		s.sendTimers(now)
 	}
 	n.appendFlips()
-	if n.doubts.evidence.AllSilent() {
+	if n.doubts.evidence.Crowds.AllSilent() {
 		n.host.Count(coverage.AllSilent)
 	}
 	n.logHold(now)

@@ -32,6 +32,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardlog"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/silence"
 	"github.com/harborline/tideline/internal/protocol/timing"
 	"github.com/harborline/tideline/internal/protocol/watch"
 )
@@ -112,11 +113,12 @@ func New(given Config, w World) *Node {
 			w.Count(string(b))
 		}
 	}}
-	n.doubts = doubts{clientLag: w.ClientLag, renewalLag: w.RenewalLag, roll: map[shardmap.NodeID]*attendance{}}
+	n.doubts = doubts{clientLag: w.ClientLag, renewalLag: w.RenewalLag}
 	n.rationing.writeLag = w.WriteLag
 	identity := w.Disk.Identity()
 	n.host.From = peer.Sender{Cluster: identity.Cluster, Node: shardmap.NodeID(identity.Node), Boot: shardmap.Boot(w.Rand.Uint64() | 1), Addr: c.Addr}
 	n.detector = detector.New(detector.Config{Suspicion: c.Tuning.Suspicion, ClientLag: w.ClientLag, InTurns: w.InTurns, Inflow: w.Inflow}, n.host)
+	n.doubts.roll = silence.NewRoll(n.host, n.detector, c.Tuning.AwayAfter, c.Tuning.Suspicion)
 	n.channels = forward.New(n.host, n.acceptForwarded, w.Inflow)
 	n.watches = watch.New(n.host.Count)
 	n.store = epochstore.New(epochstore.Config{
@@ -165,7 +167,7 @@ func (n *Node) Receive(e *peer.Envelope) {
 	n.noteRevocations(e)
 	if n.host.Map.Has(e.From.Node) {
 		n.detector.Receive(e)
-		n.notePresent(e)
+		n.doubts.roll.Receive(e)
 		for i := range e.Batches {
 			n.channels.Receive(e.From.Addr, &e.Batches[i])
 		}
@@ -179,12 +181,7 @@ func (n *Node) Receive(e *peer.Envelope) {
 	n.noteHolds(e)
 	n.noteFollowed(e)
 	n.log.Receive(e)
-	for _, crowd := range e.Crowds {
-		n.doubts.evidence.Told(crowd, n.host.Now())
-	}
-	for _, report := range e.Silent {
-		n.doubts.evidence.Reported(e.From.Node, report, n.host.Now())
-	}
+	n.doubts.evidence.Crowds.Receive(e, n.host.Now())
 	n.receiveTimers(e)
 }
 
@@ -289,10 +286,8 @@ func (n *Node) tick(now time.Duration) {
 		n.watches.Sweep()
 		n.renewFullDiskAllowance()
 		n.sweepLimits()
-		n.reportStuckRenewals()
-		n.reportThaw(now)
-		n.reportHeard(now)
-		n.reportLost(now)
+		// A thaw is told from its start, since an absence that has ended can't be prolonged.
+		n.doubts.roll.Report(n.channels.StuckRenewals(), n.thawLeft > 0 || n.isThawing(now), now)
 		n.sweepLeases(now)
 		n.balance(now)
 		for _, s := range n.shards {

@@ -55,7 +55,7 @@ func (n *Node) shardsBeyond(view *health.View, relayed bool) (beyond []uint32) {
 	var absent []shardmap.NodeID
 	for i := range view.Members {
 		m := &view.Members[i]
-		relays := func(hop *health.Member) bool { return hop.ID != view.Self && relaysTo(hop, m.ID) }
+		relays := func(hop *health.Member) bool { return hop.ID != view.Self && hop.RelaysTo(m.ID) }
 		if !m.Punctual() && !(relayed && view.Any(relays)) {
 			absent = append(absent, m.ID)
 		}

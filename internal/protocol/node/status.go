@@ -101,6 +101,7 @@ func (n *Node) Status() *api.NodeStatus {
 		status.Shards = append(status.Shards, s.status(m))
 		if s.registry.Leases != nil {
 			status.Leases += uint64(s.registry.Leases.Len())
+			status.UnheardLeases += uint64(s.registry.Leases.Unheard())
 		}
 	}
 	status.Losses, status.RebuildAwaits, status.SavedMapVersion = n.losses(), n.store.RebuildAwaits(), n.store.SavedMap()

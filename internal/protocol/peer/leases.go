@@ -11,7 +11,7 @@ import (
 type LeaseMessages struct {
 	Timers       []Timers      `cbor:"-"`
 	ExpiryPauses []ExpiryPause `cbor:"1,keyasint,omitempty"`
-	// A RollCall is answered at once by Present. See node/rollcall.go.
+	// A RollCall is answered at once by Present. See silence/rollcall.go.
 	RollCall bool `cbor:"2,keyasint,omitempty"`
 	Present  bool `cbor:"3,keyasint,omitempty"`
 	// Hears names members that the sender has just heard, and whose link with the receiver has failed.
@@ -67,7 +67,7 @@ type Silence struct {
 	// CutOff is how much of it the writers know that they may not have heard.
 	CutOff       time.Duration
 	NeverRenewed bool
-	// Guessed means that Length is only since an earlier writer began. InCrowd is as in registry/crowds.go.
+	// Guessed means that Length is only since an earlier writer began. InCrowd is as in silence/crowds.go.
 	Guessed, InCrowd bool
 }
 
@@ -85,7 +85,7 @@ type Lost struct {
 	For  time.Duration
 }
 
-// A Crowd says that many clients of a tenant are silent at the sender. See registry/crowds.go.
+// A Crowd says that many clients of a tenant are silent at the sender. See silence/crowds.go.
 type Crowd struct {
 	_      struct{} `cbor:",toarray"`
 	Tenant access.Tenant
@@ -93,7 +93,7 @@ type Crowd struct {
 	Fresh bool
 }
 
-// Silent names some of a tenant's clients that are silent at the sender. See registry/reports.go.
+// Silent names some of a tenant's clients that are silent at the sender. See silence/reports.go.
 type Silent struct {
 	_      struct{} `cbor:",toarray"`
 	Tenant access.Tenant

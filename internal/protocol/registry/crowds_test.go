@@ -116,17 +116,17 @@ func (c *newCluster) run(length time.Duration) {
 func (c *newCluster) sweep(i int) {
 	e, shard := &c.evidence[i], c.shards[i]
 	e.ProvenAt = c.now
-	e.Weigh([]*Leases{shard.Leases}, c.now)
-	crowds, reports := e.Crowds(), e.Reports()
+	weigh(&e.Crowds, []*Leases{shard.Leases}, c.now)
+	crowds, reports := e.Crowds.Seen(), e.Crowds.Reports()
 	for other := range c.evidence {
 		if other == i {
 			continue
 		}
 		for _, crowd := range crowds {
-			c.evidence[other].Told(crowd, c.now)
+			c.evidence[other].Crowds.Told(crowd, c.now)
 		}
 		for _, report := range reports {
-			c.evidence[other].Reported(shardmap.NodeID(i), report, c.now)
+			c.evidence[other].Crowds.Reported(shardmap.NodeID(i), report, c.now)
 		}
 	}
 	for _, expiry := range shard.Sweep(c.now, "", e, shard.next) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/silence"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -29,11 +30,6 @@ import (
 // that comes and goes nor a series of writers can keep a dead lease alive.
 // evidence.go has the grounds for doubt.
 
-// term returns how long a renewal keeps a lease while there is no doubt.
-func term(ttl time.Duration) time.Duration {
-	return host.Padded(max(ttl, min(ttl+timing.ShortTTLExtra, timing.ShortTTL)))
-}
-
 // lingerTerm pads a linger like a TTL. None stays none, so that such a lease expires without a mark.
 func lingerTerm(linger time.Duration) time.Duration {
 	if linger == 0 {
@@ -44,16 +40,10 @@ func lingerTerm(linger time.Duration) time.Duration {
 
 // A timer is the time that one lease has left. Its times are on the node's clock.
 type timer struct {
-	ttl time.Duration
-	// heard is when the lease's silence began.
-	heard         time.Duration
+	silence       silence.Lease
 	lapse, expiry countdown
 	// held is how long the expiry has been put off on a suspicion.
 	held time.Duration
-	// cutOff is how much of the silence the writer knows that it may not have heard, or spent on committing the renewal.
-	cutOff time.Duration
-	// inCrowd is set if the silence had begun when a crowd of its tenant's clients fell silent.
-	inCrowd bool
 }
 
 // A countdown is one of a lease's two deadlines.
@@ -64,18 +54,14 @@ type countdown struct {
 }
 
 func startTimer(ttl, linger, now time.Duration) timer {
-	lapse := now + term(ttl)
-	return timer{ttl: ttl, heard: now, lapse: countdown{deadline: lapse}, expiry: countdown{deadline: lapse + lingerTerm(linger)}}
+	lapse := now + silence.Term(ttl)
+	return timer{silence: silence.Lease{TTL: ttl, Heard: now}, lapse: countdown{deadline: lapse}, expiry: countdown{deadline: lapse + lingerTerm(linger)}}
 }
 
 // lateAt returns when the lease would be well gone or marked, had nothing delayed it.
-func (t *timer) lateAt() time.Duration { return t.heard + term(t.ttl) + timing.LateAfter }
-
-// missed reports whether the lease has missed a renewal. Holders send one every third of the TTL.
-func (t *timer) missed(now time.Duration) bool { return now-t.heard > t.ttl/2 }
-
-// age returns how long the lease has been silent while the writer could have heard it.
-func (t *timer) age(now time.Duration) time.Duration { return now - t.heard - t.cutOff }
+func (t *timer) lateAt() time.Duration {
+	return t.silence.Heard + silence.Term(t.silence.TTL) + timing.LateAfter
+}
 
 // A doubt follows whether the writer of one shard knows that it may be missing renewals.
 type doubt struct {
@@ -117,27 +103,27 @@ func (d *doubt) judge(now time.Duration, reason api.HoldReason) verdict {
 // apply moves a timer's deadlines by what the verdict allows it, given the reason to doubt
 // that lease in particular, if there is one. It reports which of them are running.
 func (v verdict) apply(t *timer, own api.HoldReason) (lapsing, expiring bool) {
-	silence := min(v.elapsed, t.age(v.now))
+	quiet := min(v.elapsed, t.silence.Age(v.now))
 	behind, suspected := own == api.HoldOverloaded, own.IsGuess() && t.held < v.limit
 	if v.reason != "" || behind {
-		t.cutOff += silence
+		t.silence.CutOff += quiet
 	} else if suspected {
-		t.held += silence
+		t.held += quiet
 	}
-	return v.move(&t.lapse, t.ttl, silence, behind), v.move(&t.expiry, t.ttl, silence, behind || suspected)
+	return v.move(&t.lapse, t.silence.TTL, quiet, behind), v.move(&t.expiry, t.silence.TTL, quiet, behind || suspected)
 }
 
 // move accounts for so much silence in one countdown, and reports whether it is running.
-func (v verdict) move(c *countdown, ttl, silence time.Duration, held bool) (running bool) {
+func (v verdict) move(c *countdown, ttl, quiet time.Duration, held bool) (running bool) {
 	if v.grace {
 		c.topUp(v.now, timing.Grace)
 	}
 	switch {
 	case v.reason != "":
-		c.deadline += silence
+		c.deadline += quiet
 	case held:
-		c.deadline += silence
-		c.stopped += silence
+		c.deadline += quiet
+		c.stopped += quiet
 	default:
 		if c.stopped > timing.LongestGap {
 			// This grace is longer, since a hold begins only when the lease has lost half of its TTL.

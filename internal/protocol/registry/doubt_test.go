@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/silence"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -83,7 +84,7 @@ func TestAPauseBeforeARenewalIsNotExcused(t *testing.T) {
 	const ttl, woke = 10 * sec, time.Hour
 	d, renewed := doubt{limit: time.Minute}, startTimer(ttl, 0, woke)
 	d.judge(woke, "").apply(&renewed, "")
-	if left := renewed.expiry.deadline - woke; left != term(ttl) {
+	if left := renewed.expiry.deadline - woke; left != silence.Term(ttl) {
 		t.Errorf("it has %v left", left)
 	}
 }

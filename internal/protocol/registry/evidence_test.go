@@ -8,13 +8,25 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/silence"
 )
+
+// These are as docs/guarantees.md has them.
+const crowd, usualAfterTTLs = 10, 2
+
+func weigh(crowds *silence.Crowds, written []*Leases, now time.Duration) {
+	var shards []silence.Shard
+	for _, l := range written {
+		shards = append(shards, l)
+	}
+	crowds.Weigh(shards, now)
+}
 
 // silentFleet returns leases of a client each, whose silences are spread evenly over a third of the TTL.
 func silentFleet(now time.Duration, n int, ttl, leastSilence time.Duration, change ...func(*lease)) (leases []lease) {
 	for i := range n {
 		heard := now - leastSilence - ttl/3*time.Duration(i)/time.Duration(n)
-		l := newLease(&Registration{Holder: rand.Uint64()}, startTimer(ttl, 0, heard), renewed)
+		l := newLease(&Registration{Holder: rand.Uint64()}, startTimer(ttl, 0, heard), silence.Renewed)
 		for _, f := range change {
 			f(&l)
 		}
@@ -28,15 +40,17 @@ func TestWhichSilencesAreHeld(t *testing.T) {
 	fleet := func(n int, ttl, leastSilence time.Duration, change ...func(*lease)) []lease {
 		return silentFleet(now, n, ttl, leastSilence, change...)
 	}
-	oneClient := func(l *lease) { l.client.id = 1 }
-	oneProxy := func(l *lease) { *l = newLease(&Registration{Holder: 1, OnBehalfOf: l.Holder}, l.timer, l.basis) }
-	otherTenant := func(l *lease) { l.client.family = 7 }
-	neverRenewed := func(l *lease) { l.basis = registered }
-	cutOffAMinute := func(l *lease) { l.cutOff = time.Minute }
-	takenOver := func(l *lease) { l.basis = guessed }
-	inCrowd := func(l *lease) { l.inCrowd = true }
+	oneClient := func(l *lease) { l.silence.Client.ID = 1 }
+	oneProxy := func(l *lease) {
+		*l = newLease(&Registration{Holder: 1, OnBehalfOf: l.Holder}, l.timer, l.silence.Basis)
+	}
+	otherTenant := func(l *lease) { l.silence.Client.Tenant = 7 }
+	neverRenewed := func(l *lease) { l.silence.Basis = silence.Registered }
+	cutOffAMinute := func(l *lease) { l.silence.CutOff = time.Minute }
+	takenOver := func(l *lease) { l.silence.Basis = silence.Guessed }
+	inCrowd := func(l *lease) { l.silence.InCrowd = true }
 	var numbered uint64
-	twentyClients := func(l *lease) { numbered++; l.client.id = numbered % 20 }
+	twentyClients := func(l *lease) { numbered++; l.silence.Client.ID = numbered % 20 }
 	living := fleet(100, 10*sec, 0)
 
 	for name, c := range map[string]struct {
@@ -75,7 +89,7 @@ func TestWhichSilencesAreHeld(t *testing.T) {
 		// A shard that is down takes no renewals, which must make no difference.
 		down := &Leases{leases: fleet(1000, 10*sec, 6*sec), doubt: doubt{reason: api.HoldNoQuorum}}
 		var e Evidence
-		e.Weigh([]*Leases{shard, down}, now)
+		weigh(&e.Crowds, []*Leases{shard, down}, now)
 		held := slices.DeleteFunc(shard.leases, func(l lease) bool { return e.reasonToHold(&l, now) == "" })
 		if len(held) != c.want {
 			t.Errorf("%s: %d are held, want %d", name, len(held), c.want)
@@ -87,14 +101,14 @@ func TestAFleetOfLongLeasesIsHeldOnlyUpToTheLimit(t *testing.T) {
 	const ttl, limit, start = time.Hour, 5 * time.Minute, time.Hour
 	l := NewLeases(tableOf(2*crowd, ttl), start, limit)
 	for i := range l.leases {
-		l.leases[i].client.id = uint64(i)
+		l.leases[i].silence.Client.ID = uint64(i)
 		l.Renew(l.leases[i].Key, l.leases[i].Incarnation, start, start)
 	}
 	var e Evidence
 	const due = start + ttl + ttl/1000 + limit
 	for now := start; now <= due+2*sweep; now += sweep {
 		e.ProvenAt = now
-		e.Weigh([]*Leases{l}, now)
+		weigh(&e.Crowds, []*Leases{l}, now)
 		if expired := len(l.Sweep(now, "", &e, 1)); expired > 0 {
 			if now < due || expired != 2*crowd {
 				t.Errorf("%d expired after %v", expired, now-start)
@@ -118,8 +132,8 @@ func TestOnlySilenceAboveTheUsualRateIsACrowd(t *testing.T) {
 					shard.leases = append(shard.leases, silentFleet(now, 1, ttl, 0)...)
 				}
 			}
-			e.Weigh([]*Leases{shard}, now)
-			sawCrowd = sawCrowd || len(e.Crowds()) > 0
+			weigh(&e.Crowds, []*Leases{shard}, now)
+			sawCrowd = sawCrowd || len(e.Crowds.Seen()) > 0
 		}
 		return sawCrowd
 	}
@@ -128,9 +142,9 @@ func TestOnlySilenceAboveTheUsualRateIsACrowd(t *testing.T) {
 		t.Error("the usual rate is taken for a crowd")
 	}
 
-	shares := e.Bequeath(shard)
+	shares := e.Crowds.Bequeath(shard)
 	e = Evidence{}
-	if e.Inherit(shares, now); run(time.Minute) {
+	if e.Crowds.Inherit(shares, now); run(time.Minute) {
 		t.Error("a node that has just been handed the shard sees a crowd")
 	}
 
@@ -150,8 +164,8 @@ func TestBriefDoubtsDoNotKeepARateFromBecomingUsual(t *testing.T) {
 			if (now-start)%(15*sec) == 0 {
 				most.doubt.reason = api.HoldNoQuorum
 			}
-			e.Weigh([]*Leases{most, rest}, now)
-			if now-start > usualAfterTTLs*ttl+sec && len(e.Crowds()) > 0 {
+			weigh(&e.Crowds, []*Leases{most, rest}, now)
+			if now-start > usualAfterTTLs*ttl+sec && len(e.Crowds.Seen()) > 0 {
 				t.Errorf("with %d leases beyond doubt, a steady rate is still a crowd after %v", undoubted, now-start)
 				break
 			}
@@ -168,8 +182,8 @@ func TestOutagesBesideAShardThatIsDownDoNotAddUpToAUsualRate(t *testing.T) {
 			silence = 6 * sec
 		}
 		down := &Leases{leases: silentFleet(now, 100, ttl, 6*sec), doubt: doubt{reason: api.HoldNoQuorum}}
-		e.Weigh([]*Leases{down, {leases: silentFleet(now, 20, ttl, silence)}}, now)
-		if cutOff && len(e.Crowds()) == 0 {
+		weigh(&e.Crowds, []*Leases{down, {leases: silentFleet(now, 20, ttl, silence)}}, now)
+		if cutOff && len(e.Crowds.Seen()) == 0 {
 			t.Fatalf("an outage is no crowd after %v", now-start)
 		}
 	}
@@ -181,9 +195,9 @@ func TestALongDoubtTeachesNothingOfWhatIsUsual(t *testing.T) {
 	now := time.Hour
 	seesCrowd := func(length time.Duration, silent int, reason api.HoldReason) bool {
 		for end := now + length; now < end; now += sweep {
-			e.Weigh([]*Leases{{leases: silentFleet(now, silent, ttl, 6*sec), doubt: doubt{reason: reason}}}, now)
+			weigh(&e.Crowds, []*Leases{{leases: silentFleet(now, silent, ttl, 6*sec), doubt: doubt{reason: reason}}}, now)
 		}
-		return len(e.Crowds()) > 0
+		return len(e.Crowds.Seen()) > 0
 	}
 	seesCrowd(3*ttl, 60, "")
 	seesCrowd(10*ttl, 60, api.HoldNoQuorum)
@@ -203,14 +217,14 @@ func TestACrowdAfterADoubtIsHeldThoughOneOfLongerLeasesCameBefore(t *testing.T) 
 	var e Evidence
 	now := time.Hour
 	for end := now + 3*short; now < end; now += sweep {
-		e.Weigh([]*Leases{{leases: silentFleet(now, 20, long, 35*sec)}}, now)
+		weigh(&e.Crowds, []*Leases{{leases: silentFleet(now, 20, long, 35*sec)}}, now)
 	}
 	for end := now + short; now < end; now += sweep {
-		e.Weigh([]*Leases{{leases: silentFleet(now, 20, long, 0), doubt: doubt{reason: api.HoldMinority}}}, now)
+		weigh(&e.Crowds, []*Leases{{leases: silentFleet(now, 20, long, 0), doubt: doubt{reason: api.HoldMinority}}}, now)
 	}
 	rack := &Leases{leases: silentFleet(now, 20, short, 6*sec)}
 	for end := now + short; now < end; now += sweep {
-		e.Weigh([]*Leases{rack, {leases: silentFleet(now, 20, long, 0)}}, now)
+		weigh(&e.Crowds, []*Leases{rack, {leases: silentFleet(now, 20, long, 0)}}, now)
 		if slices.ContainsFunc(rack.leases, func(l lease) bool { return e.reasonToHold(&l, now) == "" }) {
 			t.Fatalf("the rack is not held, %v after the doubt", short-(end-now))
 		}
@@ -220,7 +234,7 @@ func TestACrowdAfterADoubtIsHeldThoughOneOfLongerLeasesCameBefore(t *testing.T) 
 func TestATenantsBacklogDelaysOnlyItsOwnExpiries(t *testing.T) {
 	const ttl, start, flooder = 10 * sec, time.Hour, 7
 	l := NewLeases(tableOf(2, ttl), start, time.Minute)
-	l.leases[0].client.family = flooder
+	l.leases[0].silence.Client.Tenant = flooder
 	var expired []Expiry
 	for now := start; now < start+time.Hour; now += sweep {
 		expired = append(expired, l.Sweep(now, "", &Evidence{ProvenAt: now, Lags: map[access.Tenant]time.Duration{flooder: time.Hour}}, 1)...)
@@ -235,15 +249,15 @@ func TestAHandoverKeepsWhatIsKnownOfASilence(t *testing.T) {
 	table, now := tableOf(2, ttl), time.Hour
 	last := NewLeases(table, now, time.Hour)
 	last.Renew(last.leases[0].Key, 1, now, now)
-	last.leases[0].inCrowd = true
+	last.leases[0].silence.InCrowd = true
 
 	now += outage
 	next := NewLeases(table, now, time.Hour)
 	next.Adopt(last.HandOver(now, api.HoldNoQuorum), now, true)
-	if l := next.leases[0]; l.age(now) != 0 || !l.inCrowd || l.basis != renewed {
+	if l := next.leases[0]; l.silence.Age(now) != 0 || !l.silence.InCrowd || l.silence.Basis != silence.Renewed {
 		t.Errorf("the next writer has %+v", l)
 	}
-	if next.leases[1].basis != guessed {
+	if next.leases[1].silence.Basis != silence.Guessed {
 		t.Error("the next writer takes a guess for a renewal")
 	}
 }
@@ -253,7 +267,7 @@ func TestALeaseThatASlowRepeatRenewedIsHeldWithItsCrowd(t *testing.T) {
 	const arrived, committed = start + sec, start + 9*sec
 	l := NewLeases(tableOf(40, ttl), start, 5*time.Minute)
 	for i := range l.leases {
-		l.leases[i].client.id = uint64(i + 1)
+		l.leases[i].silence.Client.ID = uint64(i + 1)
 	}
 	var e Evidence
 	for now := start; now < committed+25*sec; now += sweep {
@@ -265,7 +279,7 @@ func TestALeaseThatASlowRepeatRenewedIsHeldWithItsCrowd(t *testing.T) {
 			}
 		}
 		e.ProvenAt = now
-		e.Weigh([]*Leases{l}, now)
+		weigh(&e.Crowds, []*Leases{l}, now)
 		if expiries := l.Sweep(now, "", &e, 100); len(expiries) > 0 {
 			t.Fatalf("%d expired %v after the commit", len(expiries), now-committed)
 		}
@@ -292,7 +306,7 @@ func TestARacksSecondOutageIsHeldThoughASurgeOfLongerLeasesCameBefore(t *testing
 	now := time.Hour
 	run := func(length time.Duration, shard func() *Leases) {
 		for end := now + length; now < end; now += sweep {
-			e.Weigh([]*Leases{shard(), {leases: silentFleet(now, 20, long, 0)}}, now)
+			weigh(&e.Crowds, []*Leases{shard(), {leases: silentFleet(now, 20, long, 0)}}, now)
 		}
 	}
 	run(3*short, func() *Leases { return &Leases{leases: silentFleet(now, 20, long, 35*sec)} })

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/silence"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -28,8 +29,8 @@ func (l *Leases) HandOver(now time.Duration, reason api.HoldReason) peer.Timers 
 		timers.Leases = append(timers.Leases, peer.Timer{
 			Incarnation: t.Incarnation, Lapse: t.lapse.handOver(now), Expiry: t.expiry.handOver(now), Among: t.among,
 			Silence: peer.Silence{
-				Length: now - t.heard, Held: t.held, CutOff: t.cutOff,
-				NeverRenewed: t.basis == registered, Guessed: t.basis == guessed, InCrowd: t.inCrowd,
+				Length: now - t.silence.Heard, Held: t.held, CutOff: t.silence.CutOff,
+				NeverRenewed: t.silence.Basis == silence.Registered, Guessed: t.silence.Basis == silence.Guessed, InCrowd: t.silence.InCrowd,
 			},
 		})
 	}
@@ -48,7 +49,7 @@ func (c *countdown) handOver(now time.Duration) peer.Countdown {
 func (l *Leases) Adopt(timers peer.Timers, now time.Duration, fresh bool) {
 	l.delayedBy = cmp.Or(api.HoldReason(timers.DelayedBy), l.delayedBy)
 	for _, handed := range timers.Leases {
-		if i, ok := l.index[handed.Incarnation]; ok && l.leases[i].basis == guessed {
+		if i, ok := l.index[handed.Incarnation]; ok && l.leases[i].silence.Basis == silence.Guessed {
 			l.leases[i].adopt(handed, timers.Age, now, fresh)
 		}
 	}
@@ -62,26 +63,26 @@ func (l *Leases) Adopt(timers peer.Timers, now time.Duration, fresh bool) {
 func (t *lease) adopt(handed peer.Timer, age, now time.Duration, fresh bool) {
 	// As much of that age counts towards the lapse as this writer has listened in vain. It doesn't count
 	// towards an expiry that a hold could have put off, since no hold was considered meanwhile.
-	listened := min(age, t.age(now))
+	listened := min(age, t.silence.Age(now))
 	handed.Lapse.Left -= listened
 	if t.statesLinger {
 		handed.Expiry.Left -= listened
 	}
-	if age > 0 && t.cutOff > timing.LongestGap { // This writer has had a doubt of its own, which earns a grace.
+	if age > 0 && t.silence.CutOff > timing.LongestGap { // This writer has had a doubt of its own, which earns a grace.
 		handed.Lapse.Left, handed.Expiry.Left = max(handed.Lapse.Left, timing.Grace), max(handed.Expiry.Left, timing.Grace)
 	}
 	t.lapse.adopt(handed.Lapse, now)
 	t.expiry.adopt(handed.Expiry, now)
 
-	silence := handed.Silence
-	t.heard, t.cutOff, t.among = now-silence.Length-age, silence.CutOff+age, handed.Among
-	t.held, t.inCrowd = max(t.held, silence.Held), t.inCrowd || silence.InCrowd
+	was := handed.Silence
+	t.silence.Heard, t.silence.CutOff, t.among = now-was.Length-age, was.CutOff+age, handed.Among
+	t.held, t.silence.InCrowd = max(t.held, was.Held), t.silence.InCrowd || was.InCrowd
 	switch {
-	case !fresh || silence.Guessed:
-	case silence.NeverRenewed:
-		t.basis = registered
+	case !fresh || was.Guessed:
+	case was.NeverRenewed:
+		t.silence.Basis = silence.Registered
 	default:
-		t.basis = renewed
+		t.silence.Basis = silence.Renewed
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/silence"
 )
 
 func TestALeaseBelongsToWhoeverRegisteredIt(t *testing.T) {
@@ -30,7 +31,7 @@ func TestALeaseBelongsToWhoeverRegisteredIt(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, table := range []*Table{table, restored} {
-			if got := NewLeases(table, time.Hour, time.Hour).leases[0].client; got != (client{holder.Tenant, holder.Producer}) {
+			if got := NewLeases(table, time.Hour, time.Hour).leases[0].silence.Client; got != (silence.Client{Tenant: holder.Tenant, ID: holder.Producer}) {
 				t.Errorf("%s: the next writer takes its client for %+v", name, got)
 			}
 		}

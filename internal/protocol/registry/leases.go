@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/tideline/internal/protocol/fairshare"
 	"github.com/harborline/tideline/internal/protocol/machine"
 	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/silence"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -41,8 +42,6 @@ type Leases struct {
 type lease struct {
 	*Registration
 	timer
-	basis  basis
-	client client
 	// renewer is the family of the token that last renewed it, which needn't be its client's.
 	// That is only assumed until renewedHere, since no writer passes it on.
 	renewer     access.Tenant
@@ -53,8 +52,13 @@ type lease struct {
 	among uint32
 }
 
-func newLease(reg *Registration, t timer, b basis) lease {
-	return lease{Registration: reg, timer: t, basis: b, renewer: reg.family, client: client{reg.family, cmp.Or(reg.OnBehalfOf, reg.Holder)}}
+func newLease(reg *Registration, t timer, b silence.Basis) lease {
+	t.silence.Basis, t.silence.Client = b, reg.client()
+	return lease{Registration: reg, timer: t, renewer: reg.family}
+}
+
+func (r *Registration) client() silence.Client {
+	return silence.Client{Tenant: r.family, ID: cmp.Or(r.OnBehalfOf, r.Holder)}
 }
 
 // advance moves the lease's deadlines as verdict.apply does. Until a lease that states
@@ -66,16 +70,6 @@ func (t *lease) advance(v verdict, own api.HoldReason) (lapsing, expiring bool) 
 	}
 	return lapsing, expiring
 }
-
-// A basis says what a lease's timer was started by.
-type basis uint8
-
-const (
-	registered basis = iota
-	renewed
-	// guessed means that this writer doesn't know when the lease was last renewed.
-	guessed
-)
 
 // NewLeases starts the timers of a writer that begins to serve. It can't know
 // when each lease was last renewed, so each gets its own full term, and at least
@@ -95,7 +89,7 @@ func NewLeases(table *Table, now, doubtLimit time.Duration) *Leases {
 		if reg.Unheard && reg.statesLinger { // The mark proves that its TTL has passed.
 			t.expiry.deadline = now + max(lingerTerm(reg.linger), timing.Grace)
 		}
-		l.add(newLease(reg, t, guessed))
+		l.add(newLease(reg, t, silence.Guessed))
 	}
 	l.warning = noWarning()
 	l.warning.anyGuessed = len(l.leases) > table.unheard
@@ -134,7 +128,7 @@ func (l *Leases) Applied(e record.Entry, reg *Registration, now time.Duration) {
 	}
 	l.remove(reg.follows)
 	if e.Record.Kind() == record.Registered {
-		t := newLease(reg, l.startTimerSince(reg, cmp.Or(l.arrived[e.Offset], now), now), registered)
+		t := newLease(reg, l.startTimerSince(reg, cmp.Or(l.arrived[e.Offset], now), now), silence.Registered)
 		delete(l.arrived, e.Offset)
 		l.add(t)
 		l.warning.note(&t) // It may be late already.
@@ -145,8 +139,8 @@ func (l *Leases) Applied(e record.Entry, reg *Registration, now time.Duration) {
 // the holder has been waiting too. Its silence runs from when it was heard, so that look-ups warn.
 func (l *Leases) startTimerSince(reg *Registration, heard, now time.Duration) timer {
 	t := startTimer(reg.TTL, reg.linger, now)
-	t.heard, t.cutOff = heard, now-heard
-	if t.cutOff > timing.LateAfter {
+	t.silence.Heard, t.silence.CutOff = heard, now-heard
+	if t.silence.CutOff > timing.LateAfter {
 		l.delayedBy = api.HoldBacklog
 	}
 	return t
@@ -169,10 +163,12 @@ func (l *Leases) Renew(key Key, incarnation uint64, arrived, now time.Duration) 
 		return code
 	}
 	t := &l.leases[l.index[incarnation]]
-	if t.basis != guessed {
-		arrived = max(arrived, t.heard)
+	if t.silence.Basis != silence.Guessed {
+		arrived = max(arrived, t.silence.Heard)
 	}
-	t.timer, t.basis, t.returned, t.among = l.startTimerSince(t.Registration, arrived, now), renewed, true, l.table.serving(t.Registration)
+	client := t.silence.Client
+	t.timer, t.returned, t.among = l.startTimerSince(t.Registration, arrived, now), true, l.table.serving(t.Registration)
+	t.silence.Basis, t.silence.Client = silence.Renewed, client
 	if reg := l.current(key); Check(reg, incarnation) != api.Code_OK || reg.Unheard || t.Unheard {
 		return api.Code_RETRY
 	}
@@ -226,6 +222,16 @@ func (l *Leases) judge(now time.Duration, reason api.HoldReason) verdict {
 	}
 	return v
 }
+
+// Silences implements silence.Shard.
+func (l *Leases) Silences(visit func(*silence.Lease)) {
+	for i := range l.leases {
+		visit(&l.leases[i].silence)
+	}
+}
+
+// Hearing implements silence.Shard.
+func (l *Leases) Hearing() bool { return l.doubt.reason == "" }
 
 // Len returns the number of leases.
 func (l *Leases) Len() int { return len(l.leases) }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/silence"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -116,12 +117,12 @@ func BenchmarkSweep(b *testing.B) {
 	const now = time.Hour
 	l := NewLeases(tableOf(12_000, 10*sec), now, time.Minute)
 	for i := range l.leases {
-		l.leases[i].client.id, l.leases[i].basis = uint64(i%1500), renewed
-		l.leases[i].heard -= time.Duration(i/11_950) * 6 * sec // Fifty have been dropped.
+		l.leases[i].silence.Client.ID, l.leases[i].silence.Basis = uint64(i%1500), silence.Renewed
+		l.leases[i].silence.Heard -= time.Duration(i/11_950) * 6 * sec // Fifty have been dropped.
 	}
 	e := Evidence{ProvenAt: now}
 	for b.Loop() {
-		e.Weigh([]*Leases{l}, now)
+		weigh(&e.Crowds, []*Leases{l}, now)
 		l.Sweep(now, "", &e, 1)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/silence"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
@@ -34,9 +35,9 @@ func (w *warning) note(t *lease) {
 	if t.Unheard {
 		return
 	}
-	w.promisedBy = min(w.promisedBy, t.heard+t.ttl+timing.GoneAfter)
-	w.anyGuessed = w.anyGuessed || t.basis == guessed
-	if at := t.lateAt(); at < w.lateAt && t.basis != guessed {
+	w.promisedBy = min(w.promisedBy, t.silence.Heard+t.silence.TTL+timing.GoneAfter)
+	w.anyGuessed = w.anyGuessed || t.silence.Basis == silence.Guessed
+	if at := t.lateAt(); at < w.lateAt && t.silence.Basis != silence.Guessed {
 		w.lateAt, w.excused = at, t.lapse.deadline > at-timing.LateAfter
 	}
 }
@@ -47,7 +48,7 @@ func (l *Leases) noteHold(t *lease, own api.HoldReason, now time.Duration) {
 	switch {
 	case own == api.HoldOverloaded && long:
 		l.warning.behind, l.delayedBy = true, own
-	case own.IsGuess() && long, own == api.HoldMassSilence && t.age(now) > t.ttl:
+	case own.IsGuess() && long, own == api.HoldMassSilence && t.silence.Age(now) > t.silence.TTL:
 		l.warning.suspicion = own
 	}
 }

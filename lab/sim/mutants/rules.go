@@ -218,10 +218,10 @@ var All = []Mutant{
 		{"protocol/node/leases.go", "s.sendTimers(now)", ""},
 	}},
 	{"15a", "leases run down in a minority of the nodes", []Edit{
-		{"protocol/node/doubt.go", "case inMinority:", "case inMinority && false:"},
+		{"protocol/node/doubt.go", "case count.InMinority:", "case count.InMinority && false:"},
 	}},
 	{"15b", "leases run down through pauses and without a quorum", []Edit{
-		{"protocol/registry/doubt.go", "case v.reason != \"\":\n\t\tc.deadline += silence\n", "case v.reason != \"\":\n"},
+		{"protocol/registry/doubt.go", "case v.reason != \"\":\n\t\tc.deadline += quiet\n", "case v.reason != \"\":\n"},
 		{"protocol/registry/doubt.go", "if v.reason != \"\" || behind {", "if behind {"},
 		{"protocol/registry/doubt.go", "v.grace, d.lasted = d.lasted > timing.LongestGap, 0", "d.lasted = 0"},
 	}},
@@ -232,13 +232,13 @@ var All = []Mutant{
 		{"protocol/registry/evidence.go", "deadline <= e.ProvenAt &&", ""},
 	}},
 	{"15e", "leases that fall silent with a node run down", []Edit{
-		{"protocol/registry/evidence.go", "return a.covers(t)", "return false"},
+		{"protocol/registry/evidence.go", "return a.Covers(&t.silence, t.expiry.deadline)", "return false"},
 	}},
 	{"15f", "a lease that is overdue is listed without a warning", []Edit{
 		{"protocol/registry/warning.go", "at < w.lateAt &&", "false &&"},
 	}},
 	{"15g", "a hold on a guess puts off the mark", []Edit{
-		{"protocol/registry/doubt.go", "v.move(&t.lapse, t.ttl, silence, behind)", "v.move(&t.lapse, t.ttl, silence, behind || suspected)"},
+		{"protocol/registry/doubt.go", "v.move(&t.lapse, t.silence.TTL, quiet, behind)", "v.move(&t.lapse, t.silence.TTL, quiet, behind || suspected)"},
 	}},
 	{"15h", "a lease that states a linger is held on a guess", []Edit{
 		{"protocol/registry/evidence.go", "case t.statesLinger:", "case false:"},

@@ -1,19 +1,24 @@
-package registry
+package silence
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
 
 func TestInMinority(t *testing.T) {
-	const cut, now = 1000 * sec, 1001 * sec
+	const cut, now = 1000 * time.Second, 1001 * time.Second
 	// Capitals are near. H is heard, S is silent, G is gone for long, D is drained and
 	// silent, and u is far and unheard since the cut, though not yet overdue.
-	kinds := map[rune]Member{
+	kinds := map[rune]member{
 		'H': {InReach: true, Near: true, HeardAt: now},
-		'S': {Near: true, HeardAt: cut - sec},
+		'S': {Near: true, HeardAt: cut - time.Second},
 		'G': {Near: true},
 		'D': {Near: true, Drained: true},
 		'h': {InReach: true, HeardAt: now},
 		's': {},
-		'u': {InReach: true, HeardAt: cut - sweep},
+		'u': {InReach: true, HeardAt: cut - timing.Sweep},
 	}
 	for cluster, want := range map[string]bool{
 		"HHH":        false,
@@ -28,13 +33,13 @@ func TestInMinority(t *testing.T) {
 		"HHSSuuuuuu": true,
 		"HHSShhhhss": false,
 	} {
-		var members []Member
+		var members []member
 		for _, kind := range cluster {
 			members = append(members, kinds[kind])
 		}
-		var test MinorityTest
-		test.InMinority(members, cut)
-		if got := test.InMinority(members, now); got != want {
+		var test minorityTest
+		test.inMinority(members, cut)
+		if got := test.inMinority(members, now); got != want {
 			t.Errorf("%s: got %t, want %t", cluster, got, want)
 		}
 	}

@@ -1,4 +1,4 @@
-package registry
+package silence
 
 import (
 	"cmp"
@@ -8,8 +8,8 @@ import (
 
 // This file has what a node can conclude from the members that it hears.
 
-// A Member is what one node knows of a member of the cluster, which may be itself.
-type Member struct {
+// A member is what one node knows of a member of the cluster, which may be itself.
+type member struct {
 	// InReach means that the two hear each other, and no heartbeat is overdue.
 	InReach bool
 	// Near members send heartbeats often, so their silence shows sooner.
@@ -20,51 +20,51 @@ type Member struct {
 	HeardAt time.Duration
 }
 
-// A MinorityTest tells whether a node is cut off with half of the cluster or less. Two
+// A minorityTest tells whether a node is cut off with half of the cluster or less. Two
 // replicas in a rack that is unplugged keep their quorum, and lose all their holders.
 // The zero value is ready to use.
-type MinorityTest struct {
+type minorityTest struct {
 	// nearLostAt is when half of the near members went out of reach, or 0 if they aren't.
 	nearLostAt time.Duration
 }
 
-// InMinority judges afresh. A member counts however long it has been silent, since holders may
+// inMinority judges afresh. A member counts however long it has been silent, since holders may
 // still be with it. A node that misses only drained members is in no minority, however many they are.
 //
 // Far members seem to be in reach for a second after a cut. So once half of the near ones
 // are lost, a far one counts only when it has been heard again. If enough are, the near
 // ones have merely died together, as in the loss of a zone.
-func (m *MinorityTest) InMinority(members []Member, now time.Duration) bool {
+func (t *minorityTest) inMinority(members []member, now time.Duration) bool {
 	var inReach, near, nearInReach, farUnproven int
 	missesWorker := false
-	for _, member := range members {
-		if member.Near {
+	for _, m := range members {
+		if m.Near {
 			near++
 		}
-		if !member.InReach {
-			missesWorker = missesWorker || !member.Drained
+		if !m.InReach {
+			missesWorker = missesWorker || !m.Drained
 			continue
 		}
 		inReach++
-		if member.Near {
+		if m.Near {
 			nearInReach++
-		} else if m.nearLostAt == 0 || member.HeardAt <= m.nearLostAt {
+		} else if t.nearLostAt == 0 || m.HeardAt <= t.nearLostAt {
 			farUnproven++
 		}
 	}
 	if !missesWorker || 2*nearInReach > near {
-		m.nearLostAt = 0
+		t.nearLostAt = 0
 		return missesWorker && 2*inReach <= len(members)
 	}
-	if m.nearLostAt == 0 {
-		m.nearLostAt = now
+	if t.nearLostAt == 0 {
+		t.nearLostAt = now
 	}
 	return 2*(inReach-farUnproven) <= len(members)
 }
 
-// MostHeardSince returns the latest time since which most of the members have been heard,
+// mostHeardSince returns the latest time since which most of the members have been heard,
 // or all but the drained. The node was in no minority then.
-func MostHeardSince(members []Member, now time.Duration) time.Duration {
+func mostHeardSince(members []member, now time.Duration) time.Duration {
 	workers := now
 	for _, m := range members {
 		if !m.Drained {
@@ -74,6 +74,6 @@ func MostHeardSince(members []Member, now time.Duration) time.Duration {
 	if workers == now {
 		return now
 	}
-	latestFirst := slices.SortedFunc(slices.Values(members), func(a, b Member) int { return cmp.Compare(b.HeardAt, a.HeardAt) })
+	latestFirst := slices.SortedFunc(slices.Values(members), func(a, b member) int { return cmp.Compare(b.HeardAt, a.HeardAt) })
 	return max(latestFirst[len(members)/2].HeardAt, workers)
 }

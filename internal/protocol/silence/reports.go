@@ -1,4 +1,4 @@
-package registry
+package silence
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/internal/access"
+	"github.com/harborline/tideline/internal/protocol/host"
 	"github.com/harborline/tideline/internal/protocol/peer"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 	"github.com/harborline/tideline/internal/protocol/timing"
@@ -29,21 +30,42 @@ type report struct {
 }
 
 // name notes one more client, if the list has room.
-func name(named []uint64, c client) []uint64 {
+func name(named []uint64, c Client) []uint64 {
 	if len(named) == mostNamed {
 		return named
 	}
-	return append(named, c.id)
+	return append(named, c.ID)
 }
 
-func (n *tenant) report(family access.Tenant) peer.Silent {
-	return peer.Silent{Tenant: family, Usual: uint64(1000 * n.usual), Fresh: n.namedFresh, Stragglers: n.namedStragglers, LongestTTL: n.longest}
+func (n *tenant) report(id access.Tenant) peer.Silent {
+	return peer.Silent{Tenant: id, Usual: uint64(1000 * n.usual), Fresh: n.namedFresh, Stragglers: n.namedStragglers, LongestTTL: n.longest}
+}
+
+// Announce tells the other members of this node's crowds and silent clients.
+func (cs *Crowds) Announce(h *host.Host) {
+	crowds, reports := cs.Seen(), cs.Reports()
+	for _, m := range h.Map.Members {
+		if len(crowds)+len(reports) > 0 && m.ID != h.ID() {
+			e := h.To(m.Addr, peer.Control)
+			e.Crowds, e.Silent = crowds, reports
+		}
+	}
+}
+
+// Receive takes what another member's Announce has put in an envelope.
+func (cs *Crowds) Receive(e *peer.Envelope, now time.Duration) {
+	for _, crowd := range e.Crowds {
+		cs.Told(crowd, now)
+	}
+	for _, report := range e.Silent {
+		cs.Reported(e.From.Node, report, now)
+	}
 }
 
 // Reports returns what the other nodes need to know of this one's silent clients.
-func (e *Evidence) Reports() (reports []peer.Silent) {
-	for family, n := range e.tenants {
-		if r := n.report(family); len(r.Fresh)+len(r.Stragglers) > 0 || r.Usual >= leastUsual {
+func (cs *Crowds) Reports() (reports []peer.Silent) {
+	for id, n := range cs.tenants {
+		if r := n.report(id); len(r.Fresh)+len(r.Stragglers) > 0 || r.Usual >= leastUsual {
 			reports = append(reports, r)
 		}
 	}
@@ -52,8 +74,8 @@ func (e *Evidence) Reports() (reports []peer.Silent) {
 }
 
 // Reported takes one of another node's Reports.
-func (e *Evidence) Reported(by shardmap.NodeID, r peer.Silent, now time.Duration) {
-	n := e.tenants[r.Tenant]
+func (cs *Crowds) Reported(by shardmap.NodeID, r peer.Silent, now time.Duration) {
+	n := cs.tenants[r.Tenant]
 	if n == nil {
 		return
 	}

@@ -1,4 +1,4 @@
-package node
+package silence
 
 import (
 	"testing"
@@ -12,7 +12,7 @@ func TestOnlyAWitnessThatKeepsHearingAMemberShowsThatItRanAgain(t *testing.T) {
 	for heardFor, want := range map[time.Duration]bool{timing.LongestGap: false, 2 * timing.ChannelSilence: true} {
 		a := attendance{heardAt: time.Second}
 		for since := time.Duration(0); since <= heardFor; since += timing.Sweep {
-			a.noteWitness(time.Minute + since)
+			a.hearsay.noteWitness(time.Minute + since)
 		}
 		if a.ranAgain() != want {
 			t.Errorf("heard for %v, it ran again: %v", heardFor, !want)

@@ -1,4 +1,4 @@
-package registry
+package silence
 
 import (
 	"cmp"
@@ -14,7 +14,7 @@ import (
 )
 
 // Clients that lose their rack or their network look dead, except that they fall silent together.
-// This file finds such crowds. Each family of tokens, a tenant, is judged by itself, since a
+// This file finds such crowds. Each tenant is judged by itself, since a
 // token can make up any number of clients.
 //
 // Only a silence that is younger than its term can begin a hold. An older one is listed only
@@ -36,13 +36,48 @@ const (
 	usualAfterTTLs = 2
 )
 
-// A client is whoever registered a lease, within a family of tokens.
-type client struct {
-	family access.Tenant
-	id     uint64
+// Crowds is what a node knows of the silent clients in all the shards that it writes. The zero value is ready to use.
+type Crowds struct {
+	tenants map[access.Tenant]*tenant
+	// anyMissed is whether the last Weigh found a lease that had missed a renewal.
+	anyMissed bool
+	// allSilent is whether one has been held since because all of its tenant's clients were silent.
+	allSilent bool
 }
 
-// A tenant is what a node knows of the clients of one family.
+// AnyMissed reports whether some lease has missed a renewal, so that it matters who is in reach.
+func (cs *Crowds) AnyMissed() bool { return cs.anyMissed }
+
+// AllSilent reports whether, since the last Weigh, a lease was held because all of its tenant's clients were silent.
+func (cs *Crowds) AllSilent() bool { return cs.allSilent }
+
+// Holds reports whether a lease that has missed a renewal is held with a crowd.
+func (cs *Crowds) Holds(t *Lease, now time.Duration) bool {
+	n := cs.tenants[t.Client.Tenant]
+	if n == nil {
+		return false
+	}
+	if n.allSilent(t, now) {
+		cs.allSilent = true
+		return true
+	}
+	return t.InCrowd && n.phase(now) != noCrowd && !n.hasOutlasted(t, now)
+}
+
+// A phase is how far a tenant's crowd has got. It is judged by this node's census, by all the
+// writers' together, and by what another writer says of its own, and the furthest of those counts.
+type phase uint8
+
+const (
+	// noCrowd holds nothing, though a few stragglers of the last crowd may still be silent.
+	noCrowd phase = iota
+	// straggling means that no more are falling silent, but a crowd of those that did still are. They stay held.
+	straggling
+	// gathering means that far more clients than usual have just fallen silent. Each new silence joins them.
+	gathering
+)
+
+// A tenant is what a node knows of the clients of one tenant.
 type tenant struct {
 	// usual is the mean number of clients that have just fallen silent.
 	usual float64
@@ -81,76 +116,76 @@ type census struct {
 	stragglersElsewhere bool
 }
 
-func (n *tenant) hasFreshCrowd(now time.Duration) bool {
-	return n.surging || n.freshInAll || now < n.toldFreshUntil
+func (n *tenant) phase(now time.Duration) phase {
+	switch {
+	case n.surging || n.freshInAll || now < n.toldFreshUntil:
+		return gathering
+	case n.stragglers >= crowd || n.stragglersInAll || now < n.toldUntil:
+		return straggling
+	}
+	return noCrowd
 }
 
 // hasStragglers reports whether some of a crowd are still silent, though they may be too few to be held.
 func (n *tenant) hasStragglers() bool { return n.stragglers > 0 || n.stragglersElsewhere }
 
-// holdsCrowd reports whether the leases that fell silent in a crowd are still held.
-func (n *tenant) holdsCrowd(now time.Duration) bool {
-	return n.hasFreshCrowd(now) || n.stragglers >= crowd || n.stragglersInAll || now < n.toldUntil
-}
-
 // hasOutlasted reports whether a lease has been silent for too long to belong to any crowd that is still held.
-func (n *tenant) hasOutlasted(t *lease, now time.Duration) bool {
-	return t.age(now) >= heldForTTLs*max(t.ttl, n.longest, n.longestElsewhere)
+func (n *tenant) hasOutlasted(t *Lease, now time.Duration) bool {
+	return t.Age(now) >= heldForTTLs*max(t.TTL, n.longest, n.longestElsewhere)
 }
 
 // allSilent reports whether the tenant has many clients, and none was heard in the time
 // that it takes a lease to miss a renewal. Those with a long TTL can show no more than that.
-func (n *tenant) allSilent(t *lease, now time.Duration) bool {
-	return len(n.clients) == crowd && now-n.heard > t.ttl/2
+func (n *tenant) allSilent(t *Lease, now time.Duration) bool {
+	return len(n.clients) == crowd && now-n.heard > t.TTL/2
 }
 
-func (e *Evidence) tenant(family access.Tenant, now time.Duration) *tenant {
-	n := e.tenants[family]
+func (cs *Crowds) tenant(id access.Tenant, now time.Duration) *tenant {
+	n := cs.tenants[id]
 	if n == nil {
-		if e.tenants == nil {
-			e.tenants = map[access.Tenant]*tenant{}
+		if cs.tenants == nil {
+			cs.tenants = map[access.Tenant]*tenant{}
 		}
 		n = &tenant{weighed: now}
-		e.tenants[family] = n
+		cs.tenants[id] = n
 	}
 	return n
 }
 
 // Weigh looks for crowds in the shards that the node writes. Call it before their sweeps.
-func (e *Evidence) Weigh(shards []*Leases, now time.Duration) {
-	for _, n := range e.tenants {
+func (cs *Crowds) Weigh(shards []Shard, now time.Duration) {
+	for _, n := range cs.tenants {
 		n.census = census{clients: n.clients[:0]}
 	}
-	missed := e.listClients(shards, now)
-	e.anyMissed, e.allSilent = len(missed) > 0, false
-	if e.anyMissed {
-		e.countSilent(shards, missed, now)
+	missed := cs.listClients(shards, now)
+	cs.anyMissed, cs.allSilent = len(missed) > 0, false
+	if cs.anyMissed {
+		cs.countSilent(shards, missed, now)
 	}
 	anyToJoin := false
-	for family, n := range e.tenants {
+	for id, n := range cs.tenants {
 		n.learn(now)
 		n.pool(now)
-		anyToJoin = anyToJoin || n.hasFreshCrowd(now) || n.hasStragglers()
+		anyToJoin = anyToJoin || n.phase(now) == gathering || n.hasStragglers()
 		if n.leases == 0 && n.usual < 1 {
-			delete(e.tenants, family)
+			delete(cs.tenants, id)
 		}
 	}
 	if anyToJoin {
-		e.markCrowds(shards, now)
+		cs.joinCrowds(shards, now)
 	}
 }
 
-// eachLease also says whether the lease's writer is hearing its holders. If not, its silence proves nothing.
-func eachLease(shards []*Leases, visit func(t *lease, hearing bool)) {
-	for _, l := range shards {
-		for i := range l.leases {
-			visit(&l.leases[i], l.doubt.reason == "")
-		}
+// eachLease also says whether the lease's writer is hearing its holders.
+func eachLease(shards []Shard, visit func(t *Lease, hearing bool)) {
+	for _, shard := range shards {
+		hearing := shard.Hearing()
+		shard.Silences(func(t *Lease) { visit(t, hearing) })
 	}
 }
 
 // rejoined reports whether a lease that this writer has never heard is taken to be in a crowd.
-func (t *lease) rejoined() bool { return t.basis == guessed && t.inCrowd }
+func (t *Lease) rejoined() bool { return t.Basis == Guessed && t.InCrowd }
 
 // A suspect is a client with a lease that has missed a renewal, or has rejoined a crowd.
 type suspect struct {
@@ -161,67 +196,67 @@ type suspect struct {
 }
 
 // listClients begins each tenant's census, and returns the suspects.
-func (e *Evidence) listClients(shards []*Leases, now time.Duration) map[client]suspect {
-	suspects := map[client]suspect{}
-	eachLease(shards, func(t *lease, hearing bool) {
-		n := e.tenant(t.client.family, now)
+func (cs *Crowds) listClients(shards []Shard, now time.Duration) map[Client]suspect {
+	suspects := map[Client]suspect{}
+	eachLease(shards, func(t *Lease, hearing bool) {
+		n := cs.tenant(t.Client.Tenant, now)
 		n.leases++
 		if !hearing {
 			n.doubted++
 		}
-		if t.basis != guessed {
-			n.heard = max(n.heard, t.heard)
+		if t.Basis != Guessed {
+			n.heard = max(n.heard, t.Heard)
 		}
-		if hearing && t.basis != registered && len(n.clients) < crowd && !slices.Contains(n.clients, t.client.id) {
-			n.clients = append(n.clients, t.client.id)
+		if hearing && t.Basis != Registered && len(n.clients) < crowd && !slices.Contains(n.clients, t.Client.ID) {
+			n.clients = append(n.clients, t.Client.ID)
 		}
-		if t.missed(now) || t.rejoined() {
-			suspects[t.client] = suspect{}
+		if t.Missed(now) || t.rejoined() {
+			suspects[t.Client] = suspect{}
 		}
 	})
 	return suspects
 }
 
 // countSilent completes the censuses. A client that has merely dropped one of its leases is not silent.
-func (e *Evidence) countSilent(shards []*Leases, suspects map[client]suspect, now time.Duration) {
-	eachLease(shards, func(t *lease, _ bool) {
-		if c, ok := suspects[t.client]; ok && t.basis != guessed && t.heard > c.heard {
-			suspects[t.client] = suspect{heard: t.heard}
+func (cs *Crowds) countSilent(shards []Shard, suspects map[Client]suspect, now time.Duration) {
+	eachLease(shards, func(t *Lease, _ bool) {
+		if c, ok := suspects[t.Client]; ok && t.Basis != Guessed && t.Heard > c.heard {
+			suspects[t.Client] = suspect{heard: t.Heard}
 		}
 	})
-	eachLease(shards, func(t *lease, hearing bool) {
-		if !hearing || t.basis == registered || !t.missed(now) && !t.rejoined() || now-suspects[t.client].heard <= t.ttl/2 {
+	eachLease(shards, func(t *Lease, hearing bool) {
+		if !hearing || t.Basis == Registered || !t.Missed(now) && !t.rejoined() || now-suspects[t.Client].heard <= t.TTL/2 {
 			return
 		}
-		c, n := suspects[t.client], e.tenants[t.client.family]
-		if !c.fresh && t.missed(now) && t.age(now) <= term(t.ttl) {
-			c.fresh, n.fresh, n.freshTTLs = true, n.fresh+1, n.freshTTLs+float64(t.ttl)
-			n.namedFresh = name(n.namedFresh, t.client)
+		c, n := suspects[t.Client], cs.tenants[t.Client.Tenant]
+		if !c.fresh && t.Missed(now) && t.Age(now) <= Term(t.TTL) {
+			c.fresh, n.fresh, n.freshTTLs = true, n.fresh+1, n.freshTTLs+float64(t.TTL)
+			n.namedFresh = name(n.namedFresh, t.Client)
 		}
-		if t.age(now) < forgottenAfterTTLs*t.ttl {
-			n.longest = max(n.longest, t.ttl)
+		if t.Age(now) < forgottenAfterTTLs*t.TTL {
+			n.longest = max(n.longest, t.TTL)
 		}
-		if !c.straggler && t.inCrowd && t.age(now) < forgottenAfterTTLs*t.ttl {
+		if !c.straggler && t.InCrowd && t.Age(now) < forgottenAfterTTLs*t.TTL {
 			c.straggler, n.stragglers = true, n.stragglers+1
-			n.namedStragglers = name(n.namedStragglers, t.client)
+			n.namedStragglers = name(n.namedStragglers, t.Client)
 		}
-		suspects[t.client] = c
+		suspects[t.Client] = c
 	})
 }
 
-// markCrowds also marks leases that have missed no renewal yet, since they may be cut off
-// too. Those that aren't lose the mark when they are renewed.
+// joinCrowds also takes in leases that have missed no renewal yet, since they may be cut off
+// too. Those that aren't leave the crowd when they are renewed.
 //
-// A writer that crashes takes its marks with it. So a lease that the next one never hears joins what is left of a crowd,
+// A writer that crashes forgets who was in a crowd. So a lease that the next one never hears joins what is left of a crowd,
 // and counts at once: the next crash may come before it has missed a renewal.
-func (e *Evidence) markCrowds(shards []*Leases, now time.Duration) {
-	eachLease(shards, func(t *lease, _ bool) {
-		n := e.tenants[t.client.family]
-		if t.age(now) > term(t.ttl) {
+func (cs *Crowds) joinCrowds(shards []Shard, now time.Duration) {
+	eachLease(shards, func(t *Lease, _ bool) {
+		n := cs.tenants[t.Client.Tenant]
+		if t.Age(now) > Term(t.TTL) {
 			return
 		}
-		if n.hasFreshCrowd(now) || t.basis == guessed && n.hasStragglers() {
-			t.inCrowd = true
+		if n.phase(now) == gathering || t.Basis == Guessed && n.hasStragglers() {
+			t.InCrowd = true
 		}
 	})
 }
@@ -263,12 +298,12 @@ func (n *tenant) calm(step float64) {
 	}
 }
 
-// Crowds returns those that this node sees for itself. The other nodes must hear of them,
+// Seen returns the crowds that this node sees for itself. The other nodes must hear of them,
 // since one that writes few of a rack's leases sees no crowd.
-func (e *Evidence) Crowds() (crowds []peer.Crowd) {
-	for family, n := range e.tenants {
+func (cs *Crowds) Seen() (crowds []peer.Crowd) {
+	for id, n := range cs.tenants {
 		if n.surging || n.stragglers >= crowd {
-			crowds = append(crowds, peer.Crowd{Tenant: family, Fresh: n.surging})
+			crowds = append(crowds, peer.Crowd{Tenant: id, Fresh: n.surging})
 		}
 	}
 	slices.SortFunc(crowds, func(a, b peer.Crowd) int { return cmp.Compare(a.Tenant, b.Tenant) })
@@ -276,8 +311,8 @@ func (e *Evidence) Crowds() (crowds []peer.Crowd) {
 }
 
 // Told takes a crowd that another node sees.
-func (e *Evidence) Told(c peer.Crowd, now time.Duration) {
-	n := e.tenants[c.Tenant]
+func (cs *Crowds) Told(c peer.Crowd, now time.Duration) {
+	n := cs.tenants[c.Tenant]
 	if n == nil {
 		return
 	}
@@ -288,24 +323,22 @@ func (e *Evidence) Told(c peer.Crowd, now time.Duration) {
 
 // Bequeath gives up a shard's share of what is usual, for its next writer. A node that
 // had just started would otherwise take the silence that comes with its shards for a crowd.
-func (e *Evidence) Bequeath(shard *Leases) (shares []peer.Usual) {
+func (cs *Crowds) Bequeath(shard Shard) (shares []peer.Usual) {
 	leases := map[access.Tenant]int{}
-	for i := range shard.leases {
-		leases[shard.leases[i].client.family]++
-	}
-	for _, family := range slices.Sorted(maps.Keys(leases)) {
-		if n := e.tenants[family]; n != nil {
-			share := n.usual * float64(leases[family]) / float64(max(n.leases, leases[family]))
-			n.usual, n.leases = n.usual-share, n.leases-leases[family]
-			shares = append(shares, peer.Usual{Tenant: family, Thousandths: uint64(1000 * share)})
+	shard.Silences(func(t *Lease) { leases[t.Client.Tenant]++ })
+	for _, id := range slices.Sorted(maps.Keys(leases)) {
+		if n := cs.tenants[id]; n != nil {
+			share := n.usual * float64(leases[id]) / float64(max(n.leases, leases[id]))
+			n.usual, n.leases = n.usual-share, n.leases-leases[id]
+			shares = append(shares, peer.Usual{Tenant: id, Thousandths: uint64(1000 * share)})
 		}
 	}
 	return shares
 }
 
 // Inherit takes what another node's Bequeath has returned.
-func (e *Evidence) Inherit(shares []peer.Usual, now time.Duration) {
+func (cs *Crowds) Inherit(shares []peer.Usual, now time.Duration) {
 	for _, share := range shares {
-		e.tenant(share.Tenant, now).usual += float64(share.Thousandths) / 1000
+		cs.tenant(share.Tenant, now).usual += float64(share.Thousandths) / 1000
 	}
 }
