@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -91,7 +90,7 @@ func (r *registerCommand) run(ctx context.Context, in invocation) (err error) {
 	if in.Flags().Changed("linger") {
 		r.instance.Linger = &r.linger
 	}
-	lease, err := r.register(ctx, in, r.ifAbsent)
+	lease, err := r.register(ctx, in, nil)
 	if err != nil {
 		return err
 	}
@@ -121,9 +120,10 @@ func (r *registerCommand) run(ctx context.Context, in invocation) (err error) {
 	}
 }
 
-func (r *registerCommand) register(ctx context.Context, in invocation, ifAbsent bool) (*client.Lease, error) {
+func (r *registerCommand) register(ctx context.Context, in invocation, replaces *uint64) (*client.Lease, error) {
 	lease, err := in.client.Register(ctx, r.instance, client.LeaseOptions{
-		IfAbsent: ifAbsent,
+		IfAbsent: r.ifAbsent,
+		Replaces: replaces,
 		OnRenew:  r.setDeadline,
 		OnChange: func(s client.LeaseStatus) {
 			switch s.State {
@@ -156,9 +156,9 @@ func (r *registerCommand) regain(ctx context.Context, in invocation, cause error
 	return regainer{
 		instance: r.instance,
 		out:      in.out,
-		register: func() (*client.Lease, error) { return r.register(ctx, in, true) },
+		register: func(replaces uint64) (*client.Lease, error) { return r.register(ctx, in, &replaces) },
 		discover: func() (client.Listing, error) {
-			return in.client.Discover(ctx, r.instance.Service, client.DiscoverOptions{})
+			return in.client.Discover(ctx, r.instance.Service, client.DiscoverOptions{IncludeUnheard: true})
 		},
 	}.run(ctx)
 }
@@ -167,7 +167,9 @@ func (r *registerCommand) regain(ctx context.Context, in invocation, cause error
 type regainer struct {
 	instance client.Instance
 	out      *output
-	register func() (*client.Lease, error)
+	// register takes the name if it is free, or has the given incarnation. It doesn't use IfAbsent,
+	// since a lock never refills a list.
+	register func(replaces uint64) (*client.Lease, error)
 	discover func() (client.Listing, error)
 }
 
@@ -176,8 +178,9 @@ func (g regainer) run(ctx context.Context) (*client.Lease, error) {
 	// It was registered by the first conflict since, for one client's writes keep their order.
 	var unsure bool
 	var firstConflict time.Time
+	var abandoned uint64
 	for {
-		lease, err := g.register()
+		lease, err := g.register(abandoned)
 		switch {
 		case lease != nil, errors.Is(err, client.ErrDenied):
 			return lease, err
@@ -185,7 +188,11 @@ func (g regainer) run(ctx context.Context) (*client.Lease, error) {
 			if firstConflict.IsZero() {
 				firstConflict = time.Now()
 			}
-			if !unsure || g.hasSuccessor(firstConflict) {
+			if !unsure {
+				return nil, err
+			}
+			var succeeded bool
+			if abandoned, succeeded = g.inspect(firstConflict); succeeded {
 				return nil, err
 			}
 		case ctx.Err() != nil:
@@ -201,14 +208,22 @@ func (g regainer) run(ctx context.Context) (*client.Lease, error) {
 	}
 }
 
-// hasSuccessor reports whether the instance is certainly not one of our own from before
-// the given time. A hold on expiry may keep that for any length of time, but a look-up says so.
-func (g regainer) hasSuccessor(registeredBy time.Time) bool {
+// inspect looks at who has the name. It returns the incarnation of a try of our own that is now
+// unheard, or reports that the instance is certainly no such try from before the given time.
+// A writer in doubt may keep one unmarked for any length of time, but a look-up says so.
+func (g regainer) inspect(registeredBy time.Time) (abandoned uint64, succeeded bool) {
 	overdue := time.Since(registeredBy) > g.instance.TTL+expirySlack
-	listing, err := g.discover()
-	return err == nil && slices.ContainsFunc(listing.Instances, func(in client.Instance) bool {
-		return in.Name == g.instance.Name && (in.Endpoint != g.instance.Endpoint || overdue && !listing.ExpiryHeld)
-	})
+	listing, _ := g.discover() // One that fails lists nobody.
+	for _, in := range listing.Instances {
+		switch {
+		case in.Name != g.instance.Name:
+		case in.Endpoint == g.instance.Endpoint && in.Unheard:
+			return in.Incarnation, false
+		default:
+			return 0, in.Endpoint != g.instance.Endpoint || overdue && !listing.ExpiryHeld
+		}
+	}
+	return 0, false
 }
 
 func (r *registerCommand) deregister(ctx context.Context, in invocation, lease *client.Lease) error {

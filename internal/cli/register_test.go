@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"io"
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +15,10 @@ func TestRegisterTellsItsOwnUnknownTryFromASuccessor(t *testing.T) {
 	own := client.Instance{Service: "web", Name: "a", Endpoint: "here:0", TTL: 3 * time.Second}
 	other := own
 	other.Endpoint = "there:0"
+	unheard := own
+	unheard.Unheard, unheard.Incarnation = true, 7
+	unheardOther := unheard
+	unheardOther.Endpoint = other.Endpoint
 	listing := func(in client.Instance, held bool) client.Listing {
 		return client.Listing{Instances: []client.Instance{in}, ExpiryHeld: held}
 	}
@@ -26,6 +31,8 @@ func TestRegisterTellsItsOwnUnknownTryFromASuccessor(t *testing.T) {
 	}{
 		"its own expires":                 {taken: own.TTL, listing: listing(own, false)},
 		"its own is held":                 {taken: time.Hour, listing: listing(own, true)},
+		"its own is unheard":              {taken: math.MaxInt64, listing: listing(unheard, false)},
+		"another successor is unheard":    {taken: time.Hour, listing: listing(unheardOther, false), want: client.ErrConflict},
 		"its own has just gone":           {taken: time.Hour},
 		"it may not look":                 {taken: time.Hour, lookUpErr: client.ErrDenied},
 		"a successor just like it":        {taken: time.Hour, listing: listing(own, false), want: client.ErrConflict},
@@ -38,11 +45,11 @@ func TestRegisterTellsItsOwnUnknownTryFromASuccessor(t *testing.T) {
 					instance: own,
 					out:      &output{stderr: io.Discard},
 					discover: func() (client.Listing, error) { return c.listing, c.lookUpErr },
-					register: func() (*client.Lease, error) {
+					register: func(replaces uint64) (*client.Lease, error) {
 						switch since := time.Since(began); {
 						case since == 0:
 							return nil, client.ErrOutcomeUnknown
-						case since <= c.taken:
+						case since <= c.taken && replaces != unheard.Incarnation:
 							return nil, client.ErrConflict
 						}
 						return new(client.Lease), nil

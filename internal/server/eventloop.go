@@ -208,8 +208,8 @@ func (l *eventLoop) clientLag() time.Duration {
 // writeLag implements node.World.
 func (l *eventLoop) writeLag() time.Duration { return max(l.poller.Lag(), l.inbox.writeLag(now())) }
 
-// renewalLag implements node.World. A caller that waits for a handshake may be any tenant's holder.
-func (l *eventLoop) renewalLag() (shared time.Duration, byTenant map[access.Tenant]time.Duration) {
+// renewalLag implements node.World.
+func (l *eventLoop) renewalLag() (shared, handshakes time.Duration, byTenant map[access.Tenant]time.Duration) {
 	byTenant = map[access.Tenant]time.Duration{}
 	for payer, lag := range l.poller.RenewalLags() {
 		if payer == access.NoTenant {
@@ -221,7 +221,7 @@ func (l *eventLoop) renewalLag() (shared time.Duration, byTenant map[access.Tena
 	for _, tenant := range l.inbox.turnedAway(now()) {
 		byTenant[tenant] = math.MaxInt64
 	}
-	return max(shared, l.inbox.renewalLag(now()), l.handshakeLag()), byTenant
+	return max(shared, l.inbox.renewalLag(now())), l.handshakeLag(), byTenant
 }
 
 // background implements node.World.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harborline/tideline/client"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/internal/server/certs"
 )
@@ -85,17 +84,21 @@ func TestAHolderThatWaitsForAHandshakeKeepsItsLease(t *testing.T) {
 }
 
 // The caller that waits is not the holder, but the nodes can't know that before its handshake.
-func TestADeadLeaseGoesOnTimeThoughStrangersKeepHandshakesWaiting(t *testing.T) {
-	if knownbug.Expect(t, "strangers-keep-the-dead", "a dead lease is still listed") {
-		return
-	}
-	const ttl = 3 * time.Second
+func TestADeadHoldersLockPassesOnThoughStrangersKeepHandshakesWaiting(t *testing.T) {
 	connect, starve := starvable(t)
-	_, err := connect().RegisterOnce(t.Context(), client.Instance{Service: "s", Name: "a", TTL: ttl}, false)
+	c, lock := connect(), client.Instance{Service: "s", Name: "a", TTL: 3 * time.Second}
+	_, err := c.RegisterOnce(t.Context(), lock, true)
 	check(t, err)
-	starve(ttl + 2*time.Second)
-	list, err := connect().Discover(t.Context(), "s", client.DiscoverOptions{})
-	if check(t, err); len(list.Instances) > 0 {
-		t.Error("a dead lease is still listed 2 s after its TTL")
+	starve(time.Hour)
+	for giveUp := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		list, err := c.Discover(t.Context(), "s", client.DiscoverOptions{IncludeUnheard: true})
+		if check(t, err); len(list.Instances) == 0 || time.Now().After(giveUp) {
+			t.Fatalf("the lease has expired, or was never marked: %+v", list)
+		}
+		if list.Instances[0].Unheard {
+			break
+		}
 	}
+	_, err = c.RegisterOnce(t.Context(), lock, true)
+	check(t, err)
 }

@@ -119,7 +119,7 @@ func TestARenewalThatIsTurnedAwayIsLagWithoutBound(t *testing.T) {
 	for refused := range l.inbox.refusedAt {
 		l.inbox.refusedAt[refused] += time.Hour // The test may be held up for longer than a refusal counts.
 	}
-	if _, lags := l.renewalLag(); lags[tenant] < time.Hour || len(lags) != 1 {
+	if _, _, lags := l.renewalLag(); lags[tenant] < time.Hour || len(lags) != 1 {
 		t.Errorf("a renewal that was turned away gives lags of %v", lags)
 	}
 }

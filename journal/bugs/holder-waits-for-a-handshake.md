@@ -8,4 +8,4 @@
 
 **Test.** `TestAHolderThatWaitsForAHandshakeKeepsItsLease` failed before.
 
-**Cost.** A handshake shows no token, so a flood of them, from anybody, holds the expiry of every tenant's leases at that writer for as long as it keeps one waiting for 500 ms, which is [an open bug](strangers-keep-the-dead.md). Answers and status say `overloaded`. A node tells no other writer of its own wait, since the holder can go to that one.
+**Cost.** A handshake shows no token, so a flood of them, from anybody, holds the expiry of every tenant's leases at that writer for as long as it keeps one waiting for 500 ms, which [kept the dead listed](strangers-keep-the-dead.md) until they were marked instead. Answers and status say `overloaded`. A node tells no other writer of its own wait, since the holder can go to that one.

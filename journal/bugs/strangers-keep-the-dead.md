@@ -1,6 +1,6 @@
 # Strangers that keep TLS handshakes waiting keep every tenant's dead leases listed
 
-**Open.** Rank 346: A flood of TLS handshakes, which needs no token, keeps every tenant's dead leases listed while it lasts, marked `expiry_held`. Keep strangers from the port with a firewall.
+**Fixed.** A waiting handshake now stops only expiries. A silent lease is [marked unheard](../unheard-leases.md) at its TTL all the same, so it leaves the lists and its lock. The price is that a live holder which needs a new connection for a whole TTL of such a flood is marked too, and can lose a contested lock. It keeps its incarnation otherwise.
 
 **How it shows.** Three nodes shared one process of four threads, so each computed one handshake at a time. Strangers replayed one costly greeting (P-521) for 16 s. One lease of 2 s was dead. Eight others were renewed over a new connection each time. Each row was run once, with and without [the rule that a waiting handshake is a doubt](holder-waits-for-a-handshake.md).
 
@@ -19,4 +19,4 @@ Answers say `overloaded`. Nothing ends the hold while the flood lasts, so a dead
 
 **What was tried.** Only undoing the rule, which lets the same strangers evict the living. That is worse, so the rule stays. Ending this doubt after `--away-after` would do the same, later.
 
-**Test.** `TestADeadLeaseGoesOnTimeThoughStrangersKeepHandshakesWaiting` is expected to fail.
+**Tests.** `TestADeadHoldersLockPassesOnThoughStrangersKeepHandshakesWaiting` and `TestWaitingHandshakesDelayAnExpiryAndNoMark`.

@@ -83,7 +83,7 @@ func newProcess(n *Node) *process {
 		ClientLag:  p.clientLag,
 		WriteLag:   p.clientLag,
 		Inflow:     func(addr string, lane peer.Lane) peer.Inflow { return *p.inflow(c.nodeAt(addr), lane) },
-		RenewalLag: func() (time.Duration, map[access.Tenant]time.Duration) { return p.clientLag(), nil },
+		RenewalLag: func() (_, _ time.Duration, _ map[access.Tenant]time.Duration) { return p.clientLag(), 0, nil },
 		Background: p.background,
 		InTurns:    func() time.Duration { return n.Busy },
 		Applied:    c.checker.StoreApplied,

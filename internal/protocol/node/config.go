@@ -110,7 +110,8 @@ type World struct {
 	WriteLag func() time.Duration
 	// RenewalLag returns that for renewals: what all clients share, and what only some families of
 	// tokens suffer, because they send more than their share. One that was turned away waits for ever.
-	RenewalLag func() (shared time.Duration, byTenant map[access.Tenant]time.Duration)
+	// handshakes is how long a new connection has been waiting for TLS, which shows no token yet.
+	RenewalLag func() (shared, handshakes time.Duration, byTenant map[access.Tenant]time.Duration)
 	// InTurns returns the total time that the node's turns have taken.
 	InTurns func() time.Duration
 	// Background runs work outside any turn, and then done in one. It is for computing that

@@ -19,7 +19,7 @@ import (
 type doubts struct {
 	// clientLag and renewalLag are the World's.
 	clientLag  func() time.Duration
-	renewalLag func() (time.Duration, map[access.Tenant]time.Duration)
+	renewalLag func() (shared, handshakes time.Duration, byTenant map[access.Tenant]time.Duration)
 	roll       *silence.Roll
 	evidence   registry.Evidence
 	// reason is the last sweep's reason for doubt in all of the node's shards, if any.
@@ -38,10 +38,10 @@ func (n *Node) findDoubt(now time.Duration) api.HoldReason {
 		}
 	}
 	count := n.doubts.roll.Take(now)
-	lag, lags := n.doubts.renewalLag()
+	lag, handshakes, lags := n.doubts.renewalLag()
 	e := &n.doubts.evidence
 	e.ProvenAt, e.Lags, e.Absences = min(now-lag, count.MostHeardSince), lags, count.Absences
-	e.Revoked = n.revokedTenants()
+	e.HandshakeLag, e.Revoked = handshakes, n.revokedTenants()
 	e.Crowds.Weigh(written, now)
 	e.Crowds.Announce(n.host)
 	if e.Crowds.AnyMissed() {

@@ -72,6 +72,10 @@ type doubt struct {
 	judged time.Duration
 	// lasted is how long it has doubted without a break.
 	lasted time.Duration
+	// handshakesWait is a reason that stops only expiries, and lapseLasted is lasted without it. Whoever
+	// waits for a TLS handshake may be a holder, but may be a stranger who would keep the dead listed.
+	handshakesWait bool
+	lapseLasted    time.Duration
 }
 
 // A verdict says what the time between two judgements does to the timers.
@@ -81,6 +85,9 @@ type verdict struct {
 	reason api.HoldReason
 	// grace is set if such a doubt has just ended.
 	grace bool
+	// lapseReason and lapseGrace are the same for lapses.
+	lapseReason api.HoldReason
+	lapseGrace  bool
 }
 
 // judge takes the writer's present reason for doubt, if it has one, as true of all the
@@ -90,8 +97,16 @@ func (d *doubt) judge(now time.Duration, reason api.HoldReason) verdict {
 	if elapsed > timing.LongestGap {
 		reason = api.HoldPaused
 	}
-	v := verdict{now: now, elapsed: elapsed, limit: d.limit, reason: reason}
-	d.judged, d.reason = now, reason
+	v := verdict{now: now, elapsed: elapsed, limit: d.limit, lapseReason: reason}
+	if reason == "" {
+		v.lapseGrace, d.lapseLasted = d.lapseLasted > timing.LongestGap, 0
+	} else {
+		d.lapseLasted += elapsed
+	}
+	if reason == "" && d.handshakesWait {
+		reason = api.HoldOverloaded
+	}
+	v.reason, d.judged, d.reason = reason, now, reason
 	if reason == "" {
 		v.grace, d.lasted = d.lasted > timing.LongestGap, 0
 	} else {
@@ -110,7 +125,9 @@ func (v verdict) apply(t *timer, own api.HoldReason) (lapsing, expiring bool) {
 	} else if suspected {
 		t.held += quiet
 	}
-	return v.move(&t.lapse, t.silence.TTL, quiet, behind), v.move(&t.expiry, t.silence.TTL, quiet, behind || suspected)
+	expiring = v.move(&t.expiry, t.silence.TTL, quiet, behind || suspected)
+	v.reason, v.grace = v.lapseReason, v.lapseGrace
+	return v.move(&t.lapse, t.silence.TTL, quiet, behind), expiring
 }
 
 // move accounts for so much silence in one countdown, and reports whether it is running.

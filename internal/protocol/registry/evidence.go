@@ -19,6 +19,8 @@ type Evidence struct {
 	// ProvenAt is a time up to which the node has read its clients, and after which it has heard
 	// most members. A lease that ran out later may have a renewal that is unread or cut off.
 	ProvenAt time.Duration
+	// HandshakeLag is how long some caller has been waiting for a TLS handshake. It delays only expiries.
+	HandshakeLag time.Duration
 	// Lags has the families of tokens whose own requests the node is behind on, and by how much.
 	Lags map[access.Tenant]time.Duration
 	// Absences and Crowds are the grounds for a hold on a guess.

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/silence"
+	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
 // These are as docs/guarantees.md has them.
@@ -350,5 +351,28 @@ func TestAChangeOfEpochDoesNotHideWhyALeaseIsLate(t *testing.T) {
 	run(7*sec, "", 0)
 	if reason := p.Held(now - sweep); reason != api.HoldOverloaded {
 		t.Errorf("the warning is %q", reason)
+	}
+}
+
+func TestWaitingHandshakesDelayAnExpiryAndNoMark(t *testing.T) {
+	const ttl, start, flood = 10 * sec, time.Hour, time.Hour
+	p := newPipeline()
+	p.register(&api.Instance{Service: "s", Instance: "a", TtlMs: 10_000}, 0)
+	p.commitAt(1, start)
+	var marked time.Duration
+	for now := start; ; now += sweep {
+		e := Evidence{ProvenAt: now}
+		if now < start+flood {
+			e.HandshakeLag = now - start
+		}
+		if len(p.Sweep(now, "", &e, p.next)) > 0 {
+			if marked < ttl || marked > ttl+2*sweep || now < start+flood+timing.Grace || now > start+flood+ttl {
+				t.Errorf("it was marked after %v, and expired after %v", marked, now-start)
+			}
+			return
+		}
+		if p.flipAll(now); marked == 0 && p.Unheard() == 1 {
+			marked = now - start
+		}
 	}
 }

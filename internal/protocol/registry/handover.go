@@ -20,7 +20,9 @@ func (l *Leases) HandOver(now time.Duration, reason api.HoldReason) peer.Timers 
 		reason = api.HoldNoQuorum
 	}
 	// Any doubt or hold ends here, with its grace, since the next writer may not share it.
-	untilNow, ending := l.judge(now, reason), l.judge(now, "")
+	untilNow := l.judge(now, reason)
+	l.doubt.handshakesWait = false
+	ending := l.judge(now, "")
 	timers := peer.Timers{DelayedBy: string(l.delayedBy), Leases: make([]peer.Timer, 0, len(l.leases))}
 	for i := range l.leases {
 		t := &l.leases[i]

@@ -186,6 +186,7 @@ func (l *Leases) RenewedBy(incarnation uint64, family access.Tenant) {
 // proves to have run out, which the caller must append at offset and the offsets after it.
 // NextFlip then returns the marks and revivals that are due.
 func (l *Leases) Sweep(now time.Duration, reason api.HoldReason, e *Evidence, offset record.Offset) (expiries []Expiry) {
+	l.doubt.handshakesWait = e.HandshakeLag > timing.LongestLag
 	v := l.judge(now, reason)
 	l.warning, l.due = noWarning(), dueFlips{}
 	for i := range l.leases {
@@ -196,6 +197,9 @@ func (l *Leases) Sweep(now time.Duration, reason api.HoldReason, e *Evidence, of
 		l.noteHold(t, own, now)
 		switch {
 		case expiring && e.provesSilent(t, t.expiry.deadline, now):
+			if now-t.expiry.deadline < e.HandshakeLag {
+				continue // Its renewal may be behind that handshake. The next sweeps expire it, or stop its expiry.
+			}
 			// A record that ends or replaces the lease may be on its way already.
 			if reg := l.current(t.Key); Check(reg, t.Incarnation) == api.Code_OK && len(expiries) < expiriesPerSweep {
 				expiries = append(expiries, Expiry{t.Service, l.end(record.Expired, reg, offset)})
