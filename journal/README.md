@@ -45,6 +45,8 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [One DNS name for each service](names-in-dns.md)
 - [Making old epochs cheap](old-epochs.md)
 - [Pacing writes in the client](pacing-writes.md)
+- [Packs and the directory share one sorted file format of our own](pack-format.md)
+- [Long history goes into packs, below `disk.History`](packs.md)
 - [Pipelines and the pulse: a first-class way in for other languages](pipelines.md)
 - [Placing writers by load](placing-writers-by-load.md)
 - [`/readyz` approves the next step, and `/servingz` steers traffic](probes.md)
