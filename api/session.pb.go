@@ -299,6 +299,56 @@ func (Filter_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_api_session_proto_rawDescGZIP(), []int{9, 0}
 }
 
+type Tokens_Descendants int32
+
+const (
+	// The answer is INVALID if there are any.
+	Tokens_UNSAID Tokens_Descendants = 0
+	Tokens_REVOKE Tokens_Descendants = 1
+	Tokens_KEEP   Tokens_Descendants = 2
+)
+
+// Enum value maps for Tokens_Descendants.
+var (
+	Tokens_Descendants_name = map[int32]string{
+		0: "UNSAID",
+		1: "REVOKE",
+		2: "KEEP",
+	}
+	Tokens_Descendants_value = map[string]int32{
+		"UNSAID": 0,
+		"REVOKE": 1,
+		"KEEP":   2,
+	}
+)
+
+func (x Tokens_Descendants) Enum() *Tokens_Descendants {
+	p := new(Tokens_Descendants)
+	*p = x
+	return p
+}
+
+func (x Tokens_Descendants) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Tokens_Descendants) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_session_proto_enumTypes[3].Descriptor()
+}
+
+func (Tokens_Descendants) Type() protoreflect.EnumType {
+	return &file_api_session_proto_enumTypes[3]
+}
+
+func (x Tokens_Descendants) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Tokens_Descendants.Descriptor instead.
+func (Tokens_Descendants) EnumDescriptor() ([]byte, []int) {
+	return file_api_session_proto_rawDescGZIP(), []int{15, 0}
+}
+
 type Entry_Kind int32
 
 const (
@@ -338,11 +388,11 @@ func (x Entry_Kind) String() string {
 }
 
 func (Entry_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_session_proto_enumTypes[3].Descriptor()
+	return file_api_session_proto_enumTypes[4].Descriptor()
 }
 
 func (Entry_Kind) Type() protoreflect.EnumType {
-	return &file_api_session_proto_enumTypes[3]
+	return &file_api_session_proto_enumTypes[4]
 }
 
 func (x Entry_Kind) Number() protoreflect.EnumNumber {
@@ -1800,14 +1850,16 @@ func (x *Order) GetAbove() uint64 {
 }
 
 // Tokens is answered with the node's tokens. Any node takes it. A change is only
-// proposed: ask again until the answer shows it.
+// proposed: ask again until the answer shows it. A node that may lack a revocation answers RETRY.
 type Tokens struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Has no effect unless its serial is one more than issued, or, from an admin of the
 	// cluster, up to 4,096 more.
 	Create *Token `protobuf:"bytes,1,opt,name=create,proto3" json:"create,omitempty"`
 	// A serial.
-	Revoke        uint64 `protobuf:"varint,2,opt,name=revoke,proto3" json:"revoke,omitempty"`
+	Revoke uint64 `protobuf:"varint,2,opt,name=revoke,proto3" json:"revoke,omitempty"`
+	// With revoke: what becomes of the tokens that it has made, directly or through others.
+	Descendants   Tokens_Descendants `protobuf:"varint,3,opt,name=descendants,proto3,enum=tideline.v1.Tokens_Descendants" json:"descendants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1856,12 +1908,23 @@ func (x *Tokens) GetRevoke() uint64 {
 	return 0
 }
 
+func (x *Tokens) GetDescendants() Tokens_Descendants {
+	if x != nil {
+		return x.Descendants
+	}
+	return Tokens_UNSAID
+}
+
 type TokenList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last serial.
 	Issued uint64 `protobuf:"varint,1,opt,name=issued,proto3" json:"issued,omitempty"`
 	// Those that the caller may revoke.
-	Tokens        []*Token `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Tokens []*Token `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// How many serials have no live token. Every revocation raises it.
+	Spent uint64 `protobuf:"varint,3,opt,name=spent,proto3" json:"spent,omitempty"`
+	// A spent whose revocations are enforced: each node either knows of them, or accepts no token.
+	Enforced      uint64 `protobuf:"varint,4,opt,name=enforced,proto3" json:"enforced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1910,6 +1973,20 @@ func (x *TokenList) GetTokens() []*Token {
 	return nil
 }
 
+func (x *TokenList) GetSpent() uint64 {
+	if x != nil {
+		return x.Spent
+	}
+	return 0
+}
+
+func (x *TokenList) GetEnforced() uint64 {
+	if x != nil {
+		return x.Enforced
+	}
+	return 0
+}
+
 type Token struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Serial uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -1917,9 +1994,14 @@ type Token struct {
 	// SHA-256 of the text "tl_<cluster, in hex>_<serial>_<secret>".
 	Hash []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
 	// The prefixes of each right.
-	Read          []string `protobuf:"bytes,4,rep,name=read,proto3" json:"read,omitempty"`
-	Write         []string `protobuf:"bytes,5,rep,name=write,proto3" json:"write,omitempty"`
-	Admin         []string `protobuf:"bytes,6,rep,name=admin,proto3" json:"admin,omitempty"`
+	Read  []string `protobuf:"bytes,4,rep,name=read,proto3" json:"read,omitempty"`
+	Write []string `protobuf:"bytes,5,rep,name=write,proto3" json:"write,omitempty"`
+	Admin []string `protobuf:"bytes,6,rep,name=admin,proto3" json:"admin,omitempty"`
+	// The node sets these two, whatever a creation says. sponsor is the serial of the token whose budget
+	// this one shares, or 0. maker is that of the nearest live token that it descends from, or 0. It is
+	// unset if that was not recorded.
+	Sponsor       uint64  `protobuf:"varint,7,opt,name=sponsor,proto3" json:"sponsor,omitempty"`
+	Maker         *uint64 `protobuf:"varint,8,opt,name=maker,proto3,oneof" json:"maker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1994,6 +2076,20 @@ func (x *Token) GetAdmin() []string {
 		return x.Admin
 	}
 	return nil
+}
+
+func (x *Token) GetSponsor() uint64 {
+	if x != nil {
+		return x.Sponsor
+	}
+	return 0
+}
+
+func (x *Token) GetMaker() uint64 {
+	if x != nil && x.Maker != nil {
+		return *x.Maker
+	}
+	return 0
 }
 
 type Response struct {
@@ -3804,20 +3900,32 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05above\x18\x04 \x01(\x04R\x05above\x1a5\n" +
 	"\x05Party\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04boot\x18\x02 \x01(\x06R\x04boot\"L\n" +
+	"\x04boot\x18\x02 \x01(\x06R\x04boot\"\xc0\x01\n" +
 	"\x06Tokens\x12*\n" +
 	"\x06create\x18\x01 \x01(\v2\x12.tideline.v1.TokenR\x06create\x12\x16\n" +
-	"\x06revoke\x18\x02 \x01(\x04R\x06revoke\"O\n" +
+	"\x06revoke\x18\x02 \x01(\x04R\x06revoke\x12A\n" +
+	"\vdescendants\x18\x03 \x01(\x0e2\x1f.tideline.v1.Tokens.DescendantsR\vdescendants\"/\n" +
+	"\vDescendants\x12\n" +
+	"\n" +
+	"\x06UNSAID\x10\x00\x12\n" +
+	"\n" +
+	"\x06REVOKE\x10\x01\x12\b\n" +
+	"\x04KEEP\x10\x02\"\x81\x01\n" +
 	"\tTokenList\x12\x16\n" +
 	"\x06issued\x18\x01 \x01(\x04R\x06issued\x12*\n" +
-	"\x06tokens\x18\x02 \x03(\v2\x12.tideline.v1.TokenR\x06tokens\"\x87\x01\n" +
+	"\x06tokens\x18\x02 \x03(\v2\x12.tideline.v1.TokenR\x06tokens\x12\x14\n" +
+	"\x05spent\x18\x03 \x01(\x04R\x05spent\x12\x1a\n" +
+	"\benforced\x18\x04 \x01(\x04R\benforced\"\xc6\x01\n" +
 	"\x05Token\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04read\x18\x04 \x03(\tR\x04read\x12\x14\n" +
 	"\x05write\x18\x05 \x03(\tR\x05write\x12\x14\n" +
-	"\x05admin\x18\x06 \x03(\tR\x05admin\"\x84\t\n" +
+	"\x05admin\x18\x06 \x03(\tR\x05admin\x12\x18\n" +
+	"\asponsor\x18\a \x01(\x04R\asponsor\x12\x19\n" +
+	"\x05maker\x18\b \x01(\x04H\x00R\x05maker\x88\x01\x01B\b\n" +
+	"\x06_maker\"\x84\t\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x11.tideline.v1.CodeR\x04code\x12\x18\n" +
@@ -4049,98 +4157,100 @@ func file_api_session_proto_rawDescGZIP() []byte {
 	return file_api_session_proto_rawDescData
 }
 
-var file_api_session_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_api_session_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_api_session_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_api_session_proto_goTypes = []any{
-	(Code)(0),             // 0: tideline.v1.Code
-	(Restart)(0),          // 1: tideline.v1.Restart
-	(Filter_Kind)(0),      // 2: tideline.v1.Filter.Kind
-	(Entry_Kind)(0),       // 3: tideline.v1.Entry.Kind
-	(*Request)(nil),       // 4: tideline.v1.Request
-	(*Hello)(nil),         // 5: tideline.v1.Hello
-	(*Write)(nil),         // 6: tideline.v1.Write
-	(*Fence)(nil),         // 7: tideline.v1.Fence
-	(*FenceChange)(nil),   // 8: tideline.v1.FenceChange
-	(*KeptFence)(nil),     // 9: tideline.v1.KeptFence
-	(*Want)(nil),          // 10: tideline.v1.Want
-	(*Offer)(nil),         // 11: tideline.v1.Offer
-	(*Renew)(nil),         // 12: tideline.v1.Renew
-	(*Filter)(nil),        // 13: tideline.v1.Filter
-	(*Lookup)(nil),        // 14: tideline.v1.Lookup
-	(*Scan)(nil),          // 15: tideline.v1.Scan
-	(*Subscribe)(nil),     // 16: tideline.v1.Subscribe
-	(*Admin)(nil),         // 17: tideline.v1.Admin
-	(*Order)(nil),         // 18: tideline.v1.Order
-	(*Tokens)(nil),        // 19: tideline.v1.Tokens
-	(*TokenList)(nil),     // 20: tideline.v1.TokenList
-	(*Token)(nil),         // 21: tideline.v1.Token
-	(*Response)(nil),      // 22: tideline.v1.Response
-	(*Entry)(nil),         // 23: tideline.v1.Entry
-	(*Instance)(nil),      // 24: tideline.v1.Instance
-	(*Instances)(nil),     // 25: tideline.v1.Instances
-	(*Routes)(nil),        // 26: tideline.v1.Routes
-	(*History)(nil),       // 27: tideline.v1.History
-	(*Route)(nil),         // 28: tideline.v1.Route
-	(*NodeStatus)(nil),    // 29: tideline.v1.NodeStatus
-	(*MemberStatus)(nil),  // 30: tideline.v1.MemberStatus
-	(*ShardStatus)(nil),   // 31: tideline.v1.ShardStatus
-	(*SegmentStatus)(nil), // 32: tideline.v1.SegmentStatus
-	(*Loss)(nil),          // 33: tideline.v1.Loss
-	(*Order_Party)(nil),   // 34: tideline.v1.Order.Party
-	nil,                   // 35: tideline.v1.Response.CursorsEntry
-	nil,                   // 36: tideline.v1.Instance.MetaEntry
-	nil,                   // 37: tideline.v1.NodeStatus.CountersEntry
+	(Code)(0),               // 0: tideline.v1.Code
+	(Restart)(0),            // 1: tideline.v1.Restart
+	(Filter_Kind)(0),        // 2: tideline.v1.Filter.Kind
+	(Tokens_Descendants)(0), // 3: tideline.v1.Tokens.Descendants
+	(Entry_Kind)(0),         // 4: tideline.v1.Entry.Kind
+	(*Request)(nil),         // 5: tideline.v1.Request
+	(*Hello)(nil),           // 6: tideline.v1.Hello
+	(*Write)(nil),           // 7: tideline.v1.Write
+	(*Fence)(nil),           // 8: tideline.v1.Fence
+	(*FenceChange)(nil),     // 9: tideline.v1.FenceChange
+	(*KeptFence)(nil),       // 10: tideline.v1.KeptFence
+	(*Want)(nil),            // 11: tideline.v1.Want
+	(*Offer)(nil),           // 12: tideline.v1.Offer
+	(*Renew)(nil),           // 13: tideline.v1.Renew
+	(*Filter)(nil),          // 14: tideline.v1.Filter
+	(*Lookup)(nil),          // 15: tideline.v1.Lookup
+	(*Scan)(nil),            // 16: tideline.v1.Scan
+	(*Subscribe)(nil),       // 17: tideline.v1.Subscribe
+	(*Admin)(nil),           // 18: tideline.v1.Admin
+	(*Order)(nil),           // 19: tideline.v1.Order
+	(*Tokens)(nil),          // 20: tideline.v1.Tokens
+	(*TokenList)(nil),       // 21: tideline.v1.TokenList
+	(*Token)(nil),           // 22: tideline.v1.Token
+	(*Response)(nil),        // 23: tideline.v1.Response
+	(*Entry)(nil),           // 24: tideline.v1.Entry
+	(*Instance)(nil),        // 25: tideline.v1.Instance
+	(*Instances)(nil),       // 26: tideline.v1.Instances
+	(*Routes)(nil),          // 27: tideline.v1.Routes
+	(*History)(nil),         // 28: tideline.v1.History
+	(*Route)(nil),           // 29: tideline.v1.Route
+	(*NodeStatus)(nil),      // 30: tideline.v1.NodeStatus
+	(*MemberStatus)(nil),    // 31: tideline.v1.MemberStatus
+	(*ShardStatus)(nil),     // 32: tideline.v1.ShardStatus
+	(*SegmentStatus)(nil),   // 33: tideline.v1.SegmentStatus
+	(*Loss)(nil),            // 34: tideline.v1.Loss
+	(*Order_Party)(nil),     // 35: tideline.v1.Order.Party
+	nil,                     // 36: tideline.v1.Response.CursorsEntry
+	nil,                     // 37: tideline.v1.Instance.MetaEntry
+	nil,                     // 38: tideline.v1.NodeStatus.CountersEntry
 }
 var file_api_session_proto_depIdxs = []int32{
-	5,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
-	6,  // 1: tideline.v1.Request.write:type_name -> tideline.v1.Write
-	12, // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
-	14, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
-	15, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
-	16, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
-	17, // 6: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
-	19, // 7: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
-	10, // 8: tideline.v1.Request.want:type_name -> tideline.v1.Want
-	11, // 9: tideline.v1.Request.offer:type_name -> tideline.v1.Offer
-	24, // 10: tideline.v1.Write.register:type_name -> tideline.v1.Instance
-	24, // 11: tideline.v1.Write.update:type_name -> tideline.v1.Instance
-	24, // 12: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
-	7,  // 13: tideline.v1.Write.fence:type_name -> tideline.v1.Fence
-	8,  // 14: tideline.v1.Write.fence_change:type_name -> tideline.v1.FenceChange
-	7,  // 15: tideline.v1.KeptFence.fence:type_name -> tideline.v1.Fence
+	6,  // 0: tideline.v1.Request.hello:type_name -> tideline.v1.Hello
+	7,  // 1: tideline.v1.Request.write:type_name -> tideline.v1.Write
+	13, // 2: tideline.v1.Request.renew:type_name -> tideline.v1.Renew
+	15, // 3: tideline.v1.Request.lookup:type_name -> tideline.v1.Lookup
+	16, // 4: tideline.v1.Request.scan:type_name -> tideline.v1.Scan
+	17, // 5: tideline.v1.Request.subscribe:type_name -> tideline.v1.Subscribe
+	18, // 6: tideline.v1.Request.admin:type_name -> tideline.v1.Admin
+	20, // 7: tideline.v1.Request.tokens:type_name -> tideline.v1.Tokens
+	11, // 8: tideline.v1.Request.want:type_name -> tideline.v1.Want
+	12, // 9: tideline.v1.Request.offer:type_name -> tideline.v1.Offer
+	25, // 10: tideline.v1.Write.register:type_name -> tideline.v1.Instance
+	25, // 11: tideline.v1.Write.update:type_name -> tideline.v1.Instance
+	25, // 12: tideline.v1.Write.deregister:type_name -> tideline.v1.Instance
+	8,  // 13: tideline.v1.Write.fence:type_name -> tideline.v1.Fence
+	9,  // 14: tideline.v1.Write.fence_change:type_name -> tideline.v1.FenceChange
+	8,  // 15: tideline.v1.KeptFence.fence:type_name -> tideline.v1.Fence
 	2,  // 16: tideline.v1.Filter.kind:type_name -> tideline.v1.Filter.Kind
-	13, // 17: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
-	13, // 18: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
-	13, // 19: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
-	33, // 20: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
-	18, // 21: tideline.v1.Admin.found:type_name -> tideline.v1.Order
-	18, // 22: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
-	34, // 23: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
-	21, // 24: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
-	21, // 25: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
-	0,  // 26: tideline.v1.Response.code:type_name -> tideline.v1.Code
-	23, // 27: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
-	1,  // 28: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
-	35, // 29: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
-	9,  // 30: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
-	26, // 31: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
-	29, // 32: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
-	20, // 33: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
-	3,  // 34: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
-	36, // 35: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
-	24, // 36: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
-	28, // 37: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
-	27, // 38: tideline.v1.Routes.histories:type_name -> tideline.v1.History
-	30, // 39: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
-	31, // 40: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
-	33, // 41: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
-	37, // 42: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
-	32, // 43: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	14, // 17: tideline.v1.Lookup.filter:type_name -> tideline.v1.Filter
+	14, // 18: tideline.v1.Scan.filter:type_name -> tideline.v1.Filter
+	14, // 19: tideline.v1.Subscribe.filter:type_name -> tideline.v1.Filter
+	34, // 20: tideline.v1.Admin.losses:type_name -> tideline.v1.Loss
+	19, // 21: tideline.v1.Admin.found:type_name -> tideline.v1.Order
+	19, // 22: tideline.v1.Admin.recover:type_name -> tideline.v1.Order
+	35, // 23: tideline.v1.Order.nodes:type_name -> tideline.v1.Order.Party
+	22, // 24: tideline.v1.Tokens.create:type_name -> tideline.v1.Token
+	3,  // 25: tideline.v1.Tokens.descendants:type_name -> tideline.v1.Tokens.Descendants
+	22, // 26: tideline.v1.TokenList.tokens:type_name -> tideline.v1.Token
+	0,  // 27: tideline.v1.Response.code:type_name -> tideline.v1.Code
+	24, // 28: tideline.v1.Response.entries:type_name -> tideline.v1.Entry
+	1,  // 29: tideline.v1.Response.restart:type_name -> tideline.v1.Restart
+	36, // 30: tideline.v1.Response.cursors:type_name -> tideline.v1.Response.CursorsEntry
+	10, // 31: tideline.v1.Response.fences:type_name -> tideline.v1.KeptFence
+	27, // 32: tideline.v1.Response.routes:type_name -> tideline.v1.Routes
+	30, // 33: tideline.v1.Response.status:type_name -> tideline.v1.NodeStatus
+	21, // 34: tideline.v1.Response.tokens:type_name -> tideline.v1.TokenList
+	4,  // 35: tideline.v1.Entry.kind:type_name -> tideline.v1.Entry.Kind
+	37, // 36: tideline.v1.Instance.meta:type_name -> tideline.v1.Instance.MetaEntry
+	25, // 37: tideline.v1.Instances.instances:type_name -> tideline.v1.Instance
+	29, // 38: tideline.v1.Routes.shards:type_name -> tideline.v1.Route
+	28, // 39: tideline.v1.Routes.histories:type_name -> tideline.v1.History
+	31, // 40: tideline.v1.NodeStatus.members:type_name -> tideline.v1.MemberStatus
+	32, // 41: tideline.v1.NodeStatus.shards:type_name -> tideline.v1.ShardStatus
+	34, // 42: tideline.v1.NodeStatus.losses:type_name -> tideline.v1.Loss
+	38, // 43: tideline.v1.NodeStatus.counters:type_name -> tideline.v1.NodeStatus.CountersEntry
+	33, // 44: tideline.v1.ShardStatus.segments:type_name -> tideline.v1.SegmentStatus
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_api_session_proto_init() }
@@ -4152,6 +4262,7 @@ func file_api_session_proto_init() {
 	file_api_session_proto_msgTypes[2].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[11].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[12].OneofWrappers = []any{}
+	file_api_session_proto_msgTypes[17].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[18].OneofWrappers = []any{}
 	file_api_session_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
@@ -4159,7 +4270,7 @@ func file_api_session_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_session_proto_rawDesc), len(file_api_session_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,

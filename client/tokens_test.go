@@ -13,28 +13,27 @@ import (
 	"github.com/harborline/tideline/internal/frame"
 )
 
-// A forwarder is the only node in reach, and has one token. The writer of
-// the one shard answers pings through it, and at first is cut off, and so misses a revocation.
+// A forwarder is the only node in reach, and has one token. The others miss its revocation until enforcedAt.
 type forwarder struct {
-	answers     chan *api.Response
-	cutOffUntil time.Time
-	revoked     bool
+	answers    chan *api.Response
+	enforcedAt time.Time
+	revoked    bool
 }
 
 func (f *forwarder) Send(r *api.Request) {
-	answer := &api.Response{Id: r.Id, CutOff: r.To != "" && time.Now().Before(f.cutOffUntil)}
+	answer := &api.Response{Id: r.Id}
 	switch {
-	case r.Ping:
-		answer.TokenRevoked = f.revoked && r.GetTokenSerial() == 1 && !answer.CutOff
 	case r.Hello != nil:
 		answer.Routes = &api.Routes{
 			Cluster: 1, Version: 1, ShardCount: 1, Nodes: []string{"writer:1", "follower:1", "forwarder:1"},
 			Shards: []*api.Route{{Epoch: 1, Replicas: []uint32{0, 1, 2}}},
 		}
+	case r.Tokens != nil && !f.revoked: // As at a real node, the answer to the first request still lists the token.
+		answer.Tokens = &api.TokenList{Issued: 1, Tokens: []*api.Token{{Name: "leaked", Serial: 1}}}
+		f.revoked = r.Tokens.Revoke == 1
 	case r.Tokens != nil:
-		answer.Tokens = &api.TokenList{Issued: 1}
-		if f.revoked = f.revoked || r.Tokens.Revoke == 1; !f.revoked {
-			answer.Tokens.Tokens = []*api.Token{{Name: "leaked", Serial: 1}}
+		if answer.Tokens = (&api.TokenList{Issued: 1, Spent: 1}); !time.Now().Before(f.enforcedAt) {
+			answer.Tokens.Enforced = 1
 		}
 	}
 	f.answers <- answer
@@ -49,99 +48,20 @@ func (f *forwarder) Receive() ([]*api.Response, error) {
 
 func (f *forwarder) Close() { close(f.answers) }
 
-// Whoever forwards to it may be cut off too, and give no list because it has restarted.
-func TestARevocationWaitsForAWriterThatSaysThatItIsCutOff(t *testing.T) {
-	for cutOffFor, want := range map[time.Duration]error{6 * time.Second: nil, time.Hour: client.ErrOutcomeUnknown} {
+// Only the first two rounds wait two seconds for the nodes that are out of reach.
+func TestARevocationReturnsAsSoonAsItIsEnforcedAndNoSooner(t *testing.T) {
+	for enforcedIn, want := range map[time.Duration]error{6 * time.Second: nil, time.Hour: client.ErrOutcomeUnknown} {
 		synctest.Test(t, func(t *testing.T) {
-			c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 20 * time.Second}, func() clientcore.LocalConn {
-				return &forwarder{answers: make(chan *api.Response, 16), cutOffUntil: time.Now().Add(cutOffFor)}
+			began := time.Now()
+			c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 6500 * time.Millisecond}, func() clientcore.LocalConn {
+				return &forwarder{answers: make(chan *api.Response, 16), enforcedAt: began.Add(enforcedIn)}
 			}))
 			defer c.Close()
-			wantError(t, c.RevokeToken(t.Context(), "leaked"), want)
+			if wantError(t, c.RevokeToken(t.Context(), "leaked"), want); time.Since(began) < 6*time.Second {
+				t.Errorf("it returned after %v", time.Since(began))
+			}
 		})
 	}
-}
-
-// A bystander is a forwarder whose writer never says that it is cut off: it hears most nodes, or has yet to notice.
-type bystander struct{ forwarder }
-
-func (b *bystander) Receive() ([]*api.Response, error) {
-	answers, err := b.forwarder.Receive()
-	for _, answer := range answers {
-		answer.CutOff = false
-	}
-	return answers, err
-}
-
-func TestARevocationWaitsForAWriterThatHasNotNoticedASplit(t *testing.T) {
-	for cutOffFor, want := range map[time.Duration]error{6 * time.Second: nil, time.Hour: client.ErrOutcomeUnknown} {
-		synctest.Test(t, func(t *testing.T) {
-			c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 20 * time.Second}, func() clientcore.LocalConn {
-				return &bystander{forwarder{answers: make(chan *api.Response, 16), cutOffUntil: time.Now().Add(cutOffFor)}}
-			}))
-			defer c.Close()
-			wantError(t, c.RevokeToken(t.Context(), "leaked"), want)
-		})
-	}
-}
-
-// A mover is a forwarder that also writes a second shard, which moves away once the first one's writer has been asked about the token.
-// As at a real node, the answer to the first request for a revocation still lists the token.
-type mover struct {
-	forwarder
-	moved    bool
-	proposed bool
-	// backAt is until when the second shard's new writer is cut off.
-	backAt time.Time
-}
-
-func (m *mover) Send(r *api.Request) {
-	routes := &api.Routes{
-		Cluster: 1, Version: 1, ShardCount: 2, Nodes: []string{"writer:1", "follower:1", "forwarder:1"},
-		Shards: []*api.Route{{Epoch: 1, Replicas: []uint32{0, 1, 2}}, {Shard: 1, Epoch: 1, Replicas: []uint32{2, 1, 0}}},
-	}
-	if r.Hello != nil {
-		m.answers <- &api.Response{Id: r.Id, Routes: routes}
-		return
-	}
-	if m.moved {
-		routes.Version, routes.Shards[1] = 2, &api.Route{Shard: 1, Epoch: 2, Replicas: []uint32{0, 1, 2}}
-		m.answers <- &api.Response{Routes: routes}
-	}
-	m.moved = m.moved || r.TokenSerial != nil
-	if r.Ping && r.Shard == 1 {
-		m.cutOffUntil = m.backAt
-	}
-	if r.Tokens.GetRevoke() != 0 && !m.proposed {
-		m.proposed, r = true, &api.Request{Id: r.Id, Tokens: new(api.Tokens)}
-	}
-	m.forwarder.Send(r)
-}
-
-// Each round waits two seconds for the nodes that are out of reach. One finds the token, one finds it gone, and one follows the pings.
-func TestAFailoverCostsARevocationThroughOneNodeNoFurtherRound(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 7 * time.Second}, func() clientcore.LocalConn {
-			return &mover{forwarder: forwarder{answers: make(chan *api.Response, 16)}}
-		}))
-		defer c.Close()
-		wantError(t, c.RevokeToken(t.Context(), "leaked"), nil)
-	})
-}
-
-// The client may hear late of a move that came before the revocation, so that writer may come back with an old map.
-func TestARevocationGivesTimeToANewWriterThatHasJustComeBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		backAt := time.Now().Add(12 * time.Second)
-		c := must(client.NewLocal(client.Config{Addrs: []string{"forwarder:1"}, Timeout: 20 * time.Second}, func() clientcore.LocalConn {
-			return &mover{forwarder: forwarder{answers: make(chan *api.Response, 16)}, backAt: backAt}
-		}))
-		defer c.Close()
-		wantError(t, c.RevokeToken(t.Context(), "leaked"), nil)
-		if had := time.Since(backAt); had < 2*time.Second {
-			t.Fatalf("the writer had %v to hear of the revocation", had)
-		}
-	})
 }
 
 // A latecomer is a node that was cut off while the token was replaced by another of the same name, and then catches up.

@@ -17,6 +17,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 
 - [A named watch's cursor moves only when its consumer acknowledges a batch](acknowledged-batches.md)
 - [Amended promises](amended-promises.md)
+- [A node's right to accept tokens is a lease](authority-lapses.md)
 - [Backup: copy the events, not the disks](backup.md)
 - [Bounding a shard's state](bounding-a-shards-state.md)
 - [Budgets: what a caller can make a node hold](budgets.md)
@@ -29,6 +30,7 @@ For the core, read [the protocol](protocol.md), [renewals](renewals.md), [storag
 - [Real faults without root](faults-without-root.md)
 - [Fences: the log refuses a lock's former holder](fences.md)
 - [Fencing the restart check](fencing-the-restart-check.md)
+- [Records, envelopes and clusters that can grow](formats-that-can-grow.md)
 - [Forwarding, in place of tunnels](forwarding.md)
 - [Only `tideline init` founds a cluster](founding-by-command.md)
 - [A session in memory for each token](gateway.md)

@@ -103,3 +103,20 @@ Each line of [the promises](../docs/promises.md) that has changed since b18acb5,
 - **Old:** `tideline register --if-absent` stops its command before the lease can have expired, even if `register` is killed or frozen; without `--if-absent` it registers again after an expiry. (G, H)
 - **New:** `tideline register --if-absent` stops its command before the lease can have expired, even if `register` is killed or frozen, unless a process of the command becomes another user or makes a new group that a starved supervisor can't see; a fenced write of any process that outlives the lock is refused once the next holder has written; without `--if-absent` it registers again after an expiry. (G, H)
 - **Why:** narrower for two kinds of process that no supervisor can end, and stronger for all of them, a frozen machine's included. See [fences](fences.md).
+## 44: a shard in a minority
+
+- **Old:** A shard serves while two of its three replicas can talk, and fails over while two of three voters can. Losing any one machine, disk and all, costs "a fraction of a second". (R, G)
+- **New:** A shard serves while two of its three replicas can talk, and fails over while two of three voters can. For callers with tokens, the two must also reach most of the members or most of the voters. Losing any one machine, disk and all, costs "a fraction of a second". (R, G)
+- **Why:** narrower. A minority can't tell a good token from a revoked one, and a right answer comes first: see [a node's authority lapses](authority-lapses.md).
+
+## 59: status without a quorum
+
+- **Old:** Status works with no quorum, and names the absent node that the cluster waits for. (F, G, C)
+- **New:** Status works with no quorum, and names the absent node that the cluster waits for. At a node that reaches neither most members nor most voters it takes `--certs`, and no token. (F, G, C)
+- **Why:** narrower, for the same reason as 44.
+
+## 73: revocation
+
+- **Old:** When `token revoke` returns, no node that answers takes the token; its watches and sessions end and get nothing later; a restarted node takes no token until it has caught up; a rebuild revokes all. (S, F) *Exception* in S: a node that is cut off still takes it.
+- **New:** When `token revoke` returns, no node takes the token, even one that is paused or cut off, and `token list` never shows it; a token that has made others is revoked only with `--descendants`; its watches and sessions end and get nothing later; a restarted node takes no token until it has caught up; a rebuild revokes all. (S, F)
+- **Why:** stronger: see [a node's authority lapses](authority-lapses.md).

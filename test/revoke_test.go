@@ -2,7 +2,6 @@ package test
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +17,7 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
+	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
@@ -139,31 +139,96 @@ func TestARevocationOutlastsTheTrustOfANodeThatRefusesConnections(t *testing.T) 
 	}
 	began := time.Now()
 	c.run("token", "revoke", "writer", "--certs", leader.Certs())
-	if took := time.Since(began); took < timing.TokenTrust {
+	if took := time.Since(began); took < timing.RevocationWait {
 		t.Errorf("the revocation returned after %v", took)
 	}
 }
 
-// For all that the client can tell, those two are cut off together, and serve their shard to the token.
-func TestARevocationIsNotConfirmedWhileAWriterAndItsFollowerAreAbsent(t *testing.T) {
+// For all that the cluster can tell, those two are cut off together. They find the same when they wake without the others.
+func TestAWriterAndItsFollowerThatMissARevocationTakeNoToken(t *testing.T) {
 	t.Parallel()
 	c := startSecure(t, localcluster.Config{Nodes: 5})
-	c.token("leaked", runsAll)
+	leaked := c.token("leaked", runsAll)
 	own := c.connect(c.token("own", runsAll))
 	writer, follower := c.pairWithoutMostVoters()
+	others := slices.DeleteFunc(slices.Clone(c.Nodes()), func(n *localcluster.Node) bool { return n == writer || n == follower })
 	follower.Pause() // First, or it would take over between the two signals.
-	localcluster.Kill(writer, follower)
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-	defer cancel()
-	if err := c.admin.RevokeToken(ctx, "leaked"); err == nil {
-		t.Error("the revocation was confirmed")
-	}
+	writer.Pause()
+	c.revoke("leaked")
 	if err := own.RevokeToken(deadline(t), "own"); !errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Errorf("a token that revoked itself got %v", err)
 	}
 	if _, err := own.Tokens(deadline(t)); !errors.Is(err, client.ErrDenied) {
 		t.Errorf("afterwards that token got %v", err)
 	}
+
+	localcluster.Kill(others...)
+	writer.Resume()
+	follower.Resume()
+	for began := time.Now(); time.Since(began) < 2*timing.RevocationWait; time.Sleep(50 * time.Millisecond) {
+		if r := c.https(slices.Index(c.addrs, writer.Addr), leaked, "/metrics", ""); r.StatusCode == http.StatusOK {
+			t.Fatalf("the writer took the revoked token %v after it woke", time.Since(began))
+		}
+	}
+}
+
+func TestANodeInAMinorityTakesNoTokenAndListsNone(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, localcluster.Config{})
+	last := c.Node(0)
+	c.Node(1).Pause()
+	c.Node(2).Pause()
+	eventually(t, "the node refuses a good token", func() bool { return c.https(0, c.root, "/metrics", "").StatusCode == http.StatusServiceUnavailable })
+	c.start("token", "list", "--certs", last.Certs(), "--timeout", "3s").fails("can't check tokens")
+	c.run("status", "--certs", last.Certs())
+	c.Node(1).Resume()
+	eventually(t, "it takes the token again", func() bool { return c.https(0, c.root, "/metrics", "").StatusCode == http.StatusOK })
+}
+
+func TestRevokingATokenThatHasMadeOthersNeedsAChoice(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t, localcluster.Config{})
+	team := client.Rights{Admin: []string{"team/"}}
+	tokens := map[string]string{"lead": c.token("lead", team), "bystander": c.token("bystander", team)}
+	for _, pair := range [][2]string{{"lead", "deputy"}, {"deputy", "intern"}} {
+		var err error
+		tokens[pair[1]], err = c.connect(tokens[pair[0]]).CreateToken(deadline(t), pair[1], team)
+		check(t, err)
+	}
+	expectLive := func(want ...string) {
+		t.Helper()
+		for name, text := range tokens {
+			if _, err := c.connect(text).Append(deadline(t), "team/log", nil); errors.Is(err, client.ErrDenied) == slices.Contains(want, name) {
+				t.Errorf("%s got %v, though the live tokens should be %v", name, err, want)
+			}
+		}
+	}
+	revoke := func(args ...string) *process {
+		return c.start(append([]string{"token", "revoke", "--ca", c.CA(), "--token", c.root}, args...)...)
+	}
+
+	if refusal, ok := errors.AsType[*client.DescendantsError](c.admin.RevokeToken(deadline(t), "lead")); !ok || len(refusal.Tokens) != 2 {
+		t.Errorf("the Go client got %v", refusal)
+	}
+	revoke("lead").fails(`has made "deputy", "intern"`)
+	revoke("lead", "--descendants", "all").finish(2)
+	// A client from before this choice asks the node directly.
+	conn, err := dialTLS(t, c.addrs[0], c.trust())
+	check(t, err)
+	_, serial := access.Parse(tokens["lead"])
+	if !greet(conn, c.root) || ask(conn, &api.Request{Id: 2, Tokens: &api.Tokens{Revoke: uint64(serial)}}).GetCode() != api.Code_INVALID {
+		t.Error("the node took a revocation that says nothing of descendants")
+	}
+	expectLive("lead", "deputy", "intern", "bystander")
+
+	if lines := revoke("deputy", "--descendants", "keep").finish(0); len(lines) != 2 || lines[1].Type != "kept" {
+		t.Errorf("keeping printed %+v", lines)
+	}
+	expectLive("lead", "intern", "bystander")
+	if lines := revoke("lead", "--descendants", "revoke").finish(0); len(lines) != 2 || lines[1].Type != "revoked" {
+		t.Errorf("revoking printed %+v", lines)
+	}
+	expectLive("bystander")
 }
 
 // pairWithoutMostVoters returns a shard's writer and one of its followers, without which the epoch store goes on.

@@ -255,7 +255,7 @@ func TestTokensFromTheCommandLine(t *testing.T) {
 	c.start("append", "team/jobs/1", "x").fails("needs TLS")
 	as(first, "backup", filepath.Join(t.TempDir(), "backup")).finish(0)
 
-	as(team, "token", "revoke", "team").finish(0)
+	as(team, "token", "revoke", "team", "--descendants", "keep").finish(0)
 	as(team, "token", "list").fails("revoked")
 }
 

@@ -47,6 +47,9 @@ type Token struct {
 	// Sponsor is the Tenant of the prefix's admin that made the token, or 0 if one of
 	// the cluster's admins did. It stays the same when the maker is revoked.
 	Sponsor Tenant `cbor:"40,keyasint,omitempty"`
+	// Maker is the nearest live token that this one descends from, or NoToken. It is nil if
+	// that is not known, because the token or one of its makers is from before makers were recorded.
+	Maker *TokenID `cbor:"5,keyasint,omitempty"`
 }
 
 // Tenant returns whom the token is charged to.
@@ -92,6 +95,8 @@ type Tokens struct {
 type Change struct {
 	Create *Token  `cbor:"1,keyasint,omitempty"`
 	Revoke TokenID `cbor:"2,keyasint,omitempty"`
+	// Descendants says what becomes of the tokens that descend from the revoked one.
+	Descendants Descent `cbor:"3,keyasint,omitempty"`
 }
 
 // Apply returns the tokens after a change.
@@ -99,11 +104,11 @@ func (t Tokens) Apply(c Change) Tokens {
 	if c.Create != nil && c.Create.Serial > t.Issued && t.checkRoom(*c.Create) == nil {
 		t.Issued, t.Live = c.Create.Serial, append(slices.Clip(t.Live), *c.Create)
 	}
-	if t.Find(c.Revoke) != nil {
-		t.Live = slices.DeleteFunc(slices.Clone(t.Live), func(live Token) bool { return live.Serial == c.Revoke })
-	}
-	return t
+	return t.revoke(c.Revoke, c.Descendants)
 }
+
+// Spent counts the serials that have no live token. It rises with every revocation, and never falls.
+func (t Tokens) Spent() uint64 { return uint64(t.Issued) - uint64(len(t.Live)) }
 
 // Find returns the live token with a serial, or nil.
 func (t Tokens) Find(serial TokenID) *Token {
@@ -164,10 +169,16 @@ func (t Tokens) Verify(cluster uint64, text string) (*Token, error) {
 
 // FromWire is the inverse of Token.Wire.
 func FromWire(t *api.Token) Token {
-	return Token{Serial: TokenID(t.Serial), Name: t.Name, Hash: t.Hash, Rights: Rights{Read: t.Read, Write: t.Write, Admin: t.Admin}}
+	return Token{
+		Serial: TokenID(t.Serial), Name: t.Name, Hash: t.Hash, Rights: Rights{Read: t.Read, Write: t.Write, Admin: t.Admin},
+		Sponsor: Tenant(t.Sponsor), Maker: (*TokenID)(t.Maker),
+	}
 }
 
 // Wire returns the token as a session carries it.
 func (t Token) Wire() *api.Token {
-	return &api.Token{Serial: uint64(t.Serial), Name: t.Name, Hash: t.Hash, Read: t.Rights.Read, Write: t.Rights.Write, Admin: t.Rights.Admin}
+	return &api.Token{
+		Serial: uint64(t.Serial), Name: t.Name, Hash: t.Hash, Read: t.Rights.Read, Write: t.Rights.Write, Admin: t.Rights.Admin,
+		Sponsor: uint64(t.Sponsor), Maker: (*uint64)(t.Maker),
+	}
 }

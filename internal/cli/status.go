@@ -111,7 +111,7 @@ func statusJSON(s *api.StatusResponse, shards []shardLine, advice []string) map[
 	nodes := make([]map[string]any, len(s.Nodes))
 	for i, n := range s.Nodes {
 		nodes[i] = map[string]any{
-			"address": n.Address, "zone": n.Zone, "state": n.State, "up": n.Up, "voter": n.Voter,
+			"address": n.Address, "zone": n.Zone, "state": n.State, "up": n.Up, "voter": n.Voter, "newest_cluster_version": n.NewestClusterVersion,
 			"writes": n.Writes, "replicas": n.Replicas, "homes": n.Homes, "repair_backlog": n.RepairBacklog, "repair_shards": n.RepairShards,
 			"disk_bytes": n.DiskBytes, "leases": n.Leases, "unheard_leases": n.UnheardLeases, "subscriptions": n.Subscriptions, "sessions": n.Sessions,
 			"fault": n.Fault, "fault_ms": n.FaultMs, "relieved": n.Relieved, "probation_ms": n.ProbationMs,
@@ -119,7 +119,7 @@ func statusJSON(s *api.StatusResponse, shards []shardLine, advice []string) map[
 		}
 	}
 	object := map[string]any{
-		"cluster": s.Cluster, "leader": s.Leader, "map_version": s.MapVersion, "retention_ms": s.RetentionMs,
+		"cluster": s.Cluster, "cluster_version": s.ClusterVersion, "leader": s.Leader, "map_version": s.MapVersion, "retention_ms": s.RetentionMs,
 		"shards": s.Shards, "shards_serving": s.ShardsServing, "shards_moving": s.ShardsMoving,
 		"shards_shortened": s.ShardsShortened, "nodes": nodes, "problems": append([]string{}, s.Problems...), "advice": advice,
 	}
@@ -137,8 +137,8 @@ func printStatus(out *output, s *api.StatusResponse, shards []shardLine, advice 
 		if s.ShardsMoving > 0 {
 			serving += fmt.Sprintf(" and %d moving", s.ShardsMoving)
 		}
-		fmt.Fprintf(out.stdout, "Cluster %s: %s, retention %v, map version %d\n\n",
-			s.Cluster, serving, time.Duration(s.RetentionMs)*time.Millisecond, s.MapVersion)
+		fmt.Fprintf(out.stdout, "Cluster %s: %s, retention %v, cluster version %d, map version %d\n\n",
+			s.Cluster, serving, time.Duration(s.RetentionMs)*time.Millisecond, s.ClusterVersion, s.MapVersion)
 	}
 	if err := out.table(nodeRows(s)); err != nil {
 		return err

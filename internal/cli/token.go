@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -25,14 +26,7 @@ use --certs with any node's directory instead.`,
 	cmd.AddCommand(
 		newTokenCreateCommand(),
 		clientCommand(&cobra.Command{Use: "list", Short: "List the tokens that yours may revoke", Args: arguments(0, 0)}, listTokens),
-		clientCommand(&cobra.Command{
-			Use:   "revoke NAME",
-			Short: "End a token, and the watches that it has open",
-			Long: `End a token, and the watches and connections that it has open. This returns once
-every node that answers has stopped taking it. It fails if a shard's writer and one of
-its followers stay out of reach, since they may still take it. Tokens that it created go on.`,
-			Args: arguments(1, 1),
-		}, revokeToken),
+		newTokenRevokeCommand(),
 	)
 	return cmd
 }
@@ -75,6 +69,9 @@ type tokenLine struct {
 	Read   []string `json:"read,omitempty"`
 	Write  []string `json:"write,omitempty"`
 	Admin  []string `json:"admin,omitempty"`
+	// Maker is a serial.
+	Maker        uint64 `json:"maker,omitempty"`
+	MakerUnknown bool   `json:"maker_unknown,omitempty"`
 }
 
 func listTokens(ctx context.Context, in invocation) error {
@@ -82,17 +79,28 @@ func listTokens(ctx context.Context, in invocation) error {
 	if err != nil {
 		return err
 	}
-	rows := [][]any{{"NAME", "SERIAL", "READ", "WRITE", "ADMIN"}}
+	return printTokens(in.out, "token", tokens)
+}
+
+// printTokens prints a table, or JSON lines of one type.
+func printTokens(out *output, lineType string, tokens []client.Token) (err error) {
+	rows := [][]any{{"NAME", "SERIAL", "READ", "WRITE", "ADMIN", "MAKER"}}
 	for _, t := range tokens {
-		rows = append(rows, []any{t.Name, t.Serial, patterns(t.Read), patterns(t.Write), patterns(t.Admin)})
-		if in.out.json {
-			err = cmp.Or(err, in.out.object(tokenLine{"token", t.Name, "", t.Serial, t.Read, t.Write, t.Admin}))
+		var maker any = t.Maker
+		if t.MakerUnknown {
+			maker = "unknown"
+		} else if t.Maker == 0 {
+			maker = "-"
+		}
+		rows = append(rows, []any{t.Name, t.Serial, patterns(t.Read), patterns(t.Write), patterns(t.Admin), maker})
+		if out.json {
+			err = cmp.Or(err, out.object(tokenLine{lineType, t.Name, "", t.Serial, t.Read, t.Write, t.Admin, t.Maker, t.MakerUnknown}))
 		}
 	}
-	if in.out.json {
+	if out.json {
 		return err
 	}
-	return in.out.table(rows)
+	return out.table(rows)
 }
 
 func patterns(prefixes []string) string {
@@ -102,9 +110,43 @@ func patterns(prefixes []string) string {
 	return strings.Join(prefixes, "* ") + "*"
 }
 
-func revokeToken(ctx context.Context, in invocation) error {
-	if err := in.client.RevokeToken(ctx, in.args[0]); err != nil {
+func newTokenRevokeCommand() *cobra.Command {
+	var descendants string
+	cmd := clientCommand(&cobra.Command{
+		Use:   "revoke NAME",
+		Short: "End a token, and the watches that it has open",
+		Long: `End a token, and the watches and connections that it has open. This returns once no
+node accepts it, which takes two seconds if one doesn't answer. It needs half of
+the members, and most of the voters.
+
+If the token has made others, directly or through those, the command lists them and
+changes nothing until --descendants says what becomes of them. Revoke them if the
+token has leaked. A token whose MAKER is unknown is listed if it could be one of them.`,
+		Example: `  tideline token revoke billing
+  tideline token revoke leaked-admin --descendants revoke`,
+		Args: arguments(1, 1),
+	}, func(ctx context.Context, in invocation) error { return revokeToken(ctx, in, descendants) })
+	cmd.Flags().StringVar(&descendants, "descendants", "", "`revoke|keep` the tokens that it has made")
+	withoutEnv(cmd, "descendants")
+	return cmd
+}
+
+func revokeToken(ctx context.Context, in invocation, choice string) error {
+	name := in.args[0]
+	choices := map[string]client.Descendants{"": client.RefuseDescendants, "revoke": client.RevokeDescendants, "keep": client.KeepDescendants}
+	descendants, err := in.client.RevokeTokenWith(ctx, name, choices[choice])
+	if refusal, ok := errors.AsType[*client.DescendantsError](err); ok {
+		return cmp.Or(printTokens(in.out, "descendant", refusal.Tokens), err)
+	} else if err != nil {
 		return err
 	}
-	return in.out.result(tokenLine{Type: "revoked", Name: in.args[0]}, "%s is revoked.", in.args[0])
+	err = in.out.result(tokenLine{Type: "revoked", Name: name}, "%s is revoked.", name)
+	for _, t := range descendants {
+		if choice == "keep" {
+			err = cmp.Or(err, in.out.result(tokenLine{Type: "kept", Name: t.Name}, "%s goes on.", t.Name))
+		} else {
+			err = cmp.Or(err, in.out.result(tokenLine{Type: "revoked", Name: t.Name}, "%s is revoked with it.", t.Name))
+		}
+	}
+	return err
 }

@@ -22,11 +22,6 @@ func (s *Session) Ping(shard uint32, deadline time.Duration, done func(Result)) 
 	return s.start(&call{shard: &s.shards[shard], ping: true, done: done}, deadline)
 }
 
-// PingAboutToken is Ping, and the answer says whether the writer knows that this token is revoked.
-func (s *Session) PingAboutToken(shard uint32, serial uint64, deadline time.Duration, done func(Result)) Op {
-	return s.start(&call{shard: &s.shards[shard], ping: true, serial: &serial, done: done}, deadline)
-}
-
 // Admin sends a to one node, which need not have joined a cluster yet. It fails
 // before the deadline if that node refuses connections.
 func (s *Session) Admin(addr string, a *api.Admin, deadline time.Duration, done func(Result)) Op {
@@ -64,8 +59,6 @@ type call struct {
 	admin  *api.Admin
 	tokens *api.Tokens
 	ping   bool
-	// serial may go with a ping.
-	serial *uint64
 
 	began     time.Duration
 	tries     int
@@ -105,7 +98,7 @@ func (c *call) resume() {
 		return
 	}
 	if n, l := c.findWay(); l != nil {
-		c.s.send(&c.attempt, n, l, c.shard, &api.Request{Renew: c.renew, Lookup: c.lookup, Scan: c.scan, Admin: c.admin, Tokens: c.tokens, Ping: c.ping, TokenSerial: c.serial})
+		c.s.send(&c.attempt, n, l, c.shard, &api.Request{Renew: c.renew, Lookup: c.lookup, Scan: c.scan, Admin: c.admin, Tokens: c.tokens, Ping: c.ping})
 	}
 }
 

@@ -28,11 +28,12 @@ func Newest(s client.Status) *api.NodeStatus {
 func Summarize(s client.Status) *api.StatusResponse {
 	newest, shards := Newest(s), shardStates(s)
 	summary := &api.StatusResponse{
-		Leader:      newest.Leader,
-		MapVersion:  newest.MapVersion,
-		RetentionMs: newest.RetentionMs,
-		Shards:      uint32(len(shards)),
-		Nodes:       summarizeNodes(s),
+		Leader:         newest.Leader,
+		MapVersion:     newest.MapVersion,
+		RetentionMs:    newest.RetentionMs,
+		ClusterVersion: newest.ClusterVersion,
+		Shards:         uint32(len(shards)),
+		Nodes:          summarizeNodes(s),
 	}
 	if newest.Cluster != 0 {
 		summary.Cluster = fmt.Sprintf("%016x", newest.Cluster)
@@ -77,6 +78,7 @@ func summarizeNodes(s client.Status) []*api.NodeSummary {
 		n.RepairBacklog, n.RepairShards = answer.RepairBacklog, answer.RepairShards
 		n.OldestCheckMs, n.ScrubPeriodMs = answer.OldestCheckMs, answer.ScrubPeriodMs
 		n.Leases, n.Subscriptions, n.Sessions = answer.Leases, answer.Subscriptions, answer.Sessions
+		n.NewestClusterVersion = answer.NewestClusterVersion
 		n.Counters, n.CommitWaits = answer.Counters, answer.CommitWaits
 		n.ExpiryHeldReason, n.UnheardLeases = answer.ExpiryHeldReason, answer.UnheardLeases
 	}
@@ -127,9 +129,13 @@ func complaints(s client.Status) (found []string) {
 
 // Advice lists what the nodes say should be changed, though nothing is wrong yet.
 func Advice(s client.Status) []string {
-	advice := []string{}
+	advice, version := []string{}, Newest(s).ClusterVersion
 	for _, n := range s.Nodes {
 		advice = append(advice, n.Advice...)
+		if version != 0 && n.NewestClusterVersion > version {
+			advice = append(advice, fmt.Sprintf("the cluster is at version %d, and some features wait for version %d:"+
+				" run `tideline upgrade finish` once every node has the new binary", version, n.NewestClusterVersion))
+		}
 	}
 	slices.Sort(advice)
 	return slices.Compact(advice)

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"errors"
+
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/server/guard"
@@ -13,12 +15,12 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 		return &api.Response{Id: r.Id, Code: code, Message: err.Error()}
 	}
 	tokens, err := s.loop.guard.Tokens()
-	// A node that has restarted takes no token until a rebuild, before which an operator must see them.
-	if kept, due := s.loop.node.TokensToKeep(); err != nil && due && r.Tokens.Create == nil && r.Tokens.Revoke == 0 {
-		tokens, err = kept, nil
-	}
-	if s.pass.Serial != 0 && s.loop.tokensInDoubt() {
+	if err == nil && !s.loop.node.KnowsRevocations() {
 		err = guard.ErrBehind
+	}
+	// A node that has restarted takes no token until a rebuild, before which an operator must see them.
+	if kept, due := s.loop.node.TokensToKeep(); err != nil && due && s.pass.Serial == access.NoToken && r.Tokens.Create == nil && r.Tokens.Revoke == 0 {
+		tokens, err = kept, nil
 	}
 	if err != nil {
 		return refuse(api.Code_RETRY, err)
@@ -33,6 +35,7 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 	}
 	if serial := access.TokenID(r.Tokens.Create.GetSerial()); tokens.Issued < serial && serial <= last {
 		change.Create = new(access.FromWire(r.Tokens.Create))
+		change.Create.Maker, change.Create.Sponsor = new(s.pass.Serial), access.NoTenant
 		if !s.pass.RunsCluster() {
 			change.Create.Sponsor = s.pass.Tenant
 		}
@@ -53,17 +56,30 @@ func (s *session) manageTokens(r *api.Request) *api.Response {
 		if err := s.pass.Manage(token.Rights); err != nil {
 			return refuse(api.Code_DENIED, err)
 		}
-		change.Revoke = token.Serial
+		change.Revoke, change.Descendants = token.Serial, descentOf(r.Tokens.Descendants)
+		if made := tokens.Descendants(token.Serial); len(made) > 0 && change.Descendants == access.OnlyWithoutDescendants {
+			return refuse(api.Code_INVALID, errors.New(access.DescribeDescendants(token.Name, made)))
+		}
 	}
 	if change != (access.Change{}) {
 		s.loop.node.ChangeTokens(change, s.pass.Serial)
 	}
 
-	list := &api.TokenList{Issued: uint64(tokens.Issued)}
+	list := &api.TokenList{Issued: uint64(tokens.Issued), Spent: tokens.Spent(), Enforced: s.loop.node.EnforcedRevocations()}
 	for _, token := range tokens.Live {
 		if s.pass.Manage(token.Rights) == nil {
 			list.Tokens = append(list.Tokens, token.Wire())
 		}
 	}
 	return &api.Response{Id: r.Id, Tokens: list}
+}
+
+func descentOf(choice api.Tokens_Descendants) access.Descent {
+	switch choice {
+	case api.Tokens_REVOKE:
+		return access.RevokeDescendants
+	case api.Tokens_KEEP:
+		return access.KeepDescendants
+	}
+	return access.OnlyWithoutDescendants
 }

@@ -1,6 +1,6 @@
 # Nodes that are cut off during a revocation still serve that token
 
-**Open.** Rank 112: Two replicas that are cut off together still take a revoked token's reads and writes, and `token revoke` fails until they are back. One node that is cut off still gives it status and metrics, though the command succeeds, and has an old `token list`.
+**Fixed.** A node now accepts tokens only under [a lease](../authority-lapses.md), which a revocation waits out. That replaces the rules below, and narrows promises 44 and 59.
 
 Two replicas that are cut off together serve their shard to a revoked token, and store its writes, though the revocation [is then not confirmed](revocation-confirmed-too-soon.md). A node that is cut off alone still gives it status, metrics, routes and progress marks, but no records.
 

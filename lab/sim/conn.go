@@ -52,14 +52,24 @@ func (c *Cluster) DialWithToken(n *Node, serial access.TokenID, tenant access.Te
 	return conn
 }
 
+// ProposeTokens has the leader propose a change.
+func (c *Cluster) ProposeTokens(change access.Change) {
+	p := c.Leader().process
+	p.input(func() { p.node.ChangeTokens(change, access.NoToken) })
+}
+
+// EnforcedRevocations is what a running node would tell a client that revokes a token.
+func (n *Node) EnforcedRevocations() uint64 { return n.process.node.EnforcedRevocations() }
+
 // ChangeTokens has the leader make a change, and waits until every running node has it, but for the absent.
 func (c *Cluster) ChangeTokens(change access.Change, absent ...*Node) {
 	c.t.Helper()
-	want, p := c.Map().Tokens.Apply(change), c.Leader().process
-	p.input(func() { p.node.ChangeTokens(change, 0) })
+	want, first := c.Map().Tokens.Apply(change), c.Map().Tokens.Issued == 0
+	c.ProposeTokens(change)
 	c.RunUntil(Patience, func() bool {
 		return !slices.ContainsFunc(c.Others(absent...), func(n *Node) bool {
-			return n.process != nil && len(n.process.node.Map().Tokens.Live) != len(want.Live)
+			// A real node keeps its lease on tokens from the start, and one here only once there is a token.
+			return n.process != nil && (len(n.Map().Tokens.Live) != len(want.Live) || first && !n.process.node.KnowsRevocations())
 		})
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
 	"github.com/harborline/tideline/internal/localcluster/clustertest"
@@ -38,6 +39,7 @@ func TestAReleasedClusterOpensWithEverythingInPlace(t *testing.T) {
 		u.tokensKeepTheirRights()
 		u.leasesLive()
 		u.appendsGoOn()
+		u.upgradeFinishes()
 
 		// The disks now have both versions' data. Any two must hold all of it, and refill the third.
 		check(t, c.WaitRepaired(deadline(t)))
@@ -169,6 +171,17 @@ func (u upgraded) tokensKeepTheirRights() {
 	check(t, u.root.RevokeToken(ctx, "reader"))
 	_, err = reader.Read(ctx, "orders/1", client.ReadOptions{})
 	u.expectError("reading with an old token that was just revoked", err, client.ErrDenied)
+
+	// The old release recorded no makers.
+	var made []string
+	if refusal, ok := errors.AsType[*client.DescendantsError](u.root.RevokeToken(ctx, "billing-admin")); ok {
+		for _, token := range refusal.Tokens {
+			made = append(made, token.Name)
+		}
+	}
+	if !slices.Equal(made, []string{"billing", "billing-new"}) {
+		t.Errorf("revoking an old admin listed %q", made)
+	}
 }
 
 func (u upgraded) leasesLive() {
@@ -217,5 +230,17 @@ func (u upgraded) expectError(doing string, err, want error) {
 	u.t.Helper()
 	if !errors.Is(err, want) {
 		u.t.Errorf("%s gave %v, want %v", doing, err, want)
+	}
+}
+
+func (u upgraded) upgradeFinishes() {
+	t, ctx := u.t, deadline(u.t)
+	status, err := u.root.Status(ctx)
+	check(t, err)
+	if version := status.Nodes[0].ClusterVersion; version != uint32(api.FirstClusterVersion) {
+		t.Errorf("the old cluster is at version %d", version)
+	}
+	if version, err := u.root.FinishUpgrade(ctx); err != nil || version != api.NewestClusterVersion {
+		t.Errorf("finishing the upgrade gave version %d, %v", version, err)
 	}
 }

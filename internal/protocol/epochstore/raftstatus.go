@@ -31,7 +31,7 @@ func (s *Store) ask() {
 	}
 	if m == nil {
 		addrs = slices.Concat(addrs, s.callers)
-	} else if adrift || s.behind || s.thaw.at != 0 {
+	} else if adrift || s.behind {
 		for _, member := range m.Members {
 			addrs = append(slices.Clip(addrs), member.Addr)
 		}
@@ -52,7 +52,7 @@ func (s *Store) ask() {
 }
 
 func (s *Store) askAt(addr string) *peer.StatusRequest {
-	ask := &peer.StatusRequest{Addr: addr, Farewell: s.farewellFor(addr), Fence: s.fence, Thaw: s.thaw.at}
+	ask := &peer.StatusRequest{Addr: addr, Farewell: s.farewellFor(addr), Fence: s.fence}
 	if m := s.host.Map; m != nil {
 		if ask.MapVersion = m.Version; m.Version == s.lostMap {
 			ask.HeldFrom = m.OpenEpochs()
@@ -83,7 +83,7 @@ func (s *Store) onStatusRequest(from peer.Sender, ask peer.StatusRequest) {
 	standing := &peer.RaftStatus{
 		Asker: from.Boot, Asked: ask.Addr, Stamp: s.host.Now(), Zone: s.Zone, Founders: s.Join,
 		Term: s.log.savedTerm, Checked: s.raft != nil, Damaged: s.host.DiskDamaged(),
-		SavedMap: s.log.savedMap(), Thaw: ask.Thaw, Blank: s.isBlank(),
+		SavedMap: s.log.savedMap(), Blank: s.isBlank(),
 	}
 	if o := ask.Order; o != nil {
 		standing.Order, standing.KnownCluster = o.ID, s.knownCluster()

@@ -67,6 +67,7 @@ type Node struct {
 	onTokens    func(cluster uint64, tokens access.Tokens)
 	tokensOf    *shardmap.Map
 	revocations revocations
+	authority   authority
 	// worldsProblems is World.Problems, and unixSeconds is World.UnixSeconds.
 	worldsProblems func() []string
 	unixSeconds    func() int64
@@ -280,6 +281,7 @@ func (n *Node) tick(now time.Duration) {
 	n.channels.Divert(n.shouldLeave)
 	n.reach = n.findReach()
 	n.shareTokens()
+	n.renewAuthority(now)
 	n.markProgress(now - n.lastTick)
 	if sweep {
 		n.lastSweep = now

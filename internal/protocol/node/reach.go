@@ -38,7 +38,7 @@ func (n *Node) findReach() (r Reach) {
 	slow := view.Member(view.Self).IsRelievedAs(health.Slow)
 	r.Strained = view.Overloaded()
 	behind := n.doubts.clientLag() > timing.LongestLag && !r.Strained
-	r.Unfit = slow || behind || len(r.Beyond) == len(n.shards)
+	r.Unfit = slow || behind || n.host.Now() >= n.TokensGoodUntil() || len(r.Beyond) == len(n.shards)
 	return r
 }
 

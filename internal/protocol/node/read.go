@@ -26,7 +26,7 @@ func filterOf(f *api.Filter) record.Filter {
 
 // whenFresh runs read once the shard's state here is at most so stale.
 func (s *shard) whenFresh(session *Session, r *api.Request, maxStalenessUs uint64, read func()) {
-	if staleness := api.Micros(s.Staleness()); staleness <= maxStalenessUs && staleness != api.UnknownStaleness && s.mayShow(session) {
+	if staleness := api.Micros(s.Staleness()); staleness <= maxStalenessUs && staleness != api.UnknownStaleness {
 		read()
 		return
 	}

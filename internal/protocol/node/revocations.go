@@ -2,33 +2,25 @@ package node
 
 import (
 	"slices"
-	"time"
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/protocol/health"
 	"github.com/harborline/tideline/internal/protocol/peer"
-	"github.com/harborline/tideline/internal/protocol/shardmap"
-	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-const (
-	tokenRevoked = "the token has been revoked"
-	tokenInDoubt = "this node was paused, and has yet to hear that the token is still good"
-)
+const tokenRevoked = "the token has been revoked"
 
-// A node that was frozen or cut off may get records before it gets the map, and would show a
-// revoked token what was appended after its revocation. So until a node is known to have the
-// map with the last revocation, all records that it is sent come with the tokens that are left.
-// So do confirmations, and a writer takes a token's writes only while it has a recent one.
+// A node may hear of a revocation before its map has it: with the answers that renew its
+// lease (authority.go), or with records, which come by another lane than the map. Until a node
+// is known to have the map with the last revocation, its records come with the tokens that are
+// left, so that it shows a revoked token nothing that was appended after the revocation.
 type revocations struct {
-	// spent is how many serials have no live token, and has been since the map's version since.
-	spent access.TokenID
-	since uint64
+	// spent is the map's access.Tokens.Spent, and has been since the map's version since.
+	spent, since uint64
 	// mapVersions has what each member's latest heartbeat said.
 	mapVersions map[string]uint64
-	// heard has the tokens that are revoked, though this node's map still has them.
-	heard []access.TokenID
+	// told has the tokens of a newer map than this node's, or is nil.
+	told *peer.LiveTokens
 }
 
 // announceRevocations adds the live tokens to an envelope with records or confirmations, if its receiver may need them.
@@ -37,44 +29,65 @@ func (n *Node) announceRevocations(addr string, e *peer.Envelope) {
 		return
 	}
 	m, r := n.host.Map, &n.revocations
-	if spent := m.Tokens.Issued - access.TokenID(len(m.Tokens.Live)); spent != r.spent {
+	if spent := m.Tokens.Spent(); spent != r.spent {
 		r.spent, r.since = spent, m.Version
 	}
-	if len(r.heard) > 0 || r.mapVersions[addr] < r.since {
-		e.Tokens = &peer.LiveTokens{Floor: m.Floor, Issued: m.Tokens.Issued}
-		for _, token := range n.liveTokens().Live {
-			e.Tokens.Serials = append(e.Tokens.Serials, token.Serial)
-		}
+	if n.toldTokens() != nil || r.mapVersions[addr] < r.since {
+		e.Tokens = n.describeTokens()
 	}
+}
+
+// describeTokens returns the newest that this node knows of.
+func (n *Node) describeTokens() *peer.LiveTokens {
+	if told := n.toldTokens(); told != nil {
+		return told
+	}
+	m := n.host.Map
+	live := &peer.LiveTokens{Floor: m.Floor, Issued: m.Tokens.Issued}
+	for _, token := range m.Tokens.Live {
+		live.Serials = append(live.Serials, token.Serial)
+	}
+	return live
+}
+
+// toldTokens returns the tokens of a map that has revocations which this node's lacks, or nil.
+func (n *Node) toldTokens() *peer.LiveTokens {
+	if told := n.revocations.told; told != nil && told.Spent() > n.host.Map.Tokens.Spent() {
+		return told
+	}
+	return nil
+}
+
+// spentTokens counts the serials that this node knows to have no live token.
+func (n *Node) spentTokens() uint64 {
+	if told := n.toldTokens(); told != nil {
+		return told.Spent()
+	}
+	return n.host.Map.Tokens.Spent()
 }
 
 // noteRevocations must come before the log has an envelope's records or confirmations.
 func (n *Node) noteRevocations(e *peer.Envelope) {
 	m, r := n.host.Map, &n.revocations
-	if e.Heartbeat != nil && m.Has(e.From.Node) {
+	isMember := m.Has(e.From.Node)
+	if e.Heartbeat != nil && isMember {
 		r.mapVersions[e.From.Addr] = e.Heartbeat.MapVersion
 	}
 	// A map from before a rebuild may have given the same serials to other tokens.
-	if told := e.Tokens; told != nil && told.Floor >= m.Floor {
-		for _, token := range m.Tokens.Live {
-			if _, live := slices.BinarySearch(told.Serials, token.Serial); !live && token.Serial <= told.Issued && !slices.Contains(r.heard, token.Serial) {
-				r.heard, n.tokensOf = append(r.heard, token.Serial), nil
-			}
-		}
+	if told := e.Tokens; told != nil && told.Floor >= m.Floor && told.Spent() > n.spentTokens() {
+		r.told, n.tokensOf = told, nil
 	}
 	n.shareTokens()
-}
-
-// forget drops what the map has caught up with.
-func (r *revocations) forget(m *shardmap.Map) {
-	r.heard = slices.DeleteFunc(r.heard, func(serial access.TokenID) bool { return m.Tokens.Find(serial) == nil })
+	if isMember {
+		n.noteAuthority(e)
+	}
 }
 
 // liveTokens returns the map's tokens, without those that are known to be revoked.
 func (n *Node) liveTokens() access.Tokens {
 	tokens := n.host.Map.Tokens
-	for _, serial := range n.revocations.heard {
-		tokens = tokens.Apply(access.Change{Revoke: serial})
+	if told := n.toldTokens(); told != nil {
+		tokens.Live = slices.DeleteFunc(slices.Clone(tokens.Live), func(t access.Token) bool { return told.Lacks(t.Serial) })
 	}
 	return tokens
 }
@@ -87,8 +100,11 @@ func (n *Node) knowsRevoked(serial access.TokenID) bool {
 	if serial == access.NoToken || n.host.Map == nil {
 		return false
 	}
+	if told := n.toldTokens(); told != nil && told.Lacks(serial) {
+		return true
+	}
 	tokens := &n.host.Map.Tokens
-	return serial <= tokens.Issued && (tokens.Find(serial) == nil || slices.Contains(n.revocations.heard, serial))
+	return serial <= tokens.Issued && tokens.Find(serial) == nil
 }
 
 // revokedTenants returns a test of whether the map has no token left of a tenant. Such a tenant never gets another.
@@ -106,41 +122,20 @@ func (n *Node) revokedTenants() func(tenant access.Tenant) bool {
 	}
 }
 
-// TokensGoodUntil returns the time from which no token must be let in, unless the node has had a turn meanwhile.
-func (n *Node) TokensGoodUntil() time.Duration { return n.store.TokensGoodUntil() }
+// A tokensWatch is the connection of a token's subscription.
+type tokensWatch struct{ *Session }
 
-// inDoubt reports whether the session's token may have been revoked while this node was paused.
-func (s *Session) inDoubt() bool {
-	return s.hasToken() && s.node.host.Now() >= s.node.TokensGoodUntil()
-}
-
-// mayShow reports whether the session's token may have what the shard holds here, without a new confirmation.
-// A node that has neither a recent one nor a way to the epoch store would not have heard of a revocation.
-// With a long --suspicion, it would also be too slow to notice that it has lost that way.
-func (s *shard) mayShow(session *Session) bool {
-	if !session.hasToken() || s.Staleness() <= timing.TokenTrust {
-		return true
-	}
-	return s.node.store.Available() && health.LongestSilence(s.node.config.Tuning.Suspicion, false) <= timing.TokenTrust
-}
-
-// A tokensWatch is the connection of a token's subscription. It holds back older records unless the shard may show them.
-type tokensWatch struct {
-	*Session
-	shard *shard
-}
-
-func (w tokensWatch) Backlogged() bool { return w.Session.Backlogged() || !w.shard.mayShow(w.Session) }
+// Suspended implements watch.Suspender.
+func (w tokensWatch) Suspended() bool { return w.inDoubt() }
 
 // checkToken turns a write away unless its token may have one numbered.
 // Afterwards it is too late: a follower must take a record to take any later one, whatever it knows.
 func (s *shard) checkToken(w write) verdict {
-	switch session := w.session; {
-	case session.revoked():
+	switch {
+	case w.session.revoked():
 		return turnAway(api.Code_DENIED, tokenRevoked)
-	case session.hasToken() && s.Staleness() > timing.TokenTrust:
-		s.RequestReadIndex()
-		return turnAway(api.Code_RETRY, "the writer has not heard from a follower, so it can't tell that the token is still good")
+	case w.session.inDoubt(): // The write may have been parked since it arrived.
+		return turnAway(api.Code_RETRY, tokenInDoubt)
 	}
 	return admitted
 }

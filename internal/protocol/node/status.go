@@ -38,6 +38,7 @@ func (n *Node) Status() *api.NodeStatus {
 			"marks": n.served.marks, "revivals": n.served.revivals, "lookups": n.served.lookups, "scans": n.served.scans,
 		},
 	}
+	status.NewestClusterVersion = uint32(n.config.Tuning.NewestVersion)
 	maps.Copy(status.Counters, n.counters)
 	if n.unixSeconds != nil {
 		status.UnixSeconds = n.unixSeconds()
@@ -93,6 +94,7 @@ func (n *Node) Status() *api.NodeStatus {
 	records, shards := n.log.History.RepairBacklog()
 	status.RepairBacklog, status.RepairShards = records, uint32(shards)
 	status.Trimming = n.log.History.Trimming()
+	status.ClusterVersion = uint32(m.ClusterVersion())
 	status.RetentionMs, status.Overloaded = uint64(m.Settings.Retention.Milliseconds()), view.Overloaded()
 	for i := range view.Members {
 		status.Members = append(status.Members, n.memberStatus(&view.Members[i]))

@@ -62,7 +62,7 @@ func (s *shard) subscribe(session *Session, r *api.Request) {
 		if session.awaitsSubscription(r.Id) && (diverges || s.withinLog(session, r, m.GetFrom())) {
 			var conn watch.Conn = session
 			if session.hasToken() {
-				conn = tokensWatch{session, s}
+				conn = tokensWatch{session}
 			}
 			if diverges {
 				session.subscribed(r.Id, s.hub.Resync(conn, session.tenant, r.Id, filterOf(m.Filter), next, int(m.Credit)))

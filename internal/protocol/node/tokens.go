@@ -26,7 +26,6 @@ func (s *Session) hasToken() bool { return s.token != access.NoToken }
 // that may be old, which may have been revoked since.
 func (n *Node) shareTokens() {
 	m, old := n.host.Map, n.tokensOf
-	n.revocations.forget(m)
 	if n.onTokens == nil || m == old || !n.store.CaughtUp() {
 		return
 	}

@@ -3,7 +3,6 @@ package peer
 import (
 	"time"
 
-	"github.com/harborline/tideline/internal/access"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/protocol/shardmap"
 )
@@ -22,6 +21,9 @@ type MetaMessages struct {
 	Tokens *LiveTokens `cbor:"7,keyasint,omitempty"`
 	// Thawing says that the sender has been paused, and takes no token yet.
 	Thawing bool `cbor:"8,keyasint,omitempty"`
+	// A TokenQuestion is answered at once, with Tokens if the asker lacks a revocation. See node/authority.go.
+	TokenQuestion *TokenQuestion `cbor:"12,keyasint,omitempty"`
+	TokenAnswer   *TokenAnswer   `cbor:"13,keyasint,omitempty"`
 }
 
 // A StatusRequest wants a node's RaftStatus. It is sent to found or join a cluster, after
@@ -36,8 +38,6 @@ type StatusRequest struct {
 	Fence uint64 `cbor:"3,keyasint,omitempty"`
 	// Survey asks which shards the receiver has whole, since an operator wants a member removed.
 	Survey bool `cbor:"4,keyasint,omitempty"`
-	// Thaw is when the sender's last pause ended, while it awaits answers from after that.
-	Thaw time.Duration `cbor:"5,keyasint,omitempty"`
 	// HeldFrom has an epoch for each shard, if the sender has seen the epoch store lost.
 	HeldFrom []record.Epoch `cbor:"6,keyasint,omitempty"`
 	// Order asks the receiver to pledge itself to an operator's order: see epochstore/order.go.
@@ -96,8 +96,6 @@ type RaftStatus struct {
 	// then those that it is a home of, and lacks nothing of.
 	Surveyed    bool             `cbor:"13,keyasint,omitempty"`
 	WholeShards []record.ShardID `cbor:"14,keyasint,omitempty"`
-	// Thaw is the StatusRequest's.
-	Thaw time.Duration `cbor:"15,keyasint,omitempty"`
 	// Held has, for each epoch in the StatusRequest's HeldFrom, what the sender's disk holds of that shard from there on.
 	Held [][]record.Stretch `cbor:"18,keyasint,omitempty"`
 }
@@ -125,12 +123,4 @@ type Proposal struct {
 	Command shardmap.Command `cbor:"1,keyasint"`
 	// Relays counts the times that it was sent to a node other than the leader, which keeps it from circling.
 	Relays int `cbor:"3,keyasint,omitempty"`
-}
-
-// LiveTokens says that every token up to Issued is revoked, but for Serials, which are in order.
-type LiveTokens struct {
-	// Floor is that of the sender's map.
-	Floor   uint64           `cbor:"1,keyasint,omitempty"`
-	Issued  access.TokenID   `cbor:"2,keyasint"`
-	Serials []access.TokenID `cbor:"3,keyasint,omitempty"`
 }

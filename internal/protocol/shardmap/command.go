@@ -10,16 +10,17 @@ import (
 // A Command changes the map. Proposals get lost, repeated and delayed, so each
 // part names the state that it expects, and does nothing in any other.
 type Command struct {
-	Closes   []Close        `cbor:"1,keyasint,omitempty"`
-	Member   *MemberChange  `cbor:"2,keyasint,omitempty"`
-	Progress []Progress     `cbor:"3,keyasint,omitempty"`
-	Advance  *Advance       `cbor:"4,keyasint,omitempty"`
-	Losses   []Loss         `cbor:"5,keyasint,omitempty"`
-	Tokens   *access.Change `cbor:"6,keyasint,omitempty"`
-	Reorders []Reorder      `cbor:"7,keyasint,omitempty"`
-	Pin      *PinChange     `cbor:"64,keyasint,omitempty"`
-	Forks    []Fork         `cbor:"8,keyasint,omitempty"`
-	Upgrade  *Upgrade       `cbor:"9,keyasint,omitempty"`
+	Closes    []Close        `cbor:"1,keyasint,omitempty"`
+	Member    *MemberChange  `cbor:"2,keyasint,omitempty"`
+	Progress  []Progress     `cbor:"3,keyasint,omitempty"`
+	Advance   *Advance       `cbor:"4,keyasint,omitempty"`
+	Losses    []Loss         `cbor:"5,keyasint,omitempty"`
+	Tokens    *access.Change `cbor:"6,keyasint,omitempty"`
+	Reorders  []Reorder      `cbor:"7,keyasint,omitempty"`
+	Pin       *PinChange     `cbor:"64,keyasint,omitempty"`
+	Forks     []Fork         `cbor:"8,keyasint,omitempty"`
+	Upgrade   *Upgrade       `cbor:"9,keyasint,omitempty"`
+	Introduce []NodeID       `cbor:"18,keyasint,omitempty"`
 	// By is the serial of the token that asked for the command, or 0 if a node did. See Heeds.
 	By access.TokenID `cbor:"20,keyasint,omitempty"`
 	// UnixSeconds is the clock of the operator who accepted Losses. See rebuild.go.
@@ -106,6 +107,7 @@ func (m *Map) Apply(index, term uint64, c Command) *Map {
 	for _, r := range c.Reorders {
 		next.reorder(r)
 	}
+	next.introduce(c.Introduce)
 	if c.Upgrade != nil {
 		next.upgrade(*c.Upgrade)
 	}

@@ -54,6 +54,8 @@ type Member struct {
 	State State  `cbor:"5,keyasint,omitempty"`
 	// VotedUntil is the version of the map in which it last lost its vote, or 0.
 	VotedUntil uint64 `cbor:"6,keyasint,omitempty"`
+	// Introduced is set, in a cluster with tokens, once the others count it. See introduced.go.
+	Introduced bool `cbor:"18,keyasint,omitempty"`
 	// Saved is a version of the map that its disk has had. Only a draining member keeps it current.
 	Saved uint64 `cbor:"7,keyasint,omitempty"`
 }

@@ -1,7 +1,7 @@
 // Package timing holds the protocol's durations, so that they can be read side by
 // side. timing_test.go checks the relations between them, and session/timing_test.go
 // those with the client's. A wrong one costs time or a lease, and never a record. Only
-// RebuildDelay is part of an argument for safety, and all nodes must agree on it.
+// RebuildDelay and RevocationWait are part of an argument for safety, and all nodes must agree on them.
 package timing
 
 import "time"
@@ -179,13 +179,6 @@ const (
 	FollowerReadIndexGap = 10 * Sweep
 	// ReadIndexTimeout is how long a renewal or a read waits for a confirmation.
 	ReadIndexTimeout = time.Second
-	// TokenTrust is how long after a probe that was confirmed a writer takes the writes of tokens,
-	// and the shortest pause after which a node takes no token until it has asked for a newer map.
-	// A revocation waits at least as long for a node that doesn't answer.
-	TokenTrust = ReadIndexTimeout
-	// ThawWait is how long that node waits for answers before it counts as cut off. The Grace
-	// that leases get after a pause must outlast it, since their renewals may come through that node.
-	ThawWait = 1500 * time.Millisecond
 )
 
 // Leases. See registry/doubt.go.
@@ -382,4 +375,14 @@ const (
 	ReportWaitAfter = time.Second
 	// LossMemory is how long a loss stays in the status without being seen again.
 	LossMemory = 5 * time.Second
+)
+
+// A node's lease on the right to accept tokens. See node/authority.go. All nodes must agree on these.
+const (
+	// TokenQuestionGap is how often a node asks which tokens are revoked.
+	TokenQuestionGap = 2 * Sweep
+	// TokenTrust is how long after a question that was answered it accepts tokens.
+	TokenTrust = time.Second
+	// RevocationWait is how long a revocation waits for the leases of nodes that don't answer.
+	RevocationWait = 2 * TokenTrust
 )

@@ -45,7 +45,8 @@ func TestTheDurationsFitTogether(t *testing.T) {
 		{2 * Sweep, LongestGap, "a healthy writer would doubt itself, and its leases would never run down"},
 		{ReadIndexGap, Sweep, "a writer would skip the probes of some sweeps"},
 		{LongestGap, ReadIndexTimeout, "renewals would fail for want of a quorum while their leases still ran down"},
-		{ThawWait + time.Second, Grace, "a writer that thaws could refuse a holder's token until its lease ran out"},
+		{TokenTrust + TokenTrust/2, RevocationWait, "a node with a slow clock could take a token after its revocation has returned"},
+		{4 * TokenQuestionGap, TokenTrust, "a lost answer would make a node refuse good tokens"},
 		{api.MinTTL + ShortTTLExtra, ShortTTL, "the shortest lease would not get all of the extra time"},
 		{ShortTTLExtra + LateAfter + Sweep, promisedExpiry, "a lease could go later than promised, with no warning"},
 

@@ -19,14 +19,20 @@ type Conn interface {
 	Congested() bool
 }
 
+// A Suspender is a Conn that at times must get no records at all. Its subscriptions then
+// fall behind, and it must stay Backlogged for as long.
+type Suspender interface{ Suspended() bool }
+
 // A Subscription has been sent every matching record before its cursor, and none after.
 type Subscription struct {
-	hub    *Hub
-	conn   Conn
-	payer  *payer
-	id     uint64
-	filter record.Filter
-	credit int
+	hub  *Hub
+	conn Conn
+	// suspender is conn, if that is one.
+	suspender Suspender
+	payer     *payer
+	id        uint64
+	filter    record.Filter
+	credit    int
 
 	// audience is nil while the subscription is behind, and next is then its cursor.
 	audience *audience
@@ -79,6 +85,7 @@ func (h *Hub) Resync(conn Conn, tenant access.Tenant, id uint64, filter record.F
 
 func (h *Hub) add(conn Conn, tenant access.Tenant, id uint64, filter record.Filter, credit int) *Subscription {
 	sub := &Subscription{hub: h, conn: conn, payer: h.watches.join(tenant), id: id, filter: filter, credit: credit, next: h.log.Applied()}
+	sub.suspender, _ = conn.(Suspender)
 	sub.generation, h.subscribed = h.generation, true
 	h.all.add(sub, &sub.inAll)
 	h.alike[filter]++
@@ -136,7 +143,7 @@ func (s *Subscription) fallBehindAt(next record.Offset) {
 }
 
 func (s *Subscription) offer(e *api.Entry) {
-	if !s.payer.spend(s) {
+	if !s.offered && s.suspender != nil && s.suspender.Suspended() || !s.payer.spend(s) {
 		s.fallBehindAt(record.Offset(e.Offset))
 		return
 	}

@@ -25,7 +25,7 @@ import (
 	"github.com/harborline/tideline/internal/access"
 )
 
-// ErrBehind means that the node may have started from an old disk, or been paused,
+// ErrBehind means that the node may have started from an old disk, or been paused or cut off,
 // and so have tokens that have been revoked since.
 var ErrBehind = errors.New("this node can't check tokens until it has caught up with the cluster")
 
@@ -34,8 +34,8 @@ var ErrTooFast = errors.New("this admin and those that share its budget have mad
 
 // A Guard is safe for concurrent use.
 type Guard struct {
-	// InDoubt reports whether the tokens may be out of date, because the node has not been
-	// running. It is asked for each caller. It must not be replaced once the guard is in use.
+	// InDoubt reports whether the tokens may be out of date, because the node has been paused
+	// or cut off. It is asked for each caller. It must not be replaced once the guard is in use.
 	InDoubt func() bool
 
 	limits Limits

@@ -321,6 +321,27 @@ var All = []Mutant{
 	{"21d", "a repeat with a later token leaves the fence where it was", []Edit{
 		{"protocol/node/write.go", "refusal != 0 && refusal != shardlog.Repeated", "refusal != 0"},
 	}},
+	{"22a", "a node's right to accept tokens never lapses", []Edit{
+		{"protocol/node/authority.go", "return a.asOf + timing.TokenTrust", "return timing.Forever"},
+	}},
+	{"22b", "a revocation doesn't wait for the nodes that miss it", []Edit{
+		{"protocol/node/authority.go", "known, now+timing.RevocationWait", "known, now"},
+	}},
+	{"22c", "a revocation is established once the voters know of it", []Edit{
+		{"protocol/node/authority.go", "min(reachedByHalf(m, spent), ", "min("},
+	}},
+	{"22d", "two nodes renew each other's right to accept tokens", []Edit{
+		{"protocol/node/authority.go", "answer.Question.Stamp-host.Padded(*answer.Age)", "answer.Question.Stamp-host.Padded(0)"},
+	}},
+	{"22e", "a node on an old disk says which tokens are revoked", []Edit{
+		{"protocol/node/authority.go", "q != nil && n.store.CaughtUp()", "q != nil"},
+	}},
+	{"22f", "a node that accepts no token still feeds their watches", []Edit{
+		{"protocol/node/revocations.go", "Suspended() bool { return w.inDoubt() }", "Suspended() bool { return false }"},
+	}},
+	{"22g", "a revocation counts members that the others have not heard of", []Edit{
+		{"protocol/shardmap/introduced.go", "for size := shortest;", "for size := max(shortest, len(m.Members));"},
+	}},
 }
 
 var memberUnderAnyBoot = Edit{

@@ -50,6 +50,13 @@ var Stories = map[string]Test{
 	"19b": story("TestAForwardedRequestIsNotServedAgainWhenItsEnvelopesAreRepeated"),
 	"19c": story("TestAForwarderThatLosesItsLinkAnswersUnknown"),
 	"19d": story("TestAProgressMarkIsAsStaleAsItsWayWasLong"),
+	"22a": story("TestNoNodeAcceptsATokenOnceItsRevocationIsEnforcedUnderAnyCuts"),
+	"22b": story("TestARevocationWaitsOutTheLeaseOfReplicasThatAreCutOff"),
+	"22c": story("TestARevocationIsNotEnforcedWhileMostMembersMissIt"),
+	"22d": story("TestARevocationWaitsOutTheLeaseOfReplicasThatAreCutOff"),
+	"22e": story("TestAVoterOnAnOldDiskRenewsNoLease"),
+	"22g": story("TestMembersThatAreCutOffWhileTheClusterGrowsMissNoRevocation"),
+	"22f": story("TestARevocationWaitsOutTheLeaseOfReplicasThatAreCutOff"),
 }
 
 // storySeeds is how many timings of a story a mutant must survive. A race

@@ -8,7 +8,6 @@ import (
 
 	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/access"
-	"github.com/harborline/tideline/internal/knownbug"
 	"github.com/harborline/tideline/internal/protocol/node"
 	"github.com/harborline/tideline/lab/sim"
 )
@@ -73,7 +72,7 @@ func TestAGoodTokensWatchGoesOnAfterItsNodeWasCutOff(t *testing.T) {
 	id := watch.Wait().Id
 	s.save("first", "second")
 	s.Run(time.Second)
-	for _, voter := range s.Voters() { // So that the node stays a replica.
+	for _, voter := range s.Voters()[:2] { // So that the node stays a replica.
 		voter.Crash()
 	}
 	s.Isolate(n, down)
@@ -101,9 +100,6 @@ func TestATokenReadsAShardWithoutAQuorumAtANodeThatReachesTheEpochStore(t *testi
 }
 
 func TestARevokedTokenReadsNothingAtReplicasThatAreCutOffTogether(t *testing.T) {
-	if knownbug.Expect(t, "revoked-token-at-nodes-that-are-cut-off", `the revoked token read \[earlier\]`) {
-		return
-	}
 	s := beginApart(t, sim.Config{}).withAdmins()
 	writer, follower, _ := s.cast()
 	s.save("earlier")
@@ -114,9 +110,6 @@ func TestARevokedTokenReadsNothingAtReplicasThatAreCutOffTogether(t *testing.T) 
 }
 
 func TestARevokedTokenGetsNoStatusFromANodeThatIsCutOff(t *testing.T) {
-	if knownbug.Expect(t, "revoked-token-at-nodes-that-are-cut-off", "the revoked token got the status") {
-		return
-	}
 	s := beginWithAdmins(t, sim.Config{})
 	thief := s.DialWithToken(s.Nodes[0], liveAdmin, liveAdmin)
 	s.revokeDuringCut(s.Nodes[0])

@@ -11,6 +11,9 @@ import (
 	"github.com/harborline/tideline/lab/sim"
 )
 
+// afterThaw is how long these stories watch a node that has resumed.
+const afterThaw = 1500 * time.Millisecond
+
 func staleScan() *api.Request {
 	return &api.Request{Scan: &api.Scan{Filter: sim.Stream(orders), MaxStalenessUs: api.Micros(time.Hour)}}
 }
@@ -34,7 +37,7 @@ func TestReplicasThatThawTogetherDoNotVouchForEachOthersTokens(t *testing.T) {
 	writer, follower, _ := s.cast()
 	thief := s.DialWithToken(writer, liveAdmin, liveAdmin)
 	s.revokeDuringPause(writer, follower)
-	s.Run(timing.ThawWait / 2)
+	s.Run(afterThaw / 2)
 	for _, r := range []*api.Request{staleScan(), write(1, "stolen"), {Admin: &api.Admin{Status: true}}} {
 		s.expectCode(thief.Send(r), api.Code_RETRY)
 	}
@@ -52,15 +55,17 @@ func TestAWatchOfARevokedTokenGetsNothingMoreFromANodeThatThaws(t *testing.T) {
 	s.revokeDuringPause(frozen)
 	seen := len(watch.Answers)
 	thief.Credit(id, 1<<20)
-	s.Run(timing.ThawWait / 2)
+	s.Run(afterThaw / 2)
 	s.expect(len(watch.Answers) == seen, "the revoked token got %v", watch.Answers[seen:])
 }
+
+func tokenAnswers(m sim.Message) bool { return m.TokenAnswer != nil }
 
 func TestAnswersFromBeforeAPauseDoNotVouchForAToken(t *testing.T) {
 	s := beginApart(t, sim.Config{}).withAdmins()
 	_, frozen, _ := s.cast()
 	thief := s.DialWithToken(frozen, liveAdmin, liveAdmin)
-	answers := s.overhear(all(to(frozen), standings))
+	answers := s.overhear(all(to(frozen), tokenAnswers))
 	frozen.Pause()
 	s.Run(2 * time.Second)
 	frozen.Resume()
@@ -68,44 +73,35 @@ func TestAnswersFromBeforeAPauseDoNotVouchForAToken(t *testing.T) {
 	earlier := slices.Clone(*answers)
 	s.revokeDuringPause(frozen)
 	s.Run(2 * timing.Tick)
-	s.deliver(earlier, standings)
+	s.deliver(earlier, tokenAnswers)
 	s.Run(2 * timing.Tick)
 	s.expectCode(thief.Send(staleScan()), api.Code_RETRY)
 }
 
 func TestANodeThatThawsTakesGoodTokensAgain(t *testing.T) {
-	for name, wait := range map[string]time.Duration{"in touch": 5 * timing.Tick, "cut off": timing.ThawWait + 2*timing.Tick} {
-		t.Run(name, func(t *testing.T) {
-			s := beginWithAdmins(t, sim.Config{})
-			_, frozen, _ := s.cast()
-			s.save("earlier")
-			s.Run(time.Second)
-			frozen.Pause()
-			s.Run(timing.TokenTrust)
-			if name == "cut off" {
-				s.Isolate(frozen)
-			}
-			frozen.Resume()
-			s.Run(wait)
-			conn := s.DialWithToken(frozen, liveAdmin, liveAdmin)
-			s.expectCode(conn.Send(&api.Request{Admin: &api.Admin{Status: true}}), api.Code_OK)
-			if name == "in touch" { // Alone, it shows no token any records.
-				s.expectList(payloads(conn.Send(staleScan()).Wait().Entries), "earlier")
-			}
-		})
-	}
-}
-
-func TestANodeThatThawsWithoutVotersShowsGoodTokensAShardThatWorks(t *testing.T) {
-	s := beginApart(t, sim.Config{}).withAdmins()
-	writer, frozen, _ := s.cast()
+	s := beginWithAdmins(t, sim.Config{})
+	_, frozen, _ := s.cast()
 	s.save("earlier")
-	s.Isolate(writer, frozen)
 	s.Run(time.Second)
 	frozen.Pause()
 	s.Run(timing.TokenTrust)
 	frozen.Resume()
-	s.Run(timing.ThawWait + 2*timing.Tick)
+	s.Run(5 * timing.Tick)
+	conn := s.DialWithToken(frozen, liveAdmin, liveAdmin)
+	s.expectCode(conn.Send(askStatus()), api.Code_OK)
+	s.expectList(payloads(conn.Send(staleScan()).Wait().Entries), "earlier")
+}
+
+func TestANodeThatThawsWithoutVotersShowsGoodTokensAShardThatWorks(t *testing.T) {
+	s := beginApart(t, sim.Config{}).withAdmins()
+	_, frozen, _ := s.cast()
+	s.save("earlier")
+	s.Isolate(s.Voters()[:2]...)
+	s.Run(time.Second)
+	frozen.Pause()
+	s.Run(timing.TokenTrust)
+	frozen.Resume()
+	s.Run(afterThaw + 2*timing.Tick)
 	s.expectList(payloads(s.DialWithToken(frozen, liveAdmin, liveAdmin).Send(staleScan()).Wait().Entries), "earlier")
 }
 
@@ -125,7 +121,7 @@ func TestALeaseOutlivesTheWaitOfAWriterThatThawsWithoutVoters(t *testing.T) {
 	writer.Pause()
 	s.Run(5 * time.Second)
 	writer.Resume()
-	s.Run(timing.ThawWait + time.Second)
+	s.Run(afterThaw + time.Second)
 	lookup := holder.Send(&api.Request{Lookup: &api.Lookup{Filter: sim.Service(billing)}}).Wait()
 	s.expect(lookup.Code == api.Code_OK && len(lookup.Snapshot) == 1, "the holder had no time to renew: %v", lookup)
 }
@@ -154,10 +150,10 @@ func TestALeaseOutlivesTheWaitsOfAWriterThatIsPausedAgainAndAgain(t *testing.T) 
 		writer.Resume()
 		for range 4 {
 			renew()
-			s.Run(timing.ThawWait / 5)
+			s.Run(afterThaw / 5)
 		}
 	}
-	s.Run(timing.ThawWait / 2)
+	s.Run(afterThaw / 2)
 	s.expectCode(renew(), api.Code_OK)
 }
 
@@ -177,7 +173,7 @@ func TestALeaseOutlivesTheWaitsOfAGatewayThatIsPausedAgainAndAgain(t *testing.T)
 				gateway.Pause()
 				s.Run(pause)
 				gateway.Resume()
-				s.Run(timing.ThawWait - timing.Sweep)
+				s.Run(afterThaw - timing.Sweep)
 			}
 			s.Run(2 * timing.Sweep)
 			holder.Renew(registration).Must()
@@ -216,7 +212,7 @@ func TestALongWaitAfterAThawHoldsNoLeaseThatWasHeardWithoutThatNode(t *testing.T
 	s.Run(timing.PartitionSpread + 2*ttl)
 	s.client.Register(billing, "dead", ttl).Must()
 	s.Run(ttl * 5 / 8)
-	s.Drop(all(to(frozen), standings))
+	s.Drop(all(to(frozen), tokenAnswers))
 	frozen.Resume()
 	s.Run(ttl*3/8 + time.Second)
 	s.expect(s.countExpiries() == 1, "the lease was held")

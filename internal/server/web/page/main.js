@@ -16,7 +16,7 @@ function setVerdict(text, tone, problems) {
   $("#problems").replaceChildren(...problems.map(problem => el("li", "", problem)));
 }
 
-function showSummary({cluster, shards, shards_serving, shards_moving, shards_shortened, problems, retention_ms, map_version}) {
+function showSummary({cluster, shards, shards_serving, shards_moving, shards_shortened, problems, retention_ms, cluster_version, map_version}) {
   if (!cluster) return setVerdict("forming", "warn", problems);
   if (shards_serving + shards_moving < shards) setVerdict("shards down", "bad", problems);
   else if (problems.length) setVerdict("degraded", "warn", problems);
@@ -26,7 +26,7 @@ function showSummary({cluster, shards, shards_serving, shards_moving, shards_sho
   const moving = shards_moving ? ` and ${shards_moving} moving` : "";
   const shortened = shards_shortened ? `, shortened by --max-bytes in ${shards_shortened} shards` : "";
   $("#facts").textContent =
-    `cluster ${cluster} · ${shards_serving} of ${shards} shards serving${moving} · retention ${retention}${shortened} · map version ${map_version}`;
+    `cluster ${cluster} · ${shards_serving} of ${shards} shards serving${moving} · retention ${retention}${shortened} · cluster version ${cluster_version} · map version ${map_version}`;
 }
 
 async function poll() {

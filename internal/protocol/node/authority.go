@@ -1,0 +1,208 @@
+package node
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/harborline/tideline/internal/protocol/host"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// A node's right to accept tokens is a lease. A node that is paused or cut off can't hear of
+// a revocation, so its lease lapses, and a revocation waits that out.
+//
+//   - A revocation is established once half of the members and most of the voters know of it.
+//   - A node keeps asking others which tokens they know to be revoked. Answers from most members, or from
+//     most voters, include every revocation that was established before it asked. So does the answer of one
+//     node that has a lease itself, less the age of that lease.
+//   - It accepts tokens for timing.TokenTrust after such a question.
+//   - So a revocation is enforced timing.RevocationWait after it is established, or as soon as all members know of it.
+//
+// Members that are cut off don't count those that join meanwhile. So until a new member is introduced
+// to half of the older ones (shardmap/introduced.go), a revocation needs half of those as well.
+//
+// How many revocations a node knows of is counted as access.Tokens.Spent, which only grows.
+
+const tokenInDoubt = "this node is out of touch with most of the cluster, or was paused, so it can't tell that the token is still good"
+
+type authority struct {
+	// asOf is a time before which this node knows of every established revocation, or 0.
+	asOf time.Duration
+	// askedAt is when it last asked, and askedAbout how many revocations it then knew of.
+	askedAt    time.Duration
+	askedAbout uint64
+	// answers has each member's latest.
+	answers map[shardmap.NodeID]peer.TokenAnswer
+	// enforced counts the revocations that no node ignores any more. Those that
+	// are established will join them at enforcedAt.
+	enforced, established uint64
+	enforcedAt            time.Duration
+	// introducing has the new members of the map's version introducingIn, while the leader waits for the others to get that.
+	introducing   []shardmap.NodeID
+	introducingIn uint64
+}
+
+// checksTokens reports whether the node keeps a lease. A driver that checks tokens
+// needs one from the start, or the first token would be turned away for a moment.
+func (n *Node) checksTokens() bool {
+	return n.host.Map != nil && (n.onTokens != nil || n.host.Map.Tokens.Issued > 0)
+}
+
+// TokensGoodUntil returns the time from which no token must be let in. Compare it with the
+// clock for each request, which may come before any tick.
+func (n *Node) TokensGoodUntil() time.Duration {
+	if m := n.host.Map; m == nil || len(m.Tokens.Live) == 0 {
+		return timing.Forever // There is no token to turn away.
+	}
+	return n.authority.lapsesAt()
+}
+
+func (a *authority) lapsesAt() time.Duration {
+	if a.asOf == 0 {
+		return 0
+	}
+	return a.asOf + timing.TokenTrust
+}
+
+// KnowsRevocations reports whether the node is sure to know of every revocation that is enforced.
+func (n *Node) KnowsRevocations() bool { return n.host.Now() < n.authority.lapsesAt() }
+
+// EnforcedRevocations returns an access.Tokens.Spent that every node has reached, or else takes no token.
+func (n *Node) EnforcedRevocations() uint64 { return n.authority.enforced }
+
+// inDoubt reports whether the session's token may have been revoked without this node's knowledge.
+func (s *Session) inDoubt() bool {
+	return s.hasToken() && s.node.host.Now() >= s.node.TokensGoodUntil()
+}
+
+// renewAuthority asks the voters, and the other members only while the voters' answers
+// are overdue or a revocation has yet to be enforced.
+func (n *Node) renewAuthority(now time.Duration) {
+	if !n.checksTokens() {
+		return
+	}
+	a, spent := &n.authority, n.spentTokens()
+	n.weighAnswers(now)
+	if a.askedAt != 0 && now-a.askedAt < timing.TokenQuestionGap && spent == a.askedAbout {
+		return
+	}
+	a.askedAt, a.askedAbout = now, spent
+	n.introduceMembers()
+	overdue := a.asOf == 0 || now-a.asOf > timing.TokenQuestionGap*3/2
+	for _, m := range n.host.Map.Members {
+		mayLack := a.enforced < spent && a.answers[m.ID].Spent < spent
+		if m.ID == n.host.ID() || !m.Voter && !overdue && !mayLack {
+			continue
+		}
+		e := n.host.To(m.Addr, peer.Control)
+		e.TokenQuestion = &peer.TokenQuestion{Boot: n.host.From.Boot, Stamp: now, Spent: spent}
+		if mayLack {
+			e.Tokens = n.describeTokens()
+		}
+	}
+}
+
+// noteAuthority takes a member's questions and answers. It must come after noteRevocations,
+// so that the tokens that come with an answer are refused before the answer renews the lease.
+func (n *Node) noteAuthority(e *peer.Envelope) {
+	a := &n.authority
+	// A node that has restarted on an old disk may have forgotten a revocation that it helped to establish.
+	if q := e.TokenQuestion; q != nil && n.store.CaughtUp() {
+		reply := n.host.To(e.From.Addr, peer.Control)
+		reply.TokenAnswer = &peer.TokenAnswer{Question: *q, Spent: n.spentTokens(), MapVersion: n.host.Map.Version}
+		if a.asOf != 0 {
+			reply.TokenAnswer.Age = new(n.host.Now() - a.asOf)
+		}
+		if reply.TokenAnswer.Spent > q.Spent {
+			reply.Tokens = n.describeTokens()
+		}
+	}
+	if answer := e.TokenAnswer; answer != nil && answer.Question.Boot == n.host.From.Boot &&
+		answer.Question.Stamp >= a.answers[e.From.Node].Question.Stamp && answer.Spent <= n.spentTokens() {
+		if a.answers == nil {
+			a.answers = map[shardmap.NodeID]peer.TokenAnswer{}
+		}
+		a.answers[e.From.Node] = *answer
+		if answer.Age != nil {
+			a.asOf = max(a.asOf, answer.Question.Stamp-host.Padded(*answer.Age))
+		}
+		if from, _ := n.host.Map.Member(e.From.Node); from.Voter { // The others can wait for a tick, since there may be hundreds.
+			n.weighAnswers(n.host.Now())
+		}
+	}
+}
+
+// weighAnswers moves the lease on, and the count of enforced revocations.
+func (n *Node) weighAnswers(now time.Duration) {
+	a, m := &n.authority, n.host.Map
+	answerOf := func(id shardmap.NodeID) peer.TokenAnswer {
+		if id == n.host.ID() && n.store.CaughtUp() {
+			return peer.TokenAnswer{Question: peer.TokenQuestion{Stamp: now}, Spent: n.spentTokens()}
+		}
+		return a.answers[id]
+	}
+	askedAt := func(id shardmap.NodeID) time.Duration {
+		// A newer map may have other members and voters, so its holder can't be counted among these.
+		if answer := answerOf(id); answer.MapVersion <= m.Version {
+			return answer.Question.Stamp
+		}
+		return 0
+	}
+	spent := func(id shardmap.NodeID) uint64 { return answerOf(id).Spent }
+	members, voters := m.Members, m.VoterList()
+	most := func(of []shardmap.Member) int { return len(of)/2 + 1 }
+
+	a.asOf = max(a.asOf, reachedBy(most(members), members, askedAt), reachedBy(most(voters), voters, askedAt))
+
+	if now >= a.enforcedAt || a.enforced >= a.established {
+		a.enforced = max(a.enforced, a.established)
+		if known := min(reachedByHalf(m, spent), reachedBy(most(voters), voters, spent)); known > a.established {
+			a.established, a.enforcedAt = known, now+timing.RevocationWait
+		}
+	}
+	a.enforced = max(a.enforced, reachedBy(len(members), members, spent))
+}
+
+// reachedByHalf returns the highest value that half of the members have reached, by every list that most may still go by.
+func reachedByHalf(m *shardmap.Map, value func(shardmap.NodeID) uint64) uint64 {
+	reached := uint64(math.MaxUint64)
+	for _, list := range m.MemberLists() {
+		reached = min(reached, reachedBy((len(list)+1)/2, list, value))
+	}
+	return reached
+}
+
+// introduceMembers has the epoch store's leader record that half of the members know who the others are.
+func (n *Node) introduceMembers() {
+	a, m := &n.authority, n.host.Map
+	if m.Tokens.Issued == 0 || n.store.Leader() != n.host.ID() {
+		return
+	}
+	versionAt := func(id shardmap.NodeID) uint64 {
+		if id == n.host.ID() {
+			return m.Version
+		}
+		return n.revocations.mapVersions[m.Addr(id)]
+	}
+	switch {
+	case a.introducing == nil:
+		a.introducing, a.introducingIn = m.Unintroduced(), m.Version
+	case reachedByHalf(m, versionAt) >= a.introducingIn:
+		n.store.Propose(shardmap.Command{Introduce: a.introducing})
+		a.introducing = nil
+	}
+}
+
+// reachedBy returns the highest value that so many of the members have reached.
+func reachedBy[T cmp.Ordered](count int, members []shardmap.Member, value func(shardmap.NodeID) T) T {
+	values := make([]T, len(members))
+	for i, m := range members {
+		values[i] = value(m.ID)
+	}
+	slices.Sort(values)
+	return values[len(values)-count]
+}

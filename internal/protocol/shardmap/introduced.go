@@ -1,0 +1,42 @@
+package shardmap
+
+import "slices"
+
+// Any number of nodes can join while most of the older members are cut off, and those then go on
+// counting majorities by their old list. A member is introduced once half of each earlier list are
+// known to have a map with it, so that no majority can still go by a list without it.
+
+// MemberLists returns each list of members that most of its members may still go by, less those that have left.
+func (m *Map) MemberLists() (lists [][]Member) {
+	// Members are in the order in which they joined.
+	shortest := len(m.Members)
+	if slices.ContainsFunc(m.Members, func(n Member) bool { return n.Introduced }) {
+		for !m.Members[shortest-1].Introduced {
+			shortest--
+		}
+	}
+	for size := shortest; size <= len(m.Members); size++ {
+		lists = append(lists, m.Members[:size])
+	}
+	return lists
+}
+
+// Unintroduced returns the members that have yet to be introduced.
+func (m *Map) Unintroduced() (ids []NodeID) {
+	for _, n := range m.Members {
+		if !n.Introduced {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
+func (m *Map) introduce(ids []NodeID) {
+	if len(ids) == 0 {
+		return
+	}
+	m.Members = slices.Clone(m.Members)
+	for i, n := range m.Members {
+		m.Members[i].Introduced = n.Introduced || slices.Contains(ids, n.ID)
+	}
+}
