@@ -119,7 +119,7 @@ Status lists such a hold as a problem. In a check from outside, `tideline status
 
 ## What gives way
 
-An independent review held the documents to [the frozen promises](../../docs/promises.md). These costs are deliberate, and [the README](../../README.md#the-price-of-fixes) states them. Some keep a promise's letter, and only give less than ad4b8b0 did.
+An independent review held the documents to [the frozen promises](../../docs/promises.md). These costs were deliberate. Some keep a promise's letter, and only give less than ad4b8b0 did.
 
 | promise | what gives way | to avoid |
 | --- | --- | --- |
