@@ -1105,7 +1105,7 @@ func (x *KeptFence) GetFence() *Fence {
 // It is taken after the session's earlier writes, so its answer shows that they have arrived.
 //
 // A node with room answers at once, without granted: the client needs no credit from then on.
-// One that rations answers when it is the session's turn, and sends a sign of life meanwhile.
+// One that rations answers when it is the session's turn, which may take seconds.
 // A session has one Want at a time. A later one takes the place of an earlier, which is granted 0.
 type Want struct {
 	state protoimpl.MessageState `protogen:"open.v1"`

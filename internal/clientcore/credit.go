@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborline/tideline/api"
@@ -83,7 +84,17 @@ func (n *node) askForRoom(w *write, l *link) {
 	n.want.after = n.sent
 	most := n.line.cost(max(2*n.lastGrant, wantedAtFirst) + n.credit)
 	r := &api.Want{Least: uint32(max(w.cost()-n.credit, 0)), Most: uint32(max(most-n.credit, 0))}
-	n.s.send(&n.want.attempt, n, l, nil, &api.Request{Want: r})
+	request := &api.Request{Want: r}
+	// Its turn may be seconds away, which is no silence. The link's own pings find out if it has failed.
+	n.s.begin(&n.want.attempt, n, l, nil, request)
+	n.s.world.Send(l.id, request)
+	if due := n.want.sent + probeSubscribed; l.check.at > due {
+		n.s.timers.set(&l.check, due)
+	}
+}
+
+func (l *link) carriesWant() bool {
+	return slices.ContainsFunc(l.s.nodes, func(n *node) bool { return n.want.link == l })
 }
 
 func (wt *want) onAnswer(r *api.Response) {

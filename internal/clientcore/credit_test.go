@@ -118,6 +118,18 @@ func TestAFailoverWaitsForNoCreditOfTheOldWriter(t *testing.T) {
 	equal(t, "whether the first connection to the old writer is closed", s.wires[0].closed, true)
 }
 
+func TestAWantOnADeadLinkFindsADetour(t *testing.T) {
+	s := newStory(t)
+	s.ration("a")
+	s.pass(probeIdle / 2)
+	s.unreachable["a"] = true
+	s.append(time.Minute)
+	s.pass(probeSubscribed + 2*pingAfter)
+	if !slices.ContainsFunc(s.takeAll("a"), func(r received) bool { return r.Want != nil && r.To == "a" }) {
+		t.Error("no other node was asked to forward it")
+	}
+}
+
 func TestAWantThatIsLostWithItsLinkIsSentAgain(t *testing.T) {
 	s := newStory(t)
 	s.ration("a")

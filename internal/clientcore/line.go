@@ -62,13 +62,6 @@ func (n *node) serveLine() {
 	}
 }
 
-// dropNeedlessWant is for a node that has lost a shard. It may be dead, and a Want would keep its link for nothing.
-func (n *node) dropNeedlessWant() {
-	if n.serveLine(); len(n.line) == 0 {
-		n.s.release(&n.want.attempt)
-	}
-}
-
 // nextInLine keeps to a shard that it has drawn, so that credit goes to the write that it was asked for.
 func (n *node) nextInLine() *writeQueue {
 	if (n.served+1)%lotteryEvery == 0 {

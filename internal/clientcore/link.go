@@ -324,7 +324,7 @@ func (l *link) checkSuspect(now, silence time.Duration) {
 func (l *link) probeIfDue(now time.Duration) {
 	interval := probeSeldom
 	switch {
-	case l.subscriptions > 0:
+	case l.subscriptions > 0 || l.carriesWant():
 		interval = probeSubscribed
 	case l.informant:
 		interval = probeIdle

@@ -157,9 +157,6 @@ func (s *Session) reroute(sh *shard, epoch uint64, replicas []*node) {
 		writer.seekDetourNow()
 	}
 	sh.eachQueue((*writeQueue).redirect)
-	if before != nil && before != writer {
-		before.dropNeedlessWant()
-	}
 	for _, t := range sh.tasks.items {
 		t.redirect()
 	}

@@ -27,7 +27,6 @@ func TestTheDurationsFitTogether(t *testing.T) {
 		{dialTimeout, dialTimeoutMax, "a slow network would never be given longer to connect"},
 		{redialMin, redialMax, "a dead node would be dialled at one pace for ever"},
 		{retryMax, busyMax, "a busy node would be spared no more than one that is between epochs"},
-		{2 * timing.ReassureWaiting, pingAfter, "a client that waits for credit would suspect the node"},
 		{slowAnswer, pingAfter, "a link would be suspected before its allowance shrank"},
 		{lateCheck, pingAfter, "a client that was paused would take its own silence for the node's"},
 		{2 * pingAfter, dropAfter, "a silent link would be closed before a detour had been looked for"},

@@ -15,7 +15,7 @@ func TestDurationsAreDeclaredOnlyInTheTimingFiles(t *testing.T) {
 	for _, dir := range []string{"*", "../clientcore"} {
 		names, _ := filepath.Glob(filepath.Join(dir, "*.go")) // The pattern is well formed.
 		for _, name := range names {
-			if strings.HasSuffix(name, "_test.go") || name == "timing/timing.go" || name == "../clientcore/timing.go" {
+			if strings.HasSuffix(name, "_test.go") || filepath.Dir(name) == "timing" || name == "../clientcore/timing.go" {
 				continue
 			}
 			for _, at := range durationsIn(t, name, nil) {

@@ -213,3 +213,6 @@ func (n *Node) varySpeed() {
 		n.speed = usual * math.Exp(wander)
 	})
 }
+
+// Speed returns how fast a finite CPU now is, where 1 is the average.
+func (n *Node) Speed() float64 { return n.speed }

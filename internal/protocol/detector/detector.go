@@ -167,6 +167,7 @@ func (d *Detector) Tick() {
 	d.outdated = true
 	d.compareWork(now, step)
 	d.queueing = d.measureQueueing()
+	d.load.MeasureLinks(step, d.queueing.Own)
 	d.record(step)
 }
 

@@ -20,7 +20,7 @@ func (d *Detector) period() time.Duration { return d.Suspicion / beatsPerSuspici
 
 // Beat sends heartbeats if they are due, or if there is news.
 func (d *Detector) Beat(health peer.Health) {
-	health.Busy, health.Overloaded = d.load.Busy(), d.load.Overloaded()
+	health.Busy, health.Overloaded, health.Congested = d.load.Busy(), d.load.Overloaded(), d.load.Congested()
 	if health != d.own.Health {
 		d.news = true
 		d.noteChange()

@@ -6,25 +6,38 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// The window of background copies never closes, or a busy cluster would stay short of copies.
-// One that has not been used lately is idleBackground.
-const leastBackground, idleBackground, mostBackground = 16 << 10, 64 << 10, 16 << 20
+// The rate of background copies, in bytes a second, never falls to nothing, or a busy cluster
+// would stay short of copies. It returns to idleBackground while it is not used.
+const leastBackground, idleBackground, mostBackground = 128 << 10, 8 << 20, 1 << 30
 
-// Background is the window of the records that a node fetches for repair and for catching up.
+// Background is the pace at which a node fetches records for repair and for catching up.
 // It grows while replication isn't delayed, so those take what the links have to spare.
-type Background struct{ bytes float64 }
+type Background struct {
+	rate float64
+	// delay is the recent mean. Appends that happen to arrive together make short queues, to which it must not yield.
+	delay time.Duration
+	// cautiousFor is how much longer it grows slowly, because it has had to yield.
+	cautiousFor time.Duration
+}
 
-// Bytes returns how much may be asked for at a time.
-func (b *Background) Bytes() int { return max(int(b.bytes), leastBackground) }
+// Rate returns the bytes a second.
+func (b *Background) Rate() int { return max(int(b.rate), leastBackground) }
 
-// Tick lets time pass. yield says that replication is delayed, and used that the window is full.
-func (b *Background) Tick(step time.Duration, yield, used bool) {
-	switch {
-	case yield:
-		b.bytes = max(b.bytes*growth(-step, timing.BackgroundShrinks), leastBackground)
-	case used:
-		b.bytes = min(max(b.bytes, leastBackground)*growth(step, timing.BackgroundGrows), mostBackground)
+// Window returns how much may be asked for at a time.
+func (b *Background) Window() int { return int(float64(b.Rate()) * timing.BackgroundSpan.Seconds()) }
+
+// Tick lets time pass. delay is how long replication waits in queues, and used says that there is more to fetch.
+func (b *Background) Tick(step, delay time.Duration, used bool) {
+	b.delay = follow(b.delay, min(delay, 4*timing.BackgroundDelay), step, timing.BackgroundGrows)
+	b.cautiousFor = max(b.cautiousFor-step, 0)
+	switch rate := float64(b.Rate()); {
+	case b.delay > timing.BackgroundDelay:
+		b.rate, b.cautiousFor = rate*growth(-step, timing.BackgroundShrinks), timing.BackgroundCaution
+	case !used:
+		b.rate = idleBackground + (rate-idleBackground)*growth(-step, timing.BackgroundCaution)
+	case b.cautiousFor > 0:
+		b.rate = min(rate*growth(step, timing.BackgroundCaution), mostBackground)
 	default:
-		b.bytes = idleBackground + (b.bytes-idleBackground)*growth(-step, timing.BackgroundGrows)
+		b.rate = min(rate*growth(step, timing.BackgroundGrows), mostBackground)
 	}
 }

@@ -30,3 +30,8 @@ func (m *meter) fade(step, memory time.Duration) { *m *= meter(growth(-step, mem
 
 // growth returns the factor by which something grows in a step of time, if it grows e-fold in each period.
 func growth(step, period time.Duration) float64 { return math.Exp(float64(step) / float64(period)) }
+
+// follow moves a mean towards the value that has held for a step of time.
+func follow(mean, value, step, memory time.Duration) time.Duration {
+	return value + time.Duration(float64(mean-value)*growth(-step, memory))
+}

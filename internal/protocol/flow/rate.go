@@ -19,6 +19,8 @@ type rate struct {
 	steady, now float64
 	// clearFor is how long clients have waited for credit though hardly anything was queued.
 	clearFor time.Duration
+	// recent follows the delay, and so is longer while the queue drains.
+	recent time.Duration
 }
 
 // adjust lets a step of time pass. binding says that clients are waiting for credit. Otherwise the
@@ -34,7 +36,10 @@ func (r *rate) adjust(step, delay, target time.Duration, binding bool) {
 	fault := min(float64(excess)/float64(timing.TargetDelay), 2)
 	// The longer the queue has been empty, the further the rate probably is from the capacity.
 	fault -= min(float64(r.clearFor)/float64(timing.RateSearch), 16)
-	if fault > 0 || binding {
+	// A queue that is draining shows that the rate is low enough already.
+	r.recent = follow(r.recent, delay, step, timing.DrainQueue)
+	draining := delay < r.recent-timing.TargetDelay/2
+	if (fault > 0 && !draining) || (fault < 0 && binding) {
 		r.steady = max(r.steady*growth(time.Duration(-fault*float64(step)), timing.RateDrift), leastRate)
 	}
 	r.now = max(r.steady*max(growth(-excess, timing.DrainQueue), deepestCut), leastRate)

@@ -23,6 +23,8 @@ type Load struct {
 	// lastQueueing is the latest wait that was measured.
 	lastQueueing     time.Duration
 	busy, overloaded bool
+	// onLinks is the mean wait of replication in queues, and congestedFor how much longer the links count as full.
+	onLinks, congestedFor time.Duration
 }
 
 // Measure notes how much of the time that has elapsed went on turns, and how long work waited for them.
@@ -40,6 +42,19 @@ func (l *Load) Measure(elapsed, inTurns, queueing time.Duration) {
 	l.busy = l.use > fullUse || isOver(l.queueing, timing.BusyWait, l.busy)
 	l.overloaded = isOver(l.queueing+l.syncing, timing.OverloadWait, l.overloaded)
 }
+
+// MeasureLinks notes how long replication has waited in queues for a step of time.
+func (l *Load) MeasureLinks(step, queueing time.Duration) {
+	l.onLinks = follow(l.onLinks, min(queueing, 3*timing.CongestedWait), step, timing.TypicalMemory/2)
+	l.congestedFor = max(l.congestedFor-step, 0)
+	if l.onLinks > timing.CongestedWait && !l.busy { // A node that is short of CPU is late with its pings too.
+		l.congestedFor = timing.CongestionMemory
+	}
+}
+
+// Congested reports whether the node's link has lately been full. Nothing shows how much room
+// a link has until it has none, so that is remembered for a while.
+func (l *Load) Congested() bool { return l.congestedFor > 0 }
 
 // Use returns the share of the time that turns take. It follows a surge sooner than the
 // surge can make a node count as slow, or the others would seem to have room for its work.

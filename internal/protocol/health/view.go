@@ -152,15 +152,17 @@ func (v *View) Budget() int {
 func (v *View) HasRoom() bool {
 	heirs := max(v.Count(func(m *Member) bool { return m.Partner && m.ID != v.Self }), 1)
 	growth := 1 + 1/float64(heirs)
-	someBusy := v.Any(func(m *Member) bool { return worksWell(m) && (m.Said.Busy || m.Said.Rationing) })
+	someBusy := v.Any(func(m *Member) bool { return worksWell(m) && m.isBusy() })
 	return !someBusy && v.Majority(worksWell, func(m *Member) bool { return m.Use*growth < fullUse })
 }
 
-// Busy reports whether this node has no CPU to spare, or most of those that work well have
+// Busy reports whether this node has no CPU or link to spare, or most of those that work well have
 // none. Shards are inherited unevenly, so one node can be swamped while the rest have room.
 func (v *View) Busy() bool {
-	return v.Member(v.Self).Said.Busy || v.Majority(worksWell, func(m *Member) bool { return m.Said.Busy })
+	return v.Member(v.Self).isBusy() || v.Majority(worksWell, (*Member).isBusy)
 }
+
+func (m *Member) isBusy() bool { return m.Said.Busy || m.Said.Congested || m.Said.Rationing }
 
 // Overloaded reports whether most of the members that work well are well behind with their work.
 func (v *View) Overloaded() bool {

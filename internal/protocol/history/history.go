@@ -31,8 +31,8 @@ type Config struct {
 	// PageRecords bounds one read from a disk or a peer.
 	PageRecords          int
 	RepairBytesPerSecond int
-	// RepairPageBytes returns the most that repair may ask for now. It is less while that would delay replication.
-	RepairPageBytes func() int
+	// RepairPace returns the most that repair may ask for at a time, and in a second, without delaying replication.
+	RepairPace func() (pageBytes, bytesPerSecond int)
 	// FirstFetch is random, so that an answer to an earlier boot is not taken for one to this.
 	FirstFetch uint64
 	// Propose gives the epoch store a command, which may be lost.

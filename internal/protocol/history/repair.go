@@ -294,9 +294,10 @@ func (r *shardRepair) dropBelow(horizon record.Offset) {
 // lastOfGap returns the query for the last records of a shard's last gap.
 func (r *shardRepair) lastOfGap(records int) record.Query {
 	g := r.gaps[len(r.gaps)-1]
+	pageBytes, _ := r.shard.all.RepairPace()
 	return record.Query{
 		Shard: r.shard.ID, Epoch: g.epoch, Range: g.Range, Backward: true, WholeWrites: true,
-		MaxRecords: records, MaxBytes: r.shard.all.RepairPageBytes(),
+		MaxRecords: records, MaxBytes: pageBytes,
 	}
 }
 
@@ -352,10 +353,11 @@ func (h *History) Repairing() bool { return h.repair.copying || len(h.repair.pla
 // would take the CPU that appends need, but it never stops, or copies would stay missing.
 func (h *History) repairRate() int {
 	const busySlowdown = 8
+	_, spare := h.RepairPace()
 	if h.detector.View().Busy() {
-		return max(h.RepairBytesPerSecond/busySlowdown, 1)
+		return min(max(h.RepairBytesPerSecond/busySlowdown, 1), spare)
 	}
-	return h.RepairBytesPerSecond
+	return min(h.RepairBytesPerSecond, spare)
 }
 
 // finishPage shortens the shard's last gap to end, and goes on to the next page.

@@ -12,8 +12,8 @@ import (
 	"github.com/harborline/tideline/internal/protocol/timing"
 )
 
-// A node with more appends than it can take tells each client so, at its next append. The client
-// then keeps its appends, and asks for credit. Package flow decides when, and how much is granted.
+// A node with more appends than it can take tells the clients that append. They then keep their
+// appends, and ask for credit. Package flow decides when, and how much is granted.
 // Credit is not enforced: an append that has arrived has done its harm, and is taken if there is room.
 
 const (
@@ -30,8 +30,9 @@ type rationing struct {
 	// writeLag is World.WriteLag.
 	writeLag func() time.Duration
 	// full is set while the pending writes leave no room for more.
-	full        bool
-	reassuredAt time.Duration
+	full bool
+	// announced is the last spell that the sessions were told of.
+	announced uint64
 }
 
 // credit is a session's side.
@@ -42,6 +43,8 @@ type credit struct {
 	// toldIn is the spell of rationing that the client knows of, or 0, and toldAt when it was told.
 	toldIn uint64
 	toldAt time.Duration
+	// appendedAt is the node's last tick before the session's last append.
+	appendedAt time.Duration
 	// unspent is what the client has been granted, less what it has sent since.
 	unspent int
 }
@@ -61,11 +64,11 @@ func (n *Node) tickRationing(now, step time.Duration) {
 	} else if was && !is {
 		n.host.Log.Info("appends are no longer rationed")
 	}
-	if r.gate.Waiting() > 0 && now-r.reassuredAt >= timing.ReassureWaiting {
-		r.reassuredAt = now
+	if r.announced != r.gate.Spell() {
+		r.announced = r.gate.Spell()
 		for _, s := range n.sessions {
-			if s.credits.want.Waiting() {
-				s.Send(new(api.Response)) // Or its client would take the node for silent.
+			if at := s.credits.appendedAt; at != 0 && now-at < timing.HeedRationing {
+				s.tellOfRationing(now)
 			}
 		}
 	}
@@ -107,17 +110,21 @@ func (n *Node) grantCredit(now time.Duration) time.Duration {
 func (s *Session) noteAppend(cost int) {
 	n, c := s.node, &s.credits
 	gate := &n.rationing.gate
-	if !gate.Rationing() {
+	if c.appendedAt = n.lastTick; !gate.Rationing() {
 		gate.Took(cost, false)
 		return
 	}
 	now := n.host.Now()
-	if c.toldIn != gate.Spell() {
-		c.toldIn, c.toldAt = gate.Spell(), now
-		s.Send(&api.Response{RationedBy: n.config.Addr})
-	}
+	s.tellOfRationing(now)
 	gate.Took(cost, c.unspent < cost && now-c.toldAt > timing.HeedRationing)
 	c.unspent = max(c.unspent-cost, 0)
+}
+
+func (s *Session) tellOfRationing(now time.Duration) {
+	if c, spell := &s.credits, s.node.rationing.gate.Spell(); c.toldIn != spell {
+		c.toldIn, c.toldAt = spell, now
+		s.Send(&api.Response{RationedBy: s.node.config.Addr})
+	}
 }
 
 // want takes a request for credit.

@@ -66,6 +66,8 @@ type Health struct {
 	Overloaded bool `cbor:"9,keyasint,omitempty"`
 	// Rationing means that the sender has more appends than it can take. See package flow.
 	Rationing bool `cbor:"10,keyasint,omitempty"`
+	// Congested is as in health.Load.
+	Congested bool `cbor:"19,keyasint,omitempty"`
 	// BeyondLimit is as in disk.Usage.
 	BeyondLimit bool `cbor:"83,keyasint,omitempty"`
 	// NewestVersion is the newest cluster version that the sender's binary knows.

@@ -144,8 +144,8 @@ func (c *Cluster) reviewAsWriter(s Shard) Change {
 	}
 	change := Change{Reason: shardmap.WriterMovingHome, Writer: next, Paced: true}
 	// Clients need time to connect to a node that has been away. Only a cluster that is
-	// short of CPU meanwhile, and is just undoing a takeover, does without that.
-	if !c.Busy() || s.Open().Reason != shardmap.WriterUnreachable {
+	// short of room meanwhile, and is just undoing a takeover, does without that.
+	if reason := s.Open().Reason; !c.Busy() || (reason != shardmap.WriterUnreachable && reason != shardmap.FollowerLeftBehind) {
 		change.Wait = timing.HandoverAfter
 	}
 	return change

@@ -37,7 +37,7 @@ func (s *Shard) catchUp() {
 // isFarBehind reports whether a peer's checkpoint is probably cheaper than so many records.
 // Repair fetches those in any case, so to replay them would take them across the link twice.
 func (s *Shard) isFarBehind(records record.Offset) bool {
-	const leastSaving = 32 << 10
+	const leastSaving = 8 << 10
 	return records > record.Offset(s.log.PageRecords) || int(records)*s.state.recordBytes > 2*s.state.savedBytes+leastSaving
 }
 

@@ -137,7 +137,7 @@ func New(c Config, h *host.Host, d *detector.Detector, store EpochStore, newApp 
 	l.producerSeed = h.Rand.Uint64() // Random, and seen only by peers.
 	l.History = history.New(history.Config{
 		PageRecords: c.PageRecords, RepairBytesPerSecond: c.RepairBytesPerSecond, FirstFetch: l.producerSeed,
-		Propose: store.Propose, Sync: l.sync, RepairPageBytes: l.backgroundPage,
+		Propose: store.Propose, Sync: l.sync, RepairPace: l.repairPace,
 	}, h, d)
 	l.dirty.bit, l.untold.bit, l.asking.bit = 1, 2, 4
 	for id := range h.Map.Shards {

@@ -62,47 +62,12 @@ const (
 	UselessSync = 200 * time.Millisecond
 	// BusyWait is the mean wait for a turn above which a node has no CPU to spare.
 	BusyWait = 4 * time.Millisecond
+	// CongestedWait is the mean wait of replication in queues above which its link has no room to
+	// spare. It is taken to have none for CongestionMemory after that.
+	CongestedWait    = 5 * time.Millisecond
+	CongestionMemory = 15 * time.Second
 	// OverloadWait is the mean wait for a turn and a sync above which it is overloaded.
 	OverloadWait = 30 * time.Millisecond
-)
-
-// Flow control. See package flow.
-const (
-	// A node rations appends once replication has waited in queues for RationAtDelay, throughout RationAfter.
-	// Both outlast what a failover or one lost packet adds.
-	RationAtDelay = 100 * time.Millisecond
-	RationAfter   = 100 * time.Millisecond
-	// RationFor is how long it goes on after the last client has had to wait.
-	RationFor = time.Second
-	// TargetDelay is the wait that rationing aims at. It keeps the links full, and heartbeats on time.
-	TargetDelay = 30 * time.Millisecond
-	// DrainQueue is about how long rationing takes to drain a longer queue. It is several times
-	// as long as a change of rate takes to show in the delay, or the rate would swing.
-	DrainQueue = 300 * time.Millisecond
-	// RateDrift is how long the steady rate takes to change e-fold, while the delay is off by as much as
-	// the target. It grows that much faster again for each RateSearch that the queues have been empty.
-	RateDrift  = 4 * time.Second
-	RateSearch = 100 * time.Millisecond
-	// FutileRationing is how long a delay must outlast deep cuts before it is taken to have another cause.
-	FutileRationing = 2 * time.Second
-	// IntakeMemory is the time over which a node measures the appends that it takes.
-	IntakeMemory = time.Second
-	// Credit is granted every GrantGap, and at most GrantBurst of it is saved up. All the clients that
-	// wait share GrantSpan of it in one round of turns, unless that would make the grants too small.
-	GrantGap   = time.Millisecond
-	GrantBurst = 20 * time.Millisecond
-	GrantSpan  = 50 * time.Millisecond
-	// ReassureWaiting is how often a client that waits for credit is sent a sign of life.
-	ReassureWaiting = 200 * time.Millisecond
-	// HeedRationing is how long after a client was told of rationing its earlier appends may still be arriving.
-	HeedRationing = 2 * time.Second
-	// WindowSpan is about the most work that a lane to a follower holds.
-	WindowSpan = 250 * time.Millisecond
-	// Repair and catching up yield while replication waits in queues for BackgroundDelay. Their window
-	// then shrinks e-fold in BackgroundShrinks, and otherwise grows as much in BackgroundGrows.
-	BackgroundDelay   = 10 * time.Millisecond
-	BackgroundShrinks = 50 * time.Millisecond
-	BackgroundGrows   = 100 * time.Millisecond
 )
 
 // Moving a shard back. See placement/backoff.go.

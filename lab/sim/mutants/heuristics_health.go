@@ -174,7 +174,7 @@ var healthHeuristics = []Heuristic{
 		}},
 	{"swamped-writer-hands-back", "one node is swamped with the shards of another that is well again, and idle",
 		story("TestOneSwampedNodeSoonGivesWorkBack"), []Edit{
-			{"protocol/health/view.go", "v.Member(v.Self).Said.Busy || ", ""},
+			{"protocol/health/view.go", "v.Member(v.Self).isBusy() || ", ""},
 		}},
 	{"shortest-probation", "a flapping node gets its shards back every time, while the cluster needs it",
 		story("TestAFlappingNodeComesToRestBesideAnotherFault"), []Edit{
