@@ -35,7 +35,7 @@ var (
 	ErrInvalid = clientcore.ErrInvalid
 	// ErrDenied means that the token is missing, wrong or revoked, or lacks the right.
 	ErrDenied = clientcore.ErrDenied
-	// ErrFull means that events are refused until a disk has room again. Other
+	// ErrFull means that events are refused until a disk, or a log at its --max-bytes, has room again. Other
 	// writes go on meanwhile, up to an allowance.
 	ErrFull = clientcore.ErrFull
 	// ErrStateFull means that a registration, saved cursor or fence would take its shard, or

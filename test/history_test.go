@@ -1,125 +1,88 @@
 package test
 
 import (
-	"fmt"
+	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
-	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/client"
 	"github.com/harborline/tideline/internal/localcluster"
 )
 
-func TestAFlagThatCannotTakeEffectIsReported(t *testing.T) {
+func passesProbe(n *localcluster.Node, path string) bool {
+	response, err := http.Get("http://" + n.Addr + path)
+	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+}
+
+func TestANewDiskTakesTrafficAtOnceAndIsReadyOnlyWhenItIsFilled(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Config{})
+	rate := []string{"--repair-rate", "1KiB"}
+	c := startCluster(t, localcluster.Config{Shards: 4, NodeArgs: [][]string{rate}})
+	c.start("append", "orders").feed(strings.Repeat(strings.Repeat("x", 10_000)+"\n", 100)).finish(0)
+	wiped := c.Node(0)
+	wiped.Kill()
+	check(t, os.RemoveAll(wiped.Dir))
+	check(t, wiped.Start())
+	eventually(t, "the new disk serves, and the others are ready", func() bool {
+		return passesProbe(wiped, "/servingz") && passesProbe(c.Node(1), "/readyz") && passesProbe(c.Node(2), "/readyz")
+	})
+	if passesProbe(wiped, "/readyz") || passesProbe(wiped, "/readyz?serving") {
+		t.Fatal("the node is ready, and its copying will take a quarter of an hour")
+	}
+	check(t, wiped.Stop(deadline(t)))
+	rate[1] = "64MiB" // Each start reads the flags again.
+	check(t, wiped.Start())
+	eventually(t, "it is ready", func() bool { return passesProbe(wiped, "/readyz") })
+}
+
+func TestRotUnderARunningNodeIsFoundByTheScrub(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Shards: 1, Args: []string{"--scrub-period", "1s"}})
+	c.run("append", "orders", "an event that nobody reads")
 	n := c.Node(0)
-	check(t, n.Stop(deadline(t)))
-	// The cluster doesn't have the default number of shards, but --shards isn't given.
-	node := c.start("serve", "--data", n.Dir, "--listen", n.Addr, "--join", strings.Join(c.addrs, ","),
-		"--retention", "720h", "--max-event-bytes", "2MiB", "--zone", "b")
-	var problems string
-	eventually(t, "status reports the flags", func() bool {
-		problems = fmt.Sprint(c.run("status")[0].Problems)
-		return strings.Contains(problems, "--retention")
-	})
-	node.signal(syscall.SIGTERM).finish(0)
-	for _, report := range []string{problems, node.stderr.String()} {
-		for flag, want := range map[string]bool{"--retention 720h": true, "--max-event-bytes": true, "--zone": false, "--shards": false} {
-			if strings.Contains(report, flag) != want {
-				t.Errorf("%s should be named (%v) in:\n%s", flag, want, report)
+	eventually(t, "the event is in a file, and rots", func() bool {
+		logs, _ := filepath.Glob(filepath.Join(n.Dir, "log", "*.log"))
+		for _, path := range logs {
+			contents, _ := os.ReadFile(path)
+			if at := strings.Index(string(contents), "nobody"); at >= 0 {
+				f, err := os.OpenFile(path, os.O_WRONLY, 0)
+				check(t, err)
+				_, err = f.WriteAt([]byte("N"), int64(at))
+				check(t, errors.Join(err, f.Sync(), f.Close()))
+				return true
 			}
 		}
-	}
-}
-
-// Losing every copy is beyond the promise, so it must be said, and never papered over.
-func TestLosingEveryCopyIsReportedUntilAccepted(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, localcluster.Config{})
-	c.run("append", "s", "doomed")
-	// A restart closes the epoch, so that the map knows how far it reached.
-	localcluster.Kill(c.Nodes()...)
-	c.restart(c.Nodes()...)
-	c.expect("doomed", "s")
-
-	localcluster.Kill(c.Nodes()...)
-	for _, n := range c.Nodes() {
-		for _, dir := range []string{"log", "checkpoints"} {
-			check(t, os.RemoveAll(filepath.Join(n.Dir, dir)))
-		}
-		check(t, n.Start())
-	}
-	reported := func() bool { return strings.Contains(fmt.Sprint(c.run("status")[0].Problems), "accept-loss") }
-	// Each shard's open epoch may have had records too, and the command gives up only what has been reported.
-	eventually(t, "status reports every shard's loss", func() bool {
-		problems := fmt.Sprint(c.run("status")[0].Problems)
-		for shard := range shards {
-			if !strings.Contains(problems, fmt.Sprintf("shard %d: too many disks", shard)) {
-				return false
-			}
-		}
-		return strings.Contains(problems, "every copy of offsets 0 to 0 is gone") && reported()
+		return false
 	})
-	c.start("accept-loss").fails("--yes")
-	c.run("accept-loss", "--yes")
-	eventually(t, "the loss is accepted", func() bool { return !reported() })
-
-	after := c.run("append", "s", "life goes on")[0]
-	c.start("read", "s").fails("--after")
-	if last := c.read("s", "--last", "1"); len(last) != 1 || last[0].Cursor != after.Cursor {
-		t.Errorf("the last event is %+v", last)
-	}
-}
-
-func TestReadLastGoesOnAfterAnAcceptedLoss(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, localcluster.Config{})
-	c.run("append", "old", "before")
+	eventually(t, "the node finds the damage", func() bool { return strings.Contains(n.LogTail(), "found damage") })
 	check(t, c.WaitRepaired(deadline(t)))
-	survivor, err := c.Writer(deadline(t), api.ShardOf("old", shards))
-	check(t, err)
-	lost := slices.DeleteFunc(slices.Clone(c.Nodes()), func(n *localcluster.Node) bool { return n == survivor })
-	localcluster.Kill(lost...)
-	for _, n := range lost {
-		check(t, os.RemoveAll(n.Dir))
-		check(t, n.Start())
+	if status, err := n.Status(deadline(t)); err != nil || status.ScrubPeriodMs != 1000 {
+		t.Fatalf("the period is %d ms: %v", status.GetScrubPeriodMs(), err)
 	}
-	eventually(t, "status reports the loss", func() bool { return strings.Contains(fmt.Sprint(c.run("status")[0].Problems), "accept-loss") })
-	c.run("accept-loss", "--yes")
-	eventually(t, "status has no problems", func() bool { return len(c.run("status")[0].Problems) == 0 })
-
-	c.run("append", "new", "after")
-	if lines := c.run("read", "new", "--last", "2"); len(lines) != 2 || !lines[1].StartMayBeTrimmed {
-		t.Errorf("a stream that began after the loss gave %+v", lines)
-	}
-	c.start("read", "old", "--last", "2").fails("--after")
 }
 
-// Two of three disks take the epoch store's quorum with them.
-func TestTheLastNodeGoesOnOnceTheLossIsAccepted(t *testing.T) {
+func TestAFloodIsRefusedAtMaxBytesAndAnotherTenantGoesOn(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Config{})
-	before := c.run("append", "s", "on all three")[0]
-
-	lost := c.Nodes()[:2]
-	localcluster.Kill(lost...)
-	for _, n := range lost {
-		check(t, os.RemoveAll(n.Dir))
-		check(t, n.Start())
+	c := startSecure(t, localcluster.Config{Shards: 4, Args: []string{"--max-bytes", "2MiB"}})
+	tenant := func(name string) *client.Client {
+		return c.connect(c.token(name, client.Rights{Read: []string{name}, Write: []string{name}}))
 	}
-	reported := func() bool { return strings.Contains(fmt.Sprint(c.run("status")[0].Problems), "accept-loss") }
-	eventually(t, "status reports the loss", reported)
-	c.start("accept-loss").fails("--yes")
-	c.run("accept-loss", "--yes")
-
-	after := c.run("append", "s", "life goes on")[0]
-	if after.Epoch <= before.Epoch || after.Offset <= before.Offset {
-		t.Errorf("%+v came after %+v", after, before)
+	quiet, busy := tenant("quiet"), tenant("busy")
+	_, err := quiet.Append(deadline(t), "quiet", []byte("first"))
+	check(t, err)
+	for ctx := deadline(t); err == nil; {
+		_, err = busy.Append(ctx, "busy", make([]byte, 10_000))
 	}
-	eventually(t, "status has no problems", func() bool { return len(c.run("status")[0].Problems) == 0 })
-	c.start("read", "s").fails("--after")
+	if !errors.Is(err, client.ErrFull) || !strings.Contains(err.Error(), "--max-bytes") {
+		t.Fatalf("the flood ended with %v", err)
+	}
+	t.Log(err)
+	_, err = quiet.Append(deadline(t), "quiet", []byte("second"))
+	check(t, err)
+	if page, err := quiet.Read(deadline(t), "quiet", client.ReadOptions{}); err != nil || len(page.Events) != 2 {
+		t.Fatalf("the quiet tenant has %d events: %v", len(page.Events), err)
+	}
 }

@@ -24,7 +24,7 @@ var (
 	ErrReplaced = errors.New("a newer registration has taken the name")
 	ErrInvalid  = errors.New("invalid request")
 	ErrDenied   = errors.New("permission denied")
-	ErrFull     = errors.New("a node's disk is nearly full")
+	ErrFull     = errors.New("a node's disk or log is nearly full")
 	ErrTrimmed  = errors.New("retention has removed these records")
 	ErrLost     = errors.New("every copy of these records is gone")
 	ErrClosed   = errors.New("closed")
