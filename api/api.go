@@ -116,7 +116,7 @@ func CheckName(what, name string) error {
 }
 
 // Cost is the credit that a subscription spends on e.
-func (e *Entry) Cost() int { return len(e.Name) + len(e.Data) + 32 }
+func (e *Entry) Cost() int { return len(e.Name) + len(e.Data) + len(e.Headers) + 32 }
 
 // WriteOverhead is what a write costs beside its events. It stands for a node's work on it.
 const WriteOverhead = 256
@@ -125,7 +125,7 @@ const WriteOverhead = 256
 func (w *Write) Cost() int {
 	cost := WriteOverhead
 	for _, event := range w.Events {
-		cost += len(event)
+		cost += len(event) + len(w.Headers)
 	}
 	return cost
 }

@@ -736,7 +736,13 @@ type Write struct {
 	// With events or cursor: FENCED if the stream or the cursor has taken a later token of this lock.
 	Fence *Fence `protobuf:"bytes,23,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Changes that fence, and writes nothing else.
-	FenceChange   *FenceChange `protobuf:"bytes,24,opt,name=fence_change,json=fenceChange,proto3" json:"fence_change,omitempty"`
+	FenceChange *FenceChange `protobuf:"bytes,24,opt,name=fence_change,json=fenceChange,proto3" json:"fence_change,omitempty"`
+	// With events, from cluster version 2: the headers of each. It is their names and values in order of
+	// name, each after its length as a varint. See MaxHeaderBytes.
+	Headers []byte `protobuf:"bytes,180,opt,name=headers,proto3" json:"headers,omitempty"`
+	// With events that are copied from elsewhere: their time, as in Entry. The writer moves it to no
+	// earlier than the shard's last, and no later than its own clock. 0 stores them without one.
+	TimeMs        *int64 `protobuf:"varint,181,opt,name=time_ms,json=timeMs,proto3,oneof" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -930,6 +936,20 @@ func (x *Write) GetFenceChange() *FenceChange {
 		return x.FenceChange
 	}
 	return nil
+}
+
+func (x *Write) GetHeaders() []byte {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
+}
+
+func (x *Write) GetTimeMs() int64 {
+	if x != nil && x.TimeMs != nil {
+		return *x.TimeMs
+	}
+	return 0
 }
 
 // A Fence is a lock's fencing token.
@@ -1545,7 +1565,9 @@ type Subscribe struct {
 	// Entry.Cost. It may overdraw by one answer.
 	Credit uint32 `protobuf:"varint,3,opt,name=credit,proto3" json:"credit,omitempty"`
 	// As in Scan, but the subscription then begins with a resync.
-	History       *uint64 `protobuf:"fixed64,200,opt,name=history,proto3,oneof" json:"history,omitempty"`
+	History *uint64 `protobuf:"fixed64,200,opt,name=history,proto3,oneof" json:"history,omitempty"`
+	// Credit is spent on entries' headers too. Clients from before there were headers don't count them.
+	CountsHeaders bool `protobuf:"varint,8,opt,name=counts_headers,json=countsHeaders,proto3" json:"counts_headers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1606,6 +1628,13 @@ func (x *Subscribe) GetHistory() uint64 {
 		return *x.History
 	}
 	return 0
+}
+
+func (x *Subscribe) GetCountsHeaders() bool {
+	if x != nil {
+		return x.CountsHeaders
+	}
+	return false
 }
 
 // Admin sets exactly one field. Any node takes it, and shard is ignored. A
@@ -2417,7 +2446,11 @@ type Entry struct {
 	// The event's payload, or an encoded Instance.
 	Data []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
 	// A rebuild has kept the record without knowing whether it was committed.
-	Unsure        bool `protobuf:"varint,6,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	Unsure bool `protobuf:"varint,6,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	// When the writer took the event, in Unix milliseconds, or 0 if that was before cluster version 2.
+	TimeMs int64 `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// As in Write.
+	Headers       []byte `protobuf:"bytes,8,opt,name=headers,proto3" json:"headers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2492,6 +2525,20 @@ func (x *Entry) GetUnsure() bool {
 		return x.Unsure
 	}
 	return false
+}
+
+func (x *Entry) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Entry) GetHeaders() []byte {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
 }
 
 // An Instance is one registration of a service.
@@ -2705,7 +2752,9 @@ type Routes struct {
 	Nodes  []string `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Shards []*Route `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The histories that recoveries have begun, from the oldest to the node's own.
-	Histories     []*History `protobuf:"bytes,200,rep,name=histories,proto3" json:"histories,omitempty"`
+	Histories []*History `protobuf:"bytes,200,rep,name=histories,proto3" json:"histories,omitempty"`
+	// Unset by a node that would ignore a write's headers, instead of storing or refusing them.
+	KnowsHeaders  bool `protobuf:"varint,7,opt,name=knows_headers,json=knowsHeaders,proto3" json:"knows_headers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2787,6 +2836,13 @@ func (x *Routes) GetHistories() []*History {
 		return x.Histories
 	}
 	return nil
+}
+
+func (x *Routes) GetKnowsHeaders() bool {
+	if x != nil {
+		return x.KnowsHeaders
+	}
+	return false
 }
 
 type History struct {
@@ -3774,7 +3830,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"\xfb\x06\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"\xc1\a\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\x06R\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -3802,7 +3858,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\fmax_revision\x18\x16 \x01(\x04H\x06R\vmaxRevision\x88\x01\x01\x12\x17\n" +
 	"\x04seen\x18H \x01(\x04H\aR\x04seen\x88\x01\x01\x12(\n" +
 	"\x05fence\x18\x17 \x01(\v2\x12.tideline.v1.FenceR\x05fence\x12;\n" +
-	"\ffence_change\x18\x18 \x01(\v2\x18.tideline.v1.FenceChangeR\vfenceChangeB\n" +
+	"\ffence_change\x18\x18 \x01(\v2\x18.tideline.v1.FenceChangeR\vfenceChange\x12\x19\n" +
+	"\aheaders\x18\xb4\x01 \x01(\fR\aheaders\x12\x1d\n" +
+	"\atime_ms\x18\xb5\x01 \x01(\x03H\bR\x06timeMs\x88\x01\x01B\n" +
 	"\n" +
 	"\b_if_nextB\t\n" +
 	"\a_cursorB\v\n" +
@@ -3812,7 +3870,9 @@ const file_api_session_proto_rawDesc = "" +
 	"\t_revisionB\v\n" +
 	"\t_replacesB\x0f\n" +
 	"\r_max_revisionB\a\n" +
-	"\x05_seen\"1\n" +
+	"\x05_seenB\n" +
+	"\n" +
+	"\b_time_ms\"1\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04lock\x18\x01 \x01(\tR\x04lock\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\"B\n" +
@@ -3867,12 +3927,13 @@ const file_api_session_proto_rawDesc = "" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\n" +
 	"\n" +
-	"\b_history\"\x9e\x01\n" +
+	"\b_history\"\xc5\x01\n" +
 	"\tSubscribe\x12+\n" +
 	"\x06filter\x18\x01 \x01(\v2\x13.tideline.v1.FilterR\x06filter\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\rR\x06credit\x12\x1e\n" +
-	"\ahistory\x18\xc8\x01 \x01(\x06H\x01R\ahistory\x88\x01\x01B\a\n" +
+	"\ahistory\x18\xc8\x01 \x01(\x06H\x01R\ahistory\x88\x01\x01\x12%\n" +
+	"\x0ecounts_headers\x18\b \x01(\bR\rcountsHeadersB\a\n" +
 	"\x05_fromB\n" +
 	"\n" +
 	"\b_history\"\xd2\x03\n" +
@@ -3967,14 +4028,16 @@ const file_api_session_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\n" +
 	"\n" +
-	"\b_grantedJ\x04\b\\\x10]\"\xf1\x01\n" +
+	"\b_grantedJ\x04\b\\\x10]\"\xa4\x02\n" +
 	"\x05Entry\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.tideline.v1.Entry.KindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\x16\n" +
-	"\x06unsure\x18\x06 \x01(\bR\x06unsure\"M\n" +
+	"\x06unsure\x18\x06 \x01(\bR\x06unsure\x12\x17\n" +
+	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12\x18\n" +
+	"\aheaders\x18\b \x01(\fR\aheaders\"M\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05EVENT\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -4004,7 +4067,7 @@ const file_api_session_proto_rawDesc = "" +
 	"\n" +
 	"_linger_ms\"@\n" +
 	"\tInstances\x123\n" +
-	"\tinstances\x18\x01 \x03(\v2\x15.tideline.v1.InstanceR\tinstances\"\xfc\x01\n" +
+	"\tinstances\x18\x01 \x03(\v2\x15.tideline.v1.InstanceR\tinstances\"\xa1\x02\n" +
 	"\x06Routes\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -4013,7 +4076,8 @@ const file_api_session_proto_rawDesc = "" +
 	"\x0fmax_event_bytes\x18\x04 \x01(\rR\rmaxEventBytes\x12\x14\n" +
 	"\x05nodes\x18\x05 \x03(\tR\x05nodes\x12*\n" +
 	"\x06shards\x18\x06 \x03(\v2\x12.tideline.v1.RouteR\x06shards\x123\n" +
-	"\thistories\x18\xc8\x01 \x03(\v2\x14.tideline.v1.HistoryR\thistories\"6\n" +
+	"\thistories\x18\xc8\x01 \x03(\v2\x14.tideline.v1.HistoryR\thistories\x12#\n" +
+	"\rknows_headers\x18\a \x01(\bR\fknowsHeaders\"6\n" +
 	"\aHistory\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tforked_at\x18\x02 \x01(\x04R\bforkedAt\"e\n" +

@@ -224,7 +224,10 @@ type AppendRequest struct {
 	// With a key: a mark from before its first call. On a pipeline the default is the message's.
 	Mark []byte `protobuf:"bytes,20,opt,name=mark,proto3" json:"mark,omitempty"`
 	// See FENCES above.
-	Fence         *FencingToken `protobuf:"bytes,21,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence *FencingToken `protobuf:"bytes,21,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Stored with each of the events: up to 64, of 4 KiB in all, which count towards the 4 MiB for each
+	// event. A name has no spaces, control characters or "=". The cluster must be at version 2.
+	Headers       map[string]string `protobuf:"bytes,30,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +307,13 @@ func (x *AppendRequest) GetMark() []byte {
 func (x *AppendRequest) GetFence() *FencingToken {
 	if x != nil {
 		return x.Fence
+	}
+	return nil
+}
+
+func (x *AppendRequest) GetHeaders() map[string]string {
+	if x != nil {
+		return x.Headers
 	}
 	return nil
 }
@@ -1465,7 +1475,13 @@ type Event struct {
 	// not tell whether it was committed. It may have been acknowledged. Or it was refused,
 	// or stored elsewhere, and another had its offset. Only a Read with include_unsure
 	// and a backup have such records.
-	Unsure        bool `protobuf:"varint,57,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	Unsure bool `protobuf:"varint,57,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	// With APPENDED: when the shard's writer took it, in Unix milliseconds by that machine's clock. It never
+	// goes back within a shard. It is 0 for an event from before cluster version 2.
+	TimeMs int64 `protobuf:"varint,13,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Only over HTTP: time_ms again, in RFC 3339.
+	Time          string            `protobuf:"bytes,31,opt,name=time,proto3" json:"time,omitempty"`
+	Headers       map[string]string `protobuf:"bytes,14,rep,name=headers,proto3" json:"headers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1603,6 +1619,27 @@ func (x *Event) GetUnsure() bool {
 		return x.Unsure
 	}
 	return false
+}
+
+func (x *Event) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Event) GetTime() string {
+	if x != nil {
+		return x.Time
+	}
+	return ""
+}
+
+func (x *Event) GetHeaders() map[string]string {
+	if x != nil {
+		return x.Headers
+	}
+	return nil
 }
 
 // A Registration is one instance of a service, for as long as its lease lasts.
@@ -3281,7 +3318,7 @@ type BackupPart_Header struct {
 
 func (x *BackupPart_Header) Reset() {
 	*x = BackupPart_Header{}
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3330,7 @@ func (x *BackupPart_Header) String() string {
 func (*BackupPart_Header) ProtoMessage() {}
 
 func (x *BackupPart_Header) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[39]
+	mi := &file_api_tideline_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3381,7 @@ type BackupPart_SavedCursor struct {
 
 func (x *BackupPart_SavedCursor) Reset() {
 	*x = BackupPart_SavedCursor{}
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3393,7 @@ func (x *BackupPart_SavedCursor) String() string {
 func (*BackupPart_SavedCursor) ProtoMessage() {}
 
 func (x *BackupPart_SavedCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[40]
+	mi := &file_api_tideline_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3441,7 @@ func (x *BackupPart_SavedCursor) GetOvertaken() bool {
 type BackupPart_Page struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Each has only stream, data, epoch, offset and unsure.
+	// Each has only stream, data, epoch, offset, unsure, time_ms and headers.
 	Events []*Event `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
 	// Retention has removed the shard's records below this offset. If it rises,
 	// it has overtaken the backup, and the shard's earlier pages are void.
@@ -3419,7 +3456,7 @@ type BackupPart_Page struct {
 
 func (x *BackupPart_Page) Reset() {
 	*x = BackupPart_Page{}
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3431,7 +3468,7 @@ func (x *BackupPart_Page) String() string {
 func (*BackupPart_Page) ProtoMessage() {}
 
 func (x *BackupPart_Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[41]
+	mi := &file_api_tideline_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3492,7 +3529,7 @@ type BackupPart_End struct {
 
 func (x *BackupPart_End) Reset() {
 	*x = BackupPart_End{}
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3541,7 @@ func (x *BackupPart_End) String() string {
 func (*BackupPart_End) ProtoMessage() {}
 
 func (x *BackupPart_End) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tideline_proto_msgTypes[42]
+	mi := &file_api_tideline_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3568,7 @@ var File_api_tideline_proto protoreflect.FileDescriptor
 
 const file_api_tideline_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/tideline.proto\x12\vtideline.v1\"\xf3\x01\n" +
+	"\x12api/tideline.proto\x12\vtideline.v1\"\xf2\x02\n" +
 	"\rAppendRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06events\x18\x02 \x03(\fR\x06events\x12\x1c\n" +
@@ -3539,7 +3576,11 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18F \x01(\tR\x0eidempotencyKey\x12\x1a\n" +
 	"\bsequence\x18P \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04mark\x18\x14 \x01(\fR\x04mark\x12/\n" +
-	"\x05fence\x18\x15 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fenceB\n" +
+	"\x05fence\x18\x15 \x01(\v2\x19.tideline.v1.FencingTokenR\x05fence\x12A\n" +
+	"\aheaders\x18\x1e \x03(\v2'.tideline.v1.AppendRequest.HeadersEntryR\aheaders\x1a:\n" +
+	"\fHeadersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\n" +
 	"\n" +
 	"\b_if_last\"8\n" +
 	"\fFencingToken\x12\x12\n" +
@@ -3615,7 +3656,7 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\x06prefix\x18\x03 \x01(\tH\x00R\x06prefix\x12\x16\n" +
 	"\x05shard\x18\x04 \x01(\rH\x00R\x05shard\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\tR\x05afterB\b\n" +
-	"\x06source\"\x8b\x05\n" +
+	"\x06source\"\xaf\x06\n" +
 	"\x05Event\x12+\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x17.tideline.v1.Event.TypeR\x04type\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -3633,7 +3674,13 @@ const file_api_tideline_proto_rawDesc = "" +
 	"\vexpiry_held\x187 \x01(\bR\n" +
 	"expiryHeld\x12,\n" +
 	"\x12expiry_held_reason\x188 \x01(\tR\x10expiryHeldReason\x12\x16\n" +
-	"\x06unsure\x189 \x01(\bR\x06unsure\"\x8e\x01\n" +
+	"\x06unsure\x189 \x01(\bR\x06unsure\x12\x17\n" +
+	"\atime_ms\x18\r \x01(\x03R\x06timeMs\x12\x12\n" +
+	"\x04time\x18\x1f \x01(\tR\x04time\x129\n" +
+	"\aheaders\x18\x0e \x03(\v2\x1f.tideline.v1.Event.HeadersEntryR\aheaders\x1a:\n" +
+	"\fHeadersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8e\x01\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bAPPENDED\x10\x01\x12\x0e\n" +
@@ -3851,7 +3898,7 @@ func file_api_tideline_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tideline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_api_tideline_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_api_tideline_proto_goTypes = []any{
 	(Event_Type)(0),                // 0: tideline.v1.Event.Type
 	(*AppendRequest)(nil),          // 1: tideline.v1.AppendRequest
@@ -3890,89 +3937,93 @@ var file_api_tideline_proto_goTypes = []any{
 	(*NodeSummary)(nil),            // 34: tideline.v1.NodeSummary
 	(*BackupRequest)(nil),          // 35: tideline.v1.BackupRequest
 	(*BackupPart)(nil),             // 36: tideline.v1.BackupPart
-	nil,                            // 37: tideline.v1.Registration.MetaEntry
-	nil,                            // 38: tideline.v1.DiscoverRequest.MetaEntry
-	nil,                            // 39: tideline.v1.NodeSummary.CountersEntry
-	(*BackupPart_Header)(nil),      // 40: tideline.v1.BackupPart.Header
-	(*BackupPart_SavedCursor)(nil), // 41: tideline.v1.BackupPart.SavedCursor
-	(*BackupPart_Page)(nil),        // 42: tideline.v1.BackupPart.Page
-	(*BackupPart_End)(nil),         // 43: tideline.v1.BackupPart.End
+	nil,                            // 37: tideline.v1.AppendRequest.HeadersEntry
+	nil,                            // 38: tideline.v1.Event.HeadersEntry
+	nil,                            // 39: tideline.v1.Registration.MetaEntry
+	nil,                            // 40: tideline.v1.DiscoverRequest.MetaEntry
+	nil,                            // 41: tideline.v1.NodeSummary.CountersEntry
+	(*BackupPart_Header)(nil),      // 42: tideline.v1.BackupPart.Header
+	(*BackupPart_SavedCursor)(nil), // 43: tideline.v1.BackupPart.SavedCursor
+	(*BackupPart_Page)(nil),        // 44: tideline.v1.BackupPart.Page
+	(*BackupPart_End)(nil),         // 45: tideline.v1.BackupPart.End
 }
 var file_api_tideline_proto_depIdxs = []int32{
 	2,  // 0: tideline.v1.AppendRequest.fence:type_name -> tideline.v1.FencingToken
-	18, // 1: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
-	2,  // 2: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
-	4,  // 3: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
-	1,  // 4: tideline.v1.AppendManyRequest.appends:type_name -> tideline.v1.AppendRequest
-	12, // 5: tideline.v1.Outcomes.outcomes:type_name -> tideline.v1.Outcome
-	9,  // 6: tideline.v1.Outcome.write:type_name -> tideline.v1.WriteResponse
-	17, // 7: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
-	0,  // 8: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
-	18, // 9: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
-	18, // 10: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
-	37, // 11: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
-	18, // 12: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
-	9,  // 13: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
-	21, // 14: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
-	18, // 15: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
-	38, // 16: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
-	18, // 17: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
-	2,  // 18: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
-	34, // 19: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
-	32, // 20: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
-	33, // 21: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
-	39, // 22: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
-	40, // 23: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
-	41, // 24: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
-	42, // 25: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
-	43, // 26: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
-	4,  // 27: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
-	17, // 28: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
-	1,  // 29: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
-	10, // 30: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
-	13, // 31: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
-	14, // 32: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
-	16, // 33: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
-	19, // 34: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
-	21, // 35: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
-	23, // 36: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
-	23, // 37: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
-	24, // 38: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
-	21, // 39: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
-	25, // 40: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
-	27, // 41: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
-	28, // 42: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
-	4,  // 43: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
-	4,  // 44: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
-	5,  // 45: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
-	7,  // 46: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
-	30, // 47: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
-	35, // 48: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
-	9,  // 49: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
-	11, // 50: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
-	15, // 51: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
-	15, // 52: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
-	17, // 53: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
-	20, // 54: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
-	22, // 55: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
-	11, // 56: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
-	11, // 57: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
-	9,  // 58: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
-	9,  // 59: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
-	26, // 60: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
-	9,  // 61: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
-	29, // 62: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
-	9,  // 63: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
-	9,  // 64: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
-	6,  // 65: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
-	8,  // 66: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
-	31, // 67: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
-	36, // 68: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
-	49, // [49:69] is the sub-list for method output_type
-	29, // [29:49] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	37, // 1: tideline.v1.AppendRequest.headers:type_name -> tideline.v1.AppendRequest.HeadersEntry
+	18, // 2: tideline.v1.Conflict.registration:type_name -> tideline.v1.Registration
+	2,  // 3: tideline.v1.FenceRequest.fence:type_name -> tideline.v1.FencingToken
+	4,  // 4: tideline.v1.ListFencesResponse.fences:type_name -> tideline.v1.FenceRequest
+	1,  // 5: tideline.v1.AppendManyRequest.appends:type_name -> tideline.v1.AppendRequest
+	12, // 6: tideline.v1.Outcomes.outcomes:type_name -> tideline.v1.Outcome
+	9,  // 7: tideline.v1.Outcome.write:type_name -> tideline.v1.WriteResponse
+	17, // 8: tideline.v1.ReadResponse.events:type_name -> tideline.v1.Event
+	0,  // 9: tideline.v1.Event.type:type_name -> tideline.v1.Event.Type
+	18, // 10: tideline.v1.Event.registration:type_name -> tideline.v1.Registration
+	18, // 11: tideline.v1.Event.instances:type_name -> tideline.v1.Registration
+	38, // 12: tideline.v1.Event.headers:type_name -> tideline.v1.Event.HeadersEntry
+	39, // 13: tideline.v1.Registration.meta:type_name -> tideline.v1.Registration.MetaEntry
+	18, // 14: tideline.v1.RegisterRequest.registration:type_name -> tideline.v1.Registration
+	9,  // 15: tideline.v1.RegisterResponse.write:type_name -> tideline.v1.WriteResponse
+	21, // 16: tideline.v1.RenewManyRequest.leases:type_name -> tideline.v1.LeaseRequest
+	18, // 17: tideline.v1.UpdateRequest.registration:type_name -> tideline.v1.Registration
+	40, // 18: tideline.v1.DiscoverRequest.meta:type_name -> tideline.v1.DiscoverRequest.MetaEntry
+	18, // 19: tideline.v1.DiscoverResponse.instances:type_name -> tideline.v1.Registration
+	2,  // 20: tideline.v1.SaveCursorRequest.fence:type_name -> tideline.v1.FencingToken
+	34, // 21: tideline.v1.StatusResponse.nodes:type_name -> tideline.v1.NodeSummary
+	32, // 22: tideline.v1.StatusResponse.shard_list:type_name -> tideline.v1.ShardSummary
+	33, // 23: tideline.v1.ShardSummary.epochs:type_name -> tideline.v1.EpochSummary
+	41, // 24: tideline.v1.NodeSummary.counters:type_name -> tideline.v1.NodeSummary.CountersEntry
+	42, // 25: tideline.v1.BackupPart.header:type_name -> tideline.v1.BackupPart.Header
+	43, // 26: tideline.v1.BackupPart.cursor:type_name -> tideline.v1.BackupPart.SavedCursor
+	44, // 27: tideline.v1.BackupPart.page:type_name -> tideline.v1.BackupPart.Page
+	45, // 28: tideline.v1.BackupPart.end:type_name -> tideline.v1.BackupPart.End
+	4,  // 29: tideline.v1.BackupPart.fence:type_name -> tideline.v1.FenceRequest
+	17, // 30: tideline.v1.BackupPart.Page.events:type_name -> tideline.v1.Event
+	1,  // 31: tideline.v1.Tideline.Append:input_type -> tideline.v1.AppendRequest
+	10, // 32: tideline.v1.Tideline.AppendPipeline:input_type -> tideline.v1.AppendManyRequest
+	13, // 33: tideline.v1.Tideline.Read:input_type -> tideline.v1.ReadRequest
+	14, // 34: tideline.v1.Tideline.ReadLast:input_type -> tideline.v1.ReadLastRequest
+	16, // 35: tideline.v1.Tideline.Watch:input_type -> tideline.v1.WatchRequest
+	19, // 36: tideline.v1.Tideline.Register:input_type -> tideline.v1.RegisterRequest
+	21, // 37: tideline.v1.Tideline.Renew:input_type -> tideline.v1.LeaseRequest
+	23, // 38: tideline.v1.Tideline.RenewMany:input_type -> tideline.v1.RenewManyRequest
+	23, // 39: tideline.v1.Tideline.RenewPipeline:input_type -> tideline.v1.RenewManyRequest
+	24, // 40: tideline.v1.Tideline.Update:input_type -> tideline.v1.UpdateRequest
+	21, // 41: tideline.v1.Tideline.Deregister:input_type -> tideline.v1.LeaseRequest
+	25, // 42: tideline.v1.Tideline.Discover:input_type -> tideline.v1.DiscoverRequest
+	27, // 43: tideline.v1.Tideline.SaveCursor:input_type -> tideline.v1.SaveCursorRequest
+	28, // 44: tideline.v1.Tideline.LoadCursor:input_type -> tideline.v1.LoadCursorRequest
+	4,  // 45: tideline.v1.Tideline.RaiseFence:input_type -> tideline.v1.FenceRequest
+	4,  // 46: tideline.v1.Tideline.RemoveFence:input_type -> tideline.v1.FenceRequest
+	5,  // 47: tideline.v1.Tideline.ListFences:input_type -> tideline.v1.ListFencesRequest
+	7,  // 48: tideline.v1.Tideline.Mark:input_type -> tideline.v1.MarkRequest
+	30, // 49: tideline.v1.Tideline.Status:input_type -> tideline.v1.StatusRequest
+	35, // 50: tideline.v1.Tideline.Backup:input_type -> tideline.v1.BackupRequest
+	9,  // 51: tideline.v1.Tideline.Append:output_type -> tideline.v1.WriteResponse
+	11, // 52: tideline.v1.Tideline.AppendPipeline:output_type -> tideline.v1.Outcomes
+	15, // 53: tideline.v1.Tideline.Read:output_type -> tideline.v1.ReadResponse
+	15, // 54: tideline.v1.Tideline.ReadLast:output_type -> tideline.v1.ReadResponse
+	17, // 55: tideline.v1.Tideline.Watch:output_type -> tideline.v1.Event
+	20, // 56: tideline.v1.Tideline.Register:output_type -> tideline.v1.RegisterResponse
+	22, // 57: tideline.v1.Tideline.Renew:output_type -> tideline.v1.RenewResponse
+	11, // 58: tideline.v1.Tideline.RenewMany:output_type -> tideline.v1.Outcomes
+	11, // 59: tideline.v1.Tideline.RenewPipeline:output_type -> tideline.v1.Outcomes
+	9,  // 60: tideline.v1.Tideline.Update:output_type -> tideline.v1.WriteResponse
+	9,  // 61: tideline.v1.Tideline.Deregister:output_type -> tideline.v1.WriteResponse
+	26, // 62: tideline.v1.Tideline.Discover:output_type -> tideline.v1.DiscoverResponse
+	9,  // 63: tideline.v1.Tideline.SaveCursor:output_type -> tideline.v1.WriteResponse
+	29, // 64: tideline.v1.Tideline.LoadCursor:output_type -> tideline.v1.LoadCursorResponse
+	9,  // 65: tideline.v1.Tideline.RaiseFence:output_type -> tideline.v1.WriteResponse
+	9,  // 66: tideline.v1.Tideline.RemoveFence:output_type -> tideline.v1.WriteResponse
+	6,  // 67: tideline.v1.Tideline.ListFences:output_type -> tideline.v1.ListFencesResponse
+	8,  // 68: tideline.v1.Tideline.Mark:output_type -> tideline.v1.MarkResponse
+	31, // 69: tideline.v1.Tideline.Status:output_type -> tideline.v1.StatusResponse
+	36, // 70: tideline.v1.Tideline.Backup:output_type -> tideline.v1.BackupPart
+	51, // [51:71] is the sub-list for method output_type
+	31, // [31:51] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_api_tideline_proto_init() }
@@ -4010,14 +4061,14 @@ func file_api_tideline_proto_init() {
 		(*BackupPart_End_)(nil),
 		(*BackupPart_Fence)(nil),
 	}
-	file_api_tideline_proto_msgTypes[40].OneofWrappers = []any{}
+	file_api_tideline_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tideline_proto_rawDesc), len(file_api_tideline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
@@ -90,6 +91,13 @@ type AppendOptions struct {
 	// It is off because each fence takes room until it is removed: set it when a lock guards the
 	// stream (journal/fences.md).
 	Fence Fence
+	// Headers are stored with each of the events. api.MaxHeaders and api.MaxHeaderBytes limit them, and they
+	// count towards api.MaxBatchBytes for each event. A name has no spaces, control characters or "=",
+	// and a value is UTF-8. They are refused with ErrInvalid until the cluster is at version 2.
+	Headers map[string]string
+	// Time, unless it is nil, is for events that are copied from elsewhere, as by a restore. It is moved to no
+	// earlier than the shard's last event, and no later than now. The zero time stores them without one.
+	Time *time.Time
 }
 
 // AppendWith is Append with options.
@@ -104,7 +112,7 @@ func (c *Client) AppendWith(ctx context.Context, stream string, o AppendOptions,
 	if r.Response.GetCode() == api.Code_KEYS_FULL && c.awaitingKeys.TryAcquire(1) {
 		defer c.awaitingKeys.Release(1)
 		w := &a.write
-		again := &api.Write{Name: w.Name, Events: w.Events, IfNext: w.IfNext, Fence: w.Fence, IdempotencyKey: w.IdempotencyKey, WaitForKey: true}
+		again := &api.Write{Name: w.Name, Events: w.Events, Headers: w.Headers, TimeMs: w.TimeMs, IfNext: w.IfNext, Fence: w.Fence, IdempotencyKey: w.IdempotencyKey, WaitForKey: true}
 		if o.Mark != nil {
 			again.KeyMark = w.KeyMark
 		}
@@ -189,10 +197,11 @@ func (c *Client) admit(ctx context.Context, stream string, o AppendOptions, even
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkEvents(events); err != nil {
+	headers := api.EncodeHeaders(o.Headers)
+	if err := cmp.Or(c.checkHeaders(headers), c.checkEvents(events, len(headers))); err != nil {
 		return nil, err
 	}
-	a := &admitted{client: c, called: called, deadline: deadline, weight: int64(min(weigh(events), c.config.MaxPendingBytes))}
+	a := &admitted{client: c, called: called, deadline: deadline, weight: int64(min(weigh(events, headers), c.config.MaxPendingBytes))}
 	if a.write.KeyMark, err = c.keyMark(stream, o.IdempotencyKey, o.Mark); err != nil {
 		return nil, err
 	}
@@ -215,6 +224,9 @@ func (c *Client) admit(ctx context.Context, stream string, o AppendOptions, even
 		}
 	}
 	a.write.Name, a.write.Events, a.write.Fence = stream, a.single[:0], fence
+	if a.write.Headers = headers; o.Time != nil {
+		a.write.TimeMs = new(max(o.Time.UnixMilli(), 0))
+	}
 	if o.IdempotencyKey != "" {
 		a.write.IdempotencyKey = []byte(o.IdempotencyKey)
 	}
@@ -225,9 +237,9 @@ func (c *Client) admit(ctx context.Context, stream string, o AppendOptions, even
 }
 
 // weigh estimates the memory that a pending write holds.
-func weigh(events [][]byte) int {
+func weigh(events [][]byte, headers []byte) int {
 	const perWrite, perEvent = 768, 24
-	weight := perWrite
+	weight := perWrite + len(headers)
 	for _, e := range events {
 		weight += perEvent + len(e)
 	}

@@ -33,7 +33,7 @@ func (c *Client) checkShard(shard uint32) error {
 	return nil
 }
 
-func (c *Client) checkEvents(events [][]byte) error {
+func (c *Client) checkEvents(events [][]byte, headerBytes int) error {
 	if len(events) == 0 || len(events) > api.MaxBatchEvents {
 		return invalid("a batch of %d events: send 1 to %d at a time", len(events), api.MaxBatchEvents)
 	}
@@ -42,10 +42,25 @@ func (c *Client) checkEvents(events [][]byte) error {
 		if limit := c.cluster.MaxEventBytes; len(e) > limit {
 			return invalid("an event of %d bytes is over this cluster's limit of %d: split it, or store it elsewhere and append a reference", len(e), limit)
 		}
-		total += len(e)
+		total += len(e) + headerBytes
 	}
 	if total > api.MaxBatchBytes {
 		return invalid("a batch of %d bytes is over the limit of %d: split it", total, api.MaxBatchBytes)
+	}
+	return nil
+}
+
+func (c *Client) checkHeaders(encoded []byte) error {
+	if len(encoded) == 0 {
+		return nil
+	}
+	if err := api.CheckHeaders(encoded); err != nil {
+		return invalid("%v", err)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.session.KnowsHeaders() {
+		return invalid("the nodes run a release without headers: upgrade them first")
 	}
 	return nil
 }

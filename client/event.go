@@ -56,6 +56,11 @@ type Event struct {
 	Name string
 	// Data is the payload of an Appended event.
 	Data []byte
+	// Time is when the shard's writer took an Appended event, to the millisecond and by that machine's clock.
+	// It never goes back within a shard. It is zero for an event from before cluster version 2.
+	Time time.Time
+	// Headers are an Appended event's, or nil.
+	Headers map[string]string
 	// Instance is what a change to the registry is about.
 	Instance *Instance
 	// Unsure says that the record is among the last before a loss, and that a rebuild of the
@@ -84,6 +89,14 @@ type Event struct {
 // shards, so it resumes from Watcher.Cursor instead.
 func (e Event) Cursor() Cursor { return cursorAt(e.cluster, e.history, e.source, e.Shard, e.next()) }
 
+// UnixMs returns e's Time as the gRPC service gives it, which is 0 if it has none.
+func (e Event) UnixMs() int64 {
+	if e.Time.IsZero() {
+		return 0
+	}
+	return e.Time.UnixMilli()
+}
+
 func (e Event) next() uint64 {
 	if e.Type >= Snapshot {
 		return e.Offset
@@ -96,6 +109,9 @@ func (c *Client) decodeEntry(shard uint32, history uint64, entry *api.Entry) (Ev
 	switch {
 	case entry.Kind == api.Entry_EVENT:
 		e.Data = slices.Clip(entry.Data) // An append must not reach the next event.
+		if e.Headers = api.DecodeHeaders(entry.Headers); entry.TimeMs != 0 {
+			e.Time = time.UnixMilli(entry.TimeMs)
+		}
 	case entry.Kind < 0 || entry.Kind > api.Entry_EXPIRED:
 		return Event{}, fmt.Errorf("shard %d, offset %d: unknown kind of record %d; upgrade this client", shard, entry.Offset, entry.Kind)
 	default:

@@ -112,7 +112,7 @@ var scratch = sync.Pool{New: func() any { return new([]byte) }}
 func (l *link) send(r *api.Request) {
 	weight, now := 0, l.client.now()
 	if r.IsOrderedWithWrites() {
-		weight = weigh(r.Write.GetEvents())
+		weight = weigh(r.Write.GetEvents(), r.Write.GetHeaders())
 	}
 	// Renewals fall due in batches. The goroutine that sends them waits for the client's lock, so it gets them all.
 	lone := l.idle && now-l.sentAt > gatherWithin && weight < writeBatchBytes && r.Renew == nil
@@ -172,7 +172,7 @@ func (l *link) dequeue(requests []*api.Request, unsent bool) []*api.Request {
 	}
 	for until := l.backlog - writeBatchBytes; l.backlog > max(until, 0); {
 		r, _ := l.writes.pop()
-		requests, l.backlog = append(requests, r), l.backlog-weigh(r.Write.GetEvents())
+		requests, l.backlog = append(requests, r), l.backlog-weigh(r.Write.GetEvents(), r.Write.GetHeaders())
 	}
 	l.idle = len(requests) == 0 && !unsent
 	return requests

@@ -123,6 +123,9 @@ func (c *Client) ReadLast(ctx context.Context, stream string, n int, maxStalenes
 		}
 		for i, e := range page.Events {
 			bytes += len(e.Data)
+			for name, value := range e.Headers {
+				bytes += len(name) + len(value)
+			}
 			if most := c.config.MaxReadLastBytes; most > 0 && bytes > most {
 				fit := len(last.Events) - len(page.Events) + i
 				return Page{}, invalid("the last %d events have more than %d bytes: ask for %d, or read them in pages", n, most, fit)

@@ -19,6 +19,8 @@ const (
 	answerCopies = 3
 	// itemBytes is about what decoding takes for an instance or an event, however short.
 	itemBytes = 512
+	// headerBytes is about what a header takes in a map, beside its text.
+	headerBytes = 64
 	// lookupBytes is about what a look-up by prefix holds for each shard that it asks.
 	lookupBytes = 512
 )
@@ -28,7 +30,10 @@ var errNoRoom = errors.New("the caller has no room for the answer")
 // memoryFor returns about what passing on a whole answer takes.
 func memoryFor(r *api.Response) (bytes int) {
 	for _, e := range r.Entries {
-		bytes += answerCopies*len(e.Data) + itemBytes
+		bytes += answerCopies*(len(e.Data)+len(e.Headers)) + itemBytes
+		if len(e.Headers) > 0 {
+			bytes += itemBytes + min(len(e.Headers)/3, api.MaxHeaders)*headerBytes // None is shorter than three bytes.
+		}
 	}
 	for _, service := range r.Snapshot {
 		bytes += answerCopies * len(service)

@@ -35,7 +35,9 @@ func (c *Client) FinishUpgrade(ctx context.Context) (api.ClusterVersion, error) 
 				return api.ClusterVersion(r.Response.GetStatus().GetClusterVersion()), nil
 			case errors.Is(r.Err, ErrDenied):
 				return 0, r.Err
-			case errors.Is(r.Err, ErrConflict), errors.Is(r.Err, ErrInvalid):
+			case errors.Is(r.Err, ErrInvalid): // Only a node that doesn't know the request says so.
+				return 0, invalid("the nodes run a release from before there were cluster versions: stop them all, and start them with the new binary")
+			case errors.Is(r.Err, ErrConflict):
 				refusal = cmp.Or(refusal, r.Err)
 			}
 		}

@@ -31,3 +31,12 @@ Heartbeats say which version a binary knows, and `upgrade finish` proposes the n
 Recording each member's version in the map would let the upgrade finish with a member down. But a binary can be rolled back after it was recorded, so the map could be wrong, and the node would have to refuse to start all the same.
 
 A binary that meets a newer map stops. It never writes a snapshot of one, which would drop the fields that it doesn't know.
+
+## Times and headers
+
+A time costs ten bytes on each event: two for the extension, and eight for the field. Headers cross the session and enter the record as one run of bytes, so a node checks them without making a map, and shares them among watchers.
+
+- **Times never go back,** so the shard's state and its checkpoints keep the latest. That alone would let one writer whose clock showed next year hold a shard's times there for a year. So heartbeats carry each clock, and a writer stays within 30 s of the latest other one. The median of the members' would also resist two wrong clocks, but of two nodes it would follow one that was wrong.
+- **An older Go client gives no credit back for headers.** Had nodes charged it for them, its watch would have stopped for good after a window's worth. A subscription now says whether it counts them.
+- **An older node would drop headers in silence,** as an unknown field. Routes say whether a node knows of them, and the client refuses otherwise.
+- **Headers belong to an append, not to each event of a batch.** `events` is a list of bytes in both protocols, and a second list beside it would have made every caller keep the two in step.

@@ -65,6 +65,7 @@ func check(t *testing.T, err error) {
 
 // A line is any line of --json output.
 type line struct {
+	stamped
 	Type, Stream, Service, Instance, Endpoint, Cursor, Writer string
 	Token, Name                                               string
 	Shard                                                     uint32

@@ -26,6 +26,7 @@ type Contents struct {
 	Unsure uint64
 
 	largestEvent int
+	hasHeaders   bool
 	shards       []shardContents
 	ended        bool
 }
@@ -82,6 +83,7 @@ func (c *Contents) addPage(page *api.BackupPart_Page) {
 			c.Unsure++
 		}
 		c.Bytes += uint64(len(e.Data))
+		c.hasHeaders = c.hasHeaders || len(e.Headers) > 0
 		c.largestEvent = max(c.largestEvent, len(e.Data))
 	}
 }

@@ -21,6 +21,8 @@ const (
 	formatLine = formatName + "1\n"
 	// unsureLine keeps a backup's unsure events from a reader that would ignore their marks.
 	unsureLine = formatName + "2\n"
+	// headersLine does the same for headers.
+	headersLine = formatName + "3\n"
 )
 
 // MaxPartBytes is well above the largest page that a node returns.
@@ -59,10 +61,16 @@ func Write(w io.Writer, next func() (*api.BackupPart, error), progress func(*Con
 
 // SetVersion mends the first line of a file that Write has made, if its contents need a later version.
 func SetVersion(w io.WriterAt, contents *Contents) error {
-	if contents.Unsure == 0 {
+	line := formatLine
+	if contents.hasHeaders {
+		line = headersLine
+	} else if contents.Unsure > 0 {
+		line = unsureLine
+	}
+	if line == formatLine {
 		return nil
 	}
-	_, err := w.WriteAt([]byte(unsureLine), 0)
+	_, err := w.WriteAt([]byte(line), 0)
 	return err
 }
 
@@ -116,7 +124,7 @@ func open(r io.Reader) (*zstd.Decoder, error) {
 	switch version, ours := strings.CutPrefix(string(line), formatName); {
 	case !ours:
 		return nil, errors.New("this is not a file made by `tideline backup`")
-	case string(line) != formatLine && string(line) != unsureLine:
+	case string(line) != formatLine && string(line) != unsureLine && string(line) != headersLine:
 		return nil, fmt.Errorf("the backup's format is version %.8q: use a newer tideline", strings.TrimSpace(version))
 	}
 	return zstd.NewReader(file)

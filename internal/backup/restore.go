@@ -199,7 +199,7 @@ func (r *restoring) appendPage(ctx context.Context, page *api.BackupPart_Page, i
 			continue
 		}
 		const framing = 64
-		weight := int64(min(framing+len(e.Stream)+len(e.Data), bytesInFlight))
+		weight := int64(min(framing+e.SizeVT(), bytesInFlight))
 		if err := r.room.Acquire(ctx, weight); err != nil {
 			return err
 		}
@@ -207,7 +207,7 @@ func (r *restoring) appendPage(ctx context.Context, page *api.BackupPart_Page, i
 		next := new(uint64)
 		shard.next = next
 		inFlight.Add(1)
-		err := r.client.AppendAsync(ctx, e.Stream, func(ack client.Ack, err error) {
+		err := r.client.AppendAsyncWith(ctx, e.Stream, client.AppendOptions{Headers: e.Headers, Time: new(time.UnixMilli(e.TimeMs))}, func(ack client.Ack, err error) {
 			defer inFlight.Done()
 			defer r.room.Release(weight)
 			if err != nil {

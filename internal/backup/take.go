@@ -250,7 +250,7 @@ func (t *taking) page(ctx context.Context, s *takingShard, limit int) error {
 func eventsBelow(page client.Page, end uint64) (events []*api.Event) {
 	for _, e := range page.Events {
 		if e.Type == client.Appended && e.Offset < end {
-			events = append(events, &api.Event{Stream: e.Name, Data: e.Data, Epoch: e.Epoch, Offset: e.Offset, Unsure: e.Unsure})
+			events = append(events, &api.Event{Stream: e.Name, Data: e.Data, Epoch: e.Epoch, Offset: e.Offset, Unsure: e.Unsure, TimeMs: e.UnixMs(), Headers: e.Headers})
 		}
 	}
 	return events

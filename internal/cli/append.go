@@ -18,6 +18,7 @@ const pipelinedLines = 1024
 type appendCommand struct {
 	batch, raw, ifEmpty bool
 	ifLast, key, mark   string
+	headers             []string
 }
 
 func newAppendCommand() *cobra.Command {
@@ -36,6 +37,7 @@ mark, and input that starts with that of UTF-16 is stored as UTF-8. For bytes th
 aren't lines of text, use --raw. The PAYLOAD - stands for standard input, unless it
 comes after --.`,
 		Example: `  tideline append orders '{"id": 17}'
+  tideline append orders paid --header type=payment --header trace=4bf92f35
   tail -f access.log | tideline append logs/web
   tideline append images --raw < logo.png
 
@@ -57,9 +59,10 @@ comes after --.`,
 	cmd.Flags().StringVar(&a.key, "idempotency-key", "",
 		fmt.Sprintf("append once, however often this is run with the same `KEY` within %v (implies --batch)", api.KeyLifetime))
 	cmd.Flags().StringVar(&a.mark, "mark", "", "with a key, a `MARK` from before its first run, which \"tideline mark\" prints")
+	cmd.Flags().StringArrayVar(&a.headers, "header", nil, "store `KEY=VALUE` with each event; may be repeated")
 	addFenceFlag(cmd, "fail if the stream has taken a later token of this lock, given as `LOCK=TOKEN`")
 	cmd.MarkFlagsMutuallyExclusive("if-last", "if-empty")
-	withoutEnv(cmd, "batch", "raw", "if-last", "if-empty", "idempotency-key", "mark")
+	withoutEnv(cmd, "batch", "raw", "if-last", "if-empty", "idempotency-key", "mark", "header")
 	return cmd
 }
 
@@ -74,6 +77,9 @@ func (a *appendCommand) run(ctx context.Context, in invocation) (err error) {
 	options := client.AppendOptions{IdempotencyKey: a.key}
 	if a.ifEmpty || in.Flags().Changed("if-last") {
 		options.IfLast = new(client.Cursor(a.ifLast))
+	}
+	if options.Headers, err = parsePairs("--header", a.headers); err != nil {
+		return err
 	}
 	if options.Fence, err = givenFence(in.Command); err != nil {
 		return err

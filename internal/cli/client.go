@@ -96,13 +96,13 @@ func advice(err error) string {
 	return ""
 }
 
-// parseMeta reads the values of a repeated --meta flag.
-func parseMeta(pairs []string) (map[string]string, error) {
+// parsePairs reads the values of a repeated flag such as --meta.
+func parsePairs(flag string, pairs []string) (map[string]string, error) {
 	meta := make(map[string]string, len(pairs))
 	for _, pair := range pairs {
 		key, value, _ := strings.Cut(pair, "=") // The flag has checked its form.
 		if old, repeated := meta[key]; repeated && old != value {
-			return nil, usagef("--meta gives %s two values, %q and %q: a key has one", key, old, value)
+			return nil, usagef("%s gives %s two values, %q and %q: a key has one", flag, key, old, value)
 		}
 		meta[key] = value
 	}

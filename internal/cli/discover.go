@@ -43,7 +43,7 @@ is left out, unless over half of its service is unheard or you ask for it.`,
 }
 
 func (d *discoverCommand) run(ctx context.Context, in invocation) (err error) {
-	if d.options.Meta, err = parseMeta(d.meta); err != nil {
+	if d.options.Meta, err = parsePairs("--meta", d.meta); err != nil {
 		return err
 	}
 	var listing client.Listing

@@ -167,10 +167,19 @@ func (o *output) record(e client.Event, cursor client.Cursor, verbose bool) erro
 
 	line := struct {
 		header
-		Stream string  `json:"stream"`
-		Text   *string `json:"data,omitempty"`
-		Binary []byte  `json:"data_base64,omitempty"`
-	}{header: head, Stream: e.Name}
+		Stream string `json:"stream"`
+		// Time is null for an event from before cluster version 2.
+		Time    *string           `json:"time"`
+		Headers map[string]string `json:"headers"`
+		Text    *string           `json:"data,omitempty"`
+		Binary  []byte            `json:"data_base64,omitempty"`
+	}{header: head, Stream: e.Name, Headers: e.Headers}
+	if e.Headers == nil {
+		line.Headers = map[string]string{}
+	}
+	if !e.Time.IsZero() {
+		line.Time = new(e.Time.UTC().Format(api.TimeLayout))
+	}
 	if utf8.Valid(e.Data) {
 		line.Text = new(string(e.Data))
 	} else {

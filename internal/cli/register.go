@@ -78,7 +78,7 @@ raise priorities, COMMAND runs at nice 19, so that it can't delay its own end.`,
 
 func (r *registerCommand) run(ctx context.Context, in invocation) (err error) {
 	r.instance.Service, r.instance.Name = in.args[0], in.args[1]
-	if r.instance.Meta, err = parseMeta(r.meta); err != nil {
+	if r.instance.Meta, err = parsePairs("--meta", r.meta); err != nil {
 		return err
 	}
 	if r.instance.TTL < api.MinTTL || r.instance.TTL > api.MaxTTL {

@@ -45,6 +45,9 @@ func (s *Session) ShardOf(name string) uint32 { return api.ShardOf(name, len(s.s
 // Cluster returns the cluster's id.
 func (s *Session) Cluster() uint64 { return s.cluster }
 
+// KnowsHeaders is false while the nodes are of a release that would drop a write's headers.
+func (s *Session) KnowsHeaders() bool { return s.knowsHeaders }
+
 // MaxEventBytes returns the cluster's limit on one event.
 func (s *Session) MaxEventBytes() int { return s.maxEventBytes }
 
@@ -101,6 +104,7 @@ func (s *Session) checkRoutes(r *api.Routes) error {
 
 // mergeRoutes keeps whatever is newer in r, and moves work to where it now belongs.
 func (s *Session) mergeRoutes(r *api.Routes) {
+	s.knowsHeaders = s.knowsHeaders || r.KnowsHeaders
 	if s.shards == nil {
 		s.cluster, s.histories, s.maxEventBytes = r.Cluster, r.Histories, int(r.MaxEventBytes)
 		s.shards = make([]shard, r.ShardCount)

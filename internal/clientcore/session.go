@@ -105,6 +105,7 @@ type Session struct {
 	histories     []*api.History // as in api.Routes
 	version       uint64         // of the list of members
 	maxEventBytes int
+	knowsHeaders  bool
 	shards        []shard
 	active        []*shard // those that have work, and some that had
 	writes        uint64   // how many it has been given

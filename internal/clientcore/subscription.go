@@ -133,7 +133,7 @@ func (u *Subscription) resume() {
 		return
 	}
 	u.credit, u.missed = u.config.Window-u.held, 0
-	subscribe := &api.Subscribe{Filter: u.config.Filter, Credit: uint32(u.credit)}
+	subscribe := &api.Subscribe{Filter: u.config.Filter, Credit: uint32(u.credit), CountsHeaders: true}
 	if u.started {
 		subscribe.From = new(u.next)
 		subscribe.History = new(u.history)

@@ -196,8 +196,8 @@ func boot(ctx context.Context, c Config, renewIdentity bool) (err error) {
 		Log:    c.Log,
 
 		ClientLag: l.clientLag, WriteLag: l.writeLag, RenewalLag: l.renewalLag, InTurns: l.timeInTurns, Background: l.background,
-		Problems:    c.certProblems,
-		UnixSeconds: func() int64 { return time.Now().Unix() },
+		Problems:  c.certProblems,
+		TimeOfDay: time.Now,
 	})
 	port, err := openPort(c, listener, l, peers, store)
 	if err != nil {

@@ -190,8 +190,7 @@ func (c *Cluster) Losses() (losses []*api.Loss) {
 
 // LossAccepted returns what `tideline accept-loss` would send now.
 func (c *Cluster) LossAccepted() *api.Admin {
-	const firstDay = 1_800_000_000
-	return &api.Admin{AcceptLoss: true, Losses: c.Losses(), UnixSeconds: firstDay + int64(c.Now().Seconds())}
+	return &api.Admin{AcceptLoss: true, Losses: c.Losses(), UnixSeconds: c.TimeOfDay().Unix()}
 }
 
 // Failf ends the test.
@@ -200,6 +199,9 @@ func (c *Cluster) Failf(format string, args ...any) {
 	c.Tracef("FAILED: "+format, args...)
 	c.t.Fatalf("at %v: %s", c.Now(), fmt.Sprintf(format, args...))
 }
+
+// TimeOfDay returns the true one.
+func (c *Cluster) TimeOfDay() time.Time { return time.Unix(1_800_000_000, 0).Add(c.Now()) }
 
 // Now returns the true time since the cluster was made.
 func (c *Cluster) Now() time.Duration { return c.time.Now() }

@@ -35,6 +35,8 @@ type Node struct {
 	ReadTime time.Duration
 	// SlowSkims makes a search take a read of its disk for each epoch, as it may if they are large.
 	SlowSkims bool
+	// ClockError is how far its time of day is ahead. It may be changed at any time.
+	ClockError time.Duration
 	// Searches counts the reads of its disk that had a filter.
 	Searches int
 	// Join is the flag for the next Start.

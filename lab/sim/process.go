@@ -80,6 +80,7 @@ func newProcess(n *Node) *process {
 		Count: func(branch string) { c.reach(n, branch) },
 
 		Budget:     func(access.Tenant, func()) node.Budget { return node.Budget{Watches: &watches, Scans: &scans} },
+		TimeOfDay:  func() time.Time { return c.TimeOfDay().Add(n.ClockError) },
 		ClientLag:  p.clientLag,
 		WriteLag:   p.clientLag,
 		Inflow:     func(addr string, lane peer.Lane) peer.Inflow { return *p.inflow(c.nodeAt(addr), lane) },

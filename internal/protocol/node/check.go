@@ -98,6 +98,10 @@ func (c checker) write(w *api.Write) error {
 		return fmt.Errorf("the idempotency key has %d bytes: the limit is %d", len(w.IdempotencyKey), api.MaxKeyBytes)
 	case len(w.IdempotencyKey) > 0 && len(w.Events) == 0 && w.Register == nil:
 		return errors.New("only an append or a registration can have an idempotency key")
+	case (len(w.Headers) > 0 || w.TimeMs != nil) && len(w.Events) == 0:
+		return errors.New("only an append can have headers or a time")
+	case (len(w.Headers) > 0 || w.GetTimeMs() != 0) && c.m.ClusterVersion() < api.ClusterVersionHeaders:
+		return errors.New("events have no headers or times until the cluster's upgrade is finished: run `tideline upgrade finish`")
 	case w.Revision != nil && w.Update == nil && w.Cursor == nil, w.Replaces != nil && w.Register == nil:
 		return errors.New("only an update or a saved cursor names a revision, and only a registration an incarnation that it replaces")
 	case w.Fence != nil && len(w.Events) == 0 && w.Cursor == nil && w.FenceChange == nil:
@@ -107,7 +111,7 @@ func (c checker) write(w *api.Write) error {
 	case w.FenceChange != nil:
 		return c.name("stream or cursor", w.Name)
 	case len(w.Events) > 0:
-		return cmp.Or(c.name("stream", w.Name), c.events(w.Events))
+		return cmp.Or(c.name("stream", w.Name), api.CheckHeaders(w.Headers), c.events(w.Events, len(w.Headers)))
 	case w.Cursor != nil && len(w.Cursor) > api.MaxInstanceBytes:
 		return fmt.Errorf("the cursor has %d bytes: the limit is %d", len(w.Cursor), api.MaxInstanceBytes)
 	case w.Cursor != nil:
@@ -140,10 +144,10 @@ func validText(in *api.Instance) bool {
 	return utf8.ValidString(in.Endpoint)
 }
 
-func (c checker) events(events [][]byte) error {
+func (c checker) events(events [][]byte, headerBytes int) error {
 	total, limit := 0, c.m.Settings.MaxEventBytes
 	for _, event := range events {
-		if total += len(event); len(event) > limit {
+		if total += len(event) + headerBytes; len(event) > limit {
 			return fmt.Errorf("an event has %d bytes, and this cluster's limit is %d: split it, or store it elsewhere and append a reference", len(event), limit)
 		}
 	}

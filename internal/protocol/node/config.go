@@ -119,8 +119,8 @@ type World struct {
 	Background func(work, done func())
 	// Problems, if set, returns those that only the driver can see, for the status.
 	Problems func() []string
-	// UnixSeconds, if set, returns the time of day, for the status. The node decides nothing by it.
-	UnixSeconds func() int64
+	// TimeOfDay reads the wall clock, for events' times and the status. The node decides nothing by it.
+	TimeOfDay func() time.Time
 	// Count, if set, is told the name of each tally.Branch reached.
 	Count func(name string)
 	// Applied, if set, is told of each Raft entry that the epoch store applies.

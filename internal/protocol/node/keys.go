@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -62,6 +63,10 @@ func hashContents(w *api.Write) uint64 {
 	for _, event := range w.Events {
 		h.number(uint64(len(event)))
 		_, _ = h.Write(event)
+	}
+	if len(w.Headers) > 0 { // Keys from before there were headers keep their hash.
+		h.number(math.MaxUint64) // No event is so long.
+		_, _ = h.Write(w.Headers)
 	}
 	return h.Sum64()
 }

@@ -68,9 +68,9 @@ type Node struct {
 	tokensOf    *shardmap.Map
 	revocations revocations
 	authority   authority
-	// worldsProblems is World.Problems, and unixSeconds is World.UnixSeconds.
+	timeOfDay   timeOfDay
+	// worldsProblems is World.Problems.
 	worldsProblems func() []string
-	unixSeconds    func() int64
 	// budgetOf is World.Budget.
 	budgetOf func(tenant access.Tenant, evict func()) Budget
 	// onForwarded is World.Forwarded.
@@ -106,7 +106,7 @@ type Node struct {
 // New boots a node.
 func New(given Config, w World) *Node {
 	c := given.withDefaults()
-	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, budgetOf: w.Budget, worldsProblems: w.Problems, unixSeconds: w.UnixSeconds, onForwarded: w.Forwarded, counters: map[string]uint64{}, lastComplained: w.Now()}
+	n := &Node{config: c, given: given, send: w.Send, onTokens: w.Tokens, budgetOf: w.Budget, worldsProblems: w.Problems, timeOfDay: timeOfDay{read: w.TimeOfDay}, onForwarded: w.Forwarded, counters: map[string]uint64{}, lastComplained: w.Now()}
 	n.snapshotBytes, n.reach = map[access.Tenant]int{}, Reach{Unfit: true}
 	n.revocations.mapVersions = map[string]uint64{}
 	n.host = &host.Host{Now: w.Now, Rand: w.Rand, Disk: w.Disk, Log: w.Log, Applied: w.Applied, Background: w.Background, Count: func(b coverage.Branch) {
@@ -168,6 +168,9 @@ func (n *Node) Receive(e *peer.Envelope) {
 	n.noteRevocations(e)
 	if n.host.Map.Has(e.From.Node) {
 		n.detector.Receive(e)
+		if e.Heartbeat != nil {
+			n.timeOfDay.hear(e.From.Node, e.Heartbeat, n.host.Now())
+		}
 		n.doubts.roll.Receive(e)
 		for i := range e.Batches {
 			n.channels.Receive(e.From.Addr, &e.Batches[i])
@@ -239,6 +242,9 @@ func (n *Node) Flush() (next time.Duration) {
 func (n *Node) dispatch(addr string, lane peer.Lane, e *peer.Envelope) {
 	n.announceHolds(e)
 	n.announceRevocations(addr, e)
+	if e.Heartbeat != nil {
+		n.timeOfDay.tell(e.Heartbeat, n.lastTick)
+	}
 	if addr == n.config.Addr {
 		n.loopback = append(n.loopback, e)
 		return
@@ -270,6 +276,7 @@ func (n *Node) tick(now time.Duration) {
 	if sweep {
 		n.clearMendedDamage() // First, since the leader's tick leaves Raft with work that is not synced.
 	}
+	n.timeOfDay.tick(now, n.host.Map.Members)
 	n.detector.Tick()
 	n.tickRationing(now, now-n.lastTick)
 	n.store.Tick()

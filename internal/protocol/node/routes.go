@@ -144,7 +144,7 @@ func (r *routes) since(version uint64) *api.Response {
 }
 
 func routesOf(m *shardmap.Map, include func(shard int) bool) *api.Routes {
-	routes := &api.Routes{Cluster: m.Cluster, Version: m.Version, ShardCount: uint32(len(m.Shards)), MaxEventBytes: uint32(m.Settings.MaxEventBytes)}
+	routes := &api.Routes{KnowsHeaders: true, Cluster: m.Cluster, Version: m.Version, ShardCount: uint32(len(m.Shards)), MaxEventBytes: uint32(m.Settings.MaxEventBytes)}
 	for _, h := range m.Histories {
 		routes.Histories = append(routes.Histories, &api.History{Id: h.ID, ForkedAt: h.ForkedAt})
 	}

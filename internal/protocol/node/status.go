@@ -40,9 +40,7 @@ func (n *Node) Status() *api.NodeStatus {
 	}
 	status.NewestClusterVersion = uint32(n.config.Tuning.NewestVersion)
 	maps.Copy(status.Counters, n.counters)
-	if n.unixSeconds != nil {
-		status.UnixSeconds = n.unixSeconds()
-	}
+	status.UnixSeconds = n.timeOfDay.read().Unix()
 	m := n.host.Map
 	if m == nil {
 		return status

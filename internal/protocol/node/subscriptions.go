@@ -64,11 +64,16 @@ func (s *shard) subscribe(session *Session, r *api.Request) {
 			if session.hasToken() {
 				conn = tokensWatch{session}
 			}
+			var sub *watch.Subscription
 			if diverges {
-				session.subscribed(r.Id, s.hub.Resync(conn, session.tenant, r.Id, filterOf(m.Filter), next, int(m.Credit)))
+				sub = s.hub.Resync(conn, session.tenant, r.Id, filterOf(m.Filter), next, int(m.Credit))
 			} else {
-				session.subscribed(r.Id, s.hub.Subscribe(conn, session.tenant, r.Id, filterOf(m.Filter), m.From, int(m.Credit)))
+				sub = s.hub.Subscribe(conn, session.tenant, r.Id, filterOf(m.Filter), m.From, int(m.Credit))
 			}
+			if !m.CountsHeaders {
+				sub.ChargeNoHeaders()
+			}
+			session.subscribed(r.Id, sub)
 		}
 	})
 }

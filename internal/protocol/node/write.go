@@ -98,7 +98,7 @@ func (s *shard) number(w write, proposal machine.Proposal, refusal byte, answer 
 		first.Origin.Tenant = w.Tenant // It may add to the shard's state.
 	}
 	if first.Kind == record.Event {
-		s.appendEvents(first, w.Events, answer)
+		s.appendEvents(first, w, answer)
 	} else {
 		s.Append([]record.Record{first.Encode()}, answer)
 	}
@@ -119,14 +119,18 @@ func (s *shard) takeFence(w write, refusal byte) (record.Fields, byte) {
 	return nil, refusal
 }
 
-// appendEvents gives the first event all of next's parts, and the rest only its name.
-func (s *shard) appendEvents(next record.Parts, events [][]byte, answer func(shardlog.Outcome)) {
+// appendEvents gives the first event all of next's parts, and the rest only its name. Each gets the time and the headers.
+func (s *shard) appendEvents(next record.Parts, w write, answer func(shardlog.Outcome)) {
 	var one [1]record.Record // Most writes have one event, which then needs no slice on the heap.
 	records := one[:0]
-	for i, event := range events {
-		next.Data, next.More = event, i < len(events)-1
-		records = append(records, next.Encode())
-		next = record.Parts{Kind: record.Event, Name: next.Name}
+	var room [16]byte // Nor do its fields, if they are only a time.
+	fields := s.eventFields(append(room[:0], next.Fields...), w)
+	parts := next
+	parts.Fields = fields
+	for i, event := range w.Events {
+		parts.Data, parts.More = event, i < len(w.Events)-1
+		records = append(records, parts.Encode())
+		parts = record.Parts{Kind: record.Event, Name: next.Name, Fields: fields[len(next.Fields):]}
 	}
 	s.Append(records, answer)
 	s.node.served.events += uint64(len(records))

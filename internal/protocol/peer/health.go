@@ -43,6 +43,8 @@ type Heartbeat struct {
 	Queueing time.Duration `cbor:"13,keyasint,omitempty"`
 	// DeadLanes is the lanes on which nothing comes from the receiver.
 	DeadLanes []Lane `cbor:"19,keyasint,omitempty"`
+	// UnixMs is the sender's time of day.
+	UnixMs int64 `cbor:"18,keyasint,omitempty"`
 }
 
 // Health is what a node says of itself in its heartbeats.

@@ -1,11 +1,6 @@
 package record
 
-import (
-	"encoding/binary"
-	"maps"
-	"slices"
-	"time"
-)
+import "encoding/binary"
 
 // A Tag says what an extension field holds. Tags are stored, so a number is never reused.
 type Tag uint8
@@ -13,7 +8,7 @@ type Tag uint8
 const (
 	// TagTime is when the shard's writer took the record: Unix milliseconds, as a uvarint.
 	TagTime Tag = 1
-	// TagHeaders is an event's headers, sorted: each name and each value after its length (uvarint).
+	// TagHeaders is an event's headers, as api.EncodeHeaders returns them.
 	TagHeaders Tag = 2
 	// TagFence is the fencing token that the record's stream or cursor takes with it. Package fences has its layout.
 	TagFence Tag = 3
@@ -28,7 +23,9 @@ const (
 type Fields []byte
 
 // With returns f with one more field. Like append, it may reuse the receiver.
-func (f Fields) With(tag Tag, value []byte) Fields { return appendSized(append(f, byte(tag)), value) }
+func (f Fields) With(tag Tag, value []byte) Fields {
+	return append(binary.AppendUvarint(append(f, byte(tag)), uint64(len(value))), value...)
+}
 
 // Get returns the value of the first field with a tag.
 func (f Fields) Get(tag Tag) (value []byte, ok bool) {
@@ -40,50 +37,17 @@ func (f Fields) Get(tag Tag) (value []byte, ok bool) {
 	}
 }
 
-// WithTime adds a time, to the millisecond. One before 1970 is stored as 1970.
-func (f Fields) WithTime(t time.Time) Fields {
+// WithTime adds a time, in Unix milliseconds. It must be positive.
+func (f Fields) WithTime(unixMs int64) Fields {
 	var value [binary.MaxVarintLen64]byte
-	return f.With(TagTime, binary.AppendUvarint(value[:0], uint64(max(t.UnixMilli(), 0))))
+	return f.With(TagTime, binary.AppendUvarint(value[:0], uint64(unixMs)))
 }
 
-// Time returns the record's time, if it has one.
-func (f Fields) Time() (t time.Time, ok bool) {
+// Time returns the record's time in Unix milliseconds, or 0 if it has none.
+func (f Fields) Time() int64 {
 	value, _ := f.Get(TagTime)
-	millis, n := binary.Uvarint(value)
-	if n <= 0 {
-		return time.Time{}, false
-	}
-	return time.UnixMilli(int64(millis)), true
-}
-
-// MaxHeaderBytes bounds the names and values of one event's headers, together.
-const MaxHeaderBytes = 4 << 10
-
-// WithHeaders adds headers, unless there are none. The caller holds them to MaxHeaderBytes.
-func (f Fields) WithHeaders(headers map[string]string) Fields {
-	if len(headers) == 0 {
-		return f
-	}
-	var value []byte
-	for _, name := range slices.Sorted(maps.Keys(headers)) {
-		value = appendSized(appendSized(value, name), headers[name])
-	}
-	return f.With(TagHeaders, value)
-}
-
-// Headers returns a copy of the record's headers, or nil if it has none.
-func (f Fields) Headers() (headers map[string]string) {
-	rest, _ := f.Get(TagHeaders)
-	for len(rest) > 0 {
-		var name, value []byte
-		name, rest, _ = cutSized(rest)
-		value, rest, _ = cutSized(rest)
-		if headers == nil {
-			headers = map[string]string{}
-		}
-		headers[string(name)] = string(value)
-	}
-	return headers
+	unixMs, _ := binary.Uvarint(value)
+	return int64(unixMs)
 }
 
 // wellFormed reports whether f is whole fields. It doesn't look inside them.
@@ -95,25 +59,15 @@ func (f Fields) wellFormed() bool {
 	return ok
 }
 
-func appendSized[T string | []byte](b []byte, value T) []byte {
-	return append(binary.AppendUvarint(b, uint64(len(value))), value...)
-}
-
-// cutSized takes a length and that many bytes from the front of b.
-func cutSized(b []byte) (value, rest []byte, ok bool) {
-	size, n := binary.Uvarint(b)
-	if n <= 0 || size > uint64(len(b)-n) {
-		return nil, nil, false
-	}
-	end := n + int(size)
-	return b[n:end:end], b[end:], true
-}
-
 // cutTagged takes one byte, a length and that many bytes from the front of b.
 func cutTagged(b []byte) (tag byte, value, rest []byte, ok bool) {
 	if len(b) == 0 {
 		return 0, nil, nil, false
 	}
-	value, rest, ok = cutSized(b[1:])
-	return b[0], value, rest, ok
+	size, n := binary.Uvarint(b[1:])
+	if n <= 0 || size > uint64(len(b)-1-n) {
+		return 0, nil, nil, false
+	}
+	end := 1 + n + int(size)
+	return b[0], b[1+n : end : end], b[end:], true
 }

@@ -2,16 +2,13 @@ package record
 
 import (
 	"encoding/hex"
-	"maps"
 	"strings"
 	"testing"
-	"time"
 )
 
-var (
-	sampleTime    = time.UnixMilli(1_800_000_000_123)
-	sampleHeaders = map[string]string{"trace": "abc", "empty": "", "long": strings.Repeat("é", 2000)}
-)
+const sampleTime = 1_800_000_000_123
+
+var sampleHeaders = strings.Repeat("é", 2000)
 
 func plainSample() Parts {
 	origin := Origin{Producer: 7, Sequence: 300, Floor: 290, Tenant: 3}
@@ -21,7 +18,7 @@ func plainSample() Parts {
 // extendedSample begins with a field that this release doesn't know.
 func extendedSample() Parts {
 	p := plainSample()
-	p.Fields = Fields{}.With(200, []byte("from a later release")).WithTime(sampleTime).WithHeaders(sampleHeaders)
+	p.Fields = Fields{}.With(200, []byte("from a later release")).WithTime(sampleTime).With(TagHeaders, []byte(sampleHeaders))
 	return p
 }
 
@@ -45,11 +42,11 @@ func TestFieldsChangeNoOtherPart(t *testing.T) {
 	if r.Kind() != p.Kind || string(r.Name()) != p.Name || r.Origin() != p.Origin || r.Key() != *p.Key || !r.More() || string(r.Data()) != "data" {
 		t.Errorf("%+v came back as %x", p, r)
 	}
-	if at, ok := r.Fields().Time(); !ok || !at.Equal(sampleTime) {
-		t.Errorf("the time is %v, %v", at, ok)
+	if at := r.Fields().Time(); at != sampleTime {
+		t.Errorf("the time is %v", at)
 	}
-	if got := r.Fields().Headers(); !maps.Equal(got, sampleHeaders) {
-		t.Errorf("the headers are %v", got)
+	if got, _ := r.Fields().Get(TagHeaders); string(got) != sampleHeaders {
+		t.Errorf("the headers are %q", got)
 	}
 	if value, ok := r.Fields().Get(201); ok {
 		t.Errorf("an absent field has the value %q", value)
@@ -80,7 +77,7 @@ func TestEncodingAllocatesOnceAndReadingNever(t *testing.T) {
 	for _, p := range []Parts{plainSample(), extendedSample()} {
 		allocations := testing.AllocsPerRun(100, func() {
 			encoded = p.Encode()
-			_, _ = encoded.Fields().Time()
+			_ = encoded.Fields().Time()
 			_, _, _ = encoded.Check(), encoded.Origin(), encoded.Data()
 		})
 		if allocations != 1 {

@@ -27,8 +27,7 @@ func FuzzCheck(f *testing.F) {
 		if r.HasKey() {
 			key = new(r.Key())
 		}
-		_, _ = r.Fields().Time()
-		_ = r.Fields().Headers()
+		_ = r.Fields().Time()
 		again := Parts{Kind: r.Kind(), Name: string(r.Name()), Origin: r.Origin(), Key: key, More: r.More(), Fields: r.Fields(), Data: r.Data()}.Encode()
 		if again.Check() != nil || again.Kind() != r.Kind() || again.More() != r.More() || !bytes.Equal(again.Fields(), r.Fields()) ||
 			!bytes.Equal(again.Name(), r.Name()) || !bytes.Equal(again.Data(), r.Data()) ||

@@ -33,14 +33,15 @@ type checkpoint struct {
 	Next   record.Offset `cbor:"2,keyasint"`
 	// Epoch was open when it was made. Only a map that has come that far can
 	// tell which epoch each offset below Next is in.
-	Epoch     record.Epoch       `cbor:"3,keyasint"`
-	Producers []byte             `cbor:"4,keyasint"`
-	Forked    record.Offset      `cbor:"7,keyasint,omitempty"`
-	Index     history.EpochIndex `cbor:"8,keyasint"`
-	Keys      []savedKeys        `cbor:"70,keyasint,omitempty"`
-	ForkedIn  record.Epoch       `cbor:"71,keyasint,omitempty"`
-	KeyExpiry keyExpiry          `cbor:"72,keyasint"`
-	Sections  []Section          `cbor:"73,keyasint,omitempty"`
+	Epoch      record.Epoch       `cbor:"3,keyasint"`
+	Producers  []byte             `cbor:"4,keyasint"`
+	Forked     record.Offset      `cbor:"7,keyasint,omitempty"`
+	Index      history.EpochIndex `cbor:"8,keyasint"`
+	Keys       []savedKeys        `cbor:"70,keyasint,omitempty"`
+	ForkedIn   record.Epoch       `cbor:"71,keyasint,omitempty"`
+	KeyExpiry  keyExpiry          `cbor:"72,keyasint"`
+	Sections   []Section          `cbor:"73,keyasint,omitempty"`
+	LatestTime int64              `cbor:"18,keyasint,omitempty"`
 	// Undivided is all of the App's state, in a checkpoint from before there were sections.
 	Undivided codec.Blob `cbor:"6,keyasint,omitempty"`
 }
@@ -58,6 +59,7 @@ func (s *Shard) checkpoint(done func(data []byte)) {
 	c := checkpoint{
 		Format: checkpointFormat, Next: s.state.applied, Epoch: s.segment.Epoch, Forked: s.state.forked, ForkedIn: s.state.forkedIn,
 		Index: s.History.Index(), Producers: s.state.producers.encode(), Keys: s.state.keys.save(), KeyExpiry: s.state.keyExpiry,
+		LatestTime: s.state.latestTime,
 	}
 	encodeApp := s.app.Checkpoint()
 	var data []byte
@@ -229,6 +231,7 @@ func (s *Shard) restore(c *decodedCheckpoint) bool {
 	s.state.loaded, s.state.producers = true, c.producers
 	s.state.keys, s.state.keysTickedAt = c.keys, s.log.Now()
 	s.state.keyExpiry = c.KeyExpiry
+	s.state.latestTime = c.LatestTime
 	s.state.savedAt, s.state.savedBytes, s.state.unsavedBytes = s.log.Now(), c.bytes, 0
 	return true
 }

@@ -14,6 +14,8 @@ type state struct {
 	producers producers
 	keys      keyTable
 	keyExpiry keyExpiry
+	// latestTime is the latest that any record has, in Unix milliseconds.
+	latestTime int64
 	// keysTickedAt is a time, on this node's clock, by which the last tick in keys was committed.
 	keysTickedAt time.Duration
 
@@ -63,6 +65,7 @@ func (s *Shard) apply(e record.Entry, segment shardmap.Segment) {
 	s.History.Applied(segment, e.Offset)
 	s.state.recordBytes += (len(e.Record) - s.state.recordBytes) / 4
 	s.state.unsavedBytes += len(e.Record) + recordOverhead
+	s.state.latestTime = max(s.state.latestTime, e.Record.Fields().Time())
 	s.state.producers.apply(e, s.log.DedupEntries)
 	if e.Record.HasKey() {
 		s.applyKey(e)

@@ -351,3 +351,6 @@ const (
 	// RevocationWait is how long a revocation waits for the leases of nodes that don't answer.
 	RevocationWait = 2 * TokenTrust
 )
+
+// ClockLead is how far an event's time may be ahead of every other member's clock. See node/timeofday.go.
+const ClockLead = 30 * time.Second

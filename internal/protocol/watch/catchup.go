@@ -110,7 +110,7 @@ func (w *Watches) reschedule(s *Subscription) {
 }
 
 func (s *Subscription) deliver(p *page) {
-	entries, next, cost := p.from(s.next, s.credit)
+	entries, next, cost := p.from(s)
 	s.next, s.credit, s.lastPage = next, s.credit-cost, cost
 	if len(entries) > 0 {
 		s.conn.Send(&api.Response{Id: s.id, Entries: entries, Next: uint64(s.next)})

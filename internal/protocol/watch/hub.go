@@ -92,6 +92,10 @@ func (h *Hub) offer(a *audience, e *api.Entry) {
 // describe fills in an event or a registry change as clients see it.
 func describe(out *api.Entry, e record.Entry, name string) *api.Entry {
 	out.Kind, out.Name, out.Data = api.Entry_Kind(e.Record.Kind()), name, e.Record.Data()
+	if fields := e.Record.Fields(); len(fields) > 0 {
+		out.TimeMs = fields.Time()
+		out.Headers, _ = fields.Get(record.TagHeaders)
+	}
 	out.Epoch, out.Offset = uint64(e.Epoch), uint64(e.Offset)
 	return out
 }

@@ -27,16 +27,16 @@ func (p *page) has(s *Subscription) bool {
 	return p.hub == s.hub && (p.From <= s.next && s.next < p.To || p.reading && p.From == s.next) && p.filter == s.filter
 }
 
-// from returns the entries from an offset on, as far as credit goes, with the
+// from returns the entries that s is to get next, as far as its credit goes, with the
 // offset after them and their cost.
-func (p *page) from(offset record.Offset, credit int) (entries []*api.Entry, next record.Offset, cost int) {
-	first, _ := slices.BinarySearchFunc(p.entries, uint64(offset), func(e *api.Entry, at uint64) int { return cmp.Compare(e.Offset, at) })
+func (p *page) from(s *Subscription) (entries []*api.Entry, next record.Offset, cost int) {
+	first, _ := slices.BinarySearchFunc(p.entries, uint64(s.next), func(e *api.Entry, at uint64) int { return cmp.Compare(e.Offset, at) })
 	entries = p.entries[first:]
 	for i, e := range entries {
-		if cost >= credit {
+		if cost >= s.credit {
 			return entries[:i], record.Offset(e.Offset), cost
 		}
-		cost += e.Cost()
+		cost += s.cost(e)
 	}
 	return entries, p.To, cost
 }

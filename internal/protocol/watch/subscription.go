@@ -27,6 +27,8 @@ type Suspender interface{ Suspended() bool }
 type Subscription struct {
 	hub  *Hub
 	conn Conn
+	// freeHeaders is set by ChargeNoHeaders.
+	freeHeaders bool
 	// suspender is conn, if that is one.
 	suspender Suspender
 	payer     *payer
@@ -152,10 +154,21 @@ func (s *Subscription) offer(e *api.Entry) {
 		s.hub.watches.offered = append(s.hub.watches.offered, s)
 	}
 	s.batch, s.next = append(s.batch, e), record.Offset(e.Offset)+1
-	if s.credit -= e.Cost(); s.credit <= 0 || s.conn.Congested() {
+	if s.credit -= s.cost(e); s.credit <= 0 || s.conn.Congested() {
 		s.hub.watches.tally(coverage.WatcherPaused)
 		s.fallBehind()
 	}
+}
+
+// ChargeNoHeaders is for a client from before there were headers. It gives no credit back
+// for them, so the subscription would otherwise run out of credit for good.
+func (s *Subscription) ChargeNoHeaders() { s.freeHeaders = true }
+
+func (s *Subscription) cost(e *api.Entry) int {
+	if s.freeHeaders {
+		return e.Cost() - len(e.Headers)
+	}
+	return e.Cost()
 }
 
 func (s *Subscription) flush() { s.flushTo(s.cursor()) }

@@ -87,7 +87,7 @@ func fromEvent(e client.Event, cursor client.Cursor) *api.Event {
 		ExpiryHeld: e.ExpiryHeld, ExpiryHeldReason: string(e.ExpiryHeldReason), Unsure: e.Unsure,
 	}
 	if e.Type == client.Appended {
-		event.Stream, event.Data = e.Name, e.Data
+		event.Stream, event.Data, event.TimeMs, event.Headers = e.Name, e.Data, e.UnixMs(), e.Headers
 	}
 	if e.Instance != nil {
 		event.Registration = fromInstance(*e.Instance)

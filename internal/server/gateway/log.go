@@ -33,7 +33,7 @@ func (g *Gateway) Append(ctx context.Context, r *api.AppendRequest) (*api.WriteR
 }
 
 func appendOptions(ctx context.Context, c *client.Client, r *api.AppendRequest) (o client.AppendOptions, err error) {
-	o = client.AppendOptions{IfLast: (*client.Cursor)(r.IfLast), IdempotencyKey: r.IdempotencyKey}
+	o = client.AppendOptions{IfLast: (*client.Cursor)(r.IfLast), IdempotencyKey: r.IdempotencyKey, Headers: r.Headers}
 	if o.Fence, err = toFence(r.Fence); err == nil {
 		o.Mark, err = toMark(ctx, c, r.Mark)
 	}

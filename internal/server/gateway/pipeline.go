@@ -271,7 +271,12 @@ func timeoutOf(timeoutMs uint32) time.Duration {
 	return min(duration(timeoutMs), longestTimeout)
 }
 
-func appendSize(r *api.AppendRequest) int { return r.SizeVT() + eventOverhead*len(r.Events) }
+func appendSize(r *api.AppendRequest) int {
+	return r.SizeVT() + eventOverhead*len(r.Events) + headerOverhead*len(r.Headers)
+}
+
+// headerOverhead is what a header takes in a map, beside its text.
+const headerOverhead = 64
 
 func (p *pipeline) startAppend(ctx context.Context, r *api.AppendRequest) {
 	p.start(ctx, r, false, func(done func(client.Ack, error)) error {

@@ -50,6 +50,8 @@ type link struct {
 	wanted, heard chan struct{}
 	// down is set from a logged failure until the next success.
 	down bool
+	// refused is set if the failure that was last logged was a refusal.
+	refused bool
 
 	mu sync.Mutex // guards the rest
 	// conn is nil while the link is not up, and envelopes wait in queue.
@@ -132,8 +134,9 @@ func (l *link) failed(err error) {
 	if l.lane == peer.Control && hungUp(err) {
 		l.peers.config.Disconnected(l.addr)
 	}
-	if !l.down {
-		l.down = true
+	// A peer that was stopped may come back with another release. Its refusal is then the only sign of that.
+	if refused := errors.Is(err, errTurnedAway); !l.down || refused && !l.refused {
+		l.down, l.refused = true, refused
 		l.peers.config.Log.Warn("link is down", "peer", l.addr, "lane", l.lane.String(), "error", err)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"mime"
 	"net/http"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"google.golang.org/grpc"
@@ -181,8 +182,12 @@ func addTexts(_ context.Context, _ http.ResponseWriter, answer proto.Message) er
 	return nil
 }
 
-// addText leaves out a payload with control characters. It is seldom text, and JSON would take six bytes for each.
+// addText gives an event its time and its payload as text. It leaves out a payload with control
+// characters, which is seldom text: JSON would take six bytes for each.
 func addText(e *api.Event) {
+	if e.TimeMs != 0 {
+		e.Time = time.UnixMilli(e.TimeMs).UTC().Format(api.TimeLayout)
+	}
 	control := func(r rune) bool { return r < ' ' && r != '\t' && r != '\n' && r != '\r' }
 	if e.Type == api.Event_APPENDED && utf8.Valid(e.Data) && !bytes.ContainsFunc(e.Data, control) {
 		e.Text = new(string(e.Data))

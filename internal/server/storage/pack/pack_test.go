@@ -14,6 +14,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/harborline/tideline/api"
 	"github.com/harborline/tideline/internal/protocol/record"
 	"github.com/harborline/tideline/internal/server/storage/logfile"
 )
@@ -56,7 +57,7 @@ func (h *history) write() (records []record.Record) {
 	kinds := []record.Kind{record.Event, record.Event, record.Event, record.Registered, record.Expired, record.CursorSaved}
 	p := record.Parts{Kind: kinds[h.IntN(len(kinds))], Name: h.name(), Origin: record.Origin{Producer: 1, Sequence: uint64(h.next)}}
 	if h.IntN(4) == 0 {
-		p.Fields = p.Fields.WithHeaders(map[string]string{"k": "v"})
+		p.Fields = p.Fields.With(record.TagHeaders, api.EncodeHeaders(map[string]string{"k": "v"}))
 	}
 	for p.More = true; p.More; p.Origin = (record.Origin{}) {
 		p.More, p.Data = p.Kind == record.Event && h.IntN(3) == 0, bytes.Repeat([]byte{byte(h.Uint32())}, h.IntN(1<<h.IntN(8)))

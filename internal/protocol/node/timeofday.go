@@ -1,0 +1,69 @@
+package node
+
+import (
+	"time"
+
+	"github.com/harborline/tideline/api"
+	"github.com/harborline/tideline/internal/protocol/peer"
+	"github.com/harborline/tideline/internal/protocol/record"
+	"github.com/harborline/tideline/internal/protocol/shardmap"
+	"github.com/harborline/tideline/internal/protocol/timing"
+)
+
+// The time of day only labels events. Nothing is decided by it.
+//
+// Times never go back within a shard, so one writer whose clock showed next year would hold
+// them there until then. A node therefore runs at most timing.ClockLead ahead of some other member.
+
+// timeOfDay keeps clocks as the Unix time, in milliseconds, at which the node's monotonic clock showed 0.
+type timeOfDay struct {
+	// read is World.TimeOfDay.
+	read func() time.Time
+	// own is this machine's clock as of the last tick, and bounded is what events get.
+	own, bounded int64
+	others       map[shardmap.NodeID]int64
+}
+
+func (c *timeOfDay) tick(now time.Duration, members []shardmap.Member) {
+	c.own = c.read().UnixMilli() - now.Milliseconds()
+	c.bounded = c.own
+	heard, latest := false, int64(0)
+	for _, m := range members {
+		if other, ok := c.others[m.ID]; ok && (!heard || other > latest) {
+			heard, latest = true, other
+		}
+	}
+	if heard {
+		c.bounded = min(c.own, latest+timing.ClockLead.Milliseconds())
+	}
+}
+
+// tell adds this machine's clock to a heartbeat.
+func (c *timeOfDay) tell(beat *peer.Heartbeat, now time.Duration) {
+	beat.UnixMs = c.own + now.Milliseconds()
+}
+
+func (c *timeOfDay) hear(from shardmap.NodeID, beat *peer.Heartbeat, now time.Duration) {
+	if c.others == nil {
+		c.others = map[shardmap.NodeID]int64{}
+	}
+	c.others[from] = beat.UnixMs - now.Milliseconds()
+}
+
+// eventFields appends the fields that each of a write's events gets.
+func (s *shard) eventFields(fields record.Fields, w write) record.Fields {
+	if s.node.host.Map.ClusterVersion() < api.ClusterVersionHeaders {
+		return fields
+	}
+	unixMs := s.node.timeOfDay.bounded + w.Arrived.Milliseconds()
+	if w.TimeMs != nil {
+		unixMs = min(unixMs, *w.TimeMs)
+	}
+	if unixMs > 0 {
+		fields = fields.WithTime(s.NextTime(unixMs))
+	}
+	if len(w.Headers) > 0 {
+		fields = fields.With(record.TagHeaders, w.Headers)
+	}
+	return fields
+}
