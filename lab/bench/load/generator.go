@@ -125,6 +125,7 @@ func (g *generator) newPacers(ctx context.Context) ([]*pacer, error) {
 	wanted := 1 + int(rate/float64(g.Share.Of)/requestsPerPacer)
 
 	var pacers []*pacer
+	holderCuts := g.Plan.cuts(workload.CutHolders, w.Machines)
 	for number, cuts := range g.Plan.cuts(workload.CutMachines, w.Machines) {
 		if !g.Share.has(number) {
 			continue
@@ -133,7 +134,7 @@ func (g *generator) newPacers(ctx context.Context) ([]*pacer, error) {
 			pacers = append(pacers, newPacer(ctx, g, number))
 		}
 		p := pacers[len(g.machines)%wanted]
-		m, err := g.startMachine(ctx, number, cuts)
+		m, err := g.startMachine(ctx, number, cuts, holderCuts[number])
 		if err != nil {
 			return nil, err
 		}

@@ -98,7 +98,7 @@ func (p *pacer) tendLeases(now time.Duration) {
 	for tended := 0; tended < leasesAtOnce && p.leases.next() <= now; tended++ {
 		l := heap.Pop(&p.leases).(*lease)
 		l.noticeEnd(now)
-		cut, silent := l.machine.cutAt(now)
+		cut, silent := cutAt(l.machine.leaseCuts, now)
 		switch {
 		case silent:
 			l.stopRenewing()

@@ -13,7 +13,9 @@ type machine struct {
 	number int
 	lane   *history.Lane
 	cuts   []period // When it is silent.
-	probe  bool     // It is the probe, and none of the workload's.
+	// leaseCuts has those, and the times when only its leases are.
+	leaseCuts []period
+	probe     bool // It is the probe, and none of the workload's.
 
 	// client is replaced while the machine is silent, so that it returns with
 	// new connections. connected is the same client once it has its routes.
@@ -28,12 +30,12 @@ type machine struct {
 	backlog []job
 }
 
-func (g *generator) startMachine(ctx context.Context, number int, cuts []period) (*machine, error) {
+func (g *generator) startMachine(ctx context.Context, number int, cuts, holderCuts []period) (*machine, error) {
 	c, err := g.newMachineClient()
 	if err != nil {
 		return nil, err
 	}
-	m := &machine{number: number, lane: g.Recorder.Lane(number / g.Share.Of), cuts: cuts}
+	m := &machine{number: number, lane: g.Recorder.Lane(number / g.Share.Of), cuts: cuts, leaseCuts: union(cuts, holderCuts)}
 	m.client.Store(c)
 	g.machines[number] = m
 	g.tasks.Go(func() { g.keepConnected(ctx, m) })
@@ -84,9 +86,9 @@ func (m *machine) awaitClient(ctx context.Context) *machineClient {
 	return nil
 }
 
-// cutAt returns the cut that silences the machine at this time, if one does.
-func (m *machine) cutAt(at time.Duration) (period, bool) {
-	for _, cut := range m.cuts {
+// cutAt returns the one of these cuts that is under way at this time, if one is.
+func cutAt(cuts []period, at time.Duration) (period, bool) {
+	for _, cut := range cuts {
 		if cut.from <= at && at < cut.to {
 			return cut, true
 		}
@@ -94,9 +96,9 @@ func (m *machine) cutAt(at time.Duration) (period, bool) {
 	return period{}, false
 }
 
-// nextCut returns when the machine next falls silent.
+// nextCut returns when the machine's leases next fall silent.
 func (m *machine) nextCut(after time.Duration) time.Duration {
-	for _, cut := range m.cuts {
+	for _, cut := range m.leaseCuts {
 		if after < cut.from {
 			return cut.from
 		}

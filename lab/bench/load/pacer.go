@@ -127,7 +127,7 @@ func (p *pacer) sendDue(now time.Duration) {
 // drawMachine returns the machine for a request, or nil if that one is silent.
 func (p *pacer) drawMachine(due time.Duration) *machine {
 	m := p.machines[p.rand.IntN(len(p.machines))]
-	if _, silent := m.cutAt(due); silent {
+	if _, silent := cutAt(m.cuts, due); silent {
 		return nil
 	}
 	return m

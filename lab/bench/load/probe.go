@@ -22,7 +22,7 @@ func Probe(ctx context.Context, config Config) error {
 	defer g.tasks.Wait()
 	defer stop()
 
-	m, err := g.startMachine(ctx, g.workload.Machines, nil)
+	m, err := g.startMachine(ctx, g.workload.Machines, nil, nil)
 	if err != nil {
 		return err
 	}

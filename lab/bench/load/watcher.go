@@ -44,7 +44,7 @@ func (g *generator) startWatchers(ctx context.Context) error {
 	if len(auditors) == 0 {
 		return nil
 	}
-	m, err := g.startMachine(ctx, g.workload.Machines+g.Share.Index, nil)
+	m, err := g.startMachine(ctx, g.workload.Machines+g.Share.Index, nil, nil)
 	if err != nil {
 		return err
 	}

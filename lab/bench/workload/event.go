@@ -49,13 +49,14 @@ const (
 const (
 	CutWatchers Action = "cut_watchers"
 	CutMachines Action = "cut_machines"
+	CutHolders  Action = "cut_holders"
 	Burst       Action = "burst"
 	Shift       Action = "shift"
 )
 
 // OnClients reports whether the load generator carries out the action itself.
 func (a Action) OnClients() bool {
-	return a == CutWatchers || a == CutMachines || a == Burst || a == Shift
+	return a == CutWatchers || a == CutMachines || a == CutHolders || a == Burst || a == Shift
 }
 
 // Disk is what a killed node finds when it restarts.

@@ -113,7 +113,7 @@ func (w *Workload) validateEvent(p *problems, i int) {
 		needsNode, needsFor = false, false
 	case RemoveNode:
 		needsFor = false
-	case CutWatchers, CutMachines:
+	case CutWatchers, CutMachines, CutHolders:
 		p.share(where, e.Share)
 	case Burst:
 		p.require(e.Factor > 0, "%s: factor must be positive", where)
