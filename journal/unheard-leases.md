@@ -44,3 +44,30 @@ The panic threshold feeds itself, since the dead count towards it. The refill (`
 - **The flips of a node are paced at 5,000 a second**, its shards in turn, and in each the revivals and locks first. Expiries are not paced, as before.
 - **Backups have no registrations**, so they have no marks. A checkpoint has the mark inside the encoded instance, and needed no new format.
 - **A lock that was registered before there were marks** doesn't say that it is one, so it can refill its list until it is taken again. It passes on like any other.
+- **Waiting TLS handshakes stop only expiries.** They show no token, so [strangers could keep the dead listed](bugs/strangers-keep-the-dead.md).
+
+## What it gains and costs
+
+**In the simulator**, five writers had 50 leases of 10 s abandoned a second, for two minutes after each event. A dead or stopped node was away for three minutes. `TestUnderChurnTheDeadGoOnTime` plays three of these.
+
+| | `EXPIRED` over 3 s late, at b18acb5 | now | the longest that the dead were listed as heard, at b18acb5 | now |
+| --- | --- | --- | --- | --- |
+| Go or gRPC: calm, a rolling restart, a stopped node | 0% | 0% | 11 s | 11 s |
+| Go, a dead node | 17.8% | 17.9% | 190 s | **11 s** |
+| gRPC, a dead node, 16 seeds | 19 to 65%, mean 36.0% | 18 to 80%, mean 35.7% | 190 s | **11 s** |
+
+The first seed of that last row gave 39% and 48%, which looked like a regression. It is chance: the crash takes the learnt rate with it, and whether the rest is then a crowd differs from seed to seed.
+After the loss of a zone of 3, 5, 6, 9 or 15 nodes, its holders were marked within 10.5 s. Four nodes that lose two are a minority, and mark nothing.
+
+**On real processes** (`test/unheard_test.go`, a TTL of 3 s, one run on four cores), the dead left a look-up and their lock passed on after 2.8 to 3.1 s: with a node of three, with a third of 48 instances, and with a zone of six nodes. `examples/go` finished its execution 3.2 s after its worker and a node were killed.
+
+**Marking and reviving everything.** Five nodes and the bench shared four cores, which were saturated at the peaks, so the waits say little. Each was run once.
+
+| | marks | revivals | the latest mark, after its TTL | live leases lost or marked | epoch changes |
+| --- | --- | --- | --- | --- | --- |
+| `unheard.json` at a tenth of its scale | 8,102 | 5,496 | 114 ms | 0 | 3 |
+| Its 60,000 leases and 12,000 watchers of the registry, on 300 machines, with no appends or churn | 60,000 | 60,000 | 148 ms | 0 | 12 |
+
+In the second, the nodes went from 1.2 cores to 2.4 for three seconds of marks, and to 1.7 for six seconds of revivals. Renewals had a p99 of 0.84 s meanwhile.
+
+Moving crowds and roll calls into package `silence` changed no trace of 150 seeds.

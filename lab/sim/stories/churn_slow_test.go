@@ -25,12 +25,14 @@ func TestUnderChurnTheDeadGoOnTime(t *testing.T) {
 	}
 	for name, c := range map[string]struct {
 		// clientEach makes each lease its own client, as over gRPC.
-		clientEach, mayBeMarked bool
-		event                   func(*story)
+		clientEach bool
+		// crashes says that the event is a crash, after which the dead may be marked instead of expiring.
+		crashes bool
+		event   func(*story)
 	}{
 		"Go, a rolling restart":   {event: rollingRestart},
 		"gRPC, a rolling restart": {event: rollingRestart, clientEach: true},
-		"gRPC, a dead node":       {event: func(s *story) { s.Writer(0).Crash(); s.Run(3 * ttl) }, clientEach: true, mayBeMarked: true},
+		"gRPC, a dead node":       {event: func(s *story) { s.Writer(0).Crash(); s.Run(3 * ttl) }, clientEach: true, crashes: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, sim.Config{Nodes: 5, Shards: shards})
@@ -55,7 +57,7 @@ func TestUnderChurnTheDeadGoOnTime(t *testing.T) {
 			})
 			s.Run(150 * time.Second)
 
-			looks := 0
+			looks, began := 0, s.Now()
 			s.Every(time.Second, func() {
 				for shard := range record.ShardID(shards) {
 					sent := s.Now()
@@ -64,7 +66,10 @@ func TestUnderChurnTheDeadGoOnTime(t *testing.T) {
 						looks++
 						for _, in := range s.instancesOf(op.Response) {
 							at, dead := abandoned[in.Instance]
-							s.expect(!dead || sent-at < ttl+promptly || in.Unheard && c.mayBeMarked, "%v is listed %v after it was abandoned", in, sent-at)
+							if c.crashes {
+								at = max(at, began) // The new writer starts each TTL afresh.
+							}
+							s.expect(!dead || sent-at < ttl+promptly || in.Unheard && c.crashes, "%v is listed %v after it was abandoned", in, sent-at)
 						}
 					}
 				}
